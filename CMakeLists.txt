@@ -1,0 +1,27 @@
+cmake_minimum_required(VERSION 3.25)
+project(larch VERSION 0.1.0 LANGUAGES C CXX)
+
+set(CMAKE_CXX_STANDARD 20)
+set(CMAKE_CXX_STANDARD_REQUIRED ON)
+set(CMAKE_CXX_EXTENSIONS OFF)
+set(CMAKE_POSITION_INDEPENDENT_CODE ON)
+set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
+set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR})
+if(NOT CMAKE_BUILD_TYPE)
+  set(CMAKE_BUILD_TYPE Release CACHE STRING "Build type" FORCE)
+endif()
+set(CMAKE_CXX_FLAGS_RELEASE "-O2 -g1 -DNDEBUG")
+
+option(LARCH_TESTS "Build the tests" ON)
+option(LARCH_PLANTED_BUGS "Compile in the bugs that the test rigs must catch" OFF)
+set(LARCH_SANITIZE "" CACHE STRING "Sanitizers, such as address,undefined or thread")
+
+include(cmake/toolchain.cmake)
+include(cmake/modules.cmake)
+
+larch_add_subdirectories(src)
+larch_add_subdirectories(bench)
+if(LARCH_TESTS)
+  enable_testing()
+  larch_add_subdirectories(tests)
+endif()

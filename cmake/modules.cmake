@@ -1,0 +1,29 @@
+add_library(larch_all INTERFACE)
+
+# Adds every folder under `parent`, at any depth, that has a CMakeLists.txt.
+function(larch_add_subdirectories parent)
+  file(GLOB_RECURSE lists CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/${parent}/CMakeLists.txt)
+  foreach(list ${lists})
+    get_filename_component(folder ${list} DIRECTORY)
+    add_subdirectory(${folder})
+  endforeach()
+endfunction()
+
+# larch_library(NAME DEPENDENCY...) makes the library larch_NAME of the .cpp files in this folder.
+function(larch_library name)
+  file(GLOB sources CONFIGURE_DEPENDS *.cpp *.h)
+  add_library(larch_${name} STATIC ${sources})
+  set_target_properties(larch_${name} PROPERTIES LINKER_LANGUAGE CXX)
+  target_include_directories(larch_${name} PUBLIC ${PROJECT_SOURCE_DIR}/src)
+  target_link_libraries(larch_${name} PUBLIC ${ARGN})
+  target_link_libraries(larch_all INTERFACE larch_${name})
+endfunction()
+
+# larch_test(NAME DEPENDENCY...) makes the GoogleTest program test_NAME of the .cpp files in this folder.
+function(larch_test name)
+  file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+  add_executable(test_${name} ${sources})
+  target_include_directories(test_${name} PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+  target_link_libraries(test_${name} PRIVATE ${ARGN} gmock gtest gtest_main rapidcheck)
+  add_test(NAME ${name} COMMAND test_${name} --gtest_brief=1)
+endfunction()

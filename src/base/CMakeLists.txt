@@ -1,0 +1,1 @@
+larch_library(base dep_absl)

@@ -1,0 +1,173 @@
+#pragma once
+
+#include <array>
+#include <chrono>
+#include <concepts>
+#include <cstdint>
+#include <limits>
+#include <optional>
+#include <stdexcept>
+#include <string>
+#include <string_view>
+#include <variant>
+#include <vector>
+
+#include "base/fields.h"
+
+// The one binary encoding of messages and stored records; docs/wire-format.md specifies it.
+// An enum E needs a function `constexpr E last_value(E)` beside it, so that decoding can check its range.
+namespace larch::codec {
+
+inline constexpr size_t kMaxElements = 1 << 17;
+
+struct Malformed : std::runtime_error {
+  using std::runtime_error::runtime_error;
+};
+
+class Encoder {
+ public:
+  explicit Encoder(std::string& out) : out_(out) {}
+
+  template <std::unsigned_integral T>
+  void put(T number) {
+    uint64_t rest = number;
+    for (; rest >= 0x80; rest >>= 7) out_.push_back(static_cast<char>(rest | 0x80));
+    out_.push_back(static_cast<char>(rest));
+  }
+  void put(int64_t number) {
+    put((static_cast<uint64_t>(number) << 1) ^ static_cast<uint64_t>(number >> 63));
+  }
+  template <class T>
+  requires std::is_enum_v<T>
+  void put(T value) { put(static_cast<uint64_t>(value)); }
+  template <class Rep, class Period>
+  void put(std::chrono::duration<Rep, Period> span) {
+    put(static_cast<int64_t>(span.count()));
+  }
+  void put(std::string_view bytes) {
+    put(bytes.size());
+    out_.append(bytes);
+  }
+  template <class T>
+  void put(const std::optional<T>& value) {
+    put(value.has_value());
+    if (value) put(*value);
+  }
+  template <class T>
+  void put(const std::vector<T>& values) {
+    put(values.size());
+    for (const T& value : values) put(value);
+  }
+  template <class... Ts>
+  void put(const std::variant<Ts...>& value) {
+    put(value.index());
+    std::visit([this](const auto& held) { this->put(held); }, value);
+  }
+  template <class T>
+  requires requires(const T& record) { record.fields(); }
+  void put(const T& record) {
+    std::apply([&](const auto&... field) { (this->put(field), ...); }, record.fields());
+  }
+
+ private:
+  std::string& out_;
+};
+
+// Throws Malformed on any input that an Encoder could not have written.
+class Decoder {
+ public:
+  explicit Decoder(std::string_view in) : in_(in) {}
+
+  bool done() const { return in_.empty(); }
+  std::string_view rest() const { return in_; }
+
+  template <std::unsigned_integral T>
+  void get(T& number) {
+    number = static_cast<T>(bounded(std::numeric_limits<T>::max()));
+  }
+  void get(int64_t& number) {
+    const uint64_t folded = varint();
+    number = static_cast<int64_t>((folded >> 1) ^ (0 - (folded & 1)));
+  }
+  template <class T>
+  requires std::is_enum_v<T>
+  void get(T& value) { value = static_cast<T>(bounded(static_cast<uint64_t>(last_value(T{})))); }
+  template <class Rep, class Period>
+  void get(std::chrono::duration<Rep, Period>& span) {
+    span = std::chrono::duration<Rep, Period>(next<int64_t>());
+  }
+  // The view points into the input.
+  void get(std::string_view& bytes) {
+    const uint64_t size = varint();
+    if (size > in_.size()) throw Malformed("a string runs past the end");
+    bytes = in_.substr(0, size);
+    in_.remove_prefix(size);
+  }
+  void get(std::string& bytes) { bytes = next<std::string_view>(); }
+  template <class T>
+  void get(std::optional<T>& value) {
+    value.reset();
+    if (next<bool>()) get(value.emplace());
+  }
+  template <class T>
+  void get(std::vector<T>& values) {
+    values.clear();
+    values.resize(bounded(std::min(kMaxElements, in_.size())));
+    for (T& value : values) get(value);
+  }
+  template <class... Ts>
+  void get(std::variant<Ts...>& value) {
+    using Variant = std::variant<Ts...>;
+    static constexpr std::array<void (*)(Decoder&, Variant&), sizeof...(Ts)> kGetters = {
+        [](Decoder& from, Variant& into) { from.get(into.template emplace<Ts>()); }...};
+    kGetters[bounded(sizeof...(Ts) - 1)](*this, value);
+  }
+  template <class T>
+  requires requires(T& record) { record.fields(); }
+  void get(T& record) {
+    std::apply([&](auto&... field) { (this->get(field), ...); }, record.fields());
+  }
+
+  template <class T>
+  T next() {
+    T value{};
+    get(value);
+    return value;
+  }
+
+ private:
+  uint64_t varint() {
+    uint64_t number = 0;
+    for (int shift = 0; shift < 64 && !in_.empty(); shift += 7) {
+      const auto byte = static_cast<uint8_t>(in_.front());
+      in_.remove_prefix(1);
+      number |= static_cast<uint64_t>(byte & 0x7f) << shift;
+      if (byte < 0x80) return number;
+    }
+    throw Malformed("a number is cut short or too long");
+  }
+  uint64_t bounded(uint64_t most) {
+    const uint64_t number = varint();
+    if (number > most) throw Malformed("a count, type or flag is out of range");
+    return number;
+  }
+
+  std::string_view in_;
+};
+
+template <class T>
+std::string encode(const T& value) {
+  std::string out;
+  Encoder(out).put(value);
+  return out;
+}
+
+template <class T>
+T decode(std::string_view bytes) {
+  Decoder decoder(bytes);
+  T value = decoder.next<T>();
+  if (!decoder.done()) throw Malformed("bytes follow the last field");
+  return value;
+}
+
+}  // namespace larch::codec

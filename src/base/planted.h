@@ -1,0 +1,24 @@
+#pragma once
+
+namespace larch {
+
+// Bugs that the simulator and the fault rig must catch. They exist only in builds with LARCH_PLANTED_BUGS,
+// where the environment variable LARCH_PLANT names one.
+enum class Bug {
+  none,
+  ack_before_sync,
+  forget_replies,
+  read_when_deposed,
+  vote_from_old_disk,
+  expire_early,
+  lose_recall,
+  stale_cache_lease,
+};
+
+#ifdef LARCH_PLANTED_BUGS
+bool planted(Bug bug);
+#else
+constexpr bool planted(Bug /*bug*/) { return false; }
+#endif
+
+}  // namespace larch

@@ -1,0 +1,7 @@
+file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+add_executable(larch ${sources})
+target_link_libraries(larch PRIVATE larch_all)
+target_link_options(larch PRIVATE -static-libstdc++ -static-libgcc)
+if(NOT LARCH_SANITIZE)
+  target_link_libraries(larch PRIVATE dep_jemalloc)
+endif()

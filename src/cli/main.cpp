@@ -1,0 +1,46 @@
+#include <fmt/core.h>
+
+#include <csignal>
+
+#include "cli/subcommand.h"
+
+namespace larch::cli {
+
+CLI::App& group(CLI::App& larch, const std::string& name, const std::string& description) {
+  const auto found = larch.get_subcommands([&](const CLI::App* app) { return app->get_name() == name; });
+  return found.empty() ? *larch.add_subcommand(name, description)->require_subcommand(1) : *found.front();
+}
+
+namespace {
+
+constexpr int kFailed = 1;
+constexpr int kBadUsage = 2;
+
+int run(int argc, char** argv) {
+  CLI::App larch("Larch: a replicated database of M globals.", "larch");
+  larch.set_version_flag("--version", LARCH_VERSION);
+  larch.require_subcommand(1);
+  for (const auto add : Subcommands::all()) add(larch);
+  larch.footer("Exit codes: 0 done, 1 failed, 2 bad usage.");
+  try {
+    larch.parse(argc, argv);
+  } catch (const CLI::RuntimeError& error) {
+    return error.get_exit_code();
+  } catch (const CLI::ParseError& error) {
+    return larch.exit(error) == 0 ? 0 : kBadUsage;
+  }
+  return 0;
+}
+
+}  // namespace
+}  // namespace larch::cli
+
+int main(int argc, char** argv) {
+  std::signal(SIGPIPE, SIG_IGN);
+  try {
+    return larch::cli::run(argc, argv);
+  } catch (const std::exception& error) {
+    std::fprintf(stderr, "larch: %s\n", error.what());
+    return larch::cli::kFailed;
+  }
+}

@@ -1,0 +1,74 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "wire/session_messages.h"
+
+namespace larch {
+namespace net {
+class Loop;
+}
+
+// Runs on the client's loop, exactly once, never inside the call that it answers, and in the order of the
+// session's calls. It may make further calls.
+using Callback = std::function<void(Result)>;
+
+enum class SessionState {
+  opening,
+  live,
+  in_doubt,  // The lease may have run out, so locks may be lost. Ends when the cluster is heard again.
+  expired,
+  closed,
+};
+
+struct SessionOptions {
+  std::optional<wire::Owner> owner;  // By default, this process.
+  // A call that has waited this long, beyond a lock's own wait, ends as `unavailable` or `outcome_unknown`.
+  // None retries for ever.
+  std::optional<Duration> give_up_after;
+  std::function<void(SessionState)> on_state;
+  // Asked before each renewal, for a session that is run on behalf of another process.
+  std::function<bool()> is_alive;
+};
+
+// An ordered, exactly-once session. Calls may be made at once, and any number may be unanswered.
+// Destroying it closes it after the calls already made, without calling back.
+class AsyncSession {
+ public:
+  virtual ~AsyncSession() = default;
+  virtual void read(Read read, Callback done) = 0;
+  // Answers at once if no call is unanswered and this process's cache holds the answer.
+  virtual std::optional<Result> try_read(const Read& read) = 0;
+  virtual void execute(Command command, Callback done) = 0;
+  // Ends the earliest unanswered Lock as `cancelled`, unless its outcome is already decided.
+  virtual void cancel_lock() = 0;
+  // Cancels any wait and stops renewing, so that the locks end with the lease. No callback follows.
+  virtual void abandon() = 0;
+  virtual SessionId id() const = 0;  // None while opening.
+  virtual SessionState state() const = 0;
+};
+
+struct ClientOptions {
+  std::vector<std::string> agents;  // Socket paths, tried in turn.
+  size_t cache_bytes = 32 << 20;    // Of copies of the agent's ranges.
+};
+
+// Any number of sessions over one connection to an agent. It reconnects, retries and renews by itself.
+// It and its sessions are used only on the loop's thread, and it must outlive them.
+class AsyncClient {
+ public:
+  AsyncClient(net::Loop& loop, ClientOptions options);
+  ~AsyncClient();
+
+  std::unique_ptr<AsyncSession> open(SessionOptions options = {});
+
+ private:
+  class Shell;
+  std::unique_ptr<Shell> shell_;
+};
+
+}  // namespace larch

@@ -1,0 +1,1 @@
+larch_library(state larch_wire)

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <chrono>
+#include <variant>
+#include <vector>
+
+#include "wire/session_messages.h"
+
+namespace larch::state {
+
+inline constexpr Duration kMaxTick = 250ms;
+
+// The leader's name for an agent's attachment. No two leaders use the same one.
+using LinkId = Id<struct LinkTag>;
+
+// An operator's order: the session is never renewed again.
+struct EndSession {
+  SessionId session;
+  LARCH_FIELDS(session)
+};
+// Has every replica keep a view for a digest of its contents, which the operator then asks for by `token`.
+struct MarkForVerify {
+  uint64_t token = 0;
+  LARCH_FIELDS(token)
+};
+// Copies one bounded part of the large merges in progress.
+struct MergeStep {
+  LARCH_FIELDS()
+};
+
+struct Input {
+  LinkId link;  // Where the answer goes.
+  std::variant<wire::Request, wire::Ping, wire::Open, wire::Cancel, EndSession, MarkForVerify, MergeStep>
+      what;
+  LARCH_FIELDS(link, what)
+};
+
+// The payload of a log entry. Cluster time moves on by `elapsed`, the leases and waits that are then due end,
+// and the inputs apply in order.
+struct Entry {
+  std::chrono::microseconds elapsed{};  // At most kMaxTick.
+  bool caches_clear = false;  // No agent can hold a cache lease. For the next leader, not the state.
+  std::vector<Input> inputs;
+  LARCH_FIELDS(elapsed, caches_clear, inputs)
+};
+
+}  // namespace larch::state

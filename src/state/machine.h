@@ -1,0 +1,87 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "state/entry.h"
+#include "state/store.h"
+#include "wire/message.h"
+
+namespace larch::state {
+
+struct Outgoing {
+  LinkId link;
+  wire::Message message;  // A Reply, Pong or Opened.
+};
+
+struct Counts {
+  uint64_t sessions = 0;
+  uint64_t locks = 0;
+  uint64_t waits = 0;
+  uint64_t views = 0;
+  uint64_t expiries = 0;  // Ever.
+  Duration oldest_lock{};
+};
+
+// What a batch of entries did.
+struct Outcome {
+  std::vector<Outgoing> outgoing;  // In the order decided.
+  std::vector<wire::Credentials> opened;
+  std::vector<SessionId> ended;
+  std::optional<Duration> next_timeout;  // Cluster time until the next lease or lock wait is due.
+  std::vector<Span> merging;             // Sources and destinations of the merges that need more MergeSteps.
+  Counts counts;
+};
+
+struct SessionInfo {
+  SessionId id;
+  wire::Owner owner;
+  Duration age{};
+  Duration lease_left{};
+  bool ending = false;
+  uint64_t locks = 0;
+};
+
+struct LockInfo {
+  Key name;
+  LockMode mode = LockMode::exclusive;
+  uint32_t count = 0;  // Zero for a waiter.
+  SessionId session;
+  wire::Owner owner;
+  Duration age{};
+};
+
+// Sessions, leases, locks and the tree, as a function of the log alone.
+class Machine {
+ public:
+  // Resumes from the store's bookmark.
+  explicit Machine(Store& store);
+  ~Machine();
+
+  // The applying thread's calls. Entries take effect one by one, and reach the store and readers together,
+  // at commit() or earlier between two entries. How they are grouped changes no answer.
+  void apply(Entry&& entry, const Bookmark& bookmark);
+  Outcome commit();
+  std::vector<wire::Credentials> open_sessions() const;
+  std::vector<SessionInfo> sessions() const;
+  std::vector<LockInfo> locks(const Key& root) const;  // Those that overlap `root`; all, if it is empty.
+  // Computes the digest, on any thread, of the tree, sessions and locks at that mark. Empty without the mark.
+  std::function<std::string()> take_digest_job(uint64_t token);
+  void check_invariants() const;
+
+  // Any thread's calls.
+  // Checks and answers one read, on the live tree or on one of this session's views.
+  Result read(SessionId session, const Read& read) const;
+  // Runs `scan` on the live tree, again if a large merge began or ended meanwhile.
+  void read_tree(const std::function<void(Reader&)>& scan) const;
+  // Reads what applying the entry will read, to bring it into memory.
+  void prefetch(const Entry& entry) const;
+
+ private:
+  class Parts;
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace larch::state

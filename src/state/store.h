@@ -1,0 +1,44 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/id.h"
+#include "tree/reader.h"
+
+namespace larch::state {
+
+// Where a store stands in the log. `consensus` is opaque here: what Raft needs to start from that index.
+struct Bookmark {
+  Index index;
+  std::string consensus;
+  LARCH_FIELDS(index, consensus)
+};
+
+// One atomic step: first the spans are emptied, then the nodes are set or, without a value, removed.
+struct Changes {
+  std::vector<Span> cleared;
+  absl::btree_map<std::string, std::optional<std::string>> nodes;
+  Bookmark bookmark;
+};
+
+// The tree and the state machine's own records, whose keys start with a zero byte and then a letter.
+// One thread writes while any number read. An I/O error stops the process.
+class Store : public Reader {
+ public:
+  // Visible when it returns, and durable some time later. A crash goes back to the end of some earlier write.
+  virtual void write(const Changes& changes) = 0;
+  virtual Bookmark bookmark() = 0;
+  // No crash goes back past this.
+  virtual Index durable_index() = 0;
+  // Starts making every write so far durable, without waiting.
+  virtual void start_flush() = 0;
+  // The store as it is now, for as long as the result is kept. Any thread may read it.
+  virtual std::shared_ptr<Reader> pin() = 0;
+};
+
+}  // namespace larch::state

@@ -1,0 +1,1 @@
+larch_library(tree larch_base)

@@ -1,0 +1,75 @@
+#pragma once
+
+#include <compare>
+#include <concepts>
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/fields.h"
+
+namespace larch {
+
+inline constexpr size_t kMaxNameLength = 31;
+inline constexpr size_t kMaxSubscripts = 31;
+inline constexpr size_t kMaxKeyBytes = 1019;  // As GT.M counts it: Key::bytes and one more zero.
+inline constexpr size_t kMaxValueBytes = 1 << 20;
+
+// A reference such as ^PAT(7,"name"), encoded so that byte order is collation order: the name and then each
+// subscript, each followed by a zero byte. So a node's subtree is every key that starts with its bytes.
+// Building one checks nothing; check() in tree/operations.h does.
+struct Key {
+  std::string bytes;
+  LARCH_FIELDS(bytes)
+
+  // Key::of("PAT", 7, "name"). Text in canonical number form is that number.
+  template <class... Subscripts>
+  static Key of(std::string_view name, const Subscripts&... subscripts) {
+    Key key;
+    key.bytes.append(name).push_back('\0');
+    (key.append(subscripts), ...);
+    return key;
+  }
+  template <class... Subscripts>
+  Key child(const Subscripts&... subscripts) const {
+    Key key = *this;
+    (key.append(subscripts), ...);
+    return key;
+  }
+  Key& append(std::string_view subscript);
+  Key& append(int64_t subscript);
+
+  bool empty() const { return bytes.empty(); }
+  std::string_view name() const;
+  size_t depth() const;  // The number of subscripts.
+  std::vector<std::string> subscripts() const;
+  std::string last_subscript() const;  // The name, if there are no subscripts.
+  Key parent() const;                  // Empty, if there are no subscripts.
+  bool contains(const Key& other) const { return other.bytes.starts_with(bytes); }
+
+  auto operator<=>(const Key&) const = default;
+};
+
+// The keys from `begin` up to, but not including, `end`. The bounds need not be well-formed keys.
+struct Span {
+  std::string begin;
+  std::string end;
+  LARCH_FIELDS(begin, end)
+
+  static Span node(const Key& key) { return {key.bytes, key.bytes + '\0'}; }
+  // The empty key's subtree is every global.
+  static Span subtree(const Key& key) {
+    if (key.empty()) return {"%", "\x7f"};
+    Span span{key.bytes, key.bytes};
+    span.end.back() = '\1';
+    return span;
+  }
+
+  bool empty() const { return begin >= end; }
+  bool contains(std::string_view key) const { return begin <= key && key < end; }
+  bool overlaps(const Span& other) const { return begin < other.end && other.begin < end; }
+  bool operator==(const Span&) const = default;
+};
+
+}  // namespace larch

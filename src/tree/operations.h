@@ -1,0 +1,167 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "base/id.h"
+#include "tree/key.h"
+#include "tree/nodes.h"
+#include "tree/status.h"
+
+// The primitives on the tree, and what they answer. Each comment names the fields of Result that are set.
+namespace larch {
+
+inline constexpr uint32_t kMaxPageNodes = 16384;
+inline constexpr size_t kPageBytes = 256 << 10;  // A page ends with the node that passes this.
+inline constexpr size_t kMaxAtomicSteps = 4096;  // Conditions and updates together.
+inline constexpr size_t kMaxAtomicBytes = 2 << 20;
+
+struct Result {
+  Status status = Status::ok;
+  std::optional<std::string> value;  // On failure, a message that names the cause.
+  uint64_t number = 0;
+  bool flag = false;
+  Key key;
+  Nodes nodes;
+  LARCH_FIELDS(status, value, number, flag, key, nodes)
+
+  static Result failure(Status status, std::string message) { return {status, std::move(message)}; }
+  bool ok() const { return status == Status::ok; }
+  bool operator==(const Result&) const = default;
+};
+
+// `value`, if the node has one.
+struct Get {
+  Key key;
+  LARCH_FIELDS(key)
+};
+// `number`: 0, 1, 10 or 11.
+struct Data {
+  Key key;
+  LARCH_FIELDS(key)
+};
+// `key`: the next sibling, or empty at the end. The last subscript may be "". A bare name steps through the
+// names of globals, and the empty key gives the first or last of them.
+struct Order {
+  Key key;
+  bool reverse = false;
+  LARCH_FIELDS(key, reverse)
+};
+// `key` and `value`: the next node with a value in the same global. The key is empty at the end.
+struct Query {
+  Key key;
+  bool reverse = false;
+  LARCH_FIELDS(key, reverse)
+};
+
+enum class Scope : uint8_t {
+  children,  // Each child, whether or not it has a value itself.
+  subtree,   // Each node with a value, the root included.
+};
+constexpr Scope last_value(Scope /*any*/) { return Scope::subtree; }
+
+// `nodes`, all of one instant; `flag` if more may follow, and then `key` is the next page's `after`.
+struct Page {
+  Key root;  // Empty for the whole database.
+  Scope scope = Scope::subtree;
+  Key after;  // Empty to start at the first node, or in reverse the last.
+  bool reverse = false;
+  bool values = true;
+  uint32_t limit = kMaxPageNodes;
+  ViewId view;  // None reads live data.
+  LARCH_FIELDS(root, scope, after, reverse, values, limit, view)
+};
+
+using Read = std::variant<Get, Data, Order, Query, Page>;
+
+struct Set {
+  Key key;
+  std::string value;
+  LARCH_FIELDS(key, value)
+};
+struct SetPiece {
+  Key key;
+  std::string value;
+  std::string delimiter;
+  int64_t first = 1;
+  int64_t last = 1;
+  LARCH_FIELDS(key, value, delimiter, first, last)
+};
+struct SetExtract {
+  Key key;
+  std::string value;
+  int64_t first = 1;
+  int64_t last = 1;
+  LARCH_FIELDS(key, value, first, last)
+};
+// `value`: the sum.
+struct Increment {
+  Key key;
+  std::string by = "1";
+  LARCH_FIELDS(key, by)
+};
+struct Kill {
+  Key key;
+  LARCH_FIELDS(key)
+};
+struct Zkill {
+  Key key;
+  LARCH_FIELDS(key)
+};
+
+using Update = std::variant<Set, SetPiece, SetExtract, Increment, Kill, Zkill>;
+
+struct Merge {
+  Key destination;
+  Key source;
+  LARCH_FIELDS(destination, source)
+};
+
+enum class Test : uint8_t {
+  equals,
+  has_value,
+  no_value,
+  exists,
+  absent
+};  // The last two: $DATA is not 0, is 0.
+constexpr Test last_value(Test /*any*/) { return Test::absent; }
+
+struct Condition {
+  Key key;
+  Test test = Test::equals;
+  std::string value;
+  LARCH_FIELDS(key, test, value)
+};
+
+// Applies every update, in order, if every condition holds, and else none.
+// `nodes`: the sum of each Increment, in order. With `condition_failed`, `number` is the condition's
+// position.
+struct Atomic {
+  std::vector<Condition> conditions;
+  std::vector<Update> updates;
+  LARCH_FIELDS(conditions, updates)
+};
+
+// Each throws Error, `invalid` or `limit`, if the request can't be carried out on any database.
+// They accept any bytes. Their messages hold no value or subscript.
+void check(const Read& read);
+void check(const Update& update);
+void check(const Merge& merge);
+void check(const Atomic& atomic);
+// Laxer than a node's key: a subscript may be empty, and the name may be a local_lock_name().
+void check_lock_name(const Key& name);
+// The name, for Key::of, of a lock that M writes without a caret. It names no global.
+std::string local_lock_name(std::string_view name);
+
+const Key& key_of(const Update& update);
+// The keys that an update may change. Accepts unchecked updates.
+Span span_of(const Update& update);
+
+// What any update but a Kill leaves in its node. Throws Error (`limit`) if that can't be stored.
+std::optional<std::string> updated_value(const Update& update, std::optional<std::string_view> old_value);
+// False where updated_value() ignores the old value, so that the caller need not read it.
+bool needs_old_value(const Update& update);
+
+}  // namespace larch

@@ -1,0 +1,1 @@
+larch_library(wire larch_tree dep_xxhash)

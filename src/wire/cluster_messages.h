@@ -1,0 +1,111 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "wire/session_messages.h"
+
+// Between agents, servers and operators' tools.
+namespace larch::wire {
+
+struct ServerAddress {
+  ServerId id;
+  std::string address;  // host:port
+  LARCH_FIELDS(id, address)
+  bool operator==(const ServerAddress&) const = default;
+};
+
+// A server sends this to each agent when it connects, and whenever it changes.
+struct Directory {
+  ServerId self;
+  Term term;
+  ServerId leader;  // None, if it knows of none.
+  std::vector<ServerAddress> servers;
+  LARCH_FIELDS(self, term, leader, servers)
+  bool operator==(const Directory&) const = default;
+};
+
+// An agent keeps a connection to every server, and sends its clients' traffic on one of them: the one that it
+// is attached through. A follower passes the attachment on to the leader. An attachment is one ordered stream
+// to one leader in one term, and its ranges end with it.
+struct Attach {
+  uint64_t epoch = 0;  // Rises with each Attach of this agent process.
+  LARCH_FIELDS(epoch)
+};
+struct Attached {
+  uint64_t epoch = 0;
+  LARCH_FIELDS(epoch)
+};
+// From a server: it refuses or ends the attachment. From an agent: it has stopped using its ranges.
+struct Detached {
+  uint64_t epoch = 0;
+  LARCH_FIELDS(epoch)
+};
+
+// Shows that the attachment is alive and, with `wants_lease`, renews the one lease on all its ranges.
+// A lapse loses no range: the stream is ordered, so every earlier Recall arrives before the next renewal.
+struct Heartbeat {
+  uint64_t tag = 0;
+  bool wants_lease = false;
+  LARCH_FIELDS(tag, wants_lease)
+};
+struct HeartbeatReply {
+  uint64_t tag = 0;
+  Duration lease{};  // From the sending of the Heartbeat, already shortened for drift. May be zero.
+  LARCH_FIELDS(tag, lease)
+};
+
+// The agent must stop answering from these ranges and then send Recalled, even if it knows none of them.
+struct Recall {
+  uint64_t tag = 0;  // Rising.
+  bool all = false;
+  std::vector<RangeId> ranges;
+  LARCH_FIELDS(tag, all, ranges)
+};
+struct Recalled {
+  uint64_t tag = 0;  // Covers the earlier ones too.
+  LARCH_FIELDS(tag)
+};
+// The agent has dropped these ranges of its own accord.
+struct Release {
+  std::vector<RangeId> ranges;
+  LARCH_FIELDS(ranges)
+};
+
+// The first message on a connection that one server opens to another for Raft.
+struct PeerHello {
+  ServerId from;
+  LARCH_FIELDS(from)
+};
+struct RaftFrame {
+  std::string message;  // An encoded consensus message.
+  LARCH_FIELDS(message)
+};
+// One message of an attachment, on a follower's relay connection to the leader.
+struct Relayed {
+  uint64_t channel = 0;
+  std::string message;  // An encoded Message. Empty: the agent's connection has closed.
+  LARCH_FIELDS(channel, message)
+};
+
+// A call by an operator's tool, or by a server that copies files. docs/wire-format.md lists the verbs.
+struct AdminCall {
+  uint64_t tag = 0;
+  std::string verb;
+  std::string arguments;  // A JSON object.
+  LARCH_FIELDS(tag, verb, arguments)
+};
+struct AdminReply {
+  uint64_t tag = 0;
+  Status status = Status::ok;  // `retry`: ask the leader, or ask again later.
+  std::string body;            // JSON, a file's bytes, or on failure a message.
+  LARCH_FIELDS(tag, status, body)
+};
+
+// Says why the sender is about to close the connection.
+struct Goodbye {
+  std::string reason;
+  LARCH_FIELDS(reason)
+};
+
+}  // namespace larch::wire

@@ -1,0 +1,46 @@
+#include "wire/commands.h"
+
+#include <fmt/core.h>
+
+#include "base/overloaded.h"
+
+namespace larch {
+namespace {
+
+void check_names(const std::vector<Key>& names) {
+  if (names.empty()) throw Error(Status::invalid, "a lock call needs at least one name");
+  if (names.size() > kMaxLockNames) {
+    throw Error(Status::limit, fmt::format("a lock call takes at most {} names", kMaxLockNames));
+  }
+  for (const Key& name : names) check_lock_name(name);
+}
+
+}  // namespace
+
+void check(const Command& command) {
+  std::visit(
+      Overloaded{[](const Update& update) { check(update); }, [](const Merge& merge) { check(merge); },
+                 [](const Atomic& atomic) { check(atomic); },
+                 [](const Lock& lock) {
+                   check_names(lock.names);
+                   if (lock.timeout && *lock.timeout < 0ms) {
+                     throw Error(Status::invalid, "a lock's timeout can't be negative");
+                   }
+                 },
+                 [](const Unlock& unlock) { check_names(unlock.names); }, [](const auto& /*plain*/) {}},
+      command);
+}
+
+std::vector<Span> spans_written(const Command& command) {
+  std::vector<Span> spans;
+  if (const auto* update = std::get_if<Update>(&command)) {
+    spans.push_back(span_of(*update));
+  } else if (const auto* merge = std::get_if<Merge>(&command)) {
+    spans.push_back(Span::subtree(merge->destination));
+  } else if (const auto* atomic = std::get_if<Atomic>(&command)) {
+    for (const Update& step : atomic->updates) spans.push_back(span_of(step));
+  }
+  return spans;
+}
+
+}  // namespace larch

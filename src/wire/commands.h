@@ -1,0 +1,58 @@
+#pragma once
+
+#include <chrono>
+#include <optional>
+#include <variant>
+#include <vector>
+
+#include "base/time.h"
+#include "tree/operations.h"
+
+// What a session sends through the log. Each comment names the fields of Result that are set.
+namespace larch {
+
+inline constexpr Duration kSessionLease = 10s;
+inline constexpr size_t kMaxLockNames = 1024;  // In one request.
+
+enum class LockMode : uint8_t { exclusive, shared };
+constexpr LockMode last_value(LockMode /*any*/) { return LockMode::shared; }
+
+// Adds one to the count of every name, or of none. A name listed twice counts twice.
+// `number`: the fencing number. `flag`: the last holder of a conflicting lock ended by expiry.
+struct Lock {
+  std::vector<Key> names;
+  LockMode mode = LockMode::exclusive;
+  std::optional<std::chrono::milliseconds> timeout;  // None waits for ever, and zero not at all.
+  LARCH_FIELDS(names, mode, timeout)
+};
+// Takes one from the count of every name. A name that isn't held is passed over.
+struct Unlock {
+  std::vector<Key> names;
+  LockMode mode = LockMode::exclusive;
+  LARCH_FIELDS(names, mode)
+};
+struct UnlockAll {
+  LARCH_FIELDS()
+};
+// Has every replica keep the database as it is now. `number`: the ViewId, for Page.
+struct OpenView {
+  LARCH_FIELDS()
+};
+struct CloseView {
+  ViewId view;
+  LARCH_FIELDS(view)
+};
+struct CloseSession {
+  LARCH_FIELDS()
+};
+
+using Command =
+    std::variant<Update, Merge, Atomic, Lock, Unlock, UnlockAll, OpenView, CloseView, CloseSession>;
+
+// Throws Error, `invalid` or `limit`, if the command can't be carried out on any database.
+void check(const Command& command);
+
+// The keys that a command may change. Accepts unchecked commands.
+std::vector<Span> spans_written(const Command& command);
+
+}  // namespace larch

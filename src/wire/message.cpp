@@ -1,0 +1,42 @@
+#include "wire/message.h"
+
+#include <fmt/core.h>
+#include <xxhash.h>
+
+#include <bit>
+#include <cstring>
+
+#include "base/codec.h"
+
+namespace larch::wire {
+
+static_assert(std::endian::native == std::endian::little);
+
+uint64_t checksum_of(const Nodes& nodes) { return XXH3_64bits(nodes.packed.data(), nodes.packed.size()); }
+
+std::string encode(const Message& message) { return codec::encode(message); }
+
+Message decode(std::string_view bytes) { return codec::decode<Message>(bytes); }
+
+void append_frame(std::string& out, const Message& message) {
+  const size_t start = out.size();
+  out.append(sizeof(uint32_t), '\0');
+  codec::Encoder(out).put(message);
+  const auto length = static_cast<uint32_t>(out.size() - start - sizeof(uint32_t));
+  std::memcpy(&out[start], &length, sizeof length);
+}
+
+std::optional<Message> take_frame(std::string_view& in, size_t max_bytes) {
+  uint32_t length = 0;
+  if (in.size() < sizeof length) return std::nullopt;
+  std::memcpy(&length, in.data(), sizeof length);
+  if (length > max_bytes) {
+    throw codec::Malformed(fmt::format("a frame of {} bytes is over the limit of {}", length, max_bytes));
+  }
+  if (in.size() - sizeof length < length) return std::nullopt;
+  const std::string_view body = in.substr(sizeof length, length);
+  in.remove_prefix(sizeof length + length);
+  return decode(body);
+}
+
+}  // namespace larch::wire

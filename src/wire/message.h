@@ -1,0 +1,33 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+#include <variant>
+
+#include "wire/cluster_messages.h"
+#include "wire/session_messages.h"
+
+namespace larch::wire {
+
+// Each side of a connection starts with these bytes. The last is the format's version.
+inline constexpr std::string_view kPreamble{"LARCH\r\n\x01", 8};
+inline constexpr size_t kMaxFrameBytes = 16 << 20;
+// What a client may send in one frame, so that a relayed or logged copy always fits in one too.
+inline constexpr size_t kMaxClientFrameBytes = 3 << 20;
+
+// A message's position here is its type on the wire, so new ones go last.
+using Message = std::variant<Goodbye, Open, Opened, Request, Reply, Cancel, Reads, Answers, Ping, Pong,
+                             Resend, Directory, Attach, Attached, Detached, Heartbeat, HeartbeatReply, Recall,
+                             Recalled, Release, PeerHello, RaftFrame, Relayed, AdminCall, AdminReply>;
+
+std::string encode(const Message& message);
+// Throws codec::Malformed.
+Message decode(std::string_view bytes);
+
+// A frame is a little-endian u32 length and an encoded message.
+void append_frame(std::string& out, const Message& message);
+// Removes the first frame from `in`, if all of it is there. Throws codec::Malformed.
+std::optional<Message> take_frame(std::string_view& in, size_t max_bytes = kMaxFrameBytes);
+
+}  // namespace larch::wire

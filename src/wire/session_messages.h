@@ -1,0 +1,141 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "wire/commands.h"
+
+// Between a client and the leader, with the agent as relay. The agent writes its own name for the client's
+// connection into `route`, and the answer echoes it; clients leave it zero.
+//
+// A session has in flight either one Reads or a run of Requests, never both, and nothing behind a Lock.
+// That alone keeps its order, so neither agent nor server has to.
+namespace larch::wire {
+
+inline constexpr size_t kRequestWindow = 64;  // Unanswered Requests of one session.
+inline constexpr size_t kMaxReadsInMessage = 256;
+inline constexpr size_t kMaxSessionsInPing = 16384;
+
+using Route = Id<struct RouteTag>;
+using RangeId = Id<struct RangeTag>;
+
+struct Credentials {
+  SessionId id;
+  uint64_t secret = 0;
+  LARCH_FIELDS(id, secret)
+};
+
+// For operators only. Each text is at most kMaxOwnerText bytes.
+inline constexpr size_t kMaxOwnerText = 255;
+struct Owner {
+  std::string machine;
+  uint32_t process = 0;
+  std::string user;
+  std::string program;
+  LARCH_FIELDS(machine, process, user, program)
+};
+
+// The client draws the nonce and the secret at random. A repeat gets the same session, and renews it.
+struct Open {
+  Route route;
+  uint64_t nonce = 0;
+  uint64_t secret = 0;
+  Owner owner;
+  LARCH_FIELDS(route, nonce, secret, owner)
+};
+struct Opened {
+  Route route;
+  uint64_t nonce = 0;
+  Status status = Status::ok;
+  SessionId session;
+  LARCH_FIELDS(route, nonce, status, session)
+};
+
+// Gets exactly one Reply, unless the way to the leader breaks. After `retry` its number is still unused,
+// or its lock is still waiting for a later copy of it.
+struct Request {
+  Route route;
+  Credentials session;
+  RequestNumber number;     // From 1, without gaps.
+  RequestNumber confirmed;  // The client has every reply up to this one.
+  Command command;
+  LARCH_FIELDS(route, session, number, confirmed, command)
+};
+struct Reply {
+  Route route;
+  SessionId session;
+  RequestNumber number;
+  bool repeat = false;  // The stored reply of a request that applied earlier.
+  Result result;
+  LARCH_FIELDS(route, session, number, repeat, result)
+};
+// Ends the wait of that Lock, if it is waiting. It has no answer but the Lock's own Reply.
+struct Cancel {
+  Credentials session;
+  RequestNumber number;
+  LARCH_FIELDS(session, number)
+};
+
+// An agent's wish to cache the keys around a miss.
+struct FillRequest {
+  Span bounds;           // The range must lie within these, and they within one global.
+  std::string position;  // The first key that the agent lacked; in reverse, the keys it lacked end here.
+  bool reverse = false;
+  uint32_t budget = 0;    // Bytes of nodes. The server reads on from `position`, then back with what is left.
+  uint64_t checksum = 0;  // If not zero, checksum_of() the nodes that the agent once held for `bounds`.
+  LARCH_FIELDS(bounds, position, reverse, budget, checksum)
+};
+// Every node in `span`. It stays true until a Recall names it, but for the agent's own Requests.
+struct Fill {
+  RangeId id;  // Rising within an attachment.
+  Span span;
+  bool unchanged = false;  // `span` is the request's bounds and its checksum matched, so `nodes` is left out.
+  Nodes nodes;
+  LARCH_FIELDS(id, span, unchanged, nodes)
+};
+uint64_t checksum_of(const Nodes& nodes);
+
+struct Reads {
+  Route route;
+  Credentials session;
+  uint64_t tag = 0;  // Echoed.
+  bool allow_cached = false;
+  std::vector<Read> reads;
+  std::optional<FillRequest> fill;  // From agents only.
+  LARCH_FIELDS(route, session, tag, allow_cached, reads, fill)
+};
+// Answers the first of the reads, in order, and at least one if `status` is ok. The client sends the rest
+// again.
+struct Answers {
+  Route route;
+  SessionId session;
+  uint64_t tag = 0;
+  Status status = Status::ok;  // Or `retry`, or `expired` for any session that is not open.
+  bool cached = false;
+  std::vector<Result> results;
+  std::optional<Fill> fill;  // To agents only.
+  LARCH_FIELDS(route, session, tag, status, cached, results, fill)
+};
+
+// Permits one renewal of each session. The Pong says that it has been committed.
+struct Ping {
+  Route route;
+  uint64_t tag = 0;
+  std::vector<Credentials> sessions;
+  LARCH_FIELDS(route, tag, sessions)
+};
+struct Pong {
+  Route route;
+  uint64_t tag = 0;
+  std::vector<SessionId> ending;  // Not renewed, by an operator's order. They live until their leases end.
+  std::vector<SessionId> ended;
+  LARCH_FIELDS(route, tag, ending, ended)
+};
+
+// From agent to client: the way to the leader is new, so whatever is unanswered has been lost.
+struct Resend {
+  LARCH_FIELDS()
+};
+
+}  // namespace larch::wire

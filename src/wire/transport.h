@@ -1,0 +1,44 @@
+#pragma once
+
+#include <string>
+
+#include "base/time.h"
+#include "wire/message.h"
+
+// How the logic of server, agent and client meets a network, real or simulated. All calls are on one thread,
+// and a Transport never calls its Endpoint from inside a call by that Endpoint.
+namespace larch::wire {
+
+using ConnectionId = Id<struct ConnectionTag>;  // Never reused.
+
+// From the certificate, or `local` over a Unix socket.
+enum class Role { server, agent, admin, local };
+
+// A connection delivers each message once and in order, or closes.
+class Transport {
+ public:
+  virtual ~Transport() = default;
+  // `address` is host:port, or a socket's path. on_open or on_close follows within a bounded time.
+  virtual ConnectionId dial(const std::string& address) = 0;
+  // Queues the message; all that is queued leaves together after the next poll. Ignored unless open.
+  // A connection whose queue passes its limit is closed.
+  virtual void send(ConnectionId connection, const Message& message) = 0;
+  // Bytes queued and not yet taken by the network.
+  virtual size_t backlog(ConnectionId connection) const = 0;
+  // Sends what it can without waiting. No event for this connection follows, not even on_close.
+  virtual void close(ConnectionId connection) = 0;
+};
+
+// `now` is always read after the event happened.
+class Endpoint {
+ public:
+  virtual ~Endpoint() = default;
+  // For dialled and accepted connections alike.
+  virtual void on_open(Instant now, ConnectionId connection, Role peer) = 0;
+  virtual void on_message(Instant now, ConnectionId connection, Message&& message) = 0;
+  virtual void on_close(Instant now, ConnectionId connection, const std::string& reason) = 0;
+  // Called after each burst of events, and no later than the time that it last returned.
+  virtual Instant poll(Instant now) = 0;
+};
+
+}  // namespace larch::wire
