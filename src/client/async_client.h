@@ -17,6 +17,9 @@ class Loop;
 // session's calls. It may make further calls.
 using Callback = std::function<void(Result)>;
 
+inline constexpr size_t kMaxQueuedCalls = 1
+                                          << 20;  // Of one session. A further call fails at once as `limit`.
+
 enum class SessionState {
   opening,
   live,

@@ -1,0 +1,157 @@
+#pragma once
+
+#include <chrono>
+#include <memory>
+#include <optional>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "client/async_client.h"
+
+// The blocking client. Any thread may make any call, except that a callback must not make one that blocks.
+// A call that fails throws larch::Error, unless it returns a Result.
+namespace larch {
+
+class Connection;
+class SessionLink;
+
+using Call = std::variant<Read, Command>;
+using Timeout = std::optional<std::chrono::milliseconds>;  // None waits for ever, and zero not at all.
+
+struct Grant {
+  uint64_t fence = 0;         // Rises with each grant.
+  bool after_expiry = false;  // The last holder's session expired, so its work may be half done.
+};
+
+struct Node {
+  Key key;
+  std::string value;
+};
+
+// A subtree or a node's children as they were at one instant. For one thread at a time.
+//   for (const NodeView& node : session.walk({.root = Key::of("PAT", 7)})) ...
+class Walk {
+ public:
+  Walk(Walk&&) noexcept;
+  Walk& operator=(Walk&&) noexcept;
+  ~Walk();
+
+  // The next node, which lasts until the next call, or null at the end.
+  const NodeView* next();
+  // Instead of next(): the next page, which is not empty, or none at the end.
+  std::optional<Nodes> next_page();
+  // Instead of next(): as AsyncWalk::next, with the callback on the client's thread.
+  void submit_next_page(Callback done);
+
+  class Iterator {
+   public:
+    explicit Iterator(Walk& walk) : walk_(&walk), node_(walk.next()) {}
+    const NodeView& operator*() const { return *node_; }
+    void operator++() { node_ = walk_->next(); }
+    bool operator==(std::default_sentinel_t /*end*/) const { return node_ == nullptr; }
+
+   private:
+    Walk* walk_;
+    const NodeView* node_;
+  };
+  Iterator begin() { return Iterator(*this); }
+  static std::default_sentinel_t end() { return {}; }
+
+ private:
+  friend class Session;
+  struct State;
+  explicit Walk(std::unique_ptr<State> state);
+  std::unique_ptr<State> state_;
+};
+
+class ScopedLock;
+
+// An ordered, exactly-once session. Copies share it. It closes, without waiting, when the last copy and the
+// last of its walks and scoped locks are gone.
+class Session {
+ public:
+  std::optional<std::string> get(Key key);
+  int data(Key key);                                        // 0, 1, 10 or 11.
+  std::optional<Key> order(Key key, bool reverse = false);  // The next sibling. The last subscript may be "".
+  std::optional<Node> query(Key key, bool reverse = false);
+  Walk walk(Page pages);
+
+  void set(Key key, std::string value);
+  void kill(Key key);
+  void zkill(Key key);
+  void merge(Key destination, Key source);
+  std::string increment(Key key, std::string by = "1");
+  // The sum of each Increment, or none if a condition failed.
+  std::optional<std::vector<std::string>> atomic(Atomic group);
+
+  // None if the time ran out.
+  std::optional<Grant> lock(std::vector<Key> names, Timeout timeout = {},
+                            LockMode mode = LockMode::exclusive);
+  void unlock(std::vector<Key> names, LockMode mode = LockMode::exclusive);
+  void unlock_all();
+  // Throws `lock_timeout` if the time runs out.
+  ScopedLock scoped_lock(std::vector<Key> names, Timeout timeout = {}, LockMode mode = LockMode::exclusive);
+  // Ends the earliest unanswered lock call, such as another thread's, unless its outcome is decided.
+  void cancel_lock();
+
+  // Any primitive, such as SetPiece or Page.
+  Result read(Read read);
+  Result execute(Command command);
+  // Sends the calls together and returns their results in order.
+  std::vector<Result> pipeline(std::vector<Call> calls);
+  // Returns at once. The callback runs on the client's thread, in the order of the session's calls, and runs
+  // even if the session is closed or let go meanwhile. At most kMaxQueuedCalls may be unanswered.
+  void submit(Call call, Callback done);
+
+  // Waits for the earlier calls and frees every lock. Later calls fail as `expired`.
+  void close();
+  // Stops renewing, so that the locks end with the lease. Unanswered calls end as `outcome_unknown`.
+  void abandon();
+  SessionId id() const;  // None while opening.
+  SessionState state() const;
+
+ private:
+  friend class Client;
+  explicit Session(std::shared_ptr<SessionLink> link) : link_(std::move(link)) {}
+  std::shared_ptr<SessionLink> link_;
+};
+
+// Unlocks when it goes out of scope.
+class ScopedLock {
+ public:
+  ScopedLock(ScopedLock&& other) noexcept;
+  ScopedLock& operator=(ScopedLock&&) = delete;
+  ~ScopedLock();
+
+  const Grant& grant() const { return grant_; }
+  void unlock();  // Unlike the destructor, this reports a failure, such as `expired`.
+
+ private:
+  friend class Session;
+  ScopedLock(Session session, Unlock unlock, Grant grant);
+  Session session_;
+  std::optional<Unlock> unlock_;
+  Grant grant_;
+};
+
+// One connection to an agent and one thread, for any number of sessions. Copies share them, and they last as
+// long as any session. Their end waits up to a second for closing sessions. A forked child needs its own.
+class Client {
+ public:
+  // Without `options.agents`, the comma-separated socket paths of the environment variable LARCH_AGENT.
+  explicit Client(ClientOptions options = {});
+
+  // Waits until the session is open. Throws `unavailable` if `options.give_up_after` passes first.
+  Session open(SessionOptions options = {});
+  // Returns at once; the session's calls wait for it to open.
+  Session start_session(SessionOptions options = {});
+
+ private:
+  std::shared_ptr<Connection> connection_;
+};
+
+// Returns the result if it is ok, and else throws it as an Error.
+Result or_throw(Result result);
+
+}  // namespace larch

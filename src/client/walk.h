@@ -1,0 +1,30 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "client/async_client.h"
+
+namespace larch {
+
+// Reads a subtree or a node's children as they were at one instant, page by page, reading ahead.
+// Most walks fit in one page of live data. A longer one opens a view and starts again on that.
+// It is used on the client's loop, and the session must outlive it.
+class AsyncWalk {
+ public:
+  // `pages.limit` is the size of each page, and `pages.after` where to start. `pages.view` is ignored.
+  AsyncWalk(AsyncSession& session, Page pages);
+  ~AsyncWalk();  // Closes the view. No callback follows.
+  AsyncWalk(const AsyncWalk&) = delete;
+  AsyncWalk& operator=(const AsyncWalk&) = delete;
+
+  // One call at a time. The result has the next `nodes`, and `flag` if more may follow; a failure, such as
+  // `view_lost`, is final. If the page has been read ahead, `done` runs inside this call.
+  void next(Callback done);
+
+ private:
+  class State;
+  std::shared_ptr<State> state_;
+};
+
+}  // namespace larch
