@@ -1,0 +1,57 @@
+#pragma once
+
+#include <memory>
+#include <stdexcept>
+#include <string>
+#include <vector>
+
+#include "config/config.h"
+
+namespace larch::admin {
+
+// A server could not be reached, or didn't answer in time. The call may have taken effect.
+struct Unreachable : std::runtime_error {
+  using std::runtime_error::runtime_error;
+};
+
+struct Answer {
+  wire::ServerAddress server;
+  bool reached = false;
+  Status status = Status::retry;
+  std::string body;  // If not reached, why.
+};
+
+// Makes admin calls and waits for their answers, keeping its connections between calls. For one thread at a
+// time. Arguments are JSON objects. Members that the list lacks are learnt from the servers' `status`.
+class Client {
+ public:
+  Client(std::vector<wire::ServerAddress> servers, const net::TlsFiles& files);
+  // With the admin certificate.
+  explicit Client(const config::Config& config);
+  ~Client();
+
+  // Both repeat the call through `retry` and broken connections for as long as `patience`, and return the
+  // body. They throw Unreachable, or Error with the server's refusal.
+  std::string call(ServerId server, const std::string& verb, const std::string& arguments = "{}",
+                   Duration patience = 10s);
+  std::string call_leader(const std::string& verb, const std::string& arguments = "{}",
+                          Duration patience = 10s);
+
+  // One try of one server, or of all at once.
+  Answer ask(ServerId server, const std::string& verb, const std::string& arguments = "{}",
+             Duration timeout = 2s);
+  std::vector<Answer> ask_all(const std::string& verb, const std::string& arguments = "{}",
+                              Duration timeout = 2s);
+
+  // Throws Unreachable if no server says that it leads.
+  ServerId find_leader(Duration patience = 10s);
+  // After find_leader, exactly the members that the leader names.
+  const std::vector<wire::ServerAddress>& servers() const;
+
+ private:
+  class Caller;
+  std::vector<wire::ServerAddress> servers_;
+  std::unique_ptr<Caller> caller_;
+};
+
+}  // namespace larch::admin

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <CLI/CLI.hpp>
+#include <memory>
+#include <string>
+
+#include "config/config.h"
+
+namespace larch::cli {
+
+// How an operator's command finds its cluster.
+class ClusterOptions {
+ public:
+  static std::shared_ptr<ClusterOptions> add_to(CLI::App& command) {
+    auto options = std::make_shared<ClusterOptions>();
+    command.add_option("--config", options->file_, "The cluster's configuration file")
+        ->type_name("FILE")
+        ->envname("LARCH_CONFIG")
+        ->capture_default_str();
+    command
+        .add_option("--dir", options->dir_, "The folder of a cluster from `larch up`, in place of --config")
+        ->type_name("DIR");
+    return options;
+  }
+
+  config::Config load() const { return config::load(dir_.empty() ? file_ : dir_ + "/larch.toml"); }
+
+ private:
+  std::string file_ = "/etc/larch/larch.toml";
+  std::string dir_;
+};
+
+}  // namespace larch::cli

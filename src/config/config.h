@@ -1,0 +1,66 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "net/tls.h"
+#include "wire/cluster_messages.h"
+
+// The cluster's one configuration file; docs/configuration.md describes it. Paths here are absolute.
+namespace larch::config {
+
+struct Server {
+  ServerId id;
+  std::string address;  // host:port, as others dial it.
+  std::string listen;   // What the server binds: `address`, unless the file says otherwise.
+  std::filesystem::path data;
+  std::string metrics;  // host:port, or empty for none.
+};
+
+struct Agent {
+  std::filesystem::path socket = "/run/larch/agent.sock";
+  unsigned socket_mode = 0660;
+  uint64_t cache_bytes = uint64_t{256} << 20;  // Zero turns the cache off.
+  std::optional<uint16_t> gnp_port;            // On loopback.
+  std::optional<uint16_t> omi_port;
+  std::string metrics;
+};
+
+struct Config {
+  std::filesystem::path certificates;
+  std::filesystem::path witness;              // A folder; see prepare_witness_folder.
+  uint64_t memory_bytes = uint64_t{1} << 30;  // For each server's caches and write buffers together.
+  std::vector<Server> servers;
+  Agent agent;
+
+  // Throws std::runtime_error if there is none.
+  const Server& server(ServerId id) const;
+  std::vector<wire::ServerAddress> addresses() const;
+
+  net::TlsFiles server_tls(ServerId id) const;
+  net::TlsFiles agent_tls() const;
+  net::TlsFiles admin_tls() const;
+};
+
+// Throws std::runtime_error with "FILE:LINE: cause". Relative paths start at the file's folder.
+Config load(const std::filesystem::path& file);
+Config parse(std::string_view text, const std::filesystem::path& file);
+std::string to_toml(const Config& config);
+
+// "512MiB", "4GiB", "0". Throws std::invalid_argument.
+uint64_t parse_size(std::string_view text);
+
+// The name in a server's certificate.
+std::string certificate_name(ServerId id);
+
+// A folder that lasts until the machine restarts, and depends on nothing but the user.
+std::filesystem::path default_witness_folder();
+// Makes the folder, and throws unless only this user can write to it. Clusters may share it, so a witness's
+// file name must say which cluster and server it belongs to.
+void prepare_witness_folder(const std::filesystem::path& folder);
+
+}  // namespace larch::config

@@ -1,0 +1,69 @@
+#pragma once
+
+#include <functional>
+#include <initializer_list>
+#include <memory>
+
+#include "base/time.h"
+
+namespace asio {
+class io_context;
+}
+
+namespace larch::net {
+
+struct LoopOptions {
+  // After a turn that moved messages, look for more this long before sleeping. It saves the wake-up when the
+  // next message is near. Ignored on a machine with few cores, where it would delay the sender.
+  Duration spin{};
+};
+
+// One thread's event loop. A turn handles the events that are ready, then polls every Poller, then has each
+// send what was queued. Only post, wake and stop may be called from other threads.
+class Loop {
+ public:
+  // Takes part in every turn.
+  class Poller {
+   public:
+    virtual ~Poller() = default;
+    // Returns the latest time for the next turn.
+    virtual Instant poll(Instant now) = 0;
+    // Called once every Poller has been polled.
+    virtual void flush() {}
+  };
+
+  explicit Loop(LoopOptions options = {});
+  ~Loop();
+
+  // Until stop(), which may come first. It may be run again. An exception from a handler passes through.
+  void run();
+  // The turn is finished first, so what was queued is sent.
+  void stop();
+
+  // Runs the task on the loop's thread, in order of posting. Every Poller is polled afterwards.
+  void post(std::function<void()> task);
+  // Makes sure of another poll. Needed after handing work to an Endpoint from another thread or from another
+  // Endpoint's poll. Cheap when a poll is already due.
+  void wake();
+
+  // For housekeeping. Logic keeps its own deadlines and returns them from poll.
+  void after(Duration delay, std::function<void()> task);
+  void every(Duration period, std::function<void()> task);
+  void on_signals(std::initializer_list<int> signals, std::function<void()> task);
+
+  // Not during a poll or flush. A Network adds and removes itself.
+  void add(Poller& poller);
+  void remove(Poller& poller);
+
+  // Starts the spin of LoopOptions anew. A Network calls it for its own traffic.
+  void note_activity();
+
+  // For other protocols' sockets. Include <asio.hpp> to use it. Their handlers are events like any other.
+  asio::io_context& context();
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace larch::net

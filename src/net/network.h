@@ -1,0 +1,77 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "net/descriptor.h"
+#include "net/loop.h"
+#include "net/tls.h"
+#include "wire/transport.h"
+
+namespace larch::net {
+
+struct NetworkOptions {
+  std::shared_ptr<Tls> tls;          // None for a client, which has only Unix sockets.
+  Duration connect_timeout = 1s;     // Name lookup apart.
+  Duration handshake_timeout = 10s;  // From the dial or accept until on_open.
+  // A TCP connection closes when its data or its keepalive probes go unacknowledged for this long.
+  Duration dead_peer_timeout = 10s;
+  size_t max_backlog = 256 << 20;       // Bytes queued on one connection.
+  size_t max_local_backlog = 16 << 20;  // The same, for one accepted on a Unix socket.
+};
+
+struct UnixListener {
+  std::string path;
+  unsigned mode = 0660;
+  int descriptor = -1;  // If set, each client gets a copy with the preamble. The caller keeps it open.
+};
+
+struct Peer {
+  wire::Role role = wire::Role::local;
+  std::string name;      // From the certificate, such as server-2.
+  std::string address;   // For logs.
+  uint32_t process = 0;  // This and `user` are the kernel's word, for Unix sockets only.
+  uint32_t user = 0;
+};
+
+// Real sockets for one Endpoint: TCP with mutual TLS, and Unix sockets. A dialled TCP peer must be a server.
+// Several may share a Loop, which must outlive them. Use it on the Loop's thread, or while the Loop is not
+// running.
+//
+//   Loop loop;
+//   Network network(loop, {.tls = tls});
+//   Core core(network);
+//   network.serve(core);
+//   loop.run();
+class Network final : public wire::Transport {
+ public:
+  explicit Network(Loop& loop, NetworkOptions options = {});
+  ~Network() override;
+
+  // Call once, before the Loop's next turn. The Endpoint is polled in every turn from then on.
+  void serve(wire::Endpoint& endpoint);
+
+  // Both throw std::runtime_error. Returns the port, which the system picks if the address has port 0.
+  uint16_t listen_tcp(const std::string& address);
+  // Makes the folder, and replaces the socket of a dead process but not that of a live one.
+  void listen_unix(const UnixListener& listener);
+
+  wire::ConnectionId dial(const std::string& address) override;
+  void send(wire::ConnectionId connection, const wire::Message& message) override;
+  size_t backlog(wire::ConnectionId connection) const override;
+  void close(wire::ConnectionId connection) override;
+
+  // Null unless the connection is open.
+  const Peer* peer(wire::ConnectionId connection) const;
+  // What came with the preamble of a dialled Unix socket, if anything. There from on_open.
+  Descriptor take_descriptor(wire::ConnectionId connection);
+  // Stops or resumes reading, so that a peer that sends too much stalls only itself. Messages already read
+  // still arrive.
+  void pause_reading(wire::ConnectionId connection, bool paused);
+
+ private:
+  class Hub;
+  std::shared_ptr<Hub> hub_;
+};
+
+}  // namespace larch::net
