@@ -1,0 +1,1 @@
+larch_library(consensus larch_base)

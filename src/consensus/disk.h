@@ -1,0 +1,148 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/id.h"
+
+// What Raft keeps on disk, and what it asks of the disk.
+namespace larch::consensus {
+
+struct Member {
+  ServerId id;
+  std::string address;  // host:port
+  bool voter = true;    // Else a learner.
+  LARCH_FIELDS(id, address, voter)
+  bool operator==(const Member&) const = default;
+};
+
+struct Membership {
+  std::vector<Member> members;
+  LARCH_FIELDS(members)
+  bool operator==(const Membership&) const = default;
+
+  const Member* find(ServerId id) const;
+  bool is_voter(ServerId id) const;
+  size_t voters() const;
+  // A majority of the voters, and never fewer than two.
+  size_t quorum() const;
+};
+
+// Immutable bytes, shared by the log, the disk thread, messages and the state machine. Encodes as a string.
+class Payload {
+ public:
+  Payload() = default;
+  explicit Payload(std::string bytes) : bytes_(std::make_shared<const std::string>(std::move(bytes))) {}
+
+  std::string_view view() const { return bytes_ ? std::string_view(*bytes_) : std::string_view(); }
+  size_t size() const { return view().size(); }
+  bool empty() const { return view().empty(); }
+  bool operator==(const Payload& other) const { return view() == other.view(); }
+
+  auto fields() const { return std::tuple(view()); }
+  // Only for the decoder, which gets a fresh string to fill.
+  auto fields() {
+    auto fresh = std::make_shared<std::string>();
+    bytes_ = fresh;
+    return std::tie(*fresh);
+  }
+
+ private:
+  std::shared_ptr<const std::string> bytes_;
+};
+
+// Names one entry, and so the whole log up to it.
+struct EntryId {
+  Index index;
+  Term term;
+  LARCH_FIELDS(index, term)
+  bool operator==(const EntryId&) const = default;
+};
+
+struct Entry {
+  Index index;
+  Term term;
+  Payload payload;  // Empty in Raft's own entries, which only move the state machine's bookmark.
+  std::optional<Membership> membership;
+  LARCH_FIELDS(index, term, payload, membership)
+  bool operator==(const Entry&) const = default;
+
+  EntryId id() const { return {index, term}; }
+};
+
+struct HardState {
+  Term term;
+  ServerId vote;
+  bool known_bad = false;  // This disk lost data and has not caught up since.
+  LARCH_FIELDS(term, vote, known_bad)
+  bool operator==(const HardState&) const = default;
+};
+
+// What Raft needs to carry on from a store. All zero for an empty store.
+struct SnapshotPosition {
+  Index index;
+  Term term;
+  Membership membership;
+  LARCH_FIELDS(index, term, membership)
+  bool operator==(const SnapshotPosition&) const = default;
+};
+
+// The promises that a verified server has made. It is kept outside the data folder, is never synced, and
+// must not outlive the machine's boot.
+struct Witness {
+  Term term;
+  ServerId vote;
+  EntryId last;
+  LARCH_FIELDS(term, vote, last)
+  bool operator==(const Witness&) const = default;
+};
+
+// The disk takes batches in order, and the steps of each in the order of these fields. Several batches may
+// share one sync. A crash may keep any prefix of the steps, but never a later step without an earlier one.
+struct WriteBatch {
+  uint64_t sequence = 0;  // Rises by one. Raft::on_written takes it once every step is done and synced.
+  std::optional<HardState> hard_state;
+  // Drop the whole log. The next entry follows this one.
+  std::optional<EntryId> restart_after;
+  // Consecutive. If the log already has the first one's index, it is cut off from there first.
+  std::vector<Entry> entries;
+  // Entries up to this one are no longer needed. The disk may drop them late, or keep some.
+  std::optional<EntryId> discard_through;
+  // Written after the sync, and before on_written. Of batches that share a sync, the last witness is enough.
+  std::optional<Witness> witness;
+};
+
+// The first write to each founding server's empty folder. A cluster has at least two voters.
+WriteBatch formation(const Membership& founders);
+
+// Read these entries, all of which are in completed writes. If some have been dropped or replaced since,
+// any prefix of what is there now will do, even an empty one.
+struct Load {
+  uint64_t tag = 0;
+  Index first;
+  Index last;  // Inclusive.
+};
+
+// What a starting server found. Everything in it must be durable: sync what was read before starting Raft.
+struct Recovered {
+  struct Summary {
+    Term term;
+    uint32_t payload_bytes = 0;
+  };
+
+  HardState hard_state;
+  EntryId start;                   // The entry before the first one in the log; zero if none was dropped.
+  std::vector<Summary> entries;    // Filled by add().
+  std::vector<Entry> memberships;  // Filled by add().
+  SnapshotPosition store;          // From the store's bookmark. It may be ahead of the log.
+  std::optional<Witness> witness;  // Only one written during this boot.
+  bool known_bad = false;          // The folder was empty, or damage made the server throw something away.
+
+  // Call with each entry of the log, in order.
+  void add(const Entry& entry);
+};
+
+}  // namespace larch::consensus

@@ -1,0 +1,83 @@
+#pragma once
+
+#include <variant>
+
+#include "base/time.h"
+#include "consensus/disk.h"
+
+// Between Raft peers. Messages may be lost, repeated, delayed or reordered.
+namespace larch::consensus {
+
+// Random, and new at each start of a server.
+using Nonce = Id<struct NonceTag>;
+
+// How far a server's disk can be trusted to hold all that it ever promised.
+enum class Trust { verified, unverified, known_bad };
+constexpr Trust last_value(Trust /*tag*/) { return Trust::known_bad; }
+
+// A `poll` is a pre-vote: it changes nobody's term. In a `transfer` the leader has given up its lease.
+enum class Ballot { poll, election, transfer };
+constexpr Ballot last_value(Ballot /*tag*/) { return Ballot::transfer; }
+
+struct VoteRequest {
+  Ballot ballot = Ballot::poll;
+  Term term;  // The one to be won.
+  EntryId last;
+  LARCH_FIELDS(ballot, term, last)
+};
+struct VoteReply {
+  Ballot ballot = Ballot::poll;
+  Term term;  // As in the request.
+  bool granted = false;
+  LARCH_FIELDS(ballot, term, granted)
+};
+
+// The leader's word that the start with this nonce is verified once it holds the log up to `through`.
+struct Voucher {
+  Nonce nonce;
+  Index through;
+  LARCH_FIELDS(nonce, through)
+};
+
+// Without entries it is a heartbeat.
+struct Append {
+  EntryId previous;
+  std::vector<Entry> entries;
+  Index commit;
+  Duration sent{};      // On the leader's clock.
+  bool oldest = false;  // The leader has nothing before `previous`: who lacks that needs a snapshot.
+  std::optional<Voucher> voucher;
+  LARCH_FIELDS(previous, entries, commit, sent, oldest, voucher)
+};
+
+struct Mismatch {
+  Index refused;  // The Append's `previous`.
+  EntryId hint;   // The follower's last entry that could still match.
+  LARCH_FIELDS(refused, hint)
+};
+struct AppendReply {
+  Index accepted;   // The log matches the leader's up to here,
+  Index synced;     // and is on disk up to here.
+  Duration sent{};  // The latest Append::sent heard. The follower votes for nobody for a while after it.
+  std::optional<Mismatch> mismatch;
+  bool wants_voucher = false;
+  LARCH_FIELDS(accepted, synced, sent, mismatch, wants_voucher)
+};
+
+// The leader asks the receiver to take over.
+struct TakeOver {
+  LARCH_FIELDS()
+};
+
+struct Message {
+  ServerId from;
+  ServerId to;
+  Term term;  // The sender's.
+  Nonce nonce;
+  Trust trust = Trust::verified;
+  std::string address;  // The sender's, whenever the receiver might not know it.
+  std::variant<Append, AppendReply, VoteRequest, VoteReply, TakeOver> body;
+  LARCH_FIELDS(from, to, term, nonce, trust, address, body)
+};
+
+}  // namespace larch::consensus

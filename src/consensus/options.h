@@ -1,0 +1,37 @@
+#pragma once
+
+#include <cstddef>
+
+#include "base/time.h"
+
+namespace larch::consensus {
+
+inline constexpr size_t kMaxMembers = 9;
+
+// `election_timeout`, `lease` and `vote_window` must be the same on all servers of a cluster.
+struct Options {
+  Duration heartbeat = 50ms;
+  // From the sending of a message that a majority answered. At most the election timeout, less drift.
+  Duration lease = 250ms;
+  // After hearing a leader, or starting, a server neither votes nor stands for this long.
+  Duration election_timeout = 300ms;
+  // It stands after up to this much more.
+  Duration election_jitter = 150ms;
+  // A failed election is tried again after once to twice this, and later each time.
+  Duration election_retry = 40ms;
+  // Votes count for this long after an election starts, so an unverified server outwaits those it forgot.
+  Duration vote_window = 1s;
+  // A server with a write outstanding for this long neither leads nor stands.
+  Duration disk_stall = 1s;
+  // The longest that a transfer holds up proposals.
+  Duration transfer_timeout = 300ms;
+
+  // Sizes count each entry's payload and a small fixed overhead.
+  size_t append_bytes = size_t{1} << 20;      // In one message or load, unless a single entry is larger.
+  size_t in_flight_bytes = size_t{8} << 20;   // Sent to one follower and not yet on its disk.
+  size_t memory_bytes = size_t{64} << 20;     // Payloads kept in memory after they are on disk.
+  size_t retained_bytes = size_t{256} << 20;  // Log kept behind the store, for followers that come back.
+  size_t held_bytes = size_t{16} << 30;       // The same, while a live follower still needs it.
+};
+
+}  // namespace larch::consensus

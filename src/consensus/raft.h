@@ -1,0 +1,118 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "consensus/disk.h"
+#include "consensus/messages.h"
+#include "consensus/options.h"
+
+namespace larch::consensus {
+
+// Copy this server's store, make the copy durable, and put it in place of ours. Exactly one of
+// on_snapshot_installed and on_snapshot_failed must follow; until then no committed entry is handed out.
+struct FetchSnapshot {
+  ServerId from;
+  std::string address;
+  Index at_least;  // A copy that stands before this must not be installed.
+};
+
+// All may be done at once and in any order: a message that depends on a write appears only after it.
+struct Effects {
+  std::vector<Message> messages;  // Each goes to address_of(message.to). Drop it if there is no connection.
+  std::optional<WriteBatch> write;
+  std::vector<Load> loads;
+  std::optional<FetchSnapshot> fetch;
+  Instant wake = kNever;  // Poll again no later than this.
+};
+
+// ok: in effect and committed. pending: ask again. refused: it would break a limit, or names no voter.
+enum class Change { ok, pending, not_leader, refused };
+
+struct Report {
+  struct Peer {
+    Member member;
+    Index match;  // Known only to the leader.
+  };
+
+  std::string role;  // leader, follower, candidate, learner, unverified or outsider.
+  Term term;
+  ServerId leader;
+  Index first_index;
+  Index last_index;
+  Index commit_index;
+  bool verified = false;
+  std::string advice;  // For an operator; empty if all is well.
+  std::vector<Peer> members;
+};
+
+// One server's share of Raft. It touches no socket, disk, clock or thread: feed it events, then call poll()
+// and carry out the effects. `now` never goes back, and is read after the event happened.
+class Raft {
+ public:
+  // `seed` must be fresh randomness at each start: it gives the nonce and the election jitter.
+  Raft(ServerId self, const Options& options, const Recovered& disk, uint64_t seed, Instant now);
+  ~Raft();
+
+  void on_message(Instant now, Message&& message);
+  // Covers the earlier batches too.
+  void on_written(Instant now, uint64_t sequence);
+  // Every Load must be answered.
+  void on_loaded(uint64_t tag, std::vector<Entry> entries);
+  // take_committed carries on after `position`.
+  void on_snapshot_installed(const SnapshotPosition& position);
+  void on_snapshot_failed(Instant now);
+  // No crash takes the store back before `index`, so the log up to it may be dropped.
+  void on_store_durable(Index index);
+  // Call after every burst of events and calls, take_committed and propose included.
+  Effects poll(Instant now);
+
+  // Leads, and is not in the last step of a transfer.
+  bool can_propose() const;
+  // Needs can_propose() and a payload that is not empty. The entry's term is term().
+  Index propose(Payload payload);
+  // Bytes not yet both committed and on this server's disk. The host stops proposing when it is too much.
+  size_t backlog_bytes() const;
+  // The next committed entries, each once and in order, starting after the store's position: about
+  // `max_bytes`, and at least one if any is ready. Those not in memory come after a Load.
+  std::vector<Entry> take_committed(size_t max_bytes);
+  // For a bookmark. `index` was handed out, and is not before the last on_store_durable.
+  SnapshotPosition position_at(Index index) const;
+
+  // No server wins a later term before any time that this ever returned, even if this one steps down or
+  // restarts, except by a transfer that this one began. Instant::min() when there is no lease.
+  // To serve reads, the host must also have applied term_start().
+  Instant lease_until() const;
+  // On the leader: the first entry of its term, which is Raft's own.
+  Index term_start() const;
+
+  // These three are idempotent: call again while the answer is `pending`.
+  // Adds a learner, which becomes a voter once it has caught up; `ok` comes then. Or changes an address.
+  Change add_member(ServerId id, const std::string& address);
+  Change remove_member(ServerId id);
+  // Without a target, picks the best follower. Succeeds or ends with this server stepping down, unless the
+  // target never catches up. `ok`: the target leads, or with no target some other server does.
+  Change transfer_leadership(Instant now, ServerId target = {});
+  // The operator's word that this disk is to be trusted as it is. It can lose acknowledged writes.
+  void force_verified();
+
+  ServerId self() const;
+  Term term() const;
+  bool is_leader() const;
+  ServerId leader() const;  // None, if unknown.
+  bool verified() const;    // Else the host serves nothing.
+  Index last_index() const;
+  Index commit_index() const;
+  const Membership& membership() const;  // The latest in the log, committed or not.
+  // Also knows servers that have only sent a message. Empty if unknown.
+  std::string address_of(ServerId id) const;
+  Report report(Instant now) const;
+
+ private:
+  class Node;
+  std::unique_ptr<Node> node_;
+};
+
+}  // namespace larch::consensus
