@@ -44,8 +44,9 @@ struct Key {
   std::string_view name() const;
   size_t depth() const;  // The number of subscripts.
   std::vector<std::string> subscripts() const;
-  std::string last_subscript() const;  // The name, if there are no subscripts.
-  Key parent() const;                  // Empty, if there are no subscripts.
+  std::string last_subscript() const;                           // The name, if there are no subscripts.
+  Key parent() const { return {std::string(parent_bytes())}; }  // Empty, if there are no subscripts.
+  std::string_view parent_bytes() const;
   bool contains(const Key& other) const { return other.bytes.starts_with(bytes); }
 
   auto operator<=>(const Key&) const = default;

@@ -150,10 +150,13 @@ void check(const Read& read);
 void check(const Update& update);
 void check(const Merge& merge);
 void check(const Atomic& atomic);
+// For the key of a node, given as Key::bytes.
+void check_node(std::string_view key);
 // Laxer than a node's key: a subscript may be empty, and the name may be a local_lock_name().
 void check_lock_name(const Key& name);
 // The name, for Key::of, of a lock that M writes without a caret. It names no global.
 std::string local_lock_name(std::string_view name);
+inline constexpr char kLocalLockMark = '$';
 
 const Key& key_of(const Update& update);
 // The keys that an update may change. Accepts unchecked updates.

@@ -1,0 +1,58 @@
+#include "tree/key.h"
+
+#include <algorithm>
+
+#include "tree/subscript.h"
+
+namespace larch {
+namespace {
+
+size_t start_of_last(std::string_view bytes) {
+  return bytes.size() < 2 ? 0 : bytes.rfind('\0', bytes.size() - 2) + 1;
+}
+
+}  // namespace
+
+Key& Key::append(std::string_view subscript) {
+  subscript::encode(subscript, bytes);
+  bytes.push_back('\0');
+  return *this;
+}
+
+Key& Key::append(int64_t subscript) {
+  const auto bits = static_cast<uint64_t>(subscript);
+  const auto number = Number::make(subscript < 0, subscript < 0 ? 0 - bits : bits, 0);
+  if (!number) return append(std::to_string(subscript));  // 19 significant digits make a string.
+  subscript::encode(*number, bytes);
+  bytes.push_back('\0');
+  return *this;
+}
+
+std::string_view Key::name() const {
+  std::string_view rest = bytes;
+  return subscript::take(rest);
+}
+
+size_t Key::depth() const {
+  const auto parts = static_cast<size_t>(std::count(bytes.begin(), bytes.end(), '\0'));
+  return parts == 0 ? 0 : parts - 1;
+}
+
+std::vector<std::string> Key::subscripts() const {
+  std::vector<std::string> subscripts;
+  subscripts.reserve(depth());
+  std::string_view rest = bytes;
+  subscript::take(rest);
+  while (!rest.empty()) subscripts.push_back(subscript::decode(subscript::take(rest)));
+  return subscripts;
+}
+
+std::string Key::last_subscript() const {
+  const size_t start = start_of_last(bytes);
+  std::string_view rest = std::string_view(bytes).substr(start);
+  return start == 0 ? std::string(name()) : subscript::decode(subscript::take(rest));
+}
+
+std::string_view Key::parent_bytes() const { return std::string_view(bytes).substr(0, start_of_last(bytes)); }
+
+}  // namespace larch

@@ -1,0 +1,211 @@
+#include "tree/zwr.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <cctype>
+#include <charconv>
+
+#include "tree/operations.h"
+#include "tree/subscript.h"
+
+namespace larch {
+namespace {
+
+constexpr int kMaxCodesPerCall = 256;  // GT.M takes no more arguments than this.
+
+bool is_printable(char c) {
+  const auto byte = static_cast<uint8_t>(c);
+  return (byte >= 32 && byte < 127) || (byte >= 160 && byte < 255);
+}
+
+bool is_character(uint32_t code) { return code < 0xd800 || (code >= 0xe000 && code <= 0x10ffff); }
+
+void append_utf8(uint32_t code, std::string& out) {
+  if (code < 0x80) return out.push_back(static_cast<char>(code));
+  int following = 1;
+  if (code >= 0x800) following = code < 0x10000 ? 2 : 3;
+  out.push_back(static_cast<char>((0xff80U >> following) | (code >> (6 * following))));
+  while (following-- > 0) out.push_back(static_cast<char>(0x80 | ((code >> (6 * following)) & 0x3f)));
+}
+
+void append_literal(std::string_view bytes, std::string& out) {
+  if (Number::canonical(bytes)) {
+    out.append(bytes);
+  } else {
+    append_string(bytes, out);
+  }
+}
+
+template <class Value>
+Value parse_whole(std::string_view text, Value (Scanner::*part)()) {
+  Scanner scanner(text);
+  Value value = (scanner.*part)();
+  scanner.expect_end();
+  return value;
+}
+
+}  // namespace
+
+Key parse_reference(std::string_view text) { return parse_whole(text, &Scanner::reference); }
+Key parse_lock_name(std::string_view text) { return parse_whole(text, &Scanner::lock_name); }
+std::string parse_literal(std::string_view text) { return parse_whole(text, &Scanner::literal); }
+
+std::string format_reference(const Key& key) {
+  std::string text;
+  append_reference(key.bytes, text);
+  return text;
+}
+
+std::string format_literal(std::string_view bytes) {
+  std::string text;
+  append_literal(bytes, text);
+  return text;
+}
+
+void append_reference(std::string_view key, std::string& out) {
+  if (key.empty()) return;
+  if (key.starts_with(kLocalLockMark)) {
+    key.remove_prefix(1);
+  } else {
+    out.push_back('^');
+  }
+  out.append(subscript::take(key));
+  if (key.empty()) return;
+  for (char separator = '('; !key.empty(); separator = ',') {
+    out.push_back(separator);
+    append_literal(subscript::decode(subscript::take(key)), out);
+  }
+  out.push_back(')');
+}
+
+void append_string(std::string_view bytes, std::string& out) {
+  if (bytes.empty()) out.append("\"\"");
+  for (size_t at = 0; at < bytes.size();) {
+    if (at > 0) out.push_back('_');
+    if (is_printable(bytes[at])) {
+      out.push_back('"');
+      for (; at < bytes.size() && is_printable(bytes[at]); ++at) {
+        if (bytes[at] == '"') out.push_back('"');
+        out.push_back(bytes[at]);
+      }
+      out.push_back('"');
+    } else {
+      out.append("$C(");
+      for (int codes = 0; codes < kMaxCodesPerCall && at < bytes.size() && !is_printable(bytes[at]);
+           ++codes) {
+        out.append(std::to_string(static_cast<uint8_t>(bytes[at++]))).push_back(',');
+      }
+      out.back() = ')';
+    }
+  }
+}
+
+std::string upper_case(std::string_view word) {
+  std::string upper(word);
+  for (char& c : upper) c = c >= 'a' && c <= 'z' ? static_cast<char>(c - 'a' + 'A') : c;
+  return upper;
+}
+
+bool Scanner::skip(char expected) {
+  if (!rest_.starts_with(expected)) return false;
+  rest_.remove_prefix(1);
+  return true;
+}
+
+void Scanner::expect(char expected) {
+  if (!skip(expected)) fail(fmt::format("expected '{}'", expected));
+}
+
+void Scanner::expect_end() const {
+  if (!rest_.empty()) fail("unexpected text");
+}
+
+void Scanner::fail(std::string_view cause) const {
+  throw Error(Status::invalid, fmt::format("{} at column {}", cause, size_ - rest_.size() + 1));
+}
+
+std::string_view Scanner::word() {
+  const auto in_word = [](unsigned char c) { return c == '%' || (c < 128 && std::isalnum(c) != 0); };
+  const std::string_view word(rest_.begin(), std::find_if_not(rest_.begin(), rest_.end(), in_word));
+  rest_.remove_prefix(word.size());
+  return word;
+}
+
+Key Scanner::reference() {
+  if (!skip('^')) fail("expected a reference such as ^PAT(7,\"name\")");
+  return with_subscripts(word());
+}
+
+Key Scanner::lock_name() {
+  if (rest_.starts_with('^')) return reference();
+  const std::string_view name = word();
+  return with_subscripts(name.empty() ? "" : local_lock_name(name));
+}
+
+Key Scanner::with_subscripts(std::string_view name) {
+  if (name.empty()) fail("expected a name");
+  Key key = Key::of(name);
+  if (!skip('(')) return key;
+  do {
+    key.append(literal());
+  } while (skip(','));
+  if (!skip(')')) fail("expected ',' or ')'");
+  return key;
+}
+
+std::string Scanner::literal() {
+  std::string bytes;
+  do {
+    if (skip('"')) {
+      append_quoted(bytes);
+    } else if (skip('$')) {
+      append_characters(bytes);
+    } else {
+      append_number(bytes);
+    }
+  } while (skip('_'));
+  return bytes;
+}
+
+void Scanner::append_quoted(std::string& out) {
+  while (true) {
+    const size_t size = rest_.find('"');
+    if (size == std::string_view::npos) fail("no closing quote for the string");
+    out.append(rest_.substr(0, size));
+    rest_.remove_prefix(size + 1);
+    if (!skip('"')) return;
+    out.push_back('"');
+  }
+}
+
+void Scanner::append_characters(std::string& out) {
+  const std::string function = upper_case(word());
+  const bool characters = function == "C" || function == "CHAR";
+  if (!characters && function != "ZCH" && function != "ZCHAR") fail("expected $C or $ZCH");
+  const bool utf8 = characters && charset_ == Charset::utf8;
+  expect('(');
+  do {
+    uint32_t code = 0;
+    const auto parsed = std::from_chars(rest_.data(), rest_.data() + rest_.size(), code);
+    if (parsed.ec != std::errc() || (utf8 ? !is_character(code) : code > UINT8_MAX)) {
+      fail(utf8 ? "expected a Unicode code point" : "expected a character code from 0 to 255");
+    }
+    rest_.remove_prefix(static_cast<size_t>(parsed.ptr - rest_.data()));
+    if (utf8) {
+      append_utf8(code, out);
+    } else {
+      out.push_back(static_cast<char>(code));
+    }
+  } while (skip(','));
+  if (!skip(')')) fail("expected ',' or ')'");
+}
+
+void Scanner::append_number(std::string& out) {
+  size_t digit = std::min(rest_.find_first_not_of("+-"), rest_.size());
+  if (rest_.substr(digit).starts_with('.')) ++digit;
+  if (digit == rest_.size() || !is_digit(rest_[digit])) fail("expected a number, a quoted string or $C(...)");
+  out.append(Number::take(rest_).text());
+}
+
+}  // namespace larch

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "tree/key.h"
+
+// References and literals in M syntax, as ZWRITE prints them: ^PAT(7,"a""b"_$C(9)).
+// Parsing throws Error. It checks syntax only, and leaves the limits to check() in tree/operations.h.
+namespace larch {
+
+Key parse_reference(std::string_view text);
+Key parse_lock_name(std::string_view text);  // Without a caret, it is a local_lock_name().
+std::string parse_literal(std::string_view text);
+
+std::string format_reference(const Key& key);        // Also for lock names. The empty key gives "".
+std::string format_literal(std::string_view bytes);  // Canonical numbers are bare.
+
+// The same, for callers that reuse a buffer. `key` is Key::bytes, and append_string() quotes numbers too.
+void append_reference(std::string_view key, std::string& out);
+void append_string(std::string_view bytes, std::string& out);
+
+// What $C(200) means: one byte, or the UTF-8 form of that code point. $ZCH is always bytes.
+enum class Charset { bytes, utf8 };
+
+// Reads references and literals out of a longer text. Its errors give a column, and none of the text.
+class Scanner {
+ public:
+  explicit Scanner(std::string_view text, Charset charset = Charset::bytes)
+      : rest_(text), size_(text.size()), charset_(charset) {}
+
+  std::string_view rest() const { return rest_; }
+  bool skip(char expected);
+  void expect(char expected);
+  void expect_end() const;
+  [[noreturn]] void fail(std::string_view cause) const;
+
+  std::string_view word();  // Letters, digits and %. May be empty.
+  Key reference();
+  Key lock_name();
+  // Strings, numbers and $C(...), joined by _. A bare number is made canonical, as M does.
+  std::string literal();
+
+ private:
+  Key with_subscripts(std::string_view name);
+  void append_quoted(std::string& out);
+  void append_characters(std::string& out);
+  void append_number(std::string& out);
+
+  std::string_view rest_;
+  size_t size_;
+  Charset charset_;
+};
+
+// The word in capitals, for M's keywords, which ignore case.
+std::string upper_case(std::string_view word);
+
+}  // namespace larch
