@@ -1,0 +1,47 @@
+#include "server/applier.h"
+
+#include "base/check.h"
+#include "base/codec.h"
+
+namespace larch::server {
+
+Applier::Applier(state::Store& store, state::Machine& machine, const Options& options)
+    : store_(store), machine_(machine), options_(options) {
+  const state::Bookmark bookmark = store.bookmark();
+  if (!bookmark.consensus.empty()) position_ = codec::decode<consensus::SnapshotPosition>(bookmark.consensus);
+}
+
+Applied Applier::apply(const std::vector<consensus::Entry>& entries) {
+  size_t bytes = 0;
+  for (const consensus::Entry& entry : entries) {
+    LARCH_CHECK(entry.index == position_.index + 1);
+    if (entry.term != position_.term) inherited_clear_caches_ = caches_clear_;
+    position_.index = entry.index;
+    position_.term = entry.term;
+    if (entry.membership) position_.membership = *entry.membership;
+
+    state::Entry decoded;
+    if (!entry.payload.empty()) {
+      decoded = codec::decode<state::Entry>(entry.payload.view());
+      caches_clear_ = decoded.caches_clear;
+    }
+    machine_.apply(std::move(decoded), {entry.index, codec::encode(position_)});
+    bytes += weight_of(entry);
+  }
+  state::Outcome outcome = machine_.commit();
+  pace_flushes(entries.size(), bytes);
+  return {position_.index, durable_, bytes, inherited_clear_caches_, std::move(outcome)};
+}
+
+void Applier::pace_flushes(size_t entries, size_t bytes) {
+  unflushed_entries_ += entries;
+  unflushed_bytes_ += bytes;
+  if (unflushed_entries_ >= options_.flush_after_entries || unflushed_bytes_ >= options_.flush_after_bytes) {
+    store_.start_flush();
+    unflushed_entries_ = 0;
+    unflushed_bytes_ = 0;
+  }
+  if (batches_++ % options_.batches_per_durable_check == 0) durable_ = store_.durable_index();
+}
+
+}  // namespace larch::server

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <vector>
+
+#include "consensus/disk.h"
+#include "server/options.h"
+#include "state/machine.h"
+
+namespace larch::server {
+
+// What a store holds when a server starts on it, or has just received it.
+struct Resumed {
+  consensus::SnapshotPosition position;
+  std::vector<wire::Credentials> sessions;
+};
+
+struct Applied {
+  Index index;
+  Index durable;
+  size_t bytes = 0;  // weight_of() the entries.
+  // Entry::caches_clear, of the last one known from a term before that of `index`.
+  bool inherited_clear_caches = false;
+  state::Outcome outcome;
+};
+
+inline size_t weight_of(const consensus::Entry& entry) { return entry.payload.size() + sizeof entry; }
+
+// Feeds committed entries to the state machine, on the applying thread.
+class Applier {
+ public:
+  Applier(state::Store& store, state::Machine& machine, const Options& options);
+
+  Resumed resumed() const { return {position_, machine_.open_sessions()}; }
+  Applied apply(const std::vector<consensus::Entry>& entries);
+
+ private:
+  void pace_flushes(size_t entries, size_t bytes);
+
+  state::Store& store_;
+  state::Machine& machine_;
+  const Options options_;
+  consensus::SnapshotPosition position_;
+  bool caches_clear_ = false;
+  bool inherited_clear_caches_ = false;
+  Index durable_;
+  uint64_t batches_ = 0;
+  uint64_t unflushed_entries_ = 0;
+  size_t unflushed_bytes_ = 0;
+};
+
+}  // namespace larch::server

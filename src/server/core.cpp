@@ -1,0 +1,219 @@
+#include "server/core.h"
+
+#include "base/codec.h"
+#include "base/log.h"
+
+namespace larch::server {
+namespace {
+
+template <class... Types>
+bool is_one_of(const wire::Message& message) {
+  return (std::holds_alternative<Types>(message) || ...);
+}
+
+bool agents_may_send(const wire::Message& message) {
+  return is_one_of<wire::Request, wire::Reads, wire::Ping, wire::Open, wire::Cancel, wire::Attach,
+                   wire::Detached, wire::Heartbeat, wire::Recalled, wire::Release>(message);
+}
+
+}  // namespace
+
+Core::Core(consensus::Raft& raft, wire::Transport& transport, Host& host, const Options& options,
+           const Resumed& resumed)
+    : raft_(raft),
+      transport_(transport),
+      host_(host),
+      options_(options),
+      peers_(transport, raft, options_),
+      relay_(transport),
+      admin_(raft, transport, host, sessions_, [this](Instant now) { return health(now); }),
+      directory_{.self = raft.self()},
+      applied_(resumed.position.index) {
+  sessions_.reset(resumed.sessions);
+}
+
+void Core::on_open(Instant /*now*/, wire::ConnectionId connection, wire::Role peer) {
+  if (peer == wire::Role::server) {
+    peers_.on_open(connection);
+    relay_.on_open(connection);
+    return;
+  }
+  guests_[connection] = peer;
+  if (peer == wire::Role::agent) transport_.send(connection, directory_);
+}
+
+void Core::on_close(Instant now, wire::ConnectionId connection, const std::string& /*reason*/) {
+  guests_.erase(connection);
+  peers_.on_close(now, connection);
+  relay_.on_close(connection);
+  if (leader_) leader_->on_connection_closed(now, connection);
+}
+
+void Core::turn_away(Instant now, wire::ConnectionId connection, const std::string& reason) {
+  log::warning("closing a connection: {}", reason);
+  transport_.send(connection, wire::Goodbye{reason});
+  transport_.close(connection);
+  on_close(now, connection, reason);
+}
+
+void Core::on_message(Instant now, wire::ConnectionId connection, wire::Message&& message) {
+  if (std::holds_alternative<wire::Goodbye>(message)) return;
+  try {
+    const auto guest = guests_.find(connection);
+    dispatch(now, connection, guest == guests_.end() ? wire::Role::server : guest->second,
+             std::move(message));
+  } catch (const codec::Malformed& error) {
+    turn_away(now, connection, std::string("malformed message: ") + error.what());
+  }
+}
+
+void Core::dispatch(Instant now, wire::ConnectionId connection, wire::Role peer, wire::Message&& message) {
+  auto* call = std::get_if<wire::AdminCall>(&message);
+  if (peer == wire::Role::agent && agents_may_send(message)) {
+    if (leader_) {
+      leader_->on_message(now, {connection}, std::move(message));
+    } else {
+      relay_.from_agent(connection, message);
+    }
+  } else if (peer == wire::Role::server &&
+             is_one_of<wire::RaftFrame, wire::Relayed, wire::PeerHello>(message)) {
+    from_server(now, connection, std::move(message));
+  } else if (call != nullptr && AdminDesk::permits(peer, call->verb)) {
+    admin_.on_call(now, connection, std::move(*call), leader_.get());
+  } else {
+    turn_away(now, connection, "the role in this certificate does not permit that");
+  }
+}
+
+void Core::from_server(Instant now, wire::ConnectionId connection, wire::Message&& message) {
+  if (const auto* frame = std::get_if<wire::RaftFrame>(&message)) {
+    auto decoded = codec::decode<consensus::Message>(frame->message);
+    if (decoded.to != raft_.self()) return turn_away(now, connection, "that server is not at this address");
+    peers_.heard_from(decoded.from);
+    raft_.on_message(now, std::move(decoded));
+    follow_raft(now);
+  } else if (const auto* relayed = std::get_if<wire::Relayed>(&message)) {
+    on_relayed(now, connection, *relayed);
+  } else {
+    peers_.on_hello(connection, std::get<wire::PeerHello>(message).from);
+  }
+}
+
+void Core::on_relayed(Instant now, wire::ConnectionId connection, const wire::Relayed& relayed) {
+  if (relay_.is_upstream(connection)) return relay_.from_leader(relayed);
+  const Path path{connection, relayed.channel};
+  if (relayed.message.empty()) {
+    if (leader_) leader_->on_path_closed(now, path);
+    return;
+  }
+  wire::Message message = wire::decode(relayed.message);
+  if (leader_) {
+    leader_->on_message(now, path, std::move(message));
+  } else if (const auto* attach = std::get_if<wire::Attach>(&message)) {
+    send(transport_, path, wire::Detached{attach->epoch});
+  }
+}
+
+void Core::on_applied(Instant now, Applied&& applied) {
+  applied_ = applied.index;
+  applying_bytes_ -= applied.bytes;
+  apply_progress_ = now;
+  counts_ = applied.outcome.counts;
+  sessions_.update(applied.outcome);
+  raft_.on_store_durable(applied.durable);
+  follow_raft(now);
+  if (leader_) leader_->on_applied(now, std::move(applied));
+}
+
+void Core::on_read(ReadJob&& job) {
+  if (leader_) leader_->on_read(std::move(job));
+}
+
+void Core::on_snapshot_installed(const Resumed& resumed) {
+  LARCH_CHECK(applying_bytes_ == 0);
+  applied_ = resumed.position.index;
+  sessions_.reset(resumed.sessions);
+  ++counters_.snapshots;
+  raft_.on_snapshot_installed(resumed.position);
+}
+
+void Core::hand_over(Instant now, ServerId target) {
+  if (leader_) leader_->hand_over(now, target);
+}
+
+// Called whenever Raft may have changed its role, so that a Leader never acts outside its term.
+void Core::follow_raft(Instant now) {
+  if (leader_ && (!raft_.is_leader() || raft_.term() != leader_->term())) {
+    log::info("no longer the leader of term {}", leader_->term().value);
+    publish_directory();
+    leader_->detach_all();
+    leader_.reset();
+  }
+  if (!leader_ && raft_.is_leader()) {
+    log::info("leading term {}", raft_.term().value);
+    ++counters_.terms_led;
+    leader_ = std::make_unique<Leader>(
+        Leader::Parts{raft_, transport_, host_, sessions_, options_, counters_}, now);
+  }
+  publish_directory();
+}
+
+void Core::publish_directory() {
+  if (directory_.term == raft_.term() && directory_.leader == raft_.leader() &&
+      published_members_ == raft_.membership()) {
+    return;
+  }
+  published_members_ = raft_.membership();
+  directory_ = {raft_.self(), raft_.term(), raft_.leader(), {}};
+  for (const consensus::Member& member : published_members_.members) {
+    directory_.servers.push_back({member.id, member.address});
+  }
+  for (const auto& [connection, role] : guests_) {
+    if (role == wire::Role::agent) transport_.send(connection, directory_);
+  }
+  const bool follows = raft_.leader() && !raft_.is_leader();
+  relay_.set_leader(raft_.term(), follows ? raft_.address_of(raft_.leader()) : "");
+}
+
+void Core::feed_applier(Instant now) {
+  if (applying_bytes_ == 0) apply_progress_ = now;
+  if (applying_bytes_ < options_.apply_batch_bytes) {
+    std::vector<consensus::Entry> entries =
+        raft_.take_committed(options_.apply_batch_bytes - applying_bytes_);
+    for (const consensus::Entry& entry : entries) applying_bytes_ += weight_of(entry);
+    if (!entries.empty()) host_.apply(std::move(entries));
+  }
+  if (now - apply_progress_ > options_.apply_stall && leader_) {
+    log::warning("the store has applied nothing for {} ms: handing over", (now - apply_progress_) / 1ms);
+    apply_progress_ = now;
+    hand_over(now);
+  }
+}
+
+Instant Core::carry_out(Instant now, consensus::Effects effects) {
+  if (effects.write) host_.write_log(std::move(*effects.write));
+  for (const consensus::Message& message : effects.messages) peers_.send(now, message);
+  for (const consensus::Load& load : effects.loads) host_.load_entries(load);
+  if (effects.fetch) host_.fetch_snapshot(*effects.fetch);
+  return effects.wake;
+}
+
+Instant Core::poll(Instant now) {
+  follow_raft(now);
+  feed_applier(now);
+  Instant wake = leader_ ? leader_->poll(now) : kNever;
+  const Index committed = raft_.commit_index();
+  const Leader* const led_by = leader_.get();
+  wake = std::min(wake, carry_out(now, raft_.poll(now)));
+  follow_raft(now);
+  admin_.poll(leader_.get());
+  if (raft_.commit_index() != committed || leader_.get() != led_by) wake = now;
+  return std::min(wake, peers_.poll(now));
+}
+
+Health Core::health(Instant now) const {
+  return {raft_.self(), raft_.report(now), applied_,
+          counters_,    counts_,           leader_ ? leader_->load() : Leader::Load{}};
+}
+
+}  // namespace larch::server

@@ -1,0 +1,68 @@
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "server/admin_desk.h"
+#include "server/leader.h"
+#include "server/peers.h"
+#include "server/relay.h"
+
+namespace larch::server {
+
+// A server's logic. It touches no socket, disk, clock or thread: the transport and the host do.
+// poll() must follow every burst of calls, those from the host included.
+class Core final : public wire::Endpoint {
+ public:
+  Core(consensus::Raft& raft, wire::Transport& transport, Host& host, const Options& options,
+       const Resumed& resumed);
+
+  void on_open(Instant now, wire::ConnectionId connection, wire::Role peer) override;
+  void on_message(Instant now, wire::ConnectionId connection, wire::Message&& message) override;
+  void on_close(Instant now, wire::ConnectionId connection, const std::string& reason) override;
+  Instant poll(Instant now) override;
+
+  void on_written(Instant now, uint64_t sequence) { raft_.on_written(now, sequence); }
+  void on_loaded(uint64_t tag, std::vector<consensus::Entry> entries) {
+    raft_.on_loaded(tag, std::move(entries));
+  }
+  void on_applied(Instant now, Applied&& applied);
+  void on_read(ReadJob&& job);
+  void on_snapshot_installed(const Resumed& resumed);
+  void on_snapshot_failed(Instant now) { raft_.on_snapshot_failed(now); }
+
+  // If this server leads, it starts to pass the lead on.
+  void hand_over(Instant now, ServerId target = {});
+  Health health(Instant now) const;
+
+ private:
+  void dispatch(Instant now, wire::ConnectionId connection, wire::Role peer, wire::Message&& message);
+  void from_server(Instant now, wire::ConnectionId connection, wire::Message&& message);
+  void on_relayed(Instant now, wire::ConnectionId connection, const wire::Relayed& relayed);
+  void turn_away(Instant now, wire::ConnectionId connection, const std::string& reason);
+  void follow_raft(Instant now);
+  void publish_directory();
+  void feed_applier(Instant now);
+  Instant carry_out(Instant now, consensus::Effects effects);
+
+  consensus::Raft& raft_;
+  wire::Transport& transport_;
+  Host& host_;
+  const Options options_;
+  Counters counters_;
+  std::map<wire::ConnectionId, wire::Role> guests_;  // Every open connection but those with servers.
+  Peers peers_;
+  Relay relay_;
+  AdminDesk admin_;
+  SessionRoll sessions_;
+  std::unique_ptr<Leader> leader_;
+  wire::Directory directory_;
+  consensus::Membership published_members_;
+
+  Index applied_;
+  state::Counts counts_;
+  size_t applying_bytes_ = 0;
+  Instant apply_progress_;  // When the applier last finished something, or was last idle.
+};
+
+}  // namespace larch::server

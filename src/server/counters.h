@@ -1,0 +1,21 @@
+#pragma once
+
+#include <cstdint>
+
+namespace larch::server {
+
+// Since the process started.
+struct Counters {
+  uint64_t reads = 0;
+  uint64_t requests = 0;
+  uint64_t refusals = 0;
+  uint64_t entries = 0;
+  uint64_t fills = 0;
+  uint64_t fills_declined = 0;
+  uint64_t fill_bytes = 0;
+  uint64_t recalls = 0;
+  uint64_t terms_led = 0;
+  uint64_t snapshots = 0;
+};
+
+}  // namespace larch::server

@@ -1,0 +1,54 @@
+#include "server/health.h"
+
+#include <nlohmann/json.hpp>
+
+namespace larch::server {
+
+std::vector<Health::Figure> Health::figures() const {
+  return {
+      {"reads_total", "Reads answered as leader.", counters.reads},
+      {"requests_total", "Writes and lock calls received as leader.", counters.requests},
+      {"refusals_total", "Messages refused as retryable because of load.", counters.refusals},
+      {"entries_total", "Log entries proposed.", counters.entries},
+      {"fills_total", "Ranges leased to agents.", counters.fills},
+      {"fills_declined_total", "Ranges read but not leased.", counters.fills_declined},
+      {"fill_bytes_total", "Bytes of ranges sent to agents.", counters.fill_bytes},
+      {"recalls_total", "Recalls sent to agents.", counters.recalls},
+      {"terms_led_total", "Elections won.", counters.terms_led},
+      {"snapshots_total", "Rebuilds from another server's files.", counters.snapshots},
+      {"expiries_total", "Sessions ended by expiry, since the cluster was formed.", counts.expiries},
+      {"sessions", "Open sessions.", counts.sessions},
+      {"locks", "Locks held.", counts.locks},
+      {"lock_waits", "Requests waiting for a lock.", counts.waits},
+      {"oldest_lock_ms", "Age of the oldest lock.", static_cast<uint64_t>(counts.oldest_lock / 1ms)},
+      {"views", "Views kept for walks.", counts.views},
+      {"agents", "Agents attached to this leader.", load.agents},
+      {"ranges", "Ranges that agents hold from this leader.", load.ranges},
+      {"held_requests", "Writes waiting for recalls or for a large merge.", load.held_requests},
+      {"reads_in_progress", "Read messages not yet answered.", load.reads},
+  };
+}
+
+std::string Health::to_json() const {
+  nlohmann::json status = {{"id", id.value},
+                           {"role", raft.role},
+                           {"term", raft.term.value},
+                           {"leader", raft.leader.value},
+                           {"first_index", raft.first_index.value},
+                           {"last_index", raft.last_index.value},
+                           {"commit_index", raft.commit_index.value},
+                           {"applied_index", applied.value},
+                           {"verified", raft.verified},
+                           {"advice", raft.advice},
+                           {"members", nlohmann::json::array()}};
+  for (const consensus::Report::Peer& peer : raft.members) {
+    status["members"].push_back({{"id", peer.member.id.value},
+                                 {"address", peer.member.address},
+                                 {"voter", peer.member.voter},
+                                 {"match_index", peer.match.value}});
+  }
+  for (const Figure& figure : figures()) status["counters"][std::string(figure.name)] = figure.value;
+  return status.dump();
+}
+
+}  // namespace larch::server

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <vector>
+
+#include "consensus/raft.h"
+#include "server/read_job.h"
+#include "wire/transport.h"
+
+namespace larch::server {
+
+// The slow work that a Core asks of its shell, or of the simulator. No call waits or calls back at once.
+// Each names the call of Core that must follow.
+class Host {
+ public:
+  virtual ~Host() = default;
+  // In order. Core::on_written.
+  virtual void write_log(consensus::WriteBatch batch) = 0;
+  // Core::on_loaded.
+  virtual void load_entries(const consensus::Load& load) = 0;
+  // In order, through Applier::apply. Consecutive calls may be joined. Core::on_applied.
+  virtual void apply(std::vector<consensus::Entry> entries) = 0;
+  // In any order, through run(). Core::on_read for each.
+  virtual void read(std::vector<ReadJob> jobs) = 0;
+  // A hint that this entry will probably be applied soon. Nothing follows.
+  virtual void prefetch(const consensus::Payload& payload) = 0;
+  // Installs it after every earlier apply has been reported. Core::on_snapshot_installed or
+  // on_snapshot_failed.
+  virtual void fetch_snapshot(const consensus::FetchSnapshot& fetch) = 0;
+  // A verb that needs the state machine or the store. The host sends the AdminReply itself.
+  virtual void run_admin(wire::ConnectionId connection, wire::AdminCall call) = 0;
+};
+
+}  // namespace larch::server

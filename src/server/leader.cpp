@@ -1,0 +1,159 @@
+#include "server/leader.h"
+
+#include "base/overloaded.h"
+
+namespace larch::server {
+namespace {
+
+// Load must not cost a live session its locks, nor keep a lock from being freed.
+constexpr size_t kUrgentShare = 8;
+
+bool frees_locks(const Command& command) {
+  return std::holds_alternative<Unlock>(command) || std::holds_alternative<UnlockAll>(command) ||
+         std::holds_alternative<CloseSession>(command);
+}
+
+}  // namespace
+
+Leader::Leader(const Parts& parts, Instant now)
+    : parts_(parts),
+      term_(parts.raft.term()),
+      links_(parts.transport, term_),
+      leases_(links_, parts.options, parts.counters),
+      proposer_(parts.raft, parts.host, parts.options, parts.counters, now),
+      gate_(links_, leases_, proposer_, parts.options, now + lengthened_for_drift(parts.options.cache_grace)),
+      reads_({parts.raft, parts.host, parts.sessions, parts.options, parts.counters, links_, leases_,
+              proposer_, gate_}) {}
+
+void Leader::on_message(Instant now, Path path, wire::Message&& message) {
+  const LinkId link = links_.find(path);
+  if (const auto* attach = std::get_if<wire::Attach>(&message)) {
+    if (link) detach(now, link, false);
+    links_.attach(path, attach->epoch);
+    return;
+  }
+  if (!link) return;
+  std::visit(Overloaded{
+                 [&](wire::Request& request) { on_request(now, link, std::move(request)); },
+                 [&](wire::Reads& reads) { reads_.submit(link, std::move(reads)); },
+                 [&](wire::Open& open) { on_open(now, link, std::move(open)); },
+                 [&](wire::Ping& ping) {
+                   if (proposer_.has_room(kUrgentShare)) proposer_.add(now, {link, std::move(ping)});
+                 },
+                 [&](wire::Cancel& cancel) {
+                   // It has no answer, so the only way to refuse it is to have everything sent again.
+                   state::Input input{link, cancel};
+                   if (!proposer_.has_room(kUrgentShare) || !gate_.submit(now, cancel.session.id, input)) {
+                     detach(now, link, false);
+                   }
+                 },
+                 [&](wire::Heartbeat& heartbeat) { on_heartbeat(now, link, heartbeat); },
+                 [&](wire::Recalled& recalled) { leases_.on_recalled(link, recalled.tag); },
+                 [&](wire::Release& release) { leases_.release(link, release.ranges); },
+                 [&](wire::Detached& detached) {
+                   if (detached.epoch == links_.epoch(link)) detach(now, link, true);
+                 },
+                 [](auto& /*not_from_agents*/) {},
+             },
+             message);
+}
+
+void Leader::on_request(Instant now, LinkId link, wire::Request&& request) {
+  ++parts_.counters.requests;
+  wire::Reply refusal{request.route, request.session.id, request.number, false, {Status::retry}};
+  const bool room = proposer_.has_room(frees_locks(request.command) ? kUrgentShare : 1);
+  state::Input input{link, std::move(request)};
+  if (room && gate_.submit(now, refusal.session, input)) return;
+  // In the last step of a handover, a refusal would only make the client back off.
+  if (!parts_.raft.can_propose()) return;
+  ++parts_.counters.refusals;
+  links_.send(link, std::move(refusal));
+}
+
+void Leader::on_open(Instant now, LinkId link, wire::Open&& open) {
+  if (proposer_.has_room()) return proposer_.add(now, {link, std::move(open)});
+  ++parts_.counters.refusals;
+  links_.send(link, wire::Opened{open.route, open.nonce, Status::retry});
+}
+
+void Leader::on_heartbeat(Instant now, LinkId link, const wire::Heartbeat& heartbeat) {
+  Duration lease{};
+  const Instant own_lease = parts_.raft.lease_until();
+  if (heartbeat.wants_lease && !handover_ && proposer_.first_entry_applied() && own_lease > now) {
+    lease = std::min(parts_.options.cache_lease, own_lease - now + parts_.options.cache_grace);
+    leases_.renew(link, now + lease);
+  }
+  links_.send(link, wire::HeartbeatReply{heartbeat.tag, shortened_for_drift(lease)});
+}
+
+void Leader::detach(Instant now, LinkId link, bool gave_up_ranges) {
+  links_.detach(link);
+  leases_.on_detached(now, link, gave_up_ranges);
+}
+
+void Leader::on_path_closed(Instant now, Path path) {
+  if (const LinkId link = links_.find(path)) detach(now, link, false);
+}
+
+void Leader::on_connection_closed(Instant now, wire::ConnectionId connection) {
+  for (const LinkId link : links_.on(connection)) detach(now, link, false);
+}
+
+void Leader::detach_all() {
+  for (const LinkId link : links_.all()) links_.detach(link);
+}
+
+void Leader::on_applied(Instant now, Applied&& applied) {
+  applied_ = applied.index;
+  if (!has_applied(merge_step_)) next_merge_step_ = now + parts_.options.merge_pause;
+  proposer_.on_applied(applied.index, applied.outcome.next_timeout);
+  gate_.set_merging(std::move(applied.outcome.merging));
+  if (applied.index >= parts_.raft.term_start() && applied.inherited_clear_caches) gate_.open_early(now);
+  for (const state::Outgoing& outgoing : applied.outcome.outgoing)
+    links_.send(outgoing.link, outgoing.message);
+}
+
+void Leader::on_read(ReadJob&& job) {
+  if (links_.issued(job.link)) reads_.on_read(std::move(job));
+}
+
+uint64_t Leader::order(Instant now, const state::Input& input) {
+  const uint64_t number = proposer_.added_inputs() + 1;
+  proposer_.add(now, input);
+  return number;
+}
+
+Instant Leader::step_merges(Instant now) {
+  if (!gate_.merging() || !proposer_.first_entry_applied() || !has_applied(merge_step_)) return kNever;
+  if (now < next_merge_step_) return next_merge_step_;
+  merge_step_ = order(now, {{}, state::MergeStep{}});
+  return kNever;
+}
+
+void Leader::hand_over(Instant now, ServerId target) {
+  if (handover_) return;
+  handover_ = {target, now};
+  reads_.stop_fills();
+  leases_.recall_all(now);
+}
+
+void Leader::continue_handover(Instant now, Handover& handover) {
+  if (!handover.caches_clear) {
+    // The gate wakes us for both: the end of an earlier leader's leases, and of each recall.
+    if (!gate_.is_open() || leases_.any_lease(now)) return;
+    handover.caches_clear = true;
+    proposer_.declare_caches_clear(now);
+  }
+  if (now >= handover.began + parts_.options.handover_patience) handover.target = {};
+  parts_.raft.transfer_leadership(now, handover.target);
+}
+
+Instant Leader::poll(Instant now) {
+  Instant wake = std::min(gate_.poll(now), step_merges(now));
+  reads_.poll(now, applied_);
+  wake = std::min(wake, proposer_.poll(now));
+  if (handover_) continue_handover(now, *handover_);
+  return wake;
+}
+
+}  // namespace larch::server

@@ -1,0 +1,78 @@
+#pragma once
+
+#include "server/applier.h"
+#include "server/read_service.h"
+
+namespace larch::server {
+
+// All that a server does for agents while it leads one term. None of it outlives the term.
+class Leader {
+ public:
+  struct Parts {
+    consensus::Raft& raft;
+    wire::Transport& transport;
+    Host& host;
+    const SessionRoll& sessions;
+    const Options& options;
+    Counters& counters;
+  };
+  struct Load {
+    size_t agents = 0;
+    size_t ranges = 0;
+    size_t held_requests = 0;
+    size_t reads = 0;
+  };
+
+  Leader(const Parts& parts, Instant now);
+  Leader(const Leader&) = delete;
+  Leader& operator=(const Leader&) = delete;
+
+  // Anything that an agent may send. What comes by a path that is not attached is dropped.
+  void on_message(Instant now, Path path, wire::Message&& message);
+  void on_path_closed(Instant now, Path path);
+  void on_connection_closed(Instant now, wire::ConnectionId connection);
+  void on_applied(Instant now, Applied&& applied);
+  void on_read(ReadJob&& job);
+  Instant poll(Instant now);
+
+  // Logs an operator's input. It has been applied once has_applied(the result).
+  uint64_t order(Instant now, const state::Input& input);
+  bool has_applied(uint64_t input) const { return proposer_.applied_inputs() >= input; }
+
+  // Takes back every cache lease, so that the next leader need not wait them out, and then passes on the
+  // lead. It can't be undone: if the target doesn't take over, another server will.
+  void hand_over(Instant now, ServerId target);
+  void detach_all();
+
+  bool ready() const { return proposer_.first_entry_applied(); }
+  Term term() const { return term_; }
+  Load load() const { return {links_.size(), leases_.size(), gate_.held(), reads_.outstanding()}; }
+
+ private:
+  struct Handover {
+    ServerId target;
+    Instant began;
+    bool caches_clear = false;
+  };
+
+  void on_request(Instant now, LinkId link, wire::Request&& request);
+  void on_open(Instant now, LinkId link, wire::Open&& open);
+  void on_heartbeat(Instant now, LinkId link, const wire::Heartbeat& heartbeat);
+  void detach(Instant now, LinkId link, bool gave_up_ranges);
+  Instant step_merges(Instant now);
+  void continue_handover(Instant now, Handover& handover);
+
+  const Parts parts_;
+  const Term term_;
+  Links links_;
+  RangeLeases leases_;
+  Proposer proposer_;
+  WriteGate gate_;
+  ReadService reads_;
+  Index applied_;
+  uint64_t merge_step_ = 0;  // The last one's input number.
+  Instant next_merge_step_;
+  std::optional<Handover> handover_;
+};
+
+}  // namespace larch::server

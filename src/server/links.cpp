@@ -1,0 +1,54 @@
+#include "server/links.h"
+
+#include "base/check.h"
+
+namespace larch::server {
+
+void send(wire::Transport& transport, Path path, const wire::Message& message) {
+  if (path.channel == 0) {
+    transport.send(path.connection, message);
+  } else {
+    transport.send(path.connection, wire::Relayed{path.channel, wire::encode(message)});
+  }
+}
+
+LinkId Links::attach(Path path, uint64_t epoch) {
+  LARCH_CHECK(by_path_.emplace(path, ++last_).second);
+  links_.emplace(last_, Link{path, epoch});
+  send(last_, wire::Attached{epoch});
+  return last_;
+}
+
+void Links::detach(LinkId link) {
+  send(link, wire::Detached{epoch(link)});
+  by_path_.erase(links_.at(link).path);
+  links_.erase(link);
+}
+
+LinkId Links::find(Path path) const {
+  const auto found = by_path_.find(path);
+  return found == by_path_.end() ? LinkId{} : found->second;
+}
+
+std::vector<LinkId> Links::on(wire::ConnectionId connection) const {
+  std::vector<LinkId> found;
+  for (auto at = by_path_.lower_bound({connection});
+       at != by_path_.end() && at->first.connection == connection; ++at) {
+    found.push_back(at->second);
+  }
+  return found;
+}
+
+std::vector<LinkId> Links::all() const {
+  std::vector<LinkId> found;
+  found.reserve(links_.size());
+  for (const auto& [id, link] : links_) found.push_back(id);
+  return found;
+}
+
+void Links::send(LinkId link, const wire::Message& message) {
+  const auto found = links_.find(link);
+  if (found != links_.end()) server::send(transport_, found->second.path, message);
+}
+
+}  // namespace larch::server

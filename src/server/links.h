@@ -1,0 +1,57 @@
+#pragma once
+
+#include <map>
+
+#include "state/entry.h"
+#include "wire/transport.h"
+
+namespace larch::server {
+
+using state::LinkId;
+
+// The way to one attached agent: its own connection, or a channel of a follower's relay connection.
+struct Path {
+  wire::ConnectionId connection;
+  uint64_t channel = 0;
+  auto operator<=>(const Path&) const = default;
+};
+
+void send(wire::Transport& transport, Path path, const wire::Message& message);
+
+// The agents that are attached to this leader in this term.
+class Links {
+ public:
+  Links(wire::Transport& transport, Term term) : transport_(transport), last_{term.value << kCounterBits} {}
+
+  // The path must not be attached already.
+  LinkId attach(Path path, uint64_t epoch);
+  // Tells the agent, if it can still be reached.
+  void detach(LinkId link);
+
+  LinkId find(Path path) const;
+  std::vector<LinkId> on(wire::ConnectionId connection) const;
+  std::vector<LinkId> all() const;
+  uint64_t epoch(LinkId link) const { return links_.at(link).epoch; }
+  bool attached(LinkId link) const { return links_.contains(link); }
+  // By this leader, whether or not it is still attached.
+  bool issued(LinkId link) const { return link.value >> kCounterBits == last_.value >> kCounterBits; }
+  size_t size() const { return links_.size(); }
+
+  // Does nothing for a link that is gone, or that belonged to another leader.
+  void send(LinkId link, const wire::Message& message);
+  size_t backlog(LinkId link) const { return transport_.backlog(links_.at(link).path.connection); }
+
+ private:
+  static constexpr int kCounterBits = 32;
+  struct Link {
+    Path path;
+    uint64_t epoch = 0;
+  };
+
+  wire::Transport& transport_;
+  LinkId last_;
+  std::map<LinkId, Link> links_;
+  std::map<Path, LinkId> by_path_;
+};
+
+}  // namespace larch::server

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <cstddef>
+
+#include "base/time.h"
+
+namespace larch::server {
+
+// The defaults are the product's. The simulator shrinks them to reach rare paths.
+struct Options {
+  Duration tick = 100ms;  // The longest time without a log entry.
+
+  // An agent's cache lease lasts `cache_lease`, but ends at most `cache_grace` after the leader's own lease.
+  // So `cache_grace` is all that a new leader has to wait, and it must be the same on every server.
+  Duration cache_lease = 500ms;
+  Duration cache_grace = 300ms;
+  size_t max_ranges_per_agent = 1 << 16;
+  size_t max_ranges = 1 << 21;
+
+  size_t entry_bytes = 1 << 20;        // An entry ends with the input that passes this.
+  size_t max_uncommitted_entries = 8;  // Beyond this, inputs gather into one larger entry.
+
+  // Beyond these, work is refused as retryable. Renewals, cancels and unlocks have eight times the room.
+  size_t max_unapplied_inputs = 1 << 14;
+  size_t max_unapplied_bytes = 32 << 20;
+  size_t max_held_requests = 1 << 16;  // Writes that wait for caches, or for a large merge.
+  size_t max_held_bytes = 64 << 20;
+  size_t max_reads = 1 << 13;
+  size_t max_read_backlog = 8 << 20;  // Of answers that one connection has not yet taken.
+  size_t max_fill_backlog = 1 << 20;  // Recalls queue behind these bytes, so fills stop sooner.
+
+  Duration merge_pause = 2ms;       // Between the steps of a large merge, for the sake of other sessions.
+  Duration handover_patience = 1s;  // Then any follower will do.
+  Duration redial = 100ms;
+  Duration peer_silence = 2s;  // A connection that brings no answers for this long is replaced.
+
+  size_t apply_batch_bytes = 1 << 20;
+  Duration apply_stall = 2s;  // A leader that applies nothing for this long hands over.
+
+  // The store is flushed, so that the log can be cut, after this much log.
+  size_t flush_after_bytes = 256 << 20;
+  uint64_t flush_after_entries = 500'000;
+  uint64_t batches_per_durable_check = 256;
+};
+
+}  // namespace larch::server

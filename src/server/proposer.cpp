@@ -1,0 +1,95 @@
+#include "server/proposer.h"
+
+#include "base/codec.h"
+
+namespace larch::server {
+namespace {
+
+// This clock may be 1% fast, and cluster time must not be.
+constexpr Duration cluster_time_in(Duration measured) { return measured - measured / 100; }
+
+bool reads_store(const state::Input& input) {
+  const auto* request = std::get_if<wire::Request>(&input.what);
+  if (request == nullptr) return false;
+  const auto* update = std::get_if<Update>(&request->command);
+  if (update != nullptr) return !std::holds_alternative<Set>(*update);
+  return std::holds_alternative<Atomic>(request->command) || std::holds_alternative<Merge>(request->command);
+}
+
+}  // namespace
+
+Proposer::Proposer(consensus::Raft& raft, Host& host, const Options& options, Counters& counters, Instant now)
+    : raft_(raft), host_(host), options_(options), counters_(counters), counted_until_(now) {}
+
+bool Proposer::has_room(size_t share) const {
+  return raft_.can_propose() && added_.inputs - applied_.inputs < share * options_.max_unapplied_inputs &&
+         added_.bytes - applied_.bytes < share * options_.max_unapplied_bytes &&
+         raft_.backlog_bytes() < share * options_.max_unapplied_bytes;
+}
+
+void Proposer::add(Instant now, const state::Input& input) {
+  // The term is ending, and the client will send it again to the next leader.
+  if (!raft_.can_propose()) return;
+  const size_t before = gathered_.size();
+  codec::Encoder(gathered_).put(input);
+  gathered_reads_store_ |= reads_store(input);
+  added_.bytes += gathered_.size() - before;
+  ++added_.inputs;
+  if (gathered_.size() >= options_.entry_bytes || added_.inputs - proposed_.inputs == codec::kMaxElements) {
+    propose(now);
+  }
+}
+
+void Proposer::declare_caches_clear(Instant now) {
+  caches_clear_ = true;
+  if (raft_.can_propose()) propose(now);
+}
+
+void Proposer::propose(Instant now) {
+  const auto elapsed = std::chrono::floor<std::chrono::microseconds>(
+      std::min(cluster_time_in(now - counted_until_), state::kMaxTick));
+  counted_until_ = now;
+
+  // A state::Entry, whose inputs are encoded already.
+  std::string bytes;
+  codec::Encoder encoder(bytes);
+  encoder.put(elapsed);
+  encoder.put(caches_clear_);
+  encoder.put(added_.inputs - proposed_.inputs);
+  const consensus::Payload payload(std::move(bytes.append(gathered_)));
+  gathered_.clear();
+  if (std::exchange(gathered_reads_store_, false)) host_.prefetch(payload);
+
+  added_.time += elapsed;
+  added_.index = raft_.propose(payload);
+  proposed_ = added_;
+  unapplied_.push_back(proposed_);
+  ++counters_.entries;
+}
+
+Instant Proposer::poll(Instant now) {
+  if (!raft_.can_propose()) return kNever;
+  const auto next_tick = [&] {
+    Duration wait = options_.tick;
+    if (next_timeout_ && *next_timeout_ > proposed_.time) {
+      wait = std::min(wait, lengthened_for_drift(*next_timeout_ - proposed_.time) + 1ms);
+    }
+    return counted_until_ + wait;
+  };
+  const bool pipe_open = raft_.last_index() - raft_.commit_index() < options_.max_uncommitted_entries;
+  if (!proposed_.index || now >= next_tick() || (!gathered_.empty() && pipe_open)) propose(now);
+  return next_tick();
+}
+
+void Proposer::on_applied(Index index, std::optional<Duration> next_timeout) {
+  for (; !unapplied_.empty() && unapplied_.front().index <= index; unapplied_.pop_front()) {
+    applied_ = unapplied_.front();
+  }
+  next_timeout_ = next_timeout ? std::optional(applied_.time + *next_timeout) : std::nullopt;
+}
+
+Index Proposer::unapplied_timeout() const {
+  return !unapplied_.empty() && next_timeout_ && *next_timeout_ <= proposed_.time ? proposed_.index : Index{};
+}
+
+}  // namespace larch::server

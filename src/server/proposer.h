@@ -1,0 +1,62 @@
+#pragma once
+
+#include <deque>
+#include <string>
+
+#include "consensus/raft.h"
+#include "server/counters.h"
+#include "server/host.h"
+#include "server/options.h"
+#include "state/entry.h"
+
+namespace larch::server {
+
+// Gathers a leader's inputs into log entries, and moves cluster time on with each.
+class Proposer {
+ public:
+  Proposer(consensus::Raft& raft, Host& host, const Options& options, Counters& counters, Instant now);
+
+  // `share` multiplies the usual limits.
+  bool has_room(size_t share = 1) const;
+  void add(Instant now, const state::Input& input);
+  // Sets Entry::caches_clear, from the next entry on, and proposes that entry.
+  void declare_caches_clear(Instant now);
+  // Proposes what is due, and returns when more will be.
+  Instant poll(Instant now);
+  void on_applied(Index index, std::optional<Duration> next_timeout);
+
+  // Inputs are numbered from 1 as they are added, and apply in that order.
+  uint64_t added_inputs() const { return added_.inputs; }
+  uint64_t applied_inputs() const { return applied_.inputs; }
+  // The store then holds everything that any leader acknowledged, and the log says that caches may be in use.
+  bool first_entry_applied() const { return applied_.index != Index{}; }
+  // The last entry that may end a session's lease or a wait without having been applied, or none.
+  Index unapplied_timeout() const;
+
+ private:
+  // Running totals up to an entry.
+  struct Totals {
+    Index index;
+    uint64_t inputs = 0;
+    uint64_t bytes = 0;
+    Duration time{};
+  };
+
+  void propose(Instant now);
+
+  consensus::Raft& raft_;
+  Host& host_;
+  const Options& options_;
+  Counters& counters_;
+  std::string gathered_;  // Encoded inputs.
+  bool gathered_reads_store_ = false;
+  bool caches_clear_ = false;
+  Instant counted_until_;
+  Totals added_;
+  Totals proposed_;
+  Totals applied_;
+  std::deque<Totals> unapplied_;
+  std::optional<Duration> next_timeout_;  // On the scale of Totals::time.
+};
+
+}  // namespace larch::server

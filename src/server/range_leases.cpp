@@ -1,0 +1,138 @@
+#include "server/range_leases.h"
+
+#include "base/planted.h"
+
+namespace larch::server {
+
+bool RangeLeases::has_room(LinkId link) const {
+  const auto found = holders_.find(link);
+  return size_ < options_.max_ranges &&
+         (found == holders_.end() || found->second.ranges.size() < options_.max_ranges_per_agent);
+}
+
+wire::RangeId RangeLeases::grant(LinkId link, const Span& span) {
+  Holder& holder = holders_[link];
+  holder.ranges.emplace(++holder.last_range, Range{span});
+  index_.insert(span, {link, holder.last_range});
+  ++size_;
+  return holder.last_range;
+}
+
+void RangeLeases::renew(LinkId link, Instant until) {
+  Holder& holder = holders_[link];
+  holder.lease_end = std::max(holder.lease_end, until);
+}
+
+void RangeLeases::release(LinkId link, const std::vector<wire::RangeId>& ranges) {
+  Holder& holder = holders_[link];
+  for (const wire::RangeId range : ranges) drop(link, holder, range);
+}
+
+bool RangeLeases::clear_for_write(Instant now, LinkId writer, SessionId session,
+                                  const std::vector<Span>& spans) {
+  std::vector<Holding> others;
+  for (const Span& span : spans) {
+    index_.for_overlapping(span, [&](const Span& /*held*/, const Holding& holding) {
+      if (holding.first != writer) others.push_back(holding);
+    });
+  }
+  std::sort(others.begin(), others.end());
+  others.erase(std::unique(others.begin(), others.end()), others.end());
+
+  // One recall is enough to wait for, since the session then asks again. The last sent tends to end last.
+  Recall* awaited = nullptr;
+  for (auto at = others.begin(); at != others.end();) {
+    const LinkId link = at->first;
+    Holder& holder = holders_.at(link);
+    uint64_t latest = 0;
+    std::vector<wire::RangeId> fresh;
+    for (; at != others.end() && at->first == link; ++at) {
+      Range& range = holder.ranges.at(at->second);
+      if (range.recall == 0) {
+        range.recall = holder.last_recall + 1;
+        fresh.push_back(at->second);
+      }
+      latest = std::max(latest, range.recall);
+    }
+    if (!fresh.empty()) start_recall(now, link, holder, false, std::move(fresh));
+    Recall& recall = holder.recalls.at(latest - holder.recalls.front().tag);
+    if (recall.deadline > now) awaited = &recall;
+  }
+  if (awaited != nullptr) awaited->waiters.push_back(session);
+  return awaited == nullptr;
+}
+
+void RangeLeases::start_recall(Instant now, LinkId link, Holder& holder, bool all,
+                               std::vector<wire::RangeId> ranges) {
+  const uint64_t tag = ++holder.last_recall;
+  ++counters_.recalls;
+  if (!planted(Bug::lose_recall) || tag % 4 != 0) links_.send(link, wire::Recall{tag, all, ranges});
+  const Instant deadline = std::max(now, holder.lease_end);
+  holder.recalls.push_back({tag, deadline, all, std::move(ranges), {}});
+  deadlines_.emplace(deadline, link, tag);
+}
+
+void RangeLeases::on_recalled(LinkId link, uint64_t tag) {
+  Holder& holder = holders_[link];
+  while (!holder.recalls.empty() && holder.recalls.front().tag <= tag) finish_first_recall(link, holder);
+}
+
+void RangeLeases::finish_first_recall(LinkId link, Holder& holder) {
+  const Recall& recall = holder.recalls.front();
+  for (const wire::RangeId range : recall.ranges) drop(link, holder, range);
+  if (recall.all) {
+    // Dropping a million ranges would hold up the handover, and without a lease they stop no write.
+    holder.lease_end = {};
+  }
+  woken_.insert(woken_.end(), recall.waiters.begin(), recall.waiters.end());
+  deadlines_.erase({recall.deadline, link, recall.tag});
+  holder.recalls.pop_front();
+}
+
+void RangeLeases::drop(LinkId link, Holder& holder, wire::RangeId range) {
+  const auto found = holder.ranges.find(range);
+  if (found == holder.ranges.end()) return;
+  index_.erase(found->second.span, {link, range});
+  holder.ranges.erase(found);
+  --size_;
+}
+
+void RangeLeases::recall_all(Instant now) {
+  for (auto& [link, holder] : holders_) {
+    if (holder.lease_end > now) start_recall(now, link, holder, true, {});
+  }
+}
+
+bool RangeLeases::any_lease(Instant now) const {
+  return std::any_of(holders_.begin(), holders_.end(),
+                     [&](const auto& holder) { return holder.second.lease_end > now; });
+}
+
+void RangeLeases::on_detached(Instant now, LinkId link, bool gave_up) {
+  Holder& holder = holders_[link];
+  if (gave_up) {
+    on_recalled(link, holder.last_recall);
+    holder.lease_end = {};
+  }
+  start_recall(now, link, holder, true, {});
+}
+
+void RangeLeases::forget_if_detached(LinkId link, const Holder& holder) {
+  if (links_.attached(link) || !holder.recalls.empty()) return;
+  for (const auto& [id, range] : holder.ranges) index_.erase(range.span, {link, id});
+  size_ -= holder.ranges.size();
+  holders_.erase(link);
+}
+
+Instant RangeLeases::expire(Instant now) {
+  while (!deadlines_.empty()) {
+    const auto [deadline, link, tag] = *deadlines_.begin();
+    if (deadline > now) return deadline;
+    Holder& holder = holders_.at(link);
+    on_recalled(link, tag);
+    forget_if_detached(link, holder);
+  }
+  return kNever;
+}
+
+}  // namespace larch::server

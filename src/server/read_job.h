@@ -1,0 +1,25 @@
+#pragma once
+
+#include "state/machine.h"
+
+namespace larch::server {
+
+inline constexpr size_t kMaxAnswerBytes = 1 << 20;  // Answers end with the result that passes this.
+inline constexpr size_t kMaxFillBytes = 1 << 20;
+
+// One Reads message on its way through the reading threads.
+struct ReadJob {
+  state::LinkId link;
+  uint64_t applied_inputs = 0;  // Of this leader, when the job began.
+  wire::Reads reads;
+  wire::Answers answers;
+};
+
+// Sets job.answers. Its fill, if any, has no id yet, and may already be out of date.
+void run(const state::Machine& machine, ReadJob& job);
+
+// The nodes of one global around the request's position. Its span is empty if the request is malformed, or if
+// the first node is larger than the budget.
+wire::Fill read_fill(Reader& tree, const wire::FillRequest& request);
+
+}  // namespace larch::server

@@ -1,0 +1,96 @@
+#include "server/read_service.h"
+
+#include "base/planted.h"
+
+namespace larch::server {
+namespace {
+
+Nodes within(const Nodes& nodes, const Span& span) {
+  Nodes kept;
+  for (const NodeView& node : nodes) {
+    if (span.contains(node.key)) kept.add(node);
+  }
+  return kept;
+}
+
+}  // namespace
+
+void ReadService::submit(LinkId link, wire::Reads&& reads) {
+  if (outstanding_ >= parts_.options.max_reads ||
+      parts_.links.backlog(link) > parts_.options.max_read_backlog) {
+    ++parts_.counters.refusals;
+    return refuse(link, reads, Status::retry);
+  }
+  ++outstanding_;
+  arrived_.push_back({.link = link, .reads = std::move(reads)});
+}
+
+void ReadService::refuse(LinkId link, const wire::Reads& reads, Status status) {
+  parts_.links.send(link, wire::Answers{reads.route, reads.session.id, reads.tag, status});
+}
+
+void ReadService::start_jobs() {
+  std::vector<ReadJob> jobs;
+  jobs.reserve(arrived_.size());
+  for (ReadJob& job : arrived_) {
+    if (!parts_.links.attached(job.link) || !parts_.sessions.admits(job.reads.session)) {
+      refuse(job.link, job.reads, Status::expired);
+      --outstanding_;
+      continue;
+    }
+    if (job.reads.fill && parts_.links.backlog(job.link) > parts_.options.max_fill_backlog)
+      job.reads.fill.reset();
+    job.applied_inputs = parts_.proposer.applied_inputs();
+    if (job.reads.fill) parts_.gate.begin_fill(job.applied_inputs);
+    parts_.counters.reads += job.reads.reads.size();
+    jobs.push_back(std::move(job));
+  }
+  arrived_.clear();
+  if (!jobs.empty()) parts_.host.read(std::move(jobs));
+}
+
+void ReadService::on_read(ReadJob&& job) {
+  // The store runs ahead of the session roll, so the read may have seen what followed its session's expiry.
+  finished_.push_back({std::move(job), parts_.proposer.unapplied_timeout()});
+}
+
+void ReadService::poll(Instant now, Index applied) {
+  if (!arrived_.empty() && parts_.proposer.first_entry_applied()) start_jobs();
+  if (now >= parts_.raft.lease_until() && !planted(Bug::read_when_deposed)) return;
+  for (; !finished_.empty() && finished_.front().awaited <= applied; finished_.pop_front()) {
+    ReadJob& job = finished_.front().job;
+    if (parts_.links.attached(job.link)) answer(job);
+    if (job.reads.fill) parts_.gate.end_fill(job.applied_inputs);
+    --outstanding_;
+  }
+}
+
+void ReadService::answer(ReadJob& job) {
+  if (!parts_.sessions.admits(job.reads.session)) return refuse(job.link, job.reads, Status::expired);
+  if (job.answers.fill && !grant_fill(job)) {
+    job.answers.fill.reset();
+    ++parts_.counters.fills_declined;
+  }
+  parts_.links.send(job.link, std::move(job.answers));
+}
+
+// The range is registered after it was read, so it is first cut back to what no write has touched since.
+// From here on the Answers are ahead of any Recall, on the same ordered stream.
+bool ReadService::grant_fill(ReadJob& job) {
+  if (!fills_allowed_ || !parts_.leases.has_room(job.link) || !job.answers.fill || !job.reads.fill)
+    return false;
+  wire::Fill& fill = *job.answers.fill;
+  if (fill.span.empty()) return false;
+  const Span untouched = parts_.gate.untouched(fill.span, job.reads.fill->position, job.applied_inputs);
+  if (untouched != fill.span) {
+    if (untouched.empty() || fill.unchanged) return false;
+    fill.span = untouched;
+    fill.nodes = within(fill.nodes, untouched);
+  }
+  fill.id = parts_.leases.grant(job.link, fill.span);
+  ++parts_.counters.fills;
+  parts_.counters.fill_bytes += fill.nodes.packed.size();
+  return true;
+}
+
+}  // namespace larch::server

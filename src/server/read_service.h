@@ -1,0 +1,52 @@
+#pragma once
+
+#include <deque>
+
+#include "server/host.h"
+#include "server/session_roll.h"
+#include "server/write_gate.h"
+
+namespace larch::server {
+
+// A leader's reads. They skip the log: each runs on the store, and is answered only if afterwards this
+// server still holds its lease, and the session its own.
+class ReadService {
+ public:
+  struct Parts {
+    const consensus::Raft& raft;
+    Host& host;
+    const SessionRoll& sessions;
+    const Options& options;
+    Counters& counters;
+    Links& links;
+    RangeLeases& leases;
+    const Proposer& proposer;
+    WriteGate& gate;
+  };
+  explicit ReadService(const Parts& parts) : parts_(parts) {}
+
+  void submit(LinkId link, wire::Reads&& reads);
+  void on_read(ReadJob&& job);
+  void stop_fills() { fills_allowed_ = false; }
+  void poll(Instant now, Index applied);
+  size_t outstanding() const { return outstanding_; }
+
+ private:
+  struct Finished {
+    ReadJob job;
+    Index awaited;
+  };
+
+  void start_jobs();
+  void answer(ReadJob& job);
+  bool grant_fill(ReadJob& job);
+  void refuse(LinkId link, const wire::Reads& reads, Status status);
+
+  const Parts parts_;
+  std::vector<ReadJob> arrived_;
+  std::deque<Finished> finished_;
+  size_t outstanding_ = 0;
+  bool fills_allowed_ = true;
+};
+
+}  // namespace larch::server

@@ -1,0 +1,72 @@
+#include "server/relay.h"
+
+#include "server/links.h"
+
+namespace larch::server {
+
+void Relay::set_leader(Term term, const std::string& address) {
+  if (term == term_ && address == address_) return;
+  term_ = term;
+  address_ = address;
+  if (upstream_) transport_.close(upstream_);
+  end_all();
+}
+
+void Relay::end_all() {
+  for (const auto& [id, channel] : channels_) transport_.send(channel.agent, wire::Detached{channel.epoch});
+  channels_.clear();
+  channel_of_.clear();
+  upstream_ = {};
+  upstream_open_ = false;
+}
+
+void Relay::attach(wire::ConnectionId agent, uint64_t epoch) {
+  end_channel_of(agent);
+  if (address_.empty()) return transport_.send(agent, wire::Detached{epoch});
+  channels_[++last_channel_] = {agent, epoch};
+  channel_of_[agent] = last_channel_;
+  if (!upstream_) upstream_ = transport_.dial(address_);
+  if (upstream_open_) send(transport_, {upstream_, last_channel_}, wire::Attach{epoch});
+}
+
+void Relay::end_channel_of(wire::ConnectionId agent) {
+  const auto found = channel_of_.find(agent);
+  if (found == channel_of_.end()) return;
+  if (upstream_open_) transport_.send(upstream_, wire::Relayed{found->second, {}});
+  channels_.erase(found->second);
+  channel_of_.erase(found);
+}
+
+void Relay::from_agent(wire::ConnectionId agent, const wire::Message& message) {
+  if (const auto* request = std::get_if<wire::Attach>(&message)) return attach(agent, request->epoch);
+  const auto found = channel_of_.find(agent);
+  if (found == channel_of_.end()) return;
+  if (upstream_open_) send(transport_, {upstream_, found->second}, message);
+  const auto* detached = std::get_if<wire::Detached>(&message);
+  if (detached != nullptr && detached->epoch == channels_.at(found->second).epoch) end_channel_of(agent);
+}
+
+void Relay::from_leader(const wire::Relayed& relayed) {
+  const auto found = channels_.find(relayed.channel);
+  if (found == channels_.end()) return;
+  const wire::ConnectionId agent = found->second.agent;
+  const wire::Message message = wire::decode(relayed.message);
+  transport_.send(agent, message);
+  if (std::holds_alternative<wire::Detached>(message)) end_channel_of(agent);
+}
+
+void Relay::on_open(wire::ConnectionId connection) {
+  if (!is_upstream(connection)) return;
+  upstream_open_ = true;
+  for (const auto& [id, channel] : channels_) send(transport_, {upstream_, id}, wire::Attach{channel.epoch});
+}
+
+void Relay::on_close(wire::ConnectionId connection) {
+  if (is_upstream(connection)) {
+    end_all();
+  } else {
+    end_channel_of(connection);
+  }
+}
+
+}  // namespace larch::server

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "wire/transport.h"
+
+namespace larch::server {
+
+// On a follower: passes agents' attachments on to the leader, all on one connection. It looks no further into
+// them, so the leader treats each like a direct one.
+class Relay {
+ public:
+  explicit Relay(wire::Transport& transport) : transport_(transport) {}
+
+  // Ends every attachment if the leader or the term has changed. The address is empty while there is none.
+  void set_leader(Term term, const std::string& address);
+  void from_agent(wire::ConnectionId agent, const wire::Message& message);
+  void from_leader(const wire::Relayed& relayed);
+  void on_open(wire::ConnectionId connection);
+  void on_close(wire::ConnectionId connection);
+  bool is_upstream(wire::ConnectionId connection) const { return connection == upstream_; }
+
+ private:
+  struct Channel {
+    wire::ConnectionId agent;
+    uint64_t epoch = 0;
+  };
+
+  void attach(wire::ConnectionId agent, uint64_t epoch);
+  void end_channel_of(wire::ConnectionId agent);
+  void end_all();
+
+  wire::Transport& transport_;
+  Term term_;
+  std::string address_;
+  wire::ConnectionId upstream_;
+  bool upstream_open_ = false;
+  uint64_t last_channel_ = 0;
+  std::map<uint64_t, Channel> channels_;
+  std::map<wire::ConnectionId, uint64_t> channel_of_;
+};
+
+}  // namespace larch::server

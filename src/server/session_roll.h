@@ -1,0 +1,34 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "state/machine.h"
+
+namespace larch::server {
+
+// The open sessions as of the last applied entry, copied so that reads can be checked without the applier.
+class SessionRoll {
+ public:
+  void reset(const std::vector<wire::Credentials>& open) {
+    secrets_.clear();
+    add(open);
+  }
+  void update(const state::Outcome& outcome) {
+    add(outcome.opened);
+    for (const SessionId session : outcome.ended) secrets_.erase(session);
+  }
+  bool admits(const wire::Credentials& session) const {
+    const auto found = secrets_.find(session.id);
+    return found != secrets_.end() && found->second == session.secret;
+  }
+  bool contains(SessionId session) const { return secrets_.contains(session); }
+
+ private:
+  void add(const std::vector<wire::Credentials>& opened) {
+    for (const wire::Credentials& session : opened) secrets_[session.id] = session.secret;
+  }
+
+  absl::flat_hash_map<SessionId, uint64_t> secrets_;
+};
+
+}  // namespace larch::server

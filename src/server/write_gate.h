@@ -1,0 +1,74 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <deque>
+#include <list>
+#include <map>
+
+#include "server/proposer.h"
+#include "server/range_leases.h"
+
+namespace larch::server {
+
+// Keeps a write out of the log while any other agent's cache could hide it, or a large merge is in its way.
+// Only that session waits, and its later requests stay in order behind it.
+class WriteGate {
+ public:
+  // Until `opens_at`, agents may hold leases from an earlier leader.
+  WriteGate(Links& links, RangeLeases& leases, Proposer& proposer, const Options& options, Instant opens_at)
+      : links_(links), leases_(leases), proposer_(proposer), options_(options), opens_at_(opens_at) {}
+
+  // Takes a Request or a Cancel. False, and the input is left as it was, if there is no room to hold it.
+  bool submit(Instant now, SessionId session, state::Input& input);
+  void open_early(Instant now) { opens_at_ = std::min(opens_at_, now); }
+  bool is_open() const { return open_; }
+  void set_merging(std::vector<Span> spans);
+  bool merging() const { return !merging_.empty(); }
+  Instant poll(Instant now);
+
+  // A fill's read starts, and until it ends the writes that it may miss are remembered.
+  void begin_fill(uint64_t applied_inputs) { ++fills_[applied_inputs]; }
+  void end_fill(uint64_t applied_inputs);
+  // The widest part of `span` around `position` that no write has touched since then, or is about to.
+  Span untouched(Span span, const std::string& position, uint64_t applied_inputs) const;
+
+  size_t held() const { return held_count_; }
+
+ private:
+  struct Held {
+    state::Input input;
+    std::vector<Span> spans;
+    size_t bytes = 0;
+  };
+  struct Written {
+    uint64_t input = 0;
+    Span span;
+  };
+
+  // If not, the session will be woken.
+  bool may_pass(Instant now, SessionId session, LinkId link, const std::vector<Span>& spans);
+  void pass(Instant now, const state::Input& input, std::vector<Span> spans);
+  void resume(Instant now, SessionId session);
+
+  Links& links_;
+  RangeLeases& leases_;
+  Proposer& proposer_;
+  const Options& options_;
+
+  Instant opens_at_;
+  bool open_ = false;
+  std::vector<Span> merging_;
+  std::vector<SessionId> stopped_;  // By the closed gate or by a merge.
+  bool retry_stopped_ = false;
+
+  absl::flat_hash_map<SessionId, std::list<Held>> held_;
+  SpanIndex<SessionId> held_spans_;
+  size_t held_count_ = 0;
+  size_t held_bytes_ = 0;
+
+  std::deque<Written> written_;       // In the order of the log.
+  std::map<uint64_t, size_t> fills_;  // How many began at each count of applied inputs.
+};
+
+}  // namespace larch::server
