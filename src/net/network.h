@@ -13,7 +13,7 @@ namespace larch::net {
 struct NetworkOptions {
   std::shared_ptr<Tls> tls;          // None for a client, which has only Unix sockets.
   Duration connect_timeout = 1s;     // Name lookup apart.
-  Duration handshake_timeout = 10s;  // From the dial or accept until on_open.
+  Duration handshake_timeout = 10s;  // From connecting until on_open.
   // A TCP connection closes when its data or its keepalive probes go unacknowledged for this long.
   Duration dead_peer_timeout = 10s;
   size_t max_backlog = 256 << 20;       // Bytes queued on one connection.
@@ -71,7 +71,7 @@ class Network final : public wire::Transport {
 
  private:
   class Hub;
-  std::shared_ptr<Hub> hub_;
+  std::unique_ptr<Hub> hub_;
 };
 
 }  // namespace larch::net

@@ -4,6 +4,7 @@
 #include <filesystem>
 #include <memory>
 #include <mutex>
+#include <string>
 
 struct ssl_ctx_st;
 
@@ -21,7 +22,7 @@ class Tls {
   explicit Tls(TlsFiles files);
 
   // Uses the files for new connections if they have changed; open ones stay. Bad files are logged and the
-  // last good ones kept. A Network calls this every second.
+  // last good ones kept. A Network calls this before a handshake, at most once a second.
   void reload();
   // The earlier end of this certificate and the authority's.
   std::chrono::system_clock::time_point expiry() const;

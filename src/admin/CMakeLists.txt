@@ -1,0 +1,1 @@
+larch_library(admin larch_config)

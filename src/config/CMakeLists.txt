@@ -1,0 +1,1 @@
+larch_library(config larch_net)

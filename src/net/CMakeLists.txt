@@ -1,0 +1,1 @@
+larch_library(net larch_wire dep_openssl)

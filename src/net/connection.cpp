@@ -1,0 +1,301 @@
+#include "net/connection.h"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+
+#include <asio/connect.hpp>
+#include <asio/local/stream_protocol.hpp>
+#include <asio/post.hpp>
+
+#include "base/codec.h"
+#include "net/address.h"
+
+namespace larch::net {
+namespace {
+
+// What one connection may move in a turn, so that none crowds out the others.
+constexpr size_t kFirstReadBytes = 4 << 10;
+constexpr size_t kMostLocalReadBytes = 64 << 10;
+constexpr size_t kMostReadBytes = 512 << 10;
+constexpr size_t kMostEncryptedBytes = 512 << 10;
+
+constexpr size_t kTlsRecordBytes = 16 << 10;
+
+}  // namespace
+
+// Never wraps a call of the Owner: what an Endpoint throws is no fault of the connection.
+template <class Step>
+void Connection::attempt(Step step) {
+  try {
+    step();
+  } catch (const std::exception& error) {
+    fail(error.what());
+  }
+}
+
+template <class Step>
+auto Connection::guarded(Step step) {
+  return [self = shared_from_this(), step = std::move(step)](const auto&... results) -> void {
+    if (self->phase_ != Phase::closed) step(results...);
+  };
+}
+
+Connection::Connection(Owner& owner, const NetworkOptions& options, wire::ConnectionId id, Socket socket)
+    : owner_(owner),
+      options_(options),
+      id_(id),
+      socket_(std::move(socket)),
+      deadline_(socket_.get_executor()),
+      read_space_(kFirstReadBytes) {}
+
+void Connection::dial(const std::string& address) {
+  dialled_ = true;
+  local_ = is_socket_path(address);
+  set_deadline(options_.handshake_timeout, "the name lookup timed out");
+  asio::post(socket_.get_executor(), guarded([this, address] { attempt([&] { resolve(address); }); }));
+}
+
+void Connection::accept(bool local, int descriptor_to_pass) {
+  local_ = local;
+  attempt([&] { start(descriptor_to_pass); });
+}
+
+void Connection::resolve(const std::string& address) {
+  if (local_) return connect({asio::local::stream_protocol::endpoint(address)});
+  const HostPort where = parse_address(address);
+  asio::error_code not_numeric;
+  const auto number = asio::ip::make_address(where.host, not_numeric);
+  if (!not_numeric) return connect({asio::ip::tcp::endpoint(number, where.port)});
+
+  const auto on_found = [this](asio::error_code error, const asio::ip::tcp::resolver::results_type& found) {
+    if (error) return fail("can't look up the name: " + error.message());
+    std::vector<SocketAddress> addresses;
+    for (const auto& entry : found) addresses.emplace_back(entry.endpoint());
+    connect(addresses);
+  };
+  resolver_.emplace(socket_.get_executor())
+      .async_resolve(where.host, std::to_string(where.port), asio::ip::tcp::resolver::numeric_service,
+                     guarded(on_found));
+}
+
+void Connection::connect(const std::vector<SocketAddress>& addresses) {
+  set_deadline(local_ ? options_.handshake_timeout : options_.connect_timeout, "connecting timed out");
+  asio::async_connect(socket_, addresses, guarded([this](asio::error_code error, const SocketAddress&) {
+                        if (error) return fail(error.message());
+                        attempt([this] { start(-1); });
+                      }));
+}
+
+void Connection::set_deadline(Duration delay, const char* reason) {
+  deadline_.expires_after(delay);
+  deadline_.async_wait(guarded([this, reason](asio::error_code) {
+    // A wait that had already ended can't be cancelled, so the time is what counts.
+    if (!is_open() && deadline_.expiry() <= asio::steady_timer::clock_type::now()) fail(reason);
+  }));
+}
+
+void Connection::start(int descriptor_to_pass) {
+  fcntl(socket_.native_handle(), F_SETFD, FD_CLOEXEC);
+  socket_.non_blocking(true);
+  peer_ = describe_peer(socket_);
+  set_deadline(options_.handshake_timeout, "the handshake timed out");
+  if (!local_) {
+    if (!options_.tls) throw std::runtime_error("TCP needs a certificate; a socket's path needs a slash");
+    tune_tcp(socket_, options_.dead_peer_timeout);
+    phase_ = Phase::handshake;
+    return owner_.wants_handshake(*this);
+  }
+  phase_ = Phase::preamble;
+  if (descriptor_to_pass >= 0) {
+    send_with_descriptor(socket_, wire::kPreamble, descriptor_to_pass);
+  } else {
+    frames_out_.tail() += wire::kPreamble;
+  }
+  ask_for_flush();
+}
+
+void Connection::continue_handshake() {
+  if (phase_ != Phase::handshake) return;
+  attempt([this] {
+    if (!tls_) tls_.emplace(*options_.tls, dialled_);
+    ask_for_flush();
+    reading_ = false;
+    if (!tls_->handshake()) return;
+    tls_->identify(peer_);
+    if (dialled_ && peer_.role != wire::Role::server) {
+      throw std::runtime_error(
+          fmt::format("the peer's certificate has the role {}, not server", openssl::name_of(peer_.role)));
+    }
+    phase_ = Phase::preamble;
+    frames_out_.tail() += wire::kPreamble;
+  });
+  if (phase_ == Phase::preamble) decrypt(BootClock::now());
+}
+
+void Connection::read() {
+  reading_ = true;
+  if (local_ && dialled_ && phase_ == Phase::preamble) {
+    socket_.async_wait(Socket::wait_read, guarded([this](asio::error_code error) {
+                         const size_t size =
+                             receive_with_descriptor(socket_, read_space_, descriptor_, error);
+                         if (error == asio::error::would_block) return read();
+                         on_read(error, size);
+                       }));
+    return;
+  }
+  socket_.async_read_some(asio::buffer(read_space_),
+                          guarded([this](asio::error_code error, size_t size) { on_read(error, size); }));
+}
+
+void Connection::on_read(asio::error_code error, size_t size) {
+  if (error) {
+    if (!parting_reason_.empty()) return fail(parting_reason_);
+    return fail(error == asio::error::eof ? "the peer closed the connection" : error.message());
+  }
+  const std::string_view bytes(read_space_.data(), size);
+  if (tls_) tls_->add_input(bytes);
+  if (phase_ == Phase::handshake) return owner_.wants_handshake(*this);
+
+  tls_ ? decrypt(BootClock::now()) : consume(BootClock::now(), bytes);
+  if (size == read_space_.size() && size < (local_ ? kMostLocalReadBytes : kMostReadBytes)) {
+    read_space_.resize(2 * size);
+  }
+  reading_ = false;
+  ask_for_flush();  // The next read starts there, after the answers have left.
+}
+
+void Connection::decrypt(Instant now) {
+  std::array<char, kTlsRecordBytes> space;
+  while (phase_ != Phase::closed) {
+    std::string_view bytes;
+    attempt([&] { bytes = tls_->decrypt(space); });
+    if (bytes.empty()) return;
+    consume(now, bytes);
+  }
+}
+
+void Connection::consume(Instant now, std::string_view bytes) {
+  const bool joined = !partial_frame_.empty();
+  if (joined) {
+    partial_frame_.tail() += bytes;
+    bytes = partial_frame_.view();
+  }
+  if (phase_ == Phase::preamble) check_preamble(now, bytes);
+  while (is_open() && !bytes.empty()) {
+    auto message = next_message(bytes);
+    if (!message) break;
+    if (const auto* goodbye = std::get_if<wire::Goodbye>(&*message)) {
+      parting_reason_ = "the peer said: " + goodbye->reason;
+    }
+    owner_.received(now, *this, std::move(*message));
+  }
+  if (joined) {
+    partial_frame_.take(partial_frame_.size() - bytes.size());
+  } else {
+    partial_frame_.tail() += bytes;
+  }
+}
+
+void Connection::check_preamble(Instant now, std::string_view& bytes) {
+  constexpr size_t kVersionAt = wire::kPreamble.size() - 1;
+  if (!wire::kPreamble.starts_with(bytes.substr(0, kVersionAt))) {
+    return fail("the peer doesn't speak Larch's protocol");
+  }
+  if (bytes.size() <= kVersionAt) return;
+  if (bytes[kVersionAt] != wire::kPreamble.back()) {
+    return fail(fmt::format("the peer speaks version {} of the wire format, and this program version {}",
+                            static_cast<uint8_t>(bytes[kVersionAt]), int{wire::kPreamble.back()}));
+  }
+  bytes.remove_prefix(wire::kPreamble.size());
+  phase_ = Phase::open;
+  was_open_ = true;
+  deadline_.cancel();
+  owner_.opened(now, *this);
+}
+
+std::optional<wire::Message> Connection::next_message(std::string_view& bytes) {
+  try {
+    return wire::take_frame(bytes, local_ && !dialled_ ? wire::kMaxClientFrameBytes : wire::kMaxFrameBytes);
+  } catch (const codec::Malformed& error) {
+    const std::string reason = std::string("malformed frame: ") + error.what();
+    send(wire::Goodbye{reason});
+    fail(reason);
+    return std::nullopt;
+  }
+}
+
+void Connection::send(const wire::Message& message) {
+  if (!is_open() || overflowed_ || write_failed_) return;
+  wire::append_frame(frames_out_.tail(), message);
+  overflowed_ = backlog() > (local_ && !dialled_ ? options_.max_local_backlog : options_.max_backlog);
+  ask_for_flush();
+}
+
+void Connection::pause_reading(bool paused) {
+  paused_ = paused;
+  ask_for_flush();
+}
+
+void Connection::ask_for_flush() {
+  if (phase_ != Phase::closed && !std::exchange(flush_asked_, true)) owner_.wants_flush(*this);
+}
+
+void Connection::flush() {
+  flush_asked_ = false;
+  if (phase_ == Phase::closed) return;
+  if (overflowed_) return fail("the peer is not reading what it is sent");
+  if (!awaiting_room_ && !write_failed_) {
+    attempt([this] { write(); });
+    if (phase_ == Phase::closed) return;
+    if (backlog() > 0 && !write_failed_) {
+      awaiting_room_ = true;
+      socket_.async_wait(Socket::wait_write, guarded([this](asio::error_code) {
+                           awaiting_room_ = false;
+                           ask_for_flush();
+                         }));
+    }
+  }
+  if (!reading_ && (!paused_ || write_failed_)) read();
+}
+
+void Connection::write() {
+  if (tls_ && records_out_.size() < kMostEncryptedBytes) {
+    const std::string_view frames = frames_out_.view().substr(0, kMostEncryptedBytes);
+    tls_->encrypt(frames);
+    frames_out_.take(frames.size());
+    tls_->take_output(records_out_.tail());
+  }
+  ByteQueue& queue = tls_ ? records_out_ : frames_out_;
+  if (queue.empty()) return;
+  asio::error_code error;
+  queue.take(socket_.write_some(asio::buffer(queue.view()), error));
+  if (!error || error == asio::error::would_block) return;
+  // The reading side ends the connection, after the peer's last messages.
+  write_failed_ = true;
+  if (parting_reason_.empty()) parting_reason_ = error.message();
+}
+
+void Connection::close() {
+  if (std::exchange(phase_, Phase::closed) == Phase::closed) return;
+  try {
+    do {
+      const size_t before = backlog();
+      write();
+      if (backlog() >= before) break;
+    } while (!write_failed_);
+  } catch (const std::runtime_error&) {  // TLS has already failed, and takes no more frames.
+    frames_out_ = {};
+  }
+  asio::error_code ignored;
+  socket_.close(ignored);
+  deadline_.cancel();
+  if (resolver_) resolver_->cancel();
+}
+
+void Connection::fail(const std::string& reason) {
+  if (phase_ == Phase::closed) return;
+  close();
+  owner_.failed(*this, reason);
+}
+
+}  // namespace larch::net

@@ -1,0 +1,104 @@
+#pragma once
+
+#include <asio/steady_timer.hpp>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "net/byte_queue.h"
+#include "net/sockets.h"
+#include "net/tls_session.h"
+
+namespace larch::net {
+
+// One socket, from its dial or accept to its close. It reads at most once and writes at most once a turn.
+class Connection : public std::enable_shared_from_this<Connection> {
+ public:
+  // Hears nothing from a connection that it has closed.
+  class Owner {
+   public:
+    virtual ~Owner() = default;
+    virtual void opened(Instant now, Connection& connection) = 0;
+    virtual void received(Instant now, Connection& connection, wire::Message&& message) = 0;
+    virtual void failed(Connection& connection, const std::string& reason) = 0;
+    // Asks for one call of flush(), or of continue_handshake().
+    virtual void wants_flush(Connection& connection) = 0;
+    virtual void wants_handshake(Connection& connection) = 0;
+  };
+
+  Connection(Owner& owner, const NetworkOptions& options, wire::ConnectionId id, Socket socket);
+
+  // One or the other, once. dial never calls the Owner before it returns.
+  void dial(const std::string& address);
+  void accept(bool local, int descriptor_to_pass);
+
+  void continue_handshake();
+  void send(const wire::Message& message);
+  void flush();
+  void pause_reading(bool paused);
+  void close();
+
+  wire::ConnectionId id() const { return id_; }
+  bool is_open() const { return phase_ == Phase::open; }
+  // Whether the Endpoint has been told of it.
+  bool is_known() const { return dialled_ || was_open_; }
+  const Peer& peer() const { return peer_; }
+  size_t backlog() const { return frames_out_.size() + records_out_.size(); }
+  Descriptor take_descriptor() { return std::move(descriptor_); }
+
+ private:
+  enum class Phase { connecting, handshake, preamble, open, closed };
+
+  // Wraps a completion: keeps this alive until then, and drops it after a close.
+  template <class Step>
+  auto guarded(Step step);
+  template <class Step>
+  void attempt(Step step);  // An exception fails the connection.
+
+  void resolve(const std::string& address);
+  void connect(const std::vector<SocketAddress>& addresses);
+  void set_deadline(Duration delay, const char* reason);
+  void start(int descriptor_to_pass);
+
+  void read();
+  void on_read(asio::error_code error, size_t size);
+  void decrypt(Instant now);
+  void consume(Instant now, std::string_view bytes);
+  void check_preamble(Instant now, std::string_view& bytes);
+  std::optional<wire::Message> next_message(std::string_view& bytes);
+
+  void ask_for_flush();
+  void write();
+  void fail(const std::string& reason);
+
+  Owner& owner_;
+  const NetworkOptions& options_;
+  const wire::ConnectionId id_;
+  Socket socket_;
+  asio::steady_timer deadline_;
+  std::optional<asio::ip::tcp::resolver> resolver_;
+  std::optional<TlsSession> tls_;
+  Peer peer_;
+  Descriptor descriptor_;
+
+  Phase phase_ = Phase::connecting;
+  bool dialled_ = false;
+  bool local_ = false;
+  bool was_open_ = false;
+  std::string parting_reason_;  // From a Goodbye or a failed write; says more than the end of input does.
+
+  std::vector<char> read_space_;
+  ByteQueue partial_frame_;
+  bool reading_ = false;
+  bool paused_ = false;
+
+  ByteQueue frames_out_;
+  ByteQueue records_out_;  // Frames that TLS has encrypted.
+  bool flush_asked_ = false;
+  bool awaiting_room_ = false;
+  bool write_failed_ = false;
+  bool overflowed_ = false;
+};
+
+}  // namespace larch::net

@@ -1,0 +1,168 @@
+#include "net/loop.h"
+
+#include <sched.h>
+
+#include <asio/executor_work_guard.hpp>
+#include <asio/io_context.hpp>
+#include <asio/post.hpp>
+#include <asio/signal_set.hpp>
+#include <asio/steady_timer.hpp>
+#include <atomic>
+#include <list>
+#include <mutex>
+#include <vector>
+
+namespace larch::net {
+namespace {
+
+constexpr Duration kLongestBurst = 1ms;  // Of events between two polls.
+constexpr int kFewestCoresToSpin = 4;
+
+bool has_cores_to_spare() {
+  cpu_set_t cores;
+  return sched_getaffinity(0, sizeof cores, &cores) == 0 && CPU_COUNT(&cores) >= kFewestCoresToSpin;
+}
+
+void keep_waiting(asio::signal_set& signals, std::function<void()> task) {
+  signals.async_wait([&signals, task = std::move(task)](asio::error_code error, int /*signal*/) {
+    if (error) return;
+    keep_waiting(signals, task);
+    task();
+  });
+}
+
+}  // namespace
+
+struct Loop::State {
+  Instant take_turn() {
+    woken = false;
+    run_posted_tasks();
+    Instant due = kNever;
+    for (Poller* poller : pollers) due = std::min(due, poller->poll(BootClock::now()));
+    for (Poller* poller : pollers) poller->flush();
+    return due;
+  }
+
+  void run_posted_tasks() {
+    running_tasks.clear();
+    {
+      const std::lock_guard lock(mutex);
+      running_tasks.swap(posted_tasks);
+    }
+    for (auto& task : running_tasks) std::exchange(task, nullptr)();
+  }
+
+  void handle_events(Instant due) {
+    if (!spin_for_event(due)) sleep_for_event(due);
+    const Instant end = BootClock::now() + kLongestBurst;
+    while (context.poll_one() > 0 && BootClock::now() < end) {
+    }
+  }
+
+  // True if there is no need to sleep.
+  bool spin_for_event(Instant due) {
+    Instant now = BootClock::now();
+    if (std::exchange(active, false)) spin_end = now + spin;
+    for (; !woken && now < due; now = BootClock::now()) {
+      if (now >= spin_end) return false;
+      if (context.poll_one() > 0) break;
+      sched_yield();  // On a busy machine the sender may be waiting for this core.
+    }
+    return true;
+  }
+
+  void sleep_for_event(Instant due) {
+    // A deadline that moves later leaves the alarm alone: one early turn costs less than a call in each.
+    if (due < alarm_time) {
+      alarm_time = due;
+      alarm.expires_after(due - BootClock::now());
+      alarm.async_wait([this](asio::error_code error) {
+        if (!error) alarm_time = kNever;
+      });
+    }
+    // Each of this thread and wake() sets its flag before it reads the other's, so no wake is lost.
+    sleeping = true;
+    if (!woken) context.run_one();
+    sleeping = false;
+  }
+
+  asio::io_context context{1};
+  asio::executor_work_guard<asio::io_context::executor_type> work = asio::make_work_guard(context);
+  asio::steady_timer alarm{context};
+  Instant alarm_time = kNever;
+  std::list<asio::signal_set> signal_sets;
+  std::vector<Poller*> pollers;
+
+  Duration spin{};
+  Instant spin_end;
+  bool active = false;
+
+  std::atomic<bool> woken = false;
+  std::atomic<bool> sleeping = false;
+  std::atomic<bool> stopping = false;
+  std::mutex mutex;  // Guards posted_tasks.
+  std::vector<std::function<void()>> posted_tasks;
+  std::vector<std::function<void()>> running_tasks;
+};
+
+Loop::Loop(LoopOptions options) : state_(std::make_unique<State>()) {
+  if (has_cores_to_spare()) state_->spin = options.spin;
+}
+
+Loop::~Loop() = default;
+
+void Loop::run() {
+  for (;;) {
+    const bool last = state_->stopping.exchange(false);
+    const Instant due = state_->take_turn();
+    if (last) return;
+    state_->handle_events(state_->stopping ? Instant{} : due);
+  }
+}
+
+void Loop::stop() {
+  state_->stopping = true;
+  wake();
+}
+
+void Loop::post(std::function<void()> task) {
+  {
+    const std::lock_guard lock(state_->mutex);
+    state_->posted_tasks.push_back(std::move(task));
+  }
+  wake();
+}
+
+void Loop::wake() {
+  if (!state_->woken.exchange(true) && state_->sleeping) asio::post(state_->context, [] {});
+}
+
+void Loop::after(Duration delay, std::function<void()> task) {
+  auto timer = std::make_shared<asio::steady_timer>(state_->context, delay);
+  timer->async_wait([timer, task = std::move(task)](asio::error_code error) {
+    if (!error) task();
+  });
+}
+
+void Loop::every(Duration period, std::function<void()> task) {
+  after(period, [this, period, task = std::move(task)] {
+    every(period, task);
+    task();
+  });
+}
+
+void Loop::on_signals(std::initializer_list<int> signals, std::function<void()> task) {
+  asio::signal_set& set = state_->signal_sets.emplace_back(state_->context);
+  for (const int signal : signals) set.add(signal);
+  keep_waiting(set, std::move(task));
+}
+
+void Loop::add(Poller& poller) { state_->pollers.push_back(&poller); }
+
+void Loop::remove(Poller& poller) { std::erase(state_->pollers, &poller); }
+
+void Loop::note_activity() { state_->active = true; }
+
+asio::io_context& Loop::context() { return state_->context; }
+
+}  // namespace larch::net

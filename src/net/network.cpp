@@ -1,0 +1,178 @@
+#include "net/network.h"
+
+#include <absl/container/flat_hash_map.h>
+
+#include <deque>
+#include <vector>
+
+#include "base/check.h"
+#include "base/log.h"
+#include "net/connection.h"
+
+namespace larch::net {
+namespace {
+
+// Handshakes are slow, and all of a cluster's agents may arrive at once.
+constexpr Duration kHandshakeTimePerTurn = 500us;
+constexpr Duration kReloadPeriod = 1s;
+constexpr Duration kComplaintPeriod = 1s;
+
+}  // namespace
+
+class Network::Hub final : public Loop::Poller, public Connection::Owner {
+ public:
+  Hub(Loop& loop, NetworkOptions options) : loop_(loop), options_(std::move(options)) { loop_.add(*this); }
+  ~Hub() override {
+    for (const auto& [id, connection] : connections_) connection->close();
+    loop_.remove(*this);
+  }
+
+  asio::io_context& context() { return loop_.context(); }
+  void serve(wire::Endpoint& endpoint) {
+    endpoint_ = &endpoint;
+    loop_.wake();
+  }
+
+  void listen(Acceptor acceptor, bool local, int descriptor_to_pass) {
+    keep_accepting(acceptors_.emplace_back(std::make_shared<Acceptor>(std::move(acceptor))),
+                   [this, local, descriptor_to_pass](Socket socket) {
+                     add(std::move(socket))->accept(local, descriptor_to_pass);
+                   });
+  }
+
+  std::shared_ptr<Connection> add(Socket socket) {
+    auto connection = std::make_shared<Connection>(*this, options_, ++last_id_, std::move(socket));
+    connections_.emplace(last_id_, connection);
+    return connection;
+  }
+
+  Connection* find_open(wire::ConnectionId id) const {
+    const auto found = connections_.find(id);
+    return found != connections_.end() && found->second->is_open() ? found->second.get() : nullptr;
+  }
+
+  void close(wire::ConnectionId id) {
+    if (const auto entry = connections_.extract(id)) entry.mapped()->close();
+  }
+
+  Instant poll(Instant now) override {
+    if (endpoint_ == nullptr) return kNever;
+    if (handshakes_.empty()) return endpoint_->poll(now);
+    continue_handshakes(now);
+    const Instant due = endpoint_->poll(BootClock::now());
+    return handshakes_.empty() ? due : now;
+  }
+
+  void flush() override {
+    flushing_.swap(to_flush_);
+    for (const auto& connection : flushing_) connection->flush();
+    flushing_.clear();
+  }
+
+  void opened(Instant now, Connection& connection) override {
+    LARCH_CHECK(endpoint_ != nullptr);
+    endpoint_->on_open(now, connection.id(), connection.peer().role);
+  }
+
+  void received(Instant now, Connection& connection, wire::Message&& message) override {
+    loop_.note_activity();
+    endpoint_->on_message(now, connection.id(), std::move(message));
+  }
+
+  void failed(Connection& connection, const std::string& reason) override {
+    connections_.erase(connection.id());
+    const Instant now = BootClock::now();
+    if (connection.is_known()) {
+      loop_.wake();  // This may be a flush, with the poll already past.
+      endpoint_->on_close(now, connection.id(), reason);
+    } else if (now >= next_complaint_) {
+      next_complaint_ = now + kComplaintPeriod;
+      log::warning("refused a connection from {}: {}", connection.peer().address, reason);
+    }
+  }
+
+  void wants_flush(Connection& connection) override {
+    loop_.note_activity();
+    to_flush_.push_back(connection.shared_from_this());
+  }
+  void wants_handshake(Connection& connection) override {
+    handshakes_.push_back(connection.shared_from_this());
+  }
+
+ private:
+  void continue_handshakes(Instant now) {
+    if (now >= next_reload_) {
+      next_reload_ = now + kReloadPeriod;
+      options_.tls->reload();
+    }
+    do {
+      const auto connection = std::move(handshakes_.front());
+      handshakes_.pop_front();
+      connection->continue_handshake();
+    } while (!handshakes_.empty() && BootClock::now() < now + kHandshakeTimePerTurn);
+  }
+
+  Loop& loop_;
+  const NetworkOptions options_;
+  wire::Endpoint* endpoint_ = nullptr;
+  std::vector<std::shared_ptr<Acceptor>> acceptors_;
+  absl::flat_hash_map<wire::ConnectionId, std::shared_ptr<Connection>> connections_;
+  wire::ConnectionId last_id_;
+  // Each holds a connection at most once.
+  std::vector<std::shared_ptr<Connection>> to_flush_;
+  std::vector<std::shared_ptr<Connection>> flushing_;
+  std::deque<std::shared_ptr<Connection>> handshakes_;
+  Instant next_reload_;
+  Instant next_complaint_;
+};
+
+Network::Network(Loop& loop, NetworkOptions options)
+    : hub_(std::make_unique<Hub>(loop, std::move(options))) {}
+
+Network::~Network() = default;
+
+void Network::serve(wire::Endpoint& endpoint) { hub_->serve(endpoint); }
+
+uint16_t Network::listen_tcp(const std::string& address) {
+  Acceptor acceptor = bind_tcp(hub_->context(), address);
+  const uint16_t port = as_tcp(acceptor.local_endpoint()).port();
+  hub_->listen(std::move(acceptor), /*local=*/false, -1);
+  return port;
+}
+
+void Network::listen_unix(const UnixListener& listener) {
+  hub_->listen(bind_unix(hub_->context(), listener), /*local=*/true, listener.descriptor);
+}
+
+wire::ConnectionId Network::dial(const std::string& address) {
+  const auto connection = hub_->add(Socket(hub_->context()));
+  connection->dial(address);
+  return connection->id();
+}
+
+void Network::send(wire::ConnectionId connection, const wire::Message& message) {
+  if (Connection* open = hub_->find_open(connection)) open->send(message);
+}
+
+size_t Network::backlog(wire::ConnectionId connection) const {
+  const Connection* open = hub_->find_open(connection);
+  return open != nullptr ? open->backlog() : 0;
+}
+
+void Network::close(wire::ConnectionId connection) { hub_->close(connection); }
+
+const Peer* Network::peer(wire::ConnectionId connection) const {
+  const Connection* open = hub_->find_open(connection);
+  return open != nullptr ? &open->peer() : nullptr;
+}
+
+Descriptor Network::take_descriptor(wire::ConnectionId connection) {
+  Connection* open = hub_->find_open(connection);
+  return open != nullptr ? open->take_descriptor() : Descriptor();
+}
+
+void Network::pause_reading(wire::ConnectionId connection, bool paused) {
+  if (Connection* open = hub_->find_open(connection)) open->pause_reading(paused);
+}
+
+}  // namespace larch::net

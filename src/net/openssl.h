@@ -1,0 +1,44 @@
+#pragma once
+
+#include <openssl/err.h>
+#include <openssl/pem.h>
+#include <openssl/ssl.h>
+#include <openssl/x509.h>
+
+#include <chrono>
+#include <memory>
+#include <stdexcept>
+#include <string>
+
+#include "wire/transport.h"
+
+// What the users of OpenSSL share.
+namespace larch::net::openssl {
+
+struct Free {
+  void operator()(BIO* bio) const { BIO_free(bio); }
+  void operator()(EVP_PKEY* key) const { EVP_PKEY_free(key); }
+  void operator()(SSL* ssl) const { SSL_free(ssl); }
+  void operator()(X509* certificate) const { X509_free(certificate); }
+  void operator()(X509_EXTENSION* extension) const { X509_EXTENSION_free(extension); }
+};
+template <class T>
+using Owned = std::unique_ptr<T, Free>;
+
+// Empties this thread's error queue.
+std::string take_error();
+// Throws std::runtime_error with `what` and OpenSSL's reason.
+void require(bool succeeded, const std::string& what);
+
+// Both throw std::runtime_error, naming the file.
+Owned<X509> read_certificate(const std::string& file);
+Owned<EVP_PKEY> read_key(const std::string& file);
+
+std::chrono::system_clock::time_point expiry_of(const X509& certificate);
+std::string subject_field(const X509& certificate, int field);
+
+// A certificate's role is its subject's organizational unit.
+const char* name_of(wire::Role role);
+wire::Role role_of(const X509& certificate);
+
+}  // namespace larch::net::openssl

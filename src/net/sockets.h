@@ -1,0 +1,34 @@
+#pragma once
+
+#include <asio/basic_socket_acceptor.hpp>
+#include <asio/generic/stream_protocol.hpp>
+#include <asio/io_context.hpp>
+#include <asio/ip/tcp.hpp>
+#include <span>
+#include <string>
+
+#include "net/network.h"
+
+// The parts of sockets that are particular to TCP or to Unix. Failures are std::runtime_error.
+namespace larch::net {
+
+using Socket = asio::generic::stream_protocol::socket;
+using SocketAddress = asio::generic::stream_protocol::endpoint;
+using Acceptor = asio::basic_socket_acceptor<asio::generic::stream_protocol>;
+
+Acceptor bind_tcp(asio::io_context& context, const std::string& address);
+Acceptor bind_unix(asio::io_context& context, const UnixListener& listener);
+asio::ip::tcp::endpoint as_tcp(const SocketAddress& address);
+
+// Hands over each new socket until the acceptor is destroyed. Waits out a lack of descriptors.
+void keep_accepting(const std::shared_ptr<Acceptor>& acceptor, std::function<void(Socket)> on_socket);
+
+void tune_tcp(Socket& socket, Duration dead_peer_timeout);
+Peer describe_peer(Socket& socket);
+
+void send_with_descriptor(Socket& socket, std::string_view bytes, int descriptor);
+// Like read_some on a non-blocking socket.
+size_t receive_with_descriptor(Socket& socket, std::span<char> space, Descriptor& descriptor,
+                               asio::error_code& error);
+
+}  // namespace larch::net

@@ -1,0 +1,1 @@
+larch_test(net larch_net)
