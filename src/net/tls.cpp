@@ -35,8 +35,10 @@ void Tls::load() {
   const std::string identity = files_.identity;
   const auto authority = openssl::read_certificate(files_.authority);
   const auto certificate = openssl::read_certificate(identity);
-  require(X509_verify(certificate.get(), X509_get0_pubkey(authority.get())) == 1,
-          identity + " was not signed by " + files_.authority.string());
+  if (X509_verify(certificate.get(), X509_get0_pubkey(authority.get())) != 1) {
+    ERR_clear_error();
+    throw std::runtime_error(identity + " was not signed by " + files_.authority.string());
+  }
   const auto expiry = std::min(openssl::expiry_of(*authority), openssl::expiry_of(*certificate));
   if (expiry < std::chrono::system_clock::now()) {
     throw std::runtime_error(identity + " or its authority has expired; `larch init --renew` renews them");

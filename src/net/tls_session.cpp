@@ -56,7 +56,8 @@ void TlsSession::throw_unless_waiting(int result) {
   if (error == SSL_ERROR_ZERO_RETURN) throw std::runtime_error("the peer closed the connection");
   std::string reason = "TLS: " + openssl::take_error();
   if (const auto verdict = SSL_get_verify_result(ssl_.get()); verdict != X509_V_OK) {
-    reason += std::string(" (") + X509_verify_cert_error_string(verdict) + ")";
+    reason = std::string("the peer's certificate is not valid in this cluster: ") +
+             X509_verify_cert_error_string(verdict);
   }
   throw std::runtime_error(reason);
 }

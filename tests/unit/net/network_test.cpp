@@ -80,7 +80,7 @@ TEST_F(NetworkTest, ADialledPeerMustBeAServer) {
 TEST_F(NetworkTest, AnotherClustersCertificateIsRefused) {
   Recorder server(loop_, as(Role::server, "server-1"));
   Recorder stranger(loop_, as(Role::server, "server-2", "theirs"));
-  EXPECT_THAT(stranger.closed[connect(stranger, listen(server))], HasSubstr("certificate verify failed"));
+  EXPECT_THAT(stranger.closed[connect(stranger, listen(server))], HasSubstr("not valid in this cluster"));
   EXPECT_THAT(server.opened, IsEmpty());
 }
 
