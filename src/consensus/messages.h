@@ -27,9 +27,10 @@ struct VoteRequest {
 };
 struct VoteReply {
   Ballot ballot = Ballot::poll;
-  Term term;  // As in the request.
+  Term term;        // As in the request.
+  Nonce candidate;  // A vote is for one start: the next may have a shorter log.
   bool granted = false;
-  LARCH_FIELDS(ballot, term, granted)
+  LARCH_FIELDS(ballot, term, candidate, granted)
 };
 
 // The leader's word that the start with this nonce is verified once it holds the log up to `through`.
@@ -52,7 +53,7 @@ struct Append {
 
 struct Mismatch {
   Index refused;  // The Append's `previous`.
-  EntryId hint;   // The follower's last entry that could still match.
+  EntryId hint;   // The follower's nearest entry that could still match.
   LARCH_FIELDS(refused, hint)
 };
 struct AppendReply {
@@ -75,7 +76,7 @@ struct Message {
   Term term;  // The sender's.
   Nonce nonce;
   Trust trust = Trust::verified;
-  std::string address;  // The sender's, whenever the receiver might not know it.
+  std::string address;  // The sender's, in requests: the receiver might not know it.
   std::variant<Append, AppendReply, VoteRequest, VoteReply, TakeOver> body;
   LARCH_FIELDS(from, to, term, nonce, trust, address, body)
 };

@@ -25,6 +25,8 @@ struct Options {
   Duration disk_stall = 1s;
   // The longest that a transfer holds up proposals.
   Duration transfer_timeout = 300ms;
+  // The log is held for a follower until it has been silent for this long.
+  Duration hold_grace = 10s;
 
   // Sizes count each entry's payload and a small fixed overhead.
   size_t append_bytes = size_t{1} << 20;      // In one message or load, unless a single entry is larger.

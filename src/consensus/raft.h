@@ -48,6 +48,8 @@ struct Report {
   std::vector<Peer> members;
 };
 
+class Node;
+
 // One server's share of Raft. It touches no socket, disk, clock or thread: feed it events, then call poll()
 // and carry out the effects. `now` never goes back, and is read after the event happened.
 class Raft {
@@ -111,7 +113,6 @@ class Raft {
   Report report(Instant now) const;
 
  private:
-  class Node;
   std::unique_ptr<Node> node_;
 };
 

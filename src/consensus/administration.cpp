@@ -1,0 +1,133 @@
+#include <algorithm>
+
+#include "consensus/node.h"
+
+// Membership changes, and the ways in which a leader leaves office.
+namespace larch::consensus {
+namespace {
+
+Membership with_member(Membership membership, const Member& member) {
+  std::erase_if(membership.members, [&](const Member& other) { return other.id == member.id; });
+  membership.members.push_back(member);
+  std::ranges::sort(membership.members, {}, &Member::id);
+  return membership;
+}
+
+}  // namespace
+
+void Node::track_members(Leader& leader) {
+  for (const Member& member : log_.membership().members) {
+    if (member.id == self_) {
+      own_address_ = member.address;
+    } else {
+      leader.followers.try_emplace(
+          member.id, Progress{.next = log_.last().index + 1, .window_start = log_.last().index});
+    }
+  }
+  // A removed server is served until its removal commits, so that it usually learns of it.
+  if (log_.membership_index() > commit_) return;
+  std::erase_if(leader.followers,
+                [&](const auto& pair) { return log_.membership().find(pair.first) == nullptr; });
+}
+
+// An uncommitted change from an earlier term may lurk on another server until this term has committed.
+bool Node::membership_settled(const Leader& leader) const {
+  return commit_ >= leader.term_start && commit_ >= log_.membership_index();
+}
+
+Change Node::add_member(ServerId id, const std::string& address) {
+  const Leader* leader = leading();
+  if (leader == nullptr) return Change::not_leader;
+  const Membership& current = log_.membership();
+  const Member* member = current.find(id);
+  if (!id || address.empty() || (member == nullptr && current.members.size() >= kMaxMembers)) {
+    return Change::refused;
+  }
+  if (!membership_settled(*leader)) return Change::pending;
+  if (member != nullptr && member->address == address) return member->voter ? Change::ok : Change::pending;
+  if (!leader->transfer) append({}, with_member(current, {id, address, current.is_voter(id)}));
+  return Change::pending;
+}
+
+Change Node::remove_member(ServerId id) {
+  const Leader* leader = leading();
+  if (leader == nullptr) return Change::not_leader;
+  if (!membership_settled(*leader)) return Change::pending;
+  Membership rest = log_.membership();
+  if (std::erase_if(rest.members, [&](const Member& member) { return member.id == id; }) == 0)
+    return Change::ok;
+  if (rest.voters() < 2) return Change::refused;
+  // A change that leaves no live quorum could be neither committed nor undone.
+  if (!leader->transfer && quorum_lost_at(*leader, rest) > now_) append({}, rest);
+  return Change::pending;
+}
+
+bool Node::keeps_up(const Progress& progress, size_t lag_bytes) const {
+  return progress.verified && !progress.probing && progress.last_reply > now_ - options_.election_timeout &&
+         progress.counted >= log_.start().index && log_.bytes_between(progress.counted, commit_) <= lag_bytes;
+}
+
+void Node::promote_learner(Leader& leader) {
+  if (leader.transfer || !membership_settled(leader)) return;
+  for (const Member& member : log_.membership().members) {
+    if (member.voter || member.id == self_ ||
+        !keeps_up(leader.followers.at(member.id), options_.append_bytes)) {
+      continue;
+    }
+    append({}, with_member(log_.membership(), {member.id, member.address, true}));
+    return;
+  }
+}
+
+Change Node::transfer_leadership(Instant now, ServerId target) {
+  now_ = now;
+  auto* office = std::get_if<Leader>(&role_);
+  if (office == nullptr) {
+    if (!leader()) return Change::pending;
+    return !target || target == leader() ? Change::ok : Change::not_leader;
+  }
+  if (target && !log_.membership().is_voter(target)) return Change::refused;
+  if (target == self_ && !office->transfer) return Change::ok;
+  begin_transfer(*office, target);
+  return Change::pending;
+}
+
+void Node::begin_transfer(Leader& leader, ServerId target) {
+  if (leader.transfer) return;
+  Index best;
+  for (const auto& [id, progress] : leader.followers) {
+    const bool eligible = (!target || id == target) && log_.membership().is_voter(id);
+    if (!eligible || !keeps_up(progress, options_.in_flight_bytes) || progress.counted <= best) continue;
+    best = progress.counted;
+    leader.transfer = Transfer{.target = id, .deadline = now_ + options_.transfer_timeout};
+  }
+}
+
+// False if this server must step down.
+bool Node::continue_transfer(Leader& leader) {
+  if (!leader.transfer) return true;
+  Transfer& transfer = *leader.transfer;
+  if (due(transfer.deadline)) {
+    leader.transfer.reset();
+    return !leader.lease_given_up;
+  }
+  const Index last = log_.last().index;
+  if (commit_ == last && leader.followers.at(transfer.target).counted == last && due(transfer.ask_at)) {
+    leader.lease_given_up = true;
+    leader.lease = kLongAgo;
+    transfer.ask_at = now_ + options_.heartbeat;
+    send(transfer.target, TakeOver{});
+  }
+  return true;
+}
+
+bool Node::stays_in_office(Leader& leader) {
+  if (due(quorum_lost_at(leader, log_.membership()))) return false;
+  const bool removed = !log_.membership().is_voter(self_) && log_.membership_index() <= commit_;
+  if (!removed && !disk_stalled()) return continue_transfer(leader);
+  // One try at a handover, which is quicker than an election.
+  begin_transfer(leader, {});
+  return continue_transfer(leader) && leader.transfer;
+}
+
+}  // namespace larch::consensus

@@ -1,0 +1,82 @@
+#include <algorithm>
+
+#include "base/check.h"
+#include "consensus/node.h"
+
+// The way from the log to the store: committed entries, loads, compaction and snapshots.
+namespace larch::consensus {
+
+std::vector<Entry> Node::take_committed(size_t max_bytes) {
+  if (fetching_ || delivered_ >= commit_) return {};
+  std::vector<Entry> entries = read(replay_, delivered_ + 1, commit_, max_bytes);
+  delivered_ = delivered_ + entries.size();
+  return entries;
+}
+
+// Entries from `first` on. If they are not at hand, returns none and has them loaded.
+std::vector<Entry> Node::read(Backfill& backfill, Index first, Index limit, size_t bytes) {
+  std::vector<Entry> entries;
+  std::vector<Entry>& loaded = backfill.entries;
+  const Index last = log_.run_end(first, limit, bytes);
+  if (first >= log_.first_in_memory()) {
+    loaded.clear();
+    log_.copy(first, last, entries);
+    return entries;
+  }
+  if (!loaded.empty() && loaded.front().index != first) loaded.clear();
+  const auto end = std::ranges::upper_bound(loaded, last, {}, &Entry::index);
+  entries.assign(std::make_move_iterator(loaded.begin()), std::make_move_iterator(end));
+  loaded.erase(loaded.begin(), end);
+  load(backfill, first + entries.size(), limit);
+  return entries;
+}
+
+void Node::load(Backfill& backfill, Index first, Index limit) {
+  limit = std::min(limit, log_.first_in_memory() - 1);
+  if (first > limit || backfill.tag != 0 || !backfill.entries.empty()) return;
+  backfill.tag = ++last_load_tag_;
+  effects_.loads.push_back({backfill.tag, first, log_.run_end(first, limit, options_.append_bytes)});
+}
+
+void Node::on_loaded(uint64_t tag, std::vector<Entry> entries) {
+  Backfill* backfill = replay_.tag == tag ? &replay_ : nullptr;
+  if (auto* leader = std::get_if<Leader>(&role_)) {
+    for (auto& [id, progress] : leader->followers) {
+      if (progress.backfill.tag == tag) backfill = &progress.backfill;
+    }
+  }
+  if (backfill == nullptr) return;
+  entries.erase(std::ranges::find_if(entries, [&](const Entry& entry) { return !log_.contains(entry.id()); }),
+                entries.end());
+  *backfill = {.entries = std::move(entries)};
+}
+
+void Node::on_store_durable(Index index) {
+  if (fetching_) return;
+  index = std::min({index, delivered_, writes_.synced()});
+  Index through = log_.keeping(options_.retained_bytes, index);
+  if (const Leader* leader = leading()) {
+    const Index held_from = log_.keeping(options_.held_bytes, index);
+    for (const auto& [id, progress] : leader->followers) {
+      if (std::max(progress.last_reply, leader->elected) < now_ - options_.hold_grace) continue;
+      const Index needs_after = progress.probing ? progress.next - 1 : progress.window_start;
+      through = std::min(through, std::max(needs_after, held_from));
+    }
+  }
+  if (through <= log_.start().index) return;
+  log_.discard_through(through);
+  writes_.discard_through(log_.start());
+}
+
+void Node::on_snapshot_installed(const SnapshotPosition& position) {
+  LARCH_CHECK(fetching_ && position.index >= delivered_);
+  fetching_ = false;
+  adopt_store(position);
+}
+
+void Node::on_snapshot_failed(Instant now) {
+  fetching_ = false;
+  fetch_again_at_ = now + options_.election_timeout;
+}
+
+}  // namespace larch::consensus

@@ -1,0 +1,115 @@
+#include <algorithm>
+
+#include "consensus/node.h"
+
+namespace larch::consensus {
+namespace {
+
+constexpr unsigned kMaxDoublings = 8;
+
+auto freshness(EntryId last) { return std::tuple(last.term, last.index); }
+
+}  // namespace
+
+void Node::postpone_standing() {
+  stand_at_ = now_ + options_.election_timeout + up_to(options_.election_jitter);
+}
+
+bool Node::may_stand() const {
+  // Until its removal is committed, a server may be the only one whose log can win.
+  const bool needed = log_.membership().is_voter(self_) || log_.membership_at(commit_).is_voter(self_);
+  return needed && !fetching_ && !disk_stalled() && writes_.state_synced() &&
+         (verified() || now_ >= forgotten_votes_end_);
+}
+
+void Node::run_election_timer() {
+  if (!due(std::max(stand_at_, promised_until_))) return;
+  stand_at_ = now_ + options_.election_retry + up_to(options_.election_retry);
+  due(stand_at_);
+  if (auto* follower = std::get_if<Follower>(&role_)) follower->leader = {};
+  if (may_stand()) start_poll();
+}
+
+void Node::start_poll() {
+  poll_.emplace().add({self_, nonce_, trust_});
+  request_votes(Ballot::poll, term() + 1);
+}
+
+void Node::start_election(Ballot ballot) {
+  enter_term(term() + 1, self_);
+  role_ = Candidate{.closes = now_ + options_.vote_window};
+  request_votes(ballot, term());
+}
+
+void Node::request_votes(Ballot ballot, Term term) {
+  if (const Member* own = log_.membership().find(self_)) own_address_ = own->address;
+  for (const Member& member : log_.membership().members) {
+    if (member.voter && member.id != self_) send(member.id, VoteRequest{ballot, term, log_.last()});
+  }
+}
+
+void Node::count_own_vote(Candidate& candidate) {
+  if (candidate.own_vote_synced || !writes_.state_synced()) return;
+  candidate.own_vote_synced = true;
+  candidate.tally.add({self_, nonce_, trust_});
+  // Counted from here, because the voters' disks are probably as slow as ours.
+  const Duration patience =
+      std::min<Duration>(options_.election_retry * (1U << std::min(failed_elections_++, kMaxDoublings)),
+                         options_.vote_window / 2);
+  stand_at_ = now_ + patience + up_to(patience);
+  conclude(candidate);
+}
+
+void Node::conclude(const Candidate& candidate) {
+  if (candidate.own_vote_synced && now_ < candidate.closes && candidate.tally.wins(log_.membership())) {
+    become_leader(candidate.tally);
+  }
+}
+
+void Node::on(const Message& message, const VoteRequest& request) {
+  const bool bound = request.ballot != Ballot::transfer && (leading() != nullptr || now_ < promised_until_);
+  if (!bound && request.ballot != Ballot::poll && request.term > term()) enter_term(request.term);
+
+  const bool behind = freshness(request.last) < freshness(log_.last());
+  const bool willing = !bound && !behind && (verified() || now_ >= forgotten_votes_end_);
+  VoteReply reply{request.ballot, request.term, message.nonce};
+
+  if (request.ballot == Ballot::poll) {
+    reply.granted = willing && request.term > term() && writes_.state_synced();
+    // Of two that poll at once, one gives way, or they would split the vote.
+    if (reply.granted && (request.last != log_.last() || message.from < self_)) poll_.reset();
+    // The leader is gone and the first to notice can't win, so there is no point in waiting.
+    if (!bound && behind && leader()) stand_at_ = now_;
+  } else if (auto* follower = std::get_if<Follower>(&role_);
+             follower != nullptr && willing && request.term == term() && !writes_.state().vote) {
+    // Never granted twice, even to the same server: it may have forgotten that it led this term.
+    reply.granted = true;
+    writes_.set_state({term(), message.from, trust_ == Trust::known_bad});
+    follower->vote = envelope(message.from, reply);
+    poll_.reset();
+    postpone_standing();
+    return;
+  }
+  send(message.from, reply);
+}
+
+void Node::on(const Message& message, const VoteReply& reply) {
+  if (!reply.granted || reply.candidate != nonce_ || !log_.membership().is_voter(message.from)) return;
+  const Tally::Vote vote{message.from, message.nonce, message.trust};
+  if (reply.ballot == Ballot::poll) {
+    if (!poll_ || reply.term != term() + 1) return;
+    poll_->add(vote);
+    if (poll_->wins(log_.membership()) && may_stand()) start_election(Ballot::election);
+  } else if (auto* candidate = std::get_if<Candidate>(&role_); candidate != nullptr && reply.term == term()) {
+    candidate->tally.add(vote);
+    conclude(*candidate);
+  }
+}
+
+void Node::on(const Message& message, const TakeOver& /*request*/) {
+  if (message.term == term() && message.from == leader() && verified() && may_stand()) {
+    start_election(Ballot::transfer);
+  }
+}
+
+}  // namespace larch::consensus

@@ -1,0 +1,91 @@
+#include <algorithm>
+
+#include "consensus/node.h"
+
+namespace larch::consensus {
+namespace {
+
+bool well_formed(const Append& append, Term term) {
+  EntryId previous = append.previous;
+  for (const Entry& entry : append.entries) {
+    if (entry.index != previous.index + 1 || entry.term < previous.term) return false;
+    if (entry.membership && entry.membership->members.size() > kMaxMembers) return false;
+    previous = entry.id();
+  }
+  return previous.term <= term;
+}
+
+}  // namespace
+
+void Node::on(const Message& message, const Append& append) {
+  if (message.term < term()) return send(message.from, VoteReply{});  // Only to tell it our term.
+  if (leading() != nullptr || !well_formed(append, term())) return;
+  if (std::holds_alternative<Candidate>(role_)) step_down();
+
+  auto& follower = std::get<Follower>(role_);
+  follower.leader = message.from;
+  follower.latest_sent = std::max(follower.latest_sent, append.sent);
+  promised_until_ = now_ + options_.election_timeout;
+  postpone_standing();
+  poll_.reset();
+  failed_elections_ = 0;
+
+  // Even entries that we know to be committed are compared: the store may be ahead of our term, and then the
+  // sender may be a deposed leader that lacks them.
+  if (!log_.contains(append.previous)) return refuse(message, append, follower);
+  if (!store_entries(append.entries)) return;
+  follower.accepted = std::max(follower.accepted, append.previous.index + append.entries.size());
+  commit_ = std::max(commit_, std::min(append.commit, follower.accepted));
+  // The sync sends the reply to entries. If that is slow, the leader's lease still needs one.
+  follower.reply_due =
+      std::min(follower.reply_due, append.entries.empty() ? now_ : now_ + options_.heartbeat);
+
+  if (!verified() && append.voucher && append.voucher->nonce == nonce_ &&
+      follower.accepted >= append.voucher->through) {
+    writes_.set_state({term(), message.from});  // In place of any vote that we forgot.
+    become_verified();
+    follower.reported_synced = {};
+  }
+}
+
+bool Node::store_entries(const std::vector<Entry>& entries) {
+  for (const Entry& entry : entries) {
+    if (log_.contains(entry.id())) continue;
+    if (entry.index <= commit_) return false;
+    if (entry.index <= log_.last().index) {
+      log_.cut_from(entry.index);
+      writes_.cut_after(log_.last());
+    }
+    log_.append(entry);
+    writes_.append(entry);
+  }
+  return true;
+}
+
+void Node::refuse(const Message& message, const Append& append, Follower& follower) {
+  follower.mismatch = Mismatch{append.previous.index, log_.last_within(append.previous)};
+  follower.reply_due = now_;
+  if (append.oldest && append.previous.index > commit_ && !fetching_ && now_ >= fetch_again_at_) {
+    fetching_ = true;
+    effects_.fetch = FetchSnapshot{message.from, address_of(message.from), append.previous.index};
+  }
+}
+
+void Node::answer_leader(Follower& follower) {
+  if (follower.vote && writes_.state_synced()) {
+    effects_.messages.push_back(std::move(*follower.vote));
+    follower.vote.reset();
+  }
+  if (!follower.leader) return;
+  const Index on_disk = std::min(follower.accepted, synced());
+  if (on_disk <= follower.reported_synced && !due(follower.reply_due)) return;
+  send(follower.leader, AppendReply{.accepted = follower.accepted,
+                                    .synced = on_disk,
+                                    .sent = follower.latest_sent,
+                                    .mismatch = std::exchange(follower.mismatch, std::nullopt),
+                                    .wants_voucher = !verified() && now_ >= forgotten_votes_end_});
+  follower.reported_synced = on_disk;
+  follower.reply_due = kNever;
+}
+
+}  // namespace larch::consensus

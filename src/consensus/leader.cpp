@@ -1,0 +1,164 @@
+#include <algorithm>
+#include <array>
+
+#include "consensus/node.h"
+
+namespace larch::consensus {
+namespace {
+
+// The highest value that a quorum of the voters has reached, or else `none`.
+template <class T, class ValueOf>
+T reached_by_quorum(const Membership& membership, const Leader& leader, T none, T own, ValueOf value_of) {
+  std::array<T, kMaxMembers> values;
+  values.fill(none);
+  size_t count = 0;
+  for (const Member& member : membership.members) {
+    if (!member.voter) continue;
+    const auto follower = leader.followers.find(member.id);
+    values.at(count++) = follower == leader.followers.end() ? own : value_of(follower->second);
+  }
+  const auto decisive = values.begin() + membership.quorum() - 1;
+  std::nth_element(values.begin(), decisive, values.end(), std::greater());
+  return *decisive;
+}
+
+}  // namespace
+
+void Node::become_leader(Tally tally) {
+  poll_.reset();
+  failed_elections_ = 0;
+  Leader& leader = role_.emplace<Leader>(Leader{.term_start = log_.last().index + 1, .elected = now_});
+  track_members(leader);
+  append({});
+  if (!tally.unanimous(log_.membership())) return;
+  become_verified();
+  for (const Tally::Vote& vote : tally.votes()) {
+    if (vote.voter == self_) continue;
+    Progress& progress = leader.followers.at(vote.voter);
+    progress.nonce = vote.nonce;
+    progress.voucher_entry = leader.term_start;
+    progress.elected_us_unanimously = true;
+  }
+}
+
+Index Node::append(Payload payload, std::optional<Membership> membership) {
+  const Entry entry{log_.last().index + 1, term(), std::move(payload), std::move(membership)};
+  log_.append(entry);
+  writes_.append(entry);
+  if (entry.membership) track_members(std::get<Leader>(role_));
+  return entry.index;
+}
+
+void Node::on(const Message& message, const AppendReply& reply) {
+  auto* leader = std::get_if<Leader>(&role_);
+  if (leader == nullptr || message.term != term() || !leader->followers.contains(message.from)) return;
+  if (reply.synced > reply.accepted || reply.accepted > log_.last().index || Instant(reply.sent) > now_)
+    return;
+
+  Progress& progress = leader->followers.at(message.from);
+  if (progress.nonce && progress.nonce != message.nonce) {
+    // It has restarted, perhaps with another disk.
+    progress = Progress{.next = progress.next, .probing = true};
+  }
+  progress.nonce = message.nonce;
+  progress.last_reply = now_;
+  progress.accepted = std::max(progress.accepted, reply.accepted);
+  progress.synced = std::max(progress.synced, reply.synced);
+  if (reply.accepted) progress.window_start = progress.synced;
+
+  if (progress.accepted + 1 >= progress.next && (progress.accepted || !reply.mismatch)) {
+    progress.next = progress.accepted + 1;
+    progress.probing = false;
+  }
+  if (reply.mismatch) rewind(progress, *reply.mismatch);
+
+  if (message.trust == Trust::verified) {
+    progress.verified = true;
+    progress.counted = std::max(progress.counted, reply.synced);
+    progress.promised_from = std::max(progress.promised_from, Instant(reply.sent));
+    advance_commit(*leader);
+    extend_lease(*leader);
+  } else if (reply.wants_voucher && !progress.voucher_entry && !leader->transfer) {
+    progress.voucher_entry = append({});
+  }
+}
+
+void Node::rewind(Progress& progress, const Mismatch& mismatch) {
+  const bool stale = progress.probing ? mismatch.refused + 1 != progress.next
+                                      : progress.accepted && mismatch.refused <= progress.accepted;
+  if (stale) return;
+  const EntryId nearest = log_.last_within(mismatch.hint);
+  const Index next = std::max(nearest.index, progress.accepted) + 1;
+  if (next != progress.next || !progress.probing) progress.heartbeat_due = now_;
+  progress.next = next;
+  progress.probing = true;
+  progress.window_start = progress.next - 1;
+}
+
+void Node::advance_commit(Leader& leader) {
+  const Index agreed = reached_by_quorum(log_.membership(), leader, Index{}, verified() ? synced() : Index{},
+                                         [](const Progress& progress) { return progress.counted; });
+  if (agreed < leader.term_start || agreed <= commit_) return;
+  const bool settles_membership = commit_ < log_.membership_index() && agreed >= log_.membership_index();
+  commit_ = agreed;
+  become_verified();  // If we were not, a quorum has just committed an entry of this start without us.
+  if (settles_membership) track_members(leader);
+}
+
+void Node::extend_lease(Leader& leader) {
+  const Instant from = reached_by_quorum(log_.membership(), leader, kLongAgo, verified() ? now_ : kLongAgo,
+                                         [](const Progress& progress) { return progress.promised_from; });
+  if (leader.lease_given_up || from == kLongAgo) return;
+  leader.lease = std::max(leader.lease, from + options_.lease);
+  promised_until_ = std::max(promised_until_, leader.lease);
+}
+
+bool Node::has_voucher(const Progress& progress) const {
+  return progress.elected_us_unanimously || (progress.voucher_entry && progress.voucher_entry <= commit_);
+}
+
+// Followers that we can't vouch for don't count: they need an election that everybody takes part in.
+Instant Node::quorum_lost_at(const Leader& leader, const Membership& membership) const {
+  const Instant heard = reached_by_quorum(
+      membership, leader, kLongAgo, verified() ? now_ : kLongAgo, [&](const Progress& progress) {
+        return progress.verified || has_voucher(progress) ? progress.last_reply : kLongAgo;
+      });
+  return std::max(heard, leader.elected) + options_.election_timeout + options_.election_jitter;
+}
+
+void Node::lead(Leader& leader) {
+  if (!stays_in_office(leader)) return step_down();
+  promote_learner(leader);
+  for (auto& [id, progress] : leader.followers) replicate(id, progress);
+}
+
+void Node::replicate(ServerId id, Progress& progress) {
+  if (progress.next <= log_.start().index) {
+    progress.next = log_.start().index + 1;
+    progress.probing = true;
+  }
+  const Index last = log_.last().index;
+  while (!progress.probing && progress.next <= last &&
+         log_.bytes_between(progress.window_start, progress.next - 1) < options_.in_flight_bytes) {
+    std::vector<Entry> entries = read(progress.backfill, progress.next, last, options_.append_bytes);
+    if (entries.empty()) break;
+    send_append(id, progress, std::move(entries));
+  }
+  if (progress.heartbeat_due <= now_) send_append(id, progress, {});
+  due(progress.heartbeat_due);
+}
+
+void Node::send_append(ServerId id, Progress& progress, std::vector<Entry> entries) {
+  Append append{.previous = log_.id_at(progress.next - 1),
+                .entries = std::move(entries),
+                .commit = commit_,
+                .sent = now_.time_since_epoch(),
+                .oldest = progress.probing && progress.next == log_.start().index + 1};
+  if (!progress.verified && has_voucher(progress))
+    append.voucher = Voucher{progress.nonce, progress.voucher_entry};
+  progress.next = progress.next + append.entries.size();
+  progress.heartbeat_due = now_ + options_.heartbeat;
+  send(id, std::move(append));
+}
+
+}  // namespace larch::consensus

@@ -1,0 +1,150 @@
+#include "consensus/node.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "base/planted.h"
+
+namespace larch::consensus {
+namespace {
+
+constexpr size_t kMaxContacts = 4 * kMaxMembers;
+
+}  // namespace
+
+Node::Node(ServerId self, const Options& options, const Recovered& disk, uint64_t seed, Instant now)
+    : self_(self),
+      options_(options),
+      random_(seed),
+      nonce_{random_() | 1},
+      now_(now),
+      log_(disk),
+      writes_(disk.hard_state),
+      forgotten_votes_end_(now + lengthened_for_drift(options.vote_window)),
+      promised_until_(now + options.election_timeout) {
+  LARCH_CHECK(options.lease <= shortened_for_drift(options.election_timeout));
+  postpone_standing();
+
+  const bool store_behind_log = disk.store.index < log_.start().index;
+  const bool bad = disk.known_bad || disk.hard_state.known_bad || !disk.hard_state.term || store_behind_log ||
+                   (disk.witness && !keeps_promises(*disk.witness, disk.store.index));
+  if (bad) trust_ = Trust::known_bad;
+  // Always a write, so that the recovered log counts as synced only once the witness covers it.
+  writes_.set_state({term(), disk.hard_state.vote, bad});
+  if ((disk.witness && !bad) || planted(Bug::vote_from_old_disk)) become_verified();
+  adopt_store(disk.store);
+}
+
+bool Node::keeps_promises(const Witness& witness, Index store) const {
+  const HardState& state = writes_.state();
+  const bool has_vote = state.term > witness.term ||
+                        (state.term == witness.term && (!witness.vote || witness.vote == state.vote));
+  return has_vote && (witness.last.index <= store || log_.contains(witness.last));
+}
+
+void Node::become_verified() {
+  if (verified()) return;
+  trust_ = Trust::verified;
+  writes_.set_state({term(), writes_.state().vote});
+  writes_.start_witnessing();
+}
+
+void Node::adopt_store(const SnapshotPosition& position) {
+  const EntryId id{position.index, position.term};
+  if (position.term > term()) enter_term(position.term);
+  if (!log_.contains(id)) {
+    log_.restart_after(position);
+    writes_.restart_after(id);
+    if (auto* follower = std::get_if<Follower>(&role_)) follower->accepted = {};
+  }
+  commit_ = std::max(commit_, position.index);
+  delivered_ = position.index;
+  replay_ = {};
+}
+
+void Node::on_message(Instant now, Message&& message) {
+  now_ = now;
+  if (message.to != self_ || message.from == self_ || !message.from) return;
+  remember_sender(message);
+  // A request for a vote may have to be ignored, term and all.
+  if (message.term > term() && !std::holds_alternative<VoteRequest>(message.body)) enter_term(message.term);
+  std::visit([&](const auto& body) { on(message, body); }, message.body);
+}
+
+void Node::remember_sender(const Message& message) {
+  if (contacts_.size() >= kMaxContacts && !contacts_.contains(message.from)) {
+    contacts_.erase(
+        std::ranges::min_element(contacts_, {}, [](const auto& pair) { return pair.second.heard; }));
+  }
+  Contact& contact = contacts_[message.from];
+  if (!message.address.empty()) contact.address = message.address;
+  contact.trust = message.trust;
+  contact.heard = now_;
+}
+
+void Node::on_written(Instant now, uint64_t sequence) {
+  now_ = now;
+  writes_.on_written(sequence);
+  if (auto* leader = std::get_if<Leader>(&role_)) advance_commit(*leader);
+  if (auto* candidate = std::get_if<Candidate>(&role_)) count_own_vote(*candidate);
+}
+
+Effects Node::poll(Instant now) {
+  now_ = now;
+  if (auto* leader = std::get_if<Leader>(&role_)) lead(*leader);
+  if (auto* follower = std::get_if<Follower>(&role_)) answer_leader(*follower);
+  if (leading() == nullptr) run_election_timer();
+  if (!fetching_) load(replay_, delivered_ + 1, commit_);
+  log_.evict(options_.memory_bytes, writes_.synced());
+  effects_.write = writes_.take(now, log_.last());
+  return std::exchange(effects_, {});
+}
+
+void Node::enter_term(Term term, ServerId vote) {
+  step_down();
+  writes_.set_state({term, vote, trust_ == Trust::known_bad});
+}
+
+void Node::step_down() {
+  if (leading() != nullptr) postpone_standing();
+  role_ = Follower{};
+  poll_.reset();
+}
+
+Index Node::synced() const { return planted(Bug::ack_before_sync) ? log_.last().index : writes_.synced(); }
+
+bool Node::disk_stalled() const { return writes_.busy_since() <= now_ - options_.disk_stall; }
+
+ServerId Node::leader() const {
+  if (const auto* follower = std::get_if<Follower>(&role_)) return follower->leader;
+  return leading() != nullptr ? self_ : ServerId{};
+}
+
+std::string Node::address_of(ServerId id) const {
+  const Member* member = log_.membership().find(id);
+  const auto contact = contacts_.find(id);
+  const bool told = contact != contacts_.end() && !contact->second.address.empty();
+  // The leader's word is newer than our log.
+  if (told && (member == nullptr || id == leader())) return contact->second.address;
+  return member != nullptr ? member->address : std::string();
+}
+
+Message Node::envelope(ServerId to, decltype(Message::body) body) const {
+  const bool request = std::holds_alternative<Append>(body) || std::holds_alternative<VoteRequest>(body);
+  return {self_, to, term(), nonce_, trust_, request ? own_address_ : std::string(), std::move(body)};
+}
+
+void Node::send(ServerId to, decltype(Message::body) body) {
+  effects_.messages.push_back(envelope(to, std::move(body)));
+}
+
+// Only during a poll. If the time has not come, asks to be polled then.
+bool Node::due(Instant when) {
+  if (when <= now_) return true;
+  effects_.wake = std::min(effects_.wake, when);
+  return false;
+}
+
+Duration Node::up_to(Duration most) { return Duration(random_() % (most.count() + 1)); }
+
+}  // namespace larch::consensus

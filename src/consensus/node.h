@@ -1,0 +1,207 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <random>
+#include <utility>
+#include <variant>
+
+#include "consensus/log.h"
+#include "consensus/raft.h"
+#include "consensus/tally.h"
+#include "consensus/write_queue.h"
+
+// The inside of Raft. raft.h states the contracts, and docs/replication.md the reasoning.
+namespace larch::consensus {
+
+inline constexpr Instant kLongAgo = Instant::min();
+
+// Entries that are read back from the disk for one consumer.
+struct Backfill {
+  uint64_t tag = 0;  // Of the Load in progress, if any.
+  std::vector<Entry> entries;
+};
+
+// What a leader knows of one follower.
+struct Progress {
+  Index next;            // The first entry not sent.
+  bool probing = false;  // No entries go out until it is known to match at `next - 1`.
+  Index accepted;
+  Index synced;
+  Index window_start;  // Flow control counts the bytes from here to `next`.
+  Backfill backfill;
+  Instant heartbeat_due = kLongAgo;
+  Instant last_reply = kLongAgo;
+
+  Nonce nonce;  // All above and below is about this start of the follower.
+  bool verified = false;
+  Index counted;                     // Like `synced`, but only from replies made while verified.
+  Instant promised_from = kLongAgo;  // The latest Append::sent echoed while verified.
+  Index voucher_entry;               // Proposed after it asked for a voucher.
+  bool elected_us_unanimously = false;
+};
+
+struct Transfer {
+  ServerId target;
+  Instant deadline;
+  Instant ask_at = kLongAgo;
+};
+
+struct Leader {
+  Index term_start;
+  Instant elected;
+  std::map<ServerId, Progress> followers;
+  std::optional<Transfer> transfer;
+  bool lease_given_up = false;
+  Instant lease = kLongAgo;
+};
+
+struct Follower {
+  ServerId leader;
+  Index accepted;  // The log matches this leader's up to here.
+  Index reported_synced;
+  Duration latest_sent{};
+  std::optional<Mismatch> mismatch;
+  Instant reply_due = kNever;
+  std::optional<Message> vote;  // Leaves once it is on disk.
+};
+
+struct Candidate {
+  Instant closes;
+  Tally tally;
+  bool own_vote_synced = false;
+};
+
+class Node {
+ public:
+  // node.cpp
+  Node(ServerId self, const Options& options, const Recovered& disk, uint64_t seed, Instant now);
+  void on_message(Instant now, Message&& message);
+  void on_written(Instant now, uint64_t sequence);
+  Effects poll(Instant now);
+  void become_verified();
+  ServerId leader() const;
+  std::string address_of(ServerId id) const;
+
+  // delivery.cpp
+  std::vector<Entry> take_committed(size_t max_bytes);
+  void on_loaded(uint64_t tag, std::vector<Entry> entries);
+  void on_store_durable(Index index);
+  void on_snapshot_installed(const SnapshotPosition& position);
+  void on_snapshot_failed(Instant now);
+
+  // leader.cpp
+  Index append(Payload payload, std::optional<Membership> membership = std::nullopt);
+
+  // administration.cpp
+  Change add_member(ServerId id, const std::string& address);
+  Change remove_member(ServerId id);
+  Change transfer_leadership(Instant now, ServerId target);
+
+  // report.cpp
+  Report report(Instant now) const;
+
+  ServerId self() const { return self_; }
+  Term term() const { return writes_.state().term; }
+  bool verified() const { return trust_ == Trust::verified; }
+  const Log& log() const { return log_; }
+  Index commit() const { return commit_; }
+  Index synced() const;
+  const Leader* leading() const { return std::get_if<Leader>(&role_); }
+
+ private:
+  struct Contact {
+    std::string address;
+    Trust trust = Trust::verified;
+    Instant heard;
+  };
+
+  // node.cpp
+  bool keeps_promises(const Witness& witness, Index store) const;
+  void adopt_store(const SnapshotPosition& position);
+  void remember_sender(const Message& message);
+  void enter_term(Term term, ServerId vote = {});
+  void step_down();
+  Message envelope(ServerId to, decltype(Message::body) body) const;
+  void send(ServerId to, decltype(Message::body) body);
+  bool due(Instant when);
+  Duration up_to(Duration most);
+  bool disk_stalled() const;
+
+  // election.cpp
+  void on(const Message& message, const VoteRequest& request);
+  void on(const Message& message, const VoteReply& reply);
+  void on(const Message& message, const TakeOver& request);
+  void run_election_timer();
+  void postpone_standing();
+  bool may_stand() const;
+  void start_poll();
+  void start_election(Ballot ballot);
+  void request_votes(Ballot ballot, Term term);
+  void count_own_vote(Candidate& candidate);
+  void conclude(const Candidate& candidate);
+
+  // follower.cpp
+  void on(const Message& message, const Append& append);
+  bool store_entries(const std::vector<Entry>& entries);
+  void refuse(const Message& message, const Append& append, Follower& follower);
+  void answer_leader(Follower& follower);
+
+  // leader.cpp
+  void become_leader(Tally tally);
+  void on(const Message& message, const AppendReply& reply);
+  void rewind(Progress& progress, const Mismatch& mismatch);
+  void lead(Leader& leader);
+  void advance_commit(Leader& leader);
+  void extend_lease(Leader& leader);
+  Instant quorum_lost_at(const Leader& leader, const Membership& membership) const;
+  bool has_voucher(const Progress& progress) const;
+  void replicate(ServerId id, Progress& progress);
+  void send_append(ServerId id, Progress& progress, std::vector<Entry> entries);
+
+  // administration.cpp
+  void track_members(Leader& leader);
+  bool membership_settled(const Leader& leader) const;
+  bool keeps_up(const Progress& progress, size_t lag_bytes) const;
+  void promote_learner(Leader& leader);
+  void begin_transfer(Leader& leader, ServerId target);
+  bool continue_transfer(Leader& leader);
+  bool stays_in_office(Leader& leader);
+
+  // delivery.cpp
+  std::vector<Entry> read(Backfill& backfill, Index first, Index limit, size_t bytes);
+  void load(Backfill& backfill, Index first, Index limit);
+
+  // report.cpp
+  std::string role_name() const;
+  std::string advice(Instant now) const;
+
+  const ServerId self_;
+  const Options options_;
+  std::mt19937_64 random_;
+  const Nonce nonce_;
+  Instant now_;
+  Log log_;
+  WriteQueue writes_;
+  Effects effects_;
+  std::variant<Follower, Candidate, Leader> role_;
+  std::map<ServerId, Contact> contacts_;
+  std::string own_address_;
+
+  Trust trust_ = Trust::unverified;
+  Instant forgotten_votes_end_;  // An election that an earlier start voted in may run until then.
+
+  Instant promised_until_;  // No vote before this, except in a transfer. Leases rest on it.
+  Instant stand_at_;
+  std::optional<Tally> poll_;  // For the next term. An election for this one may still be open.
+  unsigned failed_elections_ = 0;
+
+  Index commit_;
+  Index delivered_;
+  Backfill replay_;
+  uint64_t last_load_tag_ = 0;
+  bool fetching_ = false;
+  Instant fetch_again_at_ = kLongAgo;
+};
+
+}  // namespace larch::consensus

@@ -1,0 +1,80 @@
+#include "consensus/raft.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "consensus/node.h"
+
+namespace larch::consensus {
+
+Raft::Raft(ServerId self, const Options& options, const Recovered& disk, uint64_t seed, Instant now)
+    : node_(std::make_unique<Node>(self, options, disk, seed, now)) {}
+
+Raft::~Raft() = default;
+
+void Raft::on_message(Instant now, Message&& message) { node_->on_message(now, std::move(message)); }
+
+void Raft::on_written(Instant now, uint64_t sequence) { node_->on_written(now, sequence); }
+
+void Raft::on_loaded(uint64_t tag, std::vector<Entry> entries) { node_->on_loaded(tag, std::move(entries)); }
+
+void Raft::on_snapshot_installed(const SnapshotPosition& position) { node_->on_snapshot_installed(position); }
+
+void Raft::on_snapshot_failed(Instant now) { node_->on_snapshot_failed(now); }
+
+void Raft::on_store_durable(Index index) { node_->on_store_durable(index); }
+
+Effects Raft::poll(Instant now) { return node_->poll(now); }
+
+bool Raft::can_propose() const { return is_leader() && !node_->leading()->transfer; }
+
+Index Raft::propose(Payload payload) {
+  LARCH_CHECK(can_propose() && !payload.empty());
+  return node_->append(std::move(payload));
+}
+
+size_t Raft::backlog_bytes() const {
+  return node_->log().bytes_between(std::min(commit_index(), node_->synced()), last_index());
+}
+
+std::vector<Entry> Raft::take_committed(size_t max_bytes) { return node_->take_committed(max_bytes); }
+
+SnapshotPosition Raft::position_at(Index index) const {
+  return {index, node_->log().id_at(index).term, node_->log().membership_at(index)};
+}
+
+Instant Raft::lease_until() const { return is_leader() ? node_->leading()->lease : kLongAgo; }
+
+Index Raft::term_start() const { return is_leader() ? node_->leading()->term_start : Index{}; }
+
+Change Raft::add_member(ServerId id, const std::string& address) { return node_->add_member(id, address); }
+
+Change Raft::remove_member(ServerId id) { return node_->remove_member(id); }
+
+Change Raft::transfer_leadership(Instant now, ServerId target) {
+  return node_->transfer_leadership(now, target);
+}
+
+void Raft::force_verified() { node_->become_verified(); }
+
+ServerId Raft::self() const { return node_->self(); }
+
+Term Raft::term() const { return node_->term(); }
+
+bool Raft::is_leader() const { return node_->leading() != nullptr; }
+
+ServerId Raft::leader() const { return node_->leader(); }
+
+bool Raft::verified() const { return node_->verified(); }
+
+Index Raft::last_index() const { return node_->log().last().index; }
+
+Index Raft::commit_index() const { return node_->commit(); }
+
+const Membership& Raft::membership() const { return node_->log().membership(); }
+
+std::string Raft::address_of(ServerId id) const { return node_->address_of(id); }
+
+Report Raft::report(Instant now) const { return node_->report(now); }
+
+}  // namespace larch::consensus

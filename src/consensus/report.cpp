@@ -1,0 +1,88 @@
+#include <fmt/format.h>
+
+#include "consensus/node.h"
+
+namespace larch::consensus {
+namespace {
+
+constexpr std::string_view kForcing =
+    "The last resort is to force a majority of the servers, those with the highest last index, to count as "
+    "verified (`larch member force-verified ID`). That can lose acknowledged writes.";
+
+}  // namespace
+
+Report Node::report(Instant now) const {
+  Report report{.role = role_name(),
+                .term = term(),
+                .leader = leader(),
+                .first_index = log_.start().index + 1,
+                .last_index = log_.last().index,
+                .commit_index = commit_,
+                .verified = verified(),
+                .advice = advice(now)};
+  for (const Member& member : log_.membership().members) {
+    Index match;
+    if (const Leader* leader = leading()) {
+      match = member.id == self_ ? synced() : leader->followers.at(member.id).synced;
+    }
+    report.members.push_back({member, match});
+  }
+  return report;
+}
+
+std::string Node::role_name() const {
+  if (leading() != nullptr) return "leader";
+  if (!verified()) return "unverified";
+  const Member* own = log_.membership().find(self_);
+  if (own == nullptr) return "outsider";
+  if (!own->voter) return "learner";
+  return poll_ || std::holds_alternative<Candidate>(role_) ? "candidate" : "follower";
+}
+
+std::string Node::advice(Instant now) const {
+  if (disk_stalled())
+    return "A write to the log has stalled. This server won't lead until it ends: check its disk.";
+  if (fetching_) return "This server is too far behind for the log, and is copying the leader's store.";
+  if (leader()) {
+    return verified() ? "" : "This server's disk may be out of date. It counts again once it has caught up.";
+  }
+  const Membership& membership = log_.membership();
+  if (membership.find(self_) == nullptr) {
+    return "This server knows of no cluster that it belongs to, and waits for a leader to call. "
+           "If it is not a member, add it with `larch member add`.";
+  }
+
+  std::vector<uint64_t> silent;
+  std::vector<uint64_t> bad;
+  size_t trusted = 0;
+  for (const Member& member : membership.members) {
+    if (!member.voter) continue;
+    const auto contact = contacts_.find(member.id);
+    if (member.id != self_ &&
+        (contact == contacts_.end() || contact->second.heard < now - options_.vote_window)) {
+      silent.push_back(member.id.value);
+      continue;
+    }
+    const Trust trust = member.id == self_ ? trust_ : contact->second.trust;
+    if (trust == Trust::verified) ++trusted;
+    if (trust == Trust::known_bad) bad.push_back(member.id.value);
+  }
+  if (trusted >= membership.quorum()) return "";
+  if (bad.size() >= membership.quorum()) {
+    return fmt::format(
+        "Servers {} have lost data, and may have held the only copies of some writes, so no leader can be "
+        "elected. Bring back their disks, or restore a backup. {}",
+        fmt::join(bad, ", "), kForcing);
+  }
+  if (silent.empty()) return "";
+  if (membership.voters() - silent.size() < membership.quorum()) {
+    return fmt::format("Too few servers answer to elect a leader. Start or reconnect these: {}.",
+                       fmt::join(silent, ", "));
+  }
+  return fmt::format(
+      "Too few servers can prove that their disks are current, so an election needs all of them. Start or "
+      "reconnect these, with an empty folder if the disk is lost: {}. {}",
+      fmt::join(silent, ", "), kForcing);
+}
+
+}  // namespace larch::consensus

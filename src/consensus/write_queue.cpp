@@ -1,0 +1,77 @@
+#include "consensus/write_queue.h"
+
+#include <algorithm>
+
+namespace larch::consensus {
+
+WriteBatch& WriteQueue::open() {
+  if (!open_) open_ = WriteBatch{.sequence = ++last_sequence_};
+  return *open_;
+}
+
+void WriteQueue::set_state(const HardState& state) {
+  state_ = state;
+  open().hard_state = state;
+  state_sequence_ = last_sequence_;
+}
+
+void WriteQueue::append(const Entry& entry) { open().entries.push_back(entry); }
+
+void WriteQueue::discard_through(EntryId id) { open().discard_through = id; }
+
+void WriteQueue::cut_after(EntryId kept) {
+  std::erase_if(open().entries, [&](const Entry& entry) { return entry.index > kept.index; });
+  lower_witness(kept);
+  unsync_after(kept.index);
+}
+
+void WriteQueue::restart_after(EntryId start) {
+  lower_witness(start);
+  unsync_after({});
+  open().restart_after = start;
+}
+
+void WriteQueue::start_witnessing() {
+  witnessing_ = true;
+  unsync_after({});
+  open();
+}
+
+// A crash between cutting the log and updating the witness would make a good disk look like an old one.
+void WriteQueue::lower_witness(EntryId last) { barriers_.push_back(seal(last)); }
+
+void WriteQueue::unsync_after(Index index) {
+  synced_ = std::min(synced_, index);
+  for (Issued& write : issued_) write.last = std::min(write.last, index);
+  for (Sealed& write : barriers_) write.last = std::min(write.last, index);
+}
+
+WriteQueue::Sealed WriteQueue::seal(EntryId last) {
+  Sealed sealed{std::move(open()), last.index};
+  open_.reset();
+  if (witnessing_) sealed.batch.witness = Witness{state_.term, state_.vote, last};
+  return sealed;
+}
+
+std::optional<WriteBatch> WriteQueue::take(Instant now, EntryId last) {
+  if (written_ < awaited_barrier_ || (barriers_.empty() && !open_)) return std::nullopt;
+  Sealed next;
+  if (barriers_.empty()) {
+    next = seal(last);
+  } else {
+    next = std::move(barriers_.front());
+    barriers_.pop_front();
+    awaited_barrier_ = next.batch.sequence;
+  }
+  issued_.push_back({next.batch.sequence, next.last, now});
+  return std::move(next.batch);
+}
+
+void WriteQueue::on_written(uint64_t sequence) {
+  for (; !issued_.empty() && issued_.front().sequence <= sequence; issued_.pop_front()) {
+    written_ = issued_.front().sequence;
+    synced_ = issued_.front().last;
+  }
+}
+
+}  // namespace larch::consensus

@@ -1,0 +1,66 @@
+#pragma once
+
+#include <deque>
+#include <optional>
+
+#include "base/time.h"
+#include "consensus/disk.h"
+
+namespace larch::consensus {
+
+// Gathers changes into write batches, and knows how much of the log has reached the disk.
+class WriteQueue {
+ public:
+  explicit WriteQueue(const HardState& state) : state_(state) {}
+
+  const HardState& state() const { return state_; }
+  void set_state(const HardState& state);
+  bool state_synced() const { return state_sequence_ <= written_; }
+
+  void append(const Entry& entry);
+  void discard_through(EntryId id);
+  // The log now ends with `kept`, and the next entry appended replaces what followed it.
+  void cut_after(EntryId kept);
+  void restart_after(EntryId start);
+  // Every batch from now on carries a witness, and nothing counts as synced until the first has been written.
+  void start_witnessing();
+
+  // `last` is the end of the log.
+  std::optional<WriteBatch> take(Instant now, EntryId last);
+  void on_written(uint64_t sequence);
+
+  // The log is on disk up to here, and may be promised.
+  Index synced() const { return synced_; }
+  // When the oldest unfinished write began, or kNever.
+  Instant busy_since() const { return issued_.empty() ? kNever : issued_.front().began; }
+
+ private:
+  struct Sealed {
+    WriteBatch batch;
+    Index last;
+  };
+  struct Issued {
+    uint64_t sequence = 0;
+    Index last;
+    Instant began;
+  };
+
+  WriteBatch& open();
+  Sealed seal(EntryId last);
+  void lower_witness(EntryId last);
+  void unsync_after(Index index);
+
+  HardState state_;
+  uint64_t state_sequence_ = 0;  // The batch that holds `state_`.
+  bool witnessing_ = false;
+  std::optional<WriteBatch> open_;
+  // Each of these lowers the witness, and must be written before any later batch begins.
+  std::deque<Sealed> barriers_;
+  uint64_t awaited_barrier_ = 0;
+  std::deque<Issued> issued_;
+  uint64_t last_sequence_ = 0;
+  uint64_t written_ = 0;
+  Index synced_;
+};
+
+}  // namespace larch::consensus
