@@ -124,10 +124,7 @@ bool Node::continue_transfer(Leader& leader) {
 bool Node::stays_in_office(Leader& leader) {
   if (due(quorum_lost_at(leader, log_.membership()))) return false;
   const bool removed = !log_.membership().is_voter(self_) && log_.membership_index() <= commit_;
-  if (!removed && !disk_stalled()) return continue_transfer(leader);
-  // One try at a handover, which is quicker than an election.
-  begin_transfer(leader, {});
-  return continue_transfer(leader) && leader.transfer;
+  return !removed && !disk_stalled() && continue_transfer(leader);
 }
 
 }  // namespace larch::consensus

@@ -93,6 +93,7 @@ class Raft {
   // These three are idempotent: call again while the answer is `pending`.
   // Adds a learner, which becomes a voter once it has caught up; `ok` comes then. Or changes an address.
   Change add_member(ServerId id, const std::string& address);
+  // A leader that removes itself steps down when that commits. Raft never begins a transfer by itself.
   Change remove_member(ServerId id);
   // Without a target, picks the best follower. Succeeds or ends with this server stepping down, unless the
   // target never catches up. `ok`: the target leads, or with no target some other server does.
