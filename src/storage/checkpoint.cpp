@@ -1,0 +1,50 @@
+#include "storage/checkpoint.h"
+
+#include <fcntl.h>
+#include <rocksdb/db.h>
+
+#include "base/codec.h"
+#include "storage/checksum.h"
+#include "storage/rocks_options.h"
+
+namespace larch::storage {
+
+uint64_t Checkpoint::bytes() const {
+  uint64_t sum = 0;
+  for (const CheckpointFile& file : files) sum += file.size;
+  return sum;
+}
+
+Checkpoint describe_checkpoint(const Path& folder) {
+  rocksdb::Options options = rocks_options(/*memory_bytes=*/8 << 20);
+  options.max_open_files = 32;
+  options.skip_stats_update_on_db_open = true;
+  rocksdb::DB* opened = nullptr;
+  throw_if_failed(rocksdb::DB::OpenForReadOnly(options, folder, &opened));
+  const std::unique_ptr<rocksdb::DB> db(opened);
+
+  Checkpoint checkpoint;
+  std::string encoded;
+  if (const rocksdb::Status status = db->Get({}, kBookmarkKey, &encoded); !status.IsNotFound()) {
+    throw_if_failed(status);
+    checkpoint.bookmark = codec::decode<state::Bookmark>(encoded);
+  }
+  std::vector<rocksdb::LiveFileMetaData> tables;
+  db->GetLiveFilesMetaData(&tables);
+  for (const rocksdb::LiveFileMetaData& table : tables) {
+    checkpoint.files.push_back({table.relative_filename, table.size, table.file_checksum});
+  }
+  const std::string current = read_file(folder / "CURRENT");
+  for (const std::string& name : {current.substr(0, current.find('\n')), std::string("CURRENT")}) {
+    const File file(folder / name, O_RDONLY);
+    checkpoint.files.push_back({name, file.size(), Checksum::of(file)});
+  }
+  return checkpoint;
+}
+
+consensus::SnapshotPosition position_of(const state::Bookmark& bookmark) {
+  if (bookmark.consensus.empty()) return {};
+  return codec::decode<consensus::SnapshotPosition>(bookmark.consensus);
+}
+
+}  // namespace larch::storage

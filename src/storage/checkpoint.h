@@ -1,0 +1,35 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "consensus/disk.h"
+#include "state/store.h"
+#include "storage/file.h"
+
+namespace larch::storage {
+
+struct CheckpointFile {
+  std::string name;
+  uint64_t size = 0;
+  std::string checksum;  // See Checksum. A table's dates from when it was written.
+  LARCH_FIELDS(name, size, checksum)
+  bool operator==(const CheckpointFile&) const = default;
+};
+
+// What a closed store consists of.
+struct Checkpoint {
+  state::Bookmark bookmark;
+  std::vector<CheckpointFile> files;
+  LARCH_FIELDS(bookmark, files)
+
+  uint64_t bytes() const;
+};
+
+// Changes nothing and reads few tables. Throws Damaged.
+Checkpoint describe_checkpoint(const Path& folder);
+
+// The position that a bookmark holds. All zero for an empty store.
+consensus::SnapshotPosition position_of(const state::Bookmark& bookmark);
+
+}  // namespace larch::storage

@@ -1,0 +1,178 @@
+#include "storage/data_folder.h"
+
+#include <fmt/core.h>
+#include <unistd.h>
+
+#include <set>
+#include <sstream>
+
+#include "base/log.h"
+#include "storage/checkpoint.h"
+
+namespace larch::storage {
+namespace fs = std::filesystem;
+namespace {
+
+constexpr int kFormat = 1;
+constexpr const char* kIdentity = "identity";  // Written last and removed first: it vouches for the rest.
+constexpr const char* kLog = "log";
+constexpr const char* kSetAside = "damaged";
+constexpr std::string_view kStorePrefix = "store-";
+
+Path store_path(const Path& folder, uint64_t generation) {
+  return folder / fmt::format("{}{:08}", kStorePrefix, generation);
+}
+
+// Oldest first. Each installed checkpoint gets the next number, and only the newest counts.
+std::set<Path> stores_in(const Path& folder) {
+  std::set<Path> stores;
+  for (const auto& entry : fs::directory_iterator(folder)) {
+    if (entry.path().filename().string().starts_with(kStorePrefix)) stores.insert(entry.path());
+  }
+  return stores;
+}
+
+std::vector<Path> server_data_in(const Path& folder) {
+  std::vector<Path> found;
+  for (const char* name : {kIdentity, kLog}) {
+    if (fs::exists(folder / name)) found.push_back(folder / name);
+  }
+  for (const Path& store : stores_in(folder)) found.push_back(store);
+  return found;
+}
+
+void check_identity(const Path& folder, const Identity& expected) {
+  if (!fs::exists(folder / kIdentity)) throw Damaged(fmt::format("it has no file named {}", kIdentity));
+  std::istringstream text(read_sealed(folder / kIdentity));
+  std::string label;
+  int format = 0;
+  Identity found;
+  text >> label >> format >> label >> found.server.value >> label >> found.cluster;
+  if (format != kFormat) {
+    throw std::runtime_error(fmt::format("{} is in disk format {}, and this version of Larch reads format {}",
+                                         folder.string(), format, kFormat));
+  }
+  if (found.cluster != expected.cluster || found.server != expected.server) {
+    throw std::runtime_error(fmt::format("{} belongs to server {} of cluster {}, not server {} of cluster {}",
+                                         folder.string(), found.server.value, found.cluster,
+                                         expected.server.value, expected.cluster));
+  }
+}
+
+void create_empty_store(const Path& folder) { RocksStore(store_path(folder, 1), {.create = true}); }
+
+// The store must be there already.
+void finish_creating(const Path& folder, const Identity& identity, const consensus::WriteBatch& first) {
+  Log::create(folder / kLog, first);
+  write_sealed(folder / kIdentity, fmt::format("format {}\nserver {}\ncluster {}\n", kFormat,
+                                               identity.server.value, identity.cluster));
+}
+
+File make_and_lock(const Path& folder) {
+  make_folder(folder);
+  return lock_folder(folder);
+}
+
+File claim_for_forming(const Path& folder) {
+  File lock = make_and_lock(folder);
+  if (!server_data_in(folder).empty()) {
+    throw std::runtime_error(fmt::format("{} holds a server's data already", folder.string()));
+  }
+  return lock;
+}
+
+// Keeps one set of damaged files. Without an identity, this is the rest of an attempt that a crash cut short.
+void set_aside(const Path& folder) {
+  if (fs::exists(folder / kIdentity)) fs::remove_all(folder / kSetAside);
+  for (const Path& part : server_data_in(folder)) {
+    make_folder(folder / kSetAside);
+    Path place = folder / kSetAside / part.filename();
+    while (fs::exists(place)) place += "+";
+    rename_durably(part, place);
+  }
+}
+
+}  // namespace
+
+Path FolderOptions::default_witness_folder() { return fmt::format("/dev/shm/larch-{}", ::geteuid()); }
+
+void DataFolder::form(const Path& folder, const Identity& identity, const consensus::Membership& founders) {
+  const File lock = claim_for_forming(folder);
+  create_empty_store(folder);
+  finish_creating(folder, identity, consensus::formation(founders));
+}
+
+void DataFolder::form_from(const Path& folder, const Identity& identity, const Path& store) {
+  const File lock = claim_for_forming(folder);
+  const consensus::SnapshotPosition position = position_of(describe_checkpoint(store).bookmark);
+  rename_durably(store, store_path(folder, 1));
+  finish_creating(folder, identity,
+                  {.hard_state = consensus::HardState{.term = position.term},
+                   .restart_after = consensus::EntryId{position.index, position.term}});
+}
+
+DataFolder::DataFolder(Path folder, const Identity& identity, FolderOptions options)
+    : folder_(std::move(folder)), options_(std::move(options)), lock_(make_and_lock(folder_)) {
+  make_folder(options_.witness_folder);
+  witness_ = std::make_unique<WitnessFile>(
+      options_.witness_folder / fmt::format("{}-{}.witness", identity.cluster, identity.server.value));
+  if (server_data_in(folder_).empty()) {
+    log::warning("{} is empty: this server will get its data from the others", folder_.string());
+    start_empty(identity);
+  } else {
+    try {
+      check_identity(folder_, identity);
+      open_parts();
+    } catch (const Damaged& damage) {
+      log::error("{} is damaged: {}. Its files go to {}, and this server will get its data from the others",
+                 folder_.string(), damage.what(), (folder_ / kSetAside).string());
+      start_empty(identity);
+    }
+  }
+  fs::remove_all(checkpoints_folder());
+  recovered_.witness = witness_->found();
+}
+
+void DataFolder::open_parts() {
+  std::set<Path> stores = stores_in(folder_);
+  if (stores.empty()) throw Damaged("it has no store");
+  store_ = std::make_shared<RocksStore>(stores.extract(std::prev(stores.end())).value(), options_.store);
+  log_ = std::make_unique<Log>(folder_ / kLog, options_.log, witness_.get(), recovered_);
+  recovered_.store = position_of(store_->bookmark());
+  if (recovered_.store.index < recovered_.start.index) {
+    throw Damaged(fmt::format("its store ends at entry {}, but its log begins after entry {}",
+                              recovered_.store.index.value, recovered_.start.index.value));
+  }
+  for (const Path& replaced : stores) fs::remove_all(replaced);
+}
+
+void DataFolder::start_empty(const Identity& identity) {
+  log_.reset();
+  store_.reset();
+  set_aside(folder_);
+  create_empty_store(folder_);
+  finish_creating(folder_, identity, {.hard_state = consensus::HardState{.known_bad = true}});
+  recovered_ = {.known_bad = true};
+  open_parts();
+}
+
+std::shared_ptr<RocksStore> DataFolder::store() {
+  const std::lock_guard lock(mutex_);
+  return store_;
+}
+
+consensus::SnapshotPosition DataFolder::install_incoming() {
+  consensus::SnapshotPosition position = position_of(describe_checkpoint(incoming_folder()).bookmark);
+  const std::string newest = stores_in(folder_).rbegin()->filename();
+  const Path path = store_path(folder_, std::stoull(newest.substr(kStorePrefix.size())) + 1);
+  rename_durably(incoming_folder(), path);
+  std::shared_ptr<RocksStore> other = std::make_shared<RocksStore>(path, options_.store);
+  {
+    const std::lock_guard lock(mutex_);
+    store_.swap(other);
+  }
+  other->delete_when_closed();
+  return position;
+}
+
+}  // namespace larch::storage

@@ -1,0 +1,69 @@
+#pragma once
+
+#include <memory>
+#include <mutex>
+#include <string>
+
+#include "consensus/disk.h"
+#include "storage/log.h"
+#include "storage/rocks_store.h"
+
+namespace larch::storage {
+
+struct Identity {
+  std::string cluster;  // Unique to one forming of a cluster. Letters, digits, '-' and '_'.
+  ServerId server;
+};
+
+struct FolderOptions {
+  Path witness_folder = default_witness_folder();  // Outside the data folder. Any servers may share it.
+  StoreOptions store;
+  LogOptions log;
+
+  // A folder in memory that belongs to this user.
+  static Path default_witness_folder();
+};
+
+// All that one server keeps on disk; docs/disk-format.md describes it. Calls throw std::runtime_error with a
+// message for the operator.
+class DataFolder {
+ public:
+  // Makes `folder` that of a founder of a new cluster. Refuses one that holds a server's data.
+  static void form(const Path& folder, const Identity& identity, const consensus::Membership& founders);
+  // The same, but the founder starts from the closed store in `store`, whose bookmark names the founders.
+  // The store is moved, so it must be on the same file system.
+  static void form_from(const Path& folder, const Identity& identity, const Path& store);
+
+  // Opens and locks the folder. One that is missing, empty or damaged opens as empty and known to be bad,
+  // never as a new cluster. Refuses another server's folder, and one in another format.
+  DataFolder(Path folder, const Identity& identity, FolderOptions options);
+
+  // What Raft starts from, the witness included. Call once.
+  consensus::Recovered take_recovered() { return std::move(recovered_); }
+  Log& log() { return *log_; }
+
+  // Any thread's calls.
+  std::shared_ptr<RocksStore> store();
+  // For the checkpoints that others copy. Emptied at each start.
+  Path checkpoints_folder() const { return folder_ / "checkpoints"; }
+  // Where a checkpoint from another server is gathered. It survives a restart, so that the copy can resume.
+  Path incoming_folder() const { return folder_ / "incoming"; }
+  // Makes the complete, synced checkpoint in incoming_folder() the store, in one step that survives a crash.
+  // The old store stays usable until its last holder lets go, which deletes it and may take a while.
+  consensus::SnapshotPosition install_incoming();
+
+ private:
+  void open_parts();
+  void start_empty(const Identity& identity);
+
+  const Path folder_;
+  const FolderOptions options_;
+  File lock_;
+  std::unique_ptr<WitnessFile> witness_;
+  std::unique_ptr<Log> log_;
+  consensus::Recovered recovered_;
+  std::mutex mutex_;  // Guards store_.
+  std::shared_ptr<RocksStore> store_;
+};
+
+}  // namespace larch::storage

@@ -1,0 +1,140 @@
+#include "storage/engine.h"
+
+#include <rocksdb/convenience.h>
+#include <rocksdb/listener.h>
+#include <sys/resource.h>
+
+#include "base/codec.h"
+#include "storage/rocks_cursor.h"
+#include "storage/rocks_options.h"
+#include "storage/stop.h"
+
+namespace larch::storage {
+namespace {
+
+constexpr size_t kMostWaitingSurveys = 64;
+constexpr size_t kMostWaitingReclaims = 1024;
+
+// Every table stays open, and 2 TB has tens of thousands.
+void raise_open_file_limit() {
+  rlimit limit{};
+  if (::getrlimit(RLIMIT_NOFILE, &limit) != 0) return;
+  limit.rlim_cur = limit.rlim_max;
+  ::setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+}  // namespace
+
+class Engine::Listener final : public rocksdb::EventListener {
+ public:
+  explicit Listener(Engine& engine) : engine_(engine) {}
+
+  void OnFlushCompleted(rocksdb::DB* /*db*/, const rocksdb::FlushJobInfo& /*flush*/) override {
+    engine_.durable_index_ = engine_.bookmark(rocksdb::kPersistedTier).index.value;
+  }
+  void OnBackgroundError(rocksdb::BackgroundErrorReason /*reason*/, rocksdb::Status* status) override {
+    engine_.check(*status);
+  }
+
+ private:
+  Engine& engine_;
+};
+
+Engine::Engine(Path folder, const StoreOptions& options)
+    : folder_(std::move(folder)),
+      most_skips_(options.most_skips),
+      bytes_worth_reclaiming_(options.bytes_worth_reclaiming),
+      gap_cache_(options.most_gaps) {
+  raise_open_file_limit();
+  check_not_marked_damaged(folder_);
+  if (!options.create && !std::filesystem::exists(folder_ / "CURRENT")) {
+    throw Damaged((folder_ / "CURRENT").string() + " is missing");
+  }
+  rocksdb::Options settings = rocks_options(options.memory_bytes);
+  settings.create_if_missing = options.create;
+  settings.listeners.push_back(std::make_shared<Listener>(*this));
+  rocksdb::DB* opened = nullptr;
+  throw_if_failed(rocksdb::DB::Open(settings, folder_, &opened));
+  db_.reset(opened);
+  durable_index_ = bookmark(rocksdb::kReadAllTier).index.value;
+  surveyor_.emplace("larch-survey", kMostWaitingSurveys);
+  reclaimer_.emplace("larch-reclaim", kMostWaitingReclaims);
+}
+
+Engine::~Engine() {
+  closing_ = true;
+  db_->DisableManualCompaction();
+  surveyor_.reset();
+  reclaimer_.reset();
+  rocksdb::CancelAllBackgroundWork(db_.get(), /*wait=*/true);  // Flushes first.
+  db_.reset();
+  std::error_code left_for_the_next_start;
+  if (doomed_) std::filesystem::remove_all(folder_, left_for_the_next_start);
+}
+
+void Engine::check(const rocksdb::Status& status) const {
+  if (!status.ok()) or_stop(folder_, [&] { throw_if_failed(status); });
+}
+
+View Engine::view(rocksdb::ReadOptions options) {
+  options.max_skippable_internal_keys = most_skips_;
+  View view;
+  view.gaps = gap_cache_.gaps_for([&] { view.iterator.reset(db_->NewIterator(options)); });
+  return view;
+}
+
+state::Bookmark Engine::bookmark(rocksdb::ReadTier tier) const {
+  rocksdb::ReadOptions options;
+  options.read_tier = tier;
+  std::string encoded;
+  const rocksdb::Status status = db_->Get(options, kBookmarkKey, &encoded);
+  if (status.IsNotFound()) return {};
+  check(status);
+  return codec::decode<state::Bookmark>(encoded);
+}
+
+void Engine::start_flush() const {
+  rocksdb::FlushOptions options;
+  options.wait = false;
+  options.allow_write_stall = true;  // Else this call would wait until no stall can follow.
+  check(db_->Flush(options));
+}
+
+void Engine::survey_later(std::string_view position) {
+  surveyor_->add([this, position = std::string(position)] { survey(position); });
+}
+
+void Engine::survey(const std::string& position) {
+  gap_cache_.begin_survey(position);
+  const View now = view({});
+  Seeker seeker(*this, now, all_keys(), Seeker::Purpose::survey);
+  Span empty = all_keys();
+  if (seeker.seek(position)) empty.end = seeker.key();
+  if (seeker.seek_before(position)) empty.begin = std::string(seeker.key()) + '\0';
+  const bool worth_keeping = seeker.met_deleted_run() && !closing_;
+  gap_cache_.end_survey(worth_keeping ? std::optional(empty) : std::nullopt);
+}
+
+void Engine::reclaim_later(const Span& cleared) {
+  reclaimer_->add([this, cleared] { reclaim(cleared); });
+}
+
+// Version 7.8 doesn't count the keys under a range delete when it chooses what to compact.
+void Engine::reclaim(const Span& cleared) {
+  const rocksdb::Range range(cleared.begin, cleared.end);
+  uint64_t bytes = 0;
+  check(db_->GetApproximateSizes({.include_memtables = true}, db_->DefaultColumnFamily(), &range, 1, &bytes));
+  if (bytes < bytes_worth_reclaiming_) return;
+  rocksdb::CompactRangeOptions options;
+  options.exclusive_manual_compaction = false;
+  options.bottommost_level_compaction = rocksdb::BottommostLevelCompaction::kForceOptimized;
+  const rocksdb::Status status = db_->CompactRange(options, &range.start, &range.limit);
+  if (!closing_) check(status);
+}
+
+void Engine::wait_for_chores() {
+  surveyor_->wait_until_idle();
+  reclaimer_->wait_until_idle();
+}
+
+}  // namespace larch::storage

@@ -1,0 +1,61 @@
+#pragma once
+
+#include <rocksdb/db.h>
+
+#include <atomic>
+#include <memory>
+
+#include "storage/chores.h"
+#include "storage/gap_cache.h"
+#include "storage/rocks_store.h"
+
+namespace larch::storage {
+
+// One instant of the database, with the gaps that hold in it.
+struct View {
+  std::unique_ptr<rocksdb::Iterator> iterator;
+  std::shared_ptr<const Gaps> gaps;
+};
+
+// The open database and its background work, shared by a RocksStore and the views pinned from it.
+class Engine {
+ public:
+  Engine(Path folder, const StoreOptions& options);
+  ~Engine();
+
+  rocksdb::DB& db() const { return *db_; }
+  GapCache& gap_cache() { return gap_cache_; }
+  // Stops the process unless the status is ok.
+  void check(const rocksdb::Status& status) const;
+
+  View view(rocksdb::ReadOptions options);
+  state::Bookmark bookmark(rocksdb::ReadTier tier) const;
+  Index durable_index() const { return {durable_index_.load()}; }
+  void start_flush() const;
+
+  // Looks in the background for a run of deleted keys around this position, and remembers it as a gap.
+  void survey_later(std::string_view position);
+  void reclaim_later(const Span& cleared);
+  void wait_for_chores();
+  bool closing() const { return closing_; }
+  void delete_when_closed() { doomed_ = true; }
+
+ private:
+  class Listener;
+
+  void survey(const std::string& position);
+  void reclaim(const Span& cleared);
+
+  const Path folder_;
+  const uint64_t most_skips_;
+  const uint64_t bytes_worth_reclaiming_;
+  std::atomic<bool> closing_ = false;
+  std::atomic<bool> doomed_ = false;
+  std::atomic<uint64_t> durable_index_ = 0;
+  GapCache gap_cache_;
+  std::unique_ptr<rocksdb::DB> db_;
+  std::optional<Chores> surveyor_;
+  std::optional<Chores> reclaimer_;
+};
+
+}  // namespace larch::storage

@@ -1,0 +1,128 @@
+#include "storage/file.h"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <system_error>
+
+#include "storage/checksum.h"
+
+namespace larch::storage {
+namespace fs = std::filesystem;
+namespace {
+
+Path parent_of(const Path& path) { return (fs::absolute(path) / "..").lexically_normal(); }
+
+}  // namespace
+
+File::File(Path path, int flags)
+    : path_(std::move(path)), descriptor_(::open(path_.c_str(), flags | O_CLOEXEC, S_IRUSR | S_IWUSR)) {
+  check(descriptor_ >= 0, "open");
+}
+
+File& File::operator=(File&& other) noexcept {
+  std::swap(path_, other.path_);
+  std::swap(descriptor_, other.descriptor_);
+  return *this;
+}
+
+File::~File() {
+  if (descriptor_ >= 0) ::close(descriptor_);
+}
+
+uint64_t File::size() const {
+  struct stat status {};
+  check(::fstat(descriptor_, &status) == 0, "examine");
+  return status.st_size;
+}
+
+std::string File::read(uint64_t offset, size_t most) const {
+  std::string bytes(most, '\0');
+  bytes.resize(read_into(offset, bytes));
+  return bytes;
+}
+
+// One call is enough for a regular file, and O_DIRECT would refuse a second from the middle of a block.
+size_t File::read_into(uint64_t offset, std::span<char> buffer) const {
+  const ssize_t count =
+      TEMP_FAILURE_RETRY(::pread(descriptor_, buffer.data(), buffer.size(), static_cast<off_t>(offset)));
+  check(count >= 0, "read");
+  return count;
+}
+
+void File::write(uint64_t offset, std::string_view bytes) const {
+  while (!bytes.empty()) {
+    const ssize_t count = ::pwrite(descriptor_, bytes.data(), bytes.size(), static_cast<off_t>(offset));
+    check(count >= 0 || errno == EINTR, "write");
+    if (count < 0) continue;
+    bytes.remove_prefix(count);
+    offset += count;
+  }
+}
+
+void File::sync() const { check(::fdatasync(descriptor_) == 0, "sync"); }
+
+void File::start_writeback(uint64_t offset, uint64_t length) const {
+  const int result = ::sync_file_range(descriptor_, static_cast<off_t>(offset), static_cast<off_t>(length),
+                                       SYNC_FILE_RANGE_WRITE);
+  check(result == 0 || errno == ENOSYS, "write");
+}
+
+void File::check(bool succeeded, std::string_view action) const {
+  if (succeeded) return;
+  const int error = errno;
+  throw std::system_error(error, std::generic_category(),
+                          fmt::format("cannot {} {}", action, path_.string()));
+}
+
+void sync_folder(const Path& folder) { File(folder, O_RDONLY | O_DIRECTORY).sync(); }
+
+void make_folder(const Path& folder) {
+  if (!fs::create_directories(folder)) return;
+  fs::permissions(folder, fs::perms::owner_all);
+  sync_folder(parent_of(folder));
+}
+
+void rename_durably(const Path& from, const Path& to) {
+  fs::rename(from, to);
+  sync_folder(parent_of(to));
+  if (parent_of(from) != parent_of(to)) sync_folder(parent_of(from));
+}
+
+File lock_folder(const Path& folder) {
+  File lock(folder, O_RDONLY | O_DIRECTORY);
+  if (::flock(lock.descriptor(), LOCK_EX | LOCK_NB) != 0) {
+    throw std::runtime_error(fmt::format("{} is in use by another process", folder.string()));
+  }
+  return lock;
+}
+
+std::string read_file(const Path& path) {
+  const File file(path, O_RDONLY);
+  return file.read(0, file.size());
+}
+
+void replace_file(const Path& path, std::string_view bytes) {
+  const File draft(path.string() + ".new", O_WRONLY | O_CREAT | O_TRUNC);
+  draft.write(0, bytes);
+  draft.sync();
+  rename_durably(draft.path(), path);
+}
+
+void write_sealed(const Path& path, std::string_view bytes) {
+  replace_file(path, fmt::format("{}\n{}", Checksum::of(bytes), bytes));
+}
+
+std::string read_sealed(const Path& path) {
+  const std::string sealed = read_file(path);
+  std::string bytes = sealed.substr(std::min(sealed.size(), Checksum::kDigits + 1));
+  if (!sealed.starts_with(Checksum::of(bytes) + '\n')) {
+    throw Damaged(fmt::format("{} fails its checksum", path.string()));
+  }
+  return bytes;
+}
+
+}  // namespace larch::storage

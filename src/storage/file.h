@@ -1,0 +1,61 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <span>
+#include <stdexcept>
+#include <string>
+#include <string_view>
+#include <utility>
+
+namespace larch::storage {
+
+using Path = std::filesystem::path;
+
+// Stored bytes are not what was written.
+struct Damaged : std::runtime_error {
+  using std::runtime_error::runtime_error;
+};
+
+// An open file. Here and below, a failed call throws std::system_error with the path in its message.
+class File {
+ public:
+  File() = default;
+  File(Path path, int flags);  // The flags of open(2). New files are for their owner alone.
+  File(File&& other) noexcept { *this = std::move(other); }
+  File& operator=(File&& other) noexcept;
+  ~File();
+
+  int descriptor() const { return descriptor_; }
+  const Path& path() const { return path_; }
+  uint64_t size() const;
+  std::string read(uint64_t offset, size_t most) const;  // Short only at the end of the file.
+  size_t read_into(uint64_t offset, std::span<char> buffer) const;
+  void write(uint64_t offset, std::string_view bytes) const;
+  void sync() const;
+  // Starts writing a stretch to disk, so that a long copy never piles up in front of the log's syncs.
+  void start_writeback(uint64_t offset, uint64_t length) const;
+
+ private:
+  void check(bool succeeded, std::string_view action) const;
+
+  Path path_;
+  int descriptor_ = -1;
+};
+
+void sync_folder(const Path& folder);
+// Makes the folder and its parents, durably, for its owner alone.
+void make_folder(const Path& folder);
+void rename_durably(const Path& from, const Path& to);
+// Throws `std::runtime_error` if another process holds the folder. The lock lasts as long as the result.
+File lock_folder(const Path& folder);
+
+std::string read_file(const Path& path);
+// After a crash the file holds its old bytes or its new ones.
+void replace_file(const Path& path, std::string_view bytes);
+
+// A small file that carries its own checksum. Reading throws Damaged if it doesn't match.
+void write_sealed(const Path& path, std::string_view bytes);
+std::string read_sealed(const Path& path);
+
+}  // namespace larch::storage

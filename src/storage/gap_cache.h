@@ -1,0 +1,82 @@
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "state/store.h"
+
+namespace larch::storage {
+
+// Every key of the tree and of the state machine's records. The store keeps its bookmark below them.
+inline Span all_keys() { return {std::string("\0\1", 2), "\xff"}; }
+
+// Spans that hold no live key in one view of the store, so that a seek can jump over their deleted keys.
+// A set of gaps never changes, and any thread may look into it.
+class Gaps {
+ public:
+  const Span* at(std::string_view position) const;      // The gap that holds the position.
+  const Span* before(std::string_view position) const;  // The gap that holds the keys just before it.
+  size_t size() const { return gaps_.size(); }
+
+ private:
+  friend class GapCache;
+  struct Gap {
+    Span span;
+    std::atomic<uint64_t> last_use;  // An edition.
+    std::atomic<int> cuts_since_use;
+  };
+  using List = std::vector<std::shared_ptr<Gap>>;  // In order, and never overlapping.
+
+  List::const_iterator first_ending_after(std::string_view position) const;
+  const Span* use(Gap& gap) const;
+
+  List gaps_;
+  uint64_t edition_ = 0;
+};
+
+// The gaps of a changing store. Invariant: the current gaps are empty both now and after the write in
+// progress, because a write cuts them before it becomes visible.
+// One thread writes, one surveys, and any number take views.
+class GapCache {
+ public:
+  explicit GapCache(size_t capacity) : capacity_(capacity) {}
+
+  // Returns gaps that hold in the view that `take_view` takes. It may be called twice; the last view counts.
+  std::shared_ptr<const Gaps> gaps_for(const std::function<void()>& take_view);
+
+  // These bracket each write to the store. `changes` must last until the second.
+  void begin_write(const state::Changes& changes);
+  void end_write();
+
+  // These bracket a search for the live keys on each side of `position`, in a view taken between them.
+  // Whatever was set meanwhile narrows the span that the search found empty.
+  void begin_survey(std::string position);
+  void end_survey(std::optional<Span> empty);
+
+ private:
+  struct Survey {
+    std::string position;
+    Span untouched;  // Around `position`: no key in it has been set since the survey began.
+  };
+
+  void cut_gaps();
+  void cut(const std::shared_ptr<Gaps::Gap>& gap, Gaps::List& pieces) const;
+  void narrow_survey();
+  void add(Span span);
+  void publish(Gaps::List gaps);
+
+  const size_t capacity_;
+  std::atomic<uint64_t> cutting_writes_ = 0;
+  std::mutex mutex_;
+  std::shared_ptr<const Gaps> current_ = std::make_shared<Gaps>();
+  const state::Changes* writing_ = nullptr;
+  std::optional<Survey> survey_;
+};
+
+}  // namespace larch::storage

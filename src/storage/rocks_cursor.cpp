@@ -1,0 +1,203 @@
+#include "storage/rocks_cursor.h"
+
+#include <algorithm>
+#include <mutex>
+
+namespace larch::storage {
+namespace {
+
+Span within_all_keys(Span span) {
+  static const Span kAll = all_keys();
+  if (span.begin < kAll.begin) span.begin = kAll.begin;
+  if (span.end < span.begin) span.end = span.begin;
+  return span;
+}
+
+class LiveCursor final : public Cursor {
+ public:
+  LiveCursor(Engine& engine, Span span)
+      : span_(within_all_keys(std::move(span))),
+        begin_(span_.begin),
+        end_(span_.end),
+        view_(engine.view(bounded())),
+        seeker_(engine, view_, span_) {}
+
+  bool seek(std::string_view position) override { return seeker_.seek(position); }
+  bool seek_before(std::string_view position) override { return seeker_.seek_before(position); }
+  bool next() override { return seeker_.next(); }
+  bool previous() override { return seeker_.previous(); }
+  std::string_view key() const override { return seeker_.key(); }
+  std::string_view value() const override { return seeker_.value(); }
+
+ private:
+  rocksdb::ReadOptions bounded() const {
+    rocksdb::ReadOptions options;
+    options.iterate_lower_bound = &begin_;
+    options.iterate_upper_bound = &end_;
+    return options;
+  }
+
+  const Span span_;
+  const rocksdb::Slice begin_;
+  const rocksdb::Slice end_;
+  const View view_;
+  Seeker seeker_;
+};
+
+class PinnedReader final : public Reader, public std::enable_shared_from_this<PinnedReader> {
+ public:
+  explicit PinnedReader(std::shared_ptr<Engine> engine)
+      : engine_(std::move(engine)), view_(engine_->view({/*cksum=*/true, /*cache=*/false})) {}
+
+  std::optional<std::string> get(std::string_view key) override {
+    const auto node = cursor(Span::node({std::string(key)}));
+    return node->seek(key) ? std::optional<std::string>(node->value()) : std::nullopt;
+  }
+  std::unique_ptr<Cursor> cursor(Span span) override {
+    return std::make_unique<SharingCursor>(shared_from_this(), within_all_keys(std::move(span)));
+  }
+
+ private:
+  // Cursors take turns with the one iterator, so each keeps a copy of its node.
+  class SharingCursor final : public Cursor {
+   public:
+    SharingCursor(std::shared_ptr<PinnedReader> pin, Span span)
+        : pin_(std::move(pin)), seeker_(*pin_->engine_, pin_->view_, std::move(span)) {}
+
+    bool seek(std::string_view position) override {
+      return move([&](bool /*in_place*/) { return seeker_.seek(position); });
+    }
+    bool seek_before(std::string_view position) override {
+      return move([&](bool /*in_place*/) { return seeker_.seek_before(position); });
+    }
+    bool next() override {
+      return move([&](bool in_place) { return in_place ? seeker_.next() : seeker_.seek(key_ + '\0'); });
+    }
+    bool previous() override {
+      return move([&](bool in_place) { return in_place ? seeker_.previous() : seeker_.seek_before(key_); });
+    }
+    std::string_view key() const override { return key_; }
+    std::string_view value() const override { return value_; }
+
+   private:
+    template <class Step>
+    bool move(const Step& step) {
+      const std::lock_guard lock(pin_->mutex_);
+      const bool in_place = last_move_ == pin_->moves_;
+      last_move_ = ++pin_->moves_;
+      if (!step(in_place)) return false;
+      key_ = seeker_.key();
+      value_ = seeker_.value();
+      return true;
+    }
+
+    const std::shared_ptr<PinnedReader> pin_;
+    Seeker seeker_;
+    uint64_t last_move_ = 0;
+    std::string key_;
+    std::string value_;
+  };
+
+  const std::shared_ptr<Engine> engine_;
+  const View view_;
+  std::mutex mutex_;  // Guards the iterator and moves_.
+  uint64_t moves_ = 0;
+};
+
+}  // namespace
+
+Seeker::Seeker(Engine& engine, const View& view, Span span, Purpose purpose)
+    : engine_(engine),
+      iterator_(*view.iterator),
+      gaps_(*view.gaps),
+      span_(std::move(span)),
+      purpose_(purpose) {}
+
+bool Seeker::seek(std::string_view position) {
+  return start_forward(std::max<std::string_view>(position, span_.begin)) && finish_forward();
+}
+
+bool Seeker::seek_before(std::string_view position) {
+  return start_backward(std::min<std::string_view>(position, span_.end)) && finish_backward();
+}
+
+bool Seeker::next() {
+  origin_.assign(key()).push_back('\0');
+  iterator_.Next();
+  return finish_forward();
+}
+
+bool Seeker::previous() {
+  origin_.assign(key());
+  iterator_.Prev();
+  return finish_backward();
+}
+
+bool Seeker::start_forward(std::string_view position) {
+  origin_.assign(position);
+  while (const Span* gap = gaps_.at(origin_)) {
+    origin_ = gap->end;
+    met_deleted_run_ = true;
+  }
+  if (origin_ >= span_.end) return false;
+  iterator_.Seek(origin_);
+  return true;
+}
+
+bool Seeker::start_backward(std::string_view position) {
+  origin_.assign(position);
+  while (const Span* gap = gaps_.before(origin_)) {
+    origin_ = gap->begin;
+    met_deleted_run_ = true;
+  }
+  if (origin_ <= span_.begin) return false;
+  // A gap begins just after a live key. Asking for that key itself steps over no deleted one.
+  const bool follows_a_key = origin_.back() == '\0';
+  iterator_.SeekForPrev({origin_.data(), origin_.size() - (follows_a_key ? 1 : 0)});
+  if (iterator_.Valid() && key() == origin_) iterator_.Prev();
+  return true;
+}
+
+bool Seeker::finish_forward() {
+  while (!iterator_.Valid()) {
+    const std::optional<std::string> reached = where_it_gave_up();
+    if (!reached || !start_forward(std::max(*reached, origin_))) return false;
+  }
+  return key() < span_.end;
+}
+
+bool Seeker::finish_backward() {
+  while (!iterator_.Valid()) {
+    const std::optional<std::string> reached = where_it_gave_up();
+    if (!reached || !start_backward(std::min(*reached + '\0', origin_))) return false;
+  }
+  return key() >= span_.begin;
+}
+
+// The key that it reached may itself be live. Empty if the iterator came to its end instead.
+std::optional<std::string> Seeker::where_it_gave_up() {
+  const rocksdb::Status status = iterator_.status();
+  if (!status.IsIncomplete()) {
+    engine_.check(status);
+    return std::nullopt;
+  }
+  if (purpose_ == Purpose::survey && engine_.closing()) return std::nullopt;
+  std::string reached;
+  engine_.check(iterator_.GetProperty("rocksdb.iterator.internal-key", &reached));
+  met_deleted_run_ = true;
+  if (purpose_ == Purpose::read && !survey_asked_ && gaps_.at(reached) == nullptr) {
+    survey_asked_ = true;
+    engine_.survey_later(reached);
+  }
+  return reached;
+}
+
+std::unique_ptr<Cursor> live_cursor(Engine& engine, Span span) {
+  return std::make_unique<LiveCursor>(engine, std::move(span));
+}
+
+std::shared_ptr<Reader> pinned_reader(std::shared_ptr<Engine> engine) {
+  return std::make_shared<PinnedReader>(std::move(engine));
+}
+
+}  // namespace larch::storage

@@ -1,0 +1,144 @@
+#include "storage/rocks_store.h"
+
+#include <rocksdb/utilities/checkpoint.h>
+
+#include "base/codec.h"
+#include "storage/engine.h"
+#include "storage/rocks_cursor.h"
+#include "storage/rocks_options.h"
+
+namespace larch::storage {
+namespace {
+
+// After each range delete, the next reader sorts all those in the memtable again.
+constexpr uint64_t kMostRangeDeletesInMemtable = 100;
+// Each switch makes a file. Sooner than this after the last, a middling span gets point deletes instead.
+constexpr Duration kSwitchInterval = 500ms;
+constexpr size_t kMiddlingFactor = 16;
+
+}  // namespace
+
+RocksStore::RocksStore(const Path& folder, const StoreOptions& options)
+    : options_(options), engine_(std::make_shared<Engine>(folder, options)) {}
+
+RocksStore::~RocksStore() = default;
+
+std::optional<std::string> RocksStore::get(std::string_view key) {
+  std::string value;
+  const rocksdb::Status status = engine_->db().Get({}, key, &value);
+  if (status.IsNotFound()) return std::nullopt;
+  engine_->check(status);
+  return value;
+}
+
+std::unique_ptr<Cursor> RocksStore::cursor(Span span) { return live_cursor(*engine_, std::move(span)); }
+
+std::shared_ptr<Reader> RocksStore::pin() { return pinned_reader(engine_); }
+
+void RocksStore::write(const state::Changes& changes) {
+  rocksdb::WriteBatch batch;
+  std::vector<const Span*> range_deleted;
+  // Surveys follow the deletes, so that a follower knows its queues' heads before anyone asks it.
+  std::vector<std::string_view> to_survey;
+  const auto count_deletes = [&](std::string_view position, uint64_t count) {
+    deletes_since_survey_ += count;
+    if (deletes_since_survey_ < options_.most_skips / 2) return;
+    deletes_since_survey_ = 0;
+    to_survey.push_back(position);
+  };
+
+  for (const Span& span : changes.cleared) {
+    const uint32_t before = batch.Count();
+    if (clear(span, batch) == Clearing::range_delete) range_deleted.push_back(&span);
+    count_deletes(span.begin, batch.Count() - before);
+  }
+  for (const auto& [key, value] : changes.nodes) {
+    engine_->check(value ? batch.Put(key, *value) : batch.Delete(key));
+    if (!value) count_deletes(key, 1);
+  }
+  engine_->check(batch.Put(kBookmarkKey, codec::encode(changes.bookmark)));
+
+  rocksdb::WriteOptions unlogged;
+  unlogged.disableWAL = true;
+  engine_->gap_cache().begin_write(changes);
+  engine_->check(engine_->db().Write(unlogged, &batch));
+  engine_->gap_cache().end_write();
+
+  for (const std::string_view position : to_survey) engine_->survey_later(position);
+  for (const Span* span : range_deleted) engine_->reclaim_later(*span);
+}
+
+RocksStore::Clearing RocksStore::clear(const Span& span, rocksdb::WriteBatch& batch) {
+  if (delete_each(span, options_.most_point_deletes, batch)) return Clearing::point_deletes;
+
+  // A seek crawls over killed keys that share a memtable with their range delete.
+  uint64_t in_memtables = 0;
+  uint64_t bytes = 0;
+  engine_->db().GetApproximateMemTableStats({span.begin, span.end}, &in_memtables, &bytes);
+  if (in_memtables > options_.most_point_deletes / 4) {
+    const size_t middling = options_.most_point_deletes * kMiddlingFactor;
+    const bool too_soon = BootClock::now() - last_switch_ < kSwitchInterval;
+    if (too_soon && delete_each(span, middling, batch)) return Clearing::point_deletes;
+    switch_memtable();
+  } else if (range_deletes_since_switch_ >= kMostRangeDeletesInMemtable) {
+    switch_memtable();
+  }
+  ++range_deletes_since_switch_;
+  engine_->check(batch.DeleteRange(std::max(span.begin, all_keys().begin), span.end));
+  return Clearing::range_delete;
+}
+
+// Adds nothing to the batch if the span holds more than `most` keys.
+bool RocksStore::delete_each(const Span& span, size_t most, rocksdb::WriteBatch& batch) {
+  const std::unique_ptr<Cursor> nodes = cursor(span);
+  batch.SetSavePoint();
+  size_t count = 0;
+  for (bool found = nodes->seek(span.begin); found; found = nodes->next()) {
+    if (++count > most) {
+      engine_->check(batch.RollbackToSavePoint());
+      return false;
+    }
+    engine_->check(batch.Delete(nodes->key()));
+  }
+  engine_->check(batch.PopSavePoint());
+  return true;
+}
+
+void RocksStore::switch_memtable() {
+  engine_->start_flush();
+  last_switch_ = BootClock::now();
+  range_deletes_since_switch_ = 0;
+}
+
+state::Bookmark RocksStore::bookmark() { return engine_->bookmark(rocksdb::kReadAllTier); }
+
+Index RocksStore::durable_index() { return engine_->durable_index(); }
+
+void RocksStore::start_flush() { engine_->start_flush(); }
+
+void RocksStore::checkpoint(const Path& folder) {
+  rocksdb::Checkpoint* made = nullptr;
+  throw_if_failed(rocksdb::Checkpoint::Create(&engine_->db(), &made));
+  throw_if_failed(std::unique_ptr<rocksdb::Checkpoint>(made)->CreateCheckpoint(folder));
+}
+
+std::map<std::string, uint64_t> RocksStore::counters() {
+  using Properties = rocksdb::DB::Properties;
+  std::map<std::string, uint64_t> counters;
+  const auto add = [&](const char* name, const std::string& property) {
+    engine_->db().GetIntProperty(property, &counters[name]);
+  };
+  add("store_file_bytes", Properties::kLiveSstFilesSize);
+  add("store_memory_bytes", Properties::kBlockCacheUsage);
+  add("store_memtable_bytes", Properties::kSizeAllMemTables);
+  add("store_compaction_backlog_bytes", Properties::kEstimatePendingCompactionBytes);
+  add("store_write_limit_bytes_per_second", Properties::kActualDelayedWriteRate);
+  counters["store_gaps"] = engine_->gap_cache().gaps_for([] {})->size();
+  return counters;
+}
+
+void RocksStore::wait_for_chores() { engine_->wait_for_chores(); }
+
+void RocksStore::delete_when_closed() { engine_->delete_when_closed(); }
+
+}  // namespace larch::storage

@@ -1,0 +1,72 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <string>
+
+#include "base/time.h"
+#include "state/store.h"
+#include "storage/file.h"
+
+namespace rocksdb {
+class WriteBatch;
+}
+
+namespace larch::storage {
+
+class Engine;
+
+struct StoreOptions {
+  uint64_t memory_bytes = uint64_t{1} << 30;  // For memtables, indexes, filters and cached blocks together.
+  bool create = false;                        // Else a missing store counts as damage.
+
+  // Tests shrink these, to reach the rare paths.
+  size_t most_point_deletes = 1000;  // A larger span is cleared by one range delete.
+  size_t most_gaps = 512;
+  uint64_t most_skips = 128;  // Deleted keys that a seek steps over before it looks for a known gap.
+  uint64_t bytes_worth_reclaiming = 8 << 20;
+};
+
+// The store on RocksDB, without its write-ahead log. Once it is open, an I/O error or a failed checksum stops
+// the process (see stop.h). Cursors must not outlive it; pinned views may.
+class RocksStore final : public state::Store {
+ public:
+  // Throws Damaged.
+  RocksStore(const Path& folder, const StoreOptions& options);
+  // The last of the store and its pinned views to go makes every write durable.
+  ~RocksStore() override;
+
+  std::optional<std::string> get(std::string_view key) override;
+  std::unique_ptr<Cursor> cursor(Span span) override;
+  void write(const state::Changes& changes) override;
+  state::Bookmark bookmark() override;
+  Index durable_index() override;  // Never waits.
+  void start_flush() override;
+  std::shared_ptr<Reader> pin() override;
+
+  // Any thread's calls.
+  // Makes `folder` a store of its own that has every write so far, mostly of hard links. Waits for a flush.
+  // Throws std::runtime_error, and may then be tried again.
+  void checkpoint(const Path& folder);
+  // Sizes and backlogs by name, for metrics.
+  std::map<std::string, uint64_t> counters();
+  // Waits for the surveys of gaps and the reclaiming of space that have been asked for so far.
+  void wait_for_chores();
+  void delete_when_closed();
+
+ private:
+  enum class Clearing { point_deletes, range_delete };
+
+  Clearing clear(const Span& span, rocksdb::WriteBatch& batch);
+  bool delete_each(const Span& span, size_t most, rocksdb::WriteBatch& batch);
+  void switch_memtable();
+
+  const StoreOptions options_;
+  const std::shared_ptr<Engine> engine_;
+  // The writer's alone.
+  uint64_t deletes_since_survey_ = 0;
+  uint64_t range_deletes_since_switch_ = 0;
+  Instant last_switch_;
+};
+
+}  // namespace larch::storage

@@ -1,0 +1,139 @@
+#include "storage/segment.h"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <unistd.h>
+
+#include <charconv>
+#include <cstring>
+
+#include "storage/stop.h"
+
+namespace larch::storage {
+namespace fs = std::filesystem;
+namespace {
+
+constexpr uint64_t kFirstSegmentBytes = 1 << 20;
+constexpr uint64_t kFillStepBytes = 256 << 10;  // Short enough that a sync never waits long behind one.
+constexpr size_t kMostWaitingChores = 1 << 20;
+
+uint64_t round_down(uint64_t offset) { return offset / kBlockBytes * kBlockBytes; }
+uint64_t round_up(uint64_t offset) { return round_down(offset + kBlockBytes - 1); }
+
+// Whole zeroed blocks at an address that O_DIRECT accepts.
+class Blocks {
+ public:
+  explicit Blocks(size_t least) : size_(round_up(least)), storage_(size_ + kBlockBytes, '\0') {
+    void* start = storage_.data();
+    size_t space = storage_.size();
+    data_ = static_cast<char*>(std::align(kBlockBytes, size_, start, space));
+  }
+  char* data() { return data_; }
+  std::string_view view() const { return {data_, size_}; }
+
+ private:
+  size_t size_;
+  std::string storage_;
+  char* data_;
+};
+
+File open_uncached(const Path& path, int flags) {
+  File file(path, flags);
+  ::fcntl(file.descriptor(), F_SETFL, O_DIRECT);  // Where this is refused, the page cache will do.
+  return file;
+}
+
+void write_blocks(const File& file, uint64_t offset, std::string_view head, std::string_view rest) {
+  Blocks blocks(head.size() + rest.size());
+  std::copy(rest.begin(), rest.end(), std::copy(head.begin(), head.end(), blocks.data()));
+  file.write(offset, blocks.view());
+}
+
+}  // namespace
+
+Segment::Segment(const Path& path)
+    : file_(open_uncached(path, O_RDWR)),
+      size_(file_.size()),
+      header_(parse_header(read({0, kBlockBytes}))) {}
+
+std::shared_ptr<Segment> Segment::begin(const Path& spare, const SegmentHeader& header) {
+  const File file = open_uncached(spare, O_WRONLY);
+  write_blocks(file, 0, encode_header(header), {});
+  file.sync();
+  const Path path = spare.parent_path() / fmt::format("{:012}.log", header.number);
+  rename_durably(spare, path);
+  return std::make_shared<Segment>(path);
+}
+
+std::optional<uint64_t> Segment::number_in(const Path& path) {
+  const std::string name = path.filename();
+  uint64_t number = 0;
+  const auto parsed = std::from_chars(name.data(), name.data() + name.size(), number);
+  return parsed.ec == std::errc() && std::string_view(parsed.ptr) == ".log" ? std::optional(number)
+                                                                            : std::nullopt;
+}
+
+std::string Segment::read(Extent extent) const {
+  const uint64_t lead = extent.offset - round_down(extent.offset);
+  Blocks blocks(lead + extent.size);
+  const size_t count = file_.read_into(extent.offset - lead, {blocks.data(), blocks.view().size()});
+  return std::string(blocks.view().substr(0, count).substr(std::min(lead, count), extent.size));
+}
+
+void Segment::resume(uint64_t end) {
+  end_ = end;
+  last_block_ = read({round_down(end), end - round_down(end)});
+  file_.sync();
+}
+
+Extent Segment::append_and_sync(const Frame& frame) {
+  const std::string bytes = encode_frame(frame, header_.salt, end_);
+  write_blocks(file_, round_down(end_), last_block_, bytes);
+  file_.sync();
+  const Extent extent{end_, bytes.size()};
+  end_ = extent.end();
+  const size_t in_last_block = end_ - round_down(end_);
+  if (in_last_block <= bytes.size()) last_block_.clear();
+  last_block_.append(bytes, bytes.size() - std::min(in_last_block, bytes.size()));
+  return extent;
+}
+
+Spare::Spare(const Path& folder, uint64_t full_size)
+    : path_(folder / "spare"),
+      retired_path_(folder / "retired"),
+      full_size_(round_up(full_size)),
+      chores_("larch-log-spare", kMostWaitingChores) {}
+
+Path Spare::make_first() {
+  fill(std::min(kFirstSegmentBytes, full_size_));
+  return path_;
+}
+
+std::optional<Path> Spare::take() { return ready_.exchange(false) ? std::optional(path_) : std::nullopt; }
+
+void Spare::prepare(uint64_t current_size) {
+  chores_.add([this, size = std::min(2 * round_up(current_size), full_size_)] {
+    or_stop(path_.parent_path(), [&] {
+      if (!fs::exists(path_) && fs::exists(retired_path_)) fs::rename(retired_path_, path_);
+      fill(size);
+    });
+    ready_ = true;
+  });
+}
+
+// Segments leave in order and durably, since a hole among them would look like damage.
+void Spare::retire(const Path& segment) {
+  chores_.add(
+      [this, segment] { or_stop(path_.parent_path(), [&] { rename_durably(segment, retired_path_); }); });
+}
+
+void Spare::fill(uint64_t size) {
+  const File file = open_uncached(path_, O_WRONLY | O_CREAT);
+  const Blocks zeros(kFillStepBytes);
+  for (uint64_t offset = round_down(file.size()); offset < size; offset += kFillStepBytes) {
+    file.write(offset, zeros.view().substr(0, size - offset));
+  }
+  file.sync();
+}
+
+}  // namespace larch::storage

@@ -1,0 +1,66 @@
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <optional>
+
+#include "storage/chores.h"
+#include "storage/file.h"
+#include "storage/log_format.h"
+
+namespace larch::storage {
+
+// One file of the log. It bypasses the page cache where the file system allows, so what is read is what
+// the disk holds. One thread appends while any number read.
+class Segment {
+ public:
+  // Opens a segment for reading; resume() allows appends.
+  explicit Segment(const Path& path);
+  // Gives the file at `spare` this header and its proper name.
+  static std::shared_ptr<Segment> begin(const Path& spare, const SegmentHeader& header);
+  static std::optional<uint64_t> number_in(const Path& path);
+
+  const Path& path() const { return file_.path(); }
+  const SegmentHeader& header() const { return header_; }
+  uint64_t size() const { return size_; }  // When it was opened.
+  uint64_t end() const { return end_; }
+
+  std::string read(Extent extent) const;
+  // Syncs what is there, and lets the next frame go at `end`.
+  void resume(uint64_t end);
+  Extent append_and_sync(const Frame& frame);
+
+ private:
+  File file_;
+  uint64_t size_;
+  SegmentHeader header_;
+  uint64_t end_ = kBlockBytes;
+  std::string last_block_;  // The bytes before end_ in its block, which the next append writes again.
+};
+
+// Keeps one file ready to be the next segment, with all its blocks written already: a sync after
+// overwriting them has no metadata to wait for. It reuses a retired segment if it can.
+class Spare {
+ public:
+  Spare(const Path& folder, uint64_t full_size);
+
+  // A small file, made on the spot, for a new log.
+  Path make_first();
+  // Empty if none is ready. prepare() must follow, once the file has been moved away.
+  std::optional<Path> take();
+  // Segments double in size up to the full size, so that a small log stays small.
+  void prepare(uint64_t current_size);
+  void retire(const Path& segment);
+  void wait_until_idle() { chores_.wait_until_idle(); }
+
+ private:
+  void fill(uint64_t size);
+
+  const Path path_;
+  const Path retired_path_;
+  const uint64_t full_size_;
+  std::atomic<bool> ready_ = false;
+  Chores chores_;
+};
+
+}  // namespace larch::storage

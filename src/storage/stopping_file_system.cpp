@@ -1,0 +1,115 @@
+#include "storage/stopping_file_system.h"
+
+#include <rocksdb/file_system.h>
+
+#include "storage/stop.h"
+
+namespace larch::storage {
+namespace {
+
+using rocksdb::DataVerificationInfo;
+using rocksdb::FileOptions;
+using rocksdb::IOOptions;
+using rocksdb::IOStatus;
+using rocksdb::Slice;
+using Debug = rocksdb::IODebugContext;
+
+// A missing file is left to RocksDB, which expects some and reports the others as corruption.
+IOStatus checked(IOStatus status) {
+  if (status.IsIOError() && !status.IsPathNotFound()) stop_on_disk_error(status.ToString());
+  return status;
+}
+
+struct SequentialFile final : rocksdb::FSSequentialFileOwnerWrapper {
+  using FSSequentialFileOwnerWrapper::FSSequentialFileOwnerWrapper;
+  IOStatus Read(size_t size, const IOOptions& io, Slice* result, char* scratch, Debug* debug) override {
+    return checked(target()->Read(size, io, result, scratch, debug));
+  }
+};
+
+struct RandomAccessFile final : rocksdb::FSRandomAccessFileOwnerWrapper {
+  using FSRandomAccessFileOwnerWrapper::FSRandomAccessFileOwnerWrapper;
+  IOStatus Read(uint64_t offset, size_t size, const IOOptions& io, Slice* result, char* scratch,
+                Debug* debug) const override {
+    return checked(target()->Read(offset, size, io, result, scratch, debug));
+  }
+  IOStatus MultiRead(rocksdb::FSReadRequest* reads, size_t count, const IOOptions& io,
+                     Debug* debug) override {
+    return FSRandomAccessFile::MultiRead(reads, count, io, debug);  // NOLINT: one checked Read for each.
+  }
+};
+
+struct WritableFile final : rocksdb::FSWritableFileOwnerWrapper {
+  using FSWritableFileOwnerWrapper::FSWritableFileOwnerWrapper;
+  IOStatus Append(const Slice& bytes, const IOOptions& io, Debug* debug) override {
+    return checked(target()->Append(bytes, io, debug));
+  }
+  IOStatus Append(const Slice& bytes, const IOOptions& io, const DataVerificationInfo& /*unused*/,
+                  Debug* debug) override {
+    return Append(bytes, io, debug);
+  }
+  IOStatus Truncate(uint64_t size, const IOOptions& io, Debug* debug) override {
+    return checked(target()->Truncate(size, io, debug));
+  }
+  IOStatus Close(const IOOptions& io, Debug* debug) override { return checked(target()->Close(io, debug)); }
+  IOStatus Flush(const IOOptions& io, Debug* debug) override { return checked(target()->Flush(io, debug)); }
+  IOStatus Sync(const IOOptions& io, Debug* debug) override { return checked(target()->Sync(io, debug)); }
+  IOStatus Fsync(const IOOptions& io, Debug* debug) override { return checked(target()->Fsync(io, debug)); }
+  IOStatus RangeSync(uint64_t offset, uint64_t size, const IOOptions& io, Debug* debug) override {
+    return checked(target()->RangeSync(offset, size, io, debug));
+  }
+};
+
+struct Directory final : rocksdb::FSDirectoryWrapper {
+  using FSDirectoryWrapper::FSDirectoryWrapper;
+  IOStatus Fsync(const IOOptions& io, Debug* debug) override {
+    return checked(FSDirectoryWrapper::Fsync(io, debug));
+  }
+  IOStatus FsyncWithDirOptions(const IOOptions& io, Debug* debug,
+                               const rocksdb::DirFsyncOptions& options) override {
+    return checked(FSDirectoryWrapper::FsyncWithDirOptions(io, debug, options));
+  }
+};
+
+template <class Wrapper, class Opened>
+IOStatus wrap(const IOStatus& status, std::unique_ptr<Opened>* opened) {
+  if (checked(status).ok()) *opened = std::make_unique<Wrapper>(std::move(*opened));
+  return status;
+}
+
+struct StoppingFileSystem final : rocksdb::FileSystemWrapper {
+  StoppingFileSystem() : FileSystemWrapper(rocksdb::FileSystem::Default()) {}
+  const char* Name() const override { return "LarchStoppingFileSystem"; }
+
+  IOStatus NewSequentialFile(const std::string& name, const FileOptions& options,
+                             std::unique_ptr<rocksdb::FSSequentialFile>* file, Debug* debug) override {
+    return wrap<SequentialFile>(target()->NewSequentialFile(name, options, file, debug), file);
+  }
+  IOStatus NewRandomAccessFile(const std::string& name, const FileOptions& options,
+                               std::unique_ptr<rocksdb::FSRandomAccessFile>* file, Debug* debug) override {
+    return wrap<RandomAccessFile>(target()->NewRandomAccessFile(name, options, file, debug), file);
+  }
+  IOStatus NewWritableFile(const std::string& name, const FileOptions& options,
+                           std::unique_ptr<rocksdb::FSWritableFile>* file, Debug* debug) override {
+    return wrap<WritableFile>(target()->NewWritableFile(name, options, file, debug), file);
+  }
+  IOStatus NewDirectory(const std::string& name, const IOOptions& io,
+                        std::unique_ptr<rocksdb::FSDirectory>* folder, Debug* debug) override {
+    return wrap<Directory>(target()->NewDirectory(name, io, folder, debug), folder);
+  }
+  IOStatus RenameFile(const std::string& from, const std::string& to, const IOOptions& io,
+                      Debug* debug) override {
+    return checked(target()->RenameFile(from, to, io, debug));
+  }
+};
+
+}  // namespace
+
+rocksdb::Env& stopping_environment() {
+  // Never destroyed: RocksDB's own threads outlive static destructors.
+  static rocksdb::Env* const kEnvironment =
+      rocksdb::NewCompositeEnv(std::make_shared<StoppingFileSystem>()).release();
+  return *kEnvironment;
+}
+
+}  // namespace larch::storage
