@@ -9,6 +9,9 @@
 #include "wire/session_messages.h"
 
 namespace larch {
+namespace client {
+class ProcessHost;
+}
 namespace net {
 class Loop;
 }
@@ -17,8 +20,7 @@ class Loop;
 // session's calls. It may make further calls.
 using Callback = std::function<void(Result)>;
 
-inline constexpr size_t kMaxQueuedCalls = 1
-                                          << 20;  // Of one session. A further call fails at once as `limit`.
+inline constexpr size_t kMaxQueuedCalls = 1 << 20;  // Of one session. A further call throws `limit`.
 
 enum class SessionState {
   opening,
@@ -56,8 +58,9 @@ class AsyncSession {
 };
 
 struct ClientOptions {
-  std::vector<std::string> agents;  // Socket paths, tried in turn.
-  size_t cache_bytes = 32 << 20;    // Of copies of the agent's ranges.
+  // Socket paths, tried in turn. By default, the comma-separated ones of the variable LARCH_AGENT.
+  std::vector<std::string> agents;
+  size_t cache_bytes = 32 << 20;  // Of copies of the agent's ranges.
 };
 
 // Any number of sessions over one connection to an agent. It reconnects, retries and renews by itself.
@@ -68,10 +71,11 @@ class AsyncClient {
   ~AsyncClient();
 
   std::unique_ptr<AsyncSession> open(SessionOptions options = {});
+  // True until every session has finished closing. A program keeps its loop running until then.
+  bool has_sessions() const;
 
  private:
-  class Shell;
-  std::unique_ptr<Shell> shell_;
+  std::unique_ptr<client::ProcessHost> host_;
 };
 
 }  // namespace larch

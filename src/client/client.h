@@ -33,10 +33,6 @@ struct Node {
 //   for (const NodeView& node : session.walk({.root = Key::of("PAT", 7)})) ...
 class Walk {
  public:
-  Walk(Walk&&) noexcept;
-  Walk& operator=(Walk&&) noexcept;
-  ~Walk();
-
   // The next node, which lasts until the next call, or null at the end.
   const NodeView* next();
   // Instead of next(): the next page, which is not empty, or none at the end.
@@ -61,8 +57,8 @@ class Walk {
  private:
   friend class Session;
   struct State;
-  explicit Walk(std::unique_ptr<State> state);
-  std::unique_ptr<State> state_;
+  explicit Walk(std::shared_ptr<State> state) : state_(std::move(state)) {}
+  std::shared_ptr<State> state_;
 };
 
 class ScopedLock;
@@ -98,6 +94,8 @@ class Session {
   // Any primitive, such as SetPiece or Page.
   Result read(Read read);
   Result execute(Command command);
+  // Never waits. Answers if no call is unanswered and this process's cache holds the answer.
+  std::optional<Result> try_read(const Read& read);
   // Sends the calls together and returns their results in order.
   std::vector<Result> pipeline(std::vector<Call> calls);
   // Returns at once. The callback runs on the client's thread, in the order of the session's calls, and runs
@@ -139,7 +137,6 @@ class ScopedLock {
 // long as any session. Their end waits up to a second for closing sessions. A forked child needs its own.
 class Client {
  public:
-  // Without `options.agents`, the comma-separated socket paths of the environment variable LARCH_AGENT.
   explicit Client(ClientOptions options = {});
 
   // Waits until the session is open. Throws `unavailable` if `options.give_up_after` passes first.

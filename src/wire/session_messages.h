@@ -134,6 +134,7 @@ struct Pong {
 };
 
 // From agent to client: the way to the leader is new, so whatever is unanswered has been lost.
+// The client echoes it before sending anything again. Until then the agent drops what the client sends.
 struct Resend {
   LARCH_FIELDS()
 };

@@ -1,0 +1,1 @@
+larch_library(agent larch_wire larch_net larch_config)

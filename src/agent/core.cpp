@@ -1,0 +1,172 @@
+#include "agent/core.h"
+
+#include "base/log.h"
+#include "base/overloaded.h"
+
+namespace larch::agent {
+namespace {
+
+// Once this much waits to leave for the leader, each client may add only its share until that has drained.
+constexpr size_t kCongestedBytes = 1 << 20;
+constexpr size_t kShareBytes = 64 << 10;
+constexpr size_t kFullBytes = 16 << 20;  // Beyond this only pings, cancels and unlocks pass.
+// Beyond this nothing does, since the connection would be closed for all.
+constexpr size_t kOverflowBytes = 64 << 20;
+// A client with this much unread gets no more reads, so that it stalls only itself.
+constexpr size_t kMaxUnreadBytes = 4 << 20;
+
+wire::ConnectionId connection_of(wire::Route route) { return {route.value}; }
+
+bool frees_locks(const Command& command) {
+  return std::holds_alternative<Unlock>(command) || std::holds_alternative<UnlockAll>(command) ||
+         std::holds_alternative<CloseSession>(command);
+}
+
+// What a server would close the connection for. That connection is every client's, so it is caught here.
+std::optional<std::string> fault_in(const wire::Message& message) {
+  if (const auto* reads = std::get_if<wire::Reads>(&message)) {
+    if (reads->fill) return "only an agent may ask for a range";
+    if (reads->reads.empty() || reads->reads.size() > wire::kMaxReadsInMessage) {
+      return fmt::format("a message holds from 1 to {} reads", wire::kMaxReadsInMessage);
+    }
+  } else if (const auto* ping = std::get_if<wire::Ping>(&message)) {
+    if (ping->sessions.size() > wire::kMaxSessionsInPing) {
+      return fmt::format("a ping names at most {} sessions", wire::kMaxSessionsInPing);
+    }
+  } else if (!std::holds_alternative<wire::Request>(message) &&
+             !std::holds_alternative<wire::Open>(message) && !std::holds_alternative<wire::Cancel>(message)) {
+    return fmt::format("a client may not send a message of type {}", message.index());
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+Core::Core(wire::Transport& transport, const Options& options)
+    : transport_(transport), uplink_(transport, *this, counters_, options.servers, options.seed) {}
+
+void Core::on_open(Instant /*now*/, wire::ConnectionId connection, wire::Role peer) {
+  if (peer != wire::Role::local) return;
+  clients_[connection].route = {connection.value};
+  counters_.clients = clients_.size();
+}
+
+void Core::on_message(Instant now, wire::ConnectionId connection, wire::Message&& message) {
+  if (const auto client = clients_.find(connection); client != clients_.end()) {
+    on_client_message(client->second, message);
+  } else {
+    uplink_.on_message(now, connection, std::move(message));
+  }
+}
+
+void Core::on_close(Instant now, wire::ConnectionId connection, const std::string& reason) {
+  if (clients_.erase(connection) == 0) uplink_.on_close(now, connection, reason);
+  counters_.clients = clients_.size();
+}
+
+Instant Core::poll(Instant now) { return stopping_ ? kNever : uplink_.poll(now); }
+
+void Core::shut_down(Instant now) {
+  stopping_ = true;
+  uplink_.leave(now);
+}
+
+void Core::on_attached(Instant /*now*/) {
+  for (auto& [connection, client] : clients_) {
+    ++client.resends_unechoed;
+    transport_.send(connection, wire::Resend{});
+  }
+}
+
+void Core::on_server_message(Instant /*now*/, wire::Message&& message) {
+  std::visit(Overloaded{[&](const wire::Reply& reply) { send_to(reply.route, message); },
+                        [&](const wire::Answers& answers) { send_to(answers.route, message); },
+                        [&](const wire::Opened& opened) { send_to(opened.route, message); },
+                        [&](const wire::Pong& pong) { send_to(pong.route, message); },
+                        [&](const wire::Recall& recall) { uplink_.send(wire::Recalled{recall.tag}); },
+                        [](const auto& /*not for agents*/) {}},
+             message);
+}
+
+void Core::on_client_message(Client& client, wire::Message& message) {
+  if (std::holds_alternative<wire::Resend>(message)) {
+    if (client.resends_unechoed > 0) --client.resends_unechoed;
+    return;
+  }
+  if (const std::optional<std::string> fault = fault_in(message)) {
+    dismiss(client, *fault);
+    return;
+  }
+  if (!uplink_.attached() || client.resends_unechoed > 0) return;
+
+  if (std::holds_alternative<wire::Request>(message)) {
+    on_request(client, message);
+  } else if (std::holds_alternative<wire::Reads>(message)) {
+    on_reads(client, message);
+  } else if (auto* open = std::get_if<wire::Open>(&message)) {
+    open->route = client.route;
+    if (admits(client)) {
+      forward(client, message);
+    } else {
+      send_to(client.route, wire::Opened{.nonce = open->nonce, .status = Status::retry});
+    }
+  } else if (uplink_.backlog() < kOverflowBytes) {
+    if (auto* ping = std::get_if<wire::Ping>(&message)) ping->route = client.route;
+    forward(client, message);
+  }
+}
+
+void Core::on_request(Client& client, wire::Message& message) {
+  auto& request = std::get<wire::Request>(message);
+  request.route = client.route;
+  const bool urgent = frees_locks(request.command) && uplink_.backlog() < kOverflowBytes;
+  if (!urgent && !admits(client)) {
+    send_to(client.route,
+            wire::Reply{.session = request.session.id, .number = request.number, .result = {Status::retry}});
+    return;
+  }
+  ++counters_.requests;
+  forward(client, message);
+}
+
+void Core::on_reads(Client& client, wire::Message& message) {
+  auto& reads = std::get<wire::Reads>(message);
+  reads.route = client.route;
+  if (transport_.backlog(connection_of(client.route)) > kMaxUnreadBytes || !admits(client)) {
+    send_to(client.route,
+            wire::Answers{.session = reads.session.id, .tag = reads.tag, .status = Status::retry});
+    return;
+  }
+  counters_.reads_forwarded += reads.reads.size();
+  forward(client, message);
+}
+
+bool Core::admits(Client& client) {
+  const size_t backlog = uplink_.backlog();
+  if (backlog < kCongestedBytes) ++spell_;
+  if (std::exchange(client.spell, spell_) != spell_) client.spell_bytes = 0;
+  const bool admitted = backlog < kFullBytes && client.spell_bytes < kShareBytes;
+  if (!admitted) ++counters_.refusals;
+  return admitted;
+}
+
+void Core::forward(Client& client, const wire::Message& message) {
+  const size_t before = uplink_.backlog();
+  uplink_.send(message);
+  client.spell_bytes += std::max(uplink_.backlog(), before) - before;
+}
+
+void Core::send_to(wire::Route route, const wire::Message& message) {
+  if (clients_.contains(connection_of(route))) transport_.send(connection_of(route), message);
+}
+
+void Core::dismiss(const Client& client, const std::string& reason) {
+  log::warning("closing a client's connection: {}", reason);
+  const wire::ConnectionId connection = connection_of(client.route);
+  transport_.send(connection, wire::Goodbye{reason});
+  transport_.close(connection);
+  clients_.erase(connection);
+  counters_.clients = clients_.size();
+}
+
+}  // namespace larch::agent

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <map>
+
+#include "agent/counters.h"
+#include "agent/uplink.h"
+
+namespace larch::agent {
+
+struct Options {
+  std::vector<wire::ServerAddress> servers;
+  uint64_t seed = 0;
+};
+
+// The logic of an agent: it carries all its clients on one attachment to the leader. It queues nothing of its
+// own. Without an attachment it drops what clients send, and with each new one it has them send it again.
+class Core final : public wire::Endpoint, private Uplink::Listener {
+ public:
+  Core(wire::Transport& transport, const Options& options);
+
+  void on_open(Instant now, wire::ConnectionId connection, wire::Role peer) override;
+  void on_message(Instant now, wire::ConnectionId connection, wire::Message&& message) override;
+  void on_close(Instant now, wire::ConnectionId connection, const std::string& reason) override;
+  Instant poll(Instant now) override;
+
+  // Takes leave of the leader, before the process ends.
+  void shut_down(Instant now);
+  const Counters& counters() const { return counters_; }
+
+ private:
+  struct Client {
+    wire::Route route;
+    // Until each Resend is echoed, what arrives will be sent again. Dropping it keeps one copy in flight.
+    size_t resends_unechoed = 0;
+    // What it has added to the uplink's backlog during one spell of congestion.
+    uint64_t spell = 0;
+    size_t spell_bytes = 0;
+  };
+
+  void on_attached(Instant now) override;
+  void on_detached() override {}
+  void on_server_message(Instant now, wire::Message&& message) override;
+
+  void on_client_message(Client& client, wire::Message& message);
+  void on_request(Client& client, wire::Message& message);
+  void on_reads(Client& client, wire::Message& message);
+  bool admits(Client& client);
+  void forward(Client& client, const wire::Message& message);
+  void send_to(wire::Route route, const wire::Message& message);
+  void dismiss(const Client& client, const std::string& reason);
+
+  wire::Transport& transport_;
+  Counters counters_;
+  Uplink uplink_;
+  std::map<wire::ConnectionId, Client> clients_;
+  uint64_t spell_ = 0;
+  bool stopping_ = false;
+};
+
+}  // namespace larch::agent

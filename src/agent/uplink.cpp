@@ -1,0 +1,130 @@
+#include "agent/uplink.h"
+
+#include "base/log.h"
+
+namespace larch::agent {
+namespace {
+
+constexpr Duration kHeartbeatPeriod = 200ms;
+// With the heartbeat's period, a second: about when the followers notice a silent leader too.
+constexpr Duration kSilence = 800ms;
+// The word of a new leader can be lost with a connection that broke silently.
+constexpr Duration kLeaderlessPatience = 3s;
+
+}  // namespace
+
+Uplink::Uplink(wire::Transport& transport, Listener& listener, Counters& counters,
+               const std::vector<wire::ServerAddress>& servers, uint64_t seed)
+    : transport_(transport),
+      listener_(listener),
+      counters_(counters),
+      random_(seed),
+      servers_(transport, servers, random_()) {}
+
+void Uplink::on_message(Instant now, wire::ConnectionId connection, wire::Message&& message) {
+  if (auto* directory = std::get_if<wire::Directory>(&message)) {
+    servers_.on_directory(connection, std::move(*directory));
+    const std::optional<Way> best = servers_.best_way();
+    if (way_ && best && (best->term > way_->term || (best->direct() && !way_->direct()))) leave(now);
+    attach_at_ = now;
+    attach_backoff_.reset();
+    return;
+  }
+  if (const auto* goodbye = std::get_if<wire::Goodbye>(&message)) {
+    log::warning("a server is closing the connection: {}", goodbye->reason);
+    return;
+  }
+  if (!way_ || connection != way_->connection) return;
+
+  heard_at_ = now;
+  if (const auto* attached = std::get_if<wire::Attached>(&message)) {
+    if (attached->epoch == epoch_ && !attached_) on_attached(now);
+  } else if (const auto* detached = std::get_if<wire::Detached>(&message)) {
+    if (detached->epoch == epoch_) leave(now);
+  } else if (!attached_) {
+    return;  // The tail of an earlier attachment.
+  } else if (const auto* reply = std::get_if<wire::HeartbeatReply>(&message)) {
+    on_heartbeat_reply(*reply);
+  } else {
+    listener_.on_server_message(now, std::move(message));
+  }
+}
+
+void Uplink::on_close(Instant now, wire::ConnectionId connection, const std::string& reason) {
+  servers_.on_close(now, connection, reason);
+  if (way_ && connection == way_->connection) {
+    leave(now);
+    attach_at_ = now;
+  }
+}
+
+Instant Uplink::poll(Instant now) {
+  if (now >= silence_deadline()) {
+    const wire::ConnectionId silent = way_->connection;
+    ++counters_.silences;
+    leave(now);
+    servers_.redial(now, silent, "the leader is silent on it");
+    attach_at_ = now;
+  }
+  if (!way_ && now >= attach_at_) attach(now);
+  const bool may_beat = attached_ && asked_at_ == kNever;
+  if (may_beat && now >= heartbeat_at_) send_heartbeat(now);
+
+  const Instant next = !way_ ? attach_at_ : asked_at_ == kNever ? heartbeat_at_ : silence_deadline();
+  return std::min(next, servers_.poll(now));
+}
+
+void Uplink::leave(Instant now) {
+  if (!way_) return;
+  if (std::exchange(attached_, false)) listener_.on_detached();
+  send(wire::Detached{epoch_});
+  way_.reset();
+  asked_at_ = kNever;
+  attach_at_ = now + attach_backoff_.next(random_);
+  counters_.attached = counters_.relayed = 0;
+}
+
+void Uplink::attach(Instant now) {
+  way_ = servers_.best_way();
+  if (way_) {
+    send(wire::Attach{++epoch_});
+    asked_at_ = now;
+    lost_since_ = kNever;
+    return;
+  }
+  lost_since_ = std::min(lost_since_, now);
+  if (now >= lost_since_ + kLeaderlessPatience) {
+    servers_.redial_stalest(now);
+    lost_since_ = now;
+  }
+  attach_at_ = lost_since_ + kLeaderlessPatience;
+}
+
+void Uplink::on_attached(Instant now) {
+  log::info("attached to leader {} of term {}{}", way_->leader.value, way_->term.value,
+            way_->direct() ? "" : fmt::format(", through server {}", way_->through.value));
+  attached_ = true;
+  asked_at_ = kNever;
+  heartbeat_at_ = now;
+  attach_backoff_.reset();
+  ++counters_.attachments;
+  counters_.attached = 1;
+  counters_.relayed = way_->direct() ? 0 : 1;
+  listener_.on_attached(now);
+}
+
+void Uplink::send_heartbeat(Instant now) {
+  send(wire::Heartbeat{.tag = ++heartbeat_tag_});
+  asked_at_ = now;
+  heartbeat_at_ = now + kHeartbeatPeriod;
+}
+
+void Uplink::on_heartbeat_reply(const wire::HeartbeatReply& reply) {
+  if (reply.tag == heartbeat_tag_) asked_at_ = kNever;
+}
+
+Instant Uplink::silence_deadline() const {
+  return asked_at_ == kNever ? kNever : std::max(asked_at_, heard_at_) + kSilence;
+}
+
+}  // namespace larch::agent

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <optional>
+
+#include "agent/counters.h"
+#include "agent/servers.h"
+
+namespace larch::agent {
+
+// Keeps the agent attached to the leader: directly if it can, and else through a follower.
+class Uplink {
+ public:
+  class Listener {
+   public:
+    virtual ~Listener() = default;
+    virtual void on_attached(Instant now) = 0;
+    // Nothing more of the attachment will arrive. Called before the server is told.
+    virtual void on_detached() = 0;
+    virtual void on_server_message(Instant now, wire::Message&& message) = 0;
+  };
+
+  Uplink(wire::Transport& transport, Listener& listener, Counters& counters,
+         const std::vector<wire::ServerAddress>& servers, uint64_t seed);
+
+  void on_message(Instant now, wire::ConnectionId connection, wire::Message&& message);
+  void on_close(Instant now, wire::ConnectionId connection, const std::string& reason);
+  Instant poll(Instant now);
+  // Ends the attachment, if there is one, and tells the server.
+  void leave(Instant now);
+
+  bool attached() const { return attached_; }
+  // These two only while attached.
+  void send(const wire::Message& message) { transport_.send(way_->connection, message); }
+  size_t backlog() const { return transport_.backlog(way_->connection); }
+
+ private:
+  void attach(Instant now);
+  void on_attached(Instant now);
+  void on_heartbeat_reply(const wire::HeartbeatReply& reply);
+  void send_heartbeat(Instant now);
+  Instant silence_deadline() const;
+
+  wire::Transport& transport_;
+  Listener& listener_;
+  Counters& counters_;
+  std::mt19937_64 random_;
+  Servers servers_;
+
+  std::optional<Way> way_;  // Of the attachment, or of the Attach that awaits its answer.
+  bool attached_ = false;
+  uint64_t epoch_ = 0;
+  Instant attach_at_;
+  Backoff attach_backoff_{4ms, 100ms};
+  Instant lost_since_ = kNever;  // Since when no server has named a leader.
+
+  uint64_t heartbeat_tag_ = 0;
+  Instant asked_at_ = kNever;  // When the unanswered Attach or Heartbeat left.
+  Instant heard_at_;
+  Instant heartbeat_at_;
+};
+
+}  // namespace larch::agent

@@ -1,0 +1,1 @@
+larch_library(client larch_wire larch_net)

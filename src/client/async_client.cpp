@@ -1,0 +1,20 @@
+#include "client/async_client.h"
+
+#include "client/process_host.h"
+
+namespace larch {
+
+AsyncClient::AsyncClient(net::Loop& loop, ClientOptions options)
+    : host_(std::make_unique<client::ProcessHost>(loop, std::move(options))) {
+  host_->network().serve(host_->core());
+}
+
+AsyncClient::~AsyncClient() = default;
+
+std::unique_ptr<AsyncSession> AsyncClient::open(SessionOptions options) {
+  return host_->core().open(std::move(options));
+}
+
+bool AsyncClient::has_sessions() const { return host_->core().has_sessions(); }
+
+}  // namespace larch

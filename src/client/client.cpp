@@ -1,0 +1,237 @@
+#include "client/client.h"
+
+#include <csignal>
+#include <thread>
+
+#include "client/driver.h"
+#include "client/walk.h"
+
+namespace larch {
+
+using client::Driver;
+
+// Keeps the client's thread running for as long as anything may use it.
+class Connection {
+ public:
+  explicit Connection(ClientOptions options) : driver_(std::make_shared<Driver>(std::move(options))) {
+    // The thread inherits a full mask, so that the program's signals go to the program's own threads.
+    sigset_t all;
+    sigset_t before;
+    sigfillset(&all);
+    pthread_sigmask(SIG_SETMASK, &all, &before);
+    thread_ = std::thread([driver = driver_] { driver->serve(); });
+    pthread_sigmask(SIG_SETMASK, &before, nullptr);
+  }
+  ~Connection() {
+    driver_->stop();
+    if (thread_.get_id() == std::this_thread::get_id()) {
+      thread_.detach();  // A callback let go of the last session.
+    } else {
+      thread_.join();
+    }
+  }
+  Connection(const Connection&) = delete;
+  Connection& operator=(const Connection&) = delete;
+
+  Driver& driver() { return *driver_; }
+
+ private:
+  std::shared_ptr<Driver> driver_;
+  std::thread thread_;
+};
+
+// What the copies of a Session share. It must not be let go while the driver's guard is held.
+class SessionLink {
+ public:
+  SessionLink(std::shared_ptr<Connection> connection, SessionOptions options)
+      : connection_(std::move(connection)) {
+    if (options.on_state) {
+      options.on_state = [&driver = driver(), report = std::move(options.on_state)](SessionState state) {
+        driver.defer([report, state] { report(state); });
+      };
+    }
+    const Driver::Guard guard = driver().guard();
+    handle_ = driver().core().open(std::move(options));
+    driver().hurry();
+  }
+  ~SessionLink() {
+    const Driver::Guard guard = driver().guard();
+    handle_.reset();
+    driver().hurry();
+  }
+  SessionLink(const SessionLink&) = delete;
+  SessionLink& operator=(const SessionLink&) = delete;
+
+  Driver& driver() { return connection_->driver(); }
+  client::SessionHandle& handle() { return *handle_; }
+
+  void start(Call call, Callback done) {
+    if (auto* read = std::get_if<Read>(&call)) {
+      handle_->read(std::move(*read), std::move(done));
+    } else {
+      handle_->execute(std::move(std::get<Command>(call)), std::move(done));
+    }
+  }
+
+  // Hands `start` a callback, and waits for its result.
+  template <class Start>
+  Result await(Driver::Guard& guard, const Start& start) {
+    struct Pending {
+      Driver::Waiter waiter;
+      Result result;
+    } pending;
+    driver().check_may_block();
+    start([this, &pending](Result result) {
+      pending.result = std::move(result);
+      driver().answer(pending.waiter);
+    });
+    driver().wait(guard, pending.waiter);
+    return std::move(pending.result);
+  }
+
+ private:
+  std::shared_ptr<Connection> connection_;
+  std::unique_ptr<client::SessionHandle> handle_;
+};
+
+Result or_throw(Result result) {
+  if (!result.ok()) throw Error(result.status, result.value.value_or(std::string(name_of(result.status))));
+  return result;
+}
+
+Client::Client(ClientOptions options) : connection_(std::make_shared<Connection>(std::move(options))) {}
+
+Session Client::start_session(SessionOptions options) {
+  return Session(std::make_shared<SessionLink>(connection_, std::move(options)));
+}
+
+Session Client::open(SessionOptions options) {
+  Session session = start_session(std::move(options));
+  SessionLink& link = *session.link_;
+  Driver::Guard guard = link.driver().guard();
+  or_throw(link.await(guard, [&](Callback done) { link.handle().await_open(std::move(done)); }));
+  return session;
+}
+
+Result Session::read(Read read) {
+  Driver::Guard guard = link_->driver().guard();
+  if (std::optional<Result> cached = link_->handle().try_read(read)) return std::move(*cached);
+  return link_->await(guard, [&](Callback done) { link_->handle().read(std::move(read), std::move(done)); });
+}
+
+std::optional<Result> Session::try_read(const Read& read) {
+  const Driver::Guard guard = link_->driver().guard();
+  return link_->handle().try_read(read);
+}
+
+Result Session::execute(Command command) {
+  Driver::Guard guard = link_->driver().guard();
+  return link_->await(guard,
+                      [&](Callback done) { link_->handle().execute(std::move(command), std::move(done)); });
+}
+
+std::vector<Result> Session::pipeline(std::vector<Call> calls) {
+  Driver& driver = link_->driver();
+  Driver::Guard guard = driver.guard();
+  driver.check_may_block();
+  link_->handle().check_room(calls.size());
+  std::vector<Result> results;
+  results.reserve(calls.size());
+  Driver::Waiter waiter{.unanswered = calls.size()};
+  const Callback collect = [&](Result result) {
+    results.push_back(std::move(result));
+    driver.answer(waiter);
+  };
+  for (Call& call : calls)
+    link_->start(std::move(call), [&collect](Result result) { collect(std::move(result)); });
+  driver.wait(guard, waiter);
+  return results;
+}
+
+void Session::submit(Call call, Callback done) {
+  const Driver::Guard guard = link_->driver().guard();
+  link_->handle().check_room(1);
+  link_->start(std::move(call),
+               link_->driver().deferred([link = link_, done = std::move(done)](Result result) {
+                 if (done) done(std::move(result));
+               }));
+}
+
+void Session::cancel_lock() {
+  const Driver::Guard guard = link_->driver().guard();
+  link_->handle().cancel_lock();
+}
+
+void Session::close() {
+  Result result = execute(CloseSession{});
+  if (result.status != Status::expired) or_throw(std::move(result));
+}
+
+void Session::abandon() {
+  const Driver::Guard guard = link_->driver().guard();
+  link_->handle().abandon_with_callbacks();
+}
+
+SessionId Session::id() const {
+  const Driver::Guard guard = link_->driver().guard();
+  return link_->handle().id();
+}
+
+SessionState Session::state() const {
+  const Driver::Guard guard = link_->driver().guard();
+  return link_->handle().state();
+}
+
+struct Walk::State {
+  State(std::shared_ptr<SessionLink> session, Page pages) : link(std::move(session)) {
+    const Driver::Guard guard = link->driver().guard();
+    walk.emplace(link->handle(), std::move(pages));
+  }
+  ~State() {
+    const Driver::Guard guard = link->driver().guard();
+    walk.reset();
+  }
+  State(const State&) = delete;
+  State& operator=(const State&) = delete;
+
+  std::shared_ptr<SessionLink> link;
+  std::optional<AsyncWalk> walk;
+  bool more = true;
+  Nodes page;
+  std::optional<Nodes::Iterator> place;
+};
+
+Walk Session::walk(Page pages) { return Walk(std::make_shared<Walk::State>(link_, std::move(pages))); }
+
+std::optional<Nodes> Walk::next_page() {
+  SessionLink& link = *state_->link;
+  while (state_->more) {
+    Driver::Guard guard = link.driver().guard();
+    Result page = or_throw(link.await(guard, [&](Callback done) { state_->walk->next(std::move(done)); }));
+    state_->more = page.flag;
+    if (page.flag) link.driver().hurry();  // Reads ahead while the caller works.
+    if (!page.nodes.empty()) return std::move(page.nodes);
+  }
+  return std::nullopt;
+}
+
+const NodeView* Walk::next() {
+  std::optional<Nodes::Iterator>& place = state_->place;
+  if (!place || ++*place == Nodes::end()) {
+    place.reset();
+    std::optional<Nodes> page = next_page();
+    if (!page) return nullptr;
+    state_->page = std::move(*page);
+    place = state_->page.begin();
+  }
+  return &**place;
+}
+
+void Walk::submit_next_page(Callback done) {
+  Driver& driver = state_->link->driver();
+  const Driver::Guard guard = driver.guard();
+  state_->walk->next(
+      driver.deferred([state = state_, done = std::move(done)](Result page) { done(std::move(page)); }));
+}
+
+}  // namespace larch

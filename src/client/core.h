@@ -1,0 +1,100 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <map>
+#include <memory>
+#include <queue>
+#include <random>
+#include <vector>
+
+#include "base/backoff.h"
+#include "client/async_client.h"
+#include "client/session.h"
+#include "wire/transport.h"
+
+namespace larch::client {
+
+// What the core needs of its process, real or simulated, between events.
+class Host {
+ public:
+  virtual ~Host() = default;
+  virtual Instant now() = 0;
+  virtual void wake() = 0;  // Asks for a poll soon, but not inside this call.
+};
+
+// The logic of a client: one connection to an agent, the pings of all its sessions, and their turns to run.
+// It sends and calls back only from poll(). It must outlive its handles.
+class Core final : public wire::Endpoint {
+ public:
+  // `owner` is for sessions that name none. `seed` makes the sessions' secrets, so it must be unguessable.
+  Core(wire::Transport& transport, Host& host, ClientOptions options, wire::Owner owner, uint64_t seed);
+  ~Core() override;
+
+  std::unique_ptr<SessionHandle> open(SessionOptions options = {});
+  // Whether any session is open, or has yet to finish closing.
+  bool has_sessions() const { return !sessions_.empty(); }
+
+  void on_open(Instant now, wire::ConnectionId connection, wire::Role peer) override;
+  void on_message(Instant now, wire::ConnectionId connection, wire::Message&& message) override;
+  void on_close(Instant now, wire::ConnectionId connection, const std::string& reason) override;
+  Instant poll(Instant now) override;
+
+ private:
+  friend class Session;
+
+  struct SentPing {
+    Instant sent;
+    std::vector<SessionId> sessions;
+  };
+  using Timer = std::pair<Instant, uint64_t>;  // When, and the session's nonce.
+
+  // For sessions.
+  void schedule(Session& session);
+  void set_timer(const Session& session, Instant when) { timers_.emplace(when, session.nonce()); }
+  bool can_send(Session& session);  // If not, the session runs again when it can.
+  void send(const wire::Message& message) { transport_.send(connection_, message); }
+  std::string trouble() const;  // Why calls go unanswered.
+  void expect_to_hear(Instant now) { unheard_since_ = std::min(unheard_since_, now); }
+
+  void on_opened(Instant now, const wire::Opened& opened);
+  void on_pong(const wire::Pong& pong);
+  Session* find(SessionId id);
+  Session* find(uint64_t nonce);
+
+  void keep_connected(Instant now);
+  void disconnect(Instant now);
+  void resend_everything(Instant now);
+  void ping(Instant now);
+  void run_sessions(Instant now);
+  Instant next_deadline(Instant now) const;
+
+  wire::Transport& transport_;
+  Host& host_;
+  const ClientOptions options_;
+  const wire::Owner owner_;
+  std::mt19937_64 random_;
+
+  size_t agent_ = 0;               // Which of the options' agents is in use.
+  wire::ConnectionId connection_;  // Open, or being dialled.
+  bool connected_ = false;
+  std::string close_reason_;
+  Instant dial_at_;
+  Backoff dial_backoff_{4ms, 250ms};
+  Instant unheard_since_ = kNever;  // The oldest Ping or Open since the cluster was last heard.
+  size_t resends_to_echo_ = 0;
+
+  std::map<uint64_t, std::unique_ptr<Session>> sessions_;  // By nonce.
+  absl::flat_hash_map<SessionId, Session*> by_id_;
+  std::vector<uint64_t> runnable_;
+  std::vector<uint64_t> running_;
+  std::vector<uint64_t> congested_;
+  std::priority_queue<Timer, std::vector<Timer>, std::greater<>> timers_;
+  bool poll_due_ = false;
+
+  Instant ping_at_;
+  uint64_t last_ping_ = 0;
+  std::map<uint64_t, SentPing> pings_;  // By tag.
+};
+
+}  // namespace larch::client

@@ -1,0 +1,132 @@
+#include "client/driver.h"
+
+namespace larch::client {
+namespace {
+
+// The client's thread leaves the loop to a lone caller until the caller has been away this long.
+constexpr Duration kNap = 50ms;
+constexpr Duration kLongestGoodbye = 1s;
+
+}  // namespace
+
+Driver::Driver(ClientOptions options) : host_(loop_, std::move(options)) { host_.network().serve(*this); }
+
+void Driver::serve() {
+  Guard held = guard();
+  own_thread_ = std::this_thread::get_id();
+  const auto needed = [&] {
+    return runner_ == Runner::nobody && (has_background_work() || hurried_ || stop_by_ != kNever);
+  };
+  while (!done(BootClock::now())) {
+    caller_answered_ = false;
+    const bool roused = roused_.wait_for(held, kNap, needed);
+    if (roused || (runner_ == Runner::nobody && !caller_answered_)) {
+      caller_answered_ = false;
+      run_loop(held, Runner::own_thread);
+    }
+  }
+}
+
+void Driver::stop() {
+  const Guard held = guard();
+  stop_by_ = BootClock::now() + kLongestGoodbye;
+  roused_.notify_one();
+  loop_.wake();
+}
+
+void Driver::check_may_block() const {
+  if (std::this_thread::get_id() == own_thread_) {
+    throw Error(Status::invalid, "a callback can't make a call that blocks");
+  }
+}
+
+void Driver::wait(Guard& guard, Waiter& waiter) {
+  const bool alone = runner_ == Runner::nobody && !has_background_work();
+  if (waiter.unanswered == 0) return;
+  ++waiters_;
+  waiter.counted = true;
+  if (alone) {
+    waiter.driving = true;
+    while (waiter.unanswered > 0 && tasks_.empty()) run_loop(guard, Runner::caller);
+    waiter.driving = false;
+  }
+  if (runner_ == Runner::nobody && (has_background_work() || hurried_)) roused_.notify_one();
+  waiter.woken.wait(guard, [&] { return waiter.unanswered == 0; });
+}
+
+void Driver::answer(Waiter& waiter) {
+  if (--waiter.unanswered > 0 || !waiter.counted) return;
+  --waiters_;
+  caller_answered_ = true;
+  if (waiter.driving) {
+    loop_.stop();
+  } else {
+    waiter.woken.notify_one();
+  }
+}
+
+void Driver::defer(std::function<void()> task) {
+  tasks_.push_back(std::move(task));
+  if (tasks_.size() > 1) return;
+  loop_.wake();
+  hurry();
+}
+
+Callback Driver::deferred(Callback done) {
+  ++submitted_;
+  hurry();
+  return [this, done = std::move(done)](Result result) mutable {
+    --submitted_;
+    defer([done = std::exchange(done, nullptr), result = std::move(result)]() mutable {
+      done(std::move(result));
+    });
+  };
+}
+
+void Driver::hurry() {
+  hurried_ = true;
+  if (runner_ == Runner::nobody) roused_.notify_one();
+}
+
+void Driver::run_loop(Guard& guard, Runner runner) {
+  runner_ = runner;
+  guard.unlock();
+  loop_.wake();
+  loop_.run();
+  guard.lock();
+  runner_ = Runner::nobody;
+}
+
+void Driver::on_open(Instant now, wire::ConnectionId connection, wire::Role peer) {
+  const Guard held = guard();
+  core().on_open(now, connection, peer);
+}
+
+void Driver::on_message(Instant now, wire::ConnectionId connection, wire::Message&& message) {
+  const Guard held = guard();
+  core().on_message(now, connection, std::move(message));
+}
+
+void Driver::on_close(Instant now, wire::ConnectionId connection, const std::string& reason) {
+  const Guard held = guard();
+  core().on_close(now, connection, reason);
+}
+
+Instant Driver::poll(Instant now) {
+  Guard held = guard();
+  hurried_ = false;
+  const Instant next = std::min(core().poll(now), stop_by_);
+  if (runner_ == Runner::caller) {
+    if (!tasks_.empty()) loop_.stop();
+  } else if (!tasks_.empty()) {
+    auto tasks = std::exchange(tasks_, {});
+    held.unlock();
+    for (const auto& task : tasks) task();
+    return now;
+  } else if (done(now) || (caller_answered_ && !has_background_work() && stop_by_ == kNever)) {
+    loop_.stop();
+  }
+  return next;
+}
+
+}  // namespace larch::client

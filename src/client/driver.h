@@ -1,0 +1,75 @@
+#pragma once
+
+#include <condition_variable>
+#include <functional>
+#include <mutex>
+#include <thread>
+#include <vector>
+
+#include "client/process_host.h"
+
+namespace larch::client {
+
+// Lets many threads share a core. One thread at a time runs the loop. A caller that blocks alone runs it
+// itself, so that its answer wakes it and no other thread. Otherwise the client's own thread does.
+class Driver final : private wire::Endpoint {
+ public:
+  using Guard = std::unique_lock<std::mutex>;
+
+  // One blocked caller.
+  struct Waiter {
+    size_t unanswered = 1;
+    bool counted = false;
+    bool driving = false;
+    std::condition_variable woken;
+  };
+
+  explicit Driver(ClientOptions options);
+
+  // The client's thread. It returns once stop() has been called and the sessions have closed.
+  void serve();
+  void stop();
+
+  // All the rest need the guard, which callbacks from the core already have.
+  Guard guard() { return Guard(mutex_); }
+  Core& core() { return host_.core(); }
+
+  // Before a call that is to be waited for. Throws inside a callback, where waiting would never end.
+  void check_may_block() const;
+  void wait(Guard& guard, Waiter& waiter);
+  void answer(Waiter& waiter);
+
+  // Has the client's thread run the task, without the guard.
+  void defer(std::function<void()> task);
+  // Wraps a callback so that it is deferred, and keeps the loop running until then.
+  Callback deferred(Callback done);
+  // Sees that calls which nobody waits for leave now.
+  void hurry();
+
+ private:
+  enum class Runner { nobody, caller, own_thread };
+
+  void on_open(Instant now, wire::ConnectionId connection, wire::Role peer) override;
+  void on_message(Instant now, wire::ConnectionId connection, wire::Message&& message) override;
+  void on_close(Instant now, wire::ConnectionId connection, const std::string& reason) override;
+  Instant poll(Instant now) override;
+
+  void run_loop(Guard& guard, Runner runner);
+  bool has_background_work() const { return waiters_ > 0 || submitted_ > 0 || !tasks_.empty(); }
+  bool done(Instant now) { return stop_by_ != kNever && (now >= stop_by_ || !core().has_sessions()); }
+
+  net::Loop loop_;
+  std::mutex mutex_;  // Guards the core and all below.
+  ProcessHost host_;
+  std::condition_variable roused_;
+  std::thread::id own_thread_;
+  Runner runner_ = Runner::nobody;
+  size_t waiters_ = 0;
+  size_t submitted_ = 0;
+  bool caller_answered_ = false;  // Since the client's thread last looked.
+  bool hurried_ = false;
+  std::vector<std::function<void()>> tasks_;
+  Instant stop_by_ = kNever;
+};
+
+}  // namespace larch::client

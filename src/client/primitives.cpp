@@ -1,0 +1,81 @@
+// The typed calls of the blocking client, each in terms of read() or execute().
+#include "client/client.h"
+
+namespace larch {
+
+std::optional<std::string> Session::get(Key key) { return or_throw(read(Get{std::move(key)})).value; }
+
+int Session::data(Key key) { return static_cast<int>(or_throw(read(Data{std::move(key)})).number); }
+
+std::optional<Key> Session::order(Key key, bool reverse) {
+  Result next = or_throw(read(Order{std::move(key), reverse}));
+  if (next.key.empty()) return std::nullopt;
+  return std::move(next.key);
+}
+
+std::optional<Node> Session::query(Key key, bool reverse) {
+  Result next = or_throw(read(Query{std::move(key), reverse}));
+  if (next.key.empty()) return std::nullopt;
+  return Node{std::move(next.key), std::move(next.value).value_or("")};
+}
+
+void Session::set(Key key, std::string value) { or_throw(execute(Set{std::move(key), std::move(value)})); }
+
+void Session::kill(Key key) { or_throw(execute(Kill{std::move(key)})); }
+
+void Session::zkill(Key key) { or_throw(execute(Zkill{std::move(key)})); }
+
+void Session::merge(Key destination, Key source) {
+  or_throw(execute(Merge{std::move(destination), std::move(source)}));
+}
+
+std::string Session::increment(Key key, std::string by) {
+  return or_throw(execute(Increment{std::move(key), std::move(by)})).value.value_or("");
+}
+
+std::optional<std::vector<std::string>> Session::atomic(Atomic group) {
+  Result result = execute(std::move(group));
+  if (result.status == Status::condition_failed) return std::nullopt;
+  const Nodes nodes = or_throw(std::move(result)).nodes;
+  std::vector<std::string> sums;
+  for (const NodeView& sum : nodes) sums.emplace_back(sum.value);
+  return sums;
+}
+
+std::optional<Grant> Session::lock(std::vector<Key> names, Timeout timeout, LockMode mode) {
+  Result result = execute(Lock{std::move(names), mode, timeout});
+  if (result.status == Status::lock_timeout) return std::nullopt;
+  const Result granted = or_throw(std::move(result));
+  return Grant{granted.number, granted.flag};
+}
+
+void Session::unlock(std::vector<Key> names, LockMode mode) {
+  or_throw(execute(Unlock{std::move(names), mode}));
+}
+
+void Session::unlock_all() { or_throw(execute(UnlockAll{})); }
+
+ScopedLock Session::scoped_lock(std::vector<Key> names, Timeout timeout, LockMode mode) {
+  const Result granted = or_throw(execute(Lock{names, mode, timeout}));
+  return {*this, Unlock{std::move(names), mode}, Grant{granted.number, granted.flag}};
+}
+
+ScopedLock::ScopedLock(Session session, Unlock unlock, Grant grant)
+    : session_(std::move(session)), unlock_(std::move(unlock)), grant_(grant) {}
+
+ScopedLock::ScopedLock(ScopedLock&& other) noexcept
+    : session_(std::move(other.session_)), unlock_(std::exchange(other.unlock_, {})), grant_(other.grant_) {}
+
+ScopedLock::~ScopedLock() {
+  try {
+    unlock();
+  } catch (const std::exception&) {
+    // Either the session has ended, and the lock with it, or the library goes on trying to unlock.
+  }
+}
+
+void ScopedLock::unlock() {
+  if (const auto held = std::exchange(unlock_, {})) session_.unlock(held->names, held->mode);
+}
+
+}  // namespace larch

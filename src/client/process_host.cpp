@@ -1,0 +1,50 @@
+#include "client/process_host.h"
+
+#include <pwd.h>
+#include <unistd.h>
+
+#include <array>
+#include <cerrno>
+#include <cstdlib>
+#include <sstream>
+
+namespace larch::client {
+namespace {
+
+std::string user_name() {
+  passwd entry{};
+  passwd* found = nullptr;
+  std::array<char, 4096> buffer{};
+  ::getpwuid_r(::getuid(), &entry, buffer.data(), buffer.size(), &found);
+  return found != nullptr ? found->pw_name : std::to_string(::getuid());
+}
+
+wire::Owner this_process() {
+  std::array<char, wire::kMaxOwnerText + 1> machine{};
+  ::gethostname(machine.data(), wire::kMaxOwnerText);
+  return {machine.data(), static_cast<uint32_t>(::getpid()), user_name(), program_invocation_short_name};
+}
+
+uint64_t unguessable_seed() {
+  std::random_device device;
+  return std::uniform_int_distribution<uint64_t>()(device);
+}
+
+ClientOptions with_default_agents(ClientOptions options) {
+  const char* named = std::getenv("LARCH_AGENT");  // NOLINT(concurrency-mt-unsafe)
+  if (!options.agents.empty() || named == nullptr) return options;
+  std::istringstream paths(named);
+  for (std::string path; std::getline(paths, path, ',');) {
+    if (!path.empty()) options.agents.push_back(path);
+  }
+  return options;
+}
+
+}  // namespace
+
+ProcessHost::ProcessHost(net::Loop& loop, ClientOptions options)
+    : loop_(loop),
+      network_(loop),
+      core_(network_, *this, with_default_agents(std::move(options)), this_process(), unguessable_seed()) {}
+
+}  // namespace larch::client

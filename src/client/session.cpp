@@ -1,0 +1,416 @@
+#include "client/session.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "client/core.h"
+
+namespace larch::client {
+namespace {
+
+// Cluster time may count up to one tick from before the renewal against the lease.
+constexpr Duration kSureLease = shortened_for_drift(kSessionLease) - 250ms;
+// A Cancel can pass its Lock inside the server, so it is repeated until the Lock is answered.
+constexpr Duration kCancelPeriod = 100ms;
+// So that a chain of callbacks that never waits can't starve other sessions.
+constexpr size_t kMaxAnswersInTurn = 1024;
+constexpr std::chrono::hours kLongestTimedWait{24 * 365};  // Keeps sums of times far from overflow.
+
+std::optional<Result> refusal_of(const Session::Work& work) {
+  try {
+    if (const auto* read = std::get_if<Read>(&work)) check(*read);
+    if (const auto* command = std::get_if<Command>(&work)) check(*command);
+    return std::nullopt;
+  } catch (const Error& error) {
+    return Result::failure(error.status(), error.what());
+  }
+}
+
+Result expired() { return Result::failure(Status::expired, "the session's lease has expired"); }
+Result closed() { return Result::failure(Status::expired, "the session is closed"); }
+
+}  // namespace
+
+Session::Session(Core& core, SessionOptions options, uint64_t nonce, uint64_t secret)
+    : core_(core), options_(std::move(options)), nonce_(nonce), credentials_{.secret = secret} {
+  const wire::Owner& owner = *options_.owner;
+  if (std::max({owner.machine.size(), owner.user.size(), owner.program.size()}) > wire::kMaxOwnerText) {
+    phase_ = Phase::expired;
+    refusal_ = Result::failure(
+        Status::limit, fmt::format("each name of an owner has at most {} bytes", wire::kMaxOwnerText));
+  }
+}
+
+void Session::check_room(size_t calls) const {
+  if (calls_.size() + calls > kMaxQueuedCalls) {
+    throw Error(Status::limit, fmt::format("a session may have {} calls unanswered", kMaxQueuedCalls));
+  }
+}
+
+void Session::add(Work work, Callback done) {
+  check_room(1);
+  std::optional<Result> refusal = refusal_of(work);
+  calls_.push_back({std::move(work), std::move(done), std::move(refusal)});
+  core_.schedule(*this);
+}
+
+void Session::cancel_lock() {
+  const auto lock = std::find_if(calls_.begin() + static_cast<ptrdiff_t>(orphans_), calls_.end(),
+                                 [](const Call& call) { return call.command<Lock>() != nullptr; });
+  if (lock == calls_.end() || lock->result) return;
+  if (lock->number) {
+    lock->cancelling = true;
+    cancel_at_ = {};
+  } else {
+    lock->result = Result::failure(Status::cancelled, "the lock call was cancelled");
+  }
+  core_.schedule(*this);
+}
+
+void Session::abandon() {
+  abandoning_ = true;
+  end(Phase::closed, closed());
+}
+
+void Session::release() {
+  silence();
+  released_ = true;
+  // Nobody is left to use a lock that has nothing behind it.
+  if (!calls_.empty() && calls_.back().command<Lock>() != nullptr) {
+    Call& lock = calls_.back();
+    lock.cancelling = true;
+    cancel_at_ = {};
+    if (!lock.number) calls_.pop_back();
+  }
+  const bool has_commands = std::any_of(calls_.begin(), calls_.end(), [](const Call& call) {
+    return std::holds_alternative<Command>(call.work);
+  });
+  // A session that never answered holds nothing. If it did open, its lease ends it.
+  if (phase_ == Phase::opening && !has_commands) abandon();
+  if (!ended()) calls_.push_back({Command{CloseSession{}}});
+  core_.schedule(*this);
+}
+
+SessionState Session::state() const { return state_at(core_.host_.now()); }
+
+SessionState Session::state_at(Instant now) const {
+  if (phase_ == Phase::open) return now < sure_until_ ? SessionState::live : SessionState::in_doubt;
+  if (phase_ == Phase::opening) return SessionState::opening;
+  return phase_ == Phase::expired ? SessionState::expired : SessionState::closed;
+}
+
+bool Session::wants_renewal() const {
+  return phase_ == Phase::open && (silent_ || !options_.is_alive || options_.is_alive());
+}
+
+void Session::on_opened(Instant now, const wire::Opened& opened) {
+  if (phase_ != Phase::opening || !open_in_flight_) return;
+  open_in_flight_ = false;
+  if (opened.status == Status::retry) {
+    back_off(now);
+  } else if (opened.status == Status::ok) {
+    phase_ = Phase::open;
+    credentials_.id = opened.session;
+    sure_until_ = open_sent_ + kSureLease;
+    backoff_.reset();
+  } else {
+    end(Phase::expired, Result::failure(opened.status, "the cluster refused to open the session"));
+  }
+  core_.schedule(*this);
+}
+
+void Session::on_reply(Instant now, wire::Reply&& reply) {
+  if (reply.number <= confirmed_ || reply.number > last_number_ || abandoning_) return;
+  Call& call = calls_[reply.number - confirmed_ - 1];
+  if (call.result) return;
+  call.in_flight = false;
+  core_.schedule(*this);
+  const Status status = reply.result.status;
+  if (status == Status::retry) {
+    back_off(now);
+    return;
+  }
+  backoff_.reset();
+  call.result = std::move(reply.result);
+  if (status == Status::expired || status == Status::unknown_session) end(Phase::expired, expired());
+  if (status == Status::unknown_session && call.resent) {
+    call.result =
+        Result::failure(Status::outcome_unknown, "the session ended so long ago that it is forgotten");
+  }
+}
+
+void Session::on_answers(Instant now, wire::Answers&& answers) {
+  if (reads_in_flight_ == 0 || answers.tag != reads_tag_) return;
+  const size_t asked = std::exchange(reads_in_flight_, 0);
+  core_.schedule(*this);
+  if (answers.status == Status::retry) {
+    back_off(now);
+  } else if (answers.status == Status::ok) {
+    backoff_.reset();
+    for (size_t i = 0; i < std::min(asked, answers.results.size()); ++i) {
+      calls_[i].result = std::move(answers.results[i]);
+    }
+  } else if (answers.status == Status::expired || answers.status == Status::unknown_session) {
+    end(Phase::expired, expired());
+  } else {
+    calls_.front().result = Result::failure(answers.status, "the read was refused");
+  }
+}
+
+void Session::on_renewed(Instant ping_sent) {
+  sure_until_ = std::max(sure_until_, ping_sent + kSureLease);
+  if (reported_ == SessionState::in_doubt) core_.schedule(*this);
+}
+
+void Session::on_ended() {
+  // If it is closing, the reply to that tells how it ended.
+  const bool closing =
+      !calls_.empty() && calls_.front().number && calls_.front().command<CloseSession>() != nullptr;
+  if (!closing) end(Phase::expired, expired());
+}
+
+void Session::on_lost() {
+  open_in_flight_ = false;
+  reads_in_flight_ = 0;
+  resume_at_ = {};
+  backoff_.reset();
+  for (size_t i = 0; i < calls_.size() && calls_[i].number; ++i) calls_[i].in_flight = false;
+  if (phase_ == Phase::opening || !calls_.empty()) core_.schedule(*this);
+}
+
+void Session::on_timer(Instant now) {
+  if (timer_ > now) return;  // Overtaken by an earlier timer, which has set a later one.
+  timer_ = kNever;
+  core_.schedule(*this);
+}
+
+void Session::on_uncongested() {
+  congested_ = false;
+  core_.schedule(*this);
+}
+
+void Session::end(Phase phase, Result refusal) {
+  if (!ended()) {
+    phase_ = phase;
+    refusal_ = std::move(refusal);
+    reads_in_flight_ = 0;
+  }
+  core_.schedule(*this);
+}
+
+void Session::back_off(Instant now) {
+  if (resume_at_ <= now) resume_at_ = now + backoff_.next(core_.random_);
+}
+
+void Session::run(Instant now) {
+  // Stays marked as runnable meanwhile, since calls that its callbacks make are sent below.
+  if (abandoning_) drop_calls();
+  report_state(now);
+  const bool more = deliver(now);
+  const bool overdue = now >= give_up_time(now);
+  if (overdue) give_up();
+  runnable_ = false;
+  if (more || overdue || (abandoning_ && !calls_.empty()) || state_at(now) != reported_)
+    core_.schedule(*this);
+  if (!abandoning_) transmit(now);
+  set_timer(now);
+}
+
+void Session::report_state(Instant now) {
+  const SessionState state = state_at(now);
+  if (std::exchange(reported_, state) != state && options_.on_state && !silent_) options_.on_state(state);
+}
+
+// Returns whether it stopped short.
+bool Session::deliver(Instant now) {
+  for (size_t count = 0; count < kMaxAnswersInTurn; ++count) {
+    if (calls_.empty() || abandoning_) return false;
+    if (!calls_.front().result) answer_locally(calls_.front());
+    if (!calls_.front().result) return false;
+
+    Call call = std::move(calls_.front());
+    calls_.pop_front();
+    if (call.number) confirmed_ = call.number;
+    if (call.number && call.result->ok() && call.command<CloseSession>() != nullptr)
+      end(Phase::closed, closed());
+    if (orphans_ > 0) {
+      --orphans_;
+      undo_orphan(call);
+      continue;
+    }
+    waiting_since_ = calls_.empty() ? kNever : now;
+    if (call.command<Lock>() != nullptr && !call.result->ok() && !ended()) abort_calls_behind_lock();
+    if (call.done && !silent_) call.done(std::move(*call.result));
+  }
+  return true;
+}
+
+void Session::answer_locally(Call& call) {
+  // What has a number may have applied before the end, and only the cluster knows.
+  if (call.number) return;
+  if (ended()) {
+    call.result = refusal_;
+  } else if (phase_ == Phase::open && std::holds_alternative<AwaitOpen>(call.work)) {
+    call.result.emplace();
+  }
+}
+
+void Session::abort_calls_behind_lock() {
+  for (Call& call : calls_) {
+    if (!call.result && call.command<CloseSession>() == nullptr && call.command<CloseView>() == nullptr) {
+      call.result = Result::failure(Status::aborted, "an earlier lock call failed");
+    }
+  }
+}
+
+// Gives back what was granted to a caller who has gone.
+void Session::undo_orphan(const Call& call) {
+  if (!call.result->ok()) return;
+  const auto place = calls_.begin() + static_cast<ptrdiff_t>(last_number_ - confirmed_);
+  if (const auto* lock = call.command<Lock>()) {
+    calls_.insert(place, {Command{Unlock{lock->names, lock->mode}}});
+    ++orphans_;
+  } else if (call.command<OpenView>() != nullptr) {
+    calls_.insert(place, {Command{CloseView{ViewId{call.result->number}}}});
+    ++orphans_;
+  }
+}
+
+Instant Session::give_up_time(Instant now) {
+  if (!options_.give_up_after || calls_.size() == orphans_) return kNever;
+  waiting_since_ = std::min(waiting_since_, now);
+  Instant start = waiting_since_;
+  const auto* lock = orphans_ == 0 && calls_.front().number ? calls_.front().command<Lock>() : nullptr;
+  if (lock != nullptr && lock->timeout && *lock->timeout < kLongestTimedWait) {
+    start += *lock->timeout;
+  } else if (lock != nullptr) {
+    start = std::max(start, sure_until_);  // It may be waiting its turn for as long as the cluster is heard.
+  }
+  return start + std::min<Duration>(*options_.give_up_after, kLongestTimedWait);
+}
+
+// Ends every unanswered call, so that none takes effect without the ones before it.
+void Session::give_up() {
+  if (released_) {
+    abandon();
+    return;
+  }
+  std::vector<std::pair<Callback, Result>> answers;
+  std::deque<Call> kept;
+  bool behind_lock = false;
+  for (Call& call : calls_) {
+    // Giving something back is worth finishing, as the caller would have no way to try later.
+    const bool frees = call.command<CloseSession>() != nullptr || call.command<CloseView>() != nullptr ||
+                       call.command<UnlockAll>() != nullptr ||
+                       (call.command<Unlock>() != nullptr && !behind_lock);
+    const bool keep = call.number || (frees && !call.result);
+    const bool is_lock = call.command<Lock>() != nullptr;
+    if (call.done) {
+      behind_lock = behind_lock || is_lock;
+      const bool granted = is_lock || call.command<OpenView>() != nullptr;  // And so about to be undone.
+      answers.emplace_back(std::exchange(call.done, {}),
+                           call.result && !granted ? *call.result : given_up(keep));
+    }
+    if (keep && is_lock) {
+      call.cancelling = true;
+      cancel_at_ = {};
+    }
+    if (keep) kept.push_back(std::move(call));
+  }
+  calls_ = std::move(kept);
+  orphans_ = calls_.size();
+  reads_in_flight_ = 0;
+  waiting_since_ = kNever;
+  for (auto& [done, result] : answers) {
+    if (!silent_) done(std::move(result));
+  }
+}
+
+Result Session::given_up(bool may_apply) const {
+  const std::string cause = core_.trouble();
+  if (may_apply)
+    return Result::failure(Status::outcome_unknown, cause + "; the request may have applied, or may yet");
+  return Result::failure(Status::unavailable, cause + "; the request did not apply");
+}
+
+void Session::drop_calls() {
+  orphans_ = 0;
+  for (Call& call : std::exchange(calls_, {})) {
+    if (call.number && !call.result) {
+      if (call.command<Lock>() != nullptr) core_.send(wire::Cancel{credentials_, call.number});
+      call.result = Result::failure(Status::outcome_unknown, "the session was abandoned");
+    }
+    if (call.done && !silent_) call.done(call.result.value_or(refusal_));
+  }
+}
+
+void Session::transmit(Instant now) {
+  if (now < resume_at_) return;
+  if (phase_ == Phase::opening) {
+    if (open_in_flight_ || !core_.can_send(*this)) return;
+    open_in_flight_ = true;
+    open_sent_ = now;
+    core_.send(wire::Open{.nonce = nonce_, .secret = credentials_.secret, .owner = *options_.owner});
+    core_.expect_to_hear(now);
+  } else if (!calls_.empty() && std::holds_alternative<Read>(calls_.front().work)) {
+    send_reads();
+  } else {
+    send_requests(now);
+  }
+}
+
+void Session::send_reads() {
+  if (reads_in_flight_ > 0 || calls_.front().result || ended() || !core_.can_send(*this)) return;
+  wire::Reads batch{.session = credentials_, .tag = ++reads_tag_};
+  for (const Call& call : calls_) {
+    const auto* read = std::get_if<Read>(&call.work);
+    if (read == nullptr || call.result || batch.reads.size() == wire::kMaxReadsInMessage) break;
+    batch.reads.push_back(*read);
+  }
+  reads_in_flight_ = batch.reads.size();
+  core_.send(std::move(batch));
+}
+
+void Session::send_requests(Instant now) {
+  const size_t window = std::min(orphans_ > 0 ? orphans_ : calls_.size(), wire::kRequestWindow);
+  for (size_t i = 0; i < window; ++i) {
+    Call& call = calls_[i];
+    const bool is_close = call.command<CloseSession>() != nullptr;
+    if (!call.number && (!std::holds_alternative<Command>(call.work) || call.result || ended())) return;
+    if (is_close && i > 0) return;
+    if (!call.result && !call.in_flight) {
+      if (!core_.can_send(*this)) return;
+      send_request(call);
+      if (call.cancelling) cancel_at_ = now;
+    }
+    if (call.cancelling && !call.result && now >= cancel_at_) {
+      core_.send(wire::Cancel{credentials_, call.number});
+      cancel_at_ = now + kCancelPeriod;
+    }
+    if (is_close || call.command<Lock>() != nullptr) return;
+  }
+}
+
+void Session::send_request(Call& call) {
+  call.resent = static_cast<bool>(call.number);
+  if (!call.number) call.number = ++last_number_;
+  call.in_flight = true;
+  // The command is lent to the message, to save a copy.
+  auto& command = std::get<Command>(call.work);
+  wire::Message message = wire::Request{{}, credentials_, call.number, confirmed_, std::move(command)};
+  core_.send(message);
+  command = std::move(std::get<wire::Request>(message).command);
+}
+
+void Session::set_timer(Instant now) {
+  Instant when = give_up_time(now);
+  for (const Instant due : {resume_at_, cancel_at_, phase_ == Phase::open ? sure_until_ : kNever}) {
+    if (due > now) when = std::min(when, due);
+  }
+  if (when >= timer_) return;
+  timer_ = when;
+  core_.set_timer(*this, when);
+}
+
+}  // namespace larch::client

@@ -1,0 +1,151 @@
+#pragma once
+
+#include <deque>
+#include <optional>
+#include <variant>
+
+#include "base/backoff.h"
+#include "client/async_client.h"
+
+namespace larch::client {
+
+class Core;
+
+// One session's calls, from being made to being answered, and its lease. It keeps the session's order by
+// having in flight either one batch of reads or a run of requests, and nothing behind a lock.
+class Session {
+ public:
+  struct AwaitOpen {};  // A call that is answered once the session has opened.
+  using Work = std::variant<Read, Command, AwaitOpen>;
+
+  Session(Core& core, SessionOptions options, uint64_t nonce, uint64_t secret);
+
+  // From the handle.
+  void add(Work work, Callback done);
+  void check_room(size_t calls) const;
+  void cancel_lock();
+  void abandon();
+  void silence() { silent_ = true; }  // No callback follows.
+  void release();
+  SessionId id() const { return credentials_.id; }
+  SessionState state() const;
+
+  // From the core. Only run() sends or calls back.
+  void on_opened(Instant now, const wire::Opened& opened);
+  void on_reply(Instant now, wire::Reply&& reply);
+  void on_answers(Instant now, wire::Answers&& answers);
+  void on_renewed(Instant ping_sent);
+  void on_ended();
+  void on_lost();  // Whatever was in flight.
+  void on_timer(Instant now);
+  void on_uncongested();
+  void run(Instant now);
+
+  bool mark_runnable() { return !std::exchange(runnable_, true); }
+  bool mark_congested() { return !std::exchange(congested_, true); }
+  bool wants_renewal() const;
+  bool finished() const { return released_ && ended() && calls_.empty(); }
+  uint64_t nonce() const { return nonce_; }
+  const wire::Credentials& credentials() const { return credentials_; }
+
+ private:
+  struct Call {
+    Work work;
+    Callback done;
+    std::optional<Result> result;
+    RequestNumber number;  // Given when it is first sent. Numbered calls are at the front of the queue.
+    bool in_flight = false;
+    bool resent = false;
+    bool cancelling = false;
+
+    template <class Kind>
+    const Kind* command() const {
+      const auto* held = std::get_if<Command>(&work);
+      return held == nullptr ? nullptr : std::get_if<Kind>(held);
+    }
+  };
+  enum class Phase { opening, open, expired, closed };
+
+  bool ended() const { return phase_ == Phase::expired || phase_ == Phase::closed; }
+  SessionState state_at(Instant now) const;
+  void end(Phase phase, Result refusal);
+  void back_off(Instant now);
+
+  void report_state(Instant now);
+  bool deliver(Instant now);
+  void answer_locally(Call& call);
+  void abort_calls_behind_lock();
+  void undo_orphan(const Call& call);
+  Instant give_up_time(Instant now);
+  void give_up();
+  Result given_up(bool may_apply) const;
+  void drop_calls();
+
+  void transmit(Instant now);
+  void send_reads();
+  void send_requests(Instant now);
+  void send_request(Call& call);
+  void set_timer(Instant now);
+
+  Core& core_;
+  SessionOptions options_;
+  const uint64_t nonce_;
+  wire::Credentials credentials_;
+  Phase phase_ = Phase::opening;
+  Result refusal_;  // What calls get once the session has ended.
+  SessionState reported_ = SessionState::opening;
+  Instant sure_until_;  // The lease certainly lasts until then.
+
+  std::deque<Call> calls_;
+  // The first calls of the queue, whose callers have been told `outcome_unknown`. A number can't be taken
+  // back, so they are carried through, and nothing else is sent until they are.
+  size_t orphans_ = 0;
+  Instant waiting_since_ = kNever;  // When the first call after the orphans became so.
+  RequestNumber last_number_;
+  RequestNumber confirmed_;
+
+  Instant open_sent_;
+  bool open_in_flight_ = false;
+  uint64_t reads_tag_ = 0;
+  size_t reads_in_flight_ = 0;
+  Backoff backoff_{2ms, 200ms};
+  Instant resume_at_;           // After a `retry`.
+  Instant cancel_at_ = kNever;  // When to send a Cancel for the lock in flight.
+  Instant timer_ = kNever;
+
+  bool runnable_ = false;
+  bool congested_ = false;
+  bool abandoning_ = false;
+  bool silent_ = false;
+  bool released_ = false;
+};
+
+// The caller's end of a Session, which outlives it for as long as closing takes.
+class SessionHandle final : public AsyncSession {
+ public:
+  explicit SessionHandle(Session& session) : session_(session) {}
+  ~SessionHandle() override { session_.release(); }
+  SessionHandle(const SessionHandle&) = delete;
+  SessionHandle& operator=(const SessionHandle&) = delete;
+
+  void read(Read read, Callback done) override { session_.add(std::move(read), std::move(done)); }
+  std::optional<Result> try_read(const Read& /*read*/) override { return std::nullopt; }
+  void execute(Command command, Callback done) override { session_.add(std::move(command), std::move(done)); }
+  void cancel_lock() override { session_.cancel_lock(); }
+  void abandon() override {
+    session_.silence();
+    session_.abandon();
+  }
+  SessionId id() const override { return session_.id(); }
+  SessionState state() const override { return session_.state(); }
+
+  void check_room(size_t calls) const { session_.check_room(calls); }
+  void await_open(Callback done) { session_.add(Session::AwaitOpen{}, std::move(done)); }
+  // As abandon(), but unanswered calls end as `unavailable` or `outcome_unknown`.
+  void abandon_with_callbacks() { session_.abandon(); }
+
+ private:
+  Session& session_;
+};
+
+}  // namespace larch::client
