@@ -1,1 +1,1 @@
-larch_library(state larch_wire)
+larch_library(state larch_wire dep_xxhash)

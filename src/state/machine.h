@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "state/entry.h"
+#include "state/options.h"
 #include "state/store.h"
 #include "wire/message.h"
 
@@ -57,7 +58,7 @@ struct LockInfo {
 class Machine {
  public:
   // Resumes from the store's bookmark.
-  explicit Machine(Store& store);
+  explicit Machine(Store& store, const Options& options = {});
   ~Machine();
 
   // The applying thread's calls. Entries take effect one by one, and reach the store and readers together,

@@ -1,0 +1,119 @@
+#include "state/deadlock.h"
+
+#include <limits>
+#include <vector>
+
+namespace larch::state {
+namespace {
+
+enum class Follow { holds, holds_and_queues };
+
+// Every session that waits for the root, directly or through others. Searching backwards costs a session that
+// joins a long queue nothing, since nobody is behind it yet.
+class Dependents {
+ public:
+  Dependents(const LockIndex& index, SessionId root, Follow follow) : index_(index) {
+    for (pending_.push_back(root); next_ < pending_.size(); ++next_) {
+      const SessionId session = pending_[next_];
+      add_waiters_for_holds_of(session);
+      if (follow == Follow::holds_and_queues && session != root)
+        add_waiters_behind(*index.find_wait(session));
+    }
+  }
+
+  bool empty() const { return yielders_.empty(); }
+  bool contains(SessionId session) const { return yielders_.contains(session); }
+  // The first wait on the way from this session to the root that only yields to the next, if there is one.
+  Wait* yielder(SessionId session) const {
+    const auto found = yielders_.find(session);
+    return found == yielders_.end() ? nullptr : found->second;
+  }
+
+ private:
+  void add_waiters_for_holds_of(SessionId holder) {
+    Wait* const inherited = yielder(holder);
+    const auto add_all = [&](const std::string& /*name*/, const LockIndex::Queue& queue) {
+      scan(queue, Ticket{}, [&](Wait& wait) { return add(wait, inherited); });
+      return false;
+    };
+    for (const LockMode held : kLockModes) {
+      for (const auto& hold : index_.holds_of(holder)[held]) {
+        for (const LockMode mode : modes_against(held)) {
+          any_overlapping(index_.queues()[mode], hold.first, add_all);
+        }
+      }
+    }
+  }
+
+  void add_waiters_behind(const Wait& ahead) {
+    const auto add_later = [&](const std::string& /*name*/, const LockIndex::Queue& queue) {
+      scan(queue, ahead.ticket, [&](Wait& wait) {
+        return !wait.out_of_turn && !index_.waits_for_holds_of(ahead, wait.session) && add(wait, &wait);
+      });
+      return false;
+    };
+    for (const Key& name : ahead.names) {
+      for (const LockMode mode : modes_against(ahead.mode)) {
+        any_above(index_.queues()[mode], name.bytes, add_later);
+      }
+    }
+  }
+
+  // Offers each wait after the ticket that is not yet found. It remembers from where on a queue has none, or
+  // every member of a long queue would walk all those behind it.
+  void scan(const LockIndex::Queue& queue, Ticket after, absl::FunctionRef<bool(Wait&)> offer) {
+    constexpr Ticket kLast{std::numeric_limits<uint64_t>::max()};
+    Ticket& all_found_after = all_found_after_.try_emplace(&queue, kLast).first->second;
+    Ticket last_missing = std::min(after, all_found_after);
+    for (auto at = queue.upper_bound(after); at != queue.end() && at->first <= all_found_after; ++at) {
+      if (!contains(at->second->session) && !offer(*at->second)) last_missing = at->first;
+    }
+    all_found_after = last_missing;
+  }
+
+  bool add(const Wait& wait, Wait* first_yielder) {
+    yielders_.emplace(wait.session, first_yielder);
+    pending_.push_back(wait.session);
+    return true;
+  }
+
+  const LockIndex& index_;
+  std::vector<SessionId> pending_;
+  size_t next_ = 0;
+  absl::flat_hash_map<SessionId, Wait*> yielders_;
+  absl::flat_hash_map<const LockIndex::Queue*, Ticket> all_found_after_;
+};
+
+// These two spare a session with many locks the search, when nobody in its way waits.
+bool has_waiting_holder_against(const LockIndex& index, const Wait& wait) {
+  return index.any_holder_against(
+      wait, [&](SessionId holder, Hold& /*hold*/) { return index.find_wait(holder) != nullptr; });
+}
+bool has_wait_ahead(const LockIndex& index, const Wait& wait) {
+  return index.any_wait_ahead(wait, [](Wait& /*ahead*/) { return true; });
+}
+
+}  // namespace
+
+bool closes_cycle_of_holders(const LockIndex& index, const Wait& wait) {
+  if (!has_waiting_holder_against(index, wait)) return false;
+  const Dependents dependents(index, wait.session, Follow::holds);
+  return index.any_holder_against(
+      wait, [&](SessionId holder, Hold& /*hold*/) { return dependents.contains(holder); });
+}
+
+Wait* yielder_on_cycle(const LockIndex& index, Wait& wait) {
+  if (!has_wait_ahead(index, wait) && !has_waiting_holder_against(index, wait)) return nullptr;
+  const Dependents dependents(index, wait.session, Follow::holds_and_queues);
+  if (dependents.empty()) return nullptr;
+  if (index.any_wait_ahead(wait, [&](Wait& ahead) { return dependents.contains(ahead.session); }))
+    return &wait;
+  Wait* yielder = nullptr;
+  index.any_holder_against(wait, [&](SessionId holder, Hold& /*hold*/) {
+    yielder = dependents.yielder(holder);
+    return yielder != nullptr;
+  });
+  return yielder;
+}
+
+}  // namespace larch::state

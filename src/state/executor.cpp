@@ -1,0 +1,208 @@
+#include "state/executor.h"
+
+#include <algorithm>
+
+#include "base/overloaded.h"
+#include "base/planted.h"
+#include "state/merged_reader.h"
+
+namespace larch::state {
+namespace {
+
+Result ended(const Session& session) {
+  return Result::failure(Status::expired, session.progress.phase == Phase::closed
+                                              ? "the session was closed"
+                                              : "the session's lease ran out");
+}
+
+Result behind_merge() { return Result::failure(Status::retry, "a large merge is in the way"); }
+
+bool is_too_long(const wire::Owner& owner) {
+  return std::max({owner.machine.size(), owner.user.size(), owner.program.size()}) > wire::kMaxOwnerText;
+}
+
+}  // namespace
+
+void Executor::advance_time(ClusterTime elapsed) {
+  tables_.now += std::clamp(elapsed, ClusterTime{}, std::chrono::floor<ClusterTime>(kMaxTick));
+  const ClusterTime now = tables_.now;
+  for (Session* session : tables_.sessions.lapsed(now)) end_session(*session, Phase::expired);
+  while (const auto waiter = tables_.locks.overdue_waiter(now)) {
+    fail_wait(*tables_.sessions.find(*waiter), LockTable::timed_out());
+  }
+  // Only now, so that no lock goes to a session whose own lease ends with this tick.
+  grant_waits();
+  tables_.sessions.forget_ended(now);
+  tables_.views.close_old(now);
+  tables_.merges.drop_unclaimed_verdicts(now);
+}
+
+void Executor::handle(LinkId link, wire::Request&& request) {
+  const Caller caller{link, request.route};
+  const auto refuse = [&](Result why) { reply(caller, request.session.id, request.number, std::move(why)); };
+  Session* session = tables_.sessions.find(request.session);
+  if (session == nullptr) return refuse(Result::failure(Status::unknown_session, "no such session"));
+  tables_.sessions.confirm(*session, request.confirmed);
+
+  const Session::Progress& progress = session->progress;
+  if (request.number <= progress.used) return answer_repeat(caller, *session, std::move(request));
+  if (session->ended()) return refuse(ended(*session));
+  if (request.number != progress.used + 1) {
+    return refuse(Result::failure(Status::retry, "an earlier request comes first"));
+  }
+  if (progress.waiting) {
+    reply(*progress.waiting, session->id, request.number,
+          Result::failure(Status::retry, "a later copy of the request is waiting"));
+    return tables_.sessions.set_waiting(*session, caller);
+  }
+
+  std::optional<Result> result = execute(*session, std::move(request.command));
+  if (!result) {
+    tables_.sessions.set_waiting(*session, caller);
+  } else if (result->status == Status::retry) {
+    refuse(std::move(*result));
+  } else {
+    conclude(caller, *session, std::move(*result));
+  }
+  grant_waits();
+}
+
+void Executor::handle(LinkId link, const wire::Ping& ping) {
+  wire::Pong pong{ping.route, ping.tag};
+  for (const wire::Credentials& credentials : ping.sessions) {
+    Session* session = tables_.sessions.find(credentials);
+    if (session == nullptr || session->ended()) {
+      pong.ended.push_back(credentials.id);
+    } else if (session->progress.phase == Phase::ending) {
+      pong.ending.push_back(credentials.id);
+    } else {
+      tables_.sessions.renew(*session, tables_.now);
+    }
+  }
+  outcome_.outgoing.push_back({link, std::move(pong)});
+}
+
+void Executor::handle(LinkId link, const wire::Open& open) {
+  wire::Opened opened{open.route, open.nonce};
+  opened.status = resume_or_open(open, opened.session);
+  outcome_.outgoing.push_back({link, opened});
+}
+
+void Executor::handle(const wire::Cancel& cancel) {
+  Session* session = tables_.sessions.find(cancel.session);
+  if (session == nullptr || !session->progress.waiting || cancel.number != session->progress.used + 1) return;
+  fail_wait(*session, Result::failure(Status::cancelled, "the wait was cancelled"));
+  grant_waits();
+}
+
+void Executor::answer_repeat(const Caller& caller, Session& session, wire::Request&& request) {
+  Result result = request.number > session.progress.confirmed
+                      ? SessionTable::stored_reply(session, request.number)
+                      : Result::failure(Status::invalid, "the reply to this request was already confirmed");
+  if (planted(Bug::forget_replies) && !session.ended() && !spans_written(request.command).empty()) {
+    result = execute(session, std::move(request.command)).value_or(result);
+  }
+  reply(caller, session.id, request.number, std::move(result), true);
+}
+
+std::optional<Result> Executor::execute(Session& session, Command&& command) {
+  try {
+    check(command);
+    return execute_checked(session, std::move(command));
+  } catch (const Error& error) {
+    return Result::failure(error.status(), error.what());
+  }
+}
+
+std::optional<Result> Executor::execute_checked(Session& session, Command&& command) {
+  using Answer = std::optional<Result>;
+  if (!std::holds_alternative<Merge>(command) && tables_.merges.blocks(command)) return behind_merge();
+  return std::visit(
+      Overloaded{
+          [&](Update& update) -> Answer { return tables_.tree.apply(std::move(update)); },
+          [&](Merge& merge) -> Answer { return tables_.merges.merge(merge).value_or(behind_merge()); },
+          [&](Atomic& atomic) -> Answer {
+            MergedReader tree(tables_.tree.pending(), tables_.merges.in_effect());
+            return tables_.tree.apply(std::move(atomic), tree);
+          },
+          [&](Lock& lock) -> Answer { return tables_.locks.lock(session.id, std::move(lock), tables_.now); },
+          [&](Unlock& unlock) -> Answer {
+            tables_.locks.unlock(session.id, unlock);
+            return Result{};
+          },
+          [&](UnlockAll& /*command*/) -> Answer {
+            tables_.locks.unlock_all(session.id);
+            return Result{};
+          },
+          [&](OpenView& /*command*/) -> Answer {
+            return tables_.views.open(session.id, tables_.now, tables_.store, tables_.tree.pending(),
+                                      tables_.merges.in_effect());
+          },
+          [&](CloseView& close) -> Answer {
+            tables_.views.close(session.id, close.view);
+            return Result{};
+          },
+          [&](CloseSession& /*command*/) -> Answer {
+            end_session(session, Phase::closed);
+            return Result{};
+          }},
+      command);
+}
+
+Status Executor::resume_or_open(const wire::Open& open, SessionId& id) {
+  if (Session* session = tables_.sessions.find(open)) {
+    id = session->id;
+    if (session->ended()) return Status::expired;
+    // `ok` would tell the client that its lease was renewed.
+    if (session->progress.phase == Phase::ending) return Status::retry;
+    tables_.sessions.renew(*session, tables_.now);
+    return Status::ok;
+  }
+  if (is_too_long(open.owner) || tables_.sessions.live_count() >= tables_.options.max_sessions) {
+    return Status::limit;
+  }
+  id = tables_.sessions.open(open, tables_.now).id;
+  outcome_.opened.push_back({id, open.secret});
+  return Status::ok;
+}
+
+void Executor::end_session(Session& session, Phase how) {
+  const std::optional<Caller> waiting = session.progress.waiting;
+  tables_.sessions.end(session, how, tables_.now);
+  if (waiting) {
+    tables_.locks.drop_wait(session.id);
+    reply(*waiting, session.id, session.progress.used + 1, ended(session));
+  }
+  if (how == Phase::expired) {
+    tables_.locks.abandon_all(session.id);
+  } else {
+    tables_.locks.unlock_all(session.id);
+  }
+  tables_.views.close_all(session.id);
+  outcome_.ended.push_back(session.id);
+}
+
+void Executor::fail_wait(Session& session, Result why) {
+  tables_.locks.drop_wait(session.id);
+  conclude(*session.progress.waiting, session, std::move(why));
+}
+
+void Executor::grant_waits() {
+  while (auto grant = tables_.locks.next_grant(tables_.now)) {
+    Session& session = *tables_.sessions.find(grant->session);
+    conclude(*session.progress.waiting, session, std::move(grant->result));
+  }
+}
+
+void Executor::conclude(Caller caller, Session& session, Result result) {
+  tables_.sessions.store_reply(session, result);
+  reply(caller, session.id, session.progress.used, std::move(result));
+}
+
+void Executor::reply(const Caller& caller, SessionId session, RequestNumber number, Result result,
+                     bool repeat) {
+  outcome_.outgoing.push_back(
+      {caller.link, wire::Reply{caller.route, session, number, repeat, std::move(result)}});
+}
+
+}  // namespace larch::state

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <optional>
+#include <utility>
+
+#include "state/machine.h"
+#include "state/tables.h"
+
+namespace larch::state {
+
+// What time and each message from a client do to the tables, and what is answered. docs/sessions.md has the
+// rules.
+class Executor {
+ public:
+  explicit Executor(Tables& tables) : tables_(tables) {}
+
+  void advance_time(ClusterTime elapsed);
+  void handle(LinkId link, wire::Request&& request);
+  void handle(LinkId link, const wire::Ping& ping);
+  void handle(LinkId link, const wire::Open& open);
+  void handle(const wire::Cancel& cancel);
+
+  // The answers, and the sessions opened and ended, since the last call.
+  Outcome take_outcome() { return std::exchange(outcome_, {}); }
+
+ private:
+  void answer_repeat(const Caller& caller, Session& session, wire::Request&& request);
+  // None: it waits. `retry`: it can't be carried out yet.
+  std::optional<Result> execute(Session& session, Command&& command);
+  std::optional<Result> execute_checked(Session& session, Command&& command);
+  Status resume_or_open(const wire::Open& open, SessionId& id);
+
+  void end_session(Session& session, Phase how);
+  void fail_wait(Session& session, Result why);
+  void grant_waits();
+  // Uses the session's next number.
+  void conclude(Caller caller, Session& session, Result result);
+  void reply(const Caller& caller, SessionId session, RequestNumber number, Result result,
+             bool repeat = false);
+
+  Tables& tables_;
+  Outcome outcome_;
+};
+
+}  // namespace larch::state

@@ -1,0 +1,136 @@
+#include "state/ledger.h"
+
+#include <fmt/core.h>
+
+#include <stdexcept>
+#include <utility>
+
+namespace larch::state {
+namespace {
+
+using namespace std::string_view_literals;
+
+constexpr std::string_view kVersionKey = "\0v"sv;
+constexpr std::string_view kVersion = "1";
+constexpr std::string_view kRowPrefix = "\0r"sv;
+constexpr std::string_view kRecordPrefix = "\0j"sv;
+constexpr int kRecordNumberBase = 16;
+
+// A commit folds one more row for this many that it changes, so that a fold ends however busy the table is.
+constexpr size_t kChangesPerFoldedRow = 4;
+
+std::string record_key(uint64_t number) { return fmt::format("{}{:016x}", kRecordPrefix, number); }
+
+template <class Visit>
+void scan_prefix(Reader& store, std::string_view prefix, Visit visit) {
+  Span span{std::string(prefix), std::string(prefix)};
+  ++span.end.back();
+  const auto cursor = store.cursor(span);
+  for (bool found = cursor->seek(prefix); found; found = cursor->next()) {
+    visit(std::string(cursor->key().substr(prefix.size())), cursor->value());
+  }
+}
+
+}  // namespace
+
+Rows::Rows(Reader& store) {
+  const auto version = store.get(kVersionKey);
+  if (version && *version != kVersion) {
+    throw std::runtime_error(
+        fmt::format("the store's state has format {}, and this program reads format {}", *version, kVersion));
+  }
+  versioned_ = version.has_value();
+  scan_prefix(store, kRowPrefix, [this](std::string key, std::string_view value) {
+    rows_.emplace_hint(rows_.end(), std::move(key), value);
+  });
+  scan_prefix(store, kRecordPrefix, [this](const std::string& digits, std::string_view record) {
+    const uint64_t number = std::stoull(digits, nullptr, kRecordNumberBase);
+    if (next_record_ == 0) first_record_ = next_record_ = number;
+    if (number != next_record_++) throw std::runtime_error("the store's state journal lacks a record");
+    replay(record);
+  });
+}
+
+void Rows::replay(std::string_view record) {
+  journal_bytes_ += record.size();
+  for (codec::Decoder decoder(record); !decoder.done();) {
+    const auto key = decoder.next<std::string>();
+    if (const auto value = decoder.next<std::optional<std::string_view>>()) {
+      rows_[key] = *value;
+    } else {
+      rows_.erase(key);
+    }
+    journaled_.insert(key);
+  }
+}
+
+Ledger::Ledger(const Options& options, const Rows& rows)
+    : options_(options),
+      versioned_(rows.versioned_),
+      journal_bytes_(rows.journal_bytes_),
+      first_record_(rows.first_record_),
+      fold_boundary_(rows.first_record_),
+      next_record_(rows.next_record_) {
+  for (const std::string& key : rows.journaled_) {
+    const auto row = rows.rows_.find(key);
+    remember({key, row == rows.rows_.end() ? std::nullopt : std::optional(row->second), true});
+  }
+}
+
+void Ledger::change(std::string key, std::optional<std::string> value, bool may_exist) {
+  codec::Encoder encoder(record_);
+  encoder.put(key);
+  encoder.put(value);
+  ++changes_in_record_;
+  remember({std::move(key), std::move(value), may_exist});
+}
+
+void Ledger::remember(ChangedRow row) {
+  const auto [position, added] = positions_.try_emplace(row.key, changed_.size());
+  if (added) {
+    changed_.push_back(std::move(row));
+    return;
+  }
+  ChangedRow& known = changed_[position->second];
+  known.value = std::move(row.value);
+  if (known.value || known.may_be_folded) return;
+  positions_[changed_.back().key] = position->second;
+  std::swap(known, changed_.back());
+  changed_.pop_back();
+  positions_.erase(row.key);
+}
+
+void Ledger::write_into(Changes& changes) {
+  if (!std::exchange(versioned_, true)) changes.nodes.emplace(kVersionKey, kVersion);
+  if (!record_.empty()) {
+    journal_bytes_ += record_.size();
+    changes.nodes.emplace(record_key(next_record_++), std::exchange(record_, {}));
+  }
+  fold_step(options_.fold_step_rows + std::exchange(changes_in_record_, 0) / kChangesPerFoldedRow, changes);
+  start_fold_if_due();
+}
+
+void Ledger::start_fold_if_due() {
+  if (first_record_ < fold_boundary_) return;
+  if (journal_bytes_ < options_.fold_after_bytes &&
+      next_record_ - first_record_ < options_.fold_after_records) {
+    return;
+  }
+  folding_ = std::exchange(changed_, {});
+  positions_.clear();
+  journal_bytes_ = 0;
+  fold_boundary_ = next_record_;
+}
+
+void Ledger::fold_step(size_t budget, Changes& changes) {
+  for (; budget > 0 && !folding_.empty(); --budget) {
+    changes.nodes[std::string(kRowPrefix) + folding_.back().key] = std::move(folding_.back().value);
+    folding_.pop_back();
+  }
+  // Oldest first, so that whichever records a crash leaves still replay to the latest values.
+  for (; budget > 0 && first_record_ < fold_boundary_; --budget) {
+    changes.nodes[record_key(first_record_++)] = std::nullopt;
+  }
+}
+
+}  // namespace larch::state

@@ -1,0 +1,131 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "base/codec.h"
+#include "state/options.h"
+#include "state/store.h"
+
+// How everything but the tree is stored; docs/state-format.md specifies it.
+namespace larch::state {
+
+enum class Table : char {
+  abandoned_locks = 'a',
+  clock = 'c',
+  key_extents = 'e',
+  holds = 'h',
+  identities = 'i',
+  lock_counters = 'L',
+  merges = 'm',
+  progress = 'p',
+  replies = 'r',
+  session_counters = 'S',
+  views = 'v',
+  view_counter = 'V',
+  waits = 'w',
+};
+
+// The key in a table of one row.
+struct OnlyRow {
+  LARCH_FIELDS()
+};
+
+// Every row of a store: the folded ones, with the journal laid over them.
+class Rows {
+ public:
+  // Throws std::runtime_error if the store has another version of the format.
+  explicit Rows(Reader& store);
+
+  // Keyed by the table's letter and the encoded key.
+  const std::map<std::string, std::string>& all() const { return rows_; }
+
+  template <class RowKey, class Value, class Visit>
+  void for_each(Table table, Visit visit) const {
+    const std::string letter(1, static_cast<char>(table));
+    for (auto row = rows_.lower_bound(letter); row != rows_.end() && row->first.starts_with(letter); ++row) {
+      visit(codec::decode<RowKey>(std::string_view(row->first).substr(1)), codec::decode<Value>(row->second));
+    }
+  }
+  template <class Value>
+  Value only(Table table) const {
+    Value found{};
+    for_each<OnlyRow, Value>(table, [&](OnlyRow /*key*/, Value value) { found = std::move(value); });
+    return found;
+  }
+
+ private:
+  friend class Ledger;
+  void replay(std::string_view record);
+
+  std::map<std::string, std::string> rows_;
+  std::set<std::string> journaled_;
+  bool versioned_ = false;
+  uint64_t first_record_ = 0;
+  uint64_t next_record_ = 0;
+  size_t journal_bytes_ = 0;
+};
+
+// Stores rows that change far more often than the store could take a put for each. A commit writes all its
+// changes as one journal record. Now and then the changed rows are folded into keys of their own, a few with
+// each commit, and the records before that are deleted.
+class Ledger {
+ public:
+  Ledger(const Options& options, const Rows& rows);
+
+  template <class RowKey, class Value>
+  void put(Table table, const RowKey& key, const Value& value) {
+    change(row_key(table, key), codec::encode(value), true);
+  }
+  // For a row that does not exist. If it is erased before the next fold, it never gets a key of its own.
+  template <class RowKey, class Value>
+  void insert(Table table, const RowKey& key, const Value& value) {
+    change(row_key(table, key), codec::encode(value), false);
+  }
+  template <class RowKey>
+  void erase(Table table, const RowKey& key) {
+    change(row_key(table, key), std::nullopt, true);
+  }
+
+  // Adds the record of what changed since the last call, and a bounded step of the fold.
+  void write_into(Changes& changes);
+
+ private:
+  struct ChangedRow {
+    std::string key;
+    std::optional<std::string> value;
+    bool may_be_folded = true;
+  };
+
+  template <class RowKey>
+  static std::string row_key(Table table, const RowKey& key) {
+    std::string bytes(1, static_cast<char>(table));
+    codec::Encoder(bytes).put(key);
+    return bytes;
+  }
+  void change(std::string key, std::optional<std::string> value, bool may_exist);
+  void remember(ChangedRow row);
+  void start_fold_if_due();
+  void fold_step(size_t budget, Changes& changes);
+
+  const Options& options_;
+  bool versioned_;
+  std::string record_;
+  size_t changes_in_record_ = 0;
+
+  std::vector<ChangedRow> changed_;  // Since the last fold began.
+  absl::flat_hash_map<std::string, size_t> positions_;
+  size_t journal_bytes_;  // Likewise.
+
+  std::vector<ChangedRow> folding_;
+  uint64_t first_record_;
+  uint64_t fold_boundary_;  // The records before this one are needless once `folding_` is empty.
+  uint64_t next_record_;
+};
+
+}  // namespace larch::state

@@ -1,0 +1,139 @@
+#include "state/lock_index.h"
+
+#include <algorithm>
+#include <iterator>
+
+#include "base/check.h"
+
+namespace larch::state {
+namespace {
+
+template <class Names, class Member>
+void remove_member(Names& names, const std::string& name, Member member) {
+  const auto found = names.find(name);
+  if (found == names.end()) return;
+  found->second.erase(member);
+  if (found->second.empty()) names.erase(found);
+}
+
+}  // namespace
+
+Hold& LockIndex::add_hold(SessionId session, LockMode mode, const std::string& name) {
+  const auto [hold, added] = holds_[session][mode].try_emplace(name);
+  if (added) {
+    holders_[mode][name][session] = &hold->second;
+    ++hold_count_;
+  }
+  return hold->second;
+}
+
+void LockIndex::remove_hold(SessionId session, LockMode mode, const std::string& name) {
+  remove_member(holders_[mode], name, session);
+  const auto holds = holds_.find(session);
+  holds->second[mode].erase(name);
+  if (holds->second.size() == 0) holds_.erase(holds);
+  --hold_count_;
+}
+
+Wait& LockIndex::add_wait(Wait wait) {
+  const Ticket ticket = wait.ticket;
+  Wait& added = waits_[ticket] = std::move(wait);
+  LARCH_CHECK(wait_of_.emplace(added.session, &added).second);
+  for (const Key& name : added.names) queues_[added.mode][name.bytes][ticket] = &added;
+  waited_name_count_ += added.names.size();
+  return added;
+}
+
+void LockIndex::remove_wait(const Wait& wait) {
+  const Ticket ticket = wait.ticket;
+  for (const Key& name : wait.names) remove_member(queues_[wait.mode], name.bytes, ticket);
+  waited_name_count_ -= wait.names.size();
+  wait_of_.erase(wait.session);
+  waits_.erase(ticket);
+}
+
+const ByModeAndName<Hold>& LockIndex::holds_of(SessionId session) const {
+  static const ByModeAndName<Hold> kNone;
+  const auto found = holds_.find(session);
+  return found == holds_.end() ? kNone : found->second;
+}
+
+Hold* LockIndex::find_hold(SessionId session, LockMode mode, const std::string& name) const {
+  const auto holders = holders_[mode].find(name);
+  if (holders == holders_[mode].end()) return nullptr;
+  const auto hold = holders->second.find(session);
+  return hold == holders->second.end() ? nullptr : hold->second;
+}
+
+Wait* LockIndex::find_wait(SessionId session) const {
+  const auto found = wait_of_.find(session);
+  return found == wait_of_.end() ? nullptr : found->second;
+}
+
+bool LockIndex::any_holder_against(const Wait& wait, absl::FunctionRef<bool(SessionId, Hold&)> test) const {
+  const auto any_other = [&](const std::string& /*name*/, const Holders& holders) {
+    return std::any_of(holders.begin(), holders.end(), [&](const auto& holder) {
+      return holder.first != wait.session && test(holder.first, *holder.second);
+    });
+  };
+  for (const Key& name : wait.names) {
+    for (const LockMode mode : modes_against(wait.mode)) {
+      if (any_overlapping(holders_[mode], name.bytes, any_other)) return true;
+    }
+  }
+  return false;
+}
+
+bool LockIndex::any_wait_ahead(const Wait& wait, absl::FunctionRef<bool(Wait&)> test) const {
+  if (wait.out_of_turn) return false;
+  for (const LockMode mode : modes_against(wait.mode)) {
+    const auto any_earlier = [&](const std::string& name, const Queue& queue) {
+      // Then the whole queue waits for this session, which spares a holder the walk along it.
+      if (holds_against(wait.session, mode, name)) return false;
+      return std::any_of(std::make_reverse_iterator(queue.lower_bound(wait.ticket)), queue.rend(),
+                         [&](const auto& place) {
+                           return !waits_for_holds_of(*place.second, wait.session) && test(*place.second);
+                         });
+    };
+    for (const Key& name : wait.names) {
+      if (any_below(queues_[mode], name.bytes, any_earlier)) return true;
+    }
+  }
+  return false;
+}
+
+bool LockIndex::waits_for_holds_of(const Wait& wait, SessionId session) const {
+  return std::any_of(wait.names.begin(), wait.names.end(),
+                     [&](const Key& name) { return holds_against(session, wait.mode, name.bytes); });
+}
+
+bool LockIndex::holds_against(SessionId session, LockMode mode, std::string_view name) const {
+  const ByModeAndName<Hold>& holds = holds_of(session);
+  const auto modes = modes_against(mode);
+  return std::any_of(modes.begin(), modes.end(), [&](LockMode held) {
+    return any_overlapping(holds[held], name,
+                           [](const auto& /*name*/, const auto& /*hold*/) { return true; });
+  });
+}
+
+void LockIndex::check_invariants() const {
+  size_t holds = 0;
+  for (const LockMode mode : kLockModes) {
+    for (const auto& [name, holders] : holders_[mode]) {
+      LARCH_CHECK(!holders.empty());
+      holds += holders.size();
+      for (const auto& [session, hold] : holders) {
+        LARCH_CHECK(hold == &holds_of(session)[mode].at(name) && hold->count > 0);
+        const Wait same{.session = session, .names = {Key{name}}, .mode = mode};
+        LARCH_CHECK(!any_holder_against(same, [](SessionId /*other*/, Hold& /*hold*/) { return true; }));
+      }
+    }
+    for (const auto& queue : queues_[mode]) {
+      LARCH_CHECK(!queue.second.empty());
+      for (const auto& [ticket, wait] : queue.second) LARCH_CHECK(wait == &waits_.at(ticket));
+    }
+  }
+  LARCH_CHECK(holds == hold_count_ && waits_.size() == wait_of_.size());
+}
+
+}  // namespace larch::state

@@ -1,0 +1,88 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/functional/function_ref.h>
+
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "state/lock_names.h"
+#include "state/options.h"
+
+namespace larch::state {
+
+using Ticket = Id<struct TicketTag>;  // A place in the order of arrival.
+
+// The waits to look at again when a hold or a wait ends. Not stored.
+using Watchers = std::set<Ticket>;
+
+struct Hold {
+  uint32_t count = 0;
+  ClusterTime since{};
+  LARCH_FIELDS(count, since)
+
+  Watchers watchers;
+};
+
+struct Wait {
+  Ticket ticket;
+  SessionId session;
+  std::vector<Key> names;  // Sorted, with repeats.
+  LockMode mode = LockMode::exclusive;
+  ClusterTime since{};
+  std::optional<ClusterTime> deadline;
+  bool out_of_turn = false;  // It yields to no waiter, because its place in the queue closed a cycle.
+  LARCH_FIELDS(ticket, session, names, mode, since, deadline, out_of_turn)
+
+  Watchers watchers;
+  Watchers* watching = nullptr;
+};
+
+// Who holds and who waits for each name, and who stands in whose way. A session has at most one wait, and its
+// holds don't change while it waits.
+class LockIndex {
+ public:
+  using Holders = std::map<SessionId, Hold*>;
+  using Queue = std::map<Ticket, Wait*>;
+
+  // A new one has a count of zero. Holds and waits keep their addresses.
+  Hold& add_hold(SessionId session, LockMode mode, const std::string& name);
+  void remove_hold(SessionId session, LockMode mode, const std::string& name);
+  Wait& add_wait(Wait wait);
+  void remove_wait(const Wait& wait);
+
+  const ByModeAndName<Holders>& holders() const { return holders_; }
+  const ByModeAndName<Queue>& queues() const { return queues_; }
+  const std::map<Ticket, Wait>& waits() const { return waits_; }
+  const ByModeAndName<Hold>& holds_of(SessionId session) const;
+  Hold* find_hold(SessionId session, LockMode mode, const std::string& name) const;
+  Wait* find_wait(SessionId session) const;
+  Wait& wait_with(Ticket ticket) { return waits_.at(ticket); }
+  size_t hold_count() const { return hold_count_; }
+  size_t waited_name_count() const { return waited_name_count_; }
+
+  // These call `test` until it returns true, and say whether it did. `wait` need not have been added.
+  // Other sessions' holds that conflict with it.
+  bool any_holder_against(const Wait& wait, absl::FunctionRef<bool(SessionId, Hold&)> test) const;
+  // The earlier waits that it must let go first, the nearest of each queue first.
+  bool any_wait_ahead(const Wait& wait, absl::FunctionRef<bool(Wait&)> test) const;
+
+  bool waits_for_holds_of(const Wait& wait, SessionId session) const;
+  void check_invariants() const;
+
+ private:
+  bool holds_against(SessionId session, LockMode mode, std::string_view name) const;
+
+  std::map<SessionId, ByModeAndName<Hold>> holds_;
+  ByModeAndName<Holders> holders_;
+  size_t hold_count_ = 0;
+  std::map<Ticket, Wait> waits_;
+  absl::flat_hash_map<SessionId, Wait*> wait_of_;
+  ByModeAndName<Queue> queues_;
+  size_t waited_name_count_ = 0;
+};
+
+}  // namespace larch::state

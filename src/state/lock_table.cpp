@@ -1,0 +1,251 @@
+#include "state/lock_table.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "state/deadlock.h"
+
+namespace larch::state {
+namespace {
+
+// A longer timeout would overflow cluster time, and is as good as none.
+constexpr std::chrono::years kLongestTimeout{100};
+
+struct HoldKey {
+  SessionId session;
+  LockMode mode = LockMode::exclusive;
+  std::string name;
+  LARCH_FIELDS(session, mode, name)
+};
+
+void watch(Wait& wait, Watchers& watchers) {
+  watchers.insert(wait.ticket);
+  wait.watching = &watchers;
+}
+
+}  // namespace
+
+LockTable::LockTable(const Options& options, Ledger& ledger, const Rows& rows)
+    : options_(options),
+      ledger_(ledger),
+      counters_(rows.only<Counters>(Table::lock_counters)),
+      abandoned_(options, ledger, rows) {
+  rows.for_each<HoldKey, Hold>(Table::holds, [this](const HoldKey& key, const Hold& hold) {
+    index_.add_hold(key.session, key.mode, key.name) = hold;
+    ++holds_since_[hold.since];
+  });
+  rows.for_each<SessionId, Wait>(
+      Table::waits, [this](SessionId /*session*/, Wait wait) { wake(enqueue(std::move(wait))); });
+  // This sets the watches. A stored wait always has something in its way.
+  LARCH_CHECK(!next_grant({}));
+}
+
+std::optional<Result> LockTable::lock(SessionId session, Lock request, ClusterTime now) {
+  Wait wait{counters_.last_ticket + 1, session, std::move(request.names), request.mode, now};
+  std::sort(wait.names.begin(), wait.names.end());
+  if (auto refusal = exceeded_limit(wait)) return refusal;
+  if (anything_in_the_way(wait) == nullptr) return grant(wait, now);
+
+  const bool may_wait = request.timeout != 0ms;
+  if (!may_wait && holder_in_the_way(wait) != nullptr) return timed_out();
+  if (closes_cycle_of_holders(index_, wait)) {
+    return Result::failure(Status::deadlock, "the lock's holder is waiting for this session's locks");
+  }
+  untangle_queues(wait);
+  Watchers* obstacle = anything_in_the_way(wait);
+  if (obstacle == nullptr) return grant(wait, now);
+  if (!may_wait) return timed_out();
+
+  if (request.timeout && *request.timeout < kLongestTimeout) wait.deadline = now + *request.timeout;
+  ++counters_.last_ticket;
+  ledger_.put(Table::lock_counters, OnlyRow{}, counters_);
+  ledger_.insert(Table::waits, session, wait);
+  watch(enqueue(std::move(wait)), *obstacle);
+  return std::nullopt;
+}
+
+void LockTable::unlock(SessionId session, const Unlock& request) {
+  for (const Key& name : request.names) {
+    Hold* hold = index_.find_hold(session, request.mode, name.bytes);
+    if (hold == nullptr) continue;
+    if (--hold->count == 0) {
+      release(session, request.mode, name.bytes, *hold);
+    } else {
+      ledger_.put(Table::holds, HoldKey{session, request.mode, name.bytes}, *hold);
+    }
+  }
+}
+
+void LockTable::unlock_all(SessionId session) {
+  for (const LockMode mode : kLockModes) {
+    while (!index_.holds_of(session)[mode].empty()) {
+      const std::string name = index_.holds_of(session)[mode].begin()->first;
+      release(session, mode, name, *index_.find_hold(session, mode, name));
+    }
+  }
+}
+
+void LockTable::abandon_all(SessionId session) {
+  for (const LockMode mode : kLockModes) {
+    for (const auto& hold : index_.holds_of(session)[mode]) abandoned_.add(mode, hold.first);
+  }
+  unlock_all(session);
+}
+
+void LockTable::drop_wait(SessionId session) {
+  Wait* wait = index_.find_wait(session);
+  LARCH_CHECK(wait != nullptr);
+  if (wait->watching != nullptr) wait->watching->erase(wait->ticket);
+  woken_.erase(wait->ticket);
+  wake_all(wait->watchers);
+  if (wait->deadline) deadlines_.erase({*wait->deadline, wait->ticket});
+  ledger_.erase(Table::waits, session);
+  index_.remove_wait(*wait);
+}
+
+Result LockTable::timed_out() {
+  return Result::failure(Status::lock_timeout, "another session holds or awaits the lock");
+}
+
+std::optional<Grant> LockTable::next_grant(ClusterTime now) {
+  while (!woken_.empty()) {
+    Wait& wait = *woken_.extract(woken_.begin()).mapped();
+    if (Watchers* obstacle = anything_in_the_way(wait)) {
+      watch(wait, *obstacle);
+      continue;
+    }
+    Grant granted{wait.session, grant(wait, now)};
+    drop_wait(granted.session);
+    return granted;
+  }
+  return std::nullopt;
+}
+
+std::optional<SessionId> LockTable::overdue_waiter(ClusterTime now) const {
+  if (deadlines_.empty() || deadlines_.begin()->first.first > now) return std::nullopt;
+  return deadlines_.begin()->second;
+}
+
+std::optional<ClusterTime> LockTable::next_deadline() const {
+  if (deadlines_.empty()) return std::nullopt;
+  return deadlines_.begin()->first.first;
+}
+
+std::optional<ClusterTime> LockTable::oldest_hold() const {
+  if (holds_since_.empty()) return std::nullopt;
+  return holds_since_.begin()->first;
+}
+
+void LockTable::check_invariants() const {
+  index_.check_invariants();
+  LARCH_CHECK(woken_.empty());
+  size_t deadlines = 0;
+  for (const auto& place : index_.waits()) {
+    const Wait& wait = place.second;
+    LARCH_CHECK(wait.watching != nullptr && wait.watching->contains(wait.ticket));
+    LARCH_CHECK(index_.any_wait_ahead(wait, [&](Wait& ahead) { return &ahead.watchers == wait.watching; }) ||
+                index_.any_holder_against(
+                    wait, [&](SessionId, Hold& hold) { return &hold.watchers == wait.watching; }));
+    if (wait.deadline) ++deadlines;
+  }
+  LARCH_CHECK(deadlines == deadlines_.size());
+}
+
+// A session's holds don't change while it waits, so what passes here still does when it is granted.
+std::optional<Result> LockTable::exceeded_limit(const Wait& wait) const {
+  const auto& held = index_.holds_of(wait.session);
+  size_t new_names = 0;
+  for (auto name = wait.names.begin(); name != wait.names.end();) {
+    const auto after_repeats = std::upper_bound(name, wait.names.end(), *name);
+    const auto hold = held[wait.mode].find(name->bytes);
+    const size_t count = hold == held[wait.mode].end() ? 0 : hold->second.count;
+    if (count == 0) ++new_names;
+    if (count + static_cast<size_t>(after_repeats - name) > options_.max_lock_count) {
+      return Result::failure(Status::limit,
+                             fmt::format("a lock's count is at most {}", options_.max_lock_count));
+    }
+    name = after_repeats;
+  }
+  if (held.size() + new_names > options_.max_session_locks) {
+    return Result::failure(Status::limit,
+                           fmt::format("a session holds at most {} locks", options_.max_session_locks));
+  }
+  if (new_names > 0 && index_.hold_count() + index_.waited_name_count() + new_names > options_.max_locks) {
+    return Result::failure(Status::limit,
+                           fmt::format("the lock table is full at {} locks", options_.max_locks));
+  }
+  return std::nullopt;
+}
+
+Watchers* LockTable::holder_in_the_way(const Wait& wait) const {
+  Watchers* watchers = nullptr;
+  index_.any_holder_against(wait, [&](SessionId /*holder*/, Hold& hold) {
+    watchers = &hold.watchers;
+    return true;
+  });
+  return watchers;
+}
+
+Watchers* LockTable::anything_in_the_way(const Wait& wait) const {
+  Watchers* watchers = nullptr;
+  index_.any_wait_ahead(wait, [&](Wait& ahead) {
+    watchers = &ahead.watchers;
+    return true;
+  });
+  return watchers != nullptr ? watchers : holder_in_the_way(wait);
+}
+
+// Queue order is our own rule, not the program's doing, so it gives way rather than fail anybody.
+void LockTable::untangle_queues(Wait& wait) {
+  while (Wait* yielder = yielder_on_cycle(index_, wait)) {
+    yielder->out_of_turn = true;
+    if (yielder == &wait) continue;
+    ledger_.put(Table::waits, yielder->session, *yielder);
+    wake(*yielder);
+  }
+}
+
+Result LockTable::grant(const Wait& wait, ClusterTime now) {
+  Result result;
+  result.number = ++counters_.last_fence;
+  ledger_.put(Table::lock_counters, OnlyRow{}, counters_);
+  for (const Key& name : wait.names) {
+    result.flag = result.flag || abandoned_.any_against(wait.mode, name.bytes);
+    if (wait.mode == LockMode::exclusive) abandoned_.take_over(name.bytes);
+    Hold& hold = index_.add_hold(wait.session, wait.mode, name.bytes);
+    const HoldKey key{wait.session, wait.mode, name.bytes};
+    if (++hold.count > 1) {
+      ledger_.put(Table::holds, key, hold);
+      continue;
+    }
+    hold.since = now;
+    ++holds_since_[now];
+    ledger_.insert(Table::holds, key, hold);
+  }
+  return result;
+}
+
+void LockTable::release(SessionId session, LockMode mode, const std::string& name, Hold& hold) {
+  wake_all(hold.watchers);
+  if (--holds_since_[hold.since] == 0) holds_since_.erase(hold.since);
+  ledger_.erase(Table::holds, HoldKey{session, mode, name});
+  index_.remove_hold(session, mode, name);
+}
+
+Wait& LockTable::enqueue(Wait wait) {
+  if (wait.deadline) deadlines_[{*wait.deadline, wait.ticket}] = wait.session;
+  return index_.add_wait(std::move(wait));
+}
+
+void LockTable::wake(Wait& wait) {
+  if (wait.watching != nullptr) std::exchange(wait.watching, nullptr)->erase(wait.ticket);
+  woken_[wait.ticket] = &wait;
+}
+
+void LockTable::wake_all(Watchers& watchers) {
+  while (!watchers.empty()) wake(index_.wait_with(*watchers.begin()));
+}
+
+}  // namespace larch::state

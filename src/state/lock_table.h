@@ -1,0 +1,72 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <optional>
+#include <utility>
+#include <vector>
+
+#include "state/abandoned_locks.h"
+#include "state/ledger.h"
+#include "state/lock_index.h"
+
+namespace larch::state {
+
+struct Grant {
+  SessionId session;
+  Result result;
+};
+
+// Decides who gets which lock; docs/locks.md has the rules.
+// Each wait watches one thing that is in its way, by preference the wait just ahead of it, and is looked at
+// again only when that goes. So handing over a lock costs the same however long its queue is.
+class LockTable {
+ public:
+  LockTable(const Options& options, Ledger& ledger, const Rows& rows);
+
+  // After any of these, call next_grant() until it has no more.
+  // Takes a checked request. None: it waits.
+  std::optional<Result> lock(SessionId session, Lock request, ClusterTime now);
+  void unlock(SessionId session, const Unlock& request);
+  void unlock_all(SessionId session);
+  void abandon_all(SessionId session);
+  void drop_wait(SessionId session);
+
+  // Grants the earliest wait that nothing is in the way of.
+  std::optional<Grant> next_grant(ClusterTime now);
+
+  static Result timed_out();
+  std::optional<SessionId> overdue_waiter(ClusterTime now) const;
+  std::optional<ClusterTime> next_deadline() const;
+  std::optional<ClusterTime> oldest_hold() const;
+  const LockIndex& index() const { return index_; }
+  void check_invariants() const;
+
+ private:
+  struct Counters {
+    Ticket last_ticket;
+    uint64_t last_fence = 0;
+    LARCH_FIELDS(last_ticket, last_fence)
+  };
+
+  std::optional<Result> exceeded_limit(const Wait& wait) const;
+  Watchers* holder_in_the_way(const Wait& wait) const;
+  Watchers* anything_in_the_way(const Wait& wait) const;
+  void untangle_queues(Wait& wait);
+  Result grant(const Wait& wait, ClusterTime now);
+  void release(SessionId session, LockMode mode, const std::string& name, Hold& hold);
+  Wait& enqueue(Wait wait);
+  void wake(Wait& wait);
+  void wake_all(Watchers& watchers);
+
+  const Options& options_;
+  Ledger& ledger_;
+  Counters counters_;
+  LockIndex index_;
+  AbandonedLocks abandoned_;
+  LockIndex::Queue woken_;
+  absl::btree_map<std::pair<ClusterTime, Ticket>, SessionId> deadlines_;
+  absl::btree_map<ClusterTime, size_t> holds_since_;
+};
+
+}  // namespace larch::state

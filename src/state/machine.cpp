@@ -1,0 +1,209 @@
+#include "state/machine.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/check.h"
+#include "base/overloaded.h"
+#include "state/executor.h"
+#include "state/live_tree.h"
+#include "state/prefetch.h"
+#include "state/tables.h"
+#include "state/verify_marks.h"
+
+namespace larch::state {
+namespace {
+
+bool opens_view(const Input& input) {
+  const auto* request = std::get_if<wire::Request>(&input.what);
+  return request != nullptr && std::holds_alternative<OpenView>(request->command);
+}
+
+std::optional<Duration> next_timeout(const Tables& tables) {
+  // A session that waits has a lease.
+  const std::optional<ClusterTime> lapse = tables.sessions.next_lapse();
+  if (!lapse) return std::nullopt;
+  return std::min(*lapse, tables.locks.next_deadline().value_or(*lapse)) - tables.now;
+}
+
+Counts counts_of(const Tables& tables) {
+  return {.sessions = tables.sessions.live_count(),
+          .locks = tables.locks.index().hold_count(),
+          .waits = tables.locks.index().waits().size(),
+          .views = tables.views.size(),
+          .expiries = tables.sessions.expiries(),
+          .oldest_lock = tables.now - tables.locks.oldest_hold().value_or(tables.now)};
+}
+
+}  // namespace
+
+class Machine::Parts {
+ public:
+  Parts(Store& store, const Options& options)
+      : tables(store, options, Rows(store)), executor(tables), live(store, tables.merges.in_effect()) {}
+
+  void write_pending() {
+    if (!unwritten) return;
+    tables.sessions.save();
+    tables.ledger.put(Table::clock, OnlyRow{}, tables.now);
+    Changes changes = tables.tree.pending().take();
+    tables.ledger.write_into(changes);
+    changes.bookmark = std::move(*unwritten);
+    unwritten.reset();
+    if (tables.merges.take_changed()) {
+      live.write(changes, tables.merges.in_effect());
+    } else {
+      tables.store.write(changes);
+    }
+  }
+
+  Tables tables;
+  Executor executor;
+  LiveTree live;
+  VerifyMarks marks;
+  std::optional<Bookmark> unwritten;  // Of the last entry, until the store has it.
+};
+
+Machine::Machine(Store& store, const Options& options) : parts_(std::make_unique<Parts>(store, options)) {}
+
+Machine::~Machine() = default;
+
+void Machine::apply(Entry&& entry, const Bookmark& bookmark) {
+  Tables& tables = parts_->tables;
+  Executor& executor = parts_->executor;
+  // A view keeps a copy of the pending changes, so there should be few.
+  if (std::any_of(entry.inputs.begin(), entry.inputs.end(), opens_view)) parts_->write_pending();
+
+  executor.advance_time(entry.elapsed);
+  parts_->marks.drop_old(tables.now);
+  std::vector<uint64_t> marks;
+  for (Input& input : entry.inputs) {
+    std::visit(Overloaded{[&](wire::Request& request) { executor.handle(input.link, std::move(request)); },
+                          [&](wire::Ping& ping) { executor.handle(input.link, ping); },
+                          [&](wire::Open& open) { executor.handle(input.link, open); },
+                          [&](wire::Cancel& cancel) { executor.handle(cancel); },
+                          [&](EndSession& end) {
+                            Session* session = tables.sessions.find(end.session);
+                            if (session != nullptr) tables.sessions.refuse_renewals(*session);
+                          },
+                          [&](MarkForVerify& mark) { marks.push_back(mark.token); },
+                          [&](MergeStep& /*step*/) { tables.merges.step(tables.now); }},
+               input.what);
+  }
+  parts_->unwritten = bookmark;
+
+  if (!marks.empty() || tables.tree.pending().bytes() >= tables.options.max_pending_bytes) {
+    parts_->write_pending();
+  }
+  for (const uint64_t token : marks) parts_->marks.add(token, tables.store, tables.now);
+}
+
+Outcome Machine::commit() {
+  parts_->write_pending();
+  Outcome outcome = parts_->executor.take_outcome();
+  outcome.next_timeout = next_timeout(parts_->tables);
+  outcome.merging = parts_->tables.merges.spans_needing_steps();
+  outcome.counts = counts_of(parts_->tables);
+  return outcome;
+}
+
+std::vector<wire::Credentials> Machine::open_sessions() const {
+  std::vector<wire::Credentials> all;
+  for (const Session* session : parts_->tables.sessions.live()) {
+    all.push_back({session->id, session->identity.secret});
+  }
+  return all;
+}
+
+std::vector<SessionInfo> Machine::sessions() const {
+  const Tables& tables = parts_->tables;
+  std::vector<SessionInfo> all;
+  for (const Session* session : tables.sessions.live()) {
+    all.push_back({.id = session->id,
+                   .owner = session->identity.owner,
+                   .age = tables.now - session->identity.opened,
+                   .lease_left = session->progress.deadline - tables.now,
+                   .ending = session->progress.phase == Phase::ending,
+                   .locks = tables.locks.index().holds_of(session->id).size()});
+  }
+  return all;
+}
+
+std::vector<LockInfo> Machine::locks(const Key& root) const {
+  const Tables& tables = parts_->tables;
+  std::vector<LockInfo> all;
+  const auto add = [&](const std::string& name, LockMode mode, uint32_t count, SessionId id,
+                       ClusterTime since) {
+    all.push_back({Key{name}, mode, count, id, tables.sessions.at(id).identity.owner, tables.now - since});
+  };
+  for (const LockMode mode : kLockModes) {
+    any_overlapping(tables.locks.index().holders()[mode], root.bytes,
+                    [&](const auto& name, const auto& holders) {
+                      for (const auto& [session, hold] : holders)
+                        add(name, mode, hold->count, session, hold->since);
+                      return false;
+                    });
+    any_overlapping(tables.locks.index().queues()[mode], root.bytes,
+                    [&](const auto& name, const auto& queue) {
+                      for (const auto& [ticket, wait] : queue) add(name, mode, 0, wait->session, wait->since);
+                      return false;
+                    });
+  }
+  // By name; then holders before waiters, and the oldest first.
+  std::stable_sort(all.begin(), all.end(), [](const LockInfo& left, const LockInfo& right) {
+    if (left.name != right.name) return left.name < right.name;
+    return std::pair(left.count > 0, left.age) > std::pair(right.count > 0, right.age);
+  });
+  return all;
+}
+
+std::function<std::string()> Machine::take_digest_job(uint64_t token) {
+  return parts_->marks.take_digest_job(token);
+}
+
+void Machine::check_invariants() const {
+  const Tables& tables = parts_->tables;
+  tables.sessions.check_invariants();
+  tables.locks.check_invariants();
+  tables.merges.check_invariants();
+  const LockIndex& locks = tables.locks.index();
+  size_t holds = 0;
+  size_t waits = 0;
+  for (const Session* session : tables.sessions.live()) {
+    LARCH_CHECK(session->progress.deadline > tables.now);
+    LARCH_CHECK(session->progress.waiting.has_value() == (locks.find_wait(session->id) != nullptr));
+    holds += locks.holds_of(session->id).size();
+    if (session->progress.waiting) ++waits;
+  }
+  // So no ended session has any.
+  LARCH_CHECK(holds == locks.hold_count() && waits == locks.waits().size());
+}
+
+Result Machine::read(SessionId session, const Read& read) const {
+  try {
+    check(read);
+    if (const auto* page = std::get_if<Page>(&read); page != nullptr && page->view) {
+      const std::shared_ptr<Reader> view = parts_->tables.views.find(session, page->view);
+      if (!view)
+        return Result::failure(Status::view_lost, "the view was closed, too old, or lost in a restart");
+      return evaluate(*view, read);
+    }
+    Result result;
+    parts_->live.read([&](Reader& tree) { result = evaluate(tree, read); });
+    return result;
+  } catch (const Error& error) {
+    return Result::failure(error.status(), error.what());
+  }
+}
+
+void Machine::read_tree(const std::function<void(Reader&)>& scan) const { parts_->live.read(scan); }
+
+void Machine::prefetch(const Entry& entry) const {
+  for (const Input& input : entry.inputs) {
+    if (const auto* request = std::get_if<wire::Request>(&input.what)) {
+      state::prefetch(parts_->tables.store, request->command, parts_->tables.options);
+    }
+  }
+}
+
+}  // namespace larch::state

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <chrono>
+#include <cstddef>
+#include <cstdint>
+
+#include "base/time.h"
+
+namespace larch::state {
+
+// The sum of every Entry::elapsed so far.
+using ClusterTime = std::chrono::microseconds;
+
+// An amount of work that is used up by whichever runs out first.
+struct Budget {
+  size_t nodes = 0;
+  size_t bytes = 0;
+};
+
+// Tests shrink these to reach rare paths. They decide answers, so every replica must have the same ones.
+struct Options {
+  size_t max_sessions = 250'000;
+  size_t max_ended_sessions = 250'000;  // Of expired ones, and as many again of closed ones.
+  ClusterTime keep_expired = 1h;
+  ClusterTime keep_closed = 1min;
+
+  size_t max_locks = 2'000'000;  // Names held or waited for, by all sessions together.
+  size_t max_session_locks = 20'000;
+  uint32_t max_lock_count = 65'535;
+  size_t max_abandoned_locks = 100'000;
+
+  size_t max_views = 1024;
+  size_t max_session_views = 32;
+  ClusterTime max_view_age = 1h;
+
+  Budget small_merge{1024, 1 << 20};
+  Budget merge_step{512, 512 << 10};
+  size_t max_large_merges = 8;
+
+  // The rest decide only when the store is written.
+  size_t max_pending_bytes = 8 << 20;
+  size_t fold_after_bytes = 32 << 20;
+  size_t fold_after_records = 16'384;
+  size_t fold_step_rows = 32;
+};
+
+}  // namespace larch::state

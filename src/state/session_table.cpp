@@ -1,0 +1,206 @@
+#include "state/session_table.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "base/planted.h"
+
+namespace larch::state {
+namespace {
+
+struct ReplyKey {
+  SessionId session;
+  RequestNumber number;
+  LARCH_FIELDS(session, number)
+};
+
+ClusterTime lease_length() {
+  return std::chrono::ceil<ClusterTime>(planted(Bug::expire_early) ? kSessionLease / 4 : kSessionLease);
+}
+
+bool by_id(const Session* left, const Session* right) { return left->id < right->id; }
+bool by_deadline(const Session* left, const Session* right) {
+  return left->progress.deadline < right->progress.deadline;
+}
+
+}  // namespace
+
+SessionTable::SessionTable(const Options& options, Ledger& ledger, const Rows& rows)
+    : options_(options), ledger_(ledger), counters_(rows.only<Counters>(Table::session_counters)) {
+  rows.for_each<SessionId, Session::Identity>(
+      Table::identities, [this](SessionId id, Session::Identity identity) { add(id, std::move(identity)); });
+  rows.for_each<SessionId, Session::Progress>(Table::progress,
+                                              [this](SessionId id, Session::Progress progress) {
+                                                Session& session = sessions_.at(id);
+                                                session.progress = progress;
+                                                if (session.ended()) {
+                                                  queue_of(progress.phase).emplace(progress.deadline, id);
+                                                } else {
+                                                  session.lease = leases_.insert(leases_.end(), &session);
+                                                }
+                                              });
+  leases_.sort(by_deadline);
+  rows.for_each<ReplyKey, Result>(Table::replies, [this](ReplyKey key, Result result) {
+    sessions_.at(key.session).replies.emplace(key.number, std::move(result));
+  });
+}
+
+Session* SessionTable::find(SessionId id) {
+  const auto found = sessions_.find(id);
+  return found == sessions_.end() ? nullptr : &found->second;
+}
+
+Session* SessionTable::find(const wire::Credentials& credentials) {
+  Session* session = find(credentials.id);
+  return session != nullptr && session->identity.secret == credentials.secret ? session : nullptr;
+}
+
+Session* SessionTable::find(const wire::Open& open) {
+  const auto found = by_nonce_and_secret_.find({open.nonce, open.secret});
+  return found == by_nonce_and_secret_.end() ? nullptr : found->second;
+}
+
+std::vector<const Session*> SessionTable::live() const {
+  std::vector<const Session*> sessions(leases_.begin(), leases_.end());
+  std::sort(sessions.begin(), sessions.end(), by_id);
+  return sessions;
+}
+
+Session& SessionTable::open(const wire::Open& open, ClusterTime now) {
+  Session& session = add(++counters_.last_id, {open.secret, open.nonce, now, open.owner});
+  session.progress.deadline = now + lease_length();
+  session.lease = leases_.insert(leases_.end(), &session);
+  ledger_.put(Table::session_counters, OnlyRow{}, counters_);
+  ledger_.insert(Table::identities, session.id, session.identity);
+  ledger_.insert(Table::progress, session.id, session.progress);
+  return session;
+}
+
+void SessionTable::renew(Session& session, ClusterTime now) {
+  LARCH_CHECK(session.progress.phase == Phase::open);
+  change(session).deadline = now + lease_length();
+  leases_.splice(leases_.end(), leases_, session.lease);
+}
+
+void SessionTable::refuse_renewals(Session& session) {
+  if (!session.ended()) change(session).phase = Phase::ending;
+}
+
+void SessionTable::end(Session& session, Phase how, ClusterTime now) {
+  LARCH_CHECK(!session.ended());
+  leases_.erase(session.lease);
+  Session::Progress& progress = change(session);
+  progress.phase = how;
+  progress.deadline = now + (how == Phase::expired ? options_.keep_expired : options_.keep_closed);
+  progress.waiting.reset();
+  queue_of(how).emplace(progress.deadline, session.id);
+  if (how == Phase::expired) {
+    ++counters_.expiries;
+    ledger_.put(Table::session_counters, OnlyRow{}, counters_);
+  }
+}
+
+std::vector<Session*> SessionTable::lapsed(ClusterTime now) const {
+  std::vector<Session*> sessions;
+  for (Session* session : leases_) {
+    if (session->progress.deadline > now) break;
+    sessions.push_back(session);
+  }
+  // The list's order among equal deadlines is not stored, so it must decide nothing.
+  std::sort(sessions.begin(), sessions.end(), by_id);
+  return sessions;
+}
+
+std::optional<ClusterTime> SessionTable::next_lapse() const {
+  if (leases_.empty()) return std::nullopt;
+  return leases_.front()->progress.deadline;
+}
+
+void SessionTable::forget_ended(ClusterTime now) {
+  for (EndedQueue* queue : {&expired_, &closed_}) {
+    while (!queue->empty() && (queue->begin()->first <= now || queue->size() > options_.max_ended_sessions)) {
+      forget(sessions_.at(queue->begin()->second));
+      queue->erase(queue->begin());
+    }
+  }
+}
+
+void SessionTable::store_reply(Session& session, const Result& result) {
+  Session::Progress& progress = change(session);
+  ++progress.used;
+  progress.waiting.reset();
+  // A client that sends this number has the replies from before its window, whatever it has confirmed.
+  if (progress.used - progress.confirmed > wire::kRequestWindow) {
+    confirm(session, progress.used - wire::kRequestWindow);
+  }
+  if (result == Result{}) return;
+  session.replies.emplace_hint(session.replies.end(), progress.used, result);
+  ledger_.insert(Table::replies, ReplyKey{session.id, progress.used}, result);
+}
+
+Result SessionTable::stored_reply(const Session& session, RequestNumber number) {
+  const auto found = session.replies.find(number);
+  return found == session.replies.end() ? Result{} : found->second;
+}
+
+void SessionTable::confirm(Session& session, RequestNumber number) {
+  number = std::min(number, session.progress.used);
+  if (number <= session.progress.confirmed) return;
+  change(session).confirmed = number;
+  while (!session.replies.empty() && session.replies.begin()->first <= number) {
+    ledger_.erase(Table::replies, ReplyKey{session.id, session.replies.begin()->first});
+    session.replies.erase(session.replies.begin());
+  }
+}
+
+void SessionTable::set_waiting(Session& session, const Caller& caller) { change(session).waiting = caller; }
+
+void SessionTable::save() {
+  for (const SessionId id : changed_) {
+    Session* session = find(id);
+    if (session == nullptr) continue;
+    session->progress_changed = false;
+    ledger_.put(Table::progress, id, session->progress);
+  }
+  changed_.clear();
+}
+
+void SessionTable::check_invariants() const {
+  LARCH_CHECK(sessions_.size() == leases_.size() + expired_.size() + closed_.size());
+  LARCH_CHECK(sessions_.size() == by_nonce_and_secret_.size());
+  LARCH_CHECK(std::is_sorted(leases_.begin(), leases_.end(), by_deadline));
+  for (const auto& [id, session] : sessions_) {
+    const Session::Progress& progress = session.progress;
+    LARCH_CHECK(id == session.id && id <= counters_.last_id);
+    LARCH_CHECK(progress.confirmed <= progress.used);
+    LARCH_CHECK(progress.used - progress.confirmed <= wire::kRequestWindow);
+    LARCH_CHECK(session.ended() ? !progress.waiting : *session.lease == &session);
+    for (const auto& reply : session.replies) {
+      LARCH_CHECK(progress.confirmed < reply.first && reply.first <= progress.used);
+    }
+  }
+}
+
+Session& SessionTable::add(SessionId id, Session::Identity identity) {
+  Session& session = sessions_[id];
+  session.id = id;
+  session.identity = std::move(identity);
+  by_nonce_and_secret_[{session.identity.nonce, session.identity.secret}] = &session;
+  return session;
+}
+
+Session::Progress& SessionTable::change(Session& session) {
+  if (!std::exchange(session.progress_changed, true)) changed_.push_back(session.id);
+  return session.progress;
+}
+
+void SessionTable::forget(Session& session) {
+  const SessionId id = session.id;
+  confirm(session, session.progress.used);
+  ledger_.erase(Table::identities, id);
+  ledger_.erase(Table::progress, id);
+  by_nonce_and_secret_.erase({session.identity.nonce, session.identity.secret});
+  sessions_.erase(id);
+}
+
+}  // namespace larch::state

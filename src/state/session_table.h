@@ -1,0 +1,112 @@
+#pragma once
+
+#include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/node_hash_map.h>
+
+#include <list>
+#include <map>
+#include <optional>
+#include <utility>
+#include <vector>
+
+#include "state/entry.h"
+#include "state/ledger.h"
+
+namespace larch::state {
+
+// Where a Reply goes.
+struct Caller {
+  LinkId link;
+  wire::Route route;
+  LARCH_FIELDS(link, route)
+};
+
+enum class Phase : uint8_t { open, ending, expired, closed };
+constexpr Phase last_value(Phase /*any*/) { return Phase::closed; }
+
+// Only SessionTable changes one.
+struct Session {
+  struct Progress {
+    Phase phase = Phase::open;
+    ClusterTime deadline{};  // The end of the lease or, once it has ended, of the memory of it.
+    RequestNumber used;
+    RequestNumber confirmed;
+    std::optional<Caller> waiting;  // Of the Lock that has the next number.
+    LARCH_FIELDS(phase, deadline, used, confirmed, waiting)
+  };
+  struct Identity {
+    uint64_t secret = 0;
+    uint64_t nonce = 0;
+    ClusterTime opened{};
+    wire::Owner owner;
+    LARCH_FIELDS(secret, nonce, opened, owner)
+  };
+
+  bool ended() const { return progress.phase == Phase::expired || progress.phase == Phase::closed; }
+
+  SessionId id;
+  Progress progress;
+  bool progress_changed = false;
+  std::list<Session*>::iterator lease;
+  std::map<RequestNumber, Result> replies;  // The unconfirmed ones, but for plain successes.
+  Identity identity;
+};
+
+// Sessions, their leases and their stored replies.
+class SessionTable {
+ public:
+  SessionTable(const Options& options, Ledger& ledger, const Rows& rows);
+
+  Session* find(SessionId id);
+  Session* find(const wire::Credentials& credentials);
+  Session* find(const wire::Open& open);
+  const Session& at(SessionId id) const { return sessions_.at(id); }
+  std::vector<const Session*> live() const;  // By id.
+  size_t live_count() const { return leases_.size(); }
+  uint64_t expiries() const { return counters_.expiries; }
+
+  Session& open(const wire::Open& open, ClusterTime now);
+  void renew(Session& session, ClusterTime now);
+  void refuse_renewals(Session& session);
+  void end(Session& session, Phase how, ClusterTime now);
+  std::vector<Session*> lapsed(ClusterTime now) const;  // By id.
+  std::optional<ClusterTime> next_lapse() const;
+  void forget_ended(ClusterTime now);
+
+  // Uses the next number.
+  void store_reply(Session& session, const Result& result);
+  // For a number that is used and not confirmed.
+  static Result stored_reply(const Session& session, RequestNumber number);
+  void confirm(Session& session, RequestNumber number);
+  void set_waiting(Session& session, const Caller& caller);
+
+  // Hands the ledger the progress of each session, once however often it changed.
+  void save();
+  void check_invariants() const;
+
+ private:
+  struct Counters {
+    SessionId last_id;
+    uint64_t expiries = 0;
+    LARCH_FIELDS(last_id, expiries)
+  };
+  using EndedQueue = absl::btree_set<std::pair<ClusterTime, SessionId>>;
+
+  Session& add(SessionId id, Session::Identity identity);
+  Session::Progress& change(Session& session);
+  EndedQueue& queue_of(Phase phase) { return phase == Phase::expired ? expired_ : closed_; }
+  void forget(Session& session);
+
+  const Options& options_;
+  Ledger& ledger_;
+  Counters counters_;
+  absl::node_hash_map<SessionId, Session> sessions_;
+  absl::flat_hash_map<std::pair<uint64_t, uint64_t>, Session*> by_nonce_and_secret_;
+  std::list<Session*> leases_;  // By deadline: all leases are equally long, so a renewal goes to the back.
+  EndedQueue expired_;
+  EndedQueue closed_;
+  std::vector<SessionId> changed_;
+};
+
+}  // namespace larch::state

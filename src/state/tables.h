@@ -1,0 +1,36 @@
+#pragma once
+
+#include "state/ledger.h"
+#include "state/lock_table.h"
+#include "state/merges.h"
+#include "state/session_table.h"
+#include "state/tree_writer.h"
+#include "state/views.h"
+
+namespace larch::state {
+
+// Everything that is replicated, as the applying thread has it.
+struct Tables {
+  Tables(Store& backing, const Options& chosen, const Rows& rows)
+      : store(backing),
+        options(chosen),
+        ledger(options, rows),
+        now(rows.only<ClusterTime>(Table::clock)),
+        sessions(options, ledger, rows),
+        locks(options, ledger, rows),
+        tree(store, ledger, rows),
+        merges(options, ledger, rows, tree),
+        views(options, ledger, rows) {}
+
+  Store& store;
+  const Options options;
+  Ledger ledger;
+  ClusterTime now;
+  SessionTable sessions;
+  LockTable locks;
+  TreeWriter tree;
+  Merges merges;
+  Views views;
+};
+
+}  // namespace larch::state

@@ -1,0 +1,74 @@
+#include "state/tree_writer.h"
+
+#include <fmt/core.h>
+
+#include <utility>
+
+namespace larch::state {
+namespace {
+
+bool holds(const Condition& condition, Reader& tree) {
+  const std::string& key = condition.key.bytes;
+  switch (condition.test) {
+    case Test::equals:
+      return tree.get(key) == condition.value;
+    case Test::has_value:
+      return tree.get(key).has_value();
+    case Test::no_value:
+      return !tree.get(key).has_value();
+    case Test::exists:
+      return tree.cursor(Span::subtree(condition.key))->seek(key);
+    case Test::absent:
+      return !tree.cursor(Span::subtree(condition.key))->seek(key);
+  }
+  return false;
+}
+
+// Returns the sum, if it is an Increment.
+std::optional<std::string> apply_to(Overlay& overlay, Update&& update) {
+  if (auto* set = std::get_if<Set>(&update)) {
+    overlay.put(std::move(set->key.bytes), std::move(set->value));
+    return std::nullopt;
+  }
+  if (std::holds_alternative<Kill>(update)) {
+    overlay.clear(span_of(update));
+    return std::nullopt;
+  }
+  const std::string& key = key_of(update).bytes;
+  auto value = updated_value(update, needs_old_value(update) ? overlay.get(key) : std::nullopt);
+  auto sum = std::holds_alternative<Increment>(update) ? value : std::nullopt;
+  overlay.put(key, std::move(value));
+  return sum;
+}
+
+}  // namespace
+
+Result TreeWriter::apply(Update&& update) {
+  extents_.note(key_of(update).bytes);
+  return {Status::ok, apply_to(pending_, std::move(update))};
+}
+
+Result TreeWriter::apply(Atomic&& atomic, Reader& tree) {
+  for (size_t position = 0; position < atomic.conditions.size(); ++position) {
+    if (holds(atomic.conditions[position], tree)) continue;
+    return {Status::condition_failed, fmt::format("condition {} does not hold", position), position};
+  }
+  // Apart at first, since a later update may yet pass a limit.
+  Overlay staged(pending_);
+  Result result;
+  for (Update& update : atomic.updates) {
+    const std::string counter = std::holds_alternative<Increment>(update) ? key_of(update).bytes : "";
+    if (const auto sum = apply_to(staged, std::move(update))) result.nodes.add({counter, true, *sum});
+  }
+  Changes changes = staged.take();
+  for (Span& span : changes.cleared) pending_.clear(std::move(span));
+  for (auto& [key, value] : changes.nodes) put(key, std::move(value));
+  return result;
+}
+
+void TreeWriter::put(std::string key, std::optional<std::string> value) {
+  extents_.note(key);
+  pending_.put(std::move(key), std::move(value));
+}
+
+}  // namespace larch::state

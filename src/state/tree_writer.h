@@ -1,0 +1,29 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "state/key_extents.h"
+#include "state/overlay.h"
+
+namespace larch::state {
+
+// Turns checked updates into pending changes. One that throws Error has changed nothing.
+class TreeWriter {
+ public:
+  TreeWriter(Reader& store, Ledger& ledger, const Rows& rows) : pending_(store), extents_(ledger, rows) {}
+
+  Result apply(Update&& update);
+  // The conditions are tested on `tree`.
+  Result apply(Atomic&& atomic, Reader& tree);
+  void put(std::string key, std::optional<std::string> value);
+
+  Overlay& pending() { return pending_; }
+  const KeyExtents& extents() const { return extents_; }
+
+ private:
+  Overlay pending_;
+  KeyExtents extents_;
+};
+
+}  // namespace larch::state

@@ -1,0 +1,82 @@
+#include "state/views.h"
+
+#include <fmt/core.h>
+
+#include <iterator>
+
+#include "state/merged_reader.h"
+
+namespace larch::state {
+namespace {
+
+struct Layers {
+  Layers(Store& store, const Overlay& pending, std::vector<Merge> in_effect)
+      : pinned(store.pin()),
+        changed(pending, *pinned),
+        merges(std::move(in_effect)),
+        merged(changed, merges) {}
+
+  std::shared_ptr<Reader> pinned;
+  Overlay changed;
+  std::vector<Merge> merges;
+  MergedReader merged;
+};
+
+}  // namespace
+
+Views::Views(const Options& options, Ledger& ledger, const Rows& rows)
+    : options_(options), ledger_(ledger), last_id_(rows.only<ViewId>(Table::view_counter)) {
+  rows.for_each<ViewId, View>(Table::views, [this](ViewId id, View view) {
+    views_[id] = view;
+    by_session_.emplace(view.session, id);
+  });
+}
+
+Result Views::open(SessionId session, ClusterTime now, Store& store, const Overlay& pending,
+                   const std::vector<Merge>& merges) {
+  const auto own =
+      std::distance(by_session_.lower_bound({session, {}}), by_session_.lower_bound({session + 1, {}}));
+  if (static_cast<size_t>(own) >= options_.max_session_views || views_.size() >= options_.max_views) {
+    return Result::failure(Status::limit, fmt::format("at most {} views may be open, and {} in one session",
+                                                      options_.max_views, options_.max_session_views));
+  }
+  const ViewId id = ++last_id_;
+  views_[id] = {session, now};
+  by_session_.emplace(session, id);
+  ledger_.put(Table::view_counter, OnlyRow{}, id);
+  ledger_.insert(Table::views, id, views_[id]);
+
+  const auto layers = std::make_shared<Layers>(store, pending, merges);
+  const std::lock_guard lock(mutex_);
+  readers_[{session, id}] = std::shared_ptr<Reader>(layers, &layers->merged);
+  return {.number = id.value};
+}
+
+void Views::close(SessionId session, ViewId view) {
+  if (by_session_.erase({session, view}) == 0) return;
+  views_.erase(view);
+  ledger_.erase(Table::views, view);
+  decltype(readers_)::node_type reader;  // Outlives the lock, since letting go of a pin can be slow.
+  const std::lock_guard lock(mutex_);
+  reader = readers_.extract({session, view});
+}
+
+void Views::close_all(SessionId session) {
+  for (auto at = by_session_.lower_bound({session, {}}); at != by_session_.end() && at->first == session;) {
+    close(session, (at++)->second);
+  }
+}
+
+void Views::close_old(ClusterTime now) {
+  while (!views_.empty() && now - views_.begin()->second.opened >= options_.max_view_age) {
+    close(views_.begin()->second.session, views_.begin()->first);
+  }
+}
+
+std::shared_ptr<Reader> Views::find(SessionId session, ViewId view) const {
+  const std::lock_guard lock(mutex_);
+  const auto found = readers_.find({session, view});
+  return found == readers_.end() ? nullptr : found->second;
+}
+
+}  // namespace larch::state

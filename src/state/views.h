@@ -1,0 +1,49 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <mutex>
+#include <set>
+#include <utility>
+#include <vector>
+
+#include "state/ledger.h"
+#include "state/overlay.h"
+
+namespace larch::state {
+
+// The views that sessions have open. Which ones exist is replicated. What they show is held only in memory,
+// so a replica that restarts loses it.
+class Views {
+ public:
+  Views(const Options& options, Ledger& ledger, const Rows& rows);
+
+  // The view shows the store with `pending` and then `merges` laid over it.
+  Result open(SessionId session, ClusterTime now, Store& store, const Overlay& pending,
+              const std::vector<Merge>& merges);
+  void close(SessionId session, ViewId view);
+  void close_all(SessionId session);
+  void close_old(ClusterTime now);
+  size_t size() const { return views_.size(); }
+
+  // For any thread. Null if this replica has no such view of that session.
+  std::shared_ptr<Reader> find(SessionId session, ViewId view) const;
+
+ private:
+  struct View {
+    SessionId session;
+    ClusterTime opened{};
+    LARCH_FIELDS(session, opened)
+  };
+  using Name = std::pair<SessionId, ViewId>;
+
+  const Options& options_;
+  Ledger& ledger_;
+  ViewId last_id_;
+  std::map<ViewId, View> views_;  // So also by age.
+  std::set<Name> by_session_;
+  mutable std::mutex mutex_;
+  std::map<Name, std::shared_ptr<Reader>> readers_;  // Guarded by mutex_.
+};
+
+}  // namespace larch::state
