@@ -1,4 +1,6 @@
 // The typed calls of the blocking client, each in terms of read() or execute().
+#include <utility>
+
 #include "client/client.h"
 
 namespace larch {

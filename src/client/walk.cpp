@@ -1,6 +1,7 @@
 #include "client/walk.h"
 
 #include <deque>
+#include <utility>
 
 namespace larch {
 
