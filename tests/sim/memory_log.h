@@ -1,0 +1,56 @@
+#pragma once
+
+#include <deque>
+#include <limits>
+
+#include "base/check.h"
+#include "consensus/disk.h"
+
+namespace larch::sim {
+
+// What the log's files hold. A copy of it is an old disk.
+struct MemoryLog {
+  consensus::HardState hard_state;
+  consensus::EntryId start;
+  std::deque<consensus::Entry> entries;
+
+  static size_t steps_in(const consensus::WriteBatch& batch) { return batch.entries.size() + 4; }
+
+  Index last() const { return start.index + entries.size(); }
+
+  // Fewer `steps` than the batch has leave what a crash would.
+  void write(const consensus::WriteBatch& batch, size_t steps = std::numeric_limits<size_t>::max()) {
+    const auto step = [&] { return steps > 0 && steps-- > 0; };
+    if (step() && batch.hard_state) hard_state = *batch.hard_state;
+    if (step() && batch.restart_after) {
+      start = *batch.restart_after;
+      entries.clear();
+    }
+    if (step() && !batch.entries.empty()) {
+      const Index first = batch.entries.front().index;
+      LARCH_CHECK(first > start.index && first <= last() + 1);
+      entries.resize(first - start.index - 1);
+    }
+    for (const consensus::Entry& entry : batch.entries) {
+      if (step()) entries.push_back(entry);
+    }
+    if (!step() || !batch.discard_through) return;
+    for (; start.index < batch.discard_through->index; entries.pop_front()) start = entries.at(0).id();
+  }
+
+  std::vector<consensus::Entry> read(const consensus::Load& load) const {
+    std::vector<consensus::Entry> found;
+    for (Index index = load.first; index > start.index && index <= std::min(load.last, last()); ++index) {
+      found.push_back(entries[index - start.index - 1]);
+    }
+    return found;
+  }
+
+  consensus::Recovered recover() const {
+    consensus::Recovered recovered{.hard_state = hard_state, .start = start, .known_bad = !hard_state.term};
+    for (const consensus::Entry& entry : entries) recovered.add(entry);
+    return recovered;
+  }
+};
+
+}  // namespace larch::sim

@@ -1,0 +1,1 @@
+larch_test(consensus larch_consensus)

@@ -1,0 +1,128 @@
+#include <gtest/gtest.h>
+
+#include "unit/consensus/story.h"
+
+namespace larch::consensus {
+namespace {
+
+Options small_log() {
+  return {.append_bytes = 300,
+          .in_flight_bytes = 1000,
+          .memory_bytes = 500,
+          .retained_bytes = 5000,
+          .held_bytes = 50'000};
+}
+
+void write_many(Story& story, int count, const std::string& prefix) {
+  for (int i = 0; i < count; ++i) ASSERT_TRUE(story.write(1, prefix + std::to_string(i)));
+}
+
+TEST(Replication, ALoneProposalTakesOneRoundTripAndOneSync) {
+  Story story(3);
+  story.run(10ms);
+  int messages = 0;
+  story.drop = [&](const Message& /*message*/) { return ++messages == 0; };
+  const Instant began = story.now();
+  ASSERT_TRUE(story.write(1, "a"));
+  EXPECT_EQ(story.now() - began, 4ms);  // The poll, the way out, the sync, the way back.
+  story.run(20ms);
+  EXPECT_EQ(messages, 4);
+}
+
+TEST(Replication, NothingCommitsUntilTwoDisksHaveSynced) {
+  Story story(3);
+  story.server(2).disk_stalled = story.server(3).disk_stalled = true;
+  EXPECT_FALSE(story.write(1, "a"));
+  story.server(3).disk_stalled = false;
+  EXPECT_TRUE(story.run_until([&] { return story.has(1, "a"); }, 5ms));
+}
+
+TEST(Replication, TwoFollowersCommitWithoutTheLeadersDiskAndThenItStepsDown) {
+  Story story(3);
+  story.server(1).disk_stalled = true;
+  EXPECT_TRUE(story.write(1, "a"));
+  ASSERT_TRUE(story.run_until([&] { return story.leader() > 1; }, 1600ms));
+  EXPECT_TRUE(story.write(story.leader(), "b"));
+}
+
+TEST(Replication, AStalledFollowerHarmsNobodyAndIsSentBoundedBytes) {
+  Story story(3, small_log());
+  const Term term = story.raft(1).term();
+  story.server(3).disk_stalled = true;
+  write_many(story, 300, "a");
+  EXPECT_LT(story.raft(3).backlog_bytes(), 1000 + 300);
+  story.server(3).disk_stalled = false;
+  EXPECT_TRUE(story.run_until([&] { return story.has(3, "a299"); }));
+  EXPECT_EQ(story.raft(1).term(), term);
+  EXPECT_EQ(story.server(3).snapshots, 0);
+}
+
+TEST(Replication, ALaggingFollowerIsServedFromTheDisk) {
+  Story story(3, small_log());
+  story.kill(3);
+  write_many(story, 40, "a");
+  story.start(3);
+  ASSERT_TRUE(story.run_until([&] { return story.has(3, "a39"); }));
+  EXPECT_GT(story.server(1).loads, 0);
+  EXPECT_EQ(story.server(3).folder.applied, story.server(1).folder.applied);
+}
+
+TEST(Replication, AStoreThatWentBackIsReplayedFromTheLog) {
+  Story story(3);
+  const Story::Folder earlier = story.server(2).folder;
+  write_many(story, 10, "a");
+  story.kill(2);
+  story.server(2).folder.position = earlier.position;
+  story.server(2).folder.applied = earlier.applied;
+  story.start(2);
+  ASSERT_TRUE(story.run_until([&] { return story.has(2, "a9"); }));
+  EXPECT_EQ(story.server(2).folder.applied, story.server(1).folder.applied);
+}
+
+TEST(Replication, AStoreAheadOfTheLogIsKept) {
+  Story story(3);
+  story.server(1).disk_stalled = true;
+  write_many(story, 5, "a");
+  story.server(1).disk_stalled = false;
+  story.restart(1);
+  EXPECT_TRUE(story.raft(1).verified());
+  ASSERT_TRUE(story.run_until([&] { return story.leader() != 0; }));
+  ASSERT_TRUE(story.write(story.leader(), "b"));
+  story.run(100ms);
+  EXPECT_EQ(story.server(1).folder.applied, story.server(2).folder.applied);
+}
+
+TEST(Replication, ADeposedLeadersEntriesAreReplaced) {
+  Story story(3);
+  story.isolate({1});
+  EXPECT_FALSE(story.write(1, "lost"));
+  ASSERT_TRUE(story.write(story.leader(), "kept"));
+  story.heal();
+  ASSERT_TRUE(story.run_until([&] { return story.has(1, "kept"); }));
+  EXPECT_FALSE(story.has(1, "lost"));
+}
+
+TEST(Snapshots, OneSlowCopyIsEnoughBecauseTheLogIsHeld) {
+  Story story(3, small_log());
+  write_many(story, 200, "a");
+  story.server(3).copying_stalled = true;
+  story.reboot(3, Story::Folder{});
+  ASSERT_TRUE(story.run_until([&] { return story.server(3).fetch.has_value(); }));
+  write_many(story, 400, "b");
+  story.server(3).copying_stalled = false;
+  ASSERT_TRUE(story.run_until([&] { return story.has(3, "b399") && story.raft(3).verified(); }));
+  EXPECT_EQ(story.server(3).snapshots, 1);
+  EXPECT_LT(story.server(1).folder.log.entries.size(), 100);
+}
+
+TEST(Snapshots, TheHeldLogIsBounded) {
+  Story story(3, small_log());
+  story.server(3).disk_stalled = true;
+  write_many(story, 1500, "a");
+  EXPECT_LT(story.server(1).folder.log.entries.size(), 50'000 / 64);
+  story.server(3).disk_stalled = false;
+  EXPECT_TRUE(story.run_until([&] { return story.has(3, "a1499"); }));
+}
+
+}  // namespace
+}  // namespace larch::consensus
