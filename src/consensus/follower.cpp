@@ -82,8 +82,7 @@ void Node::answer_leader(Follower& follower) {
   send(follower.leader, AppendReply{.accepted = follower.accepted,
                                     .synced = on_disk,
                                     .sent = follower.latest_sent,
-                                    .mismatch = std::exchange(follower.mismatch, std::nullopt),
-                                    .wants_voucher = !verified() && now_ >= forgotten_votes_end_});
+                                    .mismatch = std::exchange(follower.mismatch, std::nullopt)});
   follower.reported_synced = on_disk;
   follower.reply_due = kNever;
 }

@@ -78,7 +78,7 @@ void Node::on(const Message& message, const AppendReply& reply) {
     progress.promised_from = std::max(progress.promised_from, Instant(reply.sent));
     advance_commit(*leader);
     extend_lease(*leader);
-  } else if (reply.wants_voucher && !progress.voucher_entry && !leader->transfer) {
+  } else if (!progress.voucher_entry && !leader->transfer) {
     progress.voucher_entry = append({});
   }
 }

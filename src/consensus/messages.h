@@ -61,8 +61,7 @@ struct AppendReply {
   Index synced;     // and is on disk up to here.
   Duration sent{};  // The latest Append::sent heard. The follower votes for nobody for a while after it.
   std::optional<Mismatch> mismatch;
-  bool wants_voucher = false;
-  LARCH_FIELDS(accepted, synced, sent, mismatch, wants_voucher)
+  LARCH_FIELDS(accepted, synced, sent, mismatch)
 };
 
 // The leader asks the receiver to take over.

@@ -37,7 +37,7 @@ struct Progress {
   bool verified = false;
   Index counted;                     // Like `synced`, but only from replies made while verified.
   Instant promised_from = kLongAgo;  // The latest Append::sent echoed while verified.
-  Index voucher_entry;               // Proposed after it asked for a voucher.
+  Index voucher_entry;               // Proposed after we heard that it is unverified.
   bool elected_us_unanimously = false;
 };
 

@@ -62,7 +62,7 @@ TEST(DoubtfulDisks, AnEmptyServerCatchesUpAndThenCounts) {
   Story story(3);
   ASSERT_TRUE(story.write(1, "a"));
   story.reboot(2, Story::Folder{});
-  ASSERT_TRUE(story.run_until([&] { return story.raft(2).verified(); }, 1200ms));
+  ASSERT_TRUE(story.run_until([&] { return story.raft(2).verified(); }, 200ms));
   story.kill(3);
   EXPECT_TRUE(story.write(1, "b"));
   EXPECT_TRUE(story.has(2, "a"));
@@ -110,39 +110,35 @@ TEST(DoubtfulDisks, ACrashWhileCuttingTheLogDoesNotCondemnTheDisk) {
   EXPECT_TRUE(story.raft(1).verified());
 }
 
-// Server 3 votes for server 2, forgets it, and is verified by the old leader. If that vote still counted,
-// server 2 would win with a second, late one, and two quorums would work at once.
-TEST(DoubtfulDisks, AForgottenVoteCannotElectAnybodyAfterVerification) {
-  Story story(5);
+// Server 2 votes for server 1, and then wins the next term with server 3's vote. Server 3 forgets that, and
+// gets server 1's request late. Its vote would make the older election unanimous, and verify both.
+TEST(DoubtfulDisks, AForgottenVoteCannotCompleteAnOlderElection) {
+  Story story(3);
   const Story::Folder old = story.server(3).folder;
-  std::optional<Message> late_request;
+  std::vector<Message> late;
+  story.reboot(1);
   story.drop = [&](const Message& message) {
     const auto* request = std::get_if<VoteRequest>(&message.body);
-    if (request == nullptr) return message.from.value == 1 && message.to.value < 5;
-    const bool real = request->ballot == Ballot::election;
-    if (real && message.to.value == 4) late_request = message;
-    return message.from.value != 2 || (real && message.to.value != 3) || (!real && late_request);
+    if (request == nullptr) return false;
+    if (request->ballot == Ballot::poll || message.to.value != 3) return message.from.value != 1;
+    late.push_back(message);
+    return true;
   };
-  // Server 4 is in on the poll and then hears the leader again, just before the leader would step down.
-  ASSERT_TRUE(story.run_until([&] { return late_request.has_value(); }, 440ms));
-  story.isolate({2, 3});
+  ASSERT_TRUE(story.run_until([&] { return !late.empty(); }));
   story.run(5ms);
-  story.reboot(3, old);
-  story.isolate({2});
-  ASSERT_TRUE(story.run_until([&] { return story.raft(3).verified(); }));
-  ASSERT_TRUE(story.raft(1).is_leader());
-
   story.drop = [](const Message& message) {
-    return (message.from.value == 2 || message.from.value == 4) !=
-               (message.to.value == 2 || message.to.value == 4) ||
-           std::holds_alternative<VoteRequest>(message.body);
+    const bool rival = message.from.value == 3 && std::holds_alternative<VoteRequest>(message.body);
+    return rival || message.from.value == 1 || message.to.value == 1;
   };
-  story.run(500ms);
-  story.in_flight.push_back(late_request.value_or(Message{}));
-  story.run(10ms);
-  ASSERT_EQ(story.server(4).folder.log.hard_state.vote, ServerId{2});
-  EXPECT_FALSE(story.raft(2).is_leader());
-  EXPECT_TRUE(story.write(1, "a"));
+  ASSERT_TRUE(story.run_until([&] { return story.leader() == 2; }));
+
+  story.isolate({2});
+  story.in_flight.clear();
+  story.reboot(3, old);
+  EXPECT_FALSE(story.run_until([&] {
+    story.in_flight.push_back(late.front());
+    return story.raft(1).is_leader();
+  }));
 }
 
 }  // namespace
