@@ -1,0 +1,1 @@
+larch_library(gateway larch_client larch_net larch_tree larch_base)

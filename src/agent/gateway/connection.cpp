@@ -1,0 +1,151 @@
+#include "agent/gateway/connection.h"
+
+#include <netinet/tcp.h>
+#include <sys/socket.h>
+
+#include <algorithm>
+
+#include "base/log.h"
+
+namespace larch::gateway {
+namespace {
+
+using asio::ip::tcp;
+
+void switch_on(tcp::socket& socket, int level, int option) {
+  const int on = 1;
+  ::setsockopt(socket.native_handle(), level, option, &on, sizeof on);
+}
+
+bool would_block(ssize_t outcome) { return outcome < 0 && (errno == EAGAIN || errno == EINTR); }
+
+}  // namespace
+
+void Connection::start(Host& host, tcp::socket socket, MakeTranslator make_translator) {
+  const auto connection = std::make_shared<Connection>(host, std::move(socket));
+  connection->translator_ = make_translator(*connection);
+  host.connections.insert(connection);
+  connection->await_input();
+}
+
+Connection::Connection(Host& host, tcp::socket socket)
+    : host_(host), socket_(std::move(socket)), timer_(host.loop.context()) {
+  switch_on(socket_, IPPROTO_TCP, TCP_NODELAY);
+  switch_on(socket_, SOL_SOCKET, SO_OOBINLINE);  // Or a read that passed an urgent byte would drop it.
+  std::error_code already_gone;                  // The first read finds that out too.
+  far_end_.port = socket_.remote_endpoint(already_gone).port();
+  far_end_.listener_port = socket_.local_endpoint(already_gone).port();
+}
+
+void Connection::finish() {
+  closing_ = true;
+  translator_.reset();
+  timer_.cancel();
+  std::error_code ignored;
+  socket_.close(ignored);
+  host_.connections.erase(shared_from_this());
+}
+
+void Connection::close() {
+  if (std::exchange(closing_, true)) return;
+  host_.loop.post([self = shared_from_this()] { self->finish(); });
+}
+
+void Connection::await_input() {
+  socket_.async_wait(tcp::socket::wait_read, [self = shared_from_this()](std::error_code error) {
+    if (self->closing_) return;
+    if (error) return self->close();
+    self->read_input();
+    if (!self->closing_) self->await_input();
+  });
+}
+
+// A read stops short of an urgent byte unless it starts at one. Asking where it starts proves nothing while
+// the socket is empty, since the byte could come between the question and the read; hence the peek.
+void Connection::read_input() {
+  const int socket = socket_.native_handle();
+  char* const buffer = host_.read_buffer.data();
+  const bool careful = translator_->expects_urgent();
+  ssize_t size = careful ? ::recv(socket, buffer, 1, MSG_DONTWAIT | MSG_PEEK) : 1;
+  const bool urgent = careful && size > 0 && ::sockatmark(socket) == 1;
+  if (size > 0) size = ::recv(socket, buffer, urgent ? 1 : host_.read_buffer.size(), MSG_DONTWAIT);
+  if (would_block(size)) return;
+  if (size <= 0) return close();
+
+  if (urgent) {
+    translator_->on_urgent(static_cast<uint8_t>(*buffer));
+  } else {
+    translator_->on_bytes({buffer, static_cast<size_t>(size)});
+  }
+  // A sender that left Nagle's algorithm on holds the rest back until this much is acknowledged.
+  if (translator_->mid_request()) switch_on(socket_, IPPROTO_TCP, TCP_QUICKACK);
+}
+
+void Connection::send(std::string_view bytes) {
+  if (closing_) return;
+  const bool idle = backlog_.empty();
+  if (backlog_.size() + bytes.size() > kMaxBufferedBytes) {
+    log::warning("closing a connection to port {}: the program reads no replies", far_end_.listener_port);
+    return close();
+  }
+  backlog_.append(bytes);
+  if (idle) write_backlog();
+  host_.loop.note_activity();
+}
+
+void Connection::write_backlog() {
+  const ssize_t sent =
+      ::send(socket_.native_handle(), backlog_.data(), backlog_.size(), MSG_DONTWAIT | MSG_NOSIGNAL);
+  if (sent < 0 && !would_block(sent)) return close();
+  backlog_.erase(0, static_cast<size_t>(std::max<ssize_t>(sent, 0)));
+  if (backlog_.empty()) return;
+  socket_.async_wait(tcp::socket::wait_write, [self = shared_from_this()](std::error_code /*seen by send*/) {
+    if (!self->closing_) self->write_backlog();
+  });
+}
+
+void Connection::at(Instant time, std::function<void()> task) {
+  timer_.expires_after(time - now());
+  // A wait that has already ended can't be cancelled, so a count tells whether it is still the latest.
+  timer_.async_wait([self = shared_from_this(), task = std::move(task), mine = ++timers_set_](auto /*why*/) {
+    if (!self->closing_ && mine == self->timers_set_) task();
+  });
+}
+
+std::unique_ptr<AsyncSession> Connection::open_session(wire::Owner owner) {
+  // GT.M cuts the machine's name to fit its field.
+  if (!owner.machine.empty() && host_.machine.starts_with(owner.machine)) {
+    far_end_.claimed_process = owner.process;
+    owner.machine = host_.machine;
+  }
+  if (owner.machine.empty()) owner.machine = host_.machine;
+  if (first_owner_.machine.empty()) {
+    first_owner_ = owner;
+    expired_ = std::any_of(host_.connections.begin(), host_.connections.end(),
+                           [this](const auto& other) { return other->expired_ && same_process(*other); });
+  }
+  SessionOptions options;
+  options.owner = std::move(owner);
+  options.is_alive = [&stopped = host_.stopped, end = far_end_] { return !stopped.include(end); };
+  options.on_state = [weak = weak_from_this()](SessionState state) {
+    const auto self = weak.lock();
+    if (self && !self->closing_ && state == SessionState::expired) self->expire_process();
+  };
+  return host_.client.open(std::move(options));
+}
+
+// A program that has lost the locks of one region must not go on writing through another.
+void Connection::expire_process() {
+  if (expired_) return;
+  log::warning("the session of process {} on port {} has expired, and its requests will fail from now on",
+               first_owner_.process, far_end_.listener_port);
+  expired_ = true;
+  for (const auto& other : host_.connections) other->expired_ |= same_process(*other);
+}
+
+bool Connection::same_process(const Connection& other) const {
+  return first_owner_.process != 0 && first_owner_.process == other.first_owner_.process &&
+         first_owner_.machine == other.first_owner_.machine;
+}
+
+}  // namespace larch::gateway

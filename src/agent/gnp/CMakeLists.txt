@@ -1,0 +1,1 @@
+larch_library(gnp larch_gateway)

@@ -1,0 +1,182 @@
+#include "agent/gnp/locks.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <utility>
+
+namespace larch::gnp {
+namespace {
+
+// GT.M hangs if the reply to a wait and the reply to its cancel reach it in one read.
+constexpr Duration kPauseAfterCrossing = 25ms;
+// GT.M raises BADSRVRNETMSG if a reply lands just as its timer fires. The timeout is never sent, but nearly
+// all are whole seconds, so no wait is answered this close to one.
+constexpr Duration kTimerMargin = 30ms;
+// In GT.M a cycle of timed LOCKs ends with a timeout, which programs expect, and not with an error, which
+// they don't. So a wait in a cycle is tried again, and fails only once it has outlasted the usual timeouts.
+constexpr Duration kDeadlockPatience = 10s;
+constexpr Duration kDeadlockRetry = 50ms;
+
+Instant clear_of_timer(Instant started, Instant now) {
+  const auto second = std::chrono::round<std::chrono::seconds>(now - started);
+  const bool near = second > 0s && std::chrono::abs(now - started - second) < kTimerMargin;
+  return near ? started + second + kTimerMargin : now;
+}
+
+}  // namespace
+
+Locks::Locks(gateway::Peer& peer, AsyncSession& session, Finish finish)
+    : peer_(peer), session_(session), finish_(std::move(finish)) {}
+
+void Locks::handle(LockRequest request) {
+  attempt_.reset();
+  // Only enough of an overlong list is kept to know that it must be refused.
+  if (earlier_parts_.size() <= kMaxLockNames) {
+    std::move(request.names.begin(), request.names.end(), std::back_inserter(earlier_parts_));
+  }
+  if (request.kind == LockRequest::Kind::more_follow) return finish_({});
+  request.names = std::exchange(earlier_parts_, {});
+  if (request.names.size() > kMaxLockNames) {
+    return finish_(error_reply(
+        Result::failure(Status::limit, fmt::format("one LOCK takes at most {} names", kMaxLockNames))));
+  }
+  attempt_ = Attempt{.request = std::move(request), .started = peer_.now()};
+  try_now();
+}
+
+void Locks::handle(ResumeLock /*request*/) {
+  if (!attempt_) return finish_(error_reply(Result::failure(Status::invalid, "there is no LOCK to resume")));
+  try_now();
+}
+
+// The first reply can't wait: the client's timer doesn't end it, and its locks in other regions stay held.
+void Locks::try_now() {
+  attempt_->wait_answered = false;
+  acquire(0ms, [this](const Result& result) {
+    if (result.ok()) return finish_(lock_reply(LockReply::granted));
+    if (result.status != Status::lock_timeout && result.status != Status::deadlock) {
+      return finish_(error_reply(result));
+    }
+    // After `refused`, an untimed LOCK would run on without the lock.
+    const bool immediate = attempt_->request.kind == LockRequest::Kind::immediate;
+    finish_(lock_reply(immediate ? LockReply::refused : LockReply::blocked));
+  });
+}
+
+void Locks::acquire(std::optional<std::chrono::milliseconds> timeout, Callback done) {
+  auto record = [this, done = std::move(done)](Result result) {
+    const LockRequest& request = attempt_->request;
+    if (result.ok() && !attempt_->grant) attempt_->grant = holds_.grant(request.claim, request.names);
+    done(std::move(result));
+  };
+  std::vector<Key> lacking = holds_.lacking(attempt_->request.names);
+  if (!lacking.empty()) {
+    session_.execute(Lock{.names = std::move(lacking), .timeout = timeout}, std::move(record));
+  } else if (session_.state() == SessionState::live) {
+    record({});
+  } else {
+    // The names are held only if the session still is, and any read finds that out.
+    session_.read(Get{Key::of("%")}, std::move(record));
+  }
+}
+
+void Locks::handle(AwaitLock /*request*/) {
+  if (!attempt_) return finish_({});  // Its cancel overtook it.
+  wait();
+}
+
+void Locks::wait() {
+  wait_ = Wait::in_cluster;
+  acquire(std::nullopt, [this](const Result& result) { on_wait_ended(result); });
+}
+
+void Locks::on_wait_ended(const Result& result) {
+  if (wait_ == Wait::interrupted) {
+    wait_ = Wait::none;
+    return finish_({});
+  }
+  const Instant now = peer_.now();
+  wait_ = Wait::on_timer;
+  if (result.status == Status::deadlock) {
+    attempt_->deadlocked_since = attempt_->deadlocked_since.value_or(now);
+    if (now - *attempt_->deadlocked_since < kDeadlockPatience) {
+      return peer_.at(now + kDeadlockRetry, [this] {
+        if (wait_ == Wait::on_timer) wait();
+      });
+    }
+  }
+  end_wait_at(clear_of_timer(attempt_->started, now),
+              result.ok() ? lock_reply(LockReply::granted) : error_reply(result));
+}
+
+void Locks::end_wait_at(Instant time, std::string reply) {
+  auto end = [this, reply = std::move(reply)] {
+    if (wait_ != Wait::on_timer) return;
+    wait_ = Wait::none;
+    attempt_->wait_answered = true;
+    finish_(reply);
+  };
+  if (time <= peer_.now()) return end();
+  peer_.at(time, std::move(end));
+}
+
+void Locks::interrupt() {
+  if (wait_ == Wait::in_cluster) {
+    wait_ = Wait::interrupted;
+    session_.cancel_lock();
+  } else if (wait_ == Wait::on_timer) {
+    wait_ = Wait::none;
+    peer_.at(Instant{}, [] {});
+    finish_({});
+  }
+}
+
+// A grant that crossed the cancel has been ignored by the client, so it is taken back.
+void Locks::handle(CancelLock request) {
+  const bool latest = attempt_ && attempt_->request.serial == request.serial;
+  const bool crossed = latest && attempt_->wait_answered;
+  std::vector<Key> names = latest ? undo_grant() : std::vector<Key>();
+  settle();
+  unlock(std::move(names), lock_reply(LockReply::released),
+         crossed ? peer_.now() + kPauseAfterCrossing : Instant{});
+}
+
+void Locks::handle(SuspendLock /*request*/) { unlock(undo_grant(), lock_reply(LockReply::suspended)); }
+
+void Locks::handle(const Release& request) {
+  settle();
+  unlock(holds_.release(request.claim, request.names), lock_reply(LockReply::released));
+}
+
+void Locks::handle(ReleaseAll request) {
+  settle();
+  unlock(holds_.release_all(request.claim), request.answered ? lock_reply(LockReply::released) : "");
+}
+
+void Locks::settle() {
+  attempt_.reset();
+  earlier_parts_.clear();
+}
+
+std::vector<Key> Locks::undo_grant() {
+  if (!attempt_ || !attempt_->grant) return {};
+  return holds_.undo(*std::exchange(attempt_->grant, std::nullopt));
+}
+
+void Locks::unlock(std::vector<Key> names, std::string reply, Instant not_before) {
+  if (names.empty()) {
+    if (not_before <= peer_.now()) return finish_(std::move(reply));
+    return peer_.at(not_before, [this, reply = std::move(reply)] { finish_(reply); });
+  }
+  const auto part = names.end() - static_cast<ptrdiff_t>(std::min(names.size(), kMaxLockNames));
+  Unlock command{.names = {std::make_move_iterator(part), std::make_move_iterator(names.end())}};
+  names.erase(part, names.end());
+  session_.execute(std::move(command), [this, names = std::move(names), reply = std::move(reply),
+                                        not_before](const Result& result) {
+    if (result.ok()) return unlock(names, reply, not_before);
+    unlock({}, reply.empty() ? reply : error_reply(result), not_before);
+  });
+}
+
+}  // namespace larch::gnp

@@ -1,0 +1,95 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+#include <variant>
+#include <vector>
+
+#include "tree/operations.h"
+#include "wire/session_messages.h"
+
+// The frames of GT.CM GNP, level 210, in which GT.M reaches a remote database.
+namespace larch::gnp {
+
+// GT.M reads a value's length as a signed 16-bit number.
+inline constexpr size_t kMaxValue = 32767;
+
+// Which of a name's two holds a request is about: LOCK's count or ZALLOCATE's mark.
+enum class Claim : uint8_t { replace_count, add_count, mark };
+
+struct LockName {
+  Key key;
+  uint8_t times = 1;
+};
+
+struct Hello {
+  wire::Owner owner;
+};
+struct OpenRegion {};
+struct Goodbye {};
+// The fields of a request's key block that its reply repeats.
+struct KeyEcho {
+  uint8_t region = 0;
+  uint16_t top = 0;
+  uint16_t prev = 0;
+};
+struct ReadRequest {
+  Read read;
+  KeyEcho echo;
+};
+enum class UpdateKind { set, increment, kill, zkill };
+struct UpdateRequest {
+  UpdateKind kind = UpdateKind::set;
+  Update update;
+};
+struct LockRequest {
+  enum class Kind { more_follow, may_wait, immediate };
+  Kind kind = Kind::may_wait;
+  Claim claim = Claim::add_count;
+  uint8_t serial = 0;
+  std::vector<LockName> names;
+};
+struct AwaitLock {};
+struct CancelLock {
+  uint8_t serial = 0;
+};
+struct SuspendLock {};
+struct ResumeLock {};
+struct Release {
+  Claim claim = Claim::add_count;
+  std::vector<LockName> names;
+};
+struct ReleaseAll {
+  Claim claim = Claim::replace_count;
+  bool answered = true;  // A client that has just lost another connection hangs if it gets a reply.
+};
+
+using Request = std::variant<Hello, OpenRegion, Goodbye, ReadRequest, UpdateRequest, LockRequest, AwaitLock,
+                             CancelLock, SuspendLock, ResumeLock, Release, ReleaseAll>;
+
+inline constexpr size_t kLengthBytes = 2;
+// The first frame without its length, once all of it has arrived.
+std::optional<std::string_view> first_frame(std::string_view input);
+// Accepts any bytes. Throws Error, `invalid` or `limit`, unless they are a request that Larch can carry out.
+Request parse(std::string_view frame);
+// The frame that means the same as an urgent byte.
+std::string cancel_frame(uint8_t serial);
+
+enum class LockReply : uint8_t {
+  refused = 0x0b,
+  blocked = 0x0c,
+  granted = 0x0d,
+  released = 0x0e,
+  suspended = 0x0f
+};
+
+// Each returns a whole frame: an error, if the result is a failure or too long for GT.M.
+std::string hello_reply();
+std::string region_reply(uint8_t region);
+std::string read_reply(const ReadRequest& request, const Result& result);
+std::string update_reply(UpdateKind kind, const Result& result);
+std::string lock_reply(LockReply reply);
+std::string error_reply(const Result& failure);
+
+}  // namespace larch::gnp

@@ -1,0 +1,139 @@
+#include "agent/gnp/translator.h"
+
+#include <utility>
+
+#include "agent/gnp/locks.h"
+#include "agent/gnp/protocol.h"
+#include "base/overloaded.h"
+
+namespace larch::gnp {
+namespace {
+
+bool expects_reply(const Request& request) {
+  return std::visit(
+      Overloaded{[](const LockRequest& lock) { return lock.kind != LockRequest::Kind::more_follow; },
+                 [](const ReleaseAll& release) { return release.answered; },
+                 [](const auto& /*any other*/) { return true; }},
+      request);
+}
+
+class Translator final : public gateway::Translator {
+ public:
+  explicit Translator(gateway::Peer& peer) : peer_(peer) {}
+
+  // Only a goodbye frees locks. Without one the process may still be running, and believe that it has them.
+  ~Translator() override {
+    if (!session_) return;
+    if (said_goodbye_) {
+      session_->cancel_lock();
+    } else if (locks_->may_hold_any()) {
+      session_->abandon();
+    }
+  }
+
+  void on_bytes(std::string_view bytes) override {
+    if (input_.size() + bytes.size() > gateway::kMaxBufferedBytes) return hang_up();
+    input_.append(bytes);
+    serve();
+  }
+  void on_urgent(uint8_t serial) override { on_bytes(cancel_frame(serial)); }
+  bool expects_urgent() const override { return !input_.empty() || (locks_ && locks_->unsettled()); }
+  bool mid_request() const override { return !input_.empty() && !busy_; }
+
+ private:
+  void serve() {
+    if (std::exchange(serving_, true)) return;
+    while (const auto frame = hung_up_ ? std::nullopt : first_frame(input_)) {
+      if (busy_ && locks_) locks_->interrupt();
+      std::optional<Request> request;
+      Result refusal;
+      try {
+        request = parse(*frame);
+      } catch (const Error& error) {
+        refusal = Result::failure(error.status(), error.what());
+      }
+      // The close that follows a goodbye won't wait for the request in progress.
+      if (busy_ && !(request && std::holds_alternative<Goodbye>(*request))) break;
+      input_.erase(0, kLengthBytes + frame->size());
+      busy_ = true;
+      request ? dispatch(std::move(*request)) : finish(error_reply(refusal));
+    }
+    serving_ = false;
+  }
+
+  void finish(std::string_view reply) {
+    if (!reply.empty()) peer_.send(reply);
+    busy_ = false;
+    serve();
+  }
+
+  void hang_up() {
+    hung_up_ = true;
+    peer_.close();
+  }
+
+  void dispatch(Request request) {
+    if (std::holds_alternative<Goodbye>(request)) {
+      said_goodbye_ = true;
+      return hang_up();
+    }
+    if (std::holds_alternative<Hello>(request) == (session_ != nullptr)) {
+      return finish(error_reply(Result::failure(Status::invalid, "INITPROC must come first, and only once")));
+    }
+    // Closing instead would make GT.M reconnect by itself, and the program would go on without its locks.
+    if (peer_.expired() && !std::holds_alternative<OpenRegion>(request)) {
+      const auto expiry =
+          Result::failure(Status::expired, "this process's lease ran out, and its locks are gone");
+      return finish(expects_reply(request) ? error_reply(expiry) : "");
+    }
+    std::visit([this](auto& held) { this->handle(std::move(held)); }, request);
+  }
+
+  void handle(Hello hello) {
+    session_ = peer_.open_session(std::move(hello.owner));
+    locks_.emplace(peer_, *session_, [this](const std::string& reply) { finish(reply); });
+    finish(hello_reply());
+  }
+
+  void handle(Goodbye /*taken by dispatch*/) {}
+
+  void handle(OpenRegion /*request*/) { finish(region_reply(next_region_++)); }
+
+  void handle(ReadRequest request) {
+    locks_->settle();
+    reading_ = std::move(request);
+    gateway::read_soonest(*session_, reading_.read,
+                          [this](const Result& result) { finish(read_reply(reading_, result)); });
+  }
+
+  void handle(UpdateRequest request) {
+    locks_->settle();
+    session_->execute(std::move(request.update), [this, kind = request.kind](const Result& result) {
+      finish(update_reply(kind, result));
+    });
+  }
+
+  template <class LockMessage>
+  void handle(LockMessage request) {
+    locks_->handle(std::move(request));
+  }
+
+  gateway::Peer& peer_;
+  std::unique_ptr<AsyncSession> session_;
+  std::optional<Locks> locks_;
+  std::string input_;
+  ReadRequest reading_;
+  uint8_t next_region_ = 0;
+  bool busy_ = false;     // A request has been started and not finished.
+  bool serving_ = false;  // serve() is on the stack.
+  bool hung_up_ = false;
+  bool said_goodbye_ = false;
+};
+
+}  // namespace
+
+std::unique_ptr<gateway::Translator> make_translator(gateway::Peer& peer) {
+  return std::make_unique<Translator>(peer);
+}
+
+}  // namespace larch::gnp

@@ -1,0 +1,1 @@
+larch_library(omi larch_gateway)

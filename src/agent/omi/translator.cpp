@@ -1,0 +1,177 @@
+#include "agent/omi/translator.h"
+
+#include <utility>
+
+#include "agent/omi/owners.h"
+#include "agent/omi/protocol.h"
+
+namespace larch::omi {
+namespace {
+
+class Translator final : public gateway::Translator {
+ public:
+  explicit Translator(gateway::Peer& peer) : peer_(peer) {}
+
+  void on_bytes(std::string_view bytes) override {
+    if (input_.size() + bytes.size() > gateway::kMaxBufferedBytes) return hang_up();
+    input_.append(bytes);
+    serve();
+  }
+  bool mid_request() const override { return !input_.empty() && !busy_; }
+
+ private:
+  void serve() {
+    if (std::exchange(serving_, true)) return;
+    while (!busy_ && !hung_up_) {
+      size_t taken = 0;
+      try {
+        tag_ = tag_of(std::string_view(input_).substr(std::min(input_.size(), kLengthBytes)));
+        const auto message = first_message(input_);
+        if (!message) break;
+        taken = kLengthBytes + message->size();
+        busy_ = true;
+        dispatch(parse(*message, limits_));
+      } catch (const Refusal& refusal) {
+        refuse(refusal);
+      }
+      input_.erase(0, taken);
+    }
+    serving_ = false;
+  }
+
+  void finish(const std::string& reply) {
+    peer_.send(reply);
+    busy_ = false;
+    serve();
+  }
+
+  void succeed(std::string_view fields = {}) { finish(success(tag_, fields)); }
+
+  void refuse(const Refusal& refusal) {
+    if (!refusal.fatal()) return finish(failure(tag_, refusal.failure));
+    peer_.send(failure(tag_, refusal.failure));
+    hang_up();
+  }
+
+  // OMI has no number for most causes, so the modifier says which.
+  void fail(Status status) { finish(failure(tag_, Failure::unrecoverable, static_cast<uint16_t>(status))); }
+
+  void hang_up() {
+    hung_up_ = true;
+    peer_.close();
+  }
+
+  void dispatch(Request request) {
+    if (peer_.expired() && !std::holds_alternative<Disconnect>(request.operation))
+      return fail(Status::expired);
+    // There is one tree. Whatever a connection first calls it is accepted, but a second name would be a
+    // second database, and serving both from one could let a program destroy data that it meant to copy.
+    if (!request.environment.empty()) {
+      if (environment_.empty()) environment_ = request.environment;
+      if (environment_ != request.environment) throw Refusal(Failure::unknown_environment);
+    }
+    names_environment_ = !request.environment.empty();
+    std::visit([this](auto& operation) { this->handle(std::move(operation)); }, request.operation);
+  }
+
+  void handle(const Connect& connect) {
+    limits_ = connect.enforced();
+    owners_.emplace(peer_, connect.agent_name);
+    succeed(connect_fields(connect));
+  }
+
+  void handle(StatusCheck /*request*/) { succeed(); }
+
+  void handle(Disconnect /*request*/) {
+    unlock_all(std::nullopt, [this](const Result& /*an expired session holds nothing either*/) {
+      peer_.send(success(tag_, {}));
+      hang_up();
+    });
+  }
+
+  void handle(Read read) {
+    reading_ = std::move(read);
+    gateway::read_soonest(owners_->data_session(), reading_, [this](const Result& result) {
+      if (!result.ok()) return fail(result.status);
+      try {
+        succeed(read_fields(reading_, names_environment_ ? environment_ : "", result, *limits_));
+      } catch (const Refusal& refusal) {
+        refuse(refusal);
+      }
+    });
+  }
+
+  void handle(Update update) {
+    const bool is_increment = std::holds_alternative<Increment>(update);
+    owners_->data_session().execute(std::move(update), [this, is_increment](const Result& result) {
+      if (result.ok()) return succeed(is_increment ? sum_fields(result.value.value_or("")) : "");
+      if (result.status == Status::limit && !is_increment) return refuse(Refusal(Failure::value_too_long));
+      fail(result.status);
+    });
+  }
+
+  void handle(const LockName& lock) {
+    Owners::Owner* const owner = owners_->assign(lock.client);
+    if (owner == nullptr) throw Refusal(Failure::suspended);
+    owner->locking = true;
+    owner->session->execute(Lock{.names = {lock.name}, .timeout = 0ms},
+                            [this, owner, name = lock.name](const Result& result) {
+                              owner->locking = false;
+                              if (result.ok()) ++owner->counts[name];
+                              const bool decided = result.ok() || result.status == Status::lock_timeout;
+                              decided ? succeed(lock_fields(result.ok())) : fail(result.status);
+                            });
+  }
+
+  void handle(const UnlockName& unlock) {
+    Owners::Owner* const owner = owners_->holder(unlock.client);
+    if (owner == nullptr || !owner->counts.contains(unlock.name)) return succeed();
+    if (--owner->counts[unlock.name] == 0) owner->counts.erase(unlock.name);
+    owner->session->execute(Unlock{.names = {unlock.name}}, acknowledge());
+  }
+
+  void handle(const UnlockClient& unlock) { unlock_all(unlock.client, acknowledge()); }
+
+  void handle(UnlockEveryClient /*request*/) { unlock_all(std::nullopt, acknowledge()); }
+
+  Callback acknowledge() {
+    return [this](const Result& result) { result.ok() ? succeed() : fail(result.status); };
+  }
+
+  // All sessions unlock side by side, and `done` gets a failure if any of them had one.
+  void unlock_all(std::optional<std::string_view> client, const Callback& done) {
+    const auto outcome = std::make_shared<std::pair<size_t, Result>>();
+    while (Owners::Owner* const owner = owners_->holder(client)) {
+      owner->counts.clear();
+      ++outcome->first;
+      owner->session->execute(UnlockAll{}, [outcome, done](Result result) {
+        auto& [unanswered, worst] = *outcome;
+        if (!result.ok()) worst = std::move(result);
+        if (--unanswered == 0) done(worst);
+      });
+    }
+    if (outcome->first == 0) done({});
+  }
+
+  gateway::Peer& peer_;
+  std::optional<Limits> limits_;  // These two are set by Connect.
+  std::optional<Owners> owners_;
+  std::string environment_;
+  std::string input_;
+  bool serving_ = false;  // serve() is on the stack.
+  bool hung_up_ = false;
+
+  // Of the request in progress.
+  bool busy_ = false;
+  Tag tag_;
+  bool names_environment_ = false;
+  Read reading_;
+};
+
+}  // namespace
+
+std::unique_ptr<gateway::Translator> make_translator(gateway::Peer& peer) {
+  return std::make_unique<Translator>(peer);
+}
+
+}  // namespace larch::omi

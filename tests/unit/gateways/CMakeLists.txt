@@ -1,0 +1,1 @@
+larch_test(gateways larch_gnp larch_omi)

@@ -1,0 +1,220 @@
+#include <gmock/gmock.h>
+
+#include "agent/gnp/translator.h"
+#include "unit/gateways/fake_cluster.h"
+#include "unit/gateways/gnp_frames.h"
+
+namespace larch::gnp {
+namespace {
+
+using frames::frame_of;
+using frames::lock_list;
+using testing::HasSubstr;
+
+constexpr uint8_t kPlain = 0x00;
+constexpr uint8_t kPlus = 0x40;
+constexpr uint8_t kAllocate = 0x80;
+
+std::string lock(uint8_t serial, const frames::Name& name, uint8_t flag = kPlus) {
+  return lock_list(0x07, flag, serial, {name});
+}
+std::string unlock(const frames::Name& name, uint8_t flag = kPlus) {
+  return lock_list(0x04, flag, 0, {name});
+}
+
+class GnpLocks : public testing::Test {
+ protected:
+  GnpLocks() {
+    holder.exchange(frames::hello(1));
+    waiter.exchange(frames::hello(2));
+  }
+
+  void start_waiting(uint8_t serial) {
+    ASSERT_EQ(holder.exchange(lock(1, {"^a"})), granted);
+    ASSERT_EQ(waiter.exchange(lock(serial, {"^a", "1"})), blocked);
+    ASSERT_EQ(waiter.exchange(frame_of({0x09, kPlus})), "");
+  }
+  void release_holder() { ASSERT_EQ(holder.exchange(unlock({"^a"})), released); }
+
+  const std::string refused = frame_of({0x0b});
+  const std::string blocked = frame_of({0x0c});
+  const std::string granted = frame_of({0x0d});
+  const std::string released = frame_of({0x0e});
+  gateway::FakeCluster cluster;
+  gateway::FakePeer holder{cluster, make_translator};
+  gateway::FakePeer waiter{cluster, make_translator};
+};
+
+TEST_F(GnpLocks, OnlyAZeroTimeoutIsRefused) {
+  holder.exchange(lock(1, {"^a"}));
+  EXPECT_EQ(waiter.exchange(lock_list(0x05, kPlus, 1, {{"^a"}})), refused);
+  EXPECT_EQ(waiter.exchange(frame_of({0x03, kPlus, 1})), released);
+  EXPECT_EQ(waiter.exchange(lock(2, {"^a"})), blocked);
+}
+
+TEST_F(GnpLocks, AWaitIsGrantedOnRelease) {
+  start_waiting(7);
+  release_holder();
+  EXPECT_EQ(waiter.replies(), granted);
+  EXPECT_TRUE(waiter.sessions[0]->locks.contains(Key::of("a", 1)));
+}
+
+TEST_F(GnpLocks, AnUrgentByteEndsTheWaitWithOneReply) {
+  start_waiting(7);
+  EXPECT_TRUE(waiter.translator->expects_urgent());
+  waiter.translator->on_urgent(7);
+  EXPECT_EQ(waiter.replies(), released);
+  release_holder();
+  EXPECT_EQ(waiter.replies(), "");
+  EXPECT_EQ(cluster.locks_held(), 0);
+}
+
+TEST_F(GnpLocks, AGrantLoggedBeforeTheCancelIsUndoneAndNeverSent) {
+  start_waiting(7);
+  holder.translator->on_bytes(unlock({"^a"}));
+  waiter.translator->on_urgent(7);
+  EXPECT_EQ(waiter.replies(), released);
+  EXPECT_EQ(cluster.locks_held(), 0);
+}
+
+TEST_F(GnpLocks, AGrantThatCrossedTheCancelIsUndoneAndTheRepliesAreKeptApart) {
+  start_waiting(7);
+  release_holder();
+  ASSERT_EQ(waiter.replies(), granted);
+  waiter.translator->on_urgent(7);
+  EXPECT_EQ(waiter.replies(), "");
+  EXPECT_EQ(cluster.locks_held(), 0);
+  waiter.advance(25ms);
+  EXPECT_EQ(waiter.replies(), released);
+}
+
+TEST_F(GnpLocks, NoWaitIsAnsweredJustAsAWholeSecondRunsOut) {
+  start_waiting(7);
+  waiter.advance(1990ms);
+  release_holder();
+  EXPECT_EQ(waiter.replies(), "");
+  waiter.advance(40ms);
+  EXPECT_EQ(waiter.replies(), granted);
+}
+
+TEST_F(GnpLocks, AGrantHeldBackIsUndoneByTheTimeout) {
+  start_waiting(7);
+  waiter.advance(990ms);
+  release_holder();
+  waiter.translator->on_urgent(7);
+  EXPECT_EQ(waiter.replies(), released);
+  waiter.advance(1s);
+  EXPECT_EQ(waiter.replies(), "");
+  EXPECT_EQ(cluster.locks_held(), 0);
+}
+
+TEST_F(GnpLocks, UndoingRestoresTheEarlierCount) {
+  holder.exchange(lock(1, {"^a"}));
+  holder.exchange(lock_list(0x07, kPlus, 2, {{"^a"}, {"^b"}}));
+  EXPECT_EQ(holder.exchange(frame_of({0x03, kPlus, 2})), released);
+  EXPECT_EQ(cluster.locks_held(), 1);
+  release_holder();
+  EXPECT_EQ(cluster.locks_held(), 0);
+}
+
+TEST_F(GnpLocks, ACancelOfAnotherRequestUndoesNothing) {
+  holder.exchange(lock(1, {"^a"}));
+  EXPECT_EQ(holder.exchange(frame_of({0x03, kPlus, 2})), released);
+  EXPECT_EQ(cluster.locks_held(), 1);
+}
+
+TEST_F(GnpLocks, SuspendUndoesOnceAndResumeTakesTheNamesAgain) {
+  holder.exchange(lock(1, {"^a"}));
+  holder.exchange(lock_list(0x07, kPlus, 2, {{"^a"}, {"^b"}}));
+  EXPECT_EQ(holder.exchange(frame_of({0x0a, kPlus})), frame_of({0x0f}));
+  EXPECT_EQ(cluster.locks_held(), 1);
+  EXPECT_EQ(holder.exchange(frame_of({0x08, kPlus})), granted);
+  EXPECT_EQ(cluster.locks_held(), 2);
+  holder.exchange(frame_of({0x0a, kPlus}));
+  EXPECT_EQ(holder.exchange(frame_of({0x03, kPlus, 2})), released);
+  EXPECT_EQ(cluster.locks_held(), 1);
+}
+
+TEST_F(GnpLocks, CountsAndMarksHoldANameIndependently) {
+  holder.exchange(lock(1, {"^a"}, kAllocate));
+  holder.exchange(lock(2, {"^a"}, kAllocate));
+  holder.exchange(lock(3, {"^a"}, kPlain));
+  EXPECT_EQ(holder.exchange(frame_of({0x02, kPlain, 4})), released);
+  EXPECT_EQ(cluster.locks_held(), 1);
+  holder.exchange(lock(5, {"^a"}));
+  holder.exchange(unlock({"^a"}, kAllocate));
+  EXPECT_EQ(cluster.locks_held(), 1);
+  release_holder();
+  EXPECT_EQ(cluster.locks_held(), 0);
+}
+
+TEST_F(GnpLocks, ANestedLockAsksTheClusterOnlyWhenTheLeaseIsInDoubt) {
+  holder.exchange(lock(1, {"^a"}));
+  EXPECT_EQ(holder.exchange(lock(2, {"^a"})), granted);
+  EXPECT_EQ(cluster.calls_answered, 1);
+  holder.sessions[0]->state = SessionState::in_doubt;
+  holder.translator->on_bytes(lock(3, {"^a"}));
+  EXPECT_EQ(holder.sent, "");
+  cluster.expire(*holder.sessions[0]);
+  EXPECT_THAT(holder.replies(), HasSubstr("%LARCH-E-EXPIRED"));
+}
+
+TEST_F(GnpLocks, TheShortReleaseOfEverythingGetsNoReply) {
+  holder.exchange(lock(1, {"^a"}));
+  EXPECT_EQ(holder.exchange(frame_of({0x02, kPlain})), "");
+  EXPECT_EQ(cluster.locks_held(), 0);
+}
+
+TEST_F(GnpLocks, AListInPartsIsTakenWholeOrNotAtAll) {
+  holder.exchange(lock(1, {"^a"}));
+  EXPECT_EQ(waiter.exchange(lock_list(0x06, kPlus, 1, {{"^b"}, {"local", ""}}) + lock(1, {"^a"})), blocked);
+  EXPECT_EQ(cluster.locks_held(), 1);
+  waiter.exchange(frame_of({0x09, kPlus}));
+  release_holder();
+  EXPECT_EQ(waiter.replies(), granted);
+  EXPECT_EQ(cluster.locks_held(), 3);
+}
+
+TEST_F(GnpLocks, MoreNamesThanOneUnlockTakesAreAllReleased) {
+  for (size_t i = 0; i < kMaxLockNames + 5; ++i) holder.exchange(lock(1, {"^a", std::to_string(i)}));
+  EXPECT_EQ(holder.exchange(frame_of({0x02, kPlain, 2})), released);
+  EXPECT_EQ(cluster.locks_held(), 0);
+}
+
+TEST_F(GnpLocks, ADeadlockIsAnErrorOnlyOnceOrdinaryTimeoutsHavePassed) {
+  cluster.deadlocked = true;
+  start_waiting(7);
+  for (int i = 0; i < 99; ++i) {
+    waiter.advance(100ms);
+    ASSERT_EQ(waiter.replies(), "");
+  }
+  waiter.advance(200ms);
+  EXPECT_THAT(waiter.replies(), HasSubstr("%LARCH-E-DEADLOCK"));
+}
+
+TEST_F(GnpLocks, AGoodbyeFreesLocksButABareCloseLeavesThemToTheLease) {
+  holder.exchange(lock(1, {"^a"}));
+  waiter.exchange(lock(1, {"^b"}));
+  holder.exchange(frame_of({0x23}));
+  EXPECT_TRUE(holder.closed);
+  holder.translator.reset();
+  waiter.translator.reset();
+  EXPECT_EQ(holder.sessions[0]->state, SessionState::closed);
+  EXPECT_TRUE(waiter.sessions[0]->abandoned);
+  EXPECT_EQ(cluster.locks_held(), 1);
+}
+
+TEST_F(GnpLocks, AfterExpiryEveryRequestFailsAndTheConnectionStaysOpen) {
+  holder.exchange(lock(1, {"^a"}));
+  cluster.expire(*holder.sessions[0]);
+  for (const std::string& request :
+       {lock(2, {"^a"}), unlock({"^b"}), frames::get(Key::of("a")), frames::put(Key::of("a"), "x")}) {
+    EXPECT_THAT(holder.exchange(request), HasSubstr("%LARCH-E-EXPIRED"));
+  }
+  EXPECT_EQ(holder.exchange(frame_of({0x02, kPlain})), "");
+  EXPECT_FALSE(holder.closed);
+  EXPECT_TRUE(cluster.tree.empty());
+}
+
+}  // namespace
+}  // namespace larch::gnp
