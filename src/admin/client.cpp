@@ -14,6 +14,7 @@ namespace {
 
 constexpr Duration kRetryPause = 50ms;
 constexpr Duration kSearchTimeout = 1s;
+constexpr Duration kLeaderTimeout = 3s;
 
 bool says_it_leads(const Answer& status) {
   return status.status == Status::ok && nlohmann::json::parse(status.body).value("role", "") == "leader";
@@ -21,6 +22,7 @@ bool says_it_leads(const Answer& status) {
 
 std::vector<wire::ServerAddress> members_in(const Answer& status) {
   std::vector<wire::ServerAddress> members;
+  if (status.status != Status::ok) return members;
   for (const auto& member : nlohmann::json::parse(status.body).value("members", nlohmann::json::array())) {
     members.push_back({ServerId{member.at("id")}, member.at("address")});
   }
@@ -135,7 +137,12 @@ const std::vector<wire::ServerAddress>& Client::servers() const { return servers
 Answer Client::ask(ServerId server, const std::string& verb, const std::string& arguments, Duration timeout) {
   const auto found = std::ranges::find(servers_, server, &wire::ServerAddress::id);
   if (found == servers_.end()) throw Error(Status::invalid, fmt::format("no server has id {}", server.value));
-  return std::move(caller_->ask({*found}, verb, arguments, timeout).front());
+  return ask(*found, verb, arguments, timeout);
+}
+
+Answer Client::ask(const wire::ServerAddress& server, const std::string& verb, const std::string& arguments,
+                   Duration timeout) {
+  return std::move(caller_->ask({server}, verb, arguments, timeout).front());
 }
 
 std::vector<Answer> Client::ask_all(const std::string& verb, const std::string& arguments, Duration timeout) {
@@ -150,8 +157,26 @@ std::string Client::call(ServerId server, const std::string& verb, const std::st
 std::string Client::call_leader(const std::string& verb, const std::string& arguments, Duration patience) {
   return persist(patience, [&](Duration left) {
     // A leader that has gone silent must not use up all the time.
-    return ask(find_leader(left), verb, arguments, std::min<Duration>(left, patience / 3));
+    return ask(find_leader(left), verb, arguments, std::min(left, kLeaderTimeout));
   });
+}
+
+void Client::learn(const std::vector<wire::ServerAddress>& servers) {
+  for (const auto& server : servers) {
+    if (std::ranges::count(servers_, server.id, &wire::ServerAddress::id) == 0) servers_.push_back(server);
+  }
+}
+
+std::vector<Answer> Client::survey() {
+  std::vector<Answer> answers;
+  while (answers.size() < servers_.size()) {
+    const std::vector unasked(servers_.begin() + std::ssize(answers), servers_.end());
+    for (Answer& answer : caller_->ask(unasked, "status", "{}", kSearchTimeout)) {
+      learn(members_in(answer));
+      answers.push_back(std::move(answer));
+    }
+  }
+  return answers;
 }
 
 ServerId Client::find_leader(Duration patience) {
@@ -160,23 +185,13 @@ ServerId Client::find_leader(Duration patience) {
     const size_t known = servers_.size();
     std::string findings;
     for (const Answer& answer : caller_->ask(servers_, "status", "{}", kSearchTimeout, says_it_leads)) {
-      if (answer.status != Status::ok) {
-        findings += "\n  " + describe(answer);
-        continue;
-      }
-      const auto members = members_in(answer);
       if (says_it_leads(answer)) {
-        servers_ = members;
-        // A leader that is removing itself is no member.
-        if (std::ranges::count(servers_, answer.server.id, &wire::ServerAddress::id) == 0) {
-          servers_.push_back(answer.server);
-        }
+        servers_ = members_in(answer);
+        learn({answer.server});  // A leader that is removing itself is no member.
         return answer.server.id;
       }
-      for (const auto& member : members) {
-        if (std::ranges::count(servers_, member.id, &wire::ServerAddress::id) == 0)
-          servers_.push_back(member);
-      }
+      learn(members_in(answer));
+      if (answer.status != Status::ok) findings += "\n  " + describe(answer);
     }
     if (servers_.size() > known) continue;
     if (BootClock::now() + kRetryPause >= deadline) throw Unreachable("no server is the leader" + findings);

@@ -40,9 +40,13 @@ class Client {
   // One try of one server, or of all at once.
   Answer ask(ServerId server, const std::string& verb, const std::string& arguments = "{}",
              Duration timeout = 2s);
+  Answer ask(const wire::ServerAddress& server, const std::string& verb, const std::string& arguments = "{}",
+             Duration timeout = 2s);
   std::vector<Answer> ask_all(const std::string& verb, const std::string& arguments = "{}",
                               Duration timeout = 2s);
 
+  // The `status` of every server that the list or any server names.
+  std::vector<Answer> survey();
   // Throws Unreachable if no server says that it leads.
   ServerId find_leader(Duration patience = 10s);
   // After find_leader, exactly the members that the leader names.
@@ -50,6 +54,8 @@ class Client {
 
  private:
   class Caller;
+  void learn(const std::vector<wire::ServerAddress>& servers);
+
   std::vector<wire::ServerAddress> servers_;
   std::unique_ptr<Caller> caller_;
 };

@@ -26,7 +26,7 @@ class ClusterOptions {
   config::Config load() const { return config::load(dir_.empty() ? file_ : dir_ + "/larch.toml"); }
 
  private:
-  std::string file_ = "/etc/larch/larch.toml";
+  std::string file_ = config::kDefaultFile;
   std::string dir_;
 };
 

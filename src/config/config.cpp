@@ -8,6 +8,8 @@
 #include <charconv>
 #include <map>
 
+#include "net/authority.h"
+
 namespace larch::config {
 namespace {
 
@@ -31,6 +33,8 @@ std::vector<wire::ServerAddress> Config::addresses() const {
   for (const Server& each : servers) list.push_back({each.id, each.address});
   return list;
 }
+
+std::string Config::cluster_id() const { return net::cluster_id_of(admin_tls().authority); }
 
 net::TlsFiles Config::server_tls(ServerId id) const { return tls_files(*this, certificate_name(id)); }
 net::TlsFiles Config::agent_tls() const { return tls_files(*this, "agent"); }

@@ -13,6 +13,8 @@
 // The cluster's one configuration file; docs/configuration.md describes it. Paths here are absolute.
 namespace larch::config {
 
+inline constexpr const char* kDefaultFile = "/etc/larch/larch.toml";
+
 struct Server {
   ServerId id;
   std::string address;  // host:port, as others dial it.
@@ -41,6 +43,8 @@ struct Config {
   const Server& server(ServerId id) const;
   std::vector<wire::ServerAddress> addresses() const;
 
+  // From the authority's certificate. Throws if that can't be read.
+  std::string cluster_id() const;
   net::TlsFiles server_tls(ServerId id) const;
   net::TlsFiles agent_tls() const;
   net::TlsFiles admin_tls() const;

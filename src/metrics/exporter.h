@@ -14,7 +14,7 @@ namespace larch::metrics {
 struct Source {
   std::function<void(Page&)> collect;
   std::function<std::string()> trouble;  // Empty when healthy.
-  std::shared_ptr<const net::Tls> tls;   // Adds the certificate's expiry.
+  std::shared_ptr<net::Tls> tls;         // Adds the certificate's expiry.
 };
 
 // Serves GET /metrics, and GET /health with 200 or 503. Adds the process's own memory and CPU time.

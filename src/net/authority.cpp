@@ -1,5 +1,6 @@
 #include "net/authority.h"
 
+#include <fmt/core.h>
 #include <openssl/rand.h>
 #include <openssl/x509v3.h>
 
@@ -16,6 +17,12 @@ using openssl::require;
 constexpr int kDaysBackdated = 1;  // For machines whose clocks are behind.
 constexpr auto kPublic = static_cast<fs::perms>(0644);
 constexpr auto kSecret = static_cast<fs::perms>(0600);
+
+uint64_t random_number() {
+  uint64_t number = 0;
+  require(RAND_bytes(reinterpret_cast<unsigned char*>(&number), sizeof number) == 1, "can't draw a number");
+  return number;
+}
 
 Owned<EVP_PKEY> new_key() {
   Owned<EVP_PKEY> key(EVP_PKEY_Q_keygen(nullptr, nullptr, "EC", "P-256"));
@@ -36,10 +43,8 @@ void add_extension(X509& certificate, int kind, const char* value) {
 
 Owned<X509> new_certificate(EVP_PKEY& key, const std::string& name, std::chrono::days life) {
   Owned<X509> certificate(X509_new());
-  uint64_t serial = 0;
-  require(certificate && RAND_bytes(reinterpret_cast<unsigned char*>(&serial), sizeof serial) == 1 &&
-              X509_set_version(certificate.get(), X509_VERSION_3) == 1 &&
-              ASN1_INTEGER_set_uint64(X509_get_serialNumber(certificate.get()), serial) == 1 &&
+  require(certificate && X509_set_version(certificate.get(), X509_VERSION_3) == 1 &&
+              ASN1_INTEGER_set_uint64(X509_get_serialNumber(certificate.get()), random_number()) == 1 &&
               X509_time_adj_ex(X509_getm_notBefore(certificate.get()), -kDaysBackdated, 0, nullptr) &&
               X509_time_adj_ex(X509_getm_notAfter(certificate.get()), static_cast<int>(life.count()), 0,
                                nullptr) &&
@@ -73,10 +78,22 @@ void make_authority(const AuthorityFiles& files, std::chrono::days life) {
   if (!fs::exists(files.key)) replace_file(files.key, to_pem(nullptr, new_key().get()), kSecret);
   const auto key = openssl::read_key(files.key);
   const auto certificate = new_certificate(*key, "Larch cluster authority", life);
+  add_to_subject(*certificate, NID_organizationName,
+                 fs::exists(files.certificate) ? cluster_id_of(files.certificate)
+                                               : fmt::format("{:016x}", random_number()));
   add_extension(*certificate, NID_basic_constraints, "critical,CA:TRUE,pathlen:0");
   add_extension(*certificate, NID_key_usage, "critical,keyCertSign");
   sign(*certificate, *certificate, *key);
   replace_file(files.certificate, to_pem(certificate.get(), nullptr), kPublic);
+}
+
+std::string cluster_id_of(const fs::path& authority_certificate) {
+  std::string id =
+      openssl::subject_field(*openssl::read_certificate(authority_certificate), NID_organizationName);
+  if (id.empty() || id.find_first_not_of("0123456789abcdef") != std::string::npos) {
+    throw std::runtime_error(authority_certificate.string() + " was not made by `larch init`");
+  }
+  return id;
 }
 
 void issue_certificate(const AuthorityFiles& authority, wire::Role role, const std::string& name,

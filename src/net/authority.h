@@ -17,6 +17,9 @@ struct AuthorityFiles {
 // Makes a key unless there is one. So a renewed authority vouches for all that the old one did.
 void make_authority(const AuthorityFiles& files, std::chrono::days life);
 
+// Drawn at random with the first authority, and kept by each that replaces it.
+std::string cluster_id_of(const std::filesystem::path& authority_certificate);
+
 void issue_certificate(const AuthorityFiles& authority, wire::Role role, const std::string& name,
                        std::chrono::days life, const std::filesystem::path& identity);
 

@@ -152,6 +152,7 @@ void Connection::on_read(asio::error_code error, size_t size) {
     if (!parting_reason_.empty()) return fail(parting_reason_);
     return fail(error == asio::error::eof ? "the peer closed the connection" : error.message());
   }
+  has_spoken_ = true;
   const std::string_view bytes(read_space_.data(), size);
   if (tls_) tls_->add_input(bytes);
   if (phase_ == Phase::handshake) return owner_.wants_handshake(*this);

@@ -43,6 +43,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   bool is_open() const { return phase_ == Phase::open; }
   // Whether the Endpoint has been told of it.
   bool is_known() const { return dialled_ || was_open_; }
+  // A probe of the port says nothing.
+  bool has_spoken() const { return has_spoken_; }
   const Peer& peer() const { return peer_; }
   size_t backlog() const { return frames_out_.size() + records_out_.size(); }
   Descriptor take_descriptor() { return std::move(descriptor_); }
@@ -86,6 +88,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   bool dialled_ = false;
   bool local_ = false;
   bool was_open_ = false;
+  bool has_spoken_ = false;
   std::string parting_reason_;  // From a Goodbye or a failed write; says more than the end of input does.
 
   std::vector<char> read_space_;

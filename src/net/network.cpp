@@ -85,7 +85,7 @@ class Network::Hub final : public Loop::Poller, public Connection::Owner {
     if (connection.is_known()) {
       loop_.wake();  // This may be a flush, with the poll already past.
       endpoint_->on_close(now, connection.id(), reason);
-    } else if (now >= next_complaint_) {
+    } else if (connection.has_spoken() && now >= next_complaint_) {
       next_complaint_ = now + kComplaintPeriod;
       log::warning("refused a connection from {}: {}", connection.peer().address, reason);
     }

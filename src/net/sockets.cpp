@@ -39,11 +39,16 @@ Acceptor open_acceptor(asio::io_context& context, const SocketAddress& address,
   return acceptor;
 }
 
-void remove_dead_socket(asio::io_context& context, const std::string& path) {
-  if (!std::filesystem::is_socket(path)) return;
-  asio::local::stream_protocol::socket probe(context);
+asio::error_code try_connecting(const std::string& path) {
+  asio::io_context context;
   asio::error_code error;
-  probe.connect(path, error);
+  asio::local::stream_protocol::socket(context).connect(path, error);
+  return error;
+}
+
+void remove_dead_socket(const std::string& path) {
+  if (!std::filesystem::is_socket(path)) return;
+  const asio::error_code error = try_connecting(path);
   if (!error) throw std::runtime_error("another process is serving it");
   if (error == asio::error::connection_refused) std::filesystem::remove(path);
 }
@@ -75,12 +80,14 @@ Acceptor bind_unix(asio::io_context& context, const UnixListener& listener) try 
     throw std::runtime_error("a socket's path can be at most 107 bytes long");
   }
   fs::create_directories(fs::absolute(listener.path).parent_path());
-  remove_dead_socket(context, listener.path);
+  remove_dead_socket(listener.path);
   return open_acceptor(context, asio::local::stream_protocol::endpoint(listener.path),
                        [&] { fs::permissions(listener.path, static_cast<fs::perms>(listener.mode)); });
 } catch (const std::exception& error) {
   throw std::runtime_error(fmt::format("can't listen on {}: {}", listener.path, error.what()));
 }
+
+bool is_served(const std::string& path) { return !try_connecting(path); }
 
 asio::ip::tcp::endpoint as_tcp(const SocketAddress& address) {
   asio::ip::tcp::endpoint endpoint;

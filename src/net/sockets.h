@@ -18,6 +18,7 @@ using Acceptor = asio::basic_socket_acceptor<asio::generic::stream_protocol>;
 
 Acceptor bind_tcp(asio::io_context& context, const std::string& address);
 Acceptor bind_unix(asio::io_context& context, const UnixListener& listener);
+bool is_served(const std::string& path);
 asio::ip::tcp::endpoint as_tcp(const SocketAddress& address);
 
 // Hands over each new socket until the acceptor is destroyed. Waits out a lack of descriptors.

@@ -1,0 +1,71 @@
+#include "admin/members.h"
+
+#include <fmt/core.h>
+
+#include <nlohmann/json.hpp>
+
+#include "admin/status.h"
+
+namespace larch::admin {
+namespace {
+
+constexpr Duration kElectionPatience = 10s;
+
+std::string naming(ServerId server) { return nlohmann::json{{"id", server.value}}.dump(); }
+
+ClusterStatus status_with_leader(Client& client) {
+  const Instant deadline = BootClock::now() + kElectionPatience;
+  for (;;) {
+    client.find_leader(deadline - BootClock::now());
+    ClusterStatus status = summarize(client.survey());
+    if (status.leader) return status;
+  }
+}
+
+ServerId best_successor(const ClusterStatus& status) {
+  const ServerStatus* best = nullptr;
+  for (const ServerStatus& server : status.servers) {
+    if (server.id == status.leader || !server.verified || !server.voter.value_or(false)) continue;
+    if (best == nullptr || server.lag < best->lag) best = &server;
+  }
+  if (best == nullptr) throw std::runtime_error("no other voter is sound");
+  return best->id;
+}
+
+}  // namespace
+
+void add_member(Client& client, const wire::ServerAddress& server, Duration patience) {
+  const ClusterStatus newcomer = summarize({client.ask(server, "status")});
+  if (!newcomer.servers.front().reachable) {
+    throw std::runtime_error(fmt::format("start server {} first; at {}: {}", server.id.value, server.address,
+                                         newcomer.servers.front().advice));
+  }
+  client.find_leader(kElectionPatience);
+  client.call_leader("member_add",
+                     nlohmann::json{{"id", server.id.value}, {"address", server.address}}.dump(), patience);
+}
+
+void remove_member(Client& client, ServerId server, Duration patience) {
+  ClusterStatus after = status_with_leader(client);
+  std::erase_if(after.servers, [&](const ServerStatus& each) { return each.id == server; });
+  const size_t needed = std::max<size_t>(2, after.voters() / 2 + 1);
+  if (after.sound_voters() < needed) {
+    throw std::runtime_error(
+        fmt::format("without server {} the cluster would need {} sound voters, and have {}", server.value,
+                    needed, after.sound_voters()));
+  }
+  client.call_leader("member_remove", naming(server), patience);
+}
+
+ServerId transfer_leadership(Client& client, ServerId target, Duration patience) {
+  const ClusterStatus status = status_with_leader(client);
+  if (!target) target = best_successor(status);
+  const ServerStatus* successor = status.find(target);
+  if (successor == nullptr || !successor->verified) {
+    throw std::runtime_error(fmt::format("server {} is not a sound member", target.value));
+  }
+  client.call_leader("transfer", naming(target), patience);
+  return target;
+}
+
+}  // namespace larch::admin

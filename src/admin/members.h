@@ -1,0 +1,16 @@
+#pragma once
+
+#include "admin/client.h"
+
+// Changes to a cluster's servers. Each may be repeated, and returns once its effect is committed. They throw
+// std::runtime_error, before changing anything, if the change would leave the cluster unable to commit.
+namespace larch::admin {
+
+// The server must be running, on an empty folder. It copies the data as a learner, and then votes.
+void add_member(Client& client, const wire::ServerAddress& server, Duration patience);
+void remove_member(Client& client, ServerId server, Duration patience);
+
+// Without a target, to the voter that lags least. Returns the new leader.
+ServerId transfer_leadership(Client& client, ServerId target, Duration patience);
+
+}  // namespace larch::admin

@@ -1,0 +1,116 @@
+#include "admin/status.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
+#include "admin/table.h"
+
+namespace larch::admin {
+namespace {
+
+using nlohmann::json;
+
+ServerStatus read_status(const Answer& answer) {
+  ServerStatus server{.id = answer.server.id, .address = answer.server.address};
+  if (answer.status != Status::ok) {
+    server.advice = answer.body;
+    return server;
+  }
+  const json status = json::parse(answer.body);
+  if (status.at("id") != server.id.value) {
+    server.advice = fmt::format("server {} answers at this address", status.at("id").dump());
+    return server;
+  }
+  server.reachable = true;
+  server.role = status.at("role");
+  server.verified = status.at("verified");
+  server.term = Term{status.at("term")};
+  server.commit_index = Index{status.at("commit_index")};
+  server.applied_index = Index{status.at("applied_index")};
+  server.advice = status.at("advice");
+  status.at("counters").get_to(server.counters);
+  return server;
+}
+
+template <class T>
+json or_null(const std::optional<T>& value) {
+  return value ? json(*value) : json();
+}
+
+}  // namespace
+
+ClusterStatus summarize(const std::vector<Answer>& answers) {
+  ClusterStatus cluster;
+  ServerStatus leader;
+  json members;
+  for (const Answer& answer : answers) {
+    const ServerStatus& server = cluster.servers.emplace_back(read_status(answer));
+    if (server.role != "leader" || server.term < leader.term) continue;
+    leader = server;
+    members = json::parse(answer.body).at("members");
+  }
+  cluster.leader = leader.id;
+  for (ServerStatus& server : cluster.servers) {
+    for (const json& member : members) {
+      if (member.at("id") == server.id.value) server.voter = member.at("voter").get<bool>();
+    }
+    if (!cluster.leader) continue;
+    if (!server.voter.has_value()) {
+      server.advice = "not a member";
+    } else if (server.reachable) {
+      server.lag = leader.commit_index - std::min(leader.commit_index, server.applied_index);
+    }
+  }
+  std::ranges::sort(cluster.servers, {}, &ServerStatus::id);
+  return cluster;
+}
+
+const ServerStatus* ClusterStatus::find(ServerId id) const {
+  const auto found = std::ranges::find(servers, id, &ServerStatus::id);
+  return found == servers.end() ? nullptr : &*found;
+}
+
+size_t ClusterStatus::voters() const {
+  return std::ranges::count_if(servers, [](const auto& server) { return server.voter.value_or(false); });
+}
+
+size_t ClusterStatus::sound_voters() const {
+  return std::ranges::count_if(
+      servers, [](const auto& server) { return server.voter.value_or(false) && server.verified; });
+}
+
+std::string ClusterStatus::to_text() const {
+  std::vector<Row> rows = {{"SERVER", "ADDRESS", "ROLE", "TERM", "APPLIED", "LAG", "NOTE"}};
+  for (const ServerStatus& server : servers) {
+    const auto known = [&](uint64_t number) { return server.reachable ? std::to_string(number) : "-"; };
+    rows.push_back({std::to_string(server.id.value), server.address, server.role, known(server.term.value),
+                    known(server.applied_index.value), server.lag ? std::to_string(*server.lag) : "-",
+                    server.advice});
+  }
+  if (!leader) return format_table(rows) + "There is no leader, so requests wait.\n";
+  return format_table(rows) + fmt::format("Server {} leads, and {} of {} voters are sound.\n", leader.value,
+                                          sound_voters(), voters());
+}
+
+std::string ClusterStatus::to_json() const {
+  json status = {{"leader", leader ? json(leader.value) : json()}, {"servers", json::array()}};
+  for (const ServerStatus& server : servers) {
+    status["servers"].push_back({{"id", server.id.value},
+                                 {"address", server.address},
+                                 {"role", server.role},
+                                 {"reachable", server.reachable},
+                                 {"verified", server.verified},
+                                 {"voter", or_null(server.voter)},
+                                 {"term", server.term.value},
+                                 {"commit_index", server.commit_index.value},
+                                 {"applied_index", server.applied_index.value},
+                                 {"lag", or_null(server.lag)},
+                                 {"advice", server.advice},
+                                 {"counters", server.counters}});
+  }
+  return status.dump(2, ' ', false, json::error_handler_t::replace) + '\n';
+}
+
+}  // namespace larch::admin

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "admin/client.h"
+
+namespace larch::admin {
+
+struct ServerStatus {
+  ServerId id;
+  std::string address;
+  std::string role = "unreachable";
+  bool reachable = false;
+  bool verified = false;
+  std::optional<bool> voter;  // By the leader's word; none if it is no member, or there is no leader.
+  Term term;
+  Index commit_index;
+  Index applied_index;
+  std::optional<uint64_t> lag;  // Entries that the leader has committed and this server has not applied.
+  std::string advice;           // Or why it is unreachable.
+  std::map<std::string, uint64_t> counters;
+};
+
+struct ClusterStatus {
+  ServerId leader;
+  std::vector<ServerStatus> servers;
+
+  const ServerStatus* find(ServerId id) const;
+  size_t voters() const;
+  // Voters that answer and have caught up.
+  size_t sound_voters() const;
+
+  std::string to_text() const;
+  std::string to_json() const;
+};
+
+// From the result of Client::survey.
+ClusterStatus summarize(const std::vector<Answer>& answers);
+
+}  // namespace larch::admin

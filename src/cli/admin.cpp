@@ -1,0 +1,181 @@
+#include <fmt/core.h>
+#include <unistd.h>
+
+#include <thread>
+
+#include "admin/listings.h"
+#include "admin/members.h"
+#include "admin/top.h"
+#include "cli/cluster_options.h"
+#include "cli/subcommand.h"
+
+namespace larch::cli {
+namespace {
+
+// Each command has its own, and uses a few of them.
+struct Arguments {
+  bool json = false;
+  std::string reference;
+  uint64_t id = 0;
+  uint64_t new_id = 0;
+  unsigned seconds = 0;
+  unsigned screens = 0;
+
+  Duration span() const { return std::chrono::seconds(seconds); }
+};
+
+struct Invocation {
+  const Arguments& arguments;
+  config::Config config;
+  admin::Client client{config};
+};
+
+struct Command {
+  CLI::App& app;
+  Arguments& arguments;
+
+  const Command& with_json() const {
+    app.add_flag("--json", arguments.json, "Print JSON");
+    return *this;
+  }
+  const Command& with_id(const std::string& name, const std::string& description,
+                         uint64_t Arguments::*field = &Arguments::id) const {
+    app.add_option(name, arguments.*field, description)->required();
+    return *this;
+  }
+  const Command& with_timeout(Duration standard) const {
+    arguments.seconds = standard / 1s;
+    app.add_option("--timeout", arguments.seconds, "Seconds to wait; the change may still finish afterwards")
+        ->capture_default_str();
+    return *this;
+  }
+};
+
+Command add_command(CLI::App& parent, const std::string& name, const std::string& description,
+                    void (*action)(Invocation&)) {
+  CLI::App& app = *parent.add_subcommand(name, description);
+  const auto cluster = ClusterOptions::add_to(app);
+  auto arguments = std::make_shared<Arguments>();
+  app.callback([&app, cluster, arguments, action] {
+    if (!app.get_subcommands().empty()) return;
+    Invocation invocation{*arguments, cluster->load()};
+    action(invocation);
+  });
+  return {app, *arguments};
+}
+
+void status(Invocation& run) {
+  const admin::ClusterStatus cluster = admin::summarize(run.client.survey());
+  fmt::print("{}", run.arguments.json ? cluster.to_json() : cluster.to_text());
+  if (!cluster.leader) throw CLI::RuntimeError(1);
+}
+
+void locks(Invocation& run) {
+  const std::string list = admin::fetch_locks(run.client, run.arguments.reference);
+  fmt::print("{}", run.arguments.json ? list + '\n' : admin::format_locks(list));
+}
+
+void sessions(Invocation& run) {
+  const std::string list = admin::fetch_sessions(run.client);
+  fmt::print("{}", run.arguments.json ? list + '\n' : admin::format_sessions(list));
+}
+
+void end_session(Invocation& run) {
+  admin::end_session(run.client, SessionId{run.arguments.id});
+  fmt::print("session {} will not be renewed; it and its locks end within {} seconds\n", run.arguments.id,
+             kSessionLease / 1s);
+}
+
+void top(Invocation& run) {
+  const char* between_screens = isatty(STDOUT_FILENO) != 0 ? "\x1b[H\x1b[2J" : "\n";
+  admin::Top view(run.client);
+  for (unsigned shown = 0; run.arguments.screens == 0 || shown < run.arguments.screens; ++shown) {
+    std::this_thread::sleep_for(run.arguments.span());
+    fmt::print("{}{}", between_screens, view.next_screen());
+    if (std::fflush(stdout) != 0) return;
+  }
+}
+
+void add_member(Invocation& run) {
+  const config::Server& server = run.config.server(ServerId{run.arguments.new_id});
+  admin::add_member(run.client, {server.id, server.address}, run.arguments.span());
+  fmt::print("server {} is a voter\n", server.id.value);
+}
+
+void remove_member(Invocation& run) {
+  admin::remove_member(run.client, ServerId{run.arguments.id}, run.arguments.span());
+  fmt::print("server {} is not a member\n", run.arguments.id);
+}
+
+void replace_member(Invocation& run) {
+  if (run.arguments.id == run.arguments.new_id) {
+    throw std::runtime_error(
+        "the ids are the same; to replace only a disk, start the server on an empty folder");
+  }
+  add_member(run);
+  remove_member(run);
+}
+
+void transfer(Invocation& run) {
+  const ServerId leader =
+      admin::transfer_leadership(run.client, ServerId{run.arguments.id}, run.arguments.span());
+  fmt::print("server {} leads\n", leader.value);
+}
+
+void trust(Invocation& run) {
+  if (admin::summarize(run.client.survey()).leader) {
+    throw std::runtime_error("the cluster has a leader, from which the server will catch up safely");
+  }
+  run.client.call(ServerId{run.arguments.id}, "force_verified");
+  fmt::print("server {} now votes with the disk that it has\n", run.arguments.id);
+}
+
+void add_views(CLI::App& larch) {
+  add_command(larch, "status", "Show each server's role and lag", status)
+      .with_json()
+      .app.footer("Exits 1 if there is no leader.");
+
+  const Command list = add_command(larch, "locks", "Show who holds locks and who waits", locks).with_json();
+  list.app.add_option("REF", list.arguments.reference, "Only the locks on, above or below this reference");
+
+  CLI::App& all = add_command(larch, "sessions", "Show the open sessions", sessions).with_json().app;
+  add_command(all, "end", "Stop renewing a session, so that its locks end", end_session)
+      .with_id("ID", "The session");
+
+  const Command live =
+      add_command(larch, "top", "Watch rates, waits, cache hits, lag and the oldest locks", top);
+  live.arguments.seconds = 1;
+  live.app.add_option("--interval", live.arguments.seconds, "Seconds between screens")
+      ->check(CLI::Range(1, 3600));
+  live.app.add_option("--count", live.arguments.screens, "Stop after this many screens");
+}
+
+void add_member_commands(CLI::App& larch) {
+  CLI::App& member = group(larch, "member", "Change a cluster's servers");
+  const std::string newcomer = "A server of the configuration, running on an empty folder";
+  add_command(member, "add", "Copy the data to a new server, and make it a voter", add_member)
+      .with_id("ID", newcomer, &Arguments::new_id)
+      .with_timeout(24h);
+  add_command(member, "remove", "Take a server out of the cluster", remove_member)
+      .with_id("ID", "The server")
+      .with_timeout(30s);
+  add_command(member, "replace", "Add a new server, and then remove an old one", replace_member)
+      .with_id("OLD", "The server to remove")
+      .with_id("NEW", newcomer, &Arguments::new_id)
+      .with_timeout(24h);
+  const Command move =
+      add_command(member, "transfer", "Make another server the leader", transfer).with_timeout(30s);
+  move.app.add_option("ID", move.arguments.id, "The new leader; by default the voter that lags least");
+  add_command(member, "force-verified", "Let a server vote although its disk may be old", trust)
+      .with_id("ID", "The server")
+      .app.footer(
+          "Only when `larch status` advises it. If the disk is old, acknowledged writes may be lost.");
+}
+
+const Subcommands kAdmin([](CLI::App& larch) {
+  add_views(larch);
+  add_member_commands(larch);
+});
+
+}  // namespace
+}  // namespace larch::cli

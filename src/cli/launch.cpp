@@ -1,0 +1,92 @@
+#include <fmt/core.h>
+
+#include "cli/subcommand.h"
+#include "launch/local_cluster.h"
+#include "launch/setup.h"
+
+namespace larch::cli {
+namespace {
+
+const auto kPort = CLI::Range(1, 65535);
+
+void add_size(CLI::App& command, const std::string& name, std::optional<uint64_t>& bytes,
+              const std::string& description) {
+  const auto store = [&bytes, name](const std::string& text) {
+    try {
+      bytes = config::parse_size(text);
+    } catch (const std::invalid_argument& error) {
+      throw CLI::ValidationError(name, error.what());
+    }
+  };
+  command.add_option_function<std::string>(name, store, description)->type_name("SIZE");
+}
+
+void add_up(CLI::App& larch) {
+  auto cluster = std::make_shared<launch::LocalCluster>();
+  CLI::App& up = *larch.add_subcommand("up", "Run a whole cluster on this machine, until interrupted");
+  up.add_option("--dir", cluster->folder, "Where its data, logs and cluster.json go")
+      ->type_name("DIR")
+      ->required();
+  up.add_option("--servers", cluster->servers, "How many servers; 3 by default")
+      ->check(CLI::IsMember({3, 5}));
+  up.add_option("--agents", cluster->agents, "How many agents; 1 by default")->check(CLI::Range(0, 1000));
+  up.add_option("--port", cluster->first_port, "The first server's port; 7400 by default")->check(kPort);
+  add_size(up, "--memory", cluster->memory_bytes, "Each server's memory, such as 4GiB");
+  add_size(up, "--cache", cluster->cache_bytes, "Each agent's cache; 0 turns it off");
+  up.add_option("--gnp", cluster->gnp_port, "The first agent's port for GT.M and YottaDB")->check(kPort);
+  up.add_option("--omi", cluster->omi_port, "The first agent's port for OMI")->check(kPort);
+  up.add_option("--metrics", cluster->metrics_port, "The first port for metrics: servers, then agents")
+      ->check(kPort);
+  up.add_option("--witness", cluster->witness, "The servers' witness folder")->type_name("DIR");
+  up.footer(
+      "Prints `ready` when it can serve. Run again, it keeps the data. It restarts no process that dies.");
+  up.callback([cluster] { launch::run_local_cluster(*cluster); });
+}
+
+struct InitOptions {
+  std::string file = config::kDefaultFile;
+  std::vector<uint64_t> ids;
+  bool renew = false;
+  int days = launch::kCertificateLife.count();
+};
+
+void init(const InitOptions& options) {
+  const config::Config config = config::load(options.file);
+  for (const uint64_t id : options.ids) {
+    launch::form_server(config, ServerId{id});
+    fmt::print("formed server {} in {}\n", id, config.server(ServerId{id}).data.string());
+  }
+  if (!options.ids.empty()) return;
+  const auto written = launch::make_certificates(config, options.renew, std::chrono::days(options.days));
+  for (const auto& file : written) fmt::print("wrote {}\n", file.string());
+  if (written.empty()) fmt::print("every certificate is already in {}\n", config.certificates.string());
+}
+
+void add_init(CLI::App& larch) {
+  auto options = std::make_shared<InitOptions>();
+  CLI::App& command =
+      *larch.add_subcommand("init", "Make a cluster's certificates, or form a server's folder");
+  command.add_option("--config", options->file, "The cluster's configuration file")
+      ->type_name("FILE")
+      ->envname("LARCH_CONFIG")
+      ->capture_default_str();
+  auto* id =
+      command.add_option("--id", options->ids, "Form this server's data folder, for a new cluster only");
+  command.add_flag("--renew", options->renew, "Make every certificate again")->excludes(id);
+  command.add_option("--days", options->days, "How long new certificates last")
+      ->check(CLI::Range(1, 36500))
+      ->capture_default_str()
+      ->excludes(id);
+  command.footer(
+      "Run it once to make the certificates, and then with --id on each founding server.\n"
+      "A server that joins later, or has lost its disk, starts on an empty folder instead.");
+  command.callback([options] { init(*options); });
+}
+
+const Subcommands kLaunch([](CLI::App& larch) {
+  add_up(larch);
+  add_init(larch);
+});
+
+}  // namespace
+}  // namespace larch::cli

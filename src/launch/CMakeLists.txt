@@ -1,0 +1,1 @@
+larch_library(launch larch_admin larch_storage)

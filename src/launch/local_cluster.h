@@ -1,0 +1,33 @@
+#pragma once
+
+#include <filesystem>
+#include <optional>
+
+#include "config/config.h"
+
+namespace larch::launch {
+
+// A whole cluster on loopback, in one folder. What is left unset is taken from the folder's last run.
+struct LocalCluster {
+  std::filesystem::path folder;
+  std::optional<unsigned> servers;
+  unsigned agents = 1;
+  std::optional<uint16_t> first_port;
+  std::optional<uint64_t> memory_bytes;
+  std::optional<uint64_t> cache_bytes;
+  std::optional<std::filesystem::path> witness;
+  // The first agent's. Each further agent takes the next.
+  std::optional<uint16_t> gnp_port;
+  std::optional<uint16_t> omi_port;
+  // The first server's. The other servers and then the agents take the next ones.
+  std::optional<uint16_t> metrics_port;
+};
+
+// Writes the folder's larch.toml and certificates, and forms no server. Returns the configuration.
+config::Config write_local_config(const LocalCluster& cluster);
+
+// Forms the cluster if the folder is new, starts it, prints `ready`, and stops it on SIGINT or SIGTERM.
+// Call it before any thread starts.
+void run_local_cluster(LocalCluster cluster);
+
+}  // namespace larch::launch

@@ -1,0 +1,1 @@
+larch_library(metrics larch_net)
