@@ -46,8 +46,6 @@ void check_key(std::string_view key, EmptySubscript allowed) {
   check_limit("the reference", depth, "subscripts", kMaxSubscripts);
 }
 
-void check_value(std::string_view value) { check_limit("the value", value.size(), "bytes", kMaxValueBytes); }
-
 void check_page(const Page& page) {
   if (!page.root.empty()) check_node(page.root.bytes);
   if (page.limit == 0) throw_invalid("a page must allow at least one node");
@@ -72,6 +70,8 @@ size_t argument_bytes(const Update& update) {
 }  // namespace
 
 void check_node(std::string_view key) { check_key(key, EmptySubscript::nowhere); }
+
+void check_value(std::string_view value) { check_limit("the value", value.size(), "bytes", kMaxValueBytes); }
 
 void check(const Read& read) {
   std::visit(Overloaded{[](const Order& order) {

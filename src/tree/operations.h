@@ -150,8 +150,8 @@ void check(const Read& read);
 void check(const Update& update);
 void check(const Merge& merge);
 void check(const Atomic& atomic);
-// For the key of a node, given as Key::bytes.
-void check_node(std::string_view key);
+void check_node(std::string_view key);  // Given as Key::bytes.
+void check_value(std::string_view value);
 // Laxer than a node's key: a subscript may be empty, and the name may be a local_lock_name().
 void check_lock_name(const Key& name);
 // The name, for Key::of, of a lock that M writes without a caret. It names no global.

@@ -132,19 +132,23 @@ std::string_view Scanner::word() {
   return word;
 }
 
-Key Scanner::reference() {
+std::string_view Scanner::global_name() {
   if (!skip('^')) fail("expected a reference such as ^PAT(7,\"name\")");
-  return with_subscripts(word());
+  const std::string_view name = word();
+  if (name.empty()) fail("expected a name");
+  return name;
 }
 
-Key Scanner::lock_name() {
-  if (rest_.starts_with('^')) return reference();
-  const std::string_view name = word();
-  return with_subscripts(name.empty() ? "" : local_lock_name(name));
+std::string Scanner::global_or_local_name() {
+  const std::string_view local = word();
+  return local.empty() ? std::string(global_name()) : local_lock_name(local);
 }
+
+Key Scanner::reference() { return with_subscripts(global_name()); }
+
+Key Scanner::lock_name() { return with_subscripts(global_or_local_name()); }
 
 Key Scanner::with_subscripts(std::string_view name) {
-  if (name.empty()) fail("expected a name");
   Key key = Key::of(name);
   if (!skip('(')) return key;
   do {
@@ -157,15 +161,19 @@ Key Scanner::with_subscripts(std::string_view name) {
 std::string Scanner::literal() {
   std::string bytes;
   do {
-    if (skip('"')) {
-      append_quoted(bytes);
-    } else if (skip('$')) {
-      append_characters(bytes);
-    } else {
-      append_number(bytes);
-    }
+    append_term(bytes);
   } while (skip('_'));
   return bytes;
+}
+
+void Scanner::append_term(std::string& out) {
+  if (skip('"')) {
+    append_quoted(out);
+  } else if (skip('$')) {
+    append_characters(out);
+  } else {
+    append_number(out);
+  }
 }
 
 void Scanner::append_quoted(std::string& out) {

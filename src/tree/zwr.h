@@ -36,10 +36,13 @@ class Scanner {
   [[noreturn]] void fail(std::string_view cause) const;
 
   std::string_view word();  // Letters, digits and %. May be empty.
+  std::string_view global_name();
+  std::string global_or_local_name();  // As Key::of takes it.
   Key reference();
   Key lock_name();
   // Strings, numbers and $C(...), joined by _. A bare number is made canonical, as M does.
   std::string literal();
+  void append_term(std::string& out);  // One of a literal's parts.
 
  private:
   Key with_subscripts(std::string_view name);

@@ -1,0 +1,1 @@
+larch_library(extract larch_tree)
