@@ -1,0 +1,1 @@
+larch_test(server larch_server)

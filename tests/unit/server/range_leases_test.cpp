@@ -1,0 +1,93 @@
+#include "server/range_leases.h"
+
+#include <gtest/gtest.h>
+
+namespace larch::server {
+namespace {
+
+class Recalls : public testing::Test, wire::Transport {
+ protected:
+  Recalls() {
+    leases.renew(reader, start + 500ms);
+    leases.grant(reader, Span::subtree(Key::of("PAT", 7)));
+  }
+
+  bool may_write(Duration at, LinkId link, int patient) {
+    return leases.clear_for_write(start + at, link, session, {Span::node(Key::of("PAT", patient, "name"))});
+  }
+  bool woken_by(Duration at) {
+    leases.expire(start + at);
+    return leases.take_woken() == std::vector{session};
+  }
+
+  std::vector<wire::Recall> sent;
+  const Instant start{1h};
+  const SessionId session{9};
+  Options options;
+  Counters counters;
+  Links links{*this, {1}};
+  RangeLeases leases{links, options, counters};
+  const LinkId reader = links.attach({{1}}, 1);
+  const LinkId writer = links.attach({{2}}, 1);
+
+ private:
+  wire::ConnectionId dial(const std::string& /*address*/) override { return {}; }
+  void send(wire::ConnectionId /*connection*/, const wire::Message& message) override {
+    if (const auto* recall = std::get_if<wire::Recall>(&message)) sent.push_back(*recall);
+  }
+  size_t backlog(wire::ConnectionId /*connection*/) const override { return 0; }
+  void close(wire::ConnectionId /*connection*/) override {}
+};
+
+TEST_F(Recalls, SpareOtherKeysAndTheWritersOwnAgent) {
+  EXPECT_TRUE(may_write(0ms, writer, 8));
+  EXPECT_TRUE(may_write(0ms, reader, 7));
+  EXPECT_TRUE(sent.empty());
+}
+
+TEST_F(Recalls, HoldAWriteUntilTheAgentAnswers) {
+  EXPECT_FALSE(may_write(0ms, writer, 7));
+  ASSERT_EQ(sent.size(), 1);
+  EXPECT_FALSE(woken_by(1ms));
+  leases.on_recalled(reader, sent[0].tag);
+  EXPECT_TRUE(woken_by(2ms));
+  EXPECT_TRUE(may_write(2ms, writer, 7));
+  EXPECT_EQ(leases.size(), 0);
+}
+
+TEST_F(Recalls, HoldASecondWriteTooWithoutAskingTwice) {
+  EXPECT_FALSE(may_write(0ms, writer, 7));
+  EXPECT_FALSE(may_write(1ms, writer, 7));
+  EXPECT_EQ(sent.size(), 1);
+}
+
+TEST_F(Recalls, OfASilentAgentEndWithTheLeaseThatItHad) {
+  EXPECT_FALSE(may_write(0ms, writer, 7));
+  leases.renew(reader, start + 900ms);
+  EXPECT_FALSE(woken_by(499ms));
+  EXPECT_TRUE(woken_by(500ms));
+  EXPECT_TRUE(may_write(500ms, writer, 7));
+}
+
+TEST_F(Recalls, AreSentButNotAwaitedOnceTheLeaseHasLapsed) {
+  EXPECT_TRUE(may_write(500ms, writer, 7));
+  EXPECT_EQ(sent.size(), 1);
+}
+
+TEST_F(Recalls, OutlastABrokenConnection) {
+  links.detach(reader);
+  leases.on_detached(start, reader, false);
+  EXPECT_FALSE(may_write(1ms, writer, 7));
+  EXPECT_FALSE(woken_by(499ms));
+  EXPECT_TRUE(woken_by(500ms));
+  EXPECT_EQ(leases.size(), 0);
+}
+
+TEST_F(Recalls, AreNotNeededOnceTheAgentHasGivenUpItsRanges) {
+  links.detach(reader);
+  leases.on_detached(start, reader, true);
+  EXPECT_TRUE(may_write(1ms, writer, 7));
+}
+
+}  // namespace
+}  // namespace larch::server

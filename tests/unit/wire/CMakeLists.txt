@@ -1,0 +1,1 @@
+larch_test(wire larch_wire)

@@ -1,0 +1,62 @@
+#include "wire/message.h"
+
+#include <gtest/gtest.h>
+
+namespace larch::wire {
+namespace {
+
+using namespace std::string_literals;
+
+Message sample() {
+  return Request{{3}, {{7}, 300}, {2}, {1}, Update(Set{Key::of("a", 1), "hi"})};
+}
+
+TEST(Wire, TheDocumentedExampleIsWhatIsSent) {
+  std::string frame;
+  append_frame(frame, sample());
+  EXPECT_EQ(frame, "\x12\0\0\0\x03\x03\x07\xac\x02\x02\x01\0\0\x05\x61\0\xbf\x11\0\x02hi"s);
+}
+
+TEST(Wire, AFrameSplitAnywhereWaitsForTheRest) {
+  std::string frame;
+  append_frame(frame, sample());
+  for (size_t size = 0; size < frame.size(); ++size) {
+    std::string_view part(frame.data(), size);
+    EXPECT_FALSE(take_frame(part));
+    EXPECT_EQ(part.size(), size);
+  }
+  std::string_view whole = frame;
+  EXPECT_EQ(encode(take_frame(whole).value_or(Resend{})), encode(sample()));
+  EXPECT_TRUE(whole.empty());
+}
+
+TEST(Wire, AMessageCutShortOrTooLongIsMalformed) {
+  const std::string bytes = encode(sample());
+  for (size_t size = 0; size < bytes.size(); ++size) {
+    EXPECT_THROW(decode(bytes.substr(0, size)), codec::Malformed) << size;
+  }
+  EXPECT_THROW(decode(bytes + "x"), codec::Malformed);
+}
+
+TEST(Wire, UnknownTypesAndImpossibleCountsAreMalformed) {
+  EXPECT_THROW(decode("\x7f"), codec::Malformed);
+  std::string release = encode(Release{});
+  release.back() = '\x7f';
+  EXPECT_THROW(decode(release), codec::Malformed);
+}
+
+TEST(Wire, AnOversizedFrameIsRefusedBeforeItArrives) {
+  std::string_view header = "\xff\xff\xff\x7f";
+  EXPECT_THROW(take_frame(header), codec::Malformed);
+}
+
+TEST(Wire, NumbersSurviveAtTheirExtremes) {
+  for (const int64_t number : {INT64_MIN, int64_t{-1}, int64_t{0}, INT64_MAX}) {
+    EXPECT_EQ(codec::decode<int64_t>(codec::encode(number)), number);
+  }
+  EXPECT_EQ(codec::decode<uint64_t>(codec::encode(UINT64_MAX)), UINT64_MAX);
+  EXPECT_THROW(codec::decode<uint32_t>(codec::encode(uint64_t{1} << 32)), codec::Malformed);
+}
+
+}  // namespace
+}  // namespace larch::wire
