@@ -7,9 +7,7 @@ namespace {
 
 using namespace std::string_literals;
 
-Message sample() {
-  return Request{{3}, {{7}, 300}, {2}, {1}, Update(Set{Key::of("a", 1), "hi"})};
-}
+Message sample() { return Request{{3}, {{7}, 300}, {2}, {1}, Update(Set{Key::of("a", 1), "hi"})}; }
 
 TEST(Wire, TheDocumentedExampleIsWhatIsSent) {
   std::string frame;
