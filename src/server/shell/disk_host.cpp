@@ -1,0 +1,151 @@
+#include "server/shell/disk_host.h"
+
+#include "base/codec.h"
+#include "base/log.h"
+#include "server/shell/listings.h"
+
+namespace larch::server {
+namespace {
+
+// Far more threads than cores, since on a large database most of them wait for the disk.
+constexpr size_t kReaderThreads = 16;
+constexpr size_t kReadsAtATime = 16;
+constexpr size_t kPrefetchThreads = 4;
+constexpr size_t kMaxQueuedPrefetches = 64;
+constexpr size_t kChoreThreads = 3;
+constexpr size_t kMaxAdminCalls = 64;
+constexpr size_t kMaxBodyBytes = wire::kMaxFrameBytes - 64;
+
+void run_tasks(std::vector<std::function<void()>>& tasks) {
+  for (const auto& task : tasks) task();
+}
+
+}  // namespace
+
+DiskHost::DiskHost(net::Loop& loop, wire::Transport& transport, storage::DataFolder& folder,
+                   const Options& options, net::TlsFiles tls, Duration spin)
+    : loop_(loop),
+      transport_(transport),
+      folder_(folder),
+      options_(options),
+      tls_(std::move(tls)),
+      replica_(std::make_shared<Replica>(folder.store(), options)),
+      chores_({.name = "chores", .threads = kChoreThreads, .batch = 1, .niceness = 10}, run_tasks),
+      log_reader_({.name = "log-reader"}, run_tasks),
+      log_writer_({.name = "log-writer", .spin = spin}, [this](auto& batches) { write_batches(batches); }),
+      applier_({.name = "applier", .spin = spin}, [this](auto& jobs) { apply_jobs(jobs); }),
+      readers_(
+          {.name = "reader", .threads = kReaderThreads, .batch = kReadsAtATime, .niceness = 3, .spin = spin},
+          [this](auto& jobs) { read_jobs(jobs); }),
+      prefetchers_({.name = "prefetcher", .threads = kPrefetchThreads, .batch = 4, .niceness = 3},
+                   [this](auto& payloads) { prefetch_all(payloads); }) {}
+
+DiskHost::~DiskHost() = default;
+
+std::shared_ptr<DiskHost::Replica> DiskHost::replica() {
+  const std::lock_guard lock(mutex_);
+  return replica_;
+}
+
+void DiskHost::write_batches(std::vector<consensus::WriteBatch>& batches) {
+  folder_.log().write(batches);
+  loop_.post([this, sequence = batches.back().sequence] { core_->on_written(BootClock::now(), sequence); });
+}
+
+void DiskHost::load_entries(const consensus::Load& load) {
+  log_reader_.submit([this, load] {
+    loop_.post([this, tag = load.tag, entries = folder_.log().read(load.first, load.last)]() mutable {
+      core_->on_loaded(tag, std::move(entries));
+    });
+  });
+}
+
+void DiskHost::apply_jobs(std::vector<ApplyJob>& jobs) {
+  std::vector<consensus::Entry> joined;
+  const auto apply_joined = [&] {
+    if (joined.empty()) return;
+    loop_.post([this, applied = replica_->applier.apply(joined)]() mutable {
+      core_->on_applied(BootClock::now(), std::move(applied));
+    });
+    joined.clear();
+  };
+  for (ApplyJob& job : jobs) {
+    if (auto* entries = std::get_if<std::vector<consensus::Entry>>(&job)) {
+      std::move(entries->begin(), entries->end(), std::back_inserter(joined));
+    } else {
+      apply_joined();
+      std::get<Task>(job)();
+    }
+  }
+  apply_joined();
+}
+
+void DiskHost::read_jobs(std::vector<ReadJob>& jobs) {
+  const std::shared_ptr<Replica> current = replica();
+  for (ReadJob& job : jobs) run(current->machine, job);
+  loop_.post([this, done = std::move(jobs)]() mutable {
+    for (ReadJob& job : done) core_->on_read(std::move(job));
+  });
+}
+
+void DiskHost::prefetch(const consensus::Payload& payload) {
+  if (prefetchers_.queued() < kMaxQueuedPrefetches) prefetchers_.submit(payload);
+}
+
+void DiskHost::prefetch_all(std::vector<consensus::Payload>& payloads) {
+  const std::shared_ptr<Replica> current = replica();
+  for (const consensus::Payload& payload : payloads) {
+    current->machine.prefetch(codec::decode<state::Entry>(payload.view()));
+  }
+}
+
+void DiskHost::fetch_snapshot(const consensus::FetchSnapshot& /*fetch*/) {
+  loop_.post([this] { core_->on_snapshot_failed(BootClock::now()); });
+}
+
+void DiskHost::install_snapshot() {
+  folder_.install_incoming();
+  auto other = std::make_shared<Replica>(folder_.store(), options_);
+  {
+    const std::lock_guard lock(mutex_);
+    replica_.swap(other);
+  }
+  loop_.post([this, resumed = resumed()] { core_->on_snapshot_installed(resumed); });
+  // Deleting the old store takes a while.
+  chores_.submit([old = std::move(other)] {});
+}
+
+void DiskHost::reply(wire::ConnectionId connection, uint64_t tag, const std::function<std::string()>& body) {
+  wire::AdminReply reply{tag};
+  try {
+    reply.body = body();
+    if (reply.body.size() > kMaxBodyBytes) throw Error(Status::limit, "the list is too long to send");
+  } catch (const Error& error) {
+    reply = {tag, error.status(), error.what()};
+  } catch (const std::exception& error) {
+    reply = {tag, Status::invalid, error.what()};
+  }
+  --admin_calls_;
+  loop_.post([this, connection, message = wire::Message(std::move(reply))] {
+    transport_.send(connection, message);
+  });
+}
+
+void DiskHost::run_admin(wire::ConnectionId connection, wire::AdminCall call) {
+  const uint64_t tag = call.tag;
+  if (++admin_calls_ > kMaxAdminCalls) {
+    return reply(connection, tag,
+                 []() -> std::string { throw Error(Status::retry, "too many admin calls"); });
+  }
+  applier_.submit(Task([this, connection, tag, call = std::move(call)] {
+    std::function<std::string()> body;
+    try {
+      body = prepare_listing(replica_->machine, call);
+    } catch (...) {
+      body = [failure = std::current_exception()]() -> std::string { std::rethrow_exception(failure); };
+    }
+    chores_.submit([this, connection, tag, body, kept = replica_] { reply(connection, tag, body); });
+  }));
+}
+
+}  // namespace larch::server

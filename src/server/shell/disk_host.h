@@ -1,0 +1,74 @@
+#pragma once
+
+#include <memory>
+#include <variant>
+
+#include "config/config.h"
+#include "net/loop.h"
+#include "server/core.h"
+#include "server/shell/workers.h"
+#include "storage/data_folder.h"
+
+namespace larch::server {
+
+// Does a Core's slow work on threads of its own, and posts each result back to the loop.
+class DiskHost final : public Host {
+ public:
+  DiskHost(net::Loop& loop, wire::Transport& transport, storage::DataFolder& folder, const Options& options,
+           net::TlsFiles tls, Duration spin);
+  ~DiskHost() override;
+
+  // Both come before the loop runs.
+  Resumed resumed() const { return replica_->applier.resumed(); }
+  void serve(Core& core) { core_ = &core; }
+
+  void write_log(consensus::WriteBatch batch) override { log_writer_.submit(std::move(batch)); }
+  void load_entries(const consensus::Load& load) override;
+  void apply(std::vector<consensus::Entry> entries) override { applier_.submit(std::move(entries)); }
+  void read(std::vector<ReadJob> jobs) override { readers_.submit_all(std::move(jobs)); }
+  void prefetch(const consensus::Payload& payload) override;
+  void fetch_snapshot(const consensus::FetchSnapshot& fetch) override;
+  void run_admin(wire::ConnectionId connection, wire::AdminCall call) override;
+
+ private:
+  // A store and what runs on it. A rebuild replaces it whole.
+  struct Replica {
+    Replica(std::shared_ptr<storage::RocksStore> opened, const Options& options)
+        : store(std::move(opened)), machine(*store), applier(*store, machine, options) {}
+    std::shared_ptr<storage::RocksStore> store;
+    state::Machine machine;
+    Applier applier;
+  };
+  using Task = std::function<void()>;
+  using ApplyJob = std::variant<std::vector<consensus::Entry>, Task>;
+
+  std::shared_ptr<Replica> replica();
+  void write_batches(std::vector<consensus::WriteBatch>& batches);
+  void apply_jobs(std::vector<ApplyJob>& jobs);
+  void read_jobs(std::vector<ReadJob>& jobs);
+  void prefetch_all(std::vector<consensus::Payload>& payloads);
+  void install_snapshot();
+  void reply(wire::ConnectionId connection, uint64_t tag, const std::function<std::string()>& body);
+
+  net::Loop& loop_;
+  wire::Transport& transport_;
+  storage::DataFolder& folder_;
+  const Options options_;
+  const net::TlsFiles tls_;
+  Core* core_ = nullptr;
+
+  std::mutex mutex_;  // Guards replica_, which only the applying thread changes.
+  std::shared_ptr<Replica> replica_;
+  std::atomic<size_t> admin_calls_ = 0;
+
+  // Each stops before those above it, which it may hand work to.
+  Workers<Task> chores_;
+  Workers<Task> log_reader_;
+  Workers<consensus::WriteBatch> log_writer_;
+  Workers<ApplyJob> applier_;
+  Workers<ReadJob> readers_;
+  Workers<consensus::Payload> prefetchers_;
+  std::jthread fetcher_;
+};
+
+}  // namespace larch::server

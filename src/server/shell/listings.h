@@ -1,0 +1,14 @@
+#pragma once
+
+#include <functional>
+#include <string>
+
+#include "state/machine.h"
+
+namespace larch::server {
+
+// For the admin verbs that show replicated state. Call it on the applying thread. It returns the work that
+// writes the reply's body, which is slow and may run on any thread. Throws Error.
+std::function<std::string()> prepare_listing(state::Machine& machine, const wire::AdminCall& call);
+
+}  // namespace larch::server

@@ -1,0 +1,109 @@
+#pragma once
+
+#include <atomic>
+#include <condition_variable>
+#include <deque>
+#include <functional>
+#include <limits>
+#include <mutex>
+#include <string>
+#include <thread>
+#include <vector>
+
+#include "base/time.h"
+
+namespace larch::server {
+
+struct WorkerOptions {
+  std::string name;
+  size_t threads = 1;
+  size_t batch = std::numeric_limits<size_t>::max();  // Jobs that one thread takes at a time.
+  int niceness = 0;
+  Duration spin{};  // One idle thread looks for work this long before it sleeps, to save the wake-up.
+};
+
+void adopt_thread(const WorkerOptions& options);
+
+// Threads that take jobs from one queue, in batches. With one thread, jobs run in order.
+// The queue's bound is the caller's. Jobs not yet begun at destruction are dropped.
+template <class Job>
+class Workers {
+ public:
+  Workers(WorkerOptions options, std::function<void(std::vector<Job>&)> run)
+      : options_(std::move(options)), run_(std::move(run)) {
+    for (size_t i = 0; i < options_.threads; ++i) threads_.emplace_back([this] { work(); });
+  }
+  ~Workers() {
+    {
+      const std::lock_guard lock(mutex_);
+      stopping_ = true;
+    }
+    wake_.notify_all();
+  }
+
+  void submit(Job job) {
+    std::unique_lock lock(mutex_);
+    queue_.push_back(std::move(job));
+    announce(lock);
+  }
+  void submit_all(std::vector<Job> jobs) {
+    std::unique_lock lock(mutex_);
+    for (Job& job : jobs) queue_.push_back(std::move(job));
+    announce(lock);
+  }
+  size_t queued() const { return queued_.load(std::memory_order_relaxed); }
+
+ private:
+  // Unlocks, and wakes a thread unless one is on its way to the queue already.
+  void announce(std::unique_lock<std::mutex>& lock) {
+    const bool wake = !queue_.empty() && !looking_ && sleeping_ > 0;
+    if (wake) looking_ = true;
+    queued_.store(queue_.size(), std::memory_order_relaxed);
+    lock.unlock();
+    if (wake) wake_.notify_one();
+  }
+
+  void spin(std::unique_lock<std::mutex>& lock) {
+    looking_ = true;
+    lock.unlock();
+    const Instant until = BootClock::now() + options_.spin;
+    while (queued() == 0 && BootClock::now() < until) std::this_thread::yield();
+    while (!lock.try_lock()) std::this_thread::yield();
+    looking_ = false;
+  }
+
+  void work() {
+    adopt_thread(options_);
+    std::vector<Job> jobs;
+    for (;;) {
+      std::unique_lock lock(mutex_);
+      if (queue_.empty() && !looking_ && options_.spin > 0s) spin(lock);
+      while (queue_.empty() && !stopping_) {
+        ++sleeping_;
+        wake_.wait(lock);
+        --sleeping_;
+        looking_ = false;
+      }
+      if (stopping_) return;
+      for (; !queue_.empty() && jobs.size() < options_.batch; queue_.pop_front()) {
+        jobs.push_back(std::move(queue_.front()));
+      }
+      announce(lock);
+      run_(jobs);
+      jobs.clear();
+    }
+  }
+
+  const WorkerOptions options_;
+  const std::function<void(std::vector<Job>&)> run_;
+  std::mutex mutex_;  // Guards the next four.
+  std::deque<Job> queue_;
+  size_t sleeping_ = 0;
+  bool looking_ = false;
+  bool stopping_ = false;
+  std::atomic<size_t> queued_ = 0;
+  std::condition_variable wake_;
+  std::vector<std::jthread> threads_;
+};
+
+}  // namespace larch::server
