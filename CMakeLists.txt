@@ -13,11 +13,20 @@ endif()
 set(CMAKE_CXX_FLAGS_RELEASE "-O2 -g1 -DNDEBUG")
 
 option(LARCH_TESTS "Build the tests" ON)
+option(LARCH_CLIENT_ONLY "Build only the C and Python clients, which need no RocksDB" OFF)
 option(LARCH_PLANTED_BUGS "Compile in the bugs that the test rigs must catch" OFF)
 set(LARCH_SANITIZE "" CACHE STRING "Sanitizers, such as address,undefined or thread")
 
 include(cmake/toolchain.cmake)
 include(cmake/modules.cmake)
+
+add_subdirectory(clients/python)
+if(LARCH_CLIENT_ONLY)
+  foreach(folder base tree wire net client capi)
+    add_subdirectory(src/${folder})
+  endforeach()
+  return()
+endif()
 
 larch_add_subdirectories(src)
 larch_add_subdirectories(bench)

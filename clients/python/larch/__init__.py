@@ -1,0 +1,15 @@
+"""The Python client of Larch, a replicated database of M globals. docs/python.md is the manual."""
+
+from . import aio
+from ._atomic import Atomic
+from ._types import Grant, Number, Ref, Subscript, Tree, Value
+from .errors import (Aborted, ConditionFailed, Deadlock, Error, Expired, Invalid, LimitExceeded, LockTimeout,
+                     OutcomeUnknown, Retryable, Unavailable, ViewLost)
+from .node import Node
+from .session import Session, connect
+
+__all__ = [
+    "Aborted", "Atomic", "ConditionFailed", "Deadlock", "Error", "Expired", "Grant", "Invalid",
+    "LimitExceeded", "LockTimeout", "Node", "Number", "OutcomeUnknown", "Ref", "Retryable", "Session",
+    "Subscript", "Tree", "Unavailable", "Value", "ViewLost", "aio", "connect",
+]

@@ -1,0 +1,155 @@
+"""What the blocking and the asyncio sessions share: everything but the waiting."""
+
+import atexit
+import functools
+import math
+import os
+import time
+import weakref
+from collections.abc import Iterable
+from typing import Any, Generic, Literal, Self, TypeVar
+
+from . import _native
+from ._atomic import block_of, open_blocks
+from ._types import WALK_CHILDREN, WALK_NO_VALUES, WALK_REVERSE
+from ._types import Call, Ref, Subscript, Update, Value
+from .errors import Error, Invalid
+
+Socket = str | os.PathLike[str] | None
+Names = Ref | list[Ref]
+State = Literal["opening", "live", "in_doubt", "expired", "closed"]
+
+DEFAULT_TIMEOUT = 30.0
+_STATES: tuple[State, ...] = ("opening", "live", "in_doubt", "expired", "closed")
+_EXIT_WAIT = 1.0
+
+_sessions: "weakref.WeakSet[BaseSession]" = weakref.WeakSet()
+
+
+@functools.lru_cache(maxsize=16)
+def _client(agents: bytes) -> _native.Client:
+    """Sessions on one socket share a connection, a thread and a cache."""
+    return _native.open_client(agents)
+
+
+os.register_at_fork(after_in_child=_client.cache_clear)
+
+
+@atexit.register
+def _close_sessions() -> None:
+    """Python may not destroy them at exit, and their locks would then last until their leases end."""
+    deadline = time.monotonic() + _EXIT_WAIT
+    for call in [session._close() for session in list(_sessions)]:
+        call.ended(milliseconds(deadline - time.monotonic()))
+
+
+def milliseconds(seconds: float | None) -> int:
+    return -1 if seconds is None else math.ceil(min(max(seconds, 0), 1e9) * 1000)
+
+
+def walk_flags(children: bool, reverse: bool, values: bool) -> int:
+    return WALK_CHILDREN * bool(children) | WALK_REVERSE * bool(reverse) | WALK_NO_VALUES * (not values)
+
+
+class BaseSession:
+    def __init__(self, socket: Socket, timeout: float | None) -> None:
+        agents = os.fsencode(os.environ.get("LARCH_AGENT", "") if socket is None else socket)
+        self._handle = _client(agents).open_session(milliseconds(timeout))
+        _sessions.add(self)
+
+    @property
+    def id(self) -> int:
+        """The number that `larch sessions` shows."""
+        return self._handle.id()
+
+    @property
+    def state(self) -> State:
+        """While it is "in_doubt", the lease may have run out, and the locks with it."""
+        return _STATES[self._handle.state()]
+
+    def _get(self, ref: Ref) -> Call[bytes | None]:
+        if open_blocks.get() and (block := block_of(self._handle)):
+            return block._get(self._handle, ref)
+        return self._handle.get(ref)
+
+    def _apply(self, update: Update) -> Call[Any]:
+        block = block_of(self._handle)
+        return block._apply(update) if block else self._handle.apply(update)
+
+    def _apply_together(self, updates: Iterable[Update]) -> Call[Any]:
+        updates = tuple(updates)
+        if updates and (block := block_of(self._handle)):
+            return [block._apply(update) for update in updates][-1]
+        return self._handle.atomic((), updates)
+
+    def _outside_atomic(self) -> _native.Session:
+        """The handle, for a request that would overtake the writes of an open block."""
+        if block_of(self._handle):
+            raise Invalid("merge, lock and unlock can't be part of an atomic block; lock around the block")
+        return self._handle
+
+    def _lock(self, ref: Names, timeout: float | None, shared: bool) -> Call[tuple[int, bool]]:
+        return self._outside_atomic().lock(_names(ref), shared, milliseconds(timeout))
+
+    def _unlock(self, ref: Names, shared: bool) -> Call[None]:
+        return self._outside_atomic().unlock(_names(ref), shared)
+
+    def _undo_lock(self, cancelled: Call[tuple[int, bool]], ref: Names, shared: bool) -> None:
+        """Give back a lock that was granted before the cancellation reached it."""
+        try:
+            cancelled.result()
+        except Error:
+            return
+        self._unlock(ref, shared)
+
+    def _close(self) -> Call[None]:
+        self._handle.cancel_lock()
+        return self._handle.close()
+
+
+def _names(ref: Names) -> tuple[Ref, ...]:
+    return tuple(ref) if isinstance(ref, list) else (ref,)
+
+
+SessionT = TypeVar("SessionT", bound=BaseSession)
+
+
+class BaseNode(Generic[SessionT]):
+    __slots__ = ("_session", "_ref")
+
+    def __init__(self, session: SessionT, ref: Ref) -> None:
+        self._session = session
+        self._ref = ref
+
+    @property
+    def ref(self) -> Ref:
+        return self._ref
+
+    @property
+    def subscript(self) -> Subscript:
+        """The last subscript, or the name if there is none."""
+        return _native.canonical(self._ref)[-1]
+
+    @property
+    def parent(self) -> Self:
+        return type(self)(self._session, self._ref[:-1])
+
+    def __getitem__(self, subscripts: Value | Ref) -> Self:
+        return type(self)(self._session, self._ref + as_ref(subscripts))
+
+    def __eq__(self, other: object) -> bool:
+        return isinstance(other, BaseNode) and _native.canonical(self._ref) == _native.canonical(other._ref)
+
+    def __hash__(self) -> int:
+        return hash(_native.canonical(self._ref))
+
+    def __repr__(self) -> str:
+        return f"Node{self._ref!r}"
+
+
+def as_ref(parts: Value | Ref) -> Ref:
+    return parts if isinstance(parts, tuple) else (parts,)
+
+
+def as_text(value: bytes | None) -> str | None:
+    return None if value is None else value.decode("utf-8", "surrogateescape")

@@ -1,0 +1,41 @@
+"""The package's types, and the numbers that larch.h gives to updates, tests and walks."""
+
+from collections.abc import Mapping
+from dataclasses import dataclass
+from decimal import Decimal
+from typing import Any, Protocol, TypeVar
+
+Number = int | Decimal
+Subscript = Number | str
+Value = Subscript | float | bytes | bytearray | memoryview
+Ref = tuple[Value, ...]
+# A subscript maps to a value or to another Tree. The key None holds the value of the node itself.
+Tree = Mapping[Any, Any]
+
+Page = list[tuple[tuple[Subscript, ...], Any]]
+Update = tuple[Any, ...]  # The fields of larch_update, as many as its kind needs.
+Condition = tuple[int, Ref, Value]
+
+SET, SET_PIECE, SET_EXTRACT, INCREMENT, KILL, ZKILL = range(6)
+EQUALS, HAS_VALUE, NO_VALUE, EXISTS, ABSENT = range(5)
+WALK_CHILDREN, WALK_REVERSE, WALK_NO_VALUES = 1, 2, 4
+
+T = TypeVar("T", covariant=True)
+
+
+class Call(Protocol[T]):
+    """A request that has been started."""
+
+    def result(self) -> T:
+        """Wait for the answer, or raise the failure."""
+
+    def ended(self, timeout_ms: int, /) -> bool:
+        """Whether the answer is here, after waiting at most this long."""
+
+
+@dataclass(frozen=True)
+class Grant:
+    """A lock that was granted."""
+
+    fence: int  # Rises with each grant.
+    after_expiry: bool  # The last holder's session expired, so its work may be half done.

@@ -1,0 +1,197 @@
+"""Sessions and nodes for asyncio. Each method is as in larch.Session or larch.Node.
+
+Cancelling a task withdraws its lock wait. Any other request that was sent still takes effect.
+"""
+
+import asyncio
+from collections.abc import AsyncIterator, Iterable
+from contextlib import asynccontextmanager, suppress
+from typing import Any, Literal, Self
+
+from ._atomic import Atomic, gathering
+from ._base import DEFAULT_TIMEOUT, BaseNode, BaseSession, Names, Socket, as_ref, as_text, walk_flags
+from ._inbox import answer, until_ended
+from ._trees import batches, flatten, nest
+from ._types import INCREMENT, KILL, SET, SET_EXTRACT, SET_PIECE, ZKILL
+from ._types import Call, Grant, Number, Ref, Subscript, Tree, Value
+from .errors import Expired, LockTimeout
+
+__all__ = ["Node", "Session", "connect"]
+
+
+async def connect(socket: Socket = None, *, timeout: float | None = DEFAULT_TIMEOUT) -> "Session":
+    session = Session(socket, timeout)
+    await answer(session._handle.ping())
+    return session
+
+
+class Session(BaseSession):
+    def __init__(self, socket: Socket, timeout: float | None) -> None:
+        super().__init__(socket, timeout)
+        self._one_wait = asyncio.Lock()  # So that a cancellation can hit only the wait that it is for.
+
+    async def get(self, ref: Ref) -> bytes | None:
+        return await answer(self._get(ref))
+
+    async def get_many(self, refs: Iterable[Ref]) -> list[bytes | None]:
+        return [await answer(call) for call in [self._get(ref) for ref in refs]]
+
+    async def data(self, ref: Ref) -> int:
+        return await answer(self._handle.data(ref))
+
+    async def order(self, ref: Ref, reverse: bool = False) -> Subscript | None:
+        return await answer(self._handle.order(ref, reverse))
+
+    async def query(self, ref: Ref, reverse: bool = False) -> tuple[Subscript, ...] | None:
+        return await answer(self._handle.query(ref, reverse))
+
+    async def walk(self, ref: Ref = (), *, children: bool = False, reverse: bool = False, values: bool = True,
+                   after: Ref = ()) -> AsyncIterator[tuple[tuple[Subscript, ...], Any]]:
+        walk = self._handle.walk(ref, after, walk_flags(children, reverse, values))
+        more = True
+        while more:
+            nodes, more = await answer(walk.next_page())
+            for node in nodes:
+                yield node
+
+    async def set(self, ref: Ref, value: Value) -> None:
+        await answer(self._apply((SET, ref, value)))
+
+    async def set_piece(self, ref: Ref, value: Value, delimiter: Value, first: int,
+                        last: int | None = None) -> None:
+        await answer(self._apply((SET_PIECE, ref, value, delimiter, first, first if last is None else last)))
+
+    async def set_extract(self, ref: Ref, value: Value, first: int, last: int | None = None) -> None:
+        await answer(self._apply((SET_EXTRACT, ref, value, b"", first, first if last is None else last)))
+
+    async def increment(self, ref: Ref, by: Value = 1) -> Number:
+        total: Number = await answer(self._apply((INCREMENT, ref, by)))
+        return total
+
+    async def kill(self, ref: Ref) -> None:
+        await answer(self._apply((KILL, ref)))
+
+    async def zkill(self, ref: Ref) -> None:
+        await answer(self._apply((ZKILL, ref)))
+
+    async def merge(self, dst: Ref, src: Ref) -> None:
+        await answer(self._outside_atomic().merge(dst, src))
+
+    @asynccontextmanager
+    async def atomic(self) -> AsyncIterator[Atomic]:
+        with gathering(self._handle) as block:
+            yield block
+        for read in block._reads.values():
+            await until_ended(read)
+        block.sums = await answer(block._commit(self._handle))
+
+    async def lock(self, ref: Names, timeout: float | None = None, *,
+                   shared: bool = False) -> Grant | Literal[False]:
+        async with self._one_wait:
+            call = self._lock(ref, timeout, shared)
+            try:
+                return Grant(*await answer(call))
+            except LockTimeout:
+                return False
+            except asyncio.CancelledError:
+                await self._withdraw(call, ref, shared)
+                raise
+
+    async def _withdraw(self, call: Call[tuple[int, bool]], ref: Names, shared: bool) -> None:
+        self._handle.cancel_lock()
+        try:
+            await until_ended(call)
+        except asyncio.CancelledError:  # Again, with the outcome unknown, so the lease must settle it.
+            self._handle.abandon()
+            raise
+        self._undo_lock(call, ref, shared)
+
+    async def unlock(self, ref: Names, *, shared: bool = False) -> None:
+        await answer(self._unlock(ref, shared))
+
+    async def unlock_all(self) -> None:
+        await answer(self._outside_atomic().unlock_all())
+
+    async def close(self) -> None:
+        with suppress(Expired):
+            await answer(self._close())
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *exception: object) -> None:
+        await self.close()
+
+    def __getitem__(self, parts: Value | Ref) -> "Node":
+        return Node(self, as_ref(parts))
+
+    def __aiter__(self) -> AsyncIterator["Node"]:
+        return Node(self, ()).children()
+
+    __iter__ = None  # Else Python would count through __getitem__ for ever.
+
+
+class Node(BaseNode[Session]):
+    """Properties can't be assigned with `await`, so here they are methods."""
+
+    __slots__ = ()
+
+    async def get(self) -> bytes | None:
+        return await self._session.get(self._ref)
+
+    async def get_text(self) -> str | None:
+        return as_text(await self.get())
+
+    async def set(self, value: Value) -> None:
+        await self._session.set(self._ref, value)
+
+    async def has_value(self) -> bool:
+        return await self._session.data(self._ref) % 10 == 1
+
+    async def has_children(self) -> bool:
+        return await self._session.data(self._ref) >= 10
+
+    async def increment(self, by: Value = 1) -> Number:
+        return await self._session.increment(self._ref, by)
+
+    async def kill(self) -> None:
+        await self._session.kill(self._ref)
+
+    async def merge(self, source: "Node") -> None:
+        await self._session.merge(self._ref, source._ref)
+
+    @asynccontextmanager
+    async def lock(self, timeout: float | None = None, *, shared: bool = False) -> AsyncIterator[Grant]:
+        grant = await self._session.lock(self._ref, timeout, shared=shared)
+        if not grant:
+            raise LockTimeout(f"the lock was not granted within {timeout} s")
+        try:
+            yield grant
+        finally:
+            await self._session.unlock(self._ref, shared=shared)
+
+    async def children(self, reverse: bool = False) -> AsyncIterator["Node"]:
+        async for ref, _ in self._session.walk(self._ref, children=True, reverse=reverse, values=False):
+            yield Node(self._session, ref)
+
+    async def items(self, reverse: bool = False) -> AsyncIterator[tuple[Subscript, bytes | None]]:
+        async for ref, value in self._session.walk(self._ref, children=True, reverse=reverse):
+            yield ref[-1], value
+
+    def walk(self, reverse: bool = False) -> AsyncIterator[tuple[tuple[Subscript, ...], bytes]]:
+        return self._session.walk(self._ref, reverse=reverse)
+
+    async def to_dict(self) -> dict[Any, Any]:
+        return nest(len(self._ref), [node async for node in self.walk()])
+
+    async def update(self, tree: Tree, *, atomic: bool = True) -> None:
+        for batch in [flatten(self._ref, tree)] if atomic else batches(self._ref, tree):
+            await answer(self._session._apply_together(batch))
+
+    async def replace(self, tree: Tree) -> None:
+        await answer(self._session._apply_together([(KILL, self._ref), *flatten(self._ref, tree)]))
+
+    def __aiter__(self) -> AsyncIterator["Node"]:
+        return self.children()
+
+    __iter__ = None

@@ -1,0 +1,150 @@
+"""The blocking session."""
+
+import threading
+from collections.abc import Iterable, Iterator
+from contextlib import contextmanager, suppress
+from typing import Any, Literal, Self
+
+from ._atomic import Atomic, gathering
+from ._base import DEFAULT_TIMEOUT, BaseSession, Names, Socket, as_ref, walk_flags
+from ._types import INCREMENT, KILL, SET, SET_EXTRACT, SET_PIECE, ZKILL
+from ._types import Call, Grant, Number, Ref, Subscript, Tree, Value
+from .errors import Expired, LockTimeout
+from .node import Node
+
+
+def connect(socket: Socket = None, *, timeout: float | None = DEFAULT_TIMEOUT) -> "Session":
+    """Open a session through the agent at `socket`, or at $LARCH_AGENT.
+
+    A request that has had no answer for `timeout` seconds, beyond a lock's own wait, raises Unavailable or
+    OutcomeUnknown. None waits for ever.
+    """
+    session = Session(socket, timeout)
+    session._handle.ping().result()
+    return session
+
+
+class Session(BaseSession):
+    """An ordered, exactly-once session. Threads may share one, and then they share its locks."""
+
+    def __init__(self, socket: Socket, timeout: float | None) -> None:
+        super().__init__(socket, timeout)
+        self._one_wait = threading.Lock()  # So that a cancellation can hit only the wait that it is for.
+
+    def get(self, ref: Ref) -> bytes | None:
+        """The node's value, or None."""
+        return self._get(ref).result()
+
+    def get_many(self, refs: Iterable[Ref]) -> list[bytes | None]:
+        """The value of each node, in one round trip."""
+        return [call.result() for call in [self._get(ref) for ref in refs]]
+
+    def data(self, ref: Ref) -> int:
+        """1 if the node has a value, plus 10 if it has descendants."""
+        return self._handle.data(ref).result()
+
+    def order(self, ref: Ref, reverse: bool = False) -> Subscript | None:
+        """The next sibling's subscript, or None. A last subscript of "" starts at either end."""
+        return self._handle.order(ref, reverse).result()
+
+    def query(self, ref: Ref, reverse: bool = False) -> tuple[Subscript, ...] | None:
+        """The next reference with a value in the same global, or None."""
+        return self._handle.query(ref, reverse).result()
+
+    def walk(self, ref: Ref = (), *, children: bool = False, reverse: bool = False, values: bool = True,
+             after: Ref = ()) -> Iterator[tuple[tuple[Subscript, ...], Any]]:
+        """(reference, value) for each node with a value, or for each child, as they were at one instant."""
+        walk = self._handle.walk(ref, after, walk_flags(children, reverse, values))
+        more = True
+        while more:
+            nodes, more = walk.next_page().result()
+            yield from nodes
+
+    def set(self, ref: Ref, value: Value) -> None:
+        self._apply((SET, ref, value)).result()
+
+    def set_piece(self, ref: Ref, value: Value, delimiter: Value, first: int, last: int | None = None) -> None:
+        """Replace delimited pieces of the node's value, counted from 1."""
+        self._apply((SET_PIECE, ref, value, delimiter, first, first if last is None else last)).result()
+
+    def set_extract(self, ref: Ref, value: Value, first: int, last: int | None = None) -> None:
+        """Replace bytes of the node's value, counted from 1."""
+        self._apply((SET_EXTRACT, ref, value, b"", first, first if last is None else last)).result()
+
+    def increment(self, ref: Ref, by: Value = 1) -> Number:
+        """Add to the node and return the sum."""
+        total: Number = self._apply((INCREMENT, ref, by)).result()
+        return total
+
+    def kill(self, ref: Ref) -> None:
+        """Remove the node's value and all its descendants."""
+        self._apply((KILL, ref)).result()
+
+    def zkill(self, ref: Ref) -> None:
+        """Remove only the node's value."""
+        self._apply((ZKILL, ref)).result()
+
+    def merge(self, dst: Ref, src: Ref) -> None:
+        """Copy a subtree over another, atomically."""
+        self._outside_atomic().merge(dst, src).result()
+
+    @contextmanager
+    def atomic(self) -> Iterator[Atomic]:
+        """Apply the block's writes together at its end, unless a value that it got has changed by then."""
+        with gathering(self._handle) as block:
+            yield block
+        block.sums = block._commit(self._handle).result()
+
+    def lock(self, ref: Names, timeout: float | None = None, *, shared: bool = False) -> Grant | Literal[False]:
+        """Lock a subtree, or a list of them all at once. False if `timeout` seconds pass first."""
+        with self._one_wait:
+            call = self._lock(ref, timeout, shared)
+            try:
+                return Grant(*call.result())
+            except LockTimeout:
+                return False
+            except BaseException:  # Such as Ctrl-C, after which the lock must not be granted unseen.
+                self._withdraw(call, ref, shared)
+                raise
+
+    def _withdraw(self, call: Call[tuple[int, bool]], ref: Names, shared: bool) -> None:
+        self._handle.cancel_lock()
+        try:
+            self._undo_lock(call, ref, shared)
+        except BaseException:  # Interrupted again with the outcome unknown, so the lease must settle it.
+            self._handle.abandon()
+            raise
+
+    def unlock(self, ref: Names, *, shared: bool = False) -> None:
+        """Undo one lock of exactly this name, or of each in a list."""
+        self._unlock(ref, shared).result()
+
+    def unlock_all(self) -> None:
+        self._outside_atomic().unlock_all().result()
+
+    def close(self) -> None:
+        """Free every lock and end the session."""
+        with suppress(Expired):
+            self._close().result()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self.close()
+
+    def __getitem__(self, parts: Value | Ref) -> Node:
+        return Node(self, as_ref(parts))
+
+    def __setitem__(self, parts: Value | Ref, content: Value | Tree) -> None:
+        Node(self, ())[parts] = content
+
+    def __delitem__(self, parts: Value | Ref) -> None:
+        self.kill(as_ref(parts))
+
+    def __contains__(self, parts: Value | Ref) -> bool:
+        return self.data(as_ref(parts)) != 0
+
+    def __iter__(self) -> Iterator[Node]:
+        """Each global."""
+        return iter(Node(self, ()))

@@ -1,0 +1,162 @@
+// larch._native: the C API as Python objects. larch/_native.pyi gives the signatures.
+
+#include "native/call.h"
+
+namespace larch::python {
+namespace {
+
+// The last handle of a client waits for its sessions to close, so other threads must be able to run.
+template <class Handle, void (*kFree)(Handle*)>
+struct Free {
+  void operator()(Handle* handle) const {
+    const WithoutGil unlocked;
+    kFree(handle);
+  }
+};
+using Client = std::unique_ptr<larch_client, Free<larch_client, larch_client_free>>;
+using Session = std::unique_ptr<larch_session, Free<larch_session, larch_session_free>>;
+using Walk = std::unique_ptr<larch_walk, Free<larch_walk, larch_walk_free>>;
+
+larch_session* session_of(PyObject* self) { return Boxed<Session>::of(self).get(); }
+
+larch_lock_mode mode_of(PyObject* shared) { return truth_of(shared) ? LARCH_SHARED : LARCH_EXCLUSIVE; }
+
+Object open_client(PyObject* /*module*/, Args args) {
+  const char* agents = PyBytes_AsString(args[0]);
+  if (agents == nullptr) throw Raised();
+  larch_client* client = larch_client_open(agents);
+  if (client == nullptr) call_hook("fail", "(iy)", LARCH_INVALID, larch_open_error());
+  return Boxed<Client>::make(Client(client));
+}
+
+Object open_session(PyObject* self, Args args) {
+  return Boxed<Session>::make(
+      Session(larch_session_open(Boxed<Client>::of(self).get(), integer_of(args[0]))));
+}
+
+Object canonical(PyObject* /*module*/, Args args) {
+  Arguments arguments;
+  Object tuple = ref_object(arguments.ref(args[0]));
+  return tuple.get() == Py_None ? own(PyTuple_New(0)) : std::move(tuple);
+}
+
+template <larch_call* (*kStart)(larch_session*)>
+Object plain_request(PyObject* self, Args /*none*/) {
+  return make_call(kStart(session_of(self)), answer_nothing);
+}
+
+template <void (*kSignal)(larch_session*)>
+Object signal(PyObject* self, Args /*none*/) {
+  kSignal(session_of(self));
+  return none();
+}
+
+template <larch_call* (*kStart)(larch_session*, larch_ref), Answer kAnswer>
+Object read(PyObject* self, Args args) {
+  Arguments arguments;
+  return make_call(kStart(session_of(self), arguments.ref(args[0])), kAnswer);
+}
+
+template <larch_call* (*kStart)(larch_session*, larch_ref, bool), Answer kAnswer>
+Object step(PyObject* self, Args args) {
+  Arguments arguments;
+  return make_call(kStart(session_of(self), arguments.ref(args[0]), truth_of(args[1])), kAnswer);
+}
+
+Object apply(PyObject* self, Args args) {
+  Arguments arguments;
+  const larch_update update = arguments.update(args[0]);
+  return make_call(larch_apply(session_of(self), &update), answer_sum);
+}
+
+Object merge(PyObject* self, Args args) {
+  Arguments arguments;
+  return make_call(larch_merge(session_of(self), arguments.ref(args[0]), arguments.ref(args[1])),
+                   answer_nothing);
+}
+
+Object atomic(PyObject* self, Args args) {
+  Arguments arguments;
+  const auto conditions = arguments.each(args[0], &Arguments::condition);
+  const auto updates = arguments.each(args[1], &Arguments::update);
+  return make_call(
+      larch_atomic(session_of(self), conditions.data(), conditions.size(), updates.data(), updates.size()),
+      answer_sums);
+}
+
+Object lock(PyObject* self, Args args) {
+  Arguments arguments;
+  const auto names = arguments.each(args[0], &Arguments::ref);
+  return make_call(
+      larch_lock(session_of(self), names.data(), names.size(), mode_of(args[1]), integer_of(args[2])),
+      answer_grant);
+}
+
+Object unlock(PyObject* self, Args args) {
+  Arguments arguments;
+  const auto names = arguments.each(args[0], &Arguments::ref);
+  return make_call(larch_unlock(session_of(self), names.data(), names.size(), mode_of(args[1])),
+                   answer_nothing);
+}
+
+Object open_walk(PyObject* self, Args args) {
+  Arguments arguments;
+  const auto flags = static_cast<unsigned>(integer_of(args[2]));
+  return Boxed<Walk>::make(
+      Walk(larch_walk_open(session_of(self), arguments.ref(args[0]), arguments.ref(args[1]), flags)));
+}
+
+Object next_page(PyObject* self, Args /*none*/) {
+  return make_call(larch_walk_next(Boxed<Walk>::of(self).get()), answer_page);
+}
+
+Object state(PyObject* self, Args /*none*/) {
+  return own(PyLong_FromLong(larch_session_state(session_of(self))));
+}
+
+Object id(PyObject* self, Args /*none*/) {
+  return own(PyLong_FromUnsignedLongLong(larch_session_id(session_of(self))));
+}
+
+Object make_module() {
+  static std::array<PyMethodDef, 4> functions = {function<1, open_client>("open_client"),
+                                                 function<0, make_inbox>("open_inbox"),
+                                                 function<1, canonical>("canonical")};
+  static PyModuleDef definition = {PyModuleDef_HEAD_INIT, "larch._native", nullptr, -1, functions.data()};
+  Object module = own(PyModule_Create(&definition));
+  add_call_types(module.get());
+  Boxed<Client>::add_to(module.get(), "larch._native.Client", {function<1, open_session>("open_session")});
+  Boxed<Walk>::add_to(module.get(), "larch._native.Walk", {function<0, next_page>("next_page")});
+  Boxed<Session>::add_to(module.get(), "larch._native.Session",
+                         {
+                             function<1, read<larch_get, answer_value>>("get"),
+                             function<1, read<larch_data, answer_number>>("data"),
+                             function<2, step<larch_order, answer_subscript>>("order"),
+                             function<2, step<larch_query, answer_reference>>("query"),
+                             function<1, apply>("apply"),
+                             function<2, merge>("merge"),
+                             function<2, atomic>("atomic"),
+                             function<3, lock>("lock"),
+                             function<2, unlock>("unlock"),
+                             function<3, open_walk>("walk"),
+                             function<0, plain_request<larch_unlock_all>>("unlock_all"),
+                             function<0, plain_request<larch_ping>>("ping"),
+                             function<0, plain_request<larch_close>>("close"),
+                             function<0, signal<larch_cancel_lock>>("cancel_lock"),
+                             function<0, signal<larch_abandon>>("abandon"),
+                             function<0, state>("state"),
+                             function<0, id>("id"),
+                         });
+  return module;
+}
+
+}  // namespace
+}  // namespace larch::python
+
+PyMODINIT_FUNC PyInit__native() {  // NOLINT: Python looks for this name.
+  try {
+    return larch::python::make_module().release();
+  } catch (const larch::python::Raised&) {
+    return nullptr;
+  }
+}

@@ -1,0 +1,88 @@
+#pragma once
+
+#include <condition_variable>
+#include <functional>
+#include <mutex>
+
+#include "capi/larch.h"
+#include "client/client.h"
+
+namespace larch::capi {
+
+// Tells an object made in this process from one that it inherited, whose thread stayed in the parent.
+class Origin {
+ public:
+  Origin();
+  bool inherited() const;
+  void check() const;  // Throws Error if inherited.
+
+ private:
+  unsigned forks_;
+};
+
+// An inherited handle is leaked, since to destroy it would wait for a thread that isn't there.
+template <class Handle>
+void free_handle(Handle* handle) {
+  if (handle != nullptr && !handle->origin.inherited()) delete handle;
+}
+
+// A result on its way from the client's thread.
+class Pending {
+ public:
+  void complete(Result result);
+  std::optional<Result> take(Timeout timeout);
+  void notify(std::function<void()> ended);
+
+ private:
+  std::mutex mutex_;
+  std::condition_variable arrived_;
+  std::optional<Result> result_;
+  std::function<void()> ended_;
+};
+
+// A key taken apart for a larch_ref to point into.
+class Parts {
+ public:
+  larch_ref assign(std::string_view key);
+
+ private:
+  std::string text_;
+  std::vector<larch_bytes> parts_;
+};
+
+// None for LARCH_FOREVER, and for a time so long (24 days) that a deadline might overflow.
+inline Timeout timeout_of(int64_t milliseconds) {
+  return milliseconds < 0 || milliseconds > INT32_MAX ? Timeout() : Timeout(milliseconds);
+}
+
+inline std::string_view view_of(larch_bytes bytes) { return {bytes.data, bytes.size}; }
+
+}  // namespace larch::capi
+
+// NOLINTBEGIN(readability-identifier-naming): the C header names these.
+struct larch_client {
+  larch::Client client;
+  larch::capi::Origin origin;
+};
+
+struct larch_session {
+  std::optional<larch::Session> session;  // None if its client was inherited, and then so is `origin`.
+  larch::capi::Origin origin;
+};
+
+struct larch_walk {
+  std::variant<larch::Result, larch::Walk> walk;  // Or why it could not start.
+  larch::capi::Origin origin;
+};
+
+struct larch_call {
+  larch::Result result;
+  std::shared_ptr<larch::capi::Pending> pending;  // Null once `result` is set.
+  larch::capi::Origin origin;
+  larch::capi::Parts parts;
+  std::optional<larch::Nodes::Iterator> next_node;
+
+  // The callback that ends this call.
+  larch::Callback expect_result();
+};
+// NOLINTEND(readability-identifier-naming)

@@ -1,0 +1,195 @@
+/* The C API of Larch. docs/c-api.md is the manual.
+ *
+ * Each request starts at once and returns a larch_call, never null, which the caller must free. A session's
+ * requests take effect exactly once, in the order in which they were started, so to pipeline them is just to
+ * start several before waiting. Arguments are copied. Any thread may use a client or a session, but only one
+ * at a time a call or a walk. A forked child must open its own client. */
+#ifndef LARCH_H
+#define LARCH_H
+
+/* NOLINTBEGIN: this is C. */
+#include <stdbool.h>
+#include <stddef.h>
+#include <stdint.h>
+#include <string.h>
+
+#ifdef __cplusplus
+extern "C" {
+#endif
+
+typedef struct larch_client larch_client;
+typedef struct larch_session larch_session;
+typedef struct larch_call larch_call;
+typedef struct larch_walk larch_walk;
+
+/* Unless it is LARCH_OK or LARCH_OUTCOME_UNKNOWN, the request changed nothing. */
+typedef enum larch_status {
+  LARCH_OK = 0,
+  LARCH_INVALID = 2,          /* A bad reference or argument. */
+  LARCH_LIMIT = 3,            /* Over a limit, or a sum that can't be stored exactly. */
+  LARCH_CONDITION_FAILED = 4, /* larch_number() is the condition's position. */
+  LARCH_LOCK_TIMEOUT = 5,
+  LARCH_CANCELLED = 6,
+  LARCH_DEADLOCK = 7,
+  LARCH_ABORTED = 8, /* Started behind a lock that then failed. */
+  LARCH_EXPIRED = 9, /* The session's lease ran out, or it was closed. Its locks are gone. */
+  LARCH_UNKNOWN_SESSION = 10,
+  LARCH_VIEW_LOST = 11,      /* The instant that a walk was reading is no longer kept. */
+  LARCH_UNAVAILABLE = 12,    /* The time ran out, and the request did not apply. Safe to retry. */
+  LARCH_OUTCOME_UNKNOWN = 13 /* The time ran out, and the request may have applied or may yet. */
+} larch_status;
+
+#define LARCH_FOREVER (-1) /* For any timeout. */
+
+typedef struct larch_bytes {
+  const char* data;
+  size_t size;
+} larch_bytes;
+
+static inline larch_bytes larch_text(const char* text) {
+  larch_bytes bytes = {text, strlen(text)};
+  return bytes;
+}
+
+/* A global's name, with no caret, and then its subscripts. A number is its canonical text. */
+typedef struct larch_ref {
+  const larch_bytes* parts;
+  size_t count;
+} larch_ref;
+
+/* LARCH_REF(larch_text("PAT"), larch_text("7")) lasts until the end of the enclosing block. Not for C++. */
+#define LARCH_REF(...)                             \
+  ((larch_ref){(const larch_bytes[]){__VA_ARGS__}, \
+               sizeof((larch_bytes[]){__VA_ARGS__}) / sizeof(larch_bytes)})
+
+/* Whether the text is a canonical number, and so sorts as one when it is a subscript. */
+bool larch_is_number(larch_bytes text);
+
+/* ---- Clients and sessions ---- */
+
+/* One connection and one thread, for any number of sessions. `agents` is socket paths separated by commas,
+ * or null for $LARCH_AGENT. On failure it returns null, and larch_open_error() says why. */
+larch_client* larch_client_open(const char* agents);
+const char* larch_open_error(void);           /* Of this thread's last larch_client_open(). */
+void larch_client_free(larch_client* client); /* Its sessions carry on. */
+
+/* Returns at once, and the session's requests wait for it to open. A request that has had no answer for
+ * `timeout_ms`, beyond a lock's own wait, ends as LARCH_UNAVAILABLE or LARCH_OUTCOME_UNKNOWN. */
+larch_session* larch_session_open(larch_client* client, int64_t timeout_ms);
+void larch_session_free(larch_session* session); /* Closes it, without waiting. */
+
+larch_call* larch_ping(larch_session* session);  /* Ends when the session is open. */
+larch_call* larch_close(larch_session* session); /* Frees every lock, after the earlier requests. */
+void larch_abandon(larch_session* session);      /* Stops renewing, so the locks end with the lease. */
+
+typedef enum larch_state {
+  LARCH_STATE_OPENING,
+  LARCH_STATE_LIVE,
+  LARCH_STATE_IN_DOUBT, /* The lease may have run out, so locks may be lost. */
+  LARCH_STATE_EXPIRED,
+  LARCH_STATE_CLOSED
+} larch_state;
+larch_state larch_session_state(const larch_session* session);
+uint64_t larch_session_id(const larch_session* session); /* 0 while opening. */
+
+/* ---- Requests. Each comment names the functions that give the answer. ---- */
+
+larch_call* larch_get(larch_session* session, larch_ref ref);  /* larch_value */
+larch_call* larch_data(larch_session* session, larch_ref ref); /* larch_number: 0, 1, 10 or 11 */
+/* larch_reference: the next sibling. The last subscript may be empty, to start at either end. */
+larch_call* larch_order(larch_session* session, larch_ref ref, bool reverse);
+/* larch_reference and larch_value: the next node with a value in the same global. */
+larch_call* larch_query(larch_session* session, larch_ref ref, bool reverse);
+
+larch_call* larch_set(larch_session* session, larch_ref ref, larch_bytes value);
+larch_call* larch_kill(larch_session* session, larch_ref ref);
+larch_call* larch_increment(larch_session* session, larch_ref ref, larch_bytes by); /* larch_value */
+larch_call* larch_merge(larch_session* session, larch_ref destination, larch_ref source);
+
+typedef enum larch_update_kind {
+  LARCH_SET,
+  LARCH_SET_PIECE,
+  LARCH_SET_EXTRACT,
+  LARCH_INCREMENT,
+  LARCH_KILL,
+  LARCH_ZKILL
+} larch_update_kind;
+
+typedef struct larch_update {
+  larch_update_kind kind;
+  larch_ref ref;
+  larch_bytes value;     /* Or an increment's amount. */
+  larch_bytes delimiter; /* Of the pieces. */
+  int64_t first;         /* The pieces or bytes to replace, counted from 1. */
+  int64_t last;
+} larch_update;
+
+larch_call* larch_apply(larch_session* session, const larch_update* update);
+
+typedef enum larch_test {
+  LARCH_EQUALS,
+  LARCH_HAS_VALUE,
+  LARCH_NO_VALUE,
+  LARCH_EXISTS, /* It has a value or descendants. */
+  LARCH_ABSENT
+} larch_test;
+
+typedef struct larch_condition {
+  larch_test test;
+  larch_ref ref;
+  larch_bytes value;
+} larch_condition;
+
+/* Applies every update if every condition holds, and else none. larch_next_node: each increment's sum. */
+larch_call* larch_atomic(larch_session* session, const larch_condition* conditions, size_t condition_count,
+                         const larch_update* updates, size_t update_count);
+
+typedef enum larch_lock_mode { LARCH_EXCLUSIVE, LARCH_SHARED } larch_lock_mode;
+
+/* Locks all of the names or none. larch_number: a fencing number, which rises with each grant.
+ * larch_flag: the last holder's session expired, so its work may be half done. */
+larch_call* larch_lock(larch_session* session, const larch_ref* names, size_t count, larch_lock_mode mode,
+                       int64_t timeout_ms);
+larch_call* larch_unlock(larch_session* session, const larch_ref* names, size_t count, larch_lock_mode mode);
+larch_call* larch_unlock_all(larch_session* session);
+/* Ends the earliest unanswered lock as LARCH_CANCELLED, unless its outcome is already decided. */
+void larch_cancel_lock(larch_session* session);
+
+/* ---- Walks: a subtree as it was at one instant, page by page ---- */
+
+enum {
+  LARCH_WALK_CHILDREN = 1, /* Each child of the root, in place of each node with a value. */
+  LARCH_WALK_REVERSE = 2,
+  LARCH_WALK_NO_VALUES = 4
+};
+
+/* A root with no parts is the whole database. `after` has no parts, or is the node to start after. */
+larch_walk* larch_walk_open(larch_session* session, larch_ref root, larch_ref after, unsigned flags);
+/* Only after the last page has ended. larch_next_node: its nodes. larch_flag: more may follow. */
+larch_call* larch_walk_next(larch_walk* walk);
+void larch_walk_free(larch_walk* walk);
+
+/* ---- Answers. All but the first three wait for the call to end. Bytes last until it is freed. ---- */
+
+/* Whether the call has ended, after waiting at most this long for it. */
+bool larch_poll(larch_call* call, int64_t timeout_ms);
+/* Once for a call. The function runs when it ends, even if freed by then: at once, or on the client's thread.
+ * It must not block, since that thread renews the leases. */
+void larch_notify(larch_call* call, void (*ended)(void* context), void* context);
+void larch_call_free(larch_call* call); /* The request itself carries on. */
+
+larch_status larch_wait(larch_call* call);
+larch_status larch_finish(larch_call* call); /* Waits and frees. */
+const char* larch_message(larch_call* call); /* The cause of a failure, or "". */
+larch_bytes larch_value(larch_call* call);   /* `data` is null if there is none, and else ends with a NUL. */
+uint64_t larch_number(larch_call* call);
+bool larch_flag(larch_call* call);
+larch_ref larch_reference(larch_call* call); /* With no parts at the end. */
+/* False after the last. The reference lasts until the next one, and the value has no NUL after it. */
+bool larch_next_node(larch_call* call, larch_ref* ref, larch_bytes* value);
+
+#ifdef __cplusplus
+}
+#endif
+/* NOLINTEND */
+#endif

@@ -1,0 +1,53 @@
+#include <sstream>
+
+#include "capi/handles.h"
+
+namespace {
+
+static_assert(LARCH_STATE_IN_DOUBT == static_cast<int>(larch::SessionState::in_doubt) &&
+              LARCH_STATE_CLOSED == static_cast<int>(larch::SessionState::closed));
+
+thread_local std::string open_error;
+
+}  // namespace
+
+larch_client* larch_client_open(const char* agents) {
+  try {
+    larch::ClientOptions options;
+    std::istringstream list(agents == nullptr ? "" : agents);
+    for (std::string path; std::getline(list, path, ',');) options.agents.push_back(path);
+    return new larch_client{larch::Client(std::move(options))};
+  } catch (const std::exception& error) {
+    open_error = error.what();
+    return nullptr;
+  }
+}
+
+const char* larch_open_error() { return open_error.c_str(); }
+
+void larch_client_free(larch_client* client) { larch::capi::free_handle(client); }
+
+larch_session* larch_session_open(larch_client* client, int64_t timeout_ms) {
+  if (client->origin.inherited()) return new larch_session{{}, client->origin};
+  return new larch_session{
+      client->client.start_session({.give_up_after = larch::capi::timeout_of(timeout_ms)})};
+}
+
+void larch_session_free(larch_session* session) { larch::capi::free_handle(session); }
+
+void larch_abandon(larch_session* session) {
+  if (!session->origin.inherited()) session->session->abandon();
+}
+
+void larch_cancel_lock(larch_session* session) {
+  if (!session->origin.inherited()) session->session->cancel_lock();
+}
+
+larch_state larch_session_state(const larch_session* session) {
+  return session->origin.inherited() ? LARCH_STATE_CLOSED
+                                     : static_cast<larch_state>(session->session->state());
+}
+
+uint64_t larch_session_id(const larch_session* session) {
+  return session->origin.inherited() ? 0 : session->session->id().value;
+}

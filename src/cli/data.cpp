@@ -1,0 +1,213 @@
+// The subcommands that read and write data through an agent.
+
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <unistd.h>
+
+#include <iostream>
+
+#include "cli/subcommand.h"
+#include "console/dump.h"
+#include "console/expression.h"
+#include "console/load.h"
+#include "console/progress.h"
+#include "console/shell.h"
+#include "net/descriptor.h"
+#include "tree/number.h"
+
+namespace larch::cli {
+namespace {
+
+constexpr int kOutcomeUnknown = 3;
+
+struct Arguments {
+  std::vector<std::string> agents;
+  double timeout_seconds = 15;
+  std::string reference;
+  std::string source;
+  std::optional<std::string> value;
+  std::vector<std::string> list;
+  bool reverse = false;
+  bool raw = false;
+
+  Key key() const { return parse_reference(reference); }
+
+  Session open() const {
+    const auto timeout = std::chrono::duration<double>(timeout_seconds);
+    return Client({.agents = agents}).open({.give_up_after = std::chrono::duration_cast<Duration>(timeout)});
+  }
+  // Checks the request first, so that a mistake is reported even with no cluster to ask.
+  template <class Request>
+  Session open_for(const Request& request) const {
+    check(request);
+    return open();
+  }
+  Result execute(Command command) const { return or_throw(open_for(command).execute(command)); }
+};
+
+void print(std::string_view text, bool newline = true) {
+  if (!(std::cout << text << (newline ? "\n" : "") << std::flush)) {
+    throw std::system_error(errno, std::generic_category(), "can't write the result");
+  }
+}
+
+extract::Source source_of(int descriptor) {
+  return [descriptor](std::span<char> buffer) {
+    const ssize_t size = read(descriptor, buffer.data(), buffer.size());
+    if (size < 0) throw std::system_error(errno, std::generic_category(), "can't read");
+    return static_cast<size_t>(size);
+  };
+}
+
+void get(const Arguments& arguments) {
+  const Key key = arguments.key();
+  Session session = arguments.open_for(Get{key});
+  print(arguments.value ? session.get(key).value_or(*arguments.value) : console::value_of(session, key),
+        !arguments.raw);
+}
+
+void set(const Arguments& arguments) {
+  Set set{arguments.key(), arguments.value.value_or("")};
+  if (arguments.raw) {
+    set.value.resize(kMaxValueBytes + 1);
+    set.value.resize(std::fread(set.value.data(), 1, set.value.size(), stdin));
+    if (std::ferror(stdin) != 0)
+      throw std::system_error(errno, std::generic_category(), "can't read the value");
+    if (set.value.size() > kMaxValueBytes) {
+      throw Error(Status::limit, fmt::format("the value is over the limit of {} bytes", kMaxValueBytes));
+    }
+  } else if (!arguments.value) {
+    throw CLI::RequiredError("VALUE or --stdin");
+  }
+  arguments.execute(Update(std::move(set)));
+}
+
+void kill(const Arguments& arguments) {
+  arguments.execute(arguments.raw ? Update(Zkill{arguments.key()}) : Kill{arguments.key()});
+}
+
+void increment(const Arguments& arguments) {
+  // M would read "ten" as 0 and "1,000" as 1. On a command line that is a mistake.
+  const std::string by = arguments.value.value_or("1");
+  std::string_view rest = by;
+  Number::take(rest);
+  if (!rest.empty() || std::none_of(by.begin(), by.end(), is_digit)) {
+    throw CLI::ValidationError("BY", "not a number");
+  }
+  print(arguments.execute(Update(Increment{arguments.key(), by})).value.value_or(""));
+}
+
+void data(const Arguments& arguments) {
+  const Key key = arguments.key();
+  print(std::to_string(arguments.open_for(Data{key}).data(key)));
+}
+
+void order(const Arguments& arguments) {
+  const Key key = arguments.reference.empty() ? Key() : arguments.key();
+  Session session = arguments.open_for(Order{key});
+  print(console::order_text(session, key, arguments.reverse));
+}
+
+void query(const Arguments& arguments) {
+  const Key key = arguments.key();
+  Session session = arguments.open_for(Query{key});
+  print(console::query_text(session, key, arguments.reverse));
+}
+
+void merge(const Arguments& arguments) {
+  arguments.execute(Merge{arguments.key(), parse_reference(arguments.source)});
+}
+
+uint64_t load_file(Session& session, const std::string& path) {
+  const net::Descriptor file(path == "-" ? dup(STDIN_FILENO) : open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  if (file.get() < 0) throw std::system_error(errno, std::generic_category(), path);
+  console::Progress progress(path);
+  try {
+    return console::load(session, source_of(file.get()), [&](uint64_t nodes) { progress.show(nodes); });
+  } catch (const Error& error) {
+    throw Error(error.status(), fmt::format("{}: {}", path, error.what()));
+  }
+}
+
+void load(const Arguments& arguments) {
+  Session session = arguments.open();
+  for (const std::string& path : arguments.list) {
+    print(fmt::format("{}: loaded {} nodes", path, load_file(session, path)));
+  }
+}
+
+void extract(const Arguments& arguments) {
+  std::vector<Key> roots;
+  std::transform(arguments.list.begin(), arguments.list.end(), std::back_inserter(roots), parse_reference);
+  Session session = arguments.open();
+  console::Progress progress("extract");
+  const bool on_screen = isatty(STDOUT_FILENO) != 0;
+  console::dump(session, std::move(roots), std::cout, [&](uint64_t nodes) {
+    if (!on_screen) progress.show(nodes);
+  });
+}
+
+void shell(const Arguments& arguments) { console::run_shell(arguments.open()); }
+
+void add_data_subcommands(CLI::App& larch) {
+  const auto arguments = std::make_shared<Arguments>();  // Only one subcommand runs.
+  const auto add = [&](const char* name, const char* description, void (*run)(const Arguments&)) {
+    CLI::App* command = larch.add_subcommand(name, description)->group("Data");
+    command->add_option("--agent", arguments->agents, "The agent's socket. The default is $LARCH_AGENT")
+        ->type_name("SOCKET")
+        ->delimiter(',')
+        ->allow_extra_args(false);
+    command->add_option("--timeout", arguments->timeout_seconds, "Seconds to wait for each answer")
+        ->check(CLI::Range(0.001, 1e6).description(""))
+        ->capture_default_str();
+    return command->callback([arguments, run] {
+      try {
+        run(*arguments);
+      } catch (const Error& error) {
+        if (error.status() != Status::outcome_unknown) throw;
+        std::cerr << "larch: " << error.what() << '\n';
+        throw CLI::RuntimeError(kOutcomeUnknown);
+      }
+    });
+  };
+  const auto add_on_node = [&](const char* name, const char* description, void (*run)(const Arguments&)) {
+    CLI::App* command = add(name, description, run);
+    command->add_option("REF", arguments->reference, "A reference, such as '^PAT(7,\"name\")'")->required();
+    return command;
+  };
+
+  CLI::App* command = add_on_node("get", "Print a node's value, or fail if it has none", get);
+  command->add_option("--default", arguments->value, "Print this if the node has no value");
+  command->add_flag("--raw", arguments->raw, "Print no newline after the value");
+
+  command = add_on_node("set", "Set a node's value", set);
+  CLI::Option* value = command->add_option("VALUE", arguments->value, "Stored as it is, with no quoting");
+  command->add_flag("--stdin", arguments->raw, "Take the value from standard input")->excludes(value);
+
+  add_on_node("kill", "Remove a node and its subtree", kill)
+      ->add_flag("--value-only", arguments->raw, "Keep the descendants, as ZKILL does");
+  add_on_node("incr", "Add to a node and print the sum", increment)
+      ->add_option("BY", arguments->value, "The amount; 1 by default");
+  add_on_node("data", "Print 1 if a node has a value, plus 10 if it has descendants", data);
+  add_on_node("order", "Print the next sibling's subscript, or an empty line at the end", order)
+      ->add_flag("--reverse", arguments->reverse, "Go backwards");
+  add_on_node("query", "Print the next reference with a value, or an empty line at the end", query)
+      ->add_flag("--reverse", arguments->reverse, "Go backwards");
+
+  command = add("merge", "Copy a subtree over another, atomically", merge);
+  command->add_option("DESTINATION", arguments->reference)->required();
+  command->add_option("SOURCE", arguments->source)->required();
+
+  add("load", "Load ZWR or GO extracts", load)
+      ->add_option("FILE", arguments->list, "An extract, or - for standard input")
+      ->required()
+      ->check((CLI::ExistingFile | CLI::IsMember({"-"})).description(""));
+  add("extract", "Write a ZWR extract of one instant to standard output", extract)
+      ->add_option("REF", arguments->list, "A subtree, such as '^PAT(7)'. The default is every global");
+  add("shell", "Run M-style commands: set, write, zwrite, kill, merge and lock", shell);
+}
+
+const Subcommands kSubcommands(add_data_subcommands);
+
+}  // namespace
+}  // namespace larch::cli

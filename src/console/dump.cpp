@@ -1,0 +1,62 @@
+#include "console/dump.h"
+
+#include <fmt/chrono.h>
+
+#include <algorithm>
+
+#include "console/submit.h"
+#include "extract/parser.h"
+
+namespace larch::console {
+namespace {
+
+std::vector<Key> outermost(std::vector<Key> roots) {
+  if (roots.empty()) return {Key()};
+  std::sort(roots.begin(), roots.end());
+  std::vector<Key> kept;
+  for (Key& root : roots) {
+    check_node(root.bytes);
+    if (kept.empty() || !kept.back().contains(root)) kept.push_back(std::move(root));
+  }
+  return kept;
+}
+
+std::string header() {
+  const std::string now = fmt::format("{:%d-%b-%Y  %H:%M:%S}", fmt::localtime(std::time(nullptr)));
+  return fmt::format("Larch extract\n{} ZWR\n", upper_case(now));
+}
+
+void write(std::ostream& out, std::string_view text) {
+  if (!(out << text << std::flush))
+    throw std::system_error(errno, std::generic_category(), "can't write the extract");
+}
+
+}  // namespace
+
+uint64_t dump(Session& session, std::vector<Key> roots, std::ostream& out, const OnProgress& on_progress) {
+  roots = outermost(std::move(roots));
+  const ViewId view{or_throw(session.execute(OpenView{})).number};
+  write(out, header());
+  uint64_t nodes = 0;
+  std::string text;
+  for (const Key& root : roots) {
+    const auto fetch = [&](Key after) {
+      return submit(session, Read(Page{.root = root, .after = std::move(after), .view = view}));
+    };
+    for (auto pending = fetch({}); pending.valid();) {
+      const Result page = or_throw(pending.get());
+      if (page.flag) pending = fetch(page.key);
+      text.clear();
+      for (const NodeView& node : page.nodes) {
+        extract::append_zwr_line(node, text);
+        ++nodes;
+      }
+      write(out, text);
+      on_progress(nodes);
+    }
+  }
+  session.execute(CloseView{view});  // The extract is whole even if this fails.
+  return nodes;
+}
+
+}  // namespace larch::console

@@ -1,0 +1,96 @@
+#include "console/load.h"
+
+#include <fmt/core.h>
+
+#include <deque>
+#include <utility>
+
+#include "console/submit.h"
+#include "extract/parser.h"
+
+namespace larch::console {
+namespace {
+
+// A batch is one step of every replica's apply thread, so its size is what other sessions may wait behind.
+constexpr size_t kBatchNodes = 1024;
+constexpr size_t kBatchBytes = 128 << 10;
+constexpr size_t kBatchesInFlight = 16;
+static_assert(kBatchBytes + kMaxKeyBytes + kMaxValueBytes <= kMaxAtomicBytes);
+
+class BatchWriter {
+ public:
+  BatchWriter(Session& session, const OnProgress& on_progress)
+      : session_(session), on_progress_(on_progress) {}
+
+  void add(Set node, uint64_t line) {
+    batch_bytes_ += node.key.bytes.size() + node.value.size();
+    batch_.updates.emplace_back(std::move(node));
+    last_line_ = line;
+    if (batch_.updates.size() == kBatchNodes || batch_bytes_ >= kBatchBytes) send();
+  }
+
+  // Returns the count of nodes once all that were added are stored.
+  uint64_t finish() {
+    if (!batch_.updates.empty()) send();
+    while (!in_flight_.empty()) await_oldest();
+    return stored_nodes_;
+  }
+
+ private:
+  struct Sent {
+    std::future<Result> result;
+    uint64_t nodes;
+    uint64_t last_line;
+  };
+
+  void send() {
+    if (in_flight_.size() == kBatchesInFlight) await_oldest();
+    const size_t nodes = batch_.updates.size();
+    in_flight_.push_back({submit(session_, Command(std::exchange(batch_, {}))), nodes, last_line_});
+    batch_.updates.reserve(kBatchNodes);
+    batch_bytes_ = 0;
+  }
+
+  void await_oldest() {
+    const Result result = in_flight_.front().result.get();
+    if (!result.ok()) {
+      throw Error(
+          result.status,
+          fmt::format("{}. Loaded {} nodes, through line {}, and perhaps some through line {}. "
+                      "Loading the file again is safe.",
+                      result.value.value_or(""), stored_nodes_, stored_line_, in_flight_.back().last_line));
+    }
+    stored_nodes_ += in_flight_.front().nodes;
+    stored_line_ = in_flight_.front().last_line;
+    in_flight_.pop_front();
+    on_progress_(stored_nodes_);
+  }
+
+  Session& session_;
+  const OnProgress& on_progress_;
+  Atomic batch_;
+  size_t batch_bytes_ = 0;
+  uint64_t last_line_ = 0;
+  std::deque<Sent> in_flight_;
+  uint64_t stored_nodes_ = 0;
+  uint64_t stored_line_ = 0;
+};
+
+}  // namespace
+
+uint64_t load(Session& session, extract::Source source, const OnProgress& on_progress) {
+  extract::Parser parser(std::move(source));
+  BatchWriter writer(session, on_progress);
+  const auto next_node = [&] {
+    try {
+      return parser.next();
+    } catch (const std::runtime_error& error) {
+      throw Error(Status::invalid, fmt::format("line {}: {}. Loaded the {} nodes before it, and none after.",
+                                               parser.line_number(), error.what(), writer.finish()));
+    }
+  };
+  while (auto node = next_node()) writer.add(std::move(*node), parser.line_number());
+  return writer.finish();
+}
+
+}  // namespace larch::console

@@ -1,0 +1,17 @@
+#pragma once
+
+#include <functional>
+
+#include "client/client.h"
+#include "extract/line_reader.h"
+
+namespace larch::console {
+
+// Told the count so far, after each batch or page.
+using OnProgress = std::function<void(uint64_t nodes)>;
+
+// Stores the nodes of a ZWR or GO extract in the file's order, and returns their count.
+// If it can't store all, it throws Error with the line, the cause and how much was stored.
+uint64_t load(Session& session, extract::Source source, const OnProgress& on_progress);
+
+}  // namespace larch::console
