@@ -1,6 +1,6 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
+#include <unordered_map>
 
 #include <map>
 #include <memory>
@@ -85,7 +85,7 @@ class Core final : public wire::Endpoint {
   size_t resends_to_echo_ = 0;
 
   std::map<uint64_t, std::unique_ptr<Session>> sessions_;  // By nonce.
-  absl::flat_hash_map<SessionId, Session*> by_id_;
+  std::unordered_map<SessionId, Session*> by_id_;
   std::vector<uint64_t> runnable_;
   std::vector<uint64_t> running_;
   std::vector<uint64_t> congested_;

@@ -1,6 +1,6 @@
 #include "net/network.h"
 
-#include <absl/container/flat_hash_map.h>
+#include <unordered_map>
 
 #include <deque>
 #include <vector>
@@ -116,7 +116,7 @@ class Network::Hub final : public Loop::Poller, public Connection::Owner {
   const NetworkOptions options_;
   wire::Endpoint* endpoint_ = nullptr;
   std::vector<std::shared_ptr<Acceptor>> acceptors_;
-  absl::flat_hash_map<wire::ConnectionId, std::shared_ptr<Connection>> connections_;
+  std::unordered_map<wire::ConnectionId, std::shared_ptr<Connection>> connections_;
   wire::ConnectionId last_id_;
   // Each holds a connection at most once.
   std::vector<std::shared_ptr<Connection>> to_flush_;
