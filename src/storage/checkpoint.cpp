@@ -9,12 +9,6 @@
 
 namespace larch::storage {
 
-uint64_t Checkpoint::bytes() const {
-  uint64_t sum = 0;
-  for (const CheckpointFile& file : files) sum += file.size;
-  return sum;
-}
-
 Checkpoint describe_checkpoint(const Path& folder) {
   rocksdb::Options options = rocks_options(/*memory_bytes=*/8 << 20);
   options.max_open_files = 32;

@@ -13,7 +13,6 @@ struct CheckpointFile {
   std::string name;
   uint64_t size = 0;
   std::string checksum;  // See Checksum. A table's dates from when it was written.
-  LARCH_FIELDS(name, size, checksum)
   bool operator==(const CheckpointFile&) const = default;
 };
 
@@ -21,9 +20,6 @@ struct CheckpointFile {
 struct Checkpoint {
   state::Bookmark bookmark;
   std::vector<CheckpointFile> files;
-  LARCH_FIELDS(bookmark, files)
-
-  uint64_t bytes() const;
 };
 
 // Changes nothing and reads few tables. Throws Damaged.

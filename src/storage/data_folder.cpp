@@ -1,7 +1,6 @@
 #include "storage/data_folder.h"
 
 #include <fmt/core.h>
-#include <unistd.h>
 
 #include <set>
 #include <sstream>
@@ -94,8 +93,6 @@ void set_aside(const Path& folder) {
 
 }  // namespace
 
-Path FolderOptions::default_witness_folder() { return fmt::format("/dev/shm/larch-{}", ::geteuid()); }
-
 void DataFolder::form(const Path& folder, const Identity& identity, const consensus::Membership& founders) {
   const File lock = claim_for_forming(folder);
   create_empty_store(folder);
@@ -113,7 +110,6 @@ void DataFolder::form_from(const Path& folder, const Identity& identity, const P
 
 DataFolder::DataFolder(Path folder, const Identity& identity, FolderOptions options)
     : folder_(std::move(folder)), options_(std::move(options)), lock_(make_and_lock(folder_)) {
-  make_folder(options_.witness_folder);
   witness_ = std::make_unique<WitnessFile>(
       options_.witness_folder / fmt::format("{}-{}.witness", identity.cluster, identity.server.value));
   if (server_data_in(folder_).empty()) {

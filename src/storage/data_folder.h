@@ -16,12 +16,9 @@ struct Identity {
 };
 
 struct FolderOptions {
-  Path witness_folder = default_witness_folder();  // Outside the data folder. Any servers may share it.
+  Path witness_folder;  // It must exist, outside the data folder. Any servers may share it.
   StoreOptions store;
   LogOptions log;
-
-  // A folder in memory that belongs to this user.
-  static Path default_witness_folder();
 };
 
 // All that one server keeps on disk; docs/disk-format.md describes it. Calls throw std::runtime_error with a

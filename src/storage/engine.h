@@ -24,6 +24,7 @@ class Engine {
   ~Engine();
 
   rocksdb::DB& db() const { return *db_; }
+  const Path& folder() const { return folder_; }
   GapCache& gap_cache() { return gap_cache_; }
   // Stops the process unless the status is ok.
   void check(const rocksdb::Status& status) const;

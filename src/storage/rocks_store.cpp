@@ -139,6 +139,8 @@ std::map<std::string, uint64_t> RocksStore::counters() {
 
 void RocksStore::wait_for_chores() { engine_->wait_for_chores(); }
 
+const Path& RocksStore::folder() const { return engine_->folder(); }
+
 void RocksStore::delete_when_closed() { engine_->delete_when_closed(); }
 
 }  // namespace larch::storage

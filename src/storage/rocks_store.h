@@ -53,6 +53,7 @@ class RocksStore final : public state::Store {
   // Waits for the surveys of gaps and the reclaiming of space that have been asked for so far.
   void wait_for_chores();
   void delete_when_closed();
+  const Path& folder() const;
 
  private:
   enum class Clearing { point_deletes, range_delete };

@@ -1,0 +1,1 @@
+larch_library(replica larch_storage larch_admin)

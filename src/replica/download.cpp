@@ -1,0 +1,123 @@
+#include "replica/download.h"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+
+#include <nlohmann/json.hpp>
+#include <random>
+#include <set>
+
+#include "replica/file_service.h"
+
+namespace larch::replica {
+namespace fs = std::filesystem;
+namespace {
+
+using storage::CheckpointFile;
+using storage::Path;
+
+constexpr Duration kTimeoutOfOneTry = 5s;
+constexpr Duration kRetryPause = 50ms;
+constexpr Duration kKeepOpenInterval = 5s;
+
+uint64_t random_number() {
+  std::random_device source;
+  return std::uniform_int_distribution<uint64_t>()(source);
+}
+
+}  // namespace
+
+Ask ask_of(admin::Client& client, ServerId server) {
+  return [&client, server](const std::string& verb, const std::string& arguments) {
+    return client.ask(server, verb, arguments, kTimeoutOfOneTry);
+  };
+}
+
+Download::Download(Ask ask, Index at_least, FetchOptions options)
+    : ask_(std::move(ask)), options_(std::move(options)), number_(random_number()) {
+  listing_ = nlohmann::json::parse(call("files_open", {{"at_least", at_least.value}})).get<Listing>();
+}
+
+Download::~Download() {
+  try {
+    // A server that has gone quiet is not waited for again: it drops the checkpoint by itself.
+    if (BootClock::now() - last_answer_ < kTimeoutOfOneTry) {
+      ask_("files_close", nlohmann::json{{"checkpoint", number_}}.dump());
+    }
+  } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch)
+  }
+}
+
+void Download::copy(const CheckpointFile& file, const Path& path) {
+  keep_open();
+  if (fs::exists(path) && fs::file_size(path) <= file.size && complete(file, path)) return;
+  fs::remove(path);
+  if (complete(file, path)) return;
+  ask_("files_doubt", nlohmann::json{{"checkpoint", number_}, {"name", file.name}}.dump());
+  throw storage::Damaged(fmt::format("the server's file {} arrived with the wrong checksum", file.name));
+}
+
+void Download::copy_all(const Path& folder) {
+  storage::make_folder(folder);
+  std::set<Path> strays(fs::directory_iterator(folder), fs::directory_iterator{});
+  for (const CheckpointFile& file : listing_.files) strays.erase(folder / file.name);
+  for (const Path& stray : strays) fs::remove_all(stray);
+  for (const CheckpointFile& file : listing_.files) copy(file, folder / file.name);
+  storage::sync_folder(folder);
+}
+
+// Appends what the file at `path` lacks, and says whether the whole is then right.
+bool Download::complete(const CheckpointFile& file, const Path& path) {
+  const storage::File local(path, O_RDWR | O_CREAT);
+  storage::Checksum checksum;
+  checksum.add(local);
+  // At a low rate, smaller chunks keep the checkpoint from going idle.
+  const uint64_t chunk_bytes = std::clamp<uint64_t>(options_.bytes_per_second, 1, kMaxChunkBytes);
+  for (uint64_t offset = local.size(); offset < file.size;) {
+    pause_until(next_read_);
+    const uint64_t size = std::min(chunk_bytes, file.size - offset);
+    next_read_ = BootClock::now() + Duration(1s) * size / std::max<uint64_t>(options_.bytes_per_second, 1);
+    const std::string chunk = call("files_read", {{"name", file.name}, {"offset", offset}, {"size", size}});
+    if (chunk.size() != size) return false;
+    checksum.add(chunk);
+    local.write(offset, chunk);
+    local.start_writeback(offset, size);
+    offset += size;
+    bytes_received_ += size;
+  }
+  local.sync();
+  return checksum.text() == file.checksum;
+}
+
+std::string Download::call(const std::string& verb, nlohmann::json arguments) {
+  arguments["checkpoint"] = number_;
+  const Instant deadline = BootClock::now() + options_.patience;
+  while (true) {
+    admin::Answer answer = ask_(verb, arguments.dump());
+    if (answer.reached) last_answer_ = BootClock::now();
+    if (answer.reached && answer.status == Status::ok) return std::move(answer.body);
+    if ((answer.reached && answer.status != Status::retry) || BootClock::now() >= deadline) {
+      throw std::runtime_error(
+          fmt::format("cannot copy from server {}: {}", answer.server.id.value, answer.body));
+    }
+    pause_until(BootClock::now() + kRetryPause);
+  }
+}
+
+// Checking the files that are here already can take longer than the server waits.
+void Download::keep_open() {
+  pause_until({});
+  if (BootClock::now() - last_answer_ < kKeepOpenInterval) return;
+  call("files_read", {{"name", listing_.files.at(0).name}, {"offset", 0}, {"size", 0}});
+}
+
+void Download::pause_until(Instant until) const {
+  while (!options_.stop.stop_requested()) {
+    const Duration left = until - BootClock::now();
+    if (left <= 0s) return;
+    std::this_thread::sleep_for(std::min(left, kRetryPause));
+  }
+  throw std::runtime_error("the copy was stopped");
+}
+
+}  // namespace larch::replica

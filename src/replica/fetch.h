@@ -1,0 +1,26 @@
+#pragma once
+
+#include <stop_token>
+
+#include "consensus/disk.h"
+#include "net/tls.h"
+#include "storage/data_folder.h"
+#include "wire/cluster_messages.h"
+
+namespace larch::replica {
+
+struct FetchOptions {
+  uint64_t bytes_per_second = 200 << 20;
+  Duration patience = 20s;  // For each answer of the source, through retries and broken connections.
+  std::stop_token stop;     // Ends the fetch, within a few seconds if the source is silent.
+};
+
+// Rebuilds a replica: copies a checkpoint that stands at `at_least` or later into folder.incoming_folder(),
+// checks it, syncs it, and returns its position. The caller then calls folder.install_incoming().
+// Blocks for as long as it takes. Throws std::runtime_error if it fails or is stopped; the next call, also
+// after a restart, keeps what it can of the files that arrived.
+consensus::SnapshotPosition fetch_checkpoint(storage::DataFolder& folder, const wire::ServerAddress& source,
+                                             const net::TlsFiles& tls, Index at_least,
+                                             const FetchOptions& options = {});
+
+}  // namespace larch::replica
