@@ -1,0 +1,1 @@
+larch_test(storage larch_storage)

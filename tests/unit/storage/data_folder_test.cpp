@@ -1,0 +1,134 @@
+#include "storage/data_folder.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "base/codec.h"
+#include "unit/storage/scratch.h"
+
+namespace larch::storage {
+namespace {
+
+namespace fs = std::filesystem;
+using consensus::Recovered;
+using consensus::Witness;
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+
+class DataFolderTest : public testing::Test {
+ protected:
+  Path path() const { return scratch_ / "data"; }
+  void form() { DataFolder::form(path(), identity_, founders_); }
+  DataFolder open() { return open(identity_); }
+  DataFolder open(const Identity& identity) {
+    return {path(), identity, {.witness_folder = scratch_.path()}};
+  }
+  state::Changes changes_at(uint64_t index) const {
+    const consensus::SnapshotPosition position{Index{index}, Term{1}, founders_};
+    return {.nodes = {{"key", std::to_string(index)}}, .bookmark = {position.index, codec::encode(position)}};
+  }
+  void expect_empty_and_bad() {
+    for (int start = 0; start < 2; ++start) {
+      DataFolder folder = open();
+      const Recovered recovered = folder.take_recovered();
+      EXPECT_TRUE(recovered.hard_state.known_bad);
+      EXPECT_TRUE(recovered.entries.empty());
+      EXPECT_EQ(folder.store()->get("key"), std::nullopt);
+    }
+  }
+
+  Scratch scratch_;
+  Identity identity_{"cluster", ServerId{1}};
+  consensus::Membership founders_{{{ServerId{1}, "a:1"}, {ServerId{2}, "b:1"}}};
+};
+
+TEST_F(DataFolderTest, AFormedFolderNamesItsFoundersAndIsNeverFormedAgain) {
+  form();
+  const Recovered recovered = open().take_recovered();
+  EXPECT_FALSE(recovered.known_bad || recovered.hard_state.known_bad);
+  EXPECT_EQ(recovered.memberships.at(0).membership, founders_);
+  EXPECT_THAT([&] { form(); }, ThrowsMessage<std::runtime_error>(HasSubstr("already")));
+}
+
+TEST_F(DataFolderTest, AnEmptyFolderNeverFormsACluster) { expect_empty_and_bad(); }
+
+TEST_F(DataFolderTest, RefusesASecondUserAnotherServerAnotherClusterAndAnotherFormat) {
+  form();
+  {
+    const DataFolder first = open();
+    EXPECT_THAT([&] { open(); }, ThrowsMessage<std::runtime_error>(HasSubstr("in use")));
+  }
+  for (const Identity& other : {Identity{"cluster", ServerId{2}}, Identity{"other", ServerId{1}}}) {
+    EXPECT_THAT([&] { open(other); }, ThrowsMessage<std::runtime_error>(HasSubstr("belongs to server 1")));
+  }
+  write_sealed(path() / "identity", "format 2\n");
+  EXPECT_THAT([&] { open(); }, ThrowsMessage<std::runtime_error>(HasSubstr("format 2")));
+  EXPECT_FALSE(fs::exists(path() / "damaged"));
+}
+
+TEST_F(DataFolderTest, AnyMissingOrGarbledPartSetsTheRestAside) {
+  const std::vector<std::function<Path()>> parts = {
+      [&] { return path() / "identity"; }, [&] { return files_ending(path() / "log", ".log").at(0); },
+      [&] { return files_ending(path(), ".sst").at(0); }, [&] { return path() / "store-00000001/CURRENT"; },
+      [&] {
+        const std::string current = read_file(path() / "store-00000001/CURRENT");
+        return path() / "store-00000001" / current.substr(0, current.size() - 1);
+      }};
+  for (size_t harm = 0; harm < 2 * parts.size(); ++harm) {
+    SCOPED_TRACE(harm);
+    fs::remove_all(path());
+    form();
+    open().store()->write(changes_at(1));
+    const Path part = parts[harm / 2]();
+    harm % 2 == 0 ? void(fs::remove(part)) : replace_file(part, std::string(fs::file_size(part), 'x'));
+    expect_empty_and_bad();
+    EXPECT_TRUE(fs::exists(path() / "damaged/log"));
+  }
+}
+
+TEST_F(DataFolderTest, AStoreOlderThanItsLogIsDamage) {
+  form();
+  open().log().write(std::vector<consensus::WriteBatch>{{.discard_through = {{Index{1}, Term{1}}}}});
+  expect_empty_and_bad();
+}
+
+TEST_F(DataFolderTest, AnInstalledCheckpointStaysAndTheOldStoreGoesWithItsLastReader) {
+  form();
+  {
+    DataFolder folder = open();
+    folder.store()->write(changes_at(1));
+    std::shared_ptr<Reader> old = folder.store()->pin();
+    RocksStore other(scratch_ / "other", {.create = true});
+    other.write(changes_at(9));
+    other.checkpoint(folder.incoming_folder());
+
+    EXPECT_EQ(folder.install_incoming().index, Index{9});
+    EXPECT_EQ(folder.store()->get("key"), "9");
+    EXPECT_EQ(old->get("key"), "1");
+    old.reset();
+    EXPECT_FALSE(fs::exists(path() / "store-00000001"));
+  }
+  EXPECT_EQ(open().take_recovered().store.index, Index{9});
+}
+
+TEST_F(DataFolderTest, TheWitnessOutlivesTheFolder) {
+  form();
+  const Witness witness{Term{4}, ServerId{2}, {Index{1}, Term{1}}};
+  open().log().write(std::vector<consensus::WriteBatch>{{.witness = witness}});
+  fs::remove_all(path());
+  EXPECT_EQ(open().take_recovered().witness, witness);
+}
+
+TEST(Witness, CountsForOneBootAndSurvivesATornUpdate) {
+  const Scratch scratch;
+  const Path path = scratch / "witness";
+  WitnessFile(path, "boot").write({.term = Term{1}});
+  WitnessFile(path, "boot").write({.term = Term{2}});
+  EXPECT_EQ(WitnessFile(path, "boot").found(), Witness{.term = Term{2}});
+  EXPECT_EQ(WitnessFile(path, "next boot").found(), std::nullopt);
+  flip_byte(path, 10);
+  EXPECT_EQ(WitnessFile(path, "boot").found(), Witness{.term = Term{1}});
+}
+
+}  // namespace
+}  // namespace larch::storage

@@ -1,0 +1,223 @@
+#include <fmt/core.h>
+#include <gtest/gtest.h>
+
+#include <atomic>
+#include <map>
+#include <random>
+#include <thread>
+
+#include "storage/checkpoint.h"
+#include "storage/rocks_store.h"
+#include "storage/stop.h"
+#include "unit/storage/scratch.h"
+
+namespace larch::storage {
+namespace {
+
+using Model = std::map<std::string, std::string>;
+using state::Changes;
+
+constexpr StoreOptions kTiny{.memory_bytes = 8 << 20,
+                             .create = true,
+                             .most_point_deletes = 20,
+                             .most_gaps = 6,
+                             .most_skips = 32,
+                             .bytes_worth_reclaiming = 1000};
+
+std::string key_of(uint64_t number) { return fmt::format("K{:08}", number) + '\0'; }
+Span span_of(uint64_t first, uint64_t end) { return {key_of(first), key_of(end)}; }
+
+Changes sets(uint64_t first, uint64_t end, const std::optional<std::string>& value) {
+  Changes changes;
+  for (uint64_t number = first; number < end; ++number) changes.nodes[key_of(number)] = value;
+  return changes;
+}
+
+class RandomUse {
+ public:
+  static constexpr uint64_t kKeys = 1500;
+  explicit RandomUse(uint64_t seed) : random_(seed) {}
+
+  uint64_t below(uint64_t end) { return random_() % end; }
+
+  Changes change(Model& model) {
+    Changes changes;
+    if (below(4) == 0) {
+      const uint64_t first = below(kKeys);
+      const Span span = span_of(first, first + below(600));
+      changes.cleared.push_back(span);
+      model.erase(model.lower_bound(span.begin), model.lower_bound(span.end));
+    }
+    for (uint64_t runs = below(3); runs > 0; --runs) {
+      const uint64_t first = below(kKeys);
+      const auto value = below(2) == 0 ? std::optional(std::to_string(random_())) : std::nullopt;
+      for (auto& node : sets(first, first + (below(2) == 0 ? 1 : below(300)), value).nodes) {
+        changes.nodes[node.first] = value;
+        value ? void(model[node.first] = *value) : void(model.erase(node.first));
+      }
+    }
+    return changes;
+  }
+
+  // Two cursors take turns, as they do under a merge.
+  void compare(Reader& reader, const Model& model) {
+    const std::string key = key_of(below(kKeys));
+    EXPECT_EQ(reader.get(key), model.contains(key) ? std::optional(model.at(key)) : std::nullopt);
+    std::array<Walker, 2> walkers = {walker(reader), walker(reader)};
+    for (int moves = 0; moves < 30; ++moves) move(walkers.at(below(2)), model);
+  }
+
+ private:
+  struct Walker {
+    Span span;
+    std::unique_ptr<Cursor> cursor;
+    std::optional<std::string> at;
+  };
+
+  std::string position() { return (key_of(below(kKeys)) + '\0').substr(0, 9 + below(3)); }
+
+  Walker walker(Reader& reader) {
+    const Span span = below(2) == 0 ? Span{"", "\x7f"} : Span{position(), position()};
+    return {span, reader.cursor(span)};
+  }
+
+  void move(Walker& walker, const Model& model) {
+    const bool step = walker.at && below(4) != 0;
+    const bool forward = below(2) == 0;
+    const std::string from = step ? *walker.at + std::string(forward ? 1 : 0, '\0') : position();
+    auto expected =
+        model.lower_bound(forward ? std::max(from, walker.span.begin) : std::min(from, walker.span.end));
+    if (!forward) expected = expected == model.begin() ? model.end() : std::prev(expected);
+    Cursor& cursor = *walker.cursor;
+    const bool found = forward ? (step ? cursor.next() : cursor.seek(from))
+                               : (step ? cursor.previous() : cursor.seek_before(from));
+    walker.at.reset();
+    ASSERT_EQ(found, expected != model.end() && walker.span.contains(expected->first));
+    if (!found) return;
+    ASSERT_EQ(cursor.key(), expected->first);
+    ASSERT_EQ(cursor.value(), expected->second);
+    walker.at = expected->first;
+  }
+
+  std::mt19937_64 random_;
+};
+
+TEST(Store, AgreesWithAMapThroughKillsFlushesPinsAndRestarts) {
+  for (uint64_t seed = 1; seed <= 6 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    const Scratch scratch;
+    RandomUse use(seed);
+    Model model;
+    for (int start = 0; start < 2; ++start) {
+      RocksStore store(scratch / "store", kTiny);
+      std::pair<std::shared_ptr<Reader>, Model> pinned{store.pin(), model};
+      for (int step = 0; step < 300 && !HasFailure(); ++step) {
+        store.write(use.change(model));
+        if (use.below(3) == 0) store.wait_for_chores();
+        if (use.below(60) == 0) store.start_flush();
+        if (use.below(30) == 0) pinned = {store.pin(), model};
+        use.compare(store, model);
+        use.compare(*pinned.first, pinned.second);
+      }
+    }
+  }
+}
+
+// The token moves about among deleted keys in single writes, so every view holds it exactly once.
+TEST(Store, AKeySetInAGapIsNeverSkippedByARacingReader) {
+  const Scratch scratch;
+  RocksStore store(scratch / "store", kTiny);
+  constexpr uint64_t kKeys = 400;
+  store.write(sets(0, kKeys, std::nullopt));
+  store.write(sets(0, 1, "token"));
+  std::atomic<uint64_t> reads = 0;
+  const auto read = [&](const std::stop_token& stop) {
+    for (; !stop.stop_requested(); ++reads) {
+      const std::shared_ptr<Reader> pinned = store.pin();
+      const auto cursor = (reads % 2 == 0 ? *pinned : store).cursor(span_of(0, kKeys));
+      EXPECT_TRUE(cursor->seek("") && !cursor->next());
+      EXPECT_TRUE(cursor->seek_before("L") && !cursor->previous());
+    }
+  };
+  const std::array<std::jthread, 2> readers = {std::jthread(read), std::jthread(read)};
+  std::mt19937_64 random(1);
+  for (uint64_t token = 0, moves = 0; (reads < 5000 || moves < 5000) && !HasFailure(); ++moves) {
+    Changes changes = sets(token, token + 1, std::nullopt);
+    token = random() % kKeys;
+    changes.nodes[key_of(token)] = "token";
+    store.write(changes);
+    std::this_thread::sleep_for(std::chrono::microseconds(random() % 50));
+  }
+}
+
+TEST(Store, LearnsAQueuesHeadWithoutBeingRead) {
+  const Scratch scratch;
+  RocksStore store(scratch / "store", {.create = true});
+  store.write(sets(0, 5000, "job"));
+  for (uint64_t head = 0; head < 4000; ++head) store.write(sets(head, head + 1, std::nullopt));
+  store.wait_for_chores();
+  EXPECT_EQ(store.counters().at("store_gaps"), 1);
+  const auto cursor = store.cursor(span_of(0, 5000));
+  ASSERT_TRUE(cursor->seek(""));
+  EXPECT_EQ(cursor->key(), key_of(4000));
+}
+
+TEST(Store, GivesBackTheSpaceOfAKilledSubtree) {
+  const Scratch scratch;
+  RocksStore store(scratch / "store", kTiny);
+  store.write(sets(0, 50000, "value"));
+  store.checkpoint(scratch / "waits-for-a-flush");
+  const uint64_t before = store.counters().at("store_file_bytes");
+  store.write({.cleared = {span_of(1, 50000)}});
+  store.wait_for_chores();
+  EXPECT_LT(store.counters().at("store_file_bytes"), before / 20);
+  EXPECT_EQ(store.get(key_of(0)), "value");
+}
+
+TEST(Store, CountsAWriteAsDurableOnlyOnceItIsFlushed) {
+  const Scratch scratch;
+  RocksStore store(scratch / "store", kTiny);
+  store.write({.bookmark = {Index{7}, "seven"}});
+  EXPECT_EQ(store.durable_index(), Index{});
+  store.start_flush();
+  store.write({.bookmark = {Index{8}, "eight"}});
+  while (!store.durable_index()) std::this_thread::yield();
+  EXPECT_EQ(store.durable_index(), Index{7});
+  store.checkpoint(scratch / "copy");
+  EXPECT_EQ(describe_checkpoint(scratch / "copy").bookmark.consensus, "eight");
+}
+
+TEST(StoreDeathTest, ACrashGoesBackToTheEndOfAWrite) {
+  const DeathScratch scratch;
+  const auto write_and_crash = [&] {
+    RocksStore store(scratch / "store", kTiny);
+    for (uint64_t index = 1; store.durable_index() < Index{1000}; ++index) {
+      Changes changes = sets(0, 20, std::to_string(index));
+      changes.bookmark.index = Index{index};
+      store.write(changes);
+    }
+    std::_Exit(0);
+  };
+  EXPECT_EXIT(write_and_crash(), testing::ExitedWithCode(0), "");
+  RocksStore store(scratch / "store", {});
+  EXPECT_GE(store.bookmark().index, Index{1000});
+  EXPECT_EQ(store.get(key_of(0)), std::to_string(store.bookmark().index.value));
+  EXPECT_EQ(store.get(key_of(19)), store.get(key_of(0)));
+}
+
+TEST(StoreDeathTest, ADamagedBlockStopsTheProcessAndTheNextStartKnows) {
+  const DeathScratch scratch;
+  const auto read_damage = [&] {
+    RocksStore(scratch / "store", kTiny).write(sets(0, 20000, "value"));
+    const Path table = files_ending(scratch / "store", ".sst").at(0);
+    flip_byte(table, std::filesystem::file_size(table) / 3);
+    RocksStore store(scratch / "store", {});
+    const auto cursor = store.cursor(span_of(0, 20000));
+    for (bool found = cursor->seek(""); found;) found = cursor->next();
+  };
+  EXPECT_EXIT(read_damage(), testing::ExitedWithCode(kDiskFailureExitCode), "damaged.*checksum");
+  EXPECT_THROW(RocksStore(scratch / "store", {}), Damaged);
+}
+
+}  // namespace
+}  // namespace larch::storage
