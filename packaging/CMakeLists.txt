@@ -1,0 +1,28 @@
+include(GNUInstallDirs)
+
+# All that is shipped, without the tests.
+add_custom_target(product)
+foreach(target larch larch_c larch_python)
+  if(TARGET ${target})
+    add_dependencies(product ${target})
+  endif()
+endforeach()
+
+install(TARGETS larch)
+install(FILES larch-server@.service larch-agent.service DESTINATION lib/systemd/system)
+install(FILES larch.toml alerts.yml DESTINATION ${CMAKE_INSTALL_DATADIR}/larch)
+install(PROGRAMS debian/postinst DESTINATION ${CMAKE_INSTALL_DATADIR}/larch RENAME prepare-machine)
+install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs DESTINATION ${CMAKE_INSTALL_DOCDIR})
+
+set(CPACK_GENERATOR DEB TGZ)
+set(CPACK_PACKAGE_CONTACT "The Larch project")
+set(CPACK_PACKAGE_DESCRIPTION_SUMMARY "replicated database of M globals")
+set(CPACK_PACKAGE_FILE_NAME larch-${PROJECT_VERSION}-${CMAKE_SYSTEM_PROCESSOR})
+set(CPACK_STRIP_FILES ON)
+set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
+set(CPACK_DEBIAN_PACKAGE_DESCRIPTION "The server, the agent, the operator's tools and the C library.")
+set(CPACK_DEBIAN_PACKAGE_SECTION database)
+set(CPACK_DEBIAN_PACKAGE_DEPENDS passwd)
+set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
+set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA ${CMAKE_CURRENT_SOURCE_DIR}/debian/postinst)
+include(CPack)

@@ -1,0 +1,17 @@
+# Each .cpp file here is a libFuzzer target, fuzz_NAME. `.ci/run fuzz` builds them, and runs each briefly.
+file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+set(LARCH_FUZZ_SECONDS 15 CACHE STRING "How long ctest runs each fuzzer")
+add_custom_target(fuzzers)
+foreach(source ${sources})
+  get_filename_component(name ${source} NAME_WE)
+  # Declared in every build, so that clang-tidy knows its flags.
+  add_executable(fuzz_${name} EXCLUDE_FROM_ALL ${source})
+  target_include_directories(fuzz_${name} PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+  target_link_libraries(fuzz_${name} PRIVATE larch_all)
+  target_link_options(fuzz_${name} PRIVATE -fsanitize=fuzzer)
+  add_dependencies(fuzzers fuzz_${name})
+  if(LARCH_FUZZ)
+    add_test(NAME fuzz_${name} COMMAND fuzz_${name} -max_total_time=${LARCH_FUZZ_SECONDS} -seed=1)
+    set_tests_properties(fuzz_${name} PROPERTIES LABELS fuzz)
+  endif()
+endforeach()
