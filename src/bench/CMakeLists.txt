@@ -1,0 +1,1 @@
+larch_library(bench larch_client)

@@ -1,0 +1,68 @@
+#pragma once
+
+#include "bench/clinic_data.h"
+#include "bench/known.h"
+#include "bench/task.h"
+#include "bench/terminal.h"
+
+namespace larch::bench {
+
+enum class Style : uint8_t {
+  serial,     // One call at a time, as an M program makes them.
+  pipelined,  // Pages and atomic groups.
+};
+
+struct ChartHeader {
+  int64_t entries = 0;
+  int64_t doses = 0;
+};
+
+// What the clinic's programs do, for every thread of one process. Each action checks every answer, and throws
+// WrongAnswer at the first that is wrong.
+class ClinicActions {
+ public:
+  static constexpr int64_t kHeaderReads = 3;
+  static constexpr int64_t kReadsPerEntry = 2 + 4 * kEntryFields;
+  // Beyond reading the chart: the lock, the save, and the delivery of its message.
+  static constexpr int64_t kOtherRequestsPerEdit = 1 + 24 + 5;
+
+  // With `saves_may_break`, a session may have been lost halfway through a save.
+  ClinicActions(const ClinicData& data, Style style, bool saves_may_break);
+
+  // Reads the header and the newest entries, and the dictionary's definition of each field.
+  Task<ChartHeader> read_chart(Terminal& terminal, int64_t patient, int64_t entries);
+
+  // Called once the patient's lock is granted and its chart read, and just before the lock is let go.
+  void claim(int64_t patient, const ChartHeader& header);
+  void release(int64_t patient) { editing_[patient] = false; }
+
+  Task<int64_t> number_by_increment(Terminal& terminal);
+  Task<int64_t> number_under_header_lock(Terminal& terminal);
+  // Writes the order, queues its message and unlocks the patient.
+  Task<> save(Terminal& terminal, OrderRecord order, ChartHeader opened, int64_t lane);
+
+  // Delivers the lane's first message. False if it had none.
+  Task<bool> deliver(Terminal& terminal, int64_t lane);
+  Task<> change_definition(Terminal& terminal, int64_t file, int64_t field);
+
+ private:
+  Task<ChartHeader> read_header(Terminal& terminal, int64_t patient);
+  Task<> walk_entries(Terminal& terminal, int64_t patient, int64_t newest, int64_t count);
+  Task<> page_entries(Terminal& terminal, int64_t patient, int64_t newest, int64_t count);
+  Task<int64_t> write_serially(Terminal& terminal, std::vector<Update> updates, OrderRecord order);
+  Task<int64_t> write_atomically(Terminal& terminal, std::vector<Update> updates, OrderRecord order);
+
+  void check_field(int64_t patient, int64_t entry, int64_t field, std::string_view value) const;
+  int64_t check_definition(int64_t file, int64_t field, std::string_view value, int64_t known);
+  void check_definitions(int64_t file, const Nodes& page, const std::array<int64_t, kEntryFields>& known);
+
+  const ClinicData& data_;
+  Style style_;
+  bool saves_may_break_;
+  KnownValues entry_counts_;
+  KnownValues versions_{kDefinitions};
+  KnownValues order_counts_{1};  // By increment, and under the header's lock.
+  std::vector<std::atomic<bool>> editing_;
+};
+
+}  // namespace larch::bench

@@ -1,0 +1,1 @@
+larch_test(bench larch_bench)
