@@ -1,1 +1,66 @@
-groups: []
+# Prometheus rules for one cluster, scraped as the jobs larch-server and larch-agent.
+groups:
+  - name: larch
+    rules:
+      - alert: LarchNoLeader
+        expr: absent(larch_is_leader == 1)
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: No server leads, so every request waits. Run `larch status`.
+
+      # The log grows several times a second even when idle, so a voter that is away stops this index.
+      - alert: LarchRedundancyLost
+        expr: changes(larch_slowest_voter_index[1m]) == 0 and larch_is_leader == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: A voter is not taking writes. Run `larch status`.
+
+      - alert: LarchTooFewVoters
+        expr: larch_voters < 3 and larch_is_leader == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: The cluster stops if any server does. Add one with `larch member add`.
+
+      - alert: LarchReplicaLags
+        expr: scalar(max(larch_commit_index)) - larch_applied_index > 500000
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is far behind the leader."
+
+      - alert: LarchProcessUnhealthy
+        expr: larch_healthy == 0 or up{job=~"larch-server|larch-agent"} == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is down, or its /health says what is wrong."
+
+      - alert: LarchLockHeldTooLong
+        expr: larch_oldest_lock_ms > 30 * 60 * 1000 and larch_is_leader == 1
+        labels: {severity: warning}
+        annotations:
+          summary: A lock has been held for over 30 minutes. `larch locks` shows by whom.
+
+      - alert: LarchSessionsExpiring
+        expr: max(increase(larch_expiries_total[5m]) and larch_is_leader == 1) > 10
+        labels: {severity: warning}
+        annotations:
+          summary: Sessions are ending by expiry. Clients are dying, or can't reach the cluster.
+
+      - alert: LarchDiskFilling
+        expr: >
+          larch_disk_free_bytes < 0.15 * larch_disk_size_bytes
+          or predict_linear(larch_disk_free_bytes[6h], 24 * 3600) < 0
+        for: 10m
+        labels: {severity: critical}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} is filling. A server stops when it is full."
+
+      - alert: LarchCertificateEnding
+        expr: larch_certificate_expiry_timestamp_seconds - time() < 30 * 24 * 3600
+        labels: {severity: warning}
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} ends within 30 days. Run `larch init --renew`."

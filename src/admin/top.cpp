@@ -56,6 +56,9 @@ std::string Top::format_load(const ClusterStatus& status, Duration elapsed) cons
   const double all_reads = grown("cache_hits_total") + grown("reads_total");
   const std::string hits =
       all_reads > 0 ? fmt::format("{:.1f}%", 100 * grown("cache_hits_total") / all_reads) : "-";
+  const double entries = grown("entries_applied_total");
+  const std::string commit =
+      entries > 0 ? fmt::format("{:.2f} ms", grown("entry_wait_us_total") / entries / 1000) : "-";
   return format_table({
       {"cached reads/s", rate("cache_hits_total"), "agents", level("agents"), "waiting for a lock",
        level("lock_waits")},
@@ -63,7 +66,7 @@ std::string Top::format_load(const ClusterStatus& status, Duration elapsed) cons
        level("held_requests")},
       {"writes and locks/s", rate("requests_total"), "locks", level("locks"), "reads in progress",
        level("reads_in_progress")},
-      {"refusals/s", rate("refusals_total"), "cache hits", hits, "recalls/s", rate("recalls_total")},
+      {"refusals/s", rate("refusals_total"), "cache hits", hits, "mean wait to commit", commit},
   });
 }
 

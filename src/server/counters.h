@@ -10,6 +10,9 @@ struct Counters {
   uint64_t requests = 0;
   uint64_t refusals = 0;
   uint64_t entries = 0;
+  uint64_t entries_applied = 0;
+  uint64_t entry_wait_us = 0;
+  uint64_t cache_hits = 0;
   uint64_t fills = 0;
   uint64_t fills_declined = 0;
   uint64_t fill_bytes = 0;

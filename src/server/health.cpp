@@ -5,11 +5,21 @@
 namespace larch::server {
 
 std::vector<Health::Figure> Health::figures() const {
+  uint64_t voters = 0;
+  Index slowest = raft.commit_index;
+  for (const consensus::Report::Peer& peer : raft.members) {
+    if (!peer.member.voter) continue;
+    ++voters;
+    slowest = std::min(slowest, peer.match);
+  }
   return {
       {"reads_total", "Reads answered as leader.", counters.reads},
       {"requests_total", "Writes and lock calls received as leader.", counters.requests},
       {"refusals_total", "Messages refused as retryable because of load.", counters.refusals},
       {"entries_total", "Log entries proposed.", counters.entries},
+      {"entries_applied_total", "Of those proposed, the entries that applied.", counters.entries_applied},
+      {"entry_wait_us_total", "Their time from proposal until applied.", counters.entry_wait_us},
+      {"cache_hits_total", "Reads that agents report having answered themselves.", counters.cache_hits},
       {"fills_total", "Ranges leased to agents.", counters.fills},
       {"fills_declined_total", "Ranges read but not leased.", counters.fills_declined},
       {"fill_bytes_total", "Bytes of ranges sent to agents.", counters.fill_bytes},
@@ -26,6 +36,12 @@ std::vector<Health::Figure> Health::figures() const {
       {"ranges", "Ranges that agents hold from this leader.", load.ranges},
       {"held_requests", "Writes waiting for recalls or for a large merge.", load.held_requests},
       {"reads_in_progress", "Read messages not yet answered.", load.reads},
+      {"is_leader", "1 on the leader.", raft.leader == id},
+      {"term", "Rises with each election.", raft.term.value},
+      {"commit_index", "The last entry known to be committed.", raft.commit_index.value},
+      {"applied_index", "The last entry applied.", applied.value},
+      {"voters", "Members that vote.", voters},
+      {"slowest_voter_index", "On the leader, the last entry on every voter's disk.", slowest.value},
   };
 }
 

@@ -77,6 +77,7 @@ void Leader::on_open(Instant now, LinkId link, wire::Open&& open) {
 }
 
 void Leader::on_heartbeat(Instant now, LinkId link, const wire::Heartbeat& heartbeat) {
+  parts_.counters.cache_hits += heartbeat.cache_hits;
   Duration lease{};
   const Instant own_lease = parts_.raft.lease_until();
   if (heartbeat.wants_lease && !handover_ && proposer_.first_entry_applied() && own_lease > now) {
@@ -106,7 +107,7 @@ void Leader::detach_all() {
 void Leader::on_applied(Instant now, Applied&& applied) {
   applied_ = applied.index;
   if (!has_applied(merge_step_)) next_merge_step_ = now + parts_.options.merge_pause;
-  proposer_.on_applied(applied.index, applied.outcome.next_timeout);
+  proposer_.on_applied(now, applied.index, applied.outcome.next_timeout);
   gate_.set_merging(std::move(applied.outcome.merging));
   if (applied.index >= parts_.raft.term_start() && applied.inherited_clear_caches) gate_.open_early(now);
   for (const state::Outgoing& outgoing : applied.outcome.outgoing)

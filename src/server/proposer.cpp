@@ -61,6 +61,7 @@ void Proposer::propose(Instant now) {
   if (std::exchange(gathered_reads_store_, false)) host_.prefetch(payload);
 
   added_.time += elapsed;
+  added_.proposed_at = now;
   added_.index = raft_.propose(payload);
   proposed_ = added_;
   unapplied_.push_back(proposed_);
@@ -81,9 +82,11 @@ Instant Proposer::poll(Instant now) {
   return next_tick();
 }
 
-void Proposer::on_applied(Index index, std::optional<Duration> next_timeout) {
+void Proposer::on_applied(Instant now, Index index, std::optional<Duration> next_timeout) {
   for (; !unapplied_.empty() && unapplied_.front().index <= index; unapplied_.pop_front()) {
     applied_ = unapplied_.front();
+    ++counters_.entries_applied;
+    counters_.entry_wait_us += (now - applied_.proposed_at) / 1us;
   }
   next_timeout_ = next_timeout ? std::optional(applied_.time + *next_timeout) : std::nullopt;
 }

@@ -23,7 +23,7 @@ class Proposer {
   void declare_caches_clear(Instant now);
   // Proposes what is due, and returns when more will be.
   Instant poll(Instant now);
-  void on_applied(Index index, std::optional<Duration> next_timeout);
+  void on_applied(Instant now, Index index, std::optional<Duration> next_timeout);
 
   // Inputs are numbered from 1 as they are added, and apply in that order.
   uint64_t added_inputs() const { return added_.inputs; }
@@ -40,6 +40,7 @@ class Proposer {
     uint64_t inputs = 0;
     uint64_t bytes = 0;
     Duration time{};
+    Instant proposed_at;
   };
 
   void propose(Instant now);

@@ -47,7 +47,8 @@ struct Detached {
 struct Heartbeat {
   uint64_t tag = 0;
   bool wants_lease = false;
-  LARCH_FIELDS(tag, wants_lease)
+  uint64_t cache_hits = 0;  // Since the last Heartbeat, for `larch top`.
+  LARCH_FIELDS(tag, wants_lease, cache_hits)
 };
 struct HeartbeatReply {
   uint64_t tag = 0;
