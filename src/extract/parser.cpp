@@ -29,6 +29,7 @@ bool resembles_node(std::string_view line) {
   while (scanner.skip(' ') || scanner.skip('\t') || scanner.skip('"')) continue;
   const bool caret = scanner.skip('^');
   if (scanner.word().empty()) return caret;
+  if (scanner.skip('^')) scanner.word();
   if (scanner.skip('=')) return true;
   return scanner.skip('(') &&
          (caret || line.find(")=") != std::string_view::npos || scanner.rest().ends_with(')'));
@@ -87,7 +88,7 @@ void Parser::skip_header() {
   if (zwr_header) format_ = Format::zwr;
   line_number_ = zwr_header ? *zwr_header : end_of_plain_header(lookahead_);
   for (uint64_t skipped = 0; skipped < line_number_; ++skipped) {
-    if (trim_end(lookahead_.front()).ends_with("UTF-8")) charset_ = Charset::utf8;
+    if (trim_end(lookahead_.front()).ends_with("UTF-8")) dialect_ = Dialect::utf8_extract;
     lookahead_.pop_front();
   }
 }
@@ -115,7 +116,7 @@ std::optional<Set> Parser::next() {
 }
 
 Set Parser::parse_node(std::string_view line) {
-  Scanner scanner(trim_end(line), charset_);
+  Scanner scanner(trim_end(line), dialect_);
   skip_blanks(scanner);
   Set node{scanner.reference()};
   check_node(node.key.bytes);

@@ -30,7 +30,7 @@ class Parser {
   std::string current_;  // The line last taken from lookahead_.
   uint64_t line_number_ = 0;
   Format format_ = Format::unknown;
-  Charset charset_ = Charset::bytes;
+  Dialect dialect_ = Dialect::extract;
 };
 
 // Appends a node's line as `mupip extract -format=zwr` writes it.

@@ -191,7 +191,7 @@ void Scanner::append_characters(std::string& out) {
   const std::string function = upper_case(word());
   const bool characters = function == "C" || function == "CHAR";
   if (!characters && function != "ZCH" && function != "ZCHAR") fail("expected $C or $ZCH");
-  const bool utf8 = characters && charset_ == Charset::utf8;
+  const bool utf8 = characters && dialect_ == Dialect::utf8_extract;
   expect('(');
   do {
     uint32_t code = 0;
@@ -210,10 +210,24 @@ void Scanner::append_characters(std::string& out) {
 }
 
 void Scanner::append_number(std::string& out) {
-  size_t digit = std::min(rest_.find_first_not_of("+-"), rest_.size());
-  if (rest_.substr(digit).starts_with('.')) ++digit;
-  if (digit == rest_.size() || !is_digit(rest_[digit])) fail("expected a number, a quoted string or $C(...)");
-  out.append(Number::take(rest_).text());
+  size_t size = rest_.starts_with('-') || (rest_.starts_with('+') && dialect_ == Dialect::source) ? 1 : 0;
+  const auto skip_digits = [&] {
+    const size_t start = size;
+    while (size < rest_.size() && is_digit(rest_[size])) ++size;
+    return size - start;
+  };
+  size_t digits = skip_digits();
+  if (rest_.substr(size).starts_with('.')) {
+    ++size;
+    digits += skip_digits();
+  }
+  if (digits == 0) fail("expected a number, a quoted string or $C(...)");
+  if (dialect_ == Dialect::source) {
+    out.append(Number::take(rest_).text());
+  } else {
+    out.append(rest_.substr(0, size));
+    rest_.remove_prefix(size);
+  }
 }
 
 }  // namespace larch

@@ -20,14 +20,17 @@ std::string format_literal(std::string_view bytes);  // Canonical numbers are ba
 void append_reference(std::string_view key, std::string& out);
 void append_string(std::string_view bytes, std::string& out);
 
-// What $C(200) means: one byte, or the UTF-8 form of that code point. $ZCH is always bytes.
-enum class Charset { bytes, utf8 };
+enum class Dialect {
+  source,        // As in an M program, where a bare 007 is the number 7.
+  extract,       // As `mupip load` reads it, where a bare 007 is the text "007".
+  utf8_extract,  // And $C(200) is the UTF-8 form of that code point. $ZCH is always bytes.
+};
 
 // Reads references and literals out of a longer text. Its errors give a column, and none of the text.
 class Scanner {
  public:
-  explicit Scanner(std::string_view text, Charset charset = Charset::bytes)
-      : rest_(text), size_(text.size()), charset_(charset) {}
+  explicit Scanner(std::string_view text, Dialect dialect = Dialect::source)
+      : rest_(text), size_(text.size()), dialect_(dialect) {}
 
   std::string_view rest() const { return rest_; }
   bool skip(char expected);
@@ -40,7 +43,7 @@ class Scanner {
   std::string global_or_local_name();  // As Key::of takes it.
   Key reference();
   Key lock_name();
-  // Strings, numbers and $C(...), joined by _. A bare number is made canonical, as M does.
+  // Strings, numbers and $C(...), joined by _.
   std::string literal();
   void append_term(std::string& out);  // One of a literal's parts.
 
@@ -52,7 +55,7 @@ class Scanner {
 
   std::string_view rest_;
   size_t size_;
-  Charset charset_;
+  Dialect dialect_;
 };
 
 // The word in capitals, for M's keywords, which ignore case.

@@ -1,0 +1,1 @@
+larch_test(extract larch_extract)

@@ -1,0 +1,1 @@
+larch_test(tree larch_tree)
