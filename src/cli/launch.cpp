@@ -1,5 +1,6 @@
 #include <fmt/core.h>
 
+#include "cli/size_option.h"
 #include "cli/subcommand.h"
 #include "launch/local_cluster.h"
 #include "launch/setup.h"
@@ -8,18 +9,6 @@ namespace larch::cli {
 namespace {
 
 const auto kPort = CLI::Range(1, 65535);
-
-void add_size(CLI::App& command, const std::string& name, std::optional<uint64_t>& bytes,
-              const std::string& description) {
-  const auto store = [&bytes, name](const std::string& text) {
-    try {
-      bytes = config::parse_size(text);
-    } catch (const std::invalid_argument& error) {
-      throw CLI::ValidationError(name, error.what());
-    }
-  };
-  command.add_option_function<std::string>(name, store, description)->type_name("SIZE");
-}
 
 void add_up(CLI::App& larch) {
   auto cluster = std::make_shared<launch::LocalCluster>();

@@ -36,12 +36,17 @@ std::vector<fs::path> make_certificates(const config::Config& config, bool renew
   return written;
 }
 
-void form_server(const config::Config& config, ServerId id) {
+consensus::Membership founders_of(const config::Config& config) {
   if (config.servers.size() != 3 && config.servers.size() != 5) {
     throw std::runtime_error("a cluster is formed of 3 or 5 servers");
   }
   consensus::Membership founders;
   for (const config::Server& server : config.servers) founders.members.push_back({server.id, server.address});
+  return founders;
+}
+
+void form_server(const config::Config& config, ServerId id) {
+  const consensus::Membership founders = founders_of(config);
   storage::DataFolder::form(config.server(id).data, {config.cluster_id(), id}, founders);
 }
 

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "config/config.h"
+#include "consensus/disk.h"
 
 // What a cluster needs before its first start.
 namespace larch::launch {
@@ -15,8 +16,10 @@ inline constexpr std::chrono::days kCertificateLife{730};
 std::vector<std::filesystem::path> make_certificates(const config::Config& config, bool renew = false,
                                                      std::chrono::days life = kCertificateLife);
 
-// Makes this server one of the founders, who are all the servers of the configuration. Throws if its folder
-// is in use.
+// All the servers of the configuration. Throws unless they are 3 or 5.
+consensus::Membership founders_of(const config::Config& config);
+
+// Makes this server one of the founders. Throws if its folder is in use.
 void form_server(const config::Config& config, ServerId id);
 
 }  // namespace larch::launch

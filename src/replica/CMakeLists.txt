@@ -1,1 +1,1 @@
-larch_library(replica larch_storage larch_admin)
+larch_library(replica larch_launch)

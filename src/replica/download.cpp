@@ -4,9 +4,9 @@
 #include <fmt/core.h>
 
 #include <nlohmann/json.hpp>
-#include <random>
 #include <set>
 
+#include "base/random.h"
 #include "replica/file_service.h"
 
 namespace larch::replica {
@@ -19,11 +19,6 @@ using storage::Path;
 constexpr Duration kTimeoutOfOneTry = 5s;
 constexpr Duration kRetryPause = 50ms;
 constexpr Duration kKeepOpenInterval = 5s;
-
-uint64_t random_number() {
-  std::random_device source;
-  return std::uniform_int_distribution<uint64_t>()(source);
-}
 
 }  // namespace
 

@@ -92,6 +92,9 @@ class Ledger {
     change(row_key(table, key), std::nullopt, true);
   }
 
+  // By its key in Rows::all().
+  void erase_row(std::string key) { change(std::move(key), std::nullopt, true); }
+
   // Adds the record of what changed since the last call, and a bounded step of the fold.
   void write_into(Changes& changes);
 

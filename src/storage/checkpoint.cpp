@@ -4,6 +4,7 @@
 #include <rocksdb/db.h>
 
 #include "base/codec.h"
+#include "base/file.h"
 #include "storage/checksum.h"
 #include "storage/rocks_options.h"
 

@@ -99,8 +99,13 @@ void DataFolder::form(const Path& folder, const Identity& identity, const consen
   finish_creating(folder, identity, consensus::formation(founders));
 }
 
-void DataFolder::form_from(const Path& folder, const Identity& identity, const Path& store) {
+void DataFolder::form_from(const Path& folder, const Identity& identity,
+                           const std::function<void(const Path&)>& fill) {
   const File lock = claim_for_forming(folder);
+  const Path store = folder / kIncoming;
+  fs::remove_all(store);
+  make_folder(store);
+  fill(store);
   const consensus::SnapshotPosition position = position_of(describe_checkpoint(store).bookmark);
   rename_durably(store, store_path(folder, 1));
   finish_creating(folder, identity,

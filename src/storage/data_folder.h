@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <mutex>
 #include <string>
@@ -27,9 +28,10 @@ class DataFolder {
  public:
   // Makes `folder` that of a founder of a new cluster. Refuses one that holds a server's data.
   static void form(const Path& folder, const Identity& identity, const consensus::Membership& founders);
-  // The same, but the founder starts from the closed store in `store`, whose bookmark names the founders.
-  // The store is moved, so it must be on the same file system.
-  static void form_from(const Path& folder, const Identity& identity, const Path& store);
+  // The same, but the founder starts from a store that `fill` puts in an empty folder, synced and closed.
+  // Its bookmark must name the founders.
+  static void form_from(const Path& folder, const Identity& identity,
+                        const std::function<void(const Path&)>& fill);
 
   // Opens and locks the folder. One that is missing, empty or damaged opens as empty and known to be bad,
   // never as a new cluster. Refuses another server's folder, and one in another format.
@@ -44,12 +46,14 @@ class DataFolder {
   // For the checkpoints that others copy. Emptied at each start.
   Path checkpoints_folder() const { return folder_ / "checkpoints"; }
   // Where a checkpoint from another server is gathered. It survives a restart, so that the copy can resume.
-  Path incoming_folder() const { return folder_ / "incoming"; }
+  Path incoming_folder() const { return folder_ / kIncoming; }
   // Makes the complete, synced checkpoint in incoming_folder() the store, in one step that survives a crash.
   // The old store stays usable until its last holder lets go, which deletes it and may take a while.
   consensus::SnapshotPosition install_incoming();
 
  private:
+  static constexpr const char* kIncoming = "incoming";
+
   void open_parts();
   void start_empty(const Identity& identity);
 

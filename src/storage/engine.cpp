@@ -12,6 +12,8 @@
 namespace larch::storage {
 namespace {
 
+// With fewer, a seek could give up among the versions of a single key, again and again.
+constexpr uint64_t kSkipsToPassOneKey = 32;
 constexpr size_t kMostWaitingSurveys = 64;
 constexpr size_t kMostWaitingReclaims = 1024;
 
@@ -42,7 +44,7 @@ class Engine::Listener final : public rocksdb::EventListener {
 
 Engine::Engine(Path folder, const StoreOptions& options)
     : folder_(std::move(folder)),
-      most_skips_(options.most_skips),
+      most_skips_(std::max(options.most_skips, kSkipsToPassOneKey)),
       bytes_worth_reclaiming_(options.bytes_worth_reclaiming),
       gap_cache_(options.most_gaps) {
   raise_open_file_limit();

@@ -8,6 +8,7 @@
 
 #include <system_error>
 
+#include "base/file.h"
 #include "storage/checksum.h"
 
 namespace larch::storage {
@@ -100,20 +101,10 @@ File lock_folder(const Path& folder) {
   return lock;
 }
 
-std::string read_file(const Path& path) {
-  const File file(path, O_RDONLY);
-  return file.read(0, file.size());
-}
-
-void replace_file(const Path& path, std::string_view bytes) {
-  const File draft(path.string() + ".new", O_WRONLY | O_CREAT | O_TRUNC);
-  draft.write(0, bytes);
-  draft.sync();
-  rename_durably(draft.path(), path);
-}
-
 void write_sealed(const Path& path, std::string_view bytes) {
-  replace_file(path, fmt::format("{}\n{}", Checksum::of(bytes), bytes));
+  replace_file(path, fmt::format("{}\n{}", Checksum::of(bytes), bytes),
+               fs::perms::owner_read | fs::perms::owner_write);
+  sync_folder(parent_of(path));
 }
 
 std::string read_sealed(const Path& path) {

@@ -50,11 +50,8 @@ void rename_durably(const Path& from, const Path& to);
 // Throws `std::runtime_error` if another process holds the folder. The lock lasts as long as the result.
 File lock_folder(const Path& folder);
 
-std::string read_file(const Path& path);
-// After a crash the file holds its old bytes or its new ones.
-void replace_file(const Path& path, std::string_view bytes);
-
-// A small file that carries its own checksum. Reading throws Damaged if it doesn't match.
+// A small file that carries its own checksum, and is replaced durably. Reading throws Damaged if it doesn't
+// match.
 void write_sealed(const Path& path, std::string_view bytes);
 std::string read_sealed(const Path& path);
 

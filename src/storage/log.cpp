@@ -2,10 +2,9 @@
 
 #include <fmt/core.h>
 
-#include <random>
-
 #include "base/check.h"
 #include "base/codec.h"
+#include "base/random.h"
 #include "storage/stop.h"
 
 namespace larch::storage {
@@ -17,11 +16,6 @@ using consensus::WriteBatch;
 
 // About what an entry adds to its payload. It also keeps a frame under the codec's limit on elements.
 constexpr uint64_t kEntryOverhead = 64;
-
-uint64_t random_salt() {
-  std::random_device source;
-  return std::uniform_int_distribution<uint64_t>(1)(source);
-}
 
 // What Raft wants to know of the entries, kept up as the frames are read back.
 class Summaries {
@@ -61,7 +55,7 @@ class Summaries {
 
 void Log::create(const Path& folder, const WriteBatch& first, const LogOptions& options) {
   make_folder(folder);
-  Segment::begin(Spare(folder, options.segment_bytes).make_first(), {.number = 1, .salt = random_salt()})
+  Segment::begin(Spare(folder, options.segment_bytes).make_first(), {.number = 1, .salt = random_number()})
       ->append_and_sync({.hard_state = first.hard_state.value_or(consensus::HardState{}),
                          .start = first.restart_after.value_or(consensus::EntryId{}),
                          .entries = first.entries});
@@ -173,7 +167,7 @@ void Log::roll_if_full() {
   if (!spare) return;
   const uint64_t number = current_->header().number + 1;
   current_ =
-      Segment::begin(*spare, {.number = number, .salt = random_salt(), .previous_end = current_->end()});
+      Segment::begin(*spare, {.number = number, .salt = random_number(), .previous_end = current_->end()});
   spare_.prepare(current_->size());
   const std::lock_guard lock(mutex_);
   segments_[number] = current_;

@@ -128,12 +128,12 @@ std::map<std::string, uint64_t> RocksStore::counters() {
   const auto add = [&](const char* name, const std::string& property) {
     engine_->db().GetIntProperty(property, &counters[name]);
   };
-  add("store_file_bytes", Properties::kLiveSstFilesSize);
-  add("store_memory_bytes", Properties::kBlockCacheUsage);
-  add("store_memtable_bytes", Properties::kSizeAllMemTables);
-  add("store_compaction_backlog_bytes", Properties::kEstimatePendingCompactionBytes);
-  add("store_write_limit_bytes_per_second", Properties::kActualDelayedWriteRate);
-  counters["store_gaps"] = engine_->gap_cache().gaps_for([] {})->size();
+  add("file_bytes", Properties::kLiveSstFilesSize);
+  add("memory_bytes", Properties::kBlockCacheUsage);
+  add("memtable_bytes", Properties::kSizeAllMemTables);
+  add("compaction_backlog_bytes", Properties::kEstimatePendingCompactionBytes);
+  add("write_limit_bytes_per_second", Properties::kActualDelayedWriteRate);
+  counters["gaps"] = engine_->gap_cache().gaps_for([] {})->size();
   return counters;
 }
 

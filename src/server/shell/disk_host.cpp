@@ -2,7 +2,9 @@
 
 #include "base/codec.h"
 #include "base/log.h"
+#include "replica/fetch.h"
 #include "server/shell/listings.h"
+#include "storage/stop.h"
 
 namespace larch::server {
 namespace {
@@ -13,6 +15,7 @@ constexpr size_t kReadsAtATime = 16;
 constexpr size_t kPrefetchThreads = 4;
 constexpr size_t kMaxQueuedPrefetches = 64;
 constexpr size_t kChoreThreads = 3;
+constexpr size_t kFileSenderThreads = 2;
 constexpr size_t kMaxAdminCalls = 64;
 constexpr size_t kMaxBodyBytes = wire::kMaxFrameBytes - 64;
 
@@ -29,8 +32,11 @@ DiskHost::DiskHost(net::Loop& loop, wire::Transport& transport, storage::DataFol
       folder_(folder),
       options_(options),
       tls_(std::move(tls)),
+      files_(folder),
       replica_(std::make_shared<Replica>(folder.store(), options)),
       chores_({.name = "chores", .threads = kChoreThreads, .batch = 1, .niceness = 10}, run_tasks),
+      file_senders_({.name = "file-sender", .threads = kFileSenderThreads, .batch = 1, .niceness = 10},
+                    run_tasks),
       log_reader_({.name = "log-reader"}, run_tasks),
       log_writer_({.name = "log-writer", .spin = spin}, [this](auto& batches) { write_batches(batches); }),
       applier_({.name = "applier", .spin = spin}, [this](auto& jobs) { apply_jobs(jobs); }),
@@ -99,12 +105,23 @@ void DiskHost::prefetch_all(std::vector<consensus::Payload>& payloads) {
   }
 }
 
-void DiskHost::fetch_snapshot(const consensus::FetchSnapshot& /*fetch*/) {
-  loop_.post([this] { core_->on_snapshot_failed(BootClock::now()); });
+void DiskHost::fetch_snapshot(const consensus::FetchSnapshot& fetch) {
+  fetcher_ = std::jthread([this, fetch](const std::stop_token& stop) {
+    adopt_thread({.name = "fetcher", .niceness = 5});
+    try {
+      replica::fetch_checkpoint(folder_, {fetch.from, fetch.address}, tls_, fetch.at_least, {.stop = stop});
+      applier_.submit(Task([this] { install_snapshot(); }));
+    } catch (const std::system_error& error) {
+      storage::stop_on_disk_error(error.what());
+    } catch (const std::exception& error) {
+      log::warning("the rebuild of this server failed, and will be tried again: {}", error.what());
+      loop_.post([this] { core_->on_snapshot_failed(BootClock::now()); });
+    }
+  });
 }
 
 void DiskHost::install_snapshot() {
-  folder_.install_incoming();
+  storage::or_stop(folder_.store()->folder(), [this] { folder_.install_incoming(); });
   auto other = std::make_shared<Replica>(folder_.store(), options_);
   {
     const std::lock_guard lock(mutex_);
@@ -125,6 +142,10 @@ void DiskHost::reply(wire::ConnectionId connection, uint64_t tag, const std::fun
   } catch (const std::exception& error) {
     reply = {tag, Status::invalid, error.what()};
   }
+  send_reply(connection, std::move(reply));
+}
+
+void DiskHost::send_reply(wire::ConnectionId connection, wire::AdminReply reply) {
   --admin_calls_;
   loop_.post([this, connection, message = wire::Message(std::move(reply))] {
     transport_.send(connection, message);
@@ -136,6 +157,9 @@ void DiskHost::run_admin(wire::ConnectionId connection, wire::AdminCall call) {
   if (++admin_calls_ > kMaxAdminCalls) {
     return reply(connection, tag,
                  []() -> std::string { throw Error(Status::retry, "too many admin calls"); });
+  }
+  if (replica::FileService::serves(call.verb)) {
+    return file_senders_.submit([this, connection, call] { send_reply(connection, files_.handle(call)); });
   }
   applier_.submit(Task([this, connection, tag, call = std::move(call)] {
     std::function<std::string()> body;

@@ -5,6 +5,7 @@
 
 #include "config/config.h"
 #include "net/loop.h"
+#include "replica/file_service.h"
 #include "server/core.h"
 #include "server/shell/workers.h"
 #include "storage/data_folder.h"
@@ -48,6 +49,7 @@ class DiskHost final : public Host {
   void read_jobs(std::vector<ReadJob>& jobs);
   void prefetch_all(std::vector<consensus::Payload>& payloads);
   void install_snapshot();
+  void send_reply(wire::ConnectionId connection, wire::AdminReply reply);
   void reply(wire::ConnectionId connection, uint64_t tag, const std::function<std::string()>& body);
 
   net::Loop& loop_;
@@ -56,6 +58,7 @@ class DiskHost final : public Host {
   const Options options_;
   const net::TlsFiles tls_;
   Core* core_ = nullptr;
+  replica::FileService files_;
 
   std::mutex mutex_;  // Guards replica_, which only the applying thread changes.
   std::shared_ptr<Replica> replica_;
@@ -63,6 +66,7 @@ class DiskHost final : public Host {
 
   // Each stops before those above it, which it may hand work to.
   Workers<Task> chores_;
+  Workers<Task> file_senders_;  // Apart from the chores, which can take hours.
   Workers<Task> log_reader_;
   Workers<consensus::WriteBatch> log_writer_;
   Workers<ApplyJob> applier_;

@@ -9,6 +9,7 @@
 #include <string>
 #include <vector>
 
+#include "base/file.h"
 #include "storage/file.h"
 
 namespace larch::storage {

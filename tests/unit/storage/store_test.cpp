@@ -156,7 +156,7 @@ TEST(Store, LearnsAQueuesHeadWithoutBeingRead) {
   store.write(sets(0, 5000, "job"));
   for (uint64_t head = 0; head < 4000; ++head) store.write(sets(head, head + 1, std::nullopt));
   store.wait_for_chores();
-  EXPECT_EQ(store.counters().at("store_gaps"), 1);
+  EXPECT_EQ(store.counters().at("gaps"), 1);
   const auto cursor = store.cursor(span_of(0, 5000));
   ASSERT_TRUE(cursor->seek(""));
   EXPECT_EQ(cursor->key(), key_of(4000));
@@ -167,10 +167,10 @@ TEST(Store, GivesBackTheSpaceOfAKilledSubtree) {
   RocksStore store(scratch / "store", kTiny);
   store.write(sets(0, 50000, "value"));
   store.checkpoint(scratch / "waits-for-a-flush");
-  const uint64_t before = store.counters().at("store_file_bytes");
+  const uint64_t before = store.counters().at("file_bytes");
   store.write({.cleared = {span_of(1, 50000)}});
   store.wait_for_chores();
-  EXPECT_LT(store.counters().at("store_file_bytes"), before / 20);
+  EXPECT_LT(store.counters().at("file_bytes"), before / 20);
   EXPECT_EQ(store.get(key_of(0)), "value");
 }
 

@@ -1,0 +1,165 @@
+#include "replica/backup.h"
+
+#include <fmt/core.h>
+
+#include "cli/cluster_options.h"
+#include "cli/size_option.h"
+#include "cli/subcommand.h"
+#include "launch/local_cluster.h"
+#include "replica/verify.h"
+
+namespace larch::cli {
+namespace {
+
+constexpr int kExitDifferent = 3;
+
+std::string describe(const replica::Backup& backup) {
+  return fmt::format("backup {}: began {}, entry {} of server {}, {} bytes", backup.number, backup.began,
+                     backup.listing.index.value, backup.source.value, backup.listing.bytes());
+}
+
+void add_backup(CLI::App& larch) {
+  struct Arguments {
+    std::string folder;
+    replica::BackupOptions options;
+    std::optional<uint64_t> rate;
+  };
+  auto arguments = std::make_shared<Arguments>();
+  CLI::App& command = *larch.add_subcommand("backup", "Add a backup of the running cluster to a folder");
+  const auto cluster = ClusterOptions::add_to(command);
+  command.add_option("folder,--to", arguments->folder, "The folder of backups")->type_name("DIR")->required();
+  command.add_option("--server", arguments->options.source.value, "Copy this server; a follower by default");
+  add_size(command, "--rate", arguments->rate, "Bytes a second; 100MiB by default");
+  command.add_option("--keep", arguments->options.keep, "Afterwards delete all but the newest this many")
+      ->check(CLI::Range(1, 1'000'000));
+  command.add_flag("--allow-stale", arguments->options.allow_stale,
+                   "Copy a server of a cluster that is down, although it may lack recent writes");
+  command.footer(
+      "It holds every write acknowledged before it began, and copies only files that the folder lacks.");
+  command.callback([arguments, cluster] {
+    replica::BackupOptions& options = arguments->options;
+    options.bytes_per_second = arguments->rate.value_or(options.bytes_per_second);
+    if (options.bytes_per_second == 0) throw CLI::ValidationError("--rate", "must be more than zero");
+    const auto report = replica::take_backup(cluster->load(), replica::Archive(arguments->folder), options);
+    fmt::print("{}, of which {} were copied\n", describe(report.backup), report.bytes_copied);
+  });
+}
+
+struct RestoreArguments {
+  std::string folder;
+  uint64_t number = 0;
+  bool list = false;
+  bool check = false;
+  launch::LocalCluster local;
+  std::string config_file = config::kDefaultFile;
+  std::vector<uint64_t> ids;
+};
+
+// A folder with a configuration but no data would start as a cluster of empty servers, so a failure leaves
+// none.
+void restore_local_cluster(const replica::Archive& archive, const replica::Backup& backup,
+                           const launch::LocalCluster& local) {
+  if (exists(local.folder) && !is_empty(local.folder)) {
+    throw std::runtime_error(local.folder.string() + " is not empty; a restore forms a new cluster");
+  }
+  try {
+    const config::Config config = launch::write_local_config(local);
+    for (const config::Server& server : config.servers)
+      replica::restore_server(archive, backup, config, server.id);
+  } catch (const std::exception&) {
+    std::error_code ignored;
+    remove_all(local.folder, ignored);
+    throw;
+  }
+}
+
+void restore(const RestoreArguments& arguments) {
+  const replica::Archive archive(arguments.folder);
+  const replica::Backup backup = archive.read(arguments.number);
+  if (arguments.list) {
+    for (const uint64_t number : archive.numbers()) fmt::print("{}\n", describe(archive.read(number)));
+  } else if (arguments.check) {
+    archive.check(backup);
+    fmt::print("{}, all intact\n", describe(backup));
+  } else if (!arguments.local.folder.empty()) {
+    restore_local_cluster(archive, backup, arguments.local);
+    fmt::print("restored {}\nstart it with: larch up --dir {}\n", describe(backup),
+               arguments.local.folder.string());
+  } else if (!arguments.ids.empty()) {
+    const config::Config config = config::load(arguments.config_file);
+    for (const uint64_t id : arguments.ids) {
+      replica::restore_server(archive, backup, config, ServerId{id});
+      fmt::print("formed server {} from {}\n", id, describe(backup));
+    }
+  } else {
+    throw CLI::RequiredError("One of --dir, --id, --list and --check");
+  }
+}
+
+void add_restore(CLI::App& larch) {
+  auto arguments = std::make_shared<RestoreArguments>();
+  CLI::App& command = *larch.add_subcommand("restore", "Form a new cluster from a backup");
+  command.add_option("folder,--from", arguments->folder, "The folder of backups")
+      ->type_name("DIR")
+      ->required();
+  auto* number = command.add_option("--backup", arguments->number, "Which one; the newest by default")
+                     ->check(CLI::PositiveNumber);
+  auto* list = command.add_flag("--list", arguments->list, "Only list the backups");
+  auto* check =
+      command.add_flag("--check", arguments->check, "Only check every byte of the backup")->excludes(list);
+  auto* dir =
+      command.add_option("--dir", arguments->local.folder, "Form a whole cluster here, for `larch up`")
+          ->type_name("DIR")
+          ->excludes(list, check);
+  command.add_option("--servers", arguments->local.servers, "How many servers; 3 by default")
+      ->check(CLI::IsMember({3, 5}))
+      ->needs(dir);
+  command.add_option("--port", arguments->local.first_port, "The first server's port; 7400 by default")
+      ->needs(dir);
+  command.add_option("--id", arguments->ids, "Form this server's data folder, in place of `larch init --id`")
+      ->needs(number)
+      ->excludes(list, check, dir);
+  command.add_option("--config", arguments->config_file, "The new cluster's configuration file, for --id")
+      ->type_name("FILE")
+      ->envname("LARCH_CONFIG")
+      ->capture_default_str();
+  command.footer(
+      "The new cluster needs new certificates, and has none of the old one's sessions or locks.\n"
+      "Every one of its founding servers must be formed from the same backup.");
+  command.callback([arguments] { restore(*arguments); });
+}
+
+void report(const replica::Comparison& comparison) {
+  using Verdict = replica::Comparison::Verdict;
+  for (const auto& one : comparison.replicas) {
+    fmt::print("server {}: {}\n", one.id.value,
+               one.digest.empty() ? "no digest: " + one.why_none : one.digest);
+  }
+  if (comparison.verdict() == Verdict::not_made) throw std::runtime_error("the comparison could not be made");
+  if (comparison.verdict() == Verdict::different) {
+    fmt::print("the replicas DIFFER\n");
+    throw CLI::RuntimeError(kExitDifferent);
+  }
+  fmt::print("all {} replicas hold the same tree, sessions and locks\n", comparison.replicas.size());
+}
+
+void add_verify(CLI::App& larch) {
+  auto seconds = std::make_shared<uint32_t>(std::chrono::seconds(12h).count());
+  CLI::App& command = *larch.add_subcommand("verify", "Compare the replicas' contents at one log entry");
+  const auto cluster = ClusterOptions::add_to(command);
+  command.add_option("--timeout", *seconds, "Seconds that the servers may take to read their stores")
+      ->capture_default_str();
+  command.footer("Exits 0 if all are the same, 3 if they differ, and 1 if any could not be compared.");
+  command.callback([cluster, seconds] {
+    report(replica::compare_replicas(cluster->load(), std::chrono::seconds(*seconds)));
+  });
+}
+
+const Subcommands kBackup([](CLI::App& larch) {
+  add_backup(larch);
+  add_restore(larch);
+  add_verify(larch);
+});
+
+}  // namespace
+}  // namespace larch::cli

@@ -1,0 +1,113 @@
+#include "replica/archive.h"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+#include <regex>
+#include <set>
+
+#include "storage/checksum.h"
+
+namespace larch::replica {
+namespace fs = std::filesystem;
+namespace {
+
+using storage::Damaged;
+using storage::File;
+using storage::Path;
+
+constexpr int kFormat = 1;
+constexpr uint64_t kCopyStepBytes = 1 << 20;
+
+std::string copy_and_checksum(const File& from, const Path& path) {
+  const File to(path, O_WRONLY | O_CREAT | O_EXCL);
+  storage::Checksum checksum;
+  const uint64_t size = from.size();
+  for (uint64_t offset = 0; offset < size; offset += kCopyStepBytes) {
+    const std::string bytes = from.read(offset, kCopyStepBytes);
+    checksum.add(bytes);
+    to.write(offset, bytes);
+  }
+  to.sync();
+  return checksum.text();
+}
+
+}  // namespace
+
+Path Archive::manifest_path(uint64_t number) const { return folder_ / fmt::format("backup-{:06}", number); }
+
+std::vector<uint64_t> Archive::numbers() const {
+  std::vector<uint64_t> found;
+  if (!fs::is_directory(folder_)) return found;
+  const std::regex manifest("backup-([0-9]{6,18})");
+  for (const auto& entry : fs::directory_iterator(folder_)) {
+    const std::string name = entry.path().filename();
+    if (std::smatch match; std::regex_match(name, match, manifest)) found.push_back(std::stoull(match[1]));
+  }
+  std::sort(found.begin(), found.end());
+  return found;
+}
+
+Backup Archive::read(uint64_t number) const {
+  if (number == 0) {
+    const std::vector<uint64_t> all = numbers();
+    if (all.empty()) throw std::runtime_error(fmt::format("{} holds no backup", folder_.string()));
+    number = all.back();
+  }
+  if (!fs::exists(manifest_path(number))) {
+    throw std::runtime_error(fmt::format("{} holds no backup {}", folder_.string(), number));
+  }
+  const nlohmann::json manifest = nlohmann::json::parse(storage::read_sealed(manifest_path(number)));
+  if (manifest.at("format") != kFormat) {
+    throw std::runtime_error(
+        fmt::format("backup {} is in format {}, and this version of Larch reads format {}", number,
+                    manifest.at("format").dump(), kFormat));
+  }
+  return {
+      number, manifest.at("began"), manifest.at("cluster"), {manifest.at("source")}, manifest.get<Listing>()};
+}
+
+void Archive::check(const Backup& backup, const Path& copy_into) const {
+  for (const storage::CheckpointFile& file : backup.listing.files) {
+    const Path place = place_of(file);
+    const auto damaged = [&](const char* how) {
+      return Damaged(fmt::format("backup {} is damaged: {} {}", backup.number, place.string(), how));
+    };
+    if (!fs::exists(place)) throw damaged("is missing");
+    const File stored(place, O_RDONLY);
+    const std::string checksum =
+        copy_into.empty() ? storage::Checksum::of(stored) : copy_and_checksum(stored, copy_into / file.name);
+    if (checksum != file.checksum) throw damaged("fails its checksum");
+  }
+  if (!copy_into.empty()) storage::sync_folder(copy_into);
+}
+
+void Archive::add(Backup& backup) const {
+  const std::vector<uint64_t> earlier = numbers();
+  backup.number = earlier.empty() ? 1 : earlier.back() + 1;
+  nlohmann::json manifest = backup.listing;
+  manifest.update({{"format", kFormat},
+                   {"began", backup.began},
+                   {"cluster", backup.cluster},
+                   {"source", backup.source.value}});
+  storage::sync_folder(files_folder());
+  storage::write_sealed(manifest_path(backup.number), manifest.dump(1) + '\n');
+}
+
+void Archive::keep_newest(size_t count) const {
+  const std::vector<uint64_t> all = numbers();
+  const size_t dropped = all.size() - std::min(count, all.size());
+  std::set<Path> unneeded(fs::directory_iterator(files_folder()), fs::directory_iterator{});
+  for (size_t i = dropped; i < all.size(); ++i) {
+    for (const storage::CheckpointFile& file : read(all[i]).listing.files) unneeded.erase(place_of(file));
+  }
+  for (size_t i = 0; i < dropped; ++i) fs::remove(manifest_path(all[i]));
+  storage::sync_folder(folder_);
+  for (const Path& path : unneeded) {
+    if (path.filename().native().size() == storage::Checksum::kDigits) fs::remove(path);
+  }
+}
+
+}  // namespace larch::replica

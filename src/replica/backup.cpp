@@ -1,0 +1,93 @@
+#include "replica/backup.h"
+
+#include <fmt/chrono.h>
+
+#include <nlohmann/json.hpp>
+
+#include "admin/status.h"
+#include "base/codec.h"
+#include "launch/setup.h"
+#include "replica/download.h"
+#include "state/restore.h"
+
+namespace larch::replica {
+namespace {
+
+// Every acknowledged write is in the log of a majority, so some server of any majority has it. The leader's
+// word alone would not do, since it may have been deposed.
+Index end_of_acknowledged_writes(const std::vector<admin::Answer>& answers) {
+  const admin::ClusterStatus cluster = admin::summarize(answers);
+  if (cluster.sound_voters() <= cluster.voters() / 2) {
+    throw std::runtime_error(
+        "the cluster has no working majority, so a backup could lack recent writes; "
+        "--allow-stale takes one all the same");
+  }
+  Index last;
+  for (const admin::Answer& answer : answers) {
+    const admin::ServerStatus& server = *cluster.find(answer.server.id);
+    if (server.verified) last = std::max(last, Index{nlohmann::json::parse(answer.body).at("last_index")});
+  }
+  return last;
+}
+
+// Each server has files of its own, so only a backup from the same one as before is incremental.
+ServerId choose_source(const admin::ClusterStatus& cluster, const Archive& archive) {
+  ServerId previous;
+  try {
+    previous = archive.read(0).source;
+  } catch (const std::runtime_error&) {
+    previous = {};
+  }
+  const auto merit = [&](const admin::ServerStatus& server) {
+    return std::tuple(server.reachable, server.verified, server.voter.value_or(false),
+                      server.id != cluster.leader, server.id == previous, server.applied_index);
+  };
+  return std::ranges::max(cluster.servers, {}, merit).id;
+}
+
+}  // namespace
+
+BackupReport take_backup(const config::Config& config, const Archive& archive, const BackupOptions& options) {
+  Backup backup{.began = fmt::format("{:%FT%TZ}", fmt::gmtime(std::time(nullptr))),
+                .cluster = config.cluster_id()};
+  storage::make_folder(archive.folder());
+  storage::make_folder(archive.files_folder());
+  const storage::File lock = storage::lock_folder(archive.folder());
+
+  admin::Client client(config);
+  std::vector<admin::Answer> answers = client.survey();
+  if (!options.allow_stale && !admin::summarize(answers).leader) {
+    client.find_leader();
+    answers = client.survey();
+  }
+  const Index at_least = options.allow_stale ? Index{} : end_of_acknowledged_writes(answers);
+  backup.source = options.source ? options.source : choose_source(admin::summarize(answers), archive);
+
+  Download download(ask_of(client, backup.source), at_least, {.bytes_per_second = options.bytes_per_second});
+  backup.listing = download.listing();
+  for (const storage::CheckpointFile& file : backup.listing.files)
+    download.copy(file, archive.place_of(file));
+  archive.add(backup);
+  if (options.keep) archive.keep_newest(*options.keep);
+  return {backup, download.bytes_received()};
+}
+
+void restore_server(const Archive& archive, const Backup& backup, const config::Config& config, ServerId id) {
+  if (config.cluster_id() == backup.cluster) {
+    throw std::runtime_error(
+        "these are the certificates of the cluster that was backed up, whose servers could then join the new "
+        "one; make new certificates in an empty folder with `larch init`");
+  }
+  const consensus::Membership founders = launch::founders_of(config);
+  storage::DataFolder::form_from(
+      config.server(id).data, {config.cluster_id(), id}, [&](const storage::Path& into) {
+        archive.check(backup, into);
+        storage::RocksStore store(into, {.memory_bytes = config.memory_bytes});
+        // The log carries on from the same index, so no session id or fencing number up to it is used again.
+        consensus::SnapshotPosition position = storage::position_of(store.bookmark());
+        position.membership = founders;
+        state::forget_sessions(store, {position.index, codec::encode(position)});
+      });
+}
+
+}  // namespace larch::replica

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <optional>
+
+#include "config/config.h"
+#include "replica/archive.h"
+
+namespace larch::replica {
+
+struct BackupOptions {
+  ServerId
+      source;  // None: the last backup's source if it is a sound follower, else another, else the leader.
+  uint64_t bytes_per_second = 100 << 20;
+  std::optional<size_t> keep;  // Then delete all but this many.
+  bool allow_stale = false;    // Take what the source has, even if the cluster has no leader.
+};
+
+struct BackupReport {
+  Backup backup;
+  uint64_t bytes_copied = 0;
+};
+
+// Adds a backup that holds every write acknowledged before the call. Throws std::runtime_error; a later call
+// keeps the files that arrived.
+BackupReport take_backup(const config::Config& config, const Archive& archive, const BackupOptions& options);
+
+// Forms one founder of a new cluster from the backup, without its sessions and locks. Every founder must be
+// formed from the same backup. Throws std::runtime_error, and then has formed nothing.
+void restore_server(const Archive& archive, const Backup& backup, const config::Config& config, ServerId id);
+
+}  // namespace larch::replica
