@@ -49,7 +49,7 @@ def larch(*arguments, check=True, timeout=120, **options):
     done = subprocess.run([LARCH, *map(str, arguments)], capture_output=True, text=True, timeout=timeout,
                           **options)
     assert not CRASH_REPORT.search(done.stderr), done.stderr
-    assert not check or done.returncode == 0, f"{arguments} exited {done.returncode}:\n{done.stdout}{done.stderr}"
+    assert not check or done.returncode == 0, f"{arguments} failed:\n{done.stdout}{done.stderr}"
     return done
 
 
@@ -146,7 +146,8 @@ class Cluster:
             self._argv += ["--memory", "128MiB"]
 
     def start(self):
-        self._up = subprocess.Popen(list(map(str, self._argv)), stdout=subprocess.PIPE, text=True, env=self._env)
+        argv = list(map(str, self._argv))
+        self._up = subprocess.Popen(argv, stdout=subprocess.PIPE, text=True, env=self._env)
         assert select.select([self._up.stdout], [], [], 120)[0], "larch up never became ready"
         assert self._up.stdout.readline() == "ready\n"
         manifest = json.loads((self.folder / "cluster.json").read_text())
@@ -174,11 +175,27 @@ class Cluster:
         return {**self._env, "LARCH_AGENT": self.agents[agent].socket}
 
     def client(self, *arguments, agent=0, **options):
-        """Runs a data command, such as client("get", "^A"), and returns its output without the last newline."""
+        """Runs a data command, such as client("get", "^A"), and returns its output less the newline."""
         return larch(*arguments, env=self.environment(agent), **options).stdout.removesuffix("\n")
 
     def admin(self, *arguments, **options):
         return larch(*arguments, "--dir", self.folder, **options)
+
+    def listing(self, *arguments):
+        """Such as listing("locks", "^A")."""
+        return json.loads(self.admin(*arguments, "--json").stdout)
+
+    def start_newcomer(self, server_id):
+        """Adds a server to the configuration, and starts it on an empty folder. It is not yet a member."""
+        with self.config.open("a") as config:
+            config.write(f'[[server]]\nid = {server_id}\naddress = "127.0.0.1:{self.port + server_id - 1}"\n'
+                         f'data = "server-{server_id}"\n')
+        larch("init", "--config", self.config)
+        record = {"id": server_id, "data": self.folder / f"server-{server_id}",
+                  "argv": [LARCH, "server", "--config", self.config, "--id", server_id]}
+        self.servers[server_id] = Server(record, self.folder).start()
+        wait_for(lambda: self.status()["servers"][-1]["reachable"], what="the new server")
+        return self.servers[server_id]
 
     def status(self):
         return json.loads(self.admin("status", "--json", check=False).stdout)

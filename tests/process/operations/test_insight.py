@@ -1,0 +1,80 @@
+"""An operator can see who holds what, and how the cluster is doing."""
+
+import getpass
+import re
+import socket
+import time
+import urllib.error
+import urllib.request
+
+import pytest
+
+from cluster import ROOT, free_ports, wait_for
+from load import clinic_load, lock_holder
+
+
+def fetch(port, path):
+    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    try:
+        with opener.open(f"http://127.0.0.1:{port}{path}", timeout=30) as response:
+            return response.status, response.read().decode()
+    except urllib.error.HTTPError as error:
+        return error.code, error.read().decode()
+
+
+def scrape(port):
+    samples = [line.split() for line in fetch(port, "/metrics")[1].splitlines() if not line.startswith("#")]
+    metrics = {name: float(value) for name, value in samples}
+    assert len(metrics) == len(samples)
+    return metrics
+
+
+@pytest.mark.sanitized
+def test_a_stuck_lock_is_traced_to_its_holder_and_ended(cluster):
+    with lock_holder(cluster, "^PAT(7)") as (holder, stuck), lock_holder(cluster, "^PAT(7,1)") as (_, waiter):
+        rows = cluster.admin("locks", "^PAT(7)").stdout.splitlines()
+        assert rows[1].split()[:3] == ["^PAT(7)", "exclusive", "held"]
+        assert rows[1].split()[4:8] == [str(stuck), socket.gethostname(), str(holder.pid), getpass.getuser()]
+        assert rows[2].split()[:3] == ["^PAT(7,1)", "exclusive", "waiting"]
+        assert cluster.listing("locks", "^PAT(8)") == []
+
+        cluster.admin("sessions", "end", stuck)
+        assert re.search(rf"^{stuck} +ending", cluster.admin("sessions").stdout, re.MULTILINE)
+        assert any(f"ending session {stuck}" in server.log.read_text() for server in cluster.servers.values())
+        wait_for(lambda: [lock["session"] for lock in cluster.listing("locks") if lock["count"]] == [waiter])
+        holder.communicate("set ^LATE=1\n")
+        assert cluster.client("data", "^LATE") == "0"
+    assert cluster.admin("sessions", "end", 987654321, check=False).returncode == 1
+
+
+def test_top_shows_rates_and_the_oldest_lock(cluster):
+    with lock_holder(cluster, "^OLDEST"), clinic_load(cluster):
+        screens = cluster.admin("top", "--count", 3).stdout
+    assert max(map(int, re.findall(r"writes and locks/s +(\d+)", screens))) > 0
+    assert re.search(r"^LOCK .*\n\^OLDEST ", screens, re.MULTILINE)
+
+
+@pytest.mark.sanitized
+def test_metrics_and_health_follow_the_cluster(make_cluster):
+    port = free_ports(4)
+    cluster = make_cluster(options=["--metrics", port])
+    leader_port, agent_port = port + cluster.leader().id - 1, port + 3
+    cluster.client("set", '^PAT("secret-name")', "secret-value")
+
+    metrics = scrape(leader_port)
+    assert metrics["larch_is_leader"] == metrics["larch_healthy"] == 1
+    assert metrics["larch_requests_total"] >= 1
+    assert scrape(agent_port)["larch_attached"] == 1
+    assert scrape(agent_port)["larch_certificate_expiry_timestamp_seconds"] > time.time()
+    assert set(re.findall(r"larch_\w+", (ROOT / "packaging" / "alerts.yml").read_text())) <= set(metrics)
+    assert [fetch(leader_port, "/health")[0], fetch(agent_port, "/health")[0]] == [200, 200]
+    assert fetch(leader_port, "/other")[0] == 404
+
+    # The alert for lost redundancy relies on this index moving in an idle cluster.
+    before = scrape(leader_port)["larch_slowest_voter_index"]
+    wait_for(lambda: scrape(leader_port)["larch_slowest_voter_index"] > before + 2)
+
+    for server in cluster.followers():
+        server.kill()
+    wait_for(lambda: fetch(leader_port, "/health")[0] == fetch(agent_port, "/health")[0] == 503)
+    assert not any("secret-" in log.read_text() for log in cluster.folder.glob("*.log"))
