@@ -1,5 +1,6 @@
 """The packages run the main job, away from the checkout."""
 
+import shutil
 import subprocess
 from pathlib import Path
 
@@ -26,7 +27,6 @@ def test_a_package_runs_the_clinic(generator, folder, make_cluster, monkeypatch)
 
     monkeypatch.setattr(harness, "LARCH", str(prefix / "bin" / "larch"))
     monkeypatch.chdir(folder)
-    example = (prefix / "share" / "larch" / "larch.toml").read_text()
-    Path("example.toml").write_text(example.replace("/etc/larch/", "").replace("/var/lib/larch/", ""))
+    shutil.copy(prefix / "share" / "larch" / "larch.toml", "example.toml")
     assert "server-3.pem" in harness.larch("init", "--config", "example.toml").stdout
     assert "checks passed" in make_cluster().client("bench", "clinic", *SMALL_CLINIC, "--seconds", 2)
