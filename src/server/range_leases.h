@@ -11,7 +11,7 @@
 #include "server/counters.h"
 #include "server/links.h"
 #include "server/options.h"
-#include "server/span_index.h"
+#include "tree/span_index.h"
 
 namespace larch::server {
 

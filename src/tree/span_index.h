@@ -9,7 +9,7 @@
 #include "base/check.h"
 #include "tree/key.h"
 
-namespace larch::server {
+namespace larch {
 
 // Values filed under spans, which may overlap in any way. Finding those that overlap a span takes about
 // log n steps and one for each found. It is a treap in which each node knows the furthest end below it.
@@ -117,4 +117,4 @@ class SpanIndex {
   std::minstd_rand priorities_;  // NOLINT(cert-msc32-c,cert-msc51-cpp): only balance depends on it.
 };
 
-}  // namespace larch::server
+}  // namespace larch
