@@ -43,7 +43,9 @@ std::optional<std::string> fault_in(const wire::Message& message) {
 }  // namespace
 
 Core::Core(wire::Transport& transport, const Options& options)
-    : transport_(transport), uplink_(transport, *this, counters_, options.servers, options.seed) {}
+    : transport_(transport), uplink_(transport, *this, counters_, options.servers, options.seed) {
+  if (options.cache_bytes > 0) cache_.emplace(options.cache_bytes, options.table, counters_);
+}
 
 void Core::on_open(Instant /*now*/, wire::ConnectionId connection, wire::Role peer) {
   if (peer != wire::Role::local) return;
@@ -53,7 +55,7 @@ void Core::on_open(Instant /*now*/, wire::ConnectionId connection, wire::Role pe
 
 void Core::on_message(Instant now, wire::ConnectionId connection, wire::Message&& message) {
   if (const auto client = clients_.find(connection); client != clients_.end()) {
-    on_client_message(client->second, message);
+    on_client_message(now, client->second, message);
   } else {
     uplink_.on_message(now, connection, std::move(message));
   }
@@ -64,7 +66,14 @@ void Core::on_close(Instant now, wire::ConnectionId connection, const std::strin
   counters_.clients = clients_.size();
 }
 
-Instant Core::poll(Instant now) { return stopping_ ? kNever : uplink_.poll(now); }
+Instant Core::poll(Instant now) {
+  if (stopping_) return kNever;
+  if (cache_) {
+    wire::Release release{cache_->take_released()};
+    if (!release.ranges.empty()) uplink_.send(std::move(release));
+  }
+  return uplink_.poll(now);
+}
 
 void Core::shut_down(Instant now) {
   stopping_ = true;
@@ -78,17 +87,45 @@ void Core::on_attached(Instant /*now*/) {
   }
 }
 
-void Core::on_server_message(Instant /*now*/, wire::Message&& message) {
-  std::visit(Overloaded{[&](const wire::Reply& reply) { send_to(reply.route, message); },
-                        [&](const wire::Answers& answers) { send_to(answers.route, message); },
+void Core::on_detached() {
+  if (cache_) cache_->on_detached();
+}
+
+void Core::on_lease(Instant end) {
+  if (cache_) cache_->on_lease(end);
+}
+
+void Core::on_server_message(Instant now, wire::Message&& message) {
+  std::visit(Overloaded{[&](const wire::Reply& reply) {
+                          if (cache_) cache_->on_reply(reply);
+                          send_to(reply.route, message);
+                        },
+                        [&](const wire::Answers& /*answers*/) { on_answers(message); },
                         [&](const wire::Opened& opened) { send_to(opened.route, message); },
                         [&](const wire::Pong& pong) { send_to(pong.route, message); },
-                        [&](const wire::Recall& recall) { uplink_.send(wire::Recalled{recall.tag}); },
+                        [&](const wire::Recall& recall) {
+                          if (cache_) cache_->on_recall(now, recall);
+                          uplink_.send(wire::Recalled{recall.tag});
+                        },
                         [](const auto& /*not for agents*/) {}},
              message);
 }
 
-void Core::on_client_message(Client& client, wire::Message& message) {
+void Core::on_answers(wire::Message& message) {
+  auto& answers = std::get<wire::Answers>(message);
+  if (cache_) cache_->on_answers(answers);
+  if (transport_.backlog(connection_of(answers.route)) > 2 * kMaxUnreadBytes) {
+    answers.status = Status::retry;
+    answers.results.clear();
+  }
+  send_to(answers.route, message);
+}
+
+void Core::on_client_message(Instant now, Client& client, wire::Message& message) {
+  if (const auto* wish = std::get_if<wire::WantCopies>(&message)) {
+    client.largest_copy = wish->largest;
+    return;
+  }
   if (std::holds_alternative<wire::Resend>(message)) {
     if (client.resends_unechoed > 0) --client.resends_unechoed;
     return;
@@ -100,9 +137,9 @@ void Core::on_client_message(Client& client, wire::Message& message) {
   if (!uplink_.attached() || client.resends_unechoed > 0) return;
 
   if (std::holds_alternative<wire::Request>(message)) {
-    on_request(client, message);
+    on_request(now, client, message);
   } else if (std::holds_alternative<wire::Reads>(message)) {
-    on_reads(client, message);
+    on_reads(now, client, message);
   } else if (auto* open = std::get_if<wire::Open>(&message)) {
     open->route = client.route;
     if (admits(client)) {
@@ -116,29 +153,46 @@ void Core::on_client_message(Client& client, wire::Message& message) {
   }
 }
 
-void Core::on_request(Client& client, wire::Message& message) {
+void Core::on_request(Instant now, Client& client, wire::Message& message) {
   auto& request = std::get<wire::Request>(message);
   request.route = client.route;
   const bool urgent = frees_locks(request.command) && uplink_.backlog() < kOverflowBytes;
-  if (!urgent && !admits(client)) {
+  // Two with one number would make it unclear which of them a Reply is about.
+  if ((!urgent && !admits(client)) || (cache_ && cache_->is_in_flight(request))) {
     send_to(client.route,
             wire::Reply{.session = request.session.id, .number = request.number, .result = {Status::retry}});
     return;
   }
   ++counters_.requests;
+  if (cache_) cache_->on_request(now, request);
   forward(client, message);
 }
 
-void Core::on_reads(Client& client, wire::Message& message) {
+void Core::on_reads(Instant now, Client& client, wire::Message& message) {
   auto& reads = std::get<wire::Reads>(message);
   reads.route = client.route;
-  if (transport_.backlog(connection_of(client.route)) > kMaxUnreadBytes || !admits(client)) {
+  const bool is_reading = transport_.backlog(connection_of(client.route)) <= kMaxUnreadBytes;
+  if (is_reading && answer_from_cache(now, client, reads)) return;
+  if (!is_reading || !admits(client)) {
     send_to(client.route,
             wire::Answers{.session = reads.session.id, .tag = reads.tag, .status = Status::retry});
     return;
   }
   counters_.reads_forwarded += reads.reads.size();
+  if (cache_) cache_->before_forwarding(now, reads);
   forward(client, message);
+}
+
+bool Core::answer_from_cache(Instant now, const Client& client, const wire::Reads& reads) {
+  if (!cache_) return false;
+  Cache::Served served = cache_->serve(now, reads, client.largest_copy);
+  if (served.results.empty()) return false;
+  for (wire::Copy& copy : served.copies) send_to(client.route, std::move(copy));
+  send_to(client.route, wire::Answers{.session = reads.session.id,
+                                      .tag = reads.tag,
+                                      .cached = true,
+                                      .results = std::move(served.results)});
+  return true;
 }
 
 bool Core::admits(Client& client) {

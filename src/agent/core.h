@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "agent/cache.h"
 #include "agent/counters.h"
 #include "agent/uplink.h"
 
@@ -10,6 +11,8 @@ namespace larch::agent {
 struct Options {
   std::vector<wire::ServerAddress> servers;
   uint64_t seed = 0;
+  size_t cache_bytes = 256 << 20;  // Zero turns the cache off.
+  cache::LeaseTable table;         // Without one, clients get no copies.
 };
 
 // The logic of an agent: it carries all its clients on one attachment to the leader. It queues nothing of its
@@ -35,15 +38,20 @@ class Core final : public wire::Endpoint, private Uplink::Listener {
     // What it has added to the uplink's backlog during one spell of congestion.
     uint64_t spell = 0;
     size_t spell_bytes = 0;
+    size_t largest_copy = 0;
   };
 
   void on_attached(Instant now) override;
-  void on_detached() override {}
+  void on_detached() override;
+  bool wants_lease() override { return cache_ && cache_->wants_lease(); }
+  void on_lease(Instant end) override;
   void on_server_message(Instant now, wire::Message&& message) override;
 
-  void on_client_message(Client& client, wire::Message& message);
-  void on_request(Client& client, wire::Message& message);
-  void on_reads(Client& client, wire::Message& message);
+  void on_answers(wire::Message& message);
+  void on_client_message(Instant now, Client& client, wire::Message& message);
+  void on_request(Instant now, Client& client, wire::Message& message);
+  void on_reads(Instant now, Client& client, wire::Message& message);
+  bool answer_from_cache(Instant now, const Client& client, const wire::Reads& reads);
   bool admits(Client& client);
   void forward(Client& client, const wire::Message& message);
   void send_to(wire::Route route, const wire::Message& message);
@@ -52,6 +60,7 @@ class Core final : public wire::Endpoint, private Uplink::Listener {
   wire::Transport& transport_;
   Counters counters_;
   Uplink uplink_;
+  std::optional<Cache> cache_;
   std::map<wire::ConnectionId, Client> clients_;
   uint64_t spell_ = 0;
   bool stopping_ = false;

@@ -1,9 +1,8 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <string_view>
-#include <utility>
-#include <vector>
 
 namespace larch::agent {
 
@@ -11,21 +10,55 @@ namespace larch::agent {
 struct Counters {
   uint64_t requests = 0;
   uint64_t reads_forwarded = 0;
-  uint64_t refusals = 0;  // Told to retry, because of overload.
+  uint64_t reads_cached = 0;
+  uint64_t refusals = 0;
   uint64_t attachments = 0;
   uint64_t silences = 0;
+  uint64_t fills = 0;
+  uint64_t fill_bytes = 0;
+  uint64_t fills_declined = 0;
+  uint64_t revalidations = 0;
+  uint64_t recalls = 0;
+  uint64_t copies = 0;
+  uint64_t copy_bytes = 0;
 
   uint64_t clients = 0;
-  uint64_t attached = 0;  // 1 or 0.
-  uint64_t relayed = 0;   // 1 while attached through a follower.
+  uint64_t attached = 0;
+  uint64_t relayed = 0;
+  uint64_t cache_ranges = 0;
+  uint64_t cache_bytes = 0;
+};
 
-  // Those that only rise end in _total.
-  std::vector<std::pair<std::string_view, uint64_t>> named() const {
-    return {{"requests_total", requests}, {"reads_forwarded_total", reads_forwarded},
-            {"refusals_total", refusals}, {"attachments_total", attachments},
-            {"silences_total", silences}, {"clients", clients},
-            {"attached", attached},       {"relayed", relayed}};
-  }
+struct Metric {
+  std::string_view name;
+  uint64_t Counters::*value;
+  std::string_view help;
+};
+
+inline constexpr std::array kTotals = {
+    Metric{"requests", &Counters::requests, "Writes and lock calls sent to the leader."},
+    Metric{"reads_forwarded", &Counters::reads_forwarded, "Reads sent to the leader."},
+    Metric{"reads_cached", &Counters::reads_cached,
+           "Reads answered here. Those on clients' copies aren't seen."},
+    Metric{"refusals", &Counters::refusals, "Messages refused as retryable, because of overload."},
+    Metric{"attachments", &Counters::attachments, "Times attached to a leader."},
+    Metric{"silences", &Counters::silences, "Attachments given up because the leader was silent."},
+    Metric{"fills", &Counters::fills, "Ranges fetched."},
+    Metric{"fill_bytes", &Counters::fill_bytes, "Bytes of ranges fetched."},
+    Metric{"fills_declined", &Counters::fills_declined,
+           "Fills that the leader refused or cut short of the miss."},
+    Metric{"revalidations", &Counters::revalidations, "Ranges kept across a change of attachment."},
+    Metric{"recalls", &Counters::recalls, "Ranges given up for another agent's write."},
+    Metric{"copies", &Counters::copies, "Ranges copied to clients."},
+    Metric{"copy_bytes", &Counters::copy_bytes, "Bytes of ranges copied to clients."},
+};
+
+inline constexpr std::array kGauges = {
+    Metric{"clients", &Counters::clients, "Connected client processes."},
+    Metric{"attached", &Counters::attached, "1 while attached to a leader."},
+    Metric{"relayed", &Counters::relayed, "1 while attached through a follower."},
+    Metric{"cache_ranges", &Counters::cache_ranges, "Ranges held."},
+    Metric{"cache_bytes", &Counters::cache_bytes, "Memory that the ranges take."},
 };
 
 }  // namespace larch::agent

@@ -8,6 +8,7 @@
 #include "agent/gnp/translator.h"
 #include "agent/omi/translator.h"
 #include "base/log.h"
+#include "metrics/exporter.h"
 #include "net/network.h"
 
 namespace larch::agent {
@@ -21,16 +22,32 @@ std::unique_ptr<gateway::Listeners> start_gateways(const config::Agent& agent) {
   return std::make_unique<gateway::Listeners>(services, ClientOptions{.agents = {agent.socket}});
 }
 
+metrics::Source metrics_of(const Counters& counters, std::shared_ptr<net::Tls> tls) {
+  const auto collect = [&counters](metrics::Page& page) {
+    for (const Metric& total : kTotals) {
+      page.counter(fmt::format("agent_{}", total.name), total.help,
+                   static_cast<double>(counters.*total.value));
+    }
+    for (const Metric& gauge : kGauges) {
+      page.gauge(fmt::format("agent_{}", gauge.name), gauge.help, static_cast<double>(counters.*gauge.value));
+    }
+  };
+  return {collect, [&counters] { return counters.attached != 0 ? "" : "not attached to a leader"; },
+          std::move(tls)};
+}
+
 }  // namespace
 
 void run(const config::Config& config) {
   net::Loop loop;
   const auto tls = std::make_shared<net::Tls>(config.agent_tls());
   net::Network network(loop, {.tls = tls});
-  Core core(network, {.servers = config.addresses(), .seed = std::random_device()()});
+  const auto [table, descriptor] = cache::LeaseTable::shared();
+  Core core(network, {config.addresses(), std::random_device()(), config.agent.cache_bytes, table});
   network.serve(core);
-  network.listen_unix({.path = config.agent.socket, .mode = config.agent.socket_mode});
+  network.listen_unix({config.agent.socket, config.agent.socket_mode, descriptor.get()});
   const auto gateways = start_gateways(config.agent);
+  const metrics::Exporter exporter(loop, config.agent.metrics, metrics_of(core.counters(), tls));
   loop.on_signals({SIGINT, SIGTERM}, [&] {
     core.shut_down(BootClock::now());
     loop.stop();

@@ -1,11 +1,15 @@
 #include "agent/uplink.h"
 
+#include <algorithm>
+#include <utility>
+
 #include "base/log.h"
 
 namespace larch::agent {
 namespace {
 
 constexpr Duration kHeartbeatPeriod = 200ms;
+constexpr Duration kShortestHeartbeatPeriod = 20ms;  // While leases are short or refused.
 // With the heartbeat's period, a second: about when the followers notice a silent leader too.
 constexpr Duration kSilence = 800ms;
 // The word of a new leader can be lost with a connection that broke silently.
@@ -68,7 +72,7 @@ Instant Uplink::poll(Instant now) {
   }
   if (!way_ && now >= attach_at_) attach(now);
   const bool may_beat = attached_ && asked_at_ == kNever;
-  if (may_beat && now >= heartbeat_at_) send_heartbeat(now);
+  if (may_beat && (now >= heartbeat_at_ || (!lease_asked_ && listener_.wants_lease()))) send_heartbeat(now);
 
   const Instant next = !way_ ? attach_at_ : asked_at_ == kNever ? heartbeat_at_ : silence_deadline();
   return std::min(next, servers_.poll(now));
@@ -114,13 +118,18 @@ void Uplink::on_attached(Instant now) {
 }
 
 void Uplink::send_heartbeat(Instant now) {
-  send(wire::Heartbeat{.tag = ++heartbeat_tag_});
+  lease_asked_ = listener_.wants_lease();
+  send(wire::Heartbeat{++heartbeat_tag_, lease_asked_});
   asked_at_ = now;
   heartbeat_at_ = now + kHeartbeatPeriod;
 }
 
 void Uplink::on_heartbeat_reply(const wire::HeartbeatReply& reply) {
-  if (reply.tag == heartbeat_tag_) asked_at_ = kNever;
+  if (reply.tag != heartbeat_tag_ || asked_at_ == kNever) return;
+  const Instant sent = std::exchange(asked_at_, kNever);
+  if (!lease_asked_) return;
+  if (reply.lease > Duration::zero()) listener_.on_lease(sent + reply.lease);
+  heartbeat_at_ = sent + std::clamp(reply.lease * 2 / 5, kShortestHeartbeatPeriod, kHeartbeatPeriod);
 }
 
 Instant Uplink::silence_deadline() const {

@@ -16,6 +16,8 @@ class Uplink {
     virtual void on_attached(Instant now) = 0;
     // Nothing more of the attachment will arrive. Called before the server is told.
     virtual void on_detached() = 0;
+    virtual bool wants_lease() = 0;
+    virtual void on_lease(Instant end) = 0;
     virtual void on_server_message(Instant now, wire::Message&& message) = 0;
   };
 
@@ -57,6 +59,7 @@ class Uplink {
   Instant asked_at_ = kNever;  // When the unanswered Attach or Heartbeat left.
   Instant heard_at_;
   Instant heartbeat_at_;
+  bool lease_asked_ = false;  // By the last Heartbeat.
 };
 
 }  // namespace larch::agent

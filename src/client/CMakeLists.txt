@@ -1,1 +1,1 @@
-larch_library(client larch_wire larch_net)
+larch_library(client larch_cache)

@@ -22,7 +22,8 @@ Core::Core(wire::Transport& transport, Host& host, ClientOptions options, wire::
       host_(host),
       options_(std::move(options)),
       owner_(std::move(owner)),
-      random_(seed) {
+      random_(seed),
+      copies_(options_.cache_bytes) {
   if (options_.agents.empty())
     throw Error(Status::invalid, "no agent is named: set LARCH_AGENT to its socket");
 }
@@ -39,9 +40,11 @@ std::unique_ptr<SessionHandle> Core::open(SessionOptions options) {
   return std::make_unique<SessionHandle>(session);
 }
 
-void Core::on_open(Instant now, wire::ConnectionId /*connection*/, wire::Role /*peer*/) {
+void Core::on_open(Instant now, wire::ConnectionId connection, wire::Role /*peer*/) {
   connected_ = true;
   close_reason_.clear();
+  copies_.reset(host_.lease_table(connection));
+  if (copies_.largest_wanted() > 0) send(wire::WantCopies{copies_.largest_wanted()});
   resend_everything(now);
 }
 
@@ -56,6 +59,7 @@ void Core::on_message(Instant now, wire::ConnectionId /*connection*/, wire::Mess
                           }
                         },
                         [&](const wire::Opened& opened) { on_opened(now, opened); },
+                        [&](wire::Copy& copy) { copies_.add(now, std::move(copy)); },
                         [&](const wire::Pong& pong) { on_pong(pong); },
                         [&](const wire::Resend& /*resend*/) {
                           ++resends_to_echo_;
@@ -155,6 +159,7 @@ void Core::disconnect(Instant now) {
   connected_ = false;
   unheard_since_ = kNever;
   resends_to_echo_ = 0;
+  copies_.reset({});
   agent_ = (agent_ + 1) % options_.agents.size();
   dial_at_ = now + dial_backoff_.next(random_);
 }

@@ -10,6 +10,7 @@
 
 #include "base/backoff.h"
 #include "client/async_client.h"
+#include "client/copies.h"
 #include "client/session.h"
 #include "wire/transport.h"
 
@@ -21,6 +22,8 @@ class Host {
   virtual ~Host() = default;
   virtual Instant now() = 0;
   virtual void wake() = 0;  // Asks for a poll soon, but not inside this call.
+  // That of the agent which has just been connected. Without one, every read goes to the agent.
+  virtual cache::LeaseTable lease_table(wire::ConnectionId /*connection*/) { return {}; }
 };
 
 // The logic of a client: one connection to an agent, the pings of all its sessions, and their turns to run.
@@ -83,6 +86,7 @@ class Core final : public wire::Endpoint {
   Backoff dial_backoff_{4ms, 250ms};
   Instant unheard_since_ = kNever;  // The oldest Ping or Open since the cluster was last heard.
   size_t resends_to_echo_ = 0;
+  Copies copies_;
 
   std::map<uint64_t, std::unique_ptr<Session>> sessions_;  // By nonce.
   std::unordered_map<SessionId, Session*> by_id_;

@@ -17,6 +17,9 @@ class ProcessHost final : public Host {
 
   Instant now() override { return BootClock::now(); }
   void wake() override { loop_.wake(); }
+  cache::LeaseTable lease_table(wire::ConnectionId connection) override {
+    return cache::LeaseTable::mapped(network_.take_descriptor(connection));
+  }
 
  private:
   net::Loop& loop_;

@@ -55,6 +55,18 @@ void Session::add(Work work, Callback done) {
   core_.schedule(*this);
 }
 
+std::optional<Result> Session::try_read(const Read& read) {
+  if (!calls_.empty()) return std::nullopt;
+  return read_copy(read);
+}
+
+std::optional<Result> Session::read_copy(const Read& read) {
+  if (core_.copies_.empty()) return std::nullopt;
+  const Instant now = core_.host_.now();
+  if (state_at(now) != SessionState::live) return std::nullopt;
+  return core_.copies_.answer(now, read);
+}
+
 void Session::cancel_lock() {
   const auto lock = std::find_if(calls_.begin() + static_cast<ptrdiff_t>(orphans_), calls_.end(),
                                  [](const Call& call) { return call.command<Lock>() != nullptr; });
@@ -144,6 +156,8 @@ void Session::on_answers(Instant now, wire::Answers&& answers) {
   if (reads_in_flight_ == 0 || answers.tag != reads_tag_) return;
   const size_t asked = std::exchange(reads_in_flight_, 0);
   core_.schedule(*this);
+  // An agent knows nothing of sessions, so once this one may have expired, the leader is asked instead.
+  if (answers.cached && state_at(now) != SessionState::live) return;
   if (answers.status == Status::retry) {
     back_off(now);
   } else if (answers.status == Status::ok) {
@@ -253,6 +267,8 @@ void Session::answer_locally(Call& call) {
     call.result = refusal_;
   } else if (phase_ == Phase::open && std::holds_alternative<AwaitOpen>(call.work)) {
     call.result.emplace();
+  } else if (const auto* read = std::get_if<Read>(&call.work); read != nullptr && reads_in_flight_ == 0) {
+    call.result = read_copy(*read);
   }
 }
 
@@ -354,15 +370,16 @@ void Session::transmit(Instant now) {
     core_.send(wire::Open{.nonce = nonce_, .secret = credentials_.secret, .owner = *options_.owner});
     core_.expect_to_hear(now);
   } else if (!calls_.empty() && std::holds_alternative<Read>(calls_.front().work)) {
-    send_reads();
+    send_reads(now);
   } else {
     send_requests(now);
   }
 }
 
-void Session::send_reads() {
+void Session::send_reads(Instant now) {
   if (reads_in_flight_ > 0 || calls_.front().result || ended() || !core_.can_send(*this)) return;
-  wire::Reads batch{.session = credentials_, .tag = ++reads_tag_};
+  wire::Reads batch{
+      .session = credentials_, .tag = ++reads_tag_, .allow_cached = state_at(now) == SessionState::live};
   for (const Call& call : calls_) {
     const auto* read = std::get_if<Read>(&call.work);
     if (read == nullptr || call.result || batch.reads.size() == wire::kMaxReadsInMessage) break;

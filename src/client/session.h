@@ -23,6 +23,7 @@ class Session {
 
   // From the handle.
   void add(Work work, Callback done);
+  std::optional<Result> try_read(const Read& read);
   void check_room(size_t calls) const;
   void cancel_lock();
   void abandon();
@@ -75,6 +76,7 @@ class Session {
   void report_state(Instant now);
   bool deliver(Instant now);
   void answer_locally(Call& call);
+  std::optional<Result> read_copy(const Read& read);
   void abort_calls_behind_lock();
   void undo_orphan(const Call& call);
   Instant give_up_time(Instant now);
@@ -83,7 +85,7 @@ class Session {
   void drop_calls();
 
   void transmit(Instant now);
-  void send_reads();
+  void send_reads(Instant now);
   void send_requests(Instant now);
   void send_request(Call& call);
   void set_timer(Instant now);
@@ -130,7 +132,7 @@ class SessionHandle final : public AsyncSession {
   SessionHandle& operator=(const SessionHandle&) = delete;
 
   void read(Read read, Callback done) override { session_.add(std::move(read), std::move(done)); }
-  std::optional<Result> try_read(const Read& /*read*/) override { return std::nullopt; }
+  std::optional<Result> try_read(const Read& read) override { return session_.try_read(read); }
   void execute(Command command, Callback done) override { session_.add(std::move(command), std::move(done)); }
   void cancel_lock() override { session_.cancel_lock(); }
   void abandon() override {

@@ -139,4 +139,20 @@ struct Resend {
   LARCH_FIELDS()
 };
 
+// From a client that has mapped its agent's lease table, to that agent.
+struct WantCopies {
+  uint64_t largest = 0;  // Bytes of one range.
+  LARCH_FIELDS(largest)
+};
+// From agent to client, ahead of some Answers. The client may answer reads in `span` from `nodes` while the
+// table's lease lasts and that slot holds that generation.
+struct Copy {
+  uint32_t slot = 0;
+  uint64_t generation = 0;
+  Duration clock{};  // The agent's, which the client's must not be behind.
+  Span span;
+  Nodes nodes;
+  LARCH_FIELDS(slot, generation, clock, span, nodes)
+};
+
 }  // namespace larch::wire

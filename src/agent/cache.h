@@ -1,0 +1,86 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <tuple>
+#include <vector>
+
+#include "agent/counters.h"
+#include "agent/holdings.h"
+#include "cache/lookup.h"
+#include "tree/span_index.h"
+#include "wire/message.h"
+
+namespace larch::agent {
+
+// The agent's coherent cache; docs/cache.md says why its answers are linearizable.
+// The leader recalls a range before any other agent's write to it. This agent's own writes are tracked here.
+class Cache {
+ public:
+  struct Served {
+    std::vector<Result> results;  // Of the first reads.
+    std::vector<wire::Copy> copies;
+  };
+
+  Cache(size_t max_bytes, cache::LeaseTable table, Counters& counters);
+
+  // With no results the reads must be forwarded. Only ranges up to `largest_copy` bytes are copied.
+  Served serve(Instant now, const wire::Reads& reads, size_t largest_copy);
+  // For reads that serve() could not answer, as they are forwarded. May add a FillRequest.
+  void before_forwarding(Instant now, wire::Reads& reads);
+  // Takes the Fill out, if there is one.
+  void on_answers(wire::Answers& answers);
+
+  bool is_in_flight(const wire::Request& request) const;
+  // Before the request leaves this process.
+  void on_request(Instant now, const wire::Request& request);
+  void on_reply(const wire::Reply& reply);
+
+  void on_recall(Instant now, const wire::Recall& recall);
+  void on_detached();
+  bool wants_lease() { return holdings_.ranges().size() > 0 || !fetches_.empty(); }
+  void on_lease(Instant end);
+  // What to send as a Release. Brings the counters up to date too.
+  std::vector<wire::RangeId> take_released();
+
+ private:
+  using Exchange = std::tuple<wire::Route, SessionId, uint64_t>;  // With a request's number or a Reads' tag.
+  struct Write {
+    Command command;
+    std::vector<Span> spans;
+  };
+  struct Fetch {
+    Exchange exchange;
+    Span bounds;
+    Span subtree;  // Of the read's first subscript.
+    cache::Miss miss;
+    FillPolicy::Place place;
+    FillPolicy::Plan plan;
+    std::shared_ptr<const cache::Range> stale;
+  };
+  struct Missed {
+    cache::Miss miss;
+    FillPolicy::Place place;
+    uint32_t streak = 0;
+  };
+
+  std::optional<Result> answer(Instant now, SessionId session, const Read& read, size_t largest_copy,
+                               std::vector<wire::Copy>& copies);
+  void on_hit(Instant now, Holdings::Entry& entry, uint32_t streak, size_t largest_copy,
+              std::vector<wire::Copy>& copies);
+  bool is_being_written(const Span& span) const;
+  std::optional<Fetch> plan_fetch(Instant now, const Key& key, Missed missed);
+  void narrow(Fetch& fetch);
+  void install(const Fetch& fetch, wire::Fill&& fill);
+  void patch(const Update& update);
+
+  Counters& counters_;
+  Holdings holdings_;
+  FillPolicy policy_;
+  absl::flat_hash_map<Exchange, Write> writes_;  // Every Request in flight.
+  SpanIndex<Exchange> being_written_;
+  std::vector<Fetch> fetches_;
+  std::optional<Missed> missed_;  // By the last serve().
+};
+
+}  // namespace larch::agent

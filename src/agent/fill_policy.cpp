@@ -1,0 +1,131 @@
+#include "agent/fill_policy.h"
+
+#include <xxhash.h>
+
+#include <algorithm>
+
+namespace larch::agent {
+namespace {
+
+constexpr uint32_t kSubtreeBudget = 256 << 10;  // Holds the largest chart.
+constexpr uint32_t kWideBudget = 128 << 10;
+constexpr uint32_t kStepBudget = 32 << 10;  // For stepping through subtrees that aren't a dictionary's.
+
+// The account's unit is the leader's work for one forwarded read.
+constexpr size_t kBytesPerUnit = 2048;
+constexpr int64_t kFillCost = 2;
+constexpr int64_t kRecallCost = 4;
+constexpr int64_t kStreakWorth = 16;
+constexpr int64_t kFirstCredit = 512;
+constexpr int64_t kMostCredit = 4096;
+constexpr int64_t kMostDebt = 64;
+
+constexpr uint32_t kProbePeriod = 256;  // One miss in so many is filled regardless, to notice a change.
+constexpr uint8_t kMostStrikes = 14;
+
+// A dictionary has many small subtrees, and is seldom written.
+constexpr uint32_t kFillsBeforeWidening = 4;
+constexpr size_t kSmallSubtreeBytes = 8 << 10;
+constexpr uint32_t kCalmHeat = 16;
+
+constexpr size_t kMaxAccounts = 1 << 14;
+constexpr size_t kTableSize = 1 << 14;
+
+uint64_t hash_of(std::string_view bytes) { return XXH3_64bits(bytes.data(), bytes.size()); }
+int64_t units(size_t bytes) { return static_cast<int64_t>(bytes / kBytesPerUnit); }
+
+}  // namespace
+
+FillPolicy::Place FillPolicy::Place::of(std::string_view key) {
+  const size_t name_end = key.find('\0');
+  return {hash_of(key.substr(0, name_end)), hash_of(key.substr(0, key.find('\0', name_end + 1)))};
+}
+
+FillPolicy::FillPolicy() : streaks_(kTableSize), strikes_(kTableSize) {}
+
+uint32_t FillPolicy::on_read(SessionId session, Place place, const Key& key) {
+  Streak& run = streak(session, place);
+  const uint64_t key_hash = hash_of(key.bytes);
+  if (std::exchange(run.subtree, place.subtree) != place.subtree) {
+    run.length = 1;
+  } else if (run.key != key_hash) {
+    ++run.length;
+  }
+  run.key = key_hash;
+  return run.length;
+}
+
+void FillPolicy::on_write(Instant now, SessionId session, Place place) {
+  streak(session, place) = {};
+  ++heat(account(place), now);
+}
+
+std::optional<FillPolicy::Plan> FillPolicy::plan(Instant now, Place place, uint32_t streak, bool in_subtree,
+                                                 bool cache_has_room) {
+  Account& global = account(place);
+  const bool small =
+      global.subtree_fills >= kFillsBeforeWidening && global.subtree_bytes < kSmallSubtreeBytes;
+  const bool wide = small && heat(global, now) < kCalmHeat;
+  const bool free = wide && cache_has_room;
+  const uint32_t streak_needed = 1 + strikes(place) / 2 + (global.credit > 0 || free ? 0 : 2);
+  if (++global.misses % kProbePeriod != 0 && streak < streak_needed) return std::nullopt;
+  if (free) return Plan{.wide = true, .free = true, .budget = kWideBudget};
+  return Plan{.wide = !in_subtree, .budget = in_subtree ? kSubtreeBudget : kStepBudget};
+}
+
+void FillPolicy::on_fill(Place place, const Plan& plan, size_t bytes, size_t subtree_bytes) {
+  Account& global = account(place);
+  if (!plan.free) earn(global, -kFillCost - units(bytes));
+  global.subtree_fills = std::min(global.subtree_fills + 1, 8 * kFillsBeforeWidening);
+  global.subtree_bytes =
+      (global.subtree_bytes * (global.subtree_fills - 1) + subtree_bytes) / global.subtree_fills;
+}
+
+void FillPolicy::on_useless_fill(Place place) {
+  earn(account(place), -kFillCost);
+  strike(place);
+}
+
+void FillPolicy::on_hit(Place place, size_t bytes) { earn(account(place), 1 + units(bytes)); }
+
+void FillPolicy::on_streak_copy(Place place, size_t bytes) {
+  earn(account(place), kStreakWorth + units(bytes));
+}
+
+void FillPolicy::on_recall(Instant now, Place place, bool was_used) {
+  Account& global = account(place);
+  earn(global, -kRecallCost);
+  ++heat(global, now);
+  if (was_used) {
+    strikes(place) = 0;
+  } else {
+    strike(place);
+  }
+}
+
+FillPolicy::Account& FillPolicy::account(Place place) {
+  if (accounts_.size() > kMaxAccounts) accounts_.clear();
+  return accounts_.try_emplace(place.global, Account{.credit = kFirstCredit}).first->second;
+}
+
+FillPolicy::Streak& FillPolicy::streak(SessionId session, Place place) {
+  return streaks_[XXH3_64bits_withSeed(&session, sizeof session, place.global) % streaks_.size()];
+}
+
+void FillPolicy::strike(Place place) {
+  if (strikes(place) < kMostStrikes) ++strikes(place);
+}
+
+void FillPolicy::earn(Account& account, int64_t amount) {
+  account.credit = std::clamp(account.credit + amount, -kMostDebt, kMostCredit);
+}
+
+uint32_t& FillPolicy::heat(Account& account, Instant now) {
+  if (const int64_t seconds = (now - account.cooled_at) / 1s; seconds > 0) {
+    account.heat = seconds < 32 ? account.heat >> seconds : 0;
+    account.cooled_at = now;
+  }
+  return account.heat;
+}
+
+}  // namespace larch::agent

@@ -1,0 +1,74 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <optional>
+#include <vector>
+
+#include "base/time.h"
+#include "tree/operations.h"
+
+namespace larch::agent {
+
+// Decides which misses are worth a range, and how wide. It affects only speed, never an answer.
+//
+// Each global has an account, in round trips: fills and recalls cost, and hits earn. A global in debt gets a
+// fill only now and then, or for a session that keeps reading one subtree, as the view of a chart does.
+class FillPolicy {
+ public:
+  // Names the accounts that a read or a range belongs to: its global, and its first subscript's subtree.
+  struct Place {
+    uint64_t global = 0;
+    uint64_t subtree = 0;
+    static Place of(std::string_view key);
+  };
+  struct Plan {
+    bool wide = false;  // Bounded by the global, not the subtree.
+    bool free = false;  // Warming a dictionary, which pays back too slowly for the account.
+    uint32_t budget = 0;
+  };
+
+  FillPolicy();
+
+  // Returns how many different keys of this subtree the session has now read in a row.
+  uint32_t on_read(SessionId session, Place place, const Key& key);
+  void on_write(Instant now, SessionId session, Place place);
+
+  // For a miss. It is `in_subtree` unless the read steps from one subtree to another.
+  std::optional<Plan> plan(Instant now, Place place, uint32_t streak, bool in_subtree, bool cache_has_room);
+  void on_fill(Place place, const Plan& plan, size_t bytes, size_t subtree_bytes);
+  void on_useless_fill(Place place);
+  void on_hit(Place place, size_t bytes);
+  // Hits on a client's copy aren't seen here, so the streak that earned the copy stands for them.
+  void on_streak_copy(Place place, size_t bytes);
+  void on_recall(Instant now, Place place, bool was_used);
+
+ private:
+  struct Account {
+    int64_t credit = 0;
+    uint32_t misses = 0;
+    uint32_t subtree_fills = 0;
+    size_t subtree_bytes = 0;  // A moving average.
+    uint32_t heat = 0;         // Writes and recalls, halved every second.
+    Instant cooled_at;
+  };
+  struct Streak {
+    uint64_t subtree = 0;
+    uint64_t key = 0;
+    uint32_t length = 0;
+  };
+
+  Account& account(Place place);
+  Streak& streak(SessionId session, Place place);
+  uint8_t& strikes(Place place) { return strikes_[place.subtree % strikes_.size()]; }
+  void strike(Place place);
+  static void earn(Account& account, int64_t amount);
+  static uint32_t& heat(Account& account, Instant now);
+
+  absl::flat_hash_map<uint64_t, Account> accounts_;
+  // Two fixed tables, indexed by hash. A collision costs at most a fill too many or too few.
+  std::vector<Streak> streaks_;
+  std::vector<uint8_t> strikes_;  // Fills of a subtree that were wasted in a row.
+};
+
+}  // namespace larch::agent

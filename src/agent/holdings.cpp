@@ -1,0 +1,83 @@
+#include "agent/holdings.h"
+
+#include "base/check.h"
+
+namespace larch::agent {
+
+Holdings::Iterator Holdings::find(wire::RangeId id) {
+  const auto found = by_id_.find(id);
+  return found == by_id_.end() ? ranges_.end() : found->second;
+}
+
+void Holdings::add(std::shared_ptr<const cache::Range> range, const Holding& holding) {
+  ranges_.for_overlapping(range->span(), [&](Iterator at) { release(at); });
+  by_id_[holding.id] = ranges_.insert(std::move(range), holding);
+  evict_to_fit();
+}
+
+void Holdings::replace(Iterator at, std::shared_ptr<const cache::Range> range) {
+  revoke_copies(at->second);
+  at->second.hits = 0;
+  ranges_.replace(at, std::move(range));
+}
+
+void Holdings::evict_to_fit() {
+  while (ranges_.bytes() > max_bytes_ || ranges_.size() > kMaxRanges) {
+    const auto coldest = ranges_.coldest();
+    // Clients' hits on their copies aren't seen here. Those who still want it will now have to ask.
+    if (coldest->second.slot) {
+      revoke_copies(coldest->second);
+      coldest->second.used = true;
+    } else {
+      release(coldest);
+    }
+  }
+}
+
+void Holdings::forget(Iterator at) {
+  revoke_copies(at->second);
+  by_id_.erase(at->second.id);
+  ranges_.erase(at);
+}
+
+void Holdings::release(Iterator at) {
+  if (at->second.id) release(at->second.id);
+  forget(at);
+}
+
+void Holdings::make_all_stale() {
+  set_lease_end({});
+  for (auto& [begin, entry] : ranges_) {
+    revoke_copies(entry);
+    entry.id = {};
+  }
+  by_id_.clear();
+  released_.clear();
+}
+
+void Holdings::set_lease_end(Instant end) {
+  lease_end_ = end;
+  if (table_) table_.set_lease_end(end);
+}
+
+wire::Copy Holdings::copy(Instant now, Entry& entry) {
+  if (!entry.slot) {
+    if (free_slots_.empty()) free_slots_.push_back(slots_ever_used_++);
+    LARCH_CHECK(slots_ever_used_ <= cache::LeaseTable::kSlots);
+    entry.slot = free_slots_.back();
+    free_slots_.pop_back();
+    table_.set_generation(*entry.slot, ++last_generation_);
+  }
+  entry.hits = 0;
+  return {*entry.slot, table_.generation(*entry.slot), now.time_since_epoch(), entry.range->span(),
+          entry.range->nodes()};
+}
+
+void Holdings::revoke_copies(Entry& entry) {
+  if (!entry.slot) return;
+  table_.set_generation(*entry.slot, 0);
+  free_slots_.push_back(*entry.slot);
+  entry.slot.reset();
+}
+
+}  // namespace larch::agent

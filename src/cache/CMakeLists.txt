@@ -1,0 +1,1 @@
+larch_library(cache larch_wire larch_net)

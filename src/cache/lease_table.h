@@ -1,0 +1,48 @@
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <utility>
+
+#include "base/time.h"
+#include "net/descriptor.h"
+
+namespace larch::cache {
+
+// What an agent's clients must know to use their copies of its ranges without asking: when the lease ends,
+// and which copies still hold. Only the agent writes it. Copies of this object share the words.
+class LeaseTable {
+ public:
+  static constexpr uint32_t kSlots = 1 << 16;
+
+  // For cores that share an address space, as in the simulator.
+  static LeaseTable in_memory();
+  // For an agent, with the descriptor to hand to its clients, who can only read through it.
+  // Throws std::system_error.
+  static std::pair<LeaseTable, net::Descriptor> shared();
+  // For a client. Empty if the descriptor is not that of a table.
+  static LeaseTable mapped(const net::Descriptor& descriptor);
+
+  LeaseTable() = default;
+  explicit operator bool() const { return words_ != nullptr; }
+
+  // A reader loads the lease before any generation, since recalls are carried out before a renewal is.
+  Instant lease_end() const { return Instant(Duration(words_[0].load())); }
+  uint64_t generation(uint32_t slot) const { return words_[kFirstSlot + slot].load(); }
+
+  void set_lease_end(Instant end) { words_[0] = end.time_since_epoch().count(); }
+  void set_generation(uint32_t slot, uint64_t generation) { words_[kFirstSlot + slot] = generation; }
+
+ private:
+  using Word = std::atomic<uint64_t>;
+  using Words = std::shared_ptr<Word[]>;  // NOLINT(modernize-avoid-c-arrays)
+  static_assert(Word::is_always_lock_free);
+  static constexpr size_t kFirstSlot = 8;  // The lease has a cache line of its own.
+  static constexpr size_t kBytes = (kFirstSlot + kSlots) * sizeof(Word);
+
+  static LeaseTable map(const net::Descriptor& descriptor, int protection);
+
+  Words words_;
+};
+
+}  // namespace larch::cache

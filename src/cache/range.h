@@ -1,0 +1,48 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "tree/operations.h"
+
+namespace larch::cache {
+
+// Every node of one span, in order, in one buffer. It never changes: a write makes a new one.
+class Range {
+ public:
+  // Null if the nodes can't be decoded.
+  static std::shared_ptr<const Range> make(Span span, Nodes nodes);
+
+  const Span& span() const { return span_; }
+  const Nodes& nodes() const { return nodes_; }
+  size_t size() const { return starts_.size(); }
+  size_t bytes() const;  // Of memory, with an allowance for the entry that holds it.
+
+  size_t bytes_in(const Span& part) const {
+    return start_of(lower_bound(part.end)) - start_of(lower_bound(part.begin));
+  }
+
+  // The position of the first node at or after the key.
+  size_t lower_bound(std::string_view key) const;
+  std::string_view key(size_t position) const { return decoder_at(position).next<std::string_view>(); }
+  std::string_view value(size_t position) const { return decoder_at(position).next<NodeView>().value; }
+  std::optional<std::string_view> get(std::string_view key) const;
+
+  // The range after an update that overlaps it. Null if the update fails on this data.
+  std::shared_ptr<const Range> updated(const Update& update) const;
+
+ private:
+  codec::Decoder decoder_at(size_t position) const {
+    return codec::Decoder(std::string_view(nodes_.packed).substr(starts_[position]));
+  }
+  size_t start_of(size_t position) const {
+    return position < size() ? starts_[position] : nodes_.packed.size();
+  }
+
+  Span span_;
+  Nodes nodes_;
+  std::vector<uint32_t> starts_;  // Of each node in the buffer.
+};
+
+}  // namespace larch::cache

@@ -1,0 +1,41 @@
+#include "client/copies.h"
+
+#include "cache/lookup.h"
+
+namespace larch::client {
+
+void Copies::reset(cache::LeaseTable table) {
+  ranges_.clear();
+  table_ = std::move(table);
+}
+
+void Copies::add(Instant now, wire::Copy&& copy) {
+  // In a time namespace this process's clock may be behind the agent's, and then the lease can't be judged.
+  if (now.time_since_epoch() < copy.clock) reset({});
+  if (!table_ || copy.slot >= cache::LeaseTable::kSlots || copy.span.empty()) return;
+  // Sessions that missed together are each sent the range.
+  const auto held = ranges_.find({copy.span.begin});
+  if (held != ranges_.end() && held->second.generation == copy.generation) return;
+
+  auto range = cache::Range::make(std::move(copy.span), std::move(copy.nodes));
+  if (!range) return;
+  ranges_.for_overlapping(range->span(), [&](auto at) { ranges_.erase(at); });
+  ranges_.insert(std::move(range), {copy.slot, copy.generation});
+  while (ranges_.bytes() > max_bytes_) ranges_.erase(ranges_.coldest());
+}
+
+std::optional<Result> Copies::answer(Instant now, const Read& read) {
+  if (empty() || now >= table_.lease_end() || !cache::is_cacheable(read)) return std::nullopt;
+  const auto find = [&](cache::Position position) -> const cache::Range* {
+    const auto at = ranges_.find(position);
+    if (at == ranges_.end()) return nullptr;
+    auto& entry = at->second;
+    entry.used = table_.generation(entry.slot) == entry.generation;
+    return entry.used ? entry.range.get() : nullptr;
+  };
+  auto outcome = cache::look_up(find, read);
+  if (auto* result = std::get_if<Result>(&outcome)) return std::move(*result);
+  return std::nullopt;
+}
+
+}  // namespace larch::client

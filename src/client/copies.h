@@ -1,0 +1,37 @@
+#pragma once
+
+#include <optional>
+
+#include "cache/lease_table.h"
+#include "cache/range_map.h"
+#include "wire/session_messages.h"
+
+namespace larch::client {
+
+// This process's copies of its agent's ranges. Nothing has to arrive for one to end: the agent revokes it in
+// the lease table, which is read at each use.
+class Copies {
+ public:
+  explicit Copies(size_t max_bytes) : max_bytes_(max_bytes) {}
+
+  // Drops every copy. Without a table, none is taken from then on.
+  void reset(cache::LeaseTable table);
+  size_t largest_wanted() const { return table_ ? max_bytes_ / 4 : 0; }
+  void add(Instant now, wire::Copy&& copy);
+
+  bool empty() const { return ranges_.size() == 0; }
+  // `now` must have been read after the call was made.
+  std::optional<Result> answer(Instant now, const Read& read);
+
+ private:
+  struct Stamp {
+    uint32_t slot = 0;
+    uint64_t generation = 0;
+  };
+
+  const size_t max_bytes_;
+  cache::LeaseTable table_;
+  cache::RangeMap<Stamp> ranges_;
+};
+
+}  // namespace larch::client
