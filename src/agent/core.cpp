@@ -126,6 +126,10 @@ void Core::on_client_message(Instant now, Client& client, wire::Message& message
     client.largest_copy = wish->largest;
     return;
   }
+  if (const auto* hits = std::get_if<wire::CopyHits>(&message)) {
+    counters_.reads_on_copies += hits->reads;
+    return;
+  }
   if (std::holds_alternative<wire::Resend>(message)) {
     if (client.resends_unechoed > 0) --client.resends_unechoed;
     return;

@@ -11,6 +11,7 @@ struct Counters {
   uint64_t requests = 0;
   uint64_t reads_forwarded = 0;
   uint64_t reads_cached = 0;
+  uint64_t reads_on_copies = 0;
   uint64_t refusals = 0;
   uint64_t attachments = 0;
   uint64_t silences = 0;
@@ -38,8 +39,8 @@ struct Metric {
 inline constexpr std::array kTotals = {
     Metric{"requests", &Counters::requests, "Writes and lock calls sent to the leader."},
     Metric{"reads_forwarded", &Counters::reads_forwarded, "Reads sent to the leader."},
-    Metric{"reads_cached", &Counters::reads_cached,
-           "Reads answered here. Those on clients' copies aren't seen."},
+    Metric{"reads_cached", &Counters::reads_cached, "Reads answered from the agent's cache."},
+    Metric{"reads_on_copies", &Counters::reads_on_copies, "Reads that clients answered from their copies."},
     Metric{"refusals", &Counters::refusals, "Messages refused as retryable, because of overload."},
     Metric{"attachments", &Counters::attachments, "Times attached to a leader."},
     Metric{"silences", &Counters::silences, "Attachments given up because the leader was silent."},

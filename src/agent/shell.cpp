@@ -25,11 +25,10 @@ std::unique_ptr<gateway::Listeners> start_gateways(const config::Agent& agent) {
 metrics::Source metrics_of(const Counters& counters, std::shared_ptr<net::Tls> tls) {
   const auto collect = [&counters](metrics::Page& page) {
     for (const Metric& total : kTotals) {
-      page.counter(fmt::format("agent_{}", total.name), total.help,
-                   static_cast<double>(counters.*total.value));
+      page.counter(total.name, total.help, static_cast<double>(counters.*total.value));
     }
     for (const Metric& gauge : kGauges) {
-      page.gauge(fmt::format("agent_{}", gauge.name), gauge.help, static_cast<double>(counters.*gauge.value));
+      page.gauge(gauge.name, gauge.help, static_cast<double>(counters.*gauge.value));
     }
   };
   return {collect, [&counters] { return counters.attached != 0 ? "" : "not attached to a leader"; },

@@ -119,7 +119,8 @@ void Uplink::on_attached(Instant now) {
 
 void Uplink::send_heartbeat(Instant now) {
   lease_asked_ = listener_.wants_lease();
-  send(wire::Heartbeat{++heartbeat_tag_, lease_asked_});
+  const uint64_t hits = counters_.reads_cached + counters_.reads_on_copies;
+  send(wire::Heartbeat{++heartbeat_tag_, lease_asked_, hits - std::exchange(hits_reported_, hits)});
   asked_at_ = now;
   heartbeat_at_ = now + kHeartbeatPeriod;
 }

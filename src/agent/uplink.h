@@ -57,6 +57,7 @@ class Uplink {
 
   uint64_t heartbeat_tag_ = 0;
   Instant asked_at_ = kNever;  // When the unanswered Attach or Heartbeat left.
+  uint64_t hits_reported_ = 0;
   Instant heard_at_;
   Instant heartbeat_at_;
   bool lease_asked_ = false;  // By the last Heartbeat.

@@ -35,7 +35,10 @@ class Worker : private net::Loop::Poller {
       Worker& worker;
       Instant time;
       Sleep(Worker& owner, Instant until) : worker(owner), time(until) {}
-      void await_suspend(std::coroutine_handle<> sleeper) const { worker.sleepers_.emplace(time, sleeper); }
+      void await_suspend(std::coroutine_handle<> sleeper) const {
+        worker.sleepers_.emplace(time, sleeper);
+        worker.loop_.wake();  // This turn's poll may be over.
+      }
     };
     return Sleep(*this, time);
   }

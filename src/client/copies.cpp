@@ -34,8 +34,10 @@ std::optional<Result> Copies::answer(Instant now, const Read& read) {
     return entry.used ? entry.range.get() : nullptr;
   };
   auto outcome = cache::look_up(find, read);
-  if (auto* result = std::get_if<Result>(&outcome)) return std::move(*result);
-  return std::nullopt;
+  auto* result = std::get_if<Result>(&outcome);
+  if (result == nullptr) return std::nullopt;
+  ++hits_;
+  return std::move(*result);
 }
 
 }  // namespace larch::client

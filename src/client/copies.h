@@ -22,6 +22,7 @@ class Copies {
   bool empty() const { return ranges_.size() == 0; }
   // `now` must have been read after the call was made.
   std::optional<Result> answer(Instant now, const Read& read);
+  uint64_t take_hits() { return std::exchange(hits_, 0); }
 
  private:
   struct Stamp {
@@ -32,6 +33,7 @@ class Copies {
   const size_t max_bytes_;
   cache::LeaseTable table_;
   cache::RangeMap<Stamp> ranges_;
+  uint64_t hits_ = 0;
 };
 
 }  // namespace larch::client

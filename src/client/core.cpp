@@ -188,6 +188,7 @@ void Core::ping(Instant now) {
     send(std::move(batch));
     expect_to_hear(now);
   }
+  if (const uint64_t hits = copies_.take_hits(); hits > 0) send(wire::CopyHits{hits});
   if (sessions_.empty()) unheard_since_ = kNever;
 }
 

@@ -155,4 +155,10 @@ struct Copy {
   LARCH_FIELDS(slot, generation, clock, span, nodes)
 };
 
+// From client to agent, with its pings. For metrics only.
+struct CopyHits {
+  uint64_t reads = 0;  // Answered from copies since the last.
+  LARCH_FIELDS(reads)
+};
+
 }  // namespace larch::wire
