@@ -1,0 +1,205 @@
+// How fast one thread applies entries to the RocksDB store. Only Machine::apply and commit are timed.
+// Usage: apply_bench FOLDER [CASE]
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <filesystem>
+#include <functional>
+#include <iostream>
+#include <numeric>
+#include <random>
+
+#include "base/check.h"
+#include "state/machine.h"
+#include "storage/rocks_store.h"
+
+namespace larch::state {
+namespace {
+
+constexpr Duration kRunTime = 5s;
+constexpr size_t kValueBytes = 70;
+
+double seconds(Duration span) { return std::chrono::duration<double>(span).count(); }
+
+class Bench {
+ public:
+  Bench(const std::filesystem::path& folder, const Options& options, uint64_t memory_bytes)
+      : store_(folder, {.memory_bytes = memory_bytes, .create = true}), machine_(store_, options) {}
+
+  void open(size_t sessions) {
+    for (uint64_t nonce = 1; nonce <= sessions; ++nonce)
+      add(wire::Open{{}, nonce, nonce, {"ward", 1, "u", "p"}});
+    sessions_ = commit().opened;
+    used_.resize(sessions);
+  }
+  template <class Message>
+  void add(Message message) {
+    entry_.inputs.push_back({LinkId{1}, std::move(message)});
+  }
+  void request(size_t session, Command command) {
+    const RequestNumber confirmed = used_[session];
+    add(wire::Request{{}, sessions_[session], ++used_[session], confirmed, std::move(command)});
+  }
+  void renew(size_t first, size_t count) {
+    wire::Ping ping;
+    for (size_t at = first; at < first + count; ++at)
+      ping.sessions.push_back(sessions_[at % sessions_.size()]);
+    add(std::move(ping));
+  }
+  int64_t below(size_t bound) { return static_cast<int64_t>(random_() % bound); }
+
+  Outcome commit() {
+    entry_.elapsed = 1us;
+    const Instant start = BootClock::now();
+    machine_.apply(std::exchange(entry_, {}), {++index_});
+    Outcome outcome = machine_.commit();
+    times_.push_back(BootClock::now() - start);
+    for (const Outgoing& outgoing : outcome.outgoing) {
+      const auto* reply = std::get_if<wire::Reply>(&outgoing.message);
+      LARCH_CHECK(reply == nullptr || reply->result.ok());
+    }
+    return outcome;
+  }
+
+  // Each commit has `batch` calls of `add_one`, which gets a rising number.
+  void measure(std::string_view unit, size_t batch, const std::function<void(size_t)>& add_one) {
+    times_.clear();
+    size_t count = 0;
+    for (const Instant end = BootClock::now() + kRunTime; BootClock::now() < end; commit()) {
+      for (size_t added = 0; added < batch; ++added) add_one(count++);
+    }
+    report(unit, count);
+  }
+  void report(std::string_view unit, size_t count) {
+    const Duration total = std::accumulate(times_.begin(), times_.end(), Duration{});
+    std::sort(times_.begin(), times_.end());
+    const auto at = [&](size_t percent) {
+      return seconds(times_[(times_.size() - 1) * percent / 100]) * 1000;
+    };
+    fmt::print("{:>9.0f} {}/s; commit p50 {:.3f}, p99 {:.3f}, longest {:.3f} ms\n",
+               static_cast<double>(count) / seconds(total), unit, at(50), at(99), at(100));
+    times_.clear();
+  }
+  void report_restart() {
+    const Instant start = BootClock::now();
+    const Machine restarted(store_);
+    fmt::print("          restart in {:.3f} s\n", seconds(BootClock::now() - start));
+  }
+
+ private:
+  storage::RocksStore store_;
+  Machine machine_;
+  Entry entry_;
+  Index index_;
+  std::vector<wire::Credentials> sessions_;
+  std::vector<RequestNumber> used_;
+  std::vector<Duration> times_;
+  std::mt19937_64 random_{1};  // NOLINT(cert-msc32-c,cert-msc51-cpp): the same keys in every run.
+};
+
+void sets(Bench& bench, size_t batch, bool scattered) {
+  constexpr size_t kSessions = 1000;
+  bench.open(kSessions);
+  bench.measure("sets", batch, [&](size_t n) {
+    const Key key = scattered ? Key::of("PAT", bench.below(200'000), "ORD", bench.below(20), bench.below(5))
+                              : Key::of("LOG", static_cast<int64_t>(n % kSessions), static_cast<int64_t>(n));
+    bench.request(n % kSessions, Set{key, std::string(kValueBytes, 'v')});
+  });
+}
+
+void renewals(Bench& bench) {
+  constexpr size_t kSessionsOfAgent = 60;
+  bench.open(60'000);
+  bench.measure("pings of 60 sessions", 2,
+                [&](size_t n) { bench.renew(n * kSessionsOfAgent, kSessionsOfAgent); });
+  bench.report_restart();
+}
+
+void uncontended_locks(Bench& bench) {
+  constexpr size_t kSessions = 6000;
+  bench.open(kSessions);
+  bench.measure("locks and unlocks", 200, [&](size_t n) {
+    const std::vector names{Key::of("PAT", static_cast<int64_t>(n % kSessions))};
+    bench.request(n % kSessions, n / kSessions % 2 == 0 ? Command(Lock{names}) : Command(Unlock{names}));
+  });
+}
+
+void hot_lock(Bench& bench, size_t sessions) {
+  const std::vector hot{Key::of("ORDER", 0)};
+  bench.open(sessions);
+  for (size_t session = 0; session < sessions; ++session) {
+    bench.request(session, Lock{{Key::of("PAT", static_cast<int64_t>(session))}});
+    bench.request(session, Lock{hot});
+  }
+  bench.commit();
+  bench.measure("handovers", 100, [&](size_t n) {
+    bench.request(n % sessions, Unlock{hot});
+    bench.request(n % sessions, Lock{hot});
+  });
+}
+
+void large_merge(Bench& bench) {
+  constexpr int64_t kNodes = 10'000'000;
+  const Merge merge{Key::of("TO", 1, 1), Key::of("FROM", 1)};
+  bench.open(1);
+  for (int64_t n = 1; n <= kNodes; ++n) {
+    bench.request(0, Set{merge.source.child(n), std::string(kValueBytes, 'v')});
+    if (n % 1000 == 0) bench.commit();
+  }
+  bench.report("sets in order", kNodes);
+  bench.request(0, merge);
+  bench.commit();
+  bench.report("merges acknowledged", 1);
+  do {
+    bench.add(MergeStep{});
+  } while (!bench.commit().merging.empty());
+  bench.report("nodes copied", kNodes);
+}
+
+struct Case {
+  std::string_view name;
+  std::function<void(Bench&)> measure;
+  Options options;
+  uint64_t memory_bytes = storage::StoreOptions{}.memory_bytes;
+};
+
+void run(const std::filesystem::path& parent, std::string_view only) {
+  // What it would cost to give every changed row a put of its own at each commit.
+  constexpr Options kAlwaysFolding{.fold_after_records = 1, .fold_step_rows = 1 << 20};
+  const auto scattered = [](Bench& bench) { sets(bench, 1000, true); };
+  const std::vector<Case> cases{
+      {"scattered-100", [](Bench& bench) { sets(bench, 100, true); }},
+      {"scattered-1000", scattered},
+      {"scattered-1000-always-folding", scattered, kAlwaysFolding},
+      {"scattered-1000-memory-256m", scattered, {}, 256 << 20},
+      {"scattered-1000-memory-64m", scattered, {}, 64 << 20},
+      {"appended-1000", [](Bench& bench) { sets(bench, 1000, false); }},
+      {"renewals", renewals},
+      {"renewals-always-folding", renewals, kAlwaysFolding},
+      {"ticks", [](Bench& bench) { bench.measure("ticks", 1, [](size_t /*n*/) {}); }},
+      {"locks", uncontended_locks},
+      {"hot-10", [](Bench& bench) { hot_lock(bench, 10); }},
+      {"hot-5000", [](Bench& bench) { hot_lock(bench, 5000); }},
+      {"merge", large_merge}};
+  for (const auto& [name, measure, options, memory_bytes] : cases) {
+    if (!only.empty() && only != name) continue;
+    const std::filesystem::path folder = parent / name;
+    if (!std::filesystem::create_directories(folder)) throw std::runtime_error(folder.string() + " exists");
+    fmt::print("{}\n", name);
+    measure(*std::make_unique<Bench>(folder, options, memory_bytes));
+    std::filesystem::remove_all(folder);
+  }
+}
+
+}  // namespace
+}  // namespace larch::state
+
+int main(int count, char** arguments) try {
+  if (count < 2) throw std::runtime_error("usage: apply_bench FOLDER [CASE]");
+  larch::state::run(arguments[1], count > 2 ? arguments[2] : "");
+  return 0;
+} catch (const std::exception& error) {
+  std::cerr << error.what() << '\n';
+  return 1;
+}

@@ -1,0 +1,1 @@
+larch_test(state larch_state larch_storage)

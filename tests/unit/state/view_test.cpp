@@ -1,0 +1,54 @@
+#include "driver.h"
+
+namespace larch::state {
+namespace {
+
+Result read_view(Driver& driver, const Client& client, const Result& opened) {
+  return driver.machine().read(client.id(), Page{.view = {opened.number}});
+}
+
+TEST(Views, OneShowsItsOwnPlaceInAPipeline) {
+  Driver driver;
+  const Client client = driver.open();
+  const Key key = Key::of("A");
+  const Outcome& outcome = driver.apply({{kLink, client.request(Set{key, "before"}, 1)},
+                                         {kLink, client.request(OpenView{}, 2)},
+                                         {kLink, client.request(Set{key, "after"}, 3)}});
+  const Result page = read_view(driver, client, std::get<wire::Reply>(outcome.outgoing.at(1).message).result);
+  EXPECT_EQ((*page.nodes.begin()).value, "before");
+}
+
+TEST(Views, OneBelongsToItsSessionAndEndsWithIt) {
+  Driver driver;
+  Client owner = driver.open();
+  Client other = driver.open();
+  const Result view = driver.call(owner, OpenView{});
+  EXPECT_EQ(read_view(driver, other, view).status, Status::view_lost);
+  driver.call(other, CloseView{{view.number}});
+  EXPECT_EQ(read_view(driver, owner, view).status, Status::ok);
+  driver.pass(kSessionLease);
+  EXPECT_EQ(read_view(driver, owner, view).status, Status::view_lost);
+  EXPECT_EQ(driver.outcome().counts.views, 0U);
+}
+
+TEST(Views, TheyAreBoundedInNumberAndAge) {
+  Options options;
+  options.max_views = 3;
+  options.max_session_views = 2;
+  options.max_view_age = 2s;
+  Driver driver(options);
+  Client greedy = driver.open();
+  Client other = driver.open();
+  const Result oldest = driver.call(greedy, OpenView{});
+  driver.pass(1s);
+  EXPECT_EQ(driver.status(greedy, OpenView{}), Status::ok);
+  EXPECT_EQ(driver.status(greedy, OpenView{}), Status::limit);
+  EXPECT_EQ(driver.status(other, OpenView{}), Status::ok);
+  EXPECT_EQ(driver.status(other, OpenView{}), Status::limit);
+  driver.pass(1s);
+  EXPECT_EQ(read_view(driver, greedy, oldest).status, Status::view_lost);
+  EXPECT_EQ(driver.status(other, OpenView{}), Status::ok);
+}
+
+}  // namespace
+}  // namespace larch::state
