@@ -108,6 +108,24 @@ void sets(Bench& bench, size_t batch, bool scattered) {
   });
 }
 
+// Shaped like the save of a chart edit.
+void saves(Bench& bench) {
+  constexpr size_t kSessions = 1000;
+  bench.open(kSessions);
+  bench.measure("groups of 20 updates", 100, [&](size_t n) {
+    const Key chart = Key::of("PAT", bench.below(200'000));
+    const auto order = static_cast<int64_t>(n);
+    Atomic save{{}, {Increment{chart.child("DOSES")}}};
+    for (const Key& root : {chart.child("ORD", order), Key::of("ORD", order)}) {
+      for (int64_t field = 0; field < 9; ++field) {
+        save.updates.emplace_back(Set{root.child(field), std::string(kValueBytes, 'v')});
+      }
+    }
+    save.updates.emplace_back(Set{Key::of("QUEUE", order), ""});
+    bench.request(n % kSessions, std::move(save));
+  });
+}
+
 void renewals(Bench& bench) {
   constexpr size_t kSessionsOfAgent = 60;
   bench.open(60'000);
@@ -175,6 +193,7 @@ void run(const std::filesystem::path& parent, std::string_view only) {
       {"scattered-1000-memory-256m", scattered, {}, 256 << 20},
       {"scattered-1000-memory-64m", scattered, {}, 64 << 20},
       {"appended-1000", [](Bench& bench) { sets(bench, 1000, false); }},
+      {"saves", saves},
       {"renewals", renewals},
       {"renewals-always-folding", renewals, kAlwaysFolding},
       {"ticks", [](Bench& bench) { bench.measure("ticks", 1, [](size_t /*n*/) {}); }},

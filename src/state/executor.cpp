@@ -23,7 +23,8 @@ bool is_too_long(const wire::Owner& owner) {
 
 }  // namespace
 
-void Executor::advance_time(ClusterTime elapsed) {
+void Executor::begin_entry(ClusterTime elapsed) {
+  pending_before_entry_ = tables_.tree.pending().bytes();
   tables_.now += std::clamp(elapsed, ClusterTime{}, std::chrono::floor<ClusterTime>(kMaxTick));
   const ClusterTime now = tables_.now;
   for (Session* session : tables_.sessions.lapsed(now)) end_session(*session, Phase::expired);
@@ -116,6 +117,7 @@ std::optional<Result> Executor::execute(Session& session, Command&& command) {
 
 std::optional<Result> Executor::execute_checked(Session& session, Command&& command) {
   using Answer = std::optional<Result>;
+  if (is_entry_too_full_for(command)) return Result::failure(Status::retry, "the server is busy writing");
   if (!std::holds_alternative<Merge>(command) && tables_.merges.blocks(command)) return behind_merge();
   return std::visit(
       Overloaded{
@@ -147,6 +149,12 @@ std::optional<Result> Executor::execute_checked(Session& session, Command&& comm
             return Result{};
           }},
       command);
+}
+
+bool Executor::is_entry_too_full_for(const Command& command) {
+  const size_t output = tables_.tree.pending().bytes() - pending_before_entry_;
+  if (std::holds_alternative<OpenView>(command)) return output > tables_.options.entry_output_for_views;
+  return output > tables_.options.entry_output_for_writes && !spans_written(command).empty();
 }
 
 Status Executor::resume_or_open(const wire::Open& open, SessionId& id) {

@@ -14,7 +14,7 @@ class Executor {
  public:
   explicit Executor(Tables& tables) : tables_(tables) {}
 
-  void advance_time(ClusterTime elapsed);
+  void begin_entry(ClusterTime elapsed);
   void handle(LinkId link, wire::Request&& request);
   void handle(LinkId link, const wire::Ping& ping);
   void handle(LinkId link, const wire::Open& open);
@@ -28,6 +28,7 @@ class Executor {
   // None: it waits. `retry`: it can't be carried out yet.
   std::optional<Result> execute(Session& session, Command&& command);
   std::optional<Result> execute_checked(Session& session, Command&& command);
+  bool is_entry_too_full_for(const Command& command);
   Status resume_or_open(const wire::Open& open, SessionId& id);
 
   void end_session(Session& session, Phase how);
@@ -40,6 +41,7 @@ class Executor {
 
   Tables& tables_;
   Outcome outcome_;
+  size_t pending_before_entry_ = 0;
 };
 
 }  // namespace larch::state

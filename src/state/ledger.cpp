@@ -43,20 +43,25 @@ Rows::Rows(Reader& store) {
   scan_prefix(store, kRowPrefix, [this](std::string key, std::string_view value) {
     rows_.emplace_hint(rows_.end(), std::move(key), value);
   });
-  scan_prefix(store, kRecordPrefix, [this](const std::string& digits, std::string_view record) {
+  replay_journal(store);
+}
+
+void Rows::replay_journal(Reader& store) {
+  // Most changes are overwritten by later ones, and a hash table forgets those fastest.
+  absl::flat_hash_map<std::string, std::optional<std::string>> latest;
+  scan_prefix(store, kRecordPrefix, [&](const std::string& digits, std::string_view record) {
     const uint64_t number = std::stoull(digits, nullptr, kRecordNumberBase);
     if (next_record_ == 0) first_record_ = next_record_ = number;
     if (number != next_record_++) throw std::runtime_error("the store's state journal lacks a record");
-    replay(record);
+    journal_bytes_ += record.size();
+    for (codec::Decoder decoder(record); !decoder.done();) {
+      auto key = decoder.next<std::string>();
+      decoder.get(latest[std::move(key)]);
+    }
   });
-}
-
-void Rows::replay(std::string_view record) {
-  journal_bytes_ += record.size();
-  for (codec::Decoder decoder(record); !decoder.done();) {
-    const auto key = decoder.next<std::string>();
-    if (const auto value = decoder.next<std::optional<std::string_view>>()) {
-      rows_[key] = *value;
+  for (auto& [key, value] : latest) {
+    if (value) {
+      rows_[key] = std::move(*value);
     } else {
       rows_.erase(key);
     }

@@ -61,7 +61,7 @@ class Rows {
 
  private:
   friend class Ledger;
-  void replay(std::string_view record);
+  void replay_journal(Reader& store);
 
   std::map<std::string, std::string> rows_;
   std::set<std::string> journaled_;

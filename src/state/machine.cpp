@@ -74,7 +74,7 @@ void Machine::apply(Entry&& entry, const Bookmark& bookmark) {
   // A view keeps a copy of the pending changes, so there should be few.
   if (std::any_of(entry.inputs.begin(), entry.inputs.end(), opens_view)) parts_->write_pending();
 
-  executor.advance_time(entry.elapsed);
+  executor.begin_entry(entry.elapsed);
   parts_->marks.drop_old(tables.now);
   std::vector<uint64_t> marks;
   for (Input& input : entry.inputs) {

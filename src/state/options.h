@@ -33,6 +33,12 @@ struct Options {
   size_t max_session_views = 32;
   ClusterTime max_view_age = 1h;
 
+  // A short request can write much: a merge, or a piece far beyond the end of a value.
+  size_t max_atomic_output = 16 << 20;
+  // Once an entry has written this much, its further writes and views get `retry`.
+  size_t entry_output_for_writes = 32 << 20;
+  size_t entry_output_for_views = 1 << 20;
+
   Budget small_merge{1024, 1 << 20};
   Budget merge_step{512, 512 << 10};
   size_t max_large_merges = 8;

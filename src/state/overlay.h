@@ -16,6 +16,9 @@ class Overlay final : public Reader {
   using Cleared = std::map<std::string, std::string, std::less<>>;  // From begin to end; disjoint.
 
   explicit Overlay(Reader& base) : base_(base) {}
+  // Else an overlay over an overlay would quietly be a copy of it.
+  Overlay(const Overlay&) = delete;
+  Overlay& operator=(const Overlay&) = delete;
   // The same changes, over another reader.
   Overlay(const Overlay& other, Reader& base)
       : base_(base), nodes_(other.nodes_), cleared_(other.cleared_), bytes_(other.bytes_) {}

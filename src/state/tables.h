@@ -18,7 +18,7 @@ struct Tables {
         now(rows.only<ClusterTime>(Table::clock)),
         sessions(options, ledger, rows),
         locks(options, ledger, rows),
-        tree(store, ledger, rows),
+        tree(store, options, ledger, rows),
         merges(options, ledger, rows, tree),
         views(options, ledger, rows) {}
 

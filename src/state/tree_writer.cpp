@@ -54,11 +54,15 @@ Result TreeWriter::apply(Atomic&& atomic, Reader& tree) {
     return {Status::condition_failed, fmt::format("condition {} does not hold", position), position};
   }
   // Apart at first, since a later update may yet pass a limit.
-  Overlay staged(pending_);
+  Overlay staged(static_cast<Reader&>(pending_));
   Result result;
   for (Update& update : atomic.updates) {
     const std::string counter = std::holds_alternative<Increment>(update) ? key_of(update).bytes : "";
     if (const auto sum = apply_to(staged, std::move(update))) result.nodes.add({counter, true, *sum});
+    if (staged.bytes() > options_.max_atomic_output) {
+      return Result::failure(
+          Status::limit, fmt::format("an atomic group writes at most {} bytes", options_.max_atomic_output));
+    }
   }
   Changes changes = staged.take();
   for (Span& span : changes.cleared) pending_.clear(std::move(span));

@@ -11,7 +11,8 @@ namespace larch::state {
 // Turns checked updates into pending changes. One that throws Error has changed nothing.
 class TreeWriter {
  public:
-  TreeWriter(Reader& store, Ledger& ledger, const Rows& rows) : pending_(store), extents_(ledger, rows) {}
+  TreeWriter(Reader& store, const Options& options, Ledger& ledger, const Rows& rows)
+      : options_(options), pending_(store), extents_(ledger, rows) {}
 
   Result apply(Update&& update);
   // The conditions are tested on `tree`.
@@ -22,6 +23,7 @@ class TreeWriter {
   const KeyExtents& extents() const { return extents_; }
 
  private:
+  const Options& options_;
   Overlay pending_;
   KeyExtents extents_;
 };

@@ -104,6 +104,22 @@ TEST(Sessions, ABadRequestUsesItsNumberAndChangesNothing) {
   EXPECT_EQ(driver.call(client, Increment{counter(), "5"}).value, "5");
 }
 
+TEST(Sessions, ShortRequestsThatWriteMuchCannotExhaustMemory) {
+  Driver driver;
+  Client client = driver.open();
+  Atomic group;
+  std::vector<Input> inputs;
+  for (uint64_t n = 1; n <= wire::kRequestWindow; ++n) {
+    const SetExtract padded{counter().child(static_cast<int64_t>(n)), "x", kMaxValueBytes, kMaxValueBytes};
+    group.updates.emplace_back(padded);
+    inputs.push_back({kLink, client.request(padded, n + 1)});
+  }
+  EXPECT_EQ(driver.status(client, group), Status::limit);
+  EXPECT_EQ(driver.get(counter().child(1)), std::nullopt);
+  EXPECT_EQ(std::get<Reply>(driver.apply(inputs).outgoing.back().message).result.status, Status::retry);
+  EXPECT_EQ(std::get<Reply>(driver.apply(inputs).outgoing.back().message).result.status, Status::ok);
+}
+
 TEST(Leases, OneEndsExactlyTenSecondsAfterItsRenewal) {
   Driver driver;
   Client client = driver.open();

@@ -60,9 +60,9 @@ Result run_whole_or_not_at_all(Tree& tree, const Command& command) {
   try {
     check(command);
     Tree changed = tree;
-    const Result result = std::holds_alternative<Update>(command)  ? run(changed, std::get<Update>(command))
-                          : std::holds_alternative<Merge>(command) ? run(changed, std::get<Merge>(command))
-                                                                   : run(changed, std::get<Atomic>(command));
+    Result result = std::holds_alternative<Update>(command)  ? run(changed, std::get<Update>(command))
+                    : std::holds_alternative<Merge>(command) ? run(changed, std::get<Merge>(command))
+                                                             : run(changed, std::get<Atomic>(command));
     tree = changed;
     return result;
   } catch (const Error& error) {
