@@ -33,8 +33,20 @@ Tag: {TAG}
 
 
 def compile_package(build: Path) -> None:
-    subprocess.run(["cmake", "-S", ROOT, "-B", build, "-DLARCH_CLIENT_ONLY=ON", "-DCMAKE_MODULE_LINKER_FLAGS=-s",
-                    "-DCMAKE_REQUIRE_FIND_PACKAGE_Python=ON", f"-DPython_EXECUTABLE={sys.executable}"], check=True)
+    subprocess.run(
+        [
+            "cmake",
+            "-S",
+            ROOT,
+            "-B",
+            build,
+            "-DLARCH_CLIENT_ONLY=ON",
+            "-DCMAKE_MODULE_LINKER_FLAGS=-s",
+            "-DCMAKE_REQUIRE_FIND_PACKAGE_Python=ON",
+            f"-DPython_EXECUTABLE={sys.executable}",
+        ],
+        check=True,
+    )
     jobs = min(len(os.sched_getaffinity(0)), 8)
     subprocess.run(["cmake", "--build", build, "--target", "larch_python", f"-j{jobs}"], check=True)
 
@@ -49,7 +61,9 @@ def record_line(name: str, content: bytes) -> str:
     return f"{name},sha256={digest},{len(content)}\n"
 
 
-def build_wheel(wheel_directory: str, config_settings: object = None, metadata_directory: object = None) -> str:
+def build_wheel(
+    wheel_directory: str, config_settings: object = None, metadata_directory: object = None
+) -> str:
     """With $LARCH_BUILD, this packs what that build folder holds, and compiles nothing."""
     if "LARCH_BUILD" in os.environ:
         files = package_files(Path(os.environ["LARCH_BUILD"]))
@@ -68,7 +82,18 @@ def build_wheel(wheel_directory: str, config_settings: object = None, metadata_d
 
 def build_sdist(sdist_directory: str, config_settings: object = None) -> str:
     name = f"larch-{VERSION}.tar.gz"
-    subprocess.run(["git", "-C", ROOT, "archive", f"--prefix=larch-{VERSION}/", "--output",
-                    Path(sdist_directory, name).resolve(), f"--add-virtual-file=larch-{VERSION}/PKG-INFO:{METADATA}",
-                    "HEAD"], check=True)
+    subprocess.run(
+        [
+            "git",
+            "-C",
+            ROOT,
+            "archive",
+            f"--prefix=larch-{VERSION}/",
+            "--output",
+            Path(sdist_directory, name).resolve(),
+            f"--add-virtual-file=larch-{VERSION}/PKG-INFO:{METADATA}",
+            "HEAD",
+        ],
+        check=True,
+    )
     return name

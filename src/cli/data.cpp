@@ -33,6 +33,10 @@ struct Arguments {
   Key key() const { return parse_reference(reference); }
 
   Session open() const {
+    const auto exists = [](const std::string& path) { return access(path.c_str(), F_OK) == 0; };
+    if (!agents.empty() && std::none_of(agents.begin(), agents.end(), exists)) {
+      throw std::system_error(errno, std::generic_category(), "can't reach the agent at " + agents.front());
+    }
     const auto timeout = std::chrono::duration<double>(timeout_seconds);
     return Client({.agents = agents}).open({.give_up_after = std::chrono::duration_cast<Duration>(timeout)});
   }
@@ -149,18 +153,30 @@ void extract(const Arguments& arguments) {
 
 void shell(const Arguments& arguments) { console::run_shell(arguments.open()); }
 
+// M writes -0.5 as -.5, which CLI11 takes for an unknown option.
+void take_negative_fraction(const CLI::App& command, Arguments& arguments) {
+  std::vector<std::string> extras = command.remaining();
+  std::erase(extras, "--");
+  if (extras.empty()) return;
+  if (extras.size() > 1 || arguments.value || !extras.front().starts_with("-."))
+    throw CLI::ExtrasError(extras);
+  arguments.value = extras.front();
+}
+
 void add_data_subcommands(CLI::App& larch) {
   const auto arguments = std::make_shared<Arguments>();  // Only one subcommand runs.
   const auto add = [&](const char* name, const char* description, void (*run)(const Arguments&)) {
     CLI::App* command = larch.add_subcommand(name, description)->group("Data");
-    command->add_option("--agent", arguments->agents, "The agent's socket. The default is $LARCH_AGENT")
+    command->add_option("--agent", arguments->agents, "The agent's socket, or several to try in turn")
+        ->envname("LARCH_AGENT")
         ->type_name("SOCKET")
         ->delimiter(',')
         ->allow_extra_args(false);
     command->add_option("--timeout", arguments->timeout_seconds, "Seconds to wait for each answer")
         ->check(CLI::Range(0.001, 1e6).description(""))
         ->capture_default_str();
-    return command->callback([arguments, run] {
+    return command->callback([command, arguments, run] {
+      take_negative_fraction(*command, *arguments);
       try {
         run(*arguments);
       } catch (const Error& error) {
@@ -180,13 +196,14 @@ void add_data_subcommands(CLI::App& larch) {
   command->add_option("--default", arguments->value, "Print this if the node has no value");
   command->add_flag("--raw", arguments->raw, "Print no newline after the value");
 
-  command = add_on_node("set", "Set a node's value", set);
+  command = add_on_node("set", "Set a node's value", set)->allow_extras();
   CLI::Option* value = command->add_option("VALUE", arguments->value, "Stored as it is, with no quoting");
   command->add_flag("--stdin", arguments->raw, "Take the value from standard input")->excludes(value);
 
   add_on_node("kill", "Remove a node and its subtree", kill)
       ->add_flag("--value-only", arguments->raw, "Keep the descendants, as ZKILL does");
   add_on_node("incr", "Add to a node and print the sum", increment)
+      ->allow_extras()
       ->add_option("BY", arguments->value, "The amount; 1 by default");
   add_on_node("data", "Print 1 if a node has a value, plus 10 if it has descendants", data);
   add_on_node("order", "Print the next sibling's subscript, or an empty line at the end", order)

@@ -84,6 +84,8 @@ void Parser::skip_header() {
     lookahead_.emplace_back(*line);
     if (lookahead_.size() > 1 && starts_with_caret(*line)) break;
   }
+  // Even an extract of nothing has a header, so this is what a failed export leaves.
+  if (lookahead_.empty()) throw Error(Status::invalid, "the file is empty, without even a header");
   const auto zwr_header = end_of_zwr_header(lookahead_);
   if (zwr_header) format_ = Format::zwr;
   line_number_ = zwr_header ? *zwr_header : end_of_plain_header(lookahead_);
@@ -130,6 +132,9 @@ Set Parser::parse_node(std::string_view line) {
     scanner.expect_end();
     // A GO value is raw, so a CR at its end belongs to it unless the reference's line has one too.
     const bool crlf = line.ends_with('\r');
+    if (trim_end(line).size() != line.size() - (crlf ? 1 : 0)) {
+      scanner.fail("a padded GO file would load padded values; remove the blanks");
+    }
     auto value = next_line();
     if (!value) throw Error(Status::invalid, "the file ends before this reference's value");
     if (crlf && value->ends_with('\r')) value->remove_suffix(1);

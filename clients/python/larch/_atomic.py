@@ -56,7 +56,7 @@ class Atomic:
     def _get(self, handle: _native.Session, ref: Ref) -> Call[bytes | None]:
         ref = _native.canonical(ref)
         for kind, written, *rest in reversed(self._updates):
-            if written == (ref[:len(written)] if kind == KILL else ref):
+            if written == (ref[: len(written)] if kind == KILL else ref):
                 if kind not in (SET, KILL, ZKILL):
                     raise Invalid("the node's new value is not known until the atomic block ends")
                 return _Known(rest[0] if kind == SET else None)

@@ -13,7 +13,7 @@ from . import _native
 from ._atomic import block_of, open_blocks
 from ._types import WALK_CHILDREN, WALK_NO_VALUES, WALK_REVERSE
 from ._types import Call, Ref, Subscript, Update, Value
-from .errors import Error, Invalid
+from .errors import Error, Invalid, Unavailable
 
 Socket = str | os.PathLike[str] | None
 Names = Ref | list[Ref]
@@ -54,6 +54,8 @@ def walk_flags(children: bool, reverse: bool, values: bool) -> int:
 class BaseSession:
     def __init__(self, socket: Socket, timeout: float | None) -> None:
         agents = os.fsencode(os.environ.get("LARCH_AGENT", "") if socket is None else socket)
+        if agents and not any(map(os.path.exists, agents.split(b","))):
+            raise Unavailable(f"there is no agent's socket at {os.fsdecode(agents)}")
         self._handle = _client(agents).open_session(milliseconds(timeout))
         _sessions.add(self)
 

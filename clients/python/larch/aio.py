@@ -45,8 +45,15 @@ class Session(BaseSession):
     async def query(self, ref: Ref, reverse: bool = False) -> tuple[Subscript, ...] | None:
         return await answer(self._handle.query(ref, reverse))
 
-    async def walk(self, ref: Ref = (), *, children: bool = False, reverse: bool = False, values: bool = True,
-                   after: Ref = ()) -> AsyncIterator[tuple[tuple[Subscript, ...], Any]]:
+    async def walk(
+        self,
+        ref: Ref = (),
+        *,
+        children: bool = False,
+        reverse: bool = False,
+        values: bool = True,
+        after: Ref = (),
+    ) -> AsyncIterator[tuple[tuple[Subscript, ...], Any]]:
         walk = self._handle.walk(ref, after, walk_flags(children, reverse, values))
         more = True
         while more:
@@ -57,8 +64,9 @@ class Session(BaseSession):
     async def set(self, ref: Ref, value: Value) -> None:
         await answer(self._apply((SET, ref, value)))
 
-    async def set_piece(self, ref: Ref, value: Value, delimiter: Value, first: int,
-                        last: int | None = None) -> None:
+    async def set_piece(
+        self, ref: Ref, value: Value, delimiter: Value, first: int, last: int | None = None
+    ) -> None:
         await answer(self._apply((SET_PIECE, ref, value, delimiter, first, first if last is None else last)))
 
     async def set_extract(self, ref: Ref, value: Value, first: int, last: int | None = None) -> None:
@@ -85,8 +93,9 @@ class Session(BaseSession):
             await until_ended(read)
         block.sums = await answer(block._commit(self._handle))
 
-    async def lock(self, ref: Names, timeout: float | None = None, *,
-                   shared: bool = False) -> Grant | Literal[False]:
+    async def lock(
+        self, ref: Names, timeout: float | None = None, *, shared: bool = False
+    ) -> Grant | Literal[False]:
         async with self._one_wait:
             call = self._lock(ref, timeout, shared)
             try:

@@ -51,8 +51,15 @@ class Session(BaseSession):
         """The next reference with a value in the same global, or None."""
         return self._handle.query(ref, reverse).result()
 
-    def walk(self, ref: Ref = (), *, children: bool = False, reverse: bool = False, values: bool = True,
-             after: Ref = ()) -> Iterator[tuple[tuple[Subscript, ...], Any]]:
+    def walk(
+        self,
+        ref: Ref = (),
+        *,
+        children: bool = False,
+        reverse: bool = False,
+        values: bool = True,
+        after: Ref = ()
+    ) -> Iterator[tuple[tuple[Subscript, ...], Any]]:
         """(reference, value) for each node with a value, or for each child, as they were at one instant."""
         walk = self._handle.walk(ref, after, walk_flags(children, reverse, values))
         more = True
@@ -63,7 +70,9 @@ class Session(BaseSession):
     def set(self, ref: Ref, value: Value) -> None:
         self._apply((SET, ref, value)).result()
 
-    def set_piece(self, ref: Ref, value: Value, delimiter: Value, first: int, last: int | None = None) -> None:
+    def set_piece(
+        self, ref: Ref, value: Value, delimiter: Value, first: int, last: int | None = None
+    ) -> None:
         """Replace delimited pieces of the node's value, counted from 1."""
         self._apply((SET_PIECE, ref, value, delimiter, first, first if last is None else last)).result()
 
@@ -95,7 +104,9 @@ class Session(BaseSession):
             yield block
         block.sums = block._commit(self._handle).result()
 
-    def lock(self, ref: Names, timeout: float | None = None, *, shared: bool = False) -> Grant | Literal[False]:
+    def lock(
+        self, ref: Names, timeout: float | None = None, *, shared: bool = False
+    ) -> Grant | Literal[False]:
         """Lock a subtree, or a list of them all at once. False if `timeout` seconds pass first."""
         with self._one_wait:
             call = self._lock(ref, timeout, shared)

@@ -46,8 +46,7 @@ TEST(Parser, LineEndsAndSpellingsMakeNoDifference) {
 }
 
 TEST(Parser, AHeaderAloneIsAnEmptyExtract) {
-  for (const char* file :
-       {"", "\xef\xbb\xbf", "Other exporter\n2020-01-01 ZWR\n", "label\nZWR", "label\ndate\n\n"}) {
+  for (const char* file : {"Other exporter\n2020-01-01 ZWR\n", "label\nZWR", "label\ndate\n\n"}) {
     EXPECT_EQ(parsed(file), "") << file;
   }
 }
@@ -86,6 +85,8 @@ TEST(Parser, ADamagedFirstNodeIsNotMistakenForAHeader) {
 TEST(Parser, AFileOfAnotherKindIsRefusedByName) {
   EXPECT_THAT(parsed("\xff\xfe^\0A\0"s), HasSubstr("UTF-16"));
   EXPECT_THAT(parsed("\x1f\x8b\x08\0\0"s), HasSubstr("not text"));
+  EXPECT_THAT(parsed(""), HasSubstr("empty"));
+  EXPECT_THAT(parsed("^A \nvalue \n"), HasSubstr("padded"));
   EXPECT_THAT(parsed("x\rZWR\r^A=1\r"), HasSubstr("CR alone"));
   EXPECT_THAT(parsed("Dear reader,\nthis is\na letter.\n"), StartsWith("line 3: expected a reference"));
 }

@@ -1,0 +1,91 @@
+/* Uses each part of the C API against the cluster in $LARCH_AGENT. */
+#include <assert.h>
+#include <larch.h>
+#include <stdlib.h>
+
+#define TEXT larch_text
+
+static bool same(larch_bytes a, larch_bytes b) {
+  return a.data != NULL && a.size == b.size && memcmp(a.data, b.data, a.size) == 0;
+}
+
+static bool answers(larch_call* call, larch_bytes value) {
+  const bool right = same(larch_value(call), value);
+  return larch_finish(call) == LARCH_OK && right;
+}
+
+static void pipelined_requests_apply_in_order(larch_session* db) {
+  larch_call_free(larch_set(db, LARCH_REF(TEXT("A"), TEXT("1")), TEXT("40")));
+  larch_call* sum = larch_increment(db, LARCH_REF(TEXT("A"), TEXT("1")), TEXT("2"));
+  larch_call_free(larch_merge(db, LARCH_REF(TEXT("A"), TEXT("x")), LARCH_REF(TEXT("A"), TEXT("1"))));
+  larch_call* last = larch_order(db, LARCH_REF(TEXT("A"), TEXT("")), true);
+  larch_call* data = larch_data(db, LARCH_REF(TEXT("A")));
+  assert(larch_number(data) == 10 && larch_finish(data) == LARCH_OK);
+  assert(same(larch_reference(last).parts[1], TEXT("x")) && larch_finish(last) == LARCH_OK);
+  assert(answers(sum, TEXT("42")));
+  assert(answers(larch_query(db, LARCH_REF(TEXT("A"), TEXT("1")), false), TEXT("42")));
+}
+
+/* mg-dbx twice lost values over 32 KB. */
+static void long_values_come_back_whole(larch_session* db) {
+  enum { kLongest = 1 << 20 };
+  static char bytes[kLongest + 1];
+  for (size_t at = 0; at < sizeof bytes; ++at) bytes[at] = (char)rand();
+  const size_t sizes[] = {0, 32767, 32768, 65536, kLongest};
+  const larch_ref node = LARCH_REF(TEXT("Long"));
+  for (size_t at = 0; at < sizeof sizes / sizeof *sizes; ++at) {
+    assert(larch_finish(larch_set(db, node, (larch_bytes){bytes, sizes[at]})) == LARCH_OK);
+    assert(answers(larch_get(db, node), (larch_bytes){bytes, sizes[at]}));
+  }
+  larch_call* refused = larch_set(db, node, (larch_bytes){bytes, kLongest + 1});
+  assert(strstr(larch_message(refused), "1048576") != NULL && larch_finish(refused) == LARCH_LIMIT);
+  assert(answers(larch_get(db, node), (larch_bytes){bytes, kLongest}));
+}
+
+static void a_group_applies_once_and_a_walk_lists_it(larch_session* db) {
+  const larch_condition absent = {.test = LARCH_ABSENT, .ref = LARCH_REF(TEXT("G"))};
+  const larch_update updates[] = {
+      {LARCH_SET_PIECE, LARCH_REF(TEXT("G"), TEXT("1"), TEXT("deep")), TEXT("b"), TEXT("^"), 2, 2},
+      {.kind = LARCH_INCREMENT, .ref = LARCH_REF(TEXT("G"), TEXT("2")), .value = TEXT("7")}};
+  larch_bytes value;
+  larch_call* call = larch_atomic(db, &absent, 1, updates, 2);
+  assert(larch_next_node(call, NULL, &value) && same(value, TEXT("7")) && larch_finish(call) == LARCH_OK);
+  assert(larch_finish(larch_atomic(db, &absent, 1, updates, 2)) == LARCH_CONDITION_FAILED);
+
+  larch_walk* walk = larch_walk_open(db, absent.ref, (larch_ref){NULL, 0}, LARCH_WALK_CHILDREN);
+  call = larch_walk_next(walk);
+  larch_walk_free(walk);
+  larch_ref ref;
+  assert(larch_next_node(call, &ref, &value) && same(ref.parts[1], TEXT("1")) && value.data == NULL);
+  assert(larch_next_node(call, &ref, &value) && ref.count == 2 && same(value, TEXT("7")));
+  assert(!larch_next_node(call, &ref, &value) && !larch_flag(call) && larch_finish(call) == LARCH_OK);
+}
+
+static void a_lock_wait_can_time_out_be_cancelled_or_be_granted(larch_session* db, larch_session* other) {
+  const larch_ref name = LARCH_REF(TEXT("L"));
+  assert(larch_finish(larch_lock(other, &name, 1, LARCH_SHARED, LARCH_FOREVER)) == LARCH_OK);
+  assert(larch_finish(larch_lock(db, &name, 1, LARCH_EXCLUSIVE, 10)) == LARCH_LOCK_TIMEOUT);
+  larch_call* wait = larch_lock(db, &name, 1, LARCH_EXCLUSIVE, LARCH_FOREVER);
+  larch_call* behind = larch_kill(db, LARCH_REF(TEXT("A")));
+  assert(!larch_poll(wait, 10));
+  larch_cancel_lock(db);
+  assert(larch_finish(wait) == LARCH_CANCELLED && larch_finish(behind) == LARCH_ABORTED);
+  wait = larch_lock(db, &name, 1, LARCH_EXCLUSIVE, LARCH_FOREVER);
+  assert(larch_finish(larch_close(other)) == LARCH_OK && larch_finish(wait) == LARCH_OK);
+  assert(larch_finish(larch_unlock(other, &name, 1, LARCH_SHARED)) == LARCH_EXPIRED);
+}
+
+int main(void) {
+  larch_client* client = larch_client_open(NULL);
+  larch_session* db = larch_session_open(client, 60000);
+  larch_session* other = larch_session_open(client, LARCH_FOREVER);
+  larch_client_free(client);
+  assert(larch_finish(larch_ping(db)) == LARCH_OK && larch_session_state(db) == LARCH_STATE_LIVE);
+  pipelined_requests_apply_in_order(db);
+  long_values_come_back_whole(db);
+  a_group_applies_once_and_a_walk_lists_it(db);
+  a_lock_wait_can_time_out_be_cancelled_or_be_granted(db, other);
+  larch_session_free(other);
+  larch_session_free(db);
+  return 0;
+}

@@ -1,0 +1,90 @@
+"""The C library and the Python package, as their users get them."""
+
+import os
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from cluster import LARCH, ROOT
+
+BUILD = Path(LARCH).parent
+PROGRAM = Path(__file__).with_name("c_api_check.c")
+
+
+def output(*argv, **options):
+    return subprocess.check_output(argv, text=True, **options)
+
+
+@pytest.fixture
+def prefix(folder):
+    output("cmake", "--install", BUILD, "--component", "c", "--prefix", folder / "prefix")
+    return folder / "prefix"
+
+
+@pytest.mark.sanitized
+def test_the_c_api_keeps_its_promises(shared):
+    output(BUILD / "c_api_check", env=shared.environment())
+
+
+def test_the_library_exports_only_its_own_names():
+    names = output("nm", "--dynamic", "--defined-only", "--just-symbols", BUILD / "liblarch.so").split()
+    assert names and [name for name in names if not name.lower().startswith("larch_")] == []
+
+
+def test_pkg_config_builds_a_c99_program(shared, prefix, folder):
+    library = next(prefix.rglob("liblarch.so")).parent
+    flags = output(
+        "pkg-config", "--cflags", "--libs", "larch", env={"PKG_CONFIG_PATH": library / "pkgconfig"}
+    )
+    output(
+        "cc",
+        "-std=c99",
+        "-pedantic",
+        "-Wall",
+        "-Wextra",
+        "-Werror",
+        PROGRAM,
+        "-o",
+        folder / "a",
+        *flags.split(),
+    )
+    output(folder / "a", env={**shared.environment(), "LD_LIBRARY_PATH": library})
+
+
+def test_cmake_finds_the_package(shared, prefix, folder):
+    (folder / "CMakeLists.txt").write_text(
+        f"""
+        cmake_minimum_required(VERSION 3.16)
+        project(user C)
+        find_package(larch 0.1 REQUIRED)
+        add_executable(a {PROGRAM})
+        target_link_libraries(a larch::larch)"""
+    )
+    output("cmake", "-G", "Ninja", "-S", folder, "-B", folder / "build", f"-DCMAKE_PREFIX_PATH={prefix}")
+    output("cmake", "--build", folder / "build")
+    output(folder / "build" / "a", env=shared.environment())
+
+
+def check_installed(site, cluster):
+    script = "import larch; db = larch.connect(); print(db.increment(('N',)), larch.__file__)"
+    printed = output(sys.executable, "-c", script, env={**cluster.environment(), "PYTHONPATH": site})
+    assert printed == f"1 {site}/larch/__init__.py\n"
+    assert (site / "larch" / "py.typed").exists()
+
+
+def pip(*arguments, **options):
+    output(sys.executable, "-m", "pip", *arguments, "--no-index", "--no-cache-dir", **options)
+
+
+def test_pip_installs_a_wheel_of_this_build(shared, folder):
+    pip("wheel", ROOT / "clients" / "python", "--wheel-dir", folder, env={**os.environ, "LARCH_BUILD": BUILD})
+    pip("install", *folder.glob("larch-*.whl"), "--target", folder / "site")
+    check_installed(folder / "site", shared)
+
+
+@pytest.mark.skipif(not (ROOT / ".git").exists(), reason="needs a git checkout")
+def test_pip_builds_from_a_git_url(shared, folder):
+    pip("install", f"git+file://{ROOT}", "--target", folder / "site")
+    check_installed(folder / "site", shared)

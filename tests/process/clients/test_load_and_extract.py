@@ -1,0 +1,184 @@
+import glob
+import os
+import random
+import subprocess
+import threading
+
+import pytest
+
+from cluster import LARCH
+
+
+@pytest.fixture
+def gtm(folder):
+    """Runs one of GT.M's programs on a database file of its own."""
+    dist = max(glob.glob("/usr/lib/*/fis-gtm/*/"))
+    environment = {
+        "gtm_dist": dist,
+        "gtmroutines": f"{dist}libgtmutil.so",
+        "gtmgbldir": str(folder / "m.gld"),
+    }
+
+    def gtm(program, *arguments, input=b""):
+        subprocess.run([dist + program, *arguments], input=input, env=environment, cwd=folder, check=True)
+
+    gtm(
+        "mumps",
+        "-run",
+        "GDE",
+        input=b"change -segment DEFAULT -block_size=4096\n"
+        b"change -region DEFAULT -key_size=1019 -record_size=1048576\nexit\n",
+    )
+    gtm("mupip", "create")
+    return gtm
+
+
+def awkward_nodes(seed, count):
+    """Lines in no order, with every byte, and subscripts at the edges of what is a number."""
+    generator = random.Random(seed)
+
+    def literal(longest):
+        digits = "".join(generator.choices("0159", k=generator.choice([1, 2, 3, 18, 19])))
+        zeros = "0" * generator.choice([0, 0, 0, 1, 28, 29, 41, 42, 43, 44, 45, 46])
+        sign = generator.choice(["", "-"])
+        codes = ",".join(map(str, generator.randbytes(generator.randint(1, longest))))
+        return generator.choice(
+            [
+                f'"{sign}{digits}{zeros}"',
+                f'"{sign}.{zeros}{digits}"',
+                f'"{sign}1.{digits}"',
+                f"$C({codes})",
+                '"a""b, $C(1)_"',
+                str(generator.randrange(5)),
+            ]
+        )
+
+    lines = [
+        f"^{generator.choice(['%z', 'A', 'AB', 'a1'])}"
+        f"({','.join(literal(4) for _ in range(generator.randint(1, 3)))})={literal(40)}"
+        for _ in range(count)
+    ]
+    lines += [
+        '^A=""',
+        "^A(1)=" + "_".join(["$C(0,9,255)"] * 200),
+        "^A(2)=007",
+        "^A(0.5)=1234567890123456789012",
+    ]
+    return "\n".join(["Some other exporter", "1-JAN-2020 00:00:00 ZWR", *lines, ""]).encode()
+
+
+def body(extract):
+    return extract.split(b"\n")[2:]
+
+
+def test_our_extract_is_gtms_line_for_line(run, gtm, folder):
+    (folder / "in.zwr").write_bytes(awkward_nodes(1, 5000))
+    run("load", folder / "in.zwr")
+    gtm("mupip", "load", "in.zwr")
+    gtm("mupip", "extract", "-format=zwr", "out.zwr")
+    assert body(run("extract").stdout) == body((folder / "out.zwr").read_bytes())
+
+
+def test_gtm_loads_our_extract(run, gtm, folder):
+    run("load", "-", input=awkward_nodes(2, 2000))
+    # mupip stops at a line of over a megabyte, even in an extract of its own.
+    run("set", "^Long", "--stdin", input=random.Random(0).randbytes(300000))
+    ours = run("extract").stdout
+    (folder / "ours.zwr").write_bytes(ours)
+    gtm("mupip", "load", "ours.zwr")
+    gtm("mupip", "extract", "-format=zwr", "out.zwr")
+    assert body((folder / "out.zwr").read_bytes()) == body(ours)
+
+
+def test_gtms_go_extract_loads_with_either_line_end(run, gtm, folder):
+    gtm("mumps", "-run", "%XCMD", 'set ^G="",^G(1,"a""b")="^x=1 ",^G($char(9),-.5)=$char(1,255),^H(1)=""')
+    gtm("mupip", "extract", "-format=go", "out.go")
+    gtm("mupip", "extract", "-format=zwr", "out.zwr")
+    for line_end in [b"\n", b"\r\n"]:
+        run("shell", input=b"kill ^G,^H")
+        run("load", "-", input=(folder / "out.go").read_bytes().replace(b"\n", line_end))
+        assert body(run("extract").stdout) == body((folder / "out.zwr").read_bytes())
+
+
+@pytest.mark.sanitized
+def test_an_extract_of_nothing_loads(run):
+    """YottaDB refused a header with no records after it."""
+    for extract in [b"Another tool's export\n2020-02-02 10:00:00 ZWR\n", run("extract", "^Nothing").stdout]:
+        assert run("load", "-", input=extract).stdout == b"-: loaded 0 nodes\n"
+
+
+@pytest.mark.sanitized
+def test_a_bad_line_leaves_exactly_the_nodes_before_it(run, folder):
+    lines = [b'^A(%d)="v"' % number for number in range(30000)]
+    (folder / "bad.zwr").write_bytes(
+        b"\n".join([b"x", b"ZWR", *lines[:25000], b'^B("secret"=1', *lines[25000:]])
+    )
+    (folder / "next.zwr").write_bytes(b"^C=1\n")
+    message = run("load", folder / "bad.zwr", folder / "next.zwr", status=1).stderr.decode()
+    assert (
+        "bad.zwr: line 25003: expected ',' or ')' at column 12. Loaded the 25000 nodes before it" in message
+    )
+    assert body(run("extract").stdout) == [*lines[:25000], b""]
+
+
+def test_a_misspelt_file_name_loads_nothing(run, folder):
+    (folder / "good.zwr").write_bytes(b"^C=1\n")
+    assert b"absent.zwr" in run("load", folder / "good.zwr", folder / "absent.zwr", status=2).stderr
+    assert run("data", "^C").stdout == b"0\n"
+
+
+def test_an_extract_lists_each_node_once_in_order(run):
+    run("load", "-", input=b"^A(1)=1\n^A(1,2)=2\n^A(2)=3\n^B=4\n")
+    assert body(run("extract", "^B", "^A(1,2)", "^A(1)", "^B").stdout) == [
+        b'^A(1)="1"',
+        b'^A(1,2)="2"',
+        b'^B="4"',
+        b"",
+    ]
+
+
+def test_an_extract_shows_one_instant_across_references(run, shared):
+    run(
+        "load",
+        "-",
+        input=b"".join(b'^A(%d)="%s"\n' % (number, b"v" * 100) for number in range(20000)) + b"^B=1",
+    )
+    before = run("extract", "^A", "^B").stdout
+    with subprocess.Popen(
+        [LARCH, "extract", "^A", "^B"], stdout=subprocess.PIPE, env=shared.environment()
+    ) as slow:
+        start = slow.stdout.readline()  # It now stalls on the pipe, far from the end.
+        run("shell", input=b"kill ^A set ^B=2")
+        assert body(start + slow.stdout.read()) == body(before)
+    assert slow.returncode == 0
+
+
+def test_a_full_disk_fails_the_extract(shared):
+    with open("/dev/full", "wb") as full:
+        done = subprocess.run(
+            [LARCH, "extract"], stdout=full, stderr=subprocess.PIPE, env=shared.environment()
+        )
+    assert done.returncode == 1 and b"No space left" in done.stderr
+
+
+def test_progress_shows_only_on_a_terminal(run, shared):
+    assert run("load", "-", input=b"^A=1").stderr == b""
+    screen, terminal = os.openpty()
+    subprocess.run([LARCH, "load", "-"], input=b"^A=1", stderr=terminal, env=shared.environment(), check=True)
+    os.close(terminal)
+    assert b"1 nodes" in os.read(screen, 1000)
+    os.close(screen)
+
+
+def test_a_load_carries_on_through_a_leader_crash(cluster):
+    lines = [b'^A(%d)="%d"\n' % (number, number) for number in range(100000)]
+    with subprocess.Popen(
+        [LARCH, "load", "-", "--timeout", "60"], stdin=subprocess.PIPE, env=cluster.environment()
+    ) as load:
+        crash = threading.Thread(target=cluster.leader().kill)
+        load.stdin.writelines(lines[:50000])
+        crash.start()
+        load.stdin.writelines(lines[50000:])
+    crash.join()
+    assert load.returncode == 0
+    assert cluster.client("extract").encode().split(b"\n", 2)[2] + b"\n" == b"".join(lines)

@@ -1,0 +1,87 @@
+import asyncio
+import os
+
+import pytest
+
+
+@pytest.fixture
+def connect(larch, shared):
+    return lambda: larch.aio.connect(shared.agents[0].socket)
+
+
+def test_primitives_and_nodes(larch, connect):
+    async def main():
+        async with await connect() as db:
+            patient = db["PAT"][7]
+            async with patient.lock(timeout=5), db.atomic() as block:
+                assert await patient["name"].get() is None
+                await patient.update({"name": "Ada", 1: b"\xff"})
+                await patient["doses"].increment(2)
+            assert block.sums == [2]
+            await db.merge(("PAT", 8), ("PAT", 7))
+            await db.kill(("PAT", 8, 1))
+            assert await db["PAT", 8].to_dict() == {"doses": b"2", "name": b"Ada"}
+            assert [child.subscript async for child in patient] == [1, "doses", "name"]
+            assert await asyncio.gather(db.data(("PAT",)), db.order(("PAT", 7)), db.query(("PAT",))) == [
+                10,
+                8,
+                ("PAT", 7, 1),
+            ]
+            await db.set(("Long",), bytes(range(256)) * 4096)
+            with pytest.raises(larch.LimitExceeded):
+                await db.set(("Long",), bytes((1 << 20) + 1))
+            assert await db.get(("Long",)) == bytes(range(256)) * 4096
+
+    asyncio.run(main())
+
+
+def test_gathered_requests_apply_in_order(connect):
+    async def main():
+        async with await connect() as db:
+            assert await asyncio.gather(*(db.increment(("N",)) for _ in range(500))) == list(range(1, 501))
+
+    asyncio.run(main())
+
+
+def test_a_cancelled_wait_never_leaves_a_lock(connect):
+    async def main():
+        async with await connect() as holder, await connect() as waiter:
+            for round in range(40):  # The grant races with the cancellation.
+                assert await holder.lock(("A",), timeout=30)
+                wait = asyncio.create_task(waiter.lock(("A",)))
+                await asyncio.sleep(0.002)
+                unlock = asyncio.create_task(holder.unlock(("A",)))
+                await asyncio.sleep(round % 4 * 0.001)
+                if wait.cancel():
+                    with pytest.raises(asyncio.CancelledError):
+                        await wait
+                else:
+                    await waiter.unlock(("A",))
+                await unlock
+            assert await holder.lock(("A",), timeout=30)
+
+    asyncio.run(main())
+
+
+def test_one_process_holds_thousands_of_sessions(connect):
+    def threads_and_descriptors():
+        return len(os.listdir("/proc/self/task") + os.listdir("/proc/self/fd"))
+
+    async def edit(number):
+        db = await connect()
+        assert await db.lock(("PAT", number), timeout=60)
+        await db.increment(("N",))
+        return db
+
+    async def main():
+        first = await connect()
+        resources = threads_and_descriptors()
+        sessions = await asyncio.gather(*map(edit, range(3000)))
+        assert threads_and_descriptors() <= resources
+        assert await first.get(("N",)) == b"3000"
+        assert await first.lock(("PAT",), timeout=0) is False
+        await asyncio.gather(*(db.close() for db in sessions))
+        assert await first.lock(("PAT",), timeout=0)
+        await first.close()
+
+    asyncio.run(main())

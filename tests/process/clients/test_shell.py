@@ -1,0 +1,107 @@
+import os
+import select
+import signal
+import subprocess
+
+import pytest
+
+from cluster import LARCH, wait_for
+
+
+class Terminal:
+    """`larch shell` on a pseudo-terminal."""
+
+    def __init__(self, environment):
+        self._screen, terminal = os.openpty()
+        self.process = subprocess.Popen(
+            [LARCH, "shell"],
+            stdin=terminal,
+            stdout=terminal,
+            stderr=terminal,
+            env={**environment, "TERM": "xterm"},
+        )
+        os.close(terminal)
+        self.prompt()
+
+    def prompt(self):
+        """What is shown until the next prompt."""
+        shown = b""
+        while b"larch> " not in shown.partition(b"\n")[2]:
+            assert select.select([self._screen], [], [], 60)[0], shown
+            shown += os.read(self._screen, 4096)
+        return shown.decode()
+
+    def press(self, keys):
+        os.write(self._screen, keys.encode())
+
+    def enter(self, keys):
+        self.press(keys + "\n")
+        return self.prompt()
+
+    def close(self):
+        self.process.kill()
+        self.process.wait()
+        os.close(self._screen)
+
+
+@pytest.fixture
+def terminal(shared):
+    terminal = Terminal(shared.environment())
+    yield terminal
+    terminal.close()
+
+
+@pytest.mark.sanitized
+def test_a_script_of_m_commands(run):
+    script = """
+        set ^A(1)="one",^A(2,"x")=2.50 S ^A($incr(^N,5))=^A(1)_"!"_$C(9) ; a comment
+        set $piece(^P,"^",3)="c",$e(^P,1)="ab"
+        merge ^B=^A kill ^A(2) zkill ^A(1)
+        write $data(^A),",",$o(^B(""),-1),",",$q(^B(1)),!,$g(^None,"none"),!!
+        lock +(^A,L(1)):0 write $test lock -^A lock
+        zwrite
+        halt  set ^Never=1
+    """
+    assert run("shell", input=script.encode()).stdout.decode().splitlines() == [
+        '10,5,^B(2,"x")',
+        "none",
+        "",
+        "1",
+        '^A(5)="one!"_$C(9)',
+        '^B(1)="one"',
+        '^B(2,"x")=2.5',
+        '^B(5)="one!"_$C(9)',
+        "^N=5",
+        '^P="ab^c"',
+    ]
+    assert run("data", "^Never").stdout == b"0\n"
+
+
+@pytest.mark.sanitized
+def test_a_script_stops_at_a_bad_line_and_runs_none_of_it(run):
+    for line in ["kill ^A,", "kill ^A sett ^B=1", "kill ^A kill", "set ^A=2+2", "write " + "^A(" * 100000]:
+        message = run("shell", input=f"set ^A=1\n{line}\nset ^A=3\n".encode(), status=1).stderr
+        assert b"line 2: " in message and b"at column" in message
+        assert run("get", "^A").stdout == b"1\n"
+
+
+def test_lines_can_be_edited_and_recalled(terminal, run):
+    terminal.enter('et ^A="é"_$increment(^N)\x01s')  # Ctrl-A goes to the start.
+    assert "error: ^B has no value" in terminal.enter("write ^B")
+    terminal.enter("\x1b[A\x1b[A")  # Up, twice.
+    assert run("get", "^A").stdout.decode() == "é2\n"
+    terminal.press("\x04")
+    assert terminal.process.wait(60) == 0
+
+
+def test_an_interrupt_ends_a_lock_wait_and_keeps_the_session(terminal, shared, db):
+    assert db.lock(("A",))
+    terminal.enter("lock +^Kept")
+    assert "=0" in terminal.enter('lock +^A:.1 write "=",$test')
+    terminal.press("lock +^A(1)\n")
+    wait_for(lambda: "^A(1)" in shared.admin("locks").stdout)
+    terminal.process.send_signal(signal.SIGINT)
+    assert "error: " in terminal.prompt()
+    db.unlock(("A",))
+    assert db.lock(("A", 1), timeout=0)
+    assert not db.lock(("Kept",), timeout=0)
