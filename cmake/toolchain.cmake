@@ -33,11 +33,11 @@ function(larch_static_dependency name)
   target_link_libraries(${name} INTERFACE Threads::Threads ${CMAKE_DL_LIBS})
 endfunction()
 larch_static_dependency(dep_openssl ssl crypto)
+larch_static_dependency(dep_absl absl_hash absl_city absl_low_level_hash absl_raw_hash_set
+                        absl_throw_delegate absl_raw_logging_internal)
 if(LARCH_CLIENT_ONLY)
   return()
 endif()
 larch_static_dependency(dep_rocksdb rocksdb snappy lz4 zstd bz2 z)
 larch_static_dependency(dep_xxhash xxhash)
 larch_static_dependency(dep_jemalloc jemalloc_pic)
-larch_static_dependency(dep_absl absl_hash absl_city absl_low_level_hash absl_raw_hash_set
-                        absl_throw_delegate absl_raw_logging_internal)
