@@ -1,0 +1,54 @@
+#pragma once
+
+#include <memory>
+
+#include "sim/caller.h"
+#include "sim/process.h"
+#include "sim/setup.h"
+
+namespace larch::sim {
+
+// The globals that actors use.
+std::vector<Key> workload_roots();
+
+// A program that makes random calls on a small, crowded tree: serial and pipelined, with and without locks.
+// When its session ends, it opens another.
+class Actor {
+ public:
+  Actor(Timeline& timeline, History& history, Process& process, client::Core& core, const Workload& workload);
+
+  // After the action in hand, it closes its session and does no more.
+  void retire() { retiring_ = true; }
+  bool retired() const { return retired_; }
+
+ private:
+  void rest();
+  void act();
+  void edit();
+  void walk();
+  void read_pages(Page page);
+  void serial(uint64_t calls, const Task& then);
+  void pipelined(uint64_t calls);
+  void call(const Task& then);
+  Callback counted(Callback then = {});
+
+  Key draw_key();
+  Read draw_read();
+  Update draw_update();
+  Command draw_write();
+  Lock draw_lock();
+
+  Timeline& timeline_;
+  Random& random_;
+  History& history_;
+  Process& process_;
+  client::Core& core_;
+  const Workload workload_;
+  std::unique_ptr<Caller> caller_;
+  uint64_t values_ = 0;
+  size_t busy_ = 0;  // Calls unanswered and pauses unfinished in this action.
+  bool retiring_ = false;
+  bool retired_ = false;
+};
+
+}  // namespace larch::sim

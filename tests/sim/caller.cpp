@@ -1,0 +1,67 @@
+#include "sim/caller.h"
+
+#include "sim/describe.h"
+
+namespace larch::sim {
+
+Caller::Caller(Timeline& timeline, History& history, client::Core& core,
+               std::optional<Duration> give_up_after)
+    : timeline_(timeline), history_(history), diary_(history.open_diary()) {
+  session_ = core.open({.owner = wire::Owner{.process = diary_.number},
+                        .give_up_after = give_up_after,
+                        .on_state = [this](SessionState state) {
+                          if (state == SessionState::live) history_.check_live(diary_);
+                          if (state == SessionState::in_doubt) timeline_.tally("sessions in doubt");
+                        }});
+  diary_.session = session_.get();
+}
+
+Caller::~Caller() { diary_.session = nullptr; }
+
+bool Caller::ended() const {
+  return session_->state() == SessionState::expired || session_->state() == SessionState::closed;
+}
+
+void Caller::check_status(const Result& result) {
+  const bool false_expiry = result.status == Status::expired && diary_.expired == Time::max() &&
+                            session_->state() != SessionState::closed;
+  if (false_expiry || result.status == Status::retry || result.status == Status::invalid ||
+      result.status == Status::unknown_session) {
+    timeline_.fail("session #{} was told {}", diary_.number, describe(result));
+  }
+}
+
+void Caller::read(const Read& read, const Callback& done) {
+  if (timeline_.tracing()) timeline_.trace("session #{} asks {}", diary_.number, describe(read));
+  const Callback checked = [this, start = history_.begin_read(), read, done](Result result) {
+    check_status(result);
+    history_.end_read(diary_, start, read, result);
+    done(std::move(result));
+  };
+  if (std::optional<Result> cached = session_->try_read(read)) {
+    timeline_.tally("reads from a client's cache");
+    return checked(std::move(*cached));
+  }
+  session_->read(read, checked);
+}
+
+void Caller::execute(const Command& command, const Callback& done) {
+  if (timeline_.tracing()) timeline_.trace("session #{} asks {}", diary_.number, describe(command));
+  if (std::holds_alternative<Unlock>(command) || std::holds_alternative<UnlockAll>(command) ||
+      std::holds_alternative<CloseSession>(command)) {
+    diary_.holds.clear();
+    ++unlocks_;
+  }
+  const size_t write = writes_tree(command) ? History::begin_write(diary_, command) : 0;
+  session_->execute(command, [this, command, write, unlocks = unlocks_, done](Result result) {
+    check_status(result);
+    if (writes_tree(command)) history_.end_write(diary_, write, result);
+    if (const auto* lock = std::get_if<Lock>(&command); lock != nullptr && result.ok()) {
+      // With an unlock already on its way, the caller can't count on the lock.
+      history_.on_granted(diary_, unlocks == unlocks_ ? *lock : Lock{});
+    }
+    done(std::move(result));
+  });
+}
+
+}  // namespace larch::sim

@@ -1,0 +1,28 @@
+#include "sim/client_process.h"
+
+namespace larch::sim {
+
+ClientProcess::ClientProcess(Timeline& timeline, Network& network, History& history, size_t number,
+                             ClientOptions options, const Workload& workload, size_t actors)
+    : Process(timeline, network, fmt::format("client{}", number), wire::Role::local),
+      history_(history),
+      options_(std::move(options)),
+      workload_(workload),
+      actor_count_(actors) {}
+
+Caller& ClientProcess::open_caller() {
+  return callers_.emplace_back(timeline(), history_, *core_, std::nullopt);
+}
+
+void ClientProcess::on_start() {
+  core_ = std::make_unique<client::Core>(*this, host_, options_, wire::Owner{}, random().next());
+  while (actors_.size() < actor_count_) actors_.emplace_back(timeline(), history_, *this, *core_, workload_);
+}
+
+void ClientProcess::on_death() {
+  actors_.clear();
+  callers_.clear();
+  core_.reset();
+}
+
+}  // namespace larch::sim

@@ -1,0 +1,217 @@
+#include "sim/faults.h"
+
+#include <algorithm>
+
+namespace larch::sim {
+
+Faults::Faults(World& world)
+    : world_(world),
+      timeline_(world.timeline()),
+      random_(timeline_.random()),
+      gap_(random_.spread(300ms, 3s)),
+      longest_outage_(random_.one_of<Duration>({300ms, 1500ms, 5s})) {
+  const std::vector<Kind> kinds = {{"server crashes", &Faults::crash_server},
+                                   {"crashes of all servers", &Faults::crash_all_servers},
+                                   {"server pauses", &Faults::pause_server},
+                                   {"isolated servers", &Faults::isolate_server},
+                                   {"frozen and isolated leaders", &Faults::depose_frozen_leader},
+                                   {"cut links between servers", &Faults::cut_server_link},
+                                   {"reset connections", &Faults::reset_connections},
+                                   {"stalled logs", &Faults::stall_log},
+                                   {"stalled stores", &Faults::stall_store},
+                                   {"old, empty or damaged disks", &Faults::swap_disk},
+                                   {"transfers", &Faults::transfer},
+                                   {"membership changes", &Faults::change_members},
+                                   {"agent or client crashes", &Faults::crash_application, true},
+                                   {"agent or client pauses", &Faults::pause_application, true},
+                                   {"cut agents", &Faults::cut_agent, true},
+                                   {"partitions", &Faults::partition, true},
+                                   {"sessions ended by order", &Faults::end_session, true}};
+  while (mix_.empty()) {
+    for (const Kind& kind : kinds) {
+      if (random_.one_in(4)) mix_.push_back(kind);
+    }
+  }
+  spares_sessions_ = std::ranges::none_of(mix_, &Kind::can_end_sessions);
+  later(random_.between(0s, 1s), [this] { strike(); });
+}
+
+void Faults::later(Duration delay, const Task& task) {
+  timeline_.after(delay, [active = active_, task] {
+    if (*active) task();
+  });
+}
+
+void Faults::strike() {
+  ServerProcess& remembered = some_server();
+  old_folders_[remembered.id()].push_back(remembered.folder());
+
+  const Kind& kind = random_.one_of(mix_);
+  timeline_.trace("FAULT: {}", kind.name);
+  timeline_.tally(fmt::format("faults: {}", kind.name));
+  (this->*kind.strike)();
+  // Faults come in bursts, so that some land in the recovery from others.
+  later(random_.one_in(3) ? random_.spread(100us, 400ms) : random_.between(0s, 2 * gap_),
+        [this] { strike(); });
+}
+
+Duration Faults::outage() {
+  return random_.one_in(4) ? random_.spread(1ms, longest_outage_) : random_.between(0s, longest_outage_);
+}
+
+ServerProcess& Faults::some_server() {
+  if (ServerProcess* leader = world_.leader(); leader != nullptr && random_.one_in(3)) return *leader;
+  for (;;) {
+    ServerProcess& server = world_.servers()[random_.below(world_.servers().size())];
+    if (server.in_service()) return server;
+  }
+}
+
+Process& Faults::some_application() {
+  if (random_.one_in(2)) return world_.agents()[random_.below(world_.agents().size())];
+  return world_.clients()[random_.below(world_.clients().size())];
+}
+
+void Faults::take_down(Process& process) {
+  random_.one_in(3) ? process.cut_power() : process.kill();
+  later(outage(), [&process] { process.start(); });
+}
+
+void Faults::freeze(Process& process, Duration span) {
+  process.pause();
+  later(span, [&process] { process.resume(); });
+}
+
+void Faults::sever(const std::vector<Process*>& from, const std::vector<Process*>& to, bool both_ways,
+                   Duration span) {
+  const auto cut = [&](Process* sender, Process* receiver) {
+    timeline_.trace("{} can't reach {} for {} ms", sender->name(), receiver->name(), span / 1ms);
+    world_.network().cut(*sender, *receiver);
+    later(span, [this, sender, receiver] { world_.network().mend(*sender, *receiver); });
+  };
+  const bool reversed = random_.one_in(2);
+  for (Process* one : from) {
+    for (Process* other : to) {
+      if (both_ways || !reversed) cut(one, other);
+      if (both_ways || reversed) cut(other, one);
+    }
+  }
+}
+
+std::vector<Process*> Faults::servers_but(const Process& process) {
+  std::vector<Process*> others;
+  for (ServerProcess& server : world_.servers()) {
+    if (&server != &process && (server.in_service() || server.running())) others.push_back(&server);
+  }
+  return others;
+}
+
+void Faults::crash_all_servers() {
+  const bool power = random_.one_in(2);
+  for (ServerProcess& server : world_.servers()) {
+    if (!server.running()) continue;
+    power ? server.cut_power() : server.kill();
+    later(outage(), [&server] { server.start(); });
+  }
+}
+
+// Often for about a lease, where a session's fate is closest.
+void Faults::pause_application() {
+  freeze(some_application(), random_.one_in(3) ? random_.between(8s, 12s) : outage());
+}
+
+void Faults::isolate_server() {
+  ServerProcess& server = some_server();
+  sever({&server}, servers_but(server), !random_.one_in(3), outage());
+}
+
+// It wakes with old replies waiting and its agents still there, and nobody to tell it of the new leader.
+void Faults::depose_frozen_leader() {
+  ServerProcess* leader = world_.leader();
+  if (leader == nullptr) return;
+  const Duration span = random_.between(300ms, 1s);
+  freeze(*leader, span);
+  later(random_.spread(100us, 20ms),
+        [this, leader, span] { sever({leader}, servers_but(*leader), true, span + outage()); });
+}
+
+void Faults::cut_server_link() {
+  ServerProcess& server = some_server();
+  sever({&server}, {random_.one_of(servers_but(server))}, random_.one_in(2), 2 * outage());
+}
+
+void Faults::cut_agent() {
+  Process& agent = world_.agents()[random_.below(world_.agents().size())];
+  sever({&agent}, random_.one_in(2) ? servers_but(agent) : std::vector<Process*>{&some_server()},
+        random_.one_in(2), random_.one_in(4) ? random_.between(8s, 12s) : outage());
+}
+
+void Faults::partition() {
+  std::vector<Process*> left;
+  std::vector<Process*> right;
+  for (Process* machine : world_.machines()) (random_.one_in(2) ? left : right).push_back(machine);
+  sever(left, right, !random_.one_in(4), outage());
+}
+
+void Faults::reset_connections() {
+  for (int64_t count = random_.between(1, 8); count > 0; --count) world_.network().reset_one();
+}
+
+void Faults::swap_disk() {
+  ServerProcess& server = some_server();
+  const bool shrinks = std::ranges::count(mix_, &Faults::change_members, &Kind::strike) > 0;
+  const auto tolerated = static_cast<int64_t>(shrinks ? 1 : world_.setup().servers / 2);
+  if (!server.owes_data() &&
+      std::ranges::count_if(world_.servers(), &ServerProcess::owes_data) >= tolerated) {
+    return;
+  }
+  take_down(server);
+  const std::vector<Folder>& old = old_folders_[server.id()];
+  Folder folder = server.folder();
+  switch (random_.below(5)) {
+    case 0:
+      folder = {};
+      break;
+    case 1:
+      folder.log.entries.resize(random_.below(folder.log.entries.size() + 1));
+      folder.damaged = true;
+      break;
+    case 2:
+      folder.store = {};
+      break;
+    default:
+      if (!old.empty()) folder = random_.one_of(old);
+  }
+  server.swap_folder(folder);
+}
+
+void Faults::order(const std::string& verb, uint64_t id, Duration patience) {
+  if (!world_.admin().idle()) return;
+  world_.admin().give({verb, fmt::format(R"({{"id":{}}})", id), timeline_.now() + patience});
+}
+
+void Faults::transfer() { order("transfer", random_.one_in(3) ? 0 : some_server().id().value, 1s); }
+
+void Faults::end_session() {
+  const std::vector<wire::Credentials> open = world_.history().reference().open_sessions();
+  if (!open.empty()) order("session_end", random_.one_of(open).id.value, 1s);
+}
+
+void Faults::change_members() {
+  if (!world_.admin().idle()) return;
+  ServerProcess& server = world_.servers()[random_.below(world_.servers().size())];
+  const std::string arguments =
+      fmt::format(R"({{"id":{},"address":"{}"}})", server.id().value, server.name());
+  if (!server.in_service()) {
+    server.set_in_service(true);
+    server.start();
+    return world_.admin().give({"member_add", arguments});
+  }
+  // Half of the removed servers are left running, where they may disturb the rest.
+  world_.admin().give({"member_remove", arguments, Time::max(), [&server, stop = random_.one_in(2)] {
+                         server.set_in_service(false);
+                         if (stop) server.kill();
+                       }});
+}
+
+}  // namespace larch::sim

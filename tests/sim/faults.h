@@ -1,0 +1,69 @@
+#pragma once
+
+#include <map>
+
+#include "sim/world.h"
+
+namespace larch::sim {
+
+// Strikes at random until it is destroyed. Each run draws its own mix, since leaving most kinds out lets the
+// rest go deeper. It stays within the product's assumptions: only a minority of disks is bad at one time.
+class Faults {
+ public:
+  explicit Faults(World& world);
+  ~Faults() { *active_ = false; }
+  Faults(const Faults&) = delete;
+  Faults& operator=(const Faults&) = delete;
+
+  // The mix leaves clients, agents and their links alone, so no session may expire.
+  bool spares_sessions() const { return spares_sessions_; }
+
+ private:
+  struct Kind {
+    const char* name;
+    void (Faults::*strike)();
+    bool can_end_sessions = false;
+  };
+
+  void strike();
+  void later(Duration delay, const Task& task);
+  Duration outage();
+  ServerProcess& some_server();
+  Process& some_application();
+  void take_down(Process& process);
+  void freeze(Process& process, Duration span);
+  void sever(const std::vector<Process*>& from, const std::vector<Process*>& to, bool both_ways,
+             Duration span);
+  std::vector<Process*> servers_but(const Process& process);
+  void order(const std::string& verb, uint64_t id, Duration patience);
+
+  void crash_server() { take_down(some_server()); }
+  void crash_all_servers();
+  void pause_server() { freeze(some_server(), outage()); }
+  void crash_application() { take_down(some_application()); }
+  void pause_application();
+  void isolate_server();
+  void depose_frozen_leader();
+  void cut_server_link();
+  void cut_agent();
+  void partition();
+  void reset_connections();
+  void stall_log() { some_server().stall_log(outage()); }
+  void stall_store() { some_server().stall_store(outage()); }
+  void swap_disk();
+  void transfer();
+  void change_members();
+  void end_session();
+
+  World& world_;
+  Timeline& timeline_;
+  Random& random_;
+  std::shared_ptr<bool> active_ = std::make_shared<bool>(true);
+  std::vector<Kind> mix_;
+  bool spares_sessions_ = true;
+  Duration gap_;
+  Duration longest_outage_;
+  std::map<ServerId, std::vector<Folder>> old_folders_;
+};
+
+}  // namespace larch::sim

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <map>
+#include <set>
+#include <vector>
+
+#include "consensus/disk.h"
+#include "sim/history.h"
+
+namespace larch::sim {
+
+// Raft's invariants, across all servers and all their starts. It passes the committed log on to the History.
+class LogWatch {
+ public:
+  LogWatch(Timeline& timeline, History& history) : timeline_(timeline), history_(history) {}
+
+  // After every event on a leader. `lease` is none if it has no lease.
+  void on_leading(ServerId server, Term term, Index last, std::optional<Time> lease);
+  void on_synced(ServerId server, const consensus::Entry& entry);
+  void on_committed(ServerId server, const consensus::Entry& entry);
+
+  Index committed() const { return {committed_.size()}; }
+  const consensus::Membership& membership() const { return membership_; }
+  size_t terms_led() const { return reigns_.size(); }
+
+ private:
+  struct Reign {
+    ServerId leader;
+    Time lease{};
+    std::map<Index, Time> proposed;  // When the log first reached each index.
+  };
+
+  Time proposal_time(const consensus::Entry& entry) const;
+
+  Timeline& timeline_;
+  History& history_;
+  std::map<Term, Reign> reigns_;
+  std::map<std::pair<Index, Term>, std::set<ServerId>> synced_;  // Of uncommitted entries.
+  std::vector<consensus::Entry> committed_;
+  consensus::Membership membership_;
+};
+
+}  // namespace larch::sim

@@ -1,0 +1,208 @@
+#include "sim/network.h"
+
+#include <utility>
+
+#include "sim/describe.h"
+#include "sim/process.h"
+
+namespace larch::sim {
+namespace {
+
+// As in net::Network.
+constexpr Duration kConnectTimeout = 1s;
+constexpr Duration kDeadPeerTimeout = 10s;
+constexpr Duration kLocalLatency = 20us;
+constexpr size_t kSocketBuffer = 1024;  // Tiny, so that small runs see a backlog.
+
+}  // namespace
+
+void Network::listen(Process& process) { listeners_[process.name()] = &process; }
+
+wire::ConnectionId Network::dial(Process& from, const std::string& address) {
+  const wire::ConnectionId near{ends_.size() + 1};
+  const bool local = from.role() == wire::Role::local;
+  ends_.push_back({.owner = &from, .peer = near + 1, .state = State::dialling, .local = local});
+  ends_.push_back({.owner = listeners_.at(address), .peer = near, .local = local});
+  emit(near, Kind::syn);
+  from.after(kConnectTimeout, [this, near] {
+    if (end(near).state == State::dialling) lose(near, "no answer");
+  });
+  return near;
+}
+
+void Network::send(wire::ConnectionId connection, const wire::Message& message) {
+  if (!connection || end(connection).state != State::open) return;
+  End& from = end(connection);
+  if (timeline_.tracing()) {
+    timeline_.trace("{} -> {} {}", from.owner->name(), end(from.peer).owner->name(), describe(message));
+  }
+  Random& random = timeline_.random();
+  if (std::holds_alternative<wire::RaftFrame>(message) && random.one_in(weather_.mischief_odds)) {
+    if (random.one_in(2)) {
+      std::string late;
+      wire::append_frame(late, message);
+      timeline_.after(random.spread(1ms, 2s), [this, connection, late] {
+        if (end(connection).state == State::open) emit(connection, Kind::data, late);
+      });
+    }
+    if (random.one_in(2)) return;
+  }
+  if (from.outbox.empty()) from.owner->flush_later(connection);
+  wire::append_frame(from.outbox, message);
+}
+
+void Network::flush(wire::ConnectionId connection) {
+  End& from = end(connection);
+  if (from.state != State::open || from.outbox.empty()) return;
+  timeline_.absorb(from.outbox);
+  emit(connection, Kind::data, std::exchange(from.outbox, {}));
+}
+
+size_t Network::backlog(wire::ConnectionId connection) const {
+  if (!connection || end(connection).state != State::open) return 0;
+  const End& from = end(connection);
+  return from.outbox.size() + std::max(end(from.peer).inbound_bytes, kSocketBuffer) - kSocketBuffer;
+}
+
+void Network::close(wire::ConnectionId connection) {
+  if (!connection) return;
+  flush(connection);
+  End& closing = end(connection);
+  closing.state = State::closed;
+  if (!std::exchange(closing.told_peer, true)) emit(connection, Kind::fin);
+}
+
+void Network::drop_connections(const Process& process, bool silently) {
+  for (wire::ConnectionId id{1}; id.value <= ends_.size(); ++id) {
+    End& dropped = end(id);
+    if (dropped.owner != &process || dropped.state == State::closed || dropped.state == State::unborn)
+      continue;
+    dropped.state = State::closed;
+    if (silently && !dropped.local) {
+      timeline_.after(kDeadPeerTimeout, [this, peer = dropped.peer] { lose(peer, "timed out"); });
+    } else {
+      close(id);
+    }
+  }
+}
+
+void Network::emit(wire::ConnectionId from, Kind kind, std::string bytes) {
+  const wire::ConnectionId to = end(from).peer;
+  End& receiver = end(to);
+  Random& random = timeline_.random();
+  const Duration least = receiver.local ? kLocalLatency : weather_.latency;
+  Time arrives = timeline_.now() + random.between(least, 2 * least);
+  if (!receiver.local && random.one_in(weather_.delay_odds)) arrives += random.spread(1ms, 600ms);
+  receiver.inbound_bytes += bytes.size();
+  receiver.inbound.push_back({arrives, kind, std::move(bytes)});
+  if (!std::exchange(receiver.pumping, true)) timeline_.at(arrives, [this, to] { pump(to); });
+}
+
+void Network::pump(wire::ConnectionId to) {
+  End& receiver = end(to);
+  if (!reaches(*end(receiver.peer).owner, *receiver.owner)) return park(to);
+  while (!receiver.inbound.empty() && receiver.inbound.front().arrives <= timeline_.now()) {
+    Packet packet = std::move(receiver.inbound.front());
+    receiver.inbound.pop_front();
+    receiver.inbound_bytes -= packet.bytes.size();
+    arrive(to, std::move(packet));
+  }
+  receiver.pumping = !receiver.inbound.empty();
+  if (receiver.pumping) timeline_.at(receiver.inbound.front().arrives, [this, to] { pump(to); });
+}
+
+void Network::park(wire::ConnectionId to) {
+  parked_.push_back(to);
+  end(to).parked_since = timeline_.now();
+  timeline_.after(kDeadPeerTimeout, [this, to] {
+    if (end(to).parked_since > timeline_.now() - kDeadPeerTimeout) return;
+    lose(to, "timed out");
+    lose(end(to).peer, "timed out");
+  });
+}
+
+// TCP tries again after a wait that grows with the outage.
+void Network::unpark() {
+  std::erase_if(parked_, [this](wire::ConnectionId to) {
+    End& receiver = end(to);
+    if (!reaches(*end(receiver.peer).owner, *receiver.owner)) return false;
+    const Duration outage = timeline_.now() - std::exchange(receiver.parked_since, Time::max());
+    timeline_.after(timeline_.random().between(0s, outage / 2), [this, to] { pump(to); });
+    return true;
+  });
+}
+
+void Network::arrive(wire::ConnectionId to, Packet packet) {
+  End& receiver = end(to);
+  Process& process = *receiver.owner;
+  if (receiver.state == State::closed || !process.running()) {
+    receiver.state = State::closed;
+    if (process.powered()) close(to);
+    return;
+  }
+  if (packet.kind == Kind::syn) receiver.state = State::dialling;
+  process.post([this, to, packet = std::move(packet)] {
+    End& self = end(to);
+    if (self.state == State::closed) return;
+    if (packet.kind == Kind::data) return receive(to, packet.bytes);
+    if (packet.kind == Kind::fin) return lose(to, "closed by the peer");
+    if (packet.kind == Kind::syn) emit(to, Kind::accepted);
+    accept(to);
+  });
+}
+
+void Network::accept(wire::ConnectionId connection) {
+  End& self = end(connection);
+  self.state = State::open;
+  const wire::Role peer = self.local ? wire::Role::local : end(self.peer).owner->role();
+  self.owner->endpoint().on_open(self.owner->now(), connection, peer);
+}
+
+void Network::receive(wire::ConnectionId connection, std::string_view bytes) {
+  Process& process = *end(connection).owner;
+  while (end(connection).state == State::open) {
+    std::optional<wire::Message> message = wire::take_frame(bytes);
+    if (!message) return;
+    process.endpoint().on_message(process.now(), connection, std::move(*message));
+  }
+}
+
+void Network::lose(wire::ConnectionId connection, const char* reason) {
+  End& self = end(connection);
+  if (self.state == State::unborn) self.state = State::closed;
+  if (self.state == State::closed) return;
+  self.owner->post([this, connection, reason] {
+    End& lost = end(connection);
+    if (std::exchange(lost.state, State::closed) == State::closed) return;
+    close(connection);
+    lost.owner->endpoint().on_close(lost.owner->now(), connection, reason);
+  });
+}
+
+void Network::cut(const Process& from, const Process& to) { cuts_.insert({&from, &to}); }
+
+void Network::mend(const Process& from, const Process& to) {
+  cuts_.extract({&from, &to});
+  unpark();
+}
+
+void Network::mend_all() {
+  cuts_.clear();
+  unpark();
+}
+
+void Network::reset_one() {
+  std::vector<wire::ConnectionId> open;
+  for (wire::ConnectionId id{1}; id.value <= ends_.size(); ++id) {
+    if (end(id).state == State::open) open.push_back(id);
+  }
+  if (open.empty()) return;
+  const wire::ConnectionId first = timeline_.random().one_of(open);
+  const wire::ConnectionId second = end(first).peer;
+  end(first).told_peer = true;
+  lose(first, "reset");
+  timeline_.after(timeline_.random().spread(100us, end(first).local ? 1ms : 2000ms),
+                  [this, second] { lose(second, "reset"); });
+}
+
+}  // namespace larch::sim

@@ -1,0 +1,88 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "sim/timeline.h"
+#include "wire/transport.h"
+
+namespace larch::sim {
+
+class Process;
+
+struct Weather {
+  Duration latency = 500us;  // One way; each packet takes once to twice this.
+  // Odds, as one in so many. Zero means never.
+  uint64_t delay_odds = 0;     // That a packet, and so all behind it, is held up.
+  uint64_t mischief_odds = 0;  // That a Raft message is lost, repeated or overtaken.
+};
+
+// TCP between processes. A cut link holds its packets until it is mended or the connection times out.
+class Network {
+ public:
+  explicit Network(Timeline& timeline) : timeline_(timeline) {}
+
+  void listen(Process& process);
+  void set_weather(const Weather& weather) { weather_ = weather; }
+
+  wire::ConnectionId dial(Process& from, const std::string& address);
+  void send(wire::ConnectionId connection, const wire::Message& message);
+  void flush(wire::ConnectionId connection);
+  size_t backlog(wire::ConnectionId connection) const;
+  void close(wire::ConnectionId connection);
+  // The process has died. With its machine, it can't tell its peers.
+  void drop_connections(const Process& process, bool silently);
+
+  // One way. Cuts add up, and each is mended on its own.
+  void cut(const Process& from, const Process& to);
+  void mend(const Process& from, const Process& to);
+  void mend_all();
+  bool reaches(const Process& from, const Process& to) const { return !cuts_.contains({&from, &to}); }
+  // Resets some connection, losing what is in flight. Each side learns of it in its own time.
+  void reset_one();
+
+ private:
+  enum class Kind { syn, accepted, data, fin };
+  struct Packet {
+    Time arrives;
+    Kind kind = Kind::data;
+    std::string bytes;
+  };
+  enum class State { unborn, dialling, open, closed };
+  struct End {
+    Process* owner = nullptr;
+    wire::ConnectionId peer;
+    State state = State::unborn;
+    bool local = false;
+    bool told_peer = false;  // Of its closing.
+    std::string outbox;
+    std::deque<Packet> inbound;
+    size_t inbound_bytes = 0;
+    bool pumping = false;  // A delivery is scheduled, or waits for a mend.
+    Time parked_since = Time::max();
+  };
+
+  End& end(wire::ConnectionId connection) { return ends_[connection.value - 1]; }
+  const End& end(wire::ConnectionId connection) const { return ends_[connection.value - 1]; }
+  void emit(wire::ConnectionId from, Kind kind, std::string bytes = {});
+  void pump(wire::ConnectionId to);
+  void park(wire::ConnectionId to);
+  void unpark();
+  void arrive(wire::ConnectionId to, Packet packet);
+  void accept(wire::ConnectionId connection);
+  void receive(wire::ConnectionId connection, std::string_view bytes);
+  void lose(wire::ConnectionId connection, const char* reason);
+
+  Timeline& timeline_;
+  Weather weather_;
+  std::map<std::string, Process*> listeners_;
+  std::deque<End> ends_;
+  std::multiset<std::pair<const Process*, const Process*>>
+      cuts_;  // Only looked up, so its order is no matter.
+  std::vector<wire::ConnectionId> parked_;
+};
+
+}  // namespace larch::sim

@@ -1,0 +1,94 @@
+#pragma once
+
+#include <deque>
+#include <memory>
+
+#include "server/applier.h"
+#include "server/core.h"
+#include "sim/log_watch.h"
+#include "sim/memory_log.h"
+#include "sim/process.h"
+#include "sim/setup.h"
+
+namespace larch::sim {
+
+// A server's data folder.
+struct Folder {
+  MemoryLog log;
+  state::MemoryStore store;
+  bool damaged = false;  // The next start finds that it has to throw something away.
+};
+
+// The shipped server core, with simulated threads and disks around it.
+class ServerProcess final : public Process, private server::Host {
+ public:
+  using Peers = std::deque<ServerProcess>;
+
+  ServerProcess(Timeline& timeline, Network& network, ServerId id, const Setup& setup, LogWatch& watch,
+                Peers& peers);
+
+  ServerId id() const { return id_; }
+  void form(const consensus::Membership& founders);
+  // A member, or about to be one, or not yet known to be removed: so it must come back after a fault.
+  bool in_service() const { return in_service_; }
+  void set_in_service(bool in_service) { in_service_ = in_service; }
+  Folder& folder() { return folder_; }
+  // While it is not running.
+  void swap_folder(const Folder& folder);
+  // It has had a bad folder, and has not yet made up for that.
+  bool owes_data() const { return owed_.has_value(); }
+  void stall_log(Duration span) { log_stalled_until_ = timeline().now() + span; }
+  void stall_store(Duration span) { store_stalled_until_ = timeline().now() + span; }
+  uint64_t snapshots() const { return snapshots_; }
+
+  bool leads() const { return running() && raft_->is_leader(); }
+  // While it is running.
+  consensus::Raft& raft() { return *raft_; }
+  server::Core& core() { return *core_; }
+  state::Machine& machine() { return *machine_; }
+  wire::Endpoint& endpoint() override { return *core_; }
+
+ private:
+  void on_start() override;
+  void on_death() override;
+  void on_power_loss() override { witness_.reset(); }
+  void after_event() override;
+
+  void write_log(consensus::WriteBatch batch) override;
+  void load_entries(const consensus::Load& load) override;
+  void apply(std::vector<consensus::Entry> entries) override;
+  void read(std::vector<server::ReadJob> jobs) override;
+  void prefetch(const consensus::Payload& /*payload*/) override {}
+  void fetch_snapshot(const consensus::FetchSnapshot& fetch) override;
+  void run_admin(wire::ConnectionId connection, wire::AdminCall call) override;
+
+  Duration work_time(Duration longest, Time stalled_until = {});
+  void open_store();
+  void write_to_disk(const consensus::WriteBatch& batch, size_t steps);
+  void start_sync();
+  void start_apply();
+  void install(const std::shared_ptr<state::MemoryStore>& copy);
+
+  const ServerId id_;
+  const Setup& setup_;
+  LogWatch& watch_;
+  Peers& peers_;
+
+  bool in_service_ = false;
+  Folder folder_;
+  std::optional<consensus::Witness> witness_;
+  std::optional<Index> owed_;  // What was committed when its folder went bad.
+  Time log_stalled_until_{};
+  Time store_stalled_until_{};
+  uint64_t snapshots_ = 0;
+
+  std::unique_ptr<state::Machine> machine_;
+  std::unique_ptr<server::Applier> applier_;
+  std::unique_ptr<consensus::Raft> raft_;
+  std::unique_ptr<server::Core> core_;
+  std::deque<consensus::WriteBatch> unsynced_;
+  std::vector<consensus::Entry> unapplied_;
+  bool applying_ = false;
+};
+
+}  // namespace larch::sim

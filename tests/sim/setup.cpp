@@ -1,0 +1,76 @@
+#include "sim/setup.h"
+
+namespace larch::sim {
+namespace {
+
+// One time in three, takes one of the choices.
+template <class T>
+void vary(Random& random, T& setting, std::initializer_list<std::type_identity_t<T>> choices) {
+  if (random.one_in(3)) setting = random.one_of(choices);
+}
+
+void vary_raft(Random& random, consensus::Options& raft) {
+  vary(random, raft.election_jitter, {10ms, 600ms});
+  vary(random, raft.lease, {150ms, shortened_for_drift(raft.election_timeout)});
+  vary(random, raft.append_bytes, {1, 300, 2000});
+  vary(random, raft.in_flight_bytes, {1000, 5000});
+  vary(random, raft.memory_bytes, {0, 2000});
+  raft.retained_bytes = random.one_of<size_t>({0, 1000, 10'000, 1 << 20});
+  vary(random, raft.held_bytes, {20'000});
+  vary(random, raft.hold_grace, {1s});
+}
+
+void vary_server(Random& random, server::Options& server) {
+  vary(random, server.cache_grace, {0ms, 50ms});
+  vary(random, server.cache_lease, {250ms, 2s});
+  vary(random, server.max_ranges_per_agent, {1, 3});
+  vary(random, server.entry_bytes, {1, 100});
+  vary(random, server.max_uncommitted_entries, {1, 2});
+  vary(random, server.max_unapplied_inputs, {4, 8});
+  vary(random, server.max_held_requests, {1, 4});
+  vary(random, server.max_reads, {2, 4});
+  vary(random, server.max_fill_backlog, {0, 100});
+  vary(random, server.merge_pause, {50ms});
+  vary(random, server.apply_batch_bytes, {1, 500});
+  server.flush_after_entries = random.one_of({1, 10, 100});
+  server.batches_per_durable_check = random.one_of({1, 8});
+}
+
+void vary_state(Random& random, state::Options& state) {
+  state.small_merge.nodes = random.one_of({1, 2, 1024});
+  state.merge_step.nodes = random.one_of({1, 2, 512});
+  vary(random, state.max_large_merges, {1, 2});
+  vary(random, state.max_views, {1, 2});
+  vary(random, state.max_pending_bytes, {1, 100});
+  vary(random, state.fold_after_records, {2, 20});
+  vary(random, state.fold_step_rows, {1, 3});
+}
+
+}  // namespace
+
+Setup draw_setup(Random& random) {
+  Setup setup;
+  setup.servers = random.one_in(3) ? 5 : 3;
+  setup.agents = random.between(1, 3);
+  setup.clients = random.between(2, 3);
+  setup.sessions_per_client = random.between(1, 2);
+  setup.clients_know_two_agents = random.one_in(2);
+
+  setup.weather.latency = random.spread(50us, 8ms);
+  vary(random, setup.weather.delay_odds, {50, 500});
+  vary(random, setup.weather.mischief_odds, {10, 100});
+  setup.sync_time = random.spread(100us, 30ms);
+  setup.store_time = random.spread(20us, 10ms);
+  setup.copy_time = random.spread(1ms, 2s);
+  vary(random, setup.hiccup_odds, {100, 1000});
+
+  setup.workload.think = random.spread(100ms, 600ms);
+  setup.workload.write_odds = random.one_of({2, 5, 30});
+  setup.workload.lock_odds = random.one_of({2, 5, 30});
+  vary_raft(random, setup.raft);
+  vary_server(random, setup.server);
+  vary_state(random, setup.state);
+  return setup;
+}
+
+}  // namespace larch::sim

@@ -1,0 +1,45 @@
+#pragma once
+
+#include "agent/core.h"
+#include "client/async_client.h"
+#include "consensus/options.h"
+#include "server/options.h"
+#include "sim/network.h"
+#include "state/options.h"
+
+namespace larch::sim {
+
+struct Workload {
+  Duration think = 100ms;   // The longest pause between a session's actions.
+  uint64_t write_odds = 4;  // One call in so many writes.
+  uint64_t lock_odds = 4;   // One action in so many takes locks.
+  bool impatient = true;    // Some sessions give up on slow calls.
+};
+
+// The shape of a run. The defaults are the product's, on a quick and quiet network.
+struct Setup {
+  size_t servers = 3;
+  size_t spare_servers = 2;  // With empty folders, to be added.
+  size_t agents = 2;
+  size_t clients = 3;
+  size_t sessions_per_client = 2;
+  bool clients_know_two_agents = false;
+
+  Weather weather;
+  Duration sync_time = 1ms;     // The longest.
+  Duration store_time = 200us;  // The longest, for a read or an apply.
+  Duration copy_time = 200ms;   // The longest, for a snapshot.
+  uint64_t hiccup_odds = 0;     // That one of these takes far longer.
+
+  Workload workload;
+  consensus::Options raft;
+  server::Options server;
+  state::Options state;
+  agent::Options agent;
+  ClientOptions client;
+};
+
+// Shrinks a random share of the thresholds, so that small runs reach the rare paths.
+Setup draw_setup(Random& random);
+
+}  // namespace larch::sim

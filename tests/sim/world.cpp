@@ -1,0 +1,148 @@
+#include "sim/world.h"
+
+#include <algorithm>
+
+namespace larch::sim {
+namespace {
+
+// Time for connections to recover, for a dead session to expire, and then for those who waited for it.
+constexpr Duration kRecovery = 40s;
+constexpr Duration kAuditPeriod = 20ms;
+
+}  // namespace
+
+World::World(Timeline& timeline, Setup setup)
+    : timeline_(timeline),
+      setup_(std::move(setup)),
+      network_(timeline),
+      history_(timeline, setup_.state),
+      watch_(timeline, history_),
+      admin_(timeline, network_, setup_.servers + setup_.spare_servers) {
+  network_.set_weather(setup_.weather);
+  consensus::Membership founders;
+  for (ServerId id{1}; id.value <= setup_.servers + setup_.spare_servers; ++id) {
+    const ServerProcess& added = servers_.emplace_back(timeline, network_, id, setup_, watch_, servers_);
+    // Agents are told of the spares too, as they must be before the last founder is removed.
+    setup_.agent.servers.push_back({id, added.name()});
+    if (id.value <= setup_.servers) founders.members.push_back({id, added.name()});
+  }
+  for (const consensus::Member& founder : founders.members) {
+    server(founder.id).form(founders);
+    server(founder.id).start();
+  }
+  while (agents_.size() < setup_.agents)
+    agents_.emplace_back(timeline, network_, agents_.size(), setup_.agent).start();
+  while (clients_.size() < setup_.clients)
+    add_client(clients_.size() % setup_.agents, setup_.sessions_per_client);
+  admin_.start();
+}
+
+World::~World() {
+  for (Process& process : clients_) process.kill();
+  for (Process* process : machines()) process->kill();
+}
+
+ServerProcess* World::leader() {
+  ServerProcess* best = nullptr;
+  for (ServerProcess& each : servers_) {
+    if (each.leads() && (best == nullptr || each.raft().term() > best->raft().term())) best = &each;
+  }
+  return best;
+}
+
+ClientProcess& World::add_client(size_t agent, size_t actors) {
+  ClientOptions options = setup_.client;
+  options.agents = {agents_.at(agent).name()};
+  if (setup_.clients_know_two_agents) options.agents.push_back(agents_[(agent + 1) % agents_.size()].name());
+  ClientProcess& added =
+      clients_.emplace_back(timeline_, network_, history_, clients_.size(), options, setup_.workload, actors);
+  added.start();
+  return added;
+}
+
+std::vector<Process*> World::machines() {
+  std::vector<Process*> all{&admin_};
+  for (Process& process : servers_) all.push_back(&process);
+  for (Process& process : agents_) all.push_back(&process);
+  return all;
+}
+
+void World::heal() {
+  timeline_.trace("everything heals");
+  network_.mend_all();
+  network_.set_weather({setup_.weather.latency});
+  setup_.hiccup_odds = 0;
+  const auto revive = [](Process& process) {
+    process.resume();
+    process.start();
+  };
+  for (ServerProcess& each : servers_) {
+    each.stall_log({});
+    each.stall_store({});
+    if (each.in_service()) revive(each);
+  }
+  std::ranges::for_each(agents_, revive);
+  std::ranges::for_each(clients_, revive);
+}
+
+void World::demand(const char* what, Duration limit, const std::function<bool()>& done) {
+  const Time end = timeline_.now() + limit;
+  while (timeline_.failure().empty() && !done()) {
+    if (timeline_.now() >= end) timeline_.fail("no progress: {}", what);
+    timeline_.run_for(kAuditPeriod);
+  }
+}
+
+void World::audit() {
+  for (ClientProcess& client : clients_) std::ranges::for_each(client.actors(), &Actor::retire);
+  demand("an action never ended", kRecovery, [this] {
+    return std::ranges::all_of(clients_, [](ClientProcess& client) {
+      return std::ranges::all_of(client.actors(), &Actor::retired);
+    });
+  });
+  demand("an operator's order was never carried out", kRecovery, [this] { return admin_.idle(); });
+  audit_tree();
+  audit_replicas();
+}
+
+void World::audit_tree() {
+  Caller& auditor = add_client(0).open_caller();
+  auto answers = std::make_shared<int>(0);
+  const Callback count = [answers](const Result& result) { *answers += result.ok() ? 1 : 0; };
+  auditor.execute(Lock{workload_roots()}, count);
+  auditor.execute(Update(Increment{Key::of("Audits")}), count);
+  auditor.read(Page{}, count);
+  auditor.execute(CloseSession{}, count);
+  demand("the locks never came free", kRecovery, [answers] { return *answers == 4; });
+}
+
+void World::audit_replicas() {
+  const Index goal = watch_.committed();
+  const auto all_reach = [this](Index index) {
+    return std::ranges::all_of(watch_.membership().members, [&](const consensus::Member& member) {
+      ServerProcess& replica = server(member.id);
+      return member.voter && replica.running() && replica.raft().verified() &&
+             replica.folder().store.bookmark().index >= index;
+    });
+  };
+  demand("a member never caught up", kRecovery, [&] { return all_reach(goal); });
+
+  const uint64_t token = goal.value;
+  admin_.give({"verify_mark", fmt::format(R"({{"token":{}}})", token)});
+  demand("the mark was never made", kRecovery, [this] { return admin_.idle(); });
+  const Index marked = watch_.committed();
+  demand("a member never reached the mark", kRecovery, [&] { return all_reach(marked); });
+  if (!timeline_.failure().empty()) return;
+
+  const std::string expected = history_.reference().take_digest_job(token)();
+  for (const consensus::Member& member : watch_.membership().members) {
+    state::Machine& machine = server(member.id).machine();
+    machine.check_invariants();
+    // One that jumped over the mark by a snapshot has no digest.
+    const auto digest = machine.take_digest_job(token);
+    timeline_.tally(digest ? "digests compared" : "digests missed");
+    if (digest && digest() != expected) timeline_.fail("server {} has diverged", member.id.value);
+  }
+}
+
+}  // namespace larch::sim

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <deque>
+
+#include "sim/agent_process.h"
+#include "sim/client_process.h"
+#include "sim/operator_process.h"
+#include "sim/server_process.h"
+
+namespace larch::sim {
+
+// A whole deployment, formed and started, with the checks watching it.
+class World {
+ public:
+  World(Timeline& timeline, Setup setup);
+  ~World();
+  World(const World&) = delete;
+  World& operator=(const World&) = delete;
+
+  Timeline& timeline() { return timeline_; }
+  const Setup& setup() const { return setup_; }
+  Network& network() { return network_; }
+  History& history() { return history_; }
+  const LogWatch& log() const { return watch_; }
+  std::deque<ServerProcess>& servers() { return servers_; }
+  std::deque<AgentProcess>& agents() { return agents_; }
+  std::deque<ClientProcess>& clients() { return clients_; }
+  OperatorProcess& admin() { return admin_; }
+
+  ServerProcess& server(ServerId id) { return servers_.at(id.value - 1); }
+  ServerProcess* leader();  // Of the highest term.
+  ClientProcess& add_client(size_t agent, size_t actors = 0);
+  // Every process on the network between machines.
+  std::vector<Process*> machines();
+
+  // Ends all faults, and starts all but the servers that are no members.
+  void heal();
+  // Demands progress: every action ends, every lock comes free, the whole tree reads right, and every
+  // member reaches the same state.
+  void audit();
+
+ private:
+  void demand(const char* what, Duration limit, const std::function<bool()>& done);
+  void audit_tree();
+  void audit_replicas();
+
+  Timeline& timeline_;
+  Setup setup_;
+  Network network_;
+  History history_;
+  LogWatch watch_;
+  std::deque<ServerProcess> servers_;
+  std::deque<AgentProcess> agents_;
+  std::deque<ClientProcess> clients_;
+  OperatorProcess admin_;
+};
+
+}  // namespace larch::sim
