@@ -28,7 +28,10 @@ void LogWatch::on_synced(ServerId server, const consensus::Entry& entry) {
 
 Time LogWatch::proposal_time(const consensus::Entry& entry) const {
   const auto reign = reigns_.find(entry.term);
-  return reign == reigns_.end() ? Time{} : reign->second.proposed.lower_bound(entry.index)->second;
+  if (reign == reigns_.end()) return {};
+  // An entry proposed in the very event that ended the reign was never seen. An earlier time will do.
+  const std::map<Index, Time>& proposed = reign->second.proposed;
+  return proposed.lower_bound(std::min(entry.index, proposed.rbegin()->first))->second;
 }
 
 void LogWatch::on_committed(ServerId server, const consensus::Entry& entry) {
