@@ -45,7 +45,7 @@ void Actor::act() {
   const Callback begun = counted();
   if (random_.one_in(workload_.lock_odds)) {
     edit();
-  } else if (random_.one_in(30)) {
+  } else if (workload_.write_odds != 0 && random_.one_in(30)) {
     walk();
   } else if (random_.one_in(3)) {
     pipelined(random_.between(2, 6));

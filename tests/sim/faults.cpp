@@ -14,7 +14,7 @@ Faults::Faults(World& world)
                                    {"crashes of all servers", &Faults::crash_all_servers},
                                    {"server pauses", &Faults::pause_server},
                                    {"isolated servers", &Faults::isolate_server},
-                                   {"frozen and isolated leaders", &Faults::depose_frozen_leader},
+                                   {"lost disks beside lagging followers", &Faults::leave_the_ignorant},
                                    {"cut links between servers", &Faults::cut_server_link},
                                    {"reset connections", &Faults::reset_connections},
                                    {"stalled logs", &Faults::stall_log},
@@ -25,6 +25,7 @@ Faults::Faults(World& world)
                                    {"agent or client crashes", &Faults::crash_application, true},
                                    {"agent or client pauses", &Faults::pause_application, true},
                                    {"cut agents", &Faults::cut_agent, true},
+                                   {"stranded leaders", &Faults::strand_leader, true},
                                    {"partitions", &Faults::partition, true},
                                    {"sessions ended by order", &Faults::end_session, true}};
   while (mix_.empty()) {
@@ -33,7 +34,12 @@ Faults::Faults(World& world)
     }
   }
   spares_sessions_ = std::ranges::none_of(mix_, &Kind::can_end_sessions);
-  later(random_.between(0s, 1s), [this] { strike(); });
+  later(random_.between(0s, 1s), [this] { keep_striking(); });
+  if (!random_.one_in(3)) return;
+  // The first moments of a term are where Raft is subtlest.
+  world.log().on_new_term([this, active = active_] {
+    if (*active && random_.one_in(2)) later(random_.spread(10us, 50ms), [this] { strike(); });
+  });
 }
 
 void Faults::later(Duration delay, const Task& task) {
@@ -50,9 +56,13 @@ void Faults::strike() {
   timeline_.trace("FAULT: {}", kind.name);
   timeline_.tally(fmt::format("faults: {}", kind.name));
   (this->*kind.strike)();
+}
+
+void Faults::keep_striking() {
+  strike();
   // Faults come in bursts, so that some land in the recovery from others.
   later(random_.one_in(3) ? random_.spread(100us, 400ms) : random_.between(0s, 2 * gap_),
-        [this] { strike(); });
+        [this] { keep_striking(); });
 }
 
 Duration Faults::outage() {
@@ -125,14 +135,27 @@ void Faults::isolate_server() {
   sever({&server}, servers_but(server), !random_.one_in(3), outage());
 }
 
-// It wakes with old replies waiting and its agents still there, and nobody to tell it of the new leader.
-void Faults::depose_frozen_leader() {
+// One agent stays with it. If it is frozen too, it wakes with old replies waiting, and so stays in office.
+void Faults::strand_leader() {
   ServerProcess* leader = world_.leader();
   if (leader == nullptr) return;
-  const Duration span = random_.between(300ms, 1s);
-  freeze(*leader, span);
-  later(random_.spread(100us, 20ms),
-        [this, leader, span] { sever({leader}, servers_but(*leader), true, span + outage()); });
+  const Duration frozen = random_.one_in(4) ? 0ms : random_.between(400ms, 900ms);
+  freeze(*leader, frozen);
+  later(random_.spread(100us, 20ms), [this, leader, frozen] {
+    sever({leader, &world_.agents().front()}, servers_but(*leader), true, frozen + 500ms + outage());
+  });
+}
+
+// A follower lags. Then another loses its disk and the leader dies, which leaves those two to vote.
+void Faults::leave_the_ignorant() {
+  ServerProcess& lagging = some_server();
+  const Duration lag = outage();
+  sever({&lagging}, servers_but(lagging), true, lag);
+  later(lag, [this] {
+    ServerProcess* leader = world_.leader();
+    swap_disk();
+    if (leader != nullptr) take_down(*leader);
+  });
 }
 
 void Faults::cut_server_link() {

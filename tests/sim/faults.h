@@ -25,6 +25,7 @@ class Faults {
     bool can_end_sessions = false;
   };
 
+  void keep_striking();
   void strike();
   void later(Duration delay, const Task& task);
   Duration outage();
@@ -43,7 +44,8 @@ class Faults {
   void crash_application() { take_down(some_application()); }
   void pause_application();
   void isolate_server();
-  void depose_frozen_leader();
+  void strand_leader();
+  void leave_the_ignorant();
   void cut_server_link();
   void cut_agent();
   void partition();

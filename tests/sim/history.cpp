@@ -18,8 +18,11 @@ bool conflict(const Diary::Hold& left, const Diary::Hold& right) {
 
 }  // namespace
 
-History::History(Timeline& timeline, const state::Options& options)
-    : timeline_(timeline), machine_(store_, options), versions_{std::make_shared<Model>()} {}
+History::History(Timeline& timeline, const state::Options& options, bool checks_tables)
+    : timeline_(timeline),
+      checks_tables_(checks_tables),
+      machine_(store_, options),
+      versions_{std::make_shared<Model>()} {}
 
 Diary& History::open_diary() {
   return diaries_.emplace_back(Diary{.number = static_cast<uint32_t>(diaries_.size())});
@@ -36,7 +39,7 @@ void History::on_committed(const consensus::Entry& entry, Time proposed) {
   note_inputs(decoded);
   machine_.apply(state::Entry(decoded), {entry.index});
   const state::Outcome outcome = machine_.commit();
-  if (!outcome.outgoing.empty()) machine_.check_invariants();
+  if (checks_tables_ && !outcome.outgoing.empty()) machine_.check_invariants();
 
   closed_now_.clear();
   for (const state::Outgoing& outgoing : outcome.outgoing) {
@@ -178,9 +181,11 @@ void History::on_granted(Diary& diary, const Lock& lock) {
 void History::check_live(const Diary& diary) {
   if (diary.expired != Time::max())
     timeline_.fail("session #{} thinks itself live after expiry", diary.number);
+  if (diary.holds.empty()) return;
   for (const Diary& other : diaries_) {
-    if (&other == &diary || other.holds.empty() || !is_live(other)) continue;
-    if (std::ranges::find_first_of(diary.holds, other.holds, conflict) != diary.holds.end()) {
+    if (&other == &diary) continue;
+    if (std::ranges::find_first_of(diary.holds, other.holds, conflict) != diary.holds.end() &&
+        is_live(other)) {
       timeline_.fail("sessions #{} and #{} hold conflicting locks", diary.number, other.number);
     }
   }

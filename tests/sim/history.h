@@ -53,7 +53,7 @@ class History {
     Time time{};
   };
 
-  History(Timeline& timeline, const state::Options& options);
+  History(Timeline& timeline, const state::Options& options, bool checks_tables);
 
   // From the log, in order.
   void on_committed(const consensus::Entry& entry, Time proposed);
@@ -83,6 +83,7 @@ class History {
   Diary* find(SessionId id);
 
   Timeline& timeline_;
+  const bool checks_tables_;
   // Only says which logged requests were carried out, and when sessions ended.
   state::MemoryStore store_;
   state::Machine machine_;

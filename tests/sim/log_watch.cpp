@@ -8,6 +8,7 @@ void LogWatch::on_leading(ServerId server, Term term, Index last, std::optional<
   if (reign.leader != server) timeline_.fail("term {} has two leaders", term.value);
   if (is_new) {
     timeline_.tally("elections won");
+    if (on_new_term_) on_new_term_();
     for (auto earlier = reigns_.begin(); earlier != found; ++earlier) {
       if (earlier->second.lease > timeline_.now()) {
         timeline_.fail("term {} began during the lease of term {}", term.value, earlier->first.value);

@@ -19,6 +19,8 @@ class LogWatch {
   void on_synced(ServerId server, const consensus::Entry& entry);
   void on_committed(ServerId server, const consensus::Entry& entry);
 
+  void on_new_term(Task task) { on_new_term_ = std::move(task); }
+
   Index committed() const { return {committed_.size()}; }
   const consensus::Membership& membership() const { return membership_; }
   size_t terms_led() const { return reigns_.size(); }
@@ -34,6 +36,7 @@ class LogWatch {
 
   Timeline& timeline_;
   History& history_;
+  Task on_new_term_;
   std::map<Term, Reign> reigns_;
   std::map<std::pair<Index, Term>, std::set<ServerId>> synced_;  // Of uncommitted entries.
   std::vector<consensus::Entry> committed_;

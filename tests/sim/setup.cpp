@@ -64,7 +64,7 @@ Setup draw_setup(Random& random) {
   setup.copy_time = random.spread(1ms, 2s);
   vary(random, setup.hiccup_odds, {100, 1000});
 
-  setup.workload.think = random.spread(100ms, 600ms);
+  setup.workload.think = random.spread(40ms, 600ms);
   setup.workload.write_odds = random.one_of({2, 5, 30});
   setup.workload.lock_odds = random.one_of({2, 5, 30});
   vary_raft(random, setup.raft);

@@ -22,7 +22,7 @@ struct Setup {
   size_t spare_servers = 2;  // With empty folders, to be added.
   size_t agents = 2;
   size_t clients = 3;
-  size_t sessions_per_client = 2;
+  size_t sessions_per_client = 2;  // And one more that only reads, which a stuck write never silences.
   bool clients_know_two_agents = false;
 
   Weather weather;
@@ -31,6 +31,7 @@ struct Setup {
   Duration copy_time = 200ms;   // The longest, for a snapshot.
   uint64_t hiccup_odds = 0;     // That one of these takes far longer.
 
+  bool checks_tables = true;  // After each entry, which is too slow with thousands of locks.
   Workload workload;
   consensus::Options raft;
   server::Options server;

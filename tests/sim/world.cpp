@@ -15,7 +15,7 @@ World::World(Timeline& timeline, Setup setup)
     : timeline_(timeline),
       setup_(std::move(setup)),
       network_(timeline),
-      history_(timeline, setup_.state),
+      history_(timeline, setup_.state, setup_.checks_tables),
       watch_(timeline, history_),
       admin_(timeline, network_, setup_.servers + setup_.spare_servers) {
   network_.set_weather(setup_.weather);

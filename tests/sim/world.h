@@ -21,7 +21,7 @@ class World {
   const Setup& setup() const { return setup_; }
   Network& network() { return network_; }
   History& history() { return history_; }
-  const LogWatch& log() const { return watch_; }
+  LogWatch& log() { return watch_; }
   std::deque<ServerProcess>& servers() { return servers_; }
   std::deque<AgentProcess>& agents() { return agents_; }
   std::deque<ClientProcess>& clients() { return clients_; }

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <gtest/gtest.h>
+
+#include <optional>
+
+#include "sim/world.h"
+
+namespace larch::sim {
+
+// A call whose answer may be yet to come.
+using Pending = std::shared_ptr<std::optional<Result>>;
+
+// A scripted story in a World with the product's settings. All the simulator's checks watch it, and it ends
+// with their audit. Each story is told with several seeds, which vary timing and clocks.
+class Scenario : public testing::TestWithParam<uint64_t> {
+ protected:
+  // Two agents and no clients.
+  static sim::Setup quiet();
+
+  void begin(const sim::Setup& setup = quiet());
+  void TearDown() override;
+
+  World& world() { return *world_; }
+  Time now() const { return timeline_.now(); }
+  void run(Duration span) { timeline_.run_for(span); }
+  bool run_until(const std::function<bool()>& done, Duration limit) {
+    return timeline_.run_until(done, limit);
+  }
+  uint64_t tally(const std::string& what) const;
+
+  ServerProcess& leader();  // Waits for one.
+  ServerProcess& follower(size_t which = 0);
+  AgentProcess& agent(size_t number) { return world().agents().at(number); }
+  Caller& open(size_t agent);  // In a process of its own.
+  void isolate(Process& process);
+  void cut_both_ways(Process& one, Process& other);
+
+  static Pending start(Caller& caller, const Command& command);
+  static Pending start(Caller& caller, const Read& read);
+  // `unavailable` if no answer comes in time.
+  Result await(const Pending& pending, Duration limit = 5s);
+  Result call(Caller& caller, const Command& command) { return await(start(caller, command)); }
+  Result call(Caller& caller, const Read& read) { return await(start(caller, read)); }
+  // Increments again and again for this long, and returns the longest wait.
+  Duration keep_writing(Caller& caller, Duration span);
+
+ private:
+  Timeline timeline_{GetParam(), std::getenv("LARCH_SIM_TRACE") != nullptr};
+  std::unique_ptr<World> world_;
+};
+
+inline auto some_seeds() { return testing::Range<uint64_t>(1, 6); }
+inline Lock lock_now(const Key& name) { return {{name}, LockMode::exclusive, 0ms}; }
+
+}  // namespace larch::sim

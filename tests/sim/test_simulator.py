@@ -1,0 +1,59 @@
+"""Runs the simulator's random seeds, and shows that they catch each planted bug."""
+
+import os
+import re
+import subprocess
+from pathlib import Path
+
+import pytest
+
+ROOT = Path(__file__).resolve().parents[2]
+SIMULATOR = Path(os.environ.get("LARCH_BINARY", ROOT / "build" / "larch")).with_name("larch_sim")
+
+# What each bug of src/base/planted.h must be caught as.
+SYMPTOMS = {
+    "ack_before_sync": "before it was on two disks",
+    "forget_replies": "wrong reply|stale or wrong read",
+    "read_when_deposed": "stale or wrong read",
+    "vote_from_old_disk": "committed another entry|has two leaders|a lease after a later term",
+    "expire_early": "ms after its renewal",
+    "lose_recall": "stale or wrong read",
+    "stale_cache_lease": "stale or wrong read",
+}
+
+
+def simulate(*arguments, plant="none"):
+    return subprocess.run([SIMULATOR, *map(str, arguments)], env={**os.environ, "LARCH_PLANT": plant},
+                          capture_output=True, text=True, check=False)
+
+
+def test_random_faults_break_no_promise_and_reach_the_rare_paths():
+    run = simulate("--seeds", 1500, "--tallies")
+    assert run.returncode == 0, run.stdout
+    tallies = {what: int(count) for count, what in re.findall(r"^ +(\d+) (.+)$", run.stdout, re.MULTILINE)}
+    for what in ["snapshots installed", "torn writes", "unverified starts", "sessions expired",
+                 "repeats answered from stored replies", "refusals for overload", "orders done: member_add",
+                 "starts with the store ahead of the log", "digests compared"]:
+        assert tallies.get(what, 0) > 0, what
+
+
+def test_seeds_replay_exactly_in_another_process():
+    first, second = (simulate("--seeds", 100, "--jobs", jobs).stdout for jobs in (1, 2))
+    assert "fingerprint" in first
+    assert first == second
+
+
+def test_every_planted_bug_has_a_symptom_here():
+    header = (ROOT / "src" / "base" / "planted.h").read_text()
+    assert set(re.findall(r"^  (\w+),$", header, re.MULTILINE)) == {"none", *SYMPTOMS}
+
+
+@pytest.mark.planted
+@pytest.mark.parametrize("bug", SYMPTOMS)
+def test_a_planted_bug_is_caught_and_its_seed_replays(bug):
+    search = simulate("--seeds", 20000, "--max-failures", 1, "--jobs", 1, plant=bug)
+    failure = re.search(rf"seed (\d+) FAILED .*({SYMPTOMS[bug]}).*", search.stdout)
+    assert failure, search.stdout
+    print(failure[0])
+    assert failure[0] in simulate("--seed", failure[1], plant=bug).stdout
+    assert simulate("--seed", failure[1]).returncode == 0
