@@ -14,17 +14,20 @@ class AgentProcess final : public Process {
       : Process(timeline, network, fmt::format("agent{}", number), wire::Role::agent),
         options_(std::move(options)) {}
 
+  const cache::LeaseTable& lease_table() const { return options_.table; }
   wire::Endpoint& endpoint() override { return *core_; }
 
  private:
   void on_start() override {
     options_.seed = random().next();
+    if (!random().one_in(4)) options_.table = cache::LeaseTable::in_memory();
     core_ = std::make_unique<agent::Core>(*this, options_);
   }
   void on_death() override {
-    for (const auto& [counter, count] : core_->counters().named()) {
-      if (counter.ends_with("_total")) timeline().tally(fmt::format("agents' {}", counter), count);
+    for (const agent::Metric& metric : agent::kTotals) {
+      timeline().tally(fmt::format("agents: {}", metric.name), core_->counters().*metric.value);
     }
+    options_.table = {};
     core_.reset();
   }
 

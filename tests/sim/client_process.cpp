@@ -3,12 +3,21 @@
 namespace larch::sim {
 
 ClientProcess::ClientProcess(Timeline& timeline, Network& network, History& history, size_t number,
-                             ClientOptions options, const Workload& workload, size_t actors)
+                             const AgentProcess& neighbour, ClientOptions options, const Workload& workload,
+                             size_t actors)
     : Process(timeline, network, fmt::format("client{}", number), wire::Role::local),
       history_(history),
+      neighbour_(neighbour),
       options_(std::move(options)),
       workload_(workload),
-      actor_count_(actors) {}
+      actor_count_(actors) {
+  share_clock_with(neighbour);
+}
+
+wire::ConnectionId ClientProcess::dial(const std::string& address) {
+  table_ = address == neighbour_.name() ? neighbour_.lease_table() : cache::LeaseTable();
+  return Process::dial(address);
+}
 
 Caller& ClientProcess::open_caller() {
   return callers_.emplace_back(timeline(), history_, *core_, std::nullopt);

@@ -66,7 +66,7 @@ void Faults::keep_striking() {
 }
 
 Duration Faults::outage() {
-  return random_.one_in(4) ? random_.spread(1ms, longest_outage_) : random_.between(0s, longest_outage_);
+  return random_.one_in(4) ? random_.spread(1ms, longest_outage_) : random_.between(1ms, longest_outage_);
 }
 
 ServerProcess& Faults::some_server() {

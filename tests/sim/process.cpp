@@ -21,6 +21,11 @@ void Process::set_clock() {
   drift_per_million_ = random().one_of({-kMaxDrift, kMaxDrift, random().between(-kMaxDrift, kMaxDrift)});
 }
 
+void Process::share_clock_with(const Process& neighbour) {
+  clock_offset_ = neighbour.clock_offset_;
+  drift_per_million_ = neighbour.drift_per_million_;
+}
+
 Instant Process::now() const {
   return Instant(clock_offset_ + timeline_.now() + timeline_.now() * drift_per_million_ / kMillion);
 }
@@ -58,7 +63,6 @@ void Process::cut_power() {
   die(true);
   timeline_.trace("{} loses power", name_);
   powered_ = false;
-  set_clock();
   on_power_loss();
 }
 

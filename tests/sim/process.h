@@ -8,7 +8,7 @@
 
 namespace larch::sim {
 
-// A program on its own machine: an event loop, a drifting clock, and the ways in which both can fail.
+// A running program: an event loop, a drifting clock, and the ways in which both can fail.
 class Process : public wire::Transport {
  public:
   Process(Timeline& timeline, Network& network, std::string name, wire::Role role);
@@ -44,6 +44,8 @@ class Process : public wire::Transport {
   Timeline& timeline() const { return timeline_; }
   Random& random() const { return timeline_.random(); }
   Network& network() const { return network_; }
+  void set_clock();
+  void share_clock_with(const Process& neighbour);
 
  private:
   virtual void on_start() = 0;
@@ -52,7 +54,6 @@ class Process : public wire::Transport {
   virtual void after_event() {}
 
   void die(bool silently);
-  void set_clock();
   void poll_at(Time when);
   void poll();
 

@@ -69,6 +69,11 @@ void ServerProcess::on_death() {
   }
 }
 
+void ServerProcess::on_power_loss() {
+  witness_.reset();
+  set_clock();
+}
+
 void ServerProcess::after_event() {
   if (!raft_->is_leader()) return;
   const Instant lease = raft_->lease_until();

@@ -51,7 +51,7 @@ class ServerProcess final : public Process, private server::Host {
  private:
   void on_start() override;
   void on_death() override;
-  void on_power_loss() override { witness_.reset(); }
+  void on_power_loss() override;
   void after_event() override;
 
   void write_log(consensus::WriteBatch batch) override;

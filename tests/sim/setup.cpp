@@ -67,6 +67,8 @@ Setup draw_setup(Random& random) {
   setup.workload.think = random.spread(40ms, 600ms);
   setup.workload.write_odds = random.one_of({2, 5, 30});
   setup.workload.lock_odds = random.one_of({2, 5, 30});
+  vary(random, setup.agent.cache_bytes, {0, 2000, 8000});
+  vary(random, setup.client.cache_bytes, {0, 1000, 4000});
   vary_raft(random, setup.raft);
   vary_server(random, setup.server);
   vary_state(random, setup.state);

@@ -54,8 +54,8 @@ ClientProcess& World::add_client(size_t agent, size_t actors) {
   ClientOptions options = setup_.client;
   options.agents = {agents_.at(agent).name()};
   if (setup_.clients_know_two_agents) options.agents.push_back(agents_[(agent + 1) % agents_.size()].name());
-  ClientProcess& added =
-      clients_.emplace_back(timeline_, network_, history_, clients_.size(), options, setup_.workload, actors);
+  ClientProcess& added = clients_.emplace_back(timeline_, network_, history_, clients_.size(), agents_[agent],
+                                               options, setup_.workload, actors);
   added.start();
   return added;
 }
