@@ -1,6 +1,9 @@
 #include "net/descriptor.h"
 
+#include <fcntl.h>
 #include <sys/resource.h>
+
+#include <algorithm>
 
 namespace larch::net {
 
@@ -9,6 +12,11 @@ void raise_descriptor_limit() {
   if (getrlimit(RLIMIT_NOFILE, &limit) != 0) return;
   limit.rlim_cur = limit.rlim_max;
   setrlimit(RLIMIT_NOFILE, &limit);
+
+  // The kernel stalls a threaded process for milliseconds each time its table grows, so it grows once, now.
+  constexpr rlim_t kExpectedDescriptors = 16384;
+  const auto highest = static_cast<int>(std::min(limit.rlim_cur, kExpectedDescriptors) - 1);
+  const Descriptor probe(fcntl(STDERR_FILENO, F_DUPFD_CLOEXEC, highest));
 }
 
 }  // namespace larch::net

@@ -16,6 +16,7 @@ std::shared_ptr<SSL_CTX> new_context() {
   require(context != nullptr, "can't set up TLS");
   SSL_CTX_set_min_proto_version(context.get(), TLS1_3_VERSION);
   SSL_CTX_set_ciphersuites(context.get(), "TLS_AES_128_GCM_SHA256:TLS_CHACHA20_POLY1305_SHA256");
+  SSL_CTX_set1_groups_list(context.get(), "X25519:P-256");
   SSL_CTX_set_verify(context.get(), SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
   SSL_CTX_set_verify_depth(context.get(), 0);  // Only the authority itself signs.
   SSL_CTX_set_num_tickets(context.get(), 0);   // A resumed session would skip the certificate's check.
