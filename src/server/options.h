@@ -17,7 +17,7 @@ struct Options {
   size_t max_ranges_per_agent = 1 << 16;
   size_t max_ranges = 1 << 21;
 
-  size_t entry_bytes = 1 << 20;        // An entry ends with the input that passes this.
+  size_t entry_bytes = 16 << 10;       // An entry ends with the input that passes this.
   size_t max_uncommitted_entries = 8;  // Beyond this, inputs gather into one larger entry.
 
   // Beyond these, work is refused as retryable. Renewals, cancels and unlocks have eight times the room.

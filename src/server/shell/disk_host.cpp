@@ -14,6 +14,8 @@ constexpr size_t kReaderThreads = 16;
 constexpr size_t kReadsAtATime = 16;
 constexpr size_t kPrefetchThreads = 4;
 constexpr size_t kMaxQueuedPrefetches = 64;
+// Larger batches would move all sessions as one convoy, with every other stage idle meanwhile.
+constexpr size_t kBytesPerCommit = 16 << 10;
 constexpr size_t kChoreThreads = 3;
 constexpr size_t kFileSenderThreads = 2;
 constexpr size_t kMaxAdminCalls = 64;
@@ -68,16 +70,22 @@ void DiskHost::load_entries(const consensus::Load& load) {
 
 void DiskHost::apply_jobs(std::vector<ApplyJob>& jobs) {
   std::vector<consensus::Entry> joined;
+  size_t bytes = 0;
   const auto apply_joined = [&] {
     if (joined.empty()) return;
     loop_.post([this, applied = replica_->applier.apply(joined)]() mutable {
       core_->on_applied(BootClock::now(), std::move(applied));
     });
     joined.clear();
+    bytes = 0;
   };
   for (ApplyJob& job : jobs) {
     if (auto* entries = std::get_if<std::vector<consensus::Entry>>(&job)) {
-      std::move(entries->begin(), entries->end(), std::back_inserter(joined));
+      for (consensus::Entry& entry : *entries) {
+        bytes += weight_of(entry);
+        joined.push_back(std::move(entry));
+        if (bytes >= kBytesPerCommit) apply_joined();
+      }
     } else {
       apply_joined();
       std::get<Task>(job)();

@@ -9,6 +9,7 @@
 #include "server/core.h"
 #include "server/shell/workers.h"
 #include "storage/data_folder.h"
+#include "storage/write_behind.h"
 
 namespace larch::server {
 
@@ -35,8 +36,9 @@ class DiskHost final : public Host {
   // A store and what runs on it. A rebuild replaces it whole.
   struct Replica {
     Replica(std::shared_ptr<storage::RocksStore> opened, const Options& options)
-        : store(std::move(opened)), machine(*store), applier(*store, machine, options) {}
+        : store(std::move(opened)), behind(*store), machine(behind), applier(behind, machine, options) {}
     std::shared_ptr<storage::RocksStore> store;
+    storage::WriteBehind behind;
     state::Machine machine;
     Applier applier;
   };

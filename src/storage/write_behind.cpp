@@ -1,0 +1,98 @@
+#include "storage/write_behind.h"
+
+#include <pthread.h>
+
+#include <algorithm>
+
+namespace larch::storage {
+namespace {
+
+bool touches(const state::Changes& changes, const Span& span) {
+  const auto first = changes.nodes.lower_bound(span.begin);
+  return (first != changes.nodes.end() && first->first < span.end) ||
+         std::any_of(changes.cleared.begin(), changes.cleared.end(),
+                     [&](const Span& cleared) { return cleared.overlaps(span); });
+}
+
+}  // namespace
+
+WriteBehind::WriteBehind(state::Store& below, size_t least_changes)
+    : below_(below),
+      least_changes_(least_changes),
+      writer_([this](const std::stop_token& stop) { keep_writing(stop); }) {}
+
+WriteBehind::~WriteBehind() { wait_for(pending()); }
+
+WriteBehind::Batch WriteBehind::pending() {
+  const std::lock_guard lock(mutex_);
+  return pending_;
+}
+
+void WriteBehind::wait_for(const Batch& batch) {
+  if (!batch) return;
+  std::unique_lock lock(mutex_);
+  written_.wait(lock, [&] { return pending_ != batch; });
+}
+
+std::optional<std::string> WriteBehind::get(std::string_view key) {
+  if (const Batch batch = pending()) {
+    const auto found = batch->nodes.find(absl::string_view(key.data(), key.size()));
+    if (found != batch->nodes.end()) return found->second;
+    for (const Span& cleared : batch->cleared) {
+      if (cleared.contains(key)) return std::nullopt;
+    }
+  }
+  return below_.get(key);
+}
+
+std::unique_ptr<Cursor> WriteBehind::cursor(Span span) {
+  if (const Batch batch = pending(); batch && touches(*batch, span)) wait_for(batch);
+  return below_.cursor(std::move(span));
+}
+
+void WriteBehind::write(const state::Changes& changes) {
+  if (changes.nodes.size() + changes.cleared.size() < least_changes_) {
+    wait_for(pending());
+    return below_.write(changes);
+  }
+  Batch next = std::make_shared<const state::Changes>(changes);
+  wait_for(pending());
+  {
+    const std::lock_guard lock(mutex_);
+    pending_ = std::move(next);
+  }
+  arrived_.notify_one();
+}
+
+void WriteBehind::keep_writing(const std::stop_token& stop) {
+  pthread_setname_np(pthread_self(), "store-writer");
+  std::unique_lock lock(mutex_);
+  while (arrived_.wait(lock, stop, [&] { return pending_ != nullptr; })) {
+    Batch batch = pending_;
+    lock.unlock();
+    below_.write(*batch);
+    lock.lock();
+    pending_.reset();
+    lock.unlock();
+    written_.notify_all();
+    batch.reset();
+    lock.lock();
+  }
+}
+
+state::Bookmark WriteBehind::bookmark() {
+  wait_for(pending());
+  return below_.bookmark();
+}
+
+void WriteBehind::start_flush() {
+  wait_for(pending());
+  below_.start_flush();
+}
+
+std::shared_ptr<Reader> WriteBehind::pin() {
+  wait_for(pending());
+  return below_.pin();
+}
+
+}  // namespace larch::storage

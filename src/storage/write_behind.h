@@ -1,0 +1,44 @@
+#pragma once
+
+#include <condition_variable>
+#include <memory>
+#include <mutex>
+#include <thread>
+
+#include "state/store.h"
+
+namespace larch::storage {
+
+// Writes one large batch to the store below on a thread of its own, while the caller prepares the next.
+// Readers can't tell: a get looks in that batch first, and a cursor that overlaps it waits for it.
+class WriteBehind final : public state::Store {
+ public:
+  // Batches of fewer changes than `least_changes` are not worth the hand-off.
+  explicit WriteBehind(state::Store& below, size_t least_changes = 24);
+  ~WriteBehind() override;
+
+  std::optional<std::string> get(std::string_view key) override;
+  std::unique_ptr<Cursor> cursor(Span span) override;
+  void write(const state::Changes& changes) override;
+  state::Bookmark bookmark() override;
+  Index durable_index() override { return below_.durable_index(); }
+  void start_flush() override;
+  std::shared_ptr<Reader> pin() override;
+
+ private:
+  using Batch = std::shared_ptr<const state::Changes>;
+
+  Batch pending();
+  void wait_for(const Batch& batch);
+  void keep_writing(const std::stop_token& stop);
+
+  state::Store& below_;
+  const size_t least_changes_;
+  std::mutex mutex_;  // Guards pending_.
+  Batch pending_;
+  std::condition_variable_any arrived_;
+  std::condition_variable written_;
+  std::jthread writer_;
+};
+
+}  // namespace larch::storage
