@@ -49,9 +49,12 @@ std::shared_ptr<const Range> Range::updated(const Update& update) const {
   } catch (const Error&) {
     return nullptr;
   }
-  const Span replaced = span_of(update);
-  const size_t first = lower_bound(replaced.begin);
-  const size_t last = lower_bound(replaced.end);
+  return replaced(span_of(update), written);
+}
+
+std::shared_ptr<const Range> Range::replaced(const Span& part, const Nodes& written) const {
+  const size_t first = lower_bound(part.begin);
+  const size_t last = lower_bound(part.end);
   const size_t cut_from = start_of(first);
   const size_t cut_to = start_of(last);
 

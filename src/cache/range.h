@@ -31,6 +31,8 @@ class Range {
 
   // The range after an update that overlaps it. Null if the update fails on this data.
   std::shared_ptr<const Range> updated(const Update& update) const;
+  // The range with `part` emptied, but for `written`, which is one node in it or none.
+  std::shared_ptr<const Range> replaced(const Span& part, const Nodes& written) const;
 
  private:
   codec::Decoder decoder_at(size_t position) const {

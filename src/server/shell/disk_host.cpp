@@ -28,14 +28,15 @@ void run_tasks(std::vector<std::function<void()>>& tasks) {
 }  // namespace
 
 DiskHost::DiskHost(net::Loop& loop, wire::Transport& transport, storage::DataFolder& folder,
-                   const Options& options, net::TlsFiles tls, Duration spin)
+                   const Options& options, net::TlsFiles tls, uint64_t hot_bytes, Duration spin)
     : loop_(loop),
       transport_(transport),
       folder_(folder),
       options_(options),
       tls_(std::move(tls)),
+      hot_bytes_(hot_bytes),
       files_(folder),
-      replica_(std::make_shared<Replica>(folder.store(), options)),
+      replica_(std::make_shared<Replica>(folder.store(), options, hot_bytes)),
       chores_({.name = "chores", .threads = kChoreThreads, .batch = 1, .niceness = 10}, run_tasks),
       file_senders_({.name = "file-sender", .threads = kFileSenderThreads, .batch = 1, .niceness = 10},
                     run_tasks),
@@ -130,7 +131,7 @@ void DiskHost::fetch_snapshot(const consensus::FetchSnapshot& fetch) {
 
 void DiskHost::install_snapshot() {
   storage::or_stop(folder_.store()->folder(), [this] { folder_.install_incoming(); });
-  auto other = std::make_shared<Replica>(folder_.store(), options_);
+  auto other = std::make_shared<Replica>(folder_.store(), options_, hot_bytes_);
   {
     const std::lock_guard lock(mutex_);
     replica_.swap(other);

@@ -9,6 +9,7 @@
 #include "server/core.h"
 #include "server/shell/workers.h"
 #include "storage/data_folder.h"
+#include "storage/hot_store.h"
 #include "storage/write_behind.h"
 
 namespace larch::server {
@@ -17,7 +18,7 @@ namespace larch::server {
 class DiskHost final : public Host {
  public:
   DiskHost(net::Loop& loop, wire::Transport& transport, storage::DataFolder& folder, const Options& options,
-           net::TlsFiles tls, Duration spin);
+           net::TlsFiles tls, uint64_t hot_bytes, Duration spin);
   ~DiskHost() override;
 
   // Both come before the loop runs.
@@ -35,10 +36,15 @@ class DiskHost final : public Host {
  private:
   // A store and what runs on it. A rebuild replaces it whole.
   struct Replica {
-    Replica(std::shared_ptr<storage::RocksStore> opened, const Options& options)
-        : store(std::move(opened)), behind(*store), machine(behind), applier(behind, machine, options) {}
+    Replica(std::shared_ptr<storage::RocksStore> opened, const Options& options, uint64_t hot_bytes)
+        : store(std::move(opened)),
+          behind(*store),
+          hot(behind, {hot_bytes}),
+          machine(hot),
+          applier(hot, machine, options) {}
     std::shared_ptr<storage::RocksStore> store;
     storage::WriteBehind behind;
+    storage::HotStore hot;
     state::Machine machine;
     Applier applier;
   };
@@ -59,6 +65,7 @@ class DiskHost final : public Host {
   storage::DataFolder& folder_;
   const Options options_;
   const net::TlsFiles tls_;
+  const uint64_t hot_bytes_;
   Core* core_ = nullptr;
   replica::FileService files_;
 

@@ -54,14 +54,15 @@ void run_server(const config::Config& config, ServerId id) {
   const auto tls = std::make_shared<net::Tls>(config.server_tls(id));
   config::prepare_witness_folder(config.witness);
   net::raise_descriptor_limit();
+  const uint64_t hot_bytes = config.memory_bytes / 4;
   storage::DataFolder folder(
       self.data, {config.cluster_id(), id},
-      {.witness_folder = config.witness, .store = {.memory_bytes = config.memory_bytes}});
+      {.witness_folder = config.witness, .store = {.memory_bytes = config.memory_bytes - hot_bytes}});
 
   const Options options;
   net::Loop loop({.spin = kSpin});
   net::Network network(loop, {.tls = tls});
-  DiskHost host(loop, network, folder, options, config.server_tls(id), kSpin);
+  DiskHost host(loop, network, folder, options, config.server_tls(id), hot_bytes, kSpin);
   consensus::Raft raft(id, {}, folder.take_recovered(), fresh_seed(), BootClock::now());
   Core core(raft, network, host, options, host.resumed());
   host.serve(core);
