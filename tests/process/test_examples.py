@@ -131,8 +131,9 @@ class Sandbox:
     def mumps(self, text):
         self.save("example.m", text)
         self.sh(
-            'eval "$(larch gtm-env --gnp "$LARCH_GNP" example-gtm)"\n'
-            'gtmroutines=". $gtmroutines" gtm_etrap=\'write $zstatus,! zhalt 1\' "$gtm_dist/mumps" -run example'
+            """eval "$(larch gtm-env --gnp "$LARCH_GNP" example-gtm)"
+            export gtmroutines=". $gtmroutines" gtm_etrap='write $zstatus,! zhalt 1'
+            "$gtm_dist/mumps" -run example"""
         )
 
 

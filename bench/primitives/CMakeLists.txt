@@ -1,0 +1,2 @@
+add_executable(primitives_bench primitives.cpp)
+target_link_libraries(primitives_bench PRIVATE larch_client)

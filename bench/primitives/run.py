@@ -1,0 +1,77 @@
+#!/usr/bin/env python3
+"""Prints a table of the microseconds that each primitive takes through each way in, one request at a time.
+
+It starts three servers and an agent on this machine, and loads ^Chart(7,1..200,"note") and ^Big(1..100000),
+each with a 40-byte value. A way in is a command. It finds the agent in $LARCH_AGENT, $LARCH_GNP or
+$LARCH_OMI, and prints lines of a primitive's name, a tab, and its time: the median of seven rounds' means.
+"""
+
+import argparse
+import json
+import os
+import subprocess
+import sys
+import tempfile
+from pathlib import Path
+
+HERE = Path(__file__).resolve().parent
+
+
+def ways_in(build: Path) -> dict[str, list[str | Path]]:
+    return {
+        "C++": [build / "primitives_bench"],
+        "Python": [sys.executable, HERE / "python_primitives.py"],
+        "asyncio": [sys.executable, HERE / "python_primitives.py", "asyncio"],
+    }
+
+
+def measure(build: Path, folder: str, port: int, chosen: list[str]) -> dict[str, dict[str, float]]:
+    environment = {
+        **os.environ,
+        "LARCH_AGENT": json.loads(Path(folder, "cluster.json").read_text())["agents"][0]["socket"],
+        "LARCH_GNP": str(port + 3),
+        "LARCH_OMI": str(port + 4),
+        "PYTHONPATH": str(build / "python"),
+        "PATH": f"{build}:{os.environ['PATH']}",
+    }
+    refs = [f'^Chart(7,{node},"note")' for node in range(1, 201)] + [f"^Big({n})" for n in range(1, 100_001)]
+    extract = "".join(f'{ref}="{"v" * 40}"\n' for ref in refs)
+    subprocess.check_output(["larch", "load", "-"], input=extract, text=True, env=environment)
+    table = {}
+    for way, command in ways_in(build).items():
+        if not chosen or way in chosen:
+            lines = subprocess.check_output(command, text=True, env=environment, cwd=folder).splitlines()
+            table[way] = {name: float(time) for name, time in (line.split("\t") for line in lines)}
+    return table
+
+
+def print_table(table: dict[str, dict[str, float]]) -> None:
+    def cell(time: float | None) -> str:
+        return "" if time is None else f"{time:.2f}" if time < 10 else f"{time:,.0f}"
+
+    print(f"| µs | {' | '.join(table)} |\n|---|{'---:|' * len(table)}")
+    for name in dict.fromkeys(name for times in table.values() for name in times):
+        print(f"| {name} | {' | '.join(cell(times.get(name)) for times in table.values())} |")
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("ways", nargs="*", help="the columns to measure; by default, all")
+    parser.add_argument("--build", type=Path, default=HERE.parents[1] / "build")
+    parser.add_argument("--port", type=int, default=7500, help="the first of five")
+    parser.add_argument("--no-cache", action="store_true", help="so that every read goes to a server")
+    options = parser.parse_args()
+    build, port = options.build.resolve(), options.port
+    with tempfile.TemporaryDirectory() as folder:
+        up = f"up --dir {folder} --port {port} --gnp {port + 3} --omi {port + 4}".split()
+        up += ["--cache", "0"] if options.no_cache else []
+        with subprocess.Popen([build / "larch", *up], stdout=subprocess.PIPE) as cluster:
+            try:
+                assert cluster.stdout and cluster.stdout.readline() == b"ready\n"
+                print_table(measure(build, folder, port, options.ways))
+            finally:
+                cluster.terminate()
+
+
+if __name__ == "__main__":
+    main()
