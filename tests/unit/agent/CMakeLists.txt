@@ -1,0 +1,1 @@
+larch_test(agent larch_agent larch_server)

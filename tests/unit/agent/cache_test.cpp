@@ -1,0 +1,192 @@
+#include "server/read_job.h"
+#include "tree/map_reader.h"
+#include "unit/agent/agent_fixture.h"
+
+namespace larch::agent {
+namespace {
+
+using testing::IsEmpty;
+using testing::SizeIs;
+
+Key field(int patient, int number) { return Key::of("PAT", patient, number); }
+
+class AgentCache : public AgentTest {
+ protected:
+  void SetUp() override {
+    for (int patient = 1; patient <= 200; ++patient) {
+      for (int number = 1; number <= 100; ++number)
+        tree_[field(patient, number).bytes] = std::string(100, 'x');
+    }
+    start();
+  }
+
+  // Plays the leader for whatever the agent forwards.
+  Result read(const Read& read) {
+    receive(client_, wire::Reads{.session = kSession, .tag = ++tag_, .allow_cached = true, .reads = {read}});
+    for (const wire::Reads& reads : sent<wire::Reads>(uplink_)) {
+      ++round_trips_;
+      MapReader reader(tree_);
+      wire::Answers answers{reads.route, reads.session.id,        reads.tag, Status::ok,
+                            false,       {evaluate(reader, read)}};
+      if (reads.fill) {
+        answers.fill = server::read_fill(reader, *reads.fill);
+        answers.fill->id = ++last_range_;
+      }
+      receive(uplink_, answers);
+    }
+    renew();
+    return sent<wire::Answers>(client_).at(0).results.at(0);
+  }
+  bool is_cached(const Key& key) {
+    const int before = round_trips_;
+    read(Get{key});
+    return round_trips_ == before;
+  }
+  int round_trips_of_view(int patient) {
+    const int before = round_trips_;
+    for (int number = 1; number <= 50; ++number) read(Get{field(patient, number)});
+    return round_trips_ - before;
+  }
+  void renew() {
+    for (auto beats = sent<wire::Heartbeat>(uplink_); !beats.empty();
+         beats = sent<wire::Heartbeat>(uplink_)) {
+      receive(uplink_, wire::HeartbeatReply{beats[0].tag, beats[0].wants_lease ? 500ms : 0ms});
+    }
+  }
+  void reply(Result result = {}, bool repeat = false) {
+    receive(uplink_, wire::Reply{{client_.value}, kSession.id, number_, repeat, std::move(result)});
+  }
+  void recall_latest() { receive(uplink_, wire::Recall{.tag = ++tag_, .ranges = {last_range_}}); }
+  wire::Copy take_copy(int patient) {
+    receive(client_, wire::WantCopies{1 << 20});
+    round_trips_of_view(patient);
+    return sent<wire::Copy>(client_).back();
+  }
+  bool holds(const wire::Copy& copy) { return table_.generation(copy.slot) == copy.generation; }
+
+  MapReader::Map tree_;
+  uint64_t tag_ = 0;
+  wire::RangeId last_range_;
+  int round_trips_ = 0;
+};
+
+TEST_F(AgentCache, AChartCostsOneRoundTrip) {
+  read(Get{field(1, 50)});
+  EXPECT_EQ(read(Order{field(1, 1), true}).key, Key());
+  EXPECT_EQ(read(Data{field(1, 101)}).number, 0);
+  EXPECT_EQ(read(Order{field(1, 99)}).key, field(1, 100));
+  EXPECT_EQ(round_trips_, 1);
+}
+
+TEST_F(AgentCache, ARecallRevokesCopiesAndIsAnswered) {
+  const wire::Copy copy = take_copy(1);
+  EXPECT_TRUE(holds(copy));
+  recall_latest();
+  EXPECT_FALSE(holds(copy));
+  EXPECT_EQ(sent<wire::Recalled>(uplink_).at(0).tag, tag_);
+  EXPECT_FALSE(is_cached(field(1, 1)));
+}
+
+TEST_F(AgentCache, ALeaseCountsFromTheSendingOfItsHeartbeat) {
+  read(Get{field(1, 1)});
+  run(200ms);
+  const Instant asked = now_;
+  run(400ms);
+  receive(uplink_, wire::HeartbeatReply{sent<wire::Heartbeat>(uplink_).at(0).tag, 500ms});
+  EXPECT_EQ(table_.lease_end(), asked + 500ms);
+  run(100ms);
+  EXPECT_FALSE(is_cached(field(1, 1)));
+  EXPECT_TRUE(is_cached(field(1, 1)));  // A lapse loses no range.
+}
+
+TEST_F(AgentCache, OwnWritesHideTheirKeysUntilAnsweredAndThenPatchTheRange) {
+  const wire::Copy copy = take_copy(1);
+  request(client_, SetExtract{field(1, 2), "new", 1, 100});
+  EXPECT_FALSE(holds(copy));
+  EXPECT_FALSE(is_cached(field(1, 2)));
+  EXPECT_TRUE(is_cached(field(1, 3)));
+  EXPECT_THAT(sent<wire::Copy>(client_), IsEmpty());
+  reply();
+  EXPECT_TRUE(is_cached(field(1, 2)));
+  EXPECT_EQ(read(Get{field(1, 2)}).value, "new");
+}
+
+TEST_F(AgentCache, AWriteIsFollowedEvenIfItsClientHasGone) {
+  read(Get{field(1, 1)});
+  const wire::ConnectionId writer = add_client();
+  request(writer, Kill{field(1, 2)});
+  core_->on_close(now_, writer, "gone");
+  EXPECT_FALSE(is_cached(field(1, 2)));
+  receive(uplink_, wire::Reply{{writer.value}, kSession.id, number_});
+  EXPECT_EQ(read(Get{field(1, 2)}).value, std::nullopt);
+}
+
+TEST_F(AgentCache, AFailedWriteChangesNothing) {
+  const Result before = read(Get{field(1, 1)});
+  request(client_, Atomic{{{field(1, 1), larch::Test::absent}}, {Kill{field(1, 1)}}});
+  reply({Status::condition_failed});
+  EXPECT_EQ(read(Get{field(1, 1)}), before);
+  EXPECT_EQ(round_trips_, 1);
+}
+
+TEST_F(AgentCache, ARepeatedReplyOrAMergeDropsTheRange) {
+  read(Get{field(1, 1)});
+  request(client_, Increment{field(1, 1)});
+  reply({}, true);
+  EXPECT_FALSE(is_cached(field(1, 5)));
+  request(client_, Merge{field(1, 1), field(2, 1)});
+  reply();
+  EXPECT_FALSE(is_cached(field(1, 5)));
+  EXPECT_THAT(sent<wire::Release>(uplink_), SizeIs(2));
+}
+
+TEST_F(AgentCache, AfterAFailoverRangesAreCheckedBeforeUse) {
+  const wire::Copy copy = take_copy(1);
+  read(Get{field(2, 1)});
+  tell(2, 2, 2);
+  EXPECT_FALSE(holds(copy));
+  EXPECT_LE(table_.lease_end(), now_);
+  accept_attach(2);
+  receive(client_, wire::Resend{});
+  tree_[field(2, 9).bytes] = "changed";
+
+  EXPECT_EQ(round_trips_of_view(1), 1);
+  EXPECT_EQ(round_trips_of_view(2), 1);
+  EXPECT_EQ(read(Get{field(2, 9)}).value, "changed");
+  EXPECT_EQ(core_->counters().revalidations, 1);
+}
+
+TEST_F(AgentCache, MemoryIsBoundedAndEvictionsAreReleased) {
+  for (int patient = 1; patient <= 200; ++patient) {
+    round_trips_of_view(patient);
+    ASSERT_LE(core_->counters().cache_bytes, 1 << 20);
+  }
+  size_t released = 0;
+  for (const wire::Release& release : sent<wire::Release>(uplink_)) released += release.ranges.size();
+  EXPECT_EQ(released + core_->counters().cache_ranges, 200);
+}
+
+TEST_F(AgentCache, ADictionaryIsWarmAfterAFewRoundTrips) {
+  for (int entry = 0; entry < 1000; ++entry) tree_[Key::of("DIC", entry, 0).bytes] = "definition";
+  for (int entry = 0; entry < 1000; ++entry) read(Get{Key::of("DIC", entry * 37 % 1000, 0)});
+  EXPECT_LE(round_trips_, 6);
+}
+
+TEST_F(AgentCache, WastedFillsStopButAViewStillGetsOne) {
+  for (int step = 0; step < 5000; ++step) {
+    read(Get{field(1 + step % 200, 1)});
+    recall_latest();
+  }
+  EXPECT_LT(core_->counters().fills, 100);
+  EXPECT_LE(round_trips_of_view(77), 4);
+}
+
+TEST_F(AgentCache, AChartThatIsRecalledAfterEveryViewStillCostsOneRoundTrip) {
+  for (int view = 0; view < 300; ++view) {
+    ASSERT_EQ(round_trips_of_view(1), 1);
+    recall_latest();
+  }
+}
+
+}  // namespace
+}  // namespace larch::agent

@@ -1,0 +1,95 @@
+#include "unit/agent/agent_fixture.h"
+
+namespace larch::agent {
+namespace {
+
+using testing::IsEmpty;
+using testing::SizeIs;
+
+class Relay : public AgentTest {
+ protected:
+  void SetUp() override { start(); }
+  const Key key_ = Key::of("A");
+};
+
+TEST_F(Relay, FollowsANewLeaderWithoutDelay) {
+  tell(2, 2, 2);
+  EXPECT_THAT(sent<wire::Detached>(server(1)), SizeIs(1));
+  accept_attach(2);
+  EXPECT_THAT(sent<wire::Resend>(client_), SizeIs(1));
+}
+
+TEST_F(Relay, DropsWhatAClientSentBeforeItSawTheResend) {
+  tell(2, 2, 2);
+  accept_attach(2);
+  request(client_, Set{key_, ""});
+  EXPECT_THAT(sent<wire::Request>(uplink_), IsEmpty());
+  receive(client_, wire::Resend{});
+  request(client_, Set{key_, ""});
+  EXPECT_THAT(sent<wire::Request>(uplink_), SizeIs(1));
+}
+
+TEST_F(Relay, GoesRoundASilentLeaderAndComesBack) {
+  const wire::ConnectionId silent = server(1);
+  run(1s);
+  EXPECT_TRUE(transport_.closed.contains(silent));
+  const uint64_t follower = transport_.sent[server(2)].empty() ? 3 : 2;
+  accept_attach(follower);
+  EXPECT_EQ(core_->counters().relayed, 1);
+  tell(1, 1, 1);
+  EXPECT_THAT(sent<wire::Detached>(server(follower)), SizeIs(1));
+  accept_attach(1);
+  EXPECT_EQ(core_->counters().relayed, 0);
+}
+
+TEST_F(Relay, AsksAgainAfterARefusalButNotAtOnce) {
+  receive(uplink_, wire::Detached{epoch_});
+  EXPECT_THAT(sent<wire::Attach>(uplink_), IsEmpty());
+  run(10ms);
+  EXPECT_THAT(sent<wire::Attach>(uplink_), SizeIs(1));
+}
+
+TEST_F(Relay, IgnoresTheTailOfAnEndedAttachment) {
+  receive(uplink_, wire::Detached{epoch_});
+  run(10ms);
+  receive(uplink_, wire::Attached{epoch_});
+  receive(uplink_, wire::Reply{.route = {client_.value}});
+  EXPECT_THAT(transport_.sent[client_], IsEmpty());
+}
+
+TEST_F(Relay, DialsANewMember) {
+  members_.push_back({{4}, "four:1"});
+  tell(1, 1, 1);
+  EXPECT_TRUE(transport_.dialled.contains("four:1"));
+}
+
+TEST_F(Relay, UnderOverloadEachClientKeepsItsShareAndCanUnlock) {
+  transport_.clogged[uplink_] = 0;
+  for (int i = 0; i < 100; ++i) request(client_, Set{key_, std::string(50'000, 'x')});
+  EXPECT_LT(sent<wire::Request>(uplink_).size(), 30);
+  EXPECT_EQ(sent<wire::Reply>(client_).at(0).result.status, Status::retry);
+
+  request(add_client(), Set{key_, "modest"});
+  request(client_, Unlock{{key_}});
+  receive(client_, wire::Ping{.sessions = {kSession}});
+  EXPECT_THAT(sent<wire::Request>(uplink_), SizeIs(2));
+  EXPECT_THAT(sent<wire::Ping>(uplink_), SizeIs(1));
+}
+
+TEST_F(Relay, AClientThatStopsReadingGetsNoMoreReads) {
+  transport_.clogged[client_] = 5 << 20;
+  receive(client_, wire::Reads{.session = kSession, .reads = {Get{key_}}});
+  EXPECT_THAT(sent<wire::Reads>(uplink_), IsEmpty());
+  EXPECT_EQ(sent<wire::Answers>(client_).at(0).status, Status::retry);
+}
+
+TEST_F(Relay, AClientThatSendsAnAgentsMessageHarmsOnlyItself) {
+  const wire::ConnectionId confused = add_client();
+  receive(confused, wire::Detached{epoch_});
+  EXPECT_THAT(sent<wire::Goodbye>(confused), SizeIs(1));
+  EXPECT_EQ(transport_.closed, std::set{confused});
+  EXPECT_THAT(sent<wire::Detached>(uplink_), IsEmpty());
+}
+
+}  // namespace
+}  // namespace larch::agent

@@ -1,0 +1,1 @@
+larch_test(cache larch_cache)

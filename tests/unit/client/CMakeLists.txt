@@ -1,0 +1,1 @@
+larch_test(client larch_client)

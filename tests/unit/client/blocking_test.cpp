@@ -1,0 +1,156 @@
+#include <gmock/gmock.h>
+
+#include <filesystem>
+#include <future>
+#include <thread>
+
+#include "client/client.h"
+#include "net/network.h"
+#include "tree/map_reader.h"
+
+namespace larch {
+namespace {
+
+// Stands in for agent and cluster, on a real socket. A lock waits until it is cancelled.
+class MapAgent : public wire::Endpoint {
+ public:
+  explicit MapAgent(const std::string& path) {
+    network_.serve(*this);
+    network_.listen_unix({path});
+    thread_ = std::thread([this] { loop_.run(); });
+  }
+  ~MapAgent() override {
+    loop_.stop();
+    thread_.join();
+  }
+
+  std::atomic<int> closes = 0;
+  std::promise<void> lock_waiting;
+
+ private:
+  void on_open(Instant /*now*/, wire::ConnectionId /*connection*/, wire::Role /*peer*/) override {}
+  void on_close(Instant /*now*/, wire::ConnectionId /*connection*/, const std::string& /*reason*/) override {}
+  Instant poll(Instant /*now*/) override { return kNever; }
+
+  void on_message(Instant /*now*/, wire::ConnectionId from, wire::Message&& message) override {
+    if (const auto* open = std::get_if<wire::Open>(&message)) {
+      network_.send(from, wire::Opened{.nonce = open->nonce, .session = ++last_id_});
+    } else if (const auto* ping = std::get_if<wire::Ping>(&message)) {
+      network_.send(from, wire::Pong{.tag = ping->tag});
+    } else if (const auto* cancel = std::get_if<wire::Cancel>(&message)) {
+      network_.send(from, wire::Reply{{}, cancel->session.id, cancel->number, false, {Status::cancelled}});
+    } else if (const auto* reads = std::get_if<wire::Reads>(&message)) {
+      MapReader reader(tree_);
+      wire::Answers answers{.session = reads->session.id, .tag = reads->tag};
+      for (const Read& read : reads->reads) answers.results.push_back(evaluate(reader, read));
+      network_.send(from, answers);
+    } else if (const auto* request = std::get_if<wire::Request>(&message)) {
+      on_request(from, *request);
+    }
+  }
+
+  void on_request(wire::ConnectionId from, const wire::Request& request) {
+    if (std::holds_alternative<Lock>(request.command)) return lock_waiting.set_value();
+    Result result{.number = 1};
+    if (const auto* update = std::get_if<Update>(&request.command)) {
+      std::string& value = tree_[key_of(*update).bytes];
+      result.value = value = updated_value(*update, value).value_or("");
+    }
+    if (std::holds_alternative<CloseSession>(request.command)) ++closes;
+    network_.send(from, wire::Reply{{}, request.session.id, request.number, false, result});
+  }
+
+  net::Loop loop_;
+  net::Network network_{loop_};
+  MapReader::Map tree_;
+  SessionId last_id_;
+  std::thread thread_;
+};
+
+template <class Action>
+Status failure_of(const Action& action) {
+  try {
+    action();
+    return Status::ok;
+  } catch (const Error& error) {
+    return error.status();
+  }
+}
+
+class BlockingClient : public testing::Test {
+ protected:
+  void TearDown() override { std::filesystem::remove_all(folder_); }
+
+  const std::string folder_ = testing::TempDir() + "larch-client-" + std::to_string(::getpid());
+  const ClientOptions options_{.agents = {folder_ + "/agent"}};
+  MapAgent agent_{options_.agents[0]};
+  const Key key_ = Key::of("A");
+};
+
+TEST_F(BlockingClient, ThreadsAndCallbacksShareOneConnection) {
+  constexpr int kThreads = 4;
+  constexpr int kRounds = 300;
+  Client client(options_);
+  std::atomic<int> callbacks = 0;
+  std::vector<std::thread> threads(kThreads);
+  for (std::thread& thread : threads) {
+    thread = std::thread([&] {
+      Session session = client.open();
+      std::promise<void> last;
+      for (int round = 0; round < kRounds; ++round) {
+        if (round % 7 == 0) session.submit(Read(Get{key_}), [&](const Result& /*result*/) { ++callbacks; });
+        const int sum = std::stoi(session.increment(key_));
+        EXPECT_GE(std::stoi(session.get(key_).value_or("0")), sum);
+      }
+      session.submit(Read(Get{key_}), [&](const Result& /*result*/) { last.set_value(); });
+      last.get_future().wait();
+    });
+  }
+  for (std::thread& thread : threads) thread.join();
+  EXPECT_EQ(client.open().get(key_), std::to_string(kThreads * kRounds));
+  EXPECT_EQ(callbacks, kThreads * ((kRounds + 6) / 7));
+}
+
+TEST_F(BlockingClient, AWaitHoldsUpNobodyAndAnotherThreadCanCancelIt) {
+  Client client(options_);
+  Session waiting = client.open();
+  auto outcome = std::async(std::launch::async, [&] { return failure_of([&] { waiting.lock({key_}); }); });
+  agent_.lock_waiting.get_future().wait();
+  EXPECT_EQ(client.open().increment(key_), "1");
+  waiting.cancel_lock();
+  EXPECT_EQ(outcome.get(), Status::cancelled);
+}
+
+TEST_F(BlockingClient, AWalkReturnsWhatAPipelineWrote) {
+  Session session = Client(options_).open();
+  std::vector<Call> calls;
+  for (int i = 1; i <= 500; ++i) calls.emplace_back(Command(Set{key_.child(i), std::to_string(i)}));
+  EXPECT_THAT(session.pipeline(calls), testing::SizeIs(500));
+  int count = 0;
+  for (const NodeView& node : session.walk({.root = key_, .limit = 50})) {
+    EXPECT_EQ(node.value, std::to_string(++count));
+  }
+  EXPECT_EQ(count, 500);
+}
+
+TEST_F(BlockingClient, SessionsAreClosedBeforeTheClientEnds) {
+  Client(options_).open().set(key_, "1");
+  EXPECT_EQ(agent_.closes, 1);
+}
+
+TEST_F(BlockingClient, ACallbackThatWouldBlockGetsAnError) {
+  Session session = Client(options_).open();
+  std::promise<Status> seen;
+  session.submit(Read(Get{key_}),
+                 [&](const Result& /*result*/) { seen.set_value(failure_of([&] { session.get(key_); })); });
+  EXPECT_EQ(seen.get_future().get(), Status::invalid);
+}
+
+TEST_F(BlockingClient, AMissingAgentIsNamedInTheError) {
+  Client client({.agents = {folder_ + "/nobody"}});
+  EXPECT_THAT([&] { client.open({.give_up_after = 500ms}); },
+              testing::ThrowsMessage<Error>(testing::HasSubstr("/nobody")));
+}
+
+}  // namespace
+}  // namespace larch

@@ -1,0 +1,67 @@
+#include "client/walk.h"
+
+#include "unit/client/client_fixture.h"
+
+namespace larch::client {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+class Walks : public ClientTest {
+ protected:
+  void SetUp() override {
+    start();
+    walk_.emplace(*session_, Page{.root = key_});
+    walk_->next(record());
+  }
+  // Returns the page that was asked for.
+  Page answer_page(Result result) {
+    const wire::Reads reads = sent<wire::Reads>().at(0);
+    answer(reads, {std::move(result)});
+    return std::get<Page>(reads.reads.at(0));
+  }
+  Result more_after(int subscript) const { return {.flag = true, .key = key_.child(subscript)}; }
+  ViewId view_closed() { return std::get<CloseView>(sent<wire::Request>().back().command).view; }
+
+  std::optional<AsyncWalk> walk_;
+};
+
+TEST_F(Walks, OnePageNeedsNoView) {
+  answer_page({});
+  EXPECT_THAT(statuses_, ElementsAre(Status::ok));
+  EXPECT_THAT(numbers_sent(), IsEmpty());
+}
+
+TEST_F(Walks, ALongOneStartsAgainOnAViewAndReadsAhead) {
+  answer_page(more_after(1));
+  EXPECT_THAT(results_, IsEmpty());
+  reply(1, {.number = 40});
+  const Page first = answer_page(more_after(2));
+  EXPECT_EQ(first.view, ViewId{40});
+  EXPECT_TRUE(first.after.empty());
+  EXPECT_EQ(answer_page({}).after, key_.child(2));
+  EXPECT_EQ(view_closed(), ViewId{40});
+  walk_->next(record());
+  EXPECT_THAT(results_, ElementsAre(more_after(2), Result{}));
+}
+
+TEST_F(Walks, ALostViewIsFinal) {
+  answer_page(more_after(1));
+  reply(1, {.number = 40});
+  answer_page({Status::view_lost});
+  walk_->next(record());
+  EXPECT_THAT(statuses_, ElementsAre(Status::view_lost, Status::view_lost));
+  EXPECT_THAT(sent<wire::Reads>(), IsEmpty());
+}
+
+TEST_F(Walks, AViewThatOpensAfterTheWalkEndedIsClosed) {
+  answer_page(more_after(1));
+  walk_.reset();
+  reply(1, {.number = 40});
+  EXPECT_EQ(view_closed(), ViewId{40});
+  EXPECT_THAT(results_, IsEmpty());
+}
+
+}  // namespace
+}  // namespace larch::client

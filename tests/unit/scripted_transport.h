@@ -1,0 +1,49 @@
+#pragma once
+
+#include <map>
+#include <set>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "wire/transport.h"
+
+namespace larch {
+
+// Records what an Endpoint does, so that a test can play every peer.
+class ScriptedTransport : public wire::Transport {
+ public:
+  wire::ConnectionId dial(const std::string& address) override { return dialled[address] = accept(); }
+  void send(wire::ConnectionId connection, const wire::Message& message) override {
+    sent[connection].push_back(message);
+    if (clogged.contains(connection)) clogged[connection] += wire::encode(message).size();
+  }
+  size_t backlog(wire::ConnectionId connection) const override {
+    return clogged.contains(connection) ? clogged.at(connection) : 0;
+  }
+  void close(wire::ConnectionId connection) override { closed.insert(connection); }
+
+  wire::ConnectionId accept() { return ++last_; }
+
+  // Removes and returns the messages of one kind that were sent on a connection.
+  template <class Kind>
+  std::vector<Kind> take(wire::ConnectionId connection) {
+    std::vector<Kind> taken;
+    std::erase_if(sent[connection], [&](const wire::Message& message) {
+      const auto* match = std::get_if<Kind>(&message);
+      if (match != nullptr) taken.push_back(*match);
+      return match != nullptr;
+    });
+    return taken;
+  }
+
+  std::map<std::string, wire::ConnectionId> dialled;  // The latest to each address.
+  std::map<wire::ConnectionId, std::vector<wire::Message>> sent;
+  std::map<wire::ConnectionId, size_t> clogged;  // The backlogs of connections on which nothing leaves.
+  std::set<wire::ConnectionId> closed;
+
+ private:
+  wire::ConnectionId last_;
+};
+
+}  // namespace larch
