@@ -13,6 +13,7 @@ struct ClinicOptions {
   Style style = Style::serial;
   int64_t patients = 0;  // To load. Zero for so many that about 3% of opens meet another editor.
   bool allow_lost_sessions = false;
+  Observer* observer = nullptr;
 };
 
 int64_t patients_for(const ClinicOptions& options);

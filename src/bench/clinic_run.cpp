@@ -99,6 +99,7 @@ class Ward {
 
   Task<> run(Schedule schedule) {
     meter_.follow(schedule);
+    meter_.observer = clinic_.options.observer;
     for (Terminal& terminal : worker_.terminals()) free_.push_back(&terminal);
     // Lanes go to parts first, so that parts agree on them whatever their numbers of threads.
     for (int64_t lane = number_ + 1; lane <= clinic_.lanes; lane += wards_) {
@@ -109,13 +110,13 @@ class Ward {
     const double gap = static_cast<double>(wards_) / clinic_.actions_per_second;
     const auto after = [&](Instant time) { return time + duration_of(random_.exponential(gap)); };
     Instant due = after(schedule.start);
-    for (; due < schedule.end; due = after(due)) {
+    for (; !meter_.ends_before(due); due = after(due)) {
       if (!co_await wait_for_turn(due)) break;
       Terminal& terminal = *free_.front();
       free_.pop_front();
       worker_.spawn(serve(terminal, due));
     }
-    for (; due < schedule.end; due = after(due)) {
+    for (; !meter_.ends_before(due); due = after(due)) {
       ++meter_.report[Count::unstarted_actions];
       meter_.wait(Wait::start_delay, due, BootClock::now() - due);
     }

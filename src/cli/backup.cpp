@@ -23,6 +23,7 @@ void add_backup(CLI::App& larch) {
     std::string folder;
     replica::BackupOptions options;
     std::optional<uint64_t> rate;
+    uint32_t patience = options.patience.count();
   };
   auto arguments = std::make_shared<Arguments>();
   CLI::App& command = *larch.add_subcommand("backup", "Add a backup of the running cluster to a folder");
@@ -32,6 +33,9 @@ void add_backup(CLI::App& larch) {
   add_size(command, "--rate", arguments->rate, "Bytes a second; 100MiB by default");
   command.add_option("--keep", arguments->options.keep, "Afterwards delete all but the newest this many")
       ->check(CLI::Range(1, 1'000'000));
+  command
+      .add_option("--patience", arguments->patience, "Seconds to wait for a source that is silent or behind")
+      ->capture_default_str();
   command.add_flag("--allow-stale", arguments->options.allow_stale,
                    "Copy a server of a cluster that is down, although it may lack recent writes");
   command.footer(
@@ -39,6 +43,7 @@ void add_backup(CLI::App& larch) {
   command.callback([arguments, cluster] {
     replica::BackupOptions& options = arguments->options;
     options.bytes_per_second = arguments->rate.value_or(options.bytes_per_second);
+    options.patience = std::chrono::seconds(arguments->patience);
     if (options.bytes_per_second == 0) throw CLI::ValidationError("--rate", "must be more than zero");
     const auto report = replica::take_backup(cluster->load(), replica::Archive(arguments->folder), options);
     fmt::print("{}, of which {} were copied\n", describe(report.backup), report.bytes_copied);

@@ -63,7 +63,8 @@ BackupReport take_backup(const config::Config& config, const Archive& archive, c
   const Index at_least = options.allow_stale ? Index{} : end_of_acknowledged_writes(answers);
   backup.source = options.source ? options.source : choose_source(admin::summarize(answers), archive);
 
-  Download download(ask_of(client, backup.source), at_least, {.bytes_per_second = options.bytes_per_second});
+  Download download(ask_of(client, backup.source), at_least,
+                    {.bytes_per_second = options.bytes_per_second, .patience = options.patience});
   backup.listing = download.listing();
   for (const storage::CheckpointFile& file : backup.listing.files)
     download.copy(file, archive.place_of(file));

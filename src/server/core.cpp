@@ -144,7 +144,7 @@ void Core::hand_over(Instant now, ServerId target) {
 // Called whenever Raft may have changed its role, so that a Leader never acts outside its term.
 void Core::follow_raft(Instant now) {
   if (leader_ && (!raft_.is_leader() || raft_.term() != leader_->term())) {
-    log::info("no longer the leader of term {}", leader_->term().value);
+    log::info("no longer the leader of term {}. {}", leader_->term().value, raft_.report(now).advice);
     publish_directory();
     leader_->detach_all();
     leader_.reset();

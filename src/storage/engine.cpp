@@ -85,6 +85,20 @@ View Engine::view(rocksdb::ReadOptions options) {
   return view;
 }
 
+std::vector<View> Engine::views_of_one_instant(size_t count) {
+  std::vector<View> views(count);
+  const std::shared_ptr<const Gaps> gaps = gap_cache_.gaps_for([&] {
+    rocksdb::ManagedSnapshot instant(db_.get());  // An iterator, once made, doesn't need it.
+    rocksdb::ReadOptions options;
+    options.snapshot = instant.snapshot();
+    options.fill_cache = false;
+    options.max_skippable_internal_keys = most_skips_;
+    for (View& view : views) view.iterator.reset(db_->NewIterator(options));
+  });
+  for (View& view : views) view.gaps = gaps;
+  return views;
+}
+
 state::Bookmark Engine::bookmark(rocksdb::ReadTier tier) const {
   rocksdb::ReadOptions options;
   options.read_tier = tier;

@@ -30,6 +30,8 @@ class Engine {
   void check(const rocksdb::Status& status) const;
 
   View view(rocksdb::ReadOptions options);
+  // For long scans: they leave the cache as it is.
+  std::vector<View> views_of_one_instant(size_t count);
   state::Bookmark bookmark(rocksdb::ReadTier tier) const;
   Index durable_index() const { return {durable_index_.load()}; }
   void start_flush() const;

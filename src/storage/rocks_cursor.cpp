@@ -1,6 +1,7 @@
 #include "storage/rocks_cursor.h"
 
 #include <algorithm>
+#include <array>
 #include <mutex>
 
 namespace larch::storage {
@@ -46,23 +47,36 @@ class LiveCursor final : public Cursor {
 
 class PinnedReader final : public Reader, public std::enable_shared_from_this<PinnedReader> {
  public:
-  explicit PinnedReader(std::shared_ptr<Engine> engine)
-      : engine_(std::move(engine)), view_(engine_->view({/*cksum=*/true, /*cache=*/false})) {}
+  explicit PinnedReader(std::shared_ptr<Engine> engine) : engine_(std::move(engine)) {
+    std::vector<View> views = engine_->views_of_one_instant(kLanes);
+    for (size_t lane = 0; lane < kLanes; ++lane) lanes_.at(lane).view = std::move(views[lane]);
+  }
 
   std::optional<std::string> get(std::string_view key) override {
     const auto node = cursor(Span::node({std::string(key)}));
     return node->seek(key) ? std::optional<std::string>(node->value()) : std::nullopt;
   }
   std::unique_ptr<Cursor> cursor(Span span) override {
-    return std::make_unique<SharingCursor>(shared_from_this(), within_all_keys(std::move(span)));
+    return std::make_unique<SharingCursor>(shared_from_this(), lanes_.at(cursors_made_++ % kLanes),
+                                           within_all_keys(std::move(span)));
   }
 
  private:
-  // Cursors take turns with the one iterator, so each keeps a copy of its node.
+  // A walk over a merge in progress has a cursor on each side of it. Sharing one iterator, they would seek at
+  // every step.
+  static constexpr size_t kLanes = 3;
+
+  struct Lane {
+    View view;
+    std::mutex mutex;  // Guards the iterator and `moves`.
+    uint64_t moves = 0;
+  };
+
+  // Cursors may have to take turns with an iterator, so each keeps a copy of its node.
   class SharingCursor final : public Cursor {
    public:
-    SharingCursor(std::shared_ptr<PinnedReader> pin, Span span)
-        : pin_(std::move(pin)), seeker_(*pin_->engine_, pin_->view_, std::move(span)) {}
+    SharingCursor(std::shared_ptr<PinnedReader> pin, Lane& lane, Span span)
+        : pin_(std::move(pin)), lane_(lane), seeker_(*pin_->engine_, lane.view, std::move(span)) {}
 
     bool seek(std::string_view position) override {
       return move([&](bool /*in_place*/) { return seeker_.seek(position); });
@@ -82,9 +96,9 @@ class PinnedReader final : public Reader, public std::enable_shared_from_this<Pi
    private:
     template <class Step>
     bool move(const Step& step) {
-      const std::lock_guard lock(pin_->mutex_);
-      const bool in_place = last_move_ == pin_->moves_;
-      last_move_ = ++pin_->moves_;
+      const std::lock_guard lock(lane_.mutex);
+      const bool in_place = last_move_ == lane_.moves;
+      last_move_ = ++lane_.moves;
       if (!step(in_place)) return false;
       key_ = seeker_.key();
       value_ = seeker_.value();
@@ -92,6 +106,7 @@ class PinnedReader final : public Reader, public std::enable_shared_from_this<Pi
     }
 
     const std::shared_ptr<PinnedReader> pin_;
+    Lane& lane_;
     Seeker seeker_;
     uint64_t last_move_ = 0;
     std::string key_;
@@ -99,9 +114,8 @@ class PinnedReader final : public Reader, public std::enable_shared_from_this<Pi
   };
 
   const std::shared_ptr<Engine> engine_;
-  const View view_;
-  std::mutex mutex_;  // Guards the iterator and moves_.
-  uint64_t moves_ = 0;
+  std::array<Lane, kLanes> lanes_;
+  std::atomic<size_t> cursors_made_ = 0;
 };
 
 }  // namespace

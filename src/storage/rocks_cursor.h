@@ -44,8 +44,8 @@ class Seeker final : public Cursor {
 // A cursor on the database as it is now.
 std::unique_ptr<Cursor> live_cursor(Engine& engine, Span span);
 
-// The database as it is now, held by an iterator. A snapshot would keep killed keys in later compactions'
-// output, where every seek across them would crawl.
+// The database as it is now, held by iterators. A lasting snapshot would keep killed keys in later
+// compactions' output, where every seek across them would crawl.
 std::shared_ptr<Reader> pinned_reader(std::shared_ptr<Engine> engine);
 
 }  // namespace larch::storage

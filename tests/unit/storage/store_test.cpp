@@ -59,12 +59,12 @@ class RandomUse {
     return changes;
   }
 
-  // Two cursors take turns, as they do under a merge.
+  // Cursors take turns, as they do under a merge.
   void compare(Reader& reader, const Model& model) {
     const std::string key = key_of(below(kKeys));
     EXPECT_EQ(reader.get(key), model.contains(key) ? std::optional(model.at(key)) : std::nullopt);
-    std::array<Walker, 2> walkers = {walker(reader), walker(reader)};
-    for (int moves = 0; moves < 30; ++moves) move(walkers.at(below(2)), model);
+    std::array<Walker, 4> walkers = {walker(reader), walker(reader), walker(reader), walker(reader)};
+    for (int moves = 0; moves < 40; ++moves) move(walkers.at(below(walkers.size())), model);
   }
 
  private:

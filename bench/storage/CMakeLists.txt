@@ -1,0 +1,5 @@
+add_executable(storage_bench EXCLUDE_FROM_ALL storage_bench.cpp)
+target_link_libraries(storage_bench PRIVATE larch_storage larch_bench)
+if(NOT LARCH_SANITIZE)
+  target_link_libraries(storage_bench PRIVATE dep_jemalloc)
+endif()

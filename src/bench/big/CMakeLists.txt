@@ -1,0 +1,1 @@
+larch_library(bench_big larch_bench)

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <atomic>
+#include <future>
+#include <mutex>
+
+#include "bench/clinic.h"
+
+namespace larch::bench::big {
+
+// What the clinic's sessions waited for during one stretch of time.
+struct Felt {
+  Histogram actions;   // Whole views, opens and saves, from their intended start.
+  Histogram requests;  // All but those that wait for a person.
+};
+
+// The clinic workload, running on threads of its own until told to finish.
+class Bystanders final : private Observer {
+ public:
+  // Returns once the warm-up is over. The data must be loaded.
+  Bystanders(Target& target, ClinicOptions options);
+  ~Bystanders() override { finished_ = true; }
+
+  // Returns the waits that have ended since the last call.
+  Felt take();
+  Report finish();
+
+ private:
+  void on_wait(Wait kind, Duration waited) override;
+  bool wants_the_end() const override { return finished_; }
+
+  std::atomic<bool> measuring_ = false;
+  std::atomic<bool> finished_ = false;
+  std::mutex mutex_;  // Guards felt_.
+  Felt felt_;
+  std::future<Report> run_;
+};
+
+}  // namespace larch::bench::big

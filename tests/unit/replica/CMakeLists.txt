@@ -1,0 +1,1 @@
+larch_test(replica larch_replica)

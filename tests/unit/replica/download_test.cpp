@@ -1,0 +1,132 @@
+#include "replica/download.h"
+
+#include <gtest/gtest.h>
+
+#include <random>
+
+#include "base/codec.h"
+#include "replica/file_service.h"
+#include "storage/stop.h"
+#include "unit/storage/scratch.h"
+
+namespace larch::replica {
+namespace {
+
+namespace fs = std::filesystem;
+using storage::Path;
+
+// A server's folder with 3 MB of data at entry 5, and its file service.
+struct Source {
+  explicit Source(const Path& root, Duration idle_limit = 60s)
+      : folder(root / "source", {"cluster", ServerId{1}}, {.witness_folder = root}),
+        service(folder, idle_limit) {
+    state::Changes changes{
+        .bookmark = {Index{5}, codec::encode(consensus::SnapshotPosition{Index{5}, Term{1}})}};
+    std::mt19937_64 random(1);
+    for (int node = 0; node < 100'000; ++node)
+      changes.nodes[std::to_string(random())] = std::to_string(random());
+    folder.store()->write(changes);
+  }
+
+  Ask ask() {
+    return [this](const std::string& verb, const std::string& arguments) {
+      wire::AdminReply reply = service.handle({1, verb, arguments});
+      admin::Answer answer{.reached = true, .status = reply.status, .body = std::move(reply.body)};
+      if (verb == "files_read" && meddle) meddle(answer);
+      return answer;
+    };
+  }
+
+  storage::DataFolder folder;
+  FileService service;
+  std::function<void(admin::Answer&)> meddle;
+};
+
+class DownloadTest : public testing::Test {
+ protected:
+  Path copy() const { return scratch_ / "copy"; }
+
+  storage::Scratch scratch_;
+  Source source_{scratch_.path()};
+};
+
+TEST_F(DownloadTest, RidesOutLostAnswersAndDropsStrayFiles) {
+  storage::make_folder(copy());
+  replace_file(copy() / "000001.log", "stray");
+  int reads = 0;
+  source_.meddle = [&](admin::Answer& answer) { answer.reached = ++reads % 3 != 0; };
+  Download(source_.ask(), Index{5}, {}).copy_all(copy());
+  EXPECT_FALSE(fs::exists(copy() / "000001.log"));
+  EXPECT_EQ(storage::describe_checkpoint(copy()).bookmark.index, Index{5});
+  EXPECT_TRUE(fs::is_empty(source_.folder.checkpoints_folder()));
+}
+
+TEST_F(DownloadTest, AStoppedCopyResumesWhereItWas) {
+  std::stop_source stop;
+  int reads = 0;
+  source_.meddle = [&](admin::Answer& /*answer*/) {
+    if (++reads == 3) stop.request_stop();
+  };
+  EXPECT_THROW(Download(source_.ask(), {}, {.stop = stop.get_token()}).copy_all(copy()), std::runtime_error);
+  Download second(source_.ask(), {}, {});
+  second.copy_all(copy());
+  EXPECT_EQ(second.bytes_received(), second.listing().bytes() - 3 * kMaxChunkBytes);
+}
+
+TEST_F(DownloadTest, BytesChangedOnTheWayAreNeverAccepted) {
+  source_.meddle = [](admin::Answer& answer) { answer.body.at(0) ^= 1; };
+  EXPECT_THROW(Download(source_.ask(), {}, {}).copy_all(copy()), storage::Damaged);
+  source_.meddle = nullptr;
+  Download(source_.ask(), {}, {}).copy_all(copy());
+  EXPECT_EQ(storage::describe_checkpoint(copy()).bookmark.index, Index{5});
+}
+
+TEST_F(DownloadTest, NeverGoesFasterThanItsRate) {
+  constexpr uint64_t kRate = 8 << 20;
+  Download download(source_.ask(), {}, {.bytes_per_second = kRate});
+  const Instant start = BootClock::now();
+  download.copy_all(copy());
+  EXPECT_GE(BootClock::now() - start, Duration(1s) * (download.bytes_received() - kMaxChunkBytes) / kRate);
+}
+
+TEST_F(DownloadTest, ASourceThatIsBehindOffersNothing) {
+  EXPECT_THROW(Download(source_.ask(), Index{6}, {.patience = 0s}), std::runtime_error);
+}
+
+TEST_F(DownloadTest, TheServiceRefusesBadCallsAndTooManyCheckpoints) {
+  const auto status = [&](const char* verb, const std::string& arguments) {
+    return source_.ask()(verb, arguments).status;
+  };
+  for (size_t number = 0; number <= FileService::kMaxCheckpoints; ++number) {
+    EXPECT_EQ(status("files_open", R"({"at_least":0,"checkpoint":)" + std::to_string(number) + "}"),
+              number < FileService::kMaxCheckpoints ? Status::ok : Status::retry);
+  }
+  EXPECT_EQ(status("files_open", "{"), Status::invalid);
+  EXPECT_EQ(status("files_read", R"({"checkpoint":1,"name":"../../identity","offset":0,"size":9})"),
+            Status::invalid);
+  EXPECT_EQ(status("files_read", R"({"checkpoint":1,"name":"CURRENT","offset":0,"size":-1})"), Status::limit);
+  EXPECT_EQ(status("files_read", R"({"checkpoint":9,"name":"CURRENT","offset":0,"size":9})"),
+            Status::view_lost);
+}
+
+TEST(Download, AnAbandonedCheckpointExpires) {
+  const storage::Scratch scratch;
+  Source source(scratch.path(), 20ms);
+  Download download(source.ask(), {}, {});
+  while (!fs::is_empty(source.folder.checkpoints_folder())) std::this_thread::sleep_for(5ms);
+  EXPECT_THROW(download.copy_all(scratch / "copy"), std::runtime_error);
+}
+
+TEST(DownloadDeathTest, ASourceWhoseOwnTableHasRottedStopsToBeRebuilt) {
+  const storage::DeathScratch scratch;
+  const auto copy_rot = [&] {
+    Source source(scratch / "");
+    Download download(source.ask(), {}, {});
+    storage::flip_byte(storage::files_ending(source.folder.store()->folder(), ".sst").at(0), 100'000);
+    download.copy_all(scratch / "copy");
+  };
+  EXPECT_EXIT(copy_rot(), testing::ExitedWithCode(storage::kDiskFailureExitCode), "damaged");
+}
+
+}  // namespace
+}  // namespace larch::replica
