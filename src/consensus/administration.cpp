@@ -16,7 +16,7 @@ Membership with_member(Membership membership, const Member& member) {
 }  // namespace
 
 void Node::track_members(Leader& leader) {
-  for (const Member& member : log_.membership().members) {
+  for (const Member& member : log_.membership().everyone()) {
     if (member.id == self_) {
       own_address_ = member.address;
     } else {
@@ -27,7 +27,7 @@ void Node::track_members(Leader& leader) {
   // A removed server is served until its removal commits, so that it usually learns of it.
   if (log_.membership_index() > commit_) return;
   std::erase_if(leader.followers,
-                [&](const auto& pair) { return log_.membership().find(pair.first) == nullptr; });
+                [&](const auto& pair) { return log_.membership().find_any(pair.first) == nullptr; });
 }
 
 // An uncommitted change from an earlier term may lurk on another server until this term has committed.
@@ -43,7 +43,7 @@ Change Node::add_member(ServerId id, const std::string& address) {
   if (!id || address.empty() || (member == nullptr && current.members.size() >= kMaxMembers)) {
     return Change::refused;
   }
-  if (!membership_settled(*leader)) return Change::pending;
+  if (!membership_settled(*leader) || current.leaving) return Change::pending;
   if (member != nullptr && member->address == address) return member->voter ? Change::ok : Change::pending;
   if (!leader->transfer) append({}, with_member(current, {id, address, current.is_voter(id)}));
   return Change::pending;
@@ -52,10 +52,11 @@ Change Node::add_member(ServerId id, const std::string& address) {
 Change Node::remove_member(ServerId id) {
   const Leader* leader = leading();
   if (leader == nullptr) return Change::not_leader;
-  if (!membership_settled(*leader)) return Change::pending;
   Membership rest = log_.membership();
-  if (std::erase_if(rest.members, [&](const Member& member) { return member.id == id; }) == 0)
-    return Change::ok;
+  if (!membership_settled(*leader) || rest.leaving) return Change::pending;
+  if (rest.find(id) == nullptr) return Change::ok;
+  rest.leaving = *rest.find(id);
+  std::erase(rest.members, rest.leaving);
   if (rest.voters() < 2) return Change::refused;
   // A change that leaves no live quorum could be neither committed nor undone.
   if (!leader->transfer && quorum_lost_at(*leader, rest) > now_) append({}, rest);
@@ -67,15 +68,18 @@ bool Node::keeps_up(const Progress& progress, size_t lag_bytes) const {
          progress.counted >= log_.start().index && log_.bytes_between(progress.counted, commit_) <= lag_bytes;
 }
 
-void Node::promote_learner(Leader& leader) {
+// Drops the one that is leaving, or promotes a learner that has caught up.
+void Node::finish_changes(Leader& leader) {
   if (leader.transfer || !membership_settled(leader)) return;
-  for (const Member& member : log_.membership().members) {
-    if (member.voter || member.id == self_ ||
-        !keeps_up(leader.followers.at(member.id), options_.append_bytes)) {
-      continue;
-    }
-    append({}, with_member(log_.membership(), {member.id, member.address, true}));
-    return;
+  const Membership& current = log_.membership();
+  const auto ready = std::ranges::find_if(current.members, [&](const Member& member) {
+    return !member.voter &&
+           (member.id == self_ || keeps_up(leader.followers.at(member.id), options_.append_bytes));
+  });
+  if (current.leaving) {
+    append({}, Membership{current.members});
+  } else if (ready != current.members.end()) {
+    append({}, with_member(current, {ready->id, ready->address, true}));
   }
 }
 
@@ -123,7 +127,7 @@ bool Node::continue_transfer(Leader& leader) {
 
 bool Node::stays_in_office(Leader& leader) {
   if (due(quorum_lost_at(leader, log_.membership()))) return false;
-  const bool removed = !log_.membership().is_voter(self_) && log_.membership_index() <= commit_;
+  const bool removed = log_.membership().find_any(self_) == nullptr && log_.membership_index() <= commit_;
   return !removed && !disk_stalled() && continue_transfer(leader);
 }
 

@@ -11,6 +11,16 @@ const Member* Membership::find(ServerId id) const {
   return found == members.end() ? nullptr : &*found;
 }
 
+const Member* Membership::find_any(ServerId id) const {
+  return leaving && leaving->id == id ? &*leaving : find(id);
+}
+
+std::vector<Member> Membership::everyone() const {
+  std::vector<Member> all = members;
+  if (leaving) all.push_back(*leaving);
+  return all;
+}
+
 bool Membership::is_voter(ServerId id) const {
   const Member* member = find(id);
   return member != nullptr && member->voter;

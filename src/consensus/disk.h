@@ -21,10 +21,15 @@ struct Member {
 
 struct Membership {
   std::vector<Member> members;
-  LARCH_FIELDS(members)
+  // Removed by this entry. It counts for no quorum, and a further entry drops it once this one is committed.
+  std::optional<Member> leaving;
+  LARCH_FIELDS(members, leaving)
   bool operator==(const Membership&) const = default;
 
   const Member* find(ServerId id) const;
+  // These two include the one that is leaving.
+  const Member* find_any(ServerId id) const;
+  std::vector<Member> everyone() const;
   bool is_voter(ServerId id) const;
   size_t voters() const;
   // A majority of the voters, and never fewer than two.

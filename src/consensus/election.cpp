@@ -16,10 +16,9 @@ void Node::postpone_standing() {
 }
 
 bool Node::may_stand() const {
-  // Until its removal is committed, a server may be the only one whose log can win.
-  const bool needed = log_.membership().is_voter(self_) || log_.membership_at(commit_).is_voter(self_);
-  return needed && !fetching_ && !disk_stalled() && writes_.state_synced() &&
-         (verified() || now_ >= forgotten_votes_end_);
+  // A learner, or one that is leaving, may have the only log that everyone would vote for.
+  return log_.membership().find_any(self_) != nullptr && !fetching_ && !disk_stalled() &&
+         writes_.state_synced() && (verified() || now_ >= forgotten_votes_end_);
 }
 
 void Node::run_election_timer() {
@@ -42,9 +41,9 @@ void Node::start_election(Ballot ballot) {
 }
 
 void Node::request_votes(Ballot ballot, Term term) {
-  if (const Member* own = log_.membership().find(self_)) own_address_ = own->address;
-  for (const Member& member : log_.membership().members) {
-    if (member.voter && member.id != self_) send(member.id, VoteRequest{ballot, term, log_.last()});
+  for (const Member& member : log_.membership().everyone()) {
+    if (member.id == self_) own_address_ = member.address;
+    if (member.id != self_) send(member.id, VoteRequest{ballot, term, log_.last()});
   }
 }
 
@@ -94,7 +93,8 @@ void Node::on(const Message& message, const VoteRequest& request) {
 }
 
 void Node::on(const Message& message, const VoteReply& reply) {
-  if (!reply.granted || reply.candidate != nonce_ || !log_.membership().is_voter(message.from)) return;
+  if (!reply.granted || reply.candidate != nonce_ || log_.membership().find_any(message.from) == nullptr)
+    return;
   const Tally::Vote vote{message.from, message.nonce, message.trust};
   if (reply.ballot == Ballot::poll) {
     if (!poll_ || reply.term != term() + 1) return;

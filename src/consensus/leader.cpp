@@ -128,7 +128,7 @@ Instant Node::quorum_lost_at(const Leader& leader, const Membership& membership)
 
 void Node::lead(Leader& leader) {
   if (!stays_in_office(leader)) return step_down();
-  promote_learner(leader);
+  finish_changes(leader);
   for (auto& [id, progress] : leader.followers) replicate(id, progress);
 }
 

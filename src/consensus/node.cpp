@@ -121,7 +121,7 @@ ServerId Node::leader() const {
 }
 
 std::string Node::address_of(ServerId id) const {
-  const Member* member = log_.membership().find(id);
+  const Member* member = log_.membership().find_any(id);
   const auto contact = contacts_.find(id);
   const bool told = contact != contacts_.end() && !contact->second.address.empty();
   // The leader's word is newer than our log.

@@ -163,7 +163,7 @@ class Node {
   void track_members(Leader& leader);
   bool membership_settled(const Leader& leader) const;
   bool keeps_up(const Progress& progress, size_t lag_bytes) const;
-  void promote_learner(Leader& leader);
+  void finish_changes(Leader& leader);
   void begin_transfer(Leader& leader, ServerId target);
   bool continue_transfer(Leader& leader);
   bool stays_in_office(Leader& leader);

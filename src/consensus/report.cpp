@@ -1,4 +1,4 @@
-#include <fmt/format.h>
+#include <fmt/core.h>
 
 #include "consensus/node.h"
 
@@ -8,6 +8,12 @@ namespace {
 constexpr std::string_view kForcing =
     "The last resort is to force a majority of the servers, those with the highest last index, to count as "
     "verified (`larch member force-verified ID`). That can lose acknowledged writes.";
+
+std::string listed(const std::vector<ServerId>& servers) {
+  std::string text;
+  for (const ServerId id : servers) text += fmt::format("{}{}", text.empty() ? "" : ", ", id.value);
+  return text;
+}
 
 }  // namespace
 
@@ -47,42 +53,44 @@ std::string Node::advice(Instant now) const {
     return verified() ? "" : "This server's disk may be out of date. It counts again once it has caught up.";
   }
   const Membership& membership = log_.membership();
-  if (membership.find(self_) == nullptr) {
+  if (membership.find_any(self_) == nullptr) {
     return "This server knows of no cluster that it belongs to, and waits for a leader to call. "
            "If it is not a member, add it with `larch member add`.";
   }
 
-  std::vector<uint64_t> silent;
-  std::vector<uint64_t> bad;
+  std::vector<ServerId> silent;
+  std::vector<ServerId> bad;
+  size_t answering = 0;
   size_t trusted = 0;
-  for (const Member& member : membership.members) {
-    if (!member.voter) continue;
+  for (const Member& member : membership.everyone()) {
     const auto contact = contacts_.find(member.id);
     if (member.id != self_ &&
         (contact == contacts_.end() || contact->second.heard < now - options_.vote_window)) {
-      silent.push_back(member.id.value);
+      silent.push_back(member.id);
       continue;
     }
     const Trust trust = member.id == self_ ? trust_ : contact->second.trust;
+    if (trust == Trust::known_bad) bad.push_back(member.id);
+    if (!membership.is_voter(member.id)) continue;
+    ++answering;
     if (trust == Trust::verified) ++trusted;
-    if (trust == Trust::known_bad) bad.push_back(member.id.value);
   }
   if (trusted >= membership.quorum()) return "";
-  if (bad.size() >= membership.quorum()) {
+  if (could_be_quorum(membership, bad)) {
     return fmt::format(
         "Servers {} have lost data, and may have held the only copies of some writes, so no leader can be "
         "elected. Bring back their disks, or restore a backup. {}",
-        fmt::join(bad, ", "), kForcing);
+        listed(bad), kForcing);
   }
   if (silent.empty()) return "";
-  if (membership.voters() - silent.size() < membership.quorum()) {
+  if (answering < membership.quorum()) {
     return fmt::format("Too few servers answer to elect a leader. Start or reconnect these: {}.",
-                       fmt::join(silent, ", "));
+                       listed(silent));
   }
   return fmt::format(
       "Too few servers can prove that their disks are current, so an election needs all of them. Start or "
       "reconnect these, with an empty folder if the disk is lost: {}. {}",
-      fmt::join(silent, ", "), kForcing);
+      listed(silent), kForcing);
 }
 
 }  // namespace larch::consensus

@@ -4,24 +4,34 @@
 
 namespace larch::consensus {
 
+bool could_be_quorum(const Membership& membership, const std::vector<ServerId>& bad) {
+  // With an even number of voters, one more would not have made the quorum larger.
+  const bool even = membership.voters() % 2 == 0;
+  const size_t count =
+      std::ranges::count_if(bad, [&](ServerId id) { return even || membership.is_voter(id); });
+  return count >= membership.quorum();
+}
+
 void Tally::add(const Vote& vote) {
   std::erase_if(votes_, [&](const Vote& earlier) { return earlier.voter == vote.voter; });
   votes_.push_back(vote);
 }
 
-size_t Tally::count(const Membership& membership, Trust trust) const {
-  return std::ranges::count_if(
-      votes_, [&](const Vote& vote) { return vote.trust == trust && membership.is_voter(vote.voter); });
-}
-
 bool Tally::unanimous(const Membership& membership) const {
-  const size_t bad = count(membership, Trust::known_bad);
-  const size_t all = count(membership, Trust::verified) + count(membership, Trust::unverified) + bad;
-  return all == membership.voters() && all >= membership.quorum() && bad < membership.quorum();
+  std::vector<ServerId> bad;
+  for (const Member& member : membership.everyone()) {
+    const auto vote = std::ranges::find(votes_, member.id, &Vote::voter);
+    if (vote == votes_.end()) return false;
+    if (vote->trust == Trust::known_bad) bad.push_back(member.id);
+  }
+  return !could_be_quorum(membership, bad);
 }
 
 bool Tally::wins(const Membership& membership) const {
-  return count(membership, Trust::verified) >= membership.quorum() || unanimous(membership);
+  const size_t trusted = std::ranges::count_if(votes_, [&](const Vote& vote) {
+    return vote.trust == Trust::verified && membership.is_voter(vote.voter);
+  });
+  return trusted >= membership.quorum() || unanimous(membership);
 }
 
 }  // namespace larch::consensus

@@ -6,6 +6,9 @@
 
 namespace larch::consensus {
 
+// Whether so many of these disks are known to be bad that they could have been a quorum.
+bool could_be_quorum(const Membership& membership, const std::vector<ServerId>& bad);
+
 // The votes for one candidate in one term.
 class Tally {
  public:
@@ -18,14 +21,13 @@ class Tally {
   void add(const Vote& vote);
   const std::vector<Vote>& votes() const { return votes_; }
 
-  // Every voter took part, and too few disks are known to be bad to have held a committed entry alone.
+  // Everyone took part, and too few disks are known to be bad to have held a committed entry alone. That
+  // includes learners and the one leaving: they may be voters in a membership that the candidate lacks.
   bool unanimous(const Membership& membership) const;
   // Any quorum that ever promised something includes a voter here who remembers it.
   bool wins(const Membership& membership) const;
 
  private:
-  size_t count(const Membership& membership, Trust trust) const;
-
   std::vector<Vote> votes_;
 };
 

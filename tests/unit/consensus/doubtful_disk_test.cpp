@@ -110,6 +110,48 @@ TEST(DoubtfulDisks, ACrashWhileCuttingTheLogDoesNotCondemnTheDisk) {
   EXPECT_TRUE(story.raft(1).verified());
 }
 
+// Found by the simulator. Servers 1 and 2 are all the voters that server 1 knows of, but not all there are.
+TEST(DoubtfulDisks, ARemovalThatNeverCommittedDoesNotShrinkTheUnanimousElection) {
+  Story story(3);
+  story.isolate({1});
+  story.raft(1).remove_member({3});
+  ASSERT_EQ(story.raft(1).membership().voters(), 2);
+  ASSERT_TRUE(story.run_until([&] { return story.leader() > 1; }));
+  ASSERT_TRUE(story.write(story.leader(), "a"));
+  story.isolate({3});
+  story.reboot(2, Story::Folder{});
+  story.run(1s);
+  EXPECT_FALSE(elects(story));
+  story.heal();
+  EXPECT_TRUE(story.run_until([&] { return story.has(1, "a") && story.has(2, "a"); }));
+}
+
+TEST(DoubtfulDisks, APromotionThatTheCandidateMissedDoesNotShrinkItEither) {
+  Story story(2);
+  story.raft(1).add_member({3}, "host3");
+  story.run(100ms);
+  story.isolate({2});
+  story.start(3);
+  // Vouching for server 3 would need server 2, which must miss only the promotion.
+  story.raft(3).force_verified();
+  ASSERT_TRUE(story.run_until([&] { return story.raft(1).add_member({3}, "host3") == Change::ok; }));
+  ASSERT_TRUE(story.write(1, "a"));
+  story.isolate({3});
+  story.in_flight.clear();
+  story.reboot(1, Story::Folder{});
+  EXPECT_FALSE(elects(story));
+  story.heal();
+  EXPECT_TRUE(story.run_until([&] { return story.has(1, "a") && story.has(2, "a"); }));
+}
+
+TEST(DoubtfulDisks, AServerWhoseRemovalIsDoneIsNotNeededAfterAPowerCut) {
+  Story story(3);
+  story.kill(3);
+  ASSERT_TRUE(story.run_until([&] { return story.raft(1).remove_member({3}) == Change::ok; }));
+  for (const uint64_t id : {1, 2}) story.reboot(id, Story::Folder{story.server(id).folder.log});
+  EXPECT_TRUE(elects(story));
+}
+
 // Server 2 votes for server 1, and then wins the next term with server 3's vote. Server 3 forgets that, and
 // gets server 1's request late. Its vote would make the older election unanimous, and verify both.
 TEST(DoubtfulDisks, AForgottenVoteCannotCompleteAnOlderElection) {
