@@ -34,8 +34,10 @@ void ReadService::start_jobs() {
   jobs.reserve(arrived_.size());
   for (ReadJob& job : arrived_) {
     if (!parts_.links.attached(job.link) || !parts_.sessions.admits(job.reads.session)) {
-      refuse(job.link, job.reads, Status::expired);
-      --outstanding_;
+      // Even the refusal waits for the lease, since the session may have been opened by a later leader.
+      job.reads.fill.reset();
+      job.answers = {job.reads.route, job.reads.session.id, job.reads.tag, Status::retry};
+      finished_.push_back({std::move(job), {}});
       continue;
     }
     if (job.reads.fill && parts_.links.backlog(job.link) > parts_.options.max_fill_backlog)

@@ -38,6 +38,27 @@ TEST_P(Replication, ALeaderThatWakesDeposedServesNoStaleRead) {
   EXPECT_EQ(await(order).key, key);
 }
 
+TEST_P(Replication, ADeposedLeaderDoesNotCallASessionExpiredThatItNeverKnew) {
+  begin();
+  ServerProcess& deposed = leader();
+  const std::vector<ServerProcess*> rest = {&follower(0), &follower(1)};
+  Caller& writer = open(0);
+  ASSERT_TRUE(call(writer, Set{key, "old"}).ok());
+  start(writer, Set{Key::of("Q"), "so that replies are in flight"});
+  run(1200us);
+  deposed.pause();
+  run(5ms);
+  for (ServerProcess* server : rest) cut_both_ways(deposed, *server);
+  Caller& newcomer = open(1);
+  ASSERT_TRUE(call(newcomer, Set{key, "new"}).ok());
+  for (ServerProcess* server : rest) server->kill();
+  const Pending read = start(newcomer, Get{key});
+  deposed.resume();
+  run(1s);
+  world().heal();
+  EXPECT_EQ(await(read).value, "new");
+}
+
 TEST_P(Replication, CrashesDuringAStreamOfIncrementsLoseAndDoubleNone) {
   sim::Setup setup = quiet();
   setup.server.flush_after_entries = 37;
