@@ -86,17 +86,24 @@ void Cache::on_hit(Instant now, Holdings::Entry& entry, uint32_t streak, size_t 
                    std::vector<wire::Copy>& copies) {
   entry.used = true;
   entry.patches = 0;
-  entry.paid = entry.paid || entry.hits > 0 || streak > 1;
+  entry.viewed = entry.viewed || streak > 1;
+  entry.paid = entry.paid || entry.viewed || entry.hits > 0;
   const size_t bytes = entry.range->bytes();
-  const bool wanted = ++entry.hits >= kHitsBeforeCopy + bytes / kCopyBytesPerHit || streak > 1;
-  if (!wanted || bytes > largest_copy || !holdings_.can_copy() || copies.size() == kMaxCopiesInAnswer ||
-      is_being_written(entry.range->span())) {
-    return;
+  const bool wanted = ++entry.hits >= kHitsBeforeCopy + bytes / kCopyBytesPerHit || entry.viewed;
+  if (!wanted || copies.size() == kMaxCopiesInAnswer) return;
+  if (std::optional<wire::Copy> made = copy(now, entry, largest_copy)) {
+    policy_.on_copy(entry.place, bytes);
+    copies.push_back(std::move(*made));
   }
-  if (streak > 1) policy_.on_streak_copy(entry.place, bytes);
-  copies.push_back(holdings_.copy(now, entry));
+}
+
+std::optional<wire::Copy> Cache::copy(Instant now, Holdings::Entry& entry, size_t largest_copy) {
+  const size_t bytes = entry.range->bytes();
+  if (bytes > largest_copy || !holdings_.can_copy() || is_being_written(entry.range->span()))
+    return std::nullopt;
   ++counters_.copies;
   counters_.copy_bytes += bytes;
+  return holdings_.copy(now, entry);
 }
 
 bool Cache::is_being_written(const Span& span) const {
@@ -133,7 +140,7 @@ std::optional<Cache::Fetch> Cache::plan_fetch(Instant now, const Key& key, Misse
   if (key.empty()) return std::nullopt;
   fetch.bounds = fetch.subtree = subtree_at(key, 1);
   const bool in_subtree = position.within(fetch.bounds);
-  const auto plan = policy_.plan(now, missed.place, missed.streak, in_subtree, holdings_.half_empty());
+  const auto plan = policy_.plan(now, missed.place, missed.streak, in_subtree, holdings_.has_room());
   if (!plan) return std::nullopt;
   fetch.plan = *plan;
   fetch.plan.budget = static_cast<uint32_t>(std::min<size_t>(plan->budget, holdings_.largest_range()));
@@ -168,21 +175,29 @@ void Cache::narrow(Fetch& fetch) {
   pass_small_neighbours(std::reverse_iterator(after), std::reverse_iterator(holdings_.ranges().begin()));
 }
 
-void Cache::on_answers(wire::Answers& answers) {
+std::optional<wire::Copy> Cache::on_answers(Instant now, wire::Answers& answers, size_t largest_copy) {
   std::optional<wire::Fill> fill = std::exchange(answers.fill, {});
   const Exchange exchange{answers.route, answers.session, answers.tag};
   const auto fetch = std::find_if(fetches_.begin(), fetches_.end(),
                                   [&](const Fetch& each) { return each.exchange == exchange; });
   if (fetch == fetches_.end()) {
     if (fill) holdings_.release(fill->id);
-    return;
+    return std::nullopt;
   }
   if (answers.status == Status::ok && (!fill || !fetch->miss.position().within(fill->span))) {
     ++counters_.fills_declined;
     policy_.on_useless_fill(fetch->place);
   }
+  const wire::RangeId id = fill ? fill->id : wire::RangeId();
+  const bool copy_at_once = fetch->plan.copy_at_once;
   if (fill) install(*fetch, std::move(*fill));
   fetches_.erase(fetch);
+
+  const auto held = holdings_.find(id);
+  if (!copy_at_once || held == holdings_.ranges().end()) return std::nullopt;
+  std::optional<wire::Copy> made = copy(now, held->second, largest_copy);
+  held->second.paid = held->second.viewed = made.has_value();
+  return made;
 }
 
 void Cache::install(const Fetch& fetch, wire::Fill&& fill) {

@@ -28,8 +28,8 @@ class Cache {
   Served serve(Instant now, const wire::Reads& reads, size_t largest_copy);
   // For reads that serve() could not answer, as they are forwarded. May add a FillRequest.
   void before_forwarding(Instant now, wire::Reads& reads);
-  // Takes the Fill out, if there is one.
-  void on_answers(wire::Answers& answers);
+  // Takes the Fill out, if there is one, and may return a copy of it for the client.
+  std::optional<wire::Copy> on_answers(Instant now, wire::Answers& answers, size_t largest_copy);
 
   bool is_in_flight(const wire::Request& request) const;
   // Before the request leaves this process.
@@ -68,6 +68,7 @@ class Cache {
                                std::vector<wire::Copy>& copies);
   void on_hit(Instant now, Holdings::Entry& entry, uint32_t streak, size_t largest_copy,
               std::vector<wire::Copy>& copies);
+  std::optional<wire::Copy> copy(Instant now, Holdings::Entry& entry, size_t largest_copy);
   bool is_being_written(const Span& span) const;
   std::optional<Fetch> plan_fetch(Instant now, const Key& key, Missed missed);
   void narrow(Fetch& fetch);

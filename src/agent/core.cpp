@@ -100,7 +100,7 @@ void Core::on_server_message(Instant now, wire::Message&& message) {
                           if (cache_) cache_->on_reply(reply);
                           send_to(reply.route, message);
                         },
-                        [&](const wire::Answers& /*answers*/) { on_answers(message); },
+                        [&](const wire::Answers& /*answers*/) { on_answers(now, message); },
                         [&](const wire::Opened& opened) { send_to(opened.route, message); },
                         [&](const wire::Pong& pong) { send_to(pong.route, message); },
                         [&](const wire::Recall& recall) {
@@ -111,12 +111,16 @@ void Core::on_server_message(Instant now, wire::Message&& message) {
              message);
 }
 
-void Core::on_answers(wire::Message& message) {
+void Core::on_answers(Instant now, wire::Message& message) {
   auto& answers = std::get<wire::Answers>(message);
-  if (cache_) cache_->on_answers(answers);
+  const auto client = clients_.find(connection_of(answers.route));
+  const size_t largest_copy = client == clients_.end() ? 0 : client->second.largest_copy;
+  std::optional<wire::Copy> copy = cache_ ? cache_->on_answers(now, answers, largest_copy) : std::nullopt;
   if (transport_.backlog(connection_of(answers.route)) > 2 * kMaxUnreadBytes) {
     answers.status = Status::retry;
     answers.results.clear();
+  } else if (copy) {
+    send_to(answers.route, std::move(*copy));
   }
   send_to(answers.route, message);
 }

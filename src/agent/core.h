@@ -47,7 +47,7 @@ class Core final : public wire::Endpoint, private Uplink::Listener {
   void on_lease(Instant end) override;
   void on_server_message(Instant now, wire::Message&& message) override;
 
-  void on_answers(wire::Message& message);
+  void on_answers(Instant now, wire::Message& message);
   void on_client_message(Instant now, Client& client, wire::Message& message);
   void on_request(Instant now, Client& client, wire::Message& message);
   void on_reads(Instant now, Client& client, wire::Message& message);

@@ -15,18 +15,22 @@ constexpr uint32_t kStepBudget = 32 << 10;  // For stepping through subtrees tha
 constexpr size_t kBytesPerUnit = 2048;
 constexpr int64_t kFillCost = 2;
 constexpr int64_t kRecallCost = 4;
-constexpr int64_t kStreakWorth = 16;
+constexpr int64_t kCopyWorth = 16;
 constexpr int64_t kFirstCredit = 512;
-constexpr int64_t kMostCredit = 4096;
+constexpr int64_t kMostCredit = 2048;
 constexpr int64_t kMostDebt = 64;
 
 constexpr uint32_t kProbePeriod = 256;  // One miss in so many is filled regardless, to notice a change.
+// A global this rich has its ranges copied at once. That hides their hits, so some are still made to earn it.
+constexpr int64_t kTrustedCredit = 1024;
+constexpr uint32_t kAuditPeriod = 8;
 constexpr uint8_t kMostStrikes = 14;
 
 // A dictionary has many small subtrees, and is seldom written.
 constexpr uint32_t kFillsBeforeWidening = 4;
 constexpr size_t kSmallSubtreeBytes = 8 << 10;
 constexpr uint32_t kCalmHeat = 16;
+constexpr uint32_t kMostHeat = 63;
 
 constexpr size_t kMaxAccounts = 1 << 14;
 constexpr size_t kTableSize = 1 << 14;
@@ -57,7 +61,7 @@ uint32_t FillPolicy::on_read(SessionId session, Place place, const Key& key) {
 
 void FillPolicy::on_write(Instant now, SessionId session, Place place) {
   streak(session, place) = {};
-  ++heat(account(place), now);
+  warm_up(account(place), now);
 }
 
 std::optional<FillPolicy::Plan> FillPolicy::plan(Instant now, Place place, uint32_t streak, bool in_subtree,
@@ -65,12 +69,18 @@ std::optional<FillPolicy::Plan> FillPolicy::plan(Instant now, Place place, uint3
   Account& global = account(place);
   const bool small =
       global.subtree_fills >= kFillsBeforeWidening && global.subtree_bytes < kSmallSubtreeBytes;
-  const bool wide = small && heat(global, now) < kCalmHeat;
-  const bool free = wide && cache_has_room;
-  const uint32_t streak_needed = 1 + strikes(place) / 2 + (global.credit > 0 || free ? 0 : 2);
+  const bool calm = heat(global, now) < kCalmHeat;
+  // What is seldom written pays back in the end, though too slowly for the account.
+  const bool warming = calm && cache_has_room;
+  const bool solvent = global.credit > 0 || warming;
+  const uint32_t streak_needed = 1 + strikes(place) / 2 + (solvent ? 0 : 2);
   if (++global.misses % kProbePeriod != 0 && streak < streak_needed) return std::nullopt;
-  if (free) return Plan{.wide = true, .free = true, .budget = kWideBudget};
-  return Plan{.wide = !in_subtree, .budget = in_subtree ? kSubtreeBudget : kStepBudget};
+
+  if (small && calm && solvent) return Plan{.wide = true, .free = warming, .budget = kWideBudget};
+  if (!in_subtree) return Plan{.wide = true, .free = warming, .budget = kStepBudget};
+  const bool trusted =
+      global.credit > kTrustedCredit && strikes(place) == 0 && global.misses % kAuditPeriod != 0;
+  return Plan{.free = warming || trusted, .copy_at_once = trusted, .budget = kSubtreeBudget};
 }
 
 void FillPolicy::on_fill(Place place, const Plan& plan, size_t bytes, size_t subtree_bytes) {
@@ -88,14 +98,12 @@ void FillPolicy::on_useless_fill(Place place) {
 
 void FillPolicy::on_hit(Place place, size_t bytes) { earn(account(place), 1 + units(bytes)); }
 
-void FillPolicy::on_streak_copy(Place place, size_t bytes) {
-  earn(account(place), kStreakWorth + units(bytes));
-}
+void FillPolicy::on_copy(Place place, size_t bytes) { earn(account(place), kCopyWorth + units(bytes)); }
 
 void FillPolicy::on_recall(Instant now, Place place, bool was_used) {
   Account& global = account(place);
   earn(global, -kRecallCost);
-  ++heat(global, now);
+  warm_up(global, now);
   if (was_used) {
     strikes(place) = 0;
   } else {
@@ -120,7 +128,11 @@ void FillPolicy::earn(Account& account, int64_t amount) {
   account.credit = std::clamp(account.credit + amount, -kMostDebt, kMostCredit);
 }
 
-uint32_t& FillPolicy::heat(Account& account, Instant now) {
+void FillPolicy::warm_up(Account& account, Instant now) {
+  account.heat = std::min(heat(account, now) + 1, kMostHeat);
+}
+
+uint32_t FillPolicy::heat(Account& account, Instant now) {
   if (const int64_t seconds = (now - account.cooled_at) / 1s; seconds > 0) {
     account.heat = seconds < 32 ? account.heat >> seconds : 0;
     account.cooled_at = now;

@@ -23,8 +23,9 @@ class FillPolicy {
     static Place of(std::string_view key);
   };
   struct Plan {
-    bool wide = false;  // Bounded by the global, not the subtree.
-    bool free = false;  // Warming a dictionary, which pays back too slowly for the account.
+    bool wide = false;          // Bounded by the global, not the subtree.
+    bool free = false;          // Not charged to the account.
+    bool copy_at_once = false;  // Without waiting for a streak, which would cost the client a hop.
     uint32_t budget = 0;
   };
 
@@ -39,8 +40,8 @@ class FillPolicy {
   void on_fill(Place place, const Plan& plan, size_t bytes, size_t subtree_bytes);
   void on_useless_fill(Place place);
   void on_hit(Place place, size_t bytes);
-  // Hits on a client's copy aren't seen here, so the streak that earned the copy stands for them.
-  void on_streak_copy(Place place, size_t bytes);
+  // Hits on a client's copy aren't seen here, so the reads that earned the copy stand for them.
+  void on_copy(Place place, size_t bytes);
   void on_recall(Instant now, Place place, bool was_used);
 
  private:
@@ -63,7 +64,8 @@ class FillPolicy {
   uint8_t& strikes(Place place) { return strikes_[place.subtree % strikes_.size()]; }
   void strike(Place place);
   static void earn(Account& account, int64_t amount);
-  static uint32_t& heat(Account& account, Instant now);
+  static void warm_up(Account& account, Instant now);
+  static uint32_t heat(Account& account, Instant now);
 
   absl::flat_hash_map<uint64_t, Account> accounts_;
   // Two fixed tables, indexed by hash. A collision costs at most a fill too many or too few.

@@ -18,6 +18,7 @@ void Holdings::add(std::shared_ptr<const cache::Range> range, const Holding& hol
 void Holdings::replace(Iterator at, std::shared_ptr<const cache::Range> range) {
   revoke_copies(at->second);
   at->second.hits = 0;
+  at->second.viewed = false;
   ranges_.replace(at, std::move(range));
 }
 

@@ -15,9 +15,10 @@ namespace larch::agent {
 struct Holding {
   wire::RangeId id;  // None if it is stale: held under an earlier attachment, and kept to be revalidated.
   FillPolicy::Place place;
-  uint32_t hits = 0;             // Since it last changed or was copied.
-  uint32_t patches = 0;          // Since the last hit.
-  bool paid = false;             // It has had enough hits to be worth its fill.
+  uint32_t hits = 0;     // Since it last changed or was copied.
+  uint32_t patches = 0;  // Since the last hit.
+  bool paid = false;     // It has had enough hits to be worth its fill.
+  bool viewed = false;   // A session has read on and on in it, as it is now, so the next one will too.
   std::optional<uint32_t> slot;  // In the lease table, while clients may hold copies.
 };
 
@@ -31,7 +32,9 @@ class Holdings {
   Holdings(size_t max_bytes, cache::LeaseTable table) : max_bytes_(max_bytes), table_(std::move(table)) {}
 
   Map& ranges() { return ranges_; }
-  bool half_empty() const { return ranges_.bytes() < max_bytes_ / 2 && ranges_.size() < kMaxRanges / 2; }
+  bool has_room() const {
+    return ranges_.bytes() < max_bytes_ / 4 * 3 && ranges_.size() < kMaxRanges / 4 * 3;
+  }
   size_t largest_range() const { return max_bytes_ / 4; }
   // The end of ranges() if it isn't held.
   Iterator find(wire::RangeId id);

@@ -89,7 +89,7 @@ Instant Core::poll(Instant now) {
 
 void Core::schedule(Session& session) {
   if (!session.mark_runnable()) return;
-  runnable_.push_back(session.nonce());
+  runnable_.push_back(&session);
   if (!std::exchange(poll_due_, true)) host_.wake();
 }
 
@@ -204,13 +204,11 @@ void Core::run_sessions(Instant now) {
 
   running_.clear();
   running_.swap(runnable_);
-  for (const uint64_t nonce : running_) {
-    Session* session = find(nonce);
-    if (session == nullptr) continue;
+  for (Session* session : running_) {
     session->run(now);
     if (session->finished()) {
       by_id_.erase(session->id());
-      sessions_.erase(nonce);
+      sessions_.erase(session->nonce());
     }
   }
 }

@@ -90,8 +90,8 @@ class Core final : public wire::Endpoint {
 
   std::map<uint64_t, std::unique_ptr<Session>> sessions_;  // By nonce.
   std::unordered_map<SessionId, Session*> by_id_;
-  std::vector<uint64_t> runnable_;
-  std::vector<uint64_t> running_;
+  std::vector<Session*> runnable_;  // A session isn't removed while it is here.
+  std::vector<Session*> running_;
   std::vector<uint64_t> congested_;
   std::priority_queue<Timer, std::vector<Timer>, std::greater<>> timers_;
   bool poll_due_ = false;

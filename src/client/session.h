@@ -46,7 +46,7 @@ class Session {
   bool mark_runnable() { return !std::exchange(runnable_, true); }
   bool mark_congested() { return !std::exchange(congested_, true); }
   bool wants_renewal() const;
-  bool finished() const { return released_ && ended() && calls_.empty(); }
+  bool finished() const { return released_ && ended() && calls_.empty() && !runnable_; }
   uint64_t nonce() const { return nonce_; }
   const wire::Credentials& credentials() const { return credentials_; }
 
