@@ -19,6 +19,7 @@ if(LARCH_FUZZ)
 endif()
 if(LARCH_SANITIZE)
   add_compile_options(-fsanitize=${LARCH_SANITIZE} -fno-sanitize-recover=all)
+  add_compile_options($<$<CXX_COMPILER_ID:GNU>:-Wno-tsan>)  # Asio has fences, which TSan ignores.
   add_link_options(-fsanitize=${LARCH_SANITIZE})
 endif()
 

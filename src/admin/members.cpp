@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <nlohmann/json.hpp>
+#include <thread>
 
 #include "admin/status.h"
 
@@ -10,6 +11,7 @@ namespace larch::admin {
 namespace {
 
 constexpr Duration kElectionPatience = 10s;
+constexpr Duration kStartPatience = 3s;
 
 std::string naming(ServerId server) { return nlohmann::json{{"id", server.value}}.dump(); }
 
@@ -19,6 +21,17 @@ ClusterStatus status_with_leader(Client& client) {
     client.find_leader(deadline - BootClock::now());
     ClusterStatus status = summarize(client.survey());
     if (status.leader) return status;
+  }
+}
+
+void await_start(Client& client, const wire::ServerAddress& server) {
+  const Instant deadline = BootClock::now() + kStartPatience;
+  for (;; std::this_thread::sleep_for(100ms)) {
+    const ServerStatus status = summarize({client.ask(server, "status")}).servers.front();
+    if (status.reachable) return;
+    if (BootClock::now() < deadline) continue;
+    throw std::runtime_error(
+        fmt::format("start server {} first; at {}: {}", server.id.value, server.address, status.advice));
   }
 }
 
@@ -35,11 +48,7 @@ ServerId best_successor(const ClusterStatus& status) {
 }  // namespace
 
 void add_member(Client& client, const wire::ServerAddress& server, Duration patience) {
-  const ClusterStatus newcomer = summarize({client.ask(server, "status")});
-  if (!newcomer.servers.front().reachable) {
-    throw std::runtime_error(fmt::format("start server {} first; at {}: {}", server.id.value, server.address,
-                                         newcomer.servers.front().advice));
-  }
+  await_start(client, server);
   client.find_leader(kElectionPatience);
   client.call_leader("member_add",
                      nlohmann::json{{"id", server.id.value}, {"address", server.address}}.dump(), patience);

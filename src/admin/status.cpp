@@ -12,6 +12,8 @@ namespace {
 
 using nlohmann::json;
 
+constexpr uint64_t kSmallLag = 1000;
+
 ServerStatus read_status(const Answer& answer) {
   ServerStatus server{.id = answer.server.id, .address = answer.server.address};
   if (answer.status != Status::ok) {
@@ -79,6 +81,12 @@ size_t ClusterStatus::voters() const {
 size_t ClusterStatus::sound_voters() const {
   return std::ranges::count_if(
       servers, [](const auto& server) { return server.voter.value_or(false) && server.verified; });
+}
+
+bool ClusterStatus::whole() const {
+  return leader && std::ranges::all_of(servers, [](const ServerStatus& server) {
+           return !server.voter.value_or(false) || (server.verified && server.lag < kSmallLag);
+         });
 }
 
 std::string ClusterStatus::to_text() const {

@@ -33,6 +33,9 @@ struct ClusterStatus {
   // Voters that answer and have caught up.
   size_t sound_voters() const;
 
+  // There is a leader, and every voter is sound and close behind it.
+  bool whole() const;
+
   std::string to_text() const;
   std::string to_json() const;
 };

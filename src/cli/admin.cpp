@@ -65,9 +65,14 @@ Command add_command(CLI::App& parent, const std::string& name, const std::string
 }
 
 void status(Invocation& run) {
-  const admin::ClusterStatus cluster = admin::summarize(run.client.survey());
+  const Instant deadline = BootClock::now() + run.arguments.span();
+  admin::ClusterStatus cluster = admin::summarize(run.client.survey());
+  while (!cluster.whole() && BootClock::now() < deadline) {
+    std::this_thread::sleep_for(100ms);
+    cluster = admin::summarize(run.client.survey());
+  }
   fmt::print("{}", run.arguments.json ? cluster.to_json() : cluster.to_text());
-  if (!cluster.leader) throw CLI::RuntimeError(1);
+  if (!cluster.leader || (run.arguments.seconds > 0 && !cluster.whole())) throw CLI::RuntimeError(1);
 }
 
 void locks(Invocation& run) {
@@ -131,9 +136,10 @@ void trust(Invocation& run) {
 }
 
 void add_views(CLI::App& larch) {
-  add_command(larch, "status", "Show each server's role and lag", status)
-      .with_json()
-      .app.footer("Exits 1 if there is no leader.");
+  const Command show = add_command(larch, "status", "Show each server's role and lag", status).with_json();
+  show.app.add_option("--wait", show.arguments.seconds,
+                      "Wait up to this many seconds for every voter to catch up");
+  show.app.footer("Exits 1 if there is no leader, or if the wait runs out.");
 
   const Command list = add_command(larch, "locks", "Show who holds locks and who waits", locks).with_json();
   list.app.add_option("REF", list.arguments.reference, "Only the locks on, above or below this reference");

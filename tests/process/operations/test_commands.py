@@ -19,6 +19,7 @@ def test_up_keeps_the_data_and_restarts_nothing(cluster):
     victim.kill()
     assert cluster.leader() is not victim
     assert [server["id"] for server in cluster.status()["servers"] if not server["reachable"]] == [victim.id]
+    assert cluster.admin("status", "--wait", 1, check=False).returncode == 1
     cluster.stop()
     cluster.start()
     assert cluster.client("get", '^PAT(7,"name")') == "Ada"
@@ -89,7 +90,7 @@ def test_init_server_and_agent_make_a_cluster_once(folder):
     try:
         for process in processes:
             process.start()
-        wait_for(lambda: larch("status", "--config", config, check=False).returncode == 0)
+        larch("status", "--config", config, "--wait", 60)
         wait_for(lambda: socket.socket(socket.AF_UNIX).connect_ex(str(folder / "agent.sock")) == 0)
         assert larch("incr", "^N", "--agent", folder / "agent.sock").stdout == "1\n"
     finally:

@@ -1,0 +1,1 @@
+larch_test(admin larch_admin)

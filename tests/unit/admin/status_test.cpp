@@ -1,0 +1,53 @@
+#include "admin/status.h"
+
+#include <gmock/gmock.h>
+
+#include <nlohmann/json.hpp>
+
+#include "admin/table.h"
+
+namespace larch::admin {
+namespace {
+
+Answer answer(uint64_t id, const std::string& role, uint64_t term, uint64_t index) {
+  nlohmann::json status = {{"id", id},
+                           {"role", role},
+                           {"term", term},
+                           {"verified", role != "unverified"},
+                           {"commit_index", index},
+                           {"applied_index", index},
+                           {"advice", ""},
+                           {"counters", nlohmann::json::object()}};
+  for (const int member : {1, 2, 3}) status["members"].push_back({{"id", member}, {"voter", true}});
+  return {{ServerId{id}, "host:1"}, /*reached=*/true, Status::ok, status.dump()};
+}
+
+TEST(Status, ADeposedLeaderIsNotTheLeader) {
+  const auto status =
+      summarize({answer(1, "leader", 4, 90), answer(2, "leader", 5, 100), answer(3, "follower", 5, 101)});
+  EXPECT_EQ(status.leader, ServerId{2});
+  EXPECT_EQ(status.servers[0].lag, 10);
+  EXPECT_EQ(status.servers[2].lag, 0);
+}
+
+TEST(Status, AClusterIsWholeOnlyIfEveryVoterHasCaughtUp) {
+  const auto whole_with = [](const Answer& third) {
+    return summarize({answer(1, "leader", 1, 9000), answer(2, "follower", 1, 9000), third}).whole();
+  };
+  EXPECT_TRUE(whole_with(answer(3, "follower", 1, 8990)));
+  EXPECT_FALSE(whole_with(answer(3, "follower", 1, 10)));
+  EXPECT_FALSE(whole_with(answer(3, "unverified", 1, 9000)));
+  EXPECT_FALSE(whole_with({.server = {ServerId{3}, "host:3"}, .body = "no answer"}));
+
+  Answer from_the_wrong_server = answer(2, "follower", 1, 9000);
+  from_the_wrong_server.server.id = ServerId{3};
+  EXPECT_FALSE(whole_with(from_the_wrong_server));
+}
+
+TEST(Table, AClientsTextCannotControlTheTerminal) {
+  EXPECT_EQ(format_table({{"USER", "AGE"}, {"a\x1b[2J\n", format_age(3'725'000)}}),
+            "USER    AGE\na?[2J?  1h02m\n");
+}
+
+}  // namespace
+}  // namespace larch::admin
