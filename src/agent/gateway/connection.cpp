@@ -38,8 +38,10 @@ Connection::Connection(Host& host, tcp::socket socket)
 }
 
 void Connection::finish() {
+  if (!translator_) return;
   closing_ = true;
   translator_.reset();
+  if (process_name_ && --process_->connections == 0) host_.processes.erase(*process_name_);
   timer_.cancel();
   std::error_code ignored;
   socket_.close(ignored);
@@ -113,39 +115,28 @@ void Connection::at(Instant time, std::function<void()> task) {
 }
 
 std::unique_ptr<AsyncSession> Connection::open_session(wire::Owner owner) {
-  // GT.M cuts the machine's name to fit its field.
-  if (!owner.machine.empty() && host_.machine.starts_with(owner.machine)) {
-    far_end_.claimed_process = owner.process;
-    owner.machine = host_.machine;
+  if (!owner.machine.empty() && !process_name_) {
+    process_name_ = {owner.machine, owner.process};
+    std::weak_ptr<Process>& known = host_.processes[*process_name_];
+    if (known.expired()) known = process_;
+    process_ = known.lock();
+    ++process_->connections;
+    // GT.M cuts the machine's name to fit its field.
+    if (host_.machine.starts_with(owner.machine)) far_end_.claimed_process = owner.process;
   }
-  if (owner.machine.empty()) owner.machine = host_.machine;
-  if (first_owner_.machine.empty()) {
-    first_owner_ = owner;
-    expired_ = std::any_of(host_.connections.begin(), host_.connections.end(),
-                           [this](const auto& other) { return other->expired_ && same_process(*other); });
-  }
+  if (host_.machine.starts_with(owner.machine)) owner.machine = host_.machine;
+
   SessionOptions options;
-  options.owner = std::move(owner);
   options.is_alive = [&stopped = host_.stopped, end = far_end_] { return !stopped.include(end); };
-  options.on_state = [weak = weak_from_this()](SessionState state) {
+  options.on_state = [weak = weak_from_this(), id = owner.process](SessionState state) {
     const auto self = weak.lock();
-    if (self && !self->closing_ && state == SessionState::expired) self->expire_process();
+    if (!self || self->closing_ || state != SessionState::expired) return;
+    if (std::exchange(self->process_->expired, true)) return;
+    log::warning("the lease of process {} on port {} has expired, and all its requests will fail", id,
+                 self->far_end_.listener_port);
   };
+  options.owner = std::move(owner);
   return host_.client.open(std::move(options));
-}
-
-// A program that has lost the locks of one region must not go on writing through another.
-void Connection::expire_process() {
-  if (expired_) return;
-  log::warning("the session of process {} on port {} has expired, and its requests will fail from now on",
-               first_owner_.process, far_end_.listener_port);
-  expired_ = true;
-  for (const auto& other : host_.connections) other->expired_ |= same_process(*other);
-}
-
-bool Connection::same_process(const Connection& other) const {
-  return first_owner_.process != 0 && first_owner_.process == other.first_owner_.process &&
-         first_owner_.machine == other.first_owner_.machine;
 }
 
 }  // namespace larch::gateway

@@ -3,6 +3,7 @@
 #include <array>
 #include <asio/ip/tcp.hpp>
 #include <asio/steady_timer.hpp>
+#include <map>
 #include <set>
 
 #include "agent/gateway/stopped_processes.h"
@@ -12,6 +13,7 @@
 namespace larch::gateway {
 
 class Connection;
+using ProcessName = std::pair<std::string, uint32_t>;  // Its machine and id.
 
 // What all connections have in common. It belongs to the loop's thread.
 struct Host {
@@ -21,6 +23,7 @@ struct Host {
   StoppedProcesses stopped;
   std::array<char, 64 << 10> read_buffer{};
   std::set<std::shared_ptr<Connection>> connections;
+  std::map<ProcessName, std::weak_ptr<Process>> processes;
 };
 
 // Runs one Translator on one socket.
@@ -37,24 +40,22 @@ class Connection final : public Peer, public std::enable_shared_from_this<Connec
   Instant now() const override { return BootClock::now(); }
   void at(Instant time, std::function<void()> task) override;
   std::unique_ptr<AsyncSession> open_session(wire::Owner owner) override;
-  bool expired() const override { return expired_; }
+  Process& process() override { return *process_; }
 
  private:
   void await_input();
   void read_input();
   void write_backlog();
-  void expire_process();
-  bool same_process(const Connection& other) const;
 
   Host& host_;
   asio::ip::tcp::socket socket_;
   asio::steady_timer timer_;
   uint64_t timers_set_ = 0;
   FarEnd far_end_;
-  wire::Owner first_owner_;
+  std::shared_ptr<Process> process_ = std::make_shared<Process>();
+  std::optional<ProcessName> process_name_;
   std::string backlog_;  // Not yet taken by the socket.
   bool closing_ = false;
-  bool expired_ = false;
   std::unique_ptr<Translator> translator_;
 };
 

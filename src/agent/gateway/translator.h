@@ -13,6 +13,14 @@ namespace larch::gateway {
 // Both protocols allow one request at a time, so only a broken peer gets this far ahead, in either direction.
 inline constexpr size_t kMaxBufferedBytes = 1 << 20;
 
+// What the connections from one process know in common. GT.M opens one for each region.
+struct Process {
+  // Set for good once any of its sessions has expired: a program that has lost the locks of one region must
+  // not go on writing through another.
+  bool expired = false;
+  size_t connections = 0;
+};
+
 // One program's connection.
 class Peer {
  public:
@@ -25,8 +33,8 @@ class Peer {
   virtual void at(Instant time, std::function<void()> task) = 0;
   // The session is renewed while the program runs. An empty `owner.machine` means this one.
   virtual std::unique_ptr<AsyncSession> open_session(wire::Owner owner) = 0;
-  // True for good once a session of this connection has expired, or of another from the same process.
-  virtual bool expired() const = 0;
+  // The one that the first session's owner named, or else one that is this connection's alone.
+  virtual Process& process() = 0;
 };
 
 // Destroying it means that the connection has closed.

@@ -10,12 +10,14 @@ namespace {
 
 // GT.M hangs if the reply to a wait and the reply to its cancel reach it in one read.
 constexpr Duration kPauseAfterCrossing = 25ms;
+// GT.M raises BADSRVRNETMSG if one region's grant of a LOCK comes after another region's refusal.
+constexpr Duration kRefusalDelay = 25ms;
 // GT.M raises BADSRVRNETMSG if a reply lands just as its timer fires. The timeout is never sent, but nearly
 // all are whole seconds, so no wait is answered this close to one.
 constexpr Duration kTimerMargin = 30ms;
 // In GT.M a cycle of timed LOCKs ends with a timeout, which programs expect, and not with an error, which
 // they don't. So a wait in a cycle is tried again, and fails only once it has outlasted the usual timeouts.
-constexpr Duration kDeadlockPatience = 10s;
+constexpr auto kDeadlockPatience = 10s;
 constexpr Duration kDeadlockRetry = 50ms;
 
 Instant clear_of_timer(Instant started, Instant now) {
@@ -45,22 +47,26 @@ void Locks::handle(LockRequest request) {
   try_now();
 }
 
+// Told `blocked` here, GT.M trips over its own next two messages and drops all its locks. So this waits;
+// but not for ever, since GT.M ignores its timer meanwhile and keeps the LOCK's local names.
 void Locks::handle(ResumeLock /*request*/) {
   if (!attempt_) return finish_(error_reply(Result::failure(Status::invalid, "there is no LOCK to resume")));
-  try_now();
+  attempt_->longest_wait = kDeadlockPatience;
+  wait();
 }
 
 // The first reply can't wait: the client's timer doesn't end it, and its locks in other regions stay held.
+// Nor can it be `refused` unless the timeout is 0, or an untimed LOCK would run on without the lock.
 void Locks::try_now() {
-  attempt_->wait_answered = false;
   acquire(0ms, [this](const Result& result) {
     if (result.ok()) return finish_(lock_reply(LockReply::granted));
     if (result.status != Status::lock_timeout && result.status != Status::deadlock) {
       return finish_(error_reply(result));
     }
-    // After `refused`, an untimed LOCK would run on without the lock.
-    const bool immediate = attempt_->request.kind == LockRequest::Kind::immediate;
-    finish_(lock_reply(immediate ? LockReply::refused : LockReply::blocked));
+    if (attempt_->request.kind != LockRequest::Kind::immediate)
+      return finish_(lock_reply(LockReply::blocked));
+    finish_at(peer_.now() + (peer_.process().connections > 1 ? kRefusalDelay : 0ms),
+              lock_reply(LockReply::refused));
   });
 }
 
@@ -88,16 +94,12 @@ void Locks::handle(AwaitLock /*request*/) {
 
 void Locks::wait() {
   wait_ = Wait::in_cluster;
-  acquire(std::nullopt, [this](const Result& result) { on_wait_ended(result); });
+  acquire(attempt_->longest_wait, [this](const Result& result) { on_wait_ended(result); });
 }
 
 void Locks::on_wait_ended(const Result& result) {
-  if (wait_ == Wait::interrupted) {
-    wait_ = Wait::none;
-    return finish_({});
-  }
+  if (std::exchange(wait_, Wait::on_timer) == Wait::interrupted) return drop_wait();
   const Instant now = peer_.now();
-  wait_ = Wait::on_timer;
   if (result.status == Status::deadlock) {
     attempt_->deadlocked_since = attempt_->deadlocked_since.value_or(now);
     if (now - *attempt_->deadlocked_since < kDeadlockPatience) {
@@ -126,10 +128,13 @@ void Locks::interrupt() {
     wait_ = Wait::interrupted;
     session_.cancel_lock();
   } else if (wait_ == Wait::on_timer) {
-    wait_ = Wait::none;
-    peer_.at(Instant{}, [] {});
-    finish_({});
+    drop_wait();
   }
+}
+
+void Locks::drop_wait() {
+  wait_ = Wait::none;
+  finish_({});
 }
 
 // A grant that crossed the cancel has been ignored by the client, so it is taken back.
@@ -142,7 +147,10 @@ void Locks::handle(CancelLock request) {
          crossed ? peer_.now() + kPauseAfterCrossing : Instant{});
 }
 
-void Locks::handle(SuspendLock /*request*/) { unlock(undo_grant(), lock_reply(LockReply::suspended)); }
+void Locks::handle(SuspendLock /*request*/) {
+  if (attempt_) attempt_->wait_answered = false;
+  unlock(undo_grant(), lock_reply(LockReply::suspended));
+}
 
 void Locks::handle(const Release& request) {
   settle();
@@ -165,18 +173,20 @@ std::vector<Key> Locks::undo_grant() {
 }
 
 void Locks::unlock(std::vector<Key> names, std::string reply, Instant not_before) {
-  if (names.empty()) {
-    if (not_before <= peer_.now()) return finish_(std::move(reply));
-    return peer_.at(not_before, [this, reply = std::move(reply)] { finish_(reply); });
-  }
+  if (names.empty()) return finish_at(not_before, std::move(reply));
   const auto part = names.end() - static_cast<ptrdiff_t>(std::min(names.size(), kMaxLockNames));
   Unlock command{.names = {std::make_move_iterator(part), std::make_move_iterator(names.end())}};
   names.erase(part, names.end());
   session_.execute(std::move(command), [this, names = std::move(names), reply = std::move(reply),
                                         not_before](const Result& result) {
     if (result.ok()) return unlock(names, reply, not_before);
-    unlock({}, reply.empty() ? reply : error_reply(result), not_before);
+    finish_at(not_before, reply.empty() ? reply : error_reply(result));
   });
+}
+
+void Locks::finish_at(Instant time, std::string reply) {
+  if (time <= peer_.now()) return finish_(std::move(reply));
+  peer_.at(time, [this, reply = std::move(reply)] { finish_(reply); });
 }
 
 }  // namespace larch::gnp

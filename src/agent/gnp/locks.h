@@ -39,6 +39,7 @@ class Locks {
     Instant started;
     std::optional<Holds::Before> grant;
     std::optional<Instant> deadlocked_since;
+    std::optional<std::chrono::milliseconds> longest_wait;
     bool wait_answered = false;
   };
   enum class Wait { none, in_cluster, on_timer, interrupted };
@@ -48,8 +49,10 @@ class Locks {
   void wait();
   void on_wait_ended(const Result& result);
   void end_wait_at(Instant time, std::string reply);
+  void drop_wait();
   std::vector<Key> undo_grant();
   void unlock(std::vector<Key> names, std::string reply, Instant not_before = {});
+  void finish_at(Instant time, std::string reply);
 
   gateway::Peer& peer_;
   AsyncSession& session_;

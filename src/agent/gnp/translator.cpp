@@ -81,7 +81,7 @@ class Translator final : public gateway::Translator {
       return finish(error_reply(Result::failure(Status::invalid, "INITPROC must come first, and only once")));
     }
     // Closing instead would make GT.M reconnect by itself, and the program would go on without its locks.
-    if (peer_.expired() && !std::holds_alternative<OpenRegion>(request)) {
+    if (peer_.process().expired && !std::holds_alternative<OpenRegion>(request)) {
       const auto expiry =
           Result::failure(Status::expired, "this process's lease ran out, and its locks are gone");
       return finish(expects_reply(request) ? error_reply(expiry) : "");

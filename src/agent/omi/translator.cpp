@@ -62,7 +62,7 @@ class Translator final : public gateway::Translator {
   }
 
   void dispatch(Request request) {
-    if (peer_.expired() && !std::holds_alternative<Disconnect>(request.operation))
+    if (peer_.process().expired && !std::holds_alternative<Disconnect>(request.operation))
       return fail(Status::expired);
     // There is one tree. Whatever a connection first calls it is accepted, but a second name would be a
     // second database, and serving both from one could let a program destroy data that it meant to copy.

@@ -146,7 +146,7 @@ class FakeCluster {
       for (const Key& name : lock.names) ++session.locks[name];
       return Result{};
     }
-    if (lock.timeout) return Result::failure(Status::lock_timeout, "the lock is held");
+    if (lock.timeout == 0ms) return Result::failure(Status::lock_timeout, "the lock is held");
     if (session.cancelling) return Result::failure(Status::cancelled, "the wait was cancelled");
     if (deadlocked) return Result::failure(Status::deadlock, "the wait would close a cycle");
     return std::nullopt;
@@ -195,15 +195,16 @@ class FakePeer final : public Peer {
     sessions.push_back(&cluster_.sessions.back());
     return session;
   }
-  bool expired() const override {
-    return std::any_of(sessions.begin(), sessions.end(),
-                       [](const auto* session) { return session->state == SessionState::expired; });
+  Process& process() override {
+    for (const auto* session : sessions) process_.expired |= session->state == SessionState::expired;
+    return process_;
   }
 
  private:
   FakeCluster& cluster_;
   Instant now_{1000s};
   Instant due_;
+  Process process_;
   std::function<void()> task_;
 
  public:

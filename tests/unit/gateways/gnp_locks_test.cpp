@@ -135,6 +135,23 @@ TEST_F(GnpLocks, SuspendUndoesOnceAndResumeTakesTheNamesAgain) {
   EXPECT_EQ(cluster.locks_held(), 1);
 }
 
+TEST_F(GnpLocks, AResumeThatFindsTheNameTakenWaitsForIt) {
+  waiter.exchange(lock(1, {"^a"}));
+  waiter.exchange(frame_of({0x0a, kPlus}));
+  holder.exchange(lock(1, {"^a"}));
+  EXPECT_EQ(waiter.exchange(frame_of({0x08, kPlus, 1})), "");
+  release_holder();
+  EXPECT_EQ(waiter.replies(), granted);
+}
+
+TEST_F(GnpLocks, ARefusalLetsTheOtherRegionsOfItsProcessAnswerFirst) {
+  holder.exchange(lock(1, {"^a"}));
+  waiter.process().connections = 2;
+  EXPECT_EQ(waiter.exchange(lock_list(0x05, kPlus, 1, {{"^a"}})), "");
+  waiter.advance(25ms);
+  EXPECT_EQ(waiter.replies(), refused);
+}
+
 TEST_F(GnpLocks, CountsAndMarksHoldANameIndependently) {
   holder.exchange(lock(1, {"^a"}, kAllocate));
   holder.exchange(lock(2, {"^a"}, kAllocate));

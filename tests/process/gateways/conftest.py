@@ -1,0 +1,55 @@
+import pytest
+
+from cluster import LARCH, free_ports
+from gtm import Directory
+from omi_client import Agent
+
+
+@pytest.fixture
+def gnp_port():
+    """OMI's is the next."""
+    return free_ports(2)
+
+
+@pytest.fixture
+def cluster(make_cluster, gnp_port):
+    return make_cluster(options=["--gnp", gnp_port, "--omi", gnp_port + 1])
+
+
+@pytest.fixture
+def make_directory(folder, gnp_port):
+    directories = []
+
+    def make():
+        directories.append(Directory(LARCH, gnp_port, folder / f"gtm-{len(directories)}"))
+        return directories[-1]
+
+    yield make
+    for directory in directories:
+        directory.close()
+
+
+@pytest.fixture
+def gtm(cluster, make_directory):
+    return make_directory()
+
+
+@pytest.fixture
+def dial(cluster, gnp_port):
+    """Opens OMI connections, on which Connect has yet to be sent."""
+    agents = []
+
+    def open_agent():
+        agents.append(Agent(gnp_port + 1))
+        return agents[-1]
+
+    yield open_agent
+    for agent in agents:
+        agent.close()
+
+
+@pytest.fixture
+def omi(dial):
+    agent = dial()
+    agent.connect()
+    return agent

@@ -1,0 +1,98 @@
+"""Runs real GT.M processes, against Larch or against a local database file."""
+
+import os
+import select
+import shlex
+import subprocess
+
+# Runs each line of its input as M, and answers with one line: what that wrote, or the error that it raised.
+DRIVER = '''\
+driver use $principal:(nowrap:width=1048576)
+ for  read line quit:$zeof  do run write !
+ quit
+run new $etrap set $etrap="do failed"
+ xecute line
+ quit
+failed write "error ",$piece($zstatus,",",3,99) set $ecode=""
+ quit
+'''
+
+
+class Mumps:
+    """One `mumps` process."""
+
+    def __init__(self, environment, folder):
+        self.process = subprocess.Popen(
+            [environment["gtm_dist"] + "/mumps", "-run", "driver"],
+            env=environment, cwd=folder, stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0)
+
+    def start(self, code):
+        self.process.stdin.write(code.encode("latin-1") + b"\n")
+
+    def finished(self, within):
+        return bool(select.select([self.process.stdout], [], [], within)[0])
+
+    def result(self, within=60):
+        line = b""
+        while not line.endswith(b"\n"):
+            assert self.finished(within), "mumps is stuck"
+            part = self.process.stdout.read(1 << 20)
+            assert part, "mumps has exited"
+            line += part
+        return line[:-1].decode("latin-1")
+
+    def run(self, code):
+        self.start(code)
+        return self.result()
+
+    def halt(self):
+        self.process.stdin.close()
+        assert self.process.wait(60) == 0
+
+    def end(self):
+        if self.process.poll() is None:
+            self.process.terminate()  # Lets GT.M free a local file's shared memory.
+            try:
+                self.process.wait(5)
+            except subprocess.TimeoutExpired:
+                self.process.kill()
+                self.process.wait()
+        self.process.stdin.close()
+        self.process.stdout.close()
+
+
+class Directory:
+    """A global directory from `larch gtm-env`, and the processes that use it."""
+
+    def __init__(self, larch, port, folder):
+        self.folder = folder
+        self.processes = []
+        printed = subprocess.check_output([larch, "gtm-env", "--gnp", str(port), folder], text=True)
+        exports = [shlex.split(line)[-1].split("=", 1) for line in printed.splitlines()]
+        self.environment = {"PATH": os.environ["PATH"], "gtm_tmp": str(folder), **dict(exports)}
+        (folder / "driver.m").write_text(DRIVER)
+        self.tool("mumps", "driver.m")
+
+    def tool(self, name, *arguments, commands=""):
+        subprocess.run([f"{self.environment['gtm_dist']}/{name}", *arguments], input=commands, text=True,
+                       env=self.environment, cwd=self.folder, check=True, capture_output=True)
+
+    def add_remote_region(self, name):
+        """Gives a global a region of its own, and so a second connection."""
+        self.tool("mumps", "-run", "GDE", commands=(
+            "add -segment OTHER -file=0:/other.dat\n"
+            "add -region OTHER -dynamic=OTHER -key_size=1019 -record_size=32767 -stdnullcoll\n"
+            f"add -name {name} -region=OTHER\nexit\n"))
+
+    def make_local(self):
+        """Replaces Larch with a file of GT.M's own."""
+        self.tool("mumps", "-run", "GDE", commands="change -segment DEFAULT -file=local.dat\nexit\n")
+        self.tool("mupip", "create", "-region=DEFAULT")
+
+    def mumps(self):
+        self.processes.append(Mumps(self.environment, self.folder))
+        return self.processes[-1]
+
+    def close(self):
+        for process in self.processes:
+            process.end()

@@ -1,0 +1,197 @@
+"""Unmodified GT.M processes against Larch."""
+
+import os
+import re
+import signal
+import subprocess
+import time
+from random import Random
+
+import pytest
+
+import m_programs
+from cluster import LARCH, ROOT, larch, wait_for
+
+SEEDS = range(int(os.environ.get("LARCH_M_SEEDS", 2)))
+
+
+@pytest.fixture(params=SEEDS)
+def twins(request, gtm, make_directory):
+    """A seeded generator, and a function that runs a line in a process on Larch and its twin on a local file."""
+    if request.param % 2:
+        gtm.add_remote_region("Other")
+    local = make_directory()
+    local.make_local()
+    pairs = [(gtm.mumps(), local.mumps()) for _ in range(3)]
+
+    def run_both(process, line):
+        for twin in pairs[process]:
+            twin.start(line)
+        ours, theirs = (twin.result() for twin in pairs[process])
+        assert ours == theirs, f"process {process}: {line}"
+        return ours
+
+    assert pairs[0][0].run('write $view("GVACCESS_METHOD","DEFAULT")') == "CM"
+    assert pairs[0][1].run('write $view("GVACCESS_METHOD","DEFAULT")') == "BG"
+    return Random(request.param), run_both
+
+
+def test_random_programs_see_the_same_data_as_on_a_local_file(twins):
+    random, run_both = twins
+    for _ in range(2000):
+        run_both(random.randrange(3), m_programs.data_line(random))
+    assert run_both(0, m_programs.DUMP).count("=") > 50
+
+
+def test_random_programs_get_the_same_locks_as_on_a_local_file(twins):
+    random, run_both = twins
+    outcomes = [run_both(random.randrange(3), m_programs.lock_line(random)) for _ in range(500)]
+    assert outcomes.count("0") > 30 and outcomes.count("1") > 30
+
+
+def test_a_timed_lock_waits_its_time_or_until_the_release(gtm):
+    holder, waiter = gtm.mumps(), gtm.mumps()
+    holder.run("lock +^PAT(7)")
+    assert waiter.run('set t=$zut lock +^PAT(7,"ORD"):1 write $test,$zut-t>990000') == "01"
+    waiter.start("lock +^PAT:50 write $test")
+    assert not waiter.finished(within=0.3)
+    holder.halt()
+    assert waiter.result() == "1"
+
+
+@pytest.mark.parametrize("busy", ["^TMP", "^Other"])
+def test_a_lock_that_waits_in_another_region_holds_nothing_meanwhile(gtm, busy):
+    gtm.add_remote_region("Other")
+    holder, waiter = gtm.mumps(), gtm.mumps()
+    holder.run(f"lock +{busy}")
+    waiter.start(f"lock +(^A,{busy}) write 1")
+    assert not waiter.finished(within=0.5)
+    assert holder.run("lock +^A:30 write $test") == "1"
+    holder.run(f"lock -{busy}")
+    assert not waiter.finished(within=0.5)
+    holder.run("lock -^A")
+    assert waiter.result() == "1"
+    assert holder.run(f"lock +^A:0 write $test lock +{busy}:0 write $test") == "00"
+
+
+@pytest.mark.parametrize("busy", ["^A", "^Other", "^TMP"])
+def test_a_lock_that_times_out_in_one_region_keeps_nothing_in_the_others(gtm, busy):
+    gtm.add_remote_region("Other")
+    holder, waiter = gtm.mumps(), gtm.mumps()
+    holder.run(f"lock +{busy}")
+    assert waiter.run("lock +(^A,^Other,^TMP):1 write $test") == "0"
+    assert holder.run("lock +(^A,^Other,^TMP):1 write $test") == "1"
+
+
+def test_contended_locks_exclude_each_other(gtm):
+    workers = [gtm.mumps() for _ in range(6)]
+    for number, worker in enumerate(workers):
+        take = ["lock +^Q", "lock +^Q(1):50", "lock +(^Q(1,2),^R)"][number % 3]
+        worker.start(f"for i=1:1:50 {take} set ^N=$get(^N)+1 lock")
+    assert [worker.result() for worker in workers] == [""] * 6
+    assert workers[0].run("write ^N") == "300"
+
+
+def test_releases_that_race_with_timeouts_leave_no_lock_behind(gtm):
+    pairs = [(gtm.mumps(), gtm.mumps()) for _ in range(12)]
+    for number, (holder, waiter) in enumerate(pairs):
+        holder.run(f"lock +^Q({number})")
+        waiter.run("set x=$data(^Q)")
+    for number, (holder, waiter) in enumerate(pairs):
+        holder.start(f"hang {0.955 + number * 0.006:.3f} lock")
+        waiter.start(f"lock +^Q({number}):1 write $test")
+    for number, (holder, waiter) in enumerate(pairs):
+        assert holder.result() == ""
+        outcomes = waiter.result(), holder.run(f"lock +^Q({number}):0 write $test")
+        assert sorted(outcomes) == ["0", "1"]
+
+
+def test_timed_locks_in_a_cycle_time_out_as_in_gtm(gtm):
+    first, second = gtm.mumps(), gtm.mumps()
+    first.run("lock +^A")
+    second.run("lock +^B")
+    first.start("lock +^B:1 write $test")
+    second.start("lock +^A:1 write $test")
+    assert (first.result(), second.result()) == ("0", "0")
+
+
+def test_a_counter_and_its_lock_survive_a_leader_kill(cluster, gtm):
+    counter, rival = gtm.mumps(), gtm.mumps()
+    counter.run("lock +^COUNT")
+    counter.start('for i=1:1 set n=$increment(^COUNT) write:n\'=i "wrong" if n\'=i!$data(^STOP) write i quit')
+    wait_for(lambda: int(rival.run("write +$get(^COUNT)")) > 50)
+    cluster.leader().kill()
+    before = int(rival.run("write ^COUNT"))
+    wait_for(lambda: int(rival.run("write ^COUNT")) > before + 50)
+    rival.run("set ^STOP=1")
+    assert counter.result() == rival.run("write ^COUNT")
+    assert rival.run("lock +^COUNT:0 write $test") == "0"
+    counter.run("lock")
+    assert rival.run("lock +^COUNT:0 write $test") == "1"
+
+
+def test_the_lease_ends_the_locks_of_killed_and_stopped_processes_but_not_of_quiet_ones(gtm):
+    gtm.add_remote_region("Other")
+    killed, stopped, quiet, rival = (gtm.mumps() for _ in range(4))
+    for number, holder in enumerate([killed, stopped, quiet]):
+        holder.run(f"lock +^L({number})")
+    start = time.monotonic()
+    killed.process.kill()
+    stopped.process.send_signal(signal.SIGSTOP)
+    assert rival.run("lock +^L(0):50 write $test") == "1"
+    assert time.monotonic() - start > 8
+    assert rival.run("lock +^L(1):50 write $test") == "1"
+    assert rival.run("lock +^L(2):1 write $test") == "0"
+
+    stopped.process.send_signal(signal.SIGCONT)
+    for line in ["set ^A=1", "write $data(^A)", "lock +^L(1):0", "lock +^B", "lock -^L(1)", "set ^Other=1"] * 2:
+        assert "%LARCH-E-EXPIRED" in stopped.run(line), line
+    stopped.process.stdin.close()
+    stopped.process.wait(60)
+    assert quiet.run("write $data(^A),$data(^Other)") == "00"
+
+
+def test_long_values_arrive_whole_or_fail_clearly(gtm, omi):
+    m = gtm.mumps()
+    m.run('set bytes="" for i=0:1:65535 set bytes=bytes_$char(i#256)')
+    m.run('set key=$justify("",1000)')
+    for size in [0, 32767]:
+        m.run(f"set v=$extract(bytes,1,{size}),^V=v,^V(key)=v merge ^W=^V")
+        assert m.run("write ^V=v,^W(key)=v") == "11"
+        assert omi.get(["^V"]) == (bytes(range(256)) * 128)[:size]
+    for size in [32768, 65536]:
+        assert "REC2BIG" in m.run(f"set ^V=$extract(bytes,1,{size})")
+    omi.set(["^X"], "x" * 32768)
+    assert "%LARCH-E-LIMIT" in m.run("write $length(^X)")
+    assert m.run("write ^V=v,$data(^X)") == "11"
+
+
+def test_keys_of_the_greatest_length_are_walked_both_ways(gtm):
+    m = gtm.mumps()
+    m.run('set k=$translate($justify("",1014)," ",$char(255)),^K(1)=1,^K(k)=2')
+    assert m.run('write $order(^K(""),-1)=k,$order(^K(k),-1),$order(^K(1))=k,$order(^K(k)),$query(^K(k))') == "111"
+
+
+def test_scratch_globals_stay_on_this_machine(gtm, omi):
+    gtm.mumps().run("set ^TMP($job)=1,^UTILITY($job)=1,^TMPL=1")
+    assert [omi.define([name]) for name in ["^TMP", "^UTILITY", "^TMPL"]] == [0, 0, 1]
+    larch("gtm-env", "--gnp", 1, gtm.folder)
+    assert gtm.mumps().run("write $data(^TMP)") == "10"
+
+
+@pytest.mark.parametrize("name", ["1A", "A -region=DEFAULT", "A\nexit", "*"])
+def test_gtm_env_takes_nothing_but_names_as_local_globals(folder, name):
+    refused = larch("gtm-env", "--gnp", 1, "--local", name, folder, check=False)
+    assert refused.returncode == 1 and "--local" in refused.stderr
+    assert not list(folder.iterdir())
+
+
+def test_the_documented_chart_edit_runs(cluster, gnp_port, folder):
+    page = (ROOT / "docs" / "gtm.md").read_text()
+    (folder / "chart.m").write_text(re.search(r"```mumps\n(.*?)```", page, re.S)[1])
+    script = "".join(re.findall(r"^\$ (.*\n)", page, re.M)).replace("6330", str(gnp_port))
+    shown = "".join(re.findall(r"^(?!\$ ).*\n", "".join(re.findall(r"```console\n(.*?)```", page, re.S)), re.M))
+    (folder / "bin").mkdir()
+    (folder / "bin" / "larch").symlink_to(LARCH)
+    assert shown == subprocess.check_output(["sh", "-ec", script], cwd=folder, text=True, timeout=60,
+                                            env={"PATH": f"{folder}/bin:{os.environ['PATH']}"})
