@@ -22,6 +22,8 @@ def ways_in(build: Path) -> dict[str, list[str | Path]]:
         "C++": [build / "primitives_bench"],
         "Python": [sys.executable, HERE / "python_primitives.py"],
         "asyncio": [sys.executable, HERE / "python_primitives.py", "asyncio"],
+        "GNP": ["sh", HERE / "gnp_primitives.sh"],
+        "OMI": [sys.executable, HERE / "omi_primitives.py"],
     }
 
 

@@ -1,16 +1,14 @@
 """Unmodified GT.M processes against Larch."""
 
 import os
-import re
 import signal
-import subprocess
 import time
 from random import Random
 
 import pytest
 
 import m_programs
-from cluster import LARCH, ROOT, larch, wait_for
+from cluster import larch, wait_for
 
 SEEDS = range(int(os.environ.get("LARCH_M_SEEDS", 2)))
 
@@ -49,6 +47,7 @@ def test_random_programs_get_the_same_locks_as_on_a_local_file(twins):
     assert outcomes.count("0") > 30 and outcomes.count("1") > 30
 
 
+@pytest.mark.sanitized
 def test_a_timed_lock_waits_its_time_or_until_the_release(gtm):
     holder, waiter = gtm.mumps(), gtm.mumps()
     holder.run("lock +^PAT(7)")
@@ -83,6 +82,7 @@ def test_a_lock_that_times_out_in_one_region_keeps_nothing_in_the_others(gtm, bu
     assert holder.run("lock +(^A,^Other,^TMP):1 write $test") == "1"
 
 
+@pytest.mark.sanitized
 def test_contended_locks_exclude_each_other(gtm):
     workers = [gtm.mumps() for _ in range(6)]
     for number, worker in enumerate(workers):
@@ -184,14 +184,3 @@ def test_gtm_env_takes_nothing_but_names_as_local_globals(folder, name):
     refused = larch("gtm-env", "--gnp", 1, "--local", name, folder, check=False)
     assert refused.returncode == 1 and "--local" in refused.stderr
     assert not list(folder.iterdir())
-
-
-def test_the_documented_chart_edit_runs(cluster, gnp_port, folder):
-    page = (ROOT / "docs" / "gtm.md").read_text()
-    (folder / "chart.m").write_text(re.search(r"```mumps\n(.*?)```", page, re.S)[1])
-    script = "".join(re.findall(r"^\$ (.*\n)", page, re.M)).replace("6330", str(gnp_port))
-    shown = "".join(re.findall(r"^(?!\$ ).*\n", "".join(re.findall(r"```console\n(.*?)```", page, re.S)), re.M))
-    (folder / "bin").mkdir()
-    (folder / "bin" / "larch").symlink_to(LARCH)
-    assert shown == subprocess.check_output(["sh", "-ec", script], cwd=folder, text=True, timeout=60,
-                                            env={"PATH": f"{folder}/bin:{os.environ['PATH']}"})

@@ -131,6 +131,7 @@ def test_long_values_arrive_whole_or_fail_clearly(omi):
     assert omi.define(["^V"]) == 1
 
 
+@pytest.mark.sanitized
 def test_locks_belong_to_a_connections_client(omi, dial):
     other = dial()
     other.connect()
