@@ -46,10 +46,8 @@ CASES = [
 
 
 def enter_private_network() -> None:
-    if [name for _, name in socket.if_nameindex()] != ["lo"] or "LARCH_PRIVATE_NETWORK" not in os.environ:
-        if "LARCH_PRIVATE_NETWORK" in os.environ:
-            raise BenchError("the new network namespace has other interfaces than loopback")
-        os.environ["LARCH_PRIVATE_NETWORK"] = "1"
+    own = os.readlink("/proc/self/ns/net")
+    if os.environ.setdefault("LARCH_OUTER_NETWORK", own) == own:
         os.execvp("unshare", ["unshare", "--map-root-user", "--net", sys.executable, *sys.argv])
     run(["ip", "link", "set", "lo", "up"])
 
@@ -95,7 +93,7 @@ def read_charts(machines: Machines, environment: Environment, first: int, count:
 def compare(machines: Machines, ours: Environment, theirs: Environment, charts: int, runs: int) -> None:
     first = 300
     read_charts(machines, ours, 0, first, CASES[0])  # A machine in service has the dictionary already.
-    print("| Median / worst of a run, ms | Run | GT.CM | Larch | Ratio of medians |\n|---|---|---:|---:|---:|")
+    print("| Median / worst, ms | Run | GT.CM | Larch | Ratio of medians |\n|---|---|---:|---:|---:|")
     for number in range(1, runs + 1):
         for case in CASES:
             first += 0 if case.again else charts
@@ -130,7 +128,7 @@ def main() -> None:
         machines.start("gnp-agent", machines.cores.clients,
                        [larch, "agent", "--config", cluster.config, "--socket", folder / "gnp.sock",
                         "--gnp", GNP_PORT])
-        wait_until("the agent", lambda: socket.create_connection(("127.0.0.1", GNP_PORT)).close() is None)
+        wait_until("the agent", lambda: socket.create_connection(("127.0.0.1", GNP_PORT)))
         compare(machines, gtm_directory(larch, folder / "ours", GNP_PORT),
                 gtm_directory(larch, folder / "theirs", gtcm.public, f"0:{folder}/charts.dat"),
                 options.charts, options.runs)

@@ -1,7 +1,8 @@
 """Seeded random lines of M, each of which writes what it saw."""
 
-SUBSCRIPTS = ["0", "1", "2", "10", "-1", "-1.5", ".5", "1E20", "-1E-30", "999999999999999999", '"01"', '"1.0"',
-              '"a"', '"ab"', '"A"', "$char(0)", "$char(1)", "$char(1,1)", "$char(255)", "$char(255,255)"]
+SUBSCRIPTS = ["0", "1", "2", "10", "-1", "-1.5", ".5", "1E20", "-1E-30", "999999999999999999",
+              '"01"', '"1.0"', '"a"', '"ab"', '"A"', "$char(0)", "$char(1)", "$char(1,1)", "$char(255)",
+              "$char(255,255)"]
 VALUES = ['""', '"x"', "7", "-2.5", '"3 apples"', '"a^b^c"', "$char(0,1,255)", '$justify("z",3000)']
 AMOUNTS = ["1", "-3", "2.5", '"4abc"', '""']
 # In the tests' directories ^TMP is local, and ^Other may have a remote region of its own.
@@ -39,7 +40,7 @@ def data_line(random):
 
 
 def lock_line(random):
-    # A list with a short timeout keeps to one region, since GT.M's client can fail on any other (docs/gtm.md).
+    # A list keeps to one region. With short timeouts GT.M's client can fail on any other (docs/gtm.md).
     region = random.choice([LOCKS, LOCKS, OTHER_LOCKS])
     names = f"({','.join(random.sample(region, random.randrange(1, 4)))})"
     name = random.choice(region)

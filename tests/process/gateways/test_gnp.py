@@ -15,7 +15,7 @@ SEEDS = range(int(os.environ.get("LARCH_M_SEEDS", 2)))
 
 @pytest.fixture(params=SEEDS)
 def twins(request, gtm, make_directory):
-    """A seeded generator, and a function that runs a line in a process on Larch and its twin on a local file."""
+    """A generator, and a function that runs a line in a process on Larch and in its twin on a local file."""
     if request.param % 2:
         gtm.add_remote_region("Other")
     local = make_directory()
@@ -144,7 +144,8 @@ def test_the_lease_ends_the_locks_of_killed_and_stopped_processes_but_not_of_qui
     assert rival.run("lock +^L(2):1 write $test") == "0"
 
     stopped.process.send_signal(signal.SIGCONT)
-    for line in ["set ^A=1", "write $data(^A)", "lock +^L(1):0", "lock +^B", "lock -^L(1)", "set ^Other=1"] * 2:
+    lines = ["set ^A=1", "write $data(^A)", "lock +^L(1):0", "lock +^B", "lock -^L(1)", "set ^Other=1"]
+    for line in lines * 2:
         assert "%LARCH-E-EXPIRED" in stopped.run(line), line
     stopped.process.stdin.close()
     stopped.process.wait(60)
@@ -169,7 +170,8 @@ def test_long_values_arrive_whole_or_fail_clearly(gtm, omi):
 def test_keys_of_the_greatest_length_are_walked_both_ways(gtm):
     m = gtm.mumps()
     m.run('set k=$translate($justify("",1014)," ",$char(255)),^K(1)=1,^K(k)=2')
-    assert m.run('write $order(^K(""),-1)=k,$order(^K(k),-1),$order(^K(1))=k,$order(^K(k)),$query(^K(k))') == "111"
+    assert m.run('write $order(^K(""),-1)=k,$order(^K(k),-1)') == "11"
+    assert m.run("write $order(^K(1))=k,$order(^K(k)),$query(^K(k))") == "1"
 
 
 def test_scratch_globals_stay_on_this_machine(gtm, omi):

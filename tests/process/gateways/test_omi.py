@@ -22,7 +22,8 @@ def error_of(call, *arguments, **options):
 
 
 def limits(**changed):
-    return list({**dict(zip(["value", "subscript", "reference", "message", "requests"], op.WIDEST)), **changed}.values())
+    names = ["value", "subscript", "reference", "message", "requests"]
+    return [changed.get(name, widest) for name, widest in zip(names, op.WIDEST)]
 
 
 def test_connect_agrees_on_version_and_limits(dial):
@@ -56,7 +57,8 @@ def test_agreed_limits_bind_requests_and_replies(omi, dial):
 
 
 def test_reads_follow_m_collation_in_both_directions(omi):
-    ordered = ["-10", "-.5", "0", "2", "10", "123456789012345678", "\0", "01", "1" + "0" * 47, "1E3", "a", "\xff"]
+    ordered = ["-10", "-.5", "0", "2", "10", "123456789012345678",
+               "\0", "01", "1" + "0" * 47, "1E3", "a", "\xff"]
     for subscript in sorted(ordered):
         omi.set(["^A", subscript, 1], "")
     for reverse, expected in [(False, ordered), (True, ordered[::-1])]:
@@ -135,7 +137,8 @@ def test_long_values_arrive_whole_or_fail_clearly(omi):
 def test_locks_belong_to_a_connections_client(omi, dial):
     other = dial()
     other.connect()
-    assert omi.lock(["^A", 1], client=1) and omi.lock(["^A", 1], client=1) and omi.lock(["^A", 1, 2], client=1)
+    assert omi.lock(["^A", 1], client=1) and omi.lock(["^A", 1], client=1)
+    assert omi.lock(["^A", 1, 2], client=1)
     assert not omi.lock(["^A"], client=2) and not omi.lock(["^A", 1, 3], client=2)
     assert omi.lock(["^A", 2], client=2) and omi.lock(["A", 1], client=2)
     other.unlock(["^A", 1], client=1)
