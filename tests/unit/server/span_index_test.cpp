@@ -1,4 +1,4 @@
-#include "server/span_index.h"
+#include "tree/span_index.h"
 
 #include <gtest/gtest.h>
 
