@@ -127,8 +127,7 @@ bool Node::continue_transfer(Leader& leader) {
 
 bool Node::stays_in_office(Leader& leader) {
   if (due(quorum_lost_at(leader, log_.membership()))) return false;
-  const bool removed = log_.membership().find_any(self_) == nullptr && log_.membership_index() <= commit_;
-  return !removed && !disk_stalled() && continue_transfer(leader);
+  return own_seat() != nullptr && !disk_stalled() && continue_transfer(leader);
 }
 
 }  // namespace larch::consensus

@@ -15,10 +15,16 @@ void Node::postpone_standing() {
   stand_at_ = now_ + options_.election_timeout + up_to(options_.election_jitter);
 }
 
+// A learner, or a server whose removal may not be committed, can have the only log that all would vote for.
+const Member* Node::own_seat() const {
+  const Member* own = log_.membership().find_any(self_);
+  const Index changed = log_.membership_index();
+  return own != nullptr || changed <= commit_ ? own : log_.membership_at(changed - 1).find_any(self_);
+}
+
 bool Node::may_stand() const {
-  // A learner, or one that is leaving, may have the only log that everyone would vote for.
-  return log_.membership().find_any(self_) != nullptr && !fetching_ && !disk_stalled() &&
-         writes_.state_synced() && (verified() || now_ >= forgotten_votes_end_);
+  return own_seat() != nullptr && !fetching_ && !disk_stalled() && writes_.state_synced() &&
+         (verified() || now_ >= forgotten_votes_end_);
 }
 
 void Node::run_election_timer() {
@@ -41,8 +47,8 @@ void Node::start_election(Ballot ballot) {
 }
 
 void Node::request_votes(Ballot ballot, Term term) {
+  own_address_ = own_seat()->address;
   for (const Member& member : log_.membership().everyone()) {
-    if (member.id == self_) own_address_ = member.address;
     if (member.id != self_) send(member.id, VoteRequest{ballot, term, log_.last()});
   }
 }

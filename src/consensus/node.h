@@ -134,6 +134,7 @@ class Node {
   void on(const Message& message, const TakeOver& request);
   void run_election_timer();
   void postpone_standing();
+  const Member* own_seat() const;
   bool may_stand() const;
   void start_poll();
   void start_election(Ballot ballot);

@@ -53,7 +53,7 @@ std::string Node::advice(Instant now) const {
     return verified() ? "" : "This server's disk may be out of date. It counts again once it has caught up.";
   }
   const Membership& membership = log_.membership();
-  if (membership.find_any(self_) == nullptr) {
+  if (own_seat() == nullptr) {
     return "This server knows of no cluster that it belongs to, and waits for a leader to call. "
            "If it is not a member, add it with `larch member add`.";
   }

@@ -85,10 +85,42 @@ void World::heal() {
   std::ranges::for_each(clients_, revive);
 }
 
+std::string World::survey() {
+  std::string text;
+  for (ServerProcess& each : servers_) {
+    if (!each.running()) continue;
+    const consensus::Report report = each.raft().report(each.now());
+    text += fmt::format("\n  {}: {} in term {}, log to {}, committed to {}, members", each.name(),
+                        report.role, report.term.value, report.last_index.value, report.commit_index.value);
+    for (const consensus::Member& member : each.raft().membership().everyone()) {
+      text += fmt::format(" {}{}", member.id.value, each.raft().membership().is_voter(member.id) ? "" : "*");
+    }
+    text += ". " + report.advice;
+  }
+  return text;
+}
+
+// Two voters and a new learner: if one voter's disk is lost, the other can't rule out that the two empty
+// servers were once a quorum. That is the only doubt within the assumptions that needs an operator.
+void World::settle_doubt() {
+  for (ServerProcess& each : servers_) {
+    if (!each.running() || each.raft().membership().voters() != 2 ||
+        each.raft().report(each.now()).advice.find("have lost data") == std::string::npos) {
+      continue;
+    }
+    timeline_.tally("doubts settled by the operator");
+    for (const consensus::Member& member : each.raft().membership().members) {
+      ServerProcess& voter = server(member.id);
+      if (member.voter) voter.post([&voter] { voter.raft().force_verified(); });
+    }
+  }
+}
+
 void World::demand(const char* what, Duration limit, const std::function<bool()>& done) {
   const Time end = timeline_.now() + limit;
   while (timeline_.failure().empty() && !done()) {
-    if (timeline_.now() >= end) timeline_.fail("no progress: {}", what);
+    if (timeline_.now() >= end) timeline_.fail("no progress: {}{}", what, survey());
+    if (leader() == nullptr) settle_doubt();
     timeline_.run_for(kAuditPeriod);
   }
 }

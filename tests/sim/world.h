@@ -41,6 +41,8 @@ class World {
 
  private:
   void demand(const char* what, Duration limit, const std::function<bool()>& done);
+  std::string survey();
+  void settle_doubt();
   void audit_tree();
   void audit_replicas();
 

@@ -6,6 +6,15 @@ namespace {
 class Replication : public Scenario {
  protected:
   const Key key = Key::of("P", 1);
+
+  // It will read them when it wakes, and take them for fresh support.
+  void pause_with_replies_in_flight(ServerProcess& leader, Caller& writer) {
+    start(writer, Set{Key::of("Q"), ""});
+    run_until([&] { return leader.raft().last_index() > leader.raft().commit_index(); }, 1s);
+    run(100us);
+    leader.pause();
+    run(5ms);
+  }
 };
 INSTANTIATE_TEST_SUITE_P(Seeds, Replication, some_seeds());
 
@@ -19,10 +28,7 @@ TEST_P(Replication, ALeaderThatWakesDeposedServesNoStaleRead) {
   ServerProcess& deposed = leader();
   ServerProcess& second = follower(0);
   ServerProcess& third = follower(1);
-  start(writer, Set{Key::of("Q"), "so that replies are in flight"});
-  run(1200us);
-  deposed.pause();
-  run(5ms);
+  pause_with_replies_in_flight(deposed, writer);
   for (ServerProcess* other : {&second, &third}) {
     cut_both_ways(deposed, *other);
     cut_both_ways(agent(0), *other);
@@ -44,10 +50,7 @@ TEST_P(Replication, ADeposedLeaderDoesNotCallASessionExpiredThatItNeverKnew) {
   const std::vector<ServerProcess*> rest = {&follower(0), &follower(1)};
   Caller& writer = open(0);
   ASSERT_TRUE(call(writer, Set{key, "old"}).ok());
-  start(writer, Set{Key::of("Q"), "so that replies are in flight"});
-  run(1200us);
-  deposed.pause();
-  run(5ms);
+  pause_with_replies_in_flight(deposed, writer);
   for (ServerProcess* server : rest) cut_both_ways(deposed, *server);
   Caller& newcomer = open(1);
   ASSERT_TRUE(call(newcomer, Set{key, "new"}).ok());
