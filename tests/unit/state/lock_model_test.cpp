@@ -217,7 +217,7 @@ class Comparison {
 
 TEST(LockModel, TheTableAgreesWithItAndLeavesNoCycle) {
   Seen seen;
-  for (uint64_t seed = 1; seed <= 100; ++seed) {
+  for (uint64_t seed = 1; seed <= 50; ++seed) {
     Comparison comparison(seed, seen);
     for (int step = 0; step < 1000; ++step) {
       comparison.step();

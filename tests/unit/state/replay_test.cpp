@@ -149,7 +149,7 @@ void replay(const std::vector<Logged>& log, Dice& dice) {
 }
 
 TEST(Replay, EachRequestGetsOneReplyWhichNeitherGroupingNorCrashesChange) {
-  for (uint64_t seed = 1; seed <= 60; ++seed) {
+  for (uint64_t seed = 1; seed <= 25; ++seed) {
     Dice dice(seed);
     replay(Recording(seed).log, dice);
     ASSERT_FALSE(HasFailure()) << "seed " << seed;

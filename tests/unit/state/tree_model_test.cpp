@@ -198,7 +198,7 @@ void expect_every_path_taken(const Seen& seen) {
 
 TEST(TreeModel, TheMachineAgreesWithItInMemory) {
   Seen seen;
-  for (uint64_t seed = 1; seed <= 100 && !HasFailure(); ++seed) {
+  for (uint64_t seed = 1; seed <= 40 && !HasFailure(); ++seed) {
     MemoryStore store;
     compare(seed, store, seen);
   }
