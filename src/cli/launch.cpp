@@ -21,6 +21,8 @@ void add_up(CLI::App& larch) {
   up.add_option("--agents", cluster->agents, "How many agents; 1 by default")->check(CLI::Range(0, 1000));
   up.add_option("--port", cluster->first_port, "The first server's port; 7400 by default")->check(kPort);
   add_size(up, "--memory", cluster->memory_bytes, "Each server's memory, such as 4GiB");
+  up.add_option("--page-cache", cluster->page_cache,
+                "false keeps the servers' data out of the kernel's cache");
   add_size(up, "--cache", cluster->cache_bytes, "Each agent's cache; 0 turns it off");
   up.add_option("--gnp", cluster->gnp_port, "The first agent's port for GT.M and YottaDB")->check(kPort);
   up.add_option("--omi", cluster->omi_port, "The first agent's port for OMI")->check(kPort);

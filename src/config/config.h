@@ -36,6 +36,7 @@ struct Config {
   std::filesystem::path certificates;
   std::filesystem::path witness;              // A folder; see prepare_witness_folder.
   uint64_t memory_bytes = uint64_t{1} << 30;  // For each server's caches and write buffers together.
+  bool page_cache = true;                     // Whether the store also uses the kernel's cache.
   std::vector<Server> servers;
   Agent agent;
 

@@ -62,6 +62,12 @@ class Section {
     return value;
   }
 
+  std::optional<bool> flag(std::string_view key) const {
+    const auto value = (*table_)[key].value_exact<bool>();
+    if (!value && table_->contains(key)) refuse(key, "expected true or false");
+    return value;
+  }
+
   std::optional<int64_t> id(std::string_view key) const { return number(key, 1, kLastServerId); }
   std::optional<uint16_t> port(std::string_view key) const { return number(key, 1, kLastPort); }
 
@@ -135,12 +141,13 @@ Agent read_agent(const fs::path& file, const toml::node& node) {
 }
 
 Config read_config(const fs::path& file, const toml::table& table) {
-  const Section section(file, table, {"certificates", "witness", "memory", "server", "agent"});
+  const Section section(file, table, {"certificates", "witness", "memory", "page_cache", "server", "agent"});
   Config config;
   config.certificates = section.required(&Section::path, "certificates");
   config.witness = section.path("witness").value_or(default_witness_folder());
   config.memory_bytes = section.size("memory").value_or(config.memory_bytes);
   if (config.memory_bytes < kLeastMemory) section.refuse("memory", "a server needs at least 32MiB");
+  config.page_cache = section.flag("page_cache").value_or(config.page_cache);
 
   const toml::array* servers = table["server"].as_array();
   if (servers == nullptr || servers->empty())
@@ -195,6 +202,7 @@ std::string to_toml(const Config& config) {
   for (const Server& server : config.servers) servers.push_back(to_table(server));
   toml::table table{{"certificates", config.certificates.string()},
                     {"memory", size_text(config.memory_bytes)},
+                    {"page_cache", config.page_cache},
                     {"server", servers},
                     {"agent", to_table(config.agent)}};
   if (!config.witness.empty() && config.witness != default_witness_folder()) {

@@ -76,6 +76,7 @@ fs::path socket_path(const LocalCluster& cluster, unsigned agent) {
 config::Config plan(const LocalCluster& cluster, unsigned agent = 0) {
   config::Config config = exists(config_file(cluster)) ? kept_config(cluster) : new_config(cluster);
   config.memory_bytes = cluster.memory_bytes.value_or(config.memory_bytes);
+  config.page_cache = cluster.page_cache.value_or(config.page_cache);
   if (cluster.witness) config.witness = absolute(*cluster.witness);
   size_t exporters = 0;
   for (config::Server& server : config.servers) {

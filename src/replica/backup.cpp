@@ -7,6 +7,7 @@
 #include "admin/status.h"
 #include "base/codec.h"
 #include "launch/setup.h"
+#include "net/descriptor.h"
 #include "replica/download.h"
 #include "state/restore.h"
 
@@ -79,6 +80,7 @@ void restore_server(const Archive& archive, const Backup& backup, const config::
         "these are the certificates of the cluster that was backed up, whose servers could then join the new "
         "one; make new certificates in an empty folder with `larch init`");
   }
+  net::raise_descriptor_limit();  // A store keeps every table open.
   const consensus::Membership founders = launch::founders_of(config);
   storage::DataFolder::form_from(
       config.server(id).data, {config.cluster_id(), id}, [&](const storage::Path& into) {

@@ -3,6 +3,7 @@
 #include <rocksdb/convenience.h>
 #include <rocksdb/listener.h>
 #include <sys/resource.h>
+#include <unistd.h>
 
 #include "base/codec.h"
 #include "storage/rocks_cursor.h"
@@ -14,16 +15,9 @@ namespace {
 
 // With fewer, a seek could give up among the versions of a single key, again and again.
 constexpr uint64_t kSkipsToPassOneKey = 32;
+constexpr int kCompactionNiceness = 6;
 constexpr size_t kMostWaitingSurveys = 64;
 constexpr size_t kMostWaitingReclaims = 1024;
-
-// Every table stays open, and 2 TB has tens of thousands.
-void raise_open_file_limit() {
-  rlimit limit{};
-  if (::getrlimit(RLIMIT_NOFILE, &limit) != 0) return;
-  limit.rlim_cur = limit.rlim_max;
-  ::setrlimit(RLIMIT_NOFILE, &limit);
-}
 
 }  // namespace
 
@@ -33,6 +27,10 @@ class Engine::Listener final : public rocksdb::EventListener {
 
   void OnFlushCompleted(rocksdb::DB* /*db*/, const rocksdb::FlushJobInfo& /*flush*/) override {
     engine_.durable_index_ = engine_.bookmark(rocksdb::kPersistedTier).index.value;
+  }
+  // It runs on the compacting thread, which should yield to requests but never starve.
+  void OnCompactionBegin(rocksdb::DB* /*db*/, const rocksdb::CompactionJobInfo& /*compaction*/) override {
+    ::setpriority(PRIO_PROCESS, ::gettid(), kCompactionNiceness);
   }
   void OnBackgroundError(rocksdb::BackgroundErrorReason /*reason*/, rocksdb::Status* status) override {
     engine_.check(*status);
@@ -47,13 +45,14 @@ Engine::Engine(Path folder, const StoreOptions& options)
       most_skips_(std::max(options.most_skips, kSkipsToPassOneKey)),
       bytes_worth_reclaiming_(options.bytes_worth_reclaiming),
       gap_cache_(options.most_gaps) {
-  raise_open_file_limit();
   check_not_marked_damaged(folder_);
   if (!options.create && !std::filesystem::exists(folder_ / "CURRENT")) {
     throw Damaged((folder_ / "CURRENT").string() + " is missing");
   }
   rocksdb::Options settings = rocks_options(options.memory_bytes);
   settings.create_if_missing = options.create;
+  settings.use_direct_reads = !options.page_cache;
+  settings.use_direct_io_for_flush_and_compaction = !options.page_cache;
   settings.listeners.push_back(std::make_shared<Listener>(*this));
   rocksdb::DB* opened = nullptr;
   throw_if_failed(rocksdb::DB::Open(settings, folder_, &opened));

@@ -15,6 +15,8 @@ constexpr uint64_t kMostRangeDeletesInMemtable = 100;
 // Each switch makes a file. Sooner than this after the last, a middling span gets point deletes instead.
 constexpr Duration kSwitchInterval = 500ms;
 constexpr size_t kMiddlingFactor = 16;
+constexpr size_t kValueBytesPerKey = 1024;
+constexpr Duration kStall = 100ms;
 
 }  // namespace
 
@@ -36,6 +38,7 @@ std::unique_ptr<Cursor> RocksStore::cursor(Span span) { return live_cursor(*engi
 std::shared_ptr<Reader> RocksStore::pin() { return pinned_reader(engine_); }
 
 void RocksStore::write(const state::Changes& changes) {
+  const Instant start = BootClock::now();
   rocksdb::WriteBatch batch;
   std::vector<const Span*> range_deleted;
   // Surveys follow the deletes, so that a follower knows its queues' heads before anyone asks it.
@@ -66,6 +69,10 @@ void RocksStore::write(const state::Changes& changes) {
 
   for (const std::string_view position : to_survey) engine_->survey_later(position);
   for (const Span* span : range_deleted) engine_->reclaim_later(*span);
+
+  const Duration took = BootClock::now() - start;
+  longest_write_ = std::max(longest_write_.load(), took);
+  if (took > kStall) ++stalls_;
 }
 
 RocksStore::Clearing RocksStore::clear(const Span& span, rocksdb::WriteBatch& batch) {
@@ -88,13 +95,14 @@ RocksStore::Clearing RocksStore::clear(const Span& span, rocksdb::WriteBatch& ba
   return Clearing::range_delete;
 }
 
-// Adds nothing to the batch if the span holds more than `most` keys.
+// Adds nothing to the batch if the span holds more than `most` keys, a long value counting as several.
 bool RocksStore::delete_each(const Span& span, size_t most, rocksdb::WriteBatch& batch) {
   const std::unique_ptr<Cursor> nodes = cursor(span);
   batch.SetSavePoint();
   size_t count = 0;
   for (bool found = nodes->seek(span.begin); found; found = nodes->next()) {
-    if (++count > most) {
+    count += 1 + nodes->value().size() / kValueBytesPerKey;
+    if (count > most) {
       engine_->check(batch.RollbackToSavePoint());
       return false;
     }
@@ -133,6 +141,8 @@ std::map<std::string, uint64_t> RocksStore::counters() {
   add("memtable_bytes", Properties::kSizeAllMemTables);
   add("compaction_backlog_bytes", Properties::kEstimatePendingCompactionBytes);
   add("write_limit_bytes_per_second", Properties::kActualDelayedWriteRate);
+  counters["longest_write_us"] = longest_write_.load() / 1us;
+  counters["writes_over_100_ms"] = stalls_;
   counters["gaps"] = engine_->gap_cache().gaps_for([] {})->size();
   return counters;
 }

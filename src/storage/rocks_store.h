@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <map>
 #include <memory>
 #include <string>
@@ -18,6 +19,7 @@ class Engine;
 
 struct StoreOptions {
   uint64_t memory_bytes = uint64_t{1} << 30;  // For memtables, indexes, filters and cached blocks together.
+  bool page_cache = true;                     // Else tables are read and written with O_DIRECT.
   bool create = false;                        // Else a missing store counts as damage.
 
   // Tests shrink these, to reach the rare paths.
@@ -64,6 +66,8 @@ class RocksStore final : public state::Store {
 
   const StoreOptions options_;
   const std::shared_ptr<Engine> engine_;
+  std::atomic<Duration> longest_write_{};
+  std::atomic<uint64_t> stalls_ = 0;
   // The writer's alone.
   uint64_t deletes_since_survey_ = 0;
   uint64_t range_deletes_since_switch_ = 0;

@@ -48,6 +48,13 @@ struct WritableFile final : rocksdb::FSWritableFileOwnerWrapper {
                   Debug* debug) override {
     return Append(bytes, io, debug);
   }
+  IOStatus PositionedAppend(const Slice& bytes, uint64_t offset, const IOOptions& io, Debug* debug) override {
+    return checked(target()->PositionedAppend(bytes, offset, io, debug));
+  }
+  IOStatus PositionedAppend(const Slice& bytes, uint64_t offset, const IOOptions& io,
+                            const DataVerificationInfo& /*unused*/, Debug* debug) override {
+    return PositionedAppend(bytes, offset, io, debug);
+  }
   IOStatus Truncate(uint64_t size, const IOOptions& io, Debug* debug) override {
     return checked(target()->Truncate(size, io, debug));
   }

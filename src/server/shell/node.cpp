@@ -57,7 +57,8 @@ void run_server(const config::Config& config, ServerId id) {
   const uint64_t hot_bytes = config.memory_bytes / 4;
   storage::DataFolder folder(
       self.data, {config.cluster_id(), id},
-      {.witness_folder = config.witness, .store = {.memory_bytes = config.memory_bytes - hot_bytes}});
+      {.witness_folder = config.witness,
+       .store = {.memory_bytes = config.memory_bytes - hot_bytes, .page_cache = config.page_cache}});
 
   const Options options;
   net::Loop loop({.spin = kSpin});

@@ -109,7 +109,9 @@ TEST(Store, AgreesWithAMapThroughKillsFlushesPinsAndRestarts) {
     RandomUse use(seed);
     Model model;
     for (int start = 0; start < 2; ++start) {
-      RocksStore store(scratch / "store", kTiny);
+      StoreOptions options = kTiny;
+      options.page_cache = seed != 1;
+      RocksStore store(scratch / "store", options);
       std::pair<std::shared_ptr<Reader>, Model> pinned{store.pin(), model};
       for (int step = 0; step < 300 && !HasFailure(); ++step) {
         store.write(use.change(model));
