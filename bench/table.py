@@ -1,0 +1,88 @@
+"""Prints results as a Markdown table: medians, the worst runs, and Larch's ratios beside its targets."""
+
+import statistics
+from dataclasses import dataclass
+from typing import Callable
+
+from systems import Report
+
+Results = dict[str, dict[str, list[Report]]]  # By system, then by the name of the runs.
+
+
+@dataclass(frozen=True)
+class Line:
+    title: str
+    runs: str
+    figure: Callable[[Report], float]
+    more_is_better: bool = False
+    peer_target: float | None = None  # How many times better than the best peer Larch must be.
+    baseline_target: float | None = None
+    others_runs: str | None = None  # If the others are compared by other runs than Larch.
+
+    def figures(self, results: Results, system: str) -> list[float]:
+        """From best to worst."""
+        name = self.runs if system == "larch" else self.others_runs or self.runs
+        return sorted(map(self.figure, results.get(system, {}).get(name, [])), reverse=self.more_is_better)
+
+
+def wait(name: str, column: str = "p99_ms", scale: float = 1) -> Callable[[Report], float]:
+    return lambda report: scale * float(report["waits"][name][column])
+
+
+def field(name: str, scale: float = 1) -> Callable[[Report], float]:
+    return lambda report: scale * float(report[name])
+
+
+LINES = [
+    Line("View, 2 ms apart: p99 ms", "serial", wait("view"), False, 10, 10),
+    Line("Open, 2 ms apart: p99 ms", "serial", wait("open"), False, 10, 10),
+    Line("Serial save, 2 ms apart: p99 ms", "serial", wait("save"), False, 1, 1),
+    Line("Pipelined save against their serial: p99 ms", "pipelined", wait("save"), False, 5, 5, "serial"),
+    Line("Clinic, p99 within 5 ms: requests/s", "clinic", field("requests_per_s"), True, 5, 2),
+    Line("Mix, p99 within 5 ms: requests/s", "mix", field("requests_per_s"), True, 2),
+    Line("Durable writes/s", "writes", field("requests_per_s"), True, 2),
+    Line("Lone durable set: p50 µs", "set", wait("set", "p50_ms", 1000), False, 1 / 0.6),
+    Line("Lone get, cached in the agent: p50 µs", "get", wait("get", "p50_ms", 1000), False, 4),
+    Line("Lone get, cached in the process: p50 µs", "local-get", wait("get", "p50_ms", 1000), others_runs="get"),
+    Line("Hand-overs/s of a hot lock", "lock", field("hand_overs_per_s"), True, 2),
+    Line("Reads answered in the process, 2 ms apart: %", "serial", field("local_read_share", 100), True, others_runs="-"),
+    Line("The same at the clinic's most requests/s: %", "clinic", field("local_read_share", 100), True, others_runs="-"),
+    Line("Longest stall, leader killed at 80,000/s: ms", "failover", field("longest_stall_ms")),
+    Line("Longest write after an agent is killed: ms", "agent-loss", field("longest_stall_ms")),
+    Line("Busiest idle process: % of a core", "idle", field("percent")),
+]
+
+
+def number(value: float) -> str:
+    return f"{value:,.0f}" if value >= 100 else f"{value:.3g}"
+
+
+def cell(figures: list[float]) -> str:
+    if len(figures) < 2:
+        return "".join(map(number, figures))
+    return f"{number(statistics.median(figures))} ({number(figures[-1])})"
+
+
+def ratio(line: Line, ours: list[float], rivals: list[list[float]], target: float | None) -> str:
+    medians = [statistics.median(figures) for figures in rivals if figures]
+    if not ours or not medians:
+        return ""
+    own = statistics.median(ours)
+    times = own / max(medians) if line.more_is_better else min(medians) / own
+    if target is None:
+        return f"{number(times)}x"
+    return f"{number(times)}x, {'meets' if times >= target else 'MISSES'} {number(target)}x"
+
+
+def markdown(results: Results) -> str:
+    peers = [system for system in results if system not in ("larch", "baseline")]
+    rows = [["Median (worst run)", *results, "against the best peer", "against baseline"]]
+    rows.append(["---"] * len(rows[0]))
+    for line in LINES:
+        figures = {system: line.figures(results, system) for system in results}
+        ours = figures.get("larch", [])
+        if ours or (line.others_runs is None and any(figures.values())):
+            rows.append([line.title, *map(cell, figures.values()),
+                         ratio(line, ours, [figures[peer] for peer in peers], line.peer_target),
+                         ratio(line, ours, [figures.get("baseline", [])], line.baseline_target)])
+    return "\n".join(f"| {' | '.join(row)} |" for row in rows)
