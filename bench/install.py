@@ -37,11 +37,11 @@ def from_debian(folder: Path, release: str, packages: list[str]) -> Path:
         mirror = next(uri for uri in mirrors if uri.rstrip("/").endswith("/debian"))
         with tempfile.TemporaryDirectory() as name:
             state = Path(name)
-            (state / "partial").mkdir()
+            (state / "lists/partial").mkdir(parents=True)
             keyring = "/usr/share/keyrings/debian-archive-keyring.gpg"
             (state / "sources.list").write_text(f"deb [signed-by={keyring}] {mirror} {release} main\n")
             apt = ["apt-get", "-qq", f"-oDir::Etc::SourceList={state}/sources.list", "-oDir::Etc::SourceParts=-",
-                   f"-oDir::State::Lists={state}", f"-oDir::Cache={state}"]
+                   f"-oDir::State::Lists={state}/lists", f"-oDir::Cache={state}"]
             run([*apt, "update"])
             run([*apt, "download", *packages], cwd=state)
             for package in state.glob("*.deb"):

@@ -37,6 +37,12 @@ Task<> Worker::supervise(Task<> task, Tasks::iterator place) {
   if (running_.empty()) on_idle();
 }
 
+void Worker::add_sleeper(Instant time, std::coroutine_handle<> sleeper) {
+  // This turn's poll may already have told the loop a later time.
+  if (sleepers_.empty() || time < sleepers_.begin()->first) loop_.wake();
+  sleepers_.emplace(time, sleeper);
+}
+
 Instant Worker::poll(Instant now) {
   ended_.clear();
   std::vector<std::coroutine_handle<>> due;

@@ -35,10 +35,7 @@ class Worker : private net::Loop::Poller {
       Worker& worker;
       Instant time;
       Sleep(Worker& owner, Instant until) : worker(owner), time(until) {}
-      void await_suspend(std::coroutine_handle<> sleeper) const {
-        worker.sleepers_.emplace(time, sleeper);
-        worker.loop_.wake();  // This turn's poll may be over.
-      }
+      void await_suspend(std::coroutine_handle<> sleeper) const { worker.add_sleeper(time, sleeper); }
     };
     return Sleep(*this, time);
   }
@@ -46,6 +43,7 @@ class Worker : private net::Loop::Poller {
  private:
   using Tasks = std::list<std::optional<Task<>>>;
 
+  void add_sleeper(Instant time, std::coroutine_handle<> sleeper);
   Instant poll(Instant now) override;
   Task<> supervise(Task<> task, Tasks::iterator place);
 
