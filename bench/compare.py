@@ -22,12 +22,14 @@ from systems import PEERS, Larch, Programs
 
 
 def parse_arguments() -> argparse.Namespace:
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
+    parser = argparse.ArgumentParser(description=__doc__,
+                                     formatter_class=argparse.ArgumentDefaultsHelpFormatter)
     parser.add_argument("--rows", nargs="+", choices=list(ROWS), default=list(ROWS), help="what to measure")
     parser.add_argument("--peers", nargs="*", choices=list(PEERS), help="by default, the best at each row")
     parser.add_argument("--larch", help="a binary or git ref, or `none`; by default this tree is built")
     parser.add_argument("--baseline", default="baseline", help="a binary or git ref, or `none`")
-    parser.add_argument("--repeats", type=int, choices=range(1, 10), default=3, help="runs behind each figure")
+    parser.add_argument("--repeats", type=int, choices=range(1, 10), default=3,
+                        help="runs behind each figure")
     parser.add_argument("--seconds", type=float, default=2, help="of each run; four times that for `waits`")
     parser.add_argument("--patients", type=int, default=10_000, help="in the clinic")
     parser.add_argument("--tools", type=Path, default=Path("/var/tmp/larch-bench"),
@@ -47,7 +49,10 @@ def rows_for(name: str, arguments: argparse.Namespace) -> list[str]:
 
 def without_histograms(value: Any) -> Any:
     if isinstance(value, dict):
-        return {key: without_histograms(inner) for key, inner in value.items() if not key.startswith("histogram")}
+        return {
+            key: without_histograms(inner)
+            for key, inner in value.items() if not key.startswith("histogram")
+        }
     return [without_histograms(inner) for inner in value] if isinstance(value, list) else value
 
 
@@ -58,14 +63,18 @@ class Comparison:
         self.tools.mkdir(parents=True, exist_ok=True)
         self.build = install.build(install.REPOSITORY, "larch", "peer-bench", "delay-relay")
         chosen = {"larch": arguments.larch or str(self.build / "larch"), "baseline": arguments.baseline}
-        self.builds = {name: install.larch_of(self.tools, ref) for name, ref in chosen.items() if ref != "none"}
+        self.builds = {
+            name: install.larch_of(self.tools, ref)
+            for name, ref in chosen.items() if ref != "none"
+        }
         self.results: table.Results = {}
         self.failures: list[str] = []
 
     @contextlib.contextmanager
     def fresh_machines(self, delayed: bool) -> Iterator[Machines]:
         with tempfile.TemporaryDirectory(dir=self.tools) as folder:
-            with contextlib.closing(Machines(Path(folder), self.build / "delay-relay" if delayed else None)) as machines:
+            with contextlib.closing(Machines(Path(folder),
+                                             self.build / "delay-relay" if delayed else None)) as machines:
                 yield machines
 
     @contextlib.contextmanager

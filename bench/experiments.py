@@ -67,10 +67,13 @@ class Experiments:
         cpu, began = self.system.machines.cpu_seconds(), time.monotonic()
         report = self.system.measure(workload, "--seconds", seconds or self.seconds, *options, light=light)
         took = time.monotonic() - began
-        report["cores"] = {name: round((used - cpu[name]) / took, 2)
-                           for name, used in self.system.machines.cpu_seconds().items()}
-        print(f"{self.name}: {workload} {' '.join(map(str, options))}: {report['requests_per_s']:,.0f} requests/s, "
-              f"p99 {p99(report):.3f} ms", file=sys.stderr, flush=True)
+        report["cores"] = {
+            name: round((used - cpu[name]) / took, 2)
+            for name, used in self.system.machines.cpu_seconds().items()
+        }
+        print(
+            f"{self.name}: {workload} {' '.join(map(str, options))}: {report['requests_per_s']:,.0f} requests/s, "
+            f"p99 {p99(report):.3f} ms", file=sys.stderr, flush=True)
         return report
 
     def repeat(self, name: str, trial: Callable[[], Report]) -> None:
@@ -102,14 +105,16 @@ class Experiments:
         self.clinic(2 * LIGHT_RATE, seconds=4, light=self.system.machines.delayed)
 
     def clinic(self, rate: int, *options: object, **choices: Any) -> Report:
-        # The data's size is fixed, so thought shortens as the rate rises, and a few percent of opens still collide.
+        # The data's size is fixed, so thought shortens as the rate rises, to keep collisions at a few percent.
         think = round(min(0.5, 5 * self.patients / rate), 3)
         return self.trial("clinic", "--rate", rate, "--think", think, "--warm-up", 1, "--threads", THREADS,
                           *options, **choices)
 
     def waits(self) -> None:
-        for style in ("serial", "pipelined") if self.name == "larch" else ("serial",):
-            self.repeat(style, lambda: self.clinic(LIGHT_RATE, "--style", style, seconds=4 * self.seconds, light=True))
+        for style in ("serial", "pipelined") if self.name == "larch" else ("serial", ):
+            self.repeat(
+                style,
+                lambda: self.clinic(LIGHT_RATE, "--style", style, seconds=4 * self.seconds, light=True))
 
     def clinic_rate(self) -> None:
         self.most_within_limit("clinic", self.clinic, LIGHT_RATE, 100_000_000)
@@ -139,8 +144,9 @@ class Experiments:
         self.repeat("get", lambda: self.trial("get", *options, light=True))
 
     def lock(self) -> None:
-        self.repeat("lock", lambda: self.trial("lock", "--sessions", LOCK_SESSIONS, "--threads", LOCK_SESSIONS,
-                                               "--warm-up", 0.5, light=True))
+        self.repeat(
+            "lock", lambda: self.trial("lock", "--sessions", LOCK_SESSIONS, "--threads", LOCK_SESSIONS,
+                                       "--warm-up", 0.5, light=True))
 
     def idle(self) -> None:
         def busiest_process() -> Report:
@@ -153,8 +159,8 @@ class Experiments:
         self.repeat("idle", busiest_process)
 
     def failover(self) -> None:
-        larch = self.system
-        assert isinstance(larch, Larch)
+        assert isinstance(self.system, Larch)
+        larch: Larch = self.system
 
         def across_a_crash() -> Report:
             leader = larch.leader()
@@ -170,8 +176,8 @@ class Experiments:
         self.repeat("failover", across_a_crash)
 
     def agent_loss(self) -> None:
-        larch = self.system
-        assert isinstance(larch, Larch)
+        assert isinstance(self.system, Larch)
+        larch: Larch = self.system
         victim, *others = larch.agents
 
         def writes_to_its_cache() -> Report:
@@ -179,7 +185,8 @@ class Experiments:
             self.trial("get", "--patients", CACHED_PATIENTS, "--sessions", 4, seconds=2)
             larch.machines.stop(f"agent-{victim}")
             larch.agents = others
-            report = self.trial("set", "--patients", CACHED_PATIENTS, "--sessions", 8, "--warm-up", 0, seconds=1.5)
+            report = self.trial("set", "--patients", CACHED_PATIENTS, "--sessions", 8, "--warm-up", 0,
+                                seconds=1.5)
             larch.start_agent(victim)
             larch.agents = [victim, *others]
             return report
@@ -198,13 +205,13 @@ class Row:
 # In the order in which they run.
 ROWS = {
     "idle": Row(Experiments.idle, None, ()),
-    "get": Row(Experiments.lone_get, Experiments.load_mix, ("valkey",)),
+    "get": Row(Experiments.lone_get, Experiments.load_mix, ("valkey", )),
     "set": Row(Experiments.lone_set, Experiments.load_mix, ("zookeeper", "etcd")),
     "lock": Row(Experiments.lock, Experiments.load_mix, ("zookeeper", "postgres")),
-    "mix": Row(Experiments.mix, Experiments.load_mix, ("zookeeper",)),
-    "writes": Row(Experiments.writes, Experiments.load_mix, ("zookeeper",)),
+    "mix": Row(Experiments.mix, Experiments.load_mix, ("zookeeper", )),
+    "writes": Row(Experiments.writes, Experiments.load_mix, ("zookeeper", )),
     "agent-loss": Row(Experiments.agent_loss, Experiments.load_mix, ()),
-    "clinic": Row(Experiments.clinic_rate, Experiments.load_clinic, ("zookeeper",)),
+    "clinic": Row(Experiments.clinic_rate, Experiments.load_clinic, ("zookeeper", )),
     "failover": Row(Experiments.failover, Experiments.load_clinic, ()),
     "waits": Row(Experiments.waits, Experiments.load_clinic, ("zookeeper", "postgres"), delayed=True),
 }

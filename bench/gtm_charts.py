@@ -71,8 +71,8 @@ def start_gtcm(larch: Path, machines: Machines, port: int, stack: contextlib.Exi
     for tool, *words in [("mupip", "create"), ("mumps", "-run", "load^charts", PATIENTS),
                          ("mupip", "extract", "-format=zwr", "charts.zwr"),
                          ("gtcm_gnp_server", f"-service={port}", f"-log={folder}/gtcm.log")]:
-        run(pinned(machines.cores.servers[0], [f"{environment['gtm_dist']}/{tool}", *words]),
-            env=environment, cwd=folder)
+        run(pinned(machines.cores.servers[0], [f"{environment['gtm_dist']}/{tool}", *words]), env=environment,
+            cwd=folder)
 
     def daemon() -> list[str]:
         return re.findall(r"pid : (\d+)", (folder / "gtcm.log").read_text())
@@ -84,8 +84,10 @@ def start_gtcm(larch: Path, machines: Machines, port: int, stack: contextlib.Exi
 def read_charts(machines: Machines, environment: Environment, first: int, count: int,
                 case: Case) -> tuple[list[float], str]:
     """Returns each chart's milliseconds, and the checksum."""
-    command = [f"{environment['gtm_dist']}/mumps", "-run", "run^charts", first, count, case.entries,
-               int(case.locked)]
+    command = [
+        f"{environment['gtm_dist']}/mumps", "-run", "run^charts", first, count, case.entries,
+        int(case.locked)
+    ]
     *times, checksum = run(pinned(machines.cores.clients, command), env=environment).split()
     return [int(time) / 1000 for time in times], checksum
 
@@ -97,8 +99,8 @@ def compare(machines: Machines, ours: Environment, theirs: Environment, charts: 
     for number in range(1, runs + 1):
         for case in CASES:
             first += 0 if case.again else charts
-            (peer, expected), (larch, seen) = (
-                read_charts(machines, environment, first, charts, case) for environment in (theirs, ours))
+            (peer, expected), (larch, seen) = (read_charts(machines, environment, first, charts, case)
+                                               for environment in (theirs, ours))
             if seen != expected:
                 raise BenchError("Larch and GT.CM returned different data")
             cells = [f"{statistics.median(times):.1f} / {max(times):.1f}" for times in (peer, larch)]
@@ -125,9 +127,9 @@ def main() -> None:
         cluster = Larch(machines, Programs(build, larch, build))
         cluster.start()
         run([larch, "load", "--agent", folder / "agent-0.sock", folder / "charts.zwr"])
-        machines.start("gnp-agent", machines.cores.clients,
-                       [larch, "agent", "--config", cluster.config, "--socket", folder / "gnp.sock",
-                        "--gnp", GNP_PORT])
+        machines.start(
+            "gnp-agent", machines.cores.clients,
+            [larch, "agent", "--config", cluster.config, "--socket", folder / "gnp.sock", "--gnp", GNP_PORT])
         wait_until("the agent", lambda: socket.create_connection(("127.0.0.1", GNP_PORT)))
         compare(machines, gtm_directory(larch, folder / "ours", GNP_PORT),
                 gtm_directory(larch, folder / "theirs", gtcm.public, f"0:{folder}/charts.dat"),

@@ -9,8 +9,10 @@ from typing import Callable
 from machines import BenchError, run
 
 REPOSITORY = Path(__file__).resolve().parent.parent
-ZOOKEEPER_PACKAGES = ["libzookeeper-java", "libdropwizard-metrics-java", "libsnappy-java", "libsnappy-jni",
-                      "libslf4j-java", "libcommons-io-java", "libnetty-java"]
+ZOOKEEPER_PACKAGES = [
+    "libzookeeper-java", "libdropwizard-metrics-java", "libsnappy-java", "libsnappy-jni", "libslf4j-java",
+    "libcommons-io-java", "libnetty-java"
+]
 
 
 def once(folder: Path, fill: Callable[[], object]) -> Path:
@@ -31,7 +33,6 @@ def from_conda_forge(tools: Path, package: str) -> Path:
 
 def from_debian(folder: Path, release: str, packages: list[str]) -> Path:
     """Unpacks packages of any release, fetched from this machine's mirror with apt lists of their own."""
-
     def unpack() -> None:
         mirrors = run(["apt-get", "indextargets", "--no-release-info", "--format", "$(REPO_URI)"]).split()
         mirror = next(uri for uri in mirrors if uri.rstrip("/").endswith("/debian"))
@@ -40,8 +41,10 @@ def from_debian(folder: Path, release: str, packages: list[str]) -> Path:
             (state / "lists/partial").mkdir(parents=True)
             keyring = "/usr/share/keyrings/debian-archive-keyring.gpg"
             (state / "sources.list").write_text(f"deb [signed-by={keyring}] {mirror} {release} main\n")
-            apt = ["apt-get", "-qq", f"-oDir::Etc::SourceList={state}/sources.list", "-oDir::Etc::SourceParts=-",
-                   f"-oDir::State::Lists={state}/lists", f"-oDir::Cache={state}"]
+            apt = [
+                "apt-get", "-qq", f"-oDir::Etc::SourceList={state}/sources.list", "-oDir::Etc::SourceParts=-",
+                f"-oDir::State::Lists={state}/lists", f"-oDir::Cache={state}"
+            ]
             run([*apt, "update"])
             run([*apt, "download", *packages], cwd=state)
             for package in state.glob("*.deb"):
@@ -54,8 +57,10 @@ def zookeeper_class_path(tools: Path) -> str:
     if not shutil.which("java"):
         raise BenchError("ZooKeeper needs Java: apt-get install default-jre-headless")
     jars = from_debian(tools / "zookeeper", "bookworm", ZOOKEEPER_PACKAGES) / "usr/share/java"
-    names = ["zookeeper", "zookeeper-jute", "metrics-core", "snappy-java", "slf4j-api", "slf4j-nop", "commons-io",
-             "netty-buffer", "netty-codec", "netty-common", "netty-handler", "netty-transport"]
+    names = [
+        "zookeeper", "zookeeper-jute", "metrics-core", "snappy-java", "slf4j-api", "slf4j-nop", "commons-io",
+        "netty-buffer", "netty-codec", "netty-common", "netty-handler", "netty-transport"
+    ]
     return ":".join(f"{jars}/{name}.jar" for name in names)
 
 

@@ -31,7 +31,8 @@ class Cores:
         cores = sorted(os.sched_getaffinity(0))
         if len(cores) < 24:
             raise BenchError(f"the comparison needs 24 cores, and this machine has {len(cores)}")
-        return Cores([cores[4 * server:4 * server + 4] for server in range(SERVERS)], cores[12:20], cores[20:24])
+        return Cores([cores[4 * server:4 * server + 4] for server in range(SERVERS)], cores[12:20],
+                     cores[20:24])
 
 
 def pinned(cores: list[int], argv: Argv) -> list[str]:
@@ -45,7 +46,8 @@ def run(argv: Argv, **options: Any) -> str:
     except (OSError, subprocess.TimeoutExpired) as error:
         raise BenchError(str(error)) from error
     if done.returncode != 0:
-        raise BenchError(f"{' '.join(words)} exited {done.returncode}: {done.stderr[-1500:]}{done.stdout[-1500:]}")
+        raise BenchError(
+            f"{' '.join(words)} exited {done.returncode}: {done.stderr[-1500:]}{done.stdout[-1500:]}")
     return str(done.stdout)
 
 
@@ -78,7 +80,6 @@ class Port:
 
 class Machines:
     """Ends every process that it started when it is closed."""
-
     def __init__(self, folder: Path, relay: Path | None):
         self.folder = folder
         self.cores = Cores.divide()
@@ -99,7 +100,8 @@ class Machines:
         if self._relay:
             routes = [word for port in self._ports for word in ("--route", port.public, port.own)]
             self.start("relay", self.cores.relay,
-                       [self._relay, "--delay-us", DELAY_US, "--threads", len(self.cores.relay), *routes])
+                       [self._relay, "--delay-us", DELAY_US, "--threads",
+                        len(self.cores.relay), *routes])
 
     def start(self, name: str, cores: list[int], argv: Argv, **options: Any) -> None:
         with open(self.folder / f"{name}.log", "ab") as log:

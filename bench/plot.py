@@ -15,7 +15,8 @@ def draw_load(figure: Figure, results: dict[str, Any]) -> None:
             trials = runs.get("clinic-search", [])
             if trials:
                 axes.loglog([trial["requests_per_s"] for trial in trials],
-                            [trial["waits"][wait]["p99_ms"] for trial in trials], "o", markersize=4, label=system)
+                            [trial["waits"][wait]["p99_ms"] for trial in trials], "o", markersize=4,
+                            label=system)
         axes.set(title=f"Serial {wait}", xlabel="requests/s carried")
         axes.grid(alpha=0.3)
     figure.axes[0].set_ylabel("p99 wait (ms)")
@@ -43,7 +44,8 @@ def main() -> None:
     plots = {"load": draw_load, "timeline": draw_timeline}
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("plot", choices=list(plots))
-    parser.add_argument("results", type=Path, help="from compare.py; for a timeline, also from larch bench --json")
+    parser.add_argument("results", type=Path,
+                        help="from compare.py; for a timeline, also from larch bench --json")
     parser.add_argument("image", type=Path, help="a .svg or .png file to write")
     arguments = parser.parse_args()
     figure = Figure(figsize=(10, 4), layout="constrained")

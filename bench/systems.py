@@ -56,13 +56,14 @@ class System:
         run(pinned(self.machines.cores.clients, [*self.generator(workload, light), *options]), timeout=600)
 
     def _peer(self, workload: str, peer: str, ports: list[int], links: int) -> Argv:
-        return [self.programs.peer_bench, workload, "--peer", peer, "--ports", ",".join(map(str, ports)),
-                "--links", links]
+        return [
+            self.programs.peer_bench, workload, "--peer", peer, "--ports", ",".join(map(str, ports)),
+            "--links", links
+        ]
 
 
 class Larch(System):
     """With its defaults: nothing is configured but addresses and folders."""
-
     def start(self) -> None:
         self.config = self.folder / "larch.toml"
         self.config.write_text("certificates = 'certs'\n" + "".join(
@@ -84,13 +85,18 @@ class Larch(System):
     def start_agent(self, agent: int) -> None:
         self.machines.start(f"agent-{agent}", self.machines.cores.clients,
                             self._command("agent", "--socket", self._socket(agent)))
-        wait_until("an agent", lambda: run([self.programs.larch, "data", "--agent", self._socket(agent), "^Z"]))
+        wait_until("an agent",
+                   lambda: run([self.programs.larch, "data", "--agent",
+                                self._socket(agent), "^Z"]))
 
     def leader(self) -> int:
         return int(json.loads(run(self._command("status", "--json")))["leader"]) - 1
 
     def generator(self, workload: str, light: bool) -> Argv:
-        return [self.programs.larch, "bench", workload, *(f"--agent={self._socket(agent)}" for agent in self.agents)]
+        return [
+            self.programs.larch, "bench", workload,
+            *(f"--agent={self._socket(agent)}" for agent in self.agents)
+        ]
 
     def check(self) -> None:
         self._generate("clinic", False, ["--phase", "check"])
@@ -108,10 +114,12 @@ def leader_first(ports: list[int], leader: int) -> list[int]:
 
 class Zookeeper(System):
     # Its worker pools cost more in hand-offs than they gain on four cores.
-    JAVA_OPTIONS = ["-Xms6g", "-Xmx6g", "-XX:+AlwaysPreTouch", "-XX:+UseTransparentHugePages",
-                    "-Djava.net.preferIPv4Stack=true", "-Dzookeeper.digest.enabled=false",
-                    "-Dzookeeper.commitProcessor.numWorkerThreads=0", "-Dzookeeper.nio.numWorkerThreads=0",
-                    "-Dzookeeper.nio.numSelectorThreads=2", "-Dzookeeper.fsync.warningthresholdms=60000"]
+    JAVA_OPTIONS = [
+        "-Xms6g", "-Xmx6g", "-XX:+AlwaysPreTouch", "-XX:+UseTransparentHugePages",
+        "-Djava.net.preferIPv4Stack=true", "-Dzookeeper.digest.enabled=false",
+        "-Dzookeeper.commitProcessor.numWorkerThreads=0", "-Dzookeeper.nio.numWorkerThreads=0",
+        "-Dzookeeper.nio.numSelectorThreads=2", "-Dzookeeper.fsync.warningthresholdms=60000"
+    ]
 
     def start(self) -> None:
         class_path = install.zookeeper_class_path(self.programs.tools)
@@ -121,16 +129,29 @@ class Zookeeper(System):
             data = self.folder / f"data-{server}"
             data.mkdir()
             (data / "myid").write_text(f"{server + 1}\n")
-            settings = {"dataDir": data, "clientPortAddress": "127.0.0.1", "clientPort": self.ports[server].own,
-                        "tickTime": 2000, "initLimit": 10, "syncLimit": 5, "maxClientCnxns": 0,
-                        "clientPortListenBacklog": 4096, "admin.enableServer": "false",
-                        "snapCount": 2_000_000, "globalOutstandingLimit": 20_000}
+            settings = {
+                "dataDir": data,
+                "clientPortAddress": "127.0.0.1",
+                "clientPort": self.ports[server].own,
+                "tickTime": 2000,
+                "initLimit": 10,
+                "syncLimit": 5,
+                "maxClientCnxns": 0,
+                "clientPortListenBacklog": 4096,
+                "admin.enableServer": "false",
+                "snapCount": 2_000_000,
+                "globalOutstandingLimit": 20_000
+            }
             for other in range(SERVERS):
-                pair = [port.own if other == server else port.public for port in (quorum[other], election[other])]
+                pair = [
+                    port.own if other == server else port.public for port in (quorum[other], election[other])
+                ]
                 settings[f"server.{other + 1}"] = f"127.0.0.1:{pair[0]}:{pair[1]}"
             (data / "zoo.cfg").write_text("".join(f"{name}={value}\n" for name, value in settings.items()))
-            self.machines.start_server(server, ["java", *self.JAVA_OPTIONS, "-cp", class_path,
-                                                "org.apache.zookeeper.server.quorum.QuorumPeerMain", data / "zoo.cfg"])
+            self.machines.start_server(server, [
+                "java", *self.JAVA_OPTIONS, "-cp", class_path,
+                "org.apache.zookeeper.server.quorum.QuorumPeerMain", data / "zoo.cfg"
+            ])
         wait_until("ZooKeeper", lambda: all("Mode:" in self._status(server) for server in range(SERVERS)))
         self.leader = next(server for server in range(SERVERS) if "Mode: leader" in self._status(server))
 
@@ -149,10 +170,21 @@ class Zookeeper(System):
 
 
 class Postgres(System):
-    SETTINGS = {"listen_addresses": "127.0.0.1", "unix_socket_directories": "", "max_connections": 400,
-                "shared_buffers": "2GB", "wal_buffers": "64MB", "min_wal_size": "1GB", "max_wal_size": "3GB",
-                "checkpoint_timeout": "30min", "random_page_cost": 1.1, "jit": "off", "enable_seqscan": "off",
-                "enable_bitmapscan": "off", "plan_cache_mode": "force_generic_plan"}
+    SETTINGS = {
+        "listen_addresses": "127.0.0.1",
+        "unix_socket_directories": "",
+        "max_connections": 400,
+        "shared_buffers": "2GB",
+        "wal_buffers": "64MB",
+        "min_wal_size": "1GB",
+        "max_wal_size": "3GB",
+        "checkpoint_timeout": "30min",
+        "random_page_cost": 1.1,
+        "jit": "off",
+        "enable_seqscan": "off",
+        "enable_bitmapscan": "off",
+        "plan_cache_mode": "force_generic_plan"
+    }
 
     def start(self) -> None:
         self.bin = install.from_conda_forge(self.programs.tools, "postgresql")
@@ -166,19 +198,27 @@ class Postgres(System):
             file.writelines(f"{name} = '{value}'\n" for name, value in self.SETTINGS.items())
         for server, port in enumerate(self.ports):
             if server > 0:
-                run([self.bin / "pg_basebackup", "-h", "127.0.0.1", "-p", self.ports[0].public, "-U", "postgres",
-                     "-c", "fast", "-R", "-D", f"data-{server}"], cwd=self.folder, **user)
-            self.machines.start_server(server, [self.bin / "postgres", "-D", f"data-{server}", "-p", port.own], **user)
+                run([
+                    self.bin / "pg_basebackup", "-h", "127.0.0.1", "-p", self.ports[0].public, "-U",
+                    "postgres", "-c", "fast", "-R", "-D", f"data-{server}"
+                ], cwd=self.folder, **user)
+            self.machines.start_server(server,
+                                       [self.bin / "postgres", "-D", f"data-{server}", "-p", port.own],
+                                       **user)
             wait_until("PostgreSQL", lambda: self._sql("select 1"))
         self._sql("create table nodes (key bytea primary key, value bytea) with (fillfactor = 80)",
                   "create table locks (name bytea primary key)",
                   "alter system set synchronous_standby_names = 'ANY 1 (*)'", "select pg_reload_conf()")
-        wait_until("the standbys", lambda: self._sql(
-            "select count(*) from pg_stat_replication where sync_state = 'quorum' and state = 'streaming'") == "2")
+        wait_until(
+            "the standbys", lambda: self._sql(
+                "select count(*) from pg_stat_replication where sync_state = 'quorum' and state = 'streaming'"
+            ) == "2")
 
     def _sql(self, *statements: str) -> str:
-        return run([self.bin / "psql", "-XAtq", "-h", "127.0.0.1", "-p", self.ports[0].own, "-U", "postgres",
-                    *(f"--command={statement}" for statement in statements)]).strip()
+        return run([
+            self.bin / "psql", "-XAtq", "-h", "127.0.0.1", "-p", self.ports[0].own, "-U", "postgres",
+            *(f"--command={statement}" for statement in statements)
+        ]).strip()
 
     def after_load(self) -> None:
         self._sql("vacuum analyze nodes")
@@ -207,16 +247,20 @@ class Etcd(System):
         cluster = ",".join(f"s{server}={url(port.public)}" for server, port in enumerate(self.peer_ports))
         for server, (port, peer_port) in enumerate(zip(self.ports, self.peer_ports)):
             self.machines.start_server(server, [
-                self.bin / "etcd", f"--name=s{server}", f"--data-dir=data-{server}", f"--initial-cluster={cluster}",
-                f"--listen-client-urls={url(port.own)}", f"--advertise-client-urls={url(port.public)}",
-                f"--listen-peer-urls={url(peer_port.own)}", f"--initial-advertise-peer-urls={url(peer_port.public)}",
-                "--log-level=error", "--quota-backend-bytes=8000000000", "--backend-batch-interval=10ms",
-                "--max-txn-ops=4096"], env={**os.environ, "GOGC": "400"})
+                self.bin / "etcd", f"--name=s{server}", f"--data-dir=data-{server}",
+                f"--initial-cluster={cluster}", f"--listen-client-urls={url(port.own)}",
+                f"--advertise-client-urls={url(port.public)}", f"--listen-peer-urls={url(peer_port.own)}",
+                f"--initial-advertise-peer-urls={url(peer_port.public)}", "--log-level=error",
+                "--quota-backend-bytes=8000000000", "--backend-batch-interval=10ms", "--max-txn-ops=4096"
+            ], env={
+                **os.environ, "GOGC": "400"
+            })
         wait_until("etcd", lambda: self._leader() is not None)
 
     def _leader(self) -> int | None:
         endpoints = ",".join(f"127.0.0.1:{port.own}" for port in self.ports)
-        servers = json.loads(run([self.bin / "etcdctl", f"--endpoints={endpoints}", "endpoint", "status", "-wjson"]))
+        servers = json.loads(
+            run([self.bin / "etcdctl", f"--endpoints={endpoints}", "endpoint", "status", "-wjson"]))
         return next((server for server, status in enumerate(entry["Status"] for entry in servers)
                      if status.get("leader") == status["header"]["member_id"]), None)
 
@@ -243,14 +287,23 @@ class Valkey(System):
             (self.folder / f"data-{server}").mkdir()
             role = ["--replicaof", "127.0.0.1", self.ports[0].public] if server > 0 else ["--io-threads", 4]
             self.machines.start_server(server, [
-                programs / "valkey-server", "--bind", "127.0.0.1", "--port", port.own, "--dir", f"data-{server}",
-                "--save", "", "--appendonly", "yes", "--appendfsync", "always", "--auto-aof-rewrite-percentage", 0,
-                "--repl-diskless-sync-delay", 0, "--client-output-buffer-limit", "replica 0 0 0", *role])
-        replication = [programs / "valkey-cli", "-h", "127.0.0.1", "-p", self.ports[0].own, "info", "replication"]
+                programs / "valkey-server", "--bind", "127.0.0.1", "--port", port.own, "--dir",
+                f"data-{server}", "--save", "", "--appendonly", "yes", "--appendfsync", "always",
+                "--auto-aof-rewrite-percentage", 0, "--repl-diskless-sync-delay", 0,
+                "--client-output-buffer-limit", "replica 0 0 0", *role
+            ])
+        replication = [
+            programs / "valkey-cli", "-h", "127.0.0.1", "-p", self.ports[0].own, "info", "replication"
+        ]
         wait_until("Valkey's replicas", lambda: run(replication).count("state=online") == SERVERS - 1)
 
     def generator(self, workload: str, light: bool) -> Argv:
         return self._peer(workload, "valkey", [self.ports[0].public], 128)
 
 
-PEERS: dict[str, type[System]] = {"zookeeper": Zookeeper, "postgres": Postgres, "etcd": Etcd, "valkey": Valkey}
+PEERS: dict[str, type[System]] = {
+    "zookeeper": Zookeeper,
+    "postgres": Postgres,
+    "etcd": Etcd,
+    "valkey": Valkey
+}

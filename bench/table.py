@@ -43,10 +43,13 @@ LINES = [
     Line("Durable writes/s", "writes", field("requests_per_s"), True, 2),
     Line("Lone durable set: p50 µs", "set", wait("set", "p50_ms", 1000), False, 1 / 0.6),
     Line("Lone get, cached in the agent: p50 µs", "get", wait("get", "p50_ms", 1000), False, 4),
-    Line("Lone get, cached in the process: p50 µs", "local-get", wait("get", "p50_ms", 1000), others_runs="get"),
+    Line("Lone get, cached in the process: p50 µs", "local-get", wait("get", "p50_ms", 1000),
+         others_runs="get"),
     Line("Hand-overs/s of a hot lock", "lock", field("hand_overs_per_s"), True, 2),
-    Line("Reads answered in the process, 2 ms apart: %", "serial", field("local_read_share", 100), True, others_runs="-"),
-    Line("The same at the clinic's most requests/s: %", "clinic", field("local_read_share", 100), True, others_runs="-"),
+    Line("Reads answered in the process, 2 ms apart: %", "serial", field("local_read_share", 100), True,
+         others_runs="-"),
+    Line("The same at the clinic's most requests/s: %", "clinic", field("local_read_share", 100), True,
+         others_runs="-"),
     Line("Longest stall, leader killed at 80,000/s: ms", "failover", field("longest_stall_ms")),
     Line("Longest write after an agent is killed: ms", "agent-loss", field("longest_stall_ms")),
     Line("Busiest idle process: % of a core", "idle", field("percent")),
@@ -82,7 +85,9 @@ def markdown(results: Results) -> str:
         figures = {system: line.figures(results, system) for system in results}
         ours = figures.get("larch", [])
         if ours or (line.others_runs is None and any(figures.values())):
-            rows.append([line.title, *map(cell, figures.values()),
-                         ratio(line, ours, [figures[peer] for peer in peers], line.peer_target),
-                         ratio(line, ours, [figures.get("baseline", [])], line.baseline_target)])
+            rows.append([
+                line.title, *map(cell, figures.values()),
+                ratio(line, ours, [figures[peer] for peer in peers], line.peer_target),
+                ratio(line, ours, [figures.get("baseline", [])], line.baseline_target)
+            ])
     return "\n".join(f"| {' | '.join(row)} |" for row in rows)
