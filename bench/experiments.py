@@ -71,8 +71,9 @@ class Experiments:
             name: round((used - cpu[name]) / took, 2)
             for name, used in self.system.machines.cpu_seconds().items()
         }
+        choices = " ".join(map(str, options))
         print(
-            f"{self.name}: {workload} {' '.join(map(str, options))}: {report['requests_per_s']:,.0f} requests/s, "
+            f"{self.name}: {workload} {choices}: {report['requests_per_s']:,.0f} requests/s, "
             f"p99 {p99(report):.3f} ms", file=sys.stderr, flush=True)
         return report
 
@@ -105,7 +106,7 @@ class Experiments:
         self.clinic(2 * LIGHT_RATE, seconds=4, light=self.system.machines.delayed)
 
     def clinic(self, rate: int, *options: object, **choices: Any) -> Report:
-        # The data's size is fixed, so thought shortens as the rate rises, to keep collisions at a few percent.
+        # The data's size is fixed, so thought shortens as the rate rises, to keep collisions rare.
         think = round(min(0.5, 5 * self.patients / rate), 3)
         return self.trial("clinic", "--rate", rate, "--think", think, "--warm-up", 1, "--threads", THREADS,
                           *options, **choices)

@@ -161,8 +161,8 @@ class Zookeeper(System):
             return connection.makefile().read()
 
     def generator(self, workload: str, light: bool) -> Argv:
-        # A follower's read takes a second round trip, and a read waits behind its session's writes. So a light
-        # load has many sessions on the leader, and a heavy one has few, which batch well, on all the servers.
+        # A follower's read takes a second round trip, and a read waits behind its session's writes. So a
+        # light load has many sessions on the leader, and a heavy one a few, which batch well, on each server.
         ports = leader_first([port.public for port in self.ports], self.leader)
         if light:
             return self._peer(workload, "zookeeper", ports[:1], 32 if self.machines.delayed else 8)
@@ -224,7 +224,7 @@ class Postgres(System):
         self._sql("vacuum analyze nodes")
 
     def generator(self, workload: str, light: bool) -> Argv:
-        # Over a network, or when every request waits for a commit, backends are mostly idle and more are better.
+        # Over a network, or when every request waits for a commit, backends mostly idle, so more are better.
         return self._peer(workload, "postgres", [self.ports[0].public],
                           16 if self.machines.delayed or workload == "set" else 4)
 
