@@ -92,7 +92,6 @@ void Connection::send(std::string_view bytes) {
   }
   backlog_.append(bytes);
   if (idle) write_backlog();
-  host_.loop.note_activity();
 }
 
 void Connection::write_backlog() {

@@ -16,8 +16,6 @@ using asio::ip::tcp;
 
 constexpr size_t kMaxConnections = 16384;
 constexpr Duration kAcceptAgainAfter = 100ms;
-// An M program sends its next request a few microseconds after it wakes with a reply.
-constexpr Duration kSpin = 150us;
 
 }  // namespace
 
@@ -69,7 +67,8 @@ class Listeners::Shell {
     });
   }
 
-  net::Loop loop_{{.spin = kSpin}};
+  // It doesn't spin: a program and a sleeping thread can share a core, which is quicker.
+  net::Loop loop_;
   AsyncClient client_;
   Host host_;
   std::list<tcp::acceptor> acceptors_;

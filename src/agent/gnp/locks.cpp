@@ -33,18 +33,23 @@ Locks::Locks(gateway::Peer& peer, AsyncSession& session, Finish finish)
 
 void Locks::handle(LockRequest request) {
   attempt_.reset();
-  // Only enough of an overlong list is kept to know that it must be refused.
-  if (earlier_parts_.size() <= kMaxLockNames) {
-    std::move(request.names.begin(), request.names.end(), std::back_inserter(earlier_parts_));
-  }
+  add_part(request.names);
   if (request.kind == LockRequest::Kind::more_follow) return finish_({});
-  request.names = std::exchange(earlier_parts_, {});
-  if (request.names.size() > kMaxLockNames) {
-    return finish_(error_reply(
-        Result::failure(Status::limit, fmt::format("one LOCK takes at most {} names", kMaxLockNames))));
-  }
+  if (parts_.size() > kMaxLockNames) return refuse_long_list();
+  request.names = std::exchange(parts_, {});
   attempt_ = Attempt{.request = std::move(request), .started = peer_.now()};
   try_now();
+}
+
+// Only enough of an overlong list is kept to know that it must be refused.
+void Locks::add_part(const std::vector<LockName>& names) {
+  if (parts_.size() <= kMaxLockNames) parts_.insert(parts_.end(), names.begin(), names.end());
+}
+
+void Locks::refuse_long_list() {
+  settle();
+  finish_(error_reply(
+      Result::failure(Status::limit, fmt::format("one LOCK takes at most {} names", kMaxLockNames))));
 }
 
 // Told `blocked` here, GT.M trips over its own next two messages and drops all its locks. So this waits;
@@ -153,8 +158,11 @@ void Locks::handle(SuspendLock /*request*/) {
 }
 
 void Locks::handle(const Release& request) {
+  add_part(request.names);
+  if (parts_.size() > kMaxLockNames) return refuse_long_list();
+  std::vector<Key> names = holds_.release(request.claim, parts_);
   settle();
-  unlock(holds_.release(request.claim, request.names), lock_reply(LockReply::released));
+  unlock(std::move(names), lock_reply(LockReply::released));
 }
 
 void Locks::handle(ReleaseAll request) {
@@ -164,7 +172,7 @@ void Locks::handle(ReleaseAll request) {
 
 void Locks::settle() {
   attempt_.reset();
-  earlier_parts_.clear();
+  parts_.clear();
 }
 
 std::vector<Key> Locks::undo_grant() {

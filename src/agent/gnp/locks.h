@@ -44,6 +44,8 @@ class Locks {
   };
   enum class Wait { none, in_cluster, on_timer, interrupted };
 
+  void add_part(const std::vector<LockName>& names);
+  void refuse_long_list();
   void try_now();
   void acquire(std::optional<std::chrono::milliseconds> timeout, Callback done);
   void wait();
@@ -58,7 +60,7 @@ class Locks {
   AsyncSession& session_;
   Finish finish_;
   Holds holds_;
-  std::vector<LockName> earlier_parts_;
+  std::vector<LockName> parts_;  // A long list of names comes in several frames.
   std::optional<Attempt> attempt_;
   Wait wait_ = Wait::none;
 };

@@ -92,6 +92,17 @@ def test_contended_locks_exclude_each_other(gtm):
     assert workers[0].run("write ^N") == "300"
 
 
+def test_a_list_too_long_for_one_frame_is_locked_and_unlocked_whole(gtm):
+    holder, rival = gtm.mumps(), gtm.mumps()
+    names = ",".join(f"^A(k,{n})" for n in range(200))
+    holder.run('set k=$justify("",250)')
+    rival.run('set k=$justify("",250)')
+    assert holder.run(f"lock +({names}):5 write $test") == "1"
+    assert rival.run("for n=0,100,199 lock +^A(k,n):0 write $test") == "000"
+    assert holder.run(f"lock -({names})") == ""
+    assert rival.run("lock +^A:0 write $test") == "1"
+
+
 def test_releases_that_race_with_timeouts_leave_no_lock_behind(gtm):
     pairs = [(gtm.mumps(), gtm.mumps()) for _ in range(12)]
     for number, (holder, waiter) in enumerate(pairs):
@@ -150,6 +161,15 @@ def test_the_lease_ends_the_locks_of_killed_and_stopped_processes_but_not_of_qui
     stopped.process.stdin.close()
     stopped.process.wait(60)
     assert quiet.run("write $data(^A),$data(^Other)") == "00"
+
+
+def test_an_agent_restart_is_one_error_and_frees_no_lock_early(cluster, gtm):
+    m = gtm.mumps()
+    m.run("lock +^A set ^A=1")
+    cluster.agents[0].restart()
+    wait_for(lambda: gtm.mumps().run("write ^A") == "1")
+    assert "LCKSCANCELLED" in m.run("set ^A=2")
+    assert m.run("write ^A lock +^A:0 write $test") == "10"
 
 
 def test_long_values_arrive_whole_or_fail_clearly(gtm, omi):
