@@ -61,7 +61,8 @@ void Network::flush(wire::ConnectionId connection) {
 size_t Network::backlog(wire::ConnectionId connection) const {
   if (!connection || end(connection).state != State::open) return 0;
   const End& from = end(connection);
-  return from.outbox.size() + std::max(end(from.peer).inbound_bytes, kSocketBuffer) - kSocketBuffer;
+  const size_t beyond_socket = std::max(end(from.peer).inbound_bytes, kSocketBuffer) - kSocketBuffer;
+  return (from.outbox.size() + beyond_socket) * weather_.byte_weight;
 }
 
 void Network::close(wire::ConnectionId connection) {

@@ -15,6 +15,7 @@ class Process;
 
 struct Weather {
   Duration latency = 500us;  // One way; each packet takes once to twice this.
+  size_t byte_weight = 1;    // What a byte counts for in a backlog, so that small messages reach real limits.
   // Odds, as one in so many. Zero means never.
   uint64_t delay_odds = 0;     // That a packet, and so all behind it, is held up.
   uint64_t mischief_odds = 0;  // That a Raft message is lost, repeated or overtaken.

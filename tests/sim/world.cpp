@@ -70,7 +70,7 @@ std::vector<Process*> World::machines() {
 void World::heal() {
   timeline_.trace("everything heals");
   network_.mend_all();
-  network_.set_weather({setup_.weather.latency});
+  network_.set_weather({.latency = setup_.weather.latency});
   setup_.hiccup_odds = 0;
   const auto revive = [](Process& process) {
     process.resume();
