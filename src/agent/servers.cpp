@@ -36,6 +36,7 @@ void Servers::on_close(Instant now, wire::ConnectionId connection, const std::st
     log::warning("no connection to server {} at {}: {}", link->server.id.value, link->server.address, reason);
   }
   if (link->directory && now - link->since > kSoundAfter) link->backoff.reset();
+  if (link->server.id == preferred_.second) preferred_ = {};
   link->connection = {};
   link->directory.reset();
   link->dial_at = now + link->backoff.next(random_);
@@ -73,13 +74,19 @@ Instant Servers::poll(Instant now) {
 std::optional<Way> Servers::best_way() {
   const wire::Directory* newest = newest_directory();
   if (newest == nullptr) return std::nullopt;
+  std::optional<Way> direct;
   std::vector<Way> followers;
   for (const Link& link : links_) {
     if (!link.directory) continue;
     const Way way{link.connection, newest->term, newest->leader, link.directory->self};
-    if (way.direct()) return way;
-    if (link.directory->term == newest->term && link.directory->leader) followers.push_back(way);
+    if (way.direct()) {
+      direct = way;
+    } else if (link.directory->term == newest->term && link.directory->leader) {
+      if (preferred_ == std::pair(way.term, way.through)) return way;
+      followers.push_back(way);
+    }
   }
+  if (direct) return direct;
   return followers[++turn_ % followers.size()];
 }
 

@@ -33,6 +33,8 @@ class Servers {
 
   // The best way to the newest leader that any server names. Among followers, each call takes the next.
   std::optional<Way> best_way();
+  // Makes that server the best way in this term, until its connection is lost.
+  void prefer(Term term, ServerId through) { preferred_ = {term, through}; }
 
  private:
   struct Link {
@@ -54,6 +56,7 @@ class Servers {
   std::mt19937_64 random_;
   std::vector<Link> links_;
   size_t turn_;
+  std::pair<Term, ServerId> preferred_;
 };
 
 }  // namespace larch::agent

@@ -44,11 +44,15 @@ void Uplink::on_message(Instant now, wire::ConnectionId connection, wire::Messag
   if (const auto* attached = std::get_if<wire::Attached>(&message)) {
     if (attached->epoch == epoch_ && !attached_) on_attached(now);
   } else if (const auto* detached = std::get_if<wire::Detached>(&message)) {
-    if (detached->epoch == epoch_) leave(now);
+    if (detached->epoch != epoch_) return;
+    servers_.prefer({}, {});
+    leave(now);
   } else if (!attached_) {
     return;  // The tail of an earlier attachment.
   } else if (const auto* reply = std::get_if<wire::HeartbeatReply>(&message)) {
     on_heartbeat_reply(*reply);
+  } else if (const auto* reroute = std::get_if<wire::Reroute>(&message)) {
+    on_reroute(now, reroute->through);
   } else {
     listener_.on_server_message(now, std::move(message));
   }
@@ -115,6 +119,14 @@ void Uplink::on_attached(Instant now) {
   counters_.attached = 1;
   counters_.relayed = way_->direct() ? 0 : 1;
   listener_.on_attached(now);
+}
+
+void Uplink::on_reroute(Instant now, ServerId through) {
+  servers_.prefer(way_->term, through);
+  const std::optional<Way> best = servers_.best_way();
+  if (!best || best->through != through || way_->through == through) return;
+  leave(now);
+  attach_at_ = now;
 }
 
 void Uplink::send_heartbeat(Instant now) {

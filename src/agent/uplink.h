@@ -39,6 +39,7 @@ class Uplink {
   void attach(Instant now);
   void on_attached(Instant now);
   void on_heartbeat_reply(const wire::HeartbeatReply& reply);
+  void on_reroute(Instant now, ServerId through);
   void send_heartbeat(Instant now);
   Instant silence_deadline() const;
 

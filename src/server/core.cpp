@@ -25,7 +25,7 @@ Core::Core(consensus::Raft& raft, wire::Transport& transport, Host& host, const 
       host_(host),
       options_(options),
       peers_(transport, raft, options_),
-      relay_(transport),
+      relay_(transport, options_),
       admin_(raft, transport, host, sessions_, [this](Instant now) { return health(now); }),
       directory_{.self = raft.self()},
       applied_(resumed.position.index) {
@@ -208,7 +208,7 @@ Instant Core::poll(Instant now) {
   follow_raft(now);
   admin_.poll(leader_.get());
   if (raft_.commit_index() != committed || leader_.get() != led_by) wake = now;
-  return std::min(wake, peers_.poll(now));
+  return std::min({wake, peers_.poll(now), relay_.poll(now)});
 }
 
 Health Core::health(Instant now) const {

@@ -23,7 +23,8 @@ Leader::Leader(const Parts& parts, Instant now)
       proposer_(parts.raft, parts.host, parts.options, parts.counters, now),
       gate_(links_, leases_, proposer_, parts.options, now + lengthened_for_drift(parts.options.cache_grace)),
       reads_({parts.raft, parts.host, parts.sessions, parts.options, parts.counters, links_, leases_,
-              proposer_, gate_}) {}
+              proposer_, gate_}),
+      spreader_(parts.raft, links_, parts.options, now) {}
 
 void Leader::on_message(Instant now, Path path, wire::Message&& message) {
   const LinkId link = links_.find(path);
@@ -33,6 +34,7 @@ void Leader::on_message(Instant now, Path path, wire::Message&& message) {
     return;
   }
   if (!link) return;
+  spreader_.count(now, path);
   std::visit(Overloaded{
                  [&](wire::Request& request) { on_request(now, link, std::move(request)); },
                  [&](wire::Reads& reads) { reads_.submit(link, std::move(reads)); },
@@ -152,6 +154,7 @@ void Leader::continue_handover(Instant now, Handover& handover) {
 Instant Leader::poll(Instant now) {
   Instant wake = std::min(gate_.poll(now), step_merges(now));
   reads_.poll(now, applied_);
+  spreader_.poll(now);
   wake = std::min(wake, proposer_.poll(now));
   if (handover_) continue_handover(now, *handover_);
   return wake;

@@ -2,6 +2,7 @@
 
 #include "server/applier.h"
 #include "server/read_service.h"
+#include "server/spreader.h"
 
 namespace larch::server {
 
@@ -69,6 +70,7 @@ class Leader {
   Proposer proposer_;
   WriteGate gate_;
   ReadService reads_;
+  Spreader spreader_;
   Index applied_;
   uint64_t merge_step_ = 0;  // The last one's input number.
   Instant next_merge_step_;

@@ -32,6 +32,7 @@ class Links {
   std::vector<LinkId> on(wire::ConnectionId connection) const;
   std::vector<LinkId> all() const;
   uint64_t epoch(LinkId link) const { return links_.at(link).epoch; }
+  bool relayed(LinkId link) const { return links_.at(link).path.channel != 0; }
   bool attached(LinkId link) const { return links_.contains(link); }
   // By this leader, whether or not it is still attached.
   bool issued(LinkId link) const { return link.value >> kCounterBits == last_.value >> kCounterBits; }

@@ -28,6 +28,14 @@ struct Options {
   size_t max_reads = 1 << 13;
   size_t max_read_backlog = 8 << 20;  // Of answers that one connection has not yet taken.
   size_t max_fill_backlog = 1 << 20;  // Recalls queue behind these bytes, so fills stop sooner.
+  size_t max_running_reads = 256;
+  // Answers sent since the last committed entry was. So they can't queue up in the network ahead of Raft.
+  size_t answer_window = 2 << 20;
+
+  double most_direct_packets = 24'000;  // A second, from agents. Beyond this some go through followers.
+  size_t fewest_agents_to_spread = 32;  // Fewer are so busy that their packets hold many messages.
+  Duration quiet_before_calling_back = 10s;
+  Duration relay_gap = 250us;  // The least time between two of a follower's batches to the leader.
 
   Duration merge_pause = 2ms;       // Between the steps of a large merge, for the sake of other sessions.
   Duration handover_patience = 1s;  // Then any follower will do.

@@ -35,6 +35,7 @@ void Proposer::add(Instant now, const state::Input& input) {
   gathered_reads_store_ |= reads_store(input);
   added_.bytes += gathered_.size() - before;
   ++added_.inputs;
+  entry_wanted_ = true;
   if (gathered_.size() >= options_.entry_bytes || added_.inputs - proposed_.inputs == codec::kMaxElements) {
     propose(now);
   }
@@ -58,6 +59,7 @@ void Proposer::propose(Instant now) {
   encoder.put(added_.inputs - proposed_.inputs);
   const consensus::Payload payload(std::move(bytes.append(gathered_)));
   gathered_.clear();
+  entry_wanted_ = false;
   if (std::exchange(gathered_reads_store_, false)) host_.prefetch(payload);
 
   added_.time += elapsed;
@@ -78,7 +80,7 @@ Instant Proposer::poll(Instant now) {
     return counted_until_ + wait;
   };
   const bool pipe_open = raft_.last_index() - raft_.commit_index() < options_.max_uncommitted_entries;
-  if (!proposed_.index || now >= next_tick() || (!gathered_.empty() && pipe_open)) propose(now);
+  if (!proposed_.index || now >= next_tick() || (entry_wanted_ && pipe_open)) propose(now);
   return next_tick();
 }
 

@@ -21,6 +21,8 @@ class Proposer {
   void add(Instant now, const state::Input& input);
   // Sets Entry::caches_clear, from the next entry on, and proposes that entry.
   void declare_caches_clear(Instant now);
+  // Makes sure that the next poll proposes an entry, if the pipe has room for it.
+  void want_entry() { entry_wanted_ = true; }
   // Proposes what is due, and returns when more will be.
   Instant poll(Instant now);
   void on_applied(Instant now, Index index, std::optional<Duration> next_timeout);
@@ -51,6 +53,7 @@ class Proposer {
   Counters& counters_;
   std::string gathered_;  // Encoded inputs.
   bool gathered_reads_store_ = false;
+  bool entry_wanted_ = false;
   bool caches_clear_ = false;
   Instant counted_until_;
   Totals added_;

@@ -31,13 +31,15 @@ void ReadService::refuse(LinkId link, const wire::Reads& reads, Status status) {
 
 void ReadService::start_jobs() {
   std::vector<ReadJob> jobs;
-  jobs.reserve(arrived_.size());
-  for (ReadJob& job : arrived_) {
+  for (; !arrived_.empty() && outstanding_ - arrived_.size() < parts_.options.max_running_reads;
+       arrived_.pop_front()) {
+    ReadJob& job = arrived_.front();
     if (!parts_.links.attached(job.link) || !parts_.sessions.admits(job.reads.session)) {
       // Even the refusal waits for the lease, since the session may have been opened by a later leader.
       job.reads.fill.reset();
       job.answers = {job.reads.route, job.reads.session.id, job.reads.tag, Status::retry};
       finished_.push_back({std::move(job), {}});
+      parts_.proposer.want_entry();  // Brings the next poll.
       continue;
     }
     if (job.reads.fill && parts_.links.backlog(job.link) > parts_.options.max_fill_backlog)
@@ -47,7 +49,6 @@ void ReadService::start_jobs() {
     parts_.counters.reads += job.reads.reads.size();
     jobs.push_back(std::move(job));
   }
-  arrived_.clear();
   if (!jobs.empty()) parts_.host.read(std::move(jobs));
 }
 
@@ -57,14 +58,35 @@ void ReadService::on_read(ReadJob&& job) {
 }
 
 void ReadService::poll(Instant now, Index applied) {
+  for (; !window_.empty() && window_.front().after < parts_.raft.commit_index(); window_.pop_front()) {
+    window_bytes_ -= window_.front().bytes;
+  }
+
+  if (now < parts_.raft.lease_until() || planted(Bug::read_when_deposed)) answer_finished(applied);
   if (!arrived_.empty() && parts_.proposer.first_entry_applied()) start_jobs();
-  if (now >= parts_.raft.lease_until() && !planted(Bug::read_when_deposed)) return;
+  if (window_bytes_ > parts_.options.answer_window / 8 && window_.back().after == parts_.raft.last_index()) {
+    parts_.proposer.want_entry();
+  }
+}
+
+void ReadService::answer_finished(Index applied) {
+  size_t sent = 0;
   for (; !finished_.empty() && finished_.front().awaited <= applied; finished_.pop_front()) {
+    if (window_bytes_ + sent >= parts_.options.answer_window) break;
     ReadJob& job = finished_.front().job;
-    if (parts_.links.attached(job.link)) answer(job);
+    if (parts_.links.attached(job.link)) {
+      const size_t before = parts_.links.backlog(job.link);
+      answer(job);
+      sent += std::max(parts_.links.backlog(job.link), before) - before;
+    }
     if (job.reads.fill) parts_.gate.end_fill(job.applied_inputs);
     --outstanding_;
   }
+  if (sent == 0) return;
+  if (window_.empty() || window_.back().after != parts_.raft.last_index())
+    window_.push_back({parts_.raft.last_index()});
+  window_.back().bytes += sent;
+  window_bytes_ += sent;
 }
 
 void ReadService::answer(ReadJob& job) {

@@ -20,7 +20,7 @@ class ReadService {
     Counters& counters;
     Links& links;
     RangeLeases& leases;
-    const Proposer& proposer;
+    Proposer& proposer;
     WriteGate& gate;
   };
   explicit ReadService(const Parts& parts) : parts_(parts) {}
@@ -37,14 +37,22 @@ class ReadService {
     Index awaited;
   };
 
+  struct Sent {
+    Index after;  // The log's last entry at the time.
+    size_t bytes = 0;
+  };
+
+  void answer_finished(Index applied);
   void start_jobs();
   void answer(ReadJob& job);
   bool grant_fill(ReadJob& job);
   void refuse(LinkId link, const wire::Reads& reads, Status status);
 
   const Parts parts_;
-  std::vector<ReadJob> arrived_;
+  std::deque<ReadJob> arrived_;
   std::deque<Finished> finished_;
+  std::deque<Sent> window_;
+  size_t window_bytes_ = 0;
   size_t outstanding_ = 0;
   bool fills_allowed_ = true;
 };

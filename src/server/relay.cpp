@@ -1,7 +1,5 @@
 #include "server/relay.h"
 
-#include "server/links.h"
-
 namespace larch::server {
 
 void Relay::set_leader(Term term, const std::string& address) {
@@ -16,6 +14,7 @@ void Relay::end_all() {
   for (const auto& [id, channel] : channels_) transport_.send(channel.agent, wire::Detached{channel.epoch});
   channels_.clear();
   channel_of_.clear();
+  batch_.clear();
   upstream_ = {};
   upstream_open_ = false;
 }
@@ -26,13 +25,13 @@ void Relay::attach(wire::ConnectionId agent, uint64_t epoch) {
   channels_[++last_channel_] = {agent, epoch};
   channel_of_[agent] = last_channel_;
   if (!upstream_) upstream_ = transport_.dial(address_);
-  if (upstream_open_) send(transport_, {upstream_, last_channel_}, wire::Attach{epoch});
+  pass_on(last_channel_, wire::encode(wire::Attach{epoch}));
 }
 
 void Relay::end_channel_of(wire::ConnectionId agent) {
   const auto found = channel_of_.find(agent);
   if (found == channel_of_.end()) return;
-  if (upstream_open_) transport_.send(upstream_, wire::Relayed{found->second, {}});
+  pass_on(found->second, {});
   channels_.erase(found->second);
   channel_of_.erase(found);
 }
@@ -41,7 +40,7 @@ void Relay::from_agent(wire::ConnectionId agent, const wire::Message& message) {
   if (const auto* request = std::get_if<wire::Attach>(&message)) return attach(agent, request->epoch);
   const auto found = channel_of_.find(agent);
   if (found == channel_of_.end()) return;
-  if (upstream_open_) send(transport_, {upstream_, found->second}, message);
+  pass_on(found->second, wire::encode(message));
   const auto* detached = std::get_if<wire::Detached>(&message);
   if (detached != nullptr && detached->epoch == channels_.at(found->second).epoch) end_channel_of(agent);
 }
@@ -58,7 +57,20 @@ void Relay::from_leader(const wire::Relayed& relayed) {
 void Relay::on_open(wire::ConnectionId connection) {
   if (!is_upstream(connection)) return;
   upstream_open_ = true;
-  for (const auto& [id, channel] : channels_) send(transport_, {upstream_, id}, wire::Attach{channel.epoch});
+  for (const auto& [id, channel] : channels_) pass_on(id, wire::encode(wire::Attach{channel.epoch}));
+}
+
+void Relay::pass_on(uint64_t channel, std::string message) {
+  if (upstream_open_) batch_.emplace_back(wire::Relayed{channel, std::move(message)});
+}
+
+Instant Relay::poll(Instant now) {
+  if (batch_.empty()) return kNever;
+  if (now < next_batch_) return next_batch_;
+  for (const wire::Message& message : batch_) transport_.send(upstream_, message);
+  batch_.clear();
+  next_batch_ = now + options_.relay_gap;
+  return kNever;
 }
 
 void Relay::on_close(wire::ConnectionId connection) {

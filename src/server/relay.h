@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "server/options.h"
 #include "wire/transport.h"
 
 namespace larch::server {
@@ -12,7 +13,7 @@ namespace larch::server {
 // them, so the leader treats each like a direct one.
 class Relay {
  public:
-  explicit Relay(wire::Transport& transport) : transport_(transport) {}
+  Relay(wire::Transport& transport, const Options& options) : transport_(transport), options_(options) {}
 
   // Ends every attachment if the leader or the term has changed. The address is empty while there is none.
   void set_leader(Term term, const std::string& address);
@@ -20,6 +21,7 @@ class Relay {
   void from_leader(const wire::Relayed& relayed);
   void on_open(wire::ConnectionId connection);
   void on_close(wire::ConnectionId connection);
+  Instant poll(Instant now);
   bool is_upstream(wire::ConnectionId connection) const { return connection == upstream_; }
 
  private:
@@ -31,12 +33,16 @@ class Relay {
   void attach(wire::ConnectionId agent, uint64_t epoch);
   void end_channel_of(wire::ConnectionId agent);
   void end_all();
+  void pass_on(uint64_t channel, std::string message);
 
   wire::Transport& transport_;
+  const Options& options_;
   Term term_;
   std::string address_;
   wire::ConnectionId upstream_;
   bool upstream_open_ = false;
+  std::vector<wire::Message> batch_;  // For the leader.
+  Instant next_batch_;
   uint64_t last_channel_ = 0;
   std::map<uint64_t, Channel> channels_;
   std::map<wire::ConnectionId, uint64_t> channel_of_;

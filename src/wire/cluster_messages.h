@@ -42,6 +42,12 @@ struct Detached {
   LARCH_FIELDS(epoch)
 };
 
+// From the leader: for the rest of this term, attach through that server if you can.
+struct Reroute {
+  ServerId through;
+  LARCH_FIELDS(through)
+};
+
 // Shows that the attachment is alive and, with `wants_lease`, renews the one lease on all its ranges.
 // A lapse loses no range: the stream is ordered, so every earlier Recall arrives before the next renewal.
 struct Heartbeat {

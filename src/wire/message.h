@@ -20,7 +20,7 @@ inline constexpr size_t kMaxClientFrameBytes = 3 << 20;
 using Message =
     std::variant<Goodbye, Open, Opened, Request, Reply, Cancel, Reads, Answers, Ping, Pong, Resend, Directory,
                  Attach, Attached, Detached, Heartbeat, HeartbeatReply, Recall, Recalled, Release, PeerHello,
-                 RaftFrame, Relayed, AdminCall, AdminReply, WantCopies, Copy, CopyHits>;
+                 RaftFrame, Relayed, AdminCall, AdminReply, WantCopies, Copy, CopyHits, Reroute>;
 
 std::string encode(const Message& message);
 // Throws codec::Malformed.

@@ -29,6 +29,11 @@ void vary_server(Random& random, server::Options& server) {
   vary(random, server.max_unapplied_inputs, {4, 8});
   vary(random, server.max_held_requests, {1, 4});
   vary(random, server.max_reads, {2, 4});
+  vary(random, server.max_running_reads, {1, 2});
+  vary(random, server.answer_window, {1, 200});
+  vary(random, server.fewest_agents_to_spread, {1});
+  vary(random, server.most_direct_packets, {10, 40});
+  vary(random, server.quiet_before_calling_back, {300ms});
   vary(random, server.max_fill_backlog, {0, 100});
   vary(random, server.merge_pause, {50ms});
   vary(random, server.apply_batch_bytes, {1, 500});
