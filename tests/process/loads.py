@@ -10,7 +10,7 @@ CLINIC = ["--sessions", 50, "--rate", 3000, "--think", 0.2, "--patients", 100, "
 
 @contextlib.contextmanager
 def clinic(cluster, seconds, *options):
-    """Runs the clinic workload beside the block, which starts once a save is done. It must pass its checks."""
+    """Runs the clinic beside the block, which starts once a save is done. It must pass its checks."""
     cluster.admin("bench", "clinic", "--phase", "load", *CLINIC)
     argv = [LARCH, "bench", "clinic", "--dir", cluster.folder, "--phase", "run", "--seconds", seconds]
     run = subprocess.Popen(list(map(str, [*argv, *CLINIC, *options])), stdout=subprocess.PIPE,

@@ -1,6 +1,6 @@
 import json
-import subprocess
 import time
+from subprocess import PIPE, Popen
 
 import pytest
 
@@ -32,7 +32,7 @@ def test_big_walks_merges_kills_and_queues_give_right_answers_beside_the_clinic(
 def test_a_big_merge_or_kill_stays_whole_and_a_walk_carries_on_when_the_leader_crashes(cluster, scene):
     leader = cluster.leader()
     argv = [LARCH, "bench", "big", "--dir", cluster.folder, *SMALL, "--case", "merge"]
-    with subprocess.Popen(list(map(str, argv)), stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True) as run:
+    with Popen(list(map(str, argv)), stdout=PIPE, stderr=PIPE, text=True) as run:
         assert f"{scene}\n" in run.stderr
         time.sleep(0.1)
         leader.kill()

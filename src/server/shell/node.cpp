@@ -34,7 +34,7 @@ void collect(const Health& health, storage::DataFolder& folder, const std::files
       gauge(figure.name, figure.help, figure.value);
     }
   }
-  for (const auto& [name, value] : folder.store()->counters()) gauge(name, "From RocksDB.", value);
+  for (const auto& [name, value] : folder.store()->counters()) gauge("store_" + name, "From RocksDB.", value);
   std::error_code unknown;
   const auto space = std::filesystem::space(data, unknown);
   gauge("disk_free_bytes", "Free space under the data folder.", space.available);

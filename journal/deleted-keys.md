@@ -1,0 +1,36 @@
+# Seeking past deleted keys
+
+**Problem.** RocksDB steps over deleted keys one at a time until a compaction drops them, and an M queue deletes its
+head for ever. Earlier trials found no option that cures this (see [storage-engine.md](storage-engine.md)), so the store
+remembers spans that are known to be empty. A stale span would make `$ORDER` skip a key.
+
+`storage_bench queue` times one seek for the head of a queue 1,000 deep. It has both versions. The machine was busy.
+
+| Pops | Plain RocksDB, p50 / longest | With gaps, p50 / longest |
+|---|---|---|
+| 1,000 | 217 µs / 0.7 ms | 7 µs / 36 µs |
+| 100,000 | 13.9 ms / 14.5 ms | 7 µs / 45 µs |
+| 10,000,000 | 7.9 ms / 154 ms | 13 µs / 138 µs |
+
+**Who finds the gaps.** Readers could record what they skipped, but a follower has no readers, so its first seek as leader
+would be the slow one. One background thread surveys instead, around every 64th deleted key and wherever a reader met a
+long run. With a single surveyor the race is small too: it registers its position, and each write narrows the result to
+its nearest set key on either side.
+
+**The first version was wrong for speed.** Each gap carried the version from which it held, and a reader used only gaps
+older than its view. That is safe. But each survey of a busy queue replaces the big gap with a slightly bigger, newer one,
+so a reader that began a moment earlier, or any pinned view, would crawl over the whole queue's history. We saw this on
+paper and never measured it. Now the set of gaps is immutable, and a reader takes it together with its view. It retries
+under the lock only if a write cut a gap in those microseconds. Lookups need no lock and no versions. A cutting write
+copies the list, which is why it is limited to 512 gaps.
+
+**Finding out that a seek is slow.** `max_skippable_internal_keys` makes RocksDB give up after 128 steps and say where
+it was. The cursor then consults the gaps and seeks again, so `next` and `previous` jump gaps as well. With a limit of 8, a
+model test looped for ever among the versions of one key, hence the floor of 32.
+
+**Large kills.** Over 1,000 keys a kill is one range delete. The memtable is switched first only if it holds many of
+those keys, since each switch makes a file. A background compaction of the range then frees the space.
+
+**Views.** A view is held iterators, since a lasting snapshot keeps killed keys in the way of every later seek. We first
+held one iterator. A walk opened during a large merge reads two ranges in step, so it had to seek at every key, and ran at
+166,000 keys/s against 1.8 million for a plain one. A view now holds three.
