@@ -1,0 +1,44 @@
+# Doubtful disks: what broke the first rules
+
+**Problem.** A server that returns with an old or empty disk must catch up before it votes. With that switched off
+(the planted bug `vote_from_old_disk`), the simulator commits two different entries at one index within a few dozen seeds.
+
+**The first rules** had only been reasoned out. A starting server is unverified. A per-boot witness verifies it, or an
+entry that a majority committed without it. Without a leader, an election needs a majority plus one vote for each
+unverified voter, or all the voters. The first half of that comes down to a verified majority, which is how it is coded.
+`docs/replication.md` has the rules as they are now.
+
+## Found by the simulator
+
+1. **"All the voters" is too few** (3 of 40,000 seeds; fixed in 5875c44). A leader logs the removal of server 3 and is cut
+   off. Servers 2 and 3 go on committing. Server 2 loses its disk. The old leader believes in two voters, gets both votes,
+   and overwrites committed entries. With one bad disk in three, that is well within the assumptions. A promotion that the
+   candidate missed does the same. Now learners vote too, and so does a removed server until a second entry shows that its
+   removal committed.
+   - Asking the previous membership for ever is safe, but after each replacement every power cut would need an operator.
+   - Asking it until the commit index passes the change doesn't help: a power cut loses the commit index.
+2. **That fix could deadlock** (1 of 30,000 seeds; fixed in 39b24ba). The removed server had the longest log, so it refused
+   everybody, and as no member it couldn't stand. Whoever's vote is needed may now stand.
+3. **One doubt remains** (9 of the same 30,000). With two voters and a new, empty learner, one voter loses its disk. The other
+   can't rule out that those two were once a quorum, so an operator must decide. We left it: refusing is right.
+
+## Found by reasoning, while writing the code
+
+4. **A forgotten vote can complete an older election.** Server 3 helps elect server 2, loses its disk, and then gets a late
+   request from an earlier term, which its vote makes unanimous. Now votes count for 1 s, and an unverified server waits that
+   long before it votes. It adds a second to recovery from a power cut. Without the wait,
+   `AForgottenVoteCannotCompleteAnOlderElection` fails.
+5. **A good disk could be condemned.** A crash after cutting the log and before updating the witness looks like lost data. Now
+   the witness is lowered first, at the cost of one more sync for each cut.
+6. **"Known to be bad" must be on disk.** After one restart, a folder that was empty looks merely old.
+7. **A vote is never granted twice, and names the start that asked for it.** Plain Raft repeats a vote for the same candidate,
+   but a candidate on an old disk may already have led that term.
+8. **The witness must be matched, not exceeded.** An old disk can end in a higher term than the entry that replaced it, so the
+   log must contain the witness's very entry.
+
+## A wrong guess
+
+We thought that a forgotten vote also broke verification by a leader, and made that wait a second too (1ca4b88). The test for it
+could not be made to fail. Every voter that the old candidate still needs either voted before the vouching entry, and so refuses
+that entry, or holds it, and so refuses the candidate. The wait went in 0c81d8d, and a rebooted server counts again after a few
+round trips.
