@@ -163,6 +163,14 @@ std::string encode(const T& value) {
 }
 
 template <class T>
+size_t size_of(const T& value) {
+  thread_local std::string scratch;
+  scratch.clear();
+  Encoder(scratch).put(value);
+  return scratch.size();
+}
+
+template <class T>
 T decode(std::string_view bytes) {
   Decoder decoder(bytes);
   T value = decoder.next<T>();

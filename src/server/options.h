@@ -21,13 +21,16 @@ struct Options {
   size_t max_uncommitted_entries = 8;  // Beyond this, inputs gather into one larger entry.
 
   // Beyond these, work is refused as retryable. Renewals, cancels and unlocks have eight times the room.
-  size_t max_unapplied_inputs = 1 << 14;
+  // The counts hold a message from each of 60,000 sessions: one that waits costs less than one that is
+  // refused.
+  size_t max_unapplied_inputs = 1 << 16;
   size_t max_unapplied_bytes = 32 << 20;
   size_t max_held_requests = 1 << 16;  // Writes that wait for caches, or for a large merge.
   size_t max_held_bytes = 64 << 20;
-  size_t max_reads = 1 << 13;
+  size_t max_reads = 1 << 17;
+  size_t max_read_bytes = 64 << 20;
   size_t max_read_backlog = 8 << 20;  // Of answers that one connection has not yet taken.
-  size_t max_fill_backlog = 1 << 20;  // Recalls queue behind these bytes, so fills stop sooner.
+
   size_t max_running_reads = 256;
   // Answers sent since the last committed entry was. So they can't queue up in the network ahead of Raft.
   size_t answer_window = 2 << 20;

@@ -10,6 +10,7 @@ inline constexpr size_t kMaxFillBytes = 1 << 20;
 // One Reads message on its way through the reading threads.
 struct ReadJob {
   state::LinkId link;
+  size_t bytes = 0;             // Of memory that `reads` takes, roughly.
   uint64_t applied_inputs = 0;  // Of this leader, when the job began.
   wire::Reads reads;
   wire::Answers answers;

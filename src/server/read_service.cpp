@@ -16,13 +16,15 @@ Nodes within(const Nodes& nodes, const Span& span) {
 }  // namespace
 
 void ReadService::submit(LinkId link, wire::Reads&& reads) {
-  if (outstanding_ >= parts_.options.max_reads ||
+  if (outstanding_ >= parts_.options.max_reads || outstanding_bytes_ >= parts_.options.max_read_bytes ||
       parts_.links.backlog(link) > parts_.options.max_read_backlog) {
     ++parts_.counters.refusals;
     return refuse(link, reads, Status::retry);
   }
   ++outstanding_;
-  arrived_.push_back({.link = link, .reads = std::move(reads)});
+  const size_t bytes = codec::size_of(reads) + reads.reads.size() * sizeof(Read);
+  outstanding_bytes_ += bytes;
+  arrived_.push_back({.link = link, .bytes = bytes, .reads = std::move(reads)});
 }
 
 void ReadService::refuse(LinkId link, const wire::Reads& reads, Status status) {
@@ -42,8 +44,7 @@ void ReadService::start_jobs() {
       parts_.proposer.want_entry();  // Brings the next poll.
       continue;
     }
-    if (job.reads.fill && parts_.links.backlog(job.link) > parts_.options.max_fill_backlog)
-      job.reads.fill.reset();
+
     job.applied_inputs = parts_.proposer.applied_inputs();
     if (job.reads.fill) parts_.gate.begin_fill(job.applied_inputs);
     parts_.counters.reads += job.reads.reads.size();
@@ -81,6 +82,7 @@ void ReadService::answer_finished(Index applied) {
     }
     if (job.reads.fill) parts_.gate.end_fill(job.applied_inputs);
     --outstanding_;
+    outstanding_bytes_ -= job.bytes;
   }
   if (sent == 0) return;
   if (window_.empty() || window_.back().after != parts_.raft.last_index())

@@ -54,6 +54,7 @@ class ReadService {
   std::deque<Sent> window_;
   size_t window_bytes_ = 0;
   size_t outstanding_ = 0;
+  size_t outstanding_bytes_ = 0;
   bool fills_allowed_ = true;
 };
 

@@ -15,7 +15,7 @@ bool WriteGate::submit(Instant now, SessionId session, state::Input& input) {
     return true;
   }
   if (held_count_ >= options_.max_held_requests || held_bytes_ >= options_.max_held_bytes) return false;
-  const size_t bytes = codec::encode(input).size();
+  const size_t bytes = codec::size_of(input);
   for (const Span& span : spans) held_spans_.insert(span, session);
   held_[session].push_back({std::move(input), std::move(spans), bytes});
   ++held_count_;

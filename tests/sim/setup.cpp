@@ -34,7 +34,7 @@ void vary_server(Random& random, server::Options& server) {
   vary(random, server.fewest_agents_to_spread, {1});
   vary(random, server.most_direct_packets, {10, 40});
   vary(random, server.quiet_before_calling_back, {300ms});
-  vary(random, server.max_fill_backlog, {0, 100});
+  vary(random, server.max_read_bytes, {300});
   vary(random, server.merge_pause, {50ms});
   vary(random, server.apply_batch_bytes, {1, 500});
   server.flush_after_entries = random.one_of({1, 10, 100});
