@@ -13,8 +13,10 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr auto kScanPeriod = 500ms;
-constexpr int kScansAfterAsking = 6;
+constexpr Duration kScanPeriod = 1s;
+// While a program is stopped, so that it is renewed again soon after it carries on.
+constexpr Duration kQuickScanPeriod = 250ms;
+constexpr int kScansAfterAsking = 12;
 
 // Zero if the text doesn't start with a number.
 template <class T>
@@ -109,7 +111,8 @@ StoppedProcesses::Scan StoppedProcesses::scan() {
 
 void StoppedProcesses::watch() {
   std::unique_lock lock(mutex_);
-  while (!stop_.wait_for(lock, kScanPeriod, [this] { return stopping_; })) {
+  while (
+      !stop_.wait_for(lock, latest_.empty() ? kScanPeriod : kQuickScanPeriod, [this] { return stopping_; })) {
     Scan found;
     if (scans_wanted_ > 0) {
       --scans_wanted_;

@@ -18,7 +18,7 @@ struct FarEnd {
 };
 
 // Watches /proc for processes stopped by a signal or a debugger, on a thread of its own so that no request
-// waits for a scan. It scans twice a second, and only while somebody asks.
+// waits for a scan. It scans every second, and only while somebody asks.
 class StoppedProcesses {
  public:
   StoppedProcesses();
@@ -31,6 +31,8 @@ class StoppedProcesses {
   struct Scan {
     std::set<std::pair<uint16_t, uint16_t>> connections;  // Own port, then the other end's.
     std::set<uint32_t> unlisted;
+
+    bool empty() const { return connections.empty() && unlisted.empty(); }
   };
   static Scan scan();
   void watch();

@@ -1,0 +1,68 @@
+# GNP and OMI in the agent
+
+## Shape
+
+Each protocol is a parser and a translator with no I/O, behind one shell on its own thread that is an ordinary client of
+the agent's socket. The other choice was to call the agent's core directly, which would save a hop on a miss, but would
+need a second copy of the session logic. A hit costs no hop either way, as the client library holds copies of ranges.
+That was reasoned, not measured.
+
+## Spin or sleep after a reply
+
+A cached read is one loopback round trip, so I expected a 150 µs spin to pay for itself by saving a wake-up. It didn't.
+A real `mumps` process read one cached node; each figure is the median of 21 rounds of 1,000, and each range is over
+ten runs. The machine was busy (load average about 50 on 32 cores).
+
+| Server | µs a request |
+|---|---:|
+| A few lines of C that send a fixed reply, blocking | 19–27 |
+| The same, spinning | 36–71 |
+| Larch, spinning for 150 µs (commit 0700709) | 27–29 |
+| Larch, sleeping | 22–26 |
+
+The likely reason is that a server that sleeps shares its core with the program, while one that spins has to wake the
+program on another. Larch sleeps, and is within about 3 µs of the fixed reply, so little is left to gain on this side.
+It should be measured again on a quiet machine.
+
+## Values near 32,767 bytes
+
+I feared that a `$QUERY` reply with a long key and a long value would overrun GT.M's buffer, and declared a record limit of
+33,790 to enlarge it. GT.M then stopped checking lengths, and crashed on a 65,000-byte `SET`: it seems to read the limit
+as signed. At 32,767 it refuses longer values itself, and a `$QUERY` of a 1,010-byte subscript with a full value works,
+with GT.M's heap checks on.
+
+## What the random programs found
+
+Data agreed with a local file from the first run. Locks didn't, and each difference was in GT.M's client.
+
+- A `LOCK` that waited for a local name and then found its remote name taken lost all its locks with `NETLCKFAIL`,
+  against GT.M's own server too. Larch now waits instead of answering "blocked". GT.M ignores its timeout during that
+  wait, so it is cut off at 10 s.
+- `LOCK (^A,^B):0` over two remote regions raised `BADSRVRNETMSG`. I made three wrong guesses from `strace`: that GT.M
+  cancels without reading replies, that the regions must agree, and that the reply to a cancel came too soon. Each fix
+  failed within 200 lines of the same program. The client's published source showed that any reply after a refusal is
+  mishandled. So a refusal now waits 25 ms for the other regions' grants. Two refusals can still fail. Answering
+  "granted" for the second would hide that, but I won't send a false grant, so the limit is documented and the random
+  programs keep each list to one region.
+- After `ZALLOCATE ^TMP` and `LOCK`, a local name was free in a directory with remote regions and held in one without. No
+  message about it reaches Larch, and I didn't find the cause. The random programs no longer lock local names.
+
+With those, 24 seeds of 2,000 data lines and 24 of 500 lock lines agree.
+
+## Timeouts that GT.M never sends
+
+- Larch fails a wait that closes a cycle at once, but a timed `LOCK` expects `$TEST=0`, and most programs would die of an
+  error. So the translator tries again for 10 s before it reports the deadlock.
+- A grant that lands as GT.M's timer fires can break the client, so no wait is answered within 30 ms of a whole second.
+  60 processes fought in pairs for 40 s, with 1 s timeouts and holds of 0.94 to 1.06 s: 1,197 grants, 1,029 timeouts,
+  no error and no overlap. I didn't run it without the margin.
+
+## Seeing a stopped program
+
+GNP's handshake names a process, but a container's ids aren't the agent's, and OMI names none. So a thread lists stopped
+processes in `/proc` and matches their sockets to connections. With two scans a second, an agent with one idle program
+used 3.9% of a core among 487 processes. With one scan a second it used 1.2% among 552.
+
+## Fuzzing
+
+Seven minutes each under ASan and UBSan found nothing: 1.8 million inputs for GNP and 1.1 million for OMI.
