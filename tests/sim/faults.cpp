@@ -16,6 +16,8 @@ Faults::Faults(World& world)
                                    {"isolated servers", &Faults::isolate_server},
                                    {"lost disks beside lagging followers", &Faults::leave_the_ignorant},
                                    {"cut links between servers", &Faults::cut_server_link},
+                                   {"runs of toppled leaders", &Faults::topple_leaders},
+                                   {"quick restarts of all followers", &Faults::restart_followers},
                                    {"reset connections", &Faults::reset_connections},
                                    {"stalled logs", &Faults::stall_log},
                                    {"stalled stores", &Faults::stall_store},
@@ -35,10 +37,13 @@ Faults::Faults(World& world)
   }
   spares_sessions_ = std::ranges::none_of(mix_, &Kind::can_end_sessions);
   later(random_.between(0s, 1s), [this] { keep_striking(); });
-  if (!random_.one_in(3)) return;
   // The first moments of a term are where Raft is subtlest.
-  world.log().on_new_term([this, active = active_] {
-    if (*active && random_.one_in(2)) later(random_.spread(10us, 50ms), [this] { strike(); });
+  world.log().on_new_term([this, active = active_, strikes_then = random_.one_in(3)] {
+    if (!*active) return;
+    if (strikes_then && random_.one_in(2)) later(random_.spread(10us, 50ms), [this] { strike(); });
+    const Duration round = 3 * world_.setup().weather.latency + world_.setup().sync_time;
+    if (leaders_to_topple_ > 0)
+      later(random_.one_in(2) ? 0s : random_.between(0s, 4 * round), [this] { topple(); });
   });
 }
 
@@ -156,6 +161,41 @@ void Faults::leave_the_ignorant() {
     swap_disk();
     if (leader != nullptr) take_down(*leader);
   });
+}
+
+// Each leader gets only some of its log out, so the servers end up with many different logs.
+void Faults::topple_leaders() {
+  leaders_to_topple_ = random_.between(3, 8);
+  topple();
+}
+
+void Faults::topple() {
+  ServerProcess* leader = world_.leader();
+  if (leader == nullptr) return;
+  --leaders_to_topple_;
+  const Duration span = random_.between(350ms, 700ms);
+  sever({leader}, servers_but(*leader), true, span);
+  later(random_.between(0s, span), [leader] { leader->kill(); });
+  later(span, [leader] { leader->start(); });
+}
+
+// One follower is cut off and stands. The rest, whose logs are kept from outgrowing its log, restart during
+// the lease that they promised.
+void Faults::restart_followers() {
+  ServerProcess* leader = world_.leader();
+  if (leader == nullptr) return;
+  Process* candidate = random_.one_of(servers_but(*leader));
+  const Duration lead = random_.between(0s, 500ms);
+  sever({leader}, {candidate}, true, 1s);
+  for (ServerProcess& follower : world_.servers()) {
+    if (&follower == leader || &follower == candidate || !follower.running()) continue;
+    follower.stall_log(lead);
+    later(lead, [this, leader, &follower] {
+      sever({leader}, {&follower}, true, 1s);
+      follower.kill();
+    });
+    later(lead + random_.spread(1ms, 20ms), [&follower] { follower.start(); });
+  }
 }
 
 void Faults::cut_server_link() {

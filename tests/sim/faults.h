@@ -46,6 +46,9 @@ class Faults {
   void isolate_server();
   void strand_leader();
   void leave_the_ignorant();
+  void topple_leaders();
+  void topple();
+  void restart_followers();
   void cut_server_link();
   void cut_agent();
   void partition();
@@ -63,6 +66,7 @@ class Faults {
   std::shared_ptr<bool> active_ = std::make_shared<bool>(true);
   std::vector<Kind> mix_;
   bool spares_sessions_ = true;
+  int64_t leaders_to_topple_ = 0;
   Duration gap_;
   Duration longest_outage_;
   std::map<ServerId, std::vector<Folder>> old_folders_;

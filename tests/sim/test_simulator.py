@@ -34,7 +34,8 @@ def test_random_faults_break_no_promise_and_reach_the_rare_paths():
     for what in ["snapshots installed", "torn writes", "unverified starts", "sessions expired",
                  "repeats answered from stored replies", "refusals for overload", "orders done: member_add",
                  "starts with the store ahead of the log", "digests compared", "ranges recalled",
-                 "agents: refusals", "agents: reads_cached", "agents: revalidations", "reads from a client's cache"]:
+                 "agents: refusals", "agents: reads_cached", "agents: revalidations",
+                 "reads from a client's cache"]:
         assert tallies.get(what, 0) > 0, what
 
 

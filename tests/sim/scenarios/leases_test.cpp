@@ -139,7 +139,7 @@ TEST_P(Leases, ALockOrUnlockWhoseReplyIsLostInAFailoverCountsOnce) {
     const Pending pending = start(holder, command);
     run(20ms);
     victim.cut_power();
-    const Result result = await(pending);
+    Result result = await(pending);
     world().heal();
     run(2s);
     return result;

@@ -54,7 +54,10 @@ TEST(DoubtfulDisks, AnUnverifiedAcknowledgementDoesNotCount) {
   Story story(3);
   story.kill(3);
   story.reboot(2);
-  EXPECT_FALSE(story.write(1, "a"));
+  story.raft(1).propose(Payload("a"));
+  story.run(100ms);
+  EXPECT_FALSE(story.write(1, "b"));
+  EXPECT_FALSE(story.has(1, "a"));
   EXPECT_FALSE(story.raft(1).is_leader());
 }
 

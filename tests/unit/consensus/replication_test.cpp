@@ -102,6 +102,27 @@ TEST(Replication, ADeposedLeadersEntriesAreReplaced) {
   EXPECT_FALSE(story.has(1, "lost"));
 }
 
+// Figure 8 of the Raft paper: a server with a later term's entry in that place could still be elected.
+TEST(Replication, AnEarlierTermsEntryDoesNotCommitByBeingOnAMajority) {
+  Story story(3, {.append_bytes = 1});
+  story.isolate({1});
+  story.raft(1).propose(Payload("a"));
+  story.kill(2);
+  story.kill(3);
+  story.run(1s);
+  story.start(2);
+  story.drop = [](const Message& message) {
+    const auto* append = std::get_if<Append>(&message.body);
+    return append != nullptr && !append->entries.empty() && append->entries.front().term == message.term;
+  };
+  ASSERT_TRUE(story.run_until([&] { return story.leader() == 1; }));
+  story.run(200ms);
+  ASSERT_EQ(story.server(2).folder.log.entries.back().payload.view(), "a");
+  EXPECT_FALSE(story.has(1, "a"));
+  story.heal();
+  EXPECT_TRUE(story.run_until([&] { return story.has(1, "a"); }));
+}
+
 TEST(Snapshots, OneSlowCopyIsEnoughBecauseTheLogIsHeld) {
   Story story(3, small_log());
   write_many(story, 200, "a");
