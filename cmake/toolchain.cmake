@@ -11,6 +11,8 @@ endif()
 add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -fno-omit-frame-pointer
                     "$<$<CXX_COMPILER_ID:GNU>:-Wno-restrict;-Wno-maybe-uninitialized;-fno-semantic-interposition>")
 add_compile_definitions(FMT_HEADER_ONLY ASIO_STANDALONE LARCH_VERSION="${PROJECT_VERSION}")
+# Else Asio 1.22 picks its allocator by the order of includes, and one file frees what another allocated wrongly.
+add_compile_definitions(ASIO_DISABLE_STD_ALIGNED_ALLOC)
 if(LARCH_PLANTED_BUGS)
   add_compile_definitions(LARCH_PLANTED_BUGS)
 endif()
@@ -20,6 +22,7 @@ endif()
 if(LARCH_SANITIZE)
   add_compile_options(-fsanitize=${LARCH_SANITIZE} -fno-sanitize-recover=all)
   add_compile_options($<$<CXX_COMPILER_ID:GNU>:-Wno-tsan>)  # Asio has fences, which TSan ignores.
+  add_compile_options($<$<CXX_COMPILER_ID:Clang>:-fno-sanitize=function>)  # Breaks coroutines in clang 14.
   add_link_options(-fsanitize=${LARCH_SANITIZE})
 endif()
 
