@@ -29,6 +29,9 @@ struct Arguments {
   std::vector<std::string> list;
   bool reverse = false;
   bool raw = false;
+  bool from_stdin = false;
+  bool value_only = false;
+  bool gentle = false;
 
   Key key() const { return parse_reference(reference); }
 
@@ -72,7 +75,7 @@ void get(const Arguments& arguments) {
 
 void set(const Arguments& arguments) {
   Set set{arguments.key(), arguments.value.value_or("")};
-  if (arguments.raw) {
+  if (arguments.from_stdin) {
     set.value.resize(kMaxValueBytes + 1);
     set.value.resize(std::fread(set.value.data(), 1, set.value.size(), stdin));
     if (std::ferror(stdin) != 0)
@@ -87,7 +90,7 @@ void set(const Arguments& arguments) {
 }
 
 void kill(const Arguments& arguments) {
-  arguments.execute(arguments.raw ? Update(Zkill{arguments.key()}) : Kill{arguments.key()});
+  arguments.execute(arguments.value_only ? Update(Zkill{arguments.key()}) : Kill{arguments.key()});
 }
 
 void increment(const Arguments& arguments) {
@@ -122,12 +125,12 @@ void merge(const Arguments& arguments) {
   arguments.execute(Merge{arguments.key(), parse_reference(arguments.source)});
 }
 
-uint64_t load_file(Session& session, const std::string& path) {
+uint64_t load_file(Session& session, const std::string& path, console::Pace pace) {
   const net::Descriptor file(path == "-" ? dup(STDIN_FILENO) : open(path.c_str(), O_RDONLY | O_CLOEXEC));
   if (file.get() < 0) throw std::system_error(errno, std::generic_category(), path);
   console::Progress progress(path);
   try {
-    return console::load(session, source_of(file.get()), [&](uint64_t nodes) { progress.show(nodes); });
+    return console::load(session, source_of(file.get()), pace, [&](uint64_t nodes) { progress.show(nodes); });
   } catch (const Error& error) {
     throw Error(error.status(), fmt::format("{}: {}", path, error.what()));
   }
@@ -135,8 +138,9 @@ uint64_t load_file(Session& session, const std::string& path) {
 
 void load(const Arguments& arguments) {
   Session session = arguments.open();
+  const auto pace = arguments.gentle ? console::Pace::gentle : console::Pace::fast;
   for (const std::string& path : arguments.list) {
-    print(fmt::format("{}: loaded {} nodes", path, load_file(session, path)));
+    print(fmt::format("{}: loaded {} nodes", path, load_file(session, path, pace)));
   }
 }
 
@@ -198,10 +202,10 @@ void add_data_subcommands(CLI::App& larch) {
 
   command = add_on_node("set", "Set a node's value", set)->allow_extras();
   CLI::Option* value = command->add_option("VALUE", arguments->value, "Stored as it is, with no quoting");
-  command->add_flag("--stdin", arguments->raw, "Take the value from standard input")->excludes(value);
+  command->add_flag("--stdin", arguments->from_stdin, "Take the value from standard input")->excludes(value);
 
   add_on_node("kill", "Remove a node and its subtree", kill)
-      ->add_flag("--value-only", arguments->raw, "Keep the descendants, as ZKILL does");
+      ->add_flag("--value-only", arguments->value_only, "Keep the descendants, as ZKILL does");
   add_on_node("incr", "Add to a node and print the sum", increment)
       ->allow_extras()
       ->add_option("BY", arguments->value, "The amount; 1 by default");
@@ -215,8 +219,9 @@ void add_data_subcommands(CLI::App& larch) {
   command->add_option("DESTINATION", arguments->reference)->required();
   command->add_option("SOURCE", arguments->source)->required();
 
-  add("load", "Load ZWR or GO extracts", load)
-      ->add_option("FILE", arguments->list, "An extract, or - for standard input")
+  command = add("load", "Load ZWR or GO extracts", load);
+  command->add_flag("--gentle", arguments->gentle, "Go slower, to delay other sessions' writes less");
+  command->add_option("FILE", arguments->list, "An extract, or - for standard input")
       ->required()
       ->check((CLI::ExistingFile | CLI::IsMember({"-"})).description(""));
   add("extract", "Write a ZWR extract of one instant to standard output", extract)

@@ -11,16 +11,14 @@
 namespace larch::console {
 namespace {
 
-// A batch is one step of every replica's apply thread, so its size is what other sessions may wait behind.
 constexpr size_t kBatchNodes = 1024;
 constexpr size_t kBatchBytes = 128 << 10;
-constexpr size_t kBatchesInFlight = 16;
 static_assert(kBatchBytes + kMaxKeyBytes + kMaxValueBytes <= kMaxAtomicBytes);
 
 class BatchWriter {
  public:
-  BatchWriter(Session& session, const OnProgress& on_progress)
-      : session_(session), on_progress_(on_progress) {}
+  BatchWriter(Session& session, Pace pace, const OnProgress& on_progress)
+      : session_(session), window_(static_cast<size_t>(pace)), on_progress_(on_progress) {}
 
   void add(Set node, uint64_t line) {
     batch_bytes_ += node.key.bytes.size() + node.value.size();
@@ -44,7 +42,7 @@ class BatchWriter {
   };
 
   void send() {
-    if (in_flight_.size() == kBatchesInFlight) await_oldest();
+    if (in_flight_.size() == window_) await_oldest();
     const size_t nodes = batch_.updates.size();
     in_flight_.push_back({submit(session_, Command(std::exchange(batch_, {}))), nodes, last_line_});
     batch_.updates.reserve(kBatchNodes);
@@ -67,6 +65,7 @@ class BatchWriter {
   }
 
   Session& session_;
+  size_t window_;
   const OnProgress& on_progress_;
   Atomic batch_;
   size_t batch_bytes_ = 0;
@@ -78,9 +77,9 @@ class BatchWriter {
 
 }  // namespace
 
-uint64_t load(Session& session, extract::Source source, const OnProgress& on_progress) {
+uint64_t load(Session& session, extract::Source source, Pace pace, const OnProgress& on_progress) {
   extract::Parser parser(std::move(source));
-  BatchWriter writer(session, on_progress);
+  BatchWriter writer(session, pace, on_progress);
   const auto next_node = [&] {
     try {
       return parser.next();

@@ -140,6 +140,7 @@ def test_an_extract_lists_each_node_once_in_order(run):
 def test_an_extract_shows_one_instant_across_references(run, shared):
     run(
         "load",
+        "--gentle",
         "-",
         input=b"".join(b'^A(%d)="%s"\n' % (number, b"v" * 100) for number in range(20000)) + b"^B=1",
     )

@@ -1,4 +1,5 @@
 import os
+import re
 import select
 import signal
 import subprocess
@@ -23,13 +24,16 @@ class Terminal:
         os.close(terminal)
         self.prompt()
 
-    def prompt(self):
-        """What is shown until the next prompt."""
+    def read_until(self, pattern):
         shown = b""
-        while b"larch> " not in shown.partition(b"\n")[2]:
+        while not re.search(pattern, shown, re.S):
             assert select.select([self._screen], [], [], 60)[0], shown
             shown += os.read(self._screen, 4096)
         return shown.decode()
+
+    def prompt(self):
+        """What is shown until the next prompt."""
+        return self.read_until(b"\n.*larch> ")
 
     def press(self, keys):
         os.write(self._screen, keys.encode())
@@ -90,6 +94,11 @@ def test_lines_can_be_edited_and_recalled(terminal, run):
     assert "error: ^B has no value" in terminal.enter("write ^B")
     terminal.enter("\x1b[A\x1b[A")  # Up, twice.
     assert run("get", "^A").stdout.decode() == "é2\n"
+    terminal.press("kill ^A")
+    terminal.read_until(b"kill .A")
+    terminal.process.send_signal(signal.SIGINT)  # Drops the line.
+    terminal.prompt()
+    assert "=1" in terminal.enter('write "=",$data(^A)')
     terminal.press("\x04")
     assert terminal.process.wait(60) == 0
 
