@@ -20,6 +20,7 @@ class Terminal:
             stdout=terminal,
             stderr=terminal,
             env={**environment, "TERM": "xterm"},
+            start_new_session=True,  # libedit passes a signal on to its whole process group.
         )
         os.close(terminal)
         self.prompt()
