@@ -105,10 +105,13 @@ TEST(DoubtfulDisks, ACrashWhileCuttingTheLogDoesNotCondemnTheDisk) {
   Story story(3);
   story.isolate({1});
   EXPECT_FALSE(story.write(1, "lost"));
+  Story::Folder crashed = story.server(1).folder;  // Its store has flushed nothing since.
   story.heal();
   auto& writes = story.server(1).writes;
   ASSERT_TRUE(story.run_until([&] { return !writes.empty() && !writes.front().entries.empty(); }));
-  story.server(1).folder.log.write(writes.front());  // Synced, but the witness is not yet updated.
+  crashed.log = story.server(1).folder.log;
+  crashed.log.write(writes.front());  // Synced, but the witness is not yet updated.
+  story.server(1).folder = crashed;
   story.restart(1);
   EXPECT_TRUE(story.raft(1).verified());
 }

@@ -46,6 +46,18 @@ TEST(Lease, NobodyIsElectedBeforeItEndsEvenIfAllWhoPromisedRestart) {
   EXPECT_GT(story.now(), lease);
 }
 
+TEST(Lease, OutlastsItsHoldersTerm) {
+  Story story(3);
+  story.isolate({3});
+  story.run(2s);
+  const Instant lease = story.raft(1).lease_until();
+  story.isolate({2});
+  story.in_flight = {Message{.from = {3}, .to = {1}, .term = story.raft(1).term() + 1, .body = VoteReply{}}};
+  story.step();
+  ASSERT_TRUE(story.run_until([&] { return story.leader() != 0; }));
+  EXPECT_GT(story.now(), lease);
+}
+
 TEST(Lease, LastsWhileTheFollowersDisksAreSlow) {
   Story story(3);
   story.server(2).disk_stalled = story.server(3).disk_stalled = true;
