@@ -4,14 +4,12 @@
 
 #include <algorithm>
 
-#include "base/overloaded.h"
 #include "base/planted.h"
 
 namespace larch::agent {
 namespace {
 
 constexpr size_t kMaxServedBytes = 1 << 20;
-constexpr size_t kMaxFetches = 256;
 // A copy costs about as much as answering one read, and one more for each so many bytes.
 constexpr size_t kCopyBytesPerHit = 16 << 10;
 constexpr uint32_t kHitsBeforeCopy = 4;
@@ -19,27 +17,15 @@ constexpr size_t kMaxCopiesInAnswer = 4;
 constexpr uint32_t kMaxUnreadPatches = 64;
 constexpr size_t kMaxPatchedBytes = 512 << 10;
 
-const Key& subject_of(const Read& read) {
-  return std::visit(Overloaded{[](const Page& page) -> const Key& { return page.root; },
-                               [](const auto& other) -> const Key& { return other.key; }},
-                    read);
-}
-
-// The subtree of the key's global, with `depth` 0, or of its first subscript, with 1.
-Span subtree_at(const Key& key, int depth) {
-  size_t end = key.bytes.find('\0');
-  if (depth > 0 && end + 1 < key.bytes.size()) end = key.bytes.find('\0', end + 1);
-  return Span::subtree({key.bytes.substr(0, end + 1)});
-}
-
 }  // namespace
 
 Cache::Cache(size_t max_bytes, cache::LeaseTable table, Counters& counters)
-    : counters_(counters), holdings_(max_bytes, std::move(table)) {}
+    : counters_(counters), holdings_(max_bytes, std::move(table)), fetcher_(holdings_, policy_, counters) {}
 
 Cache::Served Cache::serve(Instant now, const wire::Reads& reads, size_t largest_copy) {
   Served served;
   missed_.reset();
+  if (reads.allow_cached) last_reader_ = reads.session;
   size_t bytes = 0;
   for (const Read& read : reads.reads) {
     if (!reads.allow_cached || bytes > kMaxServedBytes || !cache::is_cacheable(read)) break;
@@ -113,110 +99,15 @@ bool Cache::is_being_written(const Span& span) const {
 }
 
 void Cache::before_forwarding(Instant now, wire::Reads& reads) {
-  if (!missed_ || fetches_.size() == kMaxFetches) return;
-  std::optional<Fetch> fetch = plan_fetch(now, subject_of(reads.reads.front()), std::move(*missed_));
-  missed_.reset();
-  if (!fetch) return;
-  fetch->exchange = {reads.route, reads.session.id, reads.tag};
-  reads.fill = {fetch->bounds, fetch->miss.key, fetch->miss.reverse, fetch->plan.budget,
-                fetch->stale ? wire::checksum_of(fetch->stale->nodes()) : 0};
-  fetches_.push_back(std::move(*fetch));
-}
-
-std::optional<Cache::Fetch> Cache::plan_fetch(Instant now, const Key& key, Missed missed) {
-  Fetch fetch{.miss = std::move(missed.miss), .place = missed.place};
-  const cache::Position position = fetch.miss.position();
-  const auto is_fetching = [&](const Fetch& other) { return position.within(other.bounds); };
-  if (std::any_of(fetches_.begin(), fetches_.end(), is_fetching)) return std::nullopt;
-
-  if (const auto stale = holdings_.ranges().find(position); stale != holdings_.ranges().end()) {
-    fetch.stale = stale->second.range;
-    fetch.bounds = fetch.stale->span();
-    fetch.plan = {.wide = true, .free = true, .budget = static_cast<uint32_t>(2 * fetch.stale->bytes())};
-    holdings_.forget(stale);
-    return fetch;
-  }
-
-  if (key.empty()) return std::nullopt;
-  fetch.bounds = fetch.subtree = subtree_at(key, 1);
-  const bool in_subtree = position.within(fetch.bounds);
-  const auto plan = policy_.plan(now, missed.place, missed.streak, in_subtree, holdings_.has_room());
-  if (!plan) return std::nullopt;
-  fetch.plan = *plan;
-  fetch.plan.budget = static_cast<uint32_t>(std::min<size_t>(plan->budget, holdings_.largest_range()));
-  if (plan->wide) fetch.bounds = subtree_at(key, 0);
-  if (!position.within(fetch.bounds)) return std::nullopt;  // It steps from one global to another.
-  narrow(fetch);
-  return fetch;
-}
-
-// Keeps the bounds clear of what is held or on its way. Small neighbours are fetched again instead, so that a
-// subtree doesn't fall into ever more pieces, each of which costs a round trip.
-void Cache::narrow(Fetch& fetch) {
-  Span& bounds = fetch.bounds;
-  const auto avoid = [&](const Span& other) {
-    if (!other.overlaps(bounds)) return;
-    if (other.end <= fetch.miss.key) {
-      bounds.begin = other.end;
-    } else {
-      bounds.end = other.begin;
-    }
-  };
-  for (const Fetch& other : fetches_) avoid(other.bounds);
-
-  const auto pass_small_neighbours = [&](auto at, auto end) {
-    for (size_t passed = 0; at != end && at->second.range->span().overlaps(bounds); ++at) {
-      passed += at->second.range->bytes();
-      if (passed > fetch.plan.budget / 4) avoid(at->second.range->span());
-    }
-  };
-  const auto after = holdings_.ranges().after(fetch.miss.position());
-  pass_small_neighbours(after, holdings_.ranges().end());
-  pass_small_neighbours(std::reverse_iterator(after), std::reverse_iterator(holdings_.ranges().begin()));
+  if (auto missed = std::exchange(missed_, {})) fetcher_.on_miss(now, std::move(*missed), reads);
 }
 
 std::optional<wire::Copy> Cache::on_answers(Instant now, wire::Answers& answers, size_t largest_copy) {
-  std::optional<wire::Fill> fill = std::exchange(answers.fill, {});
-  const Exchange exchange{answers.route, answers.session, answers.tag};
-  const auto fetch = std::find_if(fetches_.begin(), fetches_.end(),
-                                  [&](const Fetch& each) { return each.exchange == exchange; });
-  if (fetch == fetches_.end()) {
-    if (fill) holdings_.release(fill->id);
-    return std::nullopt;
-  }
-  if (answers.status == Status::ok && (!fill || !fetch->miss.position().within(fill->span))) {
-    ++counters_.fills_declined;
-    policy_.on_useless_fill(fetch->place);
-  }
-  const wire::RangeId id = fill ? fill->id : wire::RangeId();
-  const bool copy_at_once = fetch->plan.copy_at_once;
-  if (fill) install(*fetch, std::move(*fill));
-  fetches_.erase(fetch);
-
-  const auto held = holdings_.find(id);
-  if (!copy_at_once || held == holdings_.ranges().end()) return std::nullopt;
-  std::optional<wire::Copy> made = copy(now, held->second, largest_copy);
-  held->second.paid = held->second.viewed = made.has_value();
+  Holdings::Entry* entry = fetcher_.on_answers(answers);
+  if (entry == nullptr) return std::nullopt;
+  std::optional<wire::Copy> made = copy(now, *entry, largest_copy);
+  entry->paid = entry->viewed = made.has_value();
   return made;
-}
-
-void Cache::install(const Fetch& fetch, wire::Fill&& fill) {
-  std::shared_ptr<const cache::Range> range;
-  if (!fill.unchanged && !fill.span.empty()) {
-    ++counters_.fills;
-    counters_.fill_bytes += fill.nodes.packed.size();
-    range = cache::Range::make(std::move(fill.span), std::move(fill.nodes));
-    if (range && !fetch.stale)
-      policy_.on_fill(fetch.place, fetch.plan, range->nodes().packed.size(), range->bytes_in(fetch.subtree));
-  } else if (fetch.stale && fetch.stale->span() == fill.span) {
-    ++counters_.revalidations;
-    range = fetch.stale;
-  }
-  if (range) {
-    holdings_.add(std::move(range), {.id = fill.id, .place = fetch.place});
-  } else {
-    holdings_.release(fill.id);
-  }
 }
 
 bool Cache::is_in_flight(const wire::Request& request) const {
@@ -283,6 +174,7 @@ void Cache::on_recall(Instant now, const wire::Recall& recall) {
     if (at == holdings_.ranges().end()) continue;
     ++counters_.recalls;
     policy_.on_recall(now, at->second.place, at->second.paid);
+    fetcher_.on_recall(now, at->second);
     holdings_.forget(at);
   }
 }
@@ -291,7 +183,7 @@ void Cache::on_detached() {
   holdings_.make_all_stale();
   writes_.clear();
   being_written_ = {};
-  fetches_.clear();
+  fetcher_.clear();
 }
 
 void Cache::on_lease(Instant end) {

@@ -2,12 +2,10 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include <tuple>
 #include <vector>
 
 #include "agent/counters.h"
-#include "agent/holdings.h"
-#include "cache/lookup.h"
+#include "agent/fetcher.h"
 #include "tree/span_index.h"
 #include "wire/message.h"
 
@@ -37,31 +35,18 @@ class Cache {
   void on_reply(const wire::Reply& reply);
 
   void on_recall(Instant now, const wire::Recall& recall);
+  std::optional<wire::Reads> next_refresh(Instant now) { return fetcher_.next_refresh(now, last_reader_); }
+  Instant refresh_due() const { return fetcher_.refresh_due(); }
   void on_detached();
-  bool wants_lease() { return holdings_.ranges().size() > 0 || !fetches_.empty(); }
+  bool wants_lease() { return holdings_.ranges().size() > 0 || fetcher_.busy(); }
   void on_lease(Instant end);
   // What to send as a Release. Brings the counters up to date too.
   std::vector<wire::RangeId> take_released();
 
  private:
-  using Exchange = std::tuple<wire::Route, SessionId, uint64_t>;  // With a request's number or a Reads' tag.
   struct Write {
     Command command;
     std::vector<Span> spans;
-  };
-  struct Fetch {
-    Exchange exchange;
-    Span bounds;
-    Span subtree;  // Of the read's first subscript.
-    cache::Miss miss;
-    FillPolicy::Place place;
-    FillPolicy::Plan plan;
-    std::shared_ptr<const cache::Range> stale;
-  };
-  struct Missed {
-    cache::Miss miss;
-    FillPolicy::Place place;
-    uint32_t streak = 0;
   };
 
   std::optional<Result> answer(Instant now, SessionId session, const Read& read, size_t largest_copy,
@@ -70,18 +55,16 @@ class Cache {
               std::vector<wire::Copy>& copies);
   std::optional<wire::Copy> copy(Instant now, Holdings::Entry& entry, size_t largest_copy);
   bool is_being_written(const Span& span) const;
-  std::optional<Fetch> plan_fetch(Instant now, const Key& key, Missed missed);
-  void narrow(Fetch& fetch);
-  void install(const Fetch& fetch, wire::Fill&& fill);
   void patch(const Update& update);
 
   Counters& counters_;
   Holdings holdings_;
   FillPolicy policy_;
+  Fetcher fetcher_;
   absl::flat_hash_map<Exchange, Write> writes_;  // Every Request in flight.
   SpanIndex<Exchange> being_written_;
-  std::vector<Fetch> fetches_;
-  std::optional<Missed> missed_;  // By the last serve().
+  wire::Credentials last_reader_;
+  std::optional<Fetcher::Missed> missed_;  // By the last serve().
 };
 
 }  // namespace larch::agent

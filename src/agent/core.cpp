@@ -68,11 +68,11 @@ void Core::on_close(Instant now, wire::ConnectionId connection, const std::strin
 
 Instant Core::poll(Instant now) {
   if (stopping_) return kNever;
-  if (cache_) {
-    wire::Release release{cache_->take_released()};
-    if (!release.ranges.empty()) uplink_.send(std::move(release));
-  }
-  return uplink_.poll(now);
+  if (!cache_) return uplink_.poll(now);
+  wire::Release release{cache_->take_released()};
+  if (!release.ranges.empty()) uplink_.send(std::move(release));
+  while (std::optional<wire::Reads> refresh = cache_->next_refresh(now)) uplink_.send(std::move(*refresh));
+  return std::min(uplink_.poll(now), cache_->refresh_due());
 }
 
 void Core::shut_down(Instant now) {

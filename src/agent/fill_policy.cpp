@@ -8,8 +8,7 @@ namespace larch::agent {
 namespace {
 
 constexpr uint32_t kSubtreeBudget = 256 << 10;  // Holds the largest chart.
-constexpr uint32_t kWideBudget = 128 << 10;
-constexpr uint32_t kStepBudget = 32 << 10;  // For stepping through subtrees that aren't a dictionary's.
+constexpr uint32_t kWideBudget = 32 << 10;      // Small, since one write recalls it from every agent.
 
 // The account's unit is the leader's work for one forwarded read.
 constexpr size_t kBytesPerUnit = 2048;
@@ -26,8 +25,13 @@ constexpr int64_t kTrustedCredit = 1024;
 constexpr uint32_t kAuditPeriod = 8;
 constexpr uint8_t kMostStrikes = 14;
 
-// A dictionary has many small subtrees, and is seldom written.
-constexpr uint32_t kFillsBeforeWidening = 4;
+// A dictionary is seldom written, and one action misses several of its small subtrees. Size alone doesn't
+// tell it from a global of charts, most of which are small too.
+constexpr Duration kScatterGap = 20ms;
+constexpr uint32_t kScatteredMisses = 3;
+constexpr uint32_t kWideFillsEarned = 8;
+constexpr uint32_t kMostWideFills = 32;
+constexpr uint32_t kFillsAveraged = 32;
 constexpr size_t kSmallSubtreeBytes = 8 << 10;
 constexpr uint32_t kCalmHeat = 16;
 constexpr uint32_t kMostHeat = 63;
@@ -64,29 +68,40 @@ void FillPolicy::on_write(Instant now, SessionId session, Place place) {
   warm_up(account(place), now);
 }
 
-std::optional<FillPolicy::Plan> FillPolicy::plan(Instant now, Place place, uint32_t streak, bool in_subtree,
-                                                 bool cache_has_room) {
-  Account& global = account(place);
-  const bool small =
-      global.subtree_fills >= kFillsBeforeWidening && global.subtree_bytes < kSmallSubtreeBytes;
-  const bool calm = heat(global, now) < kCalmHeat;
+std::optional<FillPolicy::Plan> FillPolicy::plan(Instant now, const Miss& miss, bool cache_has_room) {
+  Account& global = account(miss.place);
+  const bool calm = is_calm(now, miss.place);
   // What is seldom written pays back in the end, though too slowly for the account.
   const bool warming = calm && cache_has_room;
   const bool solvent = global.credit > 0 || warming;
-  const uint32_t streak_needed = 1 + strikes(place) / 2 + (solvent ? 0 : 2);
-  if (++global.misses % kProbePeriod != 0 && streak < streak_needed) return std::nullopt;
+  const uint32_t streak_needed = 1 + strikes(miss.place) / 2 + (solvent ? 0 : 2);
+  if (++global.misses % kProbePeriod != 0 && miss.streak < streak_needed) return std::nullopt;
 
-  if (small && calm && solvent) return Plan{.wide = true, .free = warming, .budget = kWideBudget};
-  if (!in_subtree) return Plan{.wide = true, .free = warming, .budget = kStepBudget};
+  if (calm && is_scattering(now, miss) && global.subtree_bytes < kSmallSubtreeBytes) {
+    global.wide_fills_left = std::min(global.wide_fills_left + kWideFillsEarned, kMostWideFills);
+  }
+  if (calm && solvent && global.wide_fills_left > 0) {
+    --global.wide_fills_left;
+    return Plan{.wide = true, .free = warming, .budget = kWideBudget};
+  }
+  if (!miss.in_subtree) return Plan{.wide = true, .free = warming, .budget = kWideBudget};
   const bool trusted =
-      global.credit > kTrustedCredit && strikes(place) == 0 && global.misses % kAuditPeriod != 0;
+      global.credit > kTrustedCredit && strikes(miss.place) == 0 && global.misses % kAuditPeriod != 0;
   return Plan{.free = warming || trusted, .copy_at_once = trusted, .budget = kSubtreeBudget};
 }
+
+bool FillPolicy::is_scattering(Instant now, const Miss& miss) {
+  Streak& run = streak(miss.session, miss.place);
+  if (now - std::exchange(run.missed_at, now) > kScatterGap) run.scattered = 0;
+  return miss.streak == 1 && ++run.scattered >= kScatteredMisses;
+}
+
+bool FillPolicy::is_calm(Instant now, Place place) { return heat(account(place), now) < kCalmHeat; }
 
 void FillPolicy::on_fill(Place place, const Plan& plan, size_t bytes, size_t subtree_bytes) {
   Account& global = account(place);
   if (!plan.free) earn(global, -kFillCost - units(bytes));
-  global.subtree_fills = std::min(global.subtree_fills + 1, 8 * kFillsBeforeWidening);
+  global.subtree_fills = std::min(global.subtree_fills + 1, kFillsAveraged);
   global.subtree_bytes =
       (global.subtree_bytes * (global.subtree_fills - 1) + subtree_bytes) / global.subtree_fills;
 }

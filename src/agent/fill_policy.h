@@ -22,6 +22,12 @@ class FillPolicy {
     uint64_t subtree = 0;
     static Place of(std::string_view key);
   };
+  struct Miss {
+    SessionId session;
+    Place place;
+    uint32_t streak = 0;
+    bool in_subtree = true;  // False if the read steps from one subtree to another.
+  };
   struct Plan {
     bool wide = false;          // Bounded by the global, not the subtree.
     bool free = false;          // Not charged to the account.
@@ -35,8 +41,8 @@ class FillPolicy {
   uint32_t on_read(SessionId session, Place place, const Key& key);
   void on_write(Instant now, SessionId session, Place place);
 
-  // For a miss. It is `in_subtree` unless the read steps from one subtree to another.
-  std::optional<Plan> plan(Instant now, Place place, uint32_t streak, bool in_subtree, bool cache_has_room);
+  std::optional<Plan> plan(Instant now, const Miss& miss, bool cache_has_room);
+  bool is_calm(Instant now, Place place);  // Whether its global is seldom written.
   void on_fill(Place place, const Plan& plan, size_t bytes, size_t subtree_bytes);
   void on_useless_fill(Place place);
   void on_hit(Place place, size_t bytes);
@@ -48,6 +54,7 @@ class FillPolicy {
   struct Account {
     int64_t credit = 0;
     uint32_t misses = 0;
+    uint32_t wide_fills_left = 0;
     uint32_t subtree_fills = 0;
     size_t subtree_bytes = 0;  // A moving average.
     uint32_t heat = 0;         // Writes and recalls, halved every second.
@@ -57,11 +64,14 @@ class FillPolicy {
     uint64_t subtree = 0;
     uint64_t key = 0;
     uint32_t length = 0;
+    uint32_t scattered = 0;  // Subtrees missed in quick succession.
+    Instant missed_at;
   };
 
   Account& account(Place place);
   Streak& streak(SessionId session, Place place);
   uint8_t& strikes(Place place) { return strikes_[place.subtree % strikes_.size()]; }
+  bool is_scattering(Instant now, const Miss& miss);
   void strike(Place place);
   static void earn(Account& account, int64_t amount);
   static void warm_up(Account& account, Instant now);

@@ -15,6 +15,7 @@ namespace larch::agent {
 struct Holding {
   wire::RangeId id;  // None if it is stale: held under an earlier attachment, and kept to be revalidated.
   FillPolicy::Place place;
+  bool wide = false;     // It spans subtrees.
   uint32_t hits = 0;     // Since it last changed or was copied.
   uint32_t patches = 0;  // Since the last hit.
   bool paid = false;     // It has had enough hits to be worth its fill.

@@ -23,19 +23,22 @@ class AgentCache : public AgentTest {
   // Plays the leader for whatever the agent forwards.
   Result read(const Read& read) {
     receive(client_, wire::Reads{.session = kSession, .tag = ++tag_, .allow_cached = true, .reads = {read}});
+    answer_forwarded();
+    renew();
+    return sent<wire::Answers>(client_).at(0).results.at(0);
+  }
+  void answer_forwarded() {
     for (const wire::Reads& reads : sent<wire::Reads>(uplink_)) {
       ++round_trips_;
       MapReader reader(tree_);
       wire::Answers answers{reads.route, reads.session.id,        reads.tag, Status::ok,
-                            false,       {evaluate(reader, read)}};
+                            false,       {evaluate(reader, reads.reads.at(0))}};
       if (reads.fill) {
         answers.fill = server::read_fill(reader, *reads.fill);
         answers.fill->id = ++last_range_;
       }
       receive(uplink_, answers);
     }
-    renew();
-    return sent<wire::Answers>(client_).at(0).results.at(0);
   }
   bool is_cached(const Key& key) {
     const int before = round_trips_;
@@ -170,6 +173,25 @@ TEST_F(AgentCache, ADictionaryIsWarmAfterAFewRoundTrips) {
   for (int entry = 0; entry < 1000; ++entry) tree_[Key::of("DIC", entry, 0).bytes] = "definition";
   for (int entry = 0; entry < 1000; ++entry) read(Get{Key::of("DIC", entry * 37 % 1000, 0)});
   EXPECT_LE(round_trips_, 6);
+}
+
+TEST_F(AgentCache, SmallChartsReadOneAtATimeAreNotTakenForADictionary) {
+  for (int patient = 0; patient < 100; ++patient) tree_[Key::of("SMALL", patient, 0).bytes] = "chart";
+  for (int patient = 0; patient < 100; ++patient) {
+    run(50ms);
+    ASSERT_FALSE(is_cached(Key::of("SMALL", patient, 0)));
+  }
+}
+
+TEST_F(AgentCache, ARecalledPartOfADictionaryIsFetchedBeforeItIsMissed) {
+  for (int entry = 0; entry < 100; ++entry) tree_[Key::of("DIC", entry).bytes] = "old";
+  for (int entry = 0; entry < 100; ++entry) read(Get{Key::of("DIC", entry)});
+  recall_latest();
+  tree_[Key::of("DIC", 50).bytes] = "new";
+  run(10ms);
+  answer_forwarded();
+  EXPECT_TRUE(is_cached(Key::of("DIC", 50)));
+  EXPECT_EQ(read(Get{Key::of("DIC", 50)}).value, "new");
 }
 
 TEST_F(AgentCache, WastedFillsStopButAViewStillGetsOne) {

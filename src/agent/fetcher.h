@@ -1,0 +1,77 @@
+#pragma once
+
+#include <optional>
+#include <tuple>
+#include <vector>
+
+#include "agent/counters.h"
+#include "agent/holdings.h"
+#include "cache/lookup.h"
+
+namespace larch::agent {
+
+// Names a message and its answer, by a Request's number or a Reads' tag.
+using Exchange = std::tuple<wire::Route, SessionId, uint64_t>;
+
+// Asks the leader for ranges, and hands them to the holdings.
+class Fetcher {
+ public:
+  struct Missed {
+    cache::Miss miss;
+    FillPolicy::Place place;
+    uint32_t streak = 0;
+  };
+
+  Fetcher(Holdings& holdings, FillPolicy& policy, Counters& counters)
+      : holdings_(holdings), policy_(policy), counters_(counters) {}
+
+  // Adds a FillRequest to reads whose first missed, if that is worth one.
+  void on_miss(Instant now, Missed missed, wire::Reads& reads);
+  // Takes the Fill out. Returns its range if that is to be copied to the client at once.
+  Holdings::Entry* on_answers(wire::Answers& answers);
+
+  // Nearly every action reads a dictionary, so a recalled part of one is fetched again before it is missed.
+  void on_recall(Instant now, const Holdings::Entry& entry);
+  // Such a fetch, if one is due. The leader answers only sessions, so it borrows that of a recent reader.
+  std::optional<wire::Reads> next_refresh(Instant now, const wire::Credentials& session);
+  Instant refresh_due() const;
+
+  bool busy() const { return !fetches_.empty(); }
+  void clear();
+
+ private:
+  struct Fetch {
+    Exchange exchange;
+    Span bounds;
+    Span subtree;  // Of the read's first subscript.
+    cache::Miss miss;
+    FillPolicy::Place place;
+    FillPolicy::Plan plan;
+    std::shared_ptr<const cache::Range> stale;
+  };
+  struct Refresh {
+    Span span;
+    FillPolicy::Place place;
+    FillPolicy::Plan plan;
+    Instant due;
+    int tries = 0;
+  };
+
+  bool can_fetch(cache::Position position) const;
+  bool choose_bounds(Instant now, const wire::Reads& reads, uint32_t streak, Fetch& fetch);
+  void narrow(Fetch& fetch);
+  void start(Fetch fetch, wire::Reads& reads);
+  void install(const Fetch& fetch, wire::Fill&& fill);
+
+  Holdings& holdings_;
+  FillPolicy& policy_;
+  Counters& counters_;
+  std::vector<Fetch> fetches_;
+  std::vector<Refresh> refreshes_;
+  uint64_t last_tag_ = 0;
+};
+
+// The key that a read is about.
+const Key& subject_of(const Read& read);
+
+}  // namespace larch::agent
