@@ -16,20 +16,22 @@ const Result& result_of(larch_call* call) {
 
 }  // namespace
 
+bool larch_ready(const larch_call* call) { return !call->ticket; }
+
 bool larch_poll(larch_call* call, int64_t timeout_ms) {
-  if (!call->pending) return true;
+  if (!call->ticket) return true;
   auto result = call->origin.inherited()
                     ? Result::failure(Status::outcome_unknown, "the answer goes to the parent process")
-                    : call->pending->take(larch::capi::timeout_of(timeout_ms));
+                    : call->ticket->take(larch::capi::timeout_of(timeout_ms));
   if (!result) return false;
   call->result = std::move(*result);
-  call->pending.reset();
+  if (!call->origin.inherited()) call->ticket.reset();
   return true;
 }
 
 void larch_notify(larch_call* call, void (*ended)(void*), void* context) {
-  if (larch_poll(call, 0)) return ended(context);
-  call->pending->notify([ended, context] { ended(context); });
+  if (!call->ticket || call->origin.inherited()) return ended(context);
+  call->ticket->notify([ended, context] { ended(context); });
 }
 
 void larch_call_free(larch_call* call) { larch::capi::free_handle(call); }

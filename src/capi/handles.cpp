@@ -22,36 +22,6 @@ void Origin::check() const {
     throw Error(Status::invalid, "the session belongs to the parent process; connect again after a fork");
 }
 
-void Pending::complete(Result result) {
-  std::unique_lock lock(mutex_);
-  result_ = std::move(result);
-  const auto ended = std::move(ended_);
-  lock.unlock();
-  arrived_.notify_one();
-  if (ended) ended();
-}
-
-std::optional<Result> Pending::take(Timeout timeout) {
-  std::unique_lock lock(mutex_);
-  const auto has_arrived = [this] { return result_.has_value(); };
-  if (!timeout) {
-    arrived_.wait(lock, has_arrived);
-  } else if (*timeout > 0ms) {
-    arrived_.wait_for(lock, *timeout, has_arrived);
-  }
-  return std::move(result_);
-}
-
-void Pending::notify(std::function<void()> ended) {
-  std::unique_lock lock(mutex_);
-  if (!result_) {
-    ended_ = std::move(ended);
-    return;
-  }
-  lock.unlock();
-  ended();
-}
-
 larch_ref Parts::assign(std::string_view key) {
   text_.clear();
   parts_.clear();
@@ -71,8 +41,3 @@ larch_ref Parts::assign(std::string_view key) {
 }
 
 }  // namespace larch::capi
-
-larch::Callback larch_call::expect_result() {
-  pending = std::make_shared<larch::capi::Pending>();
-  return [pending = pending](larch::Result answer) { pending->complete(std::move(answer)); };
-}

@@ -1,9 +1,5 @@
 #pragma once
 
-#include <condition_variable>
-#include <functional>
-#include <mutex>
-
 #include "capi/larch.h"
 #include "client/client.h"
 
@@ -25,20 +21,6 @@ template <class Handle>
 void free_handle(Handle* handle) {
   if (handle != nullptr && !handle->origin.inherited()) delete handle;
 }
-
-// A result on its way from the client's thread.
-class Pending {
- public:
-  void complete(Result result);
-  std::optional<Result> take(Timeout timeout);
-  void notify(std::function<void()> ended);
-
- private:
-  std::mutex mutex_;
-  std::condition_variable arrived_;
-  std::optional<Result> result_;
-  std::function<void()> ended_;
-};
 
 // A key taken apart for a larch_ref to point into.
 class Parts {
@@ -77,12 +59,9 @@ struct larch_walk {
 
 struct larch_call {
   larch::Result result;
-  std::shared_ptr<larch::capi::Pending> pending;  // Null once `result` is set.
+  std::optional<larch::Ticket> ticket;  // None once `result` is set.
   larch::capi::Origin origin;
   larch::capi::Parts parts;
   std::optional<larch::Nodes::Iterator> next_node;
-
-  // The callback that ends this call.
-  larch::Callback expect_result();
 };
 // NOLINTEND(readability-identifier-naming)

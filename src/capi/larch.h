@@ -1,9 +1,10 @@
 /* The C API of Larch. docs/c-api.md is the manual.
  *
- * Each request starts at once and returns a larch_call, never null, which the caller must free. A session's
- * requests take effect exactly once, in the order in which they were started, so to pipeline them is just to
- * start several before waiting. Arguments are copied. Any thread may use a client or a session, but only one
- * at a time a call or a walk. A forked child must open its own client. */
+ * Each request returns at once with a larch_call, never null, which the caller must free. A session's
+ * requests take effect exactly once and in order, so to pipeline them is just to make several before waiting.
+ * They leave when one of them is polled, waited for or freed, and else within 100 ms. Arguments are copied.
+ * Any thread may use a client or a session, but only one at a time a call or a walk. A forked child must open
+ * its own client. */
 #ifndef LARCH_H
 #define LARCH_H
 
@@ -169,8 +170,10 @@ larch_walk* larch_walk_open(larch_session* session, larch_ref root, larch_ref af
 larch_call* larch_walk_next(larch_walk* walk);
 void larch_walk_free(larch_walk* walk);
 
-/* ---- Answers. All but the first three wait for the call to end. Bytes last until it is freed. ---- */
+/* ---- Answers. All but the first four wait for the call to end. Bytes last until it is freed. ---- */
 
+/* Whether the answer is at hand, as it is at once for a cached read. This takes no lock and sends nothing. */
+bool larch_ready(const larch_call* call);
 /* Whether the call has ended, after waiting at most this long for it. */
 bool larch_poll(larch_call* call, int64_t timeout_ms);
 /* Once for a call. The function runs when it ends, even if freed by then: at once, or on the client's thread.

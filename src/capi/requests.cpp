@@ -65,7 +65,6 @@ larch_call* start(const Origin& origin, const Begin& begin) noexcept {
     origin.check();
     begin(*call);
   } catch (const Error& error) {
-    call->pending.reset();
     call->result = Result::failure(error.status(), error.what());
   }
   return call.release();
@@ -78,7 +77,7 @@ larch_call* start_read(larch_session* handle, const Make& make) {
     if (auto cached = handle->session->try_read(read)) {
       call.result = std::move(*cached);
     } else {
-      handle->session->submit(std::move(read), call.expect_result());
+      call.ticket.emplace(handle->session->start(std::move(read)));
     }
   });
 }
@@ -86,7 +85,7 @@ larch_call* start_read(larch_session* handle, const Make& make) {
 template <class Make>
 larch_call* start_command(larch_session* handle, const Make& make) {
   return start(handle->origin,
-               [&](larch_call& call) { handle->session->submit(Command(make()), call.expect_result()); });
+               [&](larch_call& call) { call.ticket.emplace(handle->session->start(Command(make()))); });
 }
 
 larch_call* start_update(larch_session* handle, const larch_update& update) {
@@ -197,9 +196,11 @@ larch_walk* larch_walk_open(larch_session* session, larch_ref root, larch_ref af
 
 larch_call* larch_walk_next(larch_walk* walk) {
   return larch::capi::start(walk->origin, [&](larch_call& call) {
-    if (auto* open = std::get_if<larch::Walk>(&walk->walk))
-      return open->submit_next_page(call.expect_result());
-    call.result = std::get<larch::Result>(walk->walk);
+    if (auto* open = std::get_if<larch::Walk>(&walk->walk)) {
+      call.ticket.emplace(open->start_next_page());
+    } else {
+      call.result = std::get<larch::Result>(walk->walk);
+    }
   });
 }
 

@@ -157,6 +157,14 @@ void Session::submit(Call call, Callback done) {
                }));
 }
 
+Ticket Session::start(Call call) {
+  Ticket ticket(link_->driver(), link_);
+  const Driver::Guard guard = link_->driver().guard();
+  link_->handle().check_room(1);
+  link_->start(std::move(call), ticket.completion());
+  return ticket;
+}
+
 void Session::cancel_lock() {
   const Driver::Guard guard = link_->driver().guard();
   link_->handle().cancel_lock();
@@ -227,11 +235,12 @@ const NodeView* Walk::next() {
   return &**place;
 }
 
-void Walk::submit_next_page(Callback done) {
-  Driver& driver = state_->link->driver();
-  const Driver::Guard guard = driver.guard();
-  state_->walk->next(
-      driver.deferred([state = state_, done = std::move(done)](Result page) { done(std::move(page)); }));
+Ticket Walk::start_next_page() {
+  Ticket ticket(state_->link->driver(), state_);
+  const Driver::Guard guard = state_->link->driver().guard();
+  state_->walk->next(ticket.completion());
+  state_->link->driver().hurry();  // Reads ahead while the caller works.
+  return ticket;
 }
 
 }  // namespace larch

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "client/async_client.h"
+#include "client/ticket.h"
 
 // The blocking client. Any thread may make any call, except that a callback must not make one that blocks.
 // A call that fails throws larch::Error, unless it returns a Result.
@@ -37,8 +38,8 @@ class Walk {
   const NodeView* next();
   // Instead of next(): the next page, which is not empty, or none at the end.
   std::optional<Nodes> next_page();
-  // Instead of next(): as AsyncWalk::next, with the callback on the client's thread.
-  void submit_next_page(Callback done);
+  // Instead of next(): as AsyncWalk::next.
+  Ticket start_next_page();
 
   class Iterator {
    public:
@@ -101,6 +102,8 @@ class Session {
   // Returns at once. The callback runs on the client's thread, in the order of the session's calls, and runs
   // even if the session is closed or let go meanwhile. At most kMaxQueuedCalls may be unanswered.
   void submit(Call call, Callback done);
+  // Returns at once, with a ticket to wait on.
+  Ticket start(Call call);
 
   // Waits for the earlier calls and frees every lock. Later calls fail as `expired`.
   void close();

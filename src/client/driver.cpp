@@ -40,18 +40,27 @@ void Driver::check_may_block() const {
   }
 }
 
-void Driver::wait(Guard& guard, Waiter& waiter) {
+void Driver::wait(Guard& guard, Waiter& waiter, Instant deadline) {
   const bool alone = runner_ == Runner::nobody && !has_background_work();
   if (waiter.unanswered == 0) return;
   ++waiters_;
   waiter.counted = true;
   if (alone) {
     waiter.driving = true;
-    while (waiter.unanswered > 0 && tasks_.empty()) run_loop(guard, Runner::caller);
+    caller_deadline_ = deadline;
+    while (waiter.unanswered > 0 && tasks_.empty() && BootClock::now() < deadline) {
+      run_loop(guard, Runner::caller);
+    }
     waiter.driving = false;
   }
   if (runner_ == Runner::nobody && (has_background_work() || hurried_)) roused_.notify_one();
-  waiter.woken.wait(guard, [&] { return waiter.unanswered == 0; });
+  const auto answered = [&] { return waiter.unanswered == 0; };
+  if (deadline == kNever) {
+    waiter.woken.wait(guard, answered);
+  } else if (!waiter.woken.wait_for(guard, deadline - BootClock::now(), answered)) {
+    --waiters_;
+    waiter.counted = false;
+  }
 }
 
 void Driver::answer(Waiter& waiter) {
@@ -117,8 +126,10 @@ Instant Driver::poll(Instant now) {
   hurried_ = false;
   const Instant next = std::min(core().poll(now), stop_by_);
   if (runner_ == Runner::caller) {
-    if (!tasks_.empty()) loop_.stop();
-  } else if (!tasks_.empty()) {
+    if (!tasks_.empty() || now >= caller_deadline_) loop_.stop();
+    return std::min(next, caller_deadline_);
+  }
+  if (!tasks_.empty()) {
     auto tasks = std::exchange(tasks_, {});
     held.unlock();
     for (const auto& task : tasks) task();

@@ -37,7 +37,7 @@ class Driver final : private wire::Endpoint {
 
   // Before a call that is to be waited for. Throws inside a callback, where waiting would never end.
   void check_may_block() const;
-  void wait(Guard& guard, Waiter& waiter);
+  void wait(Guard& guard, Waiter& waiter, Instant deadline = kNever);
   void answer(Waiter& waiter);
 
   // Has the client's thread run the task, without the guard.
@@ -65,6 +65,7 @@ class Driver final : private wire::Endpoint {
   std::condition_variable roused_;
   std::thread::id own_thread_;
   Runner runner_ = Runner::nobody;
+  Instant caller_deadline_ = kNever;  // Of the caller that runs the loop.
   size_t waiters_ = 0;
   size_t submitted_ = 0;
   bool caller_answered_ = false;  // Since the client's thread last looked.

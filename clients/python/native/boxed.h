@@ -9,17 +9,14 @@ namespace larch::python {
 
 using Args = std::span<PyObject* const>;
 
-// Lets other Python threads run for its life.
-class WithoutGil {
- public:
-  WithoutGil() : state_(PyEval_SaveThread()) {}
-  ~WithoutGil() { PyEval_RestoreThread(state_); }
-  WithoutGil(const WithoutGil&) = delete;
-  WithoutGil& operator=(const WithoutGil&) = delete;
-
- private:
-  PyThreadState* state_;
-};
+// Lets other Python threads run meanwhile. Not a guard object: at exit Python ends a daemon thread where it
+// takes the GIL back, and inside a destructor that would abort the process.
+template <class Action>
+void without_gil(const Action& action) {
+  PyThreadState* state = PyEval_SaveThread();
+  action();
+  PyEval_RestoreThread(state);
+}
 
 // A function for Python to call with exactly kCount positional arguments.
 template <size_t kCount, Object (*kBody)(PyObject* self, Args args)>

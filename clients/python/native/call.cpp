@@ -47,18 +47,17 @@ Object pair(const Object& first, const Object& second) {
 
 Object flag_of(larch_call* call) { return own(PyBool_FromLong(larch_flag(call) ? 1 : 0)); }
 
-bool poll_without_gil(larch_call* call, int64_t timeout_ms) {
-  const WithoutGil unlocked;
-  return larch_poll(call, timeout_ms);
+bool poll(larch_call* call, int64_t timeout_ms) {
+  bool ended = larch_ready(call);
+  if (!ended) without_gil([&] { ended = larch_poll(call, timeout_ms); });
+  return ended;
 }
 
 Object result(PyObject* self, Args /*none*/) {
   const Call& boxed = Boxed<Call>::of(self);
   larch_call* call = boxed.call.get();
-  if (!larch_poll(call, 0)) {
-    while (!poll_without_gil(call, kSignalCheckMs)) {
-      if (PyErr_CheckSignals() < 0) throw Raised();
-    }
+  while (!poll(call, kSignalCheckMs)) {
+    if (PyErr_CheckSignals() < 0) throw Raised();
   }
   const larch_status status = larch_wait(call);
   if (status != LARCH_OK) call_hook("fail", "(iy)", status, larch_message(call));
@@ -67,9 +66,7 @@ Object result(PyObject* self, Args /*none*/) {
 
 Object ended(PyObject* self, Args args) {
   larch_call* call = Boxed<Call>::of(self).call.get();
-  const int64_t timeout_ms = integer_of(args[0]);
-  return own(
-      PyBool_FromLong((timeout_ms == 0 ? larch_poll(call, 0) : poll_without_gil(call, timeout_ms)) ? 1 : 0));
+  return own(PyBool_FromLong(poll(call, integer_of(args[0])) ? 1 : 0));
 }
 
 Object watch(PyObject* self, Args args) {

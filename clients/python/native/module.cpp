@@ -9,8 +9,7 @@ namespace {
 template <class Handle, void (*kFree)(Handle*)>
 struct Free {
   void operator()(Handle* handle) const {
-    const WithoutGil unlocked;
-    kFree(handle);
+    without_gil([handle] { kFree(handle); });
   }
 };
 using Client = std::unique_ptr<larch_client, Free<larch_client, larch_client_free>>;

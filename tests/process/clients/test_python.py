@@ -204,3 +204,17 @@ def test_an_outage_tells_not_applied_from_unknown(larch, cluster):
         server.resume()
     cluster.await_sound()
     assert db.get(("N",)) == b"1"
+
+
+def test_a_program_exits_cleanly_while_daemon_threads_wait(shared, db):
+    assert db.lock(("A",))
+    script = """if True:
+        import larch, threading, time
+        def count(db):
+            while True:
+                db.increment(("N",))
+        threading.Thread(target=larch.connect().lock, args=[("A",)], daemon=True).start()
+        threading.Thread(target=count, args=[larch.connect()], daemon=True).start()
+        time.sleep(0.2)
+    """
+    subprocess.run([sys.executable, "-c", script], env=shared.environment(), check=True, timeout=60)

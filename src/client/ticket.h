@@ -1,0 +1,41 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "client/async_client.h"
+
+namespace larch {
+namespace client {
+class Driver;
+}
+
+// A call that has been started, for a caller that waits in slices, say to look for signals between them.
+// As with a blocking call, a lone caller does the sending and receiving itself, which saves two wake-ups.
+// So the call may not leave until the ticket is waited on, handed over or destroyed, or 100 ms have passed.
+// For one thread at a time.
+class Ticket {
+ public:
+  Ticket(Ticket&&) noexcept = default;
+  Ticket& operator=(Ticket&&) = delete;
+  ~Ticket();
+
+  // The result, if it comes within this time. None waits for ever. It can be taken only once.
+  std::optional<Result> take(std::optional<Duration> patience);
+  // Has the client's thread run the task once the result has come, even if the ticket is gone by then.
+  void notify(std::function<void()> task);
+
+ private:
+  friend class Session;
+  friend class Walk;
+  struct State;
+  // `owner` keeps the driver running.
+  Ticket(client::Driver& driver, std::shared_ptr<void> owner);
+  Callback completion() const;
+
+  client::Driver& driver_;
+  std::shared_ptr<void> owner_;
+  std::shared_ptr<State> state_;
+};
+
+}  // namespace larch
