@@ -19,13 +19,14 @@ constexpr size_t kMaxPatchedBytes = 512 << 10;
 
 }  // namespace
 
-Cache::Cache(size_t max_bytes, cache::LeaseTable table, Counters& counters)
-    : counters_(counters), holdings_(max_bytes, std::move(table)), fetcher_(holdings_, policy_, counters) {}
+Cache::Cache(size_t max_bytes, uint32_t piece_bytes, cache::LeaseTable table, Counters& counters)
+    : counters_(counters),
+      holdings_(max_bytes, std::move(table)),
+      fetcher_(holdings_, policy_, counters, piece_bytes) {}
 
 Cache::Served Cache::serve(Instant now, const wire::Reads& reads, size_t largest_copy) {
   Served served;
   missed_.reset();
-  if (reads.allow_cached) last_reader_ = reads.session;
   size_t bytes = 0;
   for (const Read& read : reads.reads) {
     if (!reads.allow_cached || bytes > kMaxServedBytes || !cache::is_cacheable(read)) break;
@@ -72,10 +73,12 @@ void Cache::on_hit(Instant now, Holdings::Entry& entry, uint32_t streak, size_t 
                    std::vector<wire::Copy>& copies) {
   entry.used = true;
   entry.patches = 0;
+  entry.unread_refreshes = 0;
   entry.viewed = entry.viewed || streak > 1;
   entry.paid = entry.paid || entry.viewed || entry.hits > 0;
   const size_t bytes = entry.range->bytes();
-  const bool wanted = ++entry.hits >= kHitsBeforeCopy + bytes / kCopyBytesPerHit || entry.viewed;
+  const bool wanted =
+      ++entry.hits >= kHitsBeforeCopy + bytes / kCopyBytesPerHit || entry.viewed || entry.wide;
   if (!wanted || copies.size() == kMaxCopiesInAnswer) return;
   if (std::optional<wire::Copy> made = copy(now, entry, largest_copy)) {
     policy_.on_copy(entry.place, bytes);
@@ -173,7 +176,7 @@ void Cache::on_recall(Instant now, const wire::Recall& recall) {
     const auto at = holdings_.find(id);
     if (at == holdings_.ranges().end()) continue;
     ++counters_.recalls;
-    policy_.on_recall(now, at->second.place, at->second.paid);
+    policy_.on_recall(now, at->second.place, at->second.paid || at->second.wide);
     fetcher_.on_recall(now, at->second);
     holdings_.forget(at);
   }

@@ -20,7 +20,7 @@ class Cache {
     std::vector<wire::Copy> copies;
   };
 
-  Cache(size_t max_bytes, cache::LeaseTable table, Counters& counters);
+  Cache(size_t max_bytes, uint32_t piece_bytes, cache::LeaseTable table, Counters& counters);
 
   // With no results the reads must be forwarded. Only ranges up to `largest_copy` bytes are copied.
   Served serve(Instant now, const wire::Reads& reads, size_t largest_copy);
@@ -35,7 +35,9 @@ class Cache {
   void on_reply(const wire::Reply& reply);
 
   void on_recall(Instant now, const wire::Recall& recall);
-  std::optional<wire::Reads> next_refresh(Instant now) { return fetcher_.next_refresh(now, last_reader_); }
+  std::optional<wire::Reads> next_refresh(Instant now, const wire::Credentials& session) {
+    return fetcher_.next_refresh(now, session);
+  }
   Instant refresh_due() const { return fetcher_.refresh_due(); }
   void on_detached();
   bool wants_lease() { return holdings_.ranges().size() > 0 || fetcher_.busy(); }
@@ -63,7 +65,6 @@ class Cache {
   Fetcher fetcher_;
   absl::flat_hash_map<Exchange, Write> writes_;  // Every Request in flight.
   SpanIndex<Exchange> being_written_;
-  wire::Credentials last_reader_;
   std::optional<Fetcher::Missed> missed_;  // By the last serve().
 };
 

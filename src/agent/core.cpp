@@ -44,7 +44,8 @@ std::optional<std::string> fault_in(const wire::Message& message) {
 
 Core::Core(wire::Transport& transport, const Options& options)
     : transport_(transport), uplink_(transport, *this, counters_, options.servers, options.seed) {
-  if (options.cache_bytes > 0) cache_.emplace(options.cache_bytes, options.table, counters_);
+  if (options.cache_bytes > 0)
+    cache_.emplace(options.cache_bytes, options.piece_bytes, options.table, counters_);
 }
 
 void Core::on_open(Instant /*now*/, wire::ConnectionId connection, wire::Role peer) {
@@ -71,7 +72,8 @@ Instant Core::poll(Instant now) {
   if (!cache_) return uplink_.poll(now);
   wire::Release release{cache_->take_released()};
   if (!release.ranges.empty()) uplink_.send(std::move(release));
-  while (std::optional<wire::Reads> refresh = cache_->next_refresh(now)) uplink_.send(std::move(*refresh));
+  while (std::optional<wire::Reads> refresh = cache_->next_refresh(now, recent_session_))
+    uplink_.send(std::move(*refresh));
   return std::min(uplink_.poll(now), cache_->refresh_due());
 }
 
@@ -156,7 +158,10 @@ void Core::on_client_message(Instant now, Client& client, wire::Message& message
       send_to(client.route, wire::Opened{.nonce = open->nonce, .status = Status::retry});
     }
   } else if (uplink_.backlog() < kOverflowBytes) {
-    if (auto* ping = std::get_if<wire::Ping>(&message)) ping->route = client.route;
+    if (auto* ping = std::get_if<wire::Ping>(&message)) {
+      ping->route = client.route;
+      if (!ping->sessions.empty()) recent_session_ = ping->sessions.front();
+    }
     forward(client, message);
   }
 }
@@ -179,6 +184,7 @@ void Core::on_request(Instant now, Client& client, wire::Message& message) {
 void Core::on_reads(Instant now, Client& client, wire::Message& message) {
   auto& reads = std::get<wire::Reads>(message);
   reads.route = client.route;
+  if (reads.allow_cached) recent_session_ = reads.session;
   const bool is_reading = transport_.backlog(connection_of(client.route)) <= kMaxUnreadBytes;
   if (is_reading && answer_from_cache(now, client, reads)) return;
   if (!is_reading || !admits(client)) {

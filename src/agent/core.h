@@ -13,6 +13,7 @@ struct Options {
   uint64_t seed = 0;
   size_t cache_bytes = 256 << 20;  // Zero turns the cache off.
   cache::LeaseTable table;         // Without one, clients get no copies.
+  uint32_t piece_bytes = 3 << 10;  // About how much of a dictionary one write recalls.
 };
 
 // The logic of an agent: it carries all its clients on one attachment to the leader. It queues nothing of its
@@ -62,6 +63,7 @@ class Core final : public wire::Endpoint, private Uplink::Listener {
   Uplink uplink_;
   std::optional<Cache> cache_;
   std::map<wire::ConnectionId, Client> clients_;
+  wire::Credentials recent_session_;  // For the cache's own reads.
   uint64_t spell_ = 0;
   bool stopping_ = false;
 };

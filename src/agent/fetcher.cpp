@@ -11,7 +11,10 @@ constexpr size_t kMaxFetches = 256;
 constexpr size_t kMaxRefreshes = 64;
 // The leader grants nothing until the write that caused the recall has applied. Each try waits twice as long.
 constexpr Duration kRefreshDelay = 5ms;
-constexpr int kRefreshTries = 5;
+constexpr int kRefreshTries = 6;
+constexpr int kMostUnreadRefreshes = 4;
+constexpr size_t kMostRevalidatedBytes = 128 << 10;
+constexpr size_t kRoomToGrow = 4 << 10;
 
 // The subtree of the key's global, with `depth` 0, or of its first subscript, with 1.
 Span subtree_at(const Key& key, int depth) {
@@ -20,8 +23,8 @@ Span subtree_at(const Key& key, int depth) {
   return Span::subtree({key.bytes.substr(0, end + 1)});
 }
 
-FillPolicy::Plan plan_to_fetch_again(const Holdings::Entry& entry) {
-  return {.wide = entry.wide, .free = true, .budget = static_cast<uint32_t>(2 * entry.range->bytes())};
+FillPolicy::Plan plan_to_fetch_again(bool wide, size_t bytes) {
+  return {.wide = wide, .free = true, .budget = static_cast<uint32_t>(2 * bytes + kRoomToGrow)};
 }
 
 }  // namespace
@@ -47,10 +50,7 @@ bool Fetcher::can_fetch(cache::Position position) const {
 bool Fetcher::choose_bounds(Instant now, const wire::Reads& reads, uint32_t streak, Fetch& fetch) {
   const cache::Position position = fetch.miss.position();
   if (const auto stale = holdings_.ranges().find(position); stale != holdings_.ranges().end()) {
-    fetch.stale = stale->second.range;
-    fetch.bounds = fetch.stale->span();
-    fetch.plan = plan_to_fetch_again(stale->second);
-    holdings_.forget(stale);
+    take_stale(stale, fetch);
     return true;
   }
   for (const Refresh& refresh : refreshes_) {
@@ -74,6 +74,30 @@ bool Fetcher::choose_bounds(Instant now, const wire::Reads& reads, uint32_t stre
   return true;
 }
 
+// Takes a stale range, with the pieces that adjoin it, so that one round trip revalidates them all.
+void Fetcher::take_stale(Holdings::Iterator stale, Fetch& fetch) {
+  size_t bytes = stale->second.range->bytes();
+  const auto joins = [&](Holdings::Iterator before, Holdings::Iterator added) {
+    const bool adjoin = before->second.range->span().end == std::next(before)->first;
+    if (!adjoin || added->second.id || !added->second.wide || bytes > kMostRevalidatedBytes) return false;
+    bytes += added->second.range->bytes();
+    return true;
+  };
+  const bool wide = stale->second.wide;
+  auto first = stale;
+  auto last = std::next(stale);
+  while (wide && last != holdings_.ranges().end() && joins(std::prev(last), last)) ++last;
+  while (wide && first != holdings_.ranges().begin() && joins(std::prev(first), std::prev(first))) --first;
+
+  fetch.bounds = {first->first, std::prev(last)->second.range->span().end};
+  fetch.plan = plan_to_fetch_again(wide, bytes);
+  fetch.stale.emplace();
+  while (first != last) {
+    fetch.stale->packed += first->second.range->nodes().packed;
+    holdings_.forget(first++);
+  }
+}
+
 // Keeps the bounds clear of what is held or on its way. Small neighbours are fetched again instead, so that a
 // subtree doesn't fall into ever more pieces, each of which costs a round trip.
 void Fetcher::narrow(Fetch& fetch) {
@@ -91,7 +115,7 @@ void Fetcher::narrow(Fetch& fetch) {
   const auto pass_small_neighbours = [&](auto at, auto end) {
     for (size_t passed = 0; at != end && at->second.range->span().overlaps(bounds); ++at) {
       passed += at->second.range->bytes();
-      if (passed > fetch.plan.budget / 4) avoid(at->second.range->span());
+      if (passed > fetch.plan.budget / 4 || at->second.wide) avoid(at->second.range->span());
     }
   };
   const auto after = holdings_.ranges().after(fetch.miss.position());
@@ -101,8 +125,13 @@ void Fetcher::narrow(Fetch& fetch) {
 
 void Fetcher::start(Fetch fetch, wire::Reads& reads) {
   fetch.exchange = {reads.route, reads.session.id, reads.tag};
-  reads.fill = {fetch.bounds, fetch.miss.key, fetch.miss.reverse, fetch.plan.budget,
-                fetch.stale ? wire::checksum_of(fetch.stale->nodes()) : 0};
+  reads.fill = {fetch.bounds,
+                fetch.miss.key,
+                fetch.miss.reverse,
+                fetch.plan.budget,
+                fetch.stale ? wire::checksum_of(*fetch.stale) : 0,
+                fetch.plan.wide,
+                piece_bytes_};
   fetches_.push_back(std::move(fetch));
 }
 
@@ -112,10 +141,10 @@ Holdings::Entry* Fetcher::on_answers(wire::Answers& answers) {
   const auto found = std::find_if(fetches_.begin(), fetches_.end(),
                                   [&](const Fetch& each) { return each.exchange == exchange; });
   if (found == fetches_.end()) {
-    if (fill) holdings_.release(fill->id);
+    if (fill) release(*fill);
     return nullptr;
   }
-  const Fetch fetch = std::move(*found);
+  Fetch fetch = std::move(*found);
   fetches_.erase(found);
   if (answers.status == Status::ok && (!fill || !fetch.miss.position().within(fill->span))) {
     ++counters_.fills_declined;
@@ -123,37 +152,50 @@ Holdings::Entry* Fetcher::on_answers(wire::Answers& answers) {
   }
   if (!fill) return nullptr;
 
-  const wire::RangeId id = fill->id;
   std::erase_if(refreshes_, [&](const Refresh& refresh) { return refresh.span == fill->span; });
-  install(fetch, std::move(*fill));
-  const auto held = holdings_.find(id);
-  return fetch.plan.copy_at_once && held != holdings_.ranges().end() ? &held->second : nullptr;
+  install(fetch, *fill);
+  const auto held = holdings_.ranges().find(fetch.miss.position());
+  const bool to_copy = fetch.plan.copy_at_once && held != holdings_.ranges().end() && held->second.id;
+  return to_copy ? &held->second : nullptr;
 }
 
-void Fetcher::install(const Fetch& fetch, wire::Fill&& fill) {
-  std::shared_ptr<const cache::Range> range;
-  if (!fill.unchanged && !fill.span.empty()) {
-    ++counters_.fills;
-    counters_.fill_bytes += fill.nodes.packed.size();
-    range = cache::Range::make(std::move(fill.span), std::move(fill.nodes));
-  } else if (fetch.stale && fetch.stale->span() == fill.span) {
-    ++counters_.revalidations;
-    range = fetch.stale;
-  }
-  if (!range) {
-    holdings_.release(fill.id);
+void Fetcher::install(Fetch& fetch, wire::Fill& fill) {
+  const bool revalidated = fill.unchanged && fetch.stale && fetch.bounds == fill.span;
+  ++(revalidated ? counters_.revalidations : counters_.fills);
+  counters_.fill_bytes += fill.nodes.packed.size();
+  const auto whole = cache::Range::make(fill.span, std::move(revalidated ? *fetch.stale : fill.nodes));
+  if (!whole || fill.unchanged != revalidated) {
+    release(fill);
     return;
   }
   if (!fetch.subtree.empty()) {
-    policy_.on_fill(fetch.place, fetch.plan, range->nodes().packed.size(), range->bytes_in(fetch.subtree));
+    policy_.on_fill(fetch.place, fetch.plan, whole->nodes().packed.size(), whole->bytes_in(fetch.subtree));
   }
-  holdings_.add(std::move(range), {.id = fill.id, .place = fetch.place, .wide = fetch.plan.wide});
+  Holding holding{.id = fill.id,
+                  .place = fetch.place,
+                  .wide = fetch.plan.wide || !fill.cuts.empty(),
+                  .unread_refreshes = fetch.unread_refreshes};
+  for (const Span& piece : wire::pieces_of(fill)) {
+    if (piece.empty()) {
+      holdings_.release(holding.id);
+    } else {
+      holdings_.add(fill.cuts.empty() ? whole : cache::Range::make(piece, whole->nodes_in(piece)), holding);
+    }
+    ++holding.id;
+  }
+}
+
+void Fetcher::release(const wire::Fill& fill) {
+  for (size_t piece = 0; piece <= fill.cuts.size(); ++piece) holdings_.release(fill.id + piece);
 }
 
 void Fetcher::on_recall(Instant now, const Holdings::Entry& entry) {
-  if (entry.wide && entry.paid && refreshes_.size() < kMaxRefreshes && policy_.is_calm(now, entry.place)) {
-    refreshes_.push_back({entry.range->span(), entry.place, plan_to_fetch_again(entry), now + kRefreshDelay});
+  if (!entry.wide || entry.unread_refreshes == kMostUnreadRefreshes || refreshes_.size() == kMaxRefreshes ||
+      !policy_.is_calm(now, entry.place)) {
+    return;
   }
+  refreshes_.push_back({entry.range->span(), entry.place, plan_to_fetch_again(true, entry.range->bytes()),
+                        entry.unread_refreshes + 1, now + kRefreshDelay});
 }
 
 std::optional<wire::Reads> Fetcher::next_refresh(Instant now, const wire::Credentials& session) {
@@ -165,7 +207,12 @@ std::optional<wire::Reads> Fetcher::next_refresh(Instant now, const wire::Creden
     const std::string& begin = refresh.span.begin;
     if (!can_fetch({begin})) continue;
     wire::Reads reads{.session = session, .tag = ++last_tag_, .reads = {Get{Key::of(Key{begin}.name())}}};
-    start({.bounds = refresh.span, .miss = {begin}, .place = refresh.place, .plan = refresh.plan}, reads);
+    start({.bounds = refresh.span,
+           .miss = {begin},
+           .place = refresh.place,
+           .plan = refresh.plan,
+           .unread_refreshes = refresh.unread_refreshes},
+          reads);
     return reads;
   }
   return std::nullopt;

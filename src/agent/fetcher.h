@@ -22,8 +22,8 @@ class Fetcher {
     uint32_t streak = 0;
   };
 
-  Fetcher(Holdings& holdings, FillPolicy& policy, Counters& counters)
-      : holdings_(holdings), policy_(policy), counters_(counters) {}
+  Fetcher(Holdings& holdings, FillPolicy& policy, Counters& counters, uint32_t piece_bytes)
+      : holdings_(holdings), policy_(policy), counters_(counters), piece_bytes_(piece_bytes) {}
 
   // Adds a FillRequest to reads whose first missed, if that is worth one.
   void on_miss(Instant now, Missed missed, wire::Reads& reads);
@@ -32,7 +32,7 @@ class Fetcher {
 
   // Nearly every action reads a dictionary, so a recalled part of one is fetched again before it is missed.
   void on_recall(Instant now, const Holdings::Entry& entry);
-  // Such a fetch, if one is due. The leader answers only sessions, so it borrows that of a recent reader.
+  // Such a fetch, if one is due. The leader answers only sessions, so it borrows a client's.
   std::optional<wire::Reads> next_refresh(Instant now, const wire::Credentials& session);
   Instant refresh_due() const;
 
@@ -47,25 +47,30 @@ class Fetcher {
     cache::Miss miss;
     FillPolicy::Place place;
     FillPolicy::Plan plan;
-    std::shared_ptr<const cache::Range> stale;
+    std::optional<Nodes> stale;  // What was once held for the bounds.
+    int unread_refreshes = 0;
   };
   struct Refresh {
     Span span;
     FillPolicy::Place place;
     FillPolicy::Plan plan;
+    int unread_refreshes = 0;
     Instant due;
     int tries = 0;
   };
 
   bool can_fetch(cache::Position position) const;
   bool choose_bounds(Instant now, const wire::Reads& reads, uint32_t streak, Fetch& fetch);
+  void take_stale(Holdings::Iterator stale, Fetch& fetch);
   void narrow(Fetch& fetch);
   void start(Fetch fetch, wire::Reads& reads);
-  void install(const Fetch& fetch, wire::Fill&& fill);
+  void install(Fetch& fetch, wire::Fill& fill);
+  void release(const wire::Fill& fill);
 
   Holdings& holdings_;
   FillPolicy& policy_;
   Counters& counters_;
+  const uint32_t piece_bytes_;
   std::vector<Fetch> fetches_;
   std::vector<Refresh> refreshes_;
   uint64_t last_tag_ = 0;

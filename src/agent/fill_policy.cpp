@@ -8,7 +8,8 @@ namespace larch::agent {
 namespace {
 
 constexpr uint32_t kSubtreeBudget = 256 << 10;  // Holds the largest chart.
-constexpr uint32_t kWideBudget = 32 << 10;      // Small, since one write recalls it from every agent.
+constexpr uint32_t kWideBudget = 128 << 10;
+constexpr uint32_t kStepBudget = 32 << 10;  // For a read that steps from one subtree to the next.
 
 // The account's unit is the leader's work for one forwarded read.
 constexpr size_t kBytesPerUnit = 2048;
@@ -84,7 +85,7 @@ std::optional<FillPolicy::Plan> FillPolicy::plan(Instant now, const Miss& miss, 
     --global.wide_fills_left;
     return Plan{.wide = true, .free = warming, .budget = kWideBudget};
   }
-  if (!miss.in_subtree) return Plan{.wide = true, .free = warming, .budget = kWideBudget};
+  if (!miss.in_subtree) return Plan{.wide = true, .free = warming, .budget = kStepBudget};
   const bool trusted =
       global.credit > kTrustedCredit && strikes(miss.place) == 0 && global.misses % kAuditPeriod != 0;
   return Plan{.free = warming || trusted, .copy_at_once = trusted, .budget = kSubtreeBudget};

@@ -15,7 +15,8 @@ namespace larch::agent {
 struct Holding {
   wire::RangeId id;  // None if it is stale: held under an earlier attachment, and kept to be revalidated.
   FillPolicy::Place place;
-  bool wide = false;     // It spans subtrees.
+  bool wide = false;  // A piece of something larger than a chart.
+  int unread_refreshes = 0;
   uint32_t hits = 0;     // Since it last changed or was copied.
   uint32_t patches = 0;  // Since the last hit.
   bool paid = false;     // It has had enough hits to be worth its fill.
@@ -59,7 +60,7 @@ class Holdings {
 
  private:
   // A server grants no more, and fills that are on their way need room too.
-  static constexpr size_t kMaxRanges = cache::LeaseTable::kSlots - 1024;
+  static constexpr size_t kMaxRanges = cache::LeaseTable::kSlots - 4096;
 
   const size_t max_bytes_;
   Map ranges_;

@@ -29,6 +29,10 @@ class Range {
   std::string_view value(size_t position) const { return decoder_at(position).next<NodeView>().value; }
   std::optional<std::string_view> get(std::string_view key) const;
 
+  Nodes nodes_in(const Span& part) const {
+    return {nodes_.packed.substr(start_of(lower_bound(part.begin)), bytes_in(part))};
+  }
+
   // The range after an update that overlaps it. Null if the update fails on this data.
   std::shared_ptr<const Range> updated(const Update& update) const;
   // The range with `part` emptied, but for `written`, which is one node in it or none.

@@ -1,5 +1,7 @@
 #include "server/read_job.h"
 
+#include <utility>
+
 namespace larch::server {
 namespace {
 
@@ -73,11 +75,31 @@ class FillReader {
   std::vector<size_t> earlier_starts_;
 };
 
+// Cuts fall between first subscripts where they can, since those subtrees tend to be read whole.
+std::vector<std::string> cuts_in(const Nodes& nodes, size_t piece_bytes) {
+  constexpr size_t kMostPieces = 256;
+  piece_bytes = std::max(piece_bytes, nodes.packed.size() / kMostPieces + 1);
+  std::vector<std::string> cuts;
+  std::string_view last_subtree;
+  size_t bytes = 0;
+  for (const NodeView& node : nodes) {
+    const std::string_view subtree = node.key.substr(0, node.key.find('\0', node.key.find('\0') + 1) + 1);
+    const bool starts_subtree = std::exchange(last_subtree, subtree) != subtree;
+    if (bytes >= (starts_subtree ? piece_bytes : 3 * piece_bytes)) {
+      cuts.emplace_back(starts_subtree ? subtree : node.key);
+      bytes = 0;
+    }
+    bytes += node.key.size() + node.value.size();
+  }
+  return cuts;
+}
+
 }  // namespace
 
 wire::Fill read_fill(Reader& tree, const wire::FillRequest& request) {
   if (!well_formed(request) || request.bounds.empty()) return {};
   wire::Fill fill = FillReader(tree, request).read();
+  if (request.in_pieces || fill.span != request.bounds) fill.cuts = cuts_in(fill.nodes, request.piece_bytes);
   if (request.checksum != 0 && fill.span == request.bounds &&
       wire::checksum_of(fill.nodes) == request.checksum) {
     fill.unchanged = true;

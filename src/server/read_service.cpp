@@ -112,8 +112,13 @@ bool ReadService::grant_fill(ReadJob& job) {
     if (untouched.empty() || fill.unchanged) return false;
     fill.span = untouched;
     fill.nodes = within(fill.nodes, untouched);
+    std::erase_if(fill.cuts,
+                  [&](const std::string& cut) { return cut <= untouched.begin || cut >= untouched.end; });
   }
-  fill.id = parts_.leases.grant(job.link, fill.span);
+  for (const Span& piece : wire::pieces_of(fill)) {
+    const wire::RangeId id = parts_.leases.grant(job.link, piece);
+    if (!fill.id) fill.id = id;
+  }
   ++parts_.counters.fills;
   parts_.counters.fill_bytes += fill.nodes.packed.size();
   return true;

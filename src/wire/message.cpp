@@ -14,6 +14,15 @@ static_assert(std::endian::native == std::endian::little);
 
 uint64_t checksum_of(const Nodes& nodes) { return XXH3_64bits(nodes.packed.data(), nodes.packed.size()); }
 
+std::vector<Span> pieces_of(const Fill& fill) {
+  std::vector<Span> pieces{fill.span};
+  for (const std::string& cut : fill.cuts) {
+    pieces.back().end = cut;
+    pieces.push_back({cut, fill.span.end});
+  }
+  return pieces;
+}
+
 std::string encode(const Message& message) { return codec::encode(message); }
 
 Message decode(std::string_view bytes) { return codec::decode<Message>(bytes); }

@@ -84,7 +84,9 @@ struct FillRequest {
   bool reverse = false;
   uint32_t budget = 0;    // Bytes of nodes. The server reads on from `position`, then back with what is left.
   uint64_t checksum = 0;  // If not zero, checksum_of() the nodes that the agent once held for `bounds`.
-  LARCH_FIELDS(bounds, position, reverse, budget, checksum)
+  bool in_pieces = false;    // A fill that runs out of budget comes in pieces anyway.
+  uint32_t piece_bytes = 0;  // The least in each but the last.
+  LARCH_FIELDS(bounds, position, reverse, budget, checksum, in_pieces, piece_bytes)
 };
 // Every node in `span`. It stays true until a Recall names it, but for the agent's own Requests.
 struct Fill {
@@ -92,9 +94,13 @@ struct Fill {
   Span span;
   bool unchanged = false;  // `span` is the request's bounds and its checksum matched, so `nodes` is left out.
   Nodes nodes;
-  LARCH_FIELDS(id, span, unchanged, nodes)
+  // Rising keys inside `span`. Each starts a range of its own, with the next id, so that a write recalls
+  // little.
+  std::vector<std::string> cuts;
+  LARCH_FIELDS(id, span, unchanged, nodes, cuts)
 };
 uint64_t checksum_of(const Nodes& nodes);
+std::vector<Span> pieces_of(const Fill& fill);
 
 struct Reads {
   Route route;

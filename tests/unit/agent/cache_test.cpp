@@ -31,11 +31,12 @@ class AgentCache : public AgentTest {
     for (const wire::Reads& reads : sent<wire::Reads>(uplink_)) {
       ++round_trips_;
       MapReader reader(tree_);
-      wire::Answers answers{reads.route, reads.session.id,        reads.tag, Status::ok,
-                            false,       {evaluate(reader, reads.reads.at(0))}};
+      wire::Answers answers{
+          reads.route, reads.session.id, reads.tag, Status::ok, false, {evaluate(reader, reads.reads.at(0))}};
       if (reads.fill) {
         answers.fill = server::read_fill(reader, *reads.fill);
-        answers.fill->id = ++last_range_;
+        answers.fill->id = last_range_ + 1;
+        last_range_ = answers.fill->id + answers.fill->cuts.size();
       }
       receive(uplink_, answers);
     }
@@ -192,6 +193,28 @@ TEST_F(AgentCache, ARecalledPartOfADictionaryIsFetchedBeforeItIsMissed) {
   answer_forwarded();
   EXPECT_TRUE(is_cached(Key::of("DIC", 50)));
   EXPECT_EQ(read(Get{Key::of("DIC", 50)}).value, "new");
+}
+
+TEST_F(AgentCache, AChangeToADictionaryCostsOneSmallPieceAndAFailoverOneRoundTrip) {
+  const auto read_all = [&] {
+    const int before = round_trips_;
+    for (int entry = 0; entry < 1000; ++entry) {
+      EXPECT_EQ(read(Get{Key::of("DIC", entry)}).value, tree_[Key::of("DIC", entry).bytes]);
+    }
+    return round_trips_ - before;
+  };
+  for (int entry = 0; entry < 1000; ++entry) tree_[Key::of("DIC", entry).bytes] = std::string(80, 'd');
+  read_all();
+  const uint64_t warm_bytes = core_->counters().fill_bytes;
+  receive(uplink_, wire::Recall{.tag = 1, .ranges = {last_range_ - 5}});
+  EXPECT_EQ(read_all(), 1);
+  EXPECT_LT(core_->counters().fill_bytes - warm_bytes, 4096);
+
+  receive(uplink_, wire::Recall{.tag = 2, .all = true});
+  run(200ms);
+  renew();
+  EXPECT_EQ(read_all(), 1);
+  EXPECT_EQ(core_->counters().revalidations, 1);
 }
 
 TEST_F(AgentCache, WastedFillsStopButAViewStillGetsOne) {
