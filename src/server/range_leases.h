@@ -11,7 +11,7 @@
 #include "server/counters.h"
 #include "server/links.h"
 #include "server/options.h"
-#include "tree/span_index.h"
+#include "server/subtree_index.h"
 
 namespace larch::server {
 
@@ -75,7 +75,7 @@ class RangeLeases {
   const Options& options_;
   Counters& counters_;
   std::map<LinkId, Holder> holders_;
-  SpanIndex<Holding> index_;
+  SubtreeIndex<Holding> index_;
   std::set<std::tuple<Instant, LinkId, uint64_t>> deadlines_;
   std::vector<SessionId> woken_;
   size_t size_ = 0;

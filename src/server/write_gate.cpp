@@ -39,7 +39,12 @@ bool WriteGate::may_pass(Instant now, SessionId session, LinkId link, const std:
 
 void WriteGate::pass(Instant now, const state::Input& input, std::vector<Span> spans) {
   proposer_.add(now, input);
-  for (Span& span : spans) written_.push_back({proposer_.added_inputs(), std::move(span)});
+  for (Span& span : spans) note_written(std::move(span));
+}
+
+void WriteGate::note_written(Span span) {
+  const Home home = Home::of(span);
+  written_.push_back({proposer_.added_inputs(), home, std::move(span)});
 }
 
 void WriteGate::resume(Instant now, SessionId session) {
@@ -62,7 +67,7 @@ void WriteGate::resume(Instant now, SessionId session) {
 void WriteGate::set_merging(std::vector<Span> spans) {
   if (spans == merging_) return;
   // A merge may take effect at any of its steps, so fills that began before now can't trust these spans.
-  for (Span& span : merging_) written_.push_back({proposer_.added_inputs(), std::move(span)});
+  for (Span& span : merging_) note_written(std::move(span));
   merging_ = std::move(spans);
   retry_stopped_ = true;
 }
@@ -101,8 +106,10 @@ Span WriteGate::untouched(Span span, const std::string& position, uint64_t appli
       span.end = std::max(write.begin, span.begin);
     }
   };
-  for (auto at = written_.rbegin(); at != written_.rend() && at->input > applied_inputs; ++at)
-    avoid(at->span);
+  const Home home = Home::of(span);
+  for (auto at = written_.rbegin(); at != written_.rend() && at->input > applied_inputs; ++at) {
+    if (at->home.may_overlap(home)) avoid(at->span);
+  }
   for (const Span& merge : merging_) avoid(merge);
   // Not needed for safety, but without it readers could keep a writer waiting for ever.
   held_spans_.for_overlapping(whole, [&](const Span& write, SessionId /*session*/) { avoid(write); });

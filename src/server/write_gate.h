@@ -43,12 +43,14 @@ class WriteGate {
   };
   struct Written {
     uint64_t input = 0;
+    Home home;
     Span span;
   };
 
   // If not, the session will be woken.
   bool may_pass(Instant now, SessionId session, LinkId link, const std::vector<Span>& spans);
   void pass(Instant now, const state::Input& input, std::vector<Span> spans);
+  void note_written(Span span);
   void resume(Instant now, SessionId session);
 
   Links& links_;

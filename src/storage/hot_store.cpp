@@ -12,21 +12,6 @@ constexpr int kMostWorth = 200;
 constexpr int kTooLargeWorth = -2000;  // So a large subtree is measured again only once in a thousand reads.
 constexpr size_t kBytesPerPatchCost = 16 << 10;
 
-// The key's name and first subscript, or nothing if it lacks them, as the state machine's records do.
-std::string_view root_of(std::string_view key) {
-  const size_t name_end = key.find('\0');
-  if (name_end == 0 || name_end == std::string_view::npos) return {};
-  return key.substr(0, key.find('\0', name_end + 1) + 1);
-}
-
-// Whether the span, which begins with `prefix`, ends within the keys that do. `prefix` ends with a zero.
-bool ends_within(const Span& span, std::string_view prefix) {
-  if (prefix.empty()) return false;
-  const std::string_view stem = prefix.substr(0, prefix.size() - 1);
-  return span.end.starts_with(prefix) ||
-         (span.end.size() == prefix.size() && span.end.starts_with(stem) && span.end.back() == '\1');
-}
-
 void make_distinct(std::vector<size_t>& numbers) {
   std::sort(numbers.begin(), numbers.end());
   numbers.erase(std::unique(numbers.begin(), numbers.end()), numbers.end());
@@ -74,13 +59,12 @@ size_t HotStore::global_of(std::string_view key) const {
 }
 
 std::optional<std::string> HotStore::get(std::string_view key) {
-  const Copy copy = copy_for_read(root_of(key));
+  const Copy copy = copy_for_read(ancestor_of(key, 1));
   return copy ? std::optional<std::string>(copy->get(key)) : below_.get(key);
 }
 
 std::unique_ptr<Cursor> HotStore::cursor(Span span) {
-  const std::string_view root = root_of(span.begin);
-  Copy copy = ends_within(span, root) ? copy_for_read(root) : nullptr;
+  Copy copy = copy_for_read(span.enclosing(1));
   if (!copy) return below_.cursor(std::move(span));
   return std::make_unique<CopyCursor>(std::move(copy), std::move(span));
 }
@@ -153,14 +137,13 @@ void HotStore::write(const state::Changes& changes) {
   std::vector<size_t> slots;
   std::vector<size_t> globals;
   for (const auto& [key, value] : changes.nodes) {
-    if (const std::string_view root = root_of(key); !root.empty()) slots.push_back(slot_of(root));
+    if (const std::string_view root = ancestor_of(key, 1); !root.empty()) slots.push_back(slot_of(root));
   }
   for (const Span& span : changes.cleared) {
-    const std::string_view begin = span.begin;
-    if (ends_within(span, root_of(begin))) {
-      slots.push_back(slot_of(root_of(begin)));
-    } else if (ends_within(span, begin.substr(0, begin.find('\0') + 1))) {
-      globals.push_back(global_of(begin));
+    if (!span.enclosing(1).empty()) {
+      slots.push_back(slot_of(span.enclosing(1)));
+    } else if (!span.enclosing(0).empty()) {
+      globals.push_back(global_of(span.begin));
     } else {
       globals.resize(global_versions_.size());
       std::iota(globals.begin(), globals.end(), 0);

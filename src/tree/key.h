@@ -52,6 +52,9 @@ struct Key {
   auto operator<=>(const Key&) const = default;
 };
 
+// The name and first `depth` subscripts of Key::bytes, or nothing if it has fewer.
+std::string_view ancestor_of(std::string_view key, size_t depth);
+
 // The keys from `begin` up to, but not including, `end`. The bounds need not be well-formed keys.
 struct Span {
   std::string begin;
@@ -66,6 +69,9 @@ struct Span {
     span.end.back() = '\1';
     return span;
   }
+
+  // The key with `depth` subscripts whose subtree holds the whole span, as part of `begin`. Or nothing.
+  std::string_view enclosing(size_t depth) const;
 
   bool empty() const { return begin >= end; }
   bool contains(std::string_view key) const { return begin <= key && key < end; }

@@ -1,23 +1,36 @@
-#include "tree/span_index.h"
-
 #include <gtest/gtest.h>
 
 #include <map>
 #include <set>
 
+#include "server/subtree_index.h"
+
 namespace larch::server {
 namespace {
 
-Span random_span(std::mt19937& random) {
-  const auto text = [](unsigned number) { return std::to_string(1000 + number); };
-  const unsigned begin = random() % 200;
-  return {text(begin), text(begin + 1 + random() % (random() % 8 == 0 ? 200 : 4))};
+Key random_key(std::mt19937& random) {
+  Key key = Key::of(random() % 2 == 0 ? "a" : "ab");
+  for (size_t depth = random() % 4; depth > 0; --depth) key.append(static_cast<int>(random() % 6));
+  return key;
 }
 
-TEST(SpanIndex, FindsExactlyWhatAScanFinds) {
+Span random_span(std::mt19937& random) {
+  const Key key = random_key(random);
+  if (random() % 3 == 0) return Span::node(key);
+  const std::string other = random_key(random).bytes;
+  if (random() % 2 == 0 || other == key.bytes) return Span::subtree(key);
+  return {std::min(key.bytes, other), std::max(key.bytes, other)};
+}
+
+template <class Index>
+class SpanIndexes : public testing::Test {};
+using Indexes = testing::Types<SpanIndex<int>, SubtreeIndex<int>>;
+TYPED_TEST_SUITE(SpanIndexes, Indexes);
+
+TYPED_TEST(SpanIndexes, FindExactlyWhatAScanFinds) {
   for (unsigned seed = 1; seed <= 20; ++seed) {
     std::mt19937 random(seed);
-    SpanIndex<int> index;
+    TypeParam index;
     std::map<int, Span> model;
     for (int step = 0; step < 2000; ++step) {
       const int id = static_cast<int>(random() % 300);
