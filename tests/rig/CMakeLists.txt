@@ -1,0 +1,12 @@
+file(GLOB recorder CONFIGURE_DEPENDS recorder/*.cpp)
+add_executable(rig_record ${recorder})
+target_link_libraries(rig_record PRIVATE larch_client)
+
+# Links nothing of Larch's, and can't see its headers.
+file(GLOB checker CONFIGURE_DEPENDS checker/*.cpp)
+add_executable(rig_check ${checker})
+
+add_library(rig_shim MODULE shim.cpp)
+set_target_properties(rig_shim PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR})
+
+add_custom_target(rig DEPENDS larch rig_record rig_check rig_shim)

@@ -1,0 +1,209 @@
+// Who held which lock, for certain and possibly, and whether grants and refusals agree with that.
+#include <algorithm>
+
+#include "history.h"
+#include "model.h"
+
+namespace rig {
+namespace {
+
+struct Name {
+  Path path;
+  bool shared = false;
+
+  bool operator<(const Name& other) const {
+    return std::tie(path, shared) < std::tie(other.path, other.shared);
+  }
+  bool conflicts(const Name& other) const {
+    return !(shared && other.shared) && (covers(path, other.path) || covers(other.path, path));
+  }
+};
+
+// One session's holding of one name, or its wait for it, from the start of `call`.
+struct Claim {
+  Name name;
+  const Call* call = nullptr;
+  Time certain_until = 0;
+  Time possible_until = 0;
+};
+
+std::vector<Name> names_of(const Call& call) {
+  const Words words = split(call.text);
+  std::vector<Name> names;
+  for (const std::string& path : split(words.at(2), ','))
+    names.push_back({parse_path(path), words[1] == "shared"});
+  return names;
+}
+
+int64_t fence_of(const Call& grant) { return std::stoll(grant.answer); }
+
+class LockCheck {
+ public:
+  LockCheck(const History& history, Verdict& verdict) : history_(history), verdict_(verdict) {
+    for (const Session& session : history.sessions) {
+      for (const Call& call : session.calls) {
+        if (call.ok() && !call.reads()) progress_.push_back(call.end);
+      }
+    }
+    std::sort(progress_.begin(), progress_.end());
+    for (const Session& session : history.sessions) follow(session);
+    std::sort(grants_.begin(), grants_.end(),
+              [](auto* one, auto* other) { return fence_of(*one) < fence_of(*other); });
+    verdict.counts["grants"] = grants_.size();
+  }
+
+  void check_fences() {
+    const Call* latest = nullptr;  // Of those with smaller numbers, the one that started last.
+    for (size_t i = 0; i < grants_.size(); ++i) {
+      const Call& grant = *grants_[i];
+      if (i > 0 && fence_of(*grants_[i - 1]) == fence_of(grant)) blame("fences-rise", *grants_[i - 1], grant);
+      if (latest != nullptr && before(grant, latest->start, *latest)) blame("fences-rise", *latest, grant);
+      if (latest == nullptr || grant.start > latest->start) latest = &grant;
+    }
+  }
+
+  // Fencing numbers give the order of the grants, so each must come after the earlier holders could have let
+  // go.
+  void check_overlap() {
+    std::map<Name, std::map<const Session*, const Claim*>> holders;
+    for (const Call* grant : grants_) {
+      for (const Name& name : names_of(*grant)) {
+        for (const auto& [held, claims] : holders) {
+          if (!held.conflicts(name)) continue;
+          for (const auto& [session, claim] : claims) {
+            if (session != grant->session && before(*grant, claim->certain_until, *claim->call)) {
+              blame("locks-never-overlap", *claim->call, *grant);
+            }
+          }
+        }
+      }
+      for (const Claim* claim : claims_of_[grant]) holders[claim->name][grant->session] = claim;
+    }
+  }
+
+  // An unlock can't overtake the write that it protects, and a former holder's write is refused.
+  void check_guarded_writes() {
+    for (auto& [counter, writes] : guarded_) {
+      std::sort(writes.begin(), writes.end());
+      for (size_t i = 1; i < writes.size(); ++i) {
+        const Call& earlier = *writes[i - 1].second;
+        const Call& later = *writes[i].second;
+        if (std::stoll(earlier.answer) > std::stoll(later.answer))
+          blame("locks-guard-writes", earlier, later);
+      }
+    }
+  }
+
+  // So neither a dead holder's lock nor a count that was raised twice can stay.
+  void check_refusals() {
+    std::sort(refusals_.begin(), refusals_.end(),
+              [](auto* one, auto* other) { return one->end < other->end; });
+    std::vector<const Claim*> waiting;
+    for (const Claim& claim : claims_) waiting.push_back(&claim);
+    std::sort(waiting.begin(), waiting.end(),
+              [](auto* one, auto* other) { return one->call->start > other->call->start; });
+    std::map<Name, std::map<const Session*, Time>> claimed_until;
+    for (const Call* refusal : refusals_) {
+      for (; !waiting.empty() && waiting.back()->call->start <= refusal->end + history_.skew;
+           waiting.pop_back()) {
+        Time& until = claimed_until[waiting.back()->name][waiting.back()->call->session];
+        until = std::max(until, waiting.back()->possible_until);
+      }
+      const std::string timeout = split(refusal->text).at(3);
+      const Time wait = refusal->status == "deadlock" ? 0
+                        : timeout == "ever"           ? kForever
+                                                      : std::stoll(timeout) * 1000;
+      const Time decided = refusal->start + wait - wait / 50;  // Clocks may differ in rate by 2%.
+      if (refusal->end < decided) verdict_.broken["timeouts-never-early"].push_back(refusal->describe());
+      bool explained = false;
+      for (const Name& name : names_of(*refusal)) {
+        for (const auto& [claimed, sessions] : claimed_until) {
+          explained = explained || (claimed.conflicts(name) &&
+                                    std::any_of(sessions.begin(), sessions.end(), [&](auto& other) {
+                                      return other.first != refusal->session &&
+                                             other.second + history_.skew >= std::min(decided, refusal->end);
+                                    }));
+        }
+      }
+      // A wait of more than a lease outlasts every dead holder, however few writes show the time passing.
+      if (!explained || wait >= 30 * kSecond)
+        verdict_.broken["locks-come-free"].push_back(refusal->describe());
+    }
+  }
+
+ private:
+  struct Hold {
+    int count = 0;
+    Claim* claim = nullptr;
+  };
+
+  bool before(const Call& call, Time time, const Call& timed_by) const {
+    return call.end + history_.slack(*call.session, *timed_by.session) < time;
+  }
+
+  void blame(const char* promise, const Call& one, const Call& other) {
+    verdict_.broken[promise].push_back(one.describe() + "\n  and " + other.describe());
+  }
+
+  static void release(Hold& hold, const Call& call) {
+    hold.claim->certain_until = std::min(hold.claim->certain_until, call.start);
+    hold.claim->possible_until = std::min(hold.claim->possible_until, call.end);
+    hold = {};
+  }
+
+  void follow(const Session& session) {
+    const Period end{earliest_expiry(history_, session), latest_expiry(history_, session, progress_)};
+    std::map<Name, Hold> holds;
+    for (const Call& call : session.calls) {
+      if (call.is("lock")) {
+        follow_lock(call, end, holds);
+      } else if (call.is("unlock") && (call.ok() || call.unknown())) {
+        for (const Name& name : names_of(call)) {
+          Hold& hold = holds[name];
+          if (hold.count > 0 && --hold.count == 0) release(hold, call);
+        }
+      } else if ((call.is("unlock_all") || call.is("close")) && (call.ok() || call.unknown())) {
+        for (auto& [name, hold] : holds) {
+          if (hold.count > 0) release(hold, call);
+        }
+      } else if (call.is("incr") && call.cell.starts_with('G') && call.ok()) {
+        const std::string path = split(call.text).at(1);
+        const Hold& hold = holds[{parse_path(path)}];
+        if (hold.count > 0) guarded_[call.cell + path].emplace_back(fence_of(*hold.claim->call), &call);
+      }
+    }
+  }
+
+  void follow_lock(const Call& call, Period session_end, std::map<Name, Hold>& holds) {
+    if (call.ok()) grants_.push_back(&call);
+    if (call.status == "lock_timeout" || call.status == "deadlock") refusals_.push_back(&call);
+    for (const Name& name : names_of(call)) {
+      // The library gives back what is granted after its caller gave up, before it makes any later call.
+      claims_.push_back({name, &call, 0, std::min(call.end, session_end.to)});
+      if (!call.ok() || holds[name].count++ > 0) continue;
+      holds[name].claim = &claims_.emplace_back(Claim{name, &call, session_end.from, session_end.to});
+      claims_of_[&call].push_back(holds[name].claim);
+    }
+  }
+
+  const History& history_;
+  Verdict& verdict_;
+  std::vector<Time> progress_;
+  std::deque<Claim> claims_;
+  std::map<const Call*, std::vector<const Claim*>> claims_of_;
+  std::vector<const Call*> grants_;
+  std::vector<const Call*> refusals_;
+  std::map<std::string, std::vector<std::pair<int64_t, const Call*>>> guarded_;
+};
+
+}  // namespace
+
+void check_locks(const History& history, Verdict& verdict) {
+  LockCheck check(history, verdict);
+  check.check_fences();
+  check.check_overlap();
+  check.check_guarded_writes();
+  check.check_refusals();
+}
+
+}  // namespace rig

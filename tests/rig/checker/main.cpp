@@ -1,0 +1,39 @@
+// Holds the records of a run against Larch's promises.
+#include <fmt/core.h>
+
+#include <CLI/CLI.hpp>
+
+#include "history.h"
+
+int main(int argc, char** argv) {
+  std::vector<std::string> files;
+  double skew_ms = 0;
+  CLI::App app(
+      "Checks the records of rig_record. Exits 0 if every promise held, 1 if not, and else 2 or more.");
+  app.add_option("files", files, "Every record of the run, and any list of faults")->required();
+  app.add_option("--skew", skew_ms, "The most by which two machines' clocks differ, in milliseconds");
+  CLI11_PARSE(app, argc, argv);
+
+  rig::History history;
+  history.skew = static_cast<rig::Time>(skew_ms * 1000);
+  rig::Verdict verdict;
+  try {
+    for (const std::string& file : files) history.load(file);
+    check_sessions(history, verdict);
+    check_locks(history, verdict);
+    check_linearizable(history, verdict);
+    if (verdict.counts["ok"] == 0) throw std::runtime_error("no call succeeded, so the records show nothing");
+  } catch (const std::exception& error) {
+    fmt::print(stderr, "rig_check: {}\n", error.what());
+    return 2;
+  }
+  for (const auto& [promise, evidence] : verdict.broken) {
+    fmt::print("BROKEN {} ({} times)\n", promise, evidence.size());
+    for (size_t i = 0; i < std::min<size_t>(evidence.size(), 3); ++i) fmt::print("  {}\n", evidence[i]);
+  }
+  verdict.counts["reads_of_copies"] = history.reads_of_copies;
+  fmt::print("{}", verdict.broken.empty() ? "PASSED" : "FAILED");
+  for (const auto& [name, count] : verdict.counts) fmt::print(" {}={}", name, count);
+  fmt::print("\n");
+  return verdict.broken.empty() ? 0 : 1;
+}

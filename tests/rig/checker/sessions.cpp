@@ -1,0 +1,99 @@
+// The order of a session's answers, and the time of its expiry.
+#include <algorithm>
+#include <set>
+
+#include "history.h"
+
+namespace rig {
+namespace {
+
+constexpr Time kLease = 10 * kSecond;
+// The lease, less the second between two pings and two seconds for finding a new leader.
+constexpr Time kShortestFatalOutage = 7 * kSecond;
+constexpr Time kLongestLease = 12 * kSecond;
+constexpr Time kTick = kSecond / 10;
+
+bool may_answer(const Call& call) {
+  static const std::set<std::string> for_any{"ok", "expired", "unavailable", "outcome_unknown", "unanswered"};
+  static const std::set<std::string> for_locks{"lock_timeout", "cancelled", "deadlock"};
+  return for_any.contains(call.status) || (call.is("lock") && for_locks.contains(call.status)) ||
+         (call.is("atomic") && (call.status == "condition_failed" || call.status == "limit")) ||
+         (call.is("walk") && call.status == "view_lost");
+}
+
+void check_answers(const Session& session, Verdict& verdict) {
+  Time last_answer = 0;
+  Time lock_failed = 0;
+  bool refused = false;
+  for (const Call& call : session.calls) {
+    ++verdict.counts["calls"];
+    ++verdict.counts[call.status];
+    if (call.status == "aborted" ? call.start > lock_failed : !may_answer(call)) {
+      verdict.broken["fitting-answers"].push_back(call.describe());
+    }
+    if (call.answered < last_answer) {
+      verdict.broken["session-order"].push_back(call.describe());
+    }
+    if (call.carried_out() && (refused || call.start > session.told_expired)) {
+      verdict.broken["expired-stays-refused"].push_back(call.describe());
+    }
+    last_answer = call.answered;
+    refused = refused || call.status == "expired";
+    if (call.is("lock") && !call.ok()) lock_failed = call.answered;
+  }
+}
+
+}  // namespace
+
+// The library vouches for less than a lease at a time, so the last renewal came after `last_live` less a
+// lease. From then on, only time in which the client was stopped or cut off counts towards its expiry.
+Time earliest_expiry(const History& history, const Session& session) {
+  const Process& process = *session.process;
+  std::vector<Period> outages = process.pauses;
+  outages.push_back({std::min(session.abandoned, process.last_seen), kForever});
+  for (const Fault& fault : history.faults) {
+    if (std::count(process.agents.begin(), process.agents.end(), fault.agent) > 0)
+      outages.push_back(fault.period);
+  }
+  std::sort(outages.begin(), outages.end(), [](Period one, Period other) { return one.from < other.from; });
+  Time reached = session.last_live - kLease;
+  Time left = kShortestFatalOutage;
+  for (const Period& outage : outages) {
+    const Time from = std::max(reached, outage.from);
+    if (outage.to - from >= left) return std::max(session.last_live, from + left);
+    left -= std::max<Time>(0, outage.to - from);
+    reached = std::max(reached, outage.to);
+  }
+  return kForever;
+}
+
+// A lease runs only while the cluster does, and a fault may hold the last ping back until it ends.
+Time latest_expiry(const History& history, const Session& session, const std::vector<Time>& progress) {
+  const Time silent = std::min(session.abandoned, session.process->last_seen);
+  Time time = silent;
+  for (const Fault& fault : history.faults) {
+    if (fault.period.from <= silent + kSecond) time = std::max(time, fault.period.to);
+  }
+  Time left = kLongestLease;
+  for (auto next = std::upper_bound(progress.begin(), progress.end(), time); next != progress.end(); ++next) {
+    left -= std::min(*next - time, kTick);
+    time = *next;
+    if (left <= 0) return std::min(time, session.told_expired);
+  }
+  return session.told_expired;
+}
+
+void check_sessions(const History& history, Verdict& verdict) {
+  for (const Session& session : history.sessions) {
+    ++verdict.counts["sessions"];
+    check_answers(session, verdict);
+    if (session.told_expired == kForever) continue;
+    ++verdict.counts["sessions_expired"];
+    if (session.told_expired < earliest_expiry(history, session)) {
+      verdict.broken["no-live-session-expires"].push_back(session.name + " was told at " +
+                                                          std::to_string(session.told_expired) + " us");
+    }
+  }
+}
+
+}  // namespace rig

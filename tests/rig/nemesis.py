@@ -1,0 +1,257 @@
+"""The faults. Each heals before it returns, and those of different lanes overlap."""
+
+import collections
+import contextlib
+import itertools
+import time
+
+from cluster import wait_for
+
+LANES = {
+    "servers": ["crash", "stop", "freeze", "crash_all", "power_loss", "power_loss_all", "slow_disk", "old_disk",
+                "empty_disk", "amnesia", "zombie_leader", "hide_leader", "transfer", "replace_member"],
+    "network": ["isolate", "split", "cut_links", "cut_agent", "reset_connections"],
+    "clients": ["crash_agent", "stop_agent", "freeze_agent", "crash_client", "freeze_client"],
+}
+
+
+def between(ones, others):
+    return [(one.address, other.address) for one, other in itertools.product(ones, others)]
+
+
+def both_ways(ones, others):
+    return between(ones, others) + between(others, ones)
+
+
+class Nemesis:
+    """Runs one lane. The first agent is spared, so that its clients have no excuse."""
+
+    def __init__(self, testbed, recorders, random, journal):
+        self.bed = testbed
+        self.recorders = recorders
+        self.random = random
+        self.counts = collections.Counter()
+        self._journal = journal
+        self._name = None
+
+    def run(self, names, deadline):
+        while time.monotonic() < deadline:
+            self._sleep(0.2, 3)
+            self._name = self.random.choice(names)
+            getattr(self, self._name)()
+            self.counts[self._name] += 1
+
+    @contextlib.contextmanager
+    def _noted(self, *details, agent=None):
+        """Naming an agent excuses the expiry of its clients' sessions."""
+        start = time.time()
+        try:
+            yield
+        finally:
+            with self._journal.open("a") as journal:
+                print(f"fault {start:.6f} {time.time():.6f}", agent.socket if agent else "-", self._name, *details,
+                      file=journal)
+
+    def _sleep(self, least, most):
+        time.sleep(self.random.uniform(least, most))
+
+    def _a_while(self):
+        """Mostly short, sometimes most of a lease, and sometimes more than one."""
+        self._sleep(*self.random.choices([(0.05, 0.7), (0.7, 3), (4, 6.5), (10, 13)], [3, 3, 2, 1])[0])
+
+    def _server(self):
+        return self.bed.leader() if self.random.random() < 0.6 else self.random.choice(self.bed.servers)
+
+    def _others(self, *servers):
+        others = [server for server in self.bed.servers if server not in servers]
+        return self.random.sample(others, len(others))
+
+    def _minority(self):
+        first = self._server()
+        return [first, *self._others(first)[:self.random.randrange(len(self.bed.servers) // 2)]]
+
+    def _agent(self):
+        return self.random.choice(self.bed.agents[1:])
+
+    @contextlib.contextmanager
+    def _down(self, processes, clean=False):
+        for process in processes:
+            if not clean:
+                process.pause()  # So that they all fail at one instant.
+        for process in processes:
+            process.stop() if clean else process.kill()
+        yield
+        for process in processes:
+            process.start()
+
+    def _restart(self, processes, clean=False, agent=None):
+        with self._noted(processes, agent=agent), self._down(processes, clean):
+            self._a_while()
+
+    def _freeze(self, processes, agent=None):
+        with self._noted(processes, agent=agent):
+            for process in processes:
+                process.pause()
+            self._a_while()
+            for process in processes:
+                process.resume()
+
+    def _cut(self, pairs, agent=None):
+        with self._noted(pairs, agent=agent), self.bed.proxies.cut(pairs):
+            self._a_while()
+
+    def _cut_off(self, ones, others, agent=None):
+        self._cut(self.random.choice([both_ways(ones, others), both_ways(ones, others), between(ones, others),
+                                      between(others, ones)]), agent)
+
+    def _cut_power(self, servers):
+        with self._noted(servers):
+            for server in servers:
+                server.set_sync_time(self.random.uniform(0.005, 0.1))  # More is then caught unsynced.
+            self._sleep(0.2, 0.5)
+            with self._down(servers):
+                for server in servers:
+                    self.counts["writes_unsynced"] += server.lose_unsynced(self.random)
+                    server.forget_boot()
+                    server.set_sync_time(0.0005)
+                self._sleep(0, 1)
+        self.bed.await_sound()
+
+    def _swap_disk(self, server, old):
+        server.swap_disk(old)
+        if self.random.random() < 0.5:
+            server.forget_boot()
+
+    def _copy_disk(self, server):
+        with self._noted("copying", server), self._down([server]):
+            server.copy_disk()
+        self.bed.await_sound()
+        self._sleep(0.2, 2)
+
+    def _lose_disk(self, server, old):
+        with self._noted(server), self._down([server]):
+            self._swap_disk(server, old)
+        self.bed.await_sound()
+
+    def crash(self):
+        self._restart(self._minority())
+
+    def stop(self):
+        self._restart([self._server()], clean=True)
+
+    def freeze(self):
+        self._freeze(self._minority())
+
+    def crash_all(self):
+        self._restart(self.bed.servers)
+
+    def power_loss(self):
+        self._cut_power(self._minority())
+
+    def power_loss_all(self):
+        self._cut_power(self.bed.servers)
+
+    def slow_disk(self):
+        server = self._server()
+        with self._noted(server):
+            server.set_sync_time(self.random.choice([0.02, 0.3, 3]))
+            self._a_while()
+            server.set_sync_time(0.0005)
+
+    def old_disk(self):
+        server = self._server()
+        self._copy_disk(server)
+        self._lose_disk(server, old=True)
+
+    def empty_disk(self):
+        self._lose_disk(self._server(), old=False)
+
+    def amnesia(self):
+        """A bare majority commits, and then is all down but for one that forgot and those that never knew."""
+        forgetful = self.random.choice(self._others(self.bed.leader()))
+        self._copy_disk(forgetful)
+        behind = self._others(self.bed.leader(), forgetful)[:len(self.bed.servers) // 2]
+        knowing = self._others(forgetful, *behind)
+        with self._noted(forgetful, "behind", behind), contextlib.ExitStack() as stack:
+            with self.bed.proxies.cut(both_ways(behind, [forgetful, *knowing])):
+                self._sleep(0.5, 1.5)
+                with self._down([forgetful]):
+                    stack.enter_context(self._down(knowing))
+                    self._swap_disk(forgetful, old=True)
+                self.bed.proxies.reset_connections()
+            self._sleep(2.5, 4)
+        self.bed.await_sound()
+
+    def zombie_leader(self):
+        """The leader sleeps through an election, and wakes with only an agent to talk to."""
+        leader, agent = self.bed.leader(), self._agent()
+        with self._noted(leader, agent, agent=agent):
+            with self.bed.proxies.cut(both_ways([leader, agent], self._others(leader))):
+                leader.pause()
+                self._sleep(0.6, 2)
+                leader.resume()
+                self._sleep(0.5, 1.5)
+
+    def hide_leader(self):
+        """The agents have to go through followers, for longer than a lease."""
+        leader = self.bed.leader()
+        with self._noted(leader), self.bed.proxies.cut(both_ways([leader], self.bed.agents)):
+            self._sleep(11, 12)
+
+    def transfer(self):
+        with self._noted():
+            self.bed.admin("member", "transfer", "--timeout", 5, check=False)  # A partition may prevent it.
+
+    def replace_member(self):
+        old, dead = self._server(), self.random.random() < 0.5
+        with self._noted(old, "dead" if dead else "alive"):
+            new = self.bed.add_server()
+            if dead:
+                old.kill()
+            words = ("member", "replace", old.id, new.id, "--timeout", 30)
+            wait_for(lambda: self.bed.admin(*words, check=False).returncode == 0, 120, f"{words}")
+            self.bed.drop_server(old)
+        self.bed.await_sound()
+
+    def isolate(self):
+        server = self._server()
+        self._cut_off([server], self._others(server) + self.random.choice([[], self.bed.agents]))
+
+    def split(self):
+        minority, agent = self._minority(), self._agent()
+        self._cut_off([*minority, agent],
+                      self._others(*minority) + [other for other in self.bed.agents if other is not agent], agent)
+
+    def cut_links(self):
+        links = between(self.bed.servers, self.bed.servers)
+        self._cut([link for link in links if link[0] != link[1] and self.random.random() < 0.3])
+
+    def cut_agent(self):
+        agent = self._agent()
+        self._cut_off([agent], self.bed.servers, agent)
+
+    def reset_connections(self):
+        with self._noted():
+            for _ in range(self.random.randint(1, 5)):
+                self.bed.proxies.reset_connections()
+                self._sleep(0, 0.2)
+
+    def crash_agent(self):
+        agent = self._agent()
+        self._restart([agent], agent=agent)
+
+    def stop_agent(self):
+        agent = self._agent()
+        self._restart([agent], clean=True, agent=agent)
+
+    def freeze_agent(self):
+        agent = self._agent()
+        self._freeze([agent], agent)
+
+    def crash_client(self):
+        recorder = self.random.choice(self.recorders)
+        with self._noted(recorder), self._down([recorder]):
+            pass
+
+    def freeze_client(self):
+        self._freeze([self.random.choice(self.recorders)])

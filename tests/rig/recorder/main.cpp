@@ -1,0 +1,123 @@
+// Runs sessions of the real client library against any cluster, and records all that they send and get back.
+#include <CLI/CLI.hpp>
+#include <csignal>
+#include <iostream>
+#include <list>
+#include <thread>
+
+#include "../text.h"
+#include "workload.h"
+
+namespace rig {
+namespace {
+
+using namespace std::chrono_literals;
+
+struct Options {
+  std::string agents;
+  std::string file;
+  std::string tag;
+  int seconds = 60;
+  int sessions = 6;
+  int pause_ms = 6;
+  int sweep = 0;
+  uint64_t seed = std::random_device()();
+};
+
+std::atomic<bool> stopping;
+
+// A thread that works in one session after another.
+class Worker {
+ public:
+  Worker(const Options& options, larch::Client& client, Record& record, int index)
+      : thread_([&, index] { work(options, client, record, index); }) {}
+
+  bool done() const { return done_; }
+  void record_state() {
+    const std::scoped_lock lock(mutex_);
+    if (session_) session_->record_state();
+  }
+
+ private:
+  void watch(std::shared_ptr<RecordedSession> session) {
+    const std::scoped_lock lock(mutex_);
+    session_ = std::move(session);
+  }
+
+  void work(const Options& options, larch::Client& client, Record& record, int index) {
+    using Role = Workload::Role;
+    const Role role = std::array{Role::writer, Role::locker, Role::reader}[index % 3];
+    const bool impatient = index % 6 >= 3 || role == Role::reader;
+    Workload workload(record, options.seed * 1000 + index);
+    while (!stopping) {
+      const auto session = std::make_shared<RecordedSession>(
+          client, record, options.tag, impatient ? larch::Timeout(workload.between(30, 400)) : std::nullopt);
+      watch(session);
+      if (options.sweep > 0) {
+        sweep(record, *session, options.sweep);
+        stopping = true;
+      }
+      while (!stopping && !session->ended()) {
+        workload.act(role, *session);
+        std::this_thread::sleep_for(workload.between(0, 2000 * options.pause_ms) * 1us);
+      }
+      session->record_state();
+      // To see that an ended session stays refused.
+      if (session->ended())
+        session->run({{kHot.at(record.now(), 0), "set /1 late"}, {kCached.at(record.now(), 0), "get /1"}});
+      while (!session->ended()) session->run_one({kLocks, "close"});
+      watch(nullptr);
+    }
+    done_ = true;
+  }
+
+  std::mutex mutex_;
+  std::shared_ptr<RecordedSession> session_;
+  std::atomic<bool> done_;
+  std::jthread thread_;
+};
+
+void record_run(const Options& options) {
+  Record record(options.file, options.agents);
+  larch::Client client({.agents = split(options.agents, ',')});
+  const int64_t end = record.now() + options.seconds * 1'000'000LL;
+  std::list<Worker> workers;
+  for (int i = 0; i < (options.sweep > 0 ? 1 : options.sessions); ++i)
+    workers.emplace_back(options, client, record, i);
+  while (!std::all_of(workers.begin(), workers.end(), std::mem_fn(&Worker::done))) {
+    record.add(0, "beat");
+    for (Worker& worker : workers) worker.record_state();
+    record.flush();
+    if (record.now() > end) stopping = true;
+    std::this_thread::sleep_for(50ms);
+  }
+  record.flush();
+}
+
+}  // namespace
+}  // namespace rig
+
+int main(int argc, char** argv) {
+  rig::Options options;
+  CLI::App app("Records sessions for rig_check, until the time is up or SIGTERM comes.");
+  app.option_defaults()->always_capture_default();
+  app.add_option("--agent", options.agents, "Sockets, with commas between")->required();
+  app.add_option("--out", options.file, "The record to write")->required();
+  app.add_option("--tag", options.tag,
+                 "Starts the globals' names: the same in all of a run's recorders, and new")
+      ->required();
+  app.add_option("--seconds", options.seconds);
+  app.add_option("--sessions", options.sessions);
+  app.add_option("--pause", options.pause_ms, "Mean milliseconds between a session's actions");
+  app.add_option("--seed", options.seed);
+  app.add_option("--sweep", options.sweep,
+                 "Only read back what the last so many seconds wrote, and lock everything");
+  CLI11_PARSE(app, argc, argv);
+  std::signal(SIGTERM, [](int /*signal*/) { rig::stopping = true; });
+  try {
+    rig::record_run(options);
+  } catch (const std::exception& error) {
+    std::cerr << "rig_record: " << error.what() << '\n';
+    return 1;
+  }
+}

@@ -1,0 +1,94 @@
+#include "recorded_session.h"
+
+#include <fmt/core.h>
+
+#include <future>
+
+#include "../text.h"
+
+namespace rig {
+
+using namespace larch;
+
+RecordedSession::RecordedSession(Client& client, Record& record, std::string tag, Timeout give_up_after)
+    : record_(record),
+      tag_(std::move(tag)),
+      session_(client.start_session({.give_up_after = give_up_after})) {}
+
+int64_t RecordedSession::record_call(const Step& step) {
+  record_.add(number_, fmt::format("> {} {}", step.cell.text(), step.text));
+  return calls_++;
+}
+
+Outcome RecordedSession::record_outcome(int64_t number, Outcome outcome) {
+  record_.add(number_, fmt::format("< {} {} {}", number, name_of(outcome.status), outcome.answer));
+  return outcome;
+}
+
+std::vector<Outcome> RecordedSession::run(const std::vector<Step>& steps, Timeout cancel_after) {
+  std::vector<std::future<Outcome>> answers;
+  for (const Step& step : steps) {
+    const Key root = step.cell.root(tag_);
+    const Call call = call_of(root, step.text);
+    const int64_t number = record_call(step);
+    if (std::holds_alternative<Command>(call)) record_.flush();
+    const auto answer = std::make_shared<std::promise<Outcome>>();
+    answers.push_back(answer->get_future());
+    session_.submit(call, [this, root, call, number, answer](const Result& result) {
+      answer->set_value(
+          record_outcome(number, {result.status, result.ok() ? answer_of(root, call, result) : ""}));
+    });
+  }
+  if (cancel_after && answers.front().wait_for(*cancel_after) == std::future_status::timeout) {
+    session_.cancel_lock();
+  }
+  std::vector<Outcome> outcomes;
+  outcomes.reserve(answers.size());
+  for (auto& answer : answers) outcomes.push_back(answer.get());
+  return outcomes;
+}
+
+Outcome RecordedSession::run_one(const Step& step) {
+  if (step.text.starts_with("walk")) return walk(step);
+  const Key root = step.cell.root(tag_);
+  const Call call = call_of(root, step.text);
+  const auto* read = std::get_if<Read>(&call);
+  if (read == nullptr) return run({step}).front();
+  const int64_t number = record_call(step);
+  const std::optional<Result> copy = session_.try_read(*read);
+  const Result result = copy ? *copy : session_.read(*read);
+  if (copy) record_.add(number_, "copy");
+  return record_outcome(number, {result.status, result.ok() ? answer_of(root, call, result) : ""});
+}
+
+Outcome RecordedSession::walk(const Step& step) {
+  const Key root = step.cell.root(tag_);
+  const int64_t number = record_call(step);
+  try {
+    std::string listing;
+    Walk pages = session_.walk(std::get<Page>(std::get<Read>(call_of(root, step.text))));
+    while (const std::optional<Nodes> page = pages.next_page()) listing += listing_of(root, *page);
+    return record_outcome(number, {Status::ok, abridged(listing)});
+  } catch (const Error& error) {
+    return record_outcome(number, {error.status()});
+  }
+}
+
+void RecordedSession::abandon() {
+  record_.add(number_, "abandon");
+  session_.abandon();
+}
+
+bool RecordedSession::ended() const {
+  const SessionState state = session_.state();
+  return state == SessionState::expired || state == SessionState::closed;
+}
+
+void RecordedSession::record_state() {
+  const int64_t before = record_.now();
+  const SessionState state = session_.state();
+  if (state == SessionState::live) record_.add(before, number_, "live");
+  if (state == SessionState::expired) record_.add(number_, "expired");
+}
+
+}  // namespace rig

@@ -1,0 +1,161 @@
+#include "workload.h"
+
+#include <fmt/core.h>
+
+#include <thread>
+
+namespace rig {
+
+using fmt::format;
+using std::chrono::milliseconds;
+
+std::string Workload::one_of(std::initializer_list<std::string> choices) {
+  return std::data(choices)[between(0, static_cast<int>(choices.size()) - 1)];
+}
+
+Cell Workload::cell(const CellKind& kind) { return kind.at(record_.now(), between(0, kind.at_once - 1)); }
+
+std::string Workload::path(int least_depth, int most_depth) {
+  std::string path;
+  for (int depth = between(least_depth, most_depth); depth > 0; --depth) path += format("/{}", between(1, 3));
+  return path.empty() ? "/" : path;
+}
+
+std::string Workload::value() { return format("v{:x}", random_() >> 40); }
+
+std::string Workload::read() {
+  const std::string way = one_of({"on", "back"});
+  return one_of(
+      {"get " + path(1, 2), "get " + path(1, 1) + "/9", "data " + path(0, 2),
+       format("order {} {}", path(1, 2), way), format("order {}/0 {}", path(1, 1), way),
+       format("query {} {}", path(1, 2), way), format("page / {} subtree 100", way),
+       format("page {} {} {} {}", path(0, 1), way, one_of({"children", "subtree"}), between(1, 5))});
+}
+
+std::string Workload::walk() {
+  return format("walk {} {} {} {}", path(0, 1), one_of({"on", "back"}), one_of({"children", "subtree"}),
+                between(1, 6));
+}
+
+// The subscript 9 is kept for counters.
+std::string Workload::update() {
+  const std::string set = format("set {} {}", path(1, 2), value());
+  const std::string increment = format("incr {}/9 {}", path(1, 1), between(1, 99));
+  return one_of({set, set, set, increment, increment,
+                 format("piece {} {} {}", path(1, 2), value(), between(1, 3)),
+                 format("extract {} x {}", path(1, 2), between(1, 9)),
+                 one_of({"kill ", "zkill "}) + path(one_in(20) ? 0 : 1, 2)});
+}
+
+std::string Workload::atomic() {
+  std::string text = "atomic";
+  for (int count = between(0, 2); count > 0; --count) {
+    text += format(";if {} {}", path(1, 2), one_of({"has_value", "no_value", "exists", "absent"}));
+  }
+  for (int count = between(1, 4); count > 0; --count) text += ";" + update();
+  return one_in(10) ? text + ";overflow /8" : text;
+}
+
+std::string Workload::write() {
+  const int from = between(1, 3);
+  const std::string merge = format("merge /{} /{}", (from + between(0, 1)) % 3 + 1, from);
+  return one_in(3) ? one_of({atomic(), atomic(), merge}) : update();
+}
+
+void Workload::use_hot_cell(RecordedSession& session) {
+  const Cell hot = cell(kHot);
+  if (one_in(15)) {
+    session.run_one({hot, walk()});
+  } else if (one_in(10)) {
+    const std::string node = path(1, 2);
+    const std::string seen = session.run_one({hot, "get " + node}).answer;
+    if (seen.size() < 2) return;
+    session.run_one({hot, format("atomic;if {0} equals {1};set {0} {2}", node, seen.substr(1), value())});
+  } else {
+    std::vector<Step> steps(one_in(2) ? 1 : between(2, 8));
+    for (Step& step : steps) step = {one_in(8) ? cell(kHot) : hot, one_in(2) ? read() : write()};
+    session.run(steps);
+  }
+}
+
+void Workload::use_big_cell(RecordedSession& session) {
+  const Cell big = cell(kBig);
+  const int from = between(1, 2);
+  const auto leaf = [&] { return format("/{}/{}", between(1, 2), one_of({"1", "600", "1100", "1400"})); };
+  const std::string merge = format("merge /{} /{}", 3 - from, from);
+  const std::string change =
+      one_of({format("atomic;fill /{} {} {}", from, value(), between(1100, 1500)), merge, merge,
+              format("kill /{}", from), format("atomic;fill /{} {} 1400", from, value()),
+              format("set {} {}", leaf(), value())});
+  session.run({{big, change},
+               {big, "get " + leaf()},
+               {big, format("query {} back", leaf())},
+               {big, format("{} {} {}", one_of({"set", "zkill"}), leaf(), value())}});
+  if (one_in(2)) session.run_one({big, format("walk {} {} subtree 700", path(0, 1), one_of({"on", "back"}))});
+}
+
+void Workload::read_in_a_row(RecordedSession& session, Cell cell) {
+  for (int count = between(4, 16); count > 0 && session.run_one({cell, read()}).ok();) --count;
+}
+
+void Workload::use_locks(RecordedSession& session) {
+  const std::string name = path(one_in(30) ? 0 : 1, 3);
+  const std::string mode = one_in(3) ? "shared" : "exclusive";
+  const std::string names = format("{} {}{}", mode, name, one_in(4) ? "," + path(2, 3) : "");
+  const std::string timeout = one_of({"0", "5", "40", "300", "ever"});
+  const larch::Timeout cancel_after =
+      timeout == "ever" || one_in(8) ? larch::Timeout(between(0, 400)) : std::nullopt;
+  const Step lock{kLocks, format("lock {} {}", names, timeout)};
+  const Step work{cell(kGuarded), mode == "shared" ? "get " + name : format("incr {} 1", name)};
+  const Step unlock{kLocks, "unlock " + names};
+
+  bool freed = false;
+  if (one_in(3)) {
+    const std::vector<Outcome> outcomes = session.run({lock, work, unlock}, cancel_after);
+    freed = !outcomes.front().ok() || outcomes.back().ok();
+  } else {
+    if (!session.run({lock}, cancel_after).front().ok()) return;
+    // Often a name already held, to raise its count. Else it may close a ring.
+    const std::string more = one_in(2) ? names : "exclusive " + path(2, 3);
+    freed = !one_in(3) || !session.run_one({kLocks, "lock " + more + " 100"}).ok() ||
+            session.run_one({kLocks, "unlock " + more}).ok();
+    std::this_thread::sleep_for(milliseconds(between(0, one_in(30) ? 300 : 10)));
+    if (name.size() > 4 && one_in(400)) {
+      session.abandon();
+      return;
+    }
+    session.run_one(work);
+    freed = freed && !one_in(30) && session.run_one(unlock).ok();
+  }
+  while (!freed && !session.ended()) freed = session.run_one({kLocks, "unlock_all"}).ok();
+}
+
+void Workload::act(Role role, RecordedSession& session) {
+  if (role == Role::locker) {
+    use_locks(session);
+  } else if (role == Role::reader) {
+    read_in_a_row(session, cell(one_in(5) ? kHot : kCached));
+  } else if (one_in(150)) {
+    use_big_cell(session);
+  } else if (one_in(60)) {
+    const Cell cached = cell(kCached);
+    session.run({{cached, write()}, {cached, read()}});
+  } else if (one_in(10)) {
+    read_in_a_row(session, cell(kCached));
+  } else {
+    use_hot_cell(session);
+  }
+}
+
+void sweep(const Record& record, RecordedSession& session, int seconds) {
+  const int64_t now = record.now();
+  for (const CellKind& kind : {kHot, kCached, kBig, kGuarded}) {
+    const int64_t last = kind.at(now, kind.at_once - 1).number;
+    for (Cell cell = kind.at(now - seconds * 1'000'000LL, 0); cell.number <= last; ++cell.number) {
+      while (!session.run_one({cell, "walk / on subtree 10000"}).ok() && !session.ended()) continue;
+    }
+  }
+  session.run_one({kLocks, "lock exclusive / 30000"});
+}
+
+}  // namespace rig

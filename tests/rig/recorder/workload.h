@@ -1,0 +1,56 @@
+#pragma once
+
+#include <random>
+
+#include "recorded_session.h"
+
+namespace rig {
+
+// Recorders share cells by the time of day alone. Moving on to fresh ones keeps each cell's history short.
+struct CellKind {
+  char letter;
+  int at_once;
+  int seconds;
+
+  Cell at(int64_t time, int which) const { return {letter, time / 1'000'000 / seconds * at_once + which}; }
+};
+inline constexpr CellKind kHot{'H', 6, 4};
+inline constexpr CellKind kCached{'C', 3, 20};  // Seldom written, so agents and clients keep copies.
+inline constexpr CellKind kBig{'B', 1, 10};     // Past the sizes at which kills and merges work differently.
+inline constexpr CellKind kGuarded{'G', 1, 4};  // Counters, each raised only under the lock of the same path.
+inline constexpr Cell kLocks{'L', 0};
+
+// Makes up one session's actions.
+class Workload {
+ public:
+  enum class Role { writer, locker, reader };
+
+  Workload(const Record& record, uint64_t seed) : record_(record), random_(seed) {}
+  void act(Role role, RecordedSession& session);
+  int between(int least, int most) { return std::uniform_int_distribution(least, most)(random_); }
+
+ private:
+  bool one_in(int count) { return between(1, count) == 1; }
+  std::string one_of(std::initializer_list<std::string> choices);
+  Cell cell(const CellKind& kind);
+  std::string path(int least_depth, int most_depth);
+  std::string value();
+  std::string read();
+  std::string walk();
+  std::string update();
+  std::string atomic();
+  std::string write();
+
+  void use_hot_cell(RecordedSession& session);
+  void use_big_cell(RecordedSession& session);
+  void read_in_a_row(RecordedSession& session, Cell cell);
+  void use_locks(RecordedSession& session);
+
+  const Record& record_;
+  std::mt19937_64 random_;
+};
+
+// Waits for every lock to come free, and walks every cell of the last `seconds`.
+void sweep(const Record& record, RecordedSession& session, int seconds);
+
+}  // namespace rig

@@ -1,0 +1,182 @@
+#!/usr/bin/env python3
+"""Runs a real cluster under load and random faults, and checks each round's record against the promises."""
+
+import argparse
+import collections
+import contextlib
+import shutil
+import signal
+import subprocess
+import sys
+import tempfile
+import time
+import traceback
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from random import Random
+
+sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "process"))
+
+from cluster import LARCH, Process, larch, wait_for  # noqa: E402
+from nemesis import LANES, Nemesis  # noqa: E402
+from testbed import BUILD, Node, Testbed  # noqa: E402
+
+
+class Recorder(Node):
+    """Each start is a new client, with a record of its own."""
+
+    def __init__(self, name, folder, agents, words):
+        super().__init__(name, [], folder)
+        self._words = [BUILD / "rig_record", "--agent", ",".join(agent.socket for agent in agents), *words]
+        self._starts = 0
+
+    def start(self):
+        self._starts += 1
+        record = self.log.with_name(f"{self.name}-{self._starts}.record")
+        self.argv = [str(word) for word in (*self._words, "--out", record)]
+        return super().start()
+
+    def ask_to_finish(self):
+        self._signal(signal.SIGTERM)
+
+    def finish(self):
+        wait_for(lambda: not self.running, 120, f"{self.name} to have all its calls answered")
+        assert self._child.wait() == 0, f"{self.name} failed"
+
+
+class Round:
+    def __init__(self, options, testbed, number):
+        self.options = options
+        self.bed = testbed
+        self.tag = f"Rig{number}"
+        self.folder = testbed.folder / f"round-{number}"
+        self.folder.mkdir()
+        self.random = Random(f"{options.seed} {number}")
+        self.counts = collections.Counter()
+        self._journal = self.folder / "faults.record"
+        self._cleanup = contextlib.ExitStack()
+
+    def run(self, seconds):
+        began = time.monotonic()
+        with self._cleanup:
+            clinic = self._start_clinic(seconds) if self.options.clinic_rate else None
+            agents = self.bed.agents
+            words = ("--seconds", 86400, "--pause", self.options.pause)
+            # The last can move from agent to agent.
+            recorders = [self._start_recorder(f"client{number}", reach, *words) for number, reach in
+                         enumerate([*([agent] for agent in agents), agents[::-1]], 1)]
+            self._make_faults(recorders, time.monotonic() + seconds)
+            self.bed.await_sound()
+            for recorder in recorders:
+                wait_for(lambda: self._has_beaten(recorder), what=f"{recorder} to start")
+                recorder.check_alive()
+                recorder.ask_to_finish()
+            for recorder in recorders:
+                recorder.finish()
+            self._start_recorder("sweep", agents[:1], "--sweep", int(time.monotonic() - began) + 5).finish()
+            self._check_records()
+            if clinic:
+                assert clinic.wait(120) == 0, "the clinic workload's own checks failed"
+        self.bed.admin("verify", "--timeout", 60)
+        self.bed.check_logs()
+        for agent in agents:
+            agent.check_alive()
+
+    def contents(self):
+        references = [f"^{self.tag}{kind}" for kind in "HCBG"]
+        return larch("extract", "--agent", self.bed.agents[0].socket, *references).stdout.splitlines()[2:]
+
+    def _start_recorder(self, name, agents, *words):
+        recorder = Recorder(name, self.folder, agents,
+                            ["--tag", self.tag, "--seed", self.random.getrandbits(32), *words])
+        self._cleanup.callback(Process.kill, recorder)
+        return recorder.start()
+
+    @staticmethod
+    def _has_beaten(recorder):
+        record = Path(recorder.argv[-1])
+        return record.exists() and record.stat().st_size > 1000
+
+    def _start_clinic(self, seconds):
+        log = self.folder / "clinic.log"
+        words = [LARCH, "bench", "clinic", "--agent", self.bed.agents[0].socket, "--seconds", seconds, "--warm-up", 0,
+                 "--rate", self.options.clinic_rate, "--sessions", 100, "--patients", 200, "--threads", 1,
+                 "--think", 0.5, "--style", self.random.choice(["serial", "pipelined"])]
+        with log.open("w") as output:
+            clinic = subprocess.Popen(list(map(str, words)), stdout=output, stderr=output)
+        self._cleanup.enter_context(clinic)
+        self._cleanup.callback(clinic.kill)
+        wait_for(lambda: "running" in log.read_text() or clinic.poll() is not None, 120, "the clinic load")
+        return clinic
+
+    def _make_faults(self, recorders, deadline):
+        self._journal.touch()
+        lanes = [(Nemesis(self.bed, recorders, Random(self.random.random()), self._journal), chosen)
+                 for names in LANES.values() if (chosen := [name for name in names if name in self.options.faults])]
+        with ThreadPoolExecutor() as pool:
+            for future in [pool.submit(nemesis.run, names, deadline) for nemesis, names in lanes]:
+                future.result()
+        time.sleep(max(1, deadline - time.monotonic()))
+        for nemesis, _ in lanes:
+            self.counts.update(nemesis.counts)
+
+    def _check_records(self):
+        check = subprocess.run([BUILD / "rig_check", *sorted(self.folder.glob("*.record"))], text=True,
+                               stdout=subprocess.PIPE, stderr=subprocess.STDOUT)
+        (self.folder / "verdict.txt").write_text(check.stdout)
+        assert check.returncode == 0, f"the checker says:\n{check.stdout}"
+        self.counts.update({name: int(count) for name, count in
+                            (word.split("=") for word in check.stdout.split()[1:])})
+
+
+def run_rounds(options, testbed):
+    totals = collections.Counter()
+    previous = contents = None
+    for number in range(1, -(-options.seconds // options.round) + 1):
+        this = Round(options, testbed, number)
+        this.run(min(options.round, options.seconds))
+        if previous:
+            assert previous.contents() == contents, f"the data of round {number - 1} has changed since"
+            shutil.rmtree(previous.folder)
+        previous, contents = this, this.contents()
+        totals.update(this.counts)
+        print(f"round {number} passed: {this.counts['calls']} calls", flush=True)
+    print("PASSED", *(f"{name}={count}" for name, count in sorted(totals.items())))
+
+
+def parse_options():
+    every_fault = [name for names in LANES.values() for name in names]
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
+    parser.add_argument("--seed", type=int, default=Random().randrange(10 ** 6), help="of the faults and the calls")
+    parser.add_argument("--seconds", type=int, default=120, help="of faults, in all")
+    parser.add_argument("--round", type=int, default=60, help="seconds of faults between checks")
+    parser.add_argument("--servers", type=int, choices=[3, 5], default=3)
+    parser.add_argument("--agents", type=int, choices=range(2, 9), default=3)
+    parser.add_argument("--faults", nargs="*", choices=every_fault, default=every_fault, metavar="NAME",
+                        help="to choose from")
+    parser.add_argument("--clinic-rate", type=int, default=3000, help="requests/s, or 0 for no clinic load")
+    parser.add_argument("--pause", type=int, default=6, help="mean milliseconds between a session's actions")
+    parser.add_argument("--dir", help="where to make the run's folder, which is kept if the run fails")
+    return parser.parse_args()
+
+
+def main():
+    options = parse_options()
+    folder = Path(tempfile.mkdtemp(prefix="rig-", dir=options.dir)).resolve()
+    print(f"seed {options.seed}, in {folder}", flush=True)
+    testbed = Testbed(folder)
+    try:
+        testbed.start(options.servers, options.agents)
+        run_rounds(options, testbed)
+    except Exception:
+        (folder / "failure.txt").write_text(f"{sys.argv}\nseed {options.seed}\n{traceback.format_exc()}")
+        print(f"{traceback.format_exc()}FAILED with seed {options.seed}. The evidence is in {folder}")
+        return 1
+    finally:
+        testbed.stop()
+    shutil.rmtree(folder)
+    return 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,116 @@
+// For LD_PRELOAD into the rig's servers and agents.
+//   RIG_SOURCE  The loopback address to dial from, by which the rig's proxies know who calls.
+//   RIG_DATA    A folder whose files can lose their unsynced writes.
+//   RIG_UNDO    Where the means to that are kept: for each such file a hard link INODE, and in INODE.undo,
+//   for each
+//               write, its offset, the file's size and the count of the bytes it replaces, and then those
+//               bytes. The link `delay` there names the microseconds that a sync takes.
+#include <arpa/inet.h>
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+#include <cstdlib>
+#include <cstring>
+#include <filesystem>
+#include <mutex>
+#include <string>
+
+namespace {
+
+std::string target_of(const std::string& link) {
+  std::error_code no_link;
+  return std::filesystem::read_symlink(link, no_link);
+}
+
+// Makes the writes and syncs of one file take turns.
+class TrackedFile {
+ public:
+  explicit TrackedFile(int descriptor) : path_("/proc/self/fd/" + std::to_string(descriptor)) {
+    const char* data = std::getenv("RIG_DATA");
+    if (data == nullptr || fstat(descriptor, &status_) != 0 || !S_ISREG(status_.st_mode) ||
+        !target_of(path_).starts_with(data)) {
+      return;
+    }
+    static std::array<std::mutex, 1021> turns;
+    turn_ = std::unique_lock(turns[status_.st_ino % turns.size()]);
+    fstat(descriptor, &status_);
+    link_ = undo_folder() + std::to_string(status_.st_ino);
+  }
+
+  explicit operator bool() const { return !link_.empty(); }
+
+  void before_write(off_t offset, size_t size) const {
+    linkat(AT_FDCWD, path_.c_str(), AT_FDCWD, link_.c_str(), AT_SYMLINK_FOLLOW);
+    const int64_t replaced = std::clamp<int64_t>(status_.st_size - offset, 0, size);
+    const std::array<int64_t, 3> header{offset, status_.st_size, replaced};
+    std::string entry(sizeof header + replaced, '\0');
+    std::memcpy(entry.data(), header.data(), sizeof header);
+    const int file = open(path_.c_str(), O_RDONLY | O_CLOEXEC);
+    const int undo = open((link_ + ".undo").c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0600);
+    if (pread(file, entry.data() + sizeof header, replaced, offset) != replaced ||
+        syscall(SYS_write, undo, entry.data(), entry.size()) != std::ssize(entry)) {
+      std::abort();
+    }
+    close(file);
+    close(undo);
+  }
+
+  // The real disk need not be troubled, as only the rig ever cuts the power.
+  int sync() const {
+    usleep(std::strtoul(target_of(undo_folder() + "delay").c_str(), nullptr, 10));
+    unlink((link_ + ".undo").c_str());
+    unlink(link_.c_str());
+    return 0;
+  }
+
+  off_t size() const { return status_.st_size; }
+
+ private:
+  static std::string undo_folder() { return std::getenv("RIG_UNDO") + std::string("/"); }
+
+  std::string path_;
+  struct stat status_ {};
+  std::string link_;
+  std::unique_lock<std::mutex> turn_;
+};
+
+}  // namespace
+
+// NOLINTBEGIN(readability-inconsistent-declaration-parameter-name)
+extern "C" {
+
+ssize_t write(int descriptor, const void* bytes, size_t size) {
+  const TrackedFile file(descriptor);
+  if (file) {
+    const bool appends = (fcntl(descriptor, F_GETFL) & O_APPEND) != 0;
+    file.before_write(appends ? file.size() : lseek(descriptor, 0, SEEK_CUR), size);
+  }
+  return syscall(SYS_write, descriptor, bytes, size);
+}
+
+ssize_t pwrite(int descriptor, const void* bytes, size_t size, off_t offset) {
+  const TrackedFile file(descriptor);
+  if (file) file.before_write(offset, size);
+  return syscall(SYS_pwrite64, descriptor, bytes, size, offset);
+}
+
+int fdatasync(int descriptor) {
+  const TrackedFile file(descriptor);
+  return file ? file.sync() : 0;
+}
+
+int fsync(int descriptor) { return fdatasync(descriptor); }
+
+int connect(int descriptor, const sockaddr* address, socklen_t length) {
+  if (const char* source = std::getenv("RIG_SOURCE"); source != nullptr && address->sa_family == AF_INET) {
+    const sockaddr_in from{.sin_family = AF_INET, .sin_addr = {inet_addr(source)}};
+    if (bind(descriptor, reinterpret_cast<const sockaddr*>(&from), sizeof from) != 0) return -1;
+  }
+  return static_cast<int>(syscall(SYS_connect, descriptor, address, length));
+}
+}
+// NOLINTEND(readability-inconsistent-declaration-parameter-name)

@@ -1,0 +1,179 @@
+"""The rig's cluster: servers behind proxies, on disks that can lose what was not synced."""
+
+import json
+import os
+import shutil
+import struct
+import subprocess
+from pathlib import Path
+
+from cluster import CRASH_REPORT, LARCH, Process, free_ports, larch, wait_for
+from proxies import Proxies
+
+BUILD = Path(LARCH).parent
+PORTS = 32
+
+
+class Node(Process):
+    """A process that must run until the rig ends it."""
+
+    def __init__(self, name, argv, folder, address=None):
+        super().__init__(argv, folder / f"{name}.log")
+        self.name = name
+        self.address = address
+        self.env = {**os.environ, "LD_PRELOAD": str(BUILD / "librig_shim.so"), "RIG_SOURCE": address or ""}
+
+    def start(self):
+        return super().start(self.env if self.address else None)
+
+    def check_alive(self):
+        assert self._child is None or self._handle is None or self.running, f"{self.name} ended by itself"
+
+    def kill(self):
+        self.check_alive()
+        super().kill()
+
+    def __repr__(self):
+        return self.name
+
+
+class Server(Node):
+    def __init__(self, number, folder):
+        super().__init__(f"server-{number}", [LARCH, "server", "--config", folder / f"server-{number}.toml",
+                                              "--id", number], folder, f"127.0.1.{number % 250 + 1}")
+        self.id = number
+        self.data, self.witness, self._undo, self._copy = (
+            folder / self.name / part for part in ("data", "witness", "undo", "copy"))
+        self._undo.mkdir(parents=True)
+        self.env.update(RIG_DATA=str(self.data), RIG_UNDO=str(self._undo))
+        self.set_sync_time(0.0005)
+
+    def set_sync_time(self, seconds):
+        (self._undo / "next").symlink_to(str(int(seconds * 1e6)))
+        (self._undo / "next").replace(self._undo / "delay")
+
+    def forget_boot(self):
+        shutil.rmtree(self.witness, ignore_errors=True)
+
+    def lose_unsynced(self, random):
+        """Takes back each unsynced write, or in a torn one some of its sectors. Returns how many."""
+        writes = 0
+        for journal in sorted(self._undo.glob("*.undo")):
+            entries, rest = [], journal.read_bytes()
+            while len(rest) >= 24 and len(rest) >= 24 + struct.unpack_from("3q", rest)[2]:
+                offset, size, count = struct.unpack_from("3q", rest)
+                entries.append((offset, size, rest[24:24 + count]))
+                rest = rest[24 + count:]
+            torn = random.random() < 0.3
+            with journal.with_suffix("").open("r+b", buffering=0) as file:
+                for offset, size, old in reversed(entries):
+                    for start in range(-(offset % 512), len(old), 512):
+                        if not torn or random.random() < 0.5:
+                            os.pwrite(file.fileno(), old[max(start, 0):start + 512], offset + max(start, 0))
+                    file.truncate(size)
+            writes += len(entries)
+        self._clear_undo()
+        return writes
+
+    def copy_disk(self):
+        """While it is not running."""
+        shutil.rmtree(self._copy, ignore_errors=True)
+        subprocess.run(["cp", "-a", "--sparse=always", self.data, self._copy], check=True)
+
+    def swap_disk(self, old):
+        """For the last copy, or else for an empty one."""
+        shutil.rmtree(self.data)
+        self._clear_undo()
+        if old:
+            self._copy.rename(self.data)
+
+    def _clear_undo(self):
+        for path in self._undo.glob("[0-9]*"):
+            path.unlink()
+
+
+class Testbed:
+    __test__ = False
+
+    def __init__(self, folder):
+        self.folder = folder
+        self.config = folder / "larch.toml"
+        self.proxies = Proxies()
+        self.servers = []
+        self.agents = []
+        self._entries = {}
+        self._port = free_ports(PORTS)
+
+    def start(self, servers, agents):
+        founders = [self._define_server() for _ in range(servers)]
+        self._configure(founders)
+        larch("init", "--config", self.config, "--id", *[server.id for server in founders])
+        self.servers = [server.start() for server in founders]
+        for number in range(1, agents + 1):
+            socket = self.folder / f"agent-{number}.sock"
+            argv = [LARCH, "agent", "--config", self.config, "--socket", socket]
+            self.agents.append(Node(f"agent-{number}", argv, self.folder, f"127.0.2.{number}").start())
+            self.agents[-1].socket = str(socket)
+        self.await_sound()
+
+    def stop(self):
+        for process in self.agents + self.servers:
+            Process.kill(process)
+        self.proxies.close()
+
+    def add_server(self):
+        """It is not yet a member."""
+        server = self._define_server()
+        self._configure([*self.servers, server])
+        self.servers = [*self.servers, server.start()]
+        return server
+
+    def drop_server(self, server):
+        self.servers = [other for other in self.servers if other is not server]
+        server.kill()
+        self._configure(self.servers)
+        shutil.rmtree(server.data.parent)
+
+    def admin(self, *arguments, **options):
+        return larch(*arguments, "--config", self.config, **options)
+
+    def status(self):
+        return json.loads(self.admin("status", "--json", check=False).stdout)
+
+    def leader(self):
+        def find():
+            self.check_alive()
+            number = self.status()["leader"]
+            return next((server for server in self.servers if server.id == number), None)
+        return wait_for(find, what="a leader")
+
+    def await_sound(self):
+        def sound():
+            self.check_alive()
+            status = self.status()
+            return status["leader"] and all(server["verified"] for server in status["servers"] if server["voter"])
+        wait_for(sound, timeout=120, what="every server to catch up")
+
+    def check_alive(self):
+        for server in self.servers:
+            server.check_alive()
+
+    def check_logs(self):
+        for log in self.folder.glob("*.log"):
+            assert not CRASH_REPORT.search(log.read_text(errors="replace")), f"{log} reports a crash"
+
+    def _define_server(self):
+        server = Server(len(self._entries) + 1, self.folder)
+        port = self._port + server.id % PORTS
+        self._entries[server.id] = (
+            f'[[server]]\nid = {server.id}\naddress = "127.0.0.1:{self.proxies.add(server.address, port)}"\n'
+            f'listen = "127.0.0.1:{port}"\ndata = "{server.data}"\n')
+        return server
+
+    def _configure(self, servers):
+        rest = 'certificates = "certs"\nmemory = "64MiB"\n' + "".join(self._entries[each.id] for each in servers)
+        texts = {f"{server.name}.toml": f'witness = "{server.witness}"\n{rest}' for server in servers}
+        for name, text in {**texts, self.config.name: rest}.items():
+            (self.folder / "next.toml").write_text(text)
+            (self.folder / "next.toml").replace(self.folder / name)
+        larch("init", "--config", self.config)
