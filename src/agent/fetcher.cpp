@@ -23,6 +23,16 @@ Span subtree_at(const Key& key, int depth) {
   return Span::subtree({key.bytes.substr(0, end + 1)});
 }
 
+// By the first few reads of a batch, the first of which is at `place`.
+uint32_t subtrees_named(const std::vector<Read>& reads, FillPolicy::Place place) {
+  uint32_t count = 1;
+  for (size_t i = 1; i < std::min<size_t>(reads.size(), 8); ++i) {
+    const auto next = FillPolicy::Place::of(subject_of(reads[i]).bytes);
+    if (next.global == place.global && std::exchange(place.subtree, next.subtree) != next.subtree) ++count;
+  }
+  return count;
+}
+
 FillPolicy::Plan plan_to_fetch_again(bool wide, size_t bytes) {
   return {.wide = wide, .free = true, .budget = static_cast<uint32_t>(2 * bytes + kRoomToGrow)};
 }
@@ -63,7 +73,9 @@ bool Fetcher::choose_bounds(Instant now, const wire::Reads& reads, uint32_t stre
   const Key& key = subject_of(reads.reads.front());
   if (key.empty()) return false;
   fetch.subtree = subtree_at(key, 1);
-  const auto plan = policy_.plan(now, {reads.session.id, fetch.place, streak, position.within(fetch.subtree)},
+  const auto plan = policy_.plan(now,
+                                 {reads.session.id, fetch.place, streak, position.within(fetch.subtree),
+                                  subtrees_named(reads.reads, fetch.place)},
                                  holdings_.has_room());
   if (!plan) return false;
   fetch.plan = *plan;

@@ -94,7 +94,9 @@ std::optional<FillPolicy::Plan> FillPolicy::plan(Instant now, const Miss& miss, 
 bool FillPolicy::is_scattering(Instant now, const Miss& miss) {
   Streak& run = streak(miss.session, miss.place);
   if (now - std::exchange(run.missed_at, now) > kScatterGap) run.scattered = 0;
-  return miss.streak == 1 && ++run.scattered >= kScatteredMisses;
+  if (miss.streak > 1) return false;
+  run.scattered += miss.subtrees;
+  return run.scattered >= kScatteredMisses;
 }
 
 bool FillPolicy::is_calm(Instant now, Place place) { return heat(account(place), now) < kCalmHeat; }

@@ -27,6 +27,7 @@ class FillPolicy {
     Place place;
     uint32_t streak = 0;
     bool in_subtree = true;  // False if the read steps from one subtree to another.
+    uint32_t subtrees = 1;   // Of this global, that the reads of its batch name.
   };
   struct Plan {
     bool wide = false;          // Bounded by the global, not the subtree.
