@@ -1,6 +1,5 @@
 #include "agent/core.h"
 
-#include "base/experiment.h"
 #include "base/log.h"
 #include "base/overloaded.h"
 
@@ -46,8 +45,7 @@ std::optional<std::string> fault_in(const wire::Message& message) {
 Core::Core(wire::Transport& transport, const Options& options)
     : transport_(transport), uplink_(transport, *this, counters_, options.servers, options.seed) {
   if (options.cache_bytes > 0)
-    cache_.emplace(options.cache_bytes, experiment("LARCH_PIECE_BYTES", options.piece_bytes), options.table,
-                   counters_);
+    cache_.emplace(options.cache_bytes, options.piece_bytes, options.table, counters_);
 }
 
 void Core::on_open(Instant /*now*/, wire::ConnectionId connection, wire::Role peer) {

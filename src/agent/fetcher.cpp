@@ -2,14 +2,13 @@
 
 #include <algorithm>
 
-#include "base/experiment.h"
 #include "base/overloaded.h"
 
 namespace larch::agent {
 namespace {
 
 constexpr size_t kMaxFetches = 256;
-const size_t kMaxRefreshes = experiment("LARCH_REFRESHES", 64);
+constexpr size_t kMaxRefreshes = 64;
 // The leader grants nothing until the write that caused the recall has applied. Each try waits twice as long.
 constexpr Duration kRefreshDelay = 5ms;
 constexpr int kRefreshTries = 6;

@@ -4,15 +4,10 @@
 
 #include <algorithm>
 
-#include "base/experiment.h"
-
 namespace larch::agent {
 namespace {
 
-const bool kAlwaysFill = experiment("LARCH_ALWAYS_FILL", 0) != 0;
-const bool kWiden = experiment("LARCH_WIDEN", 1) != 0;
-const bool kCopyAtOnce = experiment("LARCH_COPY_AT_ONCE", 1) != 0;
-const uint32_t kSubtreeBudget = experiment("LARCH_SUBTREE_BUDGET", 256 << 10);  // Holds the largest chart.
+constexpr uint32_t kSubtreeBudget = 256 << 10;  // Holds the largest chart.
 constexpr uint32_t kWideBudget = 128 << 10;
 constexpr uint32_t kStepBudget = 32 << 10;  // For a read that steps from one subtree to the next.
 
@@ -81,9 +76,9 @@ std::optional<FillPolicy::Plan> FillPolicy::plan(Instant now, const Miss& miss, 
   const bool warming = calm && cache_has_room;
   const bool solvent = global.credit > 0 || warming;
   const uint32_t streak_needed = 1 + strikes(miss.place) / 2 + (solvent ? 0 : 2);
-  if (++global.misses % kProbePeriod != 0 && miss.streak < streak_needed && !kAlwaysFill) return std::nullopt;
+  if (++global.misses % kProbePeriod != 0 && miss.streak < streak_needed) return std::nullopt;
 
-  if (kWiden && calm && is_scattering(now, miss) && global.subtree_bytes < kSmallSubtreeBytes) {
+  if (calm && is_scattering(now, miss) && global.subtree_bytes < kSmallSubtreeBytes) {
     global.wide_fills_left = std::min(global.wide_fills_left + kWideFillsEarned, kMostWideFills);
   }
   if (calm && solvent && global.wide_fills_left > 0) {
@@ -91,8 +86,8 @@ std::optional<FillPolicy::Plan> FillPolicy::plan(Instant now, const Miss& miss, 
     return Plan{.wide = true, .free = warming, .budget = kWideBudget};
   }
   if (!miss.in_subtree) return Plan{.wide = true, .free = warming, .budget = kStepBudget};
-  const bool trusted = kCopyAtOnce && global.credit > kTrustedCredit && strikes(miss.place) == 0 &&
-                       global.misses % kAuditPeriod != 0;
+  const bool trusted =
+      global.credit > kTrustedCredit && strikes(miss.place) == 0 && global.misses % kAuditPeriod != 0;
   return Plan{.free = warming || trusted, .copy_at_once = trusted, .budget = kSubtreeBudget};
 }
 

@@ -3,7 +3,6 @@
 #include <fmt/core.h>
 
 #include <algorithm>
-#include <atomic>
 
 #include "client/core.h"
 
@@ -31,27 +30,7 @@ std::optional<Result> refusal_of(const Session::Work& work) {
 Result expired() { return Result::failure(Status::expired, "the session's lease has expired"); }
 Result closed() { return Result::failure(Status::expired, "the session is closed"); }
 
-// How many round trips to the leader each reading of a chart took, after the first 5 s.
-struct Trips {
-  std::array<std::atomic<uint64_t>, 5> counts{};
-  Instant from = BootClock::now() + 5s;
-  ~Trips() {
-    if (counts[0] + counts[1] + counts[4] == 0) return;
-    fmt::print("trips {} {} {} {} {}\n", counts[0].load(), counts[1].load(), counts[2].load(),
-               counts[3].load(), counts[4].load());
-  }
-} trips;
-
 }  // namespace
-
-void Session::note_for_experiment(const Read& read) {
-  const auto* get = std::get_if<Get>(&read);
-  if (get == nullptr || get->key.name() != "ZBPAT" || get->key.depth() != 2 ||
-      get->key.last_subscript() != "0")
-    return;
-  if (chart_trips_ >= 0) ++trips.counts[std::min(chart_trips_, 4)];
-  chart_trips_ = BootClock::now() > trips.from ? 0 : -1;
-}
 
 Session::Session(Core& core, SessionOptions options, uint64_t nonce, uint64_t secret)
     : core_(core), options_(std::move(options)), nonce_(nonce), credentials_{.secret = secret} {
@@ -71,16 +50,12 @@ void Session::check_room(size_t calls) const {
 
 void Session::add(Work work, Callback done) {
   check_room(1);
-  if (std::holds_alternative<Command>(work) && chart_trips_ >= 0) {
-    ++trips.counts[std::min(std::exchange(chart_trips_, -1), 4)];
-  }
   std::optional<Result> refusal = refusal_of(work);
   calls_.push_back({std::move(work), std::move(done), std::move(refusal)});
   core_.schedule(*this);
 }
 
 std::optional<Result> Session::try_read(const Read& read) {
-  note_for_experiment(read);
   if (!calls_.empty()) return std::nullopt;
   return read_copy(read);
 }
@@ -179,7 +154,6 @@ void Session::on_reply(Instant now, wire::Reply&& reply) {
 
 void Session::on_answers(Instant now, wire::Answers&& answers) {
   if (reads_in_flight_ == 0 || answers.tag != reads_tag_) return;
-  if (!answers.cached && chart_trips_ >= 0) ++chart_trips_;
   const size_t asked = std::exchange(reads_in_flight_, 0);
   core_.schedule(*this);
   // An agent knows nothing of sessions, so once this one may have expired, the leader is asked instead.

@@ -116,9 +116,6 @@ class Session {
   Instant cancel_at_ = kNever;  // When to send a Cancel for the lock in flight.
   Instant timer_ = kNever;
 
-  void note_for_experiment(const Read& read);
-  int chart_trips_ = -1;
-
   bool runnable_ = false;
   bool congested_ = false;
   bool abandoning_ = false;
