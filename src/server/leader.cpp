@@ -43,11 +43,9 @@ void Leader::on_message(Instant now, Path path, wire::Message&& message) {
                    if (proposer_.has_room(kUrgentShare)) proposer_.add(now, {link, std::move(ping)});
                  },
                  [&](wire::Cancel& cancel) {
-                   // It has no answer, so the only way to refuse it is to have everything sent again.
+                   // Without room it is dropped, since the client repeats it until its lock is answered.
                    state::Input input{link, cancel};
-                   if (!proposer_.has_room(kUrgentShare) || !gate_.submit(now, cancel.session.id, input)) {
-                     detach(now, link, false);
-                   }
+                   if (proposer_.has_room(kUrgentShare)) gate_.submit(now, cancel.session.id, input);
                  },
                  [&](wire::Heartbeat& heartbeat) { on_heartbeat(now, link, heartbeat); },
                  [&](wire::Recalled& recalled) { leases_.on_recalled(link, recalled.tag); },
