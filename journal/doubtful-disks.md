@@ -21,19 +21,21 @@ unverified voter, or all the voters. The first half of that comes down to a veri
    everybody, and as no member it couldn't stand. Whoever's vote is needed may now stand.
 3. **One doubt remains** (9 of the same 30,000). With two voters and a new, empty learner, one voter loses its disk. The other
    can't rule out that those two were once a quorum, so an operator must decide. We left it: refusing is right.
+4. **Forcing can hand the lead to a removed server** (1 of 100,000 seeds). The simulated operator forced a server on an old disk,
+   which then voted for a removed server that was still running. The advice now says to stop those first.
 
 ## Found by reasoning, while writing the code
 
-4. **A forgotten vote can complete an older election.** Server 3 helps elect server 2, loses its disk, and then gets a late
+5. **A forgotten vote can complete an older election.** Server 3 helps elect server 2, loses its disk, and then gets a late
    request from an earlier term, which its vote makes unanimous. Now votes count for 1 s, and an unverified server waits that
    long before it votes. It adds a second to recovery from a power cut. Without the wait,
    `AForgottenVoteCannotCompleteAnOlderElection` fails.
-5. **A good disk could be condemned.** A crash after cutting the log and before updating the witness looks like lost data. Now
+6. **A good disk could be condemned.** A crash after cutting the log and before updating the witness looks like lost data. Now
    the witness is lowered first, at the cost of one more sync for each cut.
-6. **"Known to be bad" must be on disk.** After one restart, a folder that was empty looks merely old.
-7. **A vote is never granted twice, and names the start that asked for it.** Plain Raft repeats a vote for the same candidate,
+7. **"Known to be bad" must be on disk.** After one restart, a folder that was empty looks merely old.
+8. **A vote is never granted twice, and names the start that asked for it.** Plain Raft repeats a vote for the same candidate,
    but a candidate on an old disk may already have led that term.
-8. **The witness must be matched, not exceeded.** An old disk can end in a higher term than the entry that replaced it, so the
+9. **The witness must be matched, not exceeded.** An old disk can end in a higher term than the entry that replaced it, so the
    log must contain the witness's very entry.
 
 ## A wrong guess

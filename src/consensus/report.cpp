@@ -6,8 +6,9 @@ namespace larch::consensus {
 namespace {
 
 constexpr std::string_view kForcing =
-    "The last resort is to force a majority of the servers, those with the highest last index, to count as "
-    "verified (`larch member force-verified ID`). That can lose acknowledged writes.";
+    "The last resort is to stop any server that was removed, and then force a majority of the members, those "
+    "with the highest last index, to count as verified (`larch member force-verified ID`). That can lose "
+    "acknowledged writes.";
 
 std::string listed(const std::vector<ServerId>& servers) {
   std::string text;

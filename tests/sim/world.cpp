@@ -104,11 +104,14 @@ std::string World::survey() {
 // servers were once a quorum. That is the only doubt within the assumptions that needs an operator.
 void World::settle_doubt() {
   for (ServerProcess& each : servers_) {
-    if (!each.running() || each.raft().membership().voters() != 2 ||
+    if (!each.running() || !each.in_service() || each.raft().membership().voters() != 2 ||
         each.raft().report(each.now()).advice.find("have lost data") == std::string::npos) {
       continue;
     }
     timeline_.tally("doubts settled by the operator");
+    for (ServerProcess& removed : servers_) {
+      if (!removed.in_service()) removed.kill();
+    }
     for (const consensus::Member& member : each.raft().membership().members) {
       ServerProcess& voter = server(member.id);
       if (member.voter) voter.post([&voter] { voter.raft().force_verified(); });
