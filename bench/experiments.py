@@ -199,7 +199,7 @@ class Experiments:
 class Row:
     measure: Callable[[Experiments], None]
     load: Callable[[Experiments], None] | None
-    peers: tuple[str, ...]  # The best when all were last measured. None for a row about Larch alone.
+    peers: tuple[str, ...]  # The best when last measured. Empty for a row about Larch alone.
     delayed: bool = False
 
 
@@ -207,7 +207,7 @@ class Row:
 ROWS = {
     "idle": Row(Experiments.idle, None, ()),
     "get": Row(Experiments.lone_get, Experiments.load_mix, ("valkey", )),
-    "set": Row(Experiments.lone_set, Experiments.load_mix, ("zookeeper", "etcd")),
+    "set": Row(Experiments.lone_set, Experiments.load_mix, ("zookeeper", "postgres", "etcd")),
     "lock": Row(Experiments.lock, Experiments.load_mix, ("zookeeper", "postgres")),
     "mix": Row(Experiments.mix, Experiments.load_mix, ("zookeeper", )),
     "writes": Row(Experiments.writes, Experiments.load_mix, ("zookeeper", )),

@@ -152,27 +152,29 @@ void ClinicActions::claim(int64_t patient, const ChartHeader& header) {
   }
 }
 
-Task<int64_t> ClinicActions::number_by_increment(Terminal& terminal) {
+Task<OrderNumber> ClinicActions::number_by_increment(Terminal& terminal) {
   const int64_t known = order_counts_.at(kByIncrement);
   const int64_t count = number_in(co_await terminal.increment(keys::order_counter()));
   if (count <= known) wrong_answer("an increment repeated a number", keys::order_counter());
   order_counts_.learn(kByIncrement, count);
-  co_return data_.order_by_increment(count);
+  co_return OrderNumber{data_.order_by_increment(count)};
 }
 
-Task<int64_t> ClinicActions::number_under_header_lock(Terminal& terminal) {
+Task<OrderNumber> ClinicActions::number_under_header_lock(Terminal& terminal) {
   const Key header = keys::order_header();
   co_await terminal.lock(header);
   const int64_t known = order_counts_.at(kByHeader);
   const int64_t count = number_in(co_await terminal.get(header)) + 1;
   expect(count > known, "stale read under a lock", header);
+  if (style_ == Style::pipelined) co_return OrderNumber{data_.order_by_header(count), count};
   co_await terminal.set(header, std::to_string(count));
   order_counts_.learn(kByHeader, count);
   co_await terminal.unlock(header);
-  co_return data_.order_by_header(count);
+  co_return OrderNumber{data_.order_by_header(count)};
 }
 
-Task<> ClinicActions::save(Terminal& terminal, OrderRecord order, ChartHeader opened, int64_t lane) {
+Task<> ClinicActions::save(Terminal& terminal, OrderRecord order, ChartHeader opened, int64_t lane,
+                           int64_t unsaved_header) {
   std::vector<Update> updates;
   data_.add_order(order, updates);
   data_.add_entry(order, updates);
@@ -183,7 +185,7 @@ Task<> ClinicActions::save(Terminal& terminal, OrderRecord order, ChartHeader op
   if (style_ == Style::serial) {
     doses = co_await write_serially(terminal, std::move(updates), order);
   } else {
-    doses = co_await write_atomically(terminal, std::move(updates), order);
+    doses = co_await write_atomically(terminal, std::move(updates), order, unsaved_header);
   }
   if (doses != opened.doses + 1) wrong_answer("a dose was doubled or lost", keys::doses(order.patient));
 }
@@ -207,14 +209,20 @@ Task<int64_t> ClinicActions::write_serially(Terminal& terminal, std::vector<Upda
 }
 
 Task<int64_t> ClinicActions::write_atomically(Terminal& terminal, std::vector<Update> updates,
-                                              OrderRecord order) {
+                                              OrderRecord order, int64_t unsaved_header) {
   const Condition unchanged{keys::entry_count(order.patient), Test::equals, std::to_string(order.entry - 1)};
+  Unlock unlock{{keys::chart(order.patient)}};
+  if (unsaved_header != 0) {
+    updates.emplace_back(Set{keys::order_header(), std::to_string(unsaved_header)});
+    unlock.names.push_back(keys::order_header());
+  }
   std::vector<Terminal::Request> requests;
   requests.emplace_back(Command(Atomic{{unchanged}, std::move(updates)}));
-  requests.emplace_back(Command(Unlock{{keys::chart(order.patient)}}));
+  requests.emplace_back(Command(std::move(unlock)));
   release(order.patient);
   const std::vector<Result> results = co_await terminal.pipeline(std::move(requests));
   entry_counts_.learn(order.patient, order.entry);
+  order_counts_.learn(kByHeader, unsaved_header);
   co_return results[0].nodes.empty() ? 0 : leading_number((*results[0].nodes.begin()).value);
 }
 

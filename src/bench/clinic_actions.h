@@ -17,6 +17,12 @@ struct ChartHeader {
   int64_t doses = 0;
 };
 
+struct OrderNumber {
+  int64_t number = 0;
+  // If not zero, the file's header is still locked, and the save has to store this count in it.
+  int64_t unsaved_header = 0;
+};
+
 // What the clinic's programs do, for every thread of one process. Each action checks every answer, and throws
 // WrongAnswer at the first that is wrong.
 class ClinicActions {
@@ -36,10 +42,11 @@ class ClinicActions {
   void claim(int64_t patient, const ChartHeader& header);
   void release(int64_t patient) { editing_[patient] = false; }
 
-  Task<int64_t> number_by_increment(Terminal& terminal);
-  Task<int64_t> number_under_header_lock(Terminal& terminal);
+  Task<OrderNumber> number_by_increment(Terminal& terminal);
+  Task<OrderNumber> number_under_header_lock(Terminal& terminal);
   // Writes the order, queues its message and unlocks the patient.
-  Task<> save(Terminal& terminal, OrderRecord order, ChartHeader opened, int64_t lane);
+  Task<> save(Terminal& terminal, OrderRecord order, ChartHeader opened, int64_t lane,
+              int64_t unsaved_header);
 
   // Delivers the lane's first message. False if it had none.
   Task<bool> deliver(Terminal& terminal, int64_t lane);
@@ -50,7 +57,8 @@ class ClinicActions {
   Task<> walk_entries(Terminal& terminal, int64_t patient, int64_t newest, int64_t count);
   Task<> page_entries(Terminal& terminal, int64_t patient, int64_t newest, int64_t count);
   Task<int64_t> write_serially(Terminal& terminal, std::vector<Update> updates, OrderRecord order);
-  Task<int64_t> write_atomically(Terminal& terminal, std::vector<Update> updates, OrderRecord order);
+  Task<int64_t> write_atomically(Terminal& terminal, std::vector<Update> updates, OrderRecord order,
+                                 int64_t unsaved_header);
 
   void check_field(int64_t patient, int64_t entry, int64_t field, std::string_view value) const;
   int64_t check_definition(int64_t file, int64_t field, std::string_view value, int64_t known);

@@ -193,13 +193,14 @@ class Ward {
 
   Task<> save(Terminal& terminal, int64_t patient, ChartHeader header) {
     ClinicActions& actions = clinic_.actions;
-    Task<int64_t> numbering = random_.chance(clinic_.header_lock_share)
-                                  ? actions.number_under_header_lock(terminal)
-                                  : actions.number_by_increment(terminal);
-    const int64_t number = co_await numbering;
+    Task<OrderNumber> numbering = random_.chance(clinic_.header_lock_share)
+                                      ? actions.number_under_header_lock(terminal)
+                                      : actions.number_by_increment(terminal);
+    const OrderNumber taken = co_await numbering;
+    const int64_t number = taken.number;
     const OrderRecord order{number, patient, header.entries + 1, clinic_.run, part_.number};
     try {
-      co_await actions.save(terminal, order, header, random_.between(1, clinic_.lanes));
+      co_await actions.save(terminal, order, header, random_.between(1, clinic_.lanes), taken.unsaved_header);
     } catch (const SessionLost&) {
       ledger_.interrupted.push_back(number);
       throw;

@@ -49,7 +49,9 @@ class MemoryTarget : public Target {
                                   result.nodes.add({"", true, sum});
                               }
                             },
-                            [&](const Unlock& unlock) { target_.holders_.erase(unlock.names[0]); },
+                            [&](const Unlock& unlock) {
+                              for (const Key& name : unlock.names) target_.holders_.erase(name);
+                            },
                             [](const auto&) {}},
                  command);
       answer(std::move(done), std::move(result));
