@@ -31,7 +31,10 @@ std::vector<std::string> case_names() {
 }
 
 Outcome run(const Options& options) {
-  const std::unique_ptr<Target> target = larch_target(options.agents, /*local_cache=*/true);
+  // Of several agents, the last is kept for the big cases, as if they ran on another machine.
+  std::vector<std::string> clinic_agents = options.agents;
+  if (clinic_agents.size() > 1) clinic_agents.pop_back();
+  const std::unique_ptr<Target> target = larch_target(clinic_agents, /*local_cache=*/true);
   load_clinic(*target, options.clinic);
   Bystanders bystanders(*target, options.clinic);
   Stage stage({.agents = {options.agents.back()}}, options.sizes, bystanders);
@@ -55,13 +58,13 @@ Outcome run(const Options& options) {
 
 std::string to_text(const Outcome& outcome) {
   std::string text =
-      fmt::format("{:<24}{:>33}\n{:<16}{:>8}{:>11}{:>12}{:>10}\n", "", "the clinic's waits, ms", "",
-                  "seconds", "action p99", "request p99", "longest");
+      fmt::format("{:<24}{:>33}\n{:<16}{:>8}{:>11}{:>12}{:>10}{:>14}\n", "", "the clinic's waits, ms", "",
+                  "seconds", "action p99", "request p99", "longest", "longest lock");
   for (const Scene& scene : outcome.scenes) {
-    text += fmt::format("{:<16}{:>8.1f}{:>11.2f}{:>12.2f}{:>10.1f}\n", scene.name, scene.seconds,
-                        milliseconds(scene.felt.actions.percentile(99)),
-                        milliseconds(scene.felt.requests.percentile(99)),
-                        milliseconds(scene.felt.requests.longest()));
+    text += fmt::format(
+        "{:<16}{:>8.1f}{:>11.2f}{:>12.2f}{:>10.1f}{:>14.1f}\n", scene.name, scene.seconds,
+        milliseconds(scene.felt.actions.percentile(99)), milliseconds(scene.felt.requests.percentile(99)),
+        milliseconds(scene.felt.requests.longest()), milliseconds(scene.felt.locks.longest()));
     for (const auto& [name, value] : scene.figures) {
       text += fmt::format("    {}: {:.{}f}\n", name, value, value < 100 ? 3 : 0);
     }
@@ -77,7 +80,8 @@ std::string to_json(const Outcome& outcome) {
                       {"seconds", scene.seconds},
                       {"figures", std::map(scene.figures.begin(), scene.figures.end())},
                       {"actions", summary_of(scene.felt.actions)},
-                      {"requests", summary_of(scene.felt.requests)}});
+                      {"requests", summary_of(scene.felt.requests)},
+                      {"locks", summary_of(scene.felt.locks)}});
   }
   return nlohmann::ordered_json{{"scenes", scenes}, {"failures", outcome.failures}}.dump(2) + '\n';
 }

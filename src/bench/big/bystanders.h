@@ -11,7 +11,8 @@ namespace larch::bench::big {
 // What the clinic's sessions waited for during one stretch of time.
 struct Felt {
   Histogram actions;   // Whole views, opens and saves, from their intended start.
-  Histogram requests;  // All but those that wait for a person.
+  Histogram requests;  // All but locks.
+  Histogram locks;     // Those that don't wait for a person. They may still queue behind other sessions.
 };
 
 // The clinic workload, running on threads of its own until told to finish.
