@@ -1,0 +1,51 @@
+# The C API and the Python package
+
+A chart is 30 to 300 reads, and C++ answers a cached one in about half a microsecond. So a binding's own cost is
+most of what a program waits for.
+
+## One kind of call
+
+C needed blocking calls, pipelines, waits that Ctrl-C can end, and event loops. Separate blocking and callback
+functions would have doubled the API and still given no interruptible wait. Every request instead returns a call
+that can be waited for, polled or watched, and both Python sessions are built on those.
+
+## A native module, not ctypes
+
+One cached get of a four-part reference, over the same C API, in three paired runs on a busy machine:
+
+| Binding | µs |
+|---|---|
+| ctypes, with no error handling (a throwaway script) | 7.9, 7.9, 5.2 |
+| A native module on Python's stable ABI | 0.98, 0.99, 0.62 |
+
+Eight times faster paid for the C++. ctypes callbacks would also have taken the GIL on the thread that renews
+leases. pybind11 was not tried: it can't target the stable ABI, which lets one wheel serve Python 3.11 and later.
+
+The wheel is built by a backend of our own that runs CMake and zips the result. setuptools would have had pip fetch
+it from an index first, which a clinic's machines may not reach.
+
+## The worst gap: two thread hops
+
+The first version (commit 86b4750) submitted each request to the client's thread, and slept until that thread woke
+it. Cached reads were fine, but an uncached get took 532 µs against 424 in C++, and an order 498 against 250. I had
+assumed that the conversions would be the cost. In C++ a lone caller runs the event loop itself; the C API could
+not, because it must return now and then for signals.
+
+Commit 2b8923c adds a ticket, which runs the loop in slices. Median µs of 2,000 requests from Python, in five paired
+runs at a load of about 33 on 32 cores:
+
+| | Through the client's thread | With a ticket |
+|---|---|---|
+| Uncached get | 229, 246, 187, 205, 499 | 162, 148, 101, 215, 374 |
+| Set | 978, 910, 918, 970, 1,526 | 897, 900, 1,065, 1,028, 1,252 |
+
+Reads gained in four runs of five, and are now level with C++. For writes the commit's noise hides any gain. The
+price is that a C request may not leave until it is waited for, polled or freed, or 100 ms pass. asyncio still pays
+both hops; to remove them, Python's loop would have to watch the client's socket.
+
+## What `with db.atomic():` does with reads
+
+An atomic group is only conditions and writes. If a get inside the block were a plain read, `x.value =
+int(x.value) + 1` would look atomic and lose updates. So each value that the block gets becomes a condition, and a
+race raises `ConditionFailed`. Increments stay blind, so that counters cause no conflicts; their sums are known only
+after the block.
