@@ -87,12 +87,17 @@ View Engine::view(rocksdb::ReadOptions options) {
 std::vector<View> Engine::views_of_one_instant(size_t count) {
   std::vector<View> views(count);
   const std::shared_ptr<const Gaps> gaps = gap_cache_.gaps_for([&] {
-    rocksdb::ManagedSnapshot instant(db_.get());  // An iterator, once made, doesn't need it.
     rocksdb::ReadOptions options;
-    options.snapshot = instant.snapshot();
+
     options.fill_cache = false;
     options.max_skippable_internal_keys = most_skips_;
-    for (View& view : views) view.iterator.reset(db_->NewIterator(options));
+    // No Snapshot: in version 7.8 an iterator goes on reading it, and one that is kept slows seeks after a
+    // kill.
+    rocksdb::SequenceNumber instant = 0;
+    do {
+      instant = db_->GetLatestSequenceNumber();
+      for (View& view : views) view.iterator.reset(db_->NewIterator(options));
+    } while (instant != db_->GetLatestSequenceNumber());
   });
   for (View& view : views) view.gaps = gaps;
   return views;
