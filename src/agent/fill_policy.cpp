@@ -20,7 +20,7 @@ constexpr int64_t kFirstCredit = 512;
 constexpr int64_t kMostCredit = 2048;
 constexpr int64_t kMostDebt = 64;
 
-constexpr uint32_t kProbePeriod = 256;  // One miss in so many is filled regardless, to notice a change.
+constexpr uint32_t kProbePeriod = 1024;  // One miss in so many is filled regardless, to notice a change.
 // A global this rich has its ranges copied at once. That hides their hits, so some are still made to earn it.
 constexpr int64_t kTrustedCredit = 1024;
 constexpr uint32_t kAuditPeriod = 8;

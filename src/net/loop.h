@@ -12,6 +12,9 @@ class io_context;
 
 namespace larch::net {
 
+// Covers a hop between two processes on one machine, for about the cost of the wake-up that it saves.
+inline constexpr Duration kLocalSpin = 50us;
+
 struct LoopOptions {
   // After a turn that moved messages, look for more this long before sleeping. It saves the wake-up when the
   // next message is near. Ignored on a machine with few cores, where it would delay the sender.
