@@ -51,6 +51,7 @@ def test_top_shows_rates_and_the_oldest_lock(cluster):
     with lock_holder(cluster, "^OLDEST"), clinic_load(cluster):
         screens = cluster.admin("top", "--count", 3).stdout
     assert max(map(int, re.findall(r"writes and locks/s +(\d+)", screens))) > 0
+    assert max(map(int, re.findall(r"cached reads/s +(\d+)", screens))) > 0
     assert re.search(r"^LOCK .*\n\^OLDEST ", screens, re.MULTILINE)
 
 
