@@ -183,14 +183,18 @@ class Nemesis:
         self.bed.await_sound()
 
     def zombie_leader(self):
-        """The leader sleeps through an election, and wakes with only an agent to talk to."""
+        """The leader sleeps through an election, and wakes to an agent and its followers' old answers."""
         leader, agent = self.bed.leader(), self._agent()
-        with self._noted(leader, agent, agent=agent):
-            with self.bed.proxies.cut(both_ways([leader, agent], self._others(leader))):
+        followers = self._others(leader)
+        with self._noted(leader, agent, agent=agent), self.bed.proxies.cut(both_ways([agent], followers)):
+            with self.bed.proxies.cut(between(followers, [leader])):
+                time.sleep(0.1)
                 leader.pause()
-                self._sleep(0.6, 2)
+            time.sleep(0.05)
+            with self.bed.proxies.cut(both_ways([leader], followers)):
+                self._sleep(0.7, 2.5)
                 leader.resume()
-                self._sleep(0.5, 1.5)
+                self._sleep(0.5, 1)
 
     def hide_leader(self):
         """The agents have to go through followers, for longer than a lease."""

@@ -21,6 +21,8 @@ from cluster import LARCH, Process, larch, wait_for  # noqa: E402
 from nemesis import LANES, Nemesis  # noqa: E402
 from testbed import BUILD, Node, Testbed  # noqa: E402
 
+PATIENCE = 20  # Seconds for a sound cluster to answer the last calls.
+
 
 class Recorder(Node):
     """Each start is a new client, with a record of its own."""
@@ -37,11 +39,13 @@ class Recorder(Node):
         return super().start()
 
     def ask_to_finish(self):
+        record = Path(self.argv[-1])
+        wait_for(lambda: record.exists() and record.stat().st_size > 0, what=f"{self.name} to start")
+        self.check_alive()
         self._signal(signal.SIGTERM)
 
-    def finish(self):
-        wait_for(lambda: not self.running, 120, f"{self.name} to have all its calls answered")
-        assert self._child.wait() == 0, f"{self.name} failed"
+    def finished_by(self, deadline):
+        return self._ended_within(max(0, deadline - time.monotonic())) and self._child.wait() == 0
 
 
 class Round:
@@ -68,13 +72,12 @@ class Round:
             self._make_faults(recorders, time.monotonic() + seconds)
             self.bed.await_sound()
             for recorder in recorders:
-                wait_for(lambda: self._has_beaten(recorder), what=f"{recorder} to start")
-                recorder.check_alive()
                 recorder.ask_to_finish()
-            for recorder in recorders:
-                recorder.finish()
-            self._start_recorder("sweep", agents[:1], "--sweep", int(time.monotonic() - began) + 5).finish()
+            stuck = self._unfinished(recorders, PATIENCE)
+            sweep = self._start_recorder("sweep", agents[:1], "--sweep", int(time.monotonic() - began) + 5)
+            stuck += self._unfinished([sweep], 2 * PATIENCE)
             self._check_records()
+            assert not stuck, f"{stuck} did not get every answer after the faults had healed"
             if clinic:
                 assert clinic.wait(120) == 0, "the clinic workload's own checks failed"
         self.bed.admin("verify", "--timeout", 60)
@@ -93,9 +96,12 @@ class Round:
         return recorder.start()
 
     @staticmethod
-    def _has_beaten(recorder):
-        record = Path(recorder.argv[-1])
-        return record.exists() and record.stat().st_size > 1000
+    def _unfinished(recorders, seconds):
+        deadline = time.monotonic() + seconds
+        stuck = [recorder for recorder in recorders if not recorder.finished_by(deadline)]
+        for recorder in stuck:
+            Process.kill(recorder)
+        return stuck
 
     def _start_clinic(self, seconds):
         log = self.folder / "clinic.log"

@@ -1,0 +1,182 @@
+"""The checker passes made-up histories that keep the promises, and names the promise that the others break."""
+
+import random
+import re
+import subprocess
+
+import pytest
+
+from testbed import BUILD
+
+
+class Client:
+    """Writes the record of a process with one session. Times are in seconds."""
+
+    def __init__(self, machine="one"):
+        self._lines = [f"clock {machine} 0", "agents socket"]
+        self._calls = 0
+
+    def event(self, time, text):
+        self._lines.append(f"{round(time * 1e6)} 1 {text}")
+        return self
+
+    def call(self, start, end, text, outcome="ok", cell="H1"):
+        self.event(start, f"> {'L0' if 'lock' in text else cell} {text}")
+        if end is not None:
+            self.event(end, f"< {self._calls} {outcome}")
+        self._calls += 1
+        return self
+
+    def beats(self, start, end):
+        for tenth in range(start * 10, end * 10 + 1):
+            self.event(tenth / 10, "beat")
+        return self
+
+    def writes(self, start, end):
+        for tenth in range(start * 10, end * 10):
+            self.call(tenth / 10, tenth / 10, "set /1 v", cell="H2")
+        return self
+
+    def __str__(self):
+        return "\n".join(self._lines) + "\n"
+
+
+def broken(folder, records, skew_ms=0):
+    files = [folder / f"{number}.record" for number in range(len(records))]
+    for file, record in zip(files, records):
+        file.write_text(str(record))
+    check = subprocess.run([BUILD / "rig_check", "--skew", str(skew_ms), *files], capture_output=True, text=True)
+    promises = set(re.findall(r"^BROKEN (\S+)", check.stdout, re.MULTILINE))
+    assert check.returncode == (1 if promises else 0), check.stderr
+    return promises
+
+
+def setter(outcome="ok", end=2):
+    return Client().call(1, end, "set /1 a", outcome)
+
+
+def getter(start, answer):
+    return Client().call(start, start + 0.1, "get /1", f"ok {answer}")
+
+
+def two_nodes():
+    return Client().call(0, 0.1, "atomic;set /1/1 a;set /1/2 b")
+
+
+def walker(answer):
+    return Client().call(1.2, 1.3, "walk / on subtree 1", f"ok {answer}")
+
+
+def holder(mode="exclusive"):
+    return Client().call(1, 1.1, f"lock {mode} /1 0", "ok 1")
+
+
+def holder_until_5(mode="exclusive"):
+    return holder(mode).call(5, 5.1, f"unlock {mode} /1")
+
+
+def taker(time, name="/1/2", outcome="ok 2", mode="exclusive"):
+    return Client().call(time, time + 0.1, f"lock {mode} {name} 0", outcome)
+
+
+def expiring_after(pause):
+    client = Client().beats(0, 1).event(1, "live").beats(1 + pause, 20)
+    return client.event(1.5 + pause, "expired")
+
+
+def guarded(start, fence, total):
+    return (Client().call(start, 3, "lock exclusive /1 9000", f"ok {fence}")
+            .call(start, 3, "incr /1 1", f"ok {total},", cell="G1").call(start, 3, "unlock exclusive /1"))
+
+
+# Each has a good history, and then one that differs from it in little and breaks the promise.
+PAIRS = {
+    "stale read": ("linearizable", [setter(), getter(1.5, "")], [setter(), getter(3, "")]),
+    "read of the future": ("linearizable", [setter(), getter(1.5, "=a")], [setter(), getter(0.5, "=a")]),
+    "write that comes and goes": ("linearizable", [setter(), getter(1.2, ""), getter(1.5, "=a")],
+                                  [setter(), getter(1.2, "=a"), getter(1.5, "")]),
+    "trace of a refusal": ("linearizable", [setter("outcome_unknown"), getter(3, ""), getter(9, "=a")],
+                           [setter("unavailable"), getter(9, "=a")]),
+    "unknown write after its successor": (
+        "linearizable", [setter(end=None), getter(9, "")],
+        [setter("outcome_unknown").call(3, 4, "set /1 b"), getter(9, "=a")]),
+    "doubled increment": ("linearizable", [Client().call(1, 2, "incr /1 5", "ok 5,"), getter(3, "=5")],
+                          [Client().call(1, 2, "incr /1 5", "ok 5,"), getter(3, "=10")]),
+    "reordered pipeline": ("linearizable", [setter().call(1, 2, "set /1 b"), getter(3, "=b")],
+                           [setter().call(1, 2, "set /1 b"), getter(3, "=a")]),
+    "half a kill": ("linearizable", [two_nodes().call(1, 2, "kill /1"), walker("")],
+                    [two_nodes().call(1, 2, "kill /1"), walker("/1/2=b,")]),
+    "half a merge": ("linearizable", [two_nodes().call(1, 2, "merge /2 /1"), walker("/1/1=a,/1/2=b,/2/1=a,/2/2=b,")],
+                     [two_nodes().call(1, 2, "merge /2 /1"), walker("/1/1=a,/1/2=b,/2/1=a,")]),
+    "half a group": ("linearizable", [Client().call(1, 2, "atomic;set /1 a;overflow /8", "limit"), getter(3, "")],
+                     [Client().call(1, 2, "atomic;set /1 a;overflow /8", "limit"), getter(3, "=a")]),
+    "skipped sibling": ("linearizable", [two_nodes().call(1, 2, "order /1/0 on", "ok /1/1")],
+                        [two_nodes().call(1, 2, "order /1/0 on", "ok /1/2")]),
+    "answers out of order": ("session-order", [setter().call(1, 2.5, "set /2 b")],
+                             [setter().call(1, 1.5, "set /2 b")]),
+    "refusal without cause": ("fitting-answers", [setter("unavailable"), getter(3, "")],
+                              [setter("invalid"), getter(3, "")]),
+    "subtree granted": ("locks-never-overlap", [holder_until_5(), taker(3, "/2")], [holder_until_5(), taker(3)]),
+    "shared with exclusive": ("locks-never-overlap", [holder_until_5("shared"), taker(3, mode="shared")],
+                              [holder_until_5("shared"), taker(3)]),
+    "count ignored": ("locks-never-overlap", [holder_until_5(), taker(6, outcome="ok 3")],
+                      [holder().call(2, 3, "lock exclusive /1 0", "ok 2").call(5, 5.1, "unlock exclusive /1"),
+                       taker(6, outcome="ok 3")]),
+    "dead holder's lock freed early": ("locks-never-overlap", [holder(), taker(11)], [holder(), taker(6)]),
+    "dead holder's lock kept": ("locks-come-free", [holder(), Client().writes(0, 20), taker(10, outcome="lock_timeout")],
+                                [holder(), Client().writes(0, 20), taker(15, outcome="lock_timeout")]),
+    "lock kept after its unlock": ("locks-come-free", [holder_until_5(), taker(4, outcome="lock_timeout")],
+                                   [holder_until_5(), taker(6, outcome="lock_timeout")]),
+    "early timeout": ("timeouts-never-early", [holder(), Client().call(2, 3, "lock shared /1 1000", "lock_timeout")],
+                      [holder(), Client().call(2, 2.9, "lock shared /1 1000", "lock_timeout")]),
+    "falling fence": ("fences-rise", [holder(), taker(3, "/2")], [holder(), taker(3, "/2", "ok 0")]),
+    "unlock before its write": ("locks-guard-writes", [guarded(1, 1, 1), guarded(2, 2, 2)],
+                                [guarded(1, 1, 2), guarded(2, 2, 1)]),
+    "early expiry": ("no-live-session-expires", [expiring_after(10), setter()], [expiring_after(5), setter()]),
+    "expiry with a sound agent": ("no-live-session-expires", [Client().beats(0, 20).event(10, "expired"), "fault 1 9 socket\n", setter()],
+                                  [Client().beats(0, 20).event(10, "expired"), "fault 1 9 other\n", setter()]),
+    "life after expiry": ("expired-stays-refused", [expiring_after(10).call(12, 13, "kill /1", "expired"), setter()],
+                          [Client().beats(0, 1).beats(11, 12).call(11, 11.1, "kill /1", "expired")
+                           .call(11, 11.2, "kill /1")]),
+}
+
+
+@pytest.mark.parametrize("case", PAIRS)
+def test_it_tells_a_good_history_from_a_bad_one(tmp_path, case):
+    promise, good, bad = PAIRS[case]
+    assert broken(tmp_path, good) == set()
+    assert broken(tmp_path, bad) == {promise}
+
+
+def test_skew_excuses_only_other_machines_and_only_so_much(tmp_path):
+    elsewhere = Client("two").call(2.05, 2.1, "get /1")
+    assert broken(tmp_path, [setter(), elsewhere], skew_ms=60) == set()
+    assert broken(tmp_path, [setter(), elsewhere], skew_ms=40) == {"linearizable"}
+    assert broken(tmp_path, [setter(), getter(2.05, "")], skew_ms=60) == {"linearizable"}
+
+
+def can_be_ordered(queues, value=0):
+    """By trying every order. A queue holds one session's (start, end, verb, number)."""
+    for index, queue in enumerate(queues):
+        if queue and all(queue[0][0] <= call[1] for other in queues for call in other):
+            _, _, verb, number = queue[0]
+            after = {"set": number, "incr": value + 1, "get": value}[verb]
+            if after == number and can_be_ordered([*queues[:index], queue[1:], *queues[index + 1:]], after):
+                return True
+    return not any(queues)
+
+
+def test_it_agrees_with_trying_every_order(tmp_path):
+    dice = random.Random(1)
+    verdicts = []
+    for _ in range(400):
+        queues = [[(start, start + 3, dice.choice(["set", "set", "incr", "get"]), dice.randint(1, 3))
+                   for start in sorted(dice.choices(range(8), k=3))] for _ in range(3)]
+        clients = [Client() for _ in queues]
+        for client, queue in zip(clients, queues):
+            for start, end, verb, number in queue:
+                client.call(start, end, *{"set": (f"set /1 {number}", "ok"), "incr": ("incr /1 1", f"ok {number},"),
+                                          "get": ("get /1", f"ok ={number}")}[verb])
+        verdicts.append(can_be_ordered(queues))
+        assert (broken(tmp_path, clients) == set()) == verdicts[-1], queues
+    assert 40 < sum(verdicts) < 360

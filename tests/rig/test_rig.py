@@ -1,0 +1,65 @@
+"""Runs a short share of the fault rig, and shows that it catches each planted bug."""
+
+import json
+import os
+import re
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from cluster import ROOT
+from nemesis import LANES
+
+HERE = Path(__file__).parent
+
+# The faults that bring each bug of src/base/planted.h out, and the promise that it must be caught breaking.
+PLANTS = {
+    "ack_before_sync": (["power_loss_all"], "linearizable"),
+    "forget_replies": (["reset_connections"], "linearizable"),
+    "read_when_deposed": (["zombie_leader"], "linearizable"),
+    "vote_from_old_disk": (["amnesia"], "linearizable"),
+    "expire_early": (["freeze_client"], "no-live-session-expires"),
+    "lose_recall": ([], "linearizable"),
+    "stale_cache_lease": (["cut_agent"], "linearizable"),
+}
+
+
+def run(script, folder, *words, plant="none"):
+    done = subprocess.run([sys.executable, HERE / script, "--dir", folder, *map(str, words)], text=True,
+                          env={**os.environ, "LARCH_PLANT": plant}, capture_output=True)
+    print(done.stdout, done.stderr)
+    return done
+
+
+@pytest.mark.parametrize("servers, seed", [(3, 1), (5, 2)])
+def test_random_faults_break_no_promise(folder, servers, seed):
+    rig = run("rig.py", folder, "--servers", servers, "--seed", seed, "--seconds", 30, "--pause", 15,
+              "--clinic-rate", 1000)
+    assert rig.returncode == 0
+    counts = {name: int(count) for name, count in re.findall(r"(\w+)=(\d+)", rig.stdout)}
+    for names in [*LANES.values(), ["grants"], ["lock_timeout"], ["condition_failed"], ["reads_of_copies"]]:
+        assert any(counts.get(name) for name in names), names
+
+
+def test_every_planted_bug_has_its_faults_here():
+    header = (ROOT / "src" / "base" / "planted.h").read_text()
+    assert set(re.findall(r"^  (\w+),$", header, re.MULTILINE)) == {"none", *PLANTS}
+
+
+@pytest.mark.planted
+@pytest.mark.parametrize("bug", PLANTS)
+def test_a_planted_bug_is_caught(folder, bug):
+    faults, promise = PLANTS[bug]
+    rig = run("rig.py", folder, "--seed", 1, "--seconds", 120, "--round", 10, "--clinic-rate", 0,
+              "--faults", *faults, plant=bug)
+    assert f"BROKEN {promise}" in rig.stdout
+    assert list(folder.glob("rig-*/round-*/*.record"))
+
+
+def test_the_stalls_can_be_measured_and_a_dead_agents_locks_last_their_lease(folder):
+    stalls = run("stalls.py", folder, "--trials", 1, "--rate", 1000, "--sessions", 50, "--warm-up", 0, "--json",
+                 folder / "stalls.json", "--faults", "leader_crash", "killed_agent", "dead_agents_locks")
+    assert stalls.returncode == 0
+    assert json.loads((folder / "stalls.json").read_text())["dead_agents_locks"][0] >= 10
