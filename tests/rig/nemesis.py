@@ -5,13 +5,15 @@ import contextlib
 import itertools
 import time
 
-from cluster import wait_for
+from cluster import larch, wait_for
 
 LANES = {
-    "servers": ["crash", "stop", "freeze", "crash_all", "power_loss", "power_loss_all", "slow_disk", "old_disk",
+    "servers": ["crash", "stop", "freeze", "crash_all", "power_loss", "power_loss_all", "slow_disk",
+                "old_disk",
                 "empty_disk", "amnesia", "zombie_leader", "hide_leader", "transfer", "replace_member"],
     "network": ["isolate", "split", "cut_links", "cut_agent", "reset_connections"],
     "clients": ["crash_agent", "stop_agent", "freeze_agent", "crash_client", "freeze_client"],
+    "extras": ["bounce", "flood"],
 }
 
 
@@ -49,7 +51,8 @@ class Nemesis:
             yield
         finally:
             with self._journal.open("a") as journal:
-                print(f"fault {start:.6f} {time.time():.6f}", agent.socket if agent else "-", self._name, *details,
+                print(f"fault {start:.6f} {time.time():.6f}", agent.socket if agent else "-", self._name,
+                      *details,
                       file=journal)
 
     def _sleep(self, least, most):
@@ -224,7 +227,8 @@ class Nemesis:
     def split(self):
         minority, agent = self._minority(), self._agent()
         self._cut_off([*minority, agent],
-                      self._others(*minority) + [other for other in self.bed.agents if other is not agent], agent)
+                      self._others(*minority) + [other for other in self.bed.agents if other is not agent],
+                      agent)
 
     def cut_links(self):
         links = between(self.bed.servers, self.bed.servers)
@@ -259,3 +263,18 @@ class Nemesis:
 
     def freeze_client(self):
         self._freeze([self.random.choice(self.recorders)])
+
+    def bounce(self):
+        """Lands amid the other faults, and the recovery from them."""
+        self._sleep(0, 6)
+        server = self.random.choice(self.bed.servers)
+        with self._noted(server):
+            server.bounce()
+
+    def flood(self):
+        """Writes enough, in time, to have the stores flushed, the logs cut and lagging servers sent files."""
+        values = (self.random.randbytes(500).hex() * 500 for _ in range(60))
+        lines = "".join(f'^Flood({number})="{value}"\n' for number, value in enumerate(values))
+        with self._noted():
+            larch("load", "--agent", self.bed.agents[0].socket, "--timeout", 120, "-",
+                  input=f"Flood\nZWR\n{lines}")

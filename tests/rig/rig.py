@@ -17,7 +17,7 @@ from random import Random
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "process"))
 
-from cluster import LARCH, Process, larch, wait_for  # noqa: E402
+from cluster import LARCH, larch, wait_for  # noqa: E402
 from nemesis import LANES, Nemesis  # noqa: E402
 from testbed import BUILD, Node, Testbed  # noqa: E402
 
@@ -92,7 +92,7 @@ class Round:
     def _start_recorder(self, name, agents, *words):
         recorder = Recorder(name, self.folder, agents,
                             ["--tag", self.tag, "--seed", self.random.getrandbits(32), *words])
-        self._cleanup.callback(Process.kill, recorder)
+        self._cleanup.callback(recorder.discard)
         return recorder.start()
 
     @staticmethod
@@ -100,12 +100,13 @@ class Round:
         deadline = time.monotonic() + seconds
         stuck = [recorder for recorder in recorders if not recorder.finished_by(deadline)]
         for recorder in stuck:
-            Process.kill(recorder)
+            recorder.discard()
         return stuck
 
     def _start_clinic(self, seconds):
         log = self.folder / "clinic.log"
-        words = [LARCH, "bench", "clinic", "--agent", self.bed.agents[0].socket, "--seconds", seconds, "--warm-up", 0,
+        words = [LARCH, "bench", "clinic", "--agent", self.bed.agents[0].socket, "--seconds", seconds,
+                 "--warm-up", 0,
                  "--rate", self.options.clinic_rate, "--sessions", 100, "--patients", 200, "--threads", 1,
                  "--think", 0.5, "--style", self.random.choice(["serial", "pipelined"])]
         with log.open("w") as output:
@@ -118,7 +119,8 @@ class Round:
     def _make_faults(self, recorders, deadline):
         self._journal.touch()
         lanes = [(Nemesis(self.bed, recorders, Random(self.random.random()), self._journal), chosen)
-                 for names in LANES.values() if (chosen := [name for name in names if name in self.options.faults])]
+                 for names in LANES.values()
+                 if (chosen := [name for name in names if name in self.options.faults])]
         with ThreadPoolExecutor() as pool:
             for future in [pool.submit(nemesis.run, names, deadline) for nemesis, names in lanes]:
                 future.result()
@@ -152,8 +154,10 @@ def run_rounds(options, testbed):
 
 def parse_options():
     every_fault = [name for names in LANES.values() for name in names]
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
-    parser.add_argument("--seed", type=int, default=Random().randrange(10 ** 6), help="of the faults and the calls")
+    parser = argparse.ArgumentParser(description=__doc__,
+                                     formatter_class=argparse.ArgumentDefaultsHelpFormatter)
+    parser.add_argument("--seed", type=int, default=Random().randrange(10 ** 6),
+                        help="of the faults and the calls")
     parser.add_argument("--seconds", type=int, default=120, help="of faults, in all")
     parser.add_argument("--round", type=int, default=60, help="seconds of faults between checks")
     parser.add_argument("--servers", type=int, choices=[3, 5], default=3)

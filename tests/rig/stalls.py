@@ -88,6 +88,9 @@ class Trials:
         self.cluster.admin("status", "--wait", 100)
         return max(probe.result() for probe in probes)
 
+    def _revive_victim(self):
+        larch.connect(self.victim.start().socket).close()
+
     def no_fault(self):
         return self._stall(lambda: None)
 
@@ -124,7 +127,7 @@ class Trials:
             reader.get(words[random.randrange(50)].ref)
         self.victim.kill()
         wait = timed(lambda: self.db.set(words[1].ref, "changed"))
-        self.victim.start()
+        self._revive_victim()
         reader.close()
         return wait
 
@@ -146,7 +149,7 @@ class Trials:
         assert self.db.lock(root)
         last = time.monotonic() - tap.last_sent
         self.db.unlock_all()
-        self.victim.start()
+        self._revive_victim()
         return first if first < 10 else last
 
 
@@ -159,12 +162,14 @@ TARGETS = {"no_fault": None, "leader_crash": (0, 1), "silent_leader": (0, 2), "h
 @contextlib.contextmanager
 def clinic_load(cluster, options):
     log = cluster.folder / "clinic.txt"
-    words = [LARCH, "bench", "clinic", "--seconds", 86400, "--rate", options.rate, "--sessions", options.sessions]
+    words = [LARCH, "bench", "clinic", "--seconds", 86400, "--rate", options.rate, "--sessions",
+             options.sessions]
     for agent in cluster.agents[:LOADED_AGENTS]:
         words += ["--agent", agent.socket]
     with log.open("w") as output, subprocess.Popen(map(str, words), stdout=output, stderr=output) as clinic:
         try:
-            wait_for(lambda: "running" in log.read_text() or clinic.poll() is not None, 600, "the clinic load")
+            wait_for(lambda: "running" in log.read_text() or clinic.poll() is not None, 600,
+                     "the clinic load")
             time.sleep(options.warm_up)
             yield
             assert clinic.poll() is None, log.read_text()
@@ -175,21 +180,25 @@ def clinic_load(cluster, options):
 def measure(cluster, options):
     trials = Trials(cluster)
     results = {}
-    print("| Fault | Least, ms | Median | Longest | Trials on target | Load average |\n|---|---|---|---|---|---|")
+    print("| Fault | Least, ms | Median | Longest | Trials on target | Load average |")
+    print("|---" * 6 + "|")
     with trials.db, clinic_load(cluster, options):
         for name in options.faults:
             results[name] = seconds = [getattr(trials, name)() for _ in range(options.trials)]
             target = TARGETS[name]
-            met = f"{sum(target[0] <= each <= target[1] for each in seconds)} of {len(seconds)}" if target else ""
+            met = sum(target[0] <= each <= target[1] for each in seconds) if target else ""
             figures = " | ".join(f"{1000 * pick(seconds):,.0f}" for pick in (min, statistics.median, max))
-            print(f"| {name} | {figures} | {met} | {os.getloadavg()[0]:.0f} on {os.cpu_count()} cores |", flush=True)
+            print(f"| {name} | {figures} | {met} | {os.getloadavg()[0]:.0f} on {os.cpu_count()} cores |",
+                  flush=True)
     return results
 
 
 def main():
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
+    parser = argparse.ArgumentParser(description=__doc__,
+                                     formatter_class=argparse.ArgumentDefaultsHelpFormatter)
     parser.add_argument("--trials", type=int, default=20, help="of each fault")
-    parser.add_argument("--faults", nargs="+", choices=TARGETS, default=list(TARGETS), metavar="NAME", help="to try")
+    parser.add_argument("--faults", nargs="+", choices=TARGETS, default=list(TARGETS), metavar="NAME",
+                        help="to try")
     parser.add_argument("--rate", type=int, default=80000, help="of the clinic load, in requests/s")
     parser.add_argument("--sessions", type=int, default=6000, help="of the clinic load")
     parser.add_argument("--warm-up", type=float, default=20, help="seconds of load before the first trial")

@@ -1,4 +1,4 @@
-"""The checker passes made-up histories that keep the promises, and names the promise that the others break."""
+"""The checker passes made-up histories that are good, and names the promise that each bad one breaks."""
 
 import random
 import re
@@ -45,7 +45,8 @@ def broken(folder, records, skew_ms=0):
     files = [folder / f"{number}.record" for number in range(len(records))]
     for file, record in zip(files, records):
         file.write_text(str(record))
-    check = subprocess.run([BUILD / "rig_check", "--skew", str(skew_ms), *files], capture_output=True, text=True)
+    check = subprocess.run([BUILD / "rig_check", "--skew", str(skew_ms), *files], capture_output=True,
+                           text=True)
     promises = set(re.findall(r"^BROKEN (\S+)", check.stdout, re.MULTILINE))
     assert check.returncode == (1 if promises else 0), check.stderr
     return promises
@@ -106,9 +107,11 @@ PAIRS = {
                            [setter().call(1, 2, "set /1 b"), getter(3, "=a")]),
     "half a kill": ("linearizable", [two_nodes().call(1, 2, "kill /1"), walker("")],
                     [two_nodes().call(1, 2, "kill /1"), walker("/1/2=b,")]),
-    "half a merge": ("linearizable", [two_nodes().call(1, 2, "merge /2 /1"), walker("/1/1=a,/1/2=b,/2/1=a,/2/2=b,")],
+    "half a merge": ("linearizable",
+                     [two_nodes().call(1, 2, "merge /2 /1"), walker("/1/1=a,/1/2=b,/2/1=a,/2/2=b,")],
                      [two_nodes().call(1, 2, "merge /2 /1"), walker("/1/1=a,/1/2=b,/2/1=a,")]),
-    "half a group": ("linearizable", [Client().call(1, 2, "atomic;set /1 a;overflow /8", "limit"), getter(3, "")],
+    "half a group": ("linearizable",
+                     [Client().call(1, 2, "atomic;set /1 a;overflow /8", "limit"), getter(3, "")],
                      [Client().call(1, 2, "atomic;set /1 a;overflow /8", "limit"), getter(3, "=a")]),
     "skipped sibling": ("linearizable", [two_nodes().call(1, 2, "order /1/0 on", "ok /1/1")],
                         [two_nodes().call(1, 2, "order /1/0 on", "ok /1/2")]),
@@ -116,26 +119,33 @@ PAIRS = {
                              [setter().call(1, 1.5, "set /2 b")]),
     "refusal without cause": ("fitting-answers", [setter("unavailable"), getter(3, "")],
                               [setter("invalid"), getter(3, "")]),
-    "subtree granted": ("locks-never-overlap", [holder_until_5(), taker(3, "/2")], [holder_until_5(), taker(3)]),
+    "subtree granted": ("locks-never-overlap", [holder_until_5(), taker(3, "/2")],
+                        [holder_until_5(), taker(3)]),
     "shared with exclusive": ("locks-never-overlap", [holder_until_5("shared"), taker(3, mode="shared")],
                               [holder_until_5("shared"), taker(3)]),
     "count ignored": ("locks-never-overlap", [holder_until_5(), taker(6, outcome="ok 3")],
                       [holder().call(2, 3, "lock exclusive /1 0", "ok 2").call(5, 5.1, "unlock exclusive /1"),
                        taker(6, outcome="ok 3")]),
     "dead holder's lock freed early": ("locks-never-overlap", [holder(), taker(11)], [holder(), taker(6)]),
-    "dead holder's lock kept": ("locks-come-free", [holder(), Client().writes(0, 20), taker(10, outcome="lock_timeout")],
+    "dead holder's lock kept": ("locks-come-free",
+                                [holder(), Client().writes(0, 20), taker(10, outcome="lock_timeout")],
                                 [holder(), Client().writes(0, 20), taker(15, outcome="lock_timeout")]),
     "lock kept after its unlock": ("locks-come-free", [holder_until_5(), taker(4, outcome="lock_timeout")],
                                    [holder_until_5(), taker(6, outcome="lock_timeout")]),
-    "early timeout": ("timeouts-never-early", [holder(), Client().call(2, 3, "lock shared /1 1000", "lock_timeout")],
+    "early timeout": ("timeouts-never-early",
+                      [holder(), Client().call(2, 3, "lock shared /1 1000", "lock_timeout")],
                       [holder(), Client().call(2, 2.9, "lock shared /1 1000", "lock_timeout")]),
     "falling fence": ("fences-rise", [holder(), taker(3, "/2")], [holder(), taker(3, "/2", "ok 0")]),
     "unlock before its write": ("locks-guard-writes", [guarded(1, 1, 1), guarded(2, 2, 2)],
                                 [guarded(1, 1, 2), guarded(2, 2, 1)]),
-    "early expiry": ("no-live-session-expires", [expiring_after(10), setter()], [expiring_after(5), setter()]),
-    "expiry with a sound agent": ("no-live-session-expires", [Client().beats(0, 20).event(10, "expired"), "fault 1 9 socket\n", setter()],
-                                  [Client().beats(0, 20).event(10, "expired"), "fault 1 9 other\n", setter()]),
-    "life after expiry": ("expired-stays-refused", [expiring_after(10).call(12, 13, "kill /1", "expired"), setter()],
+    "early expiry": ("no-live-session-expires", [expiring_after(10), setter()],
+                     [expiring_after(5), setter()]),
+    "expiry with a sound agent": ("no-live-session-expires", [Client().beats(0, 20).event(10, "expired"),
+                                                              "fault 1 9 socket\n", setter()],
+                                  [Client().beats(0, 20).event(10, "expired"), "fault 1 9 other\n",
+                                   setter()]),
+    "life after expiry": ("expired-stays-refused",
+                          [expiring_after(10).call(12, 13, "kill /1", "expired"), setter()],
                           [Client().beats(0, 1).beats(11, 12).call(11, 11.1, "kill /1", "expired")
                            .call(11, 11.2, "kill /1")]),
 }
@@ -175,7 +185,8 @@ def test_it_agrees_with_trying_every_order(tmp_path):
         clients = [Client() for _ in queues]
         for client, queue in zip(clients, queues):
             for start, end, verb, number in queue:
-                client.call(start, end, *{"set": (f"set /1 {number}", "ok"), "incr": ("incr /1 1", f"ok {number},"),
+                client.call(start, end,
+                            *{"set": (f"set /1 {number}", "ok"), "incr": ("incr /1 1", f"ok {number},"),
                                           "get": ("get /1", f"ok ={number}")}[verb])
         verdicts.append(can_be_ordered(queues))
         assert (broken(tmp_path, clients) == set()) == verdicts[-1], queues

@@ -59,7 +59,8 @@ def test_a_planted_bug_is_caught(folder, bug):
 
 
 def test_the_stalls_can_be_measured_and_a_dead_agents_locks_last_their_lease(folder):
-    stalls = run("stalls.py", folder, "--trials", 1, "--rate", 1000, "--sessions", 50, "--warm-up", 0, "--json",
+    stalls = run("stalls.py", folder, "--trials", 1, "--rate", 1000, "--sessions", 50, "--warm-up", 0,
+                 "--json",
                  folder / "stalls.json", "--faults", "leader_crash", "killed_agent", "dead_agents_locks")
     assert stalls.returncode == 0
     assert json.loads((folder / "stalls.json").read_text())["dead_agents_locks"][0] >= 10

@@ -3,8 +3,10 @@
 import json
 import os
 import shutil
+import signal
 import struct
 import subprocess
+import threading
 from pathlib import Path
 
 from cluster import CRASH_REPORT, LARCH, Process, free_ports, larch, wait_for
@@ -22,16 +24,36 @@ class Node(Process):
         self.name = name
         self.address = address
         self.env = {**os.environ, "LD_PRELOAD": str(BUILD / "librig_shim.so"), "RIG_SOURCE": address or ""}
+        self._turn = threading.RLock()  # Two lanes of faults may pick the same process.
+        self._paused = False
 
     def start(self):
-        return super().start(self.env if self.address else None)
+        with self._turn:
+            return super().start(self.env if self.address else None)
 
     def check_alive(self):
-        assert self._child is None or self._handle is None or self.running, f"{self.name} ended by itself"
+        with self._turn:
+            assert self._handle is None or self.running, f"{self.name} ended by itself"
 
-    def kill(self):
-        self.check_alive()
-        super().kill()
+    def bounce(self):
+        """Kills and restarts it, unless another fault has stopped it."""
+        with self._turn:
+            if self.running and not self._paused:
+                self.kill()
+                self.start()
+
+    def discard(self):
+        super()._end(signal.SIGKILL)
+
+    def _signal(self, number):
+        with self._turn:
+            self._paused = number == signal.SIGSTOP
+            super()._signal(number)
+
+    def _end(self, number):
+        with self._turn:
+            self.check_alive()
+            super()._end(number)
 
     def __repr__(self):
         return self.name
@@ -118,7 +140,7 @@ class Testbed:
 
     def stop(self):
         for process in self.agents + self.servers:
-            Process.kill(process)
+            process.discard()
         self.proxies.close()
 
     def add_server(self):
@@ -151,7 +173,8 @@ class Testbed:
         def sound():
             self.check_alive()
             status = self.status()
-            return status["leader"] and all(server["verified"] for server in status["servers"] if server["voter"])
+            return status["leader"] and all(server["verified"]
+                                            for server in status["servers"] if server["voter"])
         wait_for(sound, timeout=120, what="every server to catch up")
 
     def check_alive(self):
@@ -171,7 +194,8 @@ class Testbed:
         return server
 
     def _configure(self, servers):
-        rest = 'certificates = "certs"\nmemory = "64MiB"\n' + "".join(self._entries[each.id] for each in servers)
+        rest = 'certificates = "certs"\nmemory = "64MiB"\n' + "".join(self._entries[each.id]
+                                                                      for each in servers)
         texts = {f"{server.name}.toml": f'witness = "{server.witness}"\n{rest}' for server in servers}
         for name, text in {**texts, self.config.name: rest}.items():
             (self.folder / "next.toml").write_text(text)
