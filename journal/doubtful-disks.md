@@ -1,7 +1,7 @@
 # Doubtful disks: what broke the first rules
 
 **Problem.** A server that returns with an old or empty disk must catch up before it votes. With that switched off
-(the planted bug `vote_from_old_disk`), the simulator commits two different entries at one index within a few dozen seeds.
+(the planted bug `vote_from_old_disk`), the simulator commits two different entries at one index within its first 200 seeds.
 
 **The first rules** had only been reasoned out. A starting server is unverified. A per-boot witness verifies it, or an
 entry that a majority committed without it. Without a leader, an election needs a majority plus one vote for each

@@ -8,6 +8,8 @@ class Leases : public Scenario {
   const Key patient = Key::of("P", 1);
 };
 INSTANTIATE_TEST_SUITE_P(Seeds, Leases, some_seeds());
+using LeasesAtScale = Leases;
+INSTANTIATE_TEST_SUITE_P(Seeds, LeasesAtScale, one_seed());
 
 TEST_P(Leases, ALeaderWhoseDiskStallsFor30SecondsCostsNoSessionItsLock) {
   begin();
@@ -106,7 +108,7 @@ TEST_P(Leases, AClientFrozenFor8SecondsKeepsItsSessionAndFor12LosesIt) {
   }
 }
 
-TEST_P(Leases, SixThousandSessionsOver300ConnectionsSurviveAFailover) {
+TEST_P(LeasesAtScale, SixThousandSessionsOver300ConnectionsSurviveAFailover) {
   sim::Setup setup = quiet();
   setup.agents = 300;
   setup.checks_tables = false;

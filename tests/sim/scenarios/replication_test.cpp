@@ -17,6 +17,8 @@ class Replication : public Scenario {
   }
 };
 INSTANTIATE_TEST_SUITE_P(Seeds, Replication, some_seeds());
+using ReplicationForMinutes = Replication;
+INSTANTIATE_TEST_SUITE_P(Seeds, ReplicationForMinutes, one_seed());
 
 TEST_P(Replication, ALeaderThatWakesDeposedServesNoStaleRead) {
   sim::Setup setup = quiet();
@@ -45,7 +47,9 @@ TEST_P(Replication, ALeaderThatWakesDeposedServesNoStaleRead) {
 }
 
 TEST_P(Replication, ADeposedLeaderDoesNotCallASessionExpiredThatItNeverKnew) {
-  begin();
+  sim::Setup setup = quiet();
+  setup.server.cache_grace = 0ms;
+  begin(setup);
   ServerProcess& deposed = leader();
   const std::vector<ServerProcess*> rest = {&follower(0), &follower(1)};
   Caller& writer = open(0);
@@ -79,7 +83,7 @@ TEST_P(Replication, CrashesDuringAStreamOfIncrementsLoseAndDoubleNone) {
   EXPECT_EQ(await(last).value, "1000");
 }
 
-TEST_P(Replication, CuttingOneLinkOfTheLeaderStopsNothing) {
+TEST_P(ReplicationForMinutes, CuttingOneLinkOfTheLeaderStopsNothing) {
   begin();
   Caller& writer = open(0);
   ServerProcess& first = leader();

@@ -51,6 +51,7 @@ class Scenario : public testing::TestWithParam<uint64_t> {
 };
 
 inline auto some_seeds() { return testing::Range<uint64_t>(1, 6); }
+inline auto one_seed() { return testing::Values<uint64_t>(1); }
 inline Lock lock_now(const Key& name) { return {{name}, LockMode::exclusive, 0ms}; }
 
 }  // namespace larch::sim

@@ -1,0 +1,38 @@
+# The simulator: how to check, and how far to trust it
+
+**Problem.** 100,000 runs must fit in minutes, and each must be checked for linearizability, with kills, merges and ordering calls
+that span keys.
+
+**Options.** A search over the orders of a recorded history needs no inside knowledge, but can't be split by key here. We didn't
+build it for the simulator. Instead the committed log proposes the order of the writes, and a plain map confirms that this order gives every
+answer in real time. A wrong proposal can fail a good run, but can't pass a bad one.
+
+## Its first version was too gentle
+
+It passed 15,000 seeds, but for one false alarm of its own, and also 2,000 seeds with `read_when_deposed` planted. Agents left a deposed leader before they could read
+from it, and sessions stuck on a write asked nothing. We added a fault that strands a leader with an agent, and sessions that only read.
+
+Then we took out one rule at a time and ran up to 10,000 seeds.
+
+| Rule taken out | Random seeds | A unit test |
+|---|---|---|
+| The witness is checked | Caught, seed 29 | Caught |
+| Cluster time allows for a fast clock | Caught, seed 43 | Not run |
+| A new leader waits out the caches | Caught, seed 2,859 | Not run |
+| No vote just after a start | Missed; seed 43 with a fault aimed at it | Caught |
+| Only this term's entries commit by counting | Missed; seed 1,256 with runs of toppled leaders | Missed; test added |
+| The witness is lowered before a cut | Missed; then seed 4,055 | Missed; test mended |
+| Unverified acknowledgements don't count | Missed | Missed; test mended |
+| A deposed leader honours its own lease | Missed | Missed; test added |
+| An unverified server waits before it votes | Missed | Caught |
+| A voucher waits for its entry to commit | Missed | Caught |
+
+So a clean run of random seeds is weak evidence for rules that matter only in a narrow race. Those need scripted stories.
+
+## Bugs that it found
+
+- Two in the rules for doubtful disks, and one in the advice to operators: see `doubtful-disks.md`.
+- A deposed leader answered `expired` to a session that its successor had opened, and the client gave the session up (9cdf4bb; 2 of 40,000 seeds gave that symptom).
+  Refusals now wait for the lease, like answers.
+- With the queue full, a `Cancel` made the leader detach its agent. The agent came back with every client's ping and the same `Cancel`, which kept
+  the queue full for ever (1 of 100,000 seeds). It is now dropped, since clients repeat it.
