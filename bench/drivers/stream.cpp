@@ -44,7 +44,6 @@ void Stream::receive() {
     net::ByteQueue& input = state_->input;
     input.tail().append(state_->chunk.data(), size);
     while (const size_t taken = input.empty() ? 0 : consume(input.view())) input.take(taken);
-    loop_.note_activity();
     receive();
   });
 }

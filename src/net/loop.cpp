@@ -1,7 +1,5 @@
 #include "net/loop.h"
 
-#include <sched.h>
-
 #include <asio/executor_work_guard.hpp>
 #include <asio/io_context.hpp>
 #include <asio/post.hpp>
@@ -16,12 +14,6 @@ namespace larch::net {
 namespace {
 
 constexpr Duration kLongestBurst = 1ms;  // Of events between two polls.
-constexpr int kFewestCoresToSpin = 4;
-
-bool has_cores_to_spare() {
-  cpu_set_t cores;
-  return sched_getaffinity(0, sizeof cores, &cores) == 0 && CPU_COUNT(&cores) >= kFewestCoresToSpin;
-}
 
 void keep_waiting(asio::signal_set& signals, std::function<void()> task) {
   signals.async_wait([&signals, task = std::move(task)](asio::error_code error, int /*signal*/) {
@@ -34,6 +26,8 @@ void keep_waiting(asio::signal_set& signals, std::function<void()> task) {
 }  // namespace
 
 struct Loop::State {
+  explicit State(Duration spin) : spinner(spin) {}
+
   Instant take_turn() {
     woken = false;
     run_posted_tasks();
@@ -53,22 +47,13 @@ struct Loop::State {
   }
 
   void handle_events(Instant due) {
-    if (!spin_for_event(due)) sleep_for_event(due);
+    if (!woken && !spinner.spin(due, [this] { return woken || context.poll_one() > 0; })) {
+      sleep_for_event(due);
+      if (BootClock::now() < due) spinner.woke();
+    }
     const Instant end = BootClock::now() + kLongestBurst;
     while (context.poll_one() > 0 && BootClock::now() < end) {
     }
-  }
-
-  // True if there is no need to sleep.
-  bool spin_for_event(Instant due) {
-    Instant now = BootClock::now();
-    if (std::exchange(active, false)) spin_end = now + spin;
-    for (; !woken && now < due; now = BootClock::now()) {
-      if (now >= spin_end) return false;
-      if (context.poll_one() > 0) break;
-      sched_yield();  // On a busy machine the sender may be waiting for this core.
-    }
-    return true;
   }
 
   void sleep_for_event(Instant due) {
@@ -93,9 +78,7 @@ struct Loop::State {
   std::list<asio::signal_set> signal_sets;
   std::vector<Poller*> pollers;
 
-  Duration spin{};
-  Instant spin_end;
-  bool active = false;
+  Spinner spinner;
 
   std::atomic<bool> woken = false;
   std::atomic<bool> sleeping = false;
@@ -105,9 +88,7 @@ struct Loop::State {
   std::vector<std::function<void()>> running_tasks;
 };
 
-Loop::Loop(LoopOptions options) : state_(std::make_unique<State>()) {
-  if (has_cores_to_spare()) state_->spin = options.spin;
-}
+Loop::Loop(LoopOptions options) : state_(std::make_unique<State>(options.spin)) {}
 
 Loop::~Loop() = default;
 
@@ -160,8 +141,6 @@ void Loop::on_signals(std::initializer_list<int> signals, std::function<void()> 
 void Loop::add(Poller& poller) { state_->pollers.push_back(&poller); }
 
 void Loop::remove(Poller& poller) { std::erase(state_->pollers, &poller); }
-
-void Loop::note_activity() { state_->active = true; }
 
 asio::io_context& Loop::context() { return state_->context; }
 

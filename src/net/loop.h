@@ -4,6 +4,7 @@
 #include <initializer_list>
 #include <memory>
 
+#include "base/spinner.h"
 #include "base/time.h"
 
 namespace asio {
@@ -16,9 +17,7 @@ namespace larch::net {
 inline constexpr Duration kLocalSpin = 50us;
 
 struct LoopOptions {
-  // After a turn that moved messages, look for more this long before sleeping. It saves the wake-up when the
-  // next message is near. Ignored on a machine with few cores, where it would delay the sender.
-  Duration spin{};
+  Duration spin = Spinner::kUsualLimit;
 };
 
 // One thread's event loop. A turn handles the events that are ready, then polls every Poller, then has each
@@ -57,9 +56,6 @@ class Loop {
   // Not during a poll or flush. A Network adds and removes itself.
   void add(Poller& poller);
   void remove(Poller& poller);
-
-  // Starts the spin of LoopOptions anew. A Network calls it for its own traffic.
-  void note_activity();
 
   // For other protocols' sockets. Include <asio.hpp> to use it. Their handlers are events like any other.
   asio::io_context& context();

@@ -75,7 +75,6 @@ class Network::Hub final : public Loop::Poller, public Connection::Owner {
   }
 
   void received(Instant now, Connection& connection, wire::Message&& message) override {
-    loop_.note_activity();
     endpoint_->on_message(now, connection.id(), std::move(message));
   }
 
@@ -91,10 +90,7 @@ class Network::Hub final : public Loop::Poller, public Connection::Owner {
     }
   }
 
-  void wants_flush(Connection& connection) override {
-    loop_.note_activity();
-    to_flush_.push_back(connection.shared_from_this());
-  }
+  void wants_flush(Connection& connection) override { to_flush_.push_back(connection.shared_from_this()); }
   void wants_handshake(Connection& connection) override {
     handshakes_.push_back(connection.shared_from_this());
   }

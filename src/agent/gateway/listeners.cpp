@@ -68,7 +68,7 @@ class Listeners::Shell {
   }
 
   // It doesn't spin: a program and a sleeping thread can share a core, which is quicker.
-  net::Loop loop_;
+  net::Loop loop_{{.spin = 0s}};
   AsyncClient client_;
   Host host_;
   std::list<tcp::acceptor> acceptors_;

@@ -28,7 +28,7 @@ void run_tasks(std::vector<std::function<void()>>& tasks) {
 }  // namespace
 
 DiskHost::DiskHost(net::Loop& loop, wire::Transport& transport, storage::DataFolder& folder,
-                   const Options& options, net::TlsFiles tls, uint64_t hot_bytes, Duration spin)
+                   const Options& options, net::TlsFiles tls, uint64_t hot_bytes)
     : loop_(loop),
       transport_(transport),
       folder_(folder),
@@ -41,11 +41,15 @@ DiskHost::DiskHost(net::Loop& loop, wire::Transport& transport, storage::DataFol
       file_senders_({.name = "file-sender", .threads = kFileSenderThreads, .batch = 1, .niceness = 10},
                     run_tasks),
       log_reader_({.name = "log-reader"}, run_tasks),
-      log_writer_({.name = "log-writer", .spin = spin}, [this](auto& batches) { write_batches(batches); }),
-      applier_({.name = "applier", .spin = spin}, [this](auto& jobs) { apply_jobs(jobs); }),
-      readers_(
-          {.name = "reader", .threads = kReaderThreads, .batch = kReadsAtATime, .niceness = 3, .spin = spin},
-          [this](auto& jobs) { read_jobs(jobs); }),
+      log_writer_({.name = "log-writer", .spin = Spinner::kUsualLimit},
+                  [this](auto& batches) { write_batches(batches); }),
+      applier_({.name = "applier", .spin = Spinner::kUsualLimit}, [this](auto& jobs) { apply_jobs(jobs); }),
+      readers_({.name = "reader",
+                .threads = kReaderThreads,
+                .batch = kReadsAtATime,
+                .niceness = 3,
+                .spin = Spinner::kUsualLimit},
+               [this](auto& jobs) { read_jobs(jobs); }),
       prefetchers_({.name = "prefetcher", .threads = kPrefetchThreads, .batch = 4, .niceness = 3},
                    [this](auto& payloads) { prefetch_all(payloads); }) {}
 

@@ -18,7 +18,7 @@ namespace larch::server {
 class DiskHost final : public Host {
  public:
   DiskHost(net::Loop& loop, wire::Transport& transport, storage::DataFolder& folder, const Options& options,
-           net::TlsFiles tls, uint64_t hot_bytes, Duration spin);
+           net::TlsFiles tls, uint64_t hot_bytes);
   ~DiskHost() override;
 
   // Both come before the loop runs.

@@ -11,7 +11,6 @@
 namespace larch::server {
 namespace {
 
-constexpr Duration kSpin = 50us;
 constexpr Duration kStopPatience = 2s;
 constexpr Duration kStopCheck = 10ms;
 
@@ -61,9 +60,9 @@ void run_server(const config::Config& config, ServerId id) {
        .store = {.memory_bytes = config.memory_bytes - hot_bytes, .page_cache = config.page_cache}});
 
   const Options options;
-  net::Loop loop({.spin = kSpin});
+  net::Loop loop;
   net::Network network(loop, {.tls = tls});
-  DiskHost host(loop, network, folder, options, config.server_tls(id), hot_bytes, kSpin);
+  DiskHost host(loop, network, folder, options, config.server_tls(id), hot_bytes);
   consensus::Raft raft(id, {}, folder.take_recovered(), fresh_seed(), BootClock::now());
   Core core(raft, network, host, options, host.resumed());
   host.serve(core);

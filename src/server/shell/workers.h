@@ -8,9 +8,10 @@
 #include <mutex>
 #include <string>
 #include <thread>
+#include <utility>
 #include <vector>
 
-#include "base/time.h"
+#include "base/spinner.h"
 
 namespace larch::server {
 
@@ -19,7 +20,7 @@ struct WorkerOptions {
   size_t threads = 1;
   size_t batch = std::numeric_limits<size_t>::max();  // Jobs that one thread takes at a time.
   int niceness = 0;
-  Duration spin{};  // One idle thread looks for work this long before it sleeps, to save the wake-up.
+  Duration spin{};  // One idle thread at a time may spin.
 };
 
 void adopt_thread(const WorkerOptions& options);
@@ -30,7 +31,7 @@ template <class Job>
 class Workers {
  public:
   Workers(WorkerOptions options, std::function<void(std::vector<Job>&)> run)
-      : options_(std::move(options)), run_(std::move(run)) {
+      : options_(std::move(options)), run_(std::move(run)), spinner_(options_.spin) {
     for (size_t i = 0; i < options_.threads; ++i) threads_.emplace_back([this] { work(); });
   }
   ~Workers() {
@@ -64,12 +65,12 @@ class Workers {
   }
 
   void spin(std::unique_lock<std::mutex>& lock) {
-    looking_ = true;
+    looking_ = spinning_ = true;
     lock.unlock();
-    const Instant until = BootClock::now() + options_.spin;
-    while (queued() == 0 && BootClock::now() < until) std::this_thread::yield();
+    const bool found = spinner_.spin(kNever, [this] { return queued() > 0; });
     while (!lock.try_lock()) std::this_thread::yield();
-    looking_ = false;
+    looking_ = spinning_ = false;
+    spin_failed_ = !found;
   }
 
   void work() {
@@ -77,7 +78,7 @@ class Workers {
     std::vector<Job> jobs;
     for (;;) {
       std::unique_lock lock(mutex_);
-      if (queue_.empty() && !looking_ && options_.spin > 0s) spin(lock);
+      if (queue_.empty() && !looking_ && !spin_failed_ && !spinning_ && options_.spin > 0s) spin(lock);
       while (queue_.empty() && !stopping_) {
         ++sleeping_;
         wake_.wait(lock);
@@ -85,6 +86,7 @@ class Workers {
         looking_ = false;
       }
       if (stopping_) return;
+      if (std::exchange(spin_failed_, false)) spinner_.woke();
       for (; !queue_.empty() && jobs.size() < options_.batch; queue_.pop_front()) {
         jobs.push_back(std::move(queue_.front()));
       }
@@ -96,11 +98,14 @@ class Workers {
 
   const WorkerOptions options_;
   const std::function<void(std::vector<Job>&)> run_;
-  std::mutex mutex_;  // Guards the next four.
+  std::mutex mutex_;  // Guards the next six.
   std::deque<Job> queue_;
   size_t sleeping_ = 0;
   bool looking_ = false;
   bool stopping_ = false;
+  bool spinning_ = false;
+  bool spin_failed_ = false;
+  Spinner spinner_;  // The spinning thread's, or else the mutex holder's.
   std::atomic<size_t> queued_ = 0;
   std::condition_variable wake_;
   std::vector<std::jthread> threads_;

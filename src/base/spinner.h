@@ -1,0 +1,49 @@
+#pragma once
+
+#include <algorithm>
+
+#include "base/time.h"
+
+namespace larch {
+
+// Waking a thread on another core takes tens of microseconds, and a durable write passes a dozen threads.
+// So a thread looks for its next event before it sleeps, but only while that pays: its last waits were short,
+// and no other thread wants the core. For one thread at a time.
+class Spinner {
+ public:
+  static constexpr Duration kUsualLimit = 1ms;
+
+  // A machine with few cores never spins, since the sender may need this one.
+  explicit Spinner(Duration limit);
+
+  // Begins a wait. True as soon as ready() is, or `due` has come. After false the caller sleeps, then calls
+  // woke().
+  template <class Ready>
+  bool spin(Instant due, const Ready& ready) {
+    Instant now = began_ = BootClock::now();
+    if (short_waits_ < kShortWaitsNeeded || now < crowded_until_) return now >= due;
+    while (!ready()) {
+      if (now >= due) return true;
+      if (now >= began_ + limit_ || !yield_quickly(now)) return false;
+    }
+    count_wait(true);
+    return true;
+  }
+  void woke() { count_wait(BootClock::now() < began_ + limit_); }
+
+ private:
+  static constexpr int kShortWaitsNeeded = 8;
+
+  bool yield_quickly(Instant& now);
+  void count_wait(bool was_short) {
+    short_waits_ = std::clamp(short_waits_ + (was_short ? 1 : -4), 0, 2 * kShortWaitsNeeded);
+  }
+
+  const Duration limit_;
+  Instant began_;
+  int short_waits_ = 0;
+  Instant crowded_until_;
+  Duration crowded_for_{};
+};
+
+}  // namespace larch
