@@ -185,9 +185,9 @@ def test_it_agrees_with_trying_every_order(tmp_path):
         clients = [Client() for _ in queues]
         for client, queue in zip(clients, queues):
             for start, end, verb, number in queue:
-                client.call(start, end,
-                            *{"set": (f"set /1 {number}", "ok"), "incr": ("incr /1 1", f"ok {number},"),
-                                          "get": ("get /1", f"ok ={number}")}[verb])
+                text = {"set": f"set /1 {number}", "incr": "incr /1 1", "get": "get /1"}[verb]
+                answer = {"set": "", "incr": f"{number},", "get": f"={number}"}[verb]
+                client.call(start, end, text, f"ok {answer}")
         verdicts.append(can_be_ordered(queues))
         assert (broken(tmp_path, clients) == set()) == verdicts[-1], queues
     assert 40 < sum(verdicts) < 360

@@ -26,6 +26,12 @@ PLANTS = {
 }
 
 
+@pytest.fixture
+def folder(tmp_path_factory):
+    """Short enough for sockets, and kept, with the evidence of a failure."""
+    return tmp_path_factory.mktemp("rig")
+
+
 def run(script, folder, *words, plant="none"):
     done = subprocess.run([sys.executable, HERE / script, "--dir", folder, *map(str, words)], text=True,
                           env={**os.environ, "LARCH_PLANT": plant}, capture_output=True)
