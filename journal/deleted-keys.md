@@ -34,3 +34,8 @@ those keys, since each switch makes a file. A background compaction of the range
 **Views.** A view is held iterators, since a lasting snapshot keeps killed keys in the way of every later seek. We first
 held one iterator. A walk opened during a large merge reads two ranges in step, so it had to seek at every key, and ran at
 166,000 keys/s against 1.8 million for a plain one. A view now holds three.
+
+To give the three one instant, we made them under a snapshot and released it at once, assuming that an iterator copies
+what it needs. In 7.8 it reads the snapshot again when it opens a lower level's table that has a range delete. Our model
+tests were too small to have such tables, and a walk crashed two leaders in a row on real machines. Commit `37aa47e` makes the
+iterators without a snapshot, again if a write came between them. A test that crashes the old code now covers it.

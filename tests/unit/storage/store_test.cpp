@@ -152,6 +152,33 @@ TEST(Store, AKeySetInAGapIsNeverSkippedByARacingReader) {
   }
 }
 
+// Tables below level 0 are opened only when a walk reaches them, long after the view was pinned.
+TEST(Store, APinnedViewCrossesRangeDeletesThatLieInLowerLevels) {
+  const Scratch scratch;
+  StoreOptions options = kTiny;
+  options.bytes_worth_reclaiming = UINT64_MAX;
+  RocksStore store(scratch / "store", options);
+  constexpr uint64_t kKeys = 4000;
+  constexpr uint64_t kKilledEachRound = 50;
+  std::mt19937_64 random(1);
+  for (uint64_t number = 0; number < kKeys; ++number) {
+    std::string incompressible(4096, '\0');
+    std::generate(incompressible.begin(), incompressible.end(), std::ref(random));
+    store.write(sets(number, number + 1, incompressible));
+  }
+  for (uint64_t round = 1; round <= 16; ++round) {
+    store.write({.cleared = {span_of(round * 200, round * 200 + kKilledEachRound)}});
+    store.checkpoint(scratch / std::to_string(round));  // Waits for a flush.
+    const std::shared_ptr<Reader> pinned = store.pin();
+    std::vector<std::string> over_freed_memory;
+    for (size_t size = 16; size < 2000; ++size) over_freed_memory.emplace_back(size % 256, 'x');
+    const auto cursor = pinned->cursor(span_of(0, kKeys));
+    uint64_t count = 0;
+    for (bool found = cursor->seek(""); found; found = cursor->next()) ++count;
+    EXPECT_EQ(count, kKeys - round * kKilledEachRound);
+  }
+}
+
 TEST(Store, LearnsAQueuesHeadWithoutBeingRead) {
   const Scratch scratch;
   RocksStore store(scratch / "store", {.create = true});
