@@ -123,6 +123,7 @@ class Sandbox:
             "-Wl,--start-group",
             *BUILD.glob("src/*/*.a"),
             "-Wl,--end-group",
+            "-lxxhash",
             "-lssl",
             "-lcrypto",
         )
