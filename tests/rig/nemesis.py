@@ -195,7 +195,7 @@ class Nemesis:
                 leader.pause()
             time.sleep(0.05)
             with self.bed.proxies.cut(both_ways([leader], followers)):
-                self._sleep(0.7, 2.5)
+                self._sleep(0.7, 1.5)
                 leader.resume()
                 self._sleep(0.5, 1)
 

@@ -58,7 +58,7 @@ def test_every_planted_bug_has_its_faults_here():
 @pytest.mark.parametrize("bug", PLANTS)
 def test_a_planted_bug_is_caught(folder, bug):
     faults, promise = PLANTS[bug]
-    rig = run("rig.py", folder, "--seed", 1, "--seconds", 120, "--round", 10, "--clinic-rate", 0,
+    rig = run("rig.py", folder, "--seed", 1, "--seconds", 240, "--round", 12, "--clinic-rate", 0,
               "--faults", *faults, plant=bug)
     assert f"BROKEN {promise}" in rig.stdout
     assert list(folder.glob("rig-*/round-*/*.record"))

@@ -33,7 +33,7 @@ class Node(Process):
 
     def check_alive(self):
         with self._turn:
-            assert self._handle is None or self.running, f"{self.name} ended by itself"
+            assert self._handle is None or self.running, f"{self} ended by itself: {self._child.wait()}"
 
     def bounce(self):
         """Kills and restarts it, unless another fault has stopped it."""
