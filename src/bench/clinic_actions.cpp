@@ -37,6 +37,7 @@ Task<ChartHeader> ClinicActions::read_header(Terminal& terminal, int64_t patient
     for (Key& key : keys) results.push_back(co_await terminal.get(std::move(key)));
   } else {
     std::vector<Terminal::Request> requests;
+    requests.reserve(keys.size());
     for (Key& key : keys) requests.emplace_back(Read(Get{std::move(key)}));
     results = co_await terminal.pipeline(std::move(requests));
   }
