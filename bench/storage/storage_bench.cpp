@@ -1,7 +1,8 @@
-// storage_bench sync|apply|queue FOLDER: measures the storage layer alone. FOLDER must not exist.
+// storage_bench sync|apply|queue|kill FOLDER: measures the storage layer alone. FOLDER must not exist.
 #include <fcntl.h>
 #include <fmt/core.h>
 
+#include <map>
 #include <thread>
 
 #include "bench/histogram.h"
@@ -131,21 +132,48 @@ void find_queue_head(const Path& folder, bool remembers) {
   }
 }
 
+// The seeks are spread over the flush and the compaction that follow the kill.
+void cross_a_kill(const Path& folder) {
+  constexpr int64_t kNodes = 10'000'000;
+  RocksStore store(folder / "store", {.create = true});
+  for (int64_t node = 0; node < kNodes;) {
+    state::Changes changes;
+    for (int count = 0; count < 1000; ++count) changes.nodes[Key::of("A", 2, node++).bytes] = "a value";
+    store.write(changes);
+  }
+  store.write({.nodes = {{Key::of("A", 1).bytes, ""}, {Key::of("A", 3).bytes, ""}}});
+  const std::shared_ptr<Reader> older_view = store.pin();
+  const Span killed = Span::subtree(Key::of("A", 2));
+  std::map<std::string, Histogram> waits;
+  record(waits["the kill"], [&] { store.write({.cleared = {killed}}); });
+  for (int probe = 0; probe < 2000; ++probe) {
+    record(waits["seek across"], [&] { store.cursor(Span::subtree({}))->seek(killed.begin); });
+    record(waits["seek back across"], [&] { store.cursor(Span::subtree({}))->seek_before(killed.end); });
+    std::this_thread::sleep_for(2ms);
+  }
+  for (const auto& [name, histogram] : waits) print(name, histogram);
+}
+
 }  // namespace
 }  // namespace larch::storage
 
 int main(int argc, char** argv) {
-  const std::string_view what = argc == 3 ? argv[1] : "";
-  if ((what != "sync" && what != "apply" && what != "queue") || !std::filesystem::create_directory(argv[2])) {
-    fmt::print(stderr, "usage: storage_bench sync|apply|queue NEW_FOLDER\n");
+  using larch::storage::Path;
+  const std::map<std::string_view, void (*)(const Path&)> measures = {
+      {"sync", larch::storage::compare_syncs},
+      {"apply",
+       [](const Path& folder) {
+         for (const int run : {1, 10}) larch::storage::apply_sets(folder, run);
+       }},
+      {"queue",
+       [](const Path& folder) {
+         for (const bool remembers : {true, false}) larch::storage::find_queue_head(folder, remembers);
+       }},
+      {"kill", larch::storage::cross_a_kill}};
+  if (argc != 3 || !measures.contains(argv[1]) || !std::filesystem::create_directory(argv[2])) {
+    fmt::print(stderr, "usage: storage_bench sync|apply|queue|kill NEW_FOLDER\n");
     return 2;
   }
-  if (what == "sync") larch::storage::compare_syncs(argv[2]);
-  if (what == "apply") {
-    for (const int run : {1, 10}) larch::storage::apply_sets(argv[2], run);
-  }
-  if (what == "queue") {
-    for (const bool remembers : {true, false}) larch::storage::find_queue_head(argv[2], remembers);
-  }
+  measures.at(argv[1])(argv[2]);
   std::filesystem::remove_all(argv[2]);
 }
