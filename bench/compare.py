@@ -30,7 +30,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--baseline", default="baseline", help="a binary or git ref, or `none`")
     parser.add_argument("--repeats", type=int, choices=range(1, 10), default=3,
                         help="runs behind each figure")
-    parser.add_argument("--seconds", type=float, default=2, help="of each run; four times that for `waits`")
+    parser.add_argument("--seconds", type=float, default=1.5, help="of each run; four times that for `waits`")
     parser.add_argument("--patients", type=int, default=10_000, help="in the clinic")
     parser.add_argument("--tools", type=Path, default=Path("/var/tmp/larch-bench"),
                         help="where the peers are unpacked, and where every system keeps its data")

@@ -45,8 +45,8 @@ std::vector<std::string_view> names_in(const Reply& children) {
   return names;
 }
 
-// A znode for each node. Reads are linearizable: either every link is to the leader, or each read follows a
-// sync.
+// A znode for each node. A read sees every acknowledged write while the leader stays the same: either every
+// link is to the leader, or each read follows a sync.
 class ZookeeperDriver : public Driver {
  public:
   ZookeeperDriver(net::Loop& loop, const Site& site) : Driver(loop), must_sync_(site.ports.size() > 1) {

@@ -24,13 +24,13 @@ struct TaskOutcome<void> {
 template <class Value = void>
 class [[nodiscard]] Task {
  public:
-  struct promise_type : TaskOutcome<Value> {
+  struct Promise : TaskOutcome<Value> {
     struct ResumeCaller : std::suspend_always {
-      std::coroutine_handle<> await_suspend(std::coroutine_handle<promise_type> ended) noexcept {
+      std::coroutine_handle<> await_suspend(std::coroutine_handle<Promise> ended) noexcept {
         return ended.promise().caller;
       }
     };
-    Task get_return_object() { return Task(std::coroutine_handle<promise_type>::from_promise(*this)); }
+    Task get_return_object() { return Task(std::coroutine_handle<Promise>::from_promise(*this)); }
     std::suspend_always initial_suspend() { return {}; }
     ResumeCaller final_suspend() noexcept { return {}; }
     void unhandled_exception() { error = std::current_exception(); }
@@ -38,6 +38,8 @@ class [[nodiscard]] Task {
     std::coroutine_handle<> caller = std::noop_coroutine();
     std::exception_ptr error;
   };
+
+  using promise_type = Promise;
 
   Task(Task&& other) noexcept : handle_(std::exchange(other.handle_, {})) {}
   ~Task() {
@@ -59,9 +61,9 @@ class [[nodiscard]] Task {
   }
 
  private:
-  explicit Task(std::coroutine_handle<promise_type> handle) : handle_(handle) {}
+  explicit Task(std::coroutine_handle<Promise> handle) : handle_(handle) {}
 
-  std::coroutine_handle<promise_type> handle_;
+  std::coroutine_handle<Promise> handle_;
 };
 
 }  // namespace larch::bench
