@@ -129,7 +129,8 @@ class Round:
             self.counts.update(nemesis.counts)
 
     def _check_records(self):
-        check = subprocess.run([BUILD / "rig_check", *sorted(self.folder.glob("*.record"))], text=True,
+        records = sorted(record.name for record in self.folder.glob("*.record"))
+        check = subprocess.run([BUILD / "rig_check", *records], cwd=self.folder, text=True,
                                stdout=subprocess.PIPE, stderr=subprocess.STDOUT)
         (self.folder / "verdict.txt").write_text(check.stdout)
         assert check.returncode == 0, f"the checker says:\n{check.stdout}"

@@ -41,12 +41,11 @@ class Client:
         return "\n".join(self._lines) + "\n"
 
 
-def broken(folder, records, skew_ms=0):
+def broken(folder, records, *options):
     files = [folder / f"{number}.record" for number in range(len(records))]
     for file, record in zip(files, records):
         file.write_text(str(record))
-    check = subprocess.run([BUILD / "rig_check", "--skew", str(skew_ms), *files], capture_output=True,
-                           text=True)
+    check = subprocess.run([BUILD / "rig_check", *options, *files], capture_output=True, text=True)
     promises = set(re.findall(r"^BROKEN (\S+)", check.stdout, re.MULTILINE))
     assert check.returncode == (1 if promises else 0), check.stderr
     return promises
@@ -160,9 +159,22 @@ def test_it_tells_a_good_history_from_a_bad_one(tmp_path, case):
 
 def test_skew_excuses_only_other_machines_and_only_so_much(tmp_path):
     elsewhere = Client("two").call(2.05, 2.1, "get /1")
-    assert broken(tmp_path, [setter(), elsewhere], skew_ms=60) == set()
-    assert broken(tmp_path, [setter(), elsewhere], skew_ms=40) == {"linearizable"}
-    assert broken(tmp_path, [setter(), getter(2.05, "")], skew_ms=60) == {"linearizable"}
+    assert broken(tmp_path, [setter(), elsewhere], "--skew=60") == set()
+    assert broken(tmp_path, [setter(), elsewhere], "--skew=40") == {"linearizable"}
+    assert broken(tmp_path, [setter(), getter(2.05, "")], "--skew=60") == {"linearizable"}
+
+
+def test_grants_align_the_clocks_and_a_stale_read_still_shows(tmp_path):
+    def records(read_at):
+        here, ahead = Client(), Client("two")
+        for turn in range(4):
+            client, start = (ahead, 0.5 + turn / 100) if turn % 2 else (here, turn / 100)
+            client.call(start, start + 0.005, "lock shared /1 0", f"ok {turn + 1}")
+        return [here.call(1, 2, "set /1 a"), ahead.call(read_at, read_at, "get /1")]
+
+    assert "linearizable" in broken(tmp_path, records(2.45))
+    assert broken(tmp_path, records(2.45), "--align") == set()
+    assert broken(tmp_path, records(2.55), "--align") == {"linearizable"}
 
 
 def can_be_ordered(queues, value=0):

@@ -65,7 +65,7 @@ std::string Call::describe() const {
 void History::load(const std::string& path) {
   std::ifstream file(path);
   if (!file) throw std::runtime_error("cannot read " + path);
-  Process& process = processes.emplace_back(Process{.file = path.substr(path.rfind('/') + 1)});
+  Process& process = processes.emplace_back(Process{.file = path});
   std::map<std::string, Session*> own;
   Time boot = 0;
   Time last_beat = kForever;
@@ -75,6 +75,7 @@ void History::load(const std::string& path) {
       if (words.at(0) == "clock") {
         const std::pair<int, Time> clock(clocks_.size(), std::stoll(words.at(2)));
         std::tie(process.clock, boot) = clocks_.try_emplace(words[1], clock).first->second;
+        if (!ahead.empty()) boot -= ahead.at(process.clock);
       } else if (words[0] == "agents") {
         process.agents = split(words.at(1), ',');
       } else if (words[0] == "fault") {

@@ -71,9 +71,11 @@ struct History {
   std::deque<Session> sessions;
   std::vector<Fault> faults;
   size_t reads_of_copies = 0;
+  std::vector<Time> ahead;  // If known, what load() takes off each clock's times.
 
   // Throws if the file makes no sense. A last line that was cut short is passed over.
   void load(const std::string& path);
+  size_t clock_count() const { return clocks_.size(); }
   Time slack(const Session& one, const Session& other) const {
     return one.process->clock == other.process->clock ? 0 : skew;
   }
@@ -86,6 +88,12 @@ struct Verdict {
   std::map<std::string, std::vector<std::string>> broken;  // The evidence against each promise.
   std::map<std::string, size_t> counts;
 };
+
+struct Alignment {
+  std::vector<Time> ahead;  // Of the first clock.
+  Time doubt = 0;           // The most by which the difference of any two of those may be wrong.
+};
+Alignment align_clocks(const History& history);
 
 void check_linearizable(const History& history, Verdict& verdict);
 void check_sessions(const History& history, Verdict& verdict);

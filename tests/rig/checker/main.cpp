@@ -5,19 +5,41 @@
 
 #include "history.h"
 
+namespace {
+
+void align_by_grants(const std::vector<std::string>& files, rig::History& history) {
+  rig::History as_recorded;
+  for (const std::string& file : files) as_recorded.load(file);
+  const rig::Alignment alignment = align_clocks(as_recorded);
+  for (const rig::Process& process : as_recorded.processes) {
+    if (process.agents.empty()) continue;
+    fmt::print("{} is {:.1f} ms ahead\n", process.file,
+               static_cast<double>(alignment.ahead[process.clock]) / 1000);
+  }
+  history.ahead = alignment.ahead;
+  history.skew += alignment.doubt;
+  fmt::print("The skew allowed is then {:.1f} ms.\n", static_cast<double>(history.skew) / 1000);
+}
+
+}  // namespace
+
 int main(int argc, char** argv) {
   std::vector<std::string> files;
   double skew_ms = 0;
+  bool align = false;
   CLI::App app(
       "Checks the records of rig_record. Exits 0 if every promise held, 1 if not, and else 2 or more.");
   app.add_option("files", files, "Every record of the run, and any list of faults")->required();
   app.add_option("--skew", skew_ms, "The most by which two machines' clocks differ, in milliseconds");
+  app.add_flag("--align", align,
+               "Find the clocks' offsets from the grants, so that --skew need cover only drift");
   CLI11_PARSE(app, argc, argv);
 
   rig::History history;
   history.skew = static_cast<rig::Time>(skew_ms * 1000);
   rig::Verdict verdict;
   try {
+    if (align) align_by_grants(files, history);
     for (const std::string& file : files) history.load(file);
     check_sessions(history, verdict);
     check_locks(history, verdict);
