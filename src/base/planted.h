@@ -13,6 +13,7 @@ enum class Bug {
   expire_early,
   lose_recall,
   stale_cache_lease,
+  trust_follower,
 };
 
 #ifdef LARCH_PLANTED_BUGS

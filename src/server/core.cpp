@@ -6,6 +6,9 @@
 namespace larch::server {
 namespace {
 
+// Entries. The leader would reject most drafts from a store that is further behind.
+constexpr uint64_t kMostLagToRead = 1000;
+
 template <class... Types>
 bool is_one_of(const wire::Message& message) {
   return (std::holds_alternative<Types>(message) || ...);
@@ -25,7 +28,7 @@ Core::Core(consensus::Raft& raft, wire::Transport& transport, Host& host, const 
       host_(host),
       options_(options),
       peers_(transport, raft, options_),
-      relay_(transport, options_),
+      relay_(transport, host, options_, counters_),
       admin_(raft, transport, host, sessions_, [this](Instant now) { return health(now); }),
       directory_{.self = raft.self()},
       applied_(resumed.position.index) {
@@ -73,7 +76,7 @@ void Core::dispatch(Instant now, wire::ConnectionId connection, wire::Role peer,
     if (leader_) {
       leader_->on_message(now, {connection}, std::move(message));
     } else {
-      relay_.from_agent(connection, message);
+      relay_.from_agent(now, connection, message);
     }
   } else if (peer == wire::Role::server &&
              is_one_of<wire::RaftFrame, wire::Relayed, wire::PeerHello>(message)) {
@@ -126,6 +129,7 @@ void Core::on_applied(Instant now, Applied&& applied) {
 }
 
 void Core::on_read(ReadJob&& job) {
+  if (job.draft != 0) return relay_.on_read(std::move(job));
   if (leader_) leader_->on_read(std::move(job));
 }
 
@@ -206,6 +210,8 @@ Instant Core::poll(Instant now) {
   const Leader* const led_by = leader_.get();
   wake = std::min(wake, carry_out(now, raft_.poll(now)));
   follow_raft(now);
+  const bool keeps_up = raft_.verified() && applied_ + kMostLagToRead >= raft_.commit_index();
+  relay_.set_applied(keeps_up ? applied_ : Index{});
   admin_.poll(leader_.get());
   if (raft_.commit_index() != committed || leader_.get() != led_by) wake = now;
   return std::min({wake, peers_.poll(now), relay_.poll(now)});

@@ -16,6 +16,10 @@ struct Counters {
   uint64_t fills = 0;
   uint64_t fills_declined = 0;
   uint64_t fill_bytes = 0;
+  uint64_t drafts = 0;
+  uint64_t drafts_given_up = 0;
+  uint64_t drafts_accepted = 0;
+  uint64_t drafts_rejected = 0;
   uint64_t recalls = 0;
   uint64_t terms_led = 0;
   uint64_t snapshots = 0;

@@ -38,6 +38,7 @@ void Leader::on_message(Instant now, Path path, wire::Message&& message) {
   std::visit(Overloaded{
                  [&](wire::Request& request) { on_request(now, link, std::move(request)); },
                  [&](wire::Reads& reads) { reads_.submit(link, std::move(reads)); },
+                 [&](wire::Draft& draft) { reads_.on_draft(now, link, std::move(draft)); },
                  [&](wire::Open& open) { on_open(now, link, std::move(open)); },
                  [&](wire::Ping& ping) {
                    if (proposer_.has_room(kUrgentShare)) proposer_.add(now, {link, std::move(ping)});
@@ -109,6 +110,7 @@ void Leader::on_applied(Instant now, Applied&& applied) {
   if (!has_applied(merge_step_)) next_merge_step_ = now + parts_.options.merge_pause;
   proposer_.on_applied(now, applied.index, applied.outcome.next_timeout);
   gate_.set_merging(std::move(applied.outcome.merging));
+  reads_.on_applied(now, applied.index);
   if (applied.index >= parts_.raft.term_start() && applied.inherited_clear_caches) gate_.open_early(now);
   for (const state::Outgoing& outgoing : applied.outcome.outgoing)
     links_.send(outgoing.link, outgoing.message);

@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "server/spans_seen.h"
+
 namespace larch::server {
 namespace {
 
@@ -118,6 +120,7 @@ void run(const state::Machine& machine, ReadJob& job) {
     bytes += result.nodes.packed.size() + (result.value ? result.value->size() : 0);
   }
   if (reads.fill) machine.read_tree([&](Reader& tree) { job.answers.fill = read_fill(tree, *reads.fill); });
+  if (job.draft != 0) job.seen = spans_seen(reads, job.answers);
 }
 
 }  // namespace larch::server

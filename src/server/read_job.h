@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/codec.h"
 #include "state/machine.h"
 
 namespace larch::server {
@@ -10,11 +11,17 @@ inline constexpr size_t kMaxFillBytes = 1 << 20;
 // One Reads message on its way through the reading threads.
 struct ReadJob {
   state::LinkId link;
+  uint64_t draft = 0;           // Its number, on a follower.
   size_t bytes = 0;             // Of memory that `reads` takes, roughly.
   uint64_t applied_inputs = 0;  // Of this leader, when the job began.
   wire::Reads reads;
   wire::Answers answers;
+  std::vector<Span> seen;  // For a draft.
 };
+
+inline size_t weight_of(const wire::Reads& reads) {
+  return codec::size_of(reads) + reads.reads.size() * sizeof(Read);
+}
 
 // Sets job.answers. Its fill, if any, has no id yet, and may already be out of date.
 void run(const state::Machine& machine, ReadJob& job);

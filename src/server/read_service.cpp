@@ -22,9 +22,32 @@ void ReadService::submit(LinkId link, wire::Reads&& reads) {
     return refuse(link, reads, Status::retry);
   }
   ++outstanding_;
-  const size_t bytes = codec::size_of(reads) + reads.reads.size() * sizeof(Read);
+  const size_t bytes = weight_of(reads);
   outstanding_bytes_ += bytes;
   arrived_.push_back({.link = link, .bytes = bytes, .reads = std::move(reads)});
+}
+
+// An accepted draft takes effect now, as of the last applied entry, which is also where the session roll is.
+void ReadService::on_draft(Instant now, LinkId link, wire::Draft&& draft) {
+  if (now >= parts_.raft.lease_until() || !parts_.sessions.admits(draft.reads.session) ||
+      !drafts_.is_current(draft)) {
+    ++parts_.counters.drafts_rejected;
+    parts_.links.send(link, wire::Verdict{draft.number});
+    return submit(link, std::move(draft.reads));
+  }
+  ++parts_.counters.drafts_accepted;
+  parts_.counters.reads += draft.reads.reads.size();
+  wire::Verdict verdict{draft.number, true};
+  if (draft.fill && may_lease(link, *draft.fill)) {
+    verdict.range = lease(link, *draft.fill);
+  } else if (draft.fill) {
+    ++parts_.counters.fills_declined;
+  }
+  parts_.links.send(link, verdict);
+}
+
+void ReadService::on_applied(Instant now, Index index) {
+  if (parts_.proposer.first_entry_applied()) drafts_.on_applied(now, index, parts_.proposer.applied_inputs());
 }
 
 void ReadService::refuse(LinkId link, const wire::Reads& reads, Status status) {
@@ -103,10 +126,8 @@ void ReadService::answer(ReadJob& job) {
 // The range is registered after it was read, so it is first cut back to what no write has touched since.
 // From here on the Answers are ahead of any Recall, on the same ordered stream.
 bool ReadService::grant_fill(ReadJob& job) {
-  if (!fills_allowed_ || !parts_.leases.has_room(job.link) || !job.answers.fill || !job.reads.fill)
-    return false;
+  if (!job.answers.fill || !job.reads.fill || !may_lease(job.link, *job.answers.fill)) return false;
   wire::Fill& fill = *job.answers.fill;
-  if (fill.span.empty()) return false;
   const Span untouched = parts_.gate.untouched(fill.span, job.reads.fill->position, job.applied_inputs);
   if (untouched != fill.span) {
     if (untouched.empty() || fill.unchanged) return false;
@@ -115,13 +136,23 @@ bool ReadService::grant_fill(ReadJob& job) {
     std::erase_if(fill.cuts,
                   [&](const std::string& cut) { return cut <= untouched.begin || cut >= untouched.end; });
   }
-  for (const Span& piece : wire::pieces_of(fill)) {
-    const wire::RangeId id = parts_.leases.grant(job.link, piece);
-    if (!fill.id) fill.id = id;
-  }
-  ++parts_.counters.fills;
+  fill.id = lease(job.link, fill);
   parts_.counters.fill_bytes += fill.nodes.packed.size();
   return true;
+}
+
+bool ReadService::may_lease(LinkId link, const wire::Fill& fill) const {
+  return fills_allowed_ && parts_.leases.has_room(link) && !fill.span.empty();
+}
+
+wire::RangeId ReadService::lease(LinkId link, const wire::Fill& fill) {
+  ++parts_.counters.fills;
+  wire::RangeId first;
+  for (const Span& piece : wire::pieces_of(fill)) {
+    const wire::RangeId id = parts_.leases.grant(link, piece);
+    if (!first) first = id;
+  }
+  return first;
 }
 
 }  // namespace larch::server

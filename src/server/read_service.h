@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "server/draft_check.h"
 #include "server/host.h"
 #include "server/session_roll.h"
 #include "server/write_gate.h"
@@ -23,9 +24,11 @@ class ReadService {
     Proposer& proposer;
     WriteGate& gate;
   };
-  explicit ReadService(const Parts& parts) : parts_(parts) {}
+  explicit ReadService(const Parts& parts) : parts_(parts), drafts_(parts.gate, parts.options) {}
 
   void submit(LinkId link, wire::Reads&& reads);
+  void on_draft(Instant now, LinkId link, wire::Draft&& draft);
+  void on_applied(Instant now, Index index);
   void on_read(ReadJob&& job);
   void stop_fills() { fills_allowed_ = false; }
   void poll(Instant now, Index applied);
@@ -46,9 +49,12 @@ class ReadService {
   void start_jobs();
   void answer(ReadJob& job);
   bool grant_fill(ReadJob& job);
+  bool may_lease(LinkId link, const wire::Fill& fill) const;
+  wire::RangeId lease(LinkId link, const wire::Fill& fill);
   void refuse(LinkId link, const wire::Reads& reads, Status status);
 
   const Parts parts_;
+  DraftCheck drafts_;
   std::deque<ReadJob> arrived_;
   std::deque<Finished> finished_;
   std::deque<Sent> window_;

@@ -11,7 +11,10 @@ void Relay::set_leader(Term term, const std::string& address) {
 }
 
 void Relay::end_all() {
-  for (const auto& [id, channel] : channels_) transport_.send(channel.agent, wire::Detached{channel.epoch});
+  for (const auto& [id, channel] : channels_) {
+    transport_.send(channel.agent, wire::Detached{channel.epoch});
+    drafter_.end_channel(id);
+  }
   channels_.clear();
   channel_of_.clear();
   batch_.clear();
@@ -32,14 +35,17 @@ void Relay::end_channel_of(wire::ConnectionId agent) {
   const auto found = channel_of_.find(agent);
   if (found == channel_of_.end()) return;
   pass_on(found->second, {});
+  drafter_.end_channel(found->second);
   channels_.erase(found->second);
   channel_of_.erase(found);
 }
 
-void Relay::from_agent(wire::ConnectionId agent, const wire::Message& message) {
+void Relay::from_agent(Instant now, wire::ConnectionId agent, const wire::Message& message) {
   if (const auto* request = std::get_if<wire::Attach>(&message)) return attach(agent, request->epoch);
   const auto found = channel_of_.find(agent);
   if (found == channel_of_.end()) return;
+  const auto* reads = std::get_if<wire::Reads>(&message);
+  if (reads != nullptr && drafter_.submit(now, found->second, *reads)) return;
   pass_on(found->second, wire::encode(message));
   const auto* detached = std::get_if<wire::Detached>(&message);
   if (detached != nullptr && detached->epoch == channels_.at(found->second).epoch) end_channel_of(agent);
@@ -50,6 +56,10 @@ void Relay::from_leader(const wire::Relayed& relayed) {
   if (found == channels_.end()) return;
   const wire::ConnectionId agent = found->second.agent;
   const wire::Message message = wire::decode(relayed.message);
+  if (const auto* verdict = std::get_if<wire::Verdict>(&message)) {
+    if (auto answers = drafter_.on_verdict(*verdict)) transport_.send(agent, std::move(*answers));
+    return;
+  }
   transport_.send(agent, message);
   if (std::holds_alternative<wire::Detached>(message)) end_channel_of(agent);
 }
@@ -65,6 +75,14 @@ void Relay::pass_on(uint64_t channel, std::string message) {
 }
 
 Instant Relay::poll(Instant now) {
+  const Instant wake = drafter_.poll(now);
+  for (const Drafter::Outgoing& outgoing : drafter_.take_for_leader()) {
+    if (channels_.contains(outgoing.channel)) pass_on(outgoing.channel, wire::encode(outgoing.message));
+  }
+  return std::min(wake, send_batch(now));
+}
+
+Instant Relay::send_batch(Instant now) {
   if (batch_.empty()) return kNever;
   if (now < next_batch_) return next_batch_;
   for (const wire::Message& message : batch_) transport_.send(upstream_, message);

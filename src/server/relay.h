@@ -4,20 +4,23 @@
 #include <string>
 #include <vector>
 
-#include "server/options.h"
+#include "server/drafter.h"
 #include "wire/transport.h"
 
 namespace larch::server {
 
-// On a follower: passes agents' attachments on to the leader, all on one connection. It looks no further into
-// them, so the leader treats each like a direct one.
+// On a follower: passes agents' attachments on to the leader, all on one connection. The leader treats each
+// like a direct one, except that most Reads reach it as Drafts.
 class Relay {
  public:
-  Relay(wire::Transport& transport, const Options& options) : transport_(transport), options_(options) {}
+  Relay(wire::Transport& transport, Host& host, const Options& options, Counters& counters)
+      : transport_(transport), options_(options), drafter_(host, options, counters) {}
 
   // Ends every attachment if the leader or the term has changed. The address is empty while there is none.
   void set_leader(Term term, const std::string& address);
-  void from_agent(wire::ConnectionId agent, const wire::Message& message);
+  void set_applied(Index applied) { drafter_.set_applied(applied); }
+  void on_read(ReadJob&& job) { drafter_.on_read(std::move(job)); }
+  void from_agent(Instant now, wire::ConnectionId agent, const wire::Message& message);
   void from_leader(const wire::Relayed& relayed);
   void on_open(wire::ConnectionId connection);
   void on_close(wire::ConnectionId connection);
@@ -33,10 +36,12 @@ class Relay {
   void attach(wire::ConnectionId agent, uint64_t epoch);
   void end_channel_of(wire::ConnectionId agent);
   void end_all();
+  Instant send_batch(Instant now);
   void pass_on(uint64_t channel, std::string message);
 
   wire::Transport& transport_;
   const Options& options_;
+  Drafter drafter_;
   Term term_;
   std::string address_;
   wire::ConnectionId upstream_;

@@ -95,6 +95,23 @@ struct Relayed {
   LARCH_FIELDS(channel, message)
 };
 
+// From a follower, in place of an agent's Reads that it has run on its own store. It keeps the answers.
+struct Draft {
+  uint64_t number = 0;
+  Index applied;  // The store was at least this far when the reads began.
+  Reads reads;
+  std::vector<Span> seen;    // With the fill's span, every key that the answers depend on.
+  std::optional<Fill> fill;  // Without its nodes.
+  LARCH_FIELDS(number, applied, reads, seen, fill)
+};
+// To that follower. If accepted, it sends its Answers in this message's place. If not, the leader answers.
+struct Verdict {
+  uint64_t draft = 0;
+  bool accepted = false;
+  RangeId range;  // The fill's id. None: leave the fill out.
+  LARCH_FIELDS(draft, accepted, range)
+};
+
 // A call by an operator's tool, or by a server that copies files. docs/wire-format.md lists the verbs.
 struct AdminCall {
   uint64_t tag = 0;

@@ -17,10 +17,10 @@ inline constexpr size_t kMaxFrameBytes = 16 << 20;
 inline constexpr size_t kMaxClientFrameBytes = 3 << 20;
 
 // A message's position here is its type on the wire, so new ones go last.
-using Message =
-    std::variant<Goodbye, Open, Opened, Request, Reply, Cancel, Reads, Answers, Ping, Pong, Resend, Directory,
-                 Attach, Attached, Detached, Heartbeat, HeartbeatReply, Recall, Recalled, Release, PeerHello,
-                 RaftFrame, Relayed, AdminCall, AdminReply, WantCopies, Copy, CopyHits, Reroute>;
+using Message = std::variant<Goodbye, Open, Opened, Request, Reply, Cancel, Reads, Answers, Ping, Pong,
+                             Resend, Directory, Attach, Attached, Detached, Heartbeat, HeartbeatReply, Recall,
+                             Recalled, Release, PeerHello, RaftFrame, Relayed, AdminCall, AdminReply,
+                             WantCopies, Copy, CopyHits, Reroute, Draft, Verdict>;
 
 std::string encode(const Message& message);
 // Throws codec::Malformed.

@@ -34,6 +34,9 @@ void vary_server(Random& random, server::Options& server) {
   vary(random, server.fewest_agents_to_spread, {1});
   vary(random, server.most_direct_packets, {10, 40});
   vary(random, server.quiet_before_calling_back, {300ms});
+  vary(random, server.max_running_drafts, {0, 1});
+  vary(random, server.draft_patience, {2ms, 2s});
+  vary(random, server.oldest_draft, {0ms, 5s});
   vary(random, server.max_read_bytes, {300});
   vary(random, server.merge_pause, {50ms});
   vary(random, server.apply_batch_bytes, {1, 500});

@@ -1,0 +1,12 @@
+#pragma once
+
+#include <vector>
+
+#include "wire/session_messages.h"
+
+namespace larch::server {
+
+// A few spans that, with the fill's, cover every key on which these answers depend.
+std::vector<Span> spans_seen(const wire::Reads& reads, const wire::Answers& answers);
+
+}  // namespace larch::server
