@@ -34,7 +34,7 @@ void Leader::on_message(Instant now, Path path, wire::Message&& message) {
     return;
   }
   if (!link) return;
-  spreader_.count(now, path);
+  spreader_.count(now, path, message);
   std::visit(Overloaded{
                  [&](wire::Request& request) { on_request(now, link, std::move(request)); },
                  [&](wire::Reads& reads) { reads_.submit(link, std::move(reads)); },

@@ -35,7 +35,7 @@ struct Options {
   // Answers sent since the last committed entry was. So they can't queue up in the network ahead of Raft.
   size_t answer_window = 2 << 20;
 
-  double most_direct_packets = 24'000;  // A second, from agents. Beyond this some go through followers.
+  double most_direct_packets = 40'000;  // A second, from agents. Beyond this some go through followers.
   size_t fewest_agents_to_spread = 32;  // Fewer are so busy that their packets hold many messages.
   Duration quiet_before_calling_back = 10s;
   Duration relay_gap = 250us;  // The least time between two of a follower's batches to the leader.

@@ -7,14 +7,20 @@ namespace larch::server {
 namespace {
 
 constexpr Duration kPeriod = 200ms;
+constexpr int kBusyPeriods = 4;  // The burst after a failover is shorter.
+constexpr uint64_t kPacketsPerAnswer = 3;  // Most reads that leave an agent fetch a range.
 // Each agent that moves has to check its cache again, so only a few move in a period.
-constexpr double kMostShareMoved = 0.1;
+constexpr double kMostShareMoved = 0.15;
 constexpr uint64_t kMostLag = 2000;  // Entries. A follower further behind is down, or has enough to do.
 
 }  // namespace
 
-void Spreader::count(Instant now, Path path) {
-  if (std::exchange(last_, {now, path}) != std::pair(now, path)) ++(path.channel == 0 ? direct_ : relayed_);
+void Spreader::count(Instant now, Path path, const wire::Message& message) {
+  uint64_t& packets = path.channel == 0 ? direct_ : relayed_;
+  if (std::exchange(last_, {now, path}) != std::pair(now, path)) ++packets;
+  if (std::holds_alternative<wire::Reads>(message) || std::holds_alternative<wire::Draft>(message)) {
+    packets += kPacketsPerAnswer;
+  }
 }
 
 void Spreader::poll(Instant now) {
@@ -23,13 +29,14 @@ void Spreader::poll(Instant now) {
   const double direct = static_cast<double>(std::exchange(direct_, 0)) / seconds;
   const double all = direct + static_cast<double>(std::exchange(relayed_, 0)) / seconds;
 
-  // The leader keeps less than an even share, since it has the other work too.
-  const double wanted =
-      std::max(options_.most_direct_packets, all / static_cast<double>(raft_.membership().voters() + 2));
-  if (direct > wanted && links_.size() >= options_.fewest_agents_to_spread) {
+  // The more there is in all, the less the leader keeps, since the rest of its work grows too.
+  const double most = options_.most_direct_packets;
+  const double wanted = std::max(2 * most - all, most / 10);
+  busy_periods_ = all > most ? busy_periods_ + 1 : 0;
+  if (busy_periods_ >= kBusyPeriods && direct > wanted && links_.size() >= options_.fewest_agents_to_spread) {
     send_away(now, std::min(kMostShareMoved, 1 - wanted / direct));
   }
-  if (all > options_.most_direct_packets * 0.8) busy_at_ = now;
+  if (all > most * 0.8) busy_at_ = now;
   if (now > busy_at_ + options_.quiet_before_calling_back) call_back();
 }
 
