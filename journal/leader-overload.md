@@ -31,7 +31,8 @@ At 600,000 requests/s, serial, with the same machine leading:
 | Followers also answer reads (d0e4eb5) | 31 ms | 57 ms | 22 ms | 32%, 65% |
 
 A compaction ran during the first two and less in the third, so the gap is overstated, and an earlier run of the second reached
-30 ms. What decided it was 800,000 requests/s, pipelined: a view's p99 was 738 ms with relaying and 33 ms with followers answering.
+30 ms. What decided it was 800,000 requests/s, pipelined: a view's p99 was 33 ms with followers answering, and 738 ms in an
+earlier run that kept most agents on the leader. Relaying alone was not run at that load.
 
 We first measured followers' reads as a loss, 294 ms against 52. That run had another machine as leader, and hardly used them:
 a saturated leader reads many messages a packet, so its count of packets stayed under the threshold and it sent few agents away.
