@@ -117,7 +117,9 @@ void Engine::start_flush() const {
   rocksdb::FlushOptions options;
   options.wait = false;
   options.allow_write_stall = true;  // Else this call would wait until no stall can follow.
-  check(db_->Flush(options));
+  const rocksdb::Status status = db_->Flush(options);
+  // It declines while writes are stopped, and then it is flushing as fast as it can already.
+  if (!status.IsTryAgain()) check(status);
 }
 
 void Engine::survey_later(std::string_view position) {

@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "storage/checkpoint.h"
+#include "storage/engine.h"
 #include "storage/rocks_store.h"
 #include "storage/stop.h"
 #include "unit/storage/scratch.h"
@@ -214,6 +215,23 @@ TEST(Store, CountsAWriteAsDurableOnlyOnceItIsFlushed) {
   EXPECT_EQ(store.durable_index(), Index{7});
   store.checkpoint(scratch / "copy");
   EXPECT_EQ(describe_checkpoint(scratch / "copy").bookmark.consensus, "eight");
+}
+
+TEST(Store, AFlushAskedOfAnEngineThatIsBehindIsNoDiskError) {
+  const Scratch scratch;
+  Engine engine(scratch / "store", kTiny);
+  engine.check(engine.db().PauseBackgroundWork());
+  rocksdb::WriteOptions impatient;
+  impatient.disableWAL = impatient.no_slowdown = true;
+  uint64_t stopped = 0;
+  while (stopped == 0) {
+    while (!engine.db().Put(impatient, key_of(1), "value").ok()) std::this_thread::yield();
+    engine.start_flush();
+    engine.db().GetIntProperty(rocksdb::DB::Properties::kIsWriteStopped, &stopped);
+  }
+  engine.start_flush();
+  engine.check(engine.db().ContinueBackgroundWork());
+  EXPECT_TRUE(engine.db().Flush({}).ok());
 }
 
 TEST(StoreDeathTest, ACrashGoesBackToTheEndOfAWrite) {
