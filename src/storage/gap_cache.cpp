@@ -40,10 +40,10 @@ const Span* Gaps::use(Gap& gap) const {
 std::shared_ptr<const Gaps> GapCache::gaps_for(const std::function<void()>& take_view) {
   std::unique_lock lock(mutex_);
   std::shared_ptr<const Gaps> gaps = current_;
-  const uint64_t cutting_writes = cutting_writes_;
+  const uint64_t losses = losses_;
   lock.unlock();
   take_view();
-  if (cutting_writes == cutting_writes_) return gaps;
+  if (losses == losses_) return gaps;
   lock.lock();
   take_view();
   return current_;
@@ -81,7 +81,7 @@ void GapCache::cut_gaps() {
   }
   if (copied == gaps.begin()) return;
   kept.insert(kept.end(), copied, gaps.end());
-  ++cutting_writes_;
+  ++losses_;
   publish(std::move(kept));
 }
 
@@ -138,6 +138,7 @@ void GapCache::add(Span span) {
 
 void GapCache::publish(Gaps::List gaps) {
   while (gaps.size() > capacity_) {
+    ++losses_;  // A later write would not know that a reader still has this gap.
     gaps.erase(std::min_element(gaps.begin(), gaps.end(), [](const auto& one, const auto& other) {
       return one->last_use < other->last_use;
     }));

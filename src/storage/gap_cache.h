@@ -72,7 +72,7 @@ class GapCache {
   void publish(Gaps::List gaps);
 
   const size_t capacity_;
-  std::atomic<uint64_t> cutting_writes_ = 0;
+  std::atomic<uint64_t> losses_ = 0;  // How often a gap has been cut or dropped.
   std::mutex mutex_;
   std::shared_ptr<const Gaps> current_ = std::make_shared<Gaps>();
   const state::Changes* writing_ = nullptr;

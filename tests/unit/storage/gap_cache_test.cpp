@@ -67,5 +67,16 @@ TEST_F(GapCacheTest, WhenFullItDropsTheGapUnusedForLongest) {
   EXPECT_EQ(gaps()->at("b"), nullptr);
 }
 
+TEST_F(GapCacheTest, AViewDoesNotGetAGapThatWasDroppedAndThenFilled) {
+  learn({"a", "az"});
+  int views = 0;
+  const auto racing = cache_.gaps_for([&] {
+    if (++views > 1) return;
+    for (const std::string begin : {"b", "c", "d", "e"}) learn({begin, begin + "z"});
+    write(set("am"));
+  });
+  EXPECT_EQ(racing->at("am"), nullptr);
+}
+
 }  // namespace
 }  // namespace larch::storage
