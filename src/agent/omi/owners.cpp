@@ -22,6 +22,13 @@ Owners::~Owners() {
   }
 }
 
+AsyncSession& Owners::writing_session() {
+  const auto doubtful = std::find_if(std::next(owners_.begin()), owners_.end(), [](const Owner& owner) {
+    return !owner.idle() && owner.session->state() != SessionState::live;
+  });
+  return doubtful == owners_.end() ? data_session() : *doubtful->session;
+}
+
 Owners::Owner* Owners::holder(std::optional<std::string_view> client) {
   const auto found = std::find_if(owners_.begin(), owners_.end(), [&](const Owner& owner) {
     return !owner.idle() && (!client || owner.client == *client);

@@ -10,8 +10,8 @@ namespace larch::omi {
 inline constexpr size_t kMaxClientsWithLocks = 4096;  // On one connection.
 
 // The sessions of one connection. The cluster's locks belong to sessions and OMI's to client ids, so each
-// client that holds a lock has a session to itself. Data requests name no client and use the first session.
-// A client gets that one whenever it is free, so that a lone client's locks and writes expire together.
+// client that holds a lock has a session to itself. Data requests name no client. They use the first session,
+// which a client gets whenever it is free, so that a lone client's locks and writes expire together.
 class Owners {
  public:
   struct Owner {
@@ -28,6 +28,8 @@ class Owners {
   ~Owners();
 
   AsyncSession& data_session() { return *owners_.front().session; }
+  // The same, unless another's locks are in doubt. Then that one, so that the write can't outlive them.
+  AsyncSession& writing_session();
   // Null unless the client holds a lock; with no client given, unless any does.
   Owner* holder(std::optional<std::string_view> client);
   // The session in which the client takes its next lock. Null if too many others hold locks.

@@ -103,7 +103,7 @@ class Translator final : public gateway::Translator {
 
   void handle(Update update) {
     const bool is_increment = std::holds_alternative<Increment>(update);
-    owners_->data_session().execute(std::move(update), [this, is_increment](const Result& result) {
+    owners_->writing_session().execute(std::move(update), [this, is_increment](const Result& result) {
       if (result.ok()) return succeed(is_increment ? sum_fields(result.value.value_or("")) : "");
       if (result.status == Status::limit && !is_increment) return refuse(Refusal(Failure::value_too_long));
       fail(result.status);

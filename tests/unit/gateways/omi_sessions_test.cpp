@@ -71,5 +71,15 @@ TEST_F(OmiSessions, AZeroByteInANameCannotSmuggleASubscript) {
   EXPECT_TRUE(cluster.tree.empty());
 }
 
+TEST_F(OmiSessions, AWriteInFlightWhenAnyClientsLocksExpireIsRefused) {
+  peer.exchange(lock({"^a"}, "1"));
+  peer.exchange(lock({"^b"}, "2"));
+  peer.sessions[1]->state = SessionState::in_doubt;
+  peer.translator->on_bytes(messages::set({"^b"}, "late"));
+  cluster.expire(*peer.sessions[1]);
+  EXPECT_EQ(peer.replies(), failure(tag, Failure::unrecoverable, static_cast<uint16_t>(Status::expired)));
+  EXPECT_TRUE(cluster.tree.empty());
+}
+
 }  // namespace
 }  // namespace larch::omi
