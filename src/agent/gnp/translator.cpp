@@ -5,6 +5,7 @@
 #include "agent/gnp/locks.h"
 #include "agent/gnp/protocol.h"
 #include "base/overloaded.h"
+#include "net/byte_queue.h"
 
 namespace larch::gnp {
 namespace {
@@ -32,8 +33,8 @@ class Translator final : public gateway::Translator {
   }
 
   void on_bytes(std::string_view bytes) override {
-    if (input_.size() + bytes.size() > gateway::kMaxBufferedBytes) return hang_up();
-    input_.append(bytes);
+    if (input_.size() + bytes.size() > gateway::kMaxBufferedBytes) return peer_.close();
+    input_.tail().append(bytes);
     serve();
   }
   void on_urgent(uint8_t serial) override { on_bytes(cancel_frame(serial)); }
@@ -43,7 +44,7 @@ class Translator final : public gateway::Translator {
  private:
   void serve() {
     if (std::exchange(serving_, true)) return;
-    while (const auto frame = hung_up_ ? std::nullopt : first_frame(input_)) {
+    while (const auto frame = peer_.closing() ? std::nullopt : first_frame(input_.view())) {
       if (busy_ && locks_) locks_->interrupt();
       std::optional<Request> request;
       Result refusal;
@@ -54,7 +55,7 @@ class Translator final : public gateway::Translator {
       }
       // The close that follows a goodbye won't wait for the request in progress.
       if (busy_ && !(request && std::holds_alternative<Goodbye>(*request))) break;
-      input_.erase(0, kLengthBytes + frame->size());
+      input_.take(kLengthBytes + frame->size());
       busy_ = true;
       request ? dispatch(std::move(*request)) : finish(error_reply(refusal));
     }
@@ -67,15 +68,10 @@ class Translator final : public gateway::Translator {
     serve();
   }
 
-  void hang_up() {
-    hung_up_ = true;
-    peer_.close();
-  }
-
   void dispatch(Request request) {
     if (std::holds_alternative<Goodbye>(request)) {
       said_goodbye_ = true;
-      return hang_up();
+      return peer_.close();
     }
     if (std::holds_alternative<Hello>(request) == (session_ != nullptr)) {
       return finish(error_reply(Result::failure(Status::invalid, "INITPROC must come first, and only once")));
@@ -121,12 +117,11 @@ class Translator final : public gateway::Translator {
   gateway::Peer& peer_;
   std::unique_ptr<AsyncSession> session_;
   std::optional<Locks> locks_;
-  std::string input_;
+  net::ByteQueue input_;
   ReadRequest reading_;
   uint8_t next_region_ = 0;
   bool busy_ = false;     // A request has been started and not finished.
   bool serving_ = false;  // serve() is on the stack.
-  bool hung_up_ = false;
   bool said_goodbye_ = false;
 };
 

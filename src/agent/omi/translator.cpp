@@ -4,6 +4,7 @@
 
 #include "agent/omi/owners.h"
 #include "agent/omi/protocol.h"
+#include "net/byte_queue.h"
 
 namespace larch::omi {
 namespace {
@@ -13,8 +14,8 @@ class Translator final : public gateway::Translator {
   explicit Translator(gateway::Peer& peer) : peer_(peer) {}
 
   void on_bytes(std::string_view bytes) override {
-    if (input_.size() + bytes.size() > gateway::kMaxBufferedBytes) return hang_up();
-    input_.append(bytes);
+    if (input_.size() + bytes.size() > gateway::kMaxBufferedBytes) return peer_.close();
+    input_.tail().append(bytes);
     serve();
   }
   bool mid_request() const override { return !input_.empty() && !busy_; }
@@ -22,11 +23,11 @@ class Translator final : public gateway::Translator {
  private:
   void serve() {
     if (std::exchange(serving_, true)) return;
-    while (!busy_ && !hung_up_) {
+    while (!busy_ && !peer_.closing()) {
       size_t taken = 0;
       try {
-        tag_ = tag_of(std::string_view(input_).substr(std::min(input_.size(), kLengthBytes)));
-        const auto message = first_message(input_);
+        tag_ = tag_of(input_.view().substr(std::min(input_.size(), kLengthBytes)));
+        const auto message = first_message(input_.view());
         if (!message) break;
         taken = kLengthBytes + message->size();
         busy_ = true;
@@ -34,7 +35,7 @@ class Translator final : public gateway::Translator {
       } catch (const Refusal& refusal) {
         refuse(refusal);
       }
-      input_.erase(0, taken);
+      input_.take(taken);
     }
     serving_ = false;
   }
@@ -50,16 +51,11 @@ class Translator final : public gateway::Translator {
   void refuse(const Refusal& refusal) {
     if (!refusal.fatal()) return finish(failure(tag_, refusal.failure));
     peer_.send(failure(tag_, refusal.failure));
-    hang_up();
+    peer_.close();
   }
 
   // OMI has no number for most causes, so the modifier says which.
   void fail(Status status) { finish(failure(tag_, Failure::unrecoverable, static_cast<uint16_t>(status))); }
-
-  void hang_up() {
-    hung_up_ = true;
-    peer_.close();
-  }
 
   void dispatch(Request request) {
     if (peer_.process().expired && !std::holds_alternative<Disconnect>(request.operation))
@@ -85,7 +81,7 @@ class Translator final : public gateway::Translator {
   void handle(Disconnect /*request*/) {
     unlock_all(std::nullopt, [this](const Result& /*an expired session holds nothing either*/) {
       peer_.send(success(tag_, {}));
-      hang_up();
+      peer_.close();
     });
   }
 
@@ -157,9 +153,8 @@ class Translator final : public gateway::Translator {
   std::optional<Limits> limits_;  // These two are set by Connect.
   std::optional<Owners> owners_;
   std::string environment_;
-  std::string input_;
+  net::ByteQueue input_;
   bool serving_ = false;  // serve() is on the stack.
-  bool hung_up_ = false;
 
   // Of the request in progress.
   bool busy_ = false;

@@ -185,6 +185,7 @@ class FakePeer final : public Peer {
     if (!closed) sent += bytes;
   }
   void close() override { closed = true; }
+  bool closing() const override { return closed; }
   Instant now() const override { return now_; }
   void at(Instant time, std::function<void()> task) override {
     due_ = time;

@@ -81,5 +81,12 @@ TEST_F(OmiSessions, AWriteInFlightWhenAnyClientsLocksExpireIsRefused) {
   EXPECT_TRUE(cluster.tree.empty());
 }
 
+TEST_F(OmiSessions, RequestsQueuedOnAConnectionThatIsClosingAreDropped) {
+  peer.translator->on_bytes(messages::set({"^a"}, "first") + messages::set({"^b"}, "second"));
+  peer.close();
+  cluster.run();
+  EXPECT_EQ(cluster.tree.size(), 1);
+}
+
 }  // namespace
 }  // namespace larch::omi
