@@ -17,11 +17,6 @@ constexpr size_t kMaxUnreadBytes = 4 << 20;
 
 wire::ConnectionId connection_of(wire::Route route) { return {route.value}; }
 
-bool frees_locks(const Command& command) {
-  return std::holds_alternative<Unlock>(command) || std::holds_alternative<UnlockAll>(command) ||
-         std::holds_alternative<CloseSession>(command);
-}
-
 // What a server would close the connection for. That connection is every client's, so it is caught here.
 std::optional<std::string> fault_in(const wire::Message& message) {
   if (const auto* reads = std::get_if<wire::Reads>(&message)) {

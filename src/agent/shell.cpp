@@ -1,13 +1,13 @@
 #include "agent/shell.h"
 
 #include <csignal>
-#include <random>
 
 #include "agent/core.h"
 #include "agent/gateway/listeners.h"
 #include "agent/gnp/translator.h"
 #include "agent/omi/translator.h"
 #include "base/log.h"
+#include "base/random.h"
 #include "metrics/exporter.h"
 #include "net/network.h"
 
@@ -42,7 +42,7 @@ void run(const config::Config& config) {
   const auto tls = std::make_shared<net::Tls>(config.agent_tls());
   net::Network network(loop, {.tls = tls});
   const auto [table, descriptor] = cache::LeaseTable::shared();
-  Core core(network, {config.addresses(), std::random_device()(), config.agent.cache_bytes, table});
+  Core core(network, {config.addresses(), random_number(), config.agent.cache_bytes, table});
   network.serve(core);
   network.listen_unix({config.agent.socket, config.agent.socket_mode, descriptor.get()});
   const auto gateways = start_gateways(config.agent);

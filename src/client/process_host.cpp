@@ -8,6 +8,8 @@
 #include <cstdlib>
 #include <sstream>
 
+#include "base/random.h"
+
 namespace larch::client {
 namespace {
 
@@ -25,11 +27,6 @@ wire::Owner this_process() {
   return {machine.data(), static_cast<uint32_t>(::getpid()), user_name(), program_invocation_short_name};
 }
 
-uint64_t unguessable_seed() {
-  std::random_device device;
-  return std::uniform_int_distribution<uint64_t>()(device);
-}
-
 ClientOptions with_default_agents(ClientOptions options) {
   const char* named = std::getenv("LARCH_AGENT");  // NOLINT(concurrency-mt-unsafe)
   if (!options.agents.empty() || named == nullptr) return options;
@@ -45,6 +42,6 @@ ClientOptions with_default_agents(ClientOptions options) {
 ProcessHost::ProcessHost(net::Loop& loop, ClientOptions options)
     : loop_(loop),
       network_(loop),
-      core_(network_, *this, with_default_agents(std::move(options)), this_process(), unguessable_seed()) {}
+      core_(network_, *this, with_default_agents(std::move(options)), this_process(), random_number()) {}
 
 }  // namespace larch::client

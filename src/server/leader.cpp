@@ -8,11 +8,6 @@ namespace {
 // Load must not cost a live session its locks, nor keep a lock from being freed.
 constexpr size_t kUrgentShare = 8;
 
-bool frees_locks(const Command& command) {
-  return std::holds_alternative<Unlock>(command) || std::holds_alternative<UnlockAll>(command) ||
-         std::holds_alternative<CloseSession>(command);
-}
-
 }  // namespace
 
 Leader::Leader(const Parts& parts, Instant now)

@@ -31,6 +31,11 @@ void check(const Command& command) {
       command);
 }
 
+bool frees_locks(const Command& command) {
+  return std::holds_alternative<Unlock>(command) || std::holds_alternative<UnlockAll>(command) ||
+         std::holds_alternative<CloseSession>(command);
+}
+
 std::vector<Span> spans_written(const Command& command) {
   std::vector<Span> spans;
   if (const auto* update = std::get_if<Update>(&command)) {

@@ -52,6 +52,9 @@ using Command =
 // Throws Error, `invalid` or `limit`, if the command can't be carried out on any database.
 void check(const Command& command);
 
+// Such commands go first under overload.
+bool frees_locks(const Command& command);
+
 // The keys that a command may change. Accepts unchecked commands.
 std::vector<Span> spans_written(const Command& command);
 

@@ -1,9 +1,9 @@
 #include "server/shell/node.h"
 
 #include <csignal>
-#include <random>
 
 #include "base/log.h"
+#include "base/random.h"
 #include "metrics/exporter.h"
 #include "net/network.h"
 #include "server/shell/disk_host.h"
@@ -13,11 +13,6 @@ namespace {
 
 constexpr Duration kStopPatience = 2s;
 constexpr Duration kStopCheck = 10ms;
-
-uint64_t fresh_seed() {
-  std::random_device device;
-  return std::uniform_int_distribution<uint64_t>()(device);
-}
 
 void collect(const Health& health, storage::DataFolder& folder, const std::filesystem::path& data,
              metrics::Page& page) {
@@ -63,7 +58,7 @@ void run_server(const config::Config& config, ServerId id) {
   net::Loop loop;
   net::Network network(loop, {.tls = tls});
   DiskHost host(loop, network, folder, options, config.server_tls(id), hot_bytes);
-  consensus::Raft raft(id, {}, folder.take_recovered(), fresh_seed(), BootClock::now());
+  consensus::Raft raft(id, {}, folder.take_recovered(), random_number(), BootClock::now());
   Core core(raft, network, host, options, host.resumed());
   host.serve(core);
   network.serve(core);
