@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
+
 #include "base/overloaded.h"
 
 namespace larch {
@@ -13,6 +15,20 @@ void check_names(const std::vector<Key>& names) {
     throw Error(Status::limit, fmt::format("a lock call takes at most {} names", kMaxLockNames));
   }
   for (const Key& name : names) check_lock_name(name);
+}
+
+std::vector<Span> united(std::vector<Span> spans) {
+  std::sort(spans.begin(), spans.end(),
+            [](const Span& one, const Span& other) { return one.begin < other.begin; });
+  std::vector<Span> apart;
+  for (Span& span : spans) {
+    if (apart.empty() || apart.back().end <= span.begin) {
+      apart.push_back(std::move(span));
+    } else if (apart.back().end < span.end) {
+      apart.back().end = std::move(span.end);
+    }
+  }
+  return apart;
 }
 
 }  // namespace
@@ -44,6 +60,8 @@ std::vector<Span> spans_written(const Command& command) {
     spans.push_back(Span::subtree(merge->destination));
   } else if (const auto* atomic = std::get_if<Atomic>(&command)) {
     for (const Update& step : atomic->updates) spans.push_back(span_of(step));
+    // Or the leader would list each cached range of a global once for each step that kills it.
+    return united(std::move(spans));
   }
   return spans;
 }

@@ -55,7 +55,7 @@ void check(const Command& command);
 // Such commands go first under overload.
 bool frees_locks(const Command& command);
 
-// The keys that a command may change. Accepts unchecked commands.
+// The keys that a command may change, as spans that don't overlap. Accepts unchecked commands.
 std::vector<Span> spans_written(const Command& command);
 
 }  // namespace larch

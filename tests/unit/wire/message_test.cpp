@@ -56,5 +56,12 @@ TEST(Wire, NumbersSurviveAtTheirExtremes) {
   EXPECT_THROW(codec::decode<uint32_t>(codec::encode(uint64_t{1} << 32)), codec::Malformed);
 }
 
+TEST(Wire, TheSpansThatAGroupWritesDoNotOverlap) {
+  Atomic group{.updates = std::vector<Update>(1000, Kill{Key::of("b")})};
+  for (const char* name : {"c", "b", "a", "c"}) group.updates.emplace_back(Set{Key::of(name, 1)});
+  EXPECT_EQ(spans_written(group), (std::vector{Span::node(Key::of("a", 1)), Span::subtree(Key::of("b")),
+                                               Span::node(Key::of("c", 1))}));
+}
+
 }  // namespace
 }  // namespace larch::wire
