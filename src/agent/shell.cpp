@@ -38,7 +38,7 @@ metrics::Source metrics_of(const Counters& counters, std::shared_ptr<net::Tls> t
 }  // namespace
 
 void run(const config::Config& config) {
-  net::Loop loop({.spin = net::kLocalSpin});
+  net::Loop loop({.spin = Spinner::kLong});
   const auto tls = std::make_shared<net::Tls>(config.agent_tls());
   net::Network network(loop, {.tls = tls});
   const auto [table, descriptor] = cache::LeaseTable::shared();

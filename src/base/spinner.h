@@ -7,11 +7,14 @@
 namespace larch {
 
 // Waking a thread on another core takes tens of microseconds, and a durable write passes a dozen threads.
-// So a thread looks for its next event before it sleeps, but only while that pays: its last waits were short,
-// and no other thread wants the core. For one thread at a time.
+// So a thread looks for its next event before it sleeps: briefly, or up to its limit while most of its waits
+// end within that, and not at all while another thread wants the core. For one thread at a time.
 class Spinner {
  public:
-  static constexpr Duration kUsualLimit = 1ms;
+  // Covers a hop within one machine, for about the cost of the wake-up that it saves.
+  static constexpr Duration kBrief = 50us;
+  // Covers a commit.
+  static constexpr Duration kLong = 1ms;
 
   // A machine with few cores never spins, since the sender may need this one.
   explicit Spinner(Duration limit);
@@ -21,10 +24,11 @@ class Spinner {
   template <class Ready>
   bool spin(Instant due, const Ready& ready) {
     Instant now = began_ = BootClock::now();
-    if (short_waits_ < kShortWaitsNeeded || now < crowded_until_) return now >= due;
+    if (limit_ == 0s || now < crowded_until_) return now >= due;
+    const Instant until = now + (short_waits_ < kShortWaitsNeeded ? std::min(limit_, kBrief) : limit_);
     while (!ready()) {
       if (now >= due) return true;
-      if (now >= began_ + limit_ || !yield_quickly(now)) return false;
+      if (now >= until || !yield_quickly(now)) return false;
     }
     count_wait(true);
     return true;
@@ -33,10 +37,11 @@ class Spinner {
 
  private:
   static constexpr int kShortWaitsNeeded = 8;
+  static constexpr int kCostOfLongWait = 4;
 
   bool yield_quickly(Instant& now);
   void count_wait(bool was_short) {
-    short_waits_ = std::clamp(short_waits_ + (was_short ? 1 : -4), 0, 2 * kShortWaitsNeeded);
+    short_waits_ = std::clamp(short_waits_ + (was_short ? 1 : -kCostOfLongWait), 0, 2 * kShortWaitsNeeded);
   }
 
   const Duration limit_;

@@ -59,7 +59,7 @@ class Driver final : private wire::Endpoint {
   bool has_background_work() const { return waiters_ > 0 || submitted_ > 0 || !tasks_.empty(); }
   bool done(Instant now) { return stop_by_ != kNever && (now >= stop_by_ || !core().has_sessions()); }
 
-  net::Loop loop_{{.spin = net::kLocalSpin}};
+  net::Loop loop_;
   std::mutex mutex_;  // Guards the core and all below.
   ProcessHost host_;
   std::condition_variable roused_;

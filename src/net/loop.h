@@ -13,11 +13,8 @@ class io_context;
 
 namespace larch::net {
 
-// Covers a hop between two processes on one machine, for about the cost of the wake-up that it saves.
-inline constexpr Duration kLocalSpin = 50us;
-
 struct LoopOptions {
-  Duration spin = Spinner::kUsualLimit;
+  Duration spin = Spinner::kBrief;
 };
 
 // One thread's event loop. A turn handles the events that are ready, then polls every Poller, then has each

@@ -41,14 +41,14 @@ DiskHost::DiskHost(net::Loop& loop, wire::Transport& transport, storage::DataFol
       file_senders_({.name = "file-sender", .threads = kFileSenderThreads, .batch = 1, .niceness = 10},
                     run_tasks),
       log_reader_({.name = "log-reader"}, run_tasks),
-      log_writer_({.name = "log-writer", .spin = Spinner::kUsualLimit},
+      log_writer_({.name = "log-writer", .spin = Spinner::kLong},
                   [this](auto& batches) { write_batches(batches); }),
-      applier_({.name = "applier", .spin = Spinner::kUsualLimit}, [this](auto& jobs) { apply_jobs(jobs); }),
+      applier_({.name = "applier", .spin = Spinner::kLong}, [this](auto& jobs) { apply_jobs(jobs); }),
       readers_({.name = "reader",
                 .threads = kReaderThreads,
                 .batch = kReadsAtATime,
                 .niceness = 3,
-                .spin = Spinner::kUsualLimit},
+                .spin = Spinner::kLong},
                [this](auto& jobs) { read_jobs(jobs); }),
       prefetchers_({.name = "prefetcher", .threads = kPrefetchThreads, .batch = 4, .niceness = 3},
                    [this](auto& payloads) { prefetch_all(payloads); }) {}
@@ -71,6 +71,11 @@ void DiskHost::load_entries(const consensus::Load& load) {
       core_->on_loaded(tag, std::move(entries));
     });
   });
+}
+
+void DiskHost::apply(std::vector<consensus::Entry> entries) {
+  applier_.allow_spinning(core_->leads());  // Nobody waits for a follower's store.
+  applier_.submit(std::move(entries));
 }
 
 void DiskHost::apply_jobs(std::vector<ApplyJob>& jobs) {

@@ -27,7 +27,7 @@ class DiskHost final : public Host {
 
   void write_log(consensus::WriteBatch batch) override { log_writer_.submit(std::move(batch)); }
   void load_entries(const consensus::Load& load) override;
-  void apply(std::vector<consensus::Entry> entries) override { applier_.submit(std::move(entries)); }
+  void apply(std::vector<consensus::Entry> entries) override;
   void read(std::vector<ReadJob> jobs) override { readers_.submit_all(std::move(jobs)); }
   void prefetch(const consensus::Payload& payload) override;
   void fetch_snapshot(const consensus::FetchSnapshot& fetch) override;

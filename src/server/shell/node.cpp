@@ -55,7 +55,7 @@ void run_server(const config::Config& config, ServerId id) {
        .store = {.memory_bytes = config.memory_bytes - hot_bytes, .page_cache = config.page_cache}});
 
   const Options options;
-  net::Loop loop;
+  net::Loop loop({.spin = Spinner::kLong});
   net::Network network(loop, {.tls = tls});
   DiskHost host(loop, network, folder, options, config.server_tls(id), hot_bytes);
   consensus::Raft raft(id, {}, folder.take_recovered(), random_number(), BootClock::now());

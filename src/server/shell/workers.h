@@ -53,6 +53,7 @@ class Workers {
     announce(lock);
   }
   size_t queued() const { return queued_.load(std::memory_order_relaxed); }
+  void allow_spinning(bool allowed) { may_spin_.store(allowed, std::memory_order_relaxed); }
 
  private:
   // Unlocks, and wakes a thread unless one is on its way to the queue already.
@@ -78,7 +79,7 @@ class Workers {
     std::vector<Job> jobs;
     for (;;) {
       std::unique_lock lock(mutex_);
-      if (queue_.empty() && !looking_ && !spin_failed_ && !spinning_ && options_.spin > 0s) spin(lock);
+      if (queue_.empty() && !looking_ && !spin_failed_ && !spinning_ && may_spin_) spin(lock);
       while (queue_.empty() && !stopping_) {
         ++sleeping_;
         wake_.wait(lock);
@@ -107,6 +108,7 @@ class Workers {
   bool spin_failed_ = false;
   Spinner spinner_;  // The spinning thread's, or else the mutex holder's.
   std::atomic<size_t> queued_ = 0;
+  std::atomic<bool> may_spin_ = options_.spin > 0s;
   std::condition_variable wake_;
   std::vector<std::jthread> threads_;
 };
