@@ -33,7 +33,9 @@ machine was busy (load about 30 on 32 cores).
 
 The aim was 300,000. Scattered sets miss it: the time goes to cache misses in the memtable's skip list, and a sorted
 batch helps only where keys are neighbours. Huge pages gain a quarter, but we left them off, since they would apply to the
-agent and every tool too, and a fault can wait for the kernel to compact memory.
+agent and every tool too, and a fault can wait for the kernel to compact memory. Smaller
+memtables gain more (`bench/apply`: 172,000 sets/s at 64 MiB, 255,000 at 16 MiB, 442,000 at 4 MiB), but make more files for
+seeks and compaction. Nine requests in ten are reads, and we didn't measure that cost, so the size stays.
 
 **Memory.** One cache is charged for blocks, indexes, filters and memtables, including memtables that only an old view
 keeps alive. The kernel's page cache is outside it. To measure a database ten times its memory we could have used a

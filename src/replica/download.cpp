@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 #include <set>
 
+#include "base/log.h"
 #include "base/random.h"
 #include "replica/file_service.h"
 
@@ -52,12 +53,16 @@ void Download::copy(const CheckpointFile& file, const Path& path) {
   throw storage::Damaged(fmt::format("the server's file {} arrived with the wrong checksum", file.name));
 }
 
-void Download::copy_all(const Path& folder) {
+void Download::copy_all(const Path& folder, const Listing& checked) {
   storage::make_folder(folder);
   std::set<Path> strays(fs::directory_iterator(folder), fs::directory_iterator{});
   for (const CheckpointFile& file : listing_.files) strays.erase(folder / file.name);
   for (const Path& stray : strays) fs::remove_all(stray);
-  for (const CheckpointFile& file : listing_.files) copy(file, folder / file.name);
+  std::set<std::pair<std::string, std::string>> present;
+  for (const CheckpointFile& file : checked.files) present.emplace(file.name, file.checksum);
+  for (const CheckpointFile& file : listing_.files) {
+    if (!present.contains({file.name, file.checksum})) copy(file, folder / file.name);
+  }
   storage::sync_folder(folder);
 }
 
@@ -113,6 +118,23 @@ void Download::pause_until(Instant until) const {
     std::this_thread::sleep_for(std::min(left, kRetryPause));
   }
   throw std::runtime_error("the copy was stopped");
+}
+
+void copy_recent_checkpoint(const Ask& ask, Index at_least, const FetchOptions& options, const Path& folder) {
+  Listing checked;
+  for (Duration previous = Duration::max();;) {
+    const Instant start = BootClock::now();
+    Download download(ask, at_least, options);
+    log::info("copying a checkpoint of {} bytes, as of entry {}", download.listing().bytes(),
+              download.listing().index.value);
+    download.copy_all(folder, checked);
+    checked = download.listing();
+    const Duration took = BootClock::now() - start;
+    log::info("copied {} bytes in {:.1f} s", download.bytes_received(),
+              std::chrono::duration<double>(took).count());
+    if (took < options.long_pass || took > previous / 4 * 3) return;
+    previous = took;
+  }
 }
 
 }  // namespace larch::replica

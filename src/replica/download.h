@@ -27,8 +27,8 @@ class Download {
 
   // Leaves the file whole, checked and synced at `path`. Right bytes that are there already aren't fetched.
   void copy(const storage::CheckpointFile& file, const storage::Path& path);
-  // Makes `folder` hold this checkpoint and nothing else.
-  void copy_all(const storage::Path& folder);
+  // Makes `folder` hold this checkpoint and nothing else. The files of `checked` are known to be there.
+  void copy_all(const storage::Path& folder, const Listing& checked = {});
 
  private:
   bool complete(const storage::CheckpointFile& file, const storage::Path& path);
@@ -44,5 +44,10 @@ class Download {
   Instant last_answer_;
   Instant next_read_;
 };
+
+// Makes `folder` hold a recent checkpoint. The leader keeps only so much log, and a copy can take hours, so
+// it goes on to newer checkpoints, which share most of their files, for as long as the passes get shorter.
+void copy_recent_checkpoint(const Ask& ask, Index at_least, const FetchOptions& options,
+                            const storage::Path& folder);
 
 }  // namespace larch::replica

@@ -11,8 +11,9 @@ namespace larch::replica {
 
 struct FetchOptions {
   uint64_t bytes_per_second = 200 << 20;
-  Duration patience = 20s;  // For each answer of the source, through retries and broken connections.
-  std::stop_token stop;     // Ends the fetch, within a few seconds if the source is silent.
+  Duration patience = 20s;   // For each answer of the source, through retries and broken connections.
+  Duration long_pass = 60s;  // A copy that took longer is brought up to date from a newer checkpoint.
+  std::stop_token stop;      // Ends the fetch, within a few seconds if the source is silent.
 };
 
 // Rebuilds a replica: copies a checkpoint that stands at `at_least` or later into folder.incoming_folder(),

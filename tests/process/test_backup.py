@@ -141,6 +141,6 @@ def test_a_wiped_server_is_rebuilt_from_files_while_writes_go_on(cluster, restor
         shutil.rmtree(server.data)
         server.start()
         restored.await_sound()
-        assert server.log.read_text().count("copying") == 1
+        assert server.log.read_text().count("rebuilding this server") == 1
         restored.admin("member", "transfer", server.id)
     restored.admin("verify")

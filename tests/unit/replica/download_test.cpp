@@ -73,6 +73,17 @@ TEST_F(DownloadTest, AStoppedCopyResumesWhereItWas) {
   EXPECT_EQ(second.bytes_received(), second.listing().bytes() - 3 * kMaxChunkBytes);
 }
 
+TEST_F(DownloadTest, ALongCopyIsBroughtUpToDateWithoutFetchingItsFilesAgain) {
+  uint64_t received = 0;
+  source_.meddle = [&](admin::Answer& answer) {
+    if (received == 0) source_.folder.store()->write({.bookmark = {Index{6}}});
+    received += answer.body.size();
+  };
+  copy_recent_checkpoint(source_.ask(), {}, {.long_pass = 0s}, copy());
+  EXPECT_EQ(storage::describe_checkpoint(copy()).bookmark.index, Index{6});
+  EXPECT_LT(received, source_.folder.store()->counters().at("file_bytes") * 11 / 10);
+}
+
 TEST_F(DownloadTest, BytesChangedOnTheWayAreNeverAccepted) {
   source_.meddle = [](admin::Answer& answer) { answer.body.at(0) ^= 1; };
   EXPECT_THROW(Download(source_.ask(), {}, {}).copy_all(copy()), storage::Damaged);
