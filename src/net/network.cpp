@@ -14,6 +14,8 @@ namespace {
 
 // Handshakes are slow, and all of a cluster's agents may arrive at once.
 constexpr Duration kHandshakeTimePerTurn = 500us;
+// A commit takes several turns, so none may last as long as writing to a thousand agents does.
+constexpr Duration kFlushTimePerTurn = 1ms;
 constexpr Duration kReloadPeriod = 1s;
 constexpr Duration kComplaintPeriod = 1s;
 
@@ -64,9 +66,9 @@ class Network::Hub final : public Loop::Poller, public Connection::Owner {
   }
 
   void flush() override {
-    flushing_.swap(to_flush_);
-    for (const auto& connection : flushing_) connection->flush();
-    flushing_.clear();
+    flush_some(servers_to_flush_, kNever);
+    if (!others_to_flush_.empty()) flush_some(others_to_flush_, BootClock::now() + kFlushTimePerTurn);
+    if (!others_to_flush_.empty()) loop_.wake();
   }
 
   void opened(Instant now, Connection& connection) override {
@@ -90,12 +92,26 @@ class Network::Hub final : public Loop::Poller, public Connection::Owner {
     }
   }
 
-  void wants_flush(Connection& connection) override { to_flush_.push_back(connection.shared_from_this()); }
+  void wants_flush(Connection& connection) override {
+    const bool server = connection.peer().role == wire::Role::server;
+    (server ? servers_to_flush_ : others_to_flush_).push_back(connection.shared_from_this());
+  }
   void wants_handshake(Connection& connection) override {
     handshakes_.push_back(connection.shared_from_this());
   }
 
  private:
+  using Queue = std::deque<std::shared_ptr<Connection>>;
+
+  // Those that ask again meanwhile wait for the next turn.
+  static void flush_some(Queue& queue, Instant until) {
+    for (size_t left = queue.size(); left > 0 && BootClock::now() < until; --left) {
+      const auto connection = std::move(queue.front());
+      queue.pop_front();
+      connection->flush();
+    }
+  }
+
   void continue_handshakes(Instant now) {
     if (now >= next_reload_) {
       next_reload_ = now + kReloadPeriod;
@@ -115,9 +131,9 @@ class Network::Hub final : public Loop::Poller, public Connection::Owner {
   std::unordered_map<wire::ConnectionId, std::shared_ptr<Connection>> connections_;
   wire::ConnectionId last_id_;
   // Each holds a connection at most once.
-  std::vector<std::shared_ptr<Connection>> to_flush_;
-  std::vector<std::shared_ptr<Connection>> flushing_;
-  std::deque<std::shared_ptr<Connection>> handshakes_;
+  Queue servers_to_flush_;
+  Queue others_to_flush_;
+  Queue handshakes_;
   Instant next_reload_;
   Instant next_complaint_;
 };
