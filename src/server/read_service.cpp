@@ -5,6 +5,8 @@
 namespace larch::server {
 namespace {
 
+constexpr size_t kBacklogsBeforeDropping = 2;
+
 Nodes within(const Nodes& nodes, const Span& span) {
   Nodes kept;
   for (const NodeView& node : nodes) {
@@ -116,6 +118,12 @@ void ReadService::answer_finished(Index applied) {
 
 void ReadService::answer(ReadJob& job) {
   if (!parts_.sessions.admits(job.reads.session)) return refuse(job.link, job.reads, Status::expired);
+  // Reads that were admitted together may have answers enough to overflow a connection that many clients
+  // share.
+  if (parts_.links.backlog(job.link) > kBacklogsBeforeDropping * parts_.options.max_read_backlog) {
+    ++parts_.counters.refusals;
+    return refuse(job.link, job.reads, Status::retry);
+  }
   if (job.answers.fill && !grant_fill(job)) {
     job.answers.fill.reset();
     ++parts_.counters.fills_declined;

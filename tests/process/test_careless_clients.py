@@ -1,0 +1,152 @@
+"""Clients that speak the wire format, but keep none of the library's rules."""
+
+import random
+import socket
+import struct
+
+from cluster import wait_for
+
+OPEN, OPENED, REQUEST, REPLY, CANCEL, READS, ANSWERS, PING, PONG, RESEND = range(1, 11)
+PREAMBLE = b"LARCH\r\n\x01"
+SECRET = 5
+RETRY = 1
+
+
+def number(value):
+    return bytes([value]) if value < 0x80 else bytes([value & 0x7F | 0x80]) + number(value >> 7)
+
+
+def text(data):
+    return number(len(data)) + data
+
+
+def listed(items):
+    return number(len(items)) + b"".join(items)
+
+
+def numbers_in(message, count):
+    found, value, shift = [], 0, 0
+    for byte in message[:10 * count]:
+        value |= (byte & 0x7F) << shift
+        shift += 7
+        if byte < 0x80:
+            found.append(value)
+            value = shift = 0
+    return found[:count]
+
+
+class RawSession:
+    def __init__(self, path, nonce):
+        self.socket = socket.socket(socket.AF_UNIX)
+        self.socket.settimeout(60)
+        self.socket.connect(path)
+        self.socket.sendall(PREAMBLE)
+        self.input = self.socket.makefile("rb")
+        assert self.input.read(len(PREAMBLE)) == PREAMBLE
+        opened = self.ask(OPEN, number(nonce) + number(SECRET) + bytes(4), OPENED)
+        self.credentials = number(numbers_in(opened, 5)[4]) + number(SECRET)
+        self.used = 0
+
+    def send(self, *messages):
+        self.socket.sendall(b"".join(struct.pack("<I", len(message)) + message for message in messages))
+
+    def receive(self):
+        return self.input.read(struct.unpack("<I", self.input.read(4))[0])
+
+    def ask(self, kind, fields, answer):
+        self.send(bytes([kind, 0]) + fields)
+        while (message := self.receive())[0] != answer:
+            if message[0] == RESEND:
+                self.send(message, bytes([kind, 0]) + fields)
+        return message
+
+    def execute(self, command):
+        """Returns the reply's status."""
+        self.used += 1
+        while True:
+            reply = self.ask(REQUEST, self.credentials + number(self.used) + b"\0" + command, REPLY)
+            if (status := numbers_in(reply, 6)[5]) != RETRY:
+                return status
+
+
+class Nonsense:
+    """Messages that decode, with fields that the library would often refuse."""
+
+    def __init__(self, seed):
+        self.pick = random.Random(seed).choice
+
+    def key(self):
+        name = self.pick([b"A\0"] * 6 + [b"B\0"] * 6 + [b"", b"\0", b"\0v", b"\0j", b"A", b"\xff\0", b"$a\0"])
+        parts = [b"\xbf\x11\0", b"\xbf\x21\0", b"\xffx\0"] * 5
+        parts += [b"\0", b"\x01\0", b"\xbf", b"\xff" + b"y" * 999 + b"\0"]
+        return text(name + b"".join(self.pick(parts) for _ in range(self.pick([0, 1, 1, 2, 3]))))
+
+    def value(self):
+        return text(self.pick([b"", b"1", b"^", b"1E46", b"a^b", b"\0"]))
+
+    def count(self):
+        return number(self.pick([0, 1, 2, 4, 6, 1 << 21, (1 << 64) - 2, (1 << 64) - 1]))
+
+    def flag(self):
+        return bytes([self.pick([0, 1])])
+
+    def some(self, make):
+        return listed([make() for _ in range(self.pick([0, 1, 1, 2, 5]))])
+
+    def one_of(self, *choices):
+        index = self.pick(range(len(choices)))
+        return number(index) + b"".join(field() for field in choices[index])
+
+    def update(self):
+        key, value, count = self.key, self.value, self.count
+        return self.one_of([key, value], [key, value, value, count, count], [key, value, count, count],
+                           [key, value], [key], [key])
+
+    def conditions(self):
+        return self.some(lambda: self.key() + number(self.pick(range(5))) + self.value())
+
+    def command(self):
+        def names():
+            return self.some(self.key)
+        atomic = [self.conditions, lambda: self.some(self.update)]
+        return self.one_of([self.update], [self.key, self.key], atomic,
+                           [names, self.flag, lambda: b"\x01" + self.count()], [names, self.flag], [], [],
+                           [self.count])
+
+    def read(self):
+        key, flag = self.key, self.flag
+        page = [key, flag, lambda: self.pick([b"\0", key()]), flag, flag,
+                lambda: number(self.pick([0, 1, 99999])), lambda: number(self.pick([0, 0, 1, 2]))]
+        return self.one_of([key], [key], [key, flag], [key, flag], page)
+
+
+def test_nonsense_stops_no_server_and_leaves_the_replicas_alike(cluster):
+    nonsense = Nonsense(seed=1)
+    session = RawSession(cluster.agents[0].socket, nonce=1)
+    statuses = set()
+    for _ in range(1000):
+        statuses.add(session.execute(nonsense.command()))
+        reads = listed([nonsense.read() for _ in range(3)])
+        session.ask(READS, session.credentials + b"\x01" + nonsense.flag() + reads + b"\0", ANSWERS)
+        session.ask(PING, b"\x01" + listed([session.credentials, nonsense.count() + nonsense.count()]), PONG)
+    assert {0, 2, 3, 4} <= statuses, "ok, invalid, limit and condition_failed"
+    cluster.admin("verify")
+    assert all(process.running for process in [*cluster.servers.values(), *cluster.agents])
+
+
+def test_a_flood_of_large_reads_does_not_break_the_agents_connection(cluster):
+    agent = cluster.agents[0]
+    session = RawSession(agent.socket, nonce=1)
+    assert session.execute(b"\0\0" + text(b"B\0") + text(bytes(1 << 20))) == 0
+
+    def counter(name):
+        return sum(server["counters"].get(name, 0) for server in cluster.status()["servers"])
+
+    get = bytes([READS, 0]) + session.credentials + b"\x01\0" + listed([b"\0" + text(b"B\0")]) + b"\0"
+    session.send(*[get] * 400)
+    session.receive()
+    agent.pause()
+    wait_for(lambda: counter("reads_in_progress") == 0, what="the leader to finish the reads")
+    agents = counter("agents")
+    agent.resume()
+    assert agents == 1
