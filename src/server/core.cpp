@@ -151,7 +151,7 @@ void Core::follow_raft(Instant now) {
     log::info("no longer the leader of term {}. {}", leader_->term().value, raft_.report(now).advice);
     publish_directory();
     leader_->detach_all();
-    leader_.reset();
+    host_.discard(std::move(leader_));  // It may hold a million ranges.
   }
   if (!leader_ && raft_.is_leader()) {
     log::info("leading term {}", raft_.term().value);

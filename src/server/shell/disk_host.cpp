@@ -146,8 +146,7 @@ void DiskHost::install_snapshot() {
     replica_.swap(other);
   }
   loop_.post([this, resumed = resumed()] { core_->on_snapshot_installed(resumed); });
-  // Deleting the old store takes a while.
-  chores_.submit([old = std::move(other)] {});
+  discard(std::move(other));  // Deleting the old store takes a while.
 }
 
 void DiskHost::reply(wire::ConnectionId connection, uint64_t tag, const std::function<std::string()>& body) {

@@ -32,6 +32,9 @@ class DiskHost final : public Host {
   void prefetch(const consensus::Payload& payload) override;
   void fetch_snapshot(const consensus::FetchSnapshot& fetch) override;
   void run_admin(wire::ConnectionId connection, wire::AdminCall call) override;
+  void discard(std::shared_ptr<void> garbage) override {
+    chores_.submit([garbage = std::move(garbage)] {});
+  }
 
  private:
   // A store and what runs on it. A rebuild replaces it whole.
