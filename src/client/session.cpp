@@ -140,9 +140,12 @@ void Session::on_reply(Instant now, wire::Reply&& reply) {
   core_.schedule(*this);
   const Status status = reply.result.status;
   if (status == Status::retry) {
+    window_ = std::max(window_ / 2, 1.0);
     back_off(now);
     return;
   }
+  const bool caught_up = &call == &calls_.back();
+  window_ = std::min<double>(window_ + (caught_up ? window_ : 1 / window_), wire::kRequestWindow);
   backoff_.reset();
   call.result = std::move(reply.result);
   if (status == Status::expired || status == Status::unknown_session) end(Phase::expired, expired());
@@ -390,7 +393,7 @@ void Session::send_reads(Instant now) {
 }
 
 void Session::send_requests(Instant now) {
-  const size_t window = std::min(orphans_ > 0 ? orphans_ : calls_.size(), wire::kRequestWindow);
+  const size_t window = std::min(orphans_ > 0 ? orphans_ : calls_.size(), static_cast<size_t>(window_));
   for (size_t i = 0; i < window; ++i) {
     Call& call = calls_[i];
     const bool is_close = call.command<CloseSession>() != nullptr;

@@ -112,6 +112,8 @@ class Session {
   uint64_t reads_tag_ = 0;
   size_t reads_in_flight_ = 0;
   Backoff backoff_{2ms, 200ms};
+  // How many requests may be unanswered. Those behind a refused one are wasted, so refusals narrow it.
+  double window_ = wire::kRequestWindow;
   Instant resume_at_;           // After a `retry`.
   Instant cancel_at_ = kNever;  // When to send a Cancel for the lock in flight.
   Instant timer_ = kNever;

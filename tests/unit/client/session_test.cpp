@@ -99,6 +99,26 @@ TEST_F(SessionRetries, RefusedRequestsAreSentAgainOnceEachAfterAPause) {
   EXPECT_THAT(numbers_sent(), ElementsAre(2, 3));
 }
 
+TEST_F(SessionRetries, ARefusedPipelineRestartsNarrowAndWidensWithSuccess) {
+  start();
+  for (size_t i = 0; i < wire::kRequestWindow; ++i) set();
+  for (const uint64_t number : numbers_sent()) reply(number, {Status::retry});
+  run(1s);
+  EXPECT_THAT(numbers_sent(), ElementsAre(1));
+  reply(1);
+  EXPECT_THAT(numbers_sent(), ElementsAre(2, 3));
+
+  for (uint64_t number = 2; number <= wire::kRequestWindow; ++number) reply(number);
+  for (uint64_t lone = 1; lone <= 3; ++lone) {
+    set();
+    run();
+    reply(wire::kRequestWindow + lone);
+  }
+  transport_.sent.clear();
+  for (size_t i = 0; i < wire::kRequestWindow; ++i) set();
+  EXPECT_THAT(numbers_sent(), SizeIs(wire::kRequestWindow));
+}
+
 TEST_F(SessionRetries, AResendIsEchoedBeforeTheRequestAndItsCancel) {
   start();
   lock();
