@@ -32,6 +32,9 @@ struct Options {
   size_t max_read_backlog = 8 << 20;  // Of answers that one connection has not yet taken.
 
   size_t max_running_reads = 256;
+  size_t max_running_pages = 32;
+  size_t max_running_pages_per_agent = 6;  // Their answers must fit in `max_read_backlog`.
+  size_t page_backlog = 512 << 10;         // An agent with this much not yet taken starts no page.
   // Answers sent since the last committed entry was. So they can't queue up in the network ahead of Raft.
   size_t answer_window = 2 << 20;
 

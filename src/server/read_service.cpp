@@ -26,7 +26,9 @@ void ReadService::submit(LinkId link, wire::Reads&& reads) {
   ++outstanding_;
   const size_t bytes = weight_of(reads);
   outstanding_bytes_ += bytes;
-  arrived_.push_back({.link = link, .bytes = bytes, .reads = std::move(reads)});
+  ReadJob job{.link = link, .bytes = bytes, .reads = std::move(reads)};
+  if (PageQueue::is_for(job.reads)) return pages_.add(std::move(job));
+  arrived_.push_back(std::move(job));
 }
 
 // An accepted draft takes effect now, as of the last applied entry, which is also where the session roll is.
@@ -58,8 +60,8 @@ void ReadService::refuse(LinkId link, const wire::Reads& reads, Status status) {
 
 void ReadService::start_jobs() {
   std::vector<ReadJob> jobs;
-  for (; !arrived_.empty() && outstanding_ - arrived_.size() < parts_.options.max_running_reads;
-       arrived_.pop_front()) {
+  const auto running = [this] { return outstanding_ - pages_.waiting() - arrived_.size(); };
+  for (; !arrived_.empty() && running() < parts_.options.max_running_reads; arrived_.pop_front()) {
     ReadJob& job = arrived_.front();
     if (!parts_.links.attached(job.link) || !parts_.sessions.admits(job.reads.session)) {
       // Even the refusal waits for the lease, since the session may have been opened by a later leader.
@@ -89,6 +91,7 @@ void ReadService::poll(Instant now, Index applied) {
   }
 
   if (now < parts_.raft.lease_until() || planted(Bug::read_when_deposed)) answer_finished(applied);
+  pages_.release_into(arrived_);
   if (!arrived_.empty() && parts_.proposer.first_entry_applied()) start_jobs();
   if (window_bytes_ > parts_.options.answer_window / 8 && window_.back().after == parts_.raft.last_index()) {
     parts_.proposer.want_entry();
@@ -106,6 +109,7 @@ void ReadService::answer_finished(Index applied) {
       sent += std::max(parts_.links.backlog(job.link), before) - before;
     }
     if (job.reads.fill) parts_.gate.end_fill(job.applied_inputs);
+    if (PageQueue::is_for(job.reads)) pages_.on_answered(job.link);
     --outstanding_;
     outstanding_bytes_ -= job.bytes;
   }

@@ -4,6 +4,7 @@
 
 #include "server/draft_check.h"
 #include "server/host.h"
+#include "server/page_queue.h"
 #include "server/session_roll.h"
 #include "server/write_gate.h"
 
@@ -55,6 +56,7 @@ class ReadService {
 
   const Parts parts_;
   DraftCheck drafts_;
+  PageQueue pages_{parts_.links, parts_.options};
   std::deque<ReadJob> arrived_;
   std::deque<Finished> finished_;
   std::deque<Sent> window_;

@@ -1,0 +1,66 @@
+#include "server/page_queue.h"
+
+#include <gmock/gmock.h>
+
+#include "unit/scripted_transport.h"
+
+namespace larch::server {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+class PageQueueTest : public testing::Test {
+ protected:
+  void add(LinkId link, int count) {
+    for (int i = 0; i < count; ++i) queue_.add({.link = link});
+  }
+  std::vector<LinkId> released() {
+    std::deque<ReadJob> jobs;
+    queue_.release_into(jobs);
+    std::vector<LinkId> links;
+    links.reserve(jobs.size());
+    for (const ReadJob& job : jobs) links.push_back(job.link);
+    return links;
+  }
+
+  ScriptedTransport transport_;
+  Links links_{transport_, Term{1}};
+  const Options options_{.max_running_pages = 3, .max_running_pages_per_agent = 2};
+  PageQueue queue_{links_, options_};
+  const wire::ConnectionId busy_connection_ = transport_.accept();
+  const LinkId busy_ = links_.attach({busy_connection_}, 1);
+  const LinkId quiet_ = links_.attach({transport_.accept()}, 1);
+};
+
+TEST_F(PageQueueTest, AgentsTakeTurnsAndFewPagesRunAtOnce) {
+  add(busy_, 100);
+  add(quiet_, 2);
+  EXPECT_THAT(released(), ElementsAre(busy_, quiet_, busy_));
+  EXPECT_THAT(released(), IsEmpty());
+  queue_.on_answered(busy_);
+  EXPECT_THAT(released(), ElementsAre(quiet_));
+  queue_.on_answered(quiet_);
+  queue_.on_answered(quiet_);
+  EXPECT_THAT(released(), ElementsAre(busy_));
+  EXPECT_EQ(queue_.waiting(), 97);
+}
+
+TEST_F(PageQueueTest, AnAgentThatTakesNoAnswersHoldsUpOnlyItself) {
+  transport_.clogged[busy_connection_] = options_.page_backlog;
+  add(busy_, 1);
+  add(quiet_, 1);
+  EXPECT_THAT(released(), ElementsAre(quiet_));
+  transport_.clogged.clear();
+  EXPECT_THAT(released(), ElementsAre(busy_));
+}
+
+TEST_F(PageQueueTest, ThePagesOfADetachedAgentAreLetGo) {
+  transport_.clogged[busy_connection_] = options_.page_backlog;
+  add(busy_, 1);
+  links_.detach(busy_);
+  EXPECT_THAT(released(), ElementsAre(busy_));
+}
+
+}  // namespace
+}  // namespace larch::server
