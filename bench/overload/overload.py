@@ -68,7 +68,8 @@ def cluster(bed: Bed, cached: bool) -> Iterator[tuple[str, Any]]:
 
 
 def start(argv: list[Any], agent: str) -> Program:
-    return subprocess.Popen(map(str, argv), stdout=subprocess.PIPE, env={**os.environ, "LARCH_AGENT": agent})
+    environment = {**os.environ, "LARCH_AGENT": agent}
+    return subprocess.Popen([str(word) for word in argv], stdout=subprocess.PIPE, env=environment)
 
 
 def flood(bed: Bed, agent: str, rate: float, words: str) -> Program:
