@@ -23,6 +23,7 @@ PLANTS = {
     "expire_early": (["freeze_client"], "no-live-session-expires"),
     "lose_recall": ([], "linearizable"),
     "stale_cache_lease": (["cut_agent"], "linearizable"),
+    "trust_follower": (["hide_leader"], "linearizable"),
 }
 
 
