@@ -7,7 +7,7 @@ namespace larch::server {
 namespace {
 
 constexpr Duration kPeriod = 200ms;
-constexpr int kBusyPeriods = 4;  // The burst after a failover is shorter.
+constexpr int kBusyPeriods = 4;            // The burst after a failover is shorter.
 constexpr uint64_t kPacketsPerAnswer = 3;  // Most reads that leave an agent fetch a range.
 // Each agent that moves has to check its cache again, so only a few move in a period.
 constexpr double kMostShareMoved = 0.15;

@@ -7,8 +7,8 @@
 namespace larch::server {
 
 // A machine runs out of packets before anything else. When a leader gets too many, it sends agents through
-// its followers, which answer their reads and pass the rest on in batches. That costs those agents a round trip, so
-// they are called back once it is quiet.
+// its followers, which answer their reads and pass the rest on in batches. That costs those agents a round
+// trip, so they are called back once it is quiet.
 class Spreader {
  public:
   Spreader(const consensus::Raft& raft, Links& links, const Options& options, Instant now)
@@ -31,7 +31,7 @@ class Spreader {
   uint64_t direct_ = 0;
   uint64_t relayed_ = 0;
   int busy_periods_ = 0;  // In a row.
- size_t turn_ = 0;
+  size_t turn_ = 0;
 };
 
 }  // namespace larch::server
