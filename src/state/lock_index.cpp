@@ -23,11 +23,13 @@ Hold& LockIndex::add_hold(SessionId session, LockMode mode, const std::string& n
   if (added) {
     holders_[mode][name][session] = &hold->second;
     ++hold_count_;
+    name_bytes_ += name.size();
   }
   return hold->second;
 }
 
 void LockIndex::remove_hold(SessionId session, LockMode mode, const std::string& name) {
+  name_bytes_ -= name.size();
   remove_member(holders_[mode], name, session);
   const auto holds = holds_.find(session);
   holds->second[mode].erase(name);
@@ -39,14 +41,20 @@ Wait& LockIndex::add_wait(Wait wait) {
   const Ticket ticket = wait.ticket;
   Wait& added = waits_[ticket] = std::move(wait);
   LARCH_CHECK(wait_of_.emplace(added.session, &added).second);
-  for (const Key& name : added.names) queues_[added.mode][name.bytes][ticket] = &added;
+  for (const Key& name : added.names) {
+    queues_[added.mode][name.bytes][ticket] = &added;
+    name_bytes_ += name.bytes.size();
+  }
   waited_name_count_ += added.names.size();
   return added;
 }
 
 void LockIndex::remove_wait(const Wait& wait) {
   const Ticket ticket = wait.ticket;
-  for (const Key& name : wait.names) remove_member(queues_[wait.mode], name.bytes, ticket);
+  for (const Key& name : wait.names) {
+    remove_member(queues_[wait.mode], name.bytes, ticket);
+    name_bytes_ -= name.bytes.size();
+  }
   waited_name_count_ -= wait.names.size();
   wait_of_.erase(wait.session);
   waits_.erase(ticket);

@@ -63,6 +63,7 @@ class LockIndex {
   Wait& wait_with(Ticket ticket) { return waits_.at(ticket); }
   size_t hold_count() const { return hold_count_; }
   size_t waited_name_count() const { return waited_name_count_; }
+  size_t name_bytes() const { return name_bytes_; }  // Of both.
 
   // These call `test` until it returns true, and say whether it did. `wait` need not have been added.
   // Other sessions' holds that conflict with it.
@@ -83,6 +84,7 @@ class LockIndex {
   absl::flat_hash_map<SessionId, Wait*> wait_of_;
   ByModeAndName<Queue> queues_;
   size_t waited_name_count_ = 0;
+  size_t name_bytes_ = 0;
 };
 
 }  // namespace larch::state

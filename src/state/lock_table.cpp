@@ -157,11 +157,15 @@ void LockTable::check_invariants() const {
 std::optional<Result> LockTable::exceeded_limit(const Wait& wait) const {
   const auto& held = index_.holds_of(wait.session);
   size_t new_names = 0;
+  size_t new_bytes = 0;
   for (auto name = wait.names.begin(); name != wait.names.end();) {
     const auto after_repeats = std::upper_bound(name, wait.names.end(), *name);
     const auto hold = held[wait.mode].find(name->bytes);
     const size_t count = hold == held[wait.mode].end() ? 0 : hold->second.count;
-    if (count == 0) ++new_names;
+    if (count == 0) {
+      ++new_names;
+      new_bytes += name->bytes.size();
+    }
     if (count + static_cast<size_t>(after_repeats - name) > options_.max_lock_count) {
       return Result::failure(Status::limit,
                              fmt::format("a lock's count is at most {}", options_.max_lock_count));
@@ -175,6 +179,10 @@ std::optional<Result> LockTable::exceeded_limit(const Wait& wait) const {
   if (new_names > 0 && index_.hold_count() + index_.waited_name_count() + new_names > options_.max_locks) {
     return Result::failure(Status::limit,
                            fmt::format("the lock table is full at {} locks", options_.max_locks));
+  }
+  if (new_names > 0 && index_.name_bytes() + new_bytes > options_.max_lock_name_bytes) {
+    return Result::failure(Status::limit, fmt::format("the lock table is full at {} bytes of names",
+                                                      options_.max_lock_name_bytes));
   }
   return std::nullopt;
 }

@@ -25,6 +25,8 @@ struct Options {
   ClusterTime keep_closed = 1min;
 
   size_t max_locks = 2'000'000;  // Names held or waited for, by all sessions together.
+  // Of those names. All may expire in one entry, whose record the store must be able to take.
+  size_t max_lock_name_bytes = 128 << 20;
   size_t max_session_locks = 20'000;
   uint32_t max_lock_count = 65'535;
   size_t max_abandoned_locks = 100'000;

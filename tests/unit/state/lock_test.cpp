@@ -244,5 +244,20 @@ TEST(LockLimits, AFullTableRefusesNewNamesOnly) {
   EXPECT_EQ(driver.status(client, exclusive(patient(1))), Status::ok);
 }
 
+TEST(LockLimits, LongNamesFillTheTableSoonerWhetherHeldOrWaitedFor) {
+  Options options;
+  options.max_lock_name_bytes = 2500;
+  Driver driver(options);
+  Client holder = driver.open();
+  Client waiter = driver.open();
+  const auto name = [](char letter) { return Key::of("A", std::string(1000, letter)); };
+  EXPECT_EQ(driver.status(holder, Lock{{name('a')}}), Status::ok);
+  EXPECT_FALSE(driver.send(waiter, Lock{{name('a')}}));
+  driver.restart();
+  EXPECT_EQ(driver.status(holder, Lock{{name('b')}}), Status::limit);
+  EXPECT_EQ(driver.status(holder, UnlockAll{}), Status::ok);
+  EXPECT_EQ(driver.status(holder, Lock{{name('b')}}), Status::ok);
+}
+
 }  // namespace
 }  // namespace larch::state
