@@ -29,7 +29,8 @@ struct Options {
   size_t max_held_bytes = 64 << 20;
   size_t max_reads = 1 << 17;
   size_t max_read_bytes = 64 << 20;
-  size_t max_read_backlog = 8 << 20;  // Of answers that one connection has not yet taken.
+  size_t max_read_backlog = 8 << 20;     // Of answers that one connection has not yet taken.
+  size_t max_answer_backlog = 16 << 20;  // The same, beyond which even finished reads are refused.
 
   size_t max_running_reads = 256;
   size_t max_running_pages = 32;

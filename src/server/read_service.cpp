@@ -5,8 +5,6 @@
 namespace larch::server {
 namespace {
 
-constexpr size_t kBacklogsBeforeDropping = 2;
-
 Nodes within(const Nodes& nodes, const Span& span) {
   Nodes kept;
   for (const NodeView& node : nodes) {
@@ -124,7 +122,7 @@ void ReadService::answer(ReadJob& job) {
   if (!parts_.sessions.admits(job.reads.session)) return refuse(job.link, job.reads, Status::expired);
   // Reads that were admitted together may have answers enough to overflow a connection that many clients
   // share.
-  if (parts_.links.backlog(job.link) > kBacklogsBeforeDropping * parts_.options.max_read_backlog) {
+  if (parts_.links.backlog(job.link) > parts_.options.max_answer_backlog) {
     ++parts_.counters.refusals;
     return refuse(job.link, job.reads, Status::retry);
   }

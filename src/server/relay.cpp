@@ -55,13 +55,23 @@ void Relay::from_leader(const wire::Relayed& relayed) {
   const auto found = channels_.find(relayed.channel);
   if (found == channels_.end()) return;
   const wire::ConnectionId agent = found->second.agent;
-  const wire::Message message = wire::decode(relayed.message);
+  wire::Message message = wire::decode(relayed.message);
+  if (auto* answers = std::get_if<wire::Answers>(&message)) return hand_down(agent, std::move(*answers));
   if (const auto* verdict = std::get_if<wire::Verdict>(&message)) {
-    if (auto answers = drafter_.on_verdict(*verdict)) transport_.send(agent, std::move(*answers));
+    if (auto answers = drafter_.on_verdict(*verdict)) hand_down(agent, std::move(*answers));
     return;
   }
   transport_.send(agent, message);
   if (std::holds_alternative<wire::Detached>(message)) end_channel_of(agent);
+}
+
+// The leader can't see this backlog. A fill has been leased by now, so it goes on in any case.
+void Relay::hand_down(wire::ConnectionId agent, wire::Answers&& answers) {
+  if (answers.status == Status::ok && transport_.backlog(agent) > options_.max_answer_backlog) {
+    answers.status = Status::retry;
+    answers.results.clear();
+  }
+  transport_.send(agent, std::move(answers));
 }
 
 void Relay::on_open(wire::ConnectionId connection) {

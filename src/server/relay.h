@@ -36,6 +36,7 @@ class Relay {
   void attach(wire::ConnectionId agent, uint64_t epoch);
   void end_channel_of(wire::ConnectionId agent);
   void end_all();
+  void hand_down(wire::ConnectionId agent, wire::Answers&& answers);
   Instant send_batch(Instant now);
   void pass_on(uint64_t channel, std::string message);
 

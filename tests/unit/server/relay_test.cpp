@@ -1,0 +1,42 @@
+#include "server/relay.h"
+
+#include <gtest/gtest.h>
+
+#include "unit/scripted_transport.h"
+
+namespace larch::server {
+namespace {
+
+struct IdleHost final : Host {
+  void write_log(consensus::WriteBatch /*batch*/) override {}
+  void load_entries(const consensus::Load& /*load*/) override {}
+  void apply(std::vector<consensus::Entry> /*entries*/) override {}
+  void read(std::vector<ReadJob> /*jobs*/) override {}
+  void prefetch(const consensus::Payload& /*payload*/) override {}
+  void fetch_snapshot(const consensus::FetchSnapshot& /*fetch*/) override {}
+  void run_admin(wire::ConnectionId /*connection*/, wire::AdminCall /*call*/) override {}
+};
+
+TEST(Relays, AnswersDoNotPileUpForASlowAgent) {
+  ScriptedTransport transport;
+  IdleHost host;
+  const Options options;
+  Counters counters;
+  Relay relay(transport, host, options, counters);
+  const wire::ConnectionId agent = transport.accept();
+  relay.set_leader({1}, "leader:1");
+  relay.from_agent({}, agent, wire::Attach{1});
+  transport.clogged[agent] = 0;
+
+  const wire::Relayed large{1,
+                            wire::encode(wire::Answers{.results = {{.value = std::string(1 << 20, 'x')}}})};
+  for (int i = 0; i < 40; ++i) relay.from_leader(large);
+  const auto answers = transport.take<wire::Answers>(agent);
+  ASSERT_EQ(answers.size(), 40);
+  EXPECT_EQ(answers.front().status, Status::ok);
+  EXPECT_EQ(answers.back().status, Status::retry);
+  EXPECT_LT(transport.backlog(agent), options.max_answer_backlog + (2 << 20));
+}
+
+}  // namespace
+}  // namespace larch::server
