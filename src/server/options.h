@@ -16,6 +16,7 @@ struct Options {
   Duration cache_grace = 300ms;
   size_t max_ranges_per_agent = 1 << 16;
   size_t max_ranges = 1 << 21;
+  size_t ranges_recalled_at_once = 1 << 13;
 
   size_t entry_bytes = 16 << 10;       // An entry ends with the input that passes this.
   size_t max_uncommitted_entries = 8;  // Beyond this, inputs gather into one larger entry.

@@ -30,12 +30,19 @@ void RangeLeases::release(LinkId link, const std::vector<wire::RangeId>& ranges)
 
 bool RangeLeases::clear_for_write(Instant now, LinkId writer, SessionId session,
                                   const std::vector<Span>& spans) {
+  // A kill of a whole global may meet a million ranges. It recalls them in rounds, so that Raft has its
+  // turns.
   std::vector<Holding> others;
+  const auto enough = [&] { return others.size() >= options_.ranges_recalled_at_once; };
   for (const Span& span : spans) {
-    index_.for_overlapping(span, [&](const Span& /*held*/, const Holding& holding) {
-      if (holding.first != writer) others.push_back(holding);
-    });
+    index_.for_overlapping(
+        span,
+        [&](const Span& /*held*/, const Holding& holding) {
+          if (holding.first != writer) others.push_back(holding);
+        },
+        enough);
   }
+  const bool more = enough();
   std::sort(others.begin(), others.end());
   others.erase(std::unique(others.begin(), others.end()), others.end());
 
@@ -58,8 +65,12 @@ bool RangeLeases::clear_for_write(Instant now, LinkId writer, SessionId session,
     Recall& recall = holder.recalls.at(latest - holder.recalls.front().tag);
     if (recall.deadline > now) awaited = &recall;
   }
-  if (awaited != nullptr) awaited->waiters.push_back(session);
-  return awaited == nullptr;
+  if (awaited != nullptr) {
+    awaited->waiters.push_back(session);
+  } else if (more) {
+    woken_.push_back(session);
+  }
+  return awaited == nullptr && !more;
 }
 
 void RangeLeases::start_recall(Instant now, LinkId link, Holder& holder, bool all,

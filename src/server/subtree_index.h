@@ -50,17 +50,23 @@ class SubtreeIndex {
 
   template <class Visit>
   void for_overlapping(const Span& span, const Visit& visit) const {
+    for_overlapping(span, visit, [] { return false; });
+  }
+  // Stops between two subtrees once enough() is true.
+  template <class Visit, class Enough>
+  void for_overlapping(const Span& span, const Visit& visit, const Enough& enough) const {
     const Home home = Home::of(span);
-    for_agreeing(globals_, home.global, [&](const auto& subtrees) {
-      for_agreeing(subtrees, home.subtree, [&](const auto& index) { index.for_overlapping(span, visit); });
+    for_agreeing(globals_, home.global, enough, [&](const auto& subtrees) {
+      for_agreeing(subtrees, home.subtree, enough,
+                   [&](const auto& index) { index.for_overlapping(span, visit); });
     });
   }
 
  private:
-  template <class Map, class Visit>
-  static void for_agreeing(const Map& map, size_t hash, const Visit& visit) {
+  template <class Map, class Enough, class Visit>
+  static void for_agreeing(const Map& map, size_t hash, const Enough& enough, const Visit& visit) {
     if (hash == 0) {
-      for (const auto& entry : map) visit(entry.second);
+      for (auto at = map.begin(); at != map.end() && !enough(); ++at) visit(at->second);
       return;
     }
     for (const size_t wanted : {hash, size_t{0}}) {

@@ -66,7 +66,7 @@ void WriteGate::resume(Instant now, SessionId session) {
 
 void WriteGate::set_merging(std::vector<Span> spans) {
   if (spans == merging_) return;
-  // A merge may take effect at any of its steps, so fills that began before now can't trust these spans.
+  // Fills that began while these merges ran are not trusted with their spans.
   for (Span& span : merging_) note_written(std::move(span));
   merging_ = std::move(spans);
   retry_stopped_ = true;

@@ -30,6 +30,7 @@ void vary_server(Random& random, server::Options& server) {
   vary(random, server.max_held_requests, {1, 4});
   vary(random, server.max_reads, {2, 4});
   vary(random, server.max_running_reads, {1, 2});
+  vary(random, server.ranges_recalled_at_once, {1, 2});
   server.max_running_pages = std::min(server.max_running_pages, server.max_running_reads);
   vary(random, server.answer_window, {1, 200});
   vary(random, server.fewest_agents_to_spread, {1});

@@ -74,6 +74,20 @@ TEST_F(Recalls, AreSentButNotAwaitedOnceTheLeaseHasLapsed) {
   EXPECT_EQ(sent.size(), 1);
 }
 
+TEST_F(Recalls, OfAWholeGlobalGoInRoundsAndMissNoRange) {
+  options.ranges_recalled_at_once = 4;
+  for (int patient = 10; patient < 30; ++patient)
+    leases.grant(reader, Span::subtree(Key::of("PAT", patient)));
+  size_t rounds = 0;
+  while (!leases.clear_for_write(start, writer, session, {Span::subtree(Key::of("PAT"))})) {
+    ASSERT_EQ(sent.size(), ++rounds);
+    EXPECT_LE(sent.back().ranges.size(), 4);
+    leases.on_recalled(reader, sent.back().tag);
+    ASSERT_TRUE(woken_by(0ms));
+  }
+  EXPECT_EQ(leases.size(), 0);
+}
+
 TEST_F(Recalls, OutlastABrokenConnection) {
   links.detach(reader);
   leases.on_detached(start, reader, false);
