@@ -22,9 +22,9 @@ def checksum(path: str) -> str:
 
 def fingerprint(command: str, tool: str) -> str:
     """Of the compiler's command and every file that it reads, wherever the repository is."""
-    words = shlex.split(command)
+    words = ["clang", "-M", "-w", *shlex.split(command)[1:]]
     del words[words.index("-o"):words.index("-o") + 2]
-    rule = subprocess.run([*words, "-M"], capture_output=True, text=True, check=True).stdout
+    rule = subprocess.check_output(words, text=True)
     inputs = [f"{path} {checksum(path)}" for path in shlex.split(rule.replace("\\\n", " "))[1:]]
     return hashlib.sha256("\n".join([tool, command, *inputs]).replace(str(ROOT), "").encode()).hexdigest()
 

@@ -89,7 +89,7 @@ def clinic(bed: Bed, folder: str, agents: list[str], rate: float) -> list[Progra
 
 
 LOADS = {
-    "clinic": Load(clinic, 100_000),
+    "clinic": Load(clinic, 200_000),
     "small-writes": Load(partial(floods, "writes --sessions 1000 --bytes 40"), 60_000),
     "large-writes": Load(partial(floods, "writes --sessions 100 --bytes 10000"), 2000),
     "pages": Load(partial(floods, "pages --sessions 1000 --depth 4"), 700, cached=False),
@@ -128,13 +128,14 @@ def measure(bed: Bed, load: Load, rate: float) -> Outcome:
 
 
 def find_peak(bed: Bed, load: Load) -> float:
-    """Raises the load until the cluster falls behind, and returns the most that it carried."""
-    rate, carried = load.first_rate, []
-    while True:
-        carried.append(measure(replace(bed, seconds=PEAK_SECONDS), load, rate).rate)
-        if carried[-1] < 0.85 * rate:
-            return max(carried)
+    """Raises the load until the cluster has twice fallen behind, and returns the most that it carried."""
+    rate, peak, misses = load.first_rate, 0.0, 0
+    while misses < 2:
+        carried = measure(replace(bed, seconds=PEAK_SECONDS), load, rate).rate
+        peak = max(peak, carried)
+        misses += carried < 0.85 * rate
         rate *= 1.5
+    return peak
 
 
 def main() -> None:
