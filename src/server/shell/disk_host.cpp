@@ -14,8 +14,6 @@ constexpr size_t kReaderThreads = 16;
 constexpr size_t kReadsAtATime = 16;
 constexpr size_t kPrefetchThreads = 4;
 constexpr size_t kMaxQueuedPrefetches = 64;
-// Larger batches would move all sessions as one convoy, with every other stage idle meanwhile.
-constexpr size_t kBytesPerCommit = 16 << 10;
 constexpr size_t kChoreThreads = 3;
 constexpr size_t kFileSenderThreads = 2;
 constexpr size_t kMaxAdminCalls = 64;
@@ -74,7 +72,7 @@ void DiskHost::load_entries(const consensus::Load& load) {
 }
 
 void DiskHost::apply(std::vector<consensus::Entry> entries) {
-  applier_.allow_spinning(core_->leads());  // Nobody waits for a follower's store.
+  applier_.allow_spinning(core_->leads());  // No commit waits for a follower's store.
   applier_.submit(std::move(entries));
 }
 
@@ -83,9 +81,11 @@ void DiskHost::apply_jobs(std::vector<ApplyJob>& jobs) {
   size_t bytes = 0;
   const auto apply_joined = [&] {
     if (joined.empty()) return;
+    const Instant began = BootClock::now();
     loop_.post([this, applied = replica_->applier.apply(joined)]() mutable {
       core_->on_applied(BootClock::now(), std::move(applied));
     });
+    commit_size_.learn(bytes, BootClock::now() - began);
     joined.clear();
     bytes = 0;
   };
@@ -94,7 +94,7 @@ void DiskHost::apply_jobs(std::vector<ApplyJob>& jobs) {
       for (consensus::Entry& entry : *entries) {
         bytes += weight_of(entry);
         joined.push_back(std::move(entry));
-        if (bytes >= kBytesPerCommit) apply_joined();
+        if (bytes >= commit_size_.bytes()) apply_joined();
       }
     } else {
       apply_joined();

@@ -7,6 +7,7 @@
 #include "net/loop.h"
 #include "replica/file_service.h"
 #include "server/core.h"
+#include "server/shell/commit_size.h"
 #include "server/shell/workers.h"
 #include "storage/data_folder.h"
 #include "storage/hot_store.h"
@@ -75,6 +76,7 @@ class DiskHost final : public Host {
   std::mutex mutex_;  // Guards replica_, which only the applying thread changes.
   std::shared_ptr<Replica> replica_;
   std::atomic<size_t> admin_calls_ = 0;
+  CommitSize commit_size_;  // The applying thread's.
 
   // Each stops before those above it, which it may hand work to.
   Workers<Task> chores_;
