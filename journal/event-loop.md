@@ -9,9 +9,10 @@ when the threads slept, and 11 µs when they spun. So waking is what costs, and 
 `recv` is made after the turn's write, so no reply waits for it. Asio also gives the GNP, OMI and metrics listeners
 their sockets on the same thread.
 
-**Spinning.** Up to 50 µs after traffic, with a yield in each round, and never on fewer than four cores. Over TLS the
+**Spinning.** At first up to 50 µs after traffic, with a yield in each round, and never on fewer than four cores. Over TLS the
 median round trip fell from 94 to 23 µs. Idle servers used 1.0 to 1.4% of a core with it on. In one run the sleeping Unix
-case took 14 µs, not 88; I guess that both threads were on one core, but didn't check.
+case took 14 µs, not 88; I guess that both threads were on one core, but didn't check. A durable write needed
+more than this; see [spinning](spinning.md).
 
 **TLS on memory buffers, not `asio::ssl`.** That stream writes one 16 KiB record at a time, and does a handshake's work as soon as
 bytes arrive. With memory buffers a turn is one write, and handshakes can be rationed. I didn't measure `asio::ssl`.

@@ -1,0 +1,21 @@
+# Copies of hot subtrees on the server
+
+**Problem.** In the peers' mix a fifth of the requests write to the hottest patients, so agents can't cache them. `perf` showed
+half of the leader's CPU in RocksDB's seeks.
+
+**Choice.** `HotStore` (4d7ad76; its parent has none) keeps the most read small subtrees as sorted arrays, and patches them on each write.
+The method is that of [spinning](spinning.md), with the store bypassed by a switch. The mix had 512 sessions.
+
+| | Requests/s | p99 ms | Cores of the leader's reading threads | Of its applying thread |
+|---|---|---|---|---|
+| With copies | 193,000 | 5.5 | 0.9 | 0.4 |
+| Without | 160,000 | 8.4 | 1.9 | 0.25 |
+| With copies, and every read run on the loop's thread | 159,000 | 6.6 | 0 | 0.3 |
+
+These are single runs, each with a sampler beside it. A second batch without copies gave 187,000 and 160,000, with 1.7 cores of
+reading. So copies halve the cost of reads, and patching costs the applying thread about a sixth of a core. Pure writes don't suffer,
+since a subtree that is only written is never copied: 213,000 sets/s with, 184,000 without.
+
+**Reading on the loop's thread** would save two hops for a subtree that has a copy. The last row is a rough trial, in which misses
+ran there too. The loop is the busiest thread in the mix, so it lost. A lone read has little to gain either, as a reading thread
+spins: 775 hand-overs of a lock a second, against 725 and 808 in the runs beside it. So I didn't build the version that never waits for RocksDB.

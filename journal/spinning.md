@@ -1,0 +1,60 @@
+# Spinning before sleeping
+
+**Problem.** A lone durable set took about 820 µs, though its sync takes about 250. It passes a dozen threads, and each
+had gone to sleep. On a virtual machine, waking one costs 20 to 70 µs.
+
+**Method.** The set-up of `bench/compare.py` on a quiet 32-core virtual machine, with a switch for each variant in a scratch
+build. Runs lasted 0.5 to 2 s. The host drifts by a fifth between batches, so compare only within a table.
+
+| One run each | Lone set, p50 µs | Get from the agent, p50 µs | Hand-overs/s | Mix, 512 sessions: requests/s, p99 ms | Mix, 64 processes |
+|---|---|---|---|---|---|
+| Never spin | 836 | 90 | 486 | 234,000, 4.3 | 47,000, 2.9 |
+| Always 50 µs, as in b67783d's parent | 786 | 12 | 528 | 246,000, 4.3 | 44,000, 2.9 |
+| Only after short waits: servers 1 ms, others 50 µs (b67783d) | 492 | 98 | 760 | 242,000, 4.0 | 55,000, 2.4 |
+
+Each wins one column, so 34c951a does both: always 50 µs, and 1 ms in servers and agents while four waits in five end within
+that. The adaptive rule alone had a trap. Once client and agent both slept, each wait took over 50 µs, so neither spun again.
+
+With 34c951a, a lone set took 442 to 508 µs in six runs, and the lock made 839 to 891 hand-overs a second. Two other batches gave
+483 to 672 µs and 632 to 810. In the worst, whose host was busy, a set took 655 to 868 µs and the servers mostly slept.
+
+## Where a lone set's time goes
+
+Medians of timestamps from every process, in µs since the client sent, with everything spinning:
+
+| At the agent | At the leader | Log write begins | Written | Synced | Follower's answer read | Applied | Reply at the agent | At the client |
+|---|---|---|---|---|---|---|---|---|
+| 6 | 21 | 29 | 155 | 254 | 349 | 370 | 393 | 403 |
+
+Three quarters is the disk, which all three servers shared. A hand-over of a lock is two commits and a read, one after
+another, so about 1,100 a second is its limit here. PostgreSQL's advisory locks are neither replicated nor durable, so it
+makes one commit. Twice its rate is out of reach while a grant is durable.
+
+## What it costs
+
+| Cores used by the leader, a follower, and 8 agents together | Always 50 µs | Adaptive |
+|---|---|---|
+| One session that sets without pause | 0.7, 0.4, 0.1 | 2.2 to 2.4, 0.8 to 1.2, 0.4 to 1.0 |
+| Clinic, 20,000 requests/s | 0.7, 0.4, 0.3 | 0.7, 0.5, 0.3 |
+| Clinic, 80,000 requests/s | 1.4, 0.7, 0.8 | 1.6, 0.8, 0.8 |
+| Clinic, 600,000 requests/s | 2.6, 1.2, 2.0 | 2.7, 1.6, 2.2 |
+
+The first row joins two batches. A follower used 2.3 cores in it until its applying thread, which no commit waits for, stopped spinning.
+The busiest idle process used 1 to 2.5% of a core.
+
+I feared that spinners would starve each other on a small machine. With all servers, agents and clients on four cores they still
+beat never spinning: a set took 737 µs against 918, and the mix made 60,000 requests/s against 55,000, at a p99 of 4.6 ms against 5.2.
+
+## Tried and dropped
+
+Six runs each, against 442 to 508 µs:
+
+| Change | Lone set, µs |
+|---|---|
+| A limit of 2.5 ms | 451 to 557 |
+| Ten times the patience with a slow yield | 418 to 483 |
+| Both, and clients spin for 1 ms too (four runs) | 393 to 475 |
+| Both, and the log is written by AIO and polled (four runs) | 467 to 524 |
+
+I expected AIO to save a wake-up, and it saved nothing that I could measure. A long spin in clients may gain 30 µs, but it would
+make every writing program burn a core.
