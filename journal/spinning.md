@@ -15,8 +15,9 @@ build. Runs lasted 0.5 to 2 s. The host drifts by a fifth between batches, so co
 Each wins one column, so 34c951a does both: always 50 µs, and 1 ms in servers and agents while four waits in five end within
 that. The adaptive rule alone had a trap. Once client and agent both slept, each wait took over 50 µs, so neither spun again.
 
-With 34c951a, a lone set took 442 to 508 µs in six runs, and the lock made 839 to 891 hand-overs a second. Two other batches gave
-483 to 672 µs and 632 to 810. In the worst, whose host was busy, a set took 655 to 868 µs and the servers mostly slept.
+With 34c951a, a lone set took 442 to 508 µs in six runs, and the lock made 839 to 891 hand-overs a second. That was the best batch.
+Two others had a median of 541 µs in 30 runs (475 to 819), and 550 to 810 hand-overs. In the worst, whose host was busy, a set took
+655 to 868 µs and the servers mostly slept.
 
 ## Where a lone set's time goes
 
