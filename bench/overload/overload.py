@@ -12,14 +12,13 @@ import subprocess
 import tempfile
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
 from typing import Any
 
 AGENTS = 2
 WARM_UP = 2
-PEAK_SECONDS = 3
 
 
 @dataclass
@@ -89,11 +88,11 @@ def clinic(bed: Bed, folder: str, agents: list[str], rate: float) -> list[Progra
 
 
 LOADS = {
-    "clinic": Load(clinic, 200_000),
-    "small-writes": Load(partial(floods, "writes --sessions 1000 --bytes 40"), 60_000),
-    "large-writes": Load(partial(floods, "writes --sessions 100 --bytes 10000"), 2000),
-    "pages": Load(partial(floods, "pages --sessions 1000 --depth 4"), 700, cached=False),
-    "cached-pages": Load(partial(floods, "pages --sessions 1000 --depth 4"), 2000),
+    "clinic": Load(clinic, 330_000),
+    "small-writes": Load(partial(floods, "writes --sessions 1000 --bytes 40"), 120_000),
+    "large-writes": Load(partial(floods, "writes --sessions 100 --bytes 10000"), 7000),
+    "pages": Load(partial(floods, "pages --sessions 1000 --depth 4"), 1200, cached=False),
+    "cached-pages": Load(partial(floods, "pages --sessions 1000 --depth 4"), 2400),
 }
 
 
@@ -131,7 +130,7 @@ def find_peak(bed: Bed, load: Load) -> float:
     """Raises the load until the cluster has twice fallen behind, and returns the most that it carried."""
     rate, peak, misses = load.first_rate, 0.0, 0
     while misses < 2:
-        carried = measure(replace(bed, seconds=PEAK_SECONDS), load, rate).rate
+        carried = measure(bed, load, rate).rate
         peak = max(peak, carried)
         misses += carried < 0.85 * rate
         rate *= 1.5
@@ -143,7 +142,7 @@ def main() -> None:
     parser.add_argument("loads", nargs="*", help=f"by default, all of: {', '.join(LOADS)}")
     parser.add_argument("--build", type=Path, default=Path(__file__).resolve().parents[2] / "build")
     parser.add_argument("--port", type=int, default=7500, help="the first of three")
-    parser.add_argument("--seconds", type=float, default=15, help="of each row; more than a session's lease")
+    parser.add_argument("--seconds", type=float, default=15, help="of each run; more than a session's lease")
     parser.add_argument("--peak", type=float, help="instead of searching for it")
     options = parser.parse_args()
     bed = Bed(options.build.resolve(), options.port, sorted(os.sched_getaffinity(0)), options.seconds)
