@@ -78,11 +78,12 @@ TEST_F(ClinicTest, SavesThatVanishWholeAreCaught) {
 }
 
 TEST_F(ClinicTest, AStaleReadIsCaught) {
-  target.tamper = [loaded = target.nodes](const Read& read, Result& result) {
+  target.tamper = [loaded = target.nodes, shown = target.nodes](const Read& read, Result& result) mutable {
     const auto* get = std::get_if<Get>(&read);
-    if (get != nullptr && get->key.name() == keys::kCharts && loaded.contains(get->key.bytes)) {
-      result.value = loaded.at(get->key.bytes);
-    }
+    if (get == nullptr || get->key.name() != keys::kCharts || !loaded.contains(get->key.bytes)) return;
+    // Each value is shown once, or else writers' failed read-backs could fill the list of failures.
+    const std::string current = result.value.value_or("");
+    if (std::exchange(shown.at(get->key.bytes), current) == current) result.value = loaded.at(get->key.bytes);
   };
   EXPECT_THAT(run_clinic(target, options).failures, Contains(HasSubstr("stale")));
 }
