@@ -43,6 +43,10 @@ Reads gained in four runs of five, and are now level with C++. For writes the co
 price is that a C request may not leave until it is waited for, polled or freed, or 100 ms pass. asyncio still pays
 both hops; to remove them, Python's loop would have to watch the client's socket.
 
+We tried keeping Python's loop awake for 400 µs after each request instead. At a load of 25 to 30 an uncached get
+took 1.05 to 3.4 times as long as a blocking one with that, and 1.0 to 2.3 times without. That is no gain that we
+could see, for a busy core, so it was not committed.
+
 ## What `with db.atomic():` does with reads
 
 An atomic group is only conditions and writes. If a get inside the block were a plain read, `x.value =
