@@ -126,6 +126,22 @@ def test_timed_locks_in_a_cycle_time_out_as_in_gtm(gtm):
     assert (first.result(), second.result()) == ("0", "0")
 
 
+def test_an_untimed_lock_in_a_cycle_raises_a_deadlock_after_10_seconds(gtm):
+    first, second = gtm.mumps(), gtm.mumps()
+    first.run("lock +^A")
+    second.run("lock +^B")
+    start = time.monotonic()
+    first.start('lock +^B write "granted"')
+    second.start('lock +^A write "granted"')
+    loser = wait_for(lambda: next((each for each in (first, second) if each.finished(0)), None))
+    assert "%LARCH-E-DEADLOCK" in loser.result()
+    assert time.monotonic() - start >= 10
+    winner = second if loser is first else first
+    assert not winner.finished(0.2)
+    loser.run("lock")
+    assert winner.result() == "granted"
+
+
 def test_a_counter_and_its_lock_survive_a_leader_kill(cluster, gtm):
     counter, rival = gtm.mumps(), gtm.mumps()
     counter.run("lock +^COUNT")
