@@ -30,9 +30,10 @@ void ReadService::submit(LinkId link, wire::Reads&& reads) {
 }
 
 // An accepted draft takes effect now, as of the last applied entry, which is also where the session roll is.
+// An expiry that is logged but not applied is missing from that roll, and only our own reads can wait for it.
 void ReadService::on_draft(Instant now, LinkId link, wire::Draft&& draft) {
   if (now >= parts_.raft.lease_until() || !parts_.sessions.admits(draft.reads.session) ||
-      !drafts_.is_current(draft)) {
+      parts_.proposer.unapplied_timeout() || !drafts_.is_current(draft)) {
     ++parts_.counters.drafts_rejected;
     parts_.links.send(link, wire::Verdict{draft.number});
     return submit(link, std::move(draft.reads));
