@@ -78,6 +78,23 @@ TEST_P(Leases, AHolderThatIsCutOffDoubtsItsLockBeforeAnotherGetsIt) {
   EXPECT_EQ(holder.session().id(), id);
 }
 
+TEST_P(Leases, NoFollowerAnswersASessionWhoseExpiryTheLeaderHasYetToApply) {
+  sim::Setup setup = quiet();
+  setup.agent.cache_bytes = 0;
+  begin(setup);
+  cut_both_ways(agent(0), leader());
+  run(3s);
+  Caller& reader = open(0);
+  ASSERT_TRUE(call(reader, Get{patient}).ok());
+  ASSERT_EQ(leader().core().health(leader().now()).counters.drafts_accepted, 1);
+  world().admin().give({"session_end", fmt::format(R"({{"id":{}}})", reader.session().id().value)});
+  run(2s);
+  run(reader.diary().renewed + 9900ms - now());
+  leader().stall_store(1s);
+  ASSERT_TRUE(run_until([&] { return tally("sessions expired") == 1; }, 700ms));
+  EXPECT_EQ(call(reader, Get{patient}).status, Status::expired);
+}
+
 TEST_P(Leases, ADeadAgents400LocksComeFreeBetween10And11SecondsAfterTheirRenewal) {
   begin();
   ClientProcess& client = world().add_client(0);
