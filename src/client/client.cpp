@@ -152,7 +152,9 @@ void Session::submit(Call call, Callback done) {
   const Driver::Guard guard = link_->driver().guard();
   link_->handle().check_room(1);
   link_->start(std::move(call),
-               link_->driver().deferred([link = link_, done = std::move(done)](Result result) {
+               link_->driver().deferred([link = link_, done = std::move(done)](Result result) mutable {
+                 // First, so that a program that ends on this result waits for the client's thread.
+                 link.reset();
                  if (done) done(std::move(result));
                }));
 }

@@ -43,8 +43,10 @@ std::optional<Result> Ticket::take(std::optional<Duration> patience) {
 
 void Ticket::notify(std::function<void()> task) {
   const Driver::Guard guard = driver_.guard();
-  state_->notice =
-      driver_.deferred([owner = owner_, task = std::move(task)](const Result& /*none*/) { task(); });
+  state_->notice = driver_.deferred([owner = owner_, task = std::move(task)](const Result& /*none*/) mutable {
+    owner.reset();  // First, as in Session::submit.
+    task();
+  });
   if (state_->result) state_->notice({});
 }
 
