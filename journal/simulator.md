@@ -36,3 +36,6 @@ So a clean run of random seeds is weak evidence for rules that matter only in a 
   Refusals now wait for the lease, like answers.
 - With the queue full, a `Cancel` made the leader detach its agent. The agent came back with every client's ping and the same `Cancel`, which kept
   the queue full for ever (1 of 100,000 seeds). It is now dropped, since clients repeat it.
+- A session could read through a follower between the commit of its expiry and the leader's applying it (e0ee9d4; 2 of 100,000 seeds).
+  We had reasoned that a draft takes effect as of the last applied entry, but by then another server may have applied the expiry. The leader now
+  reads for itself while a timeout is unapplied. The rig had not shown it.

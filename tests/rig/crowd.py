@@ -1,0 +1,100 @@
+#!/usr/bin/env python3
+"""Fails servers while so many busy agents crowd the leader that it sends them through its followers."""
+
+import argparse
+import contextlib
+import itertools
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "process"))
+
+from cluster import LARCH, Cluster, wait_for  # noqa: E402
+from testbed import BUILD  # noqa: E402
+
+FAULTS = [("leader", "kill"), ("follower", "kill"), ("leader", "freeze"), ("follower", "freeze")]
+OUTAGES = [3, 0.5, 1.5, 0.2, 12]  # Seconds. Five of them, so that each meets every fault in turn.
+SPARE_SECONDS = 20  # Of load after the last fault may begin.
+
+
+def counter(cluster, name):
+    return {server["id"]: server.get("counters", {}).get(name, 0) for server in cluster.status()["servers"]}
+
+
+def await_drafts(cluster):
+    """Waits until followers answer reads that the leader accepts. Returns the busiest, and their rate."""
+    def sample():
+        leader = cluster.leader().id
+        accepted, drafts = counter(cluster, "drafts_accepted_total"), counter(cluster, "drafts_total")
+        time.sleep(1)
+        rate = counter(cluster, "drafts_accepted_total")[leader] - accepted[leader]
+        later = counter(cluster, "drafts_total")
+        busiest = max(later, key=lambda server: later[server] - drafts[server])
+        return rate > 1000 and (cluster.servers[busiest], rate)
+    return wait_for(sample, what="the leader to send agents through followers")
+
+
+def make_fault(cluster, role, kind, seconds, journal):
+    follower, rate = await_drafts(cluster)
+    server = cluster.leader() if role == "leader" else follower
+    print(f"{kind} the {role}, server {server.id}, for {seconds} s, at {rate} accepted drafts/s", flush=True)
+    began = time.time()
+    server.kill() if kind == "kill" else server.pause()
+    time.sleep(seconds)
+    server.start() if kind == "kill" else server.resume()
+    if kind == "freeze":
+        print(f"fault {began:.6f} {time.time():.6f} -", file=journal, flush=True)
+    cluster.await_sound()
+
+
+def run(options, cluster, cleanup):
+    def spawn(*words):
+        process = cleanup.enter_context(subprocess.Popen(list(map(str, words)), cwd=cluster.folder))
+        cleanup.callback(process.kill)
+        return process
+
+    def record(name, agent, *words):
+        return spawn(BUILD / "rig_record", "--agent", agent.socket, "--tag", "Crowd", "--out",
+                     f"{name}.record", *words)
+
+    began = time.monotonic()
+    load = spawn(LARCH, "bench", "mix", "--dir", cluster.folder, "--sessions", options.sessions,
+                 "--threads", 1, "--seconds", options.seconds + SPARE_SECONDS, "--json", "load.json")
+    recorders = [record(f"client{number}", agent, "--seconds", 86400, "--pause", 20)
+                 for number, agent in enumerate(cluster.agents[::options.agents // 8])]
+    with (cluster.folder / "faults.record").open("w") as journal:
+        for (role, kind), seconds in zip(itertools.cycle(FAULTS), itertools.cycle(OUTAGES)):
+            make_fault(cluster, role, kind, seconds, journal)
+            if time.monotonic() > began + options.seconds:
+                break
+    assert load.wait(300) == 0, "the load's own checks failed"
+    for recorder in recorders:
+        recorder.terminate()
+    assert all(recorder.wait(20) == 0 for recorder in recorders)
+    assert record("sweep", cluster.agents[0], "--sweep", int(time.monotonic() - began) + 5).wait(40) == 0
+    assert spawn(BUILD / "rig_check", *cluster.folder.glob("*.record")).wait() == 0
+    cluster.admin("verify", "--timeout", 60)
+    cluster.check_logs()
+    assert all(process.running for process in [*cluster.servers.values(), *cluster.agents])
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__,
+                                     formatter_class=argparse.ArgumentDefaultsHelpFormatter)
+    parser.add_argument("dir", type=Path, help="a new folder, which is left with the records and logs")
+    parser.add_argument("--servers", type=int, choices=[3, 5], default=3)
+    parser.add_argument("--agents", type=int, default=40, help="at least 32")
+    parser.add_argument("--sessions", type=int, default=80, help="of the load, each with one call at a time")
+    parser.add_argument("--seconds", type=int, default=150, help="of faults")
+    options = parser.parse_args()
+    with contextlib.ExitStack() as cleanup:
+        cluster = Cluster(options.dir.resolve(), options.servers, options.agents)
+        cleanup.callback(cluster.stop)
+        run(options, cluster.start(), cleanup)
+    print("PASSED")
+
+
+if __name__ == "__main__":
+    main()
