@@ -17,10 +17,8 @@ constexpr size_t kMostRevalidatedBytes = 128 << 10;
 constexpr size_t kRoomToGrow = 4 << 10;
 
 // The subtree of the key's global, with `depth` 0, or of its first subscript, with 1.
-Span subtree_at(const Key& key, int depth) {
-  size_t end = key.bytes.find('\0');
-  if (depth > 0 && end + 1 < key.bytes.size()) end = key.bytes.find('\0', end + 1);
-  return Span::subtree({key.bytes.substr(0, end + 1)});
+Span subtree_at(const Key& key, size_t depth) {
+  return Span::subtree({std::string(ancestor_or_self(key.bytes, depth))});
 }
 
 // By the first few reads of a batch, the first of which is at `place`.

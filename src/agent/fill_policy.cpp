@@ -46,8 +46,7 @@ int64_t units(size_t bytes) { return static_cast<int64_t>(bytes / kBytesPerUnit)
 }  // namespace
 
 FillPolicy::Place FillPolicy::Place::of(std::string_view key) {
-  const size_t name_end = key.find('\0');
-  return {hash_of(key.substr(0, name_end)), hash_of(key.substr(0, key.find('\0', name_end + 1)))};
+  return {hash_of(ancestor_or_self(key, 0)), hash_of(ancestor_or_self(key, 1))};
 }
 
 FillPolicy::FillPolicy() : streaks_(kTableSize), strikes_(kTableSize) {}

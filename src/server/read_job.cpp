@@ -85,7 +85,7 @@ std::vector<std::string> cuts_in(const Nodes& nodes, size_t piece_bytes) {
   std::string_view last_subtree;
   size_t bytes = 0;
   for (const NodeView& node : nodes) {
-    const std::string_view subtree = node.key.substr(0, node.key.find('\0', node.key.find('\0') + 1) + 1);
+    const std::string_view subtree = ancestor_of(node.key, 1);
     const bool starts_subtree = std::exchange(last_subtree, subtree) != subtree;
     if (bytes >= (starts_subtree ? piece_bytes : 3 * piece_bytes)) {
       cuts.emplace_back(starts_subtree ? subtree : node.key);

@@ -56,8 +56,8 @@ Span span_seen(const Read& read, const Result& result) {
 }
 
 bool share_first_subscript(const Span& one, const Span& other) {
-  const size_t end = one.begin.find('\0', one.begin.find('\0') + 1);
-  return end != std::string::npos && other.begin.starts_with(std::string_view(one.begin).substr(0, end + 1));
+  const std::string_view root = ancestor_of(one.begin, 1);
+  return !root.empty() && other.begin.starts_with(root);
 }
 
 }  // namespace

@@ -7,6 +7,7 @@
 #include <unistd.h>
 
 #include <system_error>
+#include <utility>
 
 #include "base/file.h"
 #include "storage/checksum.h"
@@ -21,22 +22,12 @@ Path parent_of(const Path& path) { return (fs::absolute(path) / "..").lexically_
 
 File::File(Path path, int flags)
     : path_(std::move(path)), descriptor_(::open(path_.c_str(), flags | O_CLOEXEC, S_IRUSR | S_IWUSR)) {
-  check(descriptor_ >= 0, "open");
-}
-
-File& File::operator=(File&& other) noexcept {
-  std::swap(path_, other.path_);
-  std::swap(descriptor_, other.descriptor_);
-  return *this;
-}
-
-File::~File() {
-  if (descriptor_ >= 0) ::close(descriptor_);
+  check(descriptor() >= 0, "open");
 }
 
 uint64_t File::size() const {
   struct stat status {};
-  check(::fstat(descriptor_, &status) == 0, "examine");
+  check(::fstat(descriptor(), &status) == 0, "examine");
   return status.st_size;
 }
 
@@ -49,14 +40,14 @@ std::string File::read(uint64_t offset, size_t most) const {
 // One call is enough for a regular file, and O_DIRECT would refuse a second from the middle of a block.
 size_t File::read_into(uint64_t offset, std::span<char> buffer) const {
   const ssize_t count =
-      TEMP_FAILURE_RETRY(::pread(descriptor_, buffer.data(), buffer.size(), static_cast<off_t>(offset)));
+      TEMP_FAILURE_RETRY(::pread(descriptor(), buffer.data(), buffer.size(), static_cast<off_t>(offset)));
   check(count >= 0, "read");
   return count;
 }
 
 void File::write(uint64_t offset, std::string_view bytes) const {
   while (!bytes.empty()) {
-    const ssize_t count = ::pwrite(descriptor_, bytes.data(), bytes.size(), static_cast<off_t>(offset));
+    const ssize_t count = ::pwrite(descriptor(), bytes.data(), bytes.size(), static_cast<off_t>(offset));
     check(count >= 0 || errno == EINTR, "write");
     if (count < 0) continue;
     bytes.remove_prefix(count);
@@ -64,10 +55,10 @@ void File::write(uint64_t offset, std::string_view bytes) const {
   }
 }
 
-void File::sync() const { check(::fdatasync(descriptor_) == 0, "sync"); }
+void File::sync() const { check(::fdatasync(descriptor()) == 0, "sync"); }
 
 void File::start_writeback(uint64_t offset, uint64_t length) const {
-  const int result = ::sync_file_range(descriptor_, static_cast<off_t>(offset), static_cast<off_t>(length),
+  const int result = ::sync_file_range(descriptor(), static_cast<off_t>(offset), static_cast<off_t>(length),
                                        SYNC_FILE_RANGE_WRITE);
   check(result == 0 || errno == ENOSYS, "write");
 }

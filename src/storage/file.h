@@ -6,7 +6,8 @@
 #include <stdexcept>
 #include <string>
 #include <string_view>
-#include <utility>
+
+#include "net/descriptor.h"
 
 namespace larch::storage {
 
@@ -22,11 +23,8 @@ class File {
  public:
   File() = default;
   File(Path path, int flags);  // The flags of open(2). New files are for their owner alone.
-  File(File&& other) noexcept { *this = std::move(other); }
-  File& operator=(File&& other) noexcept;
-  ~File();
 
-  int descriptor() const { return descriptor_; }
+  int descriptor() const { return descriptor_.get(); }
   const Path& path() const { return path_; }
   uint64_t size() const;
   std::string read(uint64_t offset, size_t most) const;  // Short only at the end of the file.
@@ -40,7 +38,7 @@ class File {
   void check(bool succeeded, std::string_view action) const;
 
   Path path_;
-  int descriptor_ = -1;
+  net::Descriptor descriptor_;
 };
 
 void sync_folder(const Path& folder);

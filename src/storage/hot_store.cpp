@@ -55,7 +55,7 @@ size_t HotStore::slot_of(std::string_view root) const {
 }
 
 size_t HotStore::global_of(std::string_view key) const {
-  return std::hash<std::string_view>()(key.substr(0, key.find('\0'))) % global_versions_.size();
+  return std::hash<std::string_view>()(ancestor_of(key, 0)) % global_versions_.size();
 }
 
 std::optional<std::string> HotStore::get(std::string_view key) {

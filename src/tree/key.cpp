@@ -55,16 +55,6 @@ std::string Key::last_subscript() const {
 
 std::string_view Key::parent_bytes() const { return std::string_view(bytes).substr(0, start_of_last(bytes)); }
 
-std::string_view ancestor_of(std::string_view key, size_t depth) {
-  size_t size = 0;
-  for (size_t parts = 0; parts <= depth; ++parts) {
-    const size_t end = key.find('\0', size);
-    if (end == std::string_view::npos || end == 0) return {};
-    size = end + 1;
-  }
-  return key.substr(0, size);
-}
-
 std::string_view Span::enclosing(size_t depth) const {
   const std::string_view root = ancestor_of(begin, depth);
   if (root.empty() || end.starts_with(root)) return root;

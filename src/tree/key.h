@@ -53,7 +53,21 @@ struct Key {
 };
 
 // The name and first `depth` subscripts of Key::bytes, or nothing if it has fewer.
-std::string_view ancestor_of(std::string_view key, size_t depth);
+inline std::string_view ancestor_of(std::string_view key, size_t depth) {
+  size_t size = 0;
+  for (size_t parts = 0; parts <= depth; ++parts) {
+    const size_t end = key.find('\0', size);
+    if (end == std::string_view::npos || end == 0) return {};
+    size = end + 1;
+  }
+  return key.substr(0, size);
+}
+
+// The same, but a key that has fewer stands for itself.
+inline std::string_view ancestor_or_self(std::string_view key, size_t depth) {
+  const std::string_view ancestor = ancestor_of(key, depth);
+  return ancestor.empty() ? key : ancestor;
+}
 
 // The keys from `begin` up to, but not including, `end`. The bounds need not be well-formed keys.
 struct Span {

@@ -73,6 +73,18 @@ TEST(Key, EachLimitIsExact) {
   EXPECT_EQ(status_of_node(deep.child(1)), Status::limit);
 }
 
+TEST(Key, AnAncestorKeepsItsClosingZeroAndABareNameHasNoneBelowIt) {
+  const Key name = Key::of("A");
+  const Key deep = Key::of("A", 1, "x");
+  EXPECT_EQ(ancestor_of(deep.bytes, 0), name.bytes);
+  EXPECT_EQ(ancestor_of(deep.bytes, 1), name.child(1).bytes);
+  EXPECT_EQ(ancestor_or_self(deep.bytes, 1), name.child(1).bytes);
+  EXPECT_EQ(ancestor_of(name.bytes, 1), "");
+  EXPECT_EQ(ancestor_or_self(name.bytes, 1), name.bytes);
+  EXPECT_EQ(ancestor_of("A", 0), "");
+  EXPECT_EQ(ancestor_or_self("", 1), "");
+}
+
 TEST(Key, BadNamesAndMalformedBytesAreInvalid) {
   for (const char* name : {"", "1A", "A%", "A_B", "^A", "$A", "\xe9"}) {
     EXPECT_EQ(status_of_node(Key::of(name)), Status::invalid) << name;
