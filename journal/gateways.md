@@ -63,6 +63,22 @@ GNP's handshake names a process, but a container's ids aren't the agent's, and O
 processes in `/proc` and matches their sockets to connections. With two scans a second, an agent with one idle program
 used 3.9% of a core among 487 processes. With one scan a second it used 1.2% among 552.
 
+## One session for an OMI connection
+
+At first each client id that held a lock had a session of its own, and data requests, which name no client, went in the
+first. If an operator ended another of them, a write that was sent while its lease still looked good, and then delayed,
+applied after its locks had gone. `AWriteInFlightWhenAnyClientsLocksExpireIsRefused` failed on that code once it no longer
+put the session in doubt first.
+
+| Option | Exact | Cost |
+|---|---|---|
+| Stop renewing all the sessions once one is told that it is ending | No: the others last one renewal longer | |
+| A condition on each write, that the other sessions are open | Yes | A new kind of log entry, which a server of 0.1.0 can't read in a rolling upgrade, and an id for each holder in each write |
+| One session, and the translator keeps its clients apart | Yes | The 20,000 names of a session are shared by its clients, and operators don't see client ids |
+
+I chose the last, by reasoning; the others were not built. It works because OMI's Lock never waits, so no queue or
+search for deadlocks is needed in the translator.
+
 ## Fuzzing
 
 Seven minutes each under ASan and UBSan found nothing: 1.8 million inputs for GNP and 1.1 million for OMI.

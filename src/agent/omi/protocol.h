@@ -19,7 +19,6 @@ enum class Failure : uint8_t {
   reference_format = 10,
   message_format = 11,
   unknown_operation = 12,
-  suspended = 13,
   version = 20,
   minimum_too_high = 21,
   maximum_too_low = 22,

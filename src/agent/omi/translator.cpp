@@ -2,7 +2,7 @@
 
 #include <utility>
 
-#include "agent/omi/owners.h"
+#include "agent/omi/client_locks.h"
 #include "agent/omi/protocol.h"
 #include "net/byte_queue.h"
 
@@ -12,6 +12,10 @@ namespace {
 class Translator final : public gateway::Translator {
  public:
   explicit Translator(gateway::Peer& peer) : peer_(peer) {}
+  // Leaves the locks that are still held to the lease.
+  ~Translator() override {
+    if (locking_ || !locks_.empty()) session_->abandon();
+  }
 
   void on_bytes(std::string_view bytes) override {
     if (input_.size() + bytes.size() > gateway::kMaxBufferedBytes) return peer_.close();
@@ -72,14 +76,15 @@ class Translator final : public gateway::Translator {
 
   void handle(const Connect& connect) {
     limits_ = connect.enforced();
-    owners_.emplace(peer_, connect.agent_name);
+    session_ =
+        peer_.open_session({.program = connect.agent_name.substr(0, wire::kMaxOwnerText / 2) + " (OMI)"});
     succeed(connect_fields(connect));
   }
 
   void handle(StatusCheck /*request*/) { succeed(); }
 
   void handle(Disconnect /*request*/) {
-    unlock_all(std::nullopt, [this](const Result& /*an expired session holds nothing either*/) {
+    unlock_all([this](const Result& /*an expired session holds nothing either*/) {
       peer_.send(success(tag_, {}));
       peer_.close();
     });
@@ -87,7 +92,7 @@ class Translator final : public gateway::Translator {
 
   void handle(Read read) {
     reading_ = std::move(read);
-    gateway::read_soonest(owners_->data_session(), reading_, [this](const Result& result) {
+    gateway::read_soonest(*session_, reading_, [this](const Result& result) {
       if (!result.ok()) return fail(result.status);
       try {
         succeed(read_fields(reading_, names_environment_ ? environment_ : "", result, *limits_));
@@ -99,7 +104,7 @@ class Translator final : public gateway::Translator {
 
   void handle(Update update) {
     const bool is_increment = std::holds_alternative<Increment>(update);
-    owners_->writing_session().execute(std::move(update), [this, is_increment](const Result& result) {
+    session_->execute(std::move(update), [this, is_increment](const Result& result) {
       if (result.ok()) return succeed(is_increment ? sum_fields(result.value.value_or("")) : "");
       if (result.status == Status::limit && !is_increment) return refuse(Refusal(Failure::value_too_long));
       fail(result.status);
@@ -107,57 +112,61 @@ class Translator final : public gateway::Translator {
   }
 
   void handle(const LockName& lock) {
-    Owners::Owner* const owner = owners_->assign(lock.client);
-    if (owner == nullptr) throw Refusal(Failure::suspended);
-    owner->locking = true;
-    owner->session->execute(Lock{.names = {lock.name}, .timeout = 0ms},
-                            [this, owner, name = lock.name](const Result& result) {
-                              owner->locking = false;
-                              if (result.ok()) ++owner->counts[name];
-                              const bool decided = result.ok() || result.status == Status::lock_timeout;
-                              decided ? succeed(lock_fields(result.ok())) : fail(result.status);
-                            });
+    if (locks_.held_by_another(lock.name, lock.client)) return deny_lock();
+    locking_ = true;
+    session_->execute(Lock{.names = {lock.name}, .timeout = 0ms}, [this, lock](const Result& result) {
+      locking_ = false;
+      if (result.ok()) locks_.add(lock.name, lock.client);
+      const bool decided = result.ok() || result.status == Status::lock_timeout;
+      decided ? succeed(lock_fields(result.ok())) : fail(result.status);
+    });
+  }
+
+  void deny_lock() {
+    if (session_->state() == SessionState::live) return succeed(lock_fields(false));
+    // The other client's lock may have expired. Any read finds out.
+    session_->read(Order{}, [this](const Result& result) {
+      result.ok() ? succeed(lock_fields(false)) : fail(result.status);
+    });
   }
 
   void handle(const UnlockName& unlock) {
-    Owners::Owner* const owner = owners_->holder(unlock.client);
-    if (owner == nullptr || !owner->counts.contains(unlock.name)) return succeed();
-    if (--owner->counts[unlock.name] == 0) owner->counts.erase(unlock.name);
-    owner->session->execute(Unlock{.names = {unlock.name}}, acknowledge());
+    if (!locks_.remove(unlock.name, unlock.client)) return succeed();
+    session_->execute(Unlock{.names = {unlock.name}}, acknowledge());
   }
 
-  void handle(const UnlockClient& unlock) { unlock_all(unlock.client, acknowledge()); }
+  void handle(const UnlockClient& unlock) {
+    if (locks_.all_held_by(unlock.client)) return unlock_all(acknowledge());
+    std::vector<Key> names = locks_.remove_some(unlock.client, kMaxLockNames);
+    if (names.empty()) return succeed();
+    session_->execute(Unlock{.names = std::move(names)}, [this, unlock](const Result& result) {
+      result.ok() ? handle(unlock) : fail(result.status);
+    });
+  }
 
-  void handle(UnlockEveryClient /*request*/) { unlock_all(std::nullopt, acknowledge()); }
+  void handle(UnlockEveryClient /*request*/) { unlock_all(acknowledge()); }
 
   Callback acknowledge() {
     return [this](const Result& result) { result.ok() ? succeed() : fail(result.status); };
   }
 
-  // All sessions unlock side by side, and `done` gets a failure if any of them had one.
-  void unlock_all(std::optional<std::string_view> client, const Callback& done) {
-    const auto outcome = std::make_shared<std::pair<size_t, Result>>();
-    while (Owners::Owner* const owner = owners_->holder(client)) {
-      owner->counts.clear();
-      ++outcome->first;
-      owner->session->execute(UnlockAll{}, [outcome, done](Result result) {
-        auto& [unanswered, worst] = *outcome;
-        if (!result.ok()) worst = std::move(result);
-        if (--unanswered == 0) done(worst);
-      });
-    }
-    if (outcome->first == 0) done({});
+  void unlock_all(Callback done) {
+    if (locks_.empty()) return done({});
+    locks_.clear();
+    session_->execute(UnlockAll{}, std::move(done));
   }
 
   gateway::Peer& peer_;
   std::optional<Limits> limits_;  // These two are set by Connect.
-  std::optional<Owners> owners_;
+  std::unique_ptr<AsyncSession> session_;
+  ClientLocks locks_;
   std::string environment_;
   net::ByteQueue input_;
   bool serving_ = false;  // serve() is on the stack.
 
   // Of the request in progress.
   bool busy_ = false;
+  bool locking_ = false;
   Tag tag_;
   bool names_environment_ = false;
   Read reading_;

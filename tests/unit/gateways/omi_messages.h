@@ -40,6 +40,10 @@ inline std::string unlock(const std::vector<std::string>& name, std::string_view
   return lock(name, client, 31);
 }
 
+inline std::string unlock_client(std::string_view client) {
+  return request(32, ByteWriter().counted<uint8_t>(client).finish());
+}
+
 inline std::string set(const std::vector<std::string>& node, std::string_view value) {
   return request(10, ByteWriter().number<uint8_t>(0).raw(reference(node)).counted<uint16_t>(value).finish());
 }

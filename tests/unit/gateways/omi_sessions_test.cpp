@@ -5,7 +5,7 @@
 #include "unit/gateways/fake_cluster.h"
 #include "unit/gateways/omi_messages.h"
 
-// How clients map onto sessions. tests/process/test_omi.py checks the protocol itself.
+// How clients share a session. tests/process/test_omi.py checks the protocol itself.
 namespace larch::omi {
 namespace {
 
@@ -16,53 +16,72 @@ class OmiSessions : public testing::Test {
  protected:
   OmiSessions() { peer.exchange(messages::connect()); }
 
+  gateway::FakeCluster::SessionRecord& holder_of(const Key& name) {
+    return *std::find_if(cluster.sessions.begin(), cluster.sessions.end(),
+                         [&](const auto& session) { return session.locks.contains(name); });
+  }
+
   const Tag tag{5, 6};
+  const std::string expired = failure(tag, Failure::unrecoverable, static_cast<uint16_t>(Status::expired));
   const std::string done = success(tag, "");
   const std::string granted = success(tag, "\x01");
+  const std::string denied = success(tag, std::string(1, '\0'));
   gateway::FakeCluster cluster;
   gateway::FakePeer peer{cluster, make_translator};
 };
 
-TEST_F(OmiSessions, ALoneClientLocksInTheSessionThatCarriesItsWrites) {
-  for (const char* client : {"1", "2", "3"}) {
-    EXPECT_EQ(peer.exchange(lock({"^a"}, client)), granted);
-    EXPECT_EQ(peer.exchange(unlock({"^a"}, client)), done);
-  }
+TEST_F(OmiSessions, ClientsOfOneConnectionExcludeEachOtherAboveAndBelow) {
+  EXPECT_EQ(peer.exchange(lock({"^a", "1", "2"}, "1")), granted);
+  EXPECT_EQ(peer.exchange(lock({"^a"}, "2")), denied);
+  EXPECT_EQ(peer.exchange(lock({"^a", "1", "2"}, "2")), denied);
+  EXPECT_EQ(peer.exchange(lock({"^a", "1", "2", "3"}, "2")), denied);
+  EXPECT_EQ(peer.exchange(lock({"^a", "1", "23"}, "2")), granted);
+  EXPECT_EQ(peer.exchange(lock({"^a", "1"}, "1")), denied);
+  EXPECT_EQ(peer.exchange(unlock({"^a", "1", "23"}, "2")), done);
+  EXPECT_EQ(peer.exchange(lock({"^a", "1"}, "1")), granted);
   EXPECT_EQ(cluster.sessions.size(), 1);
 }
 
-TEST_F(OmiSessions, ClientsThatHaveComeAndGoneKeepFewSessionsOpen) {
-  peer.exchange(lock({"^first"}, "1"));
-  for (int client = 2; client < 500; ++client) {
-    ASSERT_EQ(peer.exchange(lock({"^a"}, std::to_string(client))), granted);
-    peer.exchange(unlock({"^a"}, std::to_string(client)));
+TEST_F(OmiSessions, UnlockClientFreesEveryCountOfThatClientAndNoOthers) {
+  peer.exchange(lock({"^a", "5"}, "1"));
+  for (size_t i = 0; i < 2 * kMaxLockNames + 1; ++i) {
+    ASSERT_EQ(peer.exchange(lock({"^a", std::to_string(i % 5 * 2)}, "2")), granted);
   }
-  EXPECT_EQ(std::count_if(cluster.sessions.begin(), cluster.sessions.end(),
-                          [](const auto& session) { return session.state == SessionState::live; }),
-            65);
-  EXPECT_EQ(cluster.locks_held(), 1);
+  EXPECT_EQ(peer.exchange(messages::unlock_client("2")), done);
+  EXPECT_EQ(peer.sessions[0]->locks, (std::map<Key, size_t>{{Key::of("a", 5), 1}}));
+  EXPECT_EQ(peer.exchange(messages::unlock_client("1")), done);
+  EXPECT_EQ(cluster.locks_held(), 0);
+}
+
+TEST_F(OmiSessions, ALockIsNotDeniedForTheSakeOfOneThatHasExpired) {
+  peer.exchange(lock({"^a"}, "1"));
+  peer.sessions[0]->state = SessionState::in_doubt;
+  EXPECT_EQ(peer.exchange(lock({"^a"}, "2")), denied);
+  peer.translator->on_bytes(lock({"^a"}, "2"));
+  cluster.expire(*peer.sessions[0]);
+  EXPECT_EQ(peer.replies(), expired);
 }
 
 TEST_F(OmiSessions, OneClientsExpiryStopsTheWholeConnectionsWrites) {
   peer.exchange(lock({"^a"}, "1"));
   peer.exchange(lock({"^b"}, "2"));
-  cluster.expire(*peer.sessions[1]);
-  EXPECT_EQ(peer.exchange(messages::set({"^b"}, "late")),
-            failure(tag, Failure::unrecoverable, static_cast<uint16_t>(Status::expired)));
+  cluster.expire(holder_of(Key::of("b")));
+  EXPECT_EQ(peer.exchange(messages::set({"^b"}, "late")), expired);
   EXPECT_TRUE(cluster.tree.empty());
   EXPECT_EQ(peer.exchange(messages::request(3)), done);
   EXPECT_EQ(cluster.locks_held(), 0);
 }
 
 TEST_F(OmiSessions, ABareCloseLeavesHeldAndUndecidedLocksToTheLease) {
+  gateway::FakePeer undecided(cluster, make_translator);
+  gateway::FakePeer unlocked(cluster, make_translator);
   peer.exchange(lock({"^a"}, "1"));
-  peer.exchange(lock({"^b"}, "2"));
-  peer.exchange(unlock({"^b"}, "2"));
-  peer.translator->on_bytes(lock({"^c"}, "3"));
-  peer.translator.reset();
+  unlocked.exchange(messages::connect() + lock({"^b"}, "2") + unlock({"^b"}, "2"));
+  undecided.translator->on_bytes(messages::connect() + lock({"^c"}, "3"));
+  for (gateway::FakePeer* closed : {&peer, &undecided, &unlocked}) closed->translator.reset();
   EXPECT_TRUE(peer.sessions[0]->abandoned);
-  EXPECT_EQ(peer.sessions[1]->state, SessionState::closed);
-  EXPECT_TRUE(peer.sessions[2]->abandoned);
+  EXPECT_TRUE(undecided.sessions[0]->abandoned);
+  EXPECT_EQ(unlocked.sessions[0]->state, SessionState::closed);
 }
 
 TEST_F(OmiSessions, AZeroByteInANameCannotSmuggleASubscript) {
@@ -74,10 +93,9 @@ TEST_F(OmiSessions, AZeroByteInANameCannotSmuggleASubscript) {
 TEST_F(OmiSessions, AWriteInFlightWhenAnyClientsLocksExpireIsRefused) {
   peer.exchange(lock({"^a"}, "1"));
   peer.exchange(lock({"^b"}, "2"));
-  peer.sessions[1]->state = SessionState::in_doubt;
   peer.translator->on_bytes(messages::set({"^b"}, "late"));
-  cluster.expire(*peer.sessions[1]);
-  EXPECT_EQ(peer.replies(), failure(tag, Failure::unrecoverable, static_cast<uint16_t>(Status::expired)));
+  cluster.expire(holder_of(Key::of("b")));
+  EXPECT_EQ(peer.replies(), expired);
   EXPECT_TRUE(cluster.tree.empty());
 }
 
