@@ -11,6 +11,7 @@
 #include <system_error>
 
 #include "storage/checksum.h"
+#include "storage/memtable.h"
 #include "storage/stopping_file_system.h"
 
 namespace larch::storage {
@@ -78,6 +79,7 @@ rocksdb::Options rocks_options(uint64_t memory_bytes) {
   options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table_options(cache)));
   options.write_buffer_size = std::clamp(memory_bytes / kMostMemtables / 2, kMiB, 64 * kMiB);
   options.max_write_buffer_number = kMostMemtables;
+  options.memtable_factory = entry_tree_memtables();
   options.memtable_whole_key_filtering = true;
   options.memtable_prefix_bloom_size_ratio = 0.02;
   options.allow_concurrent_memtable_write = false;
