@@ -47,6 +47,22 @@ We tried keeping Python's loop awake for 400 µs after each request instead. At 
 took 1.05 to 3.4 times as long as a blocking one with that, and 1.0 to 2.3 times without. That is no gain that we
 could see, for a busy core, so it was not committed.
 
+## Exiting with callbacks unanswered
+
+An unanswered callback keeps its client's thread alive, and that thread ran callbacks while `exit` destroyed statics.
+ThreadSanitizer reported the race in `exit_check` for a return from `main`, for `exit`, and for `exit` on another thread.
+The options were weighed by reasoning, and only the last was built.
+
+| At exit | What it breaks |
+|---|---|
+| Stop the thread | A static session can't close, so its locks last until the lease ends |
+| Run the remaining callbacks first | They would be sure to run after `main`'s locals have gone, where before they seldom did |
+| Never run another callback | A static whose destructor waits for its callbacks hangs for ever |
+| Hold callbacks back for 5 s | That destructor waits 5 s, and a slower exit is as unsafe as before |
+
+An `atexit` handler alone comes too late for statics made after it, such as one inside a callback. The main thread's
+`thread_local` objects are destroyed before every static, so one of those starts the hold.
+
 ## What `with db.atomic():` does with reads
 
 An atomic group is only conditions and writes. If a get inside the block were a plain read, `x.value =

@@ -100,7 +100,8 @@ class Session {
   // Sends the calls together and returns their results in order.
   std::vector<Result> pipeline(std::vector<Call> calls);
   // Returns at once. The callback runs on the client's thread, in the order of the session's calls, and runs
-  // even if the session is closed or let go meanwhile. At most kMaxQueuedCalls may be unanswered.
+  // even if the session is closed or let go meanwhile, but not if the process exits. At most kMaxQueuedCalls
+  // may be unanswered.
   void submit(Call call, Callback done);
   // Returns at once, with a ticket to wait on.
   Ticket start(Call call);

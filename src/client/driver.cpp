@@ -1,5 +1,7 @@
 #include "client/driver.h"
 
+#include "client/exit_gate.h"
+
 namespace larch::client {
 namespace {
 
@@ -9,7 +11,10 @@ constexpr Duration kLongestGoodbye = 1s;
 
 }  // namespace
 
-Driver::Driver(ClientOptions options) : host_(loop_, std::move(options)) { host_.network().serve(*this); }
+Driver::Driver(ClientOptions options) : host_(loop_, std::move(options)) {
+  watch_for_exit();
+  host_.network().serve(*this);
+}
 
 void Driver::serve() {
   Guard held = guard();
@@ -129,15 +134,15 @@ Instant Driver::poll(Instant now) {
     if (!tasks_.empty() || now >= caller_deadline_) loop_.stop();
     return std::min(next, caller_deadline_);
   }
-  if (!tasks_.empty()) {
-    auto tasks = std::exchange(tasks_, {});
+  for (auto& task : tasks_) due_.push_back(std::move(task));
+  tasks_.clear();
+  if (!due_.empty() && now >= callbacks_held_until()) {
     held.unlock();
-    for (const auto& task : tasks) task();
+    while (!due_.empty() && run_unless_exiting(due_.front())) due_.pop_front();
     return now;
-  } else if (done(now) || (caller_answered_ && !has_background_work() && stop_by_ == kNever)) {
-    loop_.stop();
   }
-  return next;
+  if (done(now) || (caller_answered_ && !has_background_work() && stop_by_ == kNever)) loop_.stop();
+  return due_.empty() ? next : std::min(next, callbacks_held_until());
 }
 
 }  // namespace larch::client

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <condition_variable>
+#include <deque>
 #include <functional>
 #include <mutex>
 #include <thread>
@@ -60,7 +61,8 @@ class Driver final : private wire::Endpoint {
   bool done(Instant now) { return stop_by_ != kNever && (now >= stop_by_ || !core().has_sessions()); }
 
   net::Loop loop_;
-  std::mutex mutex_;  // Guards the core and all below.
+  std::deque<std::function<void()>> due_;  // Tasks that the client's thread has taken, and only it touches.
+  std::mutex mutex_;                       // Guards the core and all below.
   ProcessHost host_;
   std::condition_variable roused_;
   std::thread::id own_thread_;

@@ -1,0 +1,95 @@
+// Exits, in the way that its argument names, while callbacks that use a static object are still coming.
+
+#include <atomic>
+#include <cstdlib>
+#include <future>
+#include <thread>
+
+#include "capi/larch.h"
+#include "client/client.h"
+
+namespace larch {
+namespace {
+
+std::atomic<bool> tally_destroyed = false;
+std::atomic<int> callbacks = 0;
+
+struct Tally {
+  ~Tally() {
+    tally_destroyed = true;
+    marks = {};
+    std::this_thread::sleep_for(300ms);  // The rest of a slow exit.
+  }
+  std::vector<int> marks;
+};
+
+Tally& tally() {
+  static Tally instance;
+  return instance;
+}
+
+void mark() {
+  tally().marks.push_back(1);
+  ++callbacks;
+  if (tally_destroyed) std::abort();
+}
+
+Call any_call() { return Command(Update(Increment{Key::of("N")})); }
+
+void keep_calling(Session session) {
+  session.submit(any_call(), [session](const Result& /*result*/) {
+    mark();
+    keep_calling(session);
+  });
+}
+
+void keep_calling_in_c(void* session) {
+  mark();
+  larch_call* const call = larch_unlock_all(static_cast<larch_session*>(session));
+  larch_notify(call, keep_calling_in_c, session);
+  larch_call_free(call);
+}
+
+// Uses its session from a static's destructor, as a log that flushes at exit would.
+struct Flusher {
+  ~Flusher() {
+    session.set(Key::of("Flushed"), "1");
+    last.get_future().wait();
+  }
+  Session session = Client().open();
+  std::promise<void> last;
+};
+
+// NOLINTBEGIN(concurrency-mt-unsafe): exit() is what is tested.
+void run(std::string_view way) {
+  if (way == "flush") {
+    static Flusher flusher;
+    for (int call = 0; call < 1000; ++call) flusher.session.submit(any_call(), {});
+    flusher.session.submit(any_call(), [](const Result& /*result*/) { flusher.last.set_value(); });
+    return;
+  }
+  if (way == "thread") tally();
+  Session session = Client().open();
+  if (way == "c") {
+    static larch_client* const kClient = larch_client_open(nullptr);
+    keep_calling_in_c(larch_session_open(kClient, LARCH_FOREVER));
+  } else {
+    keep_calling(session);
+  }
+  while (callbacks < 10) std::this_thread::sleep_for(1ms);
+  if (way == "exit") std::exit(0);
+  if (way == "thread") std::thread([] { std::exit(0); }).join();
+  if (way == "callback") {
+    session.submit(any_call(), [](const Result& /*result*/) { std::exit(0); });
+    std::this_thread::sleep_for(1h);
+  }
+}
+// NOLINTEND(concurrency-mt-unsafe)
+
+}  // namespace
+}  // namespace larch
+
+int main(int argc, char** argv) {
+  if (argc != 2) return 2;
+  larch::run(argv[1]);
+}

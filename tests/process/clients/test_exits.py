@@ -1,0 +1,40 @@
+"""Programs that exit while the client's thread still has callbacks to run."""
+
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from cluster import CRASH_REPORT, LARCH
+
+PROGRAM = Path(LARCH).with_name("exit_check")
+
+
+def exits_cleanly(cluster, *argv):
+    done = subprocess.run(argv, env=cluster.environment(), capture_output=True, text=True, timeout=60)
+    assert done.returncode == 0 and not CRASH_REPORT.search(done.stderr), done.stderr
+
+
+@pytest.mark.sanitized
+@pytest.mark.parametrize("way", ["return", "exit", "thread", "callback", "c"])
+def test_no_callback_runs_while_statics_are_destroyed(shared, way):
+    exits_cleanly(shared, PROGRAM, way)
+
+
+@pytest.mark.sanitized
+def test_a_statics_destructor_may_use_its_session_and_wait_for_callbacks(shared):
+    exits_cleanly(shared, PROGRAM, "flush")
+    assert (shared.client("get", "^N"), shared.client("get", "^Flushed")) == ("1001", "1")
+
+
+def test_python_exits_with_asyncio_calls_unanswered(shared):
+    script = """if True:
+        import asyncio, larch.aio
+        async def main():
+            db = await larch.aio.connect()
+            tasks = [asyncio.ensure_future(db.increment(("N",))) for _ in range(5000)]
+            await tasks[10]
+        asyncio.run(main())
+    """
+    exits_cleanly(shared, sys.executable, "-c", script)
