@@ -38,7 +38,6 @@ class Cache {
   std::optional<wire::Reads> next_refresh(Instant now, const wire::Credentials& session) {
     return fetcher_.next_refresh(now, session);
   }
-  Instant refresh_due() const { return fetcher_.refresh_due(); }
   void on_detached();
   bool wants_lease() { return holdings_.ranges().size() > 0 || fetcher_.busy(); }
   void on_lease(Instant end);

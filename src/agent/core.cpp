@@ -64,12 +64,19 @@ void Core::on_close(Instant now, wire::ConnectionId connection, const std::strin
 
 Instant Core::poll(Instant now) {
   if (stopping_) return kNever;
-  if (!cache_) return uplink_.poll(now);
+  const Instant wake = uplink_.poll(now);
+  if (cache_ && uplink_.take_sent()) send_errands(now);
+  return wake;
+}
+
+// These can wait, so they share a packet with something that can't. That also spreads out the refreshes of
+// a range that was recalled from a thousand agents at once.
+void Core::send_errands(Instant now) {
   wire::Release release{cache_->take_released()};
   if (!release.ranges.empty()) uplink_.send(std::move(release));
   while (std::optional<wire::Reads> refresh = cache_->next_refresh(now, recent_session_))
     uplink_.send(std::move(*refresh));
-  return std::min(uplink_.poll(now), cache_->refresh_due());
+  uplink_.take_sent();
 }
 
 void Core::shut_down(Instant now) {

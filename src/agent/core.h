@@ -48,6 +48,7 @@ class Core final : public wire::Endpoint, private Uplink::Listener {
   void on_lease(Instant end) override;
   void on_server_message(Instant now, wire::Message&& message) override;
 
+  void send_errands(Instant now);
   void on_answers(Instant now, wire::Message& message);
   void on_client_message(Instant now, Client& client, wire::Message& message);
   void on_request(Instant now, Client& client, wire::Message& message);

@@ -228,12 +228,6 @@ std::optional<wire::Reads> Fetcher::next_refresh(Instant now, const wire::Creden
   return std::nullopt;
 }
 
-Instant Fetcher::refresh_due() const {
-  Instant due = kNever;
-  for (const Refresh& refresh : refreshes_) due = std::min(due, refresh.due);
-  return due;
-}
-
 void Fetcher::clear() {
   fetches_.clear();
   refreshes_.clear();

@@ -34,7 +34,6 @@ class Fetcher {
   void on_recall(Instant now, const Holdings::Entry& entry);
   // Such a fetch, if one is due. The leader answers only sessions, so it borrows a client's.
   std::optional<wire::Reads> next_refresh(Instant now, const wire::Credentials& session);
-  Instant refresh_due() const;
 
   bool busy() const { return !fetches_.empty(); }
   void clear();

@@ -134,7 +134,7 @@ void Uplink::send_heartbeat(Instant now) {
   const uint64_t hits = counters_.reads_cached + counters_.reads_on_copies;
   send(wire::Heartbeat{++heartbeat_tag_, lease_asked_, hits - std::exchange(hits_reported_, hits)});
   asked_at_ = now;
-  heartbeat_at_ = now + kHeartbeatPeriod;
+  heartbeat_at_ = now + jittered(kHeartbeatPeriod);
 }
 
 void Uplink::on_heartbeat_reply(const wire::HeartbeatReply& reply) {
@@ -142,7 +142,13 @@ void Uplink::on_heartbeat_reply(const wire::HeartbeatReply& reply) {
   const Instant sent = std::exchange(asked_at_, kNever);
   if (!lease_asked_) return;
   if (reply.lease > Duration::zero()) listener_.on_lease(sent + reply.lease);
-  heartbeat_at_ = sent + std::clamp(reply.lease * 2 / 5, kShortestHeartbeatPeriod, kHeartbeatPeriod);
+  heartbeat_at_ =
+      sent + jittered(std::clamp(reply.lease * 2 / 5, kShortestHeartbeatPeriod, kHeartbeatPeriod));
+}
+
+// A failover attaches all agents at once, and their heartbeats would stay in step.
+Duration Uplink::jittered(Duration period) {
+  return period - Duration(random_() % static_cast<uint64_t>(period.count() / 8));
 }
 
 Instant Uplink::silence_deadline() const {

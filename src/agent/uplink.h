@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <utility>
 
 #include "agent/counters.h"
 #include "agent/servers.h"
@@ -31,8 +32,13 @@ class Uplink {
   void leave(Instant now);
 
   bool attached() const { return attached_; }
+  // Whether anything was sent since the last call. A heartbeat makes it so five times a second.
+  bool take_sent() { return std::exchange(sent_, false); }
   // These two only while attached.
-  void send(const wire::Message& message) { transport_.send(way_->connection, message); }
+  void send(const wire::Message& message) {
+    sent_ = true;
+    transport_.send(way_->connection, message);
+  }
   size_t backlog() const { return transport_.backlog(way_->connection); }
 
  private:
@@ -41,6 +47,7 @@ class Uplink {
   void on_heartbeat_reply(const wire::HeartbeatReply& reply);
   void on_reroute(Instant now, ServerId through);
   void send_heartbeat(Instant now);
+  Duration jittered(Duration period);
   Instant silence_deadline() const;
 
   wire::Transport& transport_;
@@ -51,6 +58,7 @@ class Uplink {
 
   std::optional<Way> way_;  // Of the attachment, or of the Attach that awaits its answer.
   bool attached_ = false;
+  bool sent_ = false;
   uint64_t epoch_ = 0;
   Instant attach_at_;
   Backoff attach_backoff_{4ms, 100ms};

@@ -93,14 +93,27 @@ TEST_F(AgentCache, ARecallRevokesCopiesAndIsAnswered) {
 
 TEST_F(AgentCache, ALeaseCountsFromTheSendingOfItsHeartbeat) {
   read(Get{field(1, 1)});
-  run(200ms);
-  const Instant asked = now_;
+  const Instant asked = core_->poll(now_);
+  run(asked - now_);
   run(400ms);
   receive(uplink_, wire::HeartbeatReply{sent<wire::Heartbeat>(uplink_).at(0).tag, 500ms});
   EXPECT_EQ(table_.lease_end(), asked + 500ms);
   run(100ms);
   EXPECT_FALSE(is_cached(field(1, 1)));
   EXPECT_TRUE(is_cached(field(1, 1)));  // A lapse loses no range.
+}
+
+TEST_F(AgentCache, HeartbeatsDoNotStayInStepWithOtherAgents) {
+  read(Get{field(1, 1)});
+  std::set<Duration> gaps;
+  for (int beat = 0; beat < 10; ++beat) {
+    const Duration gap = core_->poll(now_) - now_;
+    EXPECT_LE(gap, 200ms);
+    gaps.insert(gap);
+    run(gap);
+    renew();
+  }
+  EXPECT_THAT(gaps, SizeIs(10));
 }
 
 TEST_F(AgentCache, OwnWritesHideTheirKeysUntilAnsweredAndThenPatchTheRange) {
@@ -165,6 +178,7 @@ TEST_F(AgentCache, MemoryIsBoundedAndEvictionsAreReleased) {
     round_trips_of_view(patient);
     ASSERT_LE(core_->counters().cache_bytes, 1 << 20);
   }
+  run(200ms);
   size_t released = 0;
   for (const wire::Release& release : sent<wire::Release>(uplink_)) released += release.ranges.size();
   EXPECT_EQ(released + core_->counters().cache_ranges, 200);
@@ -190,6 +204,8 @@ TEST_F(AgentCache, ARecalledPartOfADictionaryIsFetchedBeforeItIsMissed) {
   recall_latest();
   tree_[Key::of("DIC", 50).bytes] = "new";
   run(10ms);
+  EXPECT_THAT(sent<wire::Reads>(uplink_), IsEmpty());  // It waits for the next packet, here a heartbeat.
+  run(190ms);
   answer_forwarded();
   EXPECT_TRUE(is_cached(Key::of("DIC", 50)));
   EXPECT_EQ(read(Get{Key::of("DIC", 50)}).value, "new");
