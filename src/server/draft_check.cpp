@@ -10,7 +10,8 @@ void DraftCheck::on_applied(Instant now, Index index, uint64_t applied_inputs) {
   if (!marks_.empty() && marks_.back().applied_inputs == applied_inputs) return;
   gate_.begin_fill(applied_inputs);
   marks_.push_back({index, applied_inputs, now});
-  for (; marks_.size() > 1 && marks_[1].at + options_.oldest_draft < now; marks_.pop_front()) {
+  const Duration kept = links_.relayed_count() > 0 ? options_.oldest_draft : Duration::zero();
+  for (; marks_.size() > 1 && marks_[1].at + kept < now; marks_.pop_front()) {
     gate_.end_fill(marks_.front().applied_inputs);
   }
 }

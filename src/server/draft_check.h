@@ -12,7 +12,8 @@ namespace larch::server {
 // through the gate after the earlier of the two. If none of those touches what the read saw, both agree.
 class DraftCheck {
  public:
-  DraftCheck(WriteGate& gate, const Options& options) : gate_(gate), options_(options) {}
+  DraftCheck(WriteGate& gate, const Links& links, const Options& options)
+      : gate_(gate), links_(links), options_(options) {}
 
   // For entries from this leader's first on.
   void on_applied(Instant now, Index index, uint64_t applied_inputs);
@@ -27,6 +28,7 @@ class DraftCheck {
   };
 
   WriteGate& gate_;
+  const Links& links_;
   const Options& options_;
   std::deque<Mark> marks_;
 };

@@ -15,12 +15,14 @@ void send(wire::Transport& transport, Path path, const wire::Message& message) {
 LinkId Links::attach(Path path, uint64_t epoch) {
   LARCH_CHECK(by_path_.emplace(path, ++last_).second);
   links_.emplace(last_, Link{path, epoch});
+  if (relayed(last_)) ++relayed_count_;
   send(last_, wire::Attached{epoch});
   return last_;
 }
 
 void Links::detach(LinkId link) {
   send(link, wire::Detached{epoch(link)});
+  if (relayed(link)) --relayed_count_;
   by_path_.erase(links_.at(link).path);
   links_.erase(link);
 }

@@ -37,6 +37,7 @@ class Links {
   // By this leader, whether or not it is still attached.
   bool issued(LinkId link) const { return link.value >> kCounterBits == last_.value >> kCounterBits; }
   size_t size() const { return links_.size(); }
+  size_t relayed_count() const { return relayed_count_; }
 
   // Does nothing for a link that is gone, or that belonged to another leader.
   void send(LinkId link, const wire::Message& message);
@@ -53,6 +54,7 @@ class Links {
   LinkId last_;
   std::map<LinkId, Link> links_;
   std::map<Path, LinkId> by_path_;
+  size_t relayed_count_ = 0;
 };
 
 }  // namespace larch::server

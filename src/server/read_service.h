@@ -25,7 +25,7 @@ class ReadService {
     Proposer& proposer;
     WriteGate& gate;
   };
-  explicit ReadService(const Parts& parts) : parts_(parts), drafts_(parts.gate, parts.options) {}
+  explicit ReadService(const Parts& parts) : parts_(parts), drafts_(parts.gate, parts.links, parts.options) {}
 
   void submit(LinkId link, wire::Reads&& reads);
   void on_draft(Instant now, LinkId link, wire::Draft&& draft);

@@ -44,6 +44,7 @@ void WriteGate::pass(Instant now, const state::Input& input, std::vector<Span> s
 
 void WriteGate::note_written(Span span) {
   const Home home = Home::of(span);
+  filter_.note(home, proposer_.added_inputs());
   written_.push_back({proposer_.added_inputs(), home, std::move(span)});
 }
 
@@ -107,8 +108,10 @@ Span WriteGate::untouched(Span span, const std::string& position, uint64_t appli
     }
   };
   const Home home = Home::of(span);
-  for (auto at = written_.rbegin(); at != written_.rend() && at->input > applied_inputs; ++at) {
-    if (at->home.may_overlap(home)) avoid(at->span);
+  if (filter_.last_write(home) > applied_inputs) {
+    for (auto at = written_.rbegin(); at != written_.rend() && at->input > applied_inputs; ++at) {
+      if (at->home.may_overlap(home)) avoid(at->span);
+    }
   }
   for (const Span& merge : merging_) avoid(merge);
   // Not needed for safety, but without it readers could keep a writer waiting for ever.

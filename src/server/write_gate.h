@@ -8,6 +8,7 @@
 
 #include "server/proposer.h"
 #include "server/range_leases.h"
+#include "server/write_filter.h"
 
 namespace larch::server {
 
@@ -69,7 +70,8 @@ class WriteGate {
   size_t held_count_ = 0;
   size_t held_bytes_ = 0;
 
-  std::deque<Written> written_;       // In the order of the log.
+  std::deque<Written> written_;  // In the order of the log.
+  WriteFilter filter_;
   std::map<uint64_t, size_t> fills_;  // How many began at each count of applied inputs.
 };
 
