@@ -19,7 +19,7 @@ Leader::Leader(const Parts& parts, Instant now)
       gate_(links_, leases_, proposer_, parts.options, now + lengthened_for_drift(parts.options.cache_grace)),
       reads_({parts.raft, parts.host, parts.sessions, parts.options, parts.counters, links_, leases_,
               proposer_, gate_}),
-      spreader_(parts.raft, links_, parts.options, now) {}
+      spreader_([&raft = parts.raft](Instant at) { return raft.report(at); }, links_, parts.options, now) {}
 
 void Leader::on_message(Instant now, Path path, wire::Message&& message) {
   const LinkId link = links_.find(path);

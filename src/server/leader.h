@@ -22,6 +22,8 @@ class Leader {
     size_t ranges = 0;
     size_t held_requests = 0;
     size_t reads = 0;
+    size_t relayed_agents = 0;
+    Duration lag{};
   };
 
   Leader(const Parts& parts, Instant now);
@@ -47,7 +49,10 @@ class Leader {
 
   bool ready() const { return proposer_.first_entry_applied(); }
   Term term() const { return term_; }
-  Load load() const { return {links_.size(), leases_.size(), gate_.held(), reads_.outstanding()}; }
+  Load load() const {
+    return {links_.size(),        leases_.size(),         gate_.held(),
+            reads_.outstanding(), links_.relayed_count(), spreader_.lag()};
+  }
 
  private:
   struct Handover {

@@ -41,13 +41,14 @@ struct Options {
   size_t answer_window = 2 << 20;
 
   double most_direct_packets = 40'000;  // A second, from agents. Beyond this some go through followers.
+  Duration most_loop_lag = 600us;       // And beyond this, however few the packets.
   size_t fewest_agents_to_spread = 32;  // Fewer are so busy that their packets hold many messages.
   Duration quiet_before_calling_back = 10s;
   Duration relay_gap = 250us;  // The least time between two of a follower's batches to the leader.
 
   size_t max_running_drafts = 1024;  // Reads on a follower's store. Any more go to the leader.
   Duration draft_patience = 100ms;   // So does one that takes longer.
-  Duration oldest_draft = 50ms;      // How far that store may be behind the leader's.
+  Duration oldest_draft = 500ms;     // How far that store may be behind the leader's.
 
   Duration merge_pause = 2ms;       // Between the steps of a large merge, for the sake of other sessions.
   Duration handover_patience = 1s;  // Then any follower will do.

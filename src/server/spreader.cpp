@@ -9,60 +9,82 @@ namespace {
 constexpr Duration kPeriod = 200ms;
 constexpr int kBusyPeriods = 4;            // The burst after a failover is shorter.
 constexpr uint64_t kPacketsPerAnswer = 3;  // Most reads that leave an agent fetch a range.
+// A loop that sleeps is woken by the first packet, so a turn that finds several was spent working.
+constexpr int kPacketsInBusyTurn = 4;
+constexpr Duration kLongestTurn = 10ms;  // A longer one is a pause, which fewer agents would not shorten.
 // Each agent that moves has to check its cache again, so only a few move in a period.
-constexpr double kMostShareMoved = 0.15;
-constexpr uint64_t kMostLag = 2000;  // Entries. A follower further behind is down, or has enough to do.
+constexpr double kShareSentAway = 0.15;
+constexpr double kShareCalledBack = 0.05;
+
+double seconds_in(Duration span) { return std::chrono::duration<double>(span).count(); }
 
 }  // namespace
 
 void Spreader::count(Instant now, Path path, const wire::Message& message) {
-  uint64_t& packets = path.channel == 0 ? direct_ : relayed_;
-  if (std::exchange(last_, {now, path}) != std::pair(now, path)) ++packets;
+  uint64_t& packets = path.channel == 0 ? period_.direct : period_.relayed;
+  if (std::exchange(last_packet_, {now, path}) != std::pair(now, path)) {
+    ++packets;
+    if (path.channel == 0) ++packets_in_turn_;
+  }
   if (std::holds_alternative<wire::Reads>(message) || std::holds_alternative<wire::Draft>(message)) {
     packets += kPacketsPerAnswer;
   }
 }
 
 void Spreader::poll(Instant now) {
-  if (now < counted_from_ + kPeriod) return;
-  const double seconds = std::chrono::duration<double>(now - std::exchange(counted_from_, now)).count();
-  const double direct = static_cast<double>(std::exchange(direct_, 0)) / seconds;
-  const double all = direct + static_cast<double>(std::exchange(relayed_, 0)) / seconds;
+  end_turn(now);
+  if (now >= period_.start + kPeriod) end_period(now);
+}
+
+void Spreader::end_turn(Instant now) {
+  const double turn = seconds_in(std::min(now - std::exchange(turn_start_, now), kLongestTurn));
+  if (std::exchange(packets_in_turn_, 0) >= kPacketsInBusyTurn) period_.turn_squares += turn * turn;
+}
+
+void Spreader::end_period(Instant now) {
+  const Period ended = std::exchange(period_, {now});
+  const double seconds = seconds_in(now - ended.start);
+  const double direct = static_cast<double>(ended.direct) / seconds;
+  const double all = direct + static_cast<double>(ended.relayed) / seconds;
+  lag_ = std::chrono::duration_cast<Duration>(std::chrono::duration<double>(ended.turn_squares / seconds));
+  const consensus::Report report = report_(now);
+  const std::vector<ServerId> followers = sound_followers(report);
 
   // The more there is in all, the less the leader keeps, since the rest of its work grows too.
   const double most = options_.most_direct_packets;
   const double wanted = std::max(2 * most - all, most / 10);
-  busy_periods_ = all > most ? busy_periods_ + 1 : 0;
-  if (busy_periods_ >= kBusyPeriods && direct > wanted && links_.size() >= options_.fewest_agents_to_spread) {
-    send_away(now, std::min(kMostShareMoved, 1 - wanted / direct));
+  const bool lags = lag_ > options_.most_loop_lag;
+  busy_periods_ = lags || all > most ? busy_periods_ + 1 : 0;
+  if (busy_periods_ >= kBusyPeriods && (lags || direct > wanted) &&
+      links_.size() >= options_.fewest_agents_to_spread) {
+    reroute(false, lags ? kShareSentAway : std::min(kShareSentAway, 1 - wanted / direct), followers);
   }
-  if (all > most * 0.8) busy_at_ = now;
-  if (now > busy_at_ + options_.quiet_before_calling_back) call_back();
+
+  if (all > most * 0.8 || lag_ > options_.most_loop_lag / 4) busy_at_ = now;
+  // An agent that can't reach the leader stays where it is.
+  if (now > busy_at_ + options_.quiet_before_calling_back) reroute(true, kShareCalledBack, {report.leader});
 }
 
-void Spreader::send_away(Instant now, double share) {
+// Any other is down, or has enough to do.
+std::vector<ServerId> Spreader::sound_followers(const consensus::Report& report) {
+  const Index expected = std::exchange(committed_before_, report.commit_index);
   std::vector<ServerId> followers;
-  for (const consensus::Report::Peer& peer : raft_.report(now).members) {
-    if (peer.member.id != raft_.self() && peer.match && peer.match + kMostLag > raft_.commit_index()) {
+  for (const consensus::Report::Peer& peer : report.members) {
+    if (peer.member.id != report.leader && peer.match && peer.match >= expected) {
       followers.push_back(peer.member.id);
     }
   }
-  if (followers.empty()) return;
-  std::vector<LinkId> direct = links_.all();
-  std::erase_if(direct, [&](LinkId link) { return links_.relayed(link); });
-  for (auto left = std::lround(std::ceil(share * static_cast<double>(direct.size()))); left > 0; --left) {
-    ++turn_;
-    links_.send(direct[turn_ % direct.size()], wire::Reroute{followers[turn_ % followers.size()]});
-  }
+  return followers;
 }
 
-// An agent that can't reach the leader stays where it is.
-void Spreader::call_back() {
-  std::vector<LinkId> relayed = links_.all();
-  std::erase_if(relayed, [&](LinkId link) { return !links_.relayed(link); });
-  for (auto left = std::lround(std::ceil(kMostShareMoved * static_cast<double>(relayed.size()))); left > 0;
-       --left) {
-    links_.send(relayed[++turn_ % relayed.size()], wire::Reroute{raft_.self()});
+// Moves a share of the agents that are `relayed`, or of those that aren't.
+void Spreader::reroute(bool relayed, double share, const std::vector<ServerId>& through) {
+  if (through.empty() || (relayed && links_.relayed_count() == 0)) return;
+  std::vector<LinkId> agents = links_.all();
+  std::erase_if(agents, [&](LinkId link) { return links_.relayed(link) != relayed; });
+  for (auto left = std::lround(std::ceil(share * static_cast<double>(agents.size()))); left > 0; --left) {
+    ++next_;
+    links_.send(agents[next_ % agents.size()], wire::Reroute{through[next_ % through.size()]});
   }
 }
 

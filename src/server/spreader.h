@@ -1,37 +1,55 @@
 #pragma once
 
+#include <functional>
+
 #include "consensus/raft.h"
 #include "server/links.h"
 #include "server/options.h"
 
 namespace larch::server {
 
-// A machine runs out of packets before anything else. When a leader gets too many, it sends agents through
-// its followers, which answer their reads and pass the rest on in batches. That costs those agents a round
-// trip, so they are called back once it is quiet.
+// A leader runs out of packets before anything else: either its machine can't carry them, or its loop can't
+// keep up with them. It then sends agents through its followers, which answer their reads and pass the rest
+// on in batches. That costs those agents a round trip, so they are called back once it is quiet.
 class Spreader {
  public:
-  Spreader(const consensus::Raft& raft, Links& links, const Options& options, Instant now)
-      : raft_(raft), links_(links), options_(options), counted_from_(now), busy_at_(now) {}
+  using Reporter = std::function<consensus::Report(Instant)>;
+
+  Spreader(Reporter report, Links& links, const Options& options, Instant now)
+      : report_(std::move(report)), links_(links), options_(options), period_{now}, busy_at_(now) {}
 
   // Messages that arrive together from one agent count as one packet.
   void count(Instant now, Path path, const wire::Message& message);
+  // Once in each turn of the loop.
   void poll(Instant now);
+  // How long a turn lasted at an average moment of the last period. An idle loop has none.
+  Duration lag() const { return lag_; }
 
  private:
-  void send_away(Instant now, double share);
-  void call_back();
+  struct Period {
+    Instant start;
+    uint64_t direct = 0;  // Packets.
+    uint64_t relayed = 0;
+    double turn_squares = 0;  // In seconds squared.
+  };
 
-  const consensus::Raft& raft_;
+  void end_turn(Instant now);
+  void end_period(Instant now);
+  std::vector<ServerId> sound_followers(const consensus::Report& report);
+  void reroute(bool relayed, double share, const std::vector<ServerId>& through);
+
+  const Reporter report_;
   Links& links_;
   const Options& options_;
-  Instant counted_from_;
+  Period period_;
+  std::pair<Instant, Path> last_packet_;
+  Instant turn_start_;
+  int packets_in_turn_ = 0;
+  Duration lag_{};
+  Index committed_before_;  // At the start of the period.
+  int busy_periods_ = 0;    // In a row.
   Instant busy_at_;
-  std::pair<Instant, Path> last_;
-  uint64_t direct_ = 0;
-  uint64_t relayed_ = 0;
-  int busy_periods_ = 0;  // In a row.
-  size_t turn_ = 0;
+  size_t next_ = 0;
 };
 
 }  // namespace larch::server

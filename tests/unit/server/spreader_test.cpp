@@ -1,0 +1,116 @@
+#include "server/spreader.h"
+
+#include <gtest/gtest.h>
+
+#include "unit/scripted_transport.h"
+
+namespace larch::server {
+namespace {
+
+// Server 1 leads two followers, and 100 agents that go where they are told.
+class Spreading : public testing::Test {
+ protected:
+  Spreading() {
+    for (uint64_t agent = 1; agent <= 100; ++agent) links.attach({{agent}}, 1);
+  }
+
+  // Each turn of the loop finds so many packets.
+  void run(Duration span, Duration turn, int packets) {
+    for (const Instant end = now_ + span; now_ < end;) {
+      for (int packet = 0; packet < packets; ++packet) {
+        now_ += turn / packets;
+        spreader_.count(now_, {{1}}, wire::Heartbeat{});
+      }
+      spreader_.poll(now_);
+      obey();
+    }
+  }
+  size_t through(uint64_t follower) const { return links.on({kRelays + follower}).size(); }
+
+  ScriptedTransport transport;
+  Links links{transport, {1}};
+  bool third_is_down = false;
+
+ private:
+  static constexpr uint64_t kRelays = 1000;
+
+  consensus::Report report() {
+    ++committed_;
+    if (!third_is_down) third_match_ = committed_;
+    return {.leader = {1},
+            .commit_index = committed_,
+            .members = {{{.id = {1}}, committed_}, {{.id = {2}}, committed_}, {{.id = {3}}, third_match_}}};
+  }
+
+  void obey() {
+    for (auto& [connection, messages] : std::exchange(transport.sent, {})) {
+      for (wire::Message& message : messages) {
+        Path from{connection};
+        if (const auto* relayed = std::get_if<wire::Relayed>(&message)) {
+          from.channel = relayed->channel;
+          message = wire::decode(relayed->message);
+        }
+        const auto* order = std::get_if<wire::Reroute>(&message);
+        if (order == nullptr) continue;
+        const uint64_t agent = from.channel != 0 ? from.channel : connection.value;
+        links.detach(links.find(from));
+        links.attach(
+            order->through.value == 1 ? Path{{agent}} : Path{{kRelays + order->through.value}, agent}, 1);
+      }
+    }
+  }
+
+  const Options options_;
+  Instant now_{1h};
+  Index committed_;
+  Index third_match_;
+  Spreader spreader_{[this](Instant /*now*/) { return report(); }, links, options_, now_};
+};
+
+TEST_F(Spreading, ALoopThatKeepsUpKeepsItsAgents) {
+  run(5s, 100us, 2);
+  EXPECT_EQ(links.relayed_count(), 0);
+}
+
+TEST_F(Spreading, AnIdleLoopDoesNotSeemToLag) {
+  run(5s, 5ms, 1);
+  EXPECT_EQ(links.relayed_count(), 0);
+}
+
+TEST_F(Spreading, TooManyPacketsSendAgentsToEveryFollower) {
+  run(2s, 50us, 3);
+  EXPECT_GT(through(2), 10);
+  EXPECT_GT(through(3), 10);
+}
+
+TEST_F(Spreading, ALaggingLoopSendsAgentsAwayHoweverFewThePackets) {
+  run(2s, 2ms, 10);
+  EXPECT_GT(links.relayed_count(), 50);
+}
+
+TEST_F(Spreading, TheBurstAfterAFailoverMovesNobody) {
+  run(500ms, 2ms, 200);
+  run(2s, 100us, 1);
+  EXPECT_EQ(links.relayed_count(), 0);
+}
+
+TEST_F(Spreading, NobodyIsSentToAFollowerThatHasFallenBehind) {
+  run(1s, 100us, 1);
+  third_is_down = true;
+  run(2s, 2ms, 10);
+  EXPECT_GT(through(2), 50);
+  EXPECT_EQ(through(3), 0);
+}
+
+TEST_F(Spreading, AgentsComeBackOnlyOnceTheLoopHasRoomToSpare) {
+  run(2s, 2ms, 10);
+  run(1s, 400us, 5);
+  const size_t away = links.relayed_count();
+  run(20s, 400us, 5);
+  EXPECT_EQ(links.relayed_count(), away);
+  run(25s, 1ms, 1);
+  EXPECT_EQ(links.relayed_count(), 0);
+}
+
+}  // namespace
+}  // namespace larch::server
