@@ -13,6 +13,8 @@ namespace {
 constexpr Duration kSureLease = shortened_for_drift(kSessionLease) - 250ms;
 // A Cancel can pass its Lock inside the server, so it is repeated until the Lock is answered.
 constexpr Duration kCancelPeriod = 100ms;
+// Large replies share a budget on the servers, which an idle session must not hold on to.
+constexpr Duration kConfirmDelay = 1s;
 // So that a chain of callbacks that never waits can't starve other sessions.
 constexpr size_t kMaxAnswersInTurn = 1024;
 constexpr std::chrono::hours kLongestTimedWait{24 * 365};  // Keeps sums of times far from overflow.
@@ -193,7 +195,8 @@ void Session::on_lost() {
   resume_at_ = {};
   backoff_.reset();
   for (size_t i = 0; i < calls_.size() && calls_[i].number; ++i) calls_[i].in_flight = false;
-  if (phase_ == Phase::opening || !calls_.empty()) core_.schedule(*this);
+  if (had_large_reply_) confirm_at_ = {};
+  if (phase_ == Phase::opening || !calls_.empty() || had_large_reply_) core_.schedule(*this);
 }
 
 void Session::on_timer(Instant now) {
@@ -249,6 +252,10 @@ bool Session::deliver(Instant now) {
     Call call = std::move(calls_.front());
     calls_.pop_front();
     if (call.number) confirmed_ = call.number;
+    if (call.number && wire::is_large(*call.result)) {
+      had_large_reply_ = true;
+      confirm_at_ = std::min(confirm_at_, now + kConfirmDelay);
+    }
     if (call.number && call.result->ok() && call.command<CloseSession>() != nullptr)
       end(Phase::closed, closed());
     if (orphans_ > 0) {
@@ -377,6 +384,13 @@ void Session::transmit(Instant now) {
   } else {
     send_requests(now);
   }
+  send_confirmation(now);
+}
+
+void Session::send_confirmation(Instant now) {
+  if (now < confirm_at_ || !core_.can_send(*this)) return;
+  confirm_at_ = kNever;
+  core_.send(wire::confirmation(credentials_, confirmed_));
 }
 
 void Session::send_reads(Instant now) {
@@ -416,6 +430,7 @@ void Session::send_request(Call& call) {
   call.resent = static_cast<bool>(call.number);
   if (!call.number) call.number = ++last_number_;
   call.in_flight = true;
+  confirm_at_ = kNever;
   // The command is lent to the message, to save a copy.
   auto& command = std::get<Command>(call.work);
   wire::Message message = wire::Request{{}, credentials_, call.number, confirmed_, std::move(command)};
@@ -425,7 +440,8 @@ void Session::send_request(Call& call) {
 
 void Session::set_timer(Instant now) {
   Instant when = give_up_time(now);
-  for (const Instant due : {resume_at_, cancel_at_, phase_ == Phase::open ? sure_until_ : kNever}) {
+  for (const Instant due :
+       {resume_at_, cancel_at_, confirm_at_, phase_ == Phase::open ? sure_until_ : kNever}) {
     if (due > now) when = std::min(when, due);
   }
   if (when >= timer_) return;

@@ -88,6 +88,7 @@ class Session {
   void send_reads(Instant now);
   void send_requests(Instant now);
   void send_request(Call& call);
+  void send_confirmation(Instant now);
   void set_timer(Instant now);
 
   Core& core_;
@@ -114,10 +115,12 @@ class Session {
   Backoff backoff_{2ms, 200ms};
   // How many requests may be unanswered. Those behind a refused one are wasted, so refusals narrow it.
   double window_ = wire::kRequestWindow;
-  Instant resume_at_;           // After a `retry`.
-  Instant cancel_at_ = kNever;  // When to send a Cancel for the lock in flight.
+  Instant resume_at_;            // After a `retry`.
+  Instant cancel_at_ = kNever;   // When to send a Cancel for the lock in flight.
+  Instant confirm_at_ = kNever;  // When to confirm a large reply, if no request has by then.
   Instant timer_ = kNever;
 
+  bool had_large_reply_ = false;
   bool runnable_ = false;
   bool congested_ = false;
   bool abandoning_ = false;

@@ -57,13 +57,24 @@ void Leader::on_message(Instant now, Path path, wire::Message&& message) {
 void Leader::on_request(Instant now, LinkId link, wire::Request&& request) {
   ++parts_.counters.requests;
   wire::Reply refusal{request.route, request.session.id, request.number, false, {Status::retry}};
-  const bool room = proposer_.has_room(frees_locks(request.command) ? kUrgentShare : 1);
+  const bool room =
+      proposer_.has_room(frees_locks(request.command) ? kUrgentShare : 1) && has_room_for_reply(now, request);
   state::Input input{link, std::move(request)};
   if (room && gate_.submit(now, refusal.session, input)) return;
   // In the last step of a handover, a refusal would only make the client back off.
   if (!parts_.raft.can_propose()) return;
   ++parts_.counters.refusals;
   links_.send(link, std::move(refusal));
+}
+
+bool Leader::has_room_for_reply(Instant now, const wire::Request& request) {
+  const SessionRoll& sessions = parts_.sessions;
+  const SessionId id = request.session.id;
+  if (sessions.replies().has_room_for(request, parts_.options) || sessions.has_ended(id)) return true;
+  // Else sessions could wait for ever for the room that their own next requests would make.
+  if (sessions.replies().counts(id))
+    proposer_.add(now, {{}, wire::confirmation(request.session, request.confirmed)});
+  return false;
 }
 
 void Leader::on_open(Instant now, LinkId link, wire::Open&& open) {

@@ -62,6 +62,7 @@ class Leader {
   };
 
   void on_request(Instant now, LinkId link, wire::Request&& request);
+  bool has_room_for_reply(Instant now, const wire::Request& request);
   void on_open(Instant now, LinkId link, wire::Open&& open);
   void on_heartbeat(Instant now, LinkId link, const wire::Heartbeat& heartbeat);
   void detach(Instant now, LinkId link, bool gave_up_ranges);

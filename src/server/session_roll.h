@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include "server/reply_budget.h"
 #include "state/machine.h"
 
 namespace larch::server {
@@ -10,11 +11,12 @@ namespace larch::server {
 class SessionRoll {
  public:
   void reset(const std::vector<wire::Credentials>& open) {
-    secrets_.clear();
+    *this = {};
     add(open);
   }
   void update(const state::Outcome& outcome) {
     add(outcome.opened);
+    replies_.update(outcome);
     for (const SessionId session : outcome.ended) secrets_.erase(session);
   }
   bool admits(const wire::Credentials& session) const {
@@ -22,13 +24,21 @@ class SessionRoll {
     return found != secrets_.end() && found->second == session.secret;
   }
   bool contains(SessionId session) const { return secrets_.contains(session); }
+  // False for one that an unapplied entry may open, and after a reset for those newer than every open one.
+  bool has_ended(SessionId session) const { return session <= newest_ && !contains(session); }
+  const ReplyBudget& replies() const { return replies_; }
 
  private:
   void add(const std::vector<wire::Credentials>& opened) {
-    for (const wire::Credentials& session : opened) secrets_[session.id] = session.secret;
+    for (const wire::Credentials& session : opened) {
+      secrets_[session.id] = session.secret;
+      newest_ = std::max(newest_, session.id);
+    }
   }
 
   absl::flat_hash_map<SessionId, uint64_t> secrets_;
+  SessionId newest_;
+  ReplyBudget replies_;
 };
 
 }  // namespace larch::server

@@ -101,6 +101,7 @@ void Machine::apply(Entry&& entry, const Bookmark& bookmark) {
 Outcome Machine::commit() {
   parts_->write_pending();
   Outcome outcome = parts_->executor.take_outcome();
+  outcome.large_replies = parts_->tables.sessions.take_large_replies();
   outcome.next_timeout = next_timeout(parts_->tables);
   outcome.merging = parts_->tables.merges.spans_needing_steps();
   outcome.counts = counts_of(parts_->tables);

@@ -26,13 +26,21 @@ struct Counts {
   Duration oldest_lock{};
 };
 
+// The large ones among a session's stored replies.
+struct LargeReplies {
+  SessionId session;
+  RequestNumber newest;
+  size_t bytes = 0;
+};
+
 // What a batch of entries did.
 struct Outcome {
   std::vector<Outgoing> outgoing;  // In the order decided.
   std::vector<wire::Credentials> opened;
   std::vector<SessionId> ended;
-  std::optional<Duration> next_timeout;  // Cluster time until the next lease or lock wait is due.
-  std::vector<Span> merging;             // Sources and destinations of the merges that need more MergeSteps.
+  std::vector<LargeReplies> large_replies;  // Those that changed; in a Machine's first Outcome, all.
+  std::optional<Duration> next_timeout;     // Cluster time until the next lease or lock wait is due.
+  std::vector<Span> merging;  // Sources and destinations of the merges that need more MergeSteps.
   Counts counts;
 };
 

@@ -41,6 +41,7 @@ SessionTable::SessionTable(const Options& options, Ledger& ledger, const Rows& r
                                               });
   leases_.sort(by_deadline);
   rows.for_each<ReplyKey, Result>(Table::replies, [this](ReplyKey key, Result result) {
+    if (wire::is_large(result)) large_replies_changed_.insert(key.session);
     sessions_.at(key.session).replies.emplace(key.number, std::move(result));
   });
 }
@@ -134,6 +135,7 @@ void SessionTable::store_reply(Session& session, const Result& result) {
     confirm(session, progress.used - wire::kRequestWindow);
   }
   if (result == Result{}) return;
+  if (wire::is_large(result)) large_replies_changed_.insert(session.id);
   session.replies.emplace_hint(session.replies.end(), progress.used, result);
   ledger_.insert(Table::replies, ReplyKey{session.id, progress.used}, result);
 }
@@ -148,9 +150,23 @@ void SessionTable::confirm(Session& session, RequestNumber number) {
   if (number <= session.progress.confirmed) return;
   change(session).confirmed = number;
   while (!session.replies.empty() && session.replies.begin()->first <= number) {
+    if (wire::is_large(session.replies.begin()->second)) large_replies_changed_.insert(session.id);
     ledger_.erase(Table::replies, ReplyKey{session.id, session.replies.begin()->first});
     session.replies.erase(session.replies.begin());
   }
+}
+
+std::vector<LargeReplies> SessionTable::take_large_replies() {
+  std::vector<LargeReplies> all;
+  for (const SessionId id : std::exchange(large_replies_changed_, {})) {
+    LargeReplies& large = all.emplace_back(LargeReplies{id});
+    const Session* session = find(id);
+    if (session == nullptr) continue;
+    for (const auto& [number, result] : session->replies) {
+      if (wire::is_large(result)) large = {id, number, large.bytes + result.nodes.packed.size()};
+    }
+  }
+  return all;
 }
 
 void SessionTable::set_waiting(Session& session, const Caller& caller) { change(session).waiting = caller; }

@@ -12,6 +12,7 @@
 
 #include "state/entry.h"
 #include "state/ledger.h"
+#include "state/machine.h"
 
 namespace larch::state {
 
@@ -79,6 +80,7 @@ class SessionTable {
   // For a number that is used and not confirmed.
   static Result stored_reply(const Session& session, RequestNumber number);
   void confirm(Session& session, RequestNumber number);
+  std::vector<LargeReplies> take_large_replies();  // Those that have changed since the last call.
   void set_waiting(Session& session, const Caller& caller);
 
   // Hands the ledger the progress of each session, once however often it changed.
@@ -107,6 +109,7 @@ class SessionTable {
   EndedQueue expired_;
   EndedQueue closed_;
   std::vector<SessionId> changed_;
+  absl::btree_set<SessionId> large_replies_changed_;
 };
 
 }  // namespace larch::state

@@ -16,6 +16,8 @@ namespace larch::wire {
 inline constexpr size_t kRequestWindow = 64;  // Unanswered Requests of one session.
 inline constexpr size_t kMaxReadsInMessage = 256;
 inline constexpr size_t kMaxSessionsInPing = 16384;
+// A reply with more bytes of sums than this counts against the servers' budget until it is confirmed.
+inline constexpr size_t kLargeReplyBytes = 256;
 
 using Route = Id<struct RouteTag>;
 using RangeId = Id<struct RangeTag>;
@@ -62,6 +64,12 @@ struct Request {
   Command command;
   LARCH_FIELDS(route, session, number, confirmed, command)
 };
+// Only confirms. Number zero counts as used, so the command is never carried out and the Reply is `invalid`.
+inline Request confirmation(const Credentials& session, RequestNumber confirmed) {
+  return {.session = session, .confirmed = confirmed, .command = CloseView{}};
+}
+inline bool is_large(const Result& reply) { return reply.nodes.packed.size() > kLargeReplyBytes; }
+
 struct Reply {
   Route route;
   SessionId session;

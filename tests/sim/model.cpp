@@ -61,8 +61,11 @@ Result apply(Model& tree, const Command& command) {
   if (!std::ranges::all_of(group.conditions, [&](const Condition& each) { return holds(tree, each); })) {
     return {Status::condition_failed};
   }
-  for (const Update& change : group.updates) update(tree, change);
-  return {};
+  Result result;
+  for (const Update& change : group.updates) {
+    if (const auto sum = update(tree, change).value) result.nodes.add({key_of(change).bytes, true, *sum});
+  }
+  return result;
 }
 
 }  // namespace larch::sim
