@@ -110,6 +110,14 @@ wire::Fill read_fill(Reader& tree, const wire::FillRequest& request) {
   return fill;
 }
 
+ViewId view_walked_by(const wire::Reads& reads) {
+  ViewId view;
+  for (const Read& read : reads.reads) {
+    if (const auto* page = std::get_if<Page>(&read); page != nullptr && page->view) view = page->view;
+  }
+  return view;
+}
+
 void run(const state::Machine& machine, ReadJob& job) {
   const wire::Reads& reads = job.reads;
   job.answers = {.route = reads.route, .session = reads.session.id, .tag = reads.tag};

@@ -23,6 +23,9 @@ inline size_t weight_of(const wire::Reads& reads) {
   return codec::size_of(reads) + reads.reads.size() * sizeof(Read);
 }
 
+// The view of the last page among these reads that has one.
+ViewId view_walked_by(const wire::Reads& reads);
+
 // Sets job.answers. Its fill, if any, has no id yet, and may already be out of date.
 void run(const state::Machine& machine, ReadJob& job);
 

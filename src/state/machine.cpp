@@ -184,10 +184,10 @@ Result Machine::read(SessionId session, const Read& read) const {
   try {
     check(read);
     if (const auto* page = std::get_if<Page>(&read); page != nullptr && page->view) {
-      const std::shared_ptr<Reader> view = parts_->tables.views.find(session, page->view);
+      const std::shared_ptr<ViewContents> view = parts_->tables.views.find(session, page->view);
       if (!view)
         return Result::failure(Status::view_lost, "the view was closed, too old, or lost in a restart");
-      return evaluate(*view, read);
+      return view->answer(*page);
     }
     Result result;
     parts_->live.read([&](Reader& tree) { result = evaluate(tree, read); });
@@ -195,6 +195,10 @@ Result Machine::read(SessionId session, const Read& read) const {
   } catch (const Error& error) {
     return Result::failure(error.status(), error.what());
   }
+}
+
+void Machine::read_ahead(SessionId session, ViewId view) const {
+  if (const auto contents = parts_->tables.views.find(session, view)) contents->read_ahead();
 }
 
 void Machine::read_tree(const std::function<void(Reader&)>& scan) const { parts_->live.read(scan); }

@@ -83,6 +83,8 @@ class Machine {
   // Any thread's calls.
   // Checks and answers one read, on the live tree or on one of this session's views.
   Result read(SessionId session, const Read& read) const;
+  // Prepares the page that this view's walker will ask for next.
+  void read_ahead(SessionId session, ViewId view) const;
   // Runs `scan` on the live tree, again if a large merge began or ended meanwhile.
   void read_tree(const std::function<void(Reader&)>& scan) const;
   // Reads what applying the entry will read, to bring it into memory.

@@ -45,7 +45,8 @@ struct Options {
   Budget merge_step{512, 512 << 10};
   size_t max_large_merges = 8;
 
-  // The rest decide only when the store is written.
+  // The rest decide only when the store is read or written.
+  int pages_read_ahead = 32;
   size_t max_pending_bytes = 8 << 20;
   size_t fold_after_bytes = 32 << 20;
   size_t fold_after_records = 16'384;

@@ -99,7 +99,9 @@ std::optional<std::string> Overlay::get(std::string_view key) {
 std::unique_ptr<Cursor> Overlay::cursor(Span span) {
   const auto first_node = nodes_.lower_bound(span.begin);
   const bool has_nodes = first_node != nodes_.end() && first_node->first < span.end;
-  if (!has_nodes && cleared_.empty()) return base_.cursor(std::move(span));
+  const auto later = cleared_.lower_bound(span.end);
+  const bool has_cleared = later != cleared_.begin() && std::prev(later)->second > span.begin;
+  if (!has_nodes && !has_cleared) return base_.cursor(std::move(span));
   auto untouched = std::make_unique<UntouchedCursor>(base_.cursor(span), nodes_, cleared_);
   return union_of(std::make_unique<SetNodesCursor>(nodes_, std::move(span)), std::move(untouched));
 }

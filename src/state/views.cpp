@@ -4,25 +4,7 @@
 
 #include <iterator>
 
-#include "state/merged_reader.h"
-
 namespace larch::state {
-namespace {
-
-struct Layers {
-  Layers(Store& store, const Overlay& pending, std::vector<Merge> in_effect)
-      : pinned(store.pin()),
-        changed(pending, *pinned),
-        merges(std::move(in_effect)),
-        merged(changed, merges) {}
-
-  std::shared_ptr<Reader> pinned;
-  Overlay changed;
-  std::vector<Merge> merges;
-  MergedReader merged;
-};
-
-}  // namespace
 
 Views::Views(const Options& options, Ledger& ledger, const Rows& rows)
     : options_(options), ledger_(ledger), last_id_(rows.only<ViewId>(Table::view_counter)) {
@@ -46,9 +28,9 @@ Result Views::open(SessionId session, ClusterTime now, Store& store, const Overl
   ledger_.put(Table::view_counter, OnlyRow{}, id);
   ledger_.insert(Table::views, id, views_[id]);
 
-  const auto layers = std::make_shared<Layers>(store, pending, merges);
+  auto contents = std::make_shared<ViewContents>(store, pending, merges, room_);
   const std::lock_guard lock(mutex_);
-  readers_[{session, id}] = std::shared_ptr<Reader>(layers, &layers->merged);
+  readers_[{session, id}] = std::move(contents);
   return {.number = id.value};
 }
 
@@ -73,7 +55,7 @@ void Views::close_old(ClusterTime now) {
   }
 }
 
-std::shared_ptr<Reader> Views::find(SessionId session, ViewId view) const {
+std::shared_ptr<ViewContents> Views::find(SessionId session, ViewId view) const {
   const std::lock_guard lock(mutex_);
   const auto found = readers_.find({session, view});
   return found == readers_.end() ? nullptr : found->second;

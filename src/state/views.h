@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "state/ledger.h"
-#include "state/overlay.h"
+#include "state/view_contents.h"
 
 namespace larch::state {
 
@@ -27,7 +27,7 @@ class Views {
   size_t size() const { return views_.size(); }
 
   // For any thread. Null if this replica has no such view of that session.
-  std::shared_ptr<Reader> find(SessionId session, ViewId view) const;
+  std::shared_ptr<ViewContents> find(SessionId session, ViewId view) const;
 
  private:
   struct View {
@@ -42,8 +42,9 @@ class Views {
   ViewId last_id_;
   std::map<ViewId, View> views_;  // So also by age.
   std::set<Name> by_session_;
+  const ViewContents::Room room_ = std::make_shared<std::atomic<int>>(options_.pages_read_ahead);
   mutable std::mutex mutex_;
-  std::map<Name, std::shared_ptr<Reader>> readers_;  // Guarded by mutex_.
+  std::map<Name, std::shared_ptr<ViewContents>> readers_;  // Guarded by mutex_.
 };
 
 }  // namespace larch::state

@@ -150,6 +150,7 @@ void ServerProcess::read(std::vector<server::ReadJob> jobs) {
     auto job = std::make_shared<server::ReadJob>(std::move(each));
     after(work_time(setup_.store_time), [this, job] {
       server::run(*machine_, *job);
+      machine_->read_ahead(job->reads.session.id, server::view_walked_by(job->reads));
       after(work_time(setup_.store_time), [this, job] { core_->on_read(std::move(*job)); });
     });
   }

@@ -12,6 +12,7 @@ namespace {
 // Far more threads than cores, since on a large database most of them wait for the disk.
 constexpr size_t kReaderThreads = 16;
 constexpr size_t kReadsAtATime = 16;
+constexpr size_t kWalkerThreads = 8;
 constexpr size_t kPrefetchThreads = 4;
 constexpr size_t kMaxQueuedPrefetches = 64;
 constexpr size_t kChoreThreads = 3;
@@ -48,6 +49,8 @@ DiskHost::DiskHost(net::Loop& loop, wire::Transport& transport, storage::DataFol
                 .niceness = 3,
                 .spin = Spinner::kLong},
                [this](auto& jobs) { read_jobs(jobs); }),
+      walkers_({.name = "walker", .threads = kWalkerThreads, .batch = 1, .niceness = 5},
+               [this](auto& jobs) { walk(jobs); }),
       prefetchers_({.name = "prefetcher", .threads = kPrefetchThreads, .batch = 4, .niceness = 3},
                    [this](auto& payloads) { prefetch_all(payloads); }) {}
 
@@ -102,6 +105,26 @@ void DiskHost::apply_jobs(std::vector<ApplyJob>& jobs) {
     }
   }
   apply_joined();
+}
+
+void DiskHost::read(std::vector<ReadJob> jobs) {
+  std::vector<ReadJob> others;
+  others.reserve(jobs.size());
+  for (ReadJob& job : jobs) {
+    if (view_walked_by(job.reads)) {
+      walkers_.submit(std::move(job));
+    } else {
+      others.push_back(std::move(job));
+    }
+  }
+  readers_.submit_all(std::move(others));
+}
+
+void DiskHost::walk(std::vector<ReadJob>& jobs) {
+  const SessionId session = jobs.front().reads.session.id;
+  const ViewId view = view_walked_by(jobs.front().reads);
+  read_jobs(jobs);
+  replica()->machine.read_ahead(session, view);
 }
 
 void DiskHost::read_jobs(std::vector<ReadJob>& jobs) {

@@ -29,7 +29,7 @@ class DiskHost final : public Host {
   void write_log(consensus::WriteBatch batch) override { log_writer_.submit(std::move(batch)); }
   void load_entries(const consensus::Load& load) override;
   void apply(std::vector<consensus::Entry> entries) override;
-  void read(std::vector<ReadJob> jobs) override { readers_.submit_all(std::move(jobs)); }
+  void read(std::vector<ReadJob> jobs) override;
   void prefetch(const consensus::Payload& payload) override;
   void fetch_snapshot(const consensus::FetchSnapshot& fetch) override;
   void run_admin(wire::ConnectionId connection, wire::AdminCall call) override;
@@ -59,6 +59,7 @@ class DiskHost final : public Host {
   void write_batches(std::vector<consensus::WriteBatch>& batches);
   void apply_jobs(std::vector<ApplyJob>& jobs);
   void read_jobs(std::vector<ReadJob>& jobs);
+  void walk(std::vector<ReadJob>& jobs);
   void prefetch_all(std::vector<consensus::Payload>& payloads);
   void install_snapshot();
   void send_reply(wire::ConnectionId connection, wire::AdminReply reply);
@@ -85,6 +86,8 @@ class DiskHost final : public Host {
   Workers<consensus::WriteBatch> log_writer_;
   Workers<ApplyJob> applier_;
   Workers<ReadJob> readers_;
+  Workers<ReadJob>
+      walkers_;  // For the pages of views, which take milliseconds that no small read should wait.
   Workers<consensus::Payload> prefetchers_;
   std::jthread fetcher_;
 };

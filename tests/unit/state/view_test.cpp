@@ -18,6 +18,27 @@ TEST(Views, OneShowsItsOwnPlaceInAPipeline) {
   EXPECT_EQ((*page.nodes.begin()).value, "before");
 }
 
+TEST(Views, APageReadAheadAnswersOnlyTheRequestThatItWasReadFor) {
+  Driver driver;
+  Client client = driver.open();
+  for (int number = 1; number <= 4; ++number) driver.call(client, Set{Key::of("A", number), "old"});
+  const ViewId view{driver.call(client, OpenView{}).number};
+  driver.call(client, Kill{Key::of("A")});
+  const auto next = [&](const Key& after, bool reverse = false) {
+    Result page = driver.machine().read(client.id(),
+                                        Page{.after = after, .reverse = reverse, .limit = 1, .view = view});
+    driver.machine().read_ahead(client.id(), view);
+    return page;
+  };
+  EXPECT_EQ(next({}).key, Key::of("A", 1));
+  EXPECT_EQ(next(Key::of("A", 1)).key, Key::of("A", 2));
+  EXPECT_EQ(next(Key::of("A", 1)).key, Key::of("A", 2));
+  EXPECT_EQ(next(Key::of("A", 2), /*reverse=*/true).key, Key::of("A", 1));
+  EXPECT_EQ(next(Key::of("A", 2)).key, Key::of("A", 3));
+  driver.call(client, CloseView{view});
+  EXPECT_EQ(next(Key::of("A", 3)).status, Status::view_lost);
+}
+
 TEST(Views, OneBelongsToItsSessionAndEndsWithIt) {
   Driver driver;
   Client owner = driver.open();
