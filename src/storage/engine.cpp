@@ -5,6 +5,8 @@
 #include <sys/resource.h>
 #include <unistd.h>
 
+#include <latch>
+
 #include "base/codec.h"
 #include "storage/rocks_cursor.h"
 #include "storage/rocks_options.h"
@@ -19,14 +21,28 @@ constexpr int kCompactionNiceness = 6;
 constexpr size_t kMostWaitingSurveys = 64;
 constexpr size_t kMostWaitingReclaims = 1024;
 
+// Notes for the next start. They only say where to look, so an old one costs a little work and is never
+// wrong.
+constexpr std::string_view kGapsKey{"\0\0gaps", 6};
+constexpr std::string_view kReclaimPrefix{"\0\0reclaim", 9};
+constexpr Duration kNoteInterval = 1s;
+
+std::string reclaim_key(const Span& span) { return std::string(kReclaimPrefix) + span.begin; }
+
 }  // namespace
 
 class Engine::Listener final : public rocksdb::EventListener {
  public:
   explicit Listener(Engine& engine) : engine_(engine) {}
 
-  void OnFlushCompleted(rocksdb::DB* /*db*/, const rocksdb::FlushJobInfo& /*flush*/) override {
+  void OnFlushCompleted(rocksdb::DB* /*db*/, const rocksdb::FlushJobInfo& flush) override {
     engine_.durable_index_ = engine_.bookmark(rocksdb::kPersistedTier).index.value;
+    engine_.flushed_bytes_ += flush.table_properties.data_size;
+    engine_.pins_.revoke_oldest_while(
+        [&] { return engine_.pinned_memtable_bytes() > engine_.most_pinned_bytes_; });
+  }
+  void OnCompactionCompleted(rocksdb::DB* /*db*/, const rocksdb::CompactionJobInfo& compaction) override {
+    engine_.compacted_bytes_ += compaction.stats.total_output_bytes;
   }
   // It runs on the compacting thread, which should yield to requests but never starve.
   void OnCompactionBegin(rocksdb::DB* /*db*/, const rocksdb::CompactionJobInfo& /*compaction*/) override {
@@ -44,6 +60,7 @@ Engine::Engine(Path folder, const StoreOptions& options)
     : folder_(std::move(folder)),
       most_skips_(std::max(options.most_skips, kSkipsToPassOneKey)),
       bytes_worth_reclaiming_(options.bytes_worth_reclaiming),
+      most_pinned_bytes_(options.memory_bytes / 2),
       gap_cache_(options.most_gaps) {
   check_not_marked_damaged(folder_);
   if (!options.create && !std::filesystem::exists(folder_ / "CURRENT")) {
@@ -60,6 +77,36 @@ Engine::Engine(Path folder, const StoreOptions& options)
   durable_index_ = bookmark(rocksdb::kReadAllTier).index.value;
   surveyor_.emplace("larch-survey", kMostWaitingSurveys);
   reclaimer_.emplace("larch-reclaim", kMostWaitingReclaims);
+  resume_chores();
+}
+
+void Engine::resume_chores() {
+  const std::string end = all_keys().begin;
+  const rocksdb::Slice upper_bound = end;
+  rocksdb::ReadOptions options;
+  options.iterate_upper_bound = &upper_bound;
+  const std::unique_ptr<rocksdb::Iterator> notes(db_->NewIterator(options));
+  for (notes->Seek(kReclaimPrefix); notes->Valid() && notes->key().starts_with(kReclaimPrefix);
+       notes->Next()) {
+    reclaim_later({notes->key().ToString().substr(kReclaimPrefix.size()), notes->value().ToString()});
+  }
+  throw_if_failed(notes->status());
+
+  const rocksdb::Status status = db_->Get({}, kGapsKey, &noted_gaps_);
+  if (status.IsNotFound()) {
+    noted_gaps_ = codec::encode(std::vector<std::string>());
+  } else {
+    throw_if_failed(status);
+  }
+  std::latch begun(1);  // Once in hand, a chore can't be crowded out by later ones.
+  surveyor_->add([this, &begun, positions = codec::decode<std::vector<std::string>>(noted_gaps_)] {
+    begun.count_down();
+    for (const std::string& position : positions) {
+      if (!closing_) survey(position);
+    }
+    if (!closing_) next_note_ = {};
+  });
+  begun.wait();
 }
 
 Engine::~Engine() {
@@ -67,6 +114,7 @@ Engine::~Engine() {
   db_->DisableManualCompaction();
   surveyor_.reset();
   reclaimer_.reset();
+  if (next_note_ != kNever) note_gaps();
   rocksdb::CancelAllBackgroundWork(db_.get(), /*wait=*/true);  // Flushes first.
   db_.reset();
   std::error_code left_for_the_next_start;
@@ -122,6 +170,37 @@ void Engine::start_flush() const {
   if (!status.IsTryAgain()) check(status);
 }
 
+void Engine::write(rocksdb::WriteBatch& batch) const {
+  rocksdb::WriteOptions unlogged;
+  unlogged.disableWAL = true;
+  check(db_->Write(unlogged, &batch));
+}
+
+uint64_t Engine::property(const std::string& name) const {
+  uint64_t value = 0;
+  db_->GetIntProperty(name, &value);
+  return value;
+}
+
+// Of memtables that have been flushed, but that a view still reads.
+uint64_t Engine::pinned_memtable_bytes() const {
+  const uint64_t all = property(rocksdb::DB::Properties::kSizeAllMemTables);
+  return all - std::min(all, property(rocksdb::DB::Properties::kCurSizeAllMemTables));
+}
+
+std::map<std::string, uint64_t> Engine::counters() {
+  using Properties = rocksdb::DB::Properties;
+  return {{"file_bytes", property(Properties::kLiveSstFilesSize)},
+          {"memory_bytes", property(Properties::kBlockCacheUsage)},
+          {"memtable_bytes", property(Properties::kSizeAllMemTables)},
+          {"compaction_backlog_bytes", property(Properties::kEstimatePendingCompactionBytes)},
+          {"write_limit_bytes_per_second", property(Properties::kActualDelayedWriteRate)},
+          {"flushed_bytes", flushed_bytes_},
+          {"compacted_bytes", compacted_bytes_},
+          {"views_revoked", pins_.revoked()},
+          {"gaps", gap_cache_.gaps_for([] {})->size()}};
+}
+
 void Engine::survey_later(std::string_view position) {
   surveyor_->add([this, position = std::string(position)] { survey(position); });
 }
@@ -135,10 +214,32 @@ void Engine::survey(const std::string& position) {
   if (seeker.seek_before(position)) empty.begin = std::string(seeker.key()) + '\0';
   const bool worth_keeping = seeker.met_deleted_run() && !closing_;
   gap_cache_.end_survey(worth_keeping ? std::optional(empty) : std::nullopt);
+  if (BootClock::now() >= next_note_) note_gaps();
+}
+
+void Engine::note_gaps() {
+  next_note_ = BootClock::now() + kNoteInterval;
+  std::string ends = codec::encode(gap_cache_.gaps_for([] {})->ends());
+  if (ends == noted_gaps_) return;
+  noted_gaps_ = std::move(ends);
+  rocksdb::WriteBatch batch;
+  check(batch.Put(kGapsKey, noted_gaps_));
+  write(batch);
+}
+
+void Engine::delete_range(const Span& span, rocksdb::WriteBatch& batch) const {
+  check(batch.DeleteRange(std::max(span.begin, all_keys().begin), span.end));
+  check(batch.Put(reclaim_key(span), span.end));
 }
 
 void Engine::reclaim_later(const Span& cleared) {
-  reclaimer_->add([this, cleared] { reclaim(cleared); });
+  reclaimer_->add([this, cleared] {
+    reclaim(cleared);
+    if (closing_) return;
+    rocksdb::WriteBatch batch;
+    check(batch.Delete(reclaim_key(cleared)));
+    write(batch);
+  });
 }
 
 // Version 7.8 doesn't count the keys under a range delete when it chooses what to compact.

@@ -7,6 +7,7 @@
 
 #include "storage/chores.h"
 #include "storage/gap_cache.h"
+#include "storage/pins.h"
 #include "storage/rocks_store.h"
 
 namespace larch::storage {
@@ -26,6 +27,7 @@ class Engine {
   rocksdb::DB& db() const { return *db_; }
   const Path& folder() const { return folder_; }
   GapCache& gap_cache() { return gap_cache_; }
+  Pins& pins() { return pins_; }
   // Stops the process unless the status is ok.
   void check(const rocksdb::Status& status) const;
 
@@ -35,9 +37,13 @@ class Engine {
   state::Bookmark bookmark(rocksdb::ReadTier tier) const;
   Index durable_index() const { return {durable_index_.load()}; }
   void start_flush() const;
+  void write(rocksdb::WriteBatch& batch) const;
+  std::map<std::string, uint64_t> counters();
 
   // Looks in the background for a run of deleted keys around this position, and remembers it as a gap.
   void survey_later(std::string_view position);
+  // Adds a range delete, and a note that its space is to be reclaimed, which outlasts a restart.
+  void delete_range(const Span& span, rocksdb::WriteBatch& batch) const;
   void reclaim_later(const Span& cleared);
   void wait_for_chores();
   bool closing() const { return closing_; }
@@ -46,16 +52,27 @@ class Engine {
  private:
   class Listener;
 
+  void resume_chores();
   void survey(const std::string& position);
+  void note_gaps();
+  uint64_t property(const std::string& name) const;
+  uint64_t pinned_memtable_bytes() const;
   void reclaim(const Span& cleared);
 
   const Path folder_;
   const uint64_t most_skips_;
   const uint64_t bytes_worth_reclaiming_;
+  const uint64_t most_pinned_bytes_;
   std::atomic<bool> closing_ = false;
   std::atomic<bool> doomed_ = false;
   std::atomic<uint64_t> durable_index_ = 0;
+  std::atomic<uint64_t> flushed_bytes_ = 0;
+  std::atomic<uint64_t> compacted_bytes_ = 0;
   GapCache gap_cache_;
+  // The surveying thread's.
+  std::string noted_gaps_;
+  Instant next_note_ = kNever;  // Not before the last run's gaps have been found again.
+  Pins pins_;
   std::unique_ptr<rocksdb::DB> db_;
   std::optional<Chores> surveyor_;
   std::optional<Chores> reclaimer_;

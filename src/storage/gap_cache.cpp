@@ -31,6 +31,13 @@ const Span* Gaps::before(std::string_view position) const {
   return gap != gaps_.end() && (*gap)->span.begin < position ? use(**gap) : nullptr;
 }
 
+std::vector<std::string> Gaps::ends() const {
+  std::vector<std::string> ends;
+  ends.reserve(gaps_.size());
+  for (const auto& gap : gaps_) ends.push_back(gap->span.end);
+  return ends;
+}
+
 const Span* Gaps::use(Gap& gap) const {
   gap.last_use.store(edition_, std::memory_order_relaxed);
   gap.cuts_since_use.store(0, std::memory_order_relaxed);

@@ -22,6 +22,7 @@ class Gaps {
  public:
   const Span* at(std::string_view position) const;      // The gap that holds the position.
   const Span* before(std::string_view position) const;  // The gap that holds the keys just before it.
+  std::vector<std::string> ends() const;
   size_t size() const { return gaps_.size(); }
 
  private:

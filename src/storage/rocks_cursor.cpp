@@ -14,51 +14,27 @@ Span within_all_keys(Span span) {
   return span;
 }
 
-class LiveCursor final : public Cursor {
- public:
-  LiveCursor(Engine& engine, Span span)
-      : span_(within_all_keys(std::move(span))),
-        begin_(span_.begin),
-        end_(span_.end),
-        view_(engine.view(bounded())),
-        seeker_(engine, view_, span_) {}
-
-  bool seek(std::string_view position) override { return seeker_.seek(position); }
-  bool seek_before(std::string_view position) override { return seeker_.seek_before(position); }
-  bool next() override { return seeker_.next(); }
-  bool previous() override { return seeker_.previous(); }
-  std::string_view key() const override { return seeker_.key(); }
-  std::string_view value() const override { return seeker_.value(); }
-
- private:
-  rocksdb::ReadOptions bounded() const {
-    rocksdb::ReadOptions options;
-    options.iterate_lower_bound = &begin_;
-    options.iterate_upper_bound = &end_;
-    return options;
-  }
-
-  const Span span_;
-  const rocksdb::Slice begin_;
-  const rocksdb::Slice end_;
-  const View view_;
-  Seeker seeker_;
-};
-
-class PinnedReader final : public Reader, public std::enable_shared_from_this<PinnedReader> {
+class PinnedReader final : public Reader,
+                           private Pins::Pin,
+                           public std::enable_shared_from_this<PinnedReader> {
  public:
   explicit PinnedReader(std::shared_ptr<Engine> engine) : engine_(std::move(engine)) {
     std::vector<View> views = engine_->views_of_one_instant(kLanes);
     for (size_t lane = 0; lane < kLanes; ++lane) lanes_.at(lane).view = std::move(views[lane]);
+    engine_->pins().add(*this);
   }
+  PinnedReader(const PinnedReader&) = delete;
+  PinnedReader& operator=(const PinnedReader&) = delete;
+  ~PinnedReader() override { engine_->pins().remove(*this); }
 
   std::optional<std::string> get(std::string_view key) override {
     const auto node = cursor(Span::node({std::string(key)}));
     return node->seek(key) ? std::optional<std::string>(node->value()) : std::nullopt;
   }
   std::unique_ptr<Cursor> cursor(Span span) override {
-    return std::make_unique<SharingCursor>(shared_from_this(), lanes_.at(cursors_made_++ % kLanes),
-                                           within_all_keys(std::move(span)));
+    Lane& lane = lanes_.at(cursors_made_++ % kLanes);
+    const std::unique_lock lock = lane.hold();
+    return std::make_unique<SharingCursor>(shared_from_this(), lane, within_all_keys(std::move(span)));
   }
 
  private:
@@ -66,7 +42,21 @@ class PinnedReader final : public Reader, public std::enable_shared_from_this<Pi
   // every step.
   static constexpr size_t kLanes = 3;
 
+  void revoke() override {
+    for (Lane& lane : lanes_) {
+      const std::lock_guard lock(lane.mutex);
+      lane.view.iterator.reset();
+    }
+  }
+
   struct Lane {
+    std::unique_lock<std::mutex> hold() {
+      std::unique_lock lock(mutex);
+      if (!view.iterator)
+        throw Error(Status::view_lost, "open views held too much memory, and this was the oldest");
+      return lock;
+    }
+
     View view;
     std::mutex mutex;  // Guards the iterator and `moves`.
     uint64_t moves = 0;
@@ -96,7 +86,7 @@ class PinnedReader final : public Reader, public std::enable_shared_from_this<Pi
    private:
     template <class Step>
     bool move(const Step& step) {
-      const std::lock_guard lock(lane_.mutex);
+      const std::unique_lock lock = lane_.hold();
       const bool in_place = last_move_ == lane_.moves;
       last_move_ = ++lane_.moves;
       if (!step(in_place)) return false;
@@ -135,6 +125,12 @@ bool Seeker::seek_before(std::string_view position) {
   return start_backward(std::min<std::string_view>(position, span_.end)) && finish_backward();
 }
 
+bool Seeker::enter(Span span) {
+  span_ = std::move(span);
+  if (at_first_from_origin_ && origin_ <= span_.begin && span_.begin <= key()) return key() < span_.end;
+  return seek(span_.begin);
+}
+
 bool Seeker::next() {
   origin_.assign(key()).push_back('\0');
   iterator_.Next();
@@ -148,6 +144,7 @@ bool Seeker::previous() {
 }
 
 bool Seeker::start_forward(std::string_view position) {
+  at_first_from_origin_ = false;
   origin_.assign(position);
   while (const Span* gap = gaps_.at(origin_)) {
     origin_ = gap->end;
@@ -159,6 +156,7 @@ bool Seeker::start_forward(std::string_view position) {
 }
 
 bool Seeker::start_backward(std::string_view position) {
+  at_first_from_origin_ = false;
   origin_.assign(position);
   while (const Span* gap = gaps_.before(origin_)) {
     origin_ = gap->begin;
@@ -173,14 +171,17 @@ bool Seeker::start_backward(std::string_view position) {
 }
 
 bool Seeker::finish_forward() {
+  at_first_from_origin_ = false;
   while (!iterator_.Valid()) {
     const std::optional<std::string> reached = where_it_gave_up();
     if (!reached || !start_forward(std::max(*reached, origin_))) return false;
   }
+  at_first_from_origin_ = true;
   return key() < span_.end;
 }
 
 bool Seeker::finish_backward() {
+  at_first_from_origin_ = false;
   while (!iterator_.Valid()) {
     const std::optional<std::string> reached = where_it_gave_up();
     if (!reached || !start_backward(std::min(*reached + '\0', origin_))) return false;
@@ -206,8 +207,20 @@ std::optional<std::string> Seeker::where_it_gave_up() {
   return reached;
 }
 
-std::unique_ptr<Cursor> live_cursor(Engine& engine, Span span) {
-  return std::make_unique<LiveCursor>(engine, std::move(span));
+LiveCursor::LiveCursor(Engine& engine, Span span)
+    : span_(within_all_keys(std::move(span))),
+      begin_(span_.begin),
+      end_(span_.end),
+      view_(engine.view(bounded())),
+      seeker_(engine, view_, span_) {}
+
+bool LiveCursor::enter(const Span& part) { return seeker_.enter(within_all_keys(part)); }
+
+rocksdb::ReadOptions LiveCursor::bounded() const {
+  rocksdb::ReadOptions options;
+  options.iterate_lower_bound = &begin_;
+  options.iterate_upper_bound = &end_;
+  return options;
 }
 
 std::shared_ptr<Reader> pinned_reader(std::shared_ptr<Engine> engine) {

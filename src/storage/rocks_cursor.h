@@ -22,6 +22,8 @@ class Seeker final : public Cursor {
   std::string_view key() const override { return iterator_.key().ToStringView(); }
   std::string_view value() const override { return iterator_.value().ToStringView(); }
 
+  // Takes another span, and moves to its first key. That needs no seek if the last move stopped there.
+  bool enter(Span span);
   bool met_deleted_run() const { return met_deleted_run_; }
 
  private:
@@ -34,15 +36,38 @@ class Seeker final : public Cursor {
   Engine& engine_;
   rocksdb::Iterator& iterator_;
   const Gaps& gaps_;
-  const Span span_;
+  Span span_;
   const Purpose purpose_;
   std::string origin_;  // What the move looks for is at or after this; or, going backward, before it.
+  bool at_first_from_origin_ = false;
   bool met_deleted_run_ = false;
   bool survey_asked_ = false;
 };
 
 // A cursor on the database as it is now.
-std::unique_ptr<Cursor> live_cursor(Engine& engine, Span span);
+class LiveCursor final : public Cursor {
+ public:
+  LiveCursor(Engine& engine, Span span);
+
+  bool seek(std::string_view position) override { return seeker_.seek(position); }
+  bool seek_before(std::string_view position) override { return seeker_.seek_before(position); }
+  bool next() override { return seeker_.next(); }
+  bool previous() override { return seeker_.previous(); }
+  std::string_view key() const override { return seeker_.key(); }
+  std::string_view value() const override { return seeker_.value(); }
+
+  // Narrows the cursor to a part of the span that it was made with, and moves to that part's first key.
+  bool enter(const Span& part);
+
+ private:
+  rocksdb::ReadOptions bounded() const;
+
+  const Span span_;
+  const rocksdb::Slice begin_;
+  const rocksdb::Slice end_;
+  const View view_;
+  Seeker seeker_;
+};
 
 // The database as it is now, held by iterators. A lasting snapshot would keep killed keys in later
 // compactions' output, where every seek across them would crawl.

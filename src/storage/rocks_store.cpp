@@ -18,6 +18,15 @@ constexpr size_t kMiddlingFactor = 16;
 constexpr size_t kValueBytesPerKey = 1024;
 constexpr Duration kStall = 100ms;
 
+Span around(const std::vector<Span>& spans) {
+  Span all = spans.front();
+  for (const Span& span : spans) {
+    if (span.begin < all.begin) all.begin = span.begin;
+    if (span.end > all.end) all.end = span.end;
+  }
+  return all;
+}
+
 }  // namespace
 
 RocksStore::RocksStore(const Path& folder, const StoreOptions& options)
@@ -33,7 +42,9 @@ std::optional<std::string> RocksStore::get(std::string_view key) {
   return value;
 }
 
-std::unique_ptr<Cursor> RocksStore::cursor(Span span) { return live_cursor(*engine_, std::move(span)); }
+std::unique_ptr<Cursor> RocksStore::cursor(Span span) {
+  return std::make_unique<LiveCursor>(*engine_, std::move(span));
+}
 
 std::shared_ptr<Reader> RocksStore::pin() { return pinned_reader(engine_); }
 
@@ -50,10 +61,13 @@ void RocksStore::write(const state::Changes& changes) {
     to_survey.push_back(position);
   };
 
-  for (const Span& span : changes.cleared) {
-    const uint32_t before = batch.Count();
-    if (clear(span, batch) == Clearing::range_delete) range_deleted.push_back(&span);
-    count_deletes(span.begin, batch.Count() - before);
+  if (!changes.cleared.empty()) {
+    LiveCursor nodes(*engine_, around(changes.cleared));
+    for (const Span& span : changes.cleared) {
+      const uint32_t before = batch.Count();
+      if (clear(nodes, span, batch) == Clearing::range_delete) range_deleted.push_back(&span);
+      count_deletes(span.begin, batch.Count() - before);
+    }
   }
   for (const auto& [key, value] : changes.nodes) {
     engine_->check(value ? batch.Put(key, *value) : batch.Delete(key));
@@ -61,10 +75,8 @@ void RocksStore::write(const state::Changes& changes) {
   }
   engine_->check(batch.Put(kBookmarkKey, codec::encode(changes.bookmark)));
 
-  rocksdb::WriteOptions unlogged;
-  unlogged.disableWAL = true;
   engine_->gap_cache().begin_write(changes);
-  engine_->check(engine_->db().Write(unlogged, &batch));
+  engine_->write(batch);
   engine_->gap_cache().end_write();
 
   for (const std::string_view position : to_survey) engine_->survey_later(position);
@@ -75,8 +87,8 @@ void RocksStore::write(const state::Changes& changes) {
   if (took > kStall) ++stalls_;
 }
 
-RocksStore::Clearing RocksStore::clear(const Span& span, rocksdb::WriteBatch& batch) {
-  if (delete_each(span, options_.most_point_deletes, batch)) return Clearing::point_deletes;
+RocksStore::Clearing RocksStore::clear(LiveCursor& nodes, const Span& span, rocksdb::WriteBatch& batch) {
+  if (delete_each(nodes, span, options_.most_point_deletes, batch)) return Clearing::point_deletes;
 
   // A seek crawls over killed keys that share a memtable with their range delete.
   uint64_t in_memtables = 0;
@@ -85,28 +97,27 @@ RocksStore::Clearing RocksStore::clear(const Span& span, rocksdb::WriteBatch& ba
   if (in_memtables > options_.most_point_deletes / 4) {
     const size_t middling = options_.most_point_deletes * kMiddlingFactor;
     const bool too_soon = BootClock::now() - last_switch_ < kSwitchInterval;
-    if (too_soon && delete_each(span, middling, batch)) return Clearing::point_deletes;
+    if (too_soon && delete_each(nodes, span, middling, batch)) return Clearing::point_deletes;
     switch_memtable();
   } else if (range_deletes_since_switch_ >= kMostRangeDeletesInMemtable) {
     switch_memtable();
   }
   ++range_deletes_since_switch_;
-  engine_->check(batch.DeleteRange(std::max(span.begin, all_keys().begin), span.end));
+  engine_->delete_range(span, batch);
   return Clearing::range_delete;
 }
 
 // Adds nothing to the batch if the span holds more than `most` keys, a long value counting as several.
-bool RocksStore::delete_each(const Span& span, size_t most, rocksdb::WriteBatch& batch) {
-  const std::unique_ptr<Cursor> nodes = cursor(span);
+bool RocksStore::delete_each(LiveCursor& nodes, const Span& span, size_t most, rocksdb::WriteBatch& batch) {
   batch.SetSavePoint();
   size_t count = 0;
-  for (bool found = nodes->seek(span.begin); found; found = nodes->next()) {
-    count += 1 + nodes->value().size() / kValueBytesPerKey;
+  for (bool found = nodes.enter(span); found; found = nodes.next()) {
+    count += 1 + nodes.value().size() / kValueBytesPerKey;
     if (count > most) {
       engine_->check(batch.RollbackToSavePoint());
       return false;
     }
-    engine_->check(batch.Delete(nodes->key()));
+    engine_->check(batch.Delete(nodes.key()));
   }
   engine_->check(batch.PopSavePoint());
   return true;
@@ -131,19 +142,9 @@ void RocksStore::checkpoint(const Path& folder) {
 }
 
 std::map<std::string, uint64_t> RocksStore::counters() {
-  using Properties = rocksdb::DB::Properties;
-  std::map<std::string, uint64_t> counters;
-  const auto add = [&](const char* name, const std::string& property) {
-    engine_->db().GetIntProperty(property, &counters[name]);
-  };
-  add("file_bytes", Properties::kLiveSstFilesSize);
-  add("memory_bytes", Properties::kBlockCacheUsage);
-  add("memtable_bytes", Properties::kSizeAllMemTables);
-  add("compaction_backlog_bytes", Properties::kEstimatePendingCompactionBytes);
-  add("write_limit_bytes_per_second", Properties::kActualDelayedWriteRate);
+  std::map<std::string, uint64_t> counters = engine_->counters();
   counters["longest_write_us"] = longest_write_.load() / 1us;
   counters["writes_over_100_ms"] = stalls_;
-  counters["gaps"] = engine_->gap_cache().gaps_for([] {})->size();
   return counters;
 }
 

@@ -16,6 +16,7 @@ class WriteBatch;
 namespace larch::storage {
 
 class Engine;
+class LiveCursor;
 
 struct StoreOptions {
   uint64_t memory_bytes = uint64_t{1} << 30;  // For memtables, indexes, filters and cached blocks together.
@@ -44,6 +45,7 @@ class RocksStore final : public state::Store {
   state::Bookmark bookmark() override;
   Index durable_index() override;  // Never waits.
   void start_flush() override;
+  // While views keep flushed memtables of over half the memory, the oldest is revoked: it throws `view_lost`.
   std::shared_ptr<Reader> pin() override;
 
   // Any thread's calls.
@@ -60,8 +62,8 @@ class RocksStore final : public state::Store {
  private:
   enum class Clearing { point_deletes, range_delete };
 
-  Clearing clear(const Span& span, rocksdb::WriteBatch& batch);
-  bool delete_each(const Span& span, size_t most, rocksdb::WriteBatch& batch);
+  Clearing clear(LiveCursor& nodes, const Span& span, rocksdb::WriteBatch& batch);
+  bool delete_each(LiveCursor& nodes, const Span& span, size_t most, rocksdb::WriteBatch& batch);
   void switch_memtable();
 
   const StoreOptions options_;

@@ -43,9 +43,11 @@ class RandomUse {
 
   Changes change(Model& model) {
     Changes changes;
-    if (below(4) == 0) {
-      const uint64_t first = below(kKeys);
-      const Span span = span_of(first, first + below(600));
+    // Some kills follow closely on each other, as a queue's do.
+    for (uint64_t kills = below(4) == 0 ? 1 + below(5) : 0, end = below(kKeys); kills > 0; --kills) {
+      const uint64_t first = below(4) == 0 ? below(kKeys) : end + below(3);
+      end = first + below(kills == 1 ? 600 : 8);
+      const Span span = span_of(first, end);
       changes.cleared.push_back(span);
       model.erase(model.lower_bound(span.begin), model.lower_bound(span.end));
     }
@@ -202,6 +204,59 @@ TEST(Store, GivesBackTheSpaceOfAKilledSubtree) {
   store.wait_for_chores();
   EXPECT_LT(store.counters().at("file_bytes"), before / 20);
   EXPECT_EQ(store.get(key_of(0)), "value");
+}
+
+TEST(Store, LearnsAQueuesHeadAgainAfterARestartWithoutBeingRead) {
+  const Scratch scratch;
+  {
+    RocksStore store(scratch / "store", {.create = true});
+    store.write(sets(0, 5000, "job"));
+    store.write(sets(0, 4000, std::nullopt));
+    store.wait_for_chores();
+    store.write(sets(3000, 3001, "late"));
+  }
+  RocksStore store(scratch / "store", {});
+  store.wait_for_chores();
+  EXPECT_EQ(store.counters().at("gaps"), 2);
+  const auto cursor = store.cursor(span_of(0, 5000));
+  ASSERT_TRUE(cursor->seek(""));
+  EXPECT_EQ(cursor->key(), key_of(3000));
+}
+
+TEST(Store, GivesBackTheSpaceOfAKillThatARestartInterrupted) {
+  const Scratch scratch;
+  RocksStore(scratch / "store", kTiny).write(sets(0, 50000, "value"));
+  uint64_t before = 0;
+  {
+    Engine engine(scratch / "store", kTiny);
+    before = engine.counters().at("file_bytes");
+    rocksdb::WriteBatch batch;
+    engine.delete_range(span_of(1, 50000), batch);
+    engine.write(batch);
+  }
+  RocksStore store(scratch / "store", kTiny);
+  store.wait_for_chores();
+  EXPECT_LT(store.counters().at("file_bytes"), before / 20);
+  EXPECT_EQ(store.get(key_of(0)), "value");
+}
+
+TEST(Store, ViewsThatHoldTooMuchMemoryAreRevokedOldestFirst) {
+  const Scratch scratch;
+  RocksStore store(scratch / "store", kTiny);
+  std::vector<std::shared_ptr<Reader>> views;
+  std::unique_ptr<Cursor> oldest_cursor;
+  for (int round = 0; round < 40; ++round) {
+    store.write(sets(0, 500, std::string(1000, static_cast<char>('0' + round))));
+    views.push_back(store.pin());
+    if (round == 0) oldest_cursor = views[0]->cursor(span_of(0, 500));
+    store.checkpoint(scratch / std::to_string(round));  // Waits for a flush.
+  }
+  EXPECT_LT(store.counters().at("memtable_bytes"), kTiny.memory_bytes);
+  EXPECT_THROW(views[0]->get(key_of(0)), Error);
+  EXPECT_THROW(oldest_cursor->seek(""), Error);
+  for (const int round : {37, 38, 39}) {
+    EXPECT_EQ(views[round]->get(key_of(0)), std::string(1000, static_cast<char>('0' + round)));
+  }
 }
 
 TEST(Store, CountsAWriteAsDurableOnlyOnceItIsFlushed) {
