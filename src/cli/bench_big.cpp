@@ -28,7 +28,9 @@ void add_big(CLI::App& larch) {
       ->check(CLI::IsMember(bench::big::case_names()));
   const auto size = CLI::Range(int64_t{1}, int64_t{1'000'000'000});
   command.add_option("--siblings", options.sizes.siblings, "To walk")->check(size);
-  command.add_option("--order-steps", options.sizes.order_steps, "How many of them to walk by single calls")
+  command
+      .add_option("--order-steps", options.sizes.order_steps,
+                  "Single calls through the last agent; all are also made through the first")
       ->check(size);
   command.add_option("--nodes", options.sizes.nodes, "To merge and then kill")->check(size);
   command.add_option("--pops", options.sizes.pops, "Of the queue")->check(size);

@@ -19,7 +19,8 @@ def scenes_of(cluster, *options):
 @pytest.mark.sanitized
 def test_big_walks_merges_kills_and_queues_give_right_answers_beside_the_clinic(cluster):
     scenes = scenes_of(cluster)
-    assert {"walk forward", "walk backward", "single orders", "merge", "kill", "older walk"} < scenes.keys()
+    assert {"walk forward", "walk backward", "single orders", "all by orders", "merge", "kill",
+            "older walk"} < scenes.keys()
     assert scenes["walk forward"]["figures"]["swaps meanwhile"] > 0
     assert sum(scene["actions"]["count"] for scene in scenes.values()) > 0
 

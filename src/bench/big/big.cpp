@@ -37,7 +37,8 @@ Outcome run(const Options& options) {
   const std::unique_ptr<Target> target = larch_target(clinic_agents, /*local_cache=*/true);
   load_clinic(*target, options.clinic);
   Bystanders bystanders(*target, options.clinic);
-  Stage stage({.agents = {options.agents.back()}}, options.sizes, bystanders);
+  Stage stage({.agents = {options.agents.back()}}, {.agents = {options.agents.front()}}, options.sizes,
+              bystanders);
   stage.play("quiet",
              [&](Scene& /*scene*/) { std::this_thread::sleep_for(duration_of(options.quiet_seconds)); });
 

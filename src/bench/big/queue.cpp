@@ -39,9 +39,7 @@ class Queue {
     require(session_.order(root_.child(""), /*reverse=*/true) == root_.child(head_ + kDepth - 1),
             "$ORDER did not find the tail of the queue");
     scene.add("pops so far", static_cast<double>(head_));
-    scene.add("head, median ms", milliseconds(waits.percentile(50)));
-    scene.add("head, p99 ms", milliseconds(waits.percentile(99)));
-    scene.add("head, longest ms", milliseconds(waits.longest()));
+    scene.add("head", waits);
   }
 
   int64_t pops() const { return head_; }

@@ -20,8 +20,7 @@ class Siblings {
     });
   }
 
-  void play(const char* name, const std::function<void(Session&, Scene&)>& body) {
-    Session session = stage_.open();
+  void play(const char* name, Session session, const std::function<void(Session&, Scene&)>& body) {
     stage_.play(name, [&](Scene& scene) {
       const int64_t before = swaps_done_;
       Meanwhile churn([this, churner = stage_.open()]() mutable { swap_one(churner); });
@@ -100,14 +99,18 @@ void walk_siblings(Stage& stage) {
   Siblings siblings(stage);
   const int64_t count = stage.sizes().siblings;
   for (const bool reverse : {false, true}) {
-    siblings.play(reverse ? "walk backward" : "walk forward", [&](Session& session, Scene& scene) {
-      scene.add("keys/s", per_second(count, time_of([&] { siblings.walk(session, reverse); })));
-    });
+    siblings.play(reverse ? "walk backward" : "walk forward", stage.open(),
+                  [&](Session& session, Scene& scene) {
+                    scene.add("keys/s", per_second(count, time_of([&] { siblings.walk(session, reverse); })));
+                  });
   }
-  siblings.play("single orders", [&](Session& session, Scene& scene) {
-    const int64_t steps = std::min(count, stage.sizes().order_steps);
-    scene.add("keys/s", per_second(steps, time_of([&] { siblings.step_by_order(session, steps); })));
-  });
+  const auto step = [&](const char* name, Session session, int64_t steps) {
+    siblings.play(name, std::move(session), [&](Session& stepper, Scene& scene) {
+      scene.add("keys/s", per_second(steps, time_of([&] { siblings.step_by_order(stepper, steps); })));
+    });
+  };
+  step("single orders", stage.open(), std::min(count, stage.sizes().order_steps));
+  step("all by orders", stage.open_at_clinics_agent(), count);
 }
 
 }  // namespace larch::bench::big

@@ -16,6 +16,12 @@ constexpr Duration kAftermath = 300ms;
 
 }  // namespace
 
+void Scene::add(const std::string& name, const Histogram& waits) {
+  add(name + ", median ms", milliseconds(waits.percentile(50)));
+  add(name + ", p99 ms", milliseconds(waits.percentile(99)));
+  add(name + ", longest ms", milliseconds(waits.longest()));
+}
+
 void Stage::play(std::string name, const std::function<void(Scene&)>& body) {
   fmt::print(stderr, "{}\n", name);
   Scene scene{.name = std::move(name)};

@@ -15,7 +15,7 @@ inline constexpr std::string_view kGlobal = "ZBBIG";
 
 struct Sizes {
   int64_t siblings = 50'000'000;
-  int64_t order_steps = 5'000'000;  // At most `siblings` are taken.
+  int64_t order_steps = 100'000;  // Through the big cases' own agent. At most `siblings` are taken.
   int64_t nodes = 10'000'000;
   int64_t pops = 10'000'000;
 };
@@ -28,17 +28,19 @@ struct Scene {
   Felt felt;
 
   void add(std::string figure, double value) { figures.emplace_back(std::move(figure), value); }
+  void add(const std::string& name, const Histogram& waits);
 };
 
 // What every case works with. A case throws std::runtime_error at the first wrong answer.
 class Stage {
  public:
-  Stage(const ClientOptions& client, Sizes sizes, Bystanders& bystanders)
-      : client_(client), sizes_(sizes), bystanders_(bystanders) {}
+  Stage(const ClientOptions& own, const ClientOptions& clinics, Sizes sizes, Bystanders& bystanders)
+      : client_(own), clinics_client_(clinics), sizes_(sizes), bystanders_(bystanders) {}
 
   const Sizes& sizes() const { return sizes_; }
   const std::vector<Scene>& scenes() const { return scenes_; }
-  Session open() { return client_.open({.give_up_after = 10min}); }
+  Session open() { return client_.open({.give_up_after = kPatience}); }
+  Session open_at_clinics_agent() { return clinics_client_.open({.give_up_after = kPatience}); }
 
   // Times `body`, and records what the bystanders felt meanwhile.
   void play(std::string name, const std::function<void(Scene&)>& body);
@@ -46,7 +48,10 @@ class Stage {
   void load(const Key& root, int64_t count, const std::function<Set(int64_t)>& node_at);
 
  private:
+  static constexpr Duration kPatience = 10min;
+
   Client client_;
+  Client clinics_client_;
   const Sizes sizes_;
   Bystanders& bystanders_;
   std::vector<Scene> scenes_;

@@ -1,5 +1,6 @@
 // Under one root lie the source of a merge, a leaf, its destination and a leaf. The destination is
 // made by the merge and then killed.
+#include <array>
 #include <thread>
 
 #include "bench/big/stage.h"
@@ -10,6 +11,7 @@ namespace {
 
 constexpr int64_t kFieldsPerRecord = 10;
 constexpr int kOrderSamples = 200;
+constexpr Duration kOrderPause = 5ms;
 constexpr Duration kWatchPause = 1ms;
 
 Key node_in(const Key& subtree, int64_t number) {
@@ -48,18 +50,7 @@ class Subtree {
     Meanwhile watch = watch_for_change(/*present_at_first=*/true);
     scene.add("acknowledged, ms", milliseconds(time_of([&] { session_.kill(destination_); })));
     changed_ = true;
-    for (const bool reverse : {false, true}) {
-      Histogram waits;
-      for (int sample = 0; sample < kOrderSamples; ++sample) {
-        std::optional<Key> found;
-        waits.record(time_of([&] { found = session_.order(reverse ? after_ : before_, reverse); }));
-        require(found == (reverse ? before_ : after_), "$ORDER across a killed subtree gave a wrong key");
-        std::this_thread::sleep_for(5ms);
-      }
-      const std::string way = reverse ? "order back across, " : "order across, ";
-      scene.add(way + "median ms", milliseconds(waits.percentile(50)));
-      scene.add(way + "longest ms", milliseconds(waits.longest()));
-    }
+    time_orders(scene);
     watch.finish();
     require(session_.walk({.root = destination_}).next() == nullptr, "a walk found part of a killed subtree");
   }
@@ -67,6 +58,30 @@ class Subtree {
   void finish_old_walk() { check_nodes(old_walk_.value(), 1, count_); }
 
  private:
+  // The calls take turns, each after a pause in which every thread on its way falls asleep. The last kind
+  // crosses nothing, to show what the round trip itself costs.
+  void time_orders(Scene& scene) {
+    struct Probe {
+      const char* name;
+      Key from;
+      bool reverse;
+      Key expected;
+      Histogram waits;
+    };
+    std::array<Probe, 3> probes = {{{"order across", before_, false, after_},
+                                    {"order back across", after_, true, before_},
+                                    {"order beside", source_, false, before_}}};
+    for (int sample = 0; sample < kOrderSamples; ++sample) {
+      for (Probe& probe : probes) {
+        std::optional<Key> found;
+        probe.waits.record(time_of([&] { found = session_.order(probe.from, probe.reverse); }));
+        require(found == probe.expected, "$ORDER across a killed subtree gave a wrong key");
+        std::this_thread::sleep_for(kOrderPause);
+      }
+    }
+    for (const Probe& probe : probes) scene.add(probe.name, probe.waits);
+  }
+
   void check_nodes(Walk& walk, int64_t first, int64_t end) const {
     for (int64_t number = first; number < end; ++number) {
       const NodeView* node = walk.next();
