@@ -14,6 +14,9 @@ constexpr size_t kFullBytes = 16 << 20;  // Beyond this only pings, cancels and 
 constexpr size_t kOverflowBytes = 64 << 20;
 // A client with this much unread gets no more reads, so that it stalls only itself.
 constexpr size_t kMaxUnreadBytes = 4 << 20;
+// One client's share of the leader's room for unanswered reads, and what each message takes beside its reads.
+constexpr size_t kMaxReadingBytes = 8 << 20;
+constexpr size_t kBytesPerReads = 128;
 
 wire::ConnectionId connection_of(wire::Route route) { return {route.value}; }
 
@@ -86,6 +89,8 @@ void Core::shut_down(Instant now) {
 
 void Core::on_attached(Instant /*now*/) {
   for (auto& [connection, client] : clients_) {
+    client.reading.clear();
+    client.reading_bytes = 0;
     ++client.resends_unechoed;
     transport_.send(connection, wire::Resend{});
   }
@@ -118,6 +123,10 @@ void Core::on_server_message(Instant now, wire::Message&& message) {
 void Core::on_answers(Instant now, wire::Message& message) {
   auto& answers = std::get<wire::Answers>(message);
   const auto client = clients_.find(connection_of(answers.route));
+  if (client != clients_.end()) {
+    if (const auto done = client->second.reading.extract(answers.session))
+      client->second.reading_bytes -= done.mapped();
+  }
   const size_t largest_copy = client == clients_.end() ? 0 : client->second.largest_copy;
   std::optional<wire::Copy> copy = cache_ ? cache_->on_answers(now, answers, largest_copy) : std::nullopt;
   if (transport_.backlog(connection_of(answers.route)) > 2 * kMaxUnreadBytes) {
@@ -189,7 +198,7 @@ void Core::on_reads(Instant now, Client& client, wire::Message& message) {
   if (reads.allow_cached) recent_session_ = reads.session;
   const bool is_reading = transport_.backlog(connection_of(client.route)) <= kMaxUnreadBytes;
   if (is_reading && answer_from_cache(now, client, reads)) return;
-  if (!is_reading || !admits(client)) {
+  if (!is_reading || !admits_reads(client, reads)) {
     send_to(client.route,
             wire::Answers{.session = reads.session.id, .tag = reads.tag, .status = Status::retry});
     return;
@@ -218,6 +227,18 @@ bool Core::admits(Client& client) {
   const bool admitted = backlog < kFullBytes && client.spell_bytes < kShareBytes;
   if (!admitted) ++counters_.refusals;
   return admitted;
+}
+
+// The library has one Reads in flight for each session, and no other client may take more.
+bool Core::admits_reads(Client& client, const wire::Reads& reads) {
+  if (!admits(client)) return false;
+  const size_t bytes = kBytesPerReads + weight_of(reads);
+  if (client.reading_bytes >= kMaxReadingBytes || !client.reading.emplace(reads.session.id, bytes).second) {
+    ++counters_.refusals;
+    return false;
+  }
+  client.reading_bytes += bytes;
+  return true;
 }
 
 void Core::forward(Client& client, const wire::Message& message) {

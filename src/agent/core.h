@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <map>
 
 #include "agent/cache.h"
@@ -40,6 +42,9 @@ class Core final : public wire::Endpoint, private Uplink::Listener {
     uint64_t spell = 0;
     size_t spell_bytes = 0;
     size_t largest_copy = 0;
+    // The weight of each session's one Reads that the leader has yet to answer, and their sum.
+    absl::flat_hash_map<SessionId, size_t> reading;
+    size_t reading_bytes = 0;
   };
 
   void on_attached(Instant now) override;
@@ -55,6 +60,7 @@ class Core final : public wire::Endpoint, private Uplink::Listener {
   void on_reads(Instant now, Client& client, wire::Message& message);
   bool answer_from_cache(Instant now, const Client& client, const wire::Reads& reads);
   bool admits(Client& client);
+  bool admits_reads(Client& client, const wire::Reads& reads);
   void forward(Client& client, const wire::Message& message);
   void send_to(wire::Route route, const wire::Message& message);
   void dismiss(const Client& client, const std::string& reason);

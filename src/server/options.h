@@ -38,6 +38,7 @@ struct Options {
   size_t max_running_pages = 32;
   size_t max_running_pages_per_agent = 6;  // Their answers must fit in `max_read_backlog`.
   size_t page_backlog = 512 << 10;         // An agent with this much not yet taken starts no page.
+  size_t large_answer = 32 << 10;          // With more than this, any read takes turns as a page does.
   // Answers sent since the last committed entry was. So they can't queue up in the network ahead of Raft.
   size_t answer_window = 2 << 20;
 

@@ -9,10 +9,32 @@ bool PageQueue::is_for(const wire::Reads& reads) {
                      [](const Read& read) { return std::holds_alternative<Page>(read); });
 }
 
+ReadJob PageQueue::Lane::take_next() {
+  const auto client = waiting.find(turns.front());
+  turns.pop_front();
+  ReadJob job = std::move(client->second.front());
+  client->second.pop_front();
+  if (client->second.empty()) {
+    waiting.erase(client);
+  } else {
+    turns.push_back(client->first);
+  }
+  return job;
+}
+
+bool PageQueue::is_clear(LinkId link) const {
+  const auto lane = lanes_.find(link);
+  return (lane == lanes_.end() || lane->second.waiting.empty()) &&
+         links_.backlog(link) < options_.page_backlog;
+}
+
 void PageQueue::add(ReadJob&& job) {
   Lane& lane = lanes_[job.link];
   if (lane.waiting.empty()) turns_.push_back(job.link);
-  lane.waiting.push_back(std::move(job));
+  std::list<ReadJob>& of_client = lane.waiting[job.reads.route];
+  if (of_client.empty()) lane.turns.push_back(job.reads.route);
+  job.queued = true;
+  of_client.push_back(std::move(job));
   ++waiting_;
 }
 
@@ -27,8 +49,7 @@ void PageQueue::release_into(std::deque<ReadJob>& jobs) {
     const LinkId link = turns_.front();
     Lane& lane = lanes_.at(link);
     if (may_run(link, lane)) {
-      jobs.push_back(std::move(lane.waiting.front()));
-      lane.waiting.pop_front();
+      jobs.push_back(lane.take_next());
       --waiting_;
       ++lane.running;
       ++running_;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <list>
 #include <map>
 
 #include "server/links.h"
@@ -9,14 +10,17 @@
 
 namespace larch::server {
 
-// Reads of pages wait here, since their answers can be large. Agents take turns, and each only as fast as it
-// takes its answers. So little is ever ahead of a small read or a renewal, on the threads or on the wire.
+// Reads of pages wait here, since their answers can be large, and so do others whose answers proved large.
+// Agents take turns, each only as fast as it takes its answers, and so do the clients of one agent. So little
+// is ever ahead of a small read or a renewal, on the threads or on the wire.
 class PageQueue {
  public:
   PageQueue(const Links& links, const Options& options) : links_(links), options_(options) {}
 
   static bool is_for(const wire::Reads& reads);
 
+  // Whether a large answer may leave for that agent without waiting for a turn.
+  bool is_clear(LinkId link) const;
   void add(ReadJob&& job);
   // Moves the jobs that may run now. on_answered() must follow for each.
   void release_into(std::deque<ReadJob>& jobs);
@@ -25,7 +29,10 @@ class PageQueue {
 
  private:
   struct Lane {
-    std::deque<ReadJob> waiting;
+    ReadJob take_next();
+
+    std::map<wire::Route, std::list<ReadJob>> waiting;
+    std::deque<wire::Route> turns;
     size_t running = 0;
   };
 

@@ -127,6 +127,7 @@ void run(const state::Machine& machine, ReadJob& job) {
     const Result& result = job.answers.results.emplace_back(machine.read(reads.session.id, read));
     bytes += result.nodes.packed.size() + (result.value ? result.value->size() : 0);
   }
+  job.answer_bytes = bytes;
   if (reads.fill) machine.read_tree([&](Reader& tree) { job.answers.fill = read_fill(tree, *reads.fill); });
   if (job.draft != 0) job.seen = spans_seen(reads, job.answers);
 }

@@ -14,14 +14,12 @@ struct ReadJob {
   uint64_t draft = 0;           // Its number, on a follower.
   size_t bytes = 0;             // Of memory that `reads` takes, roughly.
   uint64_t applied_inputs = 0;  // Of this leader, when the job began.
+  bool queued = false;          // It has been through the PageQueue.
+  size_t answer_bytes = 0;      // Of the results, without the fill.
   wire::Reads reads;
   wire::Answers answers;
   std::vector<Span> seen;  // For a draft.
 };
-
-inline size_t weight_of(const wire::Reads& reads) {
-  return codec::size_of(reads) + reads.reads.size() * sizeof(Read);
-}
 
 // The view of the last page among these reads that has one.
 ViewId view_walked_by(const wire::Reads& reads);

@@ -100,15 +100,20 @@ void ReadService::poll(Instant now, Index applied) {
 void ReadService::answer_finished(Index applied) {
   size_t sent = 0;
   for (; !finished_.empty() && finished_.front().awaited <= applied; finished_.pop_front()) {
-    if (window_bytes_ + sent >= parts_.options.answer_window) break;
+    const bool window_full = window_bytes_ + sent >= parts_.options.answer_window;
     ReadJob& job = finished_.front().job;
+    if (is_large_and_out_of_turn(job) && (window_full || !pages_.is_clear(job.link))) {
+      read_again_in_turn(std::move(job));
+      continue;
+    }
+    if (window_full) break;
     if (parts_.links.attached(job.link)) {
       const size_t before = parts_.links.backlog(job.link);
       answer(job);
       sent += std::max(parts_.links.backlog(job.link), before) - before;
     }
     if (job.reads.fill) parts_.gate.end_fill(job.applied_inputs);
-    if (PageQueue::is_for(job.reads)) pages_.on_answered(job.link);
+    if (job.queued) pages_.on_answered(job.link);
     --outstanding_;
     outstanding_bytes_ -= job.bytes;
   }
@@ -117,6 +122,16 @@ void ReadService::answer_finished(Index applied) {
     window_.push_back({parts_.raft.last_index()});
   window_.back().bytes += sent;
   window_bytes_ += sent;
+}
+
+bool ReadService::is_large_and_out_of_turn(const ReadJob& job) const {
+  return job.answer_bytes > parts_.options.large_answer && !job.queued && parts_.links.attached(job.link);
+}
+
+// To keep the answer meanwhile would let every session hold a megabyte here.
+void ReadService::read_again_in_turn(ReadJob&& job) {
+  if (job.reads.fill) parts_.gate.end_fill(job.applied_inputs);
+  pages_.add({.link = job.link, .bytes = job.bytes, .reads = std::move(job.reads)});
 }
 
 void ReadService::answer(ReadJob& job) {

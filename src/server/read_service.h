@@ -48,6 +48,8 @@ class ReadService {
 
   void answer_finished(Index applied);
   void start_jobs();
+  bool is_large_and_out_of_turn(const ReadJob& job) const;
+  void read_again_in_turn(ReadJob&& job);
   void answer(ReadJob& job);
   bool grant_fill(ReadJob& job);
   bool may_lease(LinkId link, const wire::Fill& fill) const;

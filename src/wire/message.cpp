@@ -23,6 +23,8 @@ std::vector<Span> pieces_of(const Fill& fill) {
   return pieces;
 }
 
+size_t weight_of(const Reads& reads) { return codec::size_of(reads) + reads.reads.size() * sizeof(Read); }
+
 std::string encode(const Message& message) { return codec::encode(message); }
 
 Message decode(std::string_view bytes) { return codec::decode<Message>(bytes); }

@@ -22,6 +22,9 @@ using Message = std::variant<Goodbye, Open, Opened, Request, Reply, Cancel, Read
                              Recalled, Release, PeerHello, RaftFrame, Relayed, AdminCall, AdminReply,
                              WantCopies, Copy, CopyHits, Reroute, Draft, Verdict>;
 
+// The memory that it takes, roughly.
+size_t weight_of(const Reads& reads);
+
 std::string encode(const Message& message);
 // Throws codec::Malformed.
 Message decode(std::string_view bytes);

@@ -3,6 +3,9 @@
 import random
 import socket
 import struct
+import threading
+
+import pytest
 
 from cluster import wait_for
 
@@ -35,6 +38,19 @@ def numbers_in(message, count):
     return found[:count]
 
 
+def get(name):
+    return b"\0" + text(name + b"\0")
+
+
+def page(name):
+    return b"\x04" + text(name + b"\0") + b"\x01\0\0\x01\x10\0"
+
+
+def reads(credentials, read):
+    """A message of one read, which no cache may answer."""
+    return bytes([READS, 0]) + credentials + b"\x01\0" + listed([read]) + b"\0"
+
+
 class RawSession:
     def __init__(self, path, nonce):
         self.socket = socket.socket(socket.AF_UNIX)
@@ -43,9 +59,12 @@ class RawSession:
         self.socket.sendall(PREAMBLE)
         self.input = self.socket.makefile("rb")
         assert self.input.read(len(PREAMBLE)) == PREAMBLE
-        opened = self.ask(OPEN, number(nonce) + number(SECRET) + bytes(4), OPENED)
-        self.credentials = number(numbers_in(opened, 5)[4]) + number(SECRET)
+        self.credentials = self.open(nonce)
         self.used = 0
+
+    def open(self, nonce):
+        opened = self.ask(OPEN, number(nonce) + number(SECRET) + bytes(4), OPENED)
+        return number(numbers_in(opened, 5)[4]) + number(SECRET)
 
     def send(self, *messages):
         self.socket.sendall(b"".join(struct.pack("<I", len(message)) + message for message in messages))
@@ -126,8 +145,8 @@ def test_nonsense_stops_no_server_and_leaves_the_replicas_alike(cluster):
     statuses = set()
     for _ in range(1000):
         statuses.add(session.execute(nonsense.command()))
-        reads = listed([nonsense.read() for _ in range(3)])
-        session.ask(READS, session.credentials + b"\x01" + nonsense.flag() + reads + b"\0", ANSWERS)
+        batch = listed([nonsense.read() for _ in range(3)])
+        session.ask(READS, session.credentials + b"\x01" + nonsense.flag() + batch + b"\0", ANSWERS)
         session.ask(PING, b"\x01" + listed([session.credentials, nonsense.count() + nonsense.count()]), PONG)
     assert {0, 2, 3, 4} <= statuses, "ok, invalid, limit and condition_failed"
     cluster.admin("verify")
@@ -142,11 +161,38 @@ def test_a_flood_of_large_reads_does_not_break_the_agents_connection(cluster):
     def counter(name):
         return sum(server["counters"].get(name, 0) for server in cluster.status()["servers"])
 
-    get = bytes([READS, 0]) + session.credentials + b"\x01\0" + listed([b"\0" + text(b"B\0")]) + b"\0"
-    session.send(*[get] * 400)
+    session.send(*[reads(session.open(nonce), get(b"B")) for nonce in range(2, 402)])
     session.receive()
     agent.pause()
-    wait_for(lambda: counter("reads_in_progress") == 0, what="the leader to finish the reads")
+    counts = [None]
+
+    def settled():
+        counts.append(counter("reads_total"))
+        return counts[-5:] == counts[-1:] * 5
+
+    wait_for(settled, what="the leader to do all the reads that it will")
     agents = counter("agents")
     agent.resume()
     assert agents == 1
+
+
+@pytest.mark.parametrize("read", [get, page])
+@pytest.mark.parametrize("sessions", [1, 1000])
+def test_a_flood_of_large_reads_leaves_another_client_of_that_agent_its_share(cluster, read, sessions):
+    flood = RawSession(cluster.agents[0].socket, nonce=1)
+    assert flood.execute(b"\0\0" + text(b"B\0") + text(bytes(1 << 20))) == 0
+    credentials = [flood.open(nonce) for nonce in range(2, sessions + 2)]
+    flood.ask(PING, b"\x01" + listed(credentials), PONG)
+    other = RawSession(cluster.agents[0].socket, nonce=sessions + 2)
+
+    answers = []
+    reader = threading.Thread(target=lambda: answers.extend(len(flood.receive()) for _ in range(1000)))
+    flood.send(*[reads(each, read(b"B")) for each in credentials] * (1000 // sessions))
+    reader.start()
+    wait_for(lambda: answers, what="the flood to begin")
+    for small in [get(b"A"), page(b"A")] * 5:
+        other.ask(PING, b"\x01" + listed([other.credentials]), PONG)
+        other.send(reads(other.credentials, small))
+        assert numbers_in(other.receive(), 5)[4] == 0
+    reader.join()
+    assert sum(server["counters"]["refusals_total"] for server in cluster.status()["servers"]) == 0

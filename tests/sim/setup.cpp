@@ -32,6 +32,7 @@ void vary_server(Random& random, server::Options& server) {
   vary(random, server.max_running_reads, {1, 2});
   vary(random, server.ranges_recalled_at_once, {1, 2});
   server.max_running_pages = std::min(server.max_running_pages, server.max_running_reads);
+  vary(random, server.large_answer, {0, 20});
   vary(random, server.answer_window, {1, 200});
   vary(random, server.fewest_agents_to_spread, {1});
   vary(random, server.most_direct_packets, {10, 40});

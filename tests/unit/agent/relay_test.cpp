@@ -83,6 +83,25 @@ TEST_F(Relay, AClientThatStopsReadingGetsNoMoreReads) {
   EXPECT_EQ(sent<wire::Answers>(client_).at(0).status, Status::retry);
 }
 
+TEST_F(Relay, ASessionHasOneReadsAtTheLeader) {
+  const wire::Reads reads{.session = kSession, .reads = {Get{key_}}};
+  receive(client_, reads);
+  receive(client_, reads);
+  EXPECT_THAT(sent<wire::Reads>(uplink_), SizeIs(1));
+  EXPECT_EQ(sent<wire::Answers>(client_).at(0).status, Status::retry);
+  receive(uplink_, wire::Answers{.route = {client_.value}, .session = kSession.id});
+  receive(client_, reads);
+  EXPECT_THAT(sent<wire::Reads>(uplink_), SizeIs(1));
+}
+
+TEST_F(Relay, AClientOfManySessionsLeavesRoomForOthersReads) {
+  const std::vector<Read> batch(wire::kMaxReadsInMessage, Get{Key::of("A", std::string(1000, 'k'))});
+  for (uint64_t id = 1; id <= 100; ++id) receive(client_, wire::Reads{.session = {{id}}, .reads = batch});
+  EXPECT_LT(sent<wire::Reads>(uplink_).size(), 33);
+  receive(add_client(), wire::Reads{.session = kSession, .reads = batch});
+  EXPECT_THAT(sent<wire::Reads>(uplink_), SizeIs(1));
+}
+
 TEST_F(Relay, AClientThatSendsAnAgentsMessageHarmsOnlyItself) {
   const wire::ConnectionId confused = add_client();
   receive(confused, wire::Detached{epoch_});

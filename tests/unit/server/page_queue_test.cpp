@@ -46,6 +46,15 @@ TEST_F(PageQueueTest, AgentsTakeTurnsAndFewPagesRunAtOnce) {
   EXPECT_EQ(queue_.waiting(), 97);
 }
 
+TEST_F(PageQueueTest, TheClientsOfOneAgentTakeTurns) {
+  add(busy_, 100);
+  queue_.add({.link = busy_, .reads = {.route = {7}}});
+  std::deque<ReadJob> jobs;
+  queue_.release_into(jobs);
+  ASSERT_EQ(jobs.size(), 2);
+  EXPECT_EQ(jobs[1].reads.route, wire::Route{7});
+}
+
 TEST_F(PageQueueTest, AnAgentThatTakesNoAnswersHoldsUpOnlyItself) {
   transport_.clogged[busy_connection_] = options_.page_backlog;
   add(busy_, 1);
