@@ -47,6 +47,19 @@ We tried keeping Python's loop awake for 400 µs after each request instead. At 
 took 1.05 to 3.4 times as long as a blocking one with that, and 1.0 to 2.3 times without. That is no gain that we
 could see, for a busy core, so it was not committed.
 
+We also tried removing the first hop: the caller sent its request itself, and the client's thread left the loop after
+each answer. These are asyncio's time over the blocking time, in four pairs of runs on eleven cores that other work shared.
+Each is the median of 15 alternating rounds of 500 calls.
+
+| | Both hops | The caller sends |
+|---|---|---|
+| Uncached get | 1.55, 1.56, 1.61, 1.37 | 1.28, 1.22, 1.45, 1.40 |
+| Set | 1.28, 1.61, 1.42, 1.35 | 1.24, 1.26, 1.28, 1.34 |
+
+Two turns of Python's loop took only 6 µs, so the gap is wake-ups. This closed at most about a third of it. By our reading
+it would also leave a walk's read-ahead, and C calls that nobody waits for, with no thread for up to 50 ms, so it was not
+committed.
+
 ## Exiting with callbacks unanswered
 
 An unanswered callback keeps its client's thread alive, and that thread ran callbacks while `exit` destroyed statics.
