@@ -85,7 +85,15 @@ TEST_F(ClinicTest, AStaleReadIsCaught) {
     const std::string current = result.value.value_or("");
     if (std::exchange(shown.at(get->key.bytes), current) == current) result.value = loaded.at(get->key.bytes);
   };
-  EXPECT_THAT(run_clinic(target, options).failures, Contains(HasSubstr("stale")));
+  EXPECT_THAT(run_clinic(target, options).failures, Contains(HasSubstr("stale or lost count of entries")));
+}
+
+TEST_F(ClinicTest, AStaleDoseIsCaught) {
+  target.tamper = [loaded = target.nodes](const Read& read, Result& result) {
+    const auto* get = std::get_if<Get>(&read);
+    if (get != nullptr && get->key.last_subscript() == "DOSE") result.value = loaded.at(get->key.bytes);
+  };
+  EXPECT_THAT(run_clinic(target, options).failures, Contains(HasSubstr("stale or lost dose")));
 }
 
 TEST_F(ClinicTest, ASharedLockIsCaught) {
