@@ -1,6 +1,6 @@
 #include "cache/range.h"
 
-#include <algorithm>
+#include "base/prefetch.h"
 
 namespace larch::cache {
 namespace {
@@ -30,8 +30,21 @@ size_t Range::bytes() const {
 }
 
 size_t Range::lower_bound(std::string_view key) const {
-  const auto before = [&](const uint32_t& start) { return this->key(&start - starts_.data()) < key; };
-  return std::partition_point(starts_.begin(), starts_.end(), before) - starts_.begin();
+  size_t first = 0;
+  for (size_t count = size(), step = 0; count > 0; ++step) {
+    // A range is seldom in the processor's cache, so the next three steps' nodes are fetched together.
+    for (size_t eighth = 1; step % 3 == 0 && eighth < 8; ++eighth) {
+      prefetch(&nodes_.packed[starts_[first + count * eighth / 8]]);
+    }
+    const size_t half = count / 2;
+    if (this->key(first + half) < key) {
+      first += half + 1;
+      count -= half + 1;
+    } else {
+      count = half;
+    }
+  }
+  return first;
 }
 
 std::optional<std::string_view> Range::get(std::string_view key) const {
