@@ -7,19 +7,19 @@
 namespace larch {
 namespace {
 
-constexpr int kFewestCores = 4;
+constexpr size_t kFewestCores = 4;
 constexpr Duration kSlowYield = 100us;
 constexpr Duration kLeastCrowded = 2ms;
 constexpr Duration kMostCrowded = 256ms;
 
-bool has_cores_to_spare() {
-  cpu_set_t cores;
-  return sched_getaffinity(0, sizeof cores, &cores) == 0 && CPU_COUNT(&cores) >= kFewestCores;
-}
-
 }  // namespace
 
-Spinner::Spinner(Duration limit) : limit_(has_cores_to_spare() ? limit : Duration{}) {}
+size_t usable_cores() {
+  cpu_set_t cores;
+  return sched_getaffinity(0, sizeof cores, &cores) == 0 ? CPU_COUNT(&cores) : 1;
+}
+
+Spinner::Spinner(Duration limit) : limit_(usable_cores() >= kFewestCores ? limit : Duration{}) {}
 
 // A thread that yields to a busy one waits out its whole turn, where one that slept would be woken at once.
 bool Spinner::yield_quickly(Instant& now) {

@@ -6,6 +6,9 @@
 
 namespace larch {
 
+// Of this process, by its affinity.
+size_t usable_cores();
+
 // Waking a thread on another core takes tens of microseconds, and a durable write passes a dozen threads.
 // So a thread looks for its next event before it sleeps: briefly, or up to its limit while most of its waits
 // end within that, and not at all while another thread wants the core. For one thread at a time.

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/core.h>
+#include <sys/socket.h>
 
 #include <asio/connect.hpp>
 #include <asio/local/stream_protocol.hpp>
@@ -241,43 +242,82 @@ void Connection::ask_for_flush() {
   if (phase_ != Phase::closed && !std::exchange(flush_asked_, true)) owner_.wants_flush(*this);
 }
 
-void Connection::flush() {
+void Connection::flush(std::vector<Parcel>* parcels) {
   flush_asked_ = false;
   if (phase_ == Phase::closed) return;
   if (overflowed_) return fail("the peer is not reading what it is sent");
-  if (!awaiting_room_ && !write_failed_) {
-    attempt([this] { write(); });
+  if (!awaiting_room_ && !write_failed_ && !parcel_out_) {
+    attempt([&] {
+      // Without TLS, send() would add to the parcel's own bytes.
+      if (parcels != nullptr && tls_ && is_open() && backlog() > 0) {
+        parcels->emplace_back(pack()).from = shared_from_this();
+        parcel_out_ = true;
+      } else {
+        write();
+        if (backlog() > 0) wait_for_room();
+      }
+    });
     if (phase_ == Phase::closed) return;
-    if (backlog() > 0 && !write_failed_) {
-      awaiting_room_ = true;
-      socket_.async_wait(Socket::wait_write, guarded([this](asio::error_code) {
-                           awaiting_room_ = false;
-                           ask_for_flush();
-                         }));
-    }
   }
   if (!reading_ && (!paused_ || write_failed_)) read();
 }
 
-void Connection::write() {
+void Connection::take_back(const Parcel& parcel) {
+  parcel_out_ = false;
+  note_sent(parcel);
+  if (phase_ == Phase::closed) return shut();
+  if (!outgoing().empty()) wait_for_room();
+  if (backlog() > 0 || write_failed_) ask_for_flush();
+}
+
+void Connection::wait_for_room() {
+  if (write_failed_) return;
+  awaiting_room_ = true;
+  socket_.async_wait(Socket::wait_write, guarded([this](asio::error_code) {
+                       awaiting_room_ = false;
+                       ask_for_flush();
+                     }));
+}
+
+Connection::Parcel Connection::pack() {
   if (tls_ && records_out_.size() < kMostEncryptedBytes) {
     const std::string_view frames = frames_out_.view().substr(0, kMostEncryptedBytes);
     tls_->encrypt(frames);
     frames_out_.take(frames.size());
     tls_->take_output(records_out_.tail());
   }
-  ByteQueue& queue = tls_ ? records_out_ : frames_out_;
-  if (queue.empty()) return;
-  asio::error_code error;
-  queue.take(socket_.write_some(asio::buffer(queue.view()), error));
-  if (!error || error == asio::error::would_block) return;
+  return {.descriptor = socket_.native_handle(), .bytes = outgoing().view()};
+}
+
+void Connection::Parcel::send() {
+  if (bytes.empty()) return;
+  const ssize_t count = ::send(descriptor, bytes.data(), bytes.size(), MSG_NOSIGNAL);
+  if (count < 0) error = {errno, asio::error::get_system_category()};
+  sent = std::max<ssize_t>(count, 0);
+}
+
+void Connection::note_sent(const Parcel& parcel) {
+  outgoing().take(parcel.sent);
+  if (!parcel.error || parcel.error == asio::error::would_block) return;
   // The reading side ends the connection, after the peer's last messages.
   write_failed_ = true;
-  if (parting_reason_.empty()) parting_reason_ = error.message();
+  if (parting_reason_.empty()) parting_reason_ = parcel.error.message();
+}
+
+void Connection::write() {
+  Parcel parcel = pack();
+  parcel.send();
+  note_sent(parcel);
 }
 
 void Connection::close() {
   if (std::exchange(phase_, Phase::closed) == Phase::closed) return;
+  if (!parcel_out_) shut();
+  deadline_.cancel();
+  if (resolver_) resolver_->cancel();
+}
+
+void Connection::shut() {
   try {
     do {
       const size_t before = backlog();
@@ -289,8 +329,6 @@ void Connection::close() {
   }
   asio::error_code ignored;
   socket_.close(ignored);
-  deadline_.cancel();
-  if (resolver_) resolver_->cancel();
 }
 
 void Connection::fail(const std::string& reason) {

@@ -27,6 +27,17 @@ class Connection : public std::enable_shared_from_this<Connection> {
     virtual void wants_handshake(Connection& connection) = 0;
   };
 
+  // Bytes that are ready for the socket. The connection leaves both alone until it has the parcel back.
+  struct Parcel {
+    void send();  // On any thread.
+
+    std::shared_ptr<Connection> from;
+    int descriptor = -1;
+    std::string_view bytes;
+    size_t sent = 0;
+    asio::error_code error;
+  };
+
   Connection(Owner& owner, const NetworkOptions& options, wire::ConnectionId id, Socket socket);
 
   // One or the other, once. dial never calls the Owner before it returns.
@@ -35,7 +46,9 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   void continue_handshake();
   void send(const wire::Message& message);
-  void flush();
+  // With `parcels`, what is ready goes there and not to the socket.
+  void flush(std::vector<Parcel>* parcels = nullptr);
+  void take_back(const Parcel& parcel);
   void pause_reading(bool paused);
   void close();
 
@@ -71,7 +84,12 @@ class Connection : public std::enable_shared_from_this<Connection> {
   std::optional<wire::Message> next_message(std::string_view& bytes);
 
   void ask_for_flush();
+  ByteQueue& outgoing() { return tls_ ? records_out_ : frames_out_; }
+  Parcel pack();
+  void note_sent(const Parcel& parcel);
   void write();
+  void wait_for_room();
+  void shut();
   void fail(const std::string& reason);
 
   Owner& owner_;
@@ -100,6 +118,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   ByteQueue records_out_;  // Frames that TLS has encrypted.
   bool flush_asked_ = false;
   bool awaiting_room_ = false;
+  bool parcel_out_ = false;
   bool write_failed_ = false;
   bool overflowed_ = false;
 };

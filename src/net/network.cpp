@@ -7,6 +7,7 @@
 
 #include "base/check.h"
 #include "base/log.h"
+#include "base/workers.h"
 #include "net/connection.h"
 
 namespace larch::net {
@@ -16,6 +17,8 @@ namespace {
 constexpr Duration kHandshakeTimePerTurn = 500us;
 // A commit takes several turns, so none may last as long as writing to a thousand agents does.
 constexpr Duration kFlushTimePerTurn = 1ms;
+constexpr size_t kFewestParcelsToHandOver = 3;
+constexpr size_t kParcelsAtATime = 16;
 constexpr Duration kReloadPeriod = 1s;
 constexpr Duration kComplaintPeriod = 1s;
 
@@ -23,7 +26,16 @@ constexpr Duration kComplaintPeriod = 1s;
 
 class Network::Hub final : public Loop::Poller, public Connection::Owner {
  public:
-  Hub(Loop& loop, NetworkOptions options) : loop_(loop), options_(std::move(options)) { loop_.add(*this); }
+  Hub(Loop& loop, NetworkOptions options)
+      : loop_(loop),
+        options_(std::move(options)),
+        senders_({.name = "sender",
+                  .threads = options_.sending_threads,
+                  .batch = kParcelsAtATime,
+                  .spin = Spinner::kLong},
+                 [this](auto& parcels) { send_parcels(parcels); }) {
+    loop_.add(*this);
+  }
   ~Hub() override {
     for (const auto& [id, connection] : connections_) connection->close();
     loop_.remove(*this);
@@ -67,7 +79,16 @@ class Network::Hub final : public Loop::Poller, public Connection::Owner {
 
   void flush() override {
     flush_some(servers_to_flush_, kNever);
-    if (!others_to_flush_.empty()) flush_some(others_to_flush_, BootClock::now() + kFlushTimePerTurn);
+    if (others_to_flush_.empty()) return;
+    Parcels parcels;
+    flush_some(others_to_flush_, BootClock::now() + kFlushTimePerTurn,
+               options_.sending_threads > 0 ? &parcels : nullptr);
+    if (parcels.size() >= kFewestParcelsToHandOver) {
+      senders_.submit_all(std::move(parcels));
+    } else {
+      for (Connection::Parcel& parcel : parcels) parcel.send();
+      take_back(parcels);
+    }
     if (!others_to_flush_.empty()) loop_.wake();
   }
 
@@ -102,13 +123,23 @@ class Network::Hub final : public Loop::Poller, public Connection::Owner {
 
  private:
   using Queue = std::deque<std::shared_ptr<Connection>>;
+  using Parcels = std::vector<Connection::Parcel>;
+
+  void send_parcels(Parcels& parcels) {
+    for (Connection::Parcel& parcel : parcels) parcel.send();
+    loop_.post([sent = std::move(parcels)] { take_back(sent); });
+  }
+
+  static void take_back(const Parcels& parcels) {
+    for (const Connection::Parcel& parcel : parcels) parcel.from->take_back(parcel);
+  }
 
   // Those that ask again meanwhile wait for the next turn.
-  static void flush_some(Queue& queue, Instant until) {
+  static void flush_some(Queue& queue, Instant until, Parcels* parcels = nullptr) {
     for (size_t left = queue.size(); left > 0 && BootClock::now() < until; --left) {
       const auto connection = std::move(queue.front());
       queue.pop_front();
-      connection->flush();
+      connection->flush(parcels);
     }
   }
 
@@ -136,6 +167,7 @@ class Network::Hub final : public Loop::Poller, public Connection::Owner {
   Queue handshakes_;
   Instant next_reload_;
   Instant next_complaint_;
+  Workers<Connection::Parcel> senders_;
 };
 
 Network::Network(Loop& loop, NetworkOptions options)

@@ -3,12 +3,12 @@
 #include <memory>
 #include <variant>
 
+#include "base/workers.h"
 #include "config/config.h"
 #include "net/loop.h"
 #include "replica/file_service.h"
 #include "server/core.h"
 #include "server/shell/commit_size.h"
-#include "server/shell/workers.h"
 #include "storage/data_folder.h"
 #include "storage/hot_store.h"
 #include "storage/write_behind.h"

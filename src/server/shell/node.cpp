@@ -13,6 +13,8 @@ namespace {
 
 constexpr Duration kStopPatience = 2s;
 constexpr Duration kStopCheck = 10ms;
+constexpr size_t kCoresPerSendingThread = 4;
+constexpr size_t kMostSendingThreads = 4;
 
 void collect(const Health& health, storage::DataFolder& folder, const std::filesystem::path& data,
              metrics::Page& page) {
@@ -56,7 +58,11 @@ void run_server(const config::Config& config, ServerId id) {
 
   const Options options;
   net::Loop loop({.spin = Spinner::kLong});
-  net::Network network(loop, {.tls = tls});
+  net::Network network(
+      loop, {.tls = tls,
+             .sending_threads =
+                 getenv("X_SEND") ? size_t(atoi(getenv("X_SEND")))
+                                  : std::min(usable_cores() / kCoresPerSendingThread, kMostSendingThreads)});
   DiskHost host(loop, network, folder, options, config.server_tls(id), hot_bytes);
   consensus::Raft raft(id, {}, folder.take_recovered(), random_number(), BootClock::now());
   Core core(raft, network, host, options, host.resumed());

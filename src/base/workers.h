@@ -13,7 +13,7 @@
 
 #include "base/spinner.h"
 
-namespace larch::server {
+namespace larch {
 
 struct WorkerOptions {
   std::string name;
@@ -113,4 +113,4 @@ class Workers {
   std::vector<std::jthread> threads_;
 };
 
-}  // namespace larch::server
+}  // namespace larch

@@ -1,10 +1,10 @@
-#include "server/shell/workers.h"
+#include "base/workers.h"
 
 #include <pthread.h>
 #include <sys/resource.h>
 #include <unistd.h>
 
-namespace larch::server {
+namespace larch {
 
 void adopt_thread(const WorkerOptions& options) {
   pthread_setname_np(pthread_self(), options.name.c_str());
@@ -12,4 +12,4 @@ void adopt_thread(const WorkerOptions& options) {
   setpriority(PRIO_PROCESS, thread, getpriority(PRIO_PROCESS, thread) + options.niceness);
 }
 
-}  // namespace larch::server
+}  // namespace larch
