@@ -1,7 +1,5 @@
 #include "cache/range.h"
 
-#include "base/prefetch.h"
-
 namespace larch::cache {
 namespace {
 
@@ -27,30 +25,6 @@ std::shared_ptr<const Range> Range::make(Span span, Nodes nodes) {
 size_t Range::bytes() const {
   return kEntryBytes + 2 * span_.begin.size() + span_.end.size() + nodes_.packed.capacity() +
          starts_.capacity() * sizeof(uint32_t);
-}
-
-size_t Range::lower_bound(std::string_view key) const {
-  size_t first = 0;
-  for (size_t count = size(), step = 0; count > 0; ++step) {
-    // A range is seldom in the processor's cache, so the next three steps' nodes are fetched together.
-    for (size_t eighth = 1; step % 3 == 0 && eighth < 8; ++eighth) {
-      prefetch(&nodes_.packed[starts_[first + count * eighth / 8]]);
-    }
-    const size_t half = count / 2;
-    if (this->key(first + half) < key) {
-      first += half + 1;
-      count -= half + 1;
-    } else {
-      count = half;
-    }
-  }
-  return first;
-}
-
-std::optional<std::string_view> Range::get(std::string_view key) const {
-  const size_t position = lower_bound(key);
-  if (position == size() || this->key(position) != key) return std::nullopt;
-  return value(position);
 }
 
 std::shared_ptr<const Range> Range::updated(const Update& update) const {

@@ -4,7 +4,7 @@
 #include <optional>
 #include <vector>
 
-#include "tree/operations.h"
+#include "cache/sorted_nodes.h"
 
 namespace larch::cache {
 
@@ -24,10 +24,10 @@ class Range {
   }
 
   // The position of the first node at or after the key.
-  size_t lower_bound(std::string_view key) const;
-  std::string_view key(size_t position) const { return decoder_at(position).next<std::string_view>(); }
-  std::string_view value(size_t position) const { return decoder_at(position).next<NodeView>().value; }
-  std::optional<std::string_view> get(std::string_view key) const;
+  size_t lower_bound(std::string_view key) const { return sorted().lower_bound(key); }
+  std::string_view key(size_t position) const { return sorted().key(position); }
+  std::string_view value(size_t position) const { return sorted().value(position); }
+  std::optional<std::string_view> get(std::string_view key) const { return sorted().get(key); }
 
   Nodes nodes_in(const Span& part) const {
     return {nodes_.packed.substr(start_of(lower_bound(part.begin)), bytes_in(part))};
@@ -39,9 +39,7 @@ class Range {
   std::shared_ptr<const Range> replaced(const Span& part, const Nodes& written) const;
 
  private:
-  codec::Decoder decoder_at(size_t position) const {
-    return codec::Decoder(std::string_view(nodes_.packed).substr(starts_[position]));
-  }
+  SortedNodes sorted() const { return {nodes_.packed, starts_}; }
   size_t start_of(size_t position) const {
     return position < size() ? starts_[position] : nodes_.packed.size();
   }

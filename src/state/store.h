@@ -2,6 +2,7 @@
 
 #include <absl/container/btree_map.h>
 
+#include <algorithm>
 #include <memory>
 #include <optional>
 #include <string>
@@ -24,6 +25,12 @@ struct Changes {
   std::vector<Span> cleared;
   absl::btree_map<std::string, std::optional<std::string>> nodes;
   Bookmark bookmark;
+
+  bool touches(const Span& span) const {
+    const auto first = nodes.lower_bound(span.begin);
+    return (first != nodes.end() && first->first < span.end) ||
+           std::ranges::any_of(cleared, [&](const Span& each) { return each.overlaps(span); });
+  }
 };
 
 // The tree and the state machine's own records, whose keys start with a zero byte and then a letter.

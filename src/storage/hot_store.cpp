@@ -10,7 +10,7 @@ constexpr size_t kBytesPerSlot = 2 << 10;
 constexpr int kReadWorth = 2;
 constexpr int kMostWorth = 200;
 constexpr int kTooLargeWorth = -2000;  // So a large subtree is measured again only once in a thousand reads.
-constexpr size_t kBytesPerPatchCost = 16 << 10;
+constexpr size_t kBytesPerCloneCost = 16 << 10;
 
 void make_distinct(std::vector<size_t>& numbers) {
   std::sort(numbers.begin(), numbers.end());
@@ -19,28 +19,29 @@ void make_distinct(std::vector<size_t>& numbers) {
 
 class CopyCursor final : public Cursor {
  public:
-  CopyCursor(std::shared_ptr<const cache::Range> copy, Span span)
-      : copy_(std::move(copy)), span_(std::move(span)) {}
+  CopyCursor(HotCopy::Reading copy, Span span)
+      : copy_(std::move(copy)), nodes_(copy_->nodes()), span_(std::move(span)) {}
 
   bool seek(std::string_view position) override {
-    return move_to(copy_->lower_bound(std::max<std::string_view>(position, span_.begin)));
+    return move_to(nodes_.lower_bound(std::max<std::string_view>(position, span_.begin)));
   }
   bool seek_before(std::string_view position) override {
-    return move_to(copy_->lower_bound(std::min<std::string_view>(position, span_.end)) - 1);
+    return move_to(nodes_.lower_bound(std::min<std::string_view>(position, span_.end)) - 1);
   }
   bool next() override { return move_to(at_ + 1); }
   bool previous() override { return move_to(at_ - 1); }
-  std::string_view key() const override { return copy_->key(at_); }
-  std::string_view value() const override { return copy_->value(at_); }
+  std::string_view key() const override { return nodes_.key(at_); }
+  std::string_view value() const override { return nodes_.value(at_); }
 
  private:
   // A step back from the first wraps around, to past the end.
   bool move_to(size_t position) {
     at_ = position;
-    return at_ < copy_->size() && span_.contains(key());
+    return at_ < nodes_.size() && span_.contains(key());
   }
 
-  const std::shared_ptr<const cache::Range> copy_;
+  const HotCopy::Reading copy_;
+  const cache::SortedNodes nodes_;
   const Span span_;
   size_t at_ = 0;
 };
@@ -58,65 +59,60 @@ size_t HotStore::global_of(std::string_view key) const {
   return std::hash<std::string_view>()(ancestor_of(key, 0)) % global_versions_.size();
 }
 
+template <class IsTouched>
+std::optional<HotCopy::Reading> HotStore::begin_reading(std::string_view root, IsTouched is_touched) {
+  if (root.empty()) return std::nullopt;
+  Slot& slot = slots_[slot_of(root)];
+  std::unique_lock lock(slot.mutex);
+  const bool in_write = slot.version % 2 != 0;
+  if (!slot.copy) return in_write ? std::nullopt : make_copy(root, slot, lock);
+
+  const bool same = slot.copy->root() == root;
+  if (!same || slot.copy->stamp() != global_versions_[global_of(root)]) {
+    if (same || --slot.worth <= 0) set_copy(slot, nullptr);
+    return std::nullopt;
+  }
+  slot.worth = static_cast<int16_t>(std::min(slot.worth + kReadWorth, kMostWorth));
+  if (in_write && is_touched()) return std::nullopt;
+  return HotCopy::Reading(slot.copy);
+}
+
 std::optional<std::string> HotStore::get(std::string_view key) {
-  const Copy copy = copy_for_read(ancestor_of(key, 1));
-  return copy ? std::optional<std::string>(copy->get(key)) : below_.get(key);
+  const auto copy =
+      begin_reading(ancestor_of(key, 1), [&] { return writing_->touches(Span::node({std::string(key)})); });
+  return copy ? std::optional<std::string>((*copy)->nodes().get(key)) : below_.get(key);
 }
 
 std::unique_ptr<Cursor> HotStore::cursor(Span span) {
-  Copy copy = copy_for_read(span.enclosing(1));
+  auto copy = begin_reading(span.enclosing(1), [&] { return writing_->touches(span); });
   if (!copy) return below_.cursor(std::move(span));
-  return std::make_unique<CopyCursor>(std::move(copy), std::move(span));
+  return std::make_unique<CopyCursor>(std::move(*copy), std::move(span));
 }
 
-HotStore::Copy HotStore::copy_for_read(std::string_view root) {
-  if (root.empty()) return nullptr;
-  const size_t index = slot_of(root);
-  Slot& slot = slots_[index];
-  std::unique_lock lock(mutex_of(index));
+std::optional<HotCopy::Reading> HotStore::make_copy(std::string_view root, Slot& slot,
+                                                    std::unique_lock<std::mutex>& lock) {
   const uint32_t version = slot.version;
   const uint32_t global_version = global_versions_[global_of(root)];
-  if (version % 2 != 0 || global_version % 2 != 0) return nullptr;
-
-  if (slot.copy) {
-    const bool same = slot.copy->span().begin == root;
-    if (same && slot.global_version == global_version) {
-      slot.worth = static_cast<int16_t>(std::min(slot.worth + kReadWorth, kMostWorth));
-      return slot.copy;
-    }
-    if (same || --slot.worth <= 0) set_copy(slot, nullptr);
-    return nullptr;
-  }
+  if (global_version % 2 != 0) return std::nullopt;
   slot.worth += kReadWorth;
-  if (slot.worth < options_.reads_before_copy * kReadWorth) return nullptr;
+  if (slot.worth < options_.reads_before_copy * kReadWorth) return std::nullopt;
   slot.worth = 0;
   lock.unlock();
 
-  Copy copy = read_subtree(root);
+  const std::shared_ptr<HotCopy> copy = HotCopy::read(below_, root, options_.largest_subtree, global_version);
   lock.lock();
-  if (!copy && !slot.copy) slot.worth = kTooLargeWorth;
-  if (copy && slot.version == version) {
-    set_copy(slot, copy);
-    slot.global_version = global_version;
+  if (!copy) {
+    if (!slot.copy) slot.worth = kTooLargeWorth;
+    return std::nullopt;
   }
+  HotCopy::Reading reading(copy);
+  if (slot.version == version) set_copy(slot, copy);
   lock.unlock();
   evict();
-  return copy;
+  return reading;
 }
 
-HotStore::Copy HotStore::read_subtree(std::string_view root) {
-  Span span = Span::subtree(Key{std::string(root)});
-  const std::unique_ptr<Cursor> cursor = below_.cursor(span);
-  Nodes nodes;
-  for (bool found = cursor->seek(root); found; found = cursor->next()) {
-    if (nodes.packed.size() + cursor->value().size() > options_.largest_subtree) return nullptr;
-    nodes.add({cursor->key(), true, cursor->value()});
-  }
-  nodes.packed.shrink_to_fit();
-  return cache::Range::make(std::move(span), std::move(nodes));
-}
-
-void HotStore::set_copy(Slot& slot, Copy copy) {
+void HotStore::set_copy(Slot& slot, std::shared_ptr<HotCopy> copy) {
   if (slot.copy) bytes_ -= slot.copy->bytes();
   if (copy) bytes_ += copy->bytes();
   if (!copy || !slot.copy) slot.worth = copy ? kMostWorth / 8 : 0;
@@ -125,9 +121,8 @@ void HotStore::set_copy(Slot& slot, Copy copy) {
 
 void HotStore::evict() {
   while (bytes_ > options_.memory_bytes) {
-    const size_t index = hand_++ % slots_.size();
-    const std::lock_guard lock(mutex_of(index));
-    Slot& slot = slots_[index];
+    Slot& slot = slots_[hand_++ % slots_.size()];
+    const std::lock_guard lock(slot.mutex);
     slot.worth /= 4;
     if (slot.copy && slot.worth <= 0) set_copy(slot, nullptr);
   }
@@ -152,58 +147,51 @@ void HotStore::write(const state::Changes& changes) {
   make_distinct(slots);
   make_distinct(globals);
 
-  // The patches are made first, so that readers are kept from the copies only briefly.
-  std::vector<Patch> patches;
-  for (const size_t index : slots) {
-    std::unique_lock lock(mutex_of(index));
-    Patch patch{index, slots_[index].copy};
-    const int worth = slots_[index].worth;
-    lock.unlock();
-    patch.after = patched(patch.before, changes, worth, patch.cost);
-    patches.push_back(std::move(patch));
-  }
-
+  writing_ = &changes;
+  for (const size_t index : slots) prefetch(&slots_[index], sizeof(Slot));
   for (const size_t global : globals) ++global_versions_[global];
   for (const size_t index : slots) {
-    const std::lock_guard lock(mutex_of(index));
-    ++slots_[index].version;
+    Slot& slot = slots_[index];
+    const std::lock_guard lock(slot.mutex);
+    ++slot.version;
+    prefetch(slot.copy.get(), sizeof(HotCopy));
   }
   below_.write(changes);
-  for (Patch& patch : patches) {
-    const std::lock_guard lock(mutex_of(patch.slot));
-    Slot& slot = slots_[patch.slot];
+  for (const size_t index : slots) {
+    Slot& slot = slots_[index];
+    const std::lock_guard lock(slot.mutex);
     ++slot.version;
-    if (!slot.copy) {
-      // A subtree that is written more often than read is never copied.
-      if (slot.worth > 0) --slot.worth;
-      continue;
+    if (slot.copy) {
+      patch(slot, changes);
+    } else if (slot.worth > 0) {
+      --slot.worth;  // So a subtree that is written more often than read is never copied.
     }
-    slot.worth = static_cast<int16_t>(slot.worth - patch.cost);
-    set_copy(slot, slot.copy == patch.before ? std::move(patch.after) : nullptr);
   }
   for (const size_t global : globals) ++global_versions_[global];
   evict();
 }
 
-// Null if the patches cost more than the copy is worth.
-HotStore::Copy HotStore::patched(Copy copy, const state::Changes& changes, int worth, int& cost) const {
-  if (!copy) return nullptr;
-  const Span span = copy->span();
-  const auto replace = [&](const Span& part, const Nodes& with) {
-    cost += 1 + static_cast<int>(copy->bytes() / kBytesPerPatchCost);
-    copy =
-        cost > worth || copy->bytes() > 2 * options_.largest_subtree ? nullptr : copy->replaced(part, with);
-  };
+// Drops the copy once its patches have cost more than it is worth.
+void HotStore::patch(Slot& slot, const state::Changes& changes) {
+  if (slot.copy->is_being_read()) {
+    slot.worth = static_cast<int16_t>(slot.worth - slot.copy->bytes() / kBytesPerCloneCost);
+    set_copy(slot, slot.copy->clone());
+  }
+  HotCopy& copy = *slot.copy;
+  const size_t bytes_before = copy.bytes();
+  const Span span = Span::subtree({copy.root()});
+  const auto affordable = [&] { return --slot.worth >= 0; };
   for (const Span& cleared : changes.cleared) {
-    if (copy && cleared.overlaps(span)) replace(cleared, {});
+    if (cleared.overlaps(span) && affordable()) copy.clear(cleared);
+    if (slot.worth < 0) break;
   }
   for (auto at = changes.nodes.lower_bound(span.begin);
-       copy && at != changes.nodes.end() && at->first < span.end; ++at) {
-    Nodes node;
-    if (at->second) node.add({at->first, true, *at->second});
-    replace({at->first, at->first + '\0'}, node);
+       at != changes.nodes.end() && at->first < span.end && affordable(); ++at) {
+    copy.put(at->first, at->second);
+    if (copy.bytes() > 2 * options_.largest_subtree) slot.worth = -1;
   }
-  return copy;
+  if (copy.bytes() != bytes_before) bytes_ += copy.bytes() - bytes_before;
+  if (slot.worth < 0) set_copy(slot, nullptr);
 }
 
 }  // namespace larch::storage

@@ -5,8 +5,9 @@
 #include <mutex>
 #include <vector>
 
-#include "cache/range.h"
+#include "base/prefetch.h"
 #include "state/store.h"
+#include "storage/hot_copy.h"
 
 namespace larch::storage {
 
@@ -19,8 +20,8 @@ struct HotOptions {
 // Keeps copies of the small subtrees ^NAME(subscript) that are read most, since a seek in RocksDB costs
 // twenty times a search in one array. It is for what agents can't cache because it is written too often.
 //
-// A write locks the slots of its subtrees while it goes below, then patches their copies. Meanwhile readers
-// go below too, so they never wait for it and never see a copy that is behind.
+// A write marks the slots of its subtrees while it goes below, then patches their copies. Meanwhile readers
+// of what it changes go below too, so they never wait for it and never see a copy that is behind.
 class HotStore final : public state::Store {
  public:
   HotStore(state::Store& below, const HotOptions& options);
@@ -36,36 +37,32 @@ class HotStore final : public state::Store {
   uint64_t bytes() const { return bytes_; }
 
  private:
-  using Copy = std::shared_ptr<const cache::Range>;
   // Serves every subtree that hashes to it, and holds a copy of at most one.
-  struct Slot {
-    Copy copy;
-    uint32_t version = 0;         // Odd during a write to any of its subtrees.
-    uint32_t global_version = 0;  // When the copy was read.
+  struct alignas(kCacheLineBytes) Slot {
+    std::mutex mutex;  // Guards the rest, and patches of the copy.
+    std::shared_ptr<HotCopy> copy;
+    uint32_t version = 0;  // Odd during a write to any of its subtrees.
+
     // With a copy, its reads less the cost of its patches and the reads of rivals. Without, reads so far.
     int16_t worth = 0;
   };
-  struct Patch {
-    size_t slot = 0;
-    Copy before;
-    Copy after;
-    int cost = 0;
-  };
 
-  Copy copy_for_read(std::string_view root);
-  Copy read_subtree(std::string_view root);
-  void set_copy(Slot& slot, Copy copy);
+  // `is_touched` says whether the write in progress changes what is to be read.
+  template <class IsTouched>
+  std::optional<HotCopy::Reading> begin_reading(std::string_view root, IsTouched is_touched);
+  std::optional<HotCopy::Reading> make_copy(std::string_view root, Slot& slot,
+                                            std::unique_lock<std::mutex>& lock);
+  void set_copy(Slot& slot, std::shared_ptr<HotCopy> copy);
   void evict();
-  Copy patched(Copy copy, const state::Changes& changes, int worth, int& cost) const;
+  void patch(Slot& slot, const state::Changes& changes);
 
   size_t slot_of(std::string_view root) const;
-  std::mutex& mutex_of(size_t slot) { return mutexes_[slot % mutexes_.size()]; }
   size_t global_of(std::string_view key) const;
 
   state::Store& below_;
   const HotOptions options_;
   std::vector<Slot> slots_;
-  std::array<std::mutex, 1024> mutexes_;
+  const state::Changes* writing_ = nullptr;  // Good while one holds the mutex of a slot whose version is odd.
   // By a hash of the global's name. Odd during a write that clears more than one of its subtrees.
   std::array<std::atomic<uint32_t>, 1024> global_versions_{};
   std::atomic<uint64_t> bytes_ = 0;

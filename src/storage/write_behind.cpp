@@ -2,19 +2,7 @@
 
 #include <pthread.h>
 
-#include <algorithm>
-
 namespace larch::storage {
-namespace {
-
-bool touches(const state::Changes& changes, const Span& span) {
-  const auto first = changes.nodes.lower_bound(span.begin);
-  return (first != changes.nodes.end() && first->first < span.end) ||
-         std::any_of(changes.cleared.begin(), changes.cleared.end(),
-                     [&](const Span& cleared) { return cleared.overlaps(span); });
-}
-
-}  // namespace
 
 WriteBehind::WriteBehind(state::Store& below, size_t least_changes)
     : below_(below),
@@ -46,7 +34,7 @@ std::optional<std::string> WriteBehind::get(std::string_view key) {
 }
 
 std::unique_ptr<Cursor> WriteBehind::cursor(Span span) {
-  if (const Batch batch = pending(); batch && touches(*batch, span)) wait_for(batch);
+  if (const Batch batch = pending(); batch && batch->touches(span)) wait_for(batch);
   return below_.cursor(std::move(span));
 }
 
