@@ -9,8 +9,9 @@ namespace {
 
 constexpr size_t kFewestCores = 4;
 constexpr Duration kSlowYield = 100us;
-constexpr Duration kLeastCrowded = 2ms;
-constexpr Duration kMostCrowded = 256ms;
+// Slow yields may take one part in this many of a thread's time, and that much at once.
+constexpr int kLossShare = 10;
+constexpr Duration kMostLostAtOnce = 8ms;
 
 }  // namespace
 
@@ -26,9 +27,9 @@ bool Spinner::yield_quickly(Instant& now) {
   sched_yield();
   const Instant before = std::exchange(now, BootClock::now());
   if (now - before < kSlowYield) return true;
-  const bool again = now < crowded_until_ + 4 * crowded_for_;
-  crowded_for_ = again ? std::min(2 * crowded_for_, kMostCrowded) : kLeastCrowded;
-  crowded_until_ = now + crowded_for_;
+  losses_repaid_ = std::max(losses_repaid_, before) + kLossShare * std::min(now - before, kMostLostAtOnce);
+  if (losses_repaid_ <= now + kLossShare * kMostLostAtOnce) return true;
+  crowded_until_ = losses_repaid_;
   return false;
 }
 

@@ -11,7 +11,7 @@ size_t usable_cores();
 
 // Waking a thread on another core takes tens of microseconds, and a durable write passes a dozen threads.
 // So a thread looks for its next event before it sleeps: briefly, or up to its limit while most of its waits
-// end within that, and not at all while another thread wants the core. For one thread at a time.
+// end within that, and not at all while other threads keep taking the core. For one thread at a time.
 class Spinner {
  public:
   // Covers a hop within one machine, for about the cost of the wake-up that it saves.
@@ -51,7 +51,7 @@ class Spinner {
   Instant began_;
   int short_waits_ = 0;
   Instant crowded_until_;
-  Duration crowded_for_{};
+  Instant losses_repaid_;
 };
 
 }  // namespace larch

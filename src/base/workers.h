@@ -21,6 +21,9 @@ struct WorkerOptions {
   size_t batch = std::numeric_limits<size_t>::max();  // Jobs that one thread takes at a time.
   int niceness = 0;
   Duration spin{};  // One idle thread at a time may spin.
+  // While jobs are quick, they wait this long for a busy thread before poll() wakes another: a wake-up costs
+  // as much as dozens of them.
+  Duration patience{};
 };
 
 void adopt_thread(const WorkerOptions& options);
@@ -52,13 +55,28 @@ class Workers {
     for (Job& job : jobs) queue_.push_back(std::move(job));
     announce(lock);
   }
+  // Needed with `patience`, after each submit. Returns when it is next needed.
+  Instant poll(Instant now) {
+    if (queued() == 0) return kNever;
+    std::unique_lock lock(mutex_);
+    if (queue_.empty() || sleeping_ == 0) return kNever;
+    help_due_ = std::min(help_due_, now + options_.patience);
+    if (now < help_due_) return help_due_;
+    help_due_ = kNever;
+    announce(lock, true);
+    return now + options_.patience;
+  }
   size_t queued() const { return queued_.load(std::memory_order_relaxed); }
   void allow_spinning(bool allowed) { may_spin_.store(allowed, std::memory_order_relaxed); }
 
  private:
+  static constexpr Duration kQuickJob = 20us;
+
   // Unlocks, and wakes a thread unless one is on its way to the queue already.
-  void announce(std::unique_lock<std::mutex>& lock) {
-    const bool wake = !queue_.empty() && !looking_ && sleeping_ > 0;
+  void announce(std::unique_lock<std::mutex>& lock, bool overdue = false) {
+    const bool can_wait = !overdue && jobs_are_quick_ && sleeping_ < options_.threads;
+    const bool wake = !queue_.empty() && !looking_ && sleeping_ > 0 && !can_wait;
+    if (queue_.empty()) help_due_ = kNever;
     if (wake) looking_ = true;
     queued_.store(queue_.size(), std::memory_order_relaxed);
     lock.unlock();
@@ -92,22 +110,26 @@ class Workers {
         jobs.push_back(std::move(queue_.front()));
       }
       announce(lock);
+      const Instant quick_until = BootClock::now() + static_cast<int>(jobs.size()) * kQuickJob;
       run_(jobs);
       jobs.clear();
+      jobs_are_quick_ = options_.patience > 0s && BootClock::now() < quick_until;
     }
   }
 
   const WorkerOptions options_;
   const std::function<void(std::vector<Job>&)> run_;
-  std::mutex mutex_;  // Guards the next six.
+  std::mutex mutex_;  // Guards the next seven.
   std::deque<Job> queue_;
   size_t sleeping_ = 0;
   bool looking_ = false;
   bool stopping_ = false;
   bool spinning_ = false;
   bool spin_failed_ = false;
+  Instant help_due_ = kNever;
   Spinner spinner_;  // The spinning thread's, or else the mutex holder's.
   std::atomic<size_t> queued_ = 0;
+  std::atomic<bool> jobs_are_quick_ = false;
   std::atomic<bool> may_spin_ = options_.spin > 0s;
   std::condition_variable wake_;
   std::vector<std::jthread> threads_;

@@ -17,7 +17,7 @@ namespace {
 constexpr Duration kHandshakeTimePerTurn = 500us;
 // A commit takes several turns, so none may last as long as writing to a thousand agents does.
 constexpr Duration kFlushTimePerTurn = 1ms;
-constexpr size_t kFewestParcelsToHandOver = 3;
+constexpr size_t kFewestParcelsToHandOver = 12;
 constexpr size_t kParcelsAtATime = 16;
 constexpr Duration kReloadPeriod = 1s;
 constexpr Duration kComplaintPeriod = 1s;

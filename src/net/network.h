@@ -18,7 +18,7 @@ struct NetworkOptions {
   Duration dead_peer_timeout = 10s;
   size_t max_backlog = 256 << 20;       // Bytes queued on one connection.
   size_t max_local_backlog = 16 << 20;  // The same, for one accepted on a Unix socket.
-  // They take over the system calls of a turn that writes to several agents. Servers' messages never wait for
+  // They take over the system calls of a turn that writes to many agents. Servers' messages never wait for
   // them.
   size_t sending_threads = 0;
 };

@@ -1,5 +1,7 @@
 #include "server/shell/disk_host.h"
 
+#include <sys/resource.h>
+
 #include "base/codec.h"
 #include "base/log.h"
 #include "replica/fetch.h"
@@ -12,9 +14,11 @@ namespace {
 // Far more threads than cores, since on a large database most of them wait for the disk.
 constexpr size_t kReaderThreads = 16;
 constexpr size_t kReadsAtATime = 16;
+constexpr Duration kReadPatience = 500us;
 constexpr size_t kWalkerThreads = 8;
 constexpr size_t kPrefetchThreads = 4;
 constexpr size_t kMaxQueuedPrefetches = 64;
+constexpr Duration kPrefetchAfterDiskRead = 10s;
 constexpr size_t kChoreThreads = 3;
 constexpr size_t kFileSenderThreads = 2;
 constexpr size_t kMaxAdminCalls = 64;
@@ -47,14 +51,17 @@ DiskHost::DiskHost(net::Loop& loop, wire::Transport& transport, storage::DataFol
                 .threads = kReaderThreads,
                 .batch = kReadsAtATime,
                 .niceness = 3,
-                .spin = Spinner::kLong},
+                .spin = Spinner::kLong,
+                .patience = kReadPatience},
                [this](auto& jobs) { read_jobs(jobs); }),
       walkers_({.name = "walker", .threads = kWalkerThreads, .batch = 1, .niceness = 5},
                [this](auto& jobs) { walk(jobs); }),
       prefetchers_({.name = "prefetcher", .threads = kPrefetchThreads, .batch = 4, .niceness = 3},
-                   [this](auto& payloads) { prefetch_all(payloads); }) {}
+                   [this](auto& payloads) { prefetch_all(payloads); }) {
+  loop_.add(*this);
+}
 
-DiskHost::~DiskHost() = default;
+DiskHost::~DiskHost() { loop_.remove(*this); }
 
 std::shared_ptr<DiskHost::Replica> DiskHost::replica() {
   const std::lock_guard lock(mutex_);
@@ -89,6 +96,7 @@ void DiskHost::apply_jobs(std::vector<ApplyJob>& jobs) {
       core_->on_applied(BootClock::now(), std::move(applied));
     });
     commit_size_.learn(bytes, BootClock::now() - began);
+    note_disk_reads();
     joined.clear();
     bytes = 0;
   };
@@ -136,7 +144,8 @@ void DiskHost::read_jobs(std::vector<ReadJob>& jobs) {
 }
 
 void DiskHost::prefetch(const consensus::Payload& payload) {
-  if (prefetchers_.queued() < kMaxQueuedPrefetches) prefetchers_.submit(payload);
+  if (BootClock::now() < prefetch_until_.load() && prefetchers_.queued() < kMaxQueuedPrefetches)
+    prefetchers_.submit(payload);
 }
 
 void DiskHost::prefetch_all(std::vector<consensus::Payload>& payloads) {
@@ -144,6 +153,16 @@ void DiskHost::prefetch_all(std::vector<consensus::Payload>& payloads) {
   for (const consensus::Payload& payload : payloads) {
     current->machine.prefetch(codec::decode<state::Entry>(payload.view()));
   }
+  note_disk_reads();
+}
+
+// While all that writes read is in memory, a prefetch only costs a wake-up.
+void DiskHost::note_disk_reads() {
+  thread_local int64_t blocks_read = 0;
+  rusage usage{};
+  getrusage(RUSAGE_THREAD, &usage);
+  if (std::exchange(blocks_read, usage.ru_inblock) != usage.ru_inblock)
+    prefetch_until_ = BootClock::now() + kPrefetchAfterDiskRead;
 }
 
 void DiskHost::fetch_snapshot(const consensus::FetchSnapshot& fetch) {

@@ -16,7 +16,7 @@
 namespace larch::server {
 
 // Does a Core's slow work on threads of its own, and posts each result back to the loop.
-class DiskHost final : public Host {
+class DiskHost final : public Host, private net::Loop::Poller {
  public:
   DiskHost(net::Loop& loop, wire::Transport& transport, storage::DataFolder& folder, const Options& options,
            net::TlsFiles tls, uint64_t hot_bytes);
@@ -55,12 +55,14 @@ class DiskHost final : public Host {
   using Task = std::function<void()>;
   using ApplyJob = std::variant<std::vector<consensus::Entry>, Task>;
 
+  Instant poll(Instant now) override { return readers_.poll(now); }
   std::shared_ptr<Replica> replica();
   void write_batches(std::vector<consensus::WriteBatch>& batches);
   void apply_jobs(std::vector<ApplyJob>& jobs);
   void read_jobs(std::vector<ReadJob>& jobs);
   void walk(std::vector<ReadJob>& jobs);
   void prefetch_all(std::vector<consensus::Payload>& payloads);
+  void note_disk_reads();
   void install_snapshot();
   void send_reply(wire::ConnectionId connection, wire::AdminReply reply);
   void reply(wire::ConnectionId connection, uint64_t tag, const std::function<std::string()>& body);
@@ -77,6 +79,7 @@ class DiskHost final : public Host {
   std::mutex mutex_;  // Guards replica_, which only the applying thread changes.
   std::shared_ptr<Replica> replica_;
   std::atomic<size_t> admin_calls_ = 0;
+  std::atomic<Instant> prefetch_until_{};
   CommitSize commit_size_;  // The applying thread's.
 
   // Each stops before those above it, which it may hand work to.
@@ -86,8 +89,8 @@ class DiskHost final : public Host {
   Workers<consensus::WriteBatch> log_writer_;
   Workers<ApplyJob> applier_;
   Workers<ReadJob> readers_;
-  Workers<ReadJob>
-      walkers_;  // For the pages of views, which take milliseconds that no small read should wait.
+  // For the pages of views, which take milliseconds that no small read should wait.
+  Workers<ReadJob> walkers_;
   Workers<consensus::Payload> prefetchers_;
   std::jthread fetcher_;
 };

@@ -60,9 +60,7 @@ void run_server(const config::Config& config, ServerId id) {
   net::Loop loop({.spin = Spinner::kLong});
   net::Network network(
       loop, {.tls = tls,
-             .sending_threads =
-                 getenv("X_SEND") ? size_t(atoi(getenv("X_SEND")))
-                                  : std::min(usable_cores() / kCoresPerSendingThread, kMostSendingThreads)});
+             .sending_threads = std::min(usable_cores() / kCoresPerSendingThread, kMostSendingThreads)});
   DiskHost host(loop, network, folder, options, config.server_tls(id), hot_bytes);
   consensus::Raft raft(id, {}, folder.take_recovered(), random_number(), BootClock::now());
   Core core(raft, network, host, options, host.resumed());

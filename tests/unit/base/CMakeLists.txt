@@ -1,0 +1,1 @@
+larch_test(base larch_base)
