@@ -4,6 +4,8 @@
 #include <array>
 #include <mutex>
 
+#include "storage/give_way.h"
+
 namespace larch::storage {
 namespace {
 
@@ -86,6 +88,7 @@ class PinnedReader final : public Reader,
    private:
     template <class Step>
     bool move(const Step& step) {
+      give_way_.after_step();
       const std::unique_lock lock = lane_.hold();
       const bool in_place = last_move_ == lane_.moves;
       last_move_ = ++lane_.moves;
@@ -98,6 +101,7 @@ class PinnedReader final : public Reader,
     const std::shared_ptr<PinnedReader> pin_;
     Lane& lane_;
     Seeker seeker_;
+    GiveWay give_way_;
     uint64_t last_move_ = 0;
     std::string key_;
     std::string value_;
