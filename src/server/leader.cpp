@@ -5,6 +5,8 @@
 namespace larch::server {
 namespace {
 
+// A write that meets a step of a merge waits for it, so few should.
+constexpr int kPauseFactorBesideWrites = 4;
 // Load must not cost a live session its locks, nor keep a lock from being freed.
 constexpr size_t kUrgentShare = 8;
 
@@ -113,7 +115,7 @@ void Leader::detach_all() {
 
 void Leader::on_applied(Instant now, Applied&& applied) {
   applied_ = applied.index;
-  if (!has_applied(merge_step_)) next_merge_step_ = now + parts_.options.merge_pause;
+  if (!has_applied(merge_step_)) next_merge_step_ = now + merge_pause_;
   proposer_.on_applied(now, applied.index, applied.outcome.next_timeout);
   gate_.set_merging(std::move(applied.outcome.merging));
   reads_.on_applied(now, applied.index);
@@ -135,7 +137,9 @@ uint64_t Leader::order(Instant now, const state::Input& input) {
 Instant Leader::step_merges(Instant now) {
   if (!gate_.merging() || !proposer_.first_entry_applied() || !has_applied(merge_step_)) return kNever;
   if (now < next_merge_step_) return next_merge_step_;
-  merge_step_ = order(now, {{}, state::MergeStep{}});
+  const uint64_t previous = std::exchange(merge_step_, order(now, {{}, state::MergeStep{}}));
+  const bool others_write = merge_step_ != previous + 1;
+  merge_pause_ = parts_.options.merge_pause * (others_write ? kPauseFactorBesideWrites : 1);
   return kNever;
 }
 

@@ -79,6 +79,7 @@ class Leader {
   Spreader spreader_;
   Index applied_;
   uint64_t merge_step_ = 0;  // The last one's input number.
+  Duration merge_pause_{};
   Instant next_merge_step_;
   std::optional<Handover> handover_;
 };
