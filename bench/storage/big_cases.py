@@ -3,15 +3,19 @@
 Options that it doesn't know, such as --nodes, go to the tool."""
 
 import argparse
+import importlib
 import json
+import statistics
 import sys
 import time
 from contextlib import ExitStack
+from pathlib import Path
 from typing import Any
 
 from experiment import Experiment, parser_for
 
 BARE_METRICS_OFFSET = 19
+HEAD_SAMPLES = 100
 SPACE_SECONDS = 5
 
 
@@ -19,7 +23,7 @@ class BigCases(Experiment):
     def __init__(self, options: argparse.Namespace, cleanup: ExitStack, passed_on: list[str]) -> None:
         super().__init__(options, cleanup)
         # The big cases' agent has no cache, so that each of their calls goes to the leader.
-        bare = options.dir / "bare.sock"
+        self.bare = bare = options.dir / "bare.sock"
         agent = self.start("agent", "--socket", bare, "--cache", 0,
                            "--metrics", f"127.0.0.1:{options.port + BARE_METRICS_OFFSET}")
         while not bare.exists():
@@ -50,14 +54,27 @@ class BigCases(Experiment):
 
     def queue(self) -> None:
         self.play("queue")
-        leader = self.status()["leader"]
-        self.crash(leader)
-        print("after a crash of the leader:")
-        self.play("head")
-        self.start_again(leader)
-        self.crash(*self.servers)
-        print(f"after a crash of every server, back in {self.start_again(*self.servers):.1f} s:")
-        self.play("head")
+        sys.path.insert(0, str(Path(self.options.larch).parent / "python"))
+        with importlib.import_module("larch").connect(str(self.bare)) as session:
+            time_head("before any crash", session)
+            leader = self.status()["leader"]
+            self.crash(leader)
+            time_head("a second after the leader's crash", session)
+            self.play("head")
+            self.start_again(leader)
+            self.crash(*self.servers)
+            time_head(f"as all come back from a crash, in {self.start_again(*self.servers):.1f} s", session)
+            self.play("head")
+
+
+def time_head(when: str, session: Any) -> None:
+    waits = []
+    for _ in range(HEAD_SAMPLES):
+        began = time.monotonic()
+        assert session.order(("ZBBIG", "queue", "")) is not None
+        waits.append((time.monotonic() - began) * 1000)
+    print(f"the head {when}: first {waits[0]:.2f} ms, median {statistics.median(waits):.2f},",
+          f"longest {max(waits):.2f}")
 
 
 def main() -> None:

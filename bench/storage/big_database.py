@@ -17,7 +17,7 @@ class BigDatabase(Experiment):
 
     def clinic(self, phase: str, seconds: float = 1) -> "subprocess.Popen[str]":
         return self.start("bench", "clinic", "--phase", phase, "--patients", self.options.patients,
-                          "--seconds", seconds, "--rate", self.options.rate, "--sessions", 1500)
+                          "--seconds", seconds, "--rate", self.options.rate, "--sessions", self.options.sessions)
 
     def load(self) -> None:
         began = time.monotonic()
@@ -64,6 +64,7 @@ def main() -> None:
     parser.add_argument("--memory", default="128MiB")
     parser.add_argument("--patients", type=int, default=700_000, help="each takes about 6 KB")
     parser.add_argument("--rate", type=int, default=20_000)
+    parser.add_argument("--sessions", type=int, default=1500)
     parser.add_argument("--seconds", type=int, default=300)
     parser.add_argument("--rebuild-seconds", type=int, default=60, help="of load during the rebuild")
     options = parser.parse_args()
