@@ -132,6 +132,12 @@ void Cache::on_request(Instant now, const wire::Request& request) {
   }
 }
 
+std::optional<wire::Reads> Cache::fetch_for(const wire::Request& request) {
+  const auto* lock = std::get_if<Lock>(&request.command);
+  if (lock == nullptr || lock->names.empty()) return std::nullopt;
+  return fetcher_.fetch_for_lock(request.session, lock->names.front());
+}
+
 void Cache::on_reply(const wire::Reply& reply) {
   const auto found = writes_.find(Exchange{reply.route, reply.session, reply.number.value});
   if (found == writes_.end()) return;

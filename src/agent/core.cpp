@@ -190,6 +190,7 @@ void Core::on_request(Instant now, Client& client, wire::Message& message) {
   ++counters_.requests;
   if (cache_) cache_->on_request(now, request);
   forward(client, message);
+  if (auto ahead = cache_ ? cache_->fetch_for(request) : std::nullopt) forward(client, std::move(*ahead));
 }
 
 void Core::on_reads(Instant now, Client& client, wire::Message& message) {

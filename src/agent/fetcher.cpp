@@ -76,12 +76,44 @@ bool Fetcher::choose_bounds(Instant now, const wire::Reads& reads, uint32_t stre
                                   subtrees_named(reads.reads, fetch.place)},
                                  holdings_.has_room());
   if (!plan) return false;
-  fetch.plan = *plan;
-  fetch.plan.budget = static_cast<uint32_t>(std::min<size_t>(plan->budget, holdings_.largest_range()));
+  follow(*plan, fetch);
   fetch.bounds = plan->wide ? subtree_at(key, 0) : fetch.subtree;
   if (!position.within(fetch.bounds)) return false;  // It steps from one global to another.
   narrow(fetch);
   return true;
+}
+
+void Fetcher::follow(const FillPolicy::Plan& plan, Fetch& fetch) const {
+  fetch.plan = plan;
+  fetch.plan.budget = static_cast<uint32_t>(std::min<size_t>(plan.budget, holdings_.largest_range()));
+}
+
+std::optional<wire::Reads> Fetcher::fetch_for_lock(const wire::Credentials& session, const Key& name) {
+  if (name.bytes.size() > kMaxKeyBytes || ancestor_of(name.bytes, 1).empty()) return std::nullopt;
+  const cache::Position position{name.bytes};
+  const auto held = holdings_.ranges().find(position);
+  const bool known = held != holdings_.ranges().end();
+  if ((known && held->second.id) || !can_fetch(position)) return std::nullopt;
+  const auto place = FillPolicy::Place::of(name.bytes);
+  const auto plan = policy_.plan_for_lock(session.id, place);
+  if (!plan) return std::nullopt;
+
+  Fetch fetch{.miss = {name.bytes}, .place = place};
+  if (known) {
+    take_stale(held, fetch);
+  } else {
+    fetch.bounds = fetch.subtree = subtree_at(name, 1);
+    follow(*plan, fetch);
+    narrow(fetch);
+  }
+  wire::Reads reads = own_reads(session, name);
+  start(std::move(fetch), reads);
+  return reads;
+}
+
+// Only a carrier for a fill: its answer goes to no client.
+wire::Reads Fetcher::own_reads(const wire::Credentials& session, const Key& near) {
+  return {.session = session, .tag = ++last_tag_, .reads = {Get{Key::of(near.name())}}};
 }
 
 // Takes a stale range, with the pieces that adjoin it, so that one round trip revalidates them all.
@@ -216,7 +248,7 @@ std::optional<wire::Reads> Fetcher::next_refresh(Instant now, const wire::Creden
     refresh.due = now + kRefreshDelay * (1 << ++refresh.tries);
     const std::string& begin = refresh.span.begin;
     if (!can_fetch({begin})) continue;
-    wire::Reads reads{.session = session, .tag = ++last_tag_, .reads = {Get{Key::of(Key{begin}.name())}}};
+    wire::Reads reads = own_reads(session, Key{begin});
     start({.bounds = refresh.span,
            .miss = {begin},
            .place = refresh.place,

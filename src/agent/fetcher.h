@@ -30,6 +30,9 @@ class Fetcher {
   // Takes the Fill out. Returns its range if that is to be copied to the client at once.
   Holdings::Entry* on_answers(wire::Answers& answers);
 
+  // A program locks a chart in order to read it, and the range can travel while the lock commits.
+  std::optional<wire::Reads> fetch_for_lock(const wire::Credentials& session, const Key& name);
+
   // Nearly every action reads a dictionary, so a recalled part of one is fetched again before it is missed.
   void on_recall(Instant now, const Holdings::Entry& entry);
   // Such a fetch, if one is due. The leader answers only sessions, so it borrows a client's.
@@ -61,7 +64,9 @@ class Fetcher {
   bool can_fetch(cache::Position position) const;
   bool choose_bounds(Instant now, const wire::Reads& reads, uint32_t streak, Fetch& fetch);
   void take_stale(Holdings::Iterator stale, Fetch& fetch);
+  void follow(const FillPolicy::Plan& plan, Fetch& fetch) const;
   void narrow(Fetch& fetch);
+  wire::Reads own_reads(const wire::Credentials& session, const Key& near);
   void start(Fetch fetch, wire::Reads& reads);
   void install(Fetch& fetch, wire::Fill& fill);
   void release(const wire::Fill& fill);

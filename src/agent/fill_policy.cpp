@@ -26,6 +26,10 @@ constexpr int64_t kTrustedCredit = 1024;
 constexpr uint32_t kAuditPeriod = 8;
 constexpr uint8_t kMostStrikes = 14;
 
+// A lock brings its subtree along while at least one lock in this many is followed by reads of it.
+constexpr uint32_t kReadLockWorth = 2;
+constexpr uint32_t kMostLocksRead = 16;
+
 // A dictionary is seldom written, and one action misses several of its small subtrees. Size alone doesn't
 // tell it from a global of charts, most of which are small too.
 constexpr Duration kScatterGap = 20ms;
@@ -56,11 +60,28 @@ uint32_t FillPolicy::on_read(SessionId session, Place place, const Key& key) {
   const uint64_t key_hash = hash_of(key.bytes);
   if (std::exchange(run.subtree, place.subtree) != place.subtree) {
     run.length = 1;
+    run.locked = false;
   } else if (run.key != key_hash) {
     ++run.length;
   }
   run.key = key_hash;
+  if (run.length > 1) on_reading_on(run, place);
   return run.length;
+}
+
+void FillPolicy::on_reading_on(Streak& run, Place place) {
+  if (!std::exchange(run.locked, false)) return;
+  Account& global = account(place);
+  global.locks_read = std::min(global.locks_read + kReadLockWorth, kMostLocksRead);
+}
+
+std::optional<FillPolicy::Plan> FillPolicy::plan_for_lock(SessionId session, Place place) {
+  streak(session, place) = {.subtree = place.subtree, .locked = true};
+  Account& global = account(place);
+  if (global.locks_read == 0) return std::nullopt;
+  --global.locks_read;
+  if (strikes(place) > 0) return std::nullopt;
+  return Plan{.budget = kSubtreeBudget};
 }
 
 void FillPolicy::on_write(Instant now, SessionId session, Place place) {
@@ -87,6 +108,7 @@ std::optional<FillPolicy::Plan> FillPolicy::plan(Instant now, const Miss& miss, 
   if (!miss.in_subtree) return Plan{.wide = true, .free = warming, .budget = kStepBudget};
   const bool trusted =
       global.credit > kTrustedCredit && strikes(miss.place) == 0 && global.misses % kAuditPeriod != 0;
+  if (trusted) on_reading_on(streak(miss.session, miss.place), miss.place);  // The copy will hide it.
   return Plan{.free = warming || trusted, .copy_at_once = trusted, .budget = kSubtreeBudget};
 }
 

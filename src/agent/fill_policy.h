@@ -42,6 +42,8 @@ class FillPolicy {
   uint32_t on_read(SessionId session, Place place, const Key& key);
   void on_write(Instant now, SessionId session, Place place);
 
+  // For a lock on a subtree that isn't held. A plan, if such locks are followed by several reads.
+  std::optional<Plan> plan_for_lock(SessionId session, Place place);
   std::optional<Plan> plan(Instant now, const Miss& miss, bool cache_has_room);
   bool is_calm(Instant now, Place place);  // Whether its global is seldom written.
   void on_fill(Place place, const Plan& plan, size_t bytes, size_t subtree_bytes);
@@ -60,6 +62,7 @@ class FillPolicy {
     size_t subtree_bytes = 0;  // A moving average.
     uint32_t heat = 0;         // Writes and recalls, halved every second.
     Instant cooled_at;
+    uint32_t locks_read = 0;  // Falls with each lock, and rises faster if its session reads on under it.
   };
   struct Streak {
     uint64_t subtree = 0;
@@ -67,12 +70,14 @@ class FillPolicy {
     uint32_t length = 0;
     uint32_t scattered = 0;  // Subtrees missed in quick succession.
     Instant missed_at;
+    bool locked = false;  // The session has just locked `subtree`.
   };
 
   Account& account(Place place);
   Streak& streak(SessionId session, Place place);
   uint8_t& strikes(Place place) { return strikes_[place.subtree % strikes_.size()]; }
   bool is_scattering(Instant now, const Miss& miss);
+  void on_reading_on(Streak& run, Place place);
   void strike(Place place);
   static void earn(Account& account, int64_t amount);
   static void warm_up(Account& account, Instant now);

@@ -82,6 +82,30 @@ TEST_F(AgentCache, AChartCostsOneRoundTrip) {
   EXPECT_EQ(round_trips_, 1);
 }
 
+TEST_F(AgentCache, OnceChartsAreReadUnderTheirLocksALockBringsItsChart) {
+  const auto lock_brings_range = [&](int patient) {
+    const int before = round_trips_;
+    request(client_, Lock{{Key::of("PAT", patient)}});
+    answer_forwarded();
+    renew();
+    reply();
+    EXPECT_THAT(sent<wire::Answers>(client_), IsEmpty());
+    return round_trips_ > before;
+  };
+  EXPECT_FALSE(lock_brings_range(1));
+  EXPECT_EQ(round_trips_of_view(1), 1);
+  EXPECT_TRUE(lock_brings_range(2));
+  EXPECT_EQ(round_trips_of_view(2), 0);
+  EXPECT_FALSE(lock_brings_range(2));
+
+  // One read under a lock is the way of a counter, whose next holder would have to recall the range.
+  for (int patient = 3; patient < 10; ++patient) {
+    lock_brings_range(patient);
+    read(Get{field(patient, 1)});
+  }
+  EXPECT_FALSE(lock_brings_range(10));
+}
+
 TEST_F(AgentCache, ARecallRevokesCopiesAndIsAnswered) {
   const wire::Copy copy = take_copy(1);
   EXPECT_TRUE(holds(copy));
