@@ -19,6 +19,8 @@ ReadJob PageQueue::Lane::take_next() {
   } else {
     turns.push_back(client->first);
   }
+  // Else a session that batches its pages would get several times the share of one that doesn't.
+  if (!waiting.empty()) job.most_bytes = kPageBytes;
   return job;
 }
 

@@ -123,7 +123,7 @@ void run(const state::Machine& machine, ReadJob& job) {
   job.answers = {.route = reads.route, .session = reads.session.id, .tag = reads.tag};
   size_t bytes = 0;
   for (const Read& read : reads.reads) {
-    if (bytes > kMaxAnswerBytes || job.answers.results.size() == wire::kMaxReadsInMessage) break;
+    if (bytes > job.most_bytes || job.answers.results.size() == wire::kMaxReadsInMessage) break;
     const Result& result = job.answers.results.emplace_back(machine.read(reads.session.id, read));
     bytes += result.nodes.packed.size() + (result.value ? result.value->size() : 0);
   }

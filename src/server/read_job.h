@@ -16,6 +16,7 @@ struct ReadJob {
   uint64_t applied_inputs = 0;  // Of this leader, when the job began.
   bool queued = false;          // It has been through the PageQueue.
   size_t answer_bytes = 0;      // Of the results, without the fill.
+  size_t most_bytes = kMaxAnswerBytes;
   wire::Reads reads;
   wire::Answers answers;
   std::vector<Span> seen;  // For a draft.

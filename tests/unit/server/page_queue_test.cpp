@@ -55,6 +55,14 @@ TEST_F(PageQueueTest, TheClientsOfOneAgentTakeTurns) {
   EXPECT_EQ(jobs[1].reads.route, wire::Route{7});
 }
 
+TEST_F(PageQueueTest, ATurnIsOnePageOnlyWhileOthersWait) {
+  add(busy_, 2);
+  std::deque<ReadJob> jobs;
+  queue_.release_into(jobs);
+  EXPECT_EQ(jobs.at(0).most_bytes, kPageBytes);
+  EXPECT_EQ(jobs.at(1).most_bytes, kMaxAnswerBytes);
+}
+
 TEST_F(PageQueueTest, AnAgentThatTakesNoAnswersHoldsUpOnlyItself) {
   transport_.clogged[busy_connection_] = options_.page_backlog;
   add(busy_, 1);
