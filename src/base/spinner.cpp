@@ -2,6 +2,7 @@
 
 #include <sched.h>
 
+#include <fstream>
 #include <utility>
 
 namespace larch {
@@ -17,7 +18,11 @@ constexpr Duration kMostLostAtOnce = 8ms;
 
 size_t usable_cores() {
   cpu_set_t cores;
-  return sched_getaffinity(0, sizeof cores, &cores) == 0 ? CPU_COUNT(&cores) : 1;
+  const size_t allowed = sched_getaffinity(0, sizeof cores, &cores) == 0 ? CPU_COUNT(&cores) : 1;
+  size_t quota = 0;  // The file says "max" if there is none.
+  size_t period = 0;
+  const bool has_quota = (std::ifstream("/sys/fs/cgroup/cpu.max") >> quota >> period) && period > 0;
+  return has_quota ? std::min(allowed, quota / period) : allowed;
 }
 
 Spinner::Spinner(Duration limit) : limit_(usable_cores() >= kFewestCores ? limit : Duration{}) {}

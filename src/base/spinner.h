@@ -6,7 +6,7 @@
 
 namespace larch {
 
-// Of this process, by its affinity.
+// By the calling thread's affinity, and the CPU quota of the container that it may be in.
 size_t usable_cores();
 
 // Waking a thread on another core takes tens of microseconds, and a durable write passes a dozen threads.
@@ -40,7 +40,7 @@ class Spinner {
 
  private:
   static constexpr int kShortWaitsNeeded = 8;
-  static constexpr int kCostOfLongWait = 4;
+  static constexpr int kCostOfLongWait = 2;
 
   bool yield_quickly(Instant& now);
   void count_wait(bool was_short) {

@@ -48,7 +48,7 @@ class Worker : private net::Loop::Poller {
   Task<> supervise(Task<> task, Tasks::iterator place);
 
   int number_;
-  net::Loop loop_;
+  net::Loop loop_{{.spin = Spinner::kLong}};  // As in the client library.
   Meter meter_;
   Tasks running_;
   Tasks ended_;  // A coroutine can't destroy itself, so the next poll does.

@@ -60,7 +60,7 @@ class Driver final : private wire::Endpoint {
   bool has_background_work() const { return waiters_ > 0 || submitted_ > 0 || !tasks_.empty(); }
   bool done(Instant now) { return stop_by_ != kNever && (now >= stop_by_ || !core().has_sessions()); }
 
-  net::Loop loop_;
+  net::Loop loop_{{.spin = Spinner::kLong}};
   std::deque<std::function<void()>> due_;  // Tasks that the client's thread has taken, and only it touches.
   std::mutex mutex_;                       // Guards the core and all below.
   ProcessHost host_;
