@@ -103,7 +103,7 @@ void Core::from_server(Instant now, wire::ConnectionId connection, wire::Message
 }
 
 void Core::on_relayed(Instant now, wire::ConnectionId connection, const wire::Relayed& relayed) {
-  if (relay_.is_upstream(connection)) return relay_.from_leader(relayed);
+  if (relay_.is_upstream(connection)) return relay_.from_leader(now, relayed);
   const Path path{connection, relayed.channel};
   if (relayed.message.empty()) {
     if (leader_) leader_->on_path_closed(now, path);

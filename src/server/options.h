@@ -48,6 +48,9 @@ struct Options {
   Duration quiet_before_calling_back = 10s;
   Duration relay_gap = 250us;  // The least time between two of a follower's batches to the leader.
 
+  double most_unpaced_replies = 15'000;  // A second, from a follower. Beyond this they wait to share packets.
+  Duration longest_reply_gap = 6ms;
+
   size_t max_running_drafts = 1024;  // Reads on a follower's store. Any more go to the leader.
   Duration draft_patience = 100ms;   // So does one that takes longer.
   Duration oldest_draft = 500ms;     // How far that store may be behind the leader's.

@@ -12,7 +12,7 @@ void Relay::set_leader(Term term, const std::string& address) {
 
 void Relay::end_all() {
   for (const auto& [id, channel] : channels_) {
-    transport_.send(channel.agent, wire::Detached{channel.epoch});
+    pacer_.send_at_once(channel.agent, wire::Detached{channel.epoch});
     drafter_.end_channel(id);
   }
   channels_.clear();
@@ -24,7 +24,7 @@ void Relay::end_all() {
 
 void Relay::attach(wire::ConnectionId agent, uint64_t epoch) {
   end_channel_of(agent);
-  if (address_.empty()) return transport_.send(agent, wire::Detached{epoch});
+  if (address_.empty()) return pacer_.send_at_once(agent, wire::Detached{epoch});
   channels_[++last_channel_] = {agent, epoch};
   channel_of_[agent] = last_channel_;
   if (!upstream_) upstream_ = transport_.dial(address_);
@@ -51,7 +51,7 @@ void Relay::from_agent(Instant now, wire::ConnectionId agent, const wire::Messag
   if (detached != nullptr && detached->epoch == channels_.at(found->second).epoch) end_channel_of(agent);
 }
 
-void Relay::from_leader(const wire::Relayed& relayed) {
+void Relay::from_leader(Instant now, const wire::Relayed& relayed) {
   const auto found = channels_.find(relayed.channel);
   if (found == channels_.end()) return;
   const wire::ConnectionId agent = found->second.agent;
@@ -61,8 +61,9 @@ void Relay::from_leader(const wire::Relayed& relayed) {
     if (auto answers = drafter_.on_verdict(*verdict)) hand_down(agent, std::move(*answers));
     return;
   }
-  transport_.send(agent, message);
-  if (std::holds_alternative<wire::Detached>(message)) end_channel_of(agent);
+  const bool last = std::holds_alternative<wire::Detached>(message);
+  pacer_.send(now, agent, std::move(message));
+  if (last) end_channel_of(agent);
 }
 
 // The leader can't see this backlog. A fill has been leased by now, so it goes on in any case.
@@ -71,7 +72,7 @@ void Relay::hand_down(wire::ConnectionId agent, wire::Answers&& answers) {
     answers.status = Status::retry;
     answers.results.clear();
   }
-  transport_.send(agent, std::move(answers));
+  pacer_.send_at_once(agent, std::move(answers));
 }
 
 void Relay::on_open(wire::ConnectionId connection) {
@@ -89,7 +90,7 @@ Instant Relay::poll(Instant now) {
   for (const Drafter::Outgoing& outgoing : drafter_.take_for_leader()) {
     if (channels_.contains(outgoing.channel)) pass_on(outgoing.channel, wire::encode(outgoing.message));
   }
-  return std::min(wake, send_batch(now));
+  return std::min({wake, send_batch(now), pacer_.poll(now)});
 }
 
 Instant Relay::send_batch(Instant now) {

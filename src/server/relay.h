@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "server/drafter.h"
+#include "server/pacer.h"
 #include "wire/transport.h"
 
 namespace larch::server {
@@ -14,14 +15,17 @@ namespace larch::server {
 class Relay {
  public:
   Relay(wire::Transport& transport, Host& host, const Options& options, Counters& counters)
-      : transport_(transport), options_(options), drafter_(host, options, counters) {}
+      : transport_(transport),
+        options_(options),
+        drafter_(host, options, counters),
+        pacer_(transport, options) {}
 
   // Ends every attachment if the leader or the term has changed. The address is empty while there is none.
   void set_leader(Term term, const std::string& address);
   void set_applied(Index applied) { drafter_.set_applied(applied); }
   void on_read(ReadJob&& job) { drafter_.on_read(std::move(job)); }
   void from_agent(Instant now, wire::ConnectionId agent, const wire::Message& message);
-  void from_leader(const wire::Relayed& relayed);
+  void from_leader(Instant now, const wire::Relayed& relayed);
   void on_open(wire::ConnectionId connection);
   void on_close(wire::ConnectionId connection);
   Instant poll(Instant now);
@@ -43,6 +47,7 @@ class Relay {
   wire::Transport& transport_;
   const Options& options_;
   Drafter drafter_;
+  Pacer pacer_;
   Term term_;
   std::string address_;
   wire::ConnectionId upstream_;

@@ -30,7 +30,7 @@ TEST(Relays, AnswersDoNotPileUpForASlowAgent) {
 
   const wire::Relayed large{1,
                             wire::encode(wire::Answers{.results = {{.value = std::string(1 << 20, 'x')}}})};
-  for (int i = 0; i < 40; ++i) relay.from_leader(large);
+  for (int i = 0; i < 40; ++i) relay.from_leader({}, large);
   const auto answers = transport.take<wire::Answers>(agent);
   ASSERT_EQ(answers.size(), 40);
   EXPECT_EQ(answers.front().status, Status::ok);
