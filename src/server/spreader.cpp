@@ -11,6 +11,7 @@ constexpr int kBusyPeriods = 4;            // The burst after a failover is shor
 constexpr uint64_t kPacketsPerAnswer = 3;  // Most reads that leave an agent fetch a range.
 // A loop that sleeps is woken by the first packet, so a turn that finds several was spent working.
 constexpr int kPacketsInBusyTurn = 4;
+constexpr int kPeriodsAveraged = 8;      // A short burst each second must not keep agents away for ever.
 constexpr Duration kLongestTurn = 10ms;  // A longer one is a pause, which fewer agents would not shorten.
 // Each agent that moves has to check its cache again, so only a few move in a period.
 constexpr double kShareSentAway = 0.15;
@@ -60,7 +61,8 @@ void Spreader::end_period(Instant now) {
     reroute(false, lags ? kShareSentAway : std::min(kShareSentAway, 1 - wanted / direct), followers);
   }
 
-  if (all > most * 0.8 || lag_ > options_.most_loop_lag / 4) busy_at_ = now;
+  usual_lag_ += (lag_ - usual_lag_) / kPeriodsAveraged;
+  if (all > most * 0.8 || usual_lag_ > options_.most_loop_lag / 3) busy_at_ = now;
   // An agent that can't reach the leader stays where it is.
   if (now > busy_at_ + options_.quiet_before_calling_back) reroute(true, kShareCalledBack, {report.leader});
 }

@@ -46,6 +46,7 @@ class Spreader {
   Instant turn_start_;
   int packets_in_turn_ = 0;
   Duration lag_{};
+  Duration usual_lag_{};
   Index committed_before_;  // At the start of the period.
   int busy_periods_ = 0;    // In a row.
   Instant busy_at_;

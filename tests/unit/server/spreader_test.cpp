@@ -108,7 +108,10 @@ TEST_F(Spreading, AgentsComeBackOnlyOnceTheLoopHasRoomToSpare) {
   const size_t away = links.relayed_count();
   run(20s, 400us, 5);
   EXPECT_EQ(links.relayed_count(), away);
-  run(25s, 1ms, 1);
+  for (int second = 0; second < 30; ++second) {
+    run(970ms, 1ms, 1);
+    run(30ms, 2ms, 10);
+  }
   EXPECT_EQ(links.relayed_count(), 0);
 }
 
