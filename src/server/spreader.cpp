@@ -51,18 +51,19 @@ void Spreader::end_period(Instant now) {
   const consensus::Report report = report_(now);
   const std::vector<ServerId> followers = sound_followers(report);
 
-  // The more there is in all, the less the leader keeps, since the rest of its work grows too.
-  const double most = options_.most_direct_packets;
-  const double wanted = std::max(2 * most - all, most / 10);
+  // The more there is in all, the less the leader keeps, since the rest of its work grows too. But the
+  // followers' packets are as scarce as its own.
+  const double fair_share =
+      options_.leader_weight / (options_.leader_weight + static_cast<double>(followers.size()));
+  const double wanted = std::max(2 * options_.most_direct_packets - all, all * fair_share);
   const bool lags = lag_ > options_.most_loop_lag;
-  busy_periods_ = lags || all > most ? busy_periods_ + 1 : 0;
-  if (busy_periods_ >= kBusyPeriods && (lags || direct > wanted) &&
-      links_.size() >= options_.fewest_agents_to_spread) {
+  busy_periods_ = lags || direct > wanted ? busy_periods_ + 1 : 0;
+  if (busy_periods_ >= kBusyPeriods && links_.size() >= options_.fewest_agents_to_spread) {
     reroute(false, lags ? kShareSentAway : std::min(kShareSentAway, 1 - wanted / direct), followers);
   }
 
   usual_lag_ += (lag_ - usual_lag_) / kPeriodsAveraged;
-  if (all > most * 0.8 || usual_lag_ > options_.most_loop_lag / 3) busy_at_ = now;
+  if (direct > wanted * 0.7 || usual_lag_ > options_.most_loop_lag / 3) busy_at_ = now;
   // An agent that can't reach the leader stays where it is.
   if (now > busy_at_ + options_.quiet_before_calling_back) reroute(true, kShareCalledBack, {report.leader});
 }

@@ -42,11 +42,7 @@ void WriteGate::pass(Instant now, const state::Input& input, std::vector<Span> s
   for (Span& span : spans) note_written(std::move(span));
 }
 
-void WriteGate::note_written(Span span) {
-  const Home home = Home::of(span);
-  filter_.note(home, proposer_.added_inputs());
-  written_.push_back({proposer_.added_inputs(), home, std::move(span)});
-}
+void WriteGate::note_written(Span span) { written_.add(proposer_.added_inputs(), std::move(span)); }
 
 void WriteGate::resume(Instant now, SessionId session) {
   const auto found = held_.find(session);
@@ -86,7 +82,7 @@ Instant WriteGate::poll(Instant now) {
   for (const SessionId session : woken) resume(now, session);
 
   const uint64_t seen_by_all = fills_.empty() ? proposer_.applied_inputs() : fills_.begin()->first;
-  while (!written_.empty() && written_.front().input <= seen_by_all) written_.pop_front();
+  written_.forget_through(seen_by_all);
 
   // Those that resumed may have started recalls.
   if (!woken.empty()) return now;
@@ -107,12 +103,7 @@ Span WriteGate::untouched(Span span, const std::string& position, uint64_t appli
       span.end = std::max(write.begin, span.begin);
     }
   };
-  const Home home = Home::of(span);
-  if (filter_.last_write(home) > applied_inputs) {
-    for (auto at = written_.rbegin(); at != written_.rend() && at->input > applied_inputs; ++at) {
-      if (at->home.may_overlap(home)) avoid(at->span);
-    }
-  }
+  written_.for_each_after(applied_inputs, whole, avoid);
   for (const Span& merge : merging_) avoid(merge);
   // Not needed for safety, but without it readers could keep a writer waiting for ever.
   held_spans_.for_overlapping(whole, [&](const Span& write, SessionId /*session*/) { avoid(write); });

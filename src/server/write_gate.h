@@ -2,13 +2,12 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include <deque>
 #include <list>
 #include <map>
 
 #include "server/proposer.h"
 #include "server/range_leases.h"
-#include "server/write_filter.h"
+#include "server/recent_writes.h"
 
 namespace larch::server {
 
@@ -42,11 +41,6 @@ class WriteGate {
     std::vector<Span> spans;
     size_t bytes = 0;
   };
-  struct Written {
-    uint64_t input = 0;
-    Home home;
-    Span span;
-  };
 
   // If not, the session will be woken.
   bool may_pass(Instant now, SessionId session, LinkId link, const std::vector<Span>& spans);
@@ -70,8 +64,7 @@ class WriteGate {
   size_t held_count_ = 0;
   size_t held_bytes_ = 0;
 
-  std::deque<Written> written_;  // In the order of the log.
-  WriteFilter filter_;
+  RecentWrites written_;
   std::map<uint64_t, size_t> fills_;  // How many began at each count of applied inputs.
 };
 

@@ -1,0 +1,50 @@
+#include "server/recent_writes.h"
+
+#include <gtest/gtest.h>
+
+namespace larch::server {
+namespace {
+
+const std::vector<Span>& spans() {
+  static const std::vector<Span> all = {Span::node(Key::of("PAT", 7, "name")),
+                                        Span::subtree(Key::of("PAT", 7)),
+                                        Span::subtree(Key::of("PAT", 8)),
+                                        {Key::of("PAT", 7).bytes, Key::of("PAT", 9).bytes},
+                                        Span::node(Key::of("PAT")),
+                                        Span::subtree(Key::of("PAT")),
+                                        Span::subtree(Key::of("DD", 7)),
+                                        {Key::of("DD").bytes, Key::of("ZZ").bytes}};
+  return all;
+}
+
+std::vector<Span> visited(const RecentWrites& writes, uint64_t after, const Span& span) {
+  std::vector<Span> found;
+  writes.for_each_after(after, span, [&](const Span& write) { found.push_back(write); });
+  return found;
+}
+
+TEST(RecentWrites, MissNoLaterWriteThatOverlaps) {
+  RecentWrites writes;
+  for (size_t i = 0; i < spans().size(); ++i) writes.add(i + 1, spans()[i]);
+  for (size_t after = 0; after <= spans().size(); ++after) {
+    writes.forget_through(after / 2);
+    for (const Span& read : spans()) {
+      const std::vector<Span> found = visited(writes, after, read);
+      for (size_t i = 0; i < spans().size(); ++i) {
+        if (!read.overlaps(spans()[i])) continue;
+        EXPECT_EQ(std::find(found.begin(), found.end(), spans()[i]) != found.end(), i >= after);
+      }
+    }
+  }
+}
+
+TEST(RecentWrites, PassFewOfTheWritesToOtherCharts) {
+  RecentWrites writes;
+  for (int patient = 1; patient <= 10'000; ++patient)
+    writes.add(patient, Span::node(Key::of("PAT", patient, 0)));
+  EXPECT_LT(visited(writes, 0, Span::subtree(Key::of("PAT", 7))).size(), 10);
+  EXPECT_LT(visited(writes, 0, Span::subtree(Key::of("DD"))).size(), 10);
+}
+
+}  // namespace
+}  // namespace larch::server
