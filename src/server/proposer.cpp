@@ -51,13 +51,8 @@ void Proposer::propose(Instant now) {
       std::min(cluster_time_in(now - counted_until_), state::kMaxTick));
   counted_until_ = now;
 
-  // A state::Entry, whose inputs are encoded already.
-  std::string bytes;
-  codec::Encoder encoder(bytes);
-  encoder.put(elapsed);
-  encoder.put(caches_clear_);
-  encoder.put(added_.inputs - proposed_.inputs);
-  const consensus::Payload payload(std::move(bytes.append(gathered_)));
+  const consensus::Payload payload(
+      state::Entry::encode(elapsed, caches_clear_, added_.inputs - proposed_.inputs, gathered_));
   gathered_.clear();
   entry_wanted_ = false;
   if (std::exchange(gathered_reads_store_, false)) host_.prefetch(payload);

@@ -4,6 +4,7 @@
 #include <variant>
 #include <vector>
 
+#include "base/codec.h"
 #include "wire/session_messages.h"
 
 namespace larch::state {
@@ -42,6 +43,17 @@ struct Entry {
   bool caches_clear = false;  // No agent can hold a cache lease. For the next leader, not the state.
   std::vector<Input> inputs;
   LARCH_FIELDS(elapsed, caches_clear, inputs)
+
+  // The encoding of an Entry whose inputs were each encoded as they came.
+  static std::string encode(std::chrono::microseconds elapsed, bool caches_clear, size_t count,
+                            std::string_view inputs) {
+    std::string bytes;
+    codec::Encoder encoder(bytes);
+    encoder.put(elapsed);
+    encoder.put(caches_clear);
+    encoder.put(count);
+    return std::move(bytes.append(inputs));
+  }
 };
 
 }  // namespace larch::state
