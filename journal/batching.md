@@ -35,7 +35,8 @@ With 4,096 sessions setting, the thread that fills RocksDB's memtable was 87% bu
 We had chosen 16 KiB for fear that large batches would move all sessions as one convoy. They don't, and a large batch writes a hot
 key only once. But 256 KiB of kills, or of reads from disk, could hold every reply for seconds. So `CommitSize` grows from 16 to
 256 KiB only under a backlog, and falls back after one slow write. In six runs each, in turn with its parent, the median rose from
-189,000 sets/s (173,000 to 226,000) to 241,000 (207,000 to 304,000). The memtable's thread is still the limit.
+189,000 sets/s (173,000 to 226,000) to 241,000 (207,000 to 304,000). The memtable's thread was still the limit, until
+[its skip list was replaced](memtable.md).
 
 Smaller memtables may gain a little more. They give each seek more tables to merge, and I didn't measure that on a large database,
 so the size stays. Huge pages for the heap changed nothing (193,000 against 196,000). RocksDB's insert hints gained about a tenth,

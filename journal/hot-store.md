@@ -19,3 +19,16 @@ since a subtree that is only written is never copied: 213,000 sets/s with, 184,0
 **Reading on the loop's thread** would save two hops for a subtree that has a copy. The last row is a rough trial, in which misses
 ran there too. The loop is the busiest thread in the mix, so it lost. A lone read has little to gain either, as a reading thread
 spins: 775 hand-overs of a lock a second, against 725 and 808 in the runs beside it. So I didn't build the version that never waits for RocksDB.
+
+## Patching in place
+
+A patch made a new copy of the whole subtree, 9 KB in the mix. That went unnoticed until [the memtable got faster](memtable.md): sets to
+patients whom the mix had just read then ran at 60% of the others' rate.
+
+Since 4070bb9, whose parent copies, a patch appends the node and changes one offset. It clones only a copy that a cursor is reading. And
+during a write, a reader now goes to RocksDB only if the write touches what it reads, not for any write to the subtree.
+
+| Two runs each, in turn, beside other work | Sets/s after the mix | Mix, 400 sessions |
+|---|---|---|
+| Copy on each write | 178,000, 164,000 | 171,000, 172,000 |
+| In place | 257,000, 243,000 | 190,000, 173,000 |

@@ -40,6 +40,22 @@ The medians put the cache's cost at 6% where it can't help, but the runs differ 
 its bookkeeping 18% of an agent's time, and agents used about a fifth of all the CPU. Afterwards the probes, which
 were most of the remaining fills, were made four times rarer.
 
+## With the lock
+
+An open was three round trips: two for the lock's commit, and one for the chart. Since 31d11c0 the agent asks for the chart in the lock
+call's packet, and it arrives first.
+
+| 2 ms apart, 20,000 requests/s, 40,000 patients | Open p50, ms | p99 |
+|---|---|---|
+| The chart after the lock | 8.3 | 13.1 |
+| The chart with the lock | 5.6 | 8.1 |
+
+Each row is the best of three runs, as other work disturbed the rest; the lock call alone took 5.2 ms in both. The leader could attach
+the range to the grant instead, but that needs a new message, and its read would start only after the commit.
+
+Fetching for every lock would hurt a counter's lock: each holder's write would first recall the next waiter's range. So it happens only in a
+global whose locks are followed by reads of more than one key.
+
 ## Wrong guesses
 
 - **Small subtrees mark a dictionary.** Most charts are small too. On a quiet agent the charts' global was fetched

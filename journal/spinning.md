@@ -19,6 +19,8 @@ With 34c951a, a lone set took 442 to 508 µs in six runs, and the lock made 839 
 Two others had a median of 541 µs in 30 runs (475 to 819), and 550 to 810 hand-overs. In the worst, whose host was busy, a set took
 655 to 868 µs and the servers mostly slept.
 
+The rule for backing off, and the clients' limit, [changed later](wake-ups.md).
+
 ## Where a lone set's time goes
 
 Medians of timestamps from every process, in µs since the client sent, with everything spinning:
