@@ -28,3 +28,30 @@ that: it would still decrypt them, and the narrower window left little to save.
 
 **A wrong guess.** We took the queue before the reading threads for the whole cause. Once that was out of the way, the
 answers piled up on the agent's connection instead, where nothing can overtake. The second option was not committed.
+
+## One client took every read of its agent
+
+A raw client that asked for a 1 MiB value a thousand times, from one session or from a thousand, put its agent's
+connection over 8 MiB behind. The leader then answered `retry` to another client's small read. Only pages took turns, and
+a get's size is unknown until it has run.
+
+To keep such an answer until its turn would cost a megabyte for each session. To run every read in a turn would slow the
+small ones. So the leader drops a large answer only when there is a queue, and reads again in turn. The agent holds each
+session to the one `Reads` that the protocol allows, which also protects followers. The other two options were not built.
+
+## Why pages lose throughput under a flood
+
+Whole runs could not say: on shared cores one build kept 73% and 64% of its peak at three times the load, and only 81%
+and 83% at the peak itself. So three saturated clusters ran at once on the same cores (20 to 23, busy with other work), and
+we compared the leader's CPU for each page. 400 sessions, five rounds of 7 s:
+
+| Sessions ask for | Leader's µs a page | Its page faults a page |
+|---|---|---|
+| One page at a time | 609, 481, 586, 633, 534 | 3 to 5 |
+| Four, as in a flood, answered together | 658, 630, 675, 737, 664 | 34 to 47 |
+| Four, and a turn ends after one while others wait (c4a1614) | 614, 508, 616, 649, 562 | 3 to 4 |
+
+So a flood cost the leader 18% more for each page, and now costs 4% more. From the agents' caches, batches cost the same as
+single pages (within 2% in three rounds), and shorter answers gained nothing, so we have no cause but noise for that miss.
+
+**A wrong guess.** A first comparison, of 4 s, showed no loss. It ended before the sessions had begun to batch.
