@@ -6,7 +6,7 @@ namespace larch::server {
 namespace {
 
 // A write that meets a step of a merge waits for it, so few should.
-constexpr int kPauseFactorBesideWrites = 4;
+constexpr int kPauseFactorBesideWrites = 5;
 // Load must not cost a live session its locks, nor keep a lock from being freed.
 constexpr size_t kUrgentShare = 8;
 
