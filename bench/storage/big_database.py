@@ -17,7 +17,8 @@ class BigDatabase(Experiment):
 
     def clinic(self, phase: str, seconds: float = 1) -> "subprocess.Popen[str]":
         return self.start("bench", "clinic", "--phase", phase, "--patients", self.options.patients,
-                          "--seconds", seconds, "--rate", self.options.rate, "--sessions", self.options.sessions)
+                          "--seconds", seconds, "--rate", self.options.rate,
+                          "--sessions", self.options.sessions)
 
     def load(self) -> None:
         began = time.monotonic()
