@@ -23,8 +23,12 @@ void Pacer::send(Instant now, wire::ConnectionId agent, wire::Message message) {
 }
 
 void Pacer::send_at_once(wire::ConnectionId agent, const wire::Message& message) {
-  if (const auto found = resting_.find(agent); found != resting_.end()) flush(agent, found->second);
+  send_held(agent);
   transport_.send(agent, message);
+}
+
+void Pacer::send_held(wire::ConnectionId agent) {
+  if (const auto found = resting_.find(agent); found != resting_.end()) flush(agent, found->second);
 }
 
 void Pacer::flush(wire::ConnectionId agent, Resting& resting) {

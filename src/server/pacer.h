@@ -19,6 +19,7 @@ class Pacer {
 
   void send(Instant now, wire::ConnectionId agent, wire::Message message);
   void send_at_once(wire::ConnectionId agent, const wire::Message& message);
+  void send_held(wire::ConnectionId agent);
   Instant poll(Instant now);
 
  private:

@@ -34,6 +34,7 @@ void Relay::attach(wire::ConnectionId agent, uint64_t epoch) {
 void Relay::end_channel_of(wire::ConnectionId agent) {
   const auto found = channel_of_.find(agent);
   if (found == channel_of_.end()) return;
+  pacer_.send_held(agent);
   pass_on(found->second, {});
   drafter_.end_channel(found->second);
   channels_.erase(found->second);

@@ -38,5 +38,28 @@ TEST(Relays, AnswersDoNotPileUpForASlowAgent) {
   EXPECT_LT(transport.backlog(agent), options.max_answer_backlog + (2 << 20));
 }
 
+// Else this server, once elected, could attach the agent anew ahead of a reply of the old attachment.
+TEST(Relays, NoReplyIsHeldPastTheEndOfItsAttachment) {
+  ScriptedTransport transport;
+  IdleHost host;
+  const Options options{.most_unpaced_replies = 1};
+  Counters counters;
+  Relay relay(transport, host, options, counters);
+  const wire::ConnectionId agent = transport.accept();
+  relay.set_leader({1}, "leader:1");
+  Instant now{};
+  relay.from_agent(now, agent, wire::Attach{1});
+  const wire::Relayed reply{1, wire::encode(wire::Reply{})};
+  for (int i = 0; i < 10; ++i) relay.from_leader(now, reply);
+  relay.poll(now += 1s);
+  for (int i = 0; i < 2; ++i) relay.from_leader(now += 1us, reply);
+  ASSERT_EQ(transport.take<wire::Reply>(agent).size(), 11);
+
+  relay.from_agent(now, agent, wire::Detached{1});
+  transport.take<wire::Reply>(agent);
+  relay.poll(now + 1s);
+  EXPECT_EQ(transport.take<wire::Reply>(agent).size(), 0);
+}
+
 }  // namespace
 }  // namespace larch::server
