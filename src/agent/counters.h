@@ -18,6 +18,7 @@ struct Counters {
   uint64_t fills = 0;
   uint64_t fill_bytes = 0;
   uint64_t fills_declined = 0;
+  uint64_t fetches_with_locks = 0;
   uint64_t revalidations = 0;
   uint64_t recalls = 0;
   uint64_t copies = 0;
@@ -48,6 +49,7 @@ inline constexpr std::array kTotals = {
     Metric{"fill_bytes", &Counters::fill_bytes, "Bytes of ranges fetched."},
     Metric{"fills_declined", &Counters::fills_declined,
            "Fills that the leader refused or cut short of the miss."},
+    Metric{"fetches_with_locks", &Counters::fetches_with_locks, "Ranges asked for along with a lock call."},
     Metric{"revalidations", &Counters::revalidations, "Ranges kept across a change of attachment."},
     Metric{"recalls", &Counters::recalls, "Ranges given up for another agent's write."},
     Metric{"copies", &Counters::copies, "Ranges copied to clients."},

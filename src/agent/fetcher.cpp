@@ -106,6 +106,7 @@ std::optional<wire::Reads> Fetcher::fetch_for_lock(const wire::Credentials& sess
     follow(*plan, fetch);
     narrow(fetch);
   }
+  ++counters_.fetches_with_locks;
   wire::Reads reads = own_reads(session, name);
   start(std::move(fetch), reads);
   return reads;

@@ -20,8 +20,8 @@ class Client:
         self._lines.append(f"{round(time * 1e6)} 1 {text}")
         return self
 
-    def call(self, start, end, text, outcome="ok", cell="H1"):
-        self.event(start, f"> {'L0' if 'lock' in text else cell} {text}")
+    def call(self, start, end, text, outcome="ok", cell=None):
+        self.event(start, f"> {cell or ('L0' if 'lock' in text else 'H1')} {text}")
         if end is not None:
             self.event(end, f"< {self._calls} {outcome}")
         self._calls += 1
@@ -203,3 +203,10 @@ def test_it_agrees_with_trying_every_order(tmp_path):
         verdicts.append(can_be_ordered(queues))
         assert (broken(tmp_path, clients) == set()) == verdicts[-1], queues
     assert 40 < sum(verdicts) < 360
+
+
+@pytest.mark.parametrize("other, promises", [("P1", {"locks-never-overlap"}), ("P2", set())])
+def test_locks_in_a_cell_of_data_conflict_only_within_it(tmp_path, other, promises):
+    holder = Client().call(1, 1.1, "lock exclusive / 0", "ok 1", "P1").call(1.2, 1.3, "get /1", cell="P1")
+    rival = Client().call(2, 2.1, "lock exclusive / 0", "ok 2", other)
+    assert broken(tmp_path, [holder.beats(0, 3), rival.beats(0, 3)]) == promises

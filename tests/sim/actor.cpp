@@ -69,8 +69,9 @@ void Actor::edit() {
     pipelined(random_.between(1, 3));
     return unlock();
   }
-  caller_->execute(lock, counted([this, unlock](const Result& result) {
+  caller_->execute(lock, counted([this, lock, unlock](const Result& result) {
                      if (!result.ok()) return;
+                     if (random_.one_in(2)) read_chart(lock.names.front(), random_.between(2, kFanOut));
                      if (random_.one_in(4)) caller_->execute(draw_lock(), counted());
                      serial(random_.between(1, 3), [this, unlock] {
                        const Callback thought = counted([this, unlock](const Result& /*none*/) {
@@ -98,6 +99,14 @@ void Actor::read_pages(Page page) {
                   result.ok() && result.flag ? read_pages(page)
                                              : caller_->execute(CloseView{page.view}, counted());
                 }));
+}
+
+// Teaches the agent to fetch a range along with a lock call.
+void Actor::read_chart(const Key& locked, uint64_t fields) {
+  if (fields == 0) return;
+  const Key chart{std::string(ancestor_of(locked.bytes, 1))};
+  caller_->read(Get{chart.child(static_cast<int64_t>(fields))},
+                counted([this, chart, fields](const Result& /*checked*/) { read_chart(chart, fields - 1); }));
 }
 
 void Actor::serial(uint64_t calls, const Task& then) {

@@ -27,6 +27,7 @@ class Actor {
   void edit();
   void walk();
   void read_pages(Page page);
+  void read_chart(const Key& locked, uint64_t fields);
   void serial(uint64_t calls, const Task& then);
   void pipelined(uint64_t calls);
   void call(const Task& then);

@@ -164,7 +164,8 @@ void check_linearizable(const History& history, Verdict& verdict) {
   for (const Session& session : history.sessions) {
     for (const Call& call : session.calls) {
       const bool counts = call.carried_out() || call.status == "limit" || (call.unknown() && !call.reads());
-      if (counts && !call.cell.starts_with('L')) cells[call.cell].push_back(&call);
+      const bool of_locks = call.cell.starts_with('L') || call.is("lock") || call.is("unlock");
+      if (counts && !of_locks) cells[call.cell].push_back(&call);
     }
   }
   verdict.counts["cells"] = cells.size();

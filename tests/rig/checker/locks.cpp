@@ -8,14 +8,16 @@ namespace rig {
 namespace {
 
 struct Name {
+  std::string cell;
   Path path;
   bool shared = false;
 
   bool operator<(const Name& other) const {
-    return std::tie(path, shared) < std::tie(other.path, other.shared);
+    return std::tie(cell, path, shared) < std::tie(other.cell, other.path, other.shared);
   }
   bool conflicts(const Name& other) const {
-    return !(shared && other.shared) && (covers(path, other.path) || covers(other.path, path));
+    return cell == other.cell && !(shared && other.shared) &&
+           (covers(path, other.path) || covers(other.path, path));
   }
 };
 
@@ -31,7 +33,7 @@ std::vector<Name> names_of(const Call& call) {
   const Words words = split(call.text);
   std::vector<Name> names;
   for (const std::string& path : split(words.at(2), ','))
-    names.push_back({parse_path(path), words[1] == "shared"});
+    names.push_back({call.cell, parse_path(path), words[1] == "shared"});
   return names;
 }
 
@@ -168,7 +170,7 @@ class LockCheck {
         }
       } else if (call.is("incr") && call.cell.starts_with('G') && call.ok()) {
         const std::string path = split(call.text).at(1);
-        const Hold& hold = holds[{parse_path(path)}];
+        const Hold& hold = holds[{"L0", parse_path(path)}];
         if (hold.count > 0) guarded_[call.cell + path].emplace_back(fence_of(*hold.claim->call), &call);
       }
     }

@@ -56,6 +56,13 @@ std::string Workload::atomic() {
   return one_in(10) ? text + ";overflow /8" : text;
 }
 
+// Its reply is large, so a session that goes on to only read must confirm it by a message of its own.
+std::string Workload::many_increments() {
+  std::string text = "atomic";
+  for (int count = 0; count < 24; ++count) text += format(";incr {}/9 1", path(1, 1));
+  return text;
+}
+
 std::string Workload::write() {
   const int from = between(1, 3);
   const std::string merge = format("merge /{} /{}", (from + between(0, 1)) % 3 + 1, from);
@@ -130,10 +137,25 @@ void Workload::use_locks(RecordedSession& session) {
   while (!freed && !session.ended()) freed = session.run_one({kLocks, "unlock_all"}).ok();
 }
 
+// Some write without the lock, to cross the range that travels with another's lock call.
+void Workload::edit_chart(RecordedSession& session) {
+  const Cell chart = cell(kChart);
+  if (one_in(6)) {
+    session.run_one({chart, write()});
+    return;
+  }
+  if (!session.run_one({chart, format("lock exclusive / {}", one_of({"0", "300"}))}).ok()) return;
+  read_in_a_row(session, chart);
+  bool freed = session.run({{chart, write()}, {chart, "unlock exclusive /"}}).back().ok();
+  while (!freed && !session.ended()) freed = session.run_one({kLocks, "unlock_all"}).ok();
+}
+
 void Workload::act(Role role, RecordedSession& session) {
   if (role == Role::locker) {
     use_locks(session);
+    if (one_in(2) && !session.ended()) edit_chart(session);
   } else if (role == Role::reader) {
+    if (one_in(200)) session.run_one({cell(kHot), many_increments()});
     read_in_a_row(session, cell(one_in(5) ? kHot : kCached));
   } else if (one_in(150)) {
     use_big_cell(session);
@@ -149,7 +171,7 @@ void Workload::act(Role role, RecordedSession& session) {
 
 void sweep(const Record& record, RecordedSession& session, int seconds) {
   const int64_t now = record.now();
-  for (const CellKind& kind : {kHot, kCached, kBig, kGuarded}) {
+  for (const CellKind& kind : {kHot, kCached, kBig, kGuarded, kChart}) {
     const int64_t last = kind.at(now, kind.at_once - 1).number;
     for (Cell cell = kind.at(now - seconds * 1'000'000LL, 0); cell.number <= last; ++cell.number) {
       while (!session.run_one({cell, "walk / on subtree 10000"}).ok() && !session.ended()) continue;

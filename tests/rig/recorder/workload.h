@@ -18,6 +18,7 @@ inline constexpr CellKind kHot{'H', 6, 4};
 inline constexpr CellKind kCached{'C', 3, 20};  // Seldom written, so agents and clients keep copies.
 inline constexpr CellKind kBig{'B', 1, 10};     // Past the sizes at which kills and merges work differently.
 inline constexpr CellKind kGuarded{'G', 1, 4};  // Counters, each raised only under the lock of the same path.
+inline constexpr CellKind kChart{'P', 12, 4};   // Locked and then read, so it comes with its lock.
 inline constexpr Cell kLocks{'L', 0};
 
 // Makes up one session's actions.
@@ -39,11 +40,13 @@ class Workload {
   std::string walk();
   std::string update();
   std::string atomic();
+  std::string many_increments();
   std::string write();
 
   void use_hot_cell(RecordedSession& session);
   void use_big_cell(RecordedSession& session);
   void read_in_a_row(RecordedSession& session, Cell cell);
+  void edit_chart(RecordedSession& session);
   void use_locks(RecordedSession& session);
 
   const Record& record_;
