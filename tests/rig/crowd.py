@@ -19,25 +19,45 @@ OUTAGES = [3, 0.5, 1.5, 0.2, 12]  # Seconds. Five of them, so that each meets ev
 SPARE_SECONDS = 20  # Of load after the last fault may begin.
 
 
+class Load:
+    """Starts again if it ends before the faults do, as it may on a slow machine."""
+
+    def __init__(self, options, folder, spawn):
+        self.least_drafts = options.least_drafts
+        self._start = lambda: spawn(LARCH, "bench", "mix", "--dir", folder, "--sessions", options.sessions,
+                                    "--patients", options.patients, "--threads", 1,
+                                    "--seconds", options.seconds + SPARE_SECONDS, "--json", "load.json")
+        self._process = self._start()
+
+    def keep_running(self):
+        if self._process.poll() is not None:
+            self.finish()
+            self._process = self._start()
+
+    def finish(self):
+        assert self._process.wait(300) == 0, "the load's own checks failed"
+
+
 def counter(cluster, name):
     return {server["id"]: server.get("counters", {}).get(name, 0) for server in cluster.status()["servers"]}
 
 
-def await_drafts(cluster):
+def await_drafts(cluster, load):
     """Waits until followers answer reads that the leader accepts. Returns the busiest, and their rate."""
     def sample():
+        load.keep_running()
         leader = cluster.leader().id
         accepted, drafts = counter(cluster, "drafts_accepted_total"), counter(cluster, "drafts_total")
         time.sleep(1)
         rate = counter(cluster, "drafts_accepted_total")[leader] - accepted[leader]
         later = counter(cluster, "drafts_total")
         busiest = max(later, key=lambda server: later[server] - drafts[server])
-        return rate > 1000 and (cluster.servers[busiest], rate)
+        return rate > load.least_drafts and (cluster.servers[busiest], rate)
     return wait_for(sample, what="the leader to send agents through followers")
 
 
-def make_fault(cluster, role, kind, seconds, journal):
-    follower, rate = await_drafts(cluster)
+def make_fault(cluster, load, role, kind, seconds, journal):
+    follower, rate = await_drafts(cluster, load)
     server = cluster.leader() if role == "leader" else follower
     print(f"{kind} the {role}, server {server.id}, for {seconds} s, at {rate} accepted drafts/s", flush=True)
     began = time.time()
@@ -60,16 +80,15 @@ def run(options, cluster, cleanup):
                      f"{name}.record", *words)
 
     began = time.monotonic()
-    load = spawn(LARCH, "bench", "mix", "--dir", cluster.folder, "--sessions", options.sessions,
-                 "--threads", 1, "--seconds", options.seconds + SPARE_SECONDS, "--json", "load.json")
+    load = Load(options, cluster.folder, spawn)
     recorders = [record(f"client{number}", agent, "--seconds", 86400, "--pause", 20)
                  for number, agent in enumerate(cluster.agents[::options.agents // 8])]
     with (cluster.folder / "faults.record").open("w") as journal:
-        for (role, kind), seconds in zip(itertools.cycle(FAULTS), itertools.cycle(OUTAGES)):
-            make_fault(cluster, role, kind, seconds, journal)
-            if time.monotonic() > began + options.seconds:
+        for made, (fault, seconds) in enumerate(zip(itertools.cycle(FAULTS), itertools.cycle(OUTAGES)), 1):
+            make_fault(cluster, load, *fault, seconds, journal)
+            if made >= len(FAULTS) and time.monotonic() > began + options.seconds:
                 break
-    assert load.wait(300) == 0, "the load's own checks failed"
+    load.finish()
     for recorder in recorders:
         recorder.terminate()
     assert all(recorder.wait(20) == 0 for recorder in recorders)
@@ -87,7 +106,9 @@ def main():
     parser.add_argument("--servers", type=int, choices=[3, 5], default=3)
     parser.add_argument("--agents", type=int, default=40, help="at least 32")
     parser.add_argument("--sessions", type=int, default=80, help="of the load, each with one call at a time")
-    parser.add_argument("--seconds", type=int, default=150, help="of faults")
+    parser.add_argument("--seconds", type=int, default=150, help="of faults; each kind is made at least once")
+    parser.add_argument("--patients", type=int, default=10000, help="of the load")
+    parser.add_argument("--least-drafts", type=int, default=1000, help="accepted a second, before each fault")
     options = parser.parse_args()
     with contextlib.ExitStack() as cleanup:
         cluster = Cluster(options.dir.resolve(), options.servers, options.agents)

@@ -33,8 +33,8 @@ def folder(tmp_path_factory):
     return tmp_path_factory.mktemp("rig")
 
 
-def run(script, folder, *words, plant="none"):
-    done = subprocess.run([sys.executable, HERE / script, "--dir", folder, *map(str, words)], text=True,
+def run(script, *words, plant="none"):
+    done = subprocess.run([sys.executable, HERE / script, *map(str, words)], text=True,
                           env={**os.environ, "LARCH_PLANT": plant}, capture_output=True)
     print(done.stdout, done.stderr)
     return done
@@ -42,7 +42,7 @@ def run(script, folder, *words, plant="none"):
 
 @pytest.mark.parametrize("servers, seed", [(3, 1), (5, 2)])
 def test_random_faults_break_no_promise(folder, servers, seed):
-    rig = run("rig.py", folder, "--servers", servers, "--seed", seed, "--seconds", 30, "--pause", 15,
+    rig = run("rig.py", "--dir", folder, "--servers", servers, "--seed", seed, "--seconds", 30, "--pause", 15,
               "--clinic-rate", 1000)
     assert rig.returncode == 0
     counts = {name: int(count) for name, count in re.findall(r"(\w+)=(\d+)", rig.stdout)}
@@ -59,15 +59,29 @@ def test_every_planted_bug_has_its_faults_here():
 @pytest.mark.parametrize("bug", PLANTS)
 def test_a_planted_bug_is_caught(folder, bug):
     faults, promise = PLANTS[bug]
-    rig = run("rig.py", folder, "--seed", 1, "--seconds", 240, "--round", 12, "--clinic-rate", 0,
+    rig = run("rig.py", "--dir", folder, "--seed", 1, "--seconds", 240, "--round", 12, "--clinic-rate", 0,
               "--faults", *faults, plant=bug)
     assert f"BROKEN {promise}" in rig.stdout
     assert list(folder.glob("rig-*/round-*/*.record"))
 
 
+def crowd(folder, plant="none"):
+    return run("crowd.py", folder / "crowd", "--agents", 32, "--seconds", 5, "--patients", 300,
+               "--sessions", 128, "--least-drafts", 100, plant=plant)
+
+
+def test_faults_of_a_crowded_leader_and_its_followers_break_no_promise(folder):
+    assert crowd(folder).returncode == 0
+
+
+@pytest.mark.planted
+def test_a_crowd_catches_a_leader_that_trusts_its_followers(folder):
+    assert "BROKEN linearizable" in crowd(folder, plant="trust_follower").stdout
+
+
 def test_the_stalls_can_be_measured_and_a_dead_agents_locks_last_their_lease(folder):
-    stalls = run("stalls.py", folder, "--trials", 1, "--rate", 1000, "--sessions", 50, "--warm-up", 0,
-                 "--json",
-                 folder / "stalls.json", "--faults", "leader_crash", "killed_agent", "dead_agents_locks")
+    stalls = run("stalls.py", "--dir", folder, "--trials", 1, "--rate", 1000, "--sessions", 50,
+                 "--warm-up", 0, "--json", folder / "stalls.json",
+                 "--faults", "leader_crash", "killed_agent", "dead_agents_locks")
     assert stalls.returncode == 0
     assert json.loads((folder / "stalls.json").read_text())["dead_agents_locks"][0] >= 10
