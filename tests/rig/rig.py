@@ -27,9 +27,9 @@ PATIENCE = 20  # Seconds for a sound cluster to answer the last calls.
 class Recorder(Node):
     """Each start is a new client, with a record of its own."""
 
-    def __init__(self, name, folder, agents, words):
+    def __init__(self, name, folder, agents, words, build):
         super().__init__(name, [], folder)
-        self._words = [BUILD / "rig_record", "--agent", ",".join(agent.socket for agent in agents), *words]
+        self._words = [build / "rig_record", "--agent", ",".join(agent.socket for agent in agents), *words]
         self._starts = 0
 
     def start(self):
@@ -86,12 +86,16 @@ class Round:
             agent.check_alive()
 
     def contents(self):
-        references = [f"^{self.tag}{kind}" for kind in "HCBG"]
+        references = [f"^{self.tag}{kind}" for kind in "HCBGP"]
         return larch("extract", "--agent", self.bed.agents[0].socket, *references).stdout.splitlines()[2:]
+
+    def _build_for(self, recorder):
+        return BUILD
 
     def _start_recorder(self, name, agents, *words):
         recorder = Recorder(name, self.folder, agents,
-                            ["--tag", self.tag, "--seed", self.random.getrandbits(32), *words])
+                            ["--tag", self.tag, "--seed", self.random.getrandbits(32), *words],
+                            self._build_for(name))
         self._cleanup.callback(recorder.discard)
         return recorder.start()
 
@@ -138,11 +142,11 @@ class Round:
                             (word.split("=") for word in check.stdout.split()[1:])})
 
 
-def run_rounds(options, testbed):
+def run_rounds(options, testbed, kinds):
     totals = collections.Counter()
     previous = contents = None
-    for number in range(1, -(-options.seconds // options.round) + 1):
-        this = Round(options, testbed, number)
+    for number, kind in enumerate(kinds, 1):
+        this = kind(options, testbed, number)
         this.run(min(options.round, options.seconds))
         if previous:
             assert previous.contents() == contents, f"the data of round {number - 1} has changed since"
@@ -153,9 +157,9 @@ def run_rounds(options, testbed):
     print("PASSED", *(f"{name}={count}" for name, count in sorted(totals.items())))
 
 
-def parse_options():
+def make_parser(description):
     every_fault = [name for names in LANES.values() for name in names]
-    parser = argparse.ArgumentParser(description=__doc__,
+    parser = argparse.ArgumentParser(description=description,
                                      formatter_class=argparse.ArgumentDefaultsHelpFormatter)
     parser.add_argument("--seed", type=int, default=Random().randrange(10 ** 6),
                         help="of the faults and the calls")
@@ -168,17 +172,17 @@ def parse_options():
     parser.add_argument("--clinic-rate", type=int, default=3000, help="requests/s, or 0 for no clinic load")
     parser.add_argument("--pause", type=int, default=6, help="mean milliseconds between a session's actions")
     parser.add_argument("--dir", help="where to make the run's folder, which is kept if the run fails")
-    return parser.parse_args()
+    return parser
 
 
-def main():
-    options = parse_options()
+def run(options, kinds, program=LARCH):
+    """Runs one round of each kind on a new cluster. Returns the exit code."""
     folder = Path(tempfile.mkdtemp(prefix="rig-", dir=options.dir)).resolve()
     print(f"seed {options.seed}, in {folder}", flush=True)
-    testbed = Testbed(folder)
+    testbed = Testbed(folder, program)
     try:
         testbed.start(options.servers, options.agents)
-        run_rounds(options, testbed)
+        run_rounds(options, testbed, kinds)
     except Exception:
         (folder / "failure.txt").write_text(f"{sys.argv}\nseed {options.seed}\n{traceback.format_exc()}")
         print(f"{traceback.format_exc()}FAILED with seed {options.seed}. The evidence is in {folder}")
@@ -187,6 +191,11 @@ def main():
         testbed.stop()
     shutil.rmtree(folder)
     return 0
+
+
+def main():
+    options = make_parser(__doc__).parse_args()
+    return run(options, [Round] * -(-options.seconds // options.round))
 
 
 if __name__ == "__main__":

@@ -60,8 +60,8 @@ class Node(Process):
 
 
 class Server(Node):
-    def __init__(self, number, folder):
-        super().__init__(f"server-{number}", [LARCH, "server", "--config", folder / f"server-{number}.toml",
+    def __init__(self, number, folder, program):
+        super().__init__(f"server-{number}", [program, "server", "--config", folder / f"server-{number}.toml",
                                               "--id", number], folder, f"127.0.1.{number % 250 + 1}")
         self.id = number
         self.data, self.witness, self._undo, self._copy = (
@@ -117,8 +117,9 @@ class Server(Node):
 class Testbed:
     __test__ = False
 
-    def __init__(self, folder):
+    def __init__(self, folder, program=LARCH):
         self.folder = folder
+        self.program = program  # Forms the cluster, and is what each new process runs.
         self.config = folder / "larch.toml"
         self.proxies = Proxies()
         self.servers = []
@@ -129,11 +130,12 @@ class Testbed:
     def start(self, servers, agents):
         founders = [self._define_server() for _ in range(servers)]
         self._configure(founders)
-        larch("init", "--config", self.config, "--id", *[server.id for server in founders])
+        larch("init", "--config", self.config, "--id", *[server.id for server in founders],
+              program=self.program)
         self.servers = [server.start() for server in founders]
         for number in range(1, agents + 1):
             socket = self.folder / f"agent-{number}.sock"
-            argv = [LARCH, "agent", "--config", self.config, "--socket", socket]
+            argv = [self.program, "agent", "--config", self.config, "--socket", socket]
             self.agents.append(Node(f"agent-{number}", argv, self.folder, f"127.0.2.{number}").start())
             self.agents[-1].socket = str(socket)
         self.await_sound()
@@ -186,7 +188,7 @@ class Testbed:
             assert not CRASH_REPORT.search(log.read_text(errors="replace")), f"{log} reports a crash"
 
     def _define_server(self):
-        server = Server(len(self._entries) + 1, self.folder)
+        server = Server(len(self._entries) + 1, self.folder, self.program)
         port = self._port + server.id % PORTS
         self._entries[server.id] = (
             f'[[server]]\nid = {server.id}\naddress = "127.0.0.1:{self.proxies.add(server.address, port)}"\n'
@@ -200,4 +202,4 @@ class Testbed:
         for name, text in {**texts, self.config.name: rest}.items():
             (self.folder / "next.toml").write_text(text)
             (self.folder / "next.toml").replace(self.folder / name)
-        larch("init", "--config", self.config)
+        larch("init", "--config", self.config, program=self.program)

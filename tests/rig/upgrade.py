@@ -1,0 +1,61 @@
+#!/usr/bin/env python3
+"""Upgrades a cluster from an earlier build under recorded load, one process at a time."""
+
+import sys
+import time
+from pathlib import Path
+
+from rig import BUILD, LARCH, Round, make_parser, run, wait_for
+
+STEP_SECONDS = 1.5  # Of load on each mix of versions.
+
+
+class Mixed(Round):
+    """Random faults. Half of the clients are old."""
+
+    def _build_for(self, recorder):
+        return self.options.old if recorder.endswith(tuple("13579")) else BUILD
+
+
+class FirstHalf(Mixed):
+    """No faults but the upgrade's own restarts, and each server leads after each of them."""
+
+    def _make_faults(self, recorders, deadline):
+        self._journal.touch()
+        processes = [process for kind in (self.bed.servers, self.bed.agents)
+                     for process in self._choose([each for each in kind if each.argv[0] != LARCH])]
+        for process in self.random.sample(processes, len(processes)):
+            process.argv[0] = LARCH
+            process.restart()
+            self.bed.admin("status", "--wait", 600)
+            self.counts["upgraded"] += 1
+            for server in self.bed.servers:
+                self._hand_over_to(server)
+                time.sleep(STEP_SECONDS)
+
+    def _hand_over_to(self, server):
+        if self.bed.leader() is not server:
+            self.bed.admin("member", "transfer", server.id)
+        wait_for(lambda: self.bed.leader() is server, what=f"{server} to lead")
+        self.counts["new_leaders" if server.argv[0] == LARCH else "old_leaders"] += 1
+
+    def _choose(self, processes):
+        return self.random.sample(processes, self.random.randint(1, len(processes) - 1))
+
+
+class SecondHalf(FirstHalf):
+    def _choose(self, processes):
+        self.bed.program = LARCH
+        return processes
+
+
+def main():
+    parser = make_parser(__doc__)
+    parser.add_argument("old", type=lambda text: Path(text).resolve(),
+                        help="the earlier build's folder, with its larch and rig_record")
+    options = parser.parse_args()
+    return run(options, [Mixed, FirstHalf, Mixed, SecondHalf, Mixed], str(options.old / "larch"))
+
+
+if __name__ == "__main__":
+    sys.exit(main())
