@@ -51,11 +51,9 @@ void Spreader::end_period(Instant now) {
   const consensus::Report report = report_(now);
   const std::vector<ServerId> followers = sound_followers(report);
 
-  // The more there is in all, the less the leader keeps, since the rest of its work grows too. But the
-  // followers' packets are as scarce as its own.
-  const double fair_share =
-      options_.leader_weight / (options_.leader_weight + static_cast<double>(followers.size()));
-  const double wanted = std::max(2 * options_.most_direct_packets - all, all * fair_share);
+  // The more there is in all, the less the leader keeps, down to an even share.
+  const double wanted =
+      std::max(2 * options_.most_direct_packets - all, all / static_cast<double>(1 + followers.size()));
   const bool lags = lag_ > options_.most_loop_lag;
   busy_periods_ = lags || direct > wanted ? busy_periods_ + 1 : 0;
   if (busy_periods_ >= kBusyPeriods && links_.size() >= options_.fewest_agents_to_spread) {

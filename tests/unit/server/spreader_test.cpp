@@ -104,9 +104,9 @@ TEST_F(Spreading, NobodyIsSentToAFollowerThatHasFallenBehind) {
 
 TEST_F(Spreading, AgentsComeBackOnlyOnceTheLoopHasRoomToSpare) {
   run(2s, 2ms, 10);
-  run(1s, 500us, 5);
+  run(1s, 1ms, 5);
   const size_t away = links.relayed_count();
-  run(20s, 500us, 5);
+  run(20s, 1ms, 5);
   EXPECT_EQ(links.relayed_count(), away);
   for (int second = 0; second < 30; ++second) {
     run(970ms, 1ms, 1);
