@@ -48,11 +48,9 @@ leader's own reads must wait too, since a follower can be ahead of it. A range's
 Instead the follower reads first, and the leader checks the keys against its recent writes. Nothing waits, and the leader's verdict
 takes the answer's place in the ordered stream. The leader turned down 4% of drafts on these machines, and reads those itself.
 
-## What is left
+## A thousand agents
 
 With 1,000 agents on one machine, a turn of the leader's loop wrote to every agent before Raft's next message left, and an entry
 took over 100 ms to commit. Writing to agents for at most 1 ms a turn (6b909fd) brought that to about 5 ms, on a busy machine.
 
-That leader still saturates at 80,000 requests/s, below its threshold of packets, because each packet there costs it the wake-up of an
-agent. The threshold is a constant fitted to one kind of machine. A better signal would be the loop's own lag, such as packets a turn.
-It wasn't built, as no separate machines could be had to measure it on.
+That leader still saturated at 80,000 requests/s, below its threshold of packets. [Spreading by lag](spreading.md) takes it from there.

@@ -1,0 +1,68 @@
+# When to send agents to followers, and how many
+
+[Followers can carry agents](leader-overload.md). The first rule moved them above 40,000 packets a second, and then moved nearly
+all. It failed at both ends. Every figure here is from a single run.
+
+## A thousand agents: the loop fills first
+
+**Problem.** With 1,000 agents and 60,000 sessions on one machine at 80,000 requests/s, a view took 33 ms at the median. The leader
+stayed under its threshold, yet its loop was full: `perf` showed 35% of it in `send`, which there wakes an agent each time.
+In one run an entry committed in 8 ms while a set took 310, so the queue was in front of the sockets.
+
+| Signal | Why not |
+|---|---|
+| A lower threshold | It would fit one kind of machine, and cost every other a round trip |
+| The thread's CPU | It spins, so it shows 100% at a tenth of the load |
+| The length of a turn | An idle loop has long turns too |
+| **The length of turns that find four packets or more** | Chosen. It needs no clock but the `now` that the logic is given |
+
+The count of packets stays as a second signal. On separate machines the link fills while the loop has time to spare.
+
+The other cure is to make the sends cheaper. We built both on one binary: three more threads shared the writes of a turn, while the
+loop waited. These are runs of 7 s on 32 cores, with other work on about ten of them:
+
+| | View p50 | View p99 | Save p99 | Agents on followers |
+|---|---|---|---|---|
+| Neither | 22 ms | 151 ms | 6,174 ms | 0 |
+| Threads | 9.4 ms | 59 ms | 990 ms | 0 |
+| Spreading by lag (98dafea) | 3.3 ms | 19 ms | 210 ms | 730 |
+| Both | 2.8 ms | 14 ms | 111 ms | 558 |
+
+So both stay. Those threads have no commit, as 6ea0ebb had meanwhile done the same without making the loop wait.
+
+**What went wrong.** Agents were called back only after ten seconds without one lagging period. At half the peak, 70 of 305 stayed
+away for good, at a round trip each. The test is now an average over about two seconds (a87aa1d).
+
+**A wrong guess.** A third to a half of followers' drafts were turned down, and we blamed the 50 ms that a follower might lag. With
+500 ms allowed it was still 35%, about 1,000 a second with 1,000 agents. One definition changes each second, and every agent fetched
+it again 5 ms after the recall, before the write had applied. Such a fetch now waits for the agent's next packet (5afb5ae), and 5%
+are turned down.
+
+## Ten times the peak: the followers fill first
+
+**Problem.** At 800,000 requests/s in the serial style, a view's p99 was over the goal of 50 ms. These are runs of 8 s on three
+8-core servers, with 297 agents on 33 machines. "Link" is the busiest thread of the tunnel that carries a machine's packets.
+
+| The leader keeps | Agents on the leader | Link: leader, followers | Set p50 | View p50 | View p99 |
+|---|---|---|---|---|---|
+| Next to none (a87aa1d) | Not recorded | 24%; 75, 77% | 26.7 ms | 18.4 ms | 63 ms |
+| 0.6 of a follower's share (c2643fe) | 56 | 51%; 64, 78% | 22.5 ms | 13.9 ms | 46 ms |
+| 1.2 of a follower's share | 108 | 59%; 57, 76% | 20.4 ms | 11.5 ms | 46 ms |
+
+We chose an even share (7ae80bf), which needs no constant. The first row is older in other ways too. In it, 24% of the leader's
+loop went into checking drafts against recent writes: a table of each subtree's last write (f7aa92f) spared most drafts the scan,
+but the rest each passed thousands of writes. Chaining the writes by subtree (c2643fe) took that off the profile.
+
+**Fewer packets.** A follower can hold a reply until the agent's next packet is due (16aeb38). Two pairs of runs, with a scratch switch:
+
+| Longest hold | Set p50 | Save p50 | View p99 |
+|---|---|---|---|
+| None | 29.9, 22.0 ms | 705, 537 ms | 65, 130 ms |
+| 6 ms | 26.7, 20.4 ms | 654, 487 ms | 63, 46 ms |
+| 12 ms, one run beside the second pair | 23.6 ms | 570 ms | 130 ms |
+
+We expected it to halve the packets, and it gained under a tenth, probably because replies already leave in groups, one for each
+commit. Both figures of 130 ms come from a single slow half second, so we trust only the medians. It stays at 6 ms.
+
+Fewer, larger entries (three uncommitted, not eight) and a longer wait between a follower's batches (0.8 ms) were tried together,
+and were worse: a set's p99 went from 59 to 82 ms.
