@@ -82,7 +82,7 @@ def run(options, cluster, cleanup):
     began = time.monotonic()
     load = Load(options, cluster.folder, spawn)
     recorders = [record(f"client{number}", agent, "--seconds", 86400, "--pause", 20)
-                 for number, agent in enumerate(cluster.agents[::options.agents // 8])]
+                 for number, agent in enumerate(cluster.agents[::options.agents // options.recorders])]
     with (cluster.folder / "faults.record").open("w") as journal:
         for made, (fault, seconds) in enumerate(zip(itertools.cycle(FAULTS), itertools.cycle(OUTAGES)), 1):
             make_fault(cluster, load, *fault, seconds, journal)
@@ -107,6 +107,7 @@ def main():
     parser.add_argument("--agents", type=int, default=40, help="at least 32")
     parser.add_argument("--sessions", type=int, default=80, help="of the load, each with one call at a time")
     parser.add_argument("--seconds", type=int, default=150, help="of faults; each kind is made at least once")
+    parser.add_argument("--recorders", type=int, default=8, help="more make the checker's search far longer")
     parser.add_argument("--patients", type=int, default=10000, help="of the load")
     parser.add_argument("--least-drafts", type=int, default=1000, help="accepted a second, before each fault")
     options = parser.parse_args()

@@ -67,7 +67,7 @@ def test_a_planted_bug_is_caught(folder, bug):
 
 def crowd(folder, plant="none"):
     return run("crowd.py", folder / "crowd", "--agents", 32, "--seconds", 5, "--patients", 300,
-               "--sessions", 128, "--least-drafts", 100, plant=plant)
+               "--sessions", 128, "--recorders", 4, "--least-drafts", 100, plant=plant)
 
 
 def test_faults_of_a_crowded_leader_and_its_followers_break_no_promise(folder):
