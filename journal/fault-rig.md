@@ -41,6 +41,33 @@ The rig has found no bug in Larch. Its first half hour passed on a build in whic
 which a run on separate machines found: it takes a range delete in a table on disk. The rig's data was small, so
 stores were seldom flushed. `flood` now forces flushes, but has not been tried on that build.
 
+## Checking 0.2.0
+
+Every run passed, on a machine with a load average of 20 to 30.
+
+| Run | Commit | Size |
+|---|---|---|
+| Rig, seeds 9301 and 9302 | `5c2fcc1` | 492 faults, 3.6 million calls |
+| Rig with charts, seeds 9303 to 9305 | `080557b` | 874 faults, 7.4 million calls |
+| Simulator | `080557b` | 40,000 seeds |
+| `upgrade.py` from 0.1.0, seeds 9401 and 9402, and `reopen.py` | `080557b`, or just before | 15 processes upgraded, 237 faults, 3.5 million calls |
+| A small crowd for 30 s, under ThreadSanitizer and under AddressSanitizer | `080557b` | 0.7 million calls |
+
+The workloads had hardly reached the range that travels with a lock call. The rig's locks were in a global that nobody read, and
+1,000 seeds fetched 107 such ranges. With charts that are locked and then read, they fetch 524. Bugs put in by hand then showed what the rig sees:
+
+| Bug | Outcome |
+|---|---|
+| A lock's range is not cut back for writes that crossed it | Caught within a minute |
+| A hot copy misses kills | Caught within a minute |
+| A hot copy is read during a write to it | Missed in a minute. `Layers.NeverLetARacingReaderGoBackInTime` catches it. |
+| `trust_follower`, under a small crowd | Caught in 8 runs of 8 |
+
+A counter put in by hand showed that a crowded leader handed over 11,000 turns to its sending threads in one run of 80 s.
+
+With eight recorders, a failover leaves a dozen writes to one cell in flight together, and one cell's search took 17 s. That is too near
+`undecided` for the test suite, whose crowd has four.
+
 ## Stalls
 
 The 100 ms targets were missed on a machine with a load average of 33 to 81 on 32 cores. A quarter of the clinic
