@@ -45,7 +45,7 @@ are turned down.
 
 | The leader keeps | Agents on the leader | Link: leader, followers | Set p50 | View p50 | View p99 |
 |---|---|---|---|---|---|
-| Next to none (a87aa1d) | Not recorded | 24%; 75, 77% | 26.7 ms | 18.4 ms | 63 ms |
+| Next to none (the rule of a87aa1d) | 5 | 24%; 75, 77% | 26.7 ms | 18.4 ms | 63 ms |
 | 0.6 of a follower's share (c2643fe) | 56 | 51%; 64, 78% | 22.5 ms | 13.9 ms | 46 ms |
 | 1.2 of a follower's share | 108 | 59%; 57, 76% | 20.4 ms | 11.5 ms | 46 ms |
 
