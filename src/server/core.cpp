@@ -7,7 +7,7 @@ namespace larch::server {
 namespace {
 
 // Entries. The leader would reject most drafts from a store that is further behind.
-constexpr uint64_t kMostLagToRead = 1000;
+constexpr uint64_t kMostLagToRead = 3000;
 
 template <class... Types>
 bool is_one_of(const wire::Message& message) {

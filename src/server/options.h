@@ -53,7 +53,7 @@ struct Options {
 
   size_t max_running_drafts = 1024;  // Reads on a follower's store. Any more go to the leader.
   Duration draft_patience = 100ms;   // So does one that takes longer.
-  Duration oldest_draft = 500ms;     // How far that store may be behind the leader's.
+  Duration oldest_draft = 3s;        // How far that store may be behind the leader's.
 
   Duration merge_pause = 2ms;       // Between the steps of a large merge, for the sake of other sessions.
   Duration handover_patience = 1s;  // Then any follower will do.

@@ -25,7 +25,7 @@ class Pacing : public testing::Test {
   size_t sent() { return transport.sent[agent].size(); }
 
   ScriptedTransport transport;
-  const Options options;
+  const Options options{};
   Pacer pacer{transport, options};
   const wire::ConnectionId agent{1};
   Instant now{1h};

@@ -60,7 +60,7 @@ class Spreading : public testing::Test {
     }
   }
 
-  const Options options_;
+  const Options options_{};
   Instant now_{1h};
   Index committed_;
   Index third_match_;
