@@ -116,7 +116,7 @@ void Leader::detach_all() {
 void Leader::on_applied(Instant now, Applied&& applied) {
   applied_ = applied.index;
   if (!has_applied(merge_step_)) next_merge_step_ = now + merge_pause_;
-  proposer_.on_applied(now, applied.index, applied.outcome.next_timeout);
+  proposer_.on_applied(now, applied.index, applied.outcome.next_timeout, applied.outcome.next_lapse);
   gate_.set_merging(std::move(applied.outcome.merging));
   reads_.on_applied(now, applied.index);
   if (applied.index >= parts_.raft.term_start() && applied.inherited_clear_caches) gate_.open_early(now);

@@ -79,17 +79,19 @@ Instant Proposer::poll(Instant now) {
   return next_tick();
 }
 
-void Proposer::on_applied(Instant now, Index index, std::optional<Duration> next_timeout) {
+void Proposer::on_applied(Instant now, Index index, std::optional<Duration> next_timeout,
+                          std::optional<Duration> next_lapse) {
   for (; !unapplied_.empty() && unapplied_.front().index <= index; unapplied_.pop_front()) {
     applied_ = unapplied_.front();
     ++counters_.entries_applied;
     counters_.entry_wait_us += (now - applied_.proposed_at) / 1us;
   }
   next_timeout_ = next_timeout ? std::optional(applied_.time + *next_timeout) : std::nullopt;
+  next_lapse_ = next_lapse ? std::optional(applied_.time + *next_lapse) : std::nullopt;
 }
 
-Index Proposer::unapplied_timeout() const {
-  return !unapplied_.empty() && next_timeout_ && *next_timeout_ <= proposed_.time ? proposed_.index : Index{};
+Index Proposer::unapplied_expiry() const {
+  return !unapplied_.empty() && next_lapse_ && *next_lapse_ <= proposed_.time ? proposed_.index : Index{};
 }
 
 }  // namespace larch::server

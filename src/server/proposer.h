@@ -25,15 +25,16 @@ class Proposer {
   void want_entry() { entry_wanted_ = true; }
   // Proposes what is due, and returns when more will be.
   Instant poll(Instant now);
-  void on_applied(Instant now, Index index, std::optional<Duration> next_timeout);
+  void on_applied(Instant now, Index index, std::optional<Duration> next_timeout,
+                  std::optional<Duration> next_lapse);
 
   // Inputs are numbered from 1 as they are added, and apply in that order.
   uint64_t added_inputs() const { return added_.inputs; }
   uint64_t applied_inputs() const { return applied_.inputs; }
   // The store then holds everything that any leader acknowledged, and the log says that caches may be in use.
   bool first_entry_applied() const { return applied_.index != Index{}; }
-  // The last entry that may end a session's lease or a wait without having been applied, or none.
-  Index unapplied_timeout() const;
+  // The last entry that may end a session's lease without having been applied, or none.
+  Index unapplied_expiry() const;
 
  private:
   // Running totals up to an entry.
@@ -60,7 +61,8 @@ class Proposer {
   Totals proposed_;
   Totals applied_;
   std::deque<Totals> unapplied_;
-  std::optional<Duration> next_timeout_;  // On the scale of Totals::time.
+  std::optional<Duration> next_timeout_;  // These two on the scale of Totals::time.
+  std::optional<Duration> next_lapse_;
 };
 
 }  // namespace larch::server

@@ -33,7 +33,7 @@ void ReadService::submit(LinkId link, wire::Reads&& reads) {
 // An expiry that is logged but not applied is missing from that roll, and only our own reads can wait for it.
 void ReadService::on_draft(Instant now, LinkId link, wire::Draft&& draft) {
   if (now >= parts_.raft.lease_until() || !parts_.sessions.admits(draft.reads.session) ||
-      parts_.proposer.unapplied_timeout() || !drafts_.is_current(draft)) {
+      parts_.proposer.unapplied_expiry() || !drafts_.is_current(draft)) {
     ++parts_.counters.drafts_rejected;
     parts_.links.send(link, wire::Verdict{draft.number});
     return submit(link, std::move(draft.reads));
@@ -81,7 +81,7 @@ void ReadService::start_jobs() {
 
 void ReadService::on_read(ReadJob&& job) {
   // The store runs ahead of the session roll, so the read may have seen what followed its session's expiry.
-  finished_.push_back({std::move(job), parts_.proposer.unapplied_timeout()});
+  finished_.push_back({std::move(job), parts_.proposer.unapplied_expiry()});
 }
 
 void ReadService::poll(Instant now, Index applied) {

@@ -103,6 +103,8 @@ Outcome Machine::commit() {
   Outcome outcome = parts_->executor.take_outcome();
   outcome.large_replies = parts_->tables.sessions.take_large_replies();
   outcome.next_timeout = next_timeout(parts_->tables);
+  if (const auto lapse = parts_->tables.sessions.next_lapse())
+    outcome.next_lapse = *lapse - parts_->tables.now;
   outcome.merging = parts_->tables.merges.spans_needing_steps();
   outcome.counts = counts_of(parts_->tables);
   return outcome;

@@ -40,6 +40,7 @@ struct Outcome {
   std::vector<SessionId> ended;
   std::vector<LargeReplies> large_replies;  // Those that changed; in a Machine's first Outcome, all.
   std::optional<Duration> next_timeout;     // Cluster time until the next lease or lock wait is due.
+  std::optional<Duration> next_lapse;       // The same, for leases alone.
   std::vector<Span> merging;  // Sources and destinations of the merges that need more MergeSteps.
   Counts counts;
 };

@@ -91,6 +91,7 @@ TEST_F(Locks, AWaitTimesOutExactlyAndLetsThoseBehindItGo) {
   ASSERT_TRUE(waits(c, within(std::chrono::milliseconds::max(), shared(patient(1)))));
   driver.pass(999ms);
   EXPECT_EQ(driver.outcome().next_timeout, 1ms);
+  EXPECT_GT(driver.outcome().next_lapse, 1s);  // Reads wait for this one alone.
   EXPECT_FALSE(driver.receive(b));
   driver.pass(1ms);
   EXPECT_EQ(driver.receive(b).value().status, Status::lock_timeout);

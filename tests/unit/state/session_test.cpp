@@ -127,6 +127,7 @@ TEST(Leases, OneEndsExactlyTenSecondsAfterItsRenewal) {
   driver.pass(kSessionLease - 1us);
   driver.restart();
   EXPECT_EQ(driver.apply({}).next_timeout, 1us);
+  EXPECT_EQ(driver.outcome().next_lapse, 1us);
   EXPECT_EQ(driver.status(client, Set{counter(), "in time"}), Status::ok);
   EXPECT_EQ(driver.apply({}, 1us).ended, std::vector{client.id()});
   EXPECT_EQ(driver.outcome().counts.expiries, 1U);
