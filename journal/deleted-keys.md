@@ -39,3 +39,13 @@ To give the three one instant, we made them under a snapshot and released it at 
 what it needs. In 7.8 it reads the snapshot again when it opens a lower level's table that has a range delete. Our model
 tests were too small to have such tables, and a walk crashed two leaders in a row on real machines. Commit `37aa47e` makes the
 iterators without a snapshot, again if a write came between them. A test that crashes the old code now covers it.
+
+**Across a restart.** Gaps and pending reclaims were forgotten. Storing the gaps themselves would have put every cut into the write that makes it,
+and an older release would have left them stale, so that `$ORDER` skipped keys. The store notes only where each gap ended, and surveys there
+again when it starts. A stale note wastes a seek. Each range delete is written with a note too, which its reclaim removes.
+
+**Kills in one batch** each made an iterator. They now share one, and a kill that begins where the last ended needs no seek. Popping 250 at a time
+ran at 25,000 pops/s on a busy machine before, and at 60,000 to 94,000 on an idle one after.
+
+**What views hold** was bounded only by their number, and each could keep other memtables alive. An iterator can't be moved onto the flushed
+file, and refusing new views would make a replicated answer depend on one replica's memory. So a replica drops its oldest view, as a restart would.

@@ -1,0 +1,45 @@
+# Fast walks that others don't feel
+
+**Problem.** A backward walk did 0.79 to 1.13 million keys/s on a busy machine, against an aim of a million. A profile showed the reading
+thread busy for only about half the time, with no hot spot. A walker needs a page's last key to ask for the next, so the store and the
+network took turns.
+
+**Reading ahead.** The server now reads a view's next page as soon as it has sent one. On 11 or 12 shared cores, forward went from 1.08 to
+1.87 million keys/s and backward from 0.79 to 1.52; the memtable changed between those runs too. Larger pages would not overlap anything.
+
+**That made bystanders slower.** At `9670dd7`, on an idle 32-core machine, the clinic's p99 went from 1.3 ms to as much as 5.2 beside a walk. We
+guessed at compaction, and at the pages' passage through the core thread. A trial (`d88e86d`, branch `big-trial`) changed one thing at a time,
+twice each, on 6.5 million nodes. The quiet p99 was 1.1 to 1.6 ms.
+
+| Walking threads | Million keys/s | Clinic's p99, ms |
+|---|---|---|
+| As they were | 1.71, 1.66 | 3.1, 2.6 |
+| Pages of 2,048 nodes | 1.47, 1.59 | 2.2, 1.9 |
+| `SCHED_IDLE` | 1.32, 1.27 | 1.8, 1.5 |
+| On cores of their own, with compaction and the walker | 2.18, 2.04 | 1.9, 1.9 |
+
+So the cause was the scheduler, which woke threads behind a scan while most cores were idle. Reserving cores needs the say over every process on
+the machine. A `SCHED_IDLE` thread can starve while it holds a lock that the core thread needs. Small pages cost round trips on a real network.
+Instead a scan yields every 50 µs, outside the store's locks. The clinic's p99 beside a walk is now 1.1 to 1.3 times its quiet value. That quiet
+value had also fallen to 0.7 ms, by other changes or a calmer host, so the two runs are not a clean pair.
+
+**A merge's steps** were not helped by any of that, since a write waits behind the step itself.
+
+| Pause between steps | 10 million copied in | Clinic's p99 over its quiet value |
+|---|---|---|
+| 2 ms (`9670dd7`) | 73 s | 2.05, of 1.31 ms |
+| 8 ms (`612bce4`) | 170 s | 2.04, of 0.69 ms |
+| 10 ms | 201 s | 1.31, of 0.67 ms |
+
+These are single runs, and the host took the cores away more often in the second. We chose the bystanders over those who write to the source. Smaller
+steps would serve both, but a step's size decides answers, so it needs a new kind of log entry, which older servers can't read.
+
+**`order` across a kill** took 1.1 ms from the client, and we suspected the range delete. A call that crosses nothing, with the same pauses, took
+within 0.06 ms of it at the median: the rest is waking threads. The tail still differs, 1.6 ms against 0.5 in one run, and we haven't found why.
+
+**The waits of 28 s** in one early run fit the clinic's header lock, which is taken 20 times a second and held for about three commits. We froze both
+followers for all but half a millisecond at a time. With sets taking 12 ms, the longest lock wait in a minute was 132 ms. With 28 ms it was 14 s,
+while no set took over 110 ms. So slow commits alone give such waits, though that can't prove what happened in that run.
+
+**Left open.** A bulk load that outruns compaction stalls the store for up to 0.6 s, also after a restart. RocksDB's own throttle is the
+suspect. A RAM disk doesn't show it.
