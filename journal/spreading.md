@@ -66,3 +66,14 @@ commit. Both figures of 130 ms come from a single slow half second, so we trust 
 
 Fewer, larger entries (three uncommitted, not eight) and a longer wait between a follower's batches (0.8 ms) were tried together,
 and were worse: a set's p99 went from 59 to 82 ms.
+
+## On a hundred machines
+
+The same 800,000 requests/s from 100 machines gave a view's p99 of 94 ms. The database had taken several hundred thousand more saves by
+then, so popular charts were larger, and the servers' hosts seemed busier: a set at the ordinary peak had gone from 3.3 to 5.8 ms. The leader
+turned down 36% of drafts, and 45% with five servers.
+
+| Cause | How we knew | Fix |
+|---|---|---|
+| A slow follower applied about a second late, beyond the 500 ms allowed | It made 1,800 drafts a second and sent no range | Allow 3 s (01caa0a). The check no longer costs more for a longer lag. |
+| Every read waited, and every draft was turned down, while an entry that might end a *lock wait* was unapplied | With the first fix alone, still 35%. Twelve opens a second gave up, and an entry took 25 ms | Only a session's expiry matters to a read (40e26f6) |
