@@ -41,6 +41,31 @@ class Subtree {
     watch.finish();
   }
 
+  void trial() {
+    const auto sh = [](std::string arguments) { (void)!std::system(("python3 bench/storage/trial.py " + arguments + " >&2").c_str()); };
+    std::this_thread::sleep_for(5s);
+    for (std::string way : {"base", "idle", "pin", "small", "base", "idle", "pin", "small"}) {
+      sh(way);
+      stage_.play(way, [&](Scene& scene) {
+        scene.add("", per_second(2 * count_, time_of([&] {
+          for (int i = 0; i < 2; ++i) {
+            Walk walk = session_.walk({.root = source_, .limit = way == "small" ? 2048U : kMaxPageNodes});
+            for (int64_t n = 0; const NodeView* node = walk.next(); ++n) require(node->key == node_in(source_, n).bytes && node->value == value_of(n), "x");
+          }
+        })));
+      });
+      sh("report " + way);
+    }
+    sh("base");
+    stage_.play("q", [&](Scene&) { std::this_thread::sleep_for(4s); });
+    sh("report q");
+    session_.merge(destination_, source_);
+    for (std::string way : {"base 2", "idle 2", "pin 2", "base 5", "idle 5", "base 8"}) {
+      sh(way);
+      stage_.play(way, [&](Scene&) { std::this_thread::sleep_for(9s); });
+      sh("report " + way);
+    }
+  }
   void walk_copy() {
     Walk walk = session_.walk({.root = destination_});
     check_nodes(walk, 0, count_);
@@ -124,6 +149,7 @@ class Subtree {
 
 void merge_and_kill(Stage& stage) {
   Subtree subtree(stage);
+  return subtree.trial();
   const auto play_walk = [&](const char* name, const std::function<void()>& walk) {
     stage.play(name,
                [&](Scene& scene) { scene.add("keys/s", per_second(stage.sizes().nodes, time_of(walk))); });
