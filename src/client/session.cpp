@@ -11,6 +11,9 @@ namespace {
 
 // Cluster time may count up to one tick from before the renewal against the lease.
 constexpr Duration kSureLease = shortened_for_drift(kSessionLease) - 250ms;
+// No ping can name a session until its Open is answered, and a leader that is catching up on its log may
+// take longer than a lease for that. A repeated Open renews it meanwhile.
+constexpr Duration kOpenPeriod = 3s;
 // A Cancel can pass its Lock inside the server, so it is repeated until the Lock is answered.
 constexpr Duration kCancelPeriod = 100ms;
 // Large replies share a budget on the servers, which an idle session must not hold on to.
@@ -191,6 +194,7 @@ void Session::on_ended() {
 
 void Session::on_lost() {
   open_in_flight_ = false;
+  open_repeated_ = false;
   reads_in_flight_ = 0;
   resume_at_ = {};
   backoff_.reset();
@@ -374,17 +378,23 @@ void Session::drop_calls() {
 void Session::transmit(Instant now) {
   if (now < resume_at_) return;
   if (phase_ == Phase::opening) {
-    if (open_in_flight_ || !core_.can_send(*this)) return;
-    open_in_flight_ = true;
-    open_sent_ = now;
-    core_.send(wire::Open{.nonce = nonce_, .secret = credentials_.secret, .owner = *options_.owner});
-    core_.expect_to_hear(now);
+    send_open(now);
   } else if (!calls_.empty() && std::holds_alternative<Read>(calls_.front().work)) {
     send_reads(now);
   } else {
     send_requests(now);
   }
   send_confirmation(now);
+}
+
+void Session::send_open(Instant now) {
+  if ((open_in_flight_ && now < repeat_open_at_) || !core_.can_send(*this)) return;
+  open_repeated_ |= std::exchange(open_in_flight_, true);
+  // An answer doesn't say which copy it is for, so the lease counts from the oldest that may be in flight.
+  if (!open_repeated_) open_sent_ = now;
+  repeat_open_at_ = now + kOpenPeriod;
+  core_.send(wire::Open{.nonce = nonce_, .secret = credentials_.secret, .owner = *options_.owner});
+  core_.expect_to_hear(now);
 }
 
 void Session::send_confirmation(Instant now) {
@@ -440,8 +450,8 @@ void Session::send_request(Call& call) {
 
 void Session::set_timer(Instant now) {
   Instant when = give_up_time(now);
-  for (const Instant due :
-       {resume_at_, cancel_at_, confirm_at_, phase_ == Phase::open ? sure_until_ : kNever}) {
+  for (const Instant due : {resume_at_, cancel_at_, confirm_at_, phase_ == Phase::open ? sure_until_ : kNever,
+                            phase_ == Phase::opening ? repeat_open_at_ : kNever}) {
     if (due > now) when = std::min(when, due);
   }
   if (when >= timer_) return;

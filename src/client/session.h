@@ -88,6 +88,7 @@ class Session {
   void send_reads(Instant now);
   void send_requests(Instant now);
   void send_request(Call& call);
+  void send_open(Instant now);
   void send_confirmation(Instant now);
   void set_timer(Instant now);
 
@@ -109,7 +110,9 @@ class Session {
   RequestNumber confirmed_;
 
   Instant open_sent_;
+  Instant repeat_open_at_;
   bool open_in_flight_ = false;
+  bool open_repeated_ = false;
   uint64_t reads_tag_ = 0;
   size_t reads_in_flight_ = 0;
   Backoff backoff_{2ms, 200ms};

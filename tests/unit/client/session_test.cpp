@@ -169,6 +169,36 @@ TEST_F(SessionLease, CountsFromTheSendingOfTheLastConfirmedPing) {
   EXPECT_THAT(states, ElementsAre(SessionState::live, SessionState::in_doubt, SessionState::live));
 }
 
+// As when a new leader has more of its log to apply than a lease lasts.
+TEST_F(SessionLease, IsRenewedWhileItsOpenIsUnanswered) {
+  start();
+  const auto second = core_->open({});
+  const wire::Open first = sent<wire::Open>().at(0);
+  for (int round = 0; round < 4; ++round) {
+    run(kSessionLease / 2);
+    const wire::Open repeat = sent<wire::Open>().at(0);
+    EXPECT_EQ(repeat.nonce, first.nonce);
+    EXPECT_EQ(repeat.secret, first.secret);
+  }
+  receive(wire::Opened{.nonce = first.nonce, .session = {8}});
+  run(kSessionLease);
+  EXPECT_THAT(sent<wire::Open>(), IsEmpty());
+}
+
+TEST_F(SessionLease, CountsFromTheOldestOpenThatMayHaveBeenAnswered) {
+  start();
+  const auto second = core_->open({});
+  const uint64_t nonce = sent<wire::Open>().at(0).nonce;
+  run(kSessionLease);
+  receive(wire::Opened{.nonce = nonce, .status = Status::retry});  // To the latest repeat.
+  run(1s);
+  receive(wire::Opened{.nonce = nonce, .session = {8}});
+  EXPECT_EQ(second->state(), SessionState::in_doubt);
+  run(1s);
+  receive(wire::Pong{.tag = sent<wire::Ping>().back().tag});
+  EXPECT_EQ(second->state(), SessionState::live);
+}
+
 TEST_F(SessionLease, ARefusedRenewalExtendsNothing) {
   start();
   run(9s);
