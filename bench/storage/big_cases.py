@@ -33,7 +33,8 @@ class BigCases(Experiment):
                      "--agent", bare, *passed_on]
 
     def play(self, case: str, *more: Any) -> None:
-        outcome = json.loads(self.spawn([*self.argv, "--case", case, *more]).communicate()[0])
+        printed = self.spawn([*self.argv, "--case", case, *more]).communicate()[0]
+        outcome = json.loads(printed or self.fail(f"the case {case} gave no result"))
         for scene in outcome["scenes"]:
             print(f"{scene['name']}, {scene['seconds']:.1f} s: the clinic's p99",
                   f"{scene['requests']['p99_ms']:.2f}, longest {scene['requests']['longest_ms']:.0f},",
@@ -41,7 +42,7 @@ class BigCases(Experiment):
             if scene["figures"]:
                 print("   ", "; ".join(f"{name} {value:.3g}" for name, value in scene["figures"].items()))
         if outcome["failures"]:
-            sys.exit("\n".join(outcome["failures"]))
+            self.fail("\n".join(outcome["failures"]))
 
     def walk(self) -> None:
         self.play("walk")

@@ -22,7 +22,7 @@ class BigDatabase(Experiment):
 
     def load(self) -> None:
         began = time.monotonic()
-        self.clinic("load").communicate()
+        self.result(self.clinic("load"))
         print(f"loaded in {time.monotonic() - began:.0f} s")
         self.report_stores()
 
@@ -36,7 +36,7 @@ class BigDatabase(Experiment):
             print(f"flushed {flushed / 1e6:.0f} MB, compacted {compacted / 1e6:.0f},",
                   f"backlog {now['compaction_backlog_bytes'] / 1e6:.0f}")
             before = now
-        print(clinic.communicate()[0])
+        print(self.result(clinic))
         self.report_stores()
 
     def rebuild(self) -> None:
@@ -50,12 +50,12 @@ class BigDatabase(Experiment):
         megabytes = self.store(follower)["file_bytes"] / 1e6
         outlasted = "" if clinic.poll() is None else ", which ended first"
         print(f"rebuild: {seconds:.1f} s, {megabytes / seconds:.0f} MB/s; the clinic meanwhile{outlasted}:")
-        print(clinic.communicate()[0])
+        print(self.result(clinic))
         self.report_stores()
 
     def verify(self) -> None:
         began = time.monotonic()
-        print(self.output("verify"), f"took {time.monotonic() - began:.0f} s")
+        print(self.result(self.start("verify")), f"took {time.monotonic() - began:.0f} s")
 
 
 def main() -> None:

@@ -5,14 +5,16 @@ import json
 import re
 import shutil
 import subprocess
+import sys
 import time
 import urllib.request
 from contextlib import ExitStack
 from pathlib import Path
-from typing import Any
+from typing import Any, NoReturn
 
 METRICS_OFFSET = 10
 CAUGHT_UP_ENTRIES = 1000
+LOG_LINES_SHOWN = 15
 
 
 def parser_for(description: str) -> argparse.ArgumentParser:
@@ -28,7 +30,8 @@ class Experiment:
         self.options = options
         self.cleanup = cleanup
         up = self.start("up", "--port", options.port, "--metrics", options.port + METRICS_OFFSET, *settings)
-        assert up.stdout is not None and up.stdout.readline() == "ready\n"
+        if up.stdout is None or up.stdout.readline() != "ready\n":
+            self.fail("the cluster didn't start")
         manifest = json.loads((options.dir / "cluster.json").read_text())
         self.servers = {server["id"]: server for server in manifest["servers"]}
 
@@ -41,11 +44,21 @@ class Experiment:
     def start(self, *arguments: Any) -> "subprocess.Popen[str]":
         return self.spawn([self.options.larch, *arguments, "--dir", self.options.dir])
 
-    def output(self, *arguments: Any) -> str:
-        return self.start(*arguments).communicate()[0]
+    def fail(self, reason: str) -> NoReturn:
+        for log in sorted(self.options.dir.glob("*.log")):
+            print(f"{log} ends:", *log.read_text().splitlines()[-LOG_LINES_SHOWN:], sep="\n", file=sys.stderr)
+        sys.exit(reason)
+
+    def result(self, process: "subprocess.Popen[str]") -> str:
+        """What the process printed. If it failed, so does the experiment."""
+        printed = process.communicate()[0]
+        if process.returncode != 0:
+            self.fail(f"{printed}{process.args!r} ended with code {process.returncode}")
+        return printed
 
     def status(self) -> Any:
-        return json.loads(self.output("status", "--json"))
+        # Its exit code is no failure here, since servers are crashed on purpose.
+        return json.loads(self.start("status", "--json").communicate()[0])
 
     def store(self, server: int) -> dict[str, float]:
         """The server's metrics about its store."""
