@@ -35,14 +35,16 @@ class Engine::Listener final : public rocksdb::EventListener {
  public:
   explicit Listener(Engine& engine) : engine_(engine) {}
 
-  void OnFlushCompleted(rocksdb::DB* /*db*/, const rocksdb::FlushJobInfo& flush) override {
+  void OnFlushCompleted(rocksdb::DB* db, const rocksdb::FlushJobInfo& flush) override {
     engine_.durable_index_ = engine_.bookmark(rocksdb::kPersistedTier).index.value;
     engine_.flushed_bytes_ += flush.table_properties.data_size;
+    engine_.adjust_pace(*db);
     engine_.pins_.revoke_oldest_while(
         [&] { return engine_.pinned_memtable_bytes() > engine_.most_pinned_bytes_; });
   }
-  void OnCompactionCompleted(rocksdb::DB* /*db*/, const rocksdb::CompactionJobInfo& compaction) override {
+  void OnCompactionCompleted(rocksdb::DB* db, const rocksdb::CompactionJobInfo& compaction) override {
     engine_.compacted_bytes_ += compaction.stats.total_output_bytes;
+    engine_.adjust_pace(*db);
   }
   // It runs on the compacting thread, which should yield to requests but never starve.
   void OnCompactionBegin(rocksdb::DB* /*db*/, const rocksdb::CompactionJobInfo& /*compaction*/) override {
@@ -61,6 +63,7 @@ Engine::Engine(Path folder, const StoreOptions& options)
       most_skips_(std::max(options.most_skips, kSkipsToPassOneKey)),
       bytes_worth_reclaiming_(options.bytes_worth_reclaiming),
       most_pinned_bytes_(options.memory_bytes / 2),
+      pace_(memtable_bytes(options.memory_bytes)),
       gap_cache_(options.most_gaps) {
   check_not_marked_damaged(folder_);
   if (!options.create && !std::filesystem::exists(folder_ / "CURRENT")) {
@@ -74,6 +77,7 @@ Engine::Engine(Path folder, const StoreOptions& options)
   rocksdb::DB* opened = nullptr;
   throw_if_failed(rocksdb::DB::Open(settings, folder_, &opened));
   db_.reset(opened);
+  adjust_pace(*db_);
   durable_index_ = bookmark(rocksdb::kReadAllTier).index.value;
   surveyor_.emplace("larch-survey", kMostWaitingSurveys);
   reclaimer_.emplace("larch-reclaim", kMostWaitingReclaims);
@@ -182,6 +186,17 @@ uint64_t Engine::property(const std::string& name) const {
   return value;
 }
 
+// It is handed the database, since a compaction can end before `db_` is set.
+void Engine::adjust_pace(rocksdb::DB& db) {
+  const std::lock_guard lock(pace_mutex_);
+  std::string files;
+  uint64_t backlog = 0;
+  db.GetProperty(rocksdb::DB::Properties::kNumFilesAtLevelPrefix + "0", &files);
+  db.GetIntProperty(rocksdb::DB::Properties::kEstimatePendingCompactionBytes, &backlog);
+  level0_files_ = files.empty() ? 0 : std::stoull(files);
+  pace_.set_backlog(level0_files_, backlog);
+}
+
 // Of memtables that have been flushed, but that a view still reads.
 uint64_t Engine::pinned_memtable_bytes() const {
   const uint64_t all = property(rocksdb::DB::Properties::kSizeAllMemTables);
@@ -195,6 +210,8 @@ std::map<std::string, uint64_t> Engine::counters() {
           {"memtable_bytes", property(Properties::kSizeAllMemTables)},
           {"compaction_backlog_bytes", property(Properties::kEstimatePendingCompactionBytes)},
           {"write_limit_bytes_per_second", property(Properties::kActualDelayedWriteRate)},
+          {"write_pace_bytes_per_second", pace_.bytes_per_second()},
+          {"level0_files", level0_files_},
           {"flushed_bytes", flushed_bytes_},
           {"compacted_bytes", compacted_bytes_},
           {"views_revoked", pins_.revoked()},

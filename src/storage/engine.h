@@ -4,11 +4,13 @@
 
 #include <atomic>
 #include <memory>
+#include <mutex>
 
 #include "storage/chores.h"
 #include "storage/gap_cache.h"
 #include "storage/pins.h"
 #include "storage/rocks_store.h"
+#include "storage/write_pace.h"
 
 namespace larch::storage {
 
@@ -27,6 +29,7 @@ class Engine {
   rocksdb::DB& db() const { return *db_; }
   const Path& folder() const { return folder_; }
   GapCache& gap_cache() { return gap_cache_; }
+  WritePace& pace() { return pace_; }
   Pins& pins() { return pins_; }
   // Stops the process unless the status is ok.
   void check(const rocksdb::Status& status) const;
@@ -56,6 +59,7 @@ class Engine {
   void survey(const std::string& position);
   void note_gaps();
   uint64_t property(const std::string& name) const;
+  void adjust_pace(rocksdb::DB& db);
   uint64_t pinned_memtable_bytes() const;
   void reclaim(const Span& cleared);
 
@@ -68,6 +72,9 @@ class Engine {
   std::atomic<uint64_t> durable_index_ = 0;
   std::atomic<uint64_t> flushed_bytes_ = 0;
   std::atomic<uint64_t> compacted_bytes_ = 0;
+  std::atomic<uint64_t> level0_files_ = 0;
+  std::mutex pace_mutex_;  // So that the last backlog to be read is the last to be set.
+  WritePace pace_;
   GapCache gap_cache_;
   // The surveying thread's.
   std::string noted_gaps_;

@@ -13,6 +13,7 @@
 #include "storage/checksum.h"
 #include "storage/memtable.h"
 #include "storage/stopping_file_system.h"
+#include "storage/write_pace.h"
 
 namespace larch::storage {
 namespace {
@@ -63,6 +64,10 @@ rocksdb::BlockBasedTableOptions table_options(std::shared_ptr<rocksdb::Cache> ca
 
 }  // namespace
 
+uint64_t memtable_bytes(uint64_t memory_bytes) {
+  return std::clamp(memory_bytes / kMostMemtables / 2, kMiB, 64 * kMiB);
+}
+
 rocksdb::Options rocks_options(uint64_t memory_bytes) {
   rocksdb::Options options;
   options.env = &stopping_environment();
@@ -77,7 +82,7 @@ rocksdb::Options rocks_options(uint64_t memory_bytes) {
   const std::shared_ptr<rocksdb::Cache> cache = rocksdb::NewLRUCache(memory_bytes);
   options.write_buffer_manager = std::make_shared<rocksdb::WriteBufferManager>(0, cache);
   options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table_options(cache)));
-  options.write_buffer_size = std::clamp(memory_bytes / kMostMemtables / 2, kMiB, 64 * kMiB);
+  options.write_buffer_size = memtable_bytes(memory_bytes);
   options.max_write_buffer_number = kMostMemtables;
   options.memtable_factory = entry_tree_memtables();
   options.memtable_whole_key_filtering = true;
@@ -93,7 +98,8 @@ rocksdb::Options rocks_options(uint64_t memory_bytes) {
   options.level_compaction_dynamic_level_bytes = true;
   options.max_bytes_for_level_base = 4 * options.write_buffer_size;
   options.target_file_size_base = options.write_buffer_size;
-  options.level0_slowdown_writes_trigger = 32;
+  // RocksDB's throttle is the last resort, for a disk that can't keep up with the least pace.
+  options.level0_slowdown_writes_trigger = 3 * WritePace::kLevel0FilesAtLeastRate;
   options.level0_stop_writes_trigger = 128;
   options.delayed_write_rate = 32 * kMiB;
   // A table that is nearly all deleted keys, as a queue leaves them, is compacted away early.

@@ -2,6 +2,8 @@
 
 #include <rocksdb/utilities/checkpoint.h>
 
+#include <thread>
+
 #include "base/codec.h"
 #include "storage/engine.h"
 #include "storage/rocks_cursor.h"
@@ -75,6 +77,7 @@ void RocksStore::write(const state::Changes& changes) {
   }
   engine_->check(batch.Put(kBookmarkKey, codec::encode(changes.bookmark)));
 
+  std::this_thread::sleep_for(engine_->pace().pause_before(start, batch.GetDataSize()));
   engine_->gap_cache().begin_write(changes);
   engine_->write(batch);
   engine_->gap_cache().end_write();
