@@ -77,3 +77,19 @@ turned down 36% of drafts, and 45% with five servers.
 |---|---|---|
 | A slow follower applied about a second late, beyond the 500 ms allowed | It made 1,800 drafts a second and sent no range | Allow 3 s (01caa0a). The check no longer costs more for a longer lag. |
 | Every read waited, and every draft was turned down, while an entry that might end a *lock wait* was unapplied | With the first fix alone, still 35%. Twelve opens a second gave up, and an entry took 25 ms | Only a session's expiry matters to a read (40e26f6) |
+
+After both, on 160 machines and a freshly loaded database, 7 to 12% of drafts were turned down, and five servers gave a view's p99 of 27 ms against 55.
+The fresh database flatters that comparison.
+
+## What is left
+
+At the ordinary peak the leader's link is the limit, and neither signal sees it. Two things were tried on 160 machines, for 10 s each, and lost:
+
+| Try | Set p50 | Save p99 |
+|---|---|---|
+| 320 agents: three uncommitted entries and not eight, which cut Raft's entries from 3,000 to 1,150 a second | 6.8 against 5.0 ms | 248 against 180 ms |
+| 1,000 agents: a threshold of 20,000 packets and not 40,000 | 8.4 against 7.3 ms | 419 against 352 ms |
+
+The second proves little. By chance the usual threshold had more agents on followers, 481 against 279, and the busiest thread of the leader's
+tunnel was at 90% or more in both. The next signal to try is the time that an entry takes to commit, against its least. Heartbeats are also 5,000
+of that leader's packets a second, and could ride on other packets.
