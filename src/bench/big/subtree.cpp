@@ -11,6 +11,7 @@ namespace {
 
 constexpr int64_t kFieldsPerRecord = 10;
 constexpr int kOrderSamples = 200;
+constexpr int64_t kNodesPerLaterSample = 10'000;
 constexpr Duration kOrderPause = 5ms;
 constexpr Duration kWatchPause = 1ms;
 
@@ -50,17 +51,20 @@ class Subtree {
     Meanwhile watch = watch_for_change(/*present_at_first=*/true);
     scene.add("acknowledged, ms", milliseconds(time_of([&] { session_.kill(destination_); })));
     changed_ = true;
-    time_orders(scene);
+    time_orders(scene, kOrderSamples);
     watch.finish();
     require(session_.walk({.root = destination_}).next() == nullptr, "a walk found part of a killed subtree");
   }
 
+  // More calls than fit in the kill's own scene, where a p99 rests on two or three.
+  void order_later(Scene& scene) { time_orders(scene, std::max<int64_t>(count_ / kNodesPerLaterSample, 1)); }
+
   void finish_old_walk() { check_nodes(old_walk_.value(), 1, count_); }
 
  private:
-  // The calls take turns, each after a pause in which every thread on its way falls asleep. The last kind
-  // crosses nothing, to show what the round trip itself costs.
-  void time_orders(Scene& scene) {
+  // The calls take turns, each after a pause in which every thread on its way falls asleep. The last two
+  // kinds cross nothing, to show what the round trip itself costs.
+  void time_orders(Scene& scene, int64_t samples) {
     struct Probe {
       const char* name;
       Key from;
@@ -68,10 +72,11 @@ class Subtree {
       Key expected;
       Histogram waits;
     };
-    std::array<Probe, 3> probes = {{{"order across", before_, false, after_},
+    std::array<Probe, 4> probes = {{{"order across", before_, false, after_},
                                     {"order back across", after_, true, before_},
-                                    {"order beside", source_, false, before_}}};
-    for (int sample = 0; sample < kOrderSamples; ++sample) {
+                                    {"order beside", source_, false, before_},
+                                    {"order back beside", before_, true, source_}}};
+    for (int64_t sample = 0; sample < samples; ++sample) {
       for (Probe& probe : probes) {
         std::optional<Key> found;
         probe.waits.record(time_of([&] { found = session_.order(probe.from, probe.reverse); }));
@@ -131,6 +136,7 @@ void merge_and_kill(Stage& stage) {
   stage.play("merge", [&](Scene& scene) { subtree.merge(scene); });
   play_walk("walk the copy", [&] { subtree.walk_copy(); });
   stage.play("kill", [&](Scene& scene) { subtree.kill(scene); });
+  stage.play("orders after the kill", [&](Scene& scene) { subtree.order_later(scene); });
   play_walk("older walk", [&] { subtree.finish_old_walk(); });
 }
 
