@@ -8,7 +8,7 @@ network took turns.
 1.87 million keys/s and backward from 0.79 to 1.52; the memtable changed between those runs too. Larger pages would not overlap anything.
 
 **That made bystanders slower.** At `9670dd7`, on an idle 32-core machine, the clinic's p99 went from 1.3 ms to as much as 5.2 beside a walk. We
-guessed at compaction, and at the pages' passage through the core thread. A trial (`d88e86d`, branch `big-trial`) changed one thing at a time,
+guessed at compaction, and at the pages' passage through the core thread. A trial (`d88e86d`) changed one thing at a time,
 twice each, on 6.5 million nodes. The quiet p99 was 1.1 to 1.6 ms.
 
 | Walking threads | Million keys/s | Clinic's p99, ms |
@@ -35,11 +35,11 @@ These are single runs, and the host took the cores away more often in the second
 steps would serve both, but a step's size decides answers, so it needs a new kind of log entry, which older servers can't read.
 
 **`order` across a kill** took 1.1 ms from the client, and we suspected the range delete. A call that crosses nothing, with the same pauses, took
-within 0.06 ms of it at the median: the rest is waking threads. The tail still differs, 1.6 ms against 0.5 in one run, and we haven't found why.
+within 0.06 ms of it at the median: the rest is waking threads. The tail seemed to differ, 1.6 ms against 0.5 in one run, but each p99 rested on
+two or three calls. With 1,000 more of each kind it was 1.15 against 1.11 forward, and 1.08 against 1.18 backward. So the store was left alone, and the aim of 1 ms is missed at p99 by both.
 
 **The waits of 28 s** in one early run fit the clinic's header lock, which is taken 20 times a second and held for about three commits. We froze both
 followers for all but half a millisecond at a time. With sets taking 12 ms, the longest lock wait in a minute was 132 ms. With 28 ms it was 14 s,
 while no set took over 110 ms. So slow commits alone give such waits, though that can't prove what happened in that run.
 
-**Left open.** A bulk load that outruns compaction stalls the store for up to 0.6 s, also after a restart. RocksDB's own throttle is the
-suspect. A RAM disk doesn't show it.
+Bulk loads that outran compaction are in [bulk-load-pace.md](bulk-load-pace.md).
