@@ -21,8 +21,11 @@ ten runs. The machine was busy (load average about 50 on 32 cores).
 | Larch, sleeping | 22–26 |
 
 The likely reason is that a server that sleeps shares its core with the program, while one that spins has to wake the
-program on another. Larch sleeps, and is within about 3 µs of the fixed reply, so little is left to gain on this side.
-It should be measured again on a quiet machine.
+program on another. So 0.1.0 slept.
+
+That was the wrong machine to ask. On an idle one the two take a core each, both of which halt between requests, and a cached
+get took 110 µs. With a load average of 7, three runs each in turn gave 92 to 104 µs sleeping and 41 to 45 spinning. The gateway now spins
+like every other loop, which backs off by itself on a busy machine.
 
 ## Values near 32,767 bytes
 

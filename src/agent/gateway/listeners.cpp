@@ -67,8 +67,7 @@ class Listeners::Shell {
     });
   }
 
-  // It doesn't spin: a program and a sleeping thread can share a core, which is quicker.
-  net::Loop loop_{{.spin = 0s}};
+  net::Loop loop_{{.spin = Spinner::kLong}};
   AsyncClient client_;
   Host host_;
   std::list<tcp::acceptor> acceptors_;
