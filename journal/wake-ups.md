@@ -51,6 +51,23 @@ I had [refused this](spinning.md), expecting 30 µs. It gave 80: a lone set went
 processes on 8 cores the mix made 116,000 and 92,000 requests/s, against 102,000 and 99,000 without it and 79,000 and 70,000 in 0.1.0.
 A client still sleeps wherever commits take over 1 ms, as they do across a real network.
 
+## All of it, on an idle machine
+
+`bench/compare.py` with one run a row, 0.1.0 and 7f12e2b in turn three times:
+
+| | 0.1.0 | 7f12e2b |
+|---|---|---|
+| View p99, 2 ms apart, ms | 4.6, 4.5, 4.1 | 4.7, 3.9, 5.0 |
+| Open p99 | 11.3, 10.7, 9.7 | 8.3, 7.3, 7.9 |
+| Serial save p99 | 155, 155, 143 | 155, 164, 138 |
+| Pipelined save p99 | 24, 25, 23 | 20, 21, 20 |
+| Durable writes/s, thousands | 254, 199, 269 | 317, 317, 358 |
+| Lone set, µs | 541, 590, 483 | 451, 451, 385 |
+| Hand-overs/s | 680, 655, 679 | 805, 696, 815 |
+
+Views and serial saves didn't change. One other run of the 2 ms rows, on a host that kept our cores waiting for 15% of their time, gave Larch a
+serial save of 503 ms and the peers 176 to 235. They ran minutes apart, so I can't tell whether spinning made an overloaded host worse for us.
+
 ## No gain
 
 | Tried | Result |
