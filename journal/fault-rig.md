@@ -68,6 +68,26 @@ A counter put in by hand showed that a crowded leader handed over 11,000 turns t
 With eight recorders, a failover leaves a dozen writes to one cell in flight together, and one cell's search took 17 s. That is too near
 `undecided` for the test suite, whose crowd has four.
 
+### After the last fixes
+
+Commit `7f12e2b` was checked again by a model that wrote none of its code. Each run was made once, and all passed.
+The [docs](../docs/fault-rig.md) have the sizes of the hour of faults, the crowd and the two runs on separate machines.
+Beside those ran 100,000 seeds of the simulator, `reopen.py`, and `upgrade.py --round 40` from 0.1.0 (seed 235163, 118 faults,
+1.6 million calls). The hour and the simulator shared 20 cores, at a load average of about 40.
+
+On separate machines, the loss of a leader held up no view, open or save for over 1.2 s. After the power cut on all servers,
+calls waited 3.5 to 5 s longer than the servers were down. We did not find out where that time goes.
+
+The source changed since `74876d6` was also read, and no fault was found:
+
+| Change | Why it is safe |
+|---|---|
+| Reads no longer wait for a lock wait that is timing out | Such a timeout changes no node and ends no session. Reads still wait for any entry that could end a lease. |
+| A follower may be 3 s behind and still answer | The leader rejects a draft older than the writes that it remembers, whatever that span is. |
+| An unanswered `Open` is repeated | The client counts its lease from the oldest copy in flight. |
+
+The first two came with no scripted test of their own.
+
 ## Stalls
 
 The 100 ms targets were missed on a machine with a load average of 33 to 81 on 32 cores. A quarter of the clinic
