@@ -20,6 +20,9 @@
 | Skip list | 201,000, 190,000 | 30, 31 |
 | B+ tree | 280,000, 292,000 | 21, 21 |
 
+The applying thread alone (`apply_bench`, 0.1.0 and 7f12e2b in turn three times) went from 200,000 to 252,000 scattered sets a second to 575,000
+to 724,000, and from 33,000 to 38,000 saves to 44,000 to 48,000.
+
 **Why it can be simple.** A memtable has one writer, and never removes an entry or frees a node. So a reader needs no lock and no
 reclamation: it checks a leaf's version and the tree's count of splits, and starts again if either moved. A leaf's upper bound is
 the next leaf's first entry, so there are no links between leaves. A node keeps 16 bytes of each key, after the prefix that its bounds
