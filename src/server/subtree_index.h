@@ -22,10 +22,6 @@ struct Home {
         span.begin == global && span.end.size() == global.size() + 1 && span.end.back() == '\0';
     return {hash(global), hash(top_node ? global : span.enclosing(1))};
   }
-  bool may_overlap(const Home& other) const {
-    const auto agree = [](size_t one, size_t two) { return one == two || one == 0 || two == 0; };
-    return agree(global, other.global) && agree(subtree, other.subtree);
-  }
 };
 
 // A SpanIndex for millions of spans. One small index for each Home saves the long descent of a single tree,
