@@ -24,10 +24,6 @@ struct Options {
   double seconds = 5;
 };
 
-Duration duration_of(double seconds) {
-  return std::chrono::duration_cast<Duration>(std::chrono::duration<double>(seconds));
-}
-
 void require(bool holds, const std::string& complaint) {
   if (!holds) throw std::runtime_error(complaint);
 }

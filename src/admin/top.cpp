@@ -48,7 +48,7 @@ std::string Top::next_screen() {
 std::string Top::format_load(const ClusterStatus& status, Duration elapsed) const {
   const auto grown = [&](const char* name) { return static_cast<double>(growth(previous_, status, name)); };
   const auto rate = [&](const char* name) {
-    return fmt::format("{:.0f}", grown(name) / std::chrono::duration<double>(elapsed).count());
+    return fmt::format("{:.0f}", grown(name) / seconds_in(elapsed));
   };
   const auto level = [&](const char* name) {
     return std::to_string(counter(status.find(status.leader), name));

@@ -84,8 +84,7 @@ void publish(const Report& report, const Choices& choices) {
 void timed_load(const std::function<uint64_t()>& load) {
   const Instant began = BootClock::now();
   const uint64_t nodes = load();
-  fmt::print(stderr, "loaded {} nodes in {:.1f} s\n", nodes,
-             std::chrono::duration<double>(BootClock::now() - began).count());
+  fmt::print(stderr, "loaded {} nodes in {:.1f} s\n", nodes, seconds_in(BootClock::now() - began));
 }
 
 void clinic_command(const Choices& choices, ClinicOptions& options) {

@@ -29,7 +29,7 @@ Schedule schedule_of(const RunOptions& options) {
   const Instant from = start + duration_of(options.warm_up);
   if (from < now) {
     throw std::runtime_error(fmt::format("the sessions opened {:.1f} s after --start-at: give a later time",
-                                         std::chrono::duration<double>(now - start).count()));
+                                         seconds_in(now - start)));
   }
   return {std::max(start, now), from, from + duration_of(options.seconds)};
 }

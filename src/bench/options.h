@@ -20,10 +20,6 @@ struct RunOptions {
   int64_t own_sessions() const { return share_of(sessions, part.number, part.count); }
 };
 
-inline Duration duration_of(double seconds) {
-  return std::chrono::duration_cast<Duration>(std::chrono::duration<double>(seconds));
-}
-
 // Has at most `most_threads` unless the options say otherwise, and no more threads than sessions.
 Crew make_crew(Target& target, const RunOptions& options, int64_t most_threads);
 

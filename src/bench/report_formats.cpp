@@ -17,21 +17,19 @@ constexpr std::array<const char*, kCounts> kCountNames = {
     "requests",          "reads",         "local_reads",  "hand_overs", "abandoned_opens",
     "unstarted_actions", "lost_sessions", "failed_checks"};
 
-double milliseconds(Duration wait) { return std::chrono::duration<double, std::milli>(wait).count(); }
-double seconds(Duration span) { return std::chrono::duration<double>(span).count(); }
 double share(uint64_t part, uint64_t whole) {
   return whole == 0 ? 0 : static_cast<double>(part) / static_cast<double>(whole);
 }
 double per_second(const Report& report, Count count) {
-  return report[count] == 0 ? 0 : static_cast<double>(report[count]) / seconds(report.measured);
+  return report[count] == 0 ? 0 : static_cast<double>(report[count]) / seconds_in(report.measured);
 }
 
 Json describe(const Histogram& waits) {
   return {{"count", waits.count()},
-          {"p50_ms", milliseconds(waits.percentile(50))},
-          {"p99_ms", milliseconds(waits.percentile(99))},
-          {"p999_ms", milliseconds(waits.percentile(99.9))},
-          {"max_ms", milliseconds(waits.longest())},
+          {"p50_ms", milliseconds_in(waits.percentile(50))},
+          {"p99_ms", milliseconds_in(waits.percentile(99))},
+          {"p999_ms", milliseconds_in(waits.percentile(99.9))},
+          {"max_ms", milliseconds_in(waits.longest())},
           {"histogram", waits.packed()}};
 }
 
@@ -45,9 +43,9 @@ Json describe_timeline(const Report& report) {
   }
   for (const TimeSlot& slot : report.timeline) {
     timeline["requests"].push_back(slot.requests);
-    timeline["p50_ms"].push_back(milliseconds(slot.waits.percentile(50)));
-    timeline["p99_ms"].push_back(milliseconds(slot.waits.percentile(99)));
-    timeline["max_ms"].push_back(milliseconds(slot.waits.longest()));
+    timeline["p50_ms"].push_back(milliseconds_in(slot.waits.percentile(50)));
+    timeline["p99_ms"].push_back(milliseconds_in(slot.waits.percentile(99)));
+    timeline["max_ms"].push_back(milliseconds_in(slot.waits.longest()));
     timeline["histograms"].push_back(slot.waits.packed());
   }
   return timeline;
@@ -56,8 +54,8 @@ Json describe_timeline(const Report& report) {
 std::string table_row(std::string_view name, const Histogram& waits) {
   if (waits.count() == 0) return "";
   return fmt::format("{:<15}{:>12}{:>11.4f}{:>11.4f}{:>11.4f}{:>11.4f}\n", name, waits.count(),
-                     milliseconds(waits.percentile(50)), milliseconds(waits.percentile(99)),
-                     milliseconds(waits.percentile(99.9)), milliseconds(waits.longest()));
+                     milliseconds_in(waits.percentile(50)), milliseconds_in(waits.percentile(99)),
+                     milliseconds_in(waits.percentile(99.9)), milliseconds_in(waits.longest()));
 }
 
 std::string verdict(const Report& report) {
@@ -82,7 +80,7 @@ std::string to_text(const Report& report) {
   for (size_t wait = 0; wait < kWaits; ++wait) text += table_row(kWaitNames[wait], report.waits[wait]);
   text += table_row("any request", requests);
   text += fmt::format("{:.0f} requests/s for {:g} s; {:.1f}% of reads answered in the client's process\n",
-                      per_second(report, Count::requests), seconds(report.measured),
+                      per_second(report, Count::requests), seconds_in(report.measured),
                       100 * share(report[Count::local_reads], report[Count::reads]));
   if (report[Count::hand_overs] > 0) {
     text += fmt::format("{:.0f} hand-overs/s\n", per_second(report, Count::hand_overs));
@@ -95,7 +93,7 @@ std::string to_text(const Report& report) {
   if (report[Count::unstarted_actions] > 0) {
     text += fmt::format("overloaded: {} actions never started\n", report[Count::unstarted_actions]);
   }
-  text += fmt::format("longest stall {:.1f} ms; {} sessions lost\n", milliseconds(requests.longest()),
+  text += fmt::format("longest stall {:.1f} ms; {} sessions lost\n", milliseconds_in(requests.longest()),
                       report[Count::lost_sessions]);
   return text + verdict(report);
 }
@@ -109,7 +107,7 @@ std::string to_json(const Report& report) {
                {"requests_per_s", per_second(report, Count::requests)},
                {"hand_overs_per_s", per_second(report, Count::hand_overs)},
                {"local_read_share", share(report[Count::local_reads], report[Count::reads])},
-               {"longest_stall_ms", milliseconds(requests.longest())},
+               {"longest_stall_ms", milliseconds_in(requests.longest())},
                {"passed", report.passed()},
                {"final_check_done", report.final_check_done},
                {"failures", report.failures},

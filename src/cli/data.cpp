@@ -40,8 +40,7 @@ struct Arguments {
     if (!agents.empty() && std::none_of(agents.begin(), agents.end(), exists)) {
       throw std::system_error(errno, std::generic_category(), "can't reach the agent at " + agents.front());
     }
-    const auto timeout = std::chrono::duration<double>(timeout_seconds);
-    return Client({.agents = agents}).open({.give_up_after = std::chrono::duration_cast<Duration>(timeout)});
+    return Client({.agents = agents}).open({.give_up_after = duration_of(timeout_seconds)});
   }
   // Checks the request first, so that a mistake is reported even with no cluster to ask.
   template <class Request>

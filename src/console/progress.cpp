@@ -21,7 +21,7 @@ void Progress::show(uint64_t nodes) {
   if (now < next_update_ || isatty(STDERR_FILENO) == 0) return;
   next_update_ = now + 200ms;
   shown_ = true;
-  const double rate = static_cast<double>(nodes) / std::chrono::duration<double>(now - start_).count();
+  const double rate = static_cast<double>(nodes) / seconds_in(now - start_);
   std::cerr << fmt::format("{}{}: {} nodes, {:.0f} a second", kEraseLine, label_, nodes, rate);
 }
 

@@ -130,8 +130,7 @@ void copy_recent_checkpoint(const Ask& ask, Index at_least, const FetchOptions& 
     download.copy_all(folder, checked);
     checked = download.listing();
     const Duration took = BootClock::now() - start;
-    log::info("copied {} bytes in {:.1f} s", download.bytes_received(),
-              std::chrono::duration<double>(took).count());
+    log::info("copied {} bytes in {:.1f} s", download.bytes_received(), seconds_in(took));
     if (took < options.long_pass || took > previous / 4 * 3) return;
     previous = took;
   }

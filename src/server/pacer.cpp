@@ -55,7 +55,7 @@ Instant Pacer::poll(Instant now) {
 
 // The gap grows from nothing at the limit to its longest at twice that.
 void Pacer::choose_gap(Instant now) {
-  const double seconds = std::chrono::duration<double>(now - std::exchange(counted_from_, now)).count();
+  const double seconds = seconds_in(now - std::exchange(counted_from_, now));
   const double rate = static_cast<double>(std::exchange(replies_, 0)) / seconds;
   const double excess = std::clamp(rate / options_.most_unpaced_replies - 1, 0.0, 1.0);
   gap_ = std::chrono::duration_cast<Duration>(options_.longest_reply_gap * excess);

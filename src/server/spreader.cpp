@@ -17,8 +17,6 @@ constexpr Duration kLongestTurn = 10ms;  // A longer one is a pause, which fewer
 constexpr double kShareSentAway = 0.15;
 constexpr double kShareCalledBack = 0.05;
 
-double seconds_in(Duration span) { return std::chrono::duration<double>(span).count(); }
-
 }  // namespace
 
 void Spreader::count(Instant now, Path path, const wire::Message& message) {
@@ -47,7 +45,7 @@ void Spreader::end_period(Instant now) {
   const double seconds = seconds_in(now - ended.start);
   const double direct = static_cast<double>(ended.direct) / seconds;
   const double all = direct + static_cast<double>(ended.relayed) / seconds;
-  lag_ = std::chrono::duration_cast<Duration>(std::chrono::duration<double>(ended.turn_squares / seconds));
+  lag_ = duration_of(ended.turn_squares / seconds);
   const consensus::Report report = report_(now);
   const std::vector<ServerId> followers = sound_followers(report);
 

@@ -27,7 +27,7 @@ class Printer {
   }
   template <class Rep, class Period>
   void put(std::chrono::duration<Rep, Period> span) {
-    text_ += fmt::format("{:.3f}ms", std::chrono::duration<double, std::milli>(span).count());
+    text_ += fmt::format("{:.3f}ms", milliseconds_in(span));
   }
   void put(std::string_view bytes) {
     text_ += '"';

@@ -64,7 +64,7 @@ void Timeline::absorb(std::string_view bytes) {
 }
 
 std::string Timeline::stamped(const std::string& text) const {
-  return fmt::format("{:.6f} s: {}", std::chrono::duration<double>(now_).count(), text);
+  return fmt::format("{:.6f} s: {}", seconds_in(now_), text);
 }
 
 }  // namespace larch::sim

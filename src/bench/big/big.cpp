@@ -17,9 +17,9 @@ const std::map<std::string, void (*)(Stage&)>& cases() {
 
 nlohmann::ordered_json summary_of(const Histogram& waits) {
   return {{"count", waits.count()},
-          {"p50_ms", milliseconds(waits.percentile(50))},
-          {"p99_ms", milliseconds(waits.percentile(99))},
-          {"longest_ms", milliseconds(waits.longest())}};
+          {"p50_ms", milliseconds_in(waits.percentile(50))},
+          {"p99_ms", milliseconds_in(waits.percentile(99))},
+          {"longest_ms", milliseconds_in(waits.longest())}};
 }
 
 }  // namespace
@@ -62,10 +62,11 @@ std::string to_text(const Outcome& outcome) {
       fmt::format("{:<24}{:>33}\n{:<16}{:>8}{:>11}{:>12}{:>10}{:>14}\n", "", "the clinic's waits, ms", "",
                   "seconds", "action p99", "request p99", "longest", "longest lock");
   for (const Scene& scene : outcome.scenes) {
-    text += fmt::format(
-        "{:<16}{:>8.1f}{:>11.2f}{:>12.2f}{:>10.1f}{:>14.1f}\n", scene.name, scene.seconds,
-        milliseconds(scene.felt.actions.percentile(99)), milliseconds(scene.felt.requests.percentile(99)),
-        milliseconds(scene.felt.requests.longest()), milliseconds(scene.felt.locks.longest()));
+    text += fmt::format("{:<16}{:>8.1f}{:>11.2f}{:>12.2f}{:>10.1f}{:>14.1f}\n", scene.name, scene.seconds,
+                        milliseconds_in(scene.felt.actions.percentile(99)),
+                        milliseconds_in(scene.felt.requests.percentile(99)),
+                        milliseconds_in(scene.felt.requests.longest()),
+                        milliseconds_in(scene.felt.locks.longest()));
     for (const auto& [name, value] : scene.figures) {
       text += fmt::format("    {}: {:.{}f}\n", name, value, value < 100 ? 3 : 0);
     }

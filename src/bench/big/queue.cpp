@@ -68,7 +68,7 @@ void run_queue(Stage& stage) {
 void probe_queue_head(Stage& stage) {
   stage.play("queue head", [&](Scene& scene) {
     Queue queue(stage.open());
-    scene.add("first call, ms", milliseconds(queue.first_wait()));
+    scene.add("first call, ms", milliseconds_in(queue.first_wait()));
     queue.pop_until(queue.pops() + kFewPops, 1, scene);
   });
 }

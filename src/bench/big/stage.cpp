@@ -17,16 +17,16 @@ constexpr Duration kAftermath = 300ms;
 }  // namespace
 
 void Scene::add(const std::string& name, const Histogram& waits) {
-  add(name + ", median ms", milliseconds(waits.percentile(50)));
-  add(name + ", p99 ms", milliseconds(waits.percentile(99)));
-  add(name + ", longest ms", milliseconds(waits.longest()));
+  add(name + ", median ms", milliseconds_in(waits.percentile(50)));
+  add(name + ", p99 ms", milliseconds_in(waits.percentile(99)));
+  add(name + ", longest ms", milliseconds_in(waits.longest()));
 }
 
 void Stage::play(std::string name, const std::function<void(Scene&)>& body) {
   fmt::print(stderr, "{}\n", name);
   Scene scene{.name = std::move(name)};
   bystanders_.take();
-  scene.seconds = milliseconds(time_of([&] { body(scene); })) / 1000;
+  scene.seconds = seconds_in(time_of([&] { body(scene); }));
   std::this_thread::sleep_for(kAftermath);
   scene.felt = bystanders_.take();
   scenes_.push_back(std::move(scene));

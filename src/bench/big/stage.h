@@ -77,9 +77,8 @@ void require(bool right, const char* otherwise);
 // About 20 bytes that depend on the number alone.
 std::string_view value_of(int64_t number);
 Duration time_of(const std::function<void()>& work);
-inline double milliseconds(Duration span) { return std::chrono::duration<double, std::milli>(span).count(); }
 inline double per_second(int64_t count, Duration span) {
-  return static_cast<double>(count) * 1000 / milliseconds(span);
+  return static_cast<double>(count) / seconds_in(span);
 }
 
 // The cases.

@@ -33,12 +33,12 @@ class Subtree {
     Meanwhile watch = watch_for_change(/*present_at_first=*/false);
     const Duration acknowledged = time_of([&] { session_.merge(destination_, source_); });
     changed_ = true;
-    scene.add("acknowledged, ms", milliseconds(acknowledged));
+    scene.add("acknowledged, ms", milliseconds_in(acknowledged));
     // Opened while the nodes are still being copied, and read only after they have been killed.
     old_walk_ = walker_.walk({.root = destination_});
     check_nodes(*old_walk_, 0, 1);
     // A write to the source waits for the copying.
-    scene.add("copied, ms", milliseconds(acknowledged + time_of([&] { session_.zkill(source_); })));
+    scene.add("copied, ms", milliseconds_in(acknowledged + time_of([&] { session_.zkill(source_); })));
     watch.finish();
   }
 
@@ -49,7 +49,7 @@ class Subtree {
 
   void kill(Scene& scene) {
     Meanwhile watch = watch_for_change(/*present_at_first=*/true);
-    scene.add("acknowledged, ms", milliseconds(time_of([&] { session_.kill(destination_); })));
+    scene.add("acknowledged, ms", milliseconds_in(time_of([&] { session_.kill(destination_); })));
     changed_ = true;
     time_orders(scene, kOrderSamples);
     watch.finish();
