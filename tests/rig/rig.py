@@ -65,7 +65,8 @@ class Round:
         with self._cleanup:
             clinic = self._start_clinic(seconds) if self.options.clinic_rate else None
             agents = self.bed.agents
-            words = ("--seconds", 86400, "--pause", self.options.pause)
+            words = ("--seconds", 86400, "--pause", self.options.pause,
+                     *["--hot-locks"] * self.options.hot_locks)
             # The last can move from agent to agent.
             recorders = [self._start_recorder(f"client{number}", reach, *words) for number, reach in
                          enumerate([*([agent] for agent in agents), agents[::-1]], 1)]
@@ -86,7 +87,7 @@ class Round:
             agent.check_alive()
 
     def contents(self):
-        references = [f"^{self.tag}{kind}" for kind in "HCBGP"]
+        references = [f"^{self.tag}{kind}" for kind in "HCBGPQ"]
         return larch("extract", "--agent", self.bed.agents[0].socket, *references).stdout.splitlines()[2:]
 
     def _build_for(self, recorder):
@@ -171,6 +172,7 @@ def make_parser(description):
                         help="to choose from")
     parser.add_argument("--clinic-rate", type=int, default=3000, help="requests/s, or 0 for no clinic load")
     parser.add_argument("--pause", type=int, default=6, help="mean milliseconds between a session's actions")
+    parser.add_argument("--hot-locks", action="store_true", help="record nothing but work on a few hot locks")
     parser.add_argument("--dir", help="where to make the run's folder, which is kept if the run fails")
     return parser
 

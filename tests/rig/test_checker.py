@@ -89,9 +89,18 @@ def guarded(start, fence, total):
             .call(start, 3, "incr /1 1", f"ok {total},", cell="G1").call(start, 3, "unlock exclusive /1"))
 
 
+def handover(answer):
+    """The first holder's write is acknowledged only after the second has read."""
+    first = (Client().call(1, 1.1, "lock exclusive / 0", "ok 1", cell="Q1").call(2, 5, "set / a", cell="Q1")
+             .call(2, 5, "unlock exclusive /", cell="Q1"))
+    return [first, Client().call(1.5, 3, "lock exclusive / ever", "ok 2", cell="Q1")
+            .call(3.1, 3.2, "get /", f"ok {answer}", cell="Q1")]
+
+
 # Each has a good history, and then one that differs from it in little and breaks the promise.
 PAIRS = {
     "stale read": ("linearizable", [setter(), getter(1.5, "")], [setter(), getter(3, "")]),
+    "stale read after a grant": ("linearizable", handover("=a"), handover("")),
     "read of the future": ("linearizable", [setter(), getter(1.5, "=a")], [setter(), getter(0.5, "=a")]),
     "write that comes and goes": ("linearizable", [setter(), getter(1.2, ""), getter(1.5, "=a")],
                                   [setter(), getter(1.2, "=a"), getter(1.5, "")]),

@@ -7,7 +7,7 @@ constexpr int64_t kFanOut = 3;
 
 }  // namespace
 
-std::vector<Key> workload_roots() { return {Key::of("A"), Key::of("B"), Key::of("D")}; }
+std::vector<Key> workload_roots() { return {Key::of("A"), Key::of("B"), Key::of("D"), Key::of("H")}; }
 
 Actor::Actor(Timeline& timeline, History& history, Process& process, client::Core& core,
              const Workload& workload)
@@ -43,7 +43,9 @@ void Actor::act() {
                                        impatient ? std::optional(random_.spread(20ms, 2s)) : std::nullopt);
   }
   const Callback begun = counted();
-  if (random_.one_in(workload_.lock_odds)) {
+  if (workload_.hot_locks > 0 && !random_.one_in(8)) {
+    use_hot_node();
+  } else if (random_.one_in(workload_.lock_odds)) {
     edit();
   } else if (workload_.write_odds != 0 && random_.one_in(30)) {
     walk();
@@ -81,7 +83,10 @@ void Actor::edit() {
                        process_.after(random_.spread(1ms, 2 * workload_.think), [thought] { thought({}); });
                      });
                    }));
-  if (!random_.one_in(8)) return;
+  if (random_.one_in(8)) cancel_soon();
+}
+
+void Actor::cancel_soon() {
   const Callback bored = counted([this](const Result& /*none*/) { caller_->session().cancel_lock(); });
   process_.after(random_.spread(100us, 300ms), [bored] { bored({}); });
 }
@@ -125,6 +130,8 @@ void Actor::pipelined(uint64_t calls) {
   for (; calls > 0; --calls) call([] {});
 }
 
+std::string Actor::draw_value() { return fmt::format("v{}.{}", caller_->diary().number, ++values_); }
+
 Key Actor::draw_key() {
   Key key = Key::of(random_.one_of<std::string_view>({"A", "A", "A", "B"}), random_.between(1, kFanOut));
   if (!random_.one_in(4)) key.append(random_.between(1, kFanOut));
@@ -154,7 +161,7 @@ Read Actor::draw_read() {
 
 Update Actor::draw_update() {
   const Key key = random_.one_in(20) ? Key::of("D", random_.between(1, kFanOut)) : draw_key();
-  const std::string value = fmt::format("v{}.{}", caller_->diary().number, ++values_);
+  const std::string value = draw_value();
   switch (random_.below(12)) {
     case 0:
       return Kill{key};

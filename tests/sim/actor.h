@@ -25,6 +25,11 @@ class Actor {
   void rest();
   void act();
   void edit();
+  void use_hot_node();
+  void queue_for(const Key& node, uint64_t turns);
+  void take_turn(const Lock& lock, const Task& then);
+  void release(const Command& unlock, const Task& then);
+  void meddle(const Key& node, uint64_t calls);
   void walk();
   void read_pages(Page page);
   void read_chart(const Key& locked, uint64_t fields);
@@ -38,6 +43,10 @@ class Actor {
   Update draw_update();
   Command draw_write();
   Lock draw_lock();
+  Read draw_hot_read(const Key& node);
+  Command draw_hot_write(const Key& node);
+  std::string draw_value();
+  void cancel_soon();
 
   Timeline& timeline_;
   Random& random_;

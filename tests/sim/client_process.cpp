@@ -27,7 +27,12 @@ void ClientProcess::on_start() {
   core_ = std::make_unique<client::Core>(*this, host_, options_, wire::Owner{}, random().next());
   if (actor_count_ == 0) return;
   while (actors_.size() < actor_count_) actors_.emplace_back(timeline(), history_, *this, *core_, workload_);
-  actors_.emplace_back(timeline(), history_, *this, *core_, Workload{workload_.think, 0, 0});
+  actors_.emplace_back(timeline(), history_, *this, *core_,
+                       Workload{.think = workload_.think,
+                                .write_odds = 0,
+                                .lock_odds = 0,
+                                .hot_locks = workload_.hot_locks,
+                                .meddle_odds = 1});
 }
 
 void ClientProcess::on_death() {

@@ -57,11 +57,15 @@ void History::on_committed(const consensus::Entry& entry, Time proposed) {
 }
 
 void History::note_inputs(const state::Entry& entry) {
+  asked_now_.clear();
   for (const state::Input& input : entry.inputs) {
     if (const auto* open = std::get_if<wire::Open>(&input.what)) {
       by_nonce_[open->nonce] = &diaries_.at(open->owner.process);
     } else if (const auto* request = std::get_if<wire::Request>(&input.what)) {
-      if (Diary* diary = find(request->session.id)) diary->logged[request->number] = request->command;
+      Diary* diary = find(request->session.id);
+      if (diary == nullptr) continue;
+      diary->logged[request->number] = request->command;
+      asked_now_.push_back(diary);
     }
   }
 }
@@ -93,7 +97,11 @@ void History::on_reply(const wire::Reply& reply) {
     timeline_.fail("{} applied after its session expired", describe(command));
   if (writes_tree(command)) take_effect(*diary, command);
   if (std::holds_alternative<CloseSession>(command)) closed_now_.push_back(reply.session);
-  if (std::holds_alternative<Lock>(command)) diary->granted_at = versions_.size() - 1;
+  if (std::holds_alternative<Lock>(command)) {
+    diary->granted_at = versions_.size() - 1;
+    if (status == Status::ok && std::ranges::count(asked_now_, diary) == 0)
+      timeline_.tally("locks handed over");
+  }
   if (std::holds_alternative<OpenView>(command)) views_[{reply.result.number}] = versions_.size() - 1;
 }
 

@@ -94,6 +94,7 @@ class History {
   std::map<SessionId, Diary*> by_id_;
   std::map<ViewId, Version> views_;
   std::vector<SessionId> closed_now_;
+  std::vector<const Diary*> asked_now_;
 };
 
 }  // namespace larch::sim

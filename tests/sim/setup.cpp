@@ -59,6 +59,15 @@ void vary_state(Random& random, state::Options& state) {
   vary(random, state.fold_step_rows, {1, 3});
 }
 
+// Many sessions on several agents queue for a few locks.
+void add_hot_locks(Random& random, Setup& setup) {
+  setup.agents = random.between(2, 4);
+  setup.clients = random.between(3, 4);
+  setup.sessions_per_client = random.between(2, 3);
+  setup.workload.hot_locks = random.between(1, 3);
+  setup.workload.meddle_odds = random.one_of({2, 4, 20});
+}
+
 }  // namespace
 
 Setup draw_setup(Random& random) {
@@ -81,6 +90,7 @@ Setup draw_setup(Random& random) {
   setup.workload.think = random.spread(40ms, 600ms);
   setup.workload.write_odds = random.one_of({2, 5, 30});
   setup.workload.lock_odds = random.one_of({2, 5, 30});
+  if (random.one_in(4)) add_hot_locks(random, setup);
   vary(random, setup.agent.cache_bytes, {0, 2000, 8000});
   vary(random, setup.client.cache_bytes, {0, 1000, 4000});
   vary_raft(random, setup.raft);

@@ -36,7 +36,7 @@ def test_random_faults_break_no_promise_and_reach_the_rare_paths():
                  "repeats answered from stored replies", "refusals for overload", "orders done: member_add",
                  "starts with the store ahead of the log", "digests compared", "ranges recalled",
                  "agents: refusals", "agents: reads_cached", "agents: revalidations",
-                 "agents: fetches_with_locks",
+                 "agents: fetches_with_locks", "locks handed over",
                  "reads from a client's cache", "drafts accepted", "drafts rejected", "drafts given up"]:
         assert tallies.get(what, 0) > 0, what
 

@@ -95,9 +95,12 @@ struct Alignment {
 };
 Alignment align_clocks(const History& history);
 
-void check_linearizable(const History& history, Verdict& verdict);
+// For a grant: the last write that each earlier holder made in the lock's cell, under a conflicting lock.
+using Handovers = std::map<const Call*, std::vector<const Call*>>;
+
+void check_linearizable(const History& history, const Handovers& handovers, Verdict& verdict);
 void check_sessions(const History& history, Verdict& verdict);
-void check_locks(const History& history, Verdict& verdict);
+Handovers check_locks(const History& history, Verdict& verdict);
 
 // The times between which the session's lease may have run out.
 Time earliest_expiry(const History& history, const Session& session);

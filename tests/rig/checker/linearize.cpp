@@ -1,6 +1,8 @@
 // Looks, for each cell, for one order of its calls that the model agrees with, and that keeps both real time
-// and each session's order. This is Wing and Gong's search, with Lowe's table of the positions already tried.
+// and each session's order, and that puts a lock holder's writes before the next holder's calls. This is Wing
+// and Gong's search, with Lowe's table of the positions already tried.
 #include <algorithm>
+#include <unordered_map>
 #include <unordered_set>
 
 #include "history.h"
@@ -12,14 +14,21 @@ namespace {
 constexpr size_t kMaxPositions = 20'000'000;
 constexpr size_t kCallsShown = 12;
 
+// Calls, each with those of other sessions that must come before it.
+using Precedence = std::unordered_map<const Call*, std::vector<const Call*>>;
+
 class Search {
  public:
   enum class Result { found, impossible, undecided };
 
   // The calls come a session at a time, in the order sent.
-  Search(const History& history, const std::vector<const Call*>& calls) : history_(history) {
+  Search(const History& history, const Precedence& precedence, const std::vector<const Call*>& calls)
+      : history_(history), precedence_(precedence) {
     for (const Call* call : calls) {
-      if (chains_.empty() || chains_.back().calls.back()->session != call->session) chains_.emplace_back();
+      if (chains_.empty() || chains_.back().calls.back()->session != call->session) {
+        chain_of_[call->session] = chains_.size();
+        chains_.emplace_back();
+      }
       chains_.back().calls.push_back(call);
       if (call->end != kForever) ++owed_;
     }
@@ -74,6 +83,15 @@ class Search {
 
   static bool changes_nothing(const Call& call) { return call.reads() || !(call.ok() || call.unknown()); }
 
+  bool awaits_a_holder(const Call& call) const {
+    const auto earlier = precedence_.find(&call);
+    return earlier != precedence_.end() &&
+           std::any_of(earlier->second.begin(), earlier->second.end(), [this](const Call* write) {
+             const Call* head = chains_[chain_of_.at(write->session)].head();
+             return head != nullptr && head->number <= write->number;
+           });
+  }
+
   // The sessions whose next calls no other call must precede.
   std::vector<Chain*> ready() {
     Time first_end = kForever;
@@ -88,8 +106,10 @@ class Search {
     std::vector<Chain*> chains;
     for (Chain& chain : chains_) {
       const Call* call = chain.head();
-      if (call != nullptr && call->start <= std::min(first_end + history_.skew,
-                                                     first_end_by_clock[call->session->process->clock])) {
+      if (call != nullptr &&
+          call->start <=
+              std::min(first_end + history_.skew, first_end_by_clock[call->session->process->clock]) &&
+          !awaits_a_holder(*call)) {
         chains.push_back(&chain);
       }
     }
@@ -145,7 +165,9 @@ class Search {
   }
 
   const History& history_;
+  const Precedence& precedence_;
   std::vector<Chain> chains_;
+  std::unordered_map<const Session*, size_t> chain_of_;
   size_t owed_ = 0;  // Calls that are known to have taken effect, and are not yet in the order.
   Model model_;
   std::vector<Chain*> order_;
@@ -159,18 +181,25 @@ class Search {
 }  // namespace
 
 // A refused call is left out, so any trace of it breaks the order.
-void check_linearizable(const History& history, Verdict& verdict) {
+void check_linearizable(const History& history, const Handovers& handovers, Verdict& verdict) {
+  Precedence precedence;
   std::map<std::string, std::vector<const Call*>> cells;
   for (const Session& session : history.sessions) {
+    std::map<std::string, std::vector<const Call*>> handed_over;  // Since the last call in each cell.
     for (const Call& call : session.calls) {
+      if (const auto writes = handovers.find(&call); writes != handovers.end()) {
+        std::copy(writes->second.begin(), writes->second.end(), std::back_inserter(handed_over[call.cell]));
+      }
       const bool counts = call.carried_out() || call.status == "limit" || (call.unknown() && !call.reads());
       const bool of_locks = call.cell.starts_with('L') || call.is("lock") || call.is("unlock");
-      if (counts && !of_locks) cells[call.cell].push_back(&call);
+      if (!counts || of_locks) continue;
+      cells[call.cell].push_back(&call);
+      if (auto writes = handed_over.extract(call.cell)) precedence[&call] = std::move(writes.mapped());
     }
   }
   verdict.counts["cells"] = cells.size();
   for (const auto& [cell, calls] : cells) {
-    Search search(history, calls);
+    Search search(history, precedence, calls);
     const Search::Result result = search.run();
     if (result == Search::Result::found) continue;
     verdict.broken[result == Search::Result::impossible ? "linearizable" : "undecided"].push_back(

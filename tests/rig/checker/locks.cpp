@@ -27,6 +27,7 @@ struct Claim {
   const Call* call = nullptr;
   Time certain_until = 0;
   Time possible_until = 0;
+  const Call* last_write = nullptr;  // In the lock's own cell.
 };
 
 std::vector<Name> names_of(const Call& call) {
@@ -66,21 +67,24 @@ class LockCheck {
 
   // Fencing numbers give the order of the grants, so each must come after the earlier holders could have let
   // go.
-  void check_overlap() {
+  Handovers check_overlap() {
+    Handovers handovers;
     std::map<Name, std::map<const Session*, const Claim*>> holders;
     for (const Call* grant : grants_) {
       for (const Name& name : names_of(*grant)) {
         for (const auto& [held, claims] : holders) {
           if (!held.conflicts(name)) continue;
           for (const auto& [session, claim] : claims) {
-            if (session != grant->session && before(*grant, claim->certain_until, *claim->call)) {
+            if (session == grant->session) continue;
+            if (before(*grant, claim->certain_until, *claim->call))
               blame("locks-never-overlap", *claim->call, *grant);
-            }
+            if (claim->last_write != nullptr) handovers[grant].push_back(claim->last_write);
           }
         }
       }
       for (const Claim* claim : claims_of_[grant]) holders[claim->name][grant->session] = claim;
     }
+    return handovers;
   }
 
   // An unlock can't overtake the write that it protects, and a former holder's write is refused.
@@ -163,6 +167,7 @@ class LockCheck {
         for (const Name& name : names_of(call)) {
           Hold& hold = holds[name];
           if (hold.count > 0 && --hold.count == 0) release(hold, call);
+          if (hold.count == 0) holds.erase(name);
         }
       } else if ((call.is("unlock_all") || call.is("close")) && (call.ok() || call.unknown())) {
         for (auto& [name, hold] : holds) {
@@ -172,6 +177,10 @@ class LockCheck {
         const std::string path = split(call.text).at(1);
         const Hold& hold = holds[{"L0", parse_path(path)}];
         if (hold.count > 0) guarded_[call.cell + path].emplace_back(fence_of(*hold.claim->call), &call);
+      } else if (call.ok() && !call.reads()) {
+        for (auto& [name, hold] : holds) {
+          if (hold.count > 0 && name.cell == call.cell) hold.claim->last_write = &call;
+        }
       }
     }
   }
@@ -200,12 +209,12 @@ class LockCheck {
 
 }  // namespace
 
-void check_locks(const History& history, Verdict& verdict) {
+Handovers check_locks(const History& history, Verdict& verdict) {
   LockCheck check(history, verdict);
   check.check_fences();
-  check.check_overlap();
   check.check_guarded_writes();
   check.check_refusals();
+  return check.check_overlap();
 }
 
 }  // namespace rig

@@ -42,8 +42,7 @@ int main(int argc, char** argv) {
     if (align) align_by_grants(files, history);
     for (const std::string& file : files) history.load(file);
     check_sessions(history, verdict);
-    check_locks(history, verdict);
-    check_linearizable(history, verdict);
+    check_linearizable(history, check_locks(history, verdict), verdict);
     if (verdict.counts["ok"] == 0) throw std::runtime_error("no call succeeded, so the records show nothing");
   } catch (const std::exception& error) {
     fmt::print(stderr, "rig_check: {}\n", error.what());

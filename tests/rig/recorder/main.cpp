@@ -18,11 +18,28 @@ struct Options {
   std::string file;
   std::string tag;
   int seconds = 60;
-  int sessions = 6;
+  int sessions = 10;
+  bool hot_locks = false;
   int pause_ms = 6;
   int sweep = 0;
   uint64_t seed = std::random_device()();
 };
+
+using Role = Workload::Role;
+struct Part {
+  Role role;
+  bool impatient = false;
+};
+constexpr std::array<Part, 10> kParts{{{Role::writer},
+                                       {Role::locker},
+                                       {Role::reader, true},
+                                       {Role::writer, true},
+                                       {Role::locker, true},
+                                       {Role::reader, true},
+                                       {Role::queuer},
+                                       {Role::queuer},
+                                       {Role::queuer, true},
+                                       {Role::meddler}}};
 
 std::atomic<bool> stopping;
 
@@ -45,9 +62,7 @@ class Worker {
   }
 
   void work(const Options& options, larch::Client& client, Record& record, int index) {
-    using Role = Workload::Role;
-    const Role role = std::array{Role::writer, Role::locker, Role::reader}[index % 3];
-    const bool impatient = index % 6 >= 3 || role == Role::reader;
+    const auto [role, impatient] = kParts.at(options.hot_locks ? 6 + index % 4 : index % kParts.size());
     Workload workload(record, options.seed * 1000 + index);
     while (!stopping) {
       const auto session = std::make_shared<RecordedSession>(
@@ -108,6 +123,7 @@ int main(int argc, char** argv) {
       ->required();
   app.add_option("--seconds", options.seconds);
   app.add_option("--sessions", options.sessions);
+  app.add_flag("--hot-locks", options.hot_locks, "Every session works on the few hot locks and their nodes");
   app.add_option("--pause", options.pause_ms, "Mean milliseconds between a session's actions");
   app.add_option("--seed", options.seed);
   app.add_option("--sweep", options.sweep,

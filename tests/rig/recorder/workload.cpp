@@ -150,8 +150,61 @@ void Workload::edit_chart(RecordedSession& session) {
   while (!freed && !session.ended()) freed = session.run_one({kLocks, "unlock_all"}).ok();
 }
 
+std::string Workload::read_of(const std::string& node) {
+  return one_in(4) ? one_of({"get /1", "data " + node, "page / on subtree 100"}) : "get " + node;
+}
+
+std::string Workload::write_of(const std::string& node) {
+  const std::string set = format("set {} {}", node, value());
+  return one_in(4) ? one_of({"incr /1/9 1", "kill " + node, "set /1 " + value(), "atomic;incr /1/9 1;" + set})
+                   : set;
+}
+
+void Workload::queue_for_hot_lock(RecordedSession& session) {
+  const Cell hot = cell(kQueued);
+  const std::string node = one_in(8) ? "/1" : "/";
+  const bool shared = one_in(6);
+  const std::string name = format("{} {}", shared ? "shared" : "exclusive", node);
+  const std::string timeout = one_of({"ever", "ever", "3000", "300", "5", "0"});
+  const larch::Timeout cancel_after(one_in(10) ? between(0, 20) : between(500, 4000));
+  const Step lock{hot, format("lock {} {}", name, timeout)};
+  const Step read{hot, read_of(node)};
+  const Step work{hot, shared ? read_of(node) : write_of(node)};
+  const Step unlock{hot, "unlock " + name};
+
+  bool freed = false;
+  if (one_in(8)) {
+    const std::vector<Outcome> outcomes = session.run({lock, read, work, unlock}, cancel_after);
+    freed = !outcomes.front().ok() || outcomes.back().ok();
+  } else {
+    if (!session.run({lock}, cancel_after).front().ok()) return;
+    session.run_one(read);
+    if (one_in(8)) {  // Time for a write without the lock to land between two reads.
+      std::this_thread::sleep_for(milliseconds(between(0, 5)));
+      session.run_one(read);
+    }
+    const bool pipelined = one_in(2);
+    if (!pipelined) session.run_one(work);
+    freed = session.run(pipelined ? std::vector{work, unlock} : std::vector{unlock}).back().ok();
+  }
+  while (!freed && !session.ended()) freed = session.run_one({kLocks, "unlock_all"}).ok();
+  if (one_in(4)) session.run_one(read);
+}
+
+// Of every three cells, one is left to the lockers, and one is only read.
+void Workload::meddle(RecordedSession& session) {
+  const Cell hot = cell(kQueued);
+  for (int count = hot.number % 3 == 0 ? 0 : between(1, 4); count > 0; --count) {
+    session.run_one({hot, hot.number % 3 == 1 && one_in(3) ? write_of("/") : read_of("/")});
+  }
+}
+
 void Workload::act(Role role, RecordedSession& session) {
-  if (role == Role::locker) {
+  if (role == Role::queuer) {
+    queue_for_hot_lock(session);
+  } else if (role == Role::meddler) {
+    meddle(session);
+  } else if (role == Role::locker) {
     use_locks(session);
     if (one_in(2) && !session.ended()) edit_chart(session);
   } else if (role == Role::reader) {
@@ -171,7 +224,7 @@ void Workload::act(Role role, RecordedSession& session) {
 
 void sweep(const Record& record, RecordedSession& session, int seconds) {
   const int64_t now = record.now();
-  for (const CellKind& kind : {kHot, kCached, kBig, kGuarded, kChart}) {
+  for (const CellKind& kind : {kHot, kCached, kBig, kGuarded, kChart, kQueued}) {
     const int64_t last = kind.at(now, kind.at_once - 1).number;
     for (Cell cell = kind.at(now - seconds * 1'000'000LL, 0); cell.number <= last; ++cell.number) {
       while (!session.run_one({cell, "walk / on subtree 10000"}).ok() && !session.ended()) continue;

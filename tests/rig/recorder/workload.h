@@ -19,12 +19,13 @@ inline constexpr CellKind kCached{'C', 3, 20};  // Seldom written, so agents and
 inline constexpr CellKind kBig{'B', 1, 10};     // Past the sizes at which kills and merges work differently.
 inline constexpr CellKind kGuarded{'G', 1, 4};  // Counters, each raised only under the lock of the same path.
 inline constexpr CellKind kChart{'P', 12, 4};   // Locked and then read, so it comes with its lock.
+inline constexpr CellKind kQueued{'Q', 2, 2};   // Many wait for its lock, and others use it without.
 inline constexpr Cell kLocks{'L', 0};
 
 // Makes up one session's actions.
 class Workload {
  public:
-  enum class Role { writer, locker, reader };
+  enum class Role { writer, locker, reader, queuer, meddler };
 
   Workload(const Record& record, uint64_t seed) : record_(record), random_(seed) {}
   void act(Role role, RecordedSession& session);
@@ -48,6 +49,10 @@ class Workload {
   void read_in_a_row(RecordedSession& session, Cell cell);
   void edit_chart(RecordedSession& session);
   void use_locks(RecordedSession& session);
+  std::string read_of(const std::string& node);
+  std::string write_of(const std::string& node);
+  void queue_for_hot_lock(RecordedSession& session);
+  void meddle(RecordedSession& session);
 
   const Record& record_;
   std::mt19937_64 random_;
