@@ -126,8 +126,10 @@ void Cache::on_request(Instant now, const wire::Request& request) {
   write.command = request.command;
   for (const Span& span : write.spans) {
     being_written_.insert(span, exchange);
-    holdings_.ranges().for_overlapping(span,
-                                       [&](Holdings::Iterator at) { holdings_.revoke_copies(at->second); });
+    holdings_.ranges().for_overlapping(span, [&](Holdings::Iterator at) {
+      if (at->second.borrowed) return holdings_.release(at);
+      holdings_.revoke_copies(at->second);
+    });
     policy_.on_write(now, request.session.id, FillPolicy::Place::of(span.begin));
   }
 }
@@ -135,7 +137,7 @@ void Cache::on_request(Instant now, const wire::Request& request) {
 std::optional<wire::Reads> Cache::fetch_for(const wire::Request& request) {
   const auto* lock = std::get_if<Lock>(&request.command);
   if (lock == nullptr || lock->names.empty()) return std::nullopt;
-  return fetcher_.fetch_for_lock(request.session, lock->names.front());
+  return fetcher_.fetch_for_lock(request, lock->names.front());
 }
 
 void Cache::on_reply(const wire::Reply& reply) {

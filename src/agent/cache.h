@@ -34,6 +34,7 @@ class Cache {
   void on_request(Instant now, const wire::Request& request);
   // What to send along with it, if anything.
   std::optional<wire::Reads> fetch_for(const wire::Request& request);
+  bool is_fetching_for(const wire::Reply& grant) const { return fetcher_.is_fetching_for(grant); }
   void on_reply(const wire::Reply& reply);
 
   void on_recall(Instant now, const wire::Recall& recall);

@@ -98,6 +98,7 @@ void Core::on_attached(Instant /*now*/) {
 
 void Core::on_detached() {
   if (cache_) cache_->on_detached();
+  grants_.clear();
 }
 
 void Core::on_lease(Instant end) {
@@ -105,10 +106,7 @@ void Core::on_lease(Instant end) {
 }
 
 void Core::on_server_message(Instant now, wire::Message&& message) {
-  std::visit(Overloaded{[&](const wire::Reply& reply) {
-                          if (cache_) cache_->on_reply(reply);
-                          send_to(reply.route, message);
-                        },
+  std::visit(Overloaded{[&](const wire::Reply& /*reply*/) { on_reply(message); },
                         [&](const wire::Answers& /*answers*/) { on_answers(now, message); },
                         [&](const wire::Opened& opened) { send_to(opened.route, message); },
                         [&](const wire::Pong& pong) { send_to(pong.route, message); },
@@ -118,6 +116,16 @@ void Core::on_server_message(Instant now, wire::Message&& message) {
                         },
                         [](const auto& /*not for agents*/) {}},
              message);
+}
+
+void Core::on_reply(wire::Message& message) {
+  auto& reply = std::get<wire::Reply>(message);
+  if (cache_) cache_->on_reply(reply);
+  if (cache_ && reply.result.ok() && cache_->is_fetching_for(reply)) {
+    grants_[{{}, reply.session, wire::tag_for_lock(reply.number)}] = std::move(reply);
+  } else {
+    send_to(reply.route, message);
+  }
 }
 
 void Core::on_answers(Instant now, wire::Message& message) {
@@ -136,6 +144,9 @@ void Core::on_answers(Instant now, wire::Message& message) {
     send_to(answers.route, std::move(*copy));
   }
   send_to(answers.route, message);
+  if (const auto grant = grants_.extract(Exchange{answers.route, answers.session, answers.tag})) {
+    send_to(grant.mapped().route, grant.mapped());
+  }
 }
 
 void Core::on_client_message(Instant now, Client& client, wire::Message& message) {

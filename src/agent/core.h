@@ -54,6 +54,7 @@ class Core final : public wire::Endpoint, private Uplink::Listener {
   void on_server_message(Instant now, wire::Message&& message) override;
 
   void send_errands(Instant now);
+  void on_reply(wire::Message& message);
   void on_answers(Instant now, wire::Message& message);
   void on_client_message(Instant now, Client& client, wire::Message& message);
   void on_request(Instant now, Client& client, wire::Message& message);
@@ -71,6 +72,8 @@ class Core final : public wire::Endpoint, private Uplink::Listener {
   std::optional<Cache> cache_;
   std::map<wire::ConnectionId, Client> clients_;
   wire::Credentials recent_session_;  // For the cache's own reads.
+  // Replies to lock calls whose ranges are just behind them. A read in between would go to the leader.
+  absl::flat_hash_map<Exchange, wire::Reply> grants_;
   uint64_t spell_ = 0;
   bool stopping_ = false;
 };

@@ -35,6 +35,11 @@ FillPolicy::Plan plan_to_fetch_again(bool wide, size_t bytes) {
   return {.wide = wide, .free = true, .budget = static_cast<uint32_t>(2 * bytes + kRoomToGrow)};
 }
 
+// Only a carrier for a fill: its answer goes to no client.
+wire::Reads own_reads(const wire::Credentials& session, uint64_t tag, const Key& near) {
+  return {.session = session, .tag = tag, .reads = {Get{Key::of(near.name())}}};
+}
+
 }  // namespace
 
 const Key& subject_of(const Read& read) {
@@ -46,7 +51,7 @@ const Key& subject_of(const Read& read) {
 void Fetcher::on_miss(Instant now, Missed missed, wire::Reads& reads) {
   Fetch fetch{.miss = std::move(missed.miss), .place = missed.place};
   if (can_fetch(fetch.miss.position()) && choose_bounds(now, reads, missed.streak, fetch)) {
-    start(std::move(fetch), reads);
+    fetches_.push_back(ask(std::move(fetch), reads));
   }
 }
 
@@ -88,18 +93,26 @@ void Fetcher::follow(const FillPolicy::Plan& plan, Fetch& fetch) const {
   fetch.plan.budget = static_cast<uint32_t>(std::min<size_t>(plan.budget, holdings_.largest_range()));
 }
 
-std::optional<wire::Reads> Fetcher::fetch_for_lock(const wire::Credentials& session, const Key& name) {
-  if (name.bytes.size() > kMaxKeyBytes || ancestor_of(name.bytes, 1).empty()) return std::nullopt;
+std::optional<wire::Reads> Fetcher::fetch_for_lock(const wire::Request& request, const Key& name) {
+  const uint64_t tag = wire::tag_for_lock(request.number);
+  if (name.bytes.size() > kMaxKeyBytes || ancestor_of(name.bytes, 0).empty() ||
+      !Span::subtree({}).contains(name.bytes) || for_locks_.size() == kMaxFetches ||
+      for_locks_.contains(Exchange{{}, request.session.id, tag})) {
+    return std::nullopt;
+  }
   const cache::Position position{name.bytes};
   const auto held = holdings_.ranges().find(position);
-  const bool known = held != holdings_.ranges().end();
+  const bool known = held != holdings_.ranges().end() && !held->second.borrowed;
   if ((known && held->second.id) || !can_fetch(position)) return std::nullopt;
   const auto place = FillPolicy::Place::of(name.bytes);
-  const auto plan = policy_.plan_for_lock(session.id, place);
-  if (!plan) return std::nullopt;
+  const auto plan = policy_.plan_for_lock(request.session.id, place, name);
+  if (!plan || (!plan->borrowed && ancestor_of(name.bytes, 1).empty())) return std::nullopt;
 
   Fetch fetch{.miss = {name.bytes}, .place = place};
-  if (known) {
+  if (plan->borrowed) {
+    fetch.bounds = Span::subtree(name);
+    follow(*plan, fetch);
+  } else if (known) {
     take_stale(held, fetch);
   } else {
     fetch.bounds = fetch.subtree = subtree_at(name, 1);
@@ -107,14 +120,14 @@ std::optional<wire::Reads> Fetcher::fetch_for_lock(const wire::Credentials& sess
     narrow(fetch);
   }
   ++counters_.fetches_with_locks;
-  wire::Reads reads = own_reads(session, name);
-  start(std::move(fetch), reads);
+  wire::Reads reads = own_reads(request.session, tag, name);
+  fetch = ask(std::move(fetch), reads);
+  for_locks_.emplace(Exchange(fetch.exchange), std::move(fetch));
   return reads;
 }
 
-// Only a carrier for a fill: its answer goes to no client.
-wire::Reads Fetcher::own_reads(const wire::Credentials& session, const Key& near) {
-  return {.session = session, .tag = ++last_tag_, .reads = {Get{Key::of(near.name())}}};
+bool Fetcher::is_fetching_for(const wire::Reply& grant) const {
+  return for_locks_.contains(Exchange{{}, grant.session, wire::tag_for_lock(grant.number)});
 }
 
 // Takes a stale range, with the pieces that adjoin it, so that one round trip revalidates them all.
@@ -166,7 +179,7 @@ void Fetcher::narrow(Fetch& fetch) {
   pass_small_neighbours(std::reverse_iterator(after), std::reverse_iterator(holdings_.ranges().begin()));
 }
 
-void Fetcher::start(Fetch fetch, wire::Reads& reads) {
+Fetcher::Fetch Fetcher::ask(Fetch fetch, wire::Reads& reads) const {
   fetch.exchange = {reads.route, reads.session.id, reads.tag};
   reads.fill = {fetch.bounds,
                 fetch.miss.key,
@@ -175,20 +188,27 @@ void Fetcher::start(Fetch fetch, wire::Reads& reads) {
                 fetch.stale ? wire::checksum_of(*fetch.stale) : 0,
                 fetch.plan.wide,
                 piece_bytes_};
-  fetches_.push_back(std::move(fetch));
+  return fetch;
+}
+
+std::optional<Fetcher::Fetch> Fetcher::take(const Exchange& exchange) {
+  if (auto for_lock = for_locks_.extract(exchange)) return std::move(for_lock.mapped());
+  const auto found = std::find_if(fetches_.begin(), fetches_.end(),
+                                  [&](const Fetch& each) { return each.exchange == exchange; });
+  if (found == fetches_.end()) return std::nullopt;
+  Fetch fetch = std::move(*found);
+  fetches_.erase(found);
+  return fetch;
 }
 
 Holdings::Entry* Fetcher::on_answers(wire::Answers& answers) {
   std::optional<wire::Fill> fill = std::exchange(answers.fill, {});
-  const Exchange exchange{answers.route, answers.session, answers.tag};
-  const auto found = std::find_if(fetches_.begin(), fetches_.end(),
-                                  [&](const Fetch& each) { return each.exchange == exchange; });
-  if (found == fetches_.end()) {
+  std::optional<Fetch> found = take({answers.route, answers.session, answers.tag});
+  if (!found) {
     if (fill) release(*fill);
     return nullptr;
   }
-  Fetch fetch = std::move(*found);
-  fetches_.erase(found);
+  Fetch& fetch = *found;
   if (answers.status == Status::ok && (!fill || !fetch.miss.position().within(fill->span))) {
     ++counters_.fills_declined;
     policy_.on_useless_fill(fetch.place);
@@ -216,7 +236,8 @@ void Fetcher::install(Fetch& fetch, wire::Fill& fill) {
   }
   Holding holding{.id = fill.id,
                   .place = fetch.place,
-                  .wide = fetch.plan.wide || !fill.cuts.empty(),
+                  .wide = fetch.plan.wide || (!fill.cuts.empty() && !fetch.plan.borrowed),
+                  .borrowed = fetch.plan.borrowed,
                   .unread_refreshes = fetch.unread_refreshes};
   for (const Span& piece : wire::pieces_of(fill)) {
     if (piece.empty()) {
@@ -249,13 +270,13 @@ std::optional<wire::Reads> Fetcher::next_refresh(Instant now, const wire::Creden
     refresh.due = now + kRefreshDelay * (1 << ++refresh.tries);
     const std::string& begin = refresh.span.begin;
     if (!can_fetch({begin})) continue;
-    wire::Reads reads = own_reads(session, Key{begin});
-    start({.bounds = refresh.span,
-           .miss = {begin},
-           .place = refresh.place,
-           .plan = refresh.plan,
-           .unread_refreshes = refresh.unread_refreshes},
-          reads);
+    wire::Reads reads = own_reads(session, ++last_tag_, Key{begin});
+    fetches_.push_back(ask({.bounds = refresh.span,
+                            .miss = {begin},
+                            .place = refresh.place,
+                            .plan = refresh.plan,
+                            .unread_refreshes = refresh.unread_refreshes},
+                           reads));
     return reads;
   }
   return std::nullopt;
@@ -263,6 +284,7 @@ std::optional<wire::Reads> Fetcher::next_refresh(Instant now, const wire::Creden
 
 void Fetcher::clear() {
   fetches_.clear();
+  for_locks_.clear();
   refreshes_.clear();
 }
 

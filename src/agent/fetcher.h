@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <optional>
 #include <tuple>
 #include <vector>
@@ -31,14 +33,15 @@ class Fetcher {
   Holdings::Entry* on_answers(wire::Answers& answers);
 
   // A program locks a chart in order to read it, and the range can travel while the lock commits.
-  std::optional<wire::Reads> fetch_for_lock(const wire::Credentials& session, const Key& name);
+  std::optional<wire::Reads> fetch_for_lock(const wire::Request& request, const Key& name);
+  bool is_fetching_for(const wire::Reply& grant) const;
 
   // Nearly every action reads a dictionary, so a recalled part of one is fetched again before it is missed.
   void on_recall(Instant now, const Holdings::Entry& entry);
   // Such a fetch, if one is due. The leader answers only sessions, so it borrows a client's.
   std::optional<wire::Reads> next_refresh(Instant now, const wire::Credentials& session);
 
-  bool busy() const { return !fetches_.empty(); }
+  bool busy() const { return !fetches_.empty() || !for_locks_.empty(); }
   void clear();
 
  private:
@@ -66,8 +69,8 @@ class Fetcher {
   void take_stale(Holdings::Iterator stale, Fetch& fetch);
   void follow(const FillPolicy::Plan& plan, Fetch& fetch) const;
   void narrow(Fetch& fetch);
-  wire::Reads own_reads(const wire::Credentials& session, const Key& near);
-  void start(Fetch fetch, wire::Reads& reads);
+  Fetch ask(Fetch fetch, wire::Reads& reads) const;
+  std::optional<Fetch> take(const Exchange& exchange);
   void install(Fetch& fetch, wire::Fill& fill);
   void release(const wire::Fill& fill);
 
@@ -76,6 +79,8 @@ class Fetcher {
   Counters& counters_;
   const uint32_t piece_bytes_;
   std::vector<Fetch> fetches_;
+  // These may last as long as a lock is waited for, so they stand in the way of no other.
+  absl::flat_hash_map<Exchange, Fetch> for_locks_;
   std::vector<Refresh> refreshes_;
   uint64_t last_tag_ = 0;
 };

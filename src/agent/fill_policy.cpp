@@ -10,6 +10,7 @@ namespace {
 constexpr uint32_t kSubtreeBudget = 256 << 10;  // Holds the largest chart.
 constexpr uint32_t kWideBudget = 128 << 10;
 constexpr uint32_t kStepBudget = 32 << 10;  // For a read that steps from one subtree to the next.
+constexpr uint32_t kBorrowedBudget = 4 << 10;
 
 // The account's unit is the leader's work for one forwarded read.
 constexpr size_t kBytesPerUnit = 2048;
@@ -47,6 +48,8 @@ constexpr size_t kTableSize = 1 << 14;
 uint64_t hash_of(std::string_view bytes) { return XXH3_64bits(bytes.data(), bytes.size()); }
 int64_t units(size_t bytes) { return static_cast<int64_t>(bytes / kBytesPerUnit); }
 
+void count_read_lock(uint32_t& count) { count = std::min(count + kReadLockWorth, kMostLocksRead); }
+
 }  // namespace
 
 FillPolicy::Place FillPolicy::Place::of(std::string_view key) {
@@ -61,6 +64,9 @@ uint32_t FillPolicy::on_read(SessionId session, Place place, const Key& key) {
   if (std::exchange(run.subtree, place.subtree) != place.subtree) {
     run.length = 1;
     run.locked = false;
+  } else if (run.locked && run.length == 0) {
+    run.length = 1;
+    if (run.key == key_hash) count_read_lock(account(place).locked_nodes_read);
   } else if (run.key != key_hash) {
     ++run.length;
   }
@@ -70,18 +76,18 @@ uint32_t FillPolicy::on_read(SessionId session, Place place, const Key& key) {
 }
 
 void FillPolicy::on_reading_on(Streak& run, Place place) {
-  if (!std::exchange(run.locked, false)) return;
-  Account& global = account(place);
-  global.locks_read = std::min(global.locks_read + kReadLockWorth, kMostLocksRead);
+  if (std::exchange(run.locked, false)) count_read_lock(account(place).locks_read);
 }
 
-std::optional<FillPolicy::Plan> FillPolicy::plan_for_lock(SessionId session, Place place) {
-  streak(session, place) = {.subtree = place.subtree, .locked = true};
+std::optional<FillPolicy::Plan> FillPolicy::plan_for_lock(SessionId session, Place place, const Key& name) {
+  streak(session, place) = {.subtree = place.subtree, .key = hash_of(name.bytes), .locked = true};
   Account& global = account(place);
-  if (global.locks_read == 0) return std::nullopt;
-  --global.locks_read;
-  if (strikes(place) > 0) return std::nullopt;
-  return Plan{.budget = kSubtreeBudget};
+  const auto spend = [](uint32_t& count) { return std::exchange(count, std::max(count, 1U) - 1) > 0; };
+  const bool is_chart = spend(global.locks_read) && strikes(place) == 0;
+  const bool is_counter = spend(global.locked_nodes_read);
+  if (is_chart) return Plan{.budget = kSubtreeBudget};
+  if (is_counter) return Plan{.free = true, .budget = kBorrowedBudget, .borrowed = true};
+  return std::nullopt;
 }
 
 void FillPolicy::on_write(Instant now, SessionId session, Place place) {

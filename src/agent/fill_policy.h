@@ -34,6 +34,7 @@ class FillPolicy {
     bool free = false;          // Not charged to the account.
     bool copy_at_once = false;  // Without waiting for a streak, which would cost the client a hop.
     uint32_t budget = 0;
+    bool borrowed = false;  // Bounded by a lock's name, and given back with the first write to it.
   };
 
   FillPolicy();
@@ -42,8 +43,10 @@ class FillPolicy {
   uint32_t on_read(SessionId session, Place place, const Key& key);
   void on_write(Instant now, SessionId session, Place place);
 
-  // For a lock on a subtree that isn't held. A plan, if such locks are followed by several reads.
-  std::optional<Plan> plan_for_lock(SessionId session, Place place);
+  // For a lock on a name that isn't held. A plan, if such locks are followed by several reads, or by one of
+  // the
+  // very node that they name.
+  std::optional<Plan> plan_for_lock(SessionId session, Place place, const Key& name);
   std::optional<Plan> plan(Instant now, const Miss& miss, bool cache_has_room);
   bool is_calm(Instant now, Place place);  // Whether its global is seldom written.
   void on_fill(Place place, const Plan& plan, size_t bytes, size_t subtree_bytes);
@@ -63,6 +66,7 @@ class FillPolicy {
     uint32_t heat = 0;         // Writes and recalls, halved every second.
     Instant cooled_at;
     uint32_t locks_read = 0;  // Falls with each lock, and rises faster if its session reads on under it.
+    uint32_t locked_nodes_read = 1;  // Likewise, if it reads the node that it named.
   };
   struct Streak {
     uint64_t subtree = 0;
@@ -70,7 +74,8 @@ class FillPolicy {
     uint32_t length = 0;
     uint32_t scattered = 0;  // Subtrees missed in quick succession.
     Instant missed_at;
-    bool locked = false;  // The session has just locked `subtree`.
+    bool locked =
+        false;  // The session has just locked `subtree`, and until its first read `key` is the name.
   };
 
   Account& account(Place place);

@@ -15,7 +15,8 @@ namespace larch::agent {
 struct Holding {
   wire::RangeId id;  // None if it is stale: held under an earlier attachment, and kept to be revalidated.
   FillPolicy::Place place;
-  bool wide = false;  // A piece of something larger than a chart.
+  bool wide = false;      // A piece of something larger than a chart.
+  bool borrowed = false;  // For one turn under a lock, whose next holder would have to recall it.
   int unread_refreshes = 0;
   uint32_t hits = 0;     // Since it last changed or was copied.
   uint32_t patches = 0;  // Since the last hit.

@@ -34,8 +34,8 @@ void Leader::on_message(Instant now, Path path, wire::Message&& message) {
   spreader_.count(now, path, message);
   std::visit(Overloaded{
                  [&](wire::Request& request) { on_request(now, link, std::move(request)); },
-                 [&](wire::Reads& reads) { reads_.submit(link, std::move(reads)); },
-                 [&](wire::Draft& draft) { reads_.on_draft(now, link, std::move(draft)); },
+                 [&](wire::Reads& reads) { on_reads(link, std::move(reads)); },
+                 [&](wire::Draft& draft) { on_draft(now, link, std::move(draft)); },
                  [&](wire::Open& open) { on_open(now, link, std::move(open)); },
                  [&](wire::Ping& ping) {
                    if (proposer_.has_room(kUrgentShare)) proposer_.add(now, {link, std::move(ping)});
@@ -61,12 +61,26 @@ void Leader::on_request(Instant now, LinkId link, wire::Request&& request) {
   wire::Reply refusal{request.route, request.session.id, request.number, false, {Status::retry}};
   const bool room =
       proposer_.has_room(frees_locks(request.command) ? kUrgentShare : 1) && has_room_for_reply(now, request);
+  const Haste haste = lines_.would_wait(request) ? Haste::with_next : Haste::at_once;
+  if (room) lines_.on_request(request);
   state::Input input{link, std::move(request)};
-  if (room && gate_.submit(now, refusal.session, input)) return;
+  if (room && gate_.submit(now, refusal.session, input, haste)) return;
+  lines_.on_reply(refusal);
   // In the last step of a handover, a refusal would only make the client back off.
   if (!parts_.raft.can_propose()) return;
   ++parts_.counters.refusals;
   links_.send(link, std::move(refusal));
+}
+
+void Leader::on_reads(LinkId link, wire::Reads&& reads) {
+  if (lines_.keeps(reads)) return lines_.keep({link, std::move(reads)});
+  reads_.submit(link, std::move(reads));
+}
+
+void Leader::on_draft(Instant now, LinkId link, wire::Draft&& draft) {
+  if (!lines_.keeps(draft.reads)) return reads_.on_draft(now, link, std::move(draft));
+  links_.send(link, wire::Verdict{draft.number});
+  lines_.keep({link, std::move(draft.reads)});
 }
 
 bool Leader::has_room_for_reply(Instant now, const wire::Request& request) {
@@ -120,8 +134,11 @@ void Leader::on_applied(Instant now, Applied&& applied) {
   gate_.set_merging(std::move(applied.outcome.merging));
   reads_.on_applied(now, applied.index);
   if (applied.index >= parts_.raft.term_start() && applied.inherited_clear_caches) gate_.open_early(now);
-  for (const state::Outgoing& outgoing : applied.outcome.outgoing)
+  for (const state::Outgoing& outgoing : applied.outcome.outgoing) {
+    if (const auto* reply = std::get_if<wire::Reply>(&outgoing.message)) lines_.on_reply(*reply);
     links_.send(outgoing.link, outgoing.message);
+  }
+  for (const SessionId session : applied.outcome.ended) lines_.leave(session);
 }
 
 void Leader::on_read(ReadJob&& job) {
@@ -163,6 +180,9 @@ void Leader::continue_handover(Instant now, Handover& handover) {
 
 Instant Leader::poll(Instant now) {
   Instant wake = std::min(gate_.poll(now), step_merges(now));
+  for (LockLines::Fetch& fetch : lines_.take_due()) {
+    if (links_.attached(fetch.link)) reads_.submit(fetch.link, std::move(fetch.reads));
+  }
   reads_.poll(now, applied_);
   spreader_.poll(now);
   wake = std::min(wake, proposer_.poll(now));

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "server/applier.h"
+#include "server/lock_lines.h"
 #include "server/read_service.h"
 #include "server/spreader.h"
 
@@ -62,6 +63,8 @@ class Leader {
   };
 
   void on_request(Instant now, LinkId link, wire::Request&& request);
+  void on_reads(LinkId link, wire::Reads&& reads);
+  void on_draft(Instant now, LinkId link, wire::Draft&& draft);
   bool has_room_for_reply(Instant now, const wire::Request& request);
   void on_open(Instant now, LinkId link, wire::Open&& open);
   void on_heartbeat(Instant now, LinkId link, const wire::Heartbeat& heartbeat);
@@ -76,6 +79,7 @@ class Leader {
   Proposer proposer_;
   WriteGate gate_;
   ReadService reads_;
+  LockLines lines_;
   Spreader spreader_;
   Index applied_;
   uint64_t merge_step_ = 0;  // The last one's input number.

@@ -18,8 +18,9 @@ struct Options {
   size_t max_ranges = 1 << 21;
   size_t ranges_recalled_at_once = 1 << 13;
 
-  size_t entry_bytes = 16 << 10;       // An entry ends with the input that passes this.
-  size_t max_uncommitted_entries = 8;  // Beyond this, inputs gather into one larger entry.
+  size_t entry_bytes = 16 << 10;            // An entry ends with the input that passes this.
+  size_t max_uncommitted_entries = 8;       // Beyond this, inputs gather into one larger entry.
+  Duration longest_wait_for_company = 1ms;  // Of a lock call that will have to wait anyway.
 
   // Beyond these, work is refused as retryable. Renewals, cancels and unlocks have eight times the room.
   // The counts hold a message from each of 60,000 sessions: one that waits costs less than one that is

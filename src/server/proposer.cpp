@@ -27,7 +27,7 @@ bool Proposer::has_room(size_t share) const {
          raft_.backlog_bytes() < share * options_.max_unapplied_bytes;
 }
 
-void Proposer::add(Instant now, const state::Input& input) {
+void Proposer::add(Instant now, const state::Input& input, Haste haste) {
   // The term is ending, and the client will send it again to the next leader.
   if (!raft_.can_propose()) return;
   const size_t before = gathered_.size();
@@ -35,7 +35,8 @@ void Proposer::add(Instant now, const state::Input& input) {
   gathered_reads_store_ |= reads_store(input);
   added_.bytes += gathered_.size() - before;
   ++added_.inputs;
-  entry_wanted_ = true;
+  entry_wanted_ |= haste == Haste::at_once;
+  entry_wanted_at_ = std::min(entry_wanted_at_, now + options_.longest_wait_for_company);
   if (gathered_.size() >= options_.entry_bytes || added_.inputs - proposed_.inputs == codec::kMaxElements) {
     propose(now);
   }
@@ -55,6 +56,7 @@ void Proposer::propose(Instant now) {
       state::Entry::encode(elapsed, caches_clear_, added_.inputs - proposed_.inputs, gathered_));
   gathered_.clear();
   entry_wanted_ = false;
+  entry_wanted_at_ = kNever;
   if (std::exchange(gathered_reads_store_, false)) host_.prefetch(payload);
 
   added_.time += elapsed;
@@ -74,9 +76,10 @@ Instant Proposer::poll(Instant now) {
     }
     return counted_until_ + wait;
   };
+  entry_wanted_ |= now >= entry_wanted_at_;
   const bool pipe_open = raft_.last_index() - raft_.commit_index() < options_.max_uncommitted_entries;
   if (!proposed_.index || now >= next_tick() || (entry_wanted_ && pipe_open)) propose(now);
-  return next_tick();
+  return entry_wanted_ ? next_tick() : std::min(next_tick(), entry_wanted_at_);
 }
 
 void Proposer::on_applied(Instant now, Index index, std::optional<Duration> next_timeout,

@@ -11,6 +11,9 @@
 
 namespace larch::server {
 
+// An input that nobody is in a hurry for would only keep the disks from the next one that is.
+enum class Haste { at_once, with_next };
+
 // Gathers a leader's inputs into log entries, and moves cluster time on with each.
 class Proposer {
  public:
@@ -18,7 +21,7 @@ class Proposer {
 
   // `share` multiplies the usual limits.
   bool has_room(size_t share = 1) const;
-  void add(Instant now, const state::Input& input);
+  void add(Instant now, const state::Input& input, Haste haste = Haste::at_once);
   // Sets Entry::caches_clear, from the next entry on, and proposes that entry.
   void declare_caches_clear(Instant now);
   // Makes sure that the next poll proposes an entry, if the pipe has room for it.
@@ -55,6 +58,7 @@ class Proposer {
   std::string gathered_;  // Encoded inputs.
   bool gathered_reads_store_ = false;
   bool entry_wanted_ = false;
+  Instant entry_wanted_at_ = kNever;
   bool caches_clear_ = false;
   Instant counted_until_;
   Totals added_;

@@ -4,14 +4,14 @@
 
 namespace larch::server {
 
-bool WriteGate::submit(Instant now, SessionId session, state::Input& input) {
+bool WriteGate::submit(Instant now, SessionId session, state::Input& input, Haste haste) {
   const auto* request = std::get_if<wire::Request>(&input.what);
   std::vector<Span> spans = request != nullptr ? spans_written(request->command) : std::vector<Span>();
   std::erase_if(spans, [](const Span& span) { return span.empty(); });
 
   const bool behind_another = held_.contains(session);
   if (!behind_another && may_pass(now, session, input.link, spans)) {
-    pass(now, input, std::move(spans));
+    pass(now, input, std::move(spans), haste);
     return true;
   }
   if (held_count_ >= options_.max_held_requests || held_bytes_ >= options_.max_held_bytes) return false;
@@ -37,8 +37,8 @@ bool WriteGate::may_pass(Instant now, SessionId session, LinkId link, const std:
   return leases_.clear_for_write(now, link, session, spans);
 }
 
-void WriteGate::pass(Instant now, const state::Input& input, std::vector<Span> spans) {
-  proposer_.add(now, input);
+void WriteGate::pass(Instant now, const state::Input& input, std::vector<Span> spans, Haste haste) {
+  proposer_.add(now, input, haste);
   for (Span& span : spans) note_written(std::move(span));
 }
 

@@ -20,7 +20,7 @@ class WriteGate {
       : links_(links), leases_(leases), proposer_(proposer), options_(options), opens_at_(opens_at) {}
 
   // Takes a Request or a Cancel. False, and the input is left as it was, if there is no room to hold it.
-  bool submit(Instant now, SessionId session, state::Input& input);
+  bool submit(Instant now, SessionId session, state::Input& input, Haste haste = Haste::at_once);
   void open_early(Instant now) { opens_at_ = std::min(opens_at_, now); }
   bool is_open() const { return open_; }
   void set_merging(std::vector<Span> spans);
@@ -44,7 +44,7 @@ class WriteGate {
 
   // If not, the session will be woken.
   bool may_pass(Instant now, SessionId session, LinkId link, const std::vector<Span>& spans);
-  void pass(Instant now, const state::Input& input, std::vector<Span> spans);
+  void pass(Instant now, const state::Input& input, std::vector<Span> spans, Haste haste = Haste::at_once);
   void note_written(Span span);
   void resume(Instant now, SessionId session);
 

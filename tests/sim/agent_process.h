@@ -15,6 +15,7 @@ class AgentProcess final : public Process {
         options_(std::move(options)) {}
 
   const cache::LeaseTable& lease_table() const { return options_.table; }
+  const agent::Counters& counters() const { return core_->counters(); }
   wire::Endpoint& endpoint() override { return *core_; }
 
  private:

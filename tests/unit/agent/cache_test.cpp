@@ -60,6 +60,15 @@ class AgentCache : public AgentTest {
   void reply(Result result = {}, bool repeat = false) {
     receive(uplink_, wire::Reply{{client_.value}, kSession.id, number_, repeat, std::move(result)});
   }
+  bool lock_brings_range(const Key& name) {
+    const int before = round_trips_;
+    request(client_, Lock{{name}});
+    answer_forwarded();
+    renew();
+    reply();
+    EXPECT_THAT(sent<wire::Answers>(client_), IsEmpty());
+    return round_trips_ > before;
+  }
   void recall_latest() { receive(uplink_, wire::Recall{.tag = ++tag_, .ranges = {last_range_}}); }
   wire::Copy take_copy(int patient) {
     receive(client_, wire::WantCopies{1 << 20});
@@ -83,27 +92,45 @@ TEST_F(AgentCache, AChartCostsOneRoundTrip) {
 }
 
 TEST_F(AgentCache, OnceChartsAreReadUnderTheirLocksALockBringsItsChart) {
-  const auto lock_brings_range = [&](int patient) {
-    const int before = round_trips_;
-    request(client_, Lock{{Key::of("PAT", patient)}});
-    answer_forwarded();
-    renew();
-    reply();
-    EXPECT_THAT(sent<wire::Answers>(client_), IsEmpty());
-    return round_trips_ > before;
-  };
-  EXPECT_FALSE(lock_brings_range(1));
+  const auto lock_chart = [&](int patient) { return lock_brings_range(Key::of("PAT", patient)); };
+  lock_chart(1);
   EXPECT_EQ(round_trips_of_view(1), 1);
-  EXPECT_TRUE(lock_brings_range(2));
+  EXPECT_TRUE(lock_chart(2));
   EXPECT_EQ(round_trips_of_view(2), 0);
-  EXPECT_FALSE(lock_brings_range(2));
+  EXPECT_FALSE(lock_chart(2));
 
-  // One read under a lock is the way of a counter, whose next holder would have to recall the range.
+  // One field is not worth a whole chart.
   for (int patient = 3; patient < 10; ++patient) {
-    lock_brings_range(patient);
+    lock_chart(patient);
     read(Get{field(patient, 1)});
   }
-  EXPECT_FALSE(lock_brings_range(10));
+  EXPECT_FALSE(lock_chart(10));
+}
+
+TEST_F(AgentCache, ALockedCounterIsBorrowedUntilItIsWritten) {
+  const Key counter = field(1, 1);
+  for (int turn = 0; turn < 20; ++turn) {
+    ASSERT_TRUE(lock_brings_range(counter));
+    EXPECT_TRUE(is_cached(counter));
+    request(client_, Update{Set{counter, "1"}});
+    EXPECT_THAT(sent<wire::Release>(uplink_).at(0).ranges, testing::ElementsAre(last_range_));
+    reply();
+  }
+}
+
+TEST_F(AgentCache, AGrantWaitsForItsRangeButATimeoutDoesNot) {
+  request(client_, Lock{{field(1, 1)}});
+  reply();
+  EXPECT_THAT(sent<wire::Reply>(client_), IsEmpty());
+  answer_forwarded();
+  EXPECT_THAT(sent<wire::Reply>(client_), SizeIs(1));
+  renew();
+  read(Get{field(1, 1)});
+
+  request(client_, Lock{{field(2, 1)}});
+  ASSERT_THAT(sent<wire::Reads>(uplink_), SizeIs(1));
+  reply({Status::lock_timeout});
+  EXPECT_THAT(sent<wire::Reply>(client_), SizeIs(1));
 }
 
 TEST_F(AgentCache, ARecallRevokesCopiesAndIsAnswered) {
