@@ -20,8 +20,6 @@ namespace {
 constexpr Duration kRunTime = 5s;
 constexpr size_t kValueBytes = 70;
 
-double seconds(Duration span) { return std::chrono::duration<double>(span).count(); }
-
 class Bench {
  public:
   Bench(const std::filesystem::path& folder, const Options& options, uint64_t memory_bytes)
@@ -75,16 +73,16 @@ class Bench {
     const Duration total = std::accumulate(times_.begin(), times_.end(), Duration{});
     std::sort(times_.begin(), times_.end());
     const auto at = [&](size_t percent) {
-      return seconds(times_[(times_.size() - 1) * percent / 100]) * 1000;
+      return milliseconds_in(times_[(times_.size() - 1) * percent / 100]);
     };
     fmt::print("{:>9.0f} {}/s; commit p50 {:.3f}, p99 {:.3f}, longest {:.3f} ms\n",
-               static_cast<double>(count) / seconds(total), unit, at(50), at(99), at(100));
+               static_cast<double>(count) / seconds_in(total), unit, at(50), at(99), at(100));
     times_.clear();
   }
   void report_restart() {
     const Instant start = BootClock::now();
     const Machine restarted(store_);
-    fmt::print("          restart in {:.3f} s\n", seconds(BootClock::now() - start));
+    fmt::print("          restart in {:.3f} s\n", seconds_in(BootClock::now() - start));
   }
 
  private:

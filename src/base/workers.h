@@ -24,12 +24,13 @@ struct WorkerOptions {
   // While jobs are quick, they wait this long for a busy thread before poll() wakes another: a wake-up costs
   // as much as dozens of them.
   Duration patience{};
+  size_t most_waiting = std::numeric_limits<size_t>::max();  // Beyond this, submit() drops the oldest job.
 };
 
 void adopt_thread(const WorkerOptions& options);
 
 // Threads that take jobs from one queue, in batches. With one thread, jobs run in order.
-// The queue's bound is the caller's. Jobs not yet begun at destruction are dropped.
+// Without `most_waiting`, the queue's bound is the caller's. Jobs not yet begun at destruction are dropped.
 template <class Job>
 class Workers {
  public:
@@ -47,6 +48,7 @@ class Workers {
 
   void submit(Job job) {
     std::unique_lock lock(mutex_);
+    if (queue_.size() >= options_.most_waiting) queue_.pop_front();
     queue_.push_back(std::move(job));
     announce(lock);
   }
@@ -65,6 +67,10 @@ class Workers {
     help_due_ = kNever;
     announce(lock, true);
     return now + options_.patience;
+  }
+  void wait_until_idle() {
+    std::unique_lock lock(mutex_);
+    idle_.wait(lock, [this] { return queue_.empty() && sleeping_ == options_.threads; });
   }
   size_t queued() const { return queued_.load(std::memory_order_relaxed); }
   void allow_spinning(bool allowed) { may_spin_.store(allowed, std::memory_order_relaxed); }
@@ -99,7 +105,7 @@ class Workers {
       std::unique_lock lock(mutex_);
       if (queue_.empty() && !looking_ && !spin_failed_ && !spinning_ && may_spin_) spin(lock);
       while (queue_.empty() && !stopping_) {
-        ++sleeping_;
+        if (++sleeping_ == options_.threads) idle_.notify_all();
         wake_.wait(lock);
         --sleeping_;
         looking_ = false;
@@ -132,7 +138,16 @@ class Workers {
   std::atomic<bool> jobs_are_quick_ = false;
   std::atomic<bool> may_spin_ = options_.spin > 0s;
   std::condition_variable wake_;
+  std::condition_variable idle_;
   std::vector<std::jthread> threads_;
+};
+
+using Task = std::function<void()>;
+
+// Workers whose jobs are functions, taken one at a time.
+class Chores : public Workers<Task> {
+ public:
+  explicit Chores(WorkerOptions options);
 };
 
 }  // namespace larch

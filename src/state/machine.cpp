@@ -19,11 +19,12 @@ bool opens_view(const Input& input) {
   return request != nullptr && std::holds_alternative<OpenView>(request->command);
 }
 
-std::optional<Duration> next_timeout(const Tables& tables) {
+void add_deadlines(const Tables& tables, Outcome& outcome) {
   // A session that waits has a lease.
   const std::optional<ClusterTime> lapse = tables.sessions.next_lapse();
-  if (!lapse) return std::nullopt;
-  return std::min(*lapse, tables.locks.next_deadline().value_or(*lapse)) - tables.now;
+  if (!lapse) return;
+  outcome.next_lapse = *lapse - tables.now;
+  outcome.next_timeout = std::min(*lapse, tables.locks.next_deadline().value_or(*lapse)) - tables.now;
 }
 
 Counts counts_of(const Tables& tables) {
@@ -102,9 +103,7 @@ Outcome Machine::commit() {
   parts_->write_pending();
   Outcome outcome = parts_->executor.take_outcome();
   outcome.large_replies = parts_->tables.sessions.take_large_replies();
-  outcome.next_timeout = next_timeout(parts_->tables);
-  if (const auto lapse = parts_->tables.sessions.next_lapse())
-    outcome.next_lapse = *lapse - parts_->tables.now;
+  add_deadlines(parts_->tables, outcome);
   outcome.merging = parts_->tables.merges.spans_needing_steps();
   outcome.counts = counts_of(parts_->tables);
   return outcome;

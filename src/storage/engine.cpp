@@ -79,8 +79,8 @@ Engine::Engine(Path folder, const StoreOptions& options)
   db_.reset(opened);
   adjust_pace(*db_);
   durable_index_ = bookmark(rocksdb::kReadAllTier).index.value;
-  surveyor_.emplace("larch-survey", kMostWaitingSurveys);
-  reclaimer_.emplace("larch-reclaim", kMostWaitingReclaims);
+  surveyor_.emplace(WorkerOptions{.name = "larch-survey", .most_waiting = kMostWaitingSurveys});
+  reclaimer_.emplace(WorkerOptions{.name = "larch-reclaim", .most_waiting = kMostWaitingReclaims});
   resume_chores();
 }
 
@@ -103,7 +103,7 @@ void Engine::resume_chores() {
     throw_if_failed(status);
   }
   std::latch begun(1);  // Once in hand, a chore can't be crowded out by later ones.
-  surveyor_->add([this, &begun, positions = codec::decode<std::vector<std::string>>(noted_gaps_)] {
+  surveyor_->submit([this, &begun, positions = codec::decode<std::vector<std::string>>(noted_gaps_)] {
     begun.count_down();
     for (const std::string& position : positions) {
       if (!closing_) survey(position);
@@ -219,7 +219,7 @@ std::map<std::string, uint64_t> Engine::counters() {
 }
 
 void Engine::survey_later(std::string_view position) {
-  surveyor_->add([this, position = std::string(position)] { survey(position); });
+  surveyor_->submit([this, position = std::string(position)] { survey(position); });
 }
 
 void Engine::survey(const std::string& position) {
@@ -250,7 +250,7 @@ void Engine::delete_range(const Span& span, rocksdb::WriteBatch& batch) const {
 }
 
 void Engine::reclaim_later(const Span& cleared) {
-  reclaimer_->add([this, cleared] {
+  reclaimer_->submit([this, cleared] {
     reclaim(cleared);
     if (closing_) return;
     rocksdb::WriteBatch batch;

@@ -6,7 +6,7 @@
 #include <memory>
 #include <mutex>
 
-#include "storage/chores.h"
+#include "base/workers.h"
 #include "storage/gap_cache.h"
 #include "storage/pins.h"
 #include "storage/rocks_store.h"

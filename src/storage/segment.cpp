@@ -15,7 +15,6 @@ namespace {
 
 constexpr uint64_t kFirstSegmentBytes = 1 << 20;
 constexpr uint64_t kFillStepBytes = 256 << 10;  // Short enough that a sync never waits long behind one.
-constexpr size_t kMostWaitingChores = 1 << 20;
 
 uint64_t round_down(uint64_t offset) { return offset / kBlockBytes * kBlockBytes; }
 uint64_t round_up(uint64_t offset) { return round_down(offset + kBlockBytes - 1); }
@@ -102,7 +101,7 @@ Spare::Spare(const Path& folder, uint64_t full_size)
     : path_(folder / "spare"),
       retired_path_(folder / "retired"),
       full_size_(round_up(full_size)),
-      chores_("larch-log-spare", kMostWaitingChores) {}
+      chores_({.name = "larch-log-spare"}) {}
 
 Path Spare::make_first() {
   fill(std::min(kFirstSegmentBytes, full_size_));
@@ -112,7 +111,7 @@ Path Spare::make_first() {
 std::optional<Path> Spare::take() { return ready_.exchange(false) ? std::optional(path_) : std::nullopt; }
 
 void Spare::prepare(uint64_t current_size) {
-  chores_.add([this, size = std::min(2 * round_up(current_size), full_size_)] {
+  chores_.submit([this, size = std::min(2 * round_up(current_size), full_size_)] {
     or_stop(path_.parent_path(), [&] {
       if (!fs::exists(path_) && fs::exists(retired_path_)) fs::rename(retired_path_, path_);
       fill(size);
@@ -123,7 +122,7 @@ void Spare::prepare(uint64_t current_size) {
 
 // Segments leave in order and durably, since a hole among them would look like damage.
 void Spare::retire(const Path& segment) {
-  chores_.add(
+  chores_.submit(
       [this, segment] { or_stop(path_.parent_path(), [&] { rename_durably(segment, retired_path_); }); });
 }
 

@@ -4,7 +4,7 @@
 #include <memory>
 #include <optional>
 
-#include "storage/chores.h"
+#include "base/workers.h"
 #include "storage/file.h"
 #include "storage/log_format.h"
 

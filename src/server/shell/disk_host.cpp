@@ -2,6 +2,8 @@
 
 #include <sys/resource.h>
 
+#include <algorithm>
+
 #include "base/codec.h"
 #include "base/log.h"
 #include "replica/fetch.h"
@@ -24,10 +26,6 @@ constexpr size_t kFileSenderThreads = 2;
 constexpr size_t kMaxAdminCalls = 64;
 constexpr size_t kMaxBodyBytes = wire::kMaxFrameBytes - 64;
 
-void run_tasks(std::vector<std::function<void()>>& tasks) {
-  for (const auto& task : tasks) task();
-}
-
 }  // namespace
 
 DiskHost::DiskHost(net::Loop& loop, wire::Transport& transport, storage::DataFolder& folder,
@@ -40,10 +38,9 @@ DiskHost::DiskHost(net::Loop& loop, wire::Transport& transport, storage::DataFol
       hot_bytes_(hot_bytes),
       files_(folder),
       replica_(std::make_shared<Replica>(folder.store(), options, hot_bytes)),
-      chores_({.name = "chores", .threads = kChoreThreads, .batch = 1, .niceness = 10}, run_tasks),
-      file_senders_({.name = "file-sender", .threads = kFileSenderThreads, .batch = 1, .niceness = 10},
-                    run_tasks),
-      log_reader_({.name = "log-reader"}, run_tasks),
+      chores_({.name = "chores", .threads = kChoreThreads, .niceness = 10}),
+      file_senders_({.name = "file-sender", .threads = kFileSenderThreads, .niceness = 10}),
+      log_reader_({.name = "log-reader"}),
       log_writer_({.name = "log-writer", .spin = Spinner::kLong},
                   [this](auto& batches) { write_batches(batches); }),
       applier_({.name = "applier", .spin = Spinner::kLong}, [this](auto& jobs) { apply_jobs(jobs); }),
@@ -116,16 +113,11 @@ void DiskHost::apply_jobs(std::vector<ApplyJob>& jobs) {
 }
 
 void DiskHost::read(std::vector<ReadJob> jobs) {
-  std::vector<ReadJob> others;
-  others.reserve(jobs.size());
-  for (ReadJob& job : jobs) {
-    if (view_walked_by(job.reads)) {
-      walkers_.submit(std::move(job));
-    } else {
-      others.push_back(std::move(job));
-    }
-  }
-  readers_.submit_all(std::move(others));
+  const auto walks =
+      std::partition(jobs.begin(), jobs.end(), [](const ReadJob& job) { return !view_walked_by(job.reads); });
+  for (auto job = walks; job != jobs.end(); ++job) walkers_.submit(std::move(*job));
+  jobs.erase(walks, jobs.end());
+  readers_.submit_all(std::move(jobs));
 }
 
 void DiskHost::walk(std::vector<ReadJob>& jobs) {

@@ -52,7 +52,6 @@ class DiskHost final : public Host, private net::Loop::Poller {
     state::Machine machine;
     Applier applier;
   };
-  using Task = std::function<void()>;
   using ApplyJob = std::variant<std::vector<consensus::Entry>, Task>;
 
   Instant poll(Instant now) override { return readers_.poll(now); }
@@ -83,9 +82,9 @@ class DiskHost final : public Host, private net::Loop::Poller {
   CommitSize commit_size_;  // The applying thread's.
 
   // Each stops before those above it, which it may hand work to.
-  Workers<Task> chores_;
-  Workers<Task> file_senders_;  // Apart from the chores, which can take hours.
-  Workers<Task> log_reader_;
+  Chores chores_;
+  Chores file_senders_;  // Apart from the chores, which can take hours.
+  Chores log_reader_;
   Workers<consensus::WriteBatch> log_writer_;
   Workers<ApplyJob> applier_;
   Workers<ReadJob> readers_;

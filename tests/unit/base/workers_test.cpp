@@ -7,8 +7,6 @@
 namespace larch {
 namespace {
 
-using Task = std::function<void()>;
-
 TEST(Workers, AJobBehindOneThatBlocksGetsAThreadOfItsOwn) {
   std::promise<void> second_ran;
   std::atomic<int> done = 0;
@@ -31,6 +29,22 @@ TEST(Workers, AJobBehindOneThatBlocksGetsAThreadOfItsOwn) {
   workers.submit([&] { second_ran.set_value(); });
   wait_until_done(102);
   EXPECT_EQ(status, std::future_status::ready);
+}
+
+TEST(Chores, TheOldestIsDroppedWhenTooManyWait) {
+  std::promise<void> begun;
+  std::promise<void> may_end;
+  std::vector<int> ran;
+  Chores chores({.name = "test", .most_waiting = 2});
+  chores.submit([&] {
+    begun.set_value();
+    may_end.get_future().wait();
+  });
+  begun.get_future().wait();
+  for (const int number : {1, 2, 3}) chores.submit([&ran, number] { ran.push_back(number); });
+  may_end.set_value();
+  chores.wait_until_idle();
+  EXPECT_EQ(ran, (std::vector{2, 3}));
 }
 
 }  // namespace
