@@ -142,7 +142,7 @@ void cross_a_kill(const Path& folder) {
     store.write(changes);
   }
   store.write({.nodes = {{Key::of("A", 1).bytes, ""}, {Key::of("A", 3).bytes, ""}}});
-  const std::shared_ptr<Reader> older_view = store.pin();
+  const std::shared_ptr<Reader> older_view = store.pin(state::Grip::walk);
   const Span killed = Span::subtree(Key::of("A", 2));
   std::map<std::string, Histogram> waits;
   record(waits["the kill"], [&] { store.write({.cleared = {killed}}); });

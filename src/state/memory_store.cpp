@@ -164,7 +164,7 @@ void MemoryStore::start_flush() {
   durable_ = latest_;
 }
 
-std::shared_ptr<Reader> MemoryStore::pin() { return std::make_shared<TreeReader>(root()); }
+std::shared_ptr<Reader> MemoryStore::pin(Grip /*grip*/) { return std::make_shared<TreeReader>(root()); }
 
 void MemoryStore::crash() {
   const std::lock_guard lock(mutex_);

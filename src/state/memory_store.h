@@ -23,7 +23,7 @@ class MemoryStore final : public Store {
   Index durable_index() override;
   // Finishes at once.
   void start_flush() override;
-  std::shared_ptr<Reader> pin() override;
+  std::shared_ptr<Reader> pin(Grip grip) override;
 
   // Goes back to the last start_flush().
   void crash();

@@ -33,6 +33,10 @@ struct Changes {
   }
 };
 
+// A store that is short of memory revokes what is pinned, but spares a scan of everything, which may take
+// hours.
+enum class Grip { walk, whole_scan };
+
 // The tree and the state machine's own records, whose keys start with a zero byte and then a letter.
 // One thread writes while any number read. An I/O error stops the process.
 class Store : public Reader {
@@ -45,7 +49,7 @@ class Store : public Reader {
   // Starts making every write so far durable, without waiting.
   virtual void start_flush() = 0;
   // The store as it is now, for as long as the result is kept. Any thread may read it.
-  virtual std::shared_ptr<Reader> pin() = 0;
+  virtual std::shared_ptr<Reader> pin(Grip grip) = 0;
 };
 
 }  // namespace larch::state

@@ -40,7 +40,7 @@ std::string digest_of(Reader& store) {
 void VerifyMarks::add(uint64_t token, Store& store, ClusterTime now) {
   if (find(token) != marks_.end()) return;
   if (marks_.size() == kMaxMarks) marks_.pop_front();
-  marks_.push_back({token, now, store.pin()});
+  marks_.push_back({token, now, store.pin(Grip::whole_scan)});
 }
 
 void VerifyMarks::drop_old(ClusterTime now) {

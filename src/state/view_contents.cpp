@@ -5,7 +5,7 @@
 namespace larch::state {
 
 ViewContents::ViewContents(Store& store, const Overlay& pending, std::vector<Merge> merges, Room room)
-    : pinned_(store.pin()),
+    : pinned_(store.pin(Grip::walk)),
       changed_(pending, *pinned_),
       merges_(std::move(merges)),
       merged_(changed_, merges_),

@@ -32,7 +32,7 @@ class HotStore final : public state::Store {
   state::Bookmark bookmark() override { return below_.bookmark(); }
   Index durable_index() override { return below_.durable_index(); }
   void start_flush() override { below_.start_flush(); }
-  std::shared_ptr<Reader> pin() override { return below_.pin(); }
+  std::shared_ptr<Reader> pin(state::Grip grip) override { return below_.pin(grip); }
 
   uint64_t bytes() const { return bytes_; }
 

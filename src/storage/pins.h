@@ -6,6 +6,8 @@
 #include <mutex>
 #include <vector>
 
+#include "state/store.h"
+
 namespace larch::storage {
 
 // The pinned views that still hold on to memtables and files. Any thread may call.
@@ -18,15 +20,19 @@ class Pins {
     virtual void revoke() = 0;
   };
 
-  void add(Pin& pin);
+  void add(Pin& pin, state::Grip grip);
   void remove(Pin& pin);
-  // The newest is always spared.
+  // Spares the newest. Of whole scans it spares the oldest, so that one ends however often they are begun,
+  // and the newest, since the oldest may have been abandoned.
   void revoke_oldest_while(absl::FunctionRef<bool()> too_much);
   uint64_t revoked() const { return revoked_; }
 
  private:
+  bool is_spared(const Pin* pin) const;
+
   std::mutex mutex_;
-  std::vector<Pin*> pins_;  // The oldest first.
+  std::vector<Pin*> pins_;         // The oldest first.
+  std::vector<Pin*> whole_scans_;  // Some of those, in the same order.
   std::atomic<uint64_t> revoked_ = 0;
 };
 

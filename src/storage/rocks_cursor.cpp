@@ -20,10 +20,10 @@ class PinnedReader final : public Reader,
                            private Pins::Pin,
                            public std::enable_shared_from_this<PinnedReader> {
  public:
-  explicit PinnedReader(std::shared_ptr<Engine> engine) : engine_(std::move(engine)) {
+  PinnedReader(std::shared_ptr<Engine> engine, state::Grip grip) : engine_(std::move(engine)) {
     std::vector<View> views = engine_->views_of_one_instant(kLanes);
     for (size_t lane = 0; lane < kLanes; ++lane) lanes_.at(lane).view = std::move(views[lane]);
-    engine_->pins().add(*this);
+    engine_->pins().add(*this, grip);
   }
   PinnedReader(const PinnedReader&) = delete;
   PinnedReader& operator=(const PinnedReader&) = delete;
@@ -227,8 +227,8 @@ rocksdb::ReadOptions LiveCursor::bounded() const {
   return options;
 }
 
-std::shared_ptr<Reader> pinned_reader(std::shared_ptr<Engine> engine) {
-  return std::make_shared<PinnedReader>(std::move(engine));
+std::shared_ptr<Reader> pinned_reader(std::shared_ptr<Engine> engine, state::Grip grip) {
+  return std::make_shared<PinnedReader>(std::move(engine), grip);
 }
 
 }  // namespace larch::storage

@@ -71,6 +71,6 @@ class LiveCursor final : public Cursor {
 
 // The database as it is now, held by iterators. A lasting snapshot would keep killed keys in later
 // compactions' output, where every seek across them would crawl.
-std::shared_ptr<Reader> pinned_reader(std::shared_ptr<Engine> engine);
+std::shared_ptr<Reader> pinned_reader(std::shared_ptr<Engine> engine, state::Grip grip);
 
 }  // namespace larch::storage

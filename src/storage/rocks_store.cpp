@@ -48,7 +48,7 @@ std::unique_ptr<Cursor> RocksStore::cursor(Span span) {
   return std::make_unique<LiveCursor>(*engine_, std::move(span));
 }
 
-std::shared_ptr<Reader> RocksStore::pin() { return pinned_reader(engine_); }
+std::shared_ptr<Reader> RocksStore::pin(state::Grip grip) { return pinned_reader(engine_, grip); }
 
 void RocksStore::write(const state::Changes& changes) {
   const Instant start = BootClock::now();

@@ -45,8 +45,9 @@ class RocksStore final : public state::Store {
   state::Bookmark bookmark() override;
   Index durable_index() override;  // Never waits.
   void start_flush() override;
-  // While views keep flushed memtables of over half the memory, the oldest is revoked: it throws `view_lost`.
-  std::shared_ptr<Reader> pin() override;
+  // While views keep flushed memtables of over half the memory, old ones are revoked (see Pins), and
+  // throw `view_lost`.
+  std::shared_ptr<Reader> pin(state::Grip grip) override;
 
   // Any thread's calls.
   // Makes `folder` a store of its own that has every write so far, mostly of hard links. Waits for a flush.

@@ -78,9 +78,9 @@ void WriteBehind::start_flush() {
   below_.start_flush();
 }
 
-std::shared_ptr<Reader> WriteBehind::pin() {
+std::shared_ptr<Reader> WriteBehind::pin(state::Grip grip) {
   wait_for(pending());
-  return below_.pin();
+  return below_.pin(grip);
 }
 
 }  // namespace larch::storage

@@ -23,7 +23,7 @@ class WriteBehind final : public state::Store {
   state::Bookmark bookmark() override;
   Index durable_index() override { return below_.durable_index(); }
   void start_flush() override;
-  std::shared_ptr<Reader> pin() override;
+  std::shared_ptr<Reader> pin(state::Grip grip) override;
 
  private:
   using Batch = std::shared_ptr<const state::Changes>;

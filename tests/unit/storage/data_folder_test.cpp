@@ -97,7 +97,7 @@ TEST_F(DataFolderTest, AnInstalledCheckpointStaysAndTheOldStoreGoesWithItsLastRe
   {
     DataFolder folder = open();
     folder.store()->write(changes_at(1));
-    std::shared_ptr<Reader> old = folder.store()->pin();
+    std::shared_ptr<Reader> old = folder.store()->pin(state::Grip::walk);
     RocksStore other(scratch_ / "other", {.create = true});
     other.write(changes_at(9));
     other.checkpoint(folder.incoming_folder());

@@ -66,7 +66,7 @@ TEST(Layers, AnswerAsAPlainStoreDoes) {
       for (int reads = 0; reads < 12; ++reads) {
         const Read read = random_read(random);
         Reader& reader = layers.hot;
-        const auto pinned = random() % 100 == 0 ? layers.hot.pin() : nullptr;
+        const auto pinned = random() % 100 == 0 ? layers.hot.pin(state::Grip::walk) : nullptr;
         ASSERT_EQ(evaluate(pinned ? *pinned : reader, read), evaluate(model, read)) << seed << " " << step;
       }
       most_bytes = std::max(most_bytes, layers.hot.bytes());

@@ -6,6 +6,7 @@
 #include <random>
 #include <thread>
 
+#include "state/verify_marks.h"
 #include "storage/checkpoint.h"
 #include "storage/engine.h"
 #include "storage/rocks_store.h"
@@ -115,12 +116,12 @@ TEST(Store, AgreesWithAMapThroughKillsFlushesPinsAndRestarts) {
       StoreOptions options = kTiny;
       options.page_cache = seed != 1;
       RocksStore store(scratch / "store", options);
-      std::pair<std::shared_ptr<Reader>, Model> pinned{store.pin(), model};
+      std::pair<std::shared_ptr<Reader>, Model> pinned{store.pin(state::Grip::walk), model};
       for (int step = 0; step < 300 && !HasFailure(); ++step) {
         store.write(use.change(model));
         if (use.below(3) == 0) store.wait_for_chores();
         if (use.below(60) == 0) store.start_flush();
-        if (use.below(30) == 0) pinned = {store.pin(), model};
+        if (use.below(30) == 0) pinned = {store.pin(state::Grip::walk), model};
         use.compare(store, model);
         use.compare(*pinned.first, pinned.second);
       }
@@ -138,7 +139,7 @@ TEST(Store, AKeySetInAGapIsNeverSkippedByARacingReader) {
   std::atomic<uint64_t> reads = 0;
   const auto read = [&](const std::stop_token& stop) {
     for (; !stop.stop_requested(); ++reads) {
-      const std::shared_ptr<Reader> pinned = store.pin();
+      const std::shared_ptr<Reader> pinned = store.pin(state::Grip::walk);
       const auto cursor = (reads % 2 == 0 ? *pinned : store).cursor(span_of(0, kKeys));
       EXPECT_TRUE(cursor->seek("") && !cursor->next());
       EXPECT_TRUE(cursor->seek_before("L") && !cursor->previous());
@@ -172,7 +173,7 @@ TEST(Store, APinnedViewCrossesRangeDeletesThatLieInLowerLevels) {
   for (uint64_t round = 1; round <= 16; ++round) {
     store.write({.cleared = {span_of(round * 200, round * 200 + kKilledEachRound)}});
     store.checkpoint(scratch / std::to_string(round));  // Waits for a flush.
-    const std::shared_ptr<Reader> pinned = store.pin();
+    const std::shared_ptr<Reader> pinned = store.pin(state::Grip::walk);
     std::vector<std::string> over_freed_memory;
     for (size_t size = 16; size < 2000; ++size) over_freed_memory.emplace_back(size % 256, 'x');
     const auto cursor = pinned->cursor(span_of(0, kKeys));
@@ -247,7 +248,7 @@ TEST(Store, ViewsThatHoldTooMuchMemoryAreRevokedOldestFirst) {
   std::unique_ptr<Cursor> oldest_cursor;
   for (int round = 0; round < 40; ++round) {
     store.write(sets(0, 500, std::string(1000, static_cast<char>('0' + round))));
-    views.push_back(store.pin());
+    views.push_back(store.pin(state::Grip::walk));
     if (round == 0) oldest_cursor = views[0]->cursor(span_of(0, 500));
     store.checkpoint(scratch / std::to_string(round));  // Waits for a flush.
   }
@@ -257,6 +258,28 @@ TEST(Store, ViewsThatHoldTooMuchMemoryAreRevokedOldestFirst) {
   for (const int round : {37, 38, 39}) {
     EXPECT_EQ(views[round]->get(key_of(0)), std::string(1000, static_cast<char>('0' + round)));
   }
+}
+
+TEST(Store, AVerifyOutlastsTheWalksThatBeginAfterIt) {
+  const Scratch scratch;
+  RocksStore store(scratch / "store", kTiny);
+  state::VerifyMarks marks;
+  std::vector<std::string> digests;
+  std::vector<std::shared_ptr<Reader>> walks;
+  for (int round = 0; round < 40; ++round) {
+    store.write(sets(0, 500, std::string(1000, static_cast<char>('0' + round))));
+    if (round < 3) {
+      marks.add(round, store, {});
+      digests.push_back(state::digest_of(store));
+    }
+    walks.push_back(store.pin(state::Grip::walk));
+    store.checkpoint(scratch / std::to_string(round));  // Waits for a flush.
+  }
+  EXPECT_LT(store.counters().at("memtable_bytes"), kTiny.memory_bytes);
+  EXPECT_THROW(walks[3]->get(key_of(0)), Error);
+  EXPECT_EQ(marks.take_digest_job(0)(), digests[0]);
+  EXPECT_THROW(marks.take_digest_job(1)(), Error) << "verifies can't hold any amount of memory either";
+  EXPECT_EQ(marks.take_digest_job(2)(), digests[2]);
 }
 
 TEST(Store, CountsAWriteAsDurableOnlyOnceItIsFlushed) {
