@@ -95,6 +95,51 @@ TEST_P(Leases, NoFollowerAnswersASessionWhoseExpiryTheLeaderHasYetToApply) {
   EXPECT_EQ(call(reader, Get{patient}).status, Status::expired);
 }
 
+TEST_P(Leases, NoReadWaitsForALockWaitThatIsTimingOut) {
+  sim::Setup setup = quiet();
+  setup.agent.cache_bytes = 0;
+  begin(setup);
+  cut_both_ways(agent(0), leader());
+  run(3s);
+  Caller& relayed = open(0);
+  Caller& direct = open(1);
+  ASSERT_TRUE(call(relayed, Get{patient}).ok());
+  ASSERT_TRUE(call(direct, lock_now(patient)).ok());
+  const Pending waiter = start(open(1), Lock{{patient}, LockMode::exclusive, 200ms});
+  run(100ms);
+  leader().stall_store(1s);
+  run(300ms);
+  for (Caller* reader : {&relayed, &direct}) EXPECT_TRUE(await(start(*reader, Get{patient}), 100ms).ok());
+  EXPECT_EQ(leader().core().health(leader().now()).counters.drafts_rejected, 0);
+  EXPECT_FALSE(waiter->has_value());
+  EXPECT_EQ(await(waiter).status, Status::lock_timeout);
+}
+
+TEST_P(Leases, AFollowerWhoseStoreIsTwoSecondsBehindStillAnswersWhatNobodyWrote) {
+  sim::Setup setup = quiet();
+  setup.agent.cache_bytes = 0;
+  setup.weather.latency = 100us;
+  begin(setup);
+  cut_both_ways(agent(0), leader());
+  run(3s);
+  Caller& reader = open(0);
+  Caller& writer = open(1);
+  ASSERT_TRUE(call(reader, Get{patient}).ok());
+  for (const size_t which : {0, 1}) follower(which).stall_store(3s);
+  const Index stalled_at = leader().raft().commit_index();
+  const Time began = now();
+  const Increment count{Key::of("N")};
+  std::optional<std::string> sum;
+  for (; now() < began + 2s; run(300us)) sum = call(writer, count).value;
+  ASSERT_GT(leader().raft().commit_index() - stalled_at, 1000);
+
+  EXPECT_TRUE(call(reader, Get{patient}).ok());
+  EXPECT_EQ(call(reader, Get{count.key}).value, sum);
+  const server::Counters counters = leader().core().health(leader().now()).counters;
+  EXPECT_EQ(counters.drafts_accepted, 2);
+  EXPECT_EQ(counters.drafts_rejected, 1);
+}
+
 TEST_P(Leases, ADeadAgents400LocksComeFreeBetween10And11SecondsAfterTheirRenewal) {
   begin();
   ClientProcess& client = world().add_client(0);
