@@ -19,3 +19,14 @@ Refusing before the log has three traps, each with a story in `tests/sim/scenari
   session's newest large reply.
 - An idle session holds its last reply for ever. The library now confirms a large one after a second. Doing so at once
   would put a commit ahead of a serial caller's next request.
+
+## One budget let one client stop the rest
+
+With a single total, a hoarder filled it and everybody's large groups waited. These too were weighed by reasoning.
+
+| Option | Against it |
+|---|---|
+| A cap for each session | A hoarder with many sessions passes it |
+| A cap for each connection | The leader would forget who holds what at each reconnect and failover |
+| A fixed cap for each process | Any figure is too small for a lone bulk job or too large for ten hoarders |
+| A process may hold as much as is still free (built) | A lone client gets half of what it had |

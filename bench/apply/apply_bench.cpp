@@ -90,7 +90,7 @@ class Bench {
   Machine machine_;
   Entry entry_;
   Index index_;
-  std::vector<wire::Credentials> sessions_;
+  std::vector<OpenSession> sessions_;
   std::vector<RequestNumber> used_;
   std::vector<Duration> times_;
   std::mt19937_64 random_{1};  // NOLINT(cert-msc32-c,cert-msc51-cpp): the same keys in every run.

@@ -11,7 +11,7 @@ namespace larch::server {
 // What a store holds when a server starts on it, or has just received it.
 struct Resumed {
   consensus::SnapshotPosition position;
-  std::vector<wire::Credentials> sessions;
+  std::vector<state::OpenSession> sessions;
 };
 
 struct Applied {

@@ -86,7 +86,9 @@ void Leader::on_draft(Instant now, LinkId link, wire::Draft&& draft) {
 bool Leader::has_room_for_reply(Instant now, const wire::Request& request) {
   const SessionRoll& sessions = parts_.sessions;
   const SessionId id = request.session.id;
-  if (sessions.replies().has_room_for(request, parts_.options) || sessions.has_ended(id)) return true;
+  if (sessions.replies().has_room_for(request, sessions.client_of(id), parts_.options) ||
+      sessions.has_ended(id))
+    return true;
   // Else sessions could wait for ever for the room that their own next requests would make.
   if (sessions.replies().counts(id))
     proposer_.add(now, {{}, wire::confirmation(request.session, request.confirmed)});

@@ -24,14 +24,26 @@ size_t most_bytes_of_sums(const Command& command) {
 
 void ReplyBudget::update(const state::Outcome& outcome) {
   for (const state::LargeReplies& now : outcome.large_replies) {
+    if (const auto kept = kept_.extract(now.session)) {
+      const state::LargeReplies& before = kept.mapped();
+      bytes_ -= before.bytes;
+      if ((bytes_of_client_[before.client] -= before.bytes) == 0) bytes_of_client_.erase(before.client);
+    }
+    if (now.bytes == 0) continue;
+    kept_[now.session] = now;
     bytes_ += now.bytes;
-    bytes_ -= std::exchange(kept_[now.session], now).bytes;
-    if (now.bytes == 0) kept_.erase(now.session);
+    bytes_of_client_[now.client] += now.bytes;
   }
 }
 
-bool ReplyBudget::has_room_for(const wire::Request& request, const Options& options) const {
-  if (bytes_ < options.max_reply_bytes) return true;
+size_t ReplyBudget::bytes_of(state::ClientHash client) const {
+  const auto found = bytes_of_client_.find(client);
+  return found == bytes_of_client_.end() ? 0 : found->second;
+}
+
+bool ReplyBudget::has_room_for(const wire::Request& request, state::ClientHash client,
+                               const Options& options) const {
+  if (bytes_ + bytes_of(client) < options.max_reply_bytes) return true;
   const size_t bytes = most_bytes_of_sums(request.command);
   const uint64_t unconfirmed = request.number > request.confirmed ? request.number - request.confirmed : 1;
   if (bytes <= wire::kLargeReplyBytes || bytes <= kAllowance / unconfirmed) return true;

@@ -10,33 +10,37 @@ namespace larch::server {
 // The open sessions as of the last applied entry, copied so that reads can be checked without the applier.
 class SessionRoll {
  public:
-  void reset(const std::vector<wire::Credentials>& open) {
+  void reset(const std::vector<state::OpenSession>& open) {
     *this = {};
     add(open);
   }
   void update(const state::Outcome& outcome) {
     add(outcome.opened);
     replies_.update(outcome);
-    for (const SessionId session : outcome.ended) secrets_.erase(session);
+    for (const SessionId session : outcome.ended) open_.erase(session);
   }
   bool admits(const wire::Credentials& session) const {
-    const auto found = secrets_.find(session.id);
-    return found != secrets_.end() && found->second == session.secret;
+    const auto found = open_.find(session.id);
+    return found != open_.end() && found->second.secret == session.secret;
   }
-  bool contains(SessionId session) const { return secrets_.contains(session); }
+  bool contains(SessionId session) const { return open_.contains(session); }
   // False for one that an unapplied entry may open, and after a reset for those newer than every open one.
   bool has_ended(SessionId session) const { return session <= newest_ && !contains(session); }
+  state::ClientHash client_of(SessionId session) const {
+    const auto found = open_.find(session);
+    return found == open_.end() ? 0 : found->second.client;
+  }
   const ReplyBudget& replies() const { return replies_; }
 
  private:
-  void add(const std::vector<wire::Credentials>& opened) {
-    for (const wire::Credentials& session : opened) {
-      secrets_[session.id] = session.secret;
+  void add(const std::vector<state::OpenSession>& opened) {
+    for (const state::OpenSession& session : opened) {
+      open_[session.id] = session;
       newest_ = std::max(newest_, session.id);
     }
   }
 
-  absl::flat_hash_map<SessionId, uint64_t> secrets_;
+  absl::flat_hash_map<SessionId, state::OpenSession> open_;
   SessionId newest_;
   ReplyBudget replies_;
 };

@@ -169,8 +169,7 @@ Status Executor::resume_or_open(const wire::Open& open, SessionId& id) {
   if (is_too_long(open.owner) || tables_.sessions.live_count() >= tables_.options.max_sessions) {
     return Status::limit;
   }
-  id = tables_.sessions.open(open, tables_.now).id;
-  outcome_.opened.push_back({id, open.secret});
+  id = outcome_.opened.emplace_back(tables_.sessions.open(open, tables_.now).summary()).id;
   return Status::ok;
 }
 

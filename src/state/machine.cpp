@@ -109,11 +109,9 @@ Outcome Machine::commit() {
   return outcome;
 }
 
-std::vector<wire::Credentials> Machine::open_sessions() const {
-  std::vector<wire::Credentials> all;
-  for (const Session* session : parts_->tables.sessions.live()) {
-    all.push_back({session->id, session->identity.secret});
-  }
+std::vector<OpenSession> Machine::open_sessions() const {
+  std::vector<OpenSession> all;
+  for (const Session* session : parts_->tables.sessions.live()) all.push_back(session->summary());
   return all;
 }
 

@@ -26,17 +26,25 @@ struct Counts {
   Duration oldest_lock{};
 };
 
+// Stands for the process that opened a session.
+using ClientHash = uint64_t;
+
+struct OpenSession : wire::Credentials {
+  ClientHash client = 0;
+};
+
 // The large ones among a session's stored replies.
 struct LargeReplies {
   SessionId session;
   RequestNumber newest;
   size_t bytes = 0;
+  ClientHash client = 0;
 };
 
 // What a batch of entries did.
 struct Outcome {
   std::vector<Outgoing> outgoing;  // In the order decided.
-  std::vector<wire::Credentials> opened;
+  std::vector<OpenSession> opened;
   std::vector<SessionId> ended;
   std::vector<LargeReplies> large_replies;  // Those that changed; in a Machine's first Outcome, all.
   std::optional<Duration> next_timeout;     // Cluster time until the next lease or lock wait is due.
@@ -74,7 +82,7 @@ class Machine {
   // at commit() or earlier between two entries. How they are grouped changes no answer.
   void apply(Entry&& entry, const Bookmark& bookmark);
   Outcome commit();
-  std::vector<wire::Credentials> open_sessions() const;
+  std::vector<OpenSession> open_sessions() const;
   std::vector<SessionInfo> sessions() const;
   std::vector<LockInfo> locks(const Key& root) const;  // Those that overlap `root`; all, if it is empty.
   // Computes the digest, on any thread, of the tree, sessions and locks at that mark. Empty without the mark.

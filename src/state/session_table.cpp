@@ -1,5 +1,7 @@
 #include "state/session_table.h"
 
+#include <xxhash.h>
+
 #include <algorithm>
 
 #include "base/check.h"
@@ -24,6 +26,12 @@ bool by_deadline(const Session* left, const Session* right) {
 }
 
 }  // namespace
+
+OpenSession Session::summary() const {
+  const wire::Owner& owner = identity.owner;
+  return {{id, identity.secret},
+          XXH3_64bits_withSeed(owner.machine.data(), owner.machine.size(), owner.process)};
+}
 
 SessionTable::SessionTable(const Options& options, Ledger& ledger, const Rows& rows)
     : options_(options), ledger_(ledger), counters_(rows.only<Counters>(Table::session_counters)) {
@@ -165,6 +173,7 @@ std::vector<LargeReplies> SessionTable::take_large_replies() {
     for (const auto& [number, result] : session->replies) {
       if (wire::is_large(result)) large = {id, number, large.bytes + result.nodes.packed.size()};
     }
+    large.client = session->summary().client;
   }
   return all;
 }

@@ -45,6 +45,7 @@ struct Session {
   };
 
   bool ended() const { return progress.phase == Phase::expired || progress.phase == Phase::closed; }
+  OpenSession summary() const;
 
   SessionId id;
   Progress progress;

@@ -39,7 +39,7 @@ void Actor::act() {
   if (retired_) return;
   if (!caller_) {
     const bool impatient = workload_.impatient && random_.one_in(3);
-    caller_ = std::make_unique<Caller>(timeline_, history_, core_,
+    caller_ = std::make_unique<Caller>(timeline_, history_, core_, process_.name(),
                                        impatient ? std::optional(random_.spread(20ms, 2s)) : std::nullopt);
   }
   const Callback begun = counted();

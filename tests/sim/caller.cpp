@@ -4,10 +4,10 @@
 
 namespace larch::sim {
 
-Caller::Caller(Timeline& timeline, History& history, client::Core& core,
+Caller::Caller(Timeline& timeline, History& history, client::Core& core, const std::string& process,
                std::optional<Duration> give_up_after)
     : timeline_(timeline), history_(history), diary_(history.open_diary()) {
-  session_ = core.open({.owner = wire::Owner{.process = diary_.number},
+  session_ = core.open({.owner = wire::Owner{.machine = process, .user = std::to_string(diary_.number)},
                         .give_up_after = give_up_after,
                         .on_state = [this](SessionState state) {
                           if (state == SessionState::live) history_.check_live(diary_);

@@ -10,7 +10,8 @@ namespace larch::sim {
 // A session whose every call and answer goes into the History.
 class Caller {
  public:
-  Caller(Timeline& timeline, History& history, client::Core& core, std::optional<Duration> give_up_after);
+  Caller(Timeline& timeline, History& history, client::Core& core, const std::string& process,
+         std::optional<Duration> give_up_after);
   ~Caller();
   Caller(const Caller&) = delete;
   Caller& operator=(const Caller&) = delete;

@@ -20,7 +20,7 @@ wire::ConnectionId ClientProcess::dial(const std::string& address) {
 }
 
 Caller& ClientProcess::open_caller() {
-  return callers_.emplace_back(timeline(), history_, *core_, std::nullopt);
+  return callers_.emplace_back(timeline(), history_, *core_, name(), std::nullopt);
 }
 
 void ClientProcess::on_start() {

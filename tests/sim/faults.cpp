@@ -256,7 +256,7 @@ void Faults::order(const std::string& verb, uint64_t id, Duration patience) {
 void Faults::transfer() { order("transfer", random_.one_in(3) ? 0 : some_server().id().value, 1s); }
 
 void Faults::end_session() {
-  const std::vector<wire::Credentials> open = world_.history().reference().open_sessions();
+  const std::vector<state::OpenSession> open = world_.history().reference().open_sessions();
   if (!open.empty()) order("session_end", random_.one_of(open).id.value, 1s);
 }
 

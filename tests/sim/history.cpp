@@ -60,7 +60,7 @@ void History::note_inputs(const state::Entry& entry) {
   asked_now_.clear();
   for (const state::Input& input : entry.inputs) {
     if (const auto* open = std::get_if<wire::Open>(&input.what)) {
-      by_nonce_[open->nonce] = &diaries_.at(open->owner.process);
+      by_nonce_[open->nonce] = &diaries_.at(std::stoul(open->owner.user));
     } else if (const auto* request = std::get_if<wire::Request>(&input.what)) {
       Diary* diary = find(request->session.id);
       if (diary == nullptr) continue;

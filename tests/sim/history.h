@@ -29,7 +29,7 @@ struct Diary {
     LockMode mode = LockMode::exclusive;
   };
 
-  uint32_t number = 0;                    // Sent as the owner's process, which ties it to the log.
+  uint32_t number = 0;                    // Sent as the owner's user, which ties it to the log.
   const AsyncSession* session = nullptr;  // While the caller has it.
   std::deque<Write> writes;
   size_t next_write = 0;  // All before it have applied, or never may.

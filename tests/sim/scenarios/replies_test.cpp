@@ -3,12 +3,13 @@
 namespace larch::sim {
 namespace {
 
-// One large reply is enough to use up the budget.
 class Replies : public Scenario {
  protected:
+  // One large reply is enough to use this up.
+  virtual size_t budget() const { return 1000; }
   void SetUp() override {
     sim::Setup setup = quiet();
-    setup.server.max_reply_bytes = 1000;
+    setup.server.max_reply_bytes = budget();
     begin(setup);
   }
 
@@ -19,7 +20,22 @@ class Replies : public Scenario {
 };
 INSTANTIATE_TEST_SUITE_P(Seeds, Replies, some_seeds());
 
-TEST_P(Replies, AHoardHoldsUpOnlyLargeGroupsEvenAfterEveryServerRestarts) {
+class SharedReplies : public Replies {
+  size_t budget() const override { return 20'000; }  // Four large replies.
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, SharedReplies, some_seeds());
+
+TEST_P(SharedReplies, AClientThatHoardsWithManySessionsLeavesRoomForOthers) {
+  ClientProcess& hoarder = world().add_client(0);
+  for (int session = 0; session < 8; ++session) await(start(hoarder.open_caller(), large), 50ms);
+  isolate(agent(0));
+  Caller& other = open(1);
+  for (int turn = 0; turn < 3; ++turn) EXPECT_TRUE(await(start(other, large), 500ms).ok());
+  leader().kill();
+  EXPECT_TRUE(call(other, large).ok());
+}
+
+TEST_P(Replies, AFullBudgetHoldsUpOnlyLargeGroupsEvenAfterEveryServerRestarts) {
   Caller& hoarder = open(0);
   Caller& other = open(1);
   ASSERT_TRUE(call(hoarder, large).ok());
