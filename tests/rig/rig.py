@@ -4,11 +4,14 @@
 import argparse
 import collections
 import contextlib
+import os
+import shlex
 import shutil
 import signal
 import subprocess
 import sys
 import tempfile
+import threading
 import time
 import traceback
 from concurrent.futures import ThreadPoolExecutor
@@ -19,9 +22,12 @@ sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "process"))
 
 from cluster import LARCH, larch, wait_for  # noqa: E402
 from nemesis import LANES, Nemesis  # noqa: E402
+from routes import send_through_followers  # noqa: E402
 from testbed import BUILD, Node, Testbed  # noqa: E402
 
 PATIENCE = 20  # Seconds for a sound cluster to answer the last calls.
+RELAYS = Path(__file__).resolve().with_name("relays")
+CLIENTS = ["library", "gnp", "omi"]
 
 
 class Recorder(Node):
@@ -47,6 +53,13 @@ class Recorder(Node):
     def finished_by(self, deadline):
         return self._ended_within(max(0, deadline - time.monotonic())) and self._child.wait() == 0
 
+    def _signal(self, number):
+        """A recorder with relays leads a process group, which is stopped, woken and killed as one."""
+        if number != signal.SIGTERM and self._child.returncode is None:
+            with contextlib.suppress(ProcessLookupError):
+                os.killpg(self.pid, number)
+        super()._signal(number)
+
 
 class Round:
     def __init__(self, options, testbed, number):
@@ -65,12 +78,9 @@ class Round:
         with self._cleanup:
             clinic = self._start_clinic(seconds) if self.options.clinic_rate else None
             agents = self.bed.agents
-            words = ("--seconds", 86400, "--pause", self.options.pause,
-                     *["--hot-locks"] * self.options.hot_locks)
-            # The last can move from agent to agent.
-            recorders = [self._start_recorder(f"client{number}", reach, *words) for number, reach in
-                         enumerate([*([agent] for agent in agents), agents[::-1]], 1)]
-            self._make_faults(recorders, time.monotonic() + seconds)
+            recorders = self._start_recorders()
+            with self._routes():
+                self._make_faults(recorders, time.monotonic() + seconds)
             self.bed.await_sound()
             for recorder in recorders:
                 recorder.ask_to_finish()
@@ -92,6 +102,44 @@ class Round:
 
     def _build_for(self, recorder):
         return BUILD
+
+    def _start_recorders(self):
+        agents = self.bed.agents
+        words = ("--seconds", 86400, "--pause", self.options.pause, *["--hot-locks"] * self.options.hot_locks)
+        # The last can move from agent to agent.
+        reaches = [*([agent] for agent in agents), agents[::-1]] if "library" in self.options.clients else []
+        recorders = [self._start_recorder(f"client{number}", reach, *words)
+                     for number, reach in enumerate(reaches, 1)]
+        for protocol, exposed in [("gnp", agents[1]), ("omi", agents[-1])]:
+            for agent in [agents[0], exposed] if protocol in self.options.clients else []:
+                recorders.append(self._start_recorder(f"{agent}-{protocol}", [agent], *words, "--sessions", 4,
+                                                      "--through", self._relay(protocol, agent)))
+        return recorders
+
+    def _relay(self, protocol, agent):
+        """Returns the command that starts one."""
+        port = agent.ports[protocol]
+        if protocol == "omi":
+            return f"exec {shlex.join([sys.executable, '-S', str(RELAYS / 'omi_calls.py'), str(port)])}"
+        folder = self.folder / f"{agent}-gtm"
+        exports = larch("gtm-env", "--gnp", port, "--no-local", folder).stdout
+        mumps = f'{exports}cd {shlex.quote(str(folder))} && exec "$gtm_dist/mumps"'
+        subprocess.run(f"{mumps} {shlex.quote(str(RELAYS / 'gnpcalls.m'))}", shell=True, check=True)
+        return f"{mumps} -run gnpcalls"
+
+    @contextlib.contextmanager
+    def _routes(self):
+        if not self.options.through_followers:
+            yield
+            return
+        done = threading.Event()
+        with ThreadPoolExecutor() as pool:
+            counts = pool.submit(send_through_followers, self.bed, self.bed.agents[1:], done)
+            try:
+                yield
+            finally:
+                done.set()
+            self.counts.update(counts.result())
 
     def _start_recorder(self, name, agents, *words):
         recorder = Recorder(name, self.folder, agents,
@@ -123,9 +171,11 @@ class Round:
 
     def _make_faults(self, recorders, deadline):
         self._journal.touch()
+        # With both, an agent could be kept from a whole majority.
+        faults = set(self.options.faults) - ({"hide_leader"} if self.options.through_followers else set())
         lanes = [(Nemesis(self.bed, recorders, Random(self.random.random()), self._journal), chosen)
                  for names in LANES.values()
-                 if (chosen := [name for name in names if name in self.options.faults])]
+                 if (chosen := [name for name in names if name in faults])]
         with ThreadPoolExecutor() as pool:
             for future in [pool.submit(nemesis.run, names, deadline) for nemesis, names in lanes]:
                 future.result()
@@ -172,6 +222,9 @@ def make_parser(description):
                         help="to choose from")
     parser.add_argument("--clinic-rate", type=int, default=3000, help="requests/s, or 0 for no clinic load")
     parser.add_argument("--pause", type=int, default=6, help="mean milliseconds between a session's actions")
+    parser.add_argument("--clients", nargs="+", choices=CLIENTS, default=CLIENTS, help="the kinds to record")
+    parser.add_argument("--through-followers", action="store_true",
+                        help="keep all agents but the first from the leader, in place of hide_leader")
     parser.add_argument("--hot-locks", action="store_true", help="record nothing but work on a few hot locks")
     parser.add_argument("--dir", help="where to make the run's folder, which is kept if the run fails")
     return parser

@@ -97,6 +97,32 @@ def handover(answer):
             .call(3.1, 3.2, "get /", f"ok {answer}", cell="Q1")]
 
 
+def gateway(protocol="omi"):
+    return Client().event(0, f"through {protocol}")
+
+
+def gateway_holder():
+    return gateway().call(1, 1.1, "lock exclusive /1 0").call(5, 5.1, "unlock exclusive /1")
+
+
+def gateway_taker(time):
+    return gateway().call(time, time + 0.1, "lock exclusive /1/2 0")
+
+
+def gateway_handover(answer):
+    return [handover("")[0], gateway("gnp").call(1.5, 3, "lock exclusive / ever", cell="Q1")
+            .call(3.1, 3.2, "get /", f"ok {answer}", cell="Q1")]
+
+
+def dropped(fault):
+    return [gateway().call(0, 1, "set /1 a").call(2, 3, "get /1", "outcome_unknown"), f"fault {fault}\n"]
+
+
+def confused_gtm(fault):
+    return [gateway("gnp").call(0, 1, "set /1 a")
+            .call(2, 5, "lock exclusive /1 1000", "outcome_unknown %GTM-E-BADSRVRNETMSG"), f"fault {fault}\n"]
+
+
 # Each has a good history, and then one that differs from it in little and breaks the promise.
 PAIRS = {
     "stale read": ("linearizable", [setter(), getter(1.5, "")], [setter(), getter(3, "")]),
@@ -129,6 +155,19 @@ PAIRS = {
                               [setter("invalid"), getter(3, "")]),
     "subtree granted": ("locks-never-overlap", [holder_until_5(), taker(3, "/2")],
                         [holder_until_5(), taker(3)]),
+    "granted beside a gateway's holder": ("locks-never-overlap", [gateway_holder(), taker(6)],
+                                          [gateway_holder(), taker(3)]),
+    "granted to a gateway too": ("locks-never-overlap", [holder_until_5(), gateway_taker(6)],
+                                 [holder_until_5(), gateway_taker(3)]),
+    "granted by two gateways": ("locks-never-overlap", [gateway_holder(), gateway_taker(6)],
+                                [gateway_holder(), gateway_taker(3)]),
+    "stale read after a gateway's grant": ("linearizable", gateway_handover("=a"), gateway_handover("")),
+    "dropped in a failover": ("gateways-only-delay", dropped("2 4 socket crash_agent"),
+                              dropped("2 4 - crash")),
+    "dropped in a partition": ("gateways-only-delay", dropped("2 4 socket stop_agent"),
+                               dropped("2 4 socket cut_agent")),
+    "grant at the timeout": ("gateways-only-delay", confused_gtm("2.5 5 - freeze_client"),
+                             confused_gtm("2.5 2.8 - freeze_client")),
     "shared with exclusive": ("locks-never-overlap", [holder_until_5("shared"), taker(3, mode="shared")],
                               [holder_until_5("shared"), taker(3)]),
     "count ignored": ("locks-never-overlap", [holder_until_5(), taker(6, outcome="ok 3")],

@@ -1,5 +1,6 @@
 """Runs a short share of the fault rig, and shows that it catches each planted bug."""
 
+import collections
 import json
 import os
 import re
@@ -40,14 +41,34 @@ def run(script, *words, plant="none"):
     return done
 
 
+def counts_of_a_good_run(folder, *words):
+    rig = run("rig.py", "--dir", folder, *words)
+    assert rig.returncode == 0
+    return collections.Counter({name: int(count) for name, count in re.findall(r"(\w+)=(\d+)", rig.stdout)})
+
+
 @pytest.mark.parametrize("servers, seed", [(3, 1), (5, 2)])
 def test_random_faults_break_no_promise(folder, servers, seed):
-    rig = run("rig.py", "--dir", folder, "--servers", servers, "--seed", seed, "--seconds", 30, "--pause", 15,
-              "--clinic-rate", 1000)
-    assert rig.returncode == 0
-    counts = {name: int(count) for name, count in re.findall(r"(\w+)=(\d+)", rig.stdout)}
-    for names in [*LANES.values(), ["grants"], ["lock_timeout"], ["condition_failed"], ["reads_of_copies"]]:
-        assert any(counts.get(name) for name in names), names
+    counts = counts_of_a_good_run(folder, "--servers", servers, "--seed", seed, "--seconds", 30,
+                                  "--pause", 15, "--clinic-rate", 1000)
+    for names in LANES.values():
+        assert any(counts[name] for name in names), names
+    for name in ["grants", "lock_timeout", "condition_failed", "reads_of_copies", "gnp_ok", "gnp_grants",
+                 "omi_ok", "omi_grants"]:
+        assert counts[name], name
+
+
+def test_hot_locks_change_hands_soundly_among_every_kind_of_client(folder):
+    counts = counts_of_a_good_run(folder, "--seed", 3, "--seconds", 15, "--clinic-rate", 0, "--hot-locks",
+                                  "--faults", "crash", "transfer", "reset_connections", "crash_agent")
+    assert counts["grants"] and counts["gnp_grants"] and counts["cancelled"]
+
+
+def test_reads_that_followers_answer_break_no_promise(folder):
+    counts = counts_of_a_good_run(folder, "--seed", 4, "--seconds", 20, "--pause", 15, "--clinic-rate", 0,
+                                  "--through-followers", "--faults", "crash", "slow_disk", "transfer",
+                                  "cut_links", "bounce")
+    assert counts["drafts_accepted"] and counts["drafts_rejected"]
 
 
 def test_every_planted_bug_has_its_faults_here():
@@ -55,14 +76,29 @@ def test_every_planted_bug_has_its_faults_here():
     assert set(re.findall(r"^  (\w+),$", header, re.MULTILINE)) == {"none", *PLANTS}
 
 
+def assert_caught(folder, bug, faults, *words):
+    rig = run("rig.py", "--dir", folder, "--seed", 1, "--seconds", 240, "--round", 12, "--clinic-rate", 0,
+              *words, "--faults", *faults, plant=bug)
+    assert f"BROKEN {PLANTS[bug][1]}" in rig.stdout
+    assert list(folder.glob("rig-*/round-*/*.record"))
+
+
 @pytest.mark.planted
 @pytest.mark.parametrize("bug", PLANTS)
 def test_a_planted_bug_is_caught(folder, bug):
-    faults, promise = PLANTS[bug]
-    rig = run("rig.py", "--dir", folder, "--seed", 1, "--seconds", 240, "--round", 12, "--clinic-rate", 0,
-              "--faults", *faults, plant=bug)
-    assert f"BROKEN {promise}" in rig.stdout
-    assert list(folder.glob("rig-*/round-*/*.record"))
+    assert_caught(folder, bug, PLANTS[bug][0], "--clients", "library")
+
+
+@pytest.mark.planted
+@pytest.mark.parametrize("protocol", ["gnp", "omi"])
+@pytest.mark.parametrize("bug", ["forget_replies", "lose_recall"])
+def test_the_calls_of_one_gateway_are_enough_to_catch_a_bug(folder, protocol, bug):
+    assert_caught(folder, bug, PLANTS[bug][0], "--clients", protocol)
+
+
+@pytest.mark.planted
+def test_agents_kept_from_the_leader_catch_it_trusting_its_followers(folder):
+    assert_caught(folder, "trust_follower", [], "--through-followers")
 
 
 def crowd(folder, plant="none"):

@@ -114,6 +114,15 @@ class Server(Node):
             path.unlink()
 
 
+class Agent(Node):
+    def __init__(self, number, config, program, port):
+        self.socket = str(config.with_name(f"agent-{number}.sock"))
+        self.ports = {"gnp": port, "omi": port + 1}
+        argv = [program, "agent", "--config", config, "--socket", self.socket,
+                "--gnp", port, "--omi", port + 1]
+        super().__init__(f"agent-{number}", argv, config.parent, f"127.0.2.{number}")
+
+
 class Testbed:
     __test__ = False
 
@@ -133,11 +142,9 @@ class Testbed:
         larch("init", "--config", self.config, "--id", *[server.id for server in founders],
               program=self.program)
         self.servers = [server.start() for server in founders]
-        for number in range(1, agents + 1):
-            socket = self.folder / f"agent-{number}.sock"
-            argv = [self.program, "agent", "--config", self.config, "--socket", socket]
-            self.agents.append(Node(f"agent-{number}", argv, self.folder, f"127.0.2.{number}").start())
-            self.agents[-1].socket = str(socket)
+        port = free_ports(2 * agents)
+        for number in range(agents):
+            self.agents.append(Agent(number + 1, self.config, self.program, port + 2 * number).start())
         self.await_sound()
 
     def stop(self):

@@ -11,7 +11,8 @@ Alignment align_clocks(const History& history) {
   std::vector<std::pair<int64_t, const Call*>> grants;
   for (const Session& session : history.sessions) {
     for (const Call& call : session.calls) {
-      if (call.is("lock") && call.ok()) grants.emplace_back(std::stoll(call.answer), &call);
+      if (call.is("lock") && call.ok() && session.gateway.empty())
+        grants.emplace_back(std::stoll(call.answer), &call);
     }
   }
   std::sort(grants.begin(), grants.end());

@@ -28,7 +28,9 @@ void add_event(Session& session, Time time, const Words& words) {
     call.status = call.answered == kForever ? words.at(4) : "answered_twice";
     call.answer = words.size() > 5 ? words[5] : "";
     call.answered = time;
-    if (call.carried_out()) session.last_live = std::max(session.last_live, call.start);
+    // A gateway may answer an unlock by itself.
+    const bool vouches = call.carried_out() && (session.gateway.empty() || !call.unlocks());
+    if (vouches) session.last_live = std::max(session.last_live, call.start);
     // A closed or abandoned session is refused in the same words.
     if (call.status == "expired" && call.start < std::min(session.abandoned, session.closing)) {
       session.told_expired = std::min(session.told_expired, time);
@@ -37,6 +39,9 @@ void add_event(Session& session, Time time, const Words& words) {
     session.last_live = std::max(session.last_live, time);
   } else if (event == "expired") {
     if (time < session.closing) session.told_expired = std::min(session.told_expired, time);
+  } else if (event == "through") {
+    session.gateway = words.at(3);
+    session.connected = time;
   } else if (event == "abandon") {
     session.abandoned = time;
   } else {
@@ -81,7 +86,8 @@ void History::load(const std::string& path) {
       } else if (words[0] == "fault") {
         faults.push_back({{static_cast<Time>(std::stod(words.at(1)) * kSecond),
                            static_cast<Time>(std::stod(words.at(2)) * kSecond)},
-                          words.at(3)});
+                          words.at(3),
+                          words.size() > 4 ? words[4] : ""});
       } else {
         const Time time = boot + std::stoll(words[0]);
         process.last_seen = std::max(process.last_seen, time);

@@ -42,8 +42,9 @@ struct Call {
 
   bool is(const char* verb) const { return text.compare(0, text.find_first_of(" ;"), verb) == 0; }
   bool reads() const {
-    return is("get") || is("data") || is("order") || is("query") || is("page") || is("walk");
+    return is("get") || is("data") || is("order") || is("query") || is("next") || is("page") || is("walk");
   }
+  bool unlocks() const { return is("unlock") || is("unlock_all") || is("close"); }
   bool ok() const { return status == "ok"; }
   bool carried_out() const { return ok() || status == "condition_failed"; }
   bool unknown() const { return status == "unanswered" || status == "outcome_unknown"; }
@@ -54,6 +55,9 @@ struct Session {
   const Process* process = nullptr;
   std::string name;
   std::vector<Call> calls;
+  std::string
+      gateway;         // "gnp" or "omi", or empty for the client library. Its grants have no fencing numbers.
+  Time connected = 0;  // To a gateway, at the earliest.
   Time last_live = 0;  // By the library's word, or by a call that succeeded.
   Time abandoned = kForever;
   Time closing = kForever;
@@ -63,6 +67,7 @@ struct Session {
 struct Fault {
   Period period;
   std::string agent;  // The socket that it cut off from the cluster, or "-".
+  std::string name;   // May be empty.
 };
 
 struct History {

@@ -1,5 +1,6 @@
 // Who held which lock, for certain and possibly, and whether grants and refusals agree with that.
 #include <algorithm>
+#include <functional>
 
 #include "history.h"
 #include "model.h"
@@ -38,6 +39,7 @@ std::vector<Name> names_of(const Call& call) {
   return names;
 }
 
+bool is_fenced(const Call& grant) { return grant.session->gateway.empty(); }
 int64_t fence_of(const Call& grant) { return std::stoll(grant.answer); }
 
 class LockCheck {
@@ -52,7 +54,7 @@ class LockCheck {
     for (const Session& session : history.sessions) follow(session);
     std::sort(grants_.begin(), grants_.end(),
               [](auto* one, auto* other) { return fence_of(*one) < fence_of(*other); });
-    verdict.counts["grants"] = grants_.size();
+    verdict.counts["grants"] = all_grants_.size();
   }
 
   void check_fences() {
@@ -65,26 +67,21 @@ class LockCheck {
     }
   }
 
-  // Fencing numbers give the order of the grants, so each must come after the earlier holders could have let
-  // go.
   Handovers check_overlap() {
-    Handovers handovers;
-    std::map<Name, std::map<const Session*, const Claim*>> holders;
-    for (const Call* grant : grants_) {
-      for (const Name& name : names_of(*grant)) {
-        for (const auto& [held, claims] : holders) {
-          if (!held.conflicts(name)) continue;
-          for (const auto& [session, claim] : claims) {
-            if (session == grant->session) continue;
-            if (before(*grant, claim->certain_until, *claim->call))
-              blame("locks-never-overlap", *claim->call, *grant);
-            if (claim->last_write != nullptr) handovers[grant].push_back(claim->last_write);
-          }
-        }
+    // Fencing numbers give the order of the library's grants.
+    for_neighbours(grants_, [this](const Claim& earlier, const Claim& later) { hand_over(earlier, later); });
+    // Only time gives that of a gateway's: whoever can't have come first must have come second.
+    std::sort(all_grants_.begin(), all_grants_.end(),
+              [](auto* one, auto* other) { return one->end < other->end; });
+    for_neighbours(all_grants_, [this](const Claim& one, const Claim& other) {
+      if (is_fenced(*one.call) && is_fenced(*other.call)) return;
+      if (!may_precede(other, one)) {
+        hand_over(one, other);
+      } else if (!may_precede(one, other)) {
+        hand_over(other, one);
       }
-      for (const Claim* claim : claims_of_[grant]) holders[claim->name][grant->session] = claim;
-    }
-    return handovers;
+    });
+    return std::move(handovers_);
   }
 
   // An unlock can't overtake the write that it protects, and a former holder's write is refused.
@@ -121,14 +118,16 @@ class LockCheck {
                                                       : std::stoll(timeout) * 1000;
       const Time decided = refusal->start + wait - wait / 50;  // Clocks may differ in rate by 2%.
       if (refusal->end < decided) verdict_.broken["timeouts-never-early"].push_back(refusal->describe());
+      // GT.M times a wait by itself, so it may end while the cluster is too slow to grant it.
+      const Time contested = is_fenced(*refusal) ? std::min(decided, refusal->end) : refusal->start;
       bool explained = false;
       for (const Name& name : names_of(*refusal)) {
         for (const auto& [claimed, sessions] : claimed_until) {
-          explained = explained || (claimed.conflicts(name) &&
-                                    std::any_of(sessions.begin(), sessions.end(), [&](auto& other) {
-                                      return other.first != refusal->session &&
-                                             other.second + history_.skew >= std::min(decided, refusal->end);
-                                    }));
+          explained =
+              explained ||
+              (claimed.conflicts(name) && std::any_of(sessions.begin(), sessions.end(), [&](auto& other) {
+                 return other.first != refusal->session && other.second + history_.skew >= contested;
+               }));
         }
       }
       // A wait of more than a lease outlasts every dead holder, however few writes show the time passing.
@@ -145,6 +144,34 @@ class LockCheck {
 
   bool before(const Call& call, Time time, const Call& timed_by) const {
     return call.end + history_.slack(*call.session, *timed_by.session) < time;
+  }
+
+  bool may_precede(const Claim& one, const Claim& other) const {
+    return !before(*other.call, one.certain_until, *one.call);
+  }
+
+  void hand_over(const Claim& from, const Claim& to) {
+    if (!may_precede(from, to)) blame("locks-never-overlap", *from.call, *to.call);
+    if (from.last_write != nullptr) handovers_[to.call].push_back(from.last_write);
+  }
+
+  // Pairs each holding with every other session's latest earlier one of each conflicting name.
+  void for_neighbours(const std::vector<const Call*>& grants,
+                      const std::function<void(const Claim&, const Claim&)>& visit) {
+    std::map<Name, std::map<const Session*, const Claim*>> holders;
+    for (const Call* grant : grants) {
+      for (const Claim* claim : claims_of_[grant]) {
+        const std::string& cell = claim->name.cell;
+        for (auto held = holders.lower_bound({cell}); held != holders.end() && held->first.cell == cell;
+             ++held) {
+          if (!held->first.conflicts(claim->name)) continue;
+          for (const auto& [session, earlier] : held->second) {
+            if (session != grant->session) visit(*earlier, *claim);
+          }
+        }
+        holders[claim->name][grant->session] = claim;
+      }
+    }
   }
 
   void blame(const char* promise, const Call& one, const Call& other) {
@@ -176,7 +203,8 @@ class LockCheck {
       } else if (call.is("incr") && call.cell.starts_with('G') && call.ok()) {
         const std::string path = split(call.text).at(1);
         const Hold& hold = holds[{"L0", parse_path(path)}];
-        if (hold.count > 0) guarded_[call.cell + path].emplace_back(fence_of(*hold.claim->call), &call);
+        if (hold.count > 0 && is_fenced(*hold.claim->call))
+          guarded_[call.cell + path].emplace_back(fence_of(*hold.claim->call), &call);
       } else if (call.ok() && !call.reads()) {
         for (auto& [name, hold] : holds) {
           if (hold.count > 0 && name.cell == call.cell) hold.claim->last_write = &call;
@@ -186,7 +214,8 @@ class LockCheck {
   }
 
   void follow_lock(const Call& call, Period session_end, std::map<Name, Hold>& holds) {
-    if (call.ok()) grants_.push_back(&call);
+    if (call.ok()) all_grants_.push_back(&call);
+    if (call.ok() && is_fenced(call)) grants_.push_back(&call);
     if (call.status == "lock_timeout" || call.status == "deadlock") refusals_.push_back(&call);
     for (const Name& name : names_of(call)) {
       // The library gives back what is granted after its caller gave up, before it makes any later call.
@@ -202,7 +231,9 @@ class LockCheck {
   std::vector<Time> progress_;
   std::deque<Claim> claims_;
   std::map<const Call*, std::vector<const Claim*>> claims_of_;
-  std::vector<const Call*> grants_;
+  std::vector<const Call*> grants_;  // Those with fencing numbers.
+  std::vector<const Call*> all_grants_;
+  Handovers handovers_;
   std::vector<const Call*> refusals_;
   std::map<std::string, std::vector<std::pair<int64_t, const Call*>>> guarded_;
 };

@@ -162,6 +162,10 @@ std::string Model::run(const std::string& text) {
   if (verb == "data") return "ok " + std::to_string((get(path) ? 1 : 0) + (has_children(path) ? 10 : 0));
   if (verb == "order") return "ok " + order(path, words.at(2) == "back");
   if (verb == "query") return "ok " + query(path, words.at(2) == "back");
+  if (verb == "next") {
+    const std::string found = query(path, words.at(2) == "back");
+    return "ok " + found.substr(0, found.find('='));
+  }
   if (verb != "page" && verb != "walk") return "ok " + update(words);
   return "ok " + list(path, words.at(2) == "back", words.at(3) == "children",
                       verb == "page" ? std::stoul(words.at(4)) : SIZE_MAX);

@@ -2,6 +2,7 @@
 #include <algorithm>
 #include <set>
 
+#include "../text.h"
 #include "history.h"
 
 namespace rig {
@@ -28,6 +29,9 @@ void check_answers(const Session& session, Verdict& verdict) {
   for (const Call& call : session.calls) {
     ++verdict.counts["calls"];
     ++verdict.counts[call.status];
+    if (!session.gateway.empty()) {
+      ++verdict.counts[session.gateway + "_" + (call.is("lock") && call.ok() ? "grants" : call.status)];
+    }
     if (call.status == "aborted" ? call.start > lock_failed : !may_answer(call)) {
       verdict.broken["fitting-answers"].push_back(call.describe());
     }
@@ -40,6 +44,30 @@ void check_answers(const Session& session, Verdict& verdict) {
     last_answer = call.answered;
     refused = refused || call.status == "expired";
     if (call.is("lock") && !call.ok()) lock_failed = call.answered;
+  }
+}
+
+// A fault of GT.M's client, which docs/gtm.md lists: it wakes to find both its grant and its timeout.
+bool slept_through_timeout(const Call& call, const Fault& fault) {
+  if (fault.name != "freeze_client" || !call.is("lock") || !call.answer.ends_with("BADSRVRNETMSG"))
+    return false;
+  const Time timeout = std::atoll(split(call.text).at(3).c_str()) * 1000;
+  return timeout > 0 && fault.period.from <= call.answered && fault.period.to >= call.start + timeout;
+}
+
+// To a GNP or OMI program, every fault but the end of its agent is only a delay.
+void check_connection(const History& history, const Session& session, Verdict& verdict) {
+  for (const Call& call : session.calls) {
+    const auto explains = [&](const Fault& fault) {
+      const bool ends_agent = (fault.name == "crash_agent" || fault.name == "stop_agent") &&
+                              fault.agent == session.process->agents.at(0);
+      return slept_through_timeout(call, fault) ||
+             (ends_agent && fault.period.from <= call.answered && fault.period.to >= session.connected);
+    };
+    if (call.status == "outcome_unknown" &&
+        std::none_of(history.faults.begin(), history.faults.end(), explains)) {
+      verdict.broken["gateways-only-delay"].push_back(call.describe());
+    }
   }
 }
 
@@ -87,6 +115,7 @@ void check_sessions(const History& history, Verdict& verdict) {
   for (const Session& session : history.sessions) {
     ++verdict.counts["sessions"];
     check_answers(session, verdict);
+    if (!session.gateway.empty()) check_connection(history, session, verdict);
     if (session.told_expired == kForever) continue;
     ++verdict.counts["sessions_expired"];
     if (session.told_expired < earliest_expiry(history, session)) {

@@ -1,4 +1,6 @@
-// Runs sessions of the real client library against any cluster, and records all that they send and get back.
+// Runs sessions of real clients against any cluster, and records all that they send and get back.
+#include <unistd.h>
+
 #include <CLI/CLI.hpp>
 #include <csignal>
 #include <iostream>
@@ -6,6 +8,8 @@
 #include <thread>
 
 #include "../text.h"
+#include "gateway_session.h"
+#include "native_session.h"
 #include "workload.h"
 
 namespace rig {
@@ -15,6 +19,7 @@ using namespace std::chrono_literals;
 
 struct Options {
   std::string agents;
+  std::string through;
   std::string file;
   std::string tag;
   int seconds = 60;
@@ -30,24 +35,22 @@ struct Part {
   Role role;
   bool impatient = false;
 };
-constexpr std::array<Part, 10> kParts{{{Role::writer},
-                                       {Role::locker},
-                                       {Role::reader, true},
-                                       {Role::writer, true},
-                                       {Role::locker, true},
-                                       {Role::reader, true},
-                                       {Role::queuer},
-                                       {Role::queuer},
-                                       {Role::queuer, true},
-                                       {Role::meddler}}};
+constexpr std::array kParts{Part{Role::writer},       Part{Role::locker},       Part{Role::reader, true},
+                            Part{Role::queuer},       Part{Role::writer, true}, Part{Role::locker, true},
+                            Part{Role::reader, true}, Part{Role::queuer},       Part{Role::queuer, true},
+                            Part{Role::meddler}};
+constexpr std::array kHotParts{Part{Role::queuer}, Part{Role::queuer}, Part{Role::queuer, true},
+                               Part{Role::meddler}};
+
+using OpenSession = std::function<std::shared_ptr<RecordedSession>(larch::Timeout give_up_after)>;
 
 std::atomic<bool> stopping;
 
 // A thread that works in one session after another.
 class Worker {
  public:
-  Worker(const Options& options, larch::Client& client, Record& record, int index)
-      : thread_([&, index] { work(options, client, record, index); }) {}
+  Worker(const Options& options, const OpenSession& open, Record& record, int index)
+      : thread_([&, index] { work(options, open, record, index); }) {}
 
   bool done() const { return done_; }
   void record_state() {
@@ -61,12 +64,12 @@ class Worker {
     session_ = std::move(session);
   }
 
-  void work(const Options& options, larch::Client& client, Record& record, int index) {
-    const auto [role, impatient] = kParts.at(options.hot_locks ? 6 + index % 4 : index % kParts.size());
+  void work(const Options& options, const OpenSession& open, Record& record, int index) {
+    const auto [role, impatient] =
+        options.hot_locks ? kHotParts.at(index % kHotParts.size()) : kParts.at(index % kParts.size());
     Workload workload(record, options.seed * 1000 + index);
     while (!stopping) {
-      const auto session = std::make_shared<RecordedSession>(
-          client, record, options.tag, impatient ? larch::Timeout(workload.between(30, 400)) : std::nullopt);
+      const auto session = open(impatient ? larch::Timeout(workload.between(30, 400)) : std::nullopt);
       watch(session);
       if (options.sweep > 0) {
         sweep(record, *session, options.sweep);
@@ -94,11 +97,16 @@ class Worker {
 
 void record_run(const Options& options) {
   Record record(options.file, options.agents);
-  larch::Client client({.agents = split(options.agents, ',')});
+  std::optional<larch::Client> client;
+  if (options.through.empty()) client.emplace(larch::ClientOptions{.agents = split(options.agents, ',')});
+  const OpenSession open = [&](larch::Timeout give_up_after) -> std::shared_ptr<RecordedSession> {
+    if (client) return std::make_shared<NativeSession>(*client, record, options.tag, give_up_after);
+    return std::make_shared<GatewaySession>(options.through, record, options.tag);
+  };
   const int64_t end = record.now() + options.seconds * 1'000'000LL;
   std::list<Worker> workers;
   for (int i = 0; i < (options.sweep > 0 ? 1 : options.sessions); ++i)
-    workers.emplace_back(options, client, record, i);
+    workers.emplace_back(options, open, record, i);
   while (!std::all_of(workers.begin(), workers.end(), std::mem_fn(&Worker::done))) {
     record.add(0, "beat");
     for (Worker& worker : workers) worker.record_state();
@@ -121,6 +129,8 @@ int main(int argc, char** argv) {
   app.add_option("--tag", options.tag,
                  "Starts the globals' names: the same in all of a run's recorders, and new")
       ->required();
+  app.add_option("--through", options.through,
+                 "A shell command that starts a relay to that agent's GNP or OMI port");
   app.add_option("--seconds", options.seconds);
   app.add_option("--sessions", options.sessions);
   app.add_flag("--hot-locks", options.hot_locks, "Every session works on the few hot locks and their nodes");
@@ -130,6 +140,8 @@ int main(int argc, char** argv) {
                  "Only read back what the last so many seconds wrote, and lock everything");
   CLI11_PARSE(app, argc, argv);
   std::signal(SIGTERM, [](int /*signal*/) { rig::stopping = true; });
+  std::signal(SIGPIPE, SIG_IGN);
+  if (!options.through.empty()) setpgid(0, 0);  // So that one signal stops or kills the relays too.
   try {
     rig::record_run(options);
   } catch (const std::exception& error) {

@@ -21,30 +21,40 @@ struct Outcome {
   bool ok() const { return status == larch::Status::ok; }
 };
 
-// A session of the client library, with every call and answer written to the record.
+// A session with every call and answer written to the record.
 class RecordedSession {
  public:
-  RecordedSession(larch::Client& client, Record& record, std::string tag, larch::Timeout give_up_after);
+  RecordedSession(Record& record, std::string tag) : record_(record), tag_(std::move(tag)) {}
+  virtual ~RecordedSession() = default;
 
   // Sends the steps together and waits for them. A lock call is cancelled if it outlasts `cancel_after`.
-  std::vector<Outcome> run(const std::vector<Step>& steps, larch::Timeout cancel_after = {});
-  // As a blocking read does, this tries the process's own copies first.
-  Outcome run_one(const Step& step);
-  void abandon();
-  bool ended() const;
+  std::vector<Outcome> run(const std::vector<Step>& steps, larch::Timeout cancel_after = {}) {
+    return run_together(steps, cancel_after);
+  }
+  virtual Outcome run_one(const Step& step) { return run({step}).front(); }
+  virtual void abandon() = 0;
+  virtual bool ended() const = 0;
   // From any thread.
-  void record_state();
+  virtual void record_state() {}
 
- private:
-  int64_t record_call(const Step& step);
-  Outcome record_outcome(int64_t number, Outcome outcome);
-  Outcome walk(const Step& step);
+ protected:
+  virtual std::vector<Outcome> run_together(const std::vector<Step>& steps, larch::Timeout cancel_after) = 0;
+  // Returns the call's number.
+  int64_t record_call(const Step& step) {
+    note("> " + step.cell.text() + " " + step.text);
+    return calls_++;
+  }
+  void record_answer(int64_t call, const std::string& text) {
+    note("< " + std::to_string(call) + " " + text);
+  }
+  void note(const std::string& event) { record_.add(number_, event); }
 
-  static inline std::atomic<int> sessions;
-  const int number_ = ++sessions;
   Record& record_;
   const std::string tag_;
-  larch::Session session_;
+  const int number_ = ++sessions;
+
+ private:
+  static inline std::atomic<int> sessions;
   int64_t calls_ = 0;
 };
 

@@ -1,4 +1,4 @@
-#include "recorded_session.h"
+#include "native_session.h"
 
 #include <fmt/core.h>
 
@@ -10,22 +10,16 @@ namespace rig {
 
 using namespace larch;
 
-RecordedSession::RecordedSession(Client& client, Record& record, std::string tag, Timeout give_up_after)
-    : record_(record),
-      tag_(std::move(tag)),
+NativeSession::NativeSession(Client& client, Record& record, std::string tag, Timeout give_up_after)
+    : RecordedSession(record, std::move(tag)),
       session_(client.start_session({.give_up_after = give_up_after})) {}
 
-int64_t RecordedSession::record_call(const Step& step) {
-  record_.add(number_, fmt::format("> {} {}", step.cell.text(), step.text));
-  return calls_++;
-}
-
-Outcome RecordedSession::record_outcome(int64_t number, Outcome outcome) {
-  record_.add(number_, fmt::format("< {} {} {}", number, name_of(outcome.status), outcome.answer));
+Outcome NativeSession::record_outcome(int64_t number, Outcome outcome) {
+  record_answer(number, fmt::format("{} {}", name_of(outcome.status), outcome.answer));
   return outcome;
 }
 
-std::vector<Outcome> RecordedSession::run(const std::vector<Step>& steps, Timeout cancel_after) {
+std::vector<Outcome> NativeSession::run_together(const std::vector<Step>& steps, Timeout cancel_after) {
   std::vector<std::future<Outcome>> answers;
   for (const Step& step : steps) {
     const Key root = step.cell.root(tag_);
@@ -48,7 +42,7 @@ std::vector<Outcome> RecordedSession::run(const std::vector<Step>& steps, Timeou
   return outcomes;
 }
 
-Outcome RecordedSession::run_one(const Step& step) {
+Outcome NativeSession::run_one(const Step& step) {
   if (step.text.starts_with("walk")) return walk(step);
   const Key root = step.cell.root(tag_);
   const Call call = call_of(root, step.text);
@@ -57,11 +51,11 @@ Outcome RecordedSession::run_one(const Step& step) {
   const int64_t number = record_call(step);
   const std::optional<Result> copy = session_.try_read(*read);
   const Result result = copy ? *copy : session_.read(*read);
-  if (copy) record_.add(number_, "copy");
+  if (copy) note("copy");
   return record_outcome(number, {result.status, result.ok() ? answer_of(root, call, result) : ""});
 }
 
-Outcome RecordedSession::walk(const Step& step) {
+Outcome NativeSession::walk(const Step& step) {
   const Key root = step.cell.root(tag_);
   const int64_t number = record_call(step);
   try {
@@ -74,21 +68,21 @@ Outcome RecordedSession::walk(const Step& step) {
   }
 }
 
-void RecordedSession::abandon() {
-  record_.add(number_, "abandon");
+void NativeSession::abandon() {
+  note("abandon");
   session_.abandon();
 }
 
-bool RecordedSession::ended() const {
+bool NativeSession::ended() const {
   const SessionState state = session_.state();
   return state == SessionState::expired || state == SessionState::closed;
 }
 
-void RecordedSession::record_state() {
+void NativeSession::record_state() {
   const int64_t before = record_.now();
   const SessionState state = session_.state();
   if (state == SessionState::live) record_.add(before, number_, "live");
-  if (state == SessionState::expired) record_.add(number_, "expired");
+  if (state == SessionState::expired) note("expired");
 }
 
 }  // namespace rig

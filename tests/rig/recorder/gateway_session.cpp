@@ -1,0 +1,88 @@
+#include "gateway_session.h"
+
+#include <fmt/core.h>
+
+#include <set>
+#include <thread>
+
+#include "../text.h"
+
+namespace rig {
+namespace {
+
+using namespace std::chrono_literals;
+using larch::Status;
+
+// No wait can be cancelled. OMI never waits, and GT.M is safe only with timeouts of whole seconds.
+std::string nearest_timeout(bool gnp, const std::string& timeout, larch::Timeout cancel_after) {
+  if (!gnp || timeout == "0" || timeout == "5") return "0";
+  return timeout == "ever" && cancel_after > 1s ? "ever" : "1000";
+}
+
+// Empty if there is none.
+std::string nearest_call(bool gnp, const std::string& text, larch::Timeout cancel_after) {
+  static const std::set<std::string> in_both{"get",  "data", "order",      "set",
+                                             "incr", "kill", "unlock_all", "close"};
+  const Words words = split(text);
+  const std::string& verb = words[0];
+  if (verb == "lock" || verb == "unlock") {
+    const std::string call = fmt::format("{} exclusive {}", verb, gnp ? words[2] : split(words[2], ',')[0]);
+    return verb == "lock" ? call + " " + nearest_timeout(gnp, words[3], cancel_after) : call;
+  }
+  if (verb == "query") return fmt::format("next {} {}", words[1], gnp ? "on" : words[2]);
+  const bool its_own = gnp ? verb == "zkill" : verb == "piece" || verb == "extract";
+  return its_own || in_both.contains(verb) ? text : "";
+}
+
+}  // namespace
+
+GatewaySession::GatewaySession(const std::string& command, Record& record, std::string tag)
+    : RecordedSession(record, std::move(tag)),
+      relay_(command),
+      protocol_(relay_.read_line().value_or("")),
+      connected_(protocol_ == "gnp" || protocol_ == "omi") {
+  if (connected_) {
+    record_.add(began_, number_, "through " + protocol_);
+  } else {
+    std::this_thread::sleep_for(200ms);
+  }
+}
+
+std::vector<Outcome> GatewaySession::run_together(const std::vector<Step>& steps,
+                                                  larch::Timeout cancel_after) {
+  std::vector<Outcome> outcomes;
+  for (const Step& step : steps) {
+    const std::string text = nearest_call(protocol_ == "gnp", step.text, cancel_after);
+    if (!connected_) break;
+    outcomes.push_back(text.empty() ? Outcome{} : call({step.cell, text}));
+    if (!outcomes.back().ok() && text.starts_with("lock")) break;
+  }
+  outcomes.resize(steps.size(), {Status::aborted});
+  return outcomes;
+}
+
+Outcome GatewaySession::call(const Step& step) {
+  const int64_t number = record_call(step);
+  record_.flush();
+  const std::string reply =
+      relay_.ask(fmt::format("{}{} {} {}", tag_, step.cell.kind, step.cell.number, step.text))
+          .value_or("relay_died");
+  record_answer(number, reply);
+  const Words words = split(reply);
+  const std::string& status = words.at(0);
+  if (status == "expired") {
+    expired_ = true;
+  } else if (step.text == "close" || (status != "ok" && status != "lock_timeout" && status != "deadlock")) {
+    abandon();
+  }
+  return {status == "ok" ? Status::ok : Status::aborted, words.size() > 1 ? words[1] : ""};
+}
+
+void GatewaySession::abandon() {
+  note("abandon");
+  record_.flush();
+  relay_.kill();
+  connected_ = false;
+}
+
+}  // namespace rig

@@ -1,0 +1,54 @@
+gnpcalls ; Makes the rig's calls as a GT.M program. A line of input is a global, a cell's number and a call.
+ use $principal:(nowrap:width=1048576)
+ set $etrap="zhalt 1"
+ if $data(^RigHello)
+ write "gnp",!
+ for  read line quit:$zeof  do serve write reply,!
+ quit
+serve new $etrap set $etrap="do failed"
+ set global="^"_$$word(1),cell=$$word(2),reply="ok "
+ do @$translate($$word(3),"_")
+ quit
+failed ; Larch's errors are named for their status. GT.M's own say that the connection has failed.
+ set error=$piece($zstatus,",",3),$ecode=""
+ if error["%LARCH-E-" set reply=$zconvert($piece(error,"-",3),"L") quit
+ set reply="outcome_unknown "_error
+ quit
+word(n) quit $piece(line," ",n)
+node(path) new i,text,part set text=global_"("_cell
+ for i=2:1:$length(path,"/") set part=$piece(path,"/",i) if part'="" set text=text_","_$select(part:part,1:"""""")
+ quit text_")"
+here() quit $$node($$word(4))
+names() new i,text set text=""
+ for i=1:1:$length($$word(5),",") set text=text_","_$$node($piece($$word(5),",",i))
+ quit "("_$extract(text,2,$length(text))_")"
+get set value=$get(@$$here,$char(0))
+ if value'=$char(0) set reply=reply_"="_$translate(value," ","_")
+ quit
+data set reply=reply_$data(@$$here)
+ quit
+order set path=$$word(4),node=$$here
+ if $$word(5)="back" set found=$order(@node,-1)
+ else  set found=$order(@node)
+ if found'="" set $piece(path,"/",$length(path,"/"))=found,reply=reply_path
+ quit
+next set found=$query(@$$here)
+ if found'="",$qsubscript(found,1)=cell for i=2:1:$qlength(found) set reply=reply_"/"_$qsubscript(found,i)
+ quit
+set set @$$here=$$word(5)
+ quit
+incr set reply=reply_$increment(@$$here,$$word(5))_","
+ quit
+kill kill @$$here
+ quit
+zkill zkill @$$here
+ quit
+lock if $$word(6)="ever" lock @("+"_$$names) quit
+ lock @("+"_$$names_":"_($$word(6)/1000)) else  set reply="lock_timeout"
+ quit
+unlock lock @("-"_$$names)
+ quit
+unlockall lock
+ quit
+close lock
+ quit
