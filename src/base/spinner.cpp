@@ -2,8 +2,9 @@
 
 #include <sched.h>
 
-#include <fstream>
 #include <utility>
+
+#include "base/cores.h"
 
 namespace larch {
 namespace {
@@ -16,16 +17,8 @@ constexpr Duration kMostLostAtOnce = 8ms;
 
 }  // namespace
 
-size_t usable_cores() {
-  cpu_set_t cores;
-  const size_t allowed = sched_getaffinity(0, sizeof cores, &cores) == 0 ? CPU_COUNT(&cores) : 1;
-  size_t quota = 0;  // The file says "max" if there is none.
-  size_t period = 0;
-  const bool has_quota = (std::ifstream("/sys/fs/cgroup/cpu.max") >> quota >> period) && period > 0;
-  return has_quota ? std::min(allowed, quota / period) : allowed;
-}
-
-Spinner::Spinner(Duration limit) : limit_(usable_cores() >= kFewestCores ? limit : Duration{}) {}
+Spinner::Spinner(Duration limit)
+    : limit_(limit > 0s && usable_cores() >= kFewestCores ? limit : Duration{}) {}
 
 // A thread that yields to a busy one waits out its whole turn, where one that slept would be woken at once.
 bool Spinner::yield_quickly(Instant& now) {

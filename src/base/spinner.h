@@ -6,9 +6,6 @@
 
 namespace larch {
 
-// By the calling thread's affinity, and the CPU quota of the container that it may be in.
-size_t usable_cores();
-
 // Waking a thread on another core takes tens of microseconds, and a durable write passes a dozen threads.
 // So a thread looks for its next event before it sleeps: briefly, or up to its limit while most of its waits
 // end within that, and not at all while other threads keep taking the core. For one thread at a time.
@@ -36,6 +33,7 @@ class Spinner {
     count_wait(true);
     return true;
   }
+  bool may_spin() const { return limit_ > 0s; }
   void woke() { count_wait(BootClock::now() < began_ + limit_); }
 
  private:

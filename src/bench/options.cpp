@@ -1,21 +1,15 @@
 #include "bench/options.h"
 
 #include <fmt/core.h>
-#include <sched.h>
+
+#include "base/cores.h"
 
 namespace larch::bench {
-namespace {
-
-int usable_cores() {
-  cpu_set_t cores;
-  return sched_getaffinity(0, sizeof cores, &cores) == 0 ? CPU_COUNT(&cores) : 1;
-}
-
-}  // namespace
 
 Crew make_crew(Target& target, const RunOptions& options, int64_t most_threads) {
-  const int64_t chosen =
-      options.threads > 0 ? options.threads : std::min<int64_t>(most_threads, usable_cores());
+  const int64_t chosen = options.threads > 0
+                             ? options.threads
+                             : std::min<int64_t>(most_threads, static_cast<int64_t>(usable_cores()));
   const auto threads = static_cast<int>(std::max<int64_t>(std::min(chosen, options.own_sessions()), 1));
   return {target, threads, options.connections > 0 ? options.connections : target.entry_points()};
 }

@@ -2,6 +2,7 @@
 
 #include <csignal>
 
+#include "base/cores.h"
 #include "base/log.h"
 #include "base/random.h"
 #include "metrics/exporter.h"
