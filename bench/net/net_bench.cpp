@@ -18,8 +18,8 @@ constexpr Duration kRunTime = 3s;
 double microseconds(Duration span) { return std::chrono::duration<double, std::micro>(span).count(); }
 
 struct Side : wire::Endpoint {
-  Side(std::shared_ptr<Tls> tls, Duration spin)
-      : loop({.spin = spin}), network(loop, {.tls = std::move(tls)}) {
+  Side(std::shared_ptr<Tls> tls, Duration spin, bool rings = false)
+      : loop({.spin = spin}), network(loop, {.tls = std::move(tls), .offer_rings = rings}) {
     network.serve(*this);
   }
   void on_open(Instant /*now*/, wire::ConnectionId /*connection*/, wire::Role /*peer*/) override {}
@@ -117,15 +117,21 @@ void run(const fs::path& folder) {
     return std::make_shared<Tls>(TlsFiles{authority.certificate, folder / "own.pem"});
   };
 
-  for (const auto& tls : {std::shared_ptr<Tls>(), new_tls()}) {
+  struct Way {
+    std::string name;
+    std::shared_ptr<Tls> tls;
+    bool rings = false;
+  };
+  for (const Way& way : {Way{"Unix"}, Way{.name = "Rings", .rings = true}, Way{"TLS", new_tls()}}) {
     const auto measure = [&](const std::string& name, Duration spin, size_t window, size_t bytes) {
-      const Echo echo(tls, folder / "socket", spin);
-      Caller(tls, spin).measure((tls ? "TLS, " : "Unix, ") + name, echo.address, window, bytes);
+      const Echo echo(way.tls, folder / "socket", spin);
+      Caller(way.tls, spin, way.rings).measure(way.name + ", " + name, echo.address, window, bytes);
     };
     measure("one at a time", {}, 1, 64);
     measure("one at a time, spinning", kSpin, 1, 64);
     measure("1,024 in flight", {}, 1024, 64);
     measure("1 MiB, 8 in flight", {}, 8, 1 << 20);
+    measure("1 MiB, 8 in flight, spinning", kSpin, 8, 1 << 20);
   }
 
   const Echo echo(new_tls(), {}, {});

@@ -22,6 +22,9 @@ constexpr size_t kMostEncryptedBytes = 512 << 10;
 
 constexpr size_t kTlsRecordBytes = 16 << 10;
 
+// An empty frame. The sender's later frames are in its ring, and its later bytes on the socket are bells.
+constexpr std::string_view kMovedToRing{"\0\0\0\0", 4};
+
 }  // namespace
 
 // Never wraps a call of the Owner: what an Endpoint throws is no fault of the connection.
@@ -109,10 +112,64 @@ void Connection::start(int descriptor_to_pass) {
   phase_ = Phase::preamble;
   if (descriptor_to_pass >= 0) {
     send_with_descriptor(socket_, wire::kPreamble, descriptor_to_pass);
-  } else {
+  } else if (!offer_rings()) {
     frames_out_.tail() += wire::kPreamble;
   }
   ask_for_flush();
+}
+
+// The offer is a descriptor with the preamble, which a listener that knows no rings never sees.
+bool Connection::offer_rings() try {
+  auto made = dialled_ && options_.offer_rings ? Rings::make() : std::nullopt;
+  if (!made) return false;
+  send_with_descriptor(socket_, wire::kPreamble, made->second.get());
+  rings_ = std::move(made->first);
+  return true;
+} catch (const std::system_error&) {  // The kernel limits a user's descriptors in transit.
+  return false;
+}
+
+void Connection::move_output_to_ring() {
+  frames_out_.tail() += kMovedToRing;
+  std::swap(frames_out_, records_out_);
+  ring_out_ = true;
+}
+
+void Connection::move_input_to_ring() {
+  ring_in_ = true;
+  if (!ring_out_) move_output_to_ring();
+}
+
+void Connection::watch() {
+  if (!ring_out_ || !is_open()) return;
+  last_active_ = BootClock::now();
+  if (std::exchange(watched_, true)) return;
+  rings_->want_bell(false, false);
+  owner_.wants_watching(*this);
+}
+
+bool Connection::rely_on_bell(Instant quiet_since) {
+  if (!is_open()) return true;
+  if (last_active_ > quiet_since) return false;
+  rings_->want_bell(awaits_ring_input(), awaits_ring_room());
+  watched_ = ring_has_input() || ring_has_room();
+  return !watched_;
+}
+
+bool Connection::look() {
+  if (!is_open()) return false;
+  if (ring_has_input()) {
+    read_ring();
+  } else if (!ring_has_room()) {
+    return false;
+  }
+  ask_for_flush();
+  return true;
+}
+
+void Connection::read_ring() {
+  attempt([this] { rings_->read(partial_frame_.tail()); });
+  consume(BootClock::now(), {});
 }
 
 void Connection::continue_handshake() {
@@ -135,7 +192,7 @@ void Connection::continue_handshake() {
 
 void Connection::read() {
   reading_ = true;
-  if (local_ && dialled_ && phase_ == Phase::preamble) {
+  if (local_ && phase_ == Phase::preamble) {
     socket_.async_wait(Socket::wait_read, guarded([this](asio::error_code error) {
                          const size_t size =
                              receive_with_descriptor(socket_, read_space_, descriptor_, error);
@@ -150,6 +207,7 @@ void Connection::read() {
 
 void Connection::on_read(asio::error_code error, size_t size) {
   if (error) {
+    if (ring_in_) read_ring();  // The peer's last messages.
     if (!parting_reason_.empty()) return fail(parting_reason_);
     return fail(error == asio::error::eof ? "the peer closed the connection" : error.message());
   }
@@ -158,7 +216,8 @@ void Connection::on_read(asio::error_code error, size_t size) {
   if (tls_) tls_->add_input(bytes);
   if (phase_ == Phase::handshake) return owner_.wants_handshake(*this);
 
-  tls_ ? decrypt(BootClock::now()) : consume(BootClock::now(), bytes);
+  if (!ring_in_) tls_ ? decrypt(BootClock::now()) : consume(BootClock::now(), bytes);
+  watch();
   if (size == read_space_.size() && size < (local_ ? kMostLocalReadBytes : kMostReadBytes)) {
     read_space_.resize(2 * size);
   }
@@ -184,6 +243,11 @@ void Connection::consume(Instant now, std::string_view bytes) {
   }
   if (phase_ == Phase::preamble) check_preamble(now, bytes);
   while (is_open() && !bytes.empty()) {
+    if (rings_ && !ring_in_ && bytes.starts_with(kMovedToRing)) {
+      move_input_to_ring();
+      bytes = {};
+      break;
+    }
     auto message = next_message(bytes);
     if (!message) break;
     if (const auto* goodbye = std::get_if<wire::Goodbye>(&*message)) {
@@ -212,6 +276,11 @@ void Connection::check_preamble(Instant now, std::string_view& bytes) {
   phase_ = Phase::open;
   was_open_ = true;
   deadline_.cancel();
+  if (!dialled_) {
+    const Descriptor offer = take_descriptor();
+    if (offer && options_.accept_rings) rings_ = Rings::join(offer);
+    if (rings_) move_output_to_ring();
+  }
   owner_.opened(now, *this);
 }
 
@@ -254,11 +323,12 @@ void Connection::flush(std::vector<Parcel>* parcels) {
         parcel_out_ = true;
       } else {
         write();
-        if (backlog() > 0) wait_for_room();
+        if (ring_out_ ? !records_out_.empty() : backlog() > 0) wait_for_room();
       }
     });
     if (phase_ == Phase::closed) return;
   }
+  watch();
   if (!reading_ && (!paused_ || write_failed_)) read();
 }
 
@@ -285,6 +355,10 @@ Connection::Parcel Connection::pack() {
     tls_->encrypt(frames);
     frames_out_.take(frames.size());
     tls_->take_output(records_out_.tail());
+  }
+  if (ring_out_) {
+    frames_out_.take(rings_->write(frames_out_.view()));
+    if (rings_->take_owed_bell()) records_out_.tail() += '\0';
   }
   return {.descriptor = socket_.native_handle(), .bytes = outgoing().view()};
 }
@@ -324,7 +398,7 @@ void Connection::shut() {
       write();
       if (backlog() >= before) break;
     } while (!write_failed_);
-  } catch (const std::runtime_error&) {  // TLS has already failed, and takes no more frames.
+  } catch (const std::runtime_error&) {  // TLS or the ring has failed, and takes no more frames.
     frames_out_ = {};
   }
   asio::error_code ignored;

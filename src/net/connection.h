@@ -7,12 +7,14 @@
 #include <vector>
 
 #include "net/byte_queue.h"
+#include "net/rings.h"
 #include "net/sockets.h"
 #include "net/tls_session.h"
 
 namespace larch::net {
 
 // One socket, from its dial or accept to its close. It reads at most once and writes at most once a turn.
+// A local one may move its frames to Rings. The socket then carries their bells, and tells of the peer's end.
 class Connection : public std::enable_shared_from_this<Connection> {
  public:
   // Hears nothing from a connection that it has closed.
@@ -25,6 +27,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
     // Asks for one call of flush(), or of continue_handshake().
     virtual void wants_flush(Connection& connection) = 0;
     virtual void wants_handshake(Connection& connection) = 0;
+    // Asks for calls of look() until rely_on_bell() agrees. Never from inside either.
+    virtual void wants_watching(Connection& connection) = 0;
   };
 
   // Bytes that are ready for the socket. The connection leaves both alone until it has the parcel back.
@@ -52,6 +56,11 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void pause_reading(bool paused);
   void close();
 
+  // Handles what the rings have ready, and says whether there was anything.
+  bool look();
+  // Agrees if the rings have been quiet since then, and have nothing ready.
+  bool rely_on_bell(Instant quiet_since);
+
   wire::ConnectionId id() const { return id_; }
   bool is_open() const { return phase_ == Phase::open; }
   // Whether the Endpoint has been told of it.
@@ -76,6 +85,18 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void set_deadline(Duration delay, const char* reason);
   void start(int descriptor_to_pass);
 
+  bool offer_rings();
+  void move_output_to_ring();
+  void move_input_to_ring();
+  void watch();
+  void read_ring();
+  bool awaits_ring_input() const { return ring_in_ && !paused_; }
+  bool ring_has_input() const { return awaits_ring_input() && rings_->has_input(); }
+  bool ring_has_room() const { return awaits_ring_room() && rings_->has_room(); }
+  bool awaits_ring_room() const {
+    return ring_out_ && !frames_out_.empty() && !awaiting_room_ && !write_failed_;
+  }
+
   void read();
   void on_read(asio::error_code error, size_t size);
   void decrypt(Instant now);
@@ -84,7 +105,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   std::optional<wire::Message> next_message(std::string_view& bytes);
 
   void ask_for_flush();
-  ByteQueue& outgoing() { return tls_ ? records_out_ : frames_out_; }
+  ByteQueue& outgoing() { return tls_ || ring_out_ ? records_out_ : frames_out_; }
   Parcel pack();
   void note_sent(const Parcel& parcel);
   void write();
@@ -102,6 +123,12 @@ class Connection : public std::enable_shared_from_this<Connection> {
   Peer peer_;
   Descriptor descriptor_;
 
+  std::optional<Rings> rings_;
+  bool ring_in_ = false;
+  bool ring_out_ = false;
+  bool watched_ = false;
+  Instant last_active_;
+
   Phase phase_ = Phase::connecting;
   bool dialled_ = false;
   bool local_ = false;
@@ -115,7 +142,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   bool paused_ = false;
 
   ByteQueue frames_out_;
-  ByteQueue records_out_;  // Frames that TLS has encrypted.
+  ByteQueue records_out_;  // Frames that TLS has encrypted, or what goes by the socket beside a ring.
   bool flush_asked_ = false;
   bool awaiting_room_ = false;
   bool parcel_out_ = false;

@@ -1,5 +1,6 @@
 #include "net/loop.h"
 
+#include <algorithm>
 #include <asio/executor_work_guard.hpp>
 #include <asio/io_context.hpp>
 #include <asio/post.hpp>
@@ -47,16 +48,31 @@ struct Loop::State {
   }
 
   void handle_events(Instant due) {
-    if (!woken && !spinner.spin(due, [this] { return woken || context.poll_one() > 0; })) {
+    bool found = false;  // By a look.
+    const auto ready = [&] {
+      found = look();
+      return found || woken || context.poll_one() > 0;
+    };
+    if (const Instant now = BootClock::now(); now > last_spin) {
+      if (now < due) sleep_for_event(due);
+    } else if (!woken && !spinner.spin(due, ready)) {
       sleep_for_event(due);
       if (BootClock::now() < due) spinner.woke();
     }
     const Instant end = BootClock::now() + kLongestBurst;
     while (context.poll_one() > 0 && BootClock::now() < end) {
     }
+    if (!found) look();
+  }
+
+  bool look() {
+    bool found = false;
+    for (Poller* poller : pollers) found |= poller->look();
+    return found;
   }
 
   void sleep_for_event(Instant due) {
+    if (!std::ranges::all_of(pollers, &Poller::prepare_to_sleep)) return;
     // A deadline that moves later leaves the alarm alone: one early turn costs less than a call in each.
     if (due < alarm_time) {
       alarm_time = due;
@@ -79,6 +95,7 @@ struct Loop::State {
   std::vector<Poller*> pollers;
 
   Spinner spinner;
+  Instant last_spin = kNever;
 
   std::atomic<bool> woken = false;
   std::atomic<bool> sleeping = false;
@@ -141,6 +158,10 @@ void Loop::on_signals(std::initializer_list<int> signals, std::function<void()> 
 void Loop::add(Poller& poller) { state_->pollers.push_back(&poller); }
 
 void Loop::remove(Poller& poller) { std::erase(state_->pollers, &poller); }
+
+bool Loop::may_spin() const { return state_->spinner.may_spin(); }
+
+void Loop::spin_until(Instant time) { state_->last_spin = time; }
 
 asio::io_context& Loop::context() { return state_->context; }
 

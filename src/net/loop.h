@@ -29,6 +29,12 @@ class Loop {
     virtual Instant poll(Instant now) = 0;
     // Called once every Poller has been polled.
     virtual void flush() {}
+
+    // For events that no descriptor announces. Handles those that are ready, and says whether there were any.
+    // Called between any two turns, and again and again while the loop spins.
+    virtual bool look() { return false; }
+    // Sees to it that the next such event wakes the loop. False if one is ready already.
+    virtual bool prepare_to_sleep() { return true; }
   };
 
   explicit Loop(LoopOptions options = {});
@@ -53,6 +59,11 @@ class Loop {
   // Not during a poll or flush. A Network adds and removes itself.
   void add(Poller& poller);
   void remove(Poller& poller);
+
+  // False if it sleeps whenever it has nothing to do, as on a machine with few cores.
+  bool may_spin() const;
+  // No spin begins after this time. At first it is kNever.
+  void spin_until(Instant time);
 
   // For other protocols' sockets. Include <asio.hpp> to use it. Their handlers are events like any other.
   asio::io_context& context();

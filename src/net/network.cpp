@@ -19,6 +19,8 @@ constexpr Duration kHandshakeTimePerTurn = 500us;
 constexpr Duration kFlushTimePerTurn = 1ms;
 constexpr size_t kFewestParcelsToHandOver = 12;
 constexpr size_t kParcelsAtATime = 16;
+// A ring that has been quiet for this long must ring its bell, so that idle clients cost a busy loop nothing.
+constexpr Duration kWatchTime = 1ms;
 constexpr Duration kReloadPeriod = 1s;
 constexpr Duration kComplaintPeriod = 1s;
 
@@ -71,6 +73,7 @@ class Network::Hub final : public Loop::Poller, public Connection::Owner {
 
   Instant poll(Instant now) override {
     if (endpoint_ == nullptr) return kNever;
+    stop_watching(now - kWatchTime);
     if (handshakes_.empty()) return endpoint_->poll(now);
     continue_handshakes(now);
     const Instant due = endpoint_->poll(BootClock::now());
@@ -90,6 +93,17 @@ class Network::Hub final : public Loop::Poller, public Connection::Owner {
       take_back(parcels);
     }
     if (!others_to_flush_.empty()) loop_.wake();
+  }
+
+  bool look() override {
+    bool found = false;
+    for (const auto& connection : watched_) found |= connection->look();
+    return found;
+  }
+
+  bool prepare_to_sleep() override {
+    stop_watching(kNever);
+    return watched_.empty();
   }
 
   void opened(Instant now, Connection& connection) override {
@@ -120,6 +134,7 @@ class Network::Hub final : public Loop::Poller, public Connection::Owner {
   void wants_handshake(Connection& connection) override {
     handshakes_.push_back(connection.shared_from_this());
   }
+  void wants_watching(Connection& connection) override { watched_.push_back(connection.shared_from_this()); }
 
  private:
   using Queue = std::deque<std::shared_ptr<Connection>>;
@@ -141,6 +156,10 @@ class Network::Hub final : public Loop::Poller, public Connection::Owner {
       queue.pop_front();
       connection->flush(parcels);
     }
+  }
+
+  void stop_watching(Instant quiet_since) {
+    std::erase_if(watched_, [&](const auto& connection) { return connection->rely_on_bell(quiet_since); });
   }
 
   void continue_handshakes(Instant now) {
@@ -165,6 +184,7 @@ class Network::Hub final : public Loop::Poller, public Connection::Owner {
   Queue servers_to_flush_;
   Queue others_to_flush_;
   Queue handshakes_;
+  std::vector<std::shared_ptr<Connection>> watched_;
   Instant next_reload_;
   Instant next_complaint_;
   Workers<Connection::Parcel> senders_;

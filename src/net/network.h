@@ -21,6 +21,10 @@ struct NetworkOptions {
   // They take over the system calls of a turn that writes to many agents. Servers' messages never wait for
   // them.
   size_t sending_threads = 0;
+  // A dialled Unix connection moves to shared memory, if the listener agrees. That saves system calls only
+  // while a side is awake, so it is for loops that spin.
+  bool offer_rings = false;
+  bool accept_rings = true;
 };
 
 struct UnixListener {

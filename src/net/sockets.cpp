@@ -58,7 +58,8 @@ struct Parcel {
   Parcel(void* bytes, size_t size) : part{bytes, size} {}
 
   iovec part;
-  alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(int))> control{};
+  // Not CMSG_SPACE, whose padding would let a second descriptor in.
+  alignas(cmsghdr) std::array<char, CMSG_LEN(sizeof(int))> control{};
   msghdr header{
       .msg_iov = &part, .msg_iovlen = 1, .msg_control = control.data(), .msg_controllen = control.size()};
 };
