@@ -3,8 +3,10 @@
 import collections
 import contextlib
 import itertools
+import re
 import time
 
+from backups import Backup, record_time
 from cluster import larch, wait_for
 
 LANES = {
@@ -13,8 +15,9 @@ LANES = {
                 "empty_disk", "amnesia", "zombie_leader", "hide_leader", "transfer", "replace_member"],
     "network": ["isolate", "split", "cut_links", "cut_agent", "reset_connections"],
     "clients": ["crash_agent", "stop_agent", "freeze_agent", "crash_client", "freeze_client"],
-    "extras": ["bounce", "flood"],
+    "extras": ["bounce", "flood", "backup"],
 }
+BACKUPS_KEPT = 3
 
 
 def between(ones, others):
@@ -33,6 +36,7 @@ class Nemesis:
         self.recorders = recorders
         self.random = random
         self.counts = collections.Counter()
+        self.backups = []
         self._journal = journal
         self._name = None
 
@@ -278,3 +282,12 @@ class Nemesis:
         with self._noted():
             larch("load", "--agent", self.bed.agents[0].socket, "--timeout", 120, "-",
                   input=f"Flood\nZWR\n{lines}")
+
+    def backup(self):
+        """The other faults may make it fail, but one that succeeds must be whole and fresh."""
+        began = record_time()
+        with self._noted():
+            done = self.bed.admin("backup", self.bed.archive, "--keep", BACKUPS_KEPT, check=False)
+        if done.returncode == 0:
+            self.backups.append(Backup(re.search(r"backup (\d+):", done.stdout)[1], began))
+            del self.backups[:-BACKUPS_KEPT]

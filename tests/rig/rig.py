@@ -20,6 +20,7 @@ from random import Random
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "process"))
 
+from backups import record_backup  # noqa: E402
 from cluster import LARCH, larch, wait_for  # noqa: E402
 from nemesis import LANES, Nemesis  # noqa: E402
 from routes import send_through_followers  # noqa: E402
@@ -71,6 +72,7 @@ class Round:
         self.random = Random(f"{options.seed} {number}")
         self.counts = collections.Counter()
         self._journal = self.folder / "faults.record"
+        self._backups = []
         self._cleanup = contextlib.ExitStack()
 
     def run(self, seconds):
@@ -87,6 +89,10 @@ class Round:
             stuck = self._unfinished(recorders, PATIENCE)
             sweep = self._start_recorder("sweep", agents[:1], "--sweep", int(time.monotonic() - began) + 5)
             stuck += self._unfinished([sweep], 2 * PATIENCE)
+            for backup in self._backups:
+                record_backup(self.bed.archive, backup, self.folder, self.tag,
+                              int(time.monotonic() - began) + 30)
+                self.counts["backups_checked"] += 1
             self._check_records()
             assert not stuck, f"{stuck} did not get every answer after the faults had healed"
             if clinic:
@@ -182,6 +188,7 @@ class Round:
         time.sleep(max(1, deadline - time.monotonic()))
         for nemesis, _ in lanes:
             self.counts.update(nemesis.counts)
+            self._backups += nemesis.backups
 
     def _check_records(self):
         records = sorted(record.name for record in self.folder.glob("*.record"))

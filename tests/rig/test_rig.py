@@ -71,6 +71,12 @@ def test_reads_that_followers_answer_break_no_promise(folder):
     assert counts["drafts_accepted"] and counts["drafts_rejected"]
 
 
+def test_a_backup_taken_amid_faults_is_whole_and_fresh(folder):
+    counts = counts_of_a_good_run(folder, "--seed", 5, "--seconds", 12, "--pause", 15, "--clinic-rate", 0,
+                                  "--clients", "library", "--faults", "backup", "transfer", "cut_links")
+    assert counts["backups_checked"]
+
+
 def test_every_planted_bug_has_its_faults_here():
     header = (ROOT / "src" / "base" / "planted.h").read_text()
     assert set(re.findall(r"^  (\w+),$", header, re.MULTILINE)) == {"none", *PLANTS}

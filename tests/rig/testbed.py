@@ -130,6 +130,7 @@ class Testbed:
         self.folder = folder
         self.program = program  # Forms the cluster, and is what each new process runs.
         self.config = folder / "larch.toml"
+        self.archive = folder / "backups"
         self.proxies = Proxies()
         self.servers = []
         self.agents = []
