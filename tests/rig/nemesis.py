@@ -14,7 +14,8 @@ LANES = {
                 "old_disk",
                 "empty_disk", "amnesia", "zombie_leader", "hide_leader", "transfer", "replace_member"],
     "network": ["isolate", "split", "cut_links", "cut_agent", "reset_connections"],
-    "clients": ["crash_agent", "stop_agent", "freeze_agent", "crash_client", "freeze_client"],
+    "clients": ["crash_agent", "stop_agent", "freeze_agent", "crash_client", "freeze_client",
+                "freeze_client_long"],
     "extras": ["bounce", "flood", "backup"],
 }
 BACKUPS_KEPT = 3
@@ -95,11 +96,11 @@ class Nemesis:
         with self._noted(processes, agent=agent), self._down(processes, clean):
             self._a_while()
 
-    def _freeze(self, processes, agent=None):
+    def _freeze(self, processes, agent=None, seconds=None):
         with self._noted(processes, agent=agent):
             for process in processes:
                 process.pause()
-            self._a_while()
+            time.sleep(seconds) if seconds else self._a_while()
             for process in processes:
                 process.resume()
 
@@ -267,6 +268,10 @@ class Nemesis:
 
     def freeze_client(self):
         self._freeze([self.random.choice(self.recorders)])
+
+    def freeze_client_long(self):
+        """For so long that its sessions must expire meanwhile."""
+        self._freeze([self.random.choice(self.recorders)], seconds=17)
 
     def bounce(self):
         """Lands amid the other faults, and the recovery from them."""

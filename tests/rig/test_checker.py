@@ -123,6 +123,11 @@ def confused_gtm(fault):
             .call(2, 5, "lock exclusive /1 1000", "outcome_unknown %GTM-E-BADSRVRNETMSG"), f"fault {fault}\n"]
 
 
+def waking_after(pause):
+    client = Client().call(0, 0.1, "get /1").beats(0, 1).beats(1 + pause, 20)
+    return [client.call(19, 19.1, "get /1"), Client().writes(0, 20)]
+
+
 # Each has a good history, and then one that differs from it in little and breaks the promise.
 PAIRS = {
     "stale read": ("linearizable", [setter(), getter(1.5, "")], [setter(), getter(3, "")]),
@@ -168,6 +173,7 @@ PAIRS = {
                                dropped("2 4 socket cut_agent")),
     "grant at the timeout": ("gateways-only-delay", confused_gtm("2.5 5 - freeze_client"),
                              confused_gtm("2.5 2.8 - freeze_client")),
+    "renewed while frozen": ("frozen-sessions-expire", waking_after(9), waking_after(15)),
     "shared with exclusive": ("locks-never-overlap", [holder_until_5("shared"), taker(3, mode="shared")],
                               [holder_until_5("shared"), taker(3)]),
     "count ignored": ("locks-never-overlap", [holder_until_5(), taker(6, outcome="ok 3")],

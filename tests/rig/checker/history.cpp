@@ -30,6 +30,7 @@ void add_event(Session& session, Time time, const Words& words) {
     call.answered = time;
     // A gateway may answer an unlock by itself.
     const bool vouches = call.carried_out() && (session.gateway.empty() || !call.unlocks());
+    if (vouches) session.first_live = std::min(session.first_live, time);
     if (vouches) session.last_live = std::max(session.last_live, call.start);
     // A closed or abandoned session is refused in the same words.
     if (call.status == "expired" && call.start < std::min(session.abandoned, session.closing)) {

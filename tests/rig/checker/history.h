@@ -58,6 +58,7 @@ struct Session {
   std::string
       gateway;         // "gnp" or "omi", or empty for the client library. Its grants have no fencing numbers.
   Time connected = 0;  // To a gateway, at the earliest.
+  Time first_live = kForever;
   Time last_live = 0;  // By the library's word, or by a call that succeeded.
   Time abandoned = kForever;
   Time closing = kForever;
@@ -107,9 +108,10 @@ void check_linearizable(const History& history, const Handovers& handovers, Verd
 void check_sessions(const History& history, Verdict& verdict);
 Handovers check_locks(const History& history, Verdict& verdict);
 
+// The times at which writes were acknowledged, in order.
+std::vector<Time> progress_of(const History& history);
 // The times between which the session's lease may have run out.
 Time earliest_expiry(const History& history, const Session& session);
-// `progress` holds the times at which writes were acknowledged, in order.
 Time latest_expiry(const History& history, const Session& session, const std::vector<Time>& progress);
 
 }  // namespace rig

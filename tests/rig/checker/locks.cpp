@@ -45,12 +45,6 @@ int64_t fence_of(const Call& grant) { return std::stoll(grant.answer); }
 class LockCheck {
  public:
   LockCheck(const History& history, Verdict& verdict) : history_(history), verdict_(verdict) {
-    for (const Session& session : history.sessions) {
-      for (const Call& call : session.calls) {
-        if (call.ok() && !call.reads()) progress_.push_back(call.end);
-      }
-    }
-    std::sort(progress_.begin(), progress_.end());
     for (const Session& session : history.sessions) follow(session);
     std::sort(grants_.begin(), grants_.end(),
               [](auto* one, auto* other) { return fence_of(*one) < fence_of(*other); });
@@ -228,7 +222,7 @@ class LockCheck {
 
   const History& history_;
   Verdict& verdict_;
-  std::vector<Time> progress_;
+  const std::vector<Time> progress_ = progress_of(history_);
   std::deque<Claim> claims_;
   std::map<const Call*, std::vector<const Claim*>> claims_of_;
   std::vector<const Call*> grants_;  // Those with fencing numbers.

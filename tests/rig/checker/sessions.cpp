@@ -12,6 +12,7 @@ constexpr Time kLease = 10 * kSecond;
 // The lease, less the second between two pings and two seconds for finding a new leader.
 constexpr Time kShortestFatalOutage = 7 * kSecond;
 constexpr Time kLongestLease = 12 * kSecond;
+constexpr Time kGatewaysNotice = 2 * kSecond;  // Of a stopped program, which an agent looks for each second.
 constexpr Time kTick = kSecond / 10;
 
 bool may_answer(const Call& call) {
@@ -47,10 +48,11 @@ void check_answers(const Session& session, Verdict& verdict) {
   }
 }
 
+bool freezes_client(const Fault& fault) { return fault.name.starts_with("freeze_client"); }
+
 // A fault of GT.M's client, which docs/gtm.md lists: it wakes to find both its grant and its timeout.
 bool slept_through_timeout(const Call& call, const Fault& fault) {
-  if (fault.name != "freeze_client" || !call.is("lock") || !call.answer.ends_with("BADSRVRNETMSG"))
-    return false;
+  if (!freezes_client(fault) || !call.is("lock") || !call.answer.ends_with("BADSRVRNETMSG")) return false;
   const Time timeout = std::atoll(split(call.text).at(3).c_str()) * 1000;
   return timeout > 0 && fault.period.from <= call.answered && fault.period.to >= call.start + timeout;
 }
@@ -69,6 +71,34 @@ void check_connection(const History& history, const Session& session, Verdict& v
       verdict.broken["gateways-only-delay"].push_back(call.describe());
     }
   }
+}
+
+// A lease runs only while the cluster does, and a fault may hold the last ping back until it ends.
+Time end_of_lease(const History& history, Time silent, const std::vector<Time>& progress) {
+  Time time = silent;
+  for (const Fault& fault : history.faults) {
+    if (fault.period.from <= silent + kSecond && !freezes_client(fault))
+      time = std::max(time, fault.period.to);
+  }
+  Time left = kLongestLease;
+  for (auto next = std::upper_bound(progress.begin(), progress.end(), time); next != progress.end(); ++next) {
+    left -= std::min(*next - time, kTick);
+    time = *next;
+    if (left <= 0) return time;
+  }
+  return kForever;
+}
+
+Time expiry_while_frozen(const History& history, const Session& session, const std::vector<Time>& progress) {
+  for (const Period& pause : session.process->pauses) {
+    if (pause.from < session.first_live || pause.from > session.closing ||
+        pause.to - pause.from < kLongestLease)
+      continue;
+    const Time end =
+        end_of_lease(history, pause.from + (session.gateway.empty() ? 0 : kGatewaysNotice), progress);
+    if (end <= pause.to) return end;
+  }
+  return kForever;
 }
 
 }  // namespace
@@ -95,27 +125,35 @@ Time earliest_expiry(const History& history, const Session& session) {
   return kForever;
 }
 
-// A lease runs only while the cluster does, and a fault may hold the last ping back until it ends.
+std::vector<Time> progress_of(const History& history) {
+  std::vector<Time> progress;
+  for (const Session& session : history.sessions) {
+    for (const Call& call : session.calls) {
+      if (call.ok() && !call.reads()) progress.push_back(call.end);
+    }
+  }
+  std::sort(progress.begin(), progress.end());
+  return progress;
+}
+
 Time latest_expiry(const History& history, const Session& session, const std::vector<Time>& progress) {
   const Time silent = std::min(session.abandoned, session.process->last_seen);
-  Time time = silent;
-  for (const Fault& fault : history.faults) {
-    if (fault.period.from <= silent + kSecond) time = std::max(time, fault.period.to);
-  }
-  Time left = kLongestLease;
-  for (auto next = std::upper_bound(progress.begin(), progress.end(), time); next != progress.end(); ++next) {
-    left -= std::min(*next - time, kTick);
-    time = *next;
-    if (left <= 0) return std::min(time, session.told_expired);
-  }
-  return session.told_expired;
+  return std::min({end_of_lease(history, silent, progress), expiry_while_frozen(history, session, progress),
+                   session.told_expired});
 }
 
 void check_sessions(const History& history, Verdict& verdict) {
+  const std::vector<Time> progress = progress_of(history);
   for (const Session& session : history.sessions) {
     ++verdict.counts["sessions"];
     check_answers(session, verdict);
     if (!session.gateway.empty()) check_connection(history, session, verdict);
+    if (const Time due = expiry_while_frozen(history, session, progress); due != kForever) {
+      ++verdict.counts["sessions_frozen_too_long"];
+      if (session.last_live > due)
+        verdict.broken["frozen-sessions-expire"].push_back(session.name + " was live after " +
+                                                           std::to_string(due) + " us");
+    }
     if (session.told_expired == kForever) continue;
     ++verdict.counts["sessions_expired"];
     if (session.told_expired < earliest_expiry(history, session)) {
