@@ -10,6 +10,8 @@ namespace {
 
 // A connection that lasted this long was sound, so the next dial need not wait.
 constexpr Duration kSoundAfter = 5s;
+// While no server names a leader, every client waits for the next dial.
+constexpr int kLeaderlessHaste = 4;
 constexpr Duration kDirectoryPatience = 10s;
 
 }  // namespace
@@ -39,7 +41,7 @@ void Servers::on_close(Instant now, wire::ConnectionId connection, const std::st
   if (link->server.id == preferred_.second) preferred_ = {};
   link->connection = {};
   link->directory.reset();
-  link->dial_at = now + link->backoff.next(random_);
+  link->dial_at = now + link->backoff.next(random_) / (newest_directory() == nullptr ? kLeaderlessHaste : 1);
 }
 
 void Servers::redial(Instant now, wire::ConnectionId connection, const std::string& reason) {

@@ -55,6 +55,7 @@ class Node;
 class Raft {
  public:
   // `seed` must be fresh randomness at each start: it gives the nonce and the election jitter.
+  // `now` may be any time after the last start ended. What that one promised is waited out from then.
   Raft(ServerId self, const Options& options, const Recovered& disk, uint64_t seed, Instant now);
   ~Raft();
 

@@ -39,6 +39,8 @@ class DataFolder {
 
   // What Raft starts from, the witness included. Call once.
   consensus::Recovered take_recovered() { return std::move(recovered_); }
+  // No earlier start of this server ran after this.
+  Instant locked_at() const { return locked_at_; }
   Log& log() { return *log_; }
 
   // Any thread's calls.
@@ -60,6 +62,7 @@ class DataFolder {
   const Path folder_;
   const FolderOptions options_;
   File lock_;
+  const Instant locked_at_ = BootClock::now();
   std::unique_ptr<WitnessFile> witness_;
   std::unique_ptr<Log> log_;
   consensus::Recovered recovered_;

@@ -80,6 +80,7 @@ void Log::replay(Recovered& recovered) {
   Summaries summaries;
   bool any_frame = false;
   uint64_t end = 0;
+  std::string buffer;
   for (const auto& numbered : segments_) {
     const SegmentHeader& header = numbered.second->header();
     const bool follows_on =
@@ -89,13 +90,13 @@ void Log::replay(Recovered& recovered) {
       throw Damaged(
           fmt::format("part of the log before {} is missing or damaged", current_->path().string()));
     }
-    end =
-        parse_frames(current_->read({0, current_->size()}), header.salt, [&](const Frame& frame, Extent at) {
-          index_.add(frame, header.number, at);
-          summaries.add(frame);
-          frame_.hard_state = frame.hard_state;
-          any_frame = true;
-        });
+    const std::string_view bytes = current_->read({0, current_->size()}, buffer);
+    end = parse_frames(bytes, header.salt, [&](const Frame& frame, Extent at) {
+      index_.add(frame, header.number, at);
+      summaries.add(frame);
+      frame_.hard_state = frame.hard_state;
+      any_frame = true;
+    });
   }
   if (!any_frame || index_.first() != index_.start().index + 1) {
     throw Damaged(fmt::format("the start of the log in {} is missing", folder_.string()));
@@ -199,7 +200,8 @@ bool Log::read_some(Index first, Index last, uint64_t& bytes_left, std::vector<E
   lock.unlock();
 
   const Extent whole{runs[0].extent.offset, runs.back().extent.end() - runs[0].extent.offset};
-  const std::string bytes = segment->read(whole);
+  std::string buffer;
+  const std::string_view bytes = segment->read(whole, buffer);
   lock.lock();
   if (!segments_.contains(runs[0].segment)) return false;  // Its file may have been reused meanwhile.
   lock.unlock();

@@ -19,12 +19,13 @@ constexpr uint64_t kFillStepBytes = 256 << 10;  // Short enough that a sync neve
 uint64_t round_down(uint64_t offset) { return offset / kBlockBytes * kBlockBytes; }
 uint64_t round_up(uint64_t offset) { return round_down(offset + kBlockBytes - 1); }
 
-// Whole zeroed blocks at an address that O_DIRECT accepts.
+// Whole blocks at an address that O_DIRECT accepts. They are zeroed if `storage` was empty.
 class Blocks {
  public:
-  explicit Blocks(size_t least) : size_(round_up(least)), storage_(size_ + kBlockBytes, '\0') {
-    void* start = storage_.data();
-    size_t space = storage_.size();
+  Blocks(size_t least, std::string& storage) : size_(round_up(least)) {
+    storage.resize(size_ + kBlockBytes);
+    void* start = storage.data();
+    size_t space = storage.size();
     data_ = static_cast<char*>(std::align(kBlockBytes, size_, start, space));
   }
   char* data() { return data_; }
@@ -32,7 +33,6 @@ class Blocks {
 
  private:
   size_t size_;
-  std::string storage_;
   char* data_;
 };
 
@@ -43,7 +43,8 @@ File open_uncached(const Path& path, int flags) {
 }
 
 void write_blocks(const File& file, uint64_t offset, std::string_view head, std::string_view rest) {
-  Blocks blocks(head.size() + rest.size());
+  std::string storage;
+  Blocks blocks(head.size() + rest.size(), storage);
   std::copy(rest.begin(), rest.end(), std::copy(head.begin(), head.end(), blocks.data()));
   file.write(offset, blocks.view());
 }
@@ -73,10 +74,15 @@ std::optional<uint64_t> Segment::number_in(const Path& path) {
 }
 
 std::string Segment::read(Extent extent) const {
+  std::string buffer;
+  return std::string(read(extent, buffer));
+}
+
+std::string_view Segment::read(Extent extent, std::string& buffer) const {
   const uint64_t lead = extent.offset - round_down(extent.offset);
-  Blocks blocks(lead + extent.size);
+  Blocks blocks(lead + extent.size, buffer);
   const size_t count = file_.read_into(extent.offset - lead, {blocks.data(), blocks.view().size()});
-  return std::string(blocks.view().substr(0, count).substr(std::min(lead, count), extent.size));
+  return blocks.view().substr(0, count).substr(std::min(lead, count), extent.size);
 }
 
 void Segment::resume(uint64_t end) {
@@ -128,7 +134,8 @@ void Spare::retire(const Path& segment) {
 
 void Spare::fill(uint64_t size) {
   const File file = open_uncached(path_, O_WRONLY | O_CREAT);
-  const Blocks zeros(kFillStepBytes);
+  std::string storage;
+  const Blocks zeros(kFillStepBytes, storage);
   for (uint64_t offset = round_down(file.size()); offset < size; offset += kFillStepBytes) {
     file.write(offset, zeros.view().substr(0, size - offset));
   }

@@ -26,6 +26,8 @@ class Segment {
   uint64_t end() const { return end_; }
 
   std::string read(Extent extent) const;
+  // The result lies in `buffer`. Fresh memory for a whole segment takes longer to get than to fill.
+  std::string_view read(Extent extent, std::string& buffer) const;
   // Syncs what is there, and lets the next frame go at `end`.
   void resume(uint64_t end);
   Extent append_and_sync(const Frame& frame);

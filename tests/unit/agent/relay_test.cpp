@@ -57,6 +57,15 @@ TEST_F(Relay, IgnoresTheTailOfAnEndedAttachment) {
   EXPECT_THAT(transport_.sent[client_], IsEmpty());
 }
 
+TEST_F(Relay, DialsOftenWhileEveryServerIsDown) {
+  for (int round = 0; round < 20; ++round) {
+    const auto before = transport_.dialled;
+    for (const auto& [address, connection] : before) core_->on_close(now_, connection, "refused");
+    run(250ms);
+    for (const auto& [address, connection] : before) ASSERT_NE(transport_.dialled.at(address), connection);
+  }
+}
+
 TEST_F(Relay, DialsANewMember) {
   members_.push_back({{4}, "four:1"});
   tell(1, 1, 1);
