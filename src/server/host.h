@@ -22,8 +22,6 @@ class Host {
   virtual void apply(std::vector<consensus::Entry> entries) = 0;
   // In any order, through run(). Core::on_read for each.
   virtual void read(std::vector<ReadJob> jobs) = 0;
-  // A hint that this entry will probably be applied soon. Nothing follows.
-  virtual void prefetch(const consensus::Payload& payload) = 0;
   // Installs it after every earlier apply has been reported. Core::on_snapshot_installed or
   // on_snapshot_failed.
   virtual void fetch_snapshot(const consensus::FetchSnapshot& fetch) = 0;

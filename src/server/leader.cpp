@@ -17,7 +17,7 @@ Leader::Leader(const Parts& parts, Instant now)
       term_(parts.raft.term()),
       links_(parts.transport, term_),
       leases_(links_, parts.options, parts.counters),
-      proposer_(parts.raft, parts.host, parts.options, parts.counters, now),
+      proposer_(parts.raft, parts.options, parts.counters, now),
       gate_(links_, leases_, proposer_, parts.options, now + lengthened_for_drift(parts.options.cache_grace)),
       reads_({parts.raft, parts.host, parts.sessions, parts.options, parts.counters, links_, leases_,
               proposer_, gate_}),

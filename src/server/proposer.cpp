@@ -8,18 +8,10 @@ namespace {
 // This clock may be 1% fast, and cluster time must not be.
 constexpr Duration cluster_time_in(Duration measured) { return measured - measured / 100; }
 
-bool reads_store(const state::Input& input) {
-  const auto* request = std::get_if<wire::Request>(&input.what);
-  if (request == nullptr) return false;
-  const auto* update = std::get_if<Update>(&request->command);
-  if (update != nullptr) return !std::holds_alternative<Set>(*update);
-  return std::holds_alternative<Atomic>(request->command) || std::holds_alternative<Merge>(request->command);
-}
-
 }  // namespace
 
-Proposer::Proposer(consensus::Raft& raft, Host& host, const Options& options, Counters& counters, Instant now)
-    : raft_(raft), host_(host), options_(options), counters_(counters), counted_until_(now) {}
+Proposer::Proposer(consensus::Raft& raft, const Options& options, Counters& counters, Instant now)
+    : raft_(raft), options_(options), counters_(counters), counted_until_(now) {}
 
 bool Proposer::has_room(size_t share) const {
   return raft_.can_propose() && added_.inputs - applied_.inputs < share * options_.max_unapplied_inputs &&
@@ -32,7 +24,6 @@ void Proposer::add(Instant now, const state::Input& input, Haste haste) {
   if (!raft_.can_propose()) return;
   const size_t before = gathered_.size();
   codec::Encoder(gathered_).put(input);
-  gathered_reads_store_ |= reads_store(input);
   added_.bytes += gathered_.size() - before;
   ++added_.inputs;
   entry_wanted_ |= haste == Haste::at_once;
@@ -57,7 +48,6 @@ void Proposer::propose(Instant now) {
   gathered_.clear();
   entry_wanted_ = false;
   entry_wanted_at_ = kNever;
-  if (std::exchange(gathered_reads_store_, false)) host_.prefetch(payload);
 
   added_.time += elapsed;
   added_.proposed_at = now;

@@ -5,7 +5,6 @@
 
 #include "consensus/raft.h"
 #include "server/counters.h"
-#include "server/host.h"
 #include "server/options.h"
 #include "state/entry.h"
 
@@ -17,7 +16,7 @@ enum class Haste { at_once, with_next };
 // Gathers a leader's inputs into log entries, and moves cluster time on with each.
 class Proposer {
  public:
-  Proposer(consensus::Raft& raft, Host& host, const Options& options, Counters& counters, Instant now);
+  Proposer(consensus::Raft& raft, const Options& options, Counters& counters, Instant now);
 
   // `share` multiplies the usual limits.
   bool has_room(size_t share = 1) const;
@@ -52,11 +51,9 @@ class Proposer {
   void propose(Instant now);
 
   consensus::Raft& raft_;
-  Host& host_;
   const Options& options_;
   Counters& counters_;
   std::string gathered_;  // Encoded inputs.
-  bool gathered_reads_store_ = false;
   bool entry_wanted_ = false;
   Instant entry_wanted_at_ = kNever;
   bool caches_clear_ = false;

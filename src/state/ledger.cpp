@@ -5,6 +5,8 @@
 #include <stdexcept>
 #include <utility>
 
+#include "base/prefetch.h"
+
 namespace larch::state {
 namespace {
 
@@ -82,27 +84,45 @@ Ledger::Ledger(const Options& options, const Rows& rows)
   }
 }
 
-void Ledger::change(std::string key, std::optional<std::string> value, bool may_exist) {
+void Ledger::record(const std::string& key, const std::optional<std::string>& value) {
   codec::Encoder encoder(record_);
   encoder.put(key);
   encoder.put(value);
   ++changes_in_record_;
+}
+
+void Ledger::change(std::string key, std::optional<std::string> value, bool may_exist) {
+  record(key, value);
   remember({std::move(key), std::move(value), may_exist});
 }
 
-void Ledger::remember(ChangedRow row) {
+void Ledger::change_at(std::string key, std::optional<std::string> value, size_t& place) {
+  record(key, value);
+  if (place < changed_.size() && changed_[place].key == key) {
+    changed_[place].value = std::move(value);
+  } else {
+    place = remember({std::move(key), std::move(value), true});
+  }
+}
+
+void Ledger::expect_put(size_t place) const {
+  if (place < changed_.size()) larch::prefetch(&changed_[place], sizeof(ChangedRow));
+}
+
+size_t Ledger::remember(ChangedRow row) {
   const auto [position, added] = positions_.try_emplace(row.key, changed_.size());
   if (added) {
     changed_.push_back(std::move(row));
-    return;
+    return position->second;
   }
   ChangedRow& known = changed_[position->second];
   known.value = std::move(row.value);
-  if (known.value || known.may_be_folded) return;
+  if (known.value || known.may_be_folded) return position->second;
   positions_[changed_.back().key] = position->second;
   std::swap(known, changed_.back());
   changed_.pop_back();
   positions_.erase(row.key);
+  return changed_.size();
 }
 
 void Ledger::write_into(Changes& changes) {

@@ -82,6 +82,12 @@ class Ledger {
   void put(Table table, const RowKey& key, const Value& value) {
     change(row_key(table, key), codec::encode(value), true);
   }
+  // The same, for a row that changes again and again. `place` remembers where it was, and may hold anything.
+  template <class RowKey, class Value>
+  void put(Table table, const RowKey& key, const Value& value, size_t& place) {
+    change_at(row_key(table, key), codec::encode(value), place);
+  }
+  void expect_put(size_t place) const;
   // For a row that does not exist. If it is erased before the next fold, it never gets a key of its own.
   template <class RowKey, class Value>
   void insert(Table table, const RowKey& key, const Value& value) {
@@ -112,7 +118,9 @@ class Ledger {
     return bytes;
   }
   void change(std::string key, std::optional<std::string> value, bool may_exist);
-  void remember(ChangedRow row);
+  void change_at(std::string key, std::optional<std::string> value, size_t& place);
+  void record(const std::string& key, const std::optional<std::string>& value);
+  size_t remember(ChangedRow row);  // Returns its place, if it is kept.
   void start_fold_if_due();
   void fold_step(size_t budget, Changes& changes);
 

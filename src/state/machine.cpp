@@ -75,6 +75,7 @@ void Machine::apply(Entry&& entry, const Bookmark& bookmark) {
   // A view keeps a copy of the pending changes, so there should be few.
   if (std::any_of(entry.inputs.begin(), entry.inputs.end(), opens_view)) parts_->write_pending();
 
+  tables.sessions.expect(entry);
   executor.begin_entry(entry.elapsed);
   parts_->marks.drop_old(tables.now);
   std::vector<uint64_t> marks;
@@ -202,10 +203,10 @@ void Machine::read_ahead(SessionId session, ViewId view) const {
 
 void Machine::read_tree(const std::function<void(Reader&)>& scan) const { parts_->live.read(scan); }
 
-void Machine::prefetch(const Entry& entry) const {
+void Machine::prefetch(const Entry& entry, Reader& store) const {
   for (const Input& input : entry.inputs) {
     if (const auto* request = std::get_if<wire::Request>(&input.what)) {
-      state::prefetch(parts_->tables.store, request->command, parts_->tables.options);
+      state::prefetch(store, request->command, parts_->tables.options);
     }
   }
 }

@@ -96,8 +96,8 @@ class Machine {
   void read_ahead(SessionId session, ViewId view) const;
   // Runs `scan` on the live tree, again if a large merge began or ended meanwhile.
   void read_tree(const std::function<void(Reader&)>& scan) const;
-  // Reads what applying the entry will read, to bring it into memory.
-  void prefetch(const Entry& entry) const;
+  // Reads from `store` what applying the entry will read, to bring it into memory.
+  void prefetch(const Entry& entry, Reader& store) const;
 
  private:
   class Parts;

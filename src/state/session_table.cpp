@@ -10,6 +10,8 @@
 namespace larch::state {
 namespace {
 
+constexpr size_t kBusyBytes = sizeof(Session) - sizeof(wire::Owner);
+
 struct ReplyKey {
   SessionId session;
   RequestNumber number;
@@ -39,7 +41,7 @@ SessionTable::SessionTable(const Options& options, Ledger& ledger, const Rows& r
       Table::identities, [this](SessionId id, Session::Identity identity) { add(id, std::move(identity)); });
   rows.for_each<SessionId, Session::Progress>(Table::progress,
                                               [this](SessionId id, Session::Progress progress) {
-                                                Session& session = sessions_.at(id);
+                                                Session& session = *sessions_.at(id);
                                                 session.progress = progress;
                                                 if (session.ended()) {
                                                   queue_of(progress.phase).emplace(progress.deadline, id);
@@ -50,13 +52,24 @@ SessionTable::SessionTable(const Options& options, Ledger& ledger, const Rows& r
   leases_.sort(by_deadline);
   rows.for_each<ReplyKey, Result>(Table::replies, [this](ReplyKey key, Result result) {
     if (wire::is_large(result)) large_replies_changed_.insert(key.session);
-    sessions_.at(key.session).replies.emplace(key.number, std::move(result));
+    sessions_.at(key.session)->replies.emplace(key.number, std::move(result));
   });
+}
+
+void SessionTable::expect(const Entry& entry) const {
+  const auto fetch = [this](const wire::Credentials& credentials) {
+    const auto found = sessions_.find(credentials.id);
+    if (found != sessions_.end()) prefetch(found->second.get(), kBusyBytes);
+  };
+  for (const Input& input : entry.inputs) {
+    if (const auto* request = std::get_if<wire::Request>(&input.what)) fetch(request->session);
+    if (const auto* ping = std::get_if<wire::Ping>(&input.what)) std::ranges::for_each(ping->sessions, fetch);
+  }
 }
 
 Session* SessionTable::find(SessionId id) {
   const auto found = sessions_.find(id);
-  return found == sessions_.end() ? nullptr : &found->second;
+  return found == sessions_.end() ? nullptr : found->second.get();
 }
 
 Session* SessionTable::find(const wire::Credentials& credentials) {
@@ -128,7 +141,7 @@ std::optional<ClusterTime> SessionTable::next_lapse() const {
 void SessionTable::forget_ended(ClusterTime now) {
   for (EndedQueue* queue : {&expired_, &closed_}) {
     while (!queue->empty() && (queue->begin()->first <= now || queue->size() > options_.max_ended_sessions)) {
-      forget(sessions_.at(queue->begin()->second));
+      forget(*sessions_.at(queue->begin()->second));
       queue->erase(queue->begin());
     }
   }
@@ -181,11 +194,9 @@ std::vector<LargeReplies> SessionTable::take_large_replies() {
 void SessionTable::set_waiting(Session& session, const Caller& caller) { change(session).waiting = caller; }
 
 void SessionTable::save() {
-  for (const SessionId id : changed_) {
-    Session* session = find(id);
-    if (session == nullptr) continue;
+  for (Session* session : changed_) {
     session->progress_changed = false;
-    ledger_.put(Table::progress, id, session->progress);
+    ledger_.put(Table::progress, session->id, session->progress, session->place_in_ledger);
   }
   changed_.clear();
 }
@@ -194,7 +205,8 @@ void SessionTable::check_invariants() const {
   LARCH_CHECK(sessions_.size() == leases_.size() + expired_.size() + closed_.size());
   LARCH_CHECK(sessions_.size() == by_nonce_and_secret_.size());
   LARCH_CHECK(std::is_sorted(leases_.begin(), leases_.end(), by_deadline));
-  for (const auto& [id, session] : sessions_) {
+  for (const auto& [id, owned] : sessions_) {
+    const Session& session = *owned;
     const Session::Progress& progress = session.progress;
     LARCH_CHECK(id == session.id && id <= counters_.last_id);
     LARCH_CHECK(progress.confirmed <= progress.used);
@@ -207,7 +219,7 @@ void SessionTable::check_invariants() const {
 }
 
 Session& SessionTable::add(SessionId id, Session::Identity identity) {
-  Session& session = sessions_[id];
+  Session& session = *(sessions_[id] = std::make_unique<Session>());
   session.id = id;
   session.identity = std::move(identity);
   by_nonce_and_secret_[{session.identity.nonce, session.identity.secret}] = &session;
@@ -215,7 +227,10 @@ Session& SessionTable::add(SessionId id, Session::Identity identity) {
 }
 
 Session::Progress& SessionTable::change(Session& session) {
-  if (!std::exchange(session.progress_changed, true)) changed_.push_back(session.id);
+  if (!std::exchange(session.progress_changed, true)) {
+    changed_.push_back(&session);
+    ledger_.expect_put(session.place_in_ledger);
+  }
   return session.progress;
 }
 
@@ -225,6 +240,8 @@ void SessionTable::forget(Session& session) {
   ledger_.erase(Table::identities, id);
   ledger_.erase(Table::progress, id);
   by_nonce_and_secret_.erase({session.identity.nonce, session.identity.secret});
+  if (session.progress_changed)
+    changed_.erase(std::find(changed_.rbegin(), changed_.rend(), &session).base() - 1);
   sessions_.erase(id);
 }
 

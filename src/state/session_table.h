@@ -2,14 +2,15 @@
 
 #include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
-#include <absl/container/node_hash_map.h>
 
 #include <list>
 #include <map>
+#include <memory>
 #include <optional>
 #include <utility>
 #include <vector>
 
+#include "base/prefetch.h"
 #include "state/entry.h"
 #include "state/ledger.h"
 #include "state/machine.h"
@@ -27,7 +28,7 @@ enum class Phase : uint8_t { open, ending, expired, closed };
 constexpr Phase last_value(Phase /*any*/) { return Phase::closed; }
 
 // Only SessionTable changes one.
-struct Session {
+struct alignas(kCacheLineBytes) Session {
   struct Progress {
     Phase phase = Phase::open;
     ClusterTime deadline{};  // The end of the lease or, once it has ended, of the memory of it.
@@ -50,6 +51,7 @@ struct Session {
   SessionId id;
   Progress progress;
   bool progress_changed = false;
+  size_t place_in_ledger = 0;
   std::list<Session*>::iterator lease;
   std::map<RequestNumber, Result> replies;  // The unconfirmed ones, but for plain successes.
   Identity identity;
@@ -60,10 +62,12 @@ class SessionTable {
  public:
   SessionTable(const Options& options, Ledger& ledger, const Rows& rows);
 
+  // Only saves time: the sessions that the entry names come into the processor's cache together.
+  void expect(const Entry& entry) const;
   Session* find(SessionId id);
   Session* find(const wire::Credentials& credentials);
   Session* find(const wire::Open& open);
-  const Session& at(SessionId id) const { return sessions_.at(id); }
+  const Session& at(SessionId id) const { return *sessions_.at(id); }
   std::vector<const Session*> live() const;  // By id.
   size_t live_count() const { return leases_.size(); }
   uint64_t expiries() const { return counters_.expiries; }
@@ -104,12 +108,12 @@ class SessionTable {
   const Options& options_;
   Ledger& ledger_;
   Counters counters_;
-  absl::node_hash_map<SessionId, Session> sessions_;
+  absl::flat_hash_map<SessionId, std::unique_ptr<Session>> sessions_;
   absl::flat_hash_map<std::pair<uint64_t, uint64_t>, Session*> by_nonce_and_secret_;
   std::list<Session*> leases_;  // By deadline: all leases are equally long, so a renewal goes to the back.
   EndedQueue expired_;
   EndedQueue closed_;
-  std::vector<SessionId> changed_;
+  std::vector<Session*> changed_;
   absl::btree_set<SessionId> large_replies_changed_;
 };
 

@@ -14,7 +14,7 @@ namespace larch::storage {
 class WriteBehind final : public state::Store {
  public:
   // Batches of fewer changes than `least_changes` are not worth the hand-off.
-  explicit WriteBehind(state::Store& below, size_t least_changes = 64);
+  explicit WriteBehind(state::Store& below, size_t least_changes = 8);
   ~WriteBehind() override;
 
   std::optional<std::string> get(std::string_view key) override;

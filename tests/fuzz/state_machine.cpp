@@ -20,7 +20,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   larch::codec::Decoder decoder({reinterpret_cast<const char*>(data), size});
   while (true) {
     const bool restart = entry.caches_clear;
-    machine->prefetch(entry);
+    machine->prefetch(entry, store);
     machine->apply(std::move(entry), {++index});
     machine->commit();
     if (restart) machine.emplace(store, options);

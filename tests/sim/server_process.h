@@ -58,7 +58,6 @@ class ServerProcess final : public Process, private server::Host {
   void load_entries(const consensus::Load& load) override;
   void apply(std::vector<consensus::Entry> entries) override;
   void read(std::vector<server::ReadJob> jobs) override;
-  void prefetch(const consensus::Payload& /*payload*/) override {}
   void fetch_snapshot(const consensus::FetchSnapshot& fetch) override;
   void run_admin(wire::ConnectionId connection, wire::AdminCall call) override;
 

@@ -19,8 +19,8 @@ constexpr size_t kReadsAtATime = 16;
 constexpr Duration kReadPatience = 500us;
 constexpr size_t kWalkerThreads = 8;
 constexpr size_t kPrefetchThreads = 4;
-constexpr size_t kMaxQueuedPrefetches = 64;
-constexpr Duration kPrefetchAfterDiskRead = 10s;
+constexpr size_t kMaxQueuedPrefetches = 256;
+constexpr size_t kPrefetchJobBytes = 8 << 10;
 constexpr size_t kChoreThreads = 3;
 constexpr size_t kFileSenderThreads = 2;
 constexpr size_t kMaxAdminCalls = 64;
@@ -53,8 +53,8 @@ DiskHost::DiskHost(net::Loop& loop, wire::Transport& transport, storage::DataFol
                [this](auto& jobs) { read_jobs(jobs); }),
       walkers_({.name = "walker", .threads = kWalkerThreads, .batch = 1, .niceness = 5},
                [this](auto& jobs) { walk(jobs); }),
-      prefetchers_({.name = "prefetcher", .threads = kPrefetchThreads, .batch = 4, .niceness = 3},
-                   [this](auto& payloads) { prefetch_all(payloads); }) {
+      prefetchers_({.name = "prefetcher", .threads = kPrefetchThreads, .batch = 1, .niceness = 3},
+                   [this](auto& jobs) { prefetch_all(jobs.front()); }) {
   loop_.add(*this);
 }
 
@@ -63,6 +63,12 @@ DiskHost::~DiskHost() { loop_.remove(*this); }
 std::shared_ptr<DiskHost::Replica> DiskHost::replica() {
   const std::lock_guard lock(mutex_);
   return replica_;
+}
+
+void DiskHost::write_log(consensus::WriteBatch batch) {
+  if (!first_written_ && !batch.entries.empty()) first_written_ = batch.entries.front().index;
+  prefetch(batch.entries);
+  log_writer_.submit(std::move(batch));
 }
 
 void DiskHost::write_batches(std::vector<consensus::WriteBatch>& batches) {
@@ -80,6 +86,7 @@ void DiskHost::load_entries(const consensus::Load& load) {
 
 void DiskHost::apply(std::vector<consensus::Entry> entries) {
   applier_.allow_spinning(core_->leads());  // No commit waits for a follower's store.
+  if (!first_written_ || entries.front().index < *first_written_) prefetch(entries);
   applier_.submit(std::move(entries));
 }
 
@@ -93,6 +100,7 @@ void DiskHost::apply_jobs(std::vector<ApplyJob>& jobs) {
       core_->on_applied(BootClock::now(), std::move(applied));
     });
     commit_size_.learn(bytes, BootClock::now() - began);
+    prefetching_.on_time_reading(began, replica_->foresight.take_time_unforeseen());
     note_disk_reads();
     joined.clear();
     bytes = 0;
@@ -135,26 +143,33 @@ void DiskHost::read_jobs(std::vector<ReadJob>& jobs) {
   });
 }
 
-void DiskHost::prefetch(const consensus::Payload& payload) {
-  if (BootClock::now() < prefetch_until_.load() && prefetchers_.queued() < kMaxQueuedPrefetches)
-    prefetchers_.submit(payload);
+void DiskHost::prefetch(std::span<const consensus::Entry> entries) {
+  if (!prefetching_.is_on(BootClock::now())) return;
+  while (!entries.empty() && prefetchers_.queued() < kMaxQueuedPrefetches) {
+    Entries job;
+    for (size_t bytes = 0; !entries.empty() && bytes < kPrefetchJobBytes; entries = entries.subspan(1)) {
+      bytes += job.emplace_back(entries.front()).payload.size();
+    }
+    prefetchers_.submit(std::move(job));
+  }
 }
 
-void DiskHost::prefetch_all(std::vector<consensus::Payload>& payloads) {
+void DiskHost::prefetch_all(const Entries& entries) {
   const std::shared_ptr<Replica> current = replica();
-  for (const consensus::Payload& payload : payloads) {
-    current->machine.prefetch(codec::decode<state::Entry>(payload.view()));
+  for (const consensus::Entry& entry : entries) {
+    if (entry.payload.empty()) continue;
+    storage::Foresight::Scout scout(current->foresight, entry.index);
+    current->machine.prefetch(codec::decode<state::Entry>(entry.payload.view()), scout);
   }
   note_disk_reads();
 }
 
-// While all that writes read is in memory, a prefetch only costs a wake-up.
 void DiskHost::note_disk_reads() {
   thread_local int64_t blocks_read = 0;
   rusage usage{};
   getrusage(RUSAGE_THREAD, &usage);
   if (std::exchange(blocks_read, usage.ru_inblock) != usage.ru_inblock)
-    prefetch_until_ = BootClock::now() + kPrefetchAfterDiskRead;
+    prefetching_.on_disk_read(BootClock::now());
 }
 
 void DiskHost::fetch_snapshot(const consensus::FetchSnapshot& fetch) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <span>
 #include <variant>
 
 #include "base/workers.h"
@@ -9,7 +10,9 @@
 #include "replica/file_service.h"
 #include "server/core.h"
 #include "server/shell/commit_size.h"
+#include "server/shell/prefetch_switch.h"
 #include "storage/data_folder.h"
+#include "storage/foresight.h"
 #include "storage/hot_store.h"
 #include "storage/write_behind.h"
 
@@ -26,11 +29,10 @@ class DiskHost final : public Host, private net::Loop::Poller {
   Resumed resumed() const { return replica_->applier.resumed(); }
   void serve(Core& core) { core_ = &core; }
 
-  void write_log(consensus::WriteBatch batch) override { log_writer_.submit(std::move(batch)); }
+  void write_log(consensus::WriteBatch batch) override;
   void load_entries(const consensus::Load& load) override;
   void apply(std::vector<consensus::Entry> entries) override;
   void read(std::vector<ReadJob> jobs) override;
-  void prefetch(const consensus::Payload& payload) override;
   void fetch_snapshot(const consensus::FetchSnapshot& fetch) override;
   void run_admin(wire::ConnectionId connection, wire::AdminCall call) override;
   void discard(std::shared_ptr<void> garbage) override {
@@ -43,16 +45,19 @@ class DiskHost final : public Host, private net::Loop::Poller {
     Replica(std::shared_ptr<storage::RocksStore> opened, const Options& options, uint64_t hot_bytes)
         : store(std::move(opened)),
           behind(*store),
-          hot(behind, {hot_bytes}),
+          foresight(behind),
+          hot(foresight, {hot_bytes}),
           machine(hot),
           applier(hot, machine, options) {}
     std::shared_ptr<storage::RocksStore> store;
     storage::WriteBehind behind;
+    storage::Foresight foresight;
     storage::HotStore hot;
     state::Machine machine;
     Applier applier;
   };
-  using ApplyJob = std::variant<std::vector<consensus::Entry>, Task>;
+  using Entries = std::vector<consensus::Entry>;
+  using ApplyJob = std::variant<Entries, Task>;
 
   Instant poll(Instant now) override { return readers_.poll(now); }
   std::shared_ptr<Replica> replica();
@@ -60,7 +65,8 @@ class DiskHost final : public Host, private net::Loop::Poller {
   void apply_jobs(std::vector<ApplyJob>& jobs);
   void read_jobs(std::vector<ReadJob>& jobs);
   void walk(std::vector<ReadJob>& jobs);
-  void prefetch_all(std::vector<consensus::Payload>& payloads);
+  void prefetch(std::span<const consensus::Entry> entries);
+  void prefetch_all(const Entries& entries);
   void note_disk_reads();
   void install_snapshot();
   void send_reply(wire::ConnectionId connection, wire::AdminReply reply);
@@ -78,8 +84,9 @@ class DiskHost final : public Host, private net::Loop::Poller {
   std::mutex mutex_;  // Guards replica_, which only the applying thread changes.
   std::shared_ptr<Replica> replica_;
   std::atomic<size_t> admin_calls_ = 0;
-  std::atomic<Instant> prefetch_until_{};
-  CommitSize commit_size_;  // The applying thread's.
+  PrefetchSwitch prefetching_;
+  std::optional<Index> first_written_;  // Earlier entries are replayed from the log of the last start.
+  CommitSize commit_size_;              // The applying thread's.
 
   // Each stops before those above it, which it may hand work to.
   Chores chores_;
@@ -90,7 +97,7 @@ class DiskHost final : public Host, private net::Loop::Poller {
   Workers<ReadJob> readers_;
   // For the pages of views, which take milliseconds that no small read should wait.
   Workers<ReadJob> walkers_;
-  Workers<consensus::Payload> prefetchers_;
+  Workers<Entries> prefetchers_;
   std::jthread fetcher_;
 };
 

@@ -12,7 +12,6 @@ struct IdleHost final : Host {
   void load_entries(const consensus::Load& /*load*/) override {}
   void apply(std::vector<consensus::Entry> /*entries*/) override {}
   void read(std::vector<ReadJob> /*jobs*/) override {}
-  void prefetch(const consensus::Payload& /*payload*/) override {}
   void fetch_snapshot(const consensus::FetchSnapshot& /*fetch*/) override {}
   void run_admin(wire::ConnectionId /*connection*/, wire::AdminCall /*call*/) override {}
 };

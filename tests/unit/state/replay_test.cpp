@@ -126,7 +126,7 @@ void replay(const std::vector<Logged>& log, Dice& dice) {
   for (size_t next = 0; next < log.size();) {
     std::string expected;
     do {
-      machine->prefetch(log[next].entry);
+      machine->prefetch(log[next].entry, store);
       machine->apply(Entry(log[next].entry), {Index{next + 1}});
       machine->check_invariants();
       expected += log[next].answers;

@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "state/memory_store.h"
+#include "storage/foresight.h"
 #include "storage/hot_store.h"
 #include "storage/rocks_store.h"
 #include "storage/write_behind.h"
@@ -19,7 +20,8 @@ struct Layers {
   Scratch scratch;
   RocksStore rocks{scratch / "store", {.memory_bytes = 8 << 20, .create = true}};
   WriteBehind behind{rocks, 3};
-  HotStore hot{behind, {.memory_bytes = 16 << 10, .largest_subtree = 400, .reads_before_copy = 2}};
+  Foresight foresight{behind, 40};
+  HotStore hot{foresight, {.memory_bytes = 16 << 10, .largest_subtree = 400, .reads_before_copy = 2}};
 };
 
 Key random_key(std::mt19937& random, size_t least_depth) {
@@ -65,7 +67,8 @@ TEST(Layers, AnswerAsAPlainStoreDoes) {
       model.write(changes);
       for (int reads = 0; reads < 12; ++reads) {
         const Read read = random_read(random);
-        Reader& reader = layers.hot;
+        Foresight::Scout scout(layers.foresight, Index{1});
+        Reader& reader = random() % 4 == 0 ? static_cast<Reader&>(scout) : layers.hot;
         const auto pinned = random() % 100 == 0 ? layers.hot.pin(state::Grip::walk) : nullptr;
         ASSERT_EQ(evaluate(pinned ? *pinned : reader, read), evaluate(model, read)) << seed << " " << step;
       }
@@ -103,6 +106,46 @@ TEST(Layers, NeverLetARacingReaderGoBackInTime) {
     layers.hot.write(changes);
     written = value;
     std::this_thread::sleep_for(std::chrono::microseconds(value % 40));
+  }
+}
+
+TEST(Layers, TheWriterDoesNotReadAgainWhatWasReadAhead) {
+  state::MemoryStore below;
+  Foresight foresight(below);
+  const std::string key = Key::of("a", 1).bytes;
+  foresight.write({.nodes = {{key, "1"}}});
+  Foresight::Scout(foresight, Index{1}).get(key);
+  EXPECT_EQ(foresight.get(key), "1");
+  EXPECT_EQ(foresight.take_time_unforeseen(), 0s);
+  foresight.write({.cleared = {Span::subtree(Key::of("a"))}});
+  EXPECT_EQ(foresight.get(key), std::nullopt);
+}
+
+TEST(Layers, ValuesThatWereOnlyReadMakeRoomOnceTheirEntriesAreWritten) {
+  state::MemoryStore below;
+  Foresight foresight(below, 100);
+  foresight.write({});
+  for (uint64_t entry = 1; entry < 1000; ++entry) {
+    const Key key = Key::of("a", static_cast<int64_t>(entry));
+    Foresight::Scout(foresight, Index{entry}).get(key.bytes);
+    foresight.get(key.bytes);
+    foresight.write({.bookmark = {Index{entry}}});
+  }
+  EXPECT_EQ(foresight.take_time_unforeseen(), 0s);
+}
+
+TEST(Layers, AReadAheadThatCrossesAWriteLosesNoIncrement) {
+  Layers layers;
+  const Key counter = Key::of("a");
+  const auto keep_scouting = [&](const std::stop_token& stop) {
+    while (!stop.stop_requested()) Foresight::Scout(layers.foresight, Index{1}).get(counter.bytes);
+  };
+  const std::array<std::jthread, 2> scouts = {std::jthread(keep_scouting), std::jthread(keep_scouting)};
+  for (int value = 1; value < 20'000; ++value) {
+    const bool killed = value % 3 == 0;
+    layers.hot.write(killed ? Changes{.cleared = {Span::subtree(counter)}}
+                            : Changes{.nodes = {{counter.bytes, std::to_string(value)}}});
+    ASSERT_EQ(layers.hot.get(counter.bytes).value_or(""), killed ? "" : std::to_string(value));
   }
 }
 
