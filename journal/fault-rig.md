@@ -93,3 +93,28 @@ The first two came with no scripted test of their own.
 The 100 ms targets were missed on a machine with a load average of 33 to 81 on 32 cores. A quarter of the clinic
 load, at a load average of 41 to 66, was no clearer. The medians and longest of 20 trials, in ms, were: no fault
 43 and 214, handover 58 and 212, clean stop 47 and 355, killed follower 61 and 530, frozen follower 26 and 70.
+
+## GT.M and OMI programs, hot locks and backups
+
+The gateways could have had a recorder and a workload of their own. Instead a session of the usual workload drives a child
+process, line by line, so that all three kinds of client fight over the same cells and locks, and one checker judges them.
+
+- **Real time is not enough under a lock.** A write that is pipelined with its unlock may be acknowledged after the next holder
+  has read, so a stale value that came with the grant would have been linearizable. The search now also keeps the holders' order.
+- **It found one thing.** Twice in a minute of client freezes, GT.M woke to both its grant and its timeout, and raised
+  `BADSRVRNETMSG`. A script repeated that five times in five. The grant was undone, and the process's older lock came free
+  9.8 s later. No margin at the agent can recall a grant that is already in the socket, so it became a documented limit.
+
+Nine temporary bugs tested the new checks, on a busy machine. The rig caught each.
+
+| Bug | Caught as | In round | Seeds of 400 that failed in the simulator |
+|---|---|---|---|
+| A range that came with a lock ignores its recall | `linearizable` | 1 | 82 |
+| It is given back with a write, but still read | `linearizable` | 1 | 63 |
+| It is leased although a write crossed it | `linearizable` | 1 | 67 |
+| A broken OMI connection frees its locks | `locks-never-overlap` | 1 | |
+| A broken GNP connection does | `locks-never-overlap` | 1 | |
+| GNP's unlock ignores the count | `locks-never-overlap` | 1 | |
+| GNP turns a refusal that took over 300 ms into a grant | `locks-never-overlap` | 2 | |
+| A stopped GT.M or OMI program is renewed | `frozen-sessions-expire` | 1 | |
+| A backup doesn't wait for its source to catch up | `linearizable` | 5 | |

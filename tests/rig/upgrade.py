@@ -26,12 +26,20 @@ class FirstHalf(Mixed):
                      for process in self._choose([each for each in kind if each.argv[0] != LARCH])]
         for process in self.random.sample(processes, len(processes)):
             process.argv[0] = LARCH
-            process.restart()
+            self._restart(process)
             self.bed.admin("status", "--wait", 600)
             self.counts["upgraded"] += 1
             for server in self.bed.servers:
                 self._hand_over_to(server)
                 time.sleep(STEP_SECONDS)
+
+    def _restart(self, process):
+        """That of an agent breaks its GT.M and OMI programs' connections, so the checker must know of it."""
+        began = time.time()
+        process.restart()
+        if process in self.bed.agents:
+            with self._journal.open("a") as journal:
+                print(f"fault {began:.6f} {time.time():.6f} {process.socket} stop_agent", file=journal)
 
     def _hand_over_to(self, server):
         if self.bed.leader() is not server:
