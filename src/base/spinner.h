@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/crowding.h"
 #include "base/time.h"
 
 namespace larch {
@@ -24,17 +25,19 @@ class Spinner {
   template <class Ready>
   bool spin(Instant due, const Ready& ready) {
     Instant now = began_ = BootClock::now();
-    if (limit_ == 0s || now < crowded_until_) return now >= due;
+    if (limit_ == 0s || crowding_.is_resting(now)) return now >= due;
     const Instant until = now + (short_waits_ < kShortWaitsNeeded ? std::min(limit_, kBrief) : limit_);
     while (!ready()) {
       if (now >= due) return true;
       if (now >= until || !yield_quickly(now)) return false;
     }
     count_wait(true);
+    crowding_.note_wake_up_saved();
     return true;
   }
-  bool may_spin() const { return limit_ > 0s; }
   void woke() { count_wait(BootClock::now() < began_ + limit_); }
+
+  bool may_spin() const { return limit_ > 0s; }
 
  private:
   static constexpr int kShortWaitsNeeded = 8;
@@ -48,8 +51,7 @@ class Spinner {
   const Duration limit_;
   Instant began_;
   int short_waits_ = 0;
-  Instant crowded_until_;
-  Instant losses_repaid_;
+  Crowding crowding_;
 };
 
 }  // namespace larch
