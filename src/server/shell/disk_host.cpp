@@ -99,8 +99,9 @@ void DiskHost::apply_jobs(std::vector<ApplyJob>& jobs) {
     loop_.post([this, applied = replica_->applier.apply(joined)]() mutable {
       core_->on_applied(BootClock::now(), std::move(applied));
     });
-    commit_size_.learn(bytes, BootClock::now() - began);
-    prefetching_.on_time_reading(began, replica_->foresight.take_time_unforeseen());
+    const Duration took = BootClock::now() - began;
+    commit_size_.learn(bytes, took);
+    prefetching_.on_applied(began, took, replica_->foresight.take_time_unforeseen());
     note_disk_reads();
     joined.clear();
     bytes = 0;

@@ -12,24 +12,29 @@ namespace larch::server {
 class PrefetchSwitch {
  public:
   static constexpr Duration kHold = 10s;
-  static constexpr Duration kWindow = 100ms;
-  static constexpr Duration kTolerated = 4ms;  // In one window.
+  static constexpr Duration kWindow = 1s;
+  // It goes on once one window has more than both.
+  static constexpr Duration kToleratedApplying = 200ms;
+  static constexpr Duration kToleratedReading = 25ms;
 
   bool is_on(Instant now) const { return now < until_.load(); }
   void on_disk_read(Instant now) { until_ = now + kHold; }
   // The applying thread's call.
-  void on_time_reading(Instant now, Duration spent) {
+  void on_applied(Instant now, Duration took, Duration of_that_reading) {
     if (now >= window_end_) {
       window_end_ = now + kWindow;
-      spent_ = {};
+      applying_ = reading_ = {};
     }
-    if ((spent_ += spent) > kTolerated) until_ = now + kHold;
+    applying_ += took;
+    reading_ += of_that_reading;
+    if (applying_ > kToleratedApplying && reading_ > kToleratedReading) until_ = now + kHold;
   }
 
  private:
   std::atomic<Instant> until_{};
   Instant window_end_;
-  Duration spent_{};
+  Duration applying_{};
+  Duration reading_{};
 };
 
 }  // namespace larch::server

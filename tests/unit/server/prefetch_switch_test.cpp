@@ -5,12 +5,16 @@
 namespace larch::server {
 namespace {
 
-TEST(PrefetchSwitch, IsOnOnlyForAWhileAfterReadsTookMuchOfTheTime) {
+TEST(PrefetchSwitch, IsOnOnlyForAWhileAfterABusyThreadSpentMuchOnReads) {
   PrefetchSwitch prefetching;
   Instant now{1h};
-  for (int step = 0; step < 1000; ++step) prefetching.on_time_reading(now += 1ms, 20us);
+  const auto each_millisecond = [&](Duration took, Duration reading) {
+    for (int step = 0; step < 2000; ++step) prefetching.on_applied(now += 1ms, took, reading);
+  };
+  each_millisecond(100us, 90us);
+  each_millisecond(900us, 10us);
   EXPECT_FALSE(prefetching.is_on(now));
-  for (int step = 0; step < 200; ++step) prefetching.on_time_reading(now += 1ms, 100us);
+  each_millisecond(500us, 100us);
   EXPECT_TRUE(prefetching.is_on(now + 5s));
   EXPECT_FALSE(prefetching.is_on(now + PrefetchSwitch::kHold));
 }
