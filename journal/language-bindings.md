@@ -40,8 +40,8 @@ runs at a load of about 33 on 32 cores:
 | Set | 978, 910, 918, 970, 1,526 | 897, 900, 1,065, 1,028, 1,252 |
 
 Reads gained in four runs of five, and are now level with C++. For writes the commit's noise hides any gain. The
-price is that a C request may not leave until it is waited for, polled or freed, or 100 ms pass. asyncio still pays
-both hops; to remove them, Python's loop would have to watch the client's socket.
+price is that a C request may not leave until it is waited for, polled or freed, or 100 ms pass. At first asyncio paid
+both hops.
 
 We tried keeping Python's loop awake for 400 µs after each request instead. At a load of 25 to 30 an uncached get
 took 1.05 to 3.4 times as long as a blocking one with that, and 1.0 to 2.3 times without. That is no gain that we
@@ -59,6 +59,17 @@ Each is the median of 15 alternating rounds of 500 calls.
 Two turns of Python's loop took only 6 µs, so the gap is wake-ups. This closed at most about a third of it. By our reading
 it would also leave a walk's read-ahead, and C calls that nobody waits for, with no thread for up to 50 ms, so it was not
 committed.
+
+What worked was to block after all, briefly. A read yields one turn, and if no other read turned up, the loop's thread waits for it
+as a blocking caller would. Waiting before the turn would have made a `gather` of reads serial. Uncached gets, in µs, from three
+alternating runs of `bench/primitives/run.py --no-cache` at a load of 26 to 28:
+
+| | Blocking | asyncio |
+|---|---|---|
+| Both hops | 53, 36, 45 | 151, 69, 102 |
+| The loop waits | 44, 33, 59 | 43, 48, 40 |
+
+`order` was alike, but for one run at 104 µs against 43. Writes are left alone: a commit is too long to hold a loop for.
 
 ## Exiting with callbacks unanswered
 

@@ -32,6 +32,9 @@ class Call(Protocol[T]):
     def ended(self, timeout_ms: int, /) -> bool:
         """Whether the answer is here, after waiting at most this long."""
 
+    def ready(self) -> bool:
+        """Whether the answer is known to be here. This leaves the sending to whoever waits."""
+
 
 @dataclass(frozen=True)
 class Grant:

@@ -10,7 +10,7 @@ from typing import Any, Literal, Self
 
 from ._atomic import Atomic, gathering
 from ._base import DEFAULT_TIMEOUT, BaseNode, BaseSession, Names, Socket, as_ref, as_text, walk_flags
-from ._inbox import answer, until_ended
+from ._inbox import answer, answer_to_read, until_ended
 from ._trees import batches, flatten, nest
 from ._types import INCREMENT, KILL, SET, SET_EXTRACT, SET_PIECE, ZKILL
 from ._types import Call, Grant, Number, Ref, Subscript, Tree, Value
@@ -31,19 +31,19 @@ class Session(BaseSession):
         self._one_wait = asyncio.Lock()  # So that a cancellation can hit only the wait that it is for.
 
     async def get(self, ref: Ref) -> bytes | None:
-        return await answer(self._get(ref))
+        return await answer_to_read(self._get(ref))
 
     async def get_many(self, refs: Iterable[Ref]) -> list[bytes | None]:
         return [await answer(call) for call in [self._get(ref) for ref in refs]]
 
     async def data(self, ref: Ref) -> int:
-        return await answer(self._handle.data(ref))
+        return await answer_to_read(self._handle.data(ref))
 
     async def order(self, ref: Ref, reverse: bool = False) -> Subscript | None:
-        return await answer(self._handle.order(ref, reverse))
+        return await answer_to_read(self._handle.order(ref, reverse))
 
     async def query(self, ref: Ref, reverse: bool = False) -> tuple[Subscript, ...] | None:
-        return await answer(self._handle.query(ref, reverse))
+        return await answer_to_read(self._handle.query(ref, reverse))
 
     async def walk(
         self,

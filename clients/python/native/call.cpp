@@ -69,6 +69,10 @@ Object ended(PyObject* self, Args args) {
   return own(PyBool_FromLong(poll(call, integer_of(args[0])) ? 1 : 0));
 }
 
+Object ready(PyObject* self, Args /*none*/) {
+  return own(PyBool_FromLong(larch_ready(Boxed<Call>::of(self).call.get()) ? 1 : 0));
+}
+
 Object watch(PyObject* self, Args args) {
   if (Py_TYPE(args[0]) != Boxed<Call>::type) return own(PyErr_Format(PyExc_TypeError, "expected a Call"));
   const int64_t token = integer_of(args[1]);
@@ -140,8 +144,9 @@ Object make_inbox(PyObject* /*module*/, Args /*none*/) {
 }
 
 void add_call_types(PyObject* module) {
-  Boxed<Call>::add_to(module, "larch._native.Call",
-                      {function<0, result>("result"), function<1, ended>("ended")});
+  Boxed<Call>::add_to(
+      module, "larch._native.Call",
+      {function<0, result>("result"), function<1, ended>("ended"), function<0, ready>("ready")});
   Boxed<SharedInbox>::add_to(
       module, "larch._native.Inbox",
       {function<2, watch>("watch"), function<0, drain>("drain"), function<0, file_number>("fileno")});
