@@ -30,6 +30,9 @@ class _Known(Generic[T]):
     def ended(self, timeout_ms: int, /) -> bool:
         return True
 
+    def ready(self) -> bool:
+        return True
+
 
 class PendingSum:
     """What an increment returns inside an atomic block. The sum is in the block's `sums` once it ends."""

@@ -128,3 +128,12 @@ def test_a_read_that_gets_no_answer_lets_other_tasks_run(connect, shared):
             assert await read is None
 
     asyncio.run(main())
+
+
+def test_a_block_reads_its_own_set(connect):
+    async def main():
+        async with await connect() as db, db.atomic():
+            await db.set(("Own",), "a")
+            assert await db.get(("Own",)) == b"a"
+
+    asyncio.run(main())
