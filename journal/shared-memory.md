@@ -1,4 +1,4 @@
-# Between client and agent: a socket, plus copies checked in shared memory
+# Between client and agent: copies checked in shared memory, and rings
 
 **Problem.** With the agent's cache, a view needs one trip to the leader, but still a hundred exchanges with the
 agent. Each is four system calls and two wake-ups.
@@ -33,3 +33,52 @@ eviction and its choice of what to fetch work from samples: see [read-ahead](rea
 **Waiting without a second thread.** A blocking caller that is alone runs the client's event loop itself, so its
 answer wakes it directly. The client's own thread takes over when there are several callers or callbacks, or the
 caller has been away for 50 ms.
+
+## Rings in place of the socket (200784e)
+
+**Problem.** A get that only the agent had cached took 14.6 µs, and an echo over the socket alone took 10. Every write and lock
+call crosses it twice too.
+
+**Both sides.** The socket alone is 200784e's parent, and is still what clients on few cores use. With rings, frames go through
+shared memory and the socket carries a byte when the reader sleeps. A scratch switch chose between them, in short alternating
+runs on one cluster. Client and agent shared four cores. The servers' cores were busy with builds (load average 17 to 50 on
+32 cores), so only the gets are clean. Data was in memory unless stated.
+
+| Medians of seven (range) | Socket | Rings |
+|---|---|---|
+| Lone get, p50 µs | 15.1 | 5.2 |
+| The same in a quieter hour, five runs | 10.8 | 4.0 |
+| Gets from 16 threads, thousands/s | 126 (102 to 160) | 421 (263 to 611) |
+| Lone set, p50 µs | 107 | 102 |
+| The same on the disk | 410 | 393 |
+| Hand-overs/s | 3,951 (2,815 to 4,335) | 4,234 (3,220 to 4,891) |
+| The same on the disk | 1,024 (590 to 1,160) | 812 (546 to 1,200) |
+| That again, 15 runs | 776 (652 to 897) | 770 (676 to 902) |
+| Mix, 128 sessions, thousands/s | 237 (146 to 272) | 250 (192 to 304) |
+| Sets, 1,024 sessions, thousands/s | 75 (70 to 89) | 84 (70 to 98) |
+| Python set, µs, three runs with the servers on the same four cores | 154, 164, 165 | 160, 165, 133 |
+| GNP set, likewise | 194, 188, 213 | 175, 269, 188 |
+| Client and agent on one core: lone get, p50 µs | 14.6 | 14.6 |
+| The same, 16 threads, thousands/s | 52 | 53 |
+
+**Chosen: rings, where the client may spin.** They make a get three times as quick. Whatever waits for a commit gains at most the
+10 µs, which the noise here hides. On one core they gain nothing, since each side sleeps and the bell costs what the message did.
+So such clients don't offer them, and spend no memory.
+
+**Where they lose.** Between threads that never spin, 1 MiB messages made 583, 684 and 584 a second against the socket's 1,582,
+1,820 and 895. I put that down to the ring being a third of the socket's buffer. Spinning, they made 3,655 and 3,188 against 1,779 and 765,
+so I kept the rings small. A stream of small messages between sleeping threads was 8 to 33% slower too.
+
+**The client makes the memory.** If the agent passed it beside the lease table, an old library would leak the second descriptor.
+An old agent reads with `recv`, which drops the client's descriptor unseen, so the offer needs no new version of the format.
+
+**Idle clients were a surprise.** I expected polling their rings to be the cost, but it was the spinning after each ping, and it had been
+there before. The agent now spins only after other messages (4a6ce7f).
+
+| Agent's share of a core, % | 100 idle clients | 300 | 1,000 |
+|---|---|---|---|
+| 0.2.0 | | 7.3 | |
+| Before: socket, two runs | 2.7, 3.3 | 10.8, 11.2 | 67, 64 |
+| Before: rings | 2.3, 3.6 | 16.9, 10.3 | 74, 61 |
+| After: socket | 1.4 | 3.3 | 6.9 |
+| After: rings | 1.4 | 3.4 | 6.8 |

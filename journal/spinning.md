@@ -61,3 +61,28 @@ Six runs each, against 442 to 508 µs:
 
 I expected AIO to save a wake-up, and it saved nothing that I could measure. A long spin in clients may gain 30 µs, but it would
 make every writing program burn a core.
+
+## On crowded cores (5f412b1)
+
+**Problem.** On a host that kept our virtual cores waiting, a serial save's p99 [rose from 138 to 503 ms](wake-ups.md). I couldn't
+crowd the host, so I crowded the guest: three servers, two agents and the clinic at 10,000 requests/s on four cores, beside programs that only
+compute. Data was in memory, the variants ran in turn, and the machine's other cores were busy. No real CPU quota was tried.
+
+| Save, p50 and p99 in ms, medians of five | Never spin | Rests of 100 ms | Growing rests |
+|---|---|---|---|
+| No other program | 15, 22 | 4.6, 14 | 5.0, 14 |
+| Four, each busy 15% of the time in bursts of about 3 ms | 29, 62 | 13, 39 | 15, 37 |
+| Four, always busy | 26, 64 | 51, 101 | 28, 73 |
+| Eight, always busy | 28, 115 | 59, 138 | 43, 113 |
+| 2 ms between machines: four in bursts | 155, 182 | 138, 168 | 147, 177 |
+| 2 ms between machines: four always busy | 151, 193 | 172, 224 | 147, 186 |
+
+**Spinning is to blame only where a core is always wanted.** There each thread came back from its rest, lost its allowed tenth in a few yields,
+and rested again. A save passes a dozen such threads many times. Now a thread weighs its slow yields against the wake-ups that it saved. While it
+loses, each rest is four times the last, up to 32 times the first.
+
+I first valued a saved wake-up at 50 µs. That gave up too much beside the bursts (20 and 47 ms), so it is 100 µs.
+
+**The 503 ms is not explained.** With 15% of the cores taken in bursts, spinning still beat sleeping. With half taken and 2 ms between machines, the p99 was
+300 ms with no spinning at all, and 335 with the old rule (medians of three). So a chain of this many hops suffers from waiting cores whatever it does. A host's
+scheduler may also punish a guest that spins in ways that this test can't show.
