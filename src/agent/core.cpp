@@ -255,7 +255,7 @@ bool Core::admits_reads(Client& client, const wire::Reads& reads) {
 
 void Core::forward(Client& client, const wire::Message& message) {
   const size_t before = uplink_.backlog();
-  uplink_.send(message);
+  uplink_.forward(message);
   client.spell_bytes += std::max(uplink_.backlog(), before) - before;
 }
 

@@ -8,9 +8,14 @@
 namespace larch::agent {
 namespace {
 
-constexpr Duration kHeartbeatPeriod = 200ms;
+// Alone, a heartbeat costs three packets with the acknowledgement of its reply. So it leaves early if it can
+// share a packet with a client's message, and else as late as the lease allows.
+constexpr Duration kSharedHeartbeatPeriod = 150ms;
+constexpr Duration kHeartbeatPeriod = 400ms;
+constexpr Duration kLeaseMargin = 100ms;
+constexpr int kRoundTripsOfMargin = 2;
 constexpr Duration kShortestHeartbeatPeriod = 20ms;  // While leases are short or refused.
-// With the heartbeat's period, a second: about when the followers notice a silent leader too.
+// With the wait for a heartbeat, about a second: when the followers notice a silent leader too.
 constexpr Duration kSilence = 800ms;
 // The word of a new leader can be lost with a connection that broke silently.
 constexpr Duration kLeaderlessPatience = 3s;
@@ -50,7 +55,7 @@ void Uplink::on_message(Instant now, wire::ConnectionId connection, wire::Messag
   } else if (!attached_) {
     return;  // The tail of an earlier attachment.
   } else if (const auto* reply = std::get_if<wire::HeartbeatReply>(&message)) {
-    on_heartbeat_reply(*reply);
+    on_heartbeat_reply(now, *reply);
   } else if (const auto* reroute = std::get_if<wire::Reroute>(&message)) {
     on_reroute(now, reroute->through);
   } else {
@@ -76,7 +81,9 @@ Instant Uplink::poll(Instant now) {
   }
   if (!way_ && now >= attach_at_) attach(now);
   const bool may_beat = attached_ && asked_at_ == kNever;
-  if (may_beat && (now >= heartbeat_at_ || (!lease_asked_ && listener_.wants_lease()))) send_heartbeat(now);
+  const bool shares = std::exchange(forwarded_, false) && now >= beat_at_ + kSharedHeartbeatPeriod;
+  if (may_beat && (shares || now >= heartbeat_at_ || (!lease_asked_ && listener_.wants_lease())))
+    send_heartbeat(now);
 
   const Instant next = !way_ ? attach_at_ : asked_at_ == kNever ? heartbeat_at_ : silence_deadline();
   return std::min(next, servers_.poll(now));
@@ -133,17 +140,18 @@ void Uplink::send_heartbeat(Instant now) {
   lease_asked_ = listener_.wants_lease();
   const uint64_t hits = counters_.reads_cached + counters_.reads_on_copies;
   send(wire::Heartbeat{++heartbeat_tag_, lease_asked_, hits - std::exchange(hits_reported_, hits)});
-  asked_at_ = now;
+  asked_at_ = beat_at_ = now;
   heartbeat_at_ = now + jittered(kHeartbeatPeriod);
 }
 
-void Uplink::on_heartbeat_reply(const wire::HeartbeatReply& reply) {
+void Uplink::on_heartbeat_reply(Instant now, const wire::HeartbeatReply& reply) {
   if (reply.tag != heartbeat_tag_ || asked_at_ == kNever) return;
   const Instant sent = std::exchange(asked_at_, kNever);
   if (!lease_asked_) return;
   if (reply.lease > Duration::zero()) listener_.on_lease(sent + reply.lease);
-  heartbeat_at_ =
-      sent + jittered(std::clamp(reply.lease * 2 / 5, kShortestHeartbeatPeriod, kHeartbeatPeriod));
+  const Duration margin = kLeaseMargin + kRoundTripsOfMargin * (now - sent);
+  const Duration period = std::max(reply.lease * 2 / 5, reply.lease - margin);
+  heartbeat_at_ = sent + jittered(std::clamp(period, kShortestHeartbeatPeriod, kHeartbeatPeriod));
 }
 
 // A failover attaches all agents at once, and their heartbeats would stay in step.

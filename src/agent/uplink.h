@@ -32,19 +32,25 @@ class Uplink {
   void leave(Instant now);
 
   bool attached() const { return attached_; }
-  // Whether anything was sent since the last call. A heartbeat makes it so five times a second.
+  // Whether anything was sent since the last call. A heartbeat makes it so at least twice a second.
   bool take_sent() { return std::exchange(sent_, false); }
-  // These two only while attached.
+  // These three only while attached.
   void send(const wire::Message& message) {
     sent_ = true;
     transport_.send(way_->connection, message);
+  }
+  // For what a client sent. A heartbeat that went along with a recall's answer would be in step with every
+  // agent's.
+  void forward(const wire::Message& message) {
+    forwarded_ = true;
+    send(message);
   }
   size_t backlog() const { return transport_.backlog(way_->connection); }
 
  private:
   void attach(Instant now);
   void on_attached(Instant now);
-  void on_heartbeat_reply(const wire::HeartbeatReply& reply);
+  void on_heartbeat_reply(Instant now, const wire::HeartbeatReply& reply);
   void on_reroute(Instant now, ServerId through);
   void send_heartbeat(Instant now);
   Duration jittered(Duration period);
@@ -59,6 +65,7 @@ class Uplink {
   std::optional<Way> way_;  // Of the attachment, or of the Attach that awaits its answer.
   bool attached_ = false;
   bool sent_ = false;
+  bool forwarded_ = false;  // Since the last poll.
   uint64_t epoch_ = 0;
   Instant attach_at_;
   Backoff attach_backoff_{4ms, 100ms};
@@ -68,6 +75,7 @@ class Uplink {
   Instant asked_at_ = kNever;  // When the unanswered Attach or Heartbeat left.
   uint64_t hits_reported_ = 0;
   Instant heard_at_;
+  Instant beat_at_;  // When the last Heartbeat left.
   Instant heartbeat_at_;
   bool lease_asked_ = false;  // By the last Heartbeat.
 };

@@ -167,11 +167,14 @@ void Core::disconnect(Instant now) {
 void Core::resend_everything(Instant now) {
   pings_.clear();
   ping_at_ = now;
+  pings_in_step_ = true;
   for (const auto& [nonce, session] : sessions_) session->on_lost();
 }
 
 void Core::ping(Instant now) {
-  ping_at_ = now + kPingPeriod;
+  // A failover has every client ping at once. They must not go on doing so each second.
+  ping_at_ = now + kPingPeriod -
+             (std::exchange(pings_in_step_, false) ? Duration(random_() % kPingPeriod.count()) : Duration{});
   while (!pings_.empty() && pings_.begin()->second.sent + kSessionLease < now) pings_.erase(pings_.begin());
 
   std::vector<wire::Ping> batches;

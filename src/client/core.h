@@ -96,6 +96,7 @@ class Core final : public wire::Endpoint {
   std::priority_queue<Timer, std::vector<Timer>, std::greater<>> timers_;
   bool poll_due_ = false;
 
+  bool pings_in_step_ = false;
   Instant ping_at_;
   uint64_t last_ping_ = 0;
   std::map<uint64_t, SentPing> pings_;  // By tag.

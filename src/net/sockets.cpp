@@ -12,6 +12,7 @@
 #include <sstream>
 
 #include "base/log.h"
+#include "base/random.h"
 #include "net/address.h"
 
 namespace larch::net {
@@ -118,7 +119,10 @@ void tune_tcp(Socket& socket, Duration dead_peer_timeout) {
   set_option(socket, IPPROTO_TCP, TCP_NODELAY, 1);
   set_option(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, dead_peer_timeout / 1ms);
   set_option(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
-  set_option(socket, IPPROTO_TCP, TCP_KEEPIDLE, std::max<int64_t>(1, dead_peer_timeout / 2s));
+  // Else a follower would probe a thousand idle agents in the same instant, again and again.
+  const auto choices = static_cast<uint64_t>(dead_peer_timeout / 2s + 1);
+  set_option(socket, IPPROTO_TCP, TCP_KEEPIDLE,
+             std::max<int64_t>(1, dead_peer_timeout / 4s + static_cast<int64_t>(random_number() % choices)));
   set_option(socket, IPPROTO_TCP, TCP_KEEPINTVL, 1);
 }
 

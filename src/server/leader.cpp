@@ -15,7 +15,7 @@ constexpr size_t kUrgentShare = 8;
 Leader::Leader(const Parts& parts, Instant now)
     : parts_(parts),
       term_(parts.raft.term()),
-      links_(parts.transport, term_),
+      links_(parts.transport, parts.options, term_),
       leases_(links_, parts.options, parts.counters),
       proposer_(parts.raft, parts.options, parts.counters, now),
       gate_(links_, leases_, proposer_, parts.options, now + lengthened_for_drift(parts.options.cache_grace)),
@@ -109,7 +109,8 @@ void Leader::on_heartbeat(Instant now, LinkId link, const wire::Heartbeat& heart
     lease = std::min(parts_.options.cache_lease, own_lease - now + parts_.options.cache_grace);
     leases_.renew(link, now + lease);
   }
-  links_.send(link, wire::HeartbeatReply{heartbeat.tag, shortened_for_drift(lease)});
+  const Duration wait = spreader_.crowded() ? parts_.options.longest_heartbeat_wait : Duration{};
+  links_.send_by(now + wait, link, wire::HeartbeatReply{heartbeat.tag, shortened_for_drift(lease)});
 }
 
 void Leader::detach(Instant now, LinkId link, bool gave_up_ranges) {
@@ -136,9 +137,14 @@ void Leader::on_applied(Instant now, Applied&& applied) {
   gate_.set_merging(std::move(applied.outcome.merging));
   reads_.on_applied(now, applied.index);
   if (applied.index >= parts_.raft.term_start() && applied.inherited_clear_caches) gate_.open_early(now);
-  for (const state::Outgoing& outgoing : applied.outcome.outgoing) {
+  const bool paces = spreader_.overloaded();
+  for (state::Outgoing& outgoing : applied.outcome.outgoing) {
     if (const auto* reply = std::get_if<wire::Reply>(&outgoing.message)) lines_.on_reply(*reply);
-    links_.send(outgoing.link, outgoing.message);
+    if (paces) {
+      links_.send_paced(now, outgoing.link, std::move(outgoing.message));
+    } else {
+      links_.send(outgoing.link, outgoing.message);
+    }
   }
   for (const SessionId session : applied.outcome.ended) lines_.leave(session);
 }
@@ -187,9 +193,10 @@ Instant Leader::poll(Instant now) {
   }
   reads_.poll(now, applied_);
   spreader_.poll(now);
+  proposer_.set_entry_gap(spreader_.crowded() ? parts_.options.entry_gap : Duration{});
   wake = std::min(wake, proposer_.poll(now));
   if (handover_) continue_handover(now, *handover_);
-  return wake;
+  return std::min(wake, links_.poll(now));
 }
 
 }  // namespace larch::server

@@ -4,14 +4,6 @@
 
 namespace larch::server {
 
-void send(wire::Transport& transport, Path path, const wire::Message& message) {
-  if (path.channel == 0) {
-    transport.send(path.connection, message);
-  } else {
-    transport.send(path.connection, wire::Relayed{path.channel, wire::encode(message)});
-  }
-}
-
 LinkId Links::attach(Path path, uint64_t epoch) {
   LARCH_CHECK(by_path_.emplace(path, ++last_).second);
   links_.emplace(last_, Link{path, epoch});
@@ -50,7 +42,20 @@ std::vector<LinkId> Links::all() const {
 
 void Links::send(LinkId link, const wire::Message& message) {
   const auto found = links_.find(link);
-  if (found != links_.end()) server::send(transport_, found->second.path, message);
+  if (found != links_.end()) pacer_.send_at_once(found->second.path, message);
+}
+
+void Links::send_by(Instant due, LinkId link, wire::Message message) {
+  const auto found = links_.find(link);
+  if (found != links_.end()) pacer_.send_by(due, found->second.path, std::move(message));
+}
+
+void Links::send_paced(Instant now, LinkId link, wire::Message reply) {
+  const auto found = links_.find(link);
+  if (found == links_.end()) return;
+  const Path path = found->second.path;
+  if (path.channel != 0) return pacer_.send_at_once(path, reply);  // Its follower paces it.
+  pacer_.send_reply(now, path, std::move(reply));
 }
 
 }  // namespace larch::server

@@ -2,26 +2,18 @@
 
 #include <map>
 
+#include "server/pacer.h"
 #include "state/entry.h"
-#include "wire/transport.h"
 
 namespace larch::server {
 
 using state::LinkId;
 
-// The way to one attached agent: its own connection, or a channel of a follower's relay connection.
-struct Path {
-  wire::ConnectionId connection;
-  uint64_t channel = 0;
-  auto operator<=>(const Path&) const = default;
-};
-
-void send(wire::Transport& transport, Path path, const wire::Message& message);
-
 // The agents that are attached to this leader in this term.
 class Links {
  public:
-  Links(wire::Transport& transport, Term term) : transport_(transport), last_{term.value << kCounterBits} {}
+  Links(wire::Transport& transport, const Options& options, Term term)
+      : transport_(transport), pacer_(transport, options), last_{term.value << kCounterBits} {}
 
   // The path must not be attached already.
   LinkId attach(Path path, uint64_t epoch);
@@ -39,8 +31,11 @@ class Links {
   size_t size() const { return links_.size(); }
   size_t relayed_count() const { return relayed_count_; }
 
-  // Does nothing for a link that is gone, or that belonged to another leader.
+  // These do nothing for a link that is gone, or that belonged to another leader. They keep the order.
   void send(LinkId link, const wire::Message& message);
+  void send_by(Instant due, LinkId link, wire::Message message);
+  void send_paced(Instant now, LinkId link, wire::Message reply);
+  Instant poll(Instant now) { return pacer_.poll(now); }
   size_t backlog(LinkId link) const { return transport_.backlog(links_.at(link).path.connection); }
 
  private:
@@ -51,6 +46,7 @@ class Links {
   };
 
   wire::Transport& transport_;
+  Pacer pacer_;
   LinkId last_;
   std::map<LinkId, Link> links_;
   std::map<Path, LinkId> by_path_;

@@ -17,6 +17,10 @@ struct Options {
   size_t max_ranges_per_agent = 1 << 16;
   size_t max_ranges = 1 << 21;
   size_t ranges_recalled_at_once = 1 << 13;
+  // A write that recalls from more agents tells the rest this far apart. Else all other packets would queue
+  // behind theirs.
+  size_t agents_recalled_at_once = 32;
+  Duration recall_gap = 125us;
 
   size_t entry_bytes = 16 << 10;            // An entry ends with the input that passes this.
   size_t max_uncommitted_entries = 8;       // Beyond this, inputs gather into one larger entry.
@@ -49,7 +53,11 @@ struct Options {
   Duration quiet_before_calling_back = 5s;
   Duration relay_gap = 250us;  // The least time between two of a follower's batches to the leader.
 
-  double most_unpaced_replies = 15'000;  // A second, from a follower. Beyond this they wait to share packets.
+  // For a leader with many agents and packets.
+  Duration entry_gap = 500us;
+  Duration longest_heartbeat_wait = 10ms;  // Of its reply, for another message to the same agent.
+
+  double most_unpaced_replies = 15'000;  // A second. Beyond this they wait to share packets.
   Duration longest_reply_gap = 6ms;
 
   size_t max_running_drafts = 1024;  // Reads on a follower's store. Any more go to the leader.

@@ -11,43 +11,71 @@ constexpr size_t kMostHeld = 16;  // For one agent. They fill a packet well enou
 
 }  // namespace
 
-void Pacer::send(Instant now, wire::ConnectionId agent, wire::Message message) {
-  if (!std::holds_alternative<wire::Reply>(message)) return send_at_once(agent, message);
+void Pacer::send_at_once(Path path, const wire::Message& message) {
+  send_held(path);
+  send(transport_, path, message);
+}
+
+void Pacer::send_by(Instant due, Path path, wire::Message message) {
+  hold(due, path, outboxes_[path], std::move(message));
+}
+
+void Pacer::send_reply(Instant now, Path path, wire::Message reply) {
   ++replies_;
-  if (gap_ == Duration::zero()) return send_at_once(agent, message);
-  const auto [at, fresh] = resting_.try_emplace(agent, Resting{now});
-  if (fresh) by_age_.push_back(agent);
-  Resting& resting = at->second;
-  resting.held.push_back(std::move(message));
-  if (resting.since == now || resting.held.size() == kMostHeld) flush(agent, resting);
+  if (gap_ == Duration::zero()) return send_at_once(path, reply);
+  Outbox& outbox = outboxes_[path];
+  if (outbox.replied_at < now && now < outbox.replied_at + gap_) {
+    outbox.holds_reply = true;
+    return hold(outbox.replied_at + gap_, path, outbox, std::move(reply));
+  }
+  flush(path, outbox);
+  send(transport_, path, reply);
+  outbox.replied_at = now;
+  wake_by(now + gap_, path, outbox);
 }
 
-void Pacer::send_at_once(wire::ConnectionId agent, const wire::Message& message) {
-  send_held(agent);
-  transport_.send(agent, message);
+void Pacer::send_held(Path path) {
+  if (const auto found = outboxes_.find(path); found != outboxes_.end()) flush(path, found->second);
 }
 
-void Pacer::send_held(wire::ConnectionId agent) {
-  if (const auto found = resting_.find(agent); found != resting_.end()) flush(agent, found->second);
+void Pacer::hold(Instant due, Path path, Outbox& outbox, wire::Message message) {
+  outbox.held.push_back(std::move(message));
+  outbox.due = std::min(outbox.due, due);
+  wake_by(due, path, outbox);
+  if (outbox.held.size() == kMostHeld) flush(path, outbox);
 }
 
-void Pacer::flush(wire::ConnectionId agent, Resting& resting) {
-  for (const wire::Message& message : resting.held) transport_.send(agent, message);
-  resting.held.clear();
+void Pacer::flush(Path path, Outbox& outbox) {
+  for (const wire::Message& message : outbox.held) send(transport_, path, message);
+  outbox.held.clear();
+  outbox.due = kNever;
+  outbox.holds_reply = false;
+}
+
+void Pacer::wake_by(Instant time, Path path, Outbox& outbox) {
+  if (outbox.alarm <= time) return;
+  alarms_.erase({outbox.alarm, path});
+  outbox.alarm = time;
+  alarms_.emplace(time, path);
 }
 
 Instant Pacer::poll(Instant now) {
   if (now >= counted_from_ + kPeriod) choose_gap(now);
-  for (; !by_age_.empty(); by_age_.pop_front()) {
-    const wire::ConnectionId agent = by_age_.front();
-    Resting& resting = resting_.at(agent);
-    if (now < resting.since + gap_) return resting.since + gap_;
-    if (resting.held.empty()) {
-      resting_.erase(agent);
+  while (!alarms_.empty()) {
+    const auto [time, path] = *alarms_.begin();
+    if (time > now) return time;
+    alarms_.erase(alarms_.begin());
+    Outbox& outbox = outboxes_.at(path);
+    outbox.alarm = kNever;
+    if (outbox.due <= now) {
+      if (outbox.holds_reply) outbox.replied_at = now;
+      flush(path, outbox);
+    }
+    const Instant next = outbox.held.empty() ? outbox.replied_at + gap_ : outbox.due;
+    if (next > now) {
+      wake_by(next, path, outbox);
     } else {
-      flush(agent, resting);
-      resting.since = now;
-      by_age_.push_back(agent);
+      outboxes_.erase(path);
     }
   }
   return kNever;

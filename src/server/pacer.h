@@ -1,35 +1,40 @@
 #pragma once
 
-#include <deque>
 #include <map>
+#include <set>
 #include <vector>
 
 #include "server/options.h"
-#include "wire/transport.h"
+#include "server/path.h"
 
 namespace larch::server {
 
-// Sends to a follower's agents. When replies to writes are more than the machine has packets for, it spaces
-// out each agent's packets, so that they carry several. Sessions that are answered together send their next
-// writes together, which saves as many packets coming in. Any other message leaves at once, behind what was
-// held.
+// Sends to agents, in order, and lets messages that can wait share a packet with a later one. Whatever must
+// leave takes along all that is held for its agent.
 class Pacer {
  public:
   Pacer(wire::Transport& transport, const Options& options) : transport_(transport), options_(options) {}
 
-  void send(Instant now, wire::ConnectionId agent, wire::Message message);
-  void send_at_once(wire::ConnectionId agent, const wire::Message& message);
-  void send_held(wire::ConnectionId agent);
+  void send_at_once(Path path, const wire::Message& message);
+  void send_by(Instant due, Path path, wire::Message message);
+  // When replies to writes are more than the machine has packets for, each agent's are spaced out. Sessions
+  // that are answered together send their next writes together, which saves as many packets coming in.
+  void send_reply(Instant now, Path path, wire::Message reply);
+  void send_held(Path path);
   Instant poll(Instant now);
 
  private:
-  // An agent that has lately been sent a reply.
-  struct Resting {
-    Instant since;
+  struct Outbox {
     std::vector<wire::Message> held;
+    Instant due = kNever;
+    bool holds_reply = false;
+    Instant replied_at;
+    Instant alarm = kNever;  // Its place in `alarms_`.
   };
 
-  void flush(wire::ConnectionId agent, Resting& resting);
+  void hold(Instant due, Path path, Outbox& outbox, wire::Message message);
+  void flush(Path path, Outbox& outbox);
+  void wake_by(Instant time, Path path, Outbox& outbox);
   void choose_gap(Instant now);
 
   wire::Transport& transport_;
@@ -37,8 +42,8 @@ class Pacer {
   Duration gap_{};
   Instant counted_from_;
   uint64_t replies_ = 0;
-  std::map<wire::ConnectionId, Resting> resting_;
-  std::deque<wire::ConnectionId> by_age_;
+  std::map<Path, Outbox> outboxes_;  // Of agents with something held, or within a gap.
+  std::set<std::pair<Instant, Path>> alarms_;
 };
 
 }  // namespace larch::server

@@ -67,9 +67,15 @@ Instant Proposer::poll(Instant now) {
     return counted_until_ + wait;
   };
   entry_wanted_ |= now >= entry_wanted_at_;
-  const bool pipe_open = raft_.last_index() - raft_.commit_index() < options_.max_uncommitted_entries;
-  if (!proposed_.index || now >= next_tick() || (entry_wanted_ && pipe_open)) propose(now);
-  return entry_wanted_ ? next_tick() : std::min(next_tick(), entry_wanted_at_);
+  if (!proposed_.index || now >= next_tick() || (entry_wanted_ && now >= pipe_opens())) propose(now);
+  return std::min(next_tick(), entry_wanted_ ? pipe_opens() : entry_wanted_at_);
+}
+
+// Unless a commit opens it sooner.
+Instant Proposer::pipe_opens() const {
+  const uint64_t uncommitted = raft_.last_index() - raft_.commit_index();
+  if (uncommitted >= options_.max_uncommitted_entries) return kNever;
+  return proposed_.proposed_at + (uncommitted == 0 ? Duration{} : entry_gap_);
 }
 
 void Proposer::on_applied(Instant now, Index index, std::optional<Duration> next_timeout,

@@ -25,6 +25,8 @@ class Proposer {
   void declare_caches_clear(Instant now);
   // Makes sure that the next poll proposes an entry, if the pipe has room for it.
   void want_entry() { entry_wanted_ = true; }
+  // The least time from an uncommitted entry to the next, since each costs up to four packets a follower.
+  void set_entry_gap(Duration gap) { entry_gap_ = gap; }
   // Proposes what is due, and returns when more will be.
   Instant poll(Instant now);
   void on_applied(Instant now, Index index, std::optional<Duration> next_timeout,
@@ -49,6 +51,7 @@ class Proposer {
   };
 
   void propose(Instant now);
+  Instant pipe_opens() const;
 
   consensus::Raft& raft_;
   const Options& options_;
@@ -56,6 +59,7 @@ class Proposer {
   std::string gathered_;  // Encoded inputs.
   bool entry_wanted_ = false;
   Instant entry_wanted_at_ = kNever;
+  Duration entry_gap_{};
   bool caches_clear_ = false;
   Instant counted_until_;
   Totals added_;

@@ -48,6 +48,7 @@ bool RangeLeases::clear_for_write(Instant now, LinkId writer, SessionId session,
 
   // One recall is enough to wait for, since the session then asks again. The last sent tends to end last.
   Recall* awaited = nullptr;
+  size_t told = 0;
   for (auto at = others.begin(); at != others.end();) {
     const LinkId link = at->first;
     Holder& holder = holders_.at(link);
@@ -61,7 +62,10 @@ bool RangeLeases::clear_for_write(Instant now, LinkId writer, SessionId session,
       }
       latest = std::max(latest, range.recall);
     }
-    if (!fresh.empty()) start_recall(now, link, holder, false, std::move(fresh));
+    if (!fresh.empty()) {
+      const Instant send_by = ++told > options_.agents_recalled_at_once ? next_turn_to_recall(now) : now;
+      start_recall(now, link, holder, false, std::move(fresh), send_by);
+    }
     Recall& recall = holder.recalls.at(latest - holder.recalls.front().tag);
     if (recall.deadline > now) awaited = &recall;
   }
@@ -73,11 +77,21 @@ bool RangeLeases::clear_for_write(Instant now, LinkId writer, SessionId session,
   return awaited == nullptr && !more;
 }
 
+// One packet to each agent clears every backlog, so no turn needs to be later than that takes.
+Instant RangeLeases::next_turn_to_recall(Instant now) {
+  const Instant latest = now + options_.recall_gap * static_cast<int64_t>(links_.size());
+  last_turn_ = std::min(std::max(last_turn_, now) + options_.recall_gap, latest);
+  return last_turn_;
+}
+
 void RangeLeases::start_recall(Instant now, LinkId link, Holder& holder, bool all,
-                               std::vector<wire::RangeId> ranges) {
+                               std::vector<wire::RangeId> ranges, Instant send_by) {
   const uint64_t tag = ++holder.last_recall;
   ++counters_.recalls;
-  if (!planted(Bug::lose_recall) || tag % 4 != 0) links_.send(link, wire::Recall{tag, all, ranges});
+  if (!planted(Bug::lose_recall) || tag % 4 != 0) {
+    const wire::Recall message{tag, all, ranges};
+    send_by > now ? links_.send_by(send_by, link, message) : links_.send(link, message);
+  }
   const Instant deadline = std::max(now, holder.lease_end);
   holder.recalls.push_back({tag, deadline, all, std::move(ranges), {}});
   deadlines_.emplace(deadline, link, tag);

@@ -66,7 +66,9 @@ class RangeLeases {
   };
   using Holding = std::pair<LinkId, wire::RangeId>;
 
-  void start_recall(Instant now, LinkId link, Holder& holder, bool all, std::vector<wire::RangeId> ranges);
+  void start_recall(Instant now, LinkId link, Holder& holder, bool all, std::vector<wire::RangeId> ranges,
+                    Instant send_by = {});
+  Instant next_turn_to_recall(Instant now);
   void finish_first_recall(LinkId link, Holder& holder);
   void drop(LinkId link, Holder& holder, wire::RangeId range);
   void forget_if_detached(LinkId link, const Holder& holder);
@@ -78,6 +80,7 @@ class RangeLeases {
   SubtreeIndex<Holding> index_;
   std::set<std::tuple<Instant, LinkId, uint64_t>> deadlines_;
   std::vector<SessionId> woken_;
+  Instant last_turn_;
   size_t size_ = 0;
 };
 

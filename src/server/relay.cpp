@@ -12,7 +12,7 @@ void Relay::set_leader(Term term, const std::string& address) {
 
 void Relay::end_all() {
   for (const auto& [id, channel] : channels_) {
-    pacer_.send_at_once(channel.agent, wire::Detached{channel.epoch});
+    pacer_.send_at_once({channel.agent}, wire::Detached{channel.epoch});
     drafter_.end_channel(id);
   }
   channels_.clear();
@@ -24,7 +24,7 @@ void Relay::end_all() {
 
 void Relay::attach(wire::ConnectionId agent, uint64_t epoch) {
   end_channel_of(agent);
-  if (address_.empty()) return pacer_.send_at_once(agent, wire::Detached{epoch});
+  if (address_.empty()) return pacer_.send_at_once({agent}, wire::Detached{epoch});
   channels_[++last_channel_] = {agent, epoch};
   channel_of_[agent] = last_channel_;
   if (!upstream_) upstream_ = transport_.dial(address_);
@@ -34,7 +34,7 @@ void Relay::attach(wire::ConnectionId agent, uint64_t epoch) {
 void Relay::end_channel_of(wire::ConnectionId agent) {
   const auto found = channel_of_.find(agent);
   if (found == channel_of_.end()) return;
-  pacer_.send_held(agent);
+  pacer_.send_held({agent});
   pass_on(found->second, {});
   drafter_.end_channel(found->second);
   channels_.erase(found->second);
@@ -62,9 +62,10 @@ void Relay::from_leader(Instant now, const wire::Relayed& relayed) {
     if (auto answers = drafter_.on_verdict(*verdict)) hand_down(agent, std::move(*answers));
     return;
   }
-  const bool last = std::holds_alternative<wire::Detached>(message);
-  pacer_.send(now, agent, std::move(message));
-  if (last) end_channel_of(agent);
+  if (std::holds_alternative<wire::Reply>(message))
+    return pacer_.send_reply(now, {agent}, std::move(message));
+  pacer_.send_at_once({agent}, message);
+  if (std::holds_alternative<wire::Detached>(message)) end_channel_of(agent);
 }
 
 // The leader can't see this backlog. A fill has been leased by now, so it goes on in any case.
@@ -73,7 +74,7 @@ void Relay::hand_down(wire::ConnectionId agent, wire::Answers&& answers) {
     answers.status = Status::retry;
     answers.results.clear();
   }
-  pacer_.send_at_once(agent, std::move(answers));
+  pacer_.send_at_once({agent}, std::move(answers));
 }
 
 void Relay::on_open(wire::ConnectionId connection) {

@@ -16,6 +16,7 @@ constexpr Duration kLongestTurn = 10ms;  // A longer one is a pause, which fewer
 // Each agent that moves has to check its cache again, so only a few move in a period.
 constexpr double kShareSentAway = 0.15;
 constexpr double kShareCalledBack = 0.05;
+constexpr double kCrowdedShare = 0.2;  // Of the most direct packets.
 
 }  // namespace
 
@@ -46,6 +47,8 @@ void Spreader::end_period(Instant now) {
   const double direct = static_cast<double>(ended.direct) / seconds;
   const double all = direct + static_cast<double>(ended.relayed) / seconds;
   lag_ = duration_of(ended.turn_squares / seconds);
+  crowded_ =
+      links_.size() >= options_.fewest_agents_to_spread && all > options_.most_direct_packets * kCrowdedShare;
   const consensus::Report report = report_(now);
   const std::vector<ServerId> followers = sound_followers(report);
 

@@ -24,6 +24,9 @@ class Spreader {
   void poll(Instant now);
   // How long a turn lasted at an average moment of the last period. An idle loop has none.
   Duration lag() const { return lag_; }
+  // Whether packets are worth saving, at the price of short waits.
+  bool crowded() const { return crowded_; }
+  bool overloaded() const { return crowded_ && 2 * links_.relayed_count() > links_.size(); }
 
  private:
   struct Period {
@@ -45,6 +48,7 @@ class Spreader {
   std::pair<Instant, Path> last_packet_;
   Instant turn_start_;
   int packets_in_turn_ = 0;
+  bool crowded_ = false;
   Duration lag_{};
   Duration usual_lag_{};
   Index committed_before_;  // At the start of the period.

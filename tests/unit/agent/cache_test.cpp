@@ -159,12 +159,20 @@ TEST_F(AgentCache, HeartbeatsDoNotStayInStepWithOtherAgents) {
   std::set<Duration> gaps;
   for (int beat = 0; beat < 10; ++beat) {
     const Duration gap = core_->poll(now_) - now_;
-    EXPECT_LE(gap, 200ms);
+    EXPECT_LE(gap, 400ms);
     gaps.insert(gap);
     run(gap);
     renew();
   }
   EXPECT_THAT(gaps, SizeIs(10));
+}
+
+TEST_F(AgentCache, AHeartbeatLeavesEarlyToShareAClientsPacket) {
+  read(Get{field(1, 1)});
+  run(200ms);
+  EXPECT_THAT(sent<wire::Heartbeat>(uplink_), IsEmpty());
+  request(client_, Set{field(2, 1), "new"});
+  EXPECT_THAT(sent<wire::Heartbeat>(uplink_), SizeIs(1));
 }
 
 TEST_F(AgentCache, OwnWritesHideTheirKeysUntilAnsweredAndThenPatchTheRange) {
@@ -229,7 +237,7 @@ TEST_F(AgentCache, MemoryIsBoundedAndEvictionsAreReleased) {
     round_trips_of_view(patient);
     ASSERT_LE(core_->counters().cache_bytes, 1 << 20);
   }
-  run(200ms);
+  run(400ms);
   size_t released = 0;
   for (const wire::Release& release : sent<wire::Release>(uplink_)) released += release.ranges.size();
   EXPECT_EQ(released + core_->counters().cache_ranges, 200);
@@ -256,7 +264,7 @@ TEST_F(AgentCache, ARecalledPartOfADictionaryIsFetchedBeforeItIsMissed) {
   tree_[Key::of("DIC", 50).bytes] = "new";
   run(10ms);
   EXPECT_THAT(sent<wire::Reads>(uplink_), IsEmpty());  // It waits for the next packet, here a heartbeat.
-  run(190ms);
+  run(390ms);
   answer_forwarded();
   EXPECT_TRUE(is_cached(Key::of("DIC", 50)));
   EXPECT_EQ(read(Get{Key::of("DIC", 50)}).value, "new");

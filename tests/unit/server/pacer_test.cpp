@@ -13,14 +13,14 @@ class Pacing : public testing::Test {
   void load(int rate) {
     for (int i = 0; i < rate; ++i) {
       now += Duration(1s) / rate;
-      pacer.send(now, {2}, wire::Reply{});
+      pacer.send_reply(now, {{2}}, wire::Reply{});
       pacer.poll(now);
     }
   }
   void reply_after(Duration delay, uint64_t number) {
     now += delay;
     pacer.poll(now);
-    pacer.send(now, agent, wire::Reply{.number = {number}});
+    pacer.send_reply(now, {agent}, wire::Reply{.number = {number}});
   }
   size_t sent() { return transport.sent[agent].size(); }
 
@@ -50,11 +50,26 @@ TEST_F(Pacing, UnderLoadRepliesShareAPacketAndWaitNoLongerThanTheGap) {
   EXPECT_EQ(sent(), 3);
 }
 
+TEST_F(Pacing, WhatCanWaitLeavesWithTheNextMessageOrWhenItIsDue) {
+  pacer.send_by(now + 10ms, {agent}, wire::HeartbeatReply{});
+  EXPECT_EQ(pacer.poll(now), now + 10ms);
+  EXPECT_EQ(sent(), 0);
+  reply_after(1ms, 1);
+  ASSERT_EQ(sent(), 2);
+  EXPECT_TRUE(std::holds_alternative<wire::Reply>(transport.sent[agent].back()));
+
+  pacer.send_by(now + 10ms, {agent}, wire::HeartbeatReply{});
+  EXPECT_EQ(pacer.poll(now + 9ms), now + 10ms);
+  EXPECT_EQ(sent(), 2);
+  EXPECT_EQ(pacer.poll(now + 10ms), kNever);
+  EXPECT_EQ(sent(), 3);
+}
+
 TEST_F(Pacing, ARecallNeitherWaitsNorOvertakesAReply) {
   load(50'000);
   reply_after(1us, 1);
   reply_after(1us, 2);
-  pacer.send(now, agent, wire::Recall{});
+  pacer.send_at_once({agent}, wire::Recall{});
   ASSERT_EQ(sent(), 3);
   EXPECT_TRUE(std::holds_alternative<wire::Recall>(transport.sent[agent].back()));
 }

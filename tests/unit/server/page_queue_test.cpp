@@ -25,8 +25,8 @@ class PageQueueTest : public testing::Test {
   }
 
   ScriptedTransport transport_;
-  Links links_{transport_, Term{1}};
   const Options options_{.max_running_pages = 3, .max_running_pages_per_agent = 2};
+  Links links_{transport_, options_, Term{1}};
   PageQueue queue_{links_, options_};
   const wire::ConnectionId busy_connection_ = transport_.accept();
   const LinkId busy_ = links_.attach({busy_connection_}, 1);

@@ -25,7 +25,7 @@ class Recalls : public testing::Test, wire::Transport {
   const SessionId session{9};
   Options options;
   Counters counters;
-  Links links{*this, {1}};
+  Links links{*this, options, {1}};
   RangeLeases leases{links, options, counters};
   const LinkId reader = links.attach({{1}}, 1);
   const LinkId writer = links.attach({{2}}, 1);
@@ -86,6 +86,29 @@ TEST_F(Recalls, OfAWholeGlobalGoInRoundsAndMissNoRange) {
     ASSERT_TRUE(woken_by(0ms));
   }
   EXPECT_EQ(leases.size(), 0);
+}
+
+TEST_F(Recalls, FromManyAgentsAreSpacedOutAndHoldUpNoOthers) {
+  for (uint64_t agent = 10; agent < 310; ++agent) {
+    const LinkId link = links.attach({{agent}}, 1);
+    leases.renew(link, start + 500ms);
+    leases.grant(link, Span::subtree(Key::of("PAT", 8)));
+  }
+  EXPECT_FALSE(may_write(0ms, writer, 8));
+  EXPECT_EQ(sent.size(), options.agents_recalled_at_once);
+  EXPECT_FALSE(may_write(0ms, writer, 7));
+  links.poll(start + 10 * options.recall_gap);
+  EXPECT_EQ(sent.size(), options.agents_recalled_at_once + 11);
+  links.poll(start + 300 * options.recall_gap);
+  EXPECT_EQ(sent.size(), 301);
+}
+
+TEST_F(Recalls, ThatWaitTheirTurnStillArriveBeforeARenewal) {
+  options.agents_recalled_at_once = 0;
+  EXPECT_FALSE(may_write(0ms, writer, 7));
+  EXPECT_TRUE(sent.empty());
+  links.send(reader, wire::HeartbeatReply{});
+  EXPECT_EQ(sent.size(), 1);
 }
 
 TEST_F(Recalls, OutlastABrokenConnection) {

@@ -25,10 +25,12 @@ class Spreading : public testing::Test {
       obey();
     }
   }
+  bool crowded() const { return spreader_.crowded(); }
   size_t through(uint64_t follower) const { return links.on({kRelays + follower}).size(); }
 
   ScriptedTransport transport;
-  Links links{transport, {1}};
+  const Options options{};
+  Links links{transport, options, {1}};
   bool third_is_down = false;
 
  private:
@@ -60,16 +62,25 @@ class Spreading : public testing::Test {
     }
   }
 
-  const Options options_{};
   Instant now_{1h};
   Index committed_;
   Index third_match_;
-  Spreader spreader_{[this](Instant /*now*/) { return report(); }, links, options_, now_};
+  Spreader spreader_{[this](Instant /*now*/) { return report(); }, links, options, now_};
 };
 
 TEST_F(Spreading, ALoopThatKeepsUpKeepsItsAgents) {
   run(5s, 100us, 2);
   EXPECT_EQ(links.relayed_count(), 0);
+}
+
+TEST_F(Spreading, PacketsAreSavedOnlyWhileManyAgentsSendMany) {
+  run(1s, 1ms, 2);
+  EXPECT_FALSE(crowded());
+  run(1s, 100us, 2);
+  EXPECT_TRUE(crowded());
+  for (uint64_t agent = 9; agent <= 100; ++agent) links.detach(links.find({{agent}}));
+  run(1s, 100us, 2);
+  EXPECT_FALSE(crowded());
 }
 
 TEST_F(Spreading, AnIdleLoopDoesNotSeemToLag) {
