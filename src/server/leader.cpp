@@ -137,14 +137,9 @@ void Leader::on_applied(Instant now, Applied&& applied) {
   gate_.set_merging(std::move(applied.outcome.merging));
   reads_.on_applied(now, applied.index);
   if (applied.index >= parts_.raft.term_start() && applied.inherited_clear_caches) gate_.open_early(now);
-  const bool paces = spreader_.overloaded();
-  for (state::Outgoing& outgoing : applied.outcome.outgoing) {
+  for (const state::Outgoing& outgoing : applied.outcome.outgoing) {
     if (const auto* reply = std::get_if<wire::Reply>(&outgoing.message)) lines_.on_reply(*reply);
-    if (paces) {
-      links_.send_paced(now, outgoing.link, std::move(outgoing.message));
-    } else {
-      links_.send(outgoing.link, outgoing.message);
-    }
+    links_.send(outgoing.link, outgoing.message);
   }
   for (const SessionId session : applied.outcome.ended) lines_.leave(session);
 }

@@ -50,12 +50,4 @@ void Links::send_by(Instant due, LinkId link, wire::Message message) {
   if (found != links_.end()) pacer_.send_by(due, found->second.path, std::move(message));
 }
 
-void Links::send_paced(Instant now, LinkId link, wire::Message reply) {
-  const auto found = links_.find(link);
-  if (found == links_.end()) return;
-  const Path path = found->second.path;
-  if (path.channel != 0) return pacer_.send_at_once(path, reply);  // Its follower paces it.
-  pacer_.send_reply(now, path, std::move(reply));
-}
-
 }  // namespace larch::server

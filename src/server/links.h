@@ -34,7 +34,6 @@ class Links {
   // These do nothing for a link that is gone, or that belonged to another leader. They keep the order.
   void send(LinkId link, const wire::Message& message);
   void send_by(Instant due, LinkId link, wire::Message message);
-  void send_paced(Instant now, LinkId link, wire::Message reply);
   Instant poll(Instant now) { return pacer_.poll(now); }
   size_t backlog(LinkId link) const { return transport_.backlog(links_.at(link).path.connection); }
 

@@ -57,7 +57,7 @@ struct Options {
   Duration entry_gap = 500us;
   Duration longest_heartbeat_wait = 10ms;  // Of its reply, for another message to the same agent.
 
-  double most_unpaced_replies = 15'000;  // A second. Beyond this they wait to share packets.
+  double most_unpaced_replies = 15'000;  // A second, from a follower. Beyond this they wait to share packets.
   Duration longest_reply_gap = 6ms;
 
   size_t max_running_drafts = 1024;  // Reads on a follower's store. Any more go to the leader.

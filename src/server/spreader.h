@@ -26,7 +26,6 @@ class Spreader {
   Duration lag() const { return lag_; }
   // Whether packets are worth saving, at the price of short waits.
   bool crowded() const { return crowded_; }
-  bool overloaded() const { return crowded_ && 2 * links_.relayed_count() > links_.size(); }
 
  private:
   struct Period {
