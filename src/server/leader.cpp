@@ -188,6 +188,7 @@ Instant Leader::poll(Instant now) {
   }
   reads_.poll(now, applied_);
   spreader_.poll(now);
+  leases_.set_recall_gap(spreader_.crowded() ? parts_.options.recall_gap : Duration{});
   proposer_.set_entry_gap(spreader_.crowded() ? parts_.options.entry_gap : Duration{});
   wake = std::min(wake, proposer_.poll(now));
   if (handover_) continue_handover(now, *handover_);

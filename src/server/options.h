@@ -17,10 +17,6 @@ struct Options {
   size_t max_ranges_per_agent = 1 << 16;
   size_t max_ranges = 1 << 21;
   size_t ranges_recalled_at_once = 1 << 13;
-  // A write that recalls from more agents tells the rest this far apart. Else all other packets would queue
-  // behind theirs.
-  size_t agents_recalled_at_once = 32;
-  Duration recall_gap = 125us;
 
   size_t entry_bytes = 16 << 10;            // An entry ends with the input that passes this.
   size_t max_uncommitted_entries = 8;       // Beyond this, inputs gather into one larger entry.
@@ -55,6 +51,10 @@ struct Options {
 
   // For a leader with many agents and packets.
   Duration entry_gap = 500us;
+  // A write that recalls from more agents tells the rest this far apart. Else all other packets would queue
+  // behind theirs.
+  size_t agents_recalled_at_once = 64;
+  Duration recall_gap = 250us;
   Duration longest_heartbeat_wait = 10ms;  // Of its reply, for another message to the same agent.
 
   double most_unpaced_replies = 15'000;  // A second, from a follower. Beyond this they wait to share packets.

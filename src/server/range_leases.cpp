@@ -79,8 +79,8 @@ bool RangeLeases::clear_for_write(Instant now, LinkId writer, SessionId session,
 
 // One packet to each agent clears every backlog, so no turn needs to be later than that takes.
 Instant RangeLeases::next_turn_to_recall(Instant now) {
-  const Instant latest = now + options_.recall_gap * static_cast<int64_t>(links_.size());
-  last_turn_ = std::min(std::max(last_turn_, now) + options_.recall_gap, latest);
+  const Instant latest = now + recall_gap_ * static_cast<int64_t>(links_.size());
+  last_turn_ = std::min(std::max(last_turn_, now) + recall_gap_, latest);
   return last_turn_;
 }
 

@@ -32,6 +32,8 @@ class RangeLeases {
   // Recalls what other agents hold of these spans. If any may still be using it, returns false, and later
   // take_woken() names the session, which must then ask again.
   bool clear_for_write(Instant now, LinkId writer, SessionId session, const std::vector<Span>& spans);
+  // Spaces out the recalls of a write that needs very many.
+  void set_recall_gap(Duration gap) { recall_gap_ = gap; }
   void on_recalled(LinkId link, uint64_t tag);
   // Recalls everything, ahead of a handover. No lease may be renewed afterwards.
   void recall_all(Instant now);
@@ -80,6 +82,7 @@ class RangeLeases {
   SubtreeIndex<Holding> index_;
   std::set<std::tuple<Instant, LinkId, uint64_t>> deadlines_;
   std::vector<SessionId> woken_;
+  Duration recall_gap_{};
   Instant last_turn_;
   size_t size_ = 0;
 };

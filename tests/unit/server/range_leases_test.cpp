@@ -89,6 +89,7 @@ TEST_F(Recalls, OfAWholeGlobalGoInRoundsAndMissNoRange) {
 }
 
 TEST_F(Recalls, FromManyAgentsAreSpacedOutAndHoldUpNoOthers) {
+  leases.set_recall_gap(options.recall_gap);
   for (uint64_t agent = 10; agent < 310; ++agent) {
     const LinkId link = links.attach({{agent}}, 1);
     leases.renew(link, start + 500ms);
@@ -104,6 +105,7 @@ TEST_F(Recalls, FromManyAgentsAreSpacedOutAndHoldUpNoOthers) {
 }
 
 TEST_F(Recalls, ThatWaitTheirTurnStillArriveBeforeARenewal) {
+  leases.set_recall_gap(options.recall_gap);
   options.agents_recalled_at_once = 0;
   EXPECT_FALSE(may_write(0ms, writer, 7));
   EXPECT_TRUE(sent.empty());
