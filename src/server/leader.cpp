@@ -187,10 +187,10 @@ Instant Leader::poll(Instant now) {
     if (links_.attached(fetch.link)) reads_.submit(fetch.link, std::move(fetch.reads));
   }
   reads_.poll(now, applied_);
-  spreader_.poll(now);
   leases_.set_recall_gap(spreader_.crowded() ? parts_.options.recall_gap : Duration{});
   proposer_.set_entry_gap(spreader_.crowded() ? parts_.options.entry_gap : Duration{});
   wake = std::min(wake, proposer_.poll(now));
+  spreader_.poll(now, parts_.raft.last_index(), parts_.raft.commit_index());
   if (handover_) continue_handover(now, *handover_);
   return std::min(wake, links_.poll(now));
 }

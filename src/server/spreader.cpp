@@ -15,7 +15,7 @@ constexpr int kPeriodsAveraged = 8;      // A short burst each second must not k
 constexpr Duration kLongestTurn = 10ms;  // A longer one is a pause, which fewer agents would not shorten.
 // Each agent that moves has to check its cache again, so only a few move in a period.
 constexpr double kShareSentAway = 0.15;
-constexpr double kShareCalledBack = 0.05;
+constexpr double kShareCalledBack = 0.02;
 constexpr double kCrowdedShare = 0.2;  // Of the most direct packets.
 
 }  // namespace
@@ -31,7 +31,8 @@ void Spreader::count(Instant now, Path path, const wire::Message& message) {
   }
 }
 
-void Spreader::poll(Instant now) {
+void Spreader::poll(Instant now, Index last, Index committed) {
+  commits_.poll(now, last, committed);
   end_turn(now);
   if (now >= period_.start + kPeriod) end_period(now);
 }
@@ -52,9 +53,11 @@ void Spreader::end_period(Instant now) {
   const consensus::Report report = report_(now);
   const std::vector<ServerId> followers = sound_followers(report);
 
-  // The more there is in all, the less the leader keeps, down to an even share.
-  const double wanted =
-      std::max(2 * options_.most_direct_packets - all, all / static_cast<double>(1 + followers.size()));
+  const CommitTimer::Period commits = commits_.end_period();
+  const Duration queued = commits.mean - commits.least;
+  // A follower would add about as much to each wait.
+  const Duration bearable = std::max(commits.least, options_.bearable_queueing);
+  const double wanted = packets_to_keep(all, followers.size(), crowded_ && queued > bearable);
   const bool lags = lag_ > options_.most_loop_lag;
   busy_periods_ = lags || direct > wanted ? busy_periods_ + 1 : 0;
   if (busy_periods_ >= kBusyPeriods && links_.size() >= options_.fewest_agents_to_spread) {
@@ -62,9 +65,19 @@ void Spreader::end_period(Instant now) {
   }
 
   usual_lag_ += (lag_ - usual_lag_) / kPeriodsAveraged;
-  if (direct > wanted * 0.7 || usual_lag_ > options_.most_loop_lag / 3) busy_at_ = now;
+  usual_queueing_ += (queued - usual_queueing_) / kPeriodsAveraged;
+  if (direct > wanted * 0.7 || (crowded_ && usual_queueing_ > bearable / 2) ||
+      usual_lag_ > options_.most_loop_lag / 3)
+    busy_at_ = now;
   // An agent that can't reach the leader stays where it is.
   if (now > busy_at_ + options_.quiet_before_calling_back) reroute(true, kShareCalledBack, {report.leader});
+}
+
+// The more there is in all, the less the leader keeps, down to an even share. If its link is full it keeps
+// less still, since that link also carries the log to each follower, and every request waits in it.
+double Spreader::packets_to_keep(double all, size_t followers, bool link_full) const {
+  if (link_full) return all / static_cast<double>(1 + followers * followers);
+  return std::max(2 * options_.most_direct_packets - all, all / static_cast<double>(1 + followers));
 }
 
 // Any other is down, or has enough to do.

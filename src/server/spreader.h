@@ -3,6 +3,7 @@
 #include <functional>
 
 #include "consensus/raft.h"
+#include "server/commit_timer.h"
 #include "server/links.h"
 #include "server/options.h"
 
@@ -21,7 +22,7 @@ class Spreader {
   // Messages that arrive together from one agent count as one packet.
   void count(Instant now, Path path, const wire::Message& message);
   // Once in each turn of the loop.
-  void poll(Instant now);
+  void poll(Instant now, Index last, Index committed);
   // How long a turn lasted at an average moment of the last period. An idle loop has none.
   Duration lag() const { return lag_; }
   // Whether packets are worth saving, at the price of short waits.
@@ -37,6 +38,7 @@ class Spreader {
 
   void end_turn(Instant now);
   void end_period(Instant now);
+  double packets_to_keep(double all, size_t followers, bool link_full) const;
   std::vector<ServerId> sound_followers(const consensus::Report& report);
   void reroute(bool relayed, double share, const std::vector<ServerId>& through);
 
@@ -44,12 +46,14 @@ class Spreader {
   Links& links_;
   const Options& options_;
   Period period_;
+  CommitTimer commits_;
   std::pair<Instant, Path> last_packet_;
   Instant turn_start_;
   int packets_in_turn_ = 0;
   bool crowded_ = false;
   Duration lag_{};
   Duration usual_lag_{};
+  Duration usual_queueing_{};
   Index committed_before_;  // At the start of the period.
   int busy_periods_ = 0;    // In a row.
   Instant busy_at_;

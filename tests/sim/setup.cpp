@@ -40,6 +40,7 @@ void vary_server(Random& random, server::Options& server) {
   vary(random, server.agents_recalled_at_once, {0, 0, 1});
   vary(random, server.recall_gap, {5ms, 50ms});
   vary(random, server.entry_gap, {5ms});
+  vary(random, server.bearable_queueing, {1us});
   vary(random, server.most_unpaced_replies, {1});
   vary(random, server.quiet_before_calling_back, {300ms});
   vary(random, server.max_running_drafts, {0, 1});

@@ -21,7 +21,12 @@ class Spreading : public testing::Test {
         now_ += turn / packets;
         spreader_.count(now_, {{1}}, wire::Heartbeat{});
       }
-      spreader_.poll(now_);
+      if (now_ >= proposed_at_ + commit_time) {
+        spreader_.poll(now_, last_, last_);
+        ++last_;
+        proposed_at_ = now_;
+      }
+      spreader_.poll(now_, last_, last_ - 1);
       obey();
     }
   }
@@ -32,6 +37,7 @@ class Spreading : public testing::Test {
   const Options options{};
   Links links{transport, options, {1}};
   bool third_is_down = false;
+  Duration commit_time = 2ms;
 
  private:
   static constexpr uint64_t kRelays = 1000;
@@ -63,6 +69,8 @@ class Spreading : public testing::Test {
   }
 
   Instant now_{1h};
+  Index last_{1};
+  Instant proposed_at_;
   Index committed_;
   Index third_match_;
   Spreader spreader_{[this](Instant /*now*/) { return report(); }, links, options, now_};
@@ -97,6 +105,28 @@ TEST_F(Spreading, TooManyPacketsSendAgentsToEveryFollower) {
 TEST_F(Spreading, ALaggingLoopSendsAgentsAwayHoweverFewThePackets) {
   run(2s, 2ms, 10);
   EXPECT_GT(links.relayed_count(), 50);
+}
+
+TEST_F(Spreading, CommitsThatQueueOnACrowdedLeaderSendAgentsAwayUntilTheyStop) {
+  run(2s, 100us, 2);
+  commit_time = 5ms;
+  run(2s, 100us, 2);
+  const size_t away = links.relayed_count();
+  EXPECT_GT(away, 50);
+  commit_time = 3500us;
+  run(10s, 100us, 2);
+  EXPECT_GT(links.relayed_count(), away / 2);
+  commit_time = 2ms;
+  run(30s, 100us, 2);
+  EXPECT_EQ(links.relayed_count(), 0);
+}
+
+TEST_F(Spreading, CommitsThatAreAlwaysSlowOrSlowWithFewPacketsMoveNobody) {
+  commit_time = 30ms;
+  run(5s, 100us, 2);
+  commit_time = 90ms;
+  run(5s, 1ms, 1);
+  EXPECT_EQ(links.relayed_count(), 0);
 }
 
 TEST_F(Spreading, TheBurstAfterAFailoverMovesNobody) {
