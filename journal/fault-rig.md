@@ -76,7 +76,7 @@ Beside those ran 100,000 seeds of the simulator, `reopen.py`, and `upgrade.py --
 1.6 million calls). The hour and the simulator shared 20 cores, at a load average of about 40.
 
 On separate machines, the loss of a leader held up no view, open or save for over 1.2 s. After the power cut on all servers,
-calls waited 3.5 to 5 s longer than the servers were down. We did not find out where that time goes.
+calls waited 3.5 to 5 s longer than the servers were down. [This](power-cut.md) is where that time goes.
 
 The source changed since `74876d6` was also read, and no fault was found:
 

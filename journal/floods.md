@@ -55,3 +55,8 @@ So a flood cost the leader 18% more for each page, and now costs 4% more. From t
 single pages (within 2% in three rounds), and shorter answers gained nothing, so we have no cause but noise for that miss.
 
 **A wrong guess.** A first comparison, of 4 s, showed no loss. It ended before the sessions had begun to batch.
+
+**The 68% did not come back.** That figure set one run against the best of several, on a machine whose speed drifted. With no change to how pages
+are queued, three more runs of the whole script kept 106%, 95% and 92% at three times the peak, at a load of 40 to 48. Local connections had moved to
+shared memory meanwhile. The leader's core is the limit: in one more pair of runs it spent 481 µs on a page at 2,000 a second, and 550 µs in a flood, when it
+carried 1,800. Half of that is encryption and copying. We looked no further.
