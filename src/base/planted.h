@@ -14,6 +14,8 @@ enum class Bug {
   lose_recall,
   stale_cache_lease,
   trust_follower,
+  time_out_heir,
+  reuse_fence,
 };
 
 #ifdef LARCH_PLANTED_BUGS

@@ -15,7 +15,8 @@ Applied Applier::apply(const std::vector<consensus::Entry>& entries) {
   size_t bytes = 0;
   for (const consensus::Entry& entry : entries) {
     LARCH_CHECK(entry.index == position_.index + 1);
-    if (entry.term != position_.term) inherited_clear_caches_ = caches_clear_;
+    const bool starts_term = entry.term != position_.term;
+    if (starts_term) inherited_clear_caches_ = caches_clear_;
     position_.index = entry.index;
     position_.term = entry.term;
     if (entry.membership) position_.membership = *entry.membership;
@@ -25,6 +26,7 @@ Applied Applier::apply(const std::vector<consensus::Entry>& entries) {
       decoded = codec::decode<state::Entry>(entry.payload.view());
       caches_clear_ = decoded.caches_clear;
     }
+    decoded.starts_term = starts_term;
     machine_.apply(std::move(decoded), {entry.index, codec::encode(position_)});
     bytes += weight_of(entry);
   }

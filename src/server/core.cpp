@@ -79,7 +79,7 @@ void Core::dispatch(Instant now, wire::ConnectionId connection, wire::Role peer,
       relay_.from_agent(now, connection, message);
     }
   } else if (peer == wire::Role::server &&
-             is_one_of<wire::RaftFrame, wire::Relayed, wire::PeerHello>(message)) {
+             is_one_of<wire::RaftFrame, wire::Relayed, wire::PeerHello, wire::AdminReply>(message)) {
     from_server(now, connection, std::move(message));
   } else if (call != nullptr && AdminDesk::permits(peer, call->verb)) {
     admin_.on_call(now, connection, std::move(*call), leader_.get());
@@ -97,6 +97,8 @@ void Core::from_server(Instant now, wire::ConnectionId connection, wire::Message
     follow_raft(now);
   } else if (const auto* relayed = std::get_if<wire::Relayed>(&message)) {
     on_relayed(now, connection, *relayed);
+  } else if (const auto* reply = std::get_if<wire::AdminReply>(&message)) {
+    survey_.on_reply(*reply);
   } else {
     peers_.on_hello(connection, std::get<wire::PeerHello>(message).from);
   }
@@ -122,6 +124,7 @@ void Core::on_applied(Instant now, Applied&& applied) {
   applying_bytes_ -= applied.bytes;
   apply_progress_ = now;
   counts_ = applied.outcome.counts;
+  format_ = applied.outcome.format;
   sessions_.update(applied.outcome);
   raft_.on_store_durable(applied.durable);
   follow_raft(now);
@@ -179,6 +182,12 @@ void Core::publish_directory() {
   relay_.set_leader(raft_.term(), follows ? raft_.address_of(raft_.leader()) : "");
 }
 
+void Core::raise_format(Instant now) {
+  if (!leader_ || !leader_->ready() || format_ == state::kNewestFormat || !survey_.poll(now)) return;
+  log::info("every server knows format {}, so the cluster moves on to it", state::kNewestFormat);
+  leader_->order(now, {{}, state::RaiseFormat{state::kNewestFormat}});
+}
+
 void Core::feed_applier(Instant now) {
   if (applying_bytes_ == 0) apply_progress_ = now;
   if (applying_bytes_ < options_.apply_batch_bytes) {
@@ -205,6 +214,7 @@ Instant Core::carry_out(Instant now, consensus::Effects effects) {
 Instant Core::poll(Instant now) {
   follow_raft(now);
   feed_applier(now);
+  raise_format(now);
   Instant wake = leader_ ? leader_->poll(now) : kNever;
   const Index committed = raft_.commit_index();
   const Leader* const led_by = leader_.get();
@@ -219,7 +229,8 @@ Instant Core::poll(Instant now) {
 
 Health Core::health(Instant now) const {
   return {raft_.self(), raft_.report(now), applied_,
-          counters_,    counts_,           leader_ ? leader_->load() : Leader::Load{}};
+          counters_,    counts_,           leader_ ? leader_->load() : Leader::Load{},
+          format_};
 }
 
 }  // namespace larch::server

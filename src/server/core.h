@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "server/admin_desk.h"
+#include "server/format_survey.h"
 #include "server/leader.h"
 #include "server/peers.h"
 #include "server/relay.h"
@@ -43,6 +44,7 @@ class Core final : public wire::Endpoint {
   void turn_away(Instant now, wire::ConnectionId connection, const std::string& reason);
   void follow_raft(Instant now);
   void publish_directory();
+  void raise_format(Instant now);
   void feed_applier(Instant now);
   Instant carry_out(Instant now, consensus::Effects effects);
 
@@ -53,6 +55,7 @@ class Core final : public wire::Endpoint {
   Counters counters_;
   std::map<wire::ConnectionId, wire::Role> guests_;  // Every open connection but those with servers.
   Peers peers_;
+  FormatSurvey survey_{raft_, peers_};
   Relay relay_;
   AdminDesk admin_;
   SessionRoll sessions_;
@@ -62,6 +65,7 @@ class Core final : public wire::Endpoint {
 
   Index applied_;
   state::Counts counts_;
+  uint32_t format_ = 0;
   size_t applying_bytes_ = 0;
   Instant apply_progress_;  // When the applier last finished something, or was last idle.
 };

@@ -21,6 +21,7 @@ struct Counters {
   uint64_t drafts_accepted = 0;
   uint64_t drafts_rejected = 0;
   uint64_t recalls = 0;
+  uint64_t early_grants = 0;
   uint64_t terms_led = 0;
   uint64_t snapshots = 0;
 };

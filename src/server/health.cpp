@@ -28,6 +28,7 @@ std::vector<Health::Figure> Health::figures() const {
       {"drafts_accepted_total", "Followers' answers found current.", counters.drafts_accepted},
       {"drafts_rejected_total", "Followers' answers that this leader read again.", counters.drafts_rejected},
       {"recalls_total", "Recalls sent to agents.", counters.recalls},
+      {"early_grants_total", "Locks granted as their unlocks arrived.", counters.early_grants},
       {"terms_led_total", "Elections won.", counters.terms_led},
       {"snapshots_total", "Rebuilds from another server's files.", counters.snapshots},
       {"expiries_total", "Sessions ended by expiry, since the cluster was formed.", counts.expiries},
@@ -47,6 +48,7 @@ std::vector<Health::Figure> Health::figures() const {
       {"term", "Rises with each election.", raft.term.value},
       {"commit_index", "The last entry known to be committed.", raft.commit_index.value},
       {"applied_index", "The last entry applied.", applied.value},
+      {"format", "Of the replicated state; 0 until an entry has applied.", format},
       {"voters", "Members that vote.", voters},
       {"slowest_voter_index", "On the leader, the last entry on every voter's disk.", slowest.value},
   };
@@ -63,6 +65,7 @@ std::string Health::to_json() const {
                            {"applied_index", applied.value},
                            {"verified", raft.verified},
                            {"advice", raft.advice},
+                           {"newest_format", state::kNewestFormat},
                            {"members", nlohmann::json::array()}};
   for (const consensus::Report::Peer& peer : raft.members) {
     status["members"].push_back({{"id", peer.member.id.value},

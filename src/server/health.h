@@ -21,6 +21,7 @@ struct Health {
   Counters counters;
   state::Counts counts;
   Leader::Load load;
+  uint32_t format = 0;
 
   std::vector<Figure> figures() const;
   std::string to_json() const;

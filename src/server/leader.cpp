@@ -63,6 +63,7 @@ void Leader::on_request(Instant now, LinkId link, wire::Request&& request) {
       proposer_.has_room(frees_locks(request.command) ? kUrgentShare : 1) && has_room_for_reply(now, request);
   const Haste haste = lines_.would_wait(request) ? Haste::with_next : Haste::at_once;
   if (room) lines_.on_request(request);
+  if (room && grant_early(now, link, request)) return;
   state::Input input{link, std::move(request)};
   if (room && gate_.submit(now, refusal.session, input, haste)) return;
   lines_.on_reply(refusal);
@@ -70,6 +71,21 @@ void Leader::on_request(Instant now, LinkId link, wire::Request&& request) {
   if (!parts_.raft.can_propose()) return;
   ++parts_.counters.refusals;
   links_.send(link, std::move(refusal));
+}
+
+// It passes the gate by: an unlock recalls nothing, and all that its session has there are repeats.
+bool Leader::grant_early(Instant now, LinkId link, wire::Request& unlock) {
+  if (!frees_locks(unlock.command) || now >= parts_.raft.lease_until() ||
+      !parts_.sessions.admits(unlock.session))
+    return false;
+  const std::optional<EarlyGrants::Grant> grant = early_grants_.grant_for(unlock);
+  if (!grant) return false;
+  ++parts_.counters.early_grants;
+  proposer_.add(now, {link, state::Handover{std::move(unlock), grant->reply.result.number}},
+                Haste::with_next);
+  lines_.on_reply(grant->reply);
+  links_.send(grant->link, grant->reply);
+  return true;
 }
 
 void Leader::on_reads(LinkId link, wire::Reads&& reads) {
@@ -138,9 +154,13 @@ void Leader::on_applied(Instant now, Applied&& applied) {
   reads_.on_applied(now, applied.index);
   if (applied.index >= parts_.raft.term_start() && applied.inherited_clear_caches) gate_.open_early(now);
   for (const state::Outgoing& outgoing : applied.outcome.outgoing) {
-    if (const auto* reply = std::get_if<wire::Reply>(&outgoing.message)) lines_.on_reply(*reply);
+    if (const auto* reply = std::get_if<wire::Reply>(&outgoing.message)) {
+      if (early_grants_.on_reply(outgoing.link, *reply)) continue;
+      lines_.on_reply(*reply);
+    }
     links_.send(outgoing.link, outgoing.message);
   }
+  early_grants_.on_applied(applied.outcome);
   for (const SessionId session : applied.outcome.ended) lines_.leave(session);
 }
 

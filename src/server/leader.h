@@ -1,6 +1,7 @@
 #pragma once
 
 #include "server/applier.h"
+#include "server/early_grants.h"
 #include "server/lock_lines.h"
 #include "server/read_service.h"
 #include "server/spreader.h"
@@ -63,6 +64,7 @@ class Leader {
   };
 
   void on_request(Instant now, LinkId link, wire::Request&& request);
+  bool grant_early(Instant now, LinkId link, wire::Request& unlock);
   void on_reads(LinkId link, wire::Reads&& reads);
   void on_draft(Instant now, LinkId link, wire::Draft&& draft);
   bool has_room_for_reply(Instant now, const wire::Request& request);
@@ -80,6 +82,7 @@ class Leader {
   WriteGate gate_;
   ReadService reads_;
   LockLines lines_;
+  EarlyGrants early_grants_{proposer_};
   Spreader spreader_;
   Index applied_;
   uint64_t merge_step_ = 0;  // The last one's input number.

@@ -68,13 +68,18 @@ void Peers::send(Instant now, const consensus::Message& message) {
   }
   dial(now, message.to, peer);
 
-  const bool use_dialled = peer.dialled_open && (raft_.self() < message.to || !peer.accepted);
-  const wire::ConnectionId connection = use_dialled ? peer.dialled : peer.accepted;
-  if (!connection) return;
-  transport_.send(connection, wire::RaftFrame{codec::encode(message)});
+  if (!send(message.to, wire::RaftFrame{codec::encode(message)})) return;
   const bool expects_reply = std::holds_alternative<consensus::Append>(message.body) ||
                              std::holds_alternative<consensus::VoteRequest>(message.body);
   if (expects_reply) peer.unanswered_since = std::min(peer.unanswered_since, now);
+}
+
+bool Peers::send(ServerId to, const wire::Message& message) {
+  const Peer& peer = peers_[to];
+  const bool use_dialled = peer.dialled_open && (raft_.self() < to || !peer.accepted);
+  const wire::ConnectionId connection = use_dialled ? peer.dialled : peer.accepted;
+  if (connection) transport_.send(connection, message);
+  return static_cast<bool>(connection);
 }
 
 Instant Peers::poll(Instant now) {

@@ -21,6 +21,7 @@ class Peers {
   void heard_from(ServerId id);
   // Dropped if there is no connection yet.
   void send(Instant now, const consensus::Message& message);
+  bool send(ServerId to, const wire::Message& message);
   Instant poll(Instant now);
 
  private:

@@ -26,6 +26,7 @@ void Proposer::add(Instant now, const state::Input& input, Haste haste) {
   codec::Encoder(gathered_).put(input);
   added_.bytes += gathered_.size() - before;
   ++added_.inputs;
+  if (std::holds_alternative<wire::Cancel>(input.what)) last_cancel_ = added_.inputs;
   entry_wanted_ |= haste == Haste::at_once;
   entry_wanted_at_ = std::min(entry_wanted_at_, now + options_.longest_wait_for_company);
   if (gathered_.size() >= options_.entry_bytes || added_.inputs - proposed_.inputs == codec::kMaxElements) {

@@ -35,6 +35,10 @@ class Proposer {
   // Inputs are numbered from 1 as they are added, and apply in that order.
   uint64_t added_inputs() const { return added_.inputs; }
   uint64_t applied_inputs() const { return applied_.inputs; }
+  bool has_unapplied_cancel() const { return last_cancel_ > applied_.inputs; }
+  // Cluster time since this term began.
+  Duration proposed_time() const { return proposed_.time; }
+  Duration applied_time() const { return applied_.time; }
   // The store then holds everything that any leader acknowledged, and the log says that caches may be in use.
   bool first_entry_applied() const { return applied_.index != Index{}; }
   // The last entry that may end a session's lease without having been applied, or none.
@@ -61,6 +65,7 @@ class Proposer {
   Instant entry_wanted_at_ = kNever;
   Duration entry_gap_{};
   bool caches_clear_ = false;
+  uint64_t last_cancel_ = 0;  // Its input's number.
   Instant counted_until_;
   Totals added_;
   Totals proposed_;

@@ -11,6 +11,12 @@ namespace larch::state {
 
 inline constexpr Duration kMaxTick = 250ms;
 
+// A state starts in format 1, and RaiseFormat moves it on.
+inline constexpr uint32_t kFormatWithHandovers = 2;
+inline constexpr uint32_t kNewestFormat = kFormatWithHandovers;
+// So that no fencing number is given out twice, though its Handover was lost with its leader.
+inline constexpr uint64_t kFencesSkippedEachTerm = 1 << 24;
+
 // The leader's name for an agent's attachment. No two leaders use the same one.
 using LinkId = Id<struct LinkTag>;
 
@@ -29,9 +35,22 @@ struct MergeStep {
   LARCH_FIELDS()
 };
 
+// Logged once every member's program knows that format.
+struct RaiseFormat {
+  uint32_t to = 0;
+  LARCH_FIELDS(to)
+};
+// An unlock whose next holder has already been told, with this fencing number.
+struct Handover {
+  wire::Request unlock;
+  uint64_t fence = 0;
+  LARCH_FIELDS(unlock, fence)
+};
+
 struct Input {
   LinkId link;  // Where the answer goes.
-  std::variant<wire::Request, wire::Ping, wire::Open, wire::Cancel, EndSession, MarkForVerify, MergeStep>
+  std::variant<wire::Request, wire::Ping, wire::Open, wire::Cancel, EndSession, MarkForVerify, MergeStep,
+               RaiseFormat, Handover>
       what;
   LARCH_FIELDS(link, what)
 };
@@ -43,6 +62,8 @@ struct Entry {
   bool caches_clear = false;  // No agent can hold a cache lease. For the next leader, not the state.
   std::vector<Input> inputs;
   LARCH_FIELDS(elapsed, caches_clear, inputs)
+
+  bool starts_term = false;  // Not in the payload: the log knows it.
 
   // The encoding of an Entry whose inputs were each encoded as they came.
   static std::string encode(std::chrono::microseconds elapsed, bool caches_clear, size_t count,

@@ -54,6 +54,7 @@ void Executor::handle(LinkId link, wire::Request&& request) {
   if (progress.waiting) {
     reply(*progress.waiting, session->id, request.number,
           Result::failure(Status::retry, "a later copy of the request is waiting"));
+    tables_.locks.confirm_wait(session->id);
     return tables_.sessions.set_waiting(*session, caller);
   }
 
@@ -66,6 +67,13 @@ void Executor::handle(LinkId link, wire::Request&& request) {
     conclude(caller, *session, std::move(*result));
   }
   grant_waits();
+}
+
+void Executor::handle(LinkId link, Handover&& handover) {
+  tables_.locks.use_fences_through(handover.fence - 1);
+  handle(link, std::move(handover.unlock));
+  // An earlier copy of the unlock may have made the grant, with a lower number.
+  tables_.locks.use_fences_through(handover.fence);
 }
 
 void Executor::handle(LinkId link, const wire::Ping& ping) {
@@ -176,15 +184,12 @@ Status Executor::resume_or_open(const wire::Open& open, SessionId& id) {
 void Executor::end_session(Session& session, Phase how) {
   const std::optional<Caller> waiting = session.progress.waiting;
   tables_.sessions.end(session, how, tables_.now);
+  if (how == Phase::expired) tables_.locks.abandon_all(session.id);
   if (waiting) {
     tables_.locks.drop_wait(session.id);
     reply(*waiting, session.id, session.progress.used + 1, ended(session));
   }
-  if (how == Phase::expired) {
-    tables_.locks.abandon_all(session.id);
-  } else {
-    tables_.locks.unlock_all(session.id);
-  }
+  tables_.locks.unlock_all(session.id);
   tables_.views.close_all(session.id);
   outcome_.ended.push_back(session.id);
 }

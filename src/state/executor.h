@@ -16,6 +16,7 @@ class Executor {
 
   void begin_entry(ClusterTime elapsed);
   void handle(LinkId link, wire::Request&& request);
+  void handle(LinkId link, Handover&& handover);
   void handle(LinkId link, const wire::Ping& ping);
   void handle(LinkId link, const wire::Open& open);
   void handle(const wire::Cancel& cancel);

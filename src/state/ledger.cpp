@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/prefetch.h"
+#include "state/entry.h"
 
 namespace larch::state {
 namespace {
@@ -13,7 +14,6 @@ namespace {
 using namespace std::string_view_literals;
 
 constexpr std::string_view kVersionKey = "\0v"sv;
-constexpr std::string_view kVersion = "1";
 constexpr std::string_view kRowPrefix = "\0r"sv;
 constexpr std::string_view kRecordPrefix = "\0j"sv;
 constexpr int kRecordNumberBase = 16;
@@ -37,11 +37,13 @@ void scan_prefix(Reader& store, std::string_view prefix, Visit visit) {
 
 Rows::Rows(Reader& store) {
   const auto version = store.get(kVersionKey);
-  if (version && *version != kVersion) {
-    throw std::runtime_error(
-        fmt::format("the store's state has format {}, and this program reads format {}", *version, kVersion));
+  for (uint32_t known = 1; known <= kNewestFormat; ++known) {
+    if (version == std::to_string(known)) format_ = known;
   }
-  versioned_ = version.has_value();
+  if (version && format_ == 0) {
+    throw std::runtime_error(fmt::format(
+        "the store's state has format {}, and this program reads up to format {}", *version, kNewestFormat));
+  }
   scan_prefix(store, kRowPrefix, [this](std::string key, std::string_view value) {
     rows_.emplace_hint(rows_.end(), std::move(key), value);
   });
@@ -73,7 +75,8 @@ void Rows::replay_journal(Reader& store) {
 
 Ledger::Ledger(const Options& options, const Rows& rows)
     : options_(options),
-      versioned_(rows.versioned_),
+      format_(std::max(rows.format_, 1U)),
+      stored_format_(rows.format_),
       journal_bytes_(rows.journal_bytes_),
       first_record_(rows.first_record_),
       fold_boundary_(rows.first_record_),
@@ -126,7 +129,8 @@ size_t Ledger::remember(ChangedRow row) {
 }
 
 void Ledger::write_into(Changes& changes) {
-  if (!std::exchange(versioned_, true)) changes.nodes.emplace(kVersionKey, kVersion);
+  if (std::exchange(stored_format_, format_) != format_)
+    changes.nodes.emplace(kVersionKey, std::to_string(format_));
   if (!record_.empty()) {
     journal_bytes_ += record_.size();
     changes.nodes.emplace(record_key(next_record_++), std::exchange(record_, {}));

@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <algorithm>
 #include <map>
 #include <optional>
 #include <set>
@@ -18,6 +19,7 @@ namespace larch::state {
 enum class Table : char {
   abandoned_locks = 'a',
   clock = 'c',
+  doubted_waits = 'd',
   key_extents = 'e',
   holds = 'h',
   identities = 'i',
@@ -39,7 +41,7 @@ struct OnlyRow {
 // Every row of a store: the folded ones, with the journal laid over them.
 class Rows {
  public:
-  // Throws std::runtime_error if the store has another version of the format.
+  // Throws std::runtime_error if the store has a format that this program doesn't know.
   explicit Rows(Reader& store);
 
   // Keyed by the table's letter and the encoded key.
@@ -65,7 +67,7 @@ class Rows {
 
   std::map<std::string, std::string> rows_;
   std::set<std::string> journaled_;
-  bool versioned_ = false;
+  uint32_t format_ = 0;  // Zero in an empty store.
   uint64_t first_record_ = 0;
   uint64_t next_record_ = 0;
   size_t journal_bytes_ = 0;
@@ -98,6 +100,9 @@ class Ledger {
     change(row_key(table, key), std::nullopt, true);
   }
 
+  uint32_t format() const { return format_; }
+  void raise_format(uint32_t to) { format_ = std::max(format_, to); }
+
   // By its key in Rows::all().
   void erase_row(std::string key) { change(std::move(key), std::nullopt, true); }
 
@@ -125,7 +130,8 @@ class Ledger {
   void fold_step(size_t budget, Changes& changes);
 
   const Options& options_;
-  bool versioned_;
+  uint32_t format_;
+  uint32_t stored_format_;
   std::string record_;
   size_t changes_in_record_ = 0;
 

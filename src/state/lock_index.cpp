@@ -110,6 +110,31 @@ bool LockIndex::any_wait_ahead(const Wait& wait, absl::FunctionRef<bool(Wait&)> 
   return false;
 }
 
+std::optional<SessionId> LockIndex::exclusive_holder(const std::string& name) const {
+  const auto holders = holders_[LockMode::exclusive].find(name);
+  if (holders == holders_[LockMode::exclusive].end()) return std::nullopt;
+  return holders->second.begin()->first;
+}
+
+Wait* LockIndex::heir_to(const std::string& name) const {
+  const auto queue = queues_[LockMode::exclusive].find(name);
+  if (queue == queues_[LockMode::exclusive].end()) return nullptr;
+  Wait* first = queue->second.begin()->second;
+  const std::optional<SessionId> holder = exclusive_holder(name);
+  if (first->names.size() != 1 || !holder || holder == first->session) return nullptr;
+
+  const Hold* hold = find_hold(*holder, LockMode::exclusive, name);
+  const auto is_another = [&](SessionId /*session*/, const Hold& each) { return &each != hold; };
+  if (hold->count != 1 || any_holder_against(*first, is_another)) return nullptr;
+  const auto is_earlier = [&](const std::string& /*name*/, const Queue& each) {
+    return each.begin()->first < first->ticket;
+  };
+  for (const LockMode mode : kLockModes) {
+    if (any_overlapping(queues_[mode], name, is_earlier)) return nullptr;
+  }
+  return first;
+}
+
 bool LockIndex::waits_for_holds_of(const Wait& wait, SessionId session) const {
   return std::any_of(wait.names.begin(), wait.names.end(),
                      [&](const Key& name) { return holds_against(session, wait.mode, name.bytes); });

@@ -37,6 +37,9 @@ struct Wait {
   bool out_of_turn = false;  // It yields to no waiter, because its place in the queue closed a cycle.
   LARCH_FIELDS(ticket, session, names, mode, since, deadline, out_of_turn)
 
+  // An earlier leader may have told it that it has the lock, so it can't time out. Stored in a row of its
+  // own.
+  bool doubted = false;
   Watchers watchers;
   Watchers* watching = nullptr;
 };
@@ -70,6 +73,11 @@ class LockIndex {
   bool any_holder_against(const Wait& wait, absl::FunctionRef<bool(SessionId, Hold&)> test) const;
   // The earlier waits that it must let go first, the nearest of each queue first.
   bool any_wait_ahead(const Wait& wait, absl::FunctionRef<bool(Wait&)> test) const;
+
+  std::optional<SessionId> exclusive_holder(const std::string& name) const;
+  // The wait for just this name that one unlock by its exclusive holder must grant. Later calls can't pass
+  // it.
+  Wait* heir_to(const std::string& name) const;
 
   bool waits_for_holds_of(const Wait& wait, SessionId session) const;
   void check_invariants() const;

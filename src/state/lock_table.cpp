@@ -5,7 +5,9 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "base/planted.h"
 #include "state/deadlock.h"
+#include "state/entry.h"
 
 namespace larch::state {
 namespace {
@@ -38,6 +40,9 @@ LockTable::LockTable(const Options& options, Ledger& ledger, const Rows& rows)
   });
   rows.for_each<SessionId, Wait>(
       Table::waits, [this](SessionId /*session*/, Wait wait) { wake(enqueue(std::move(wait))); });
+  rows.for_each<SessionId, bool>(Table::doubted_waits, [this](SessionId session, bool /*doubted*/) {
+    doubt(*index_.find_wait(session));
+  });
   // This sets the watches. A stored wait always has something in its way.
   LARCH_CHECK(!next_grant({}));
 }
@@ -45,6 +50,7 @@ LockTable::LockTable(const Options& options, Ledger& ledger, const Rows& rows)
 std::optional<Result> LockTable::lock(SessionId session, Lock request, ClusterTime now) {
   Wait wait{counters_.last_ticket + 1, session, std::move(request.names), request.mode, now};
   std::sort(wait.names.begin(), wait.names.end());
+  touched_.push_back(session);
   if (auto refusal = exceeded_limit(wait)) return refusal;
   if (anything_in_the_way(wait) == nullptr) return grant(wait, now);
 
@@ -62,11 +68,13 @@ std::optional<Result> LockTable::lock(SessionId session, Lock request, ClusterTi
   ++counters_.last_ticket;
   ledger_.put(Table::lock_counters, OnlyRow{}, counters_);
   ledger_.insert(Table::waits, session, wait);
+  touch_holder_of(wait);
   watch(enqueue(std::move(wait)), *obstacle);
   return std::nullopt;
 }
 
 void LockTable::unlock(SessionId session, const Unlock& request) {
+  touched_.push_back(session);
   for (const Key& name : request.names) {
     Hold* hold = index_.find_hold(session, request.mode, name.bytes);
     if (hold == nullptr) continue;
@@ -79,6 +87,7 @@ void LockTable::unlock(SessionId session, const Unlock& request) {
 }
 
 void LockTable::unlock_all(SessionId session) {
+  touched_.push_back(session);
   for (const LockMode mode : kLockModes) {
     while (!index_.holds_of(session)[mode].empty()) {
       const std::string name = index_.holds_of(session)[mode].begin()->first;
@@ -91,7 +100,52 @@ void LockTable::abandon_all(SessionId session) {
   for (const LockMode mode : kLockModes) {
     for (const auto& hold : index_.holds_of(session)[mode]) abandoned_.add(mode, hold.first);
   }
-  unlock_all(session);
+  const Wait* wait = index_.find_wait(session);
+  if (wait != nullptr && wait->doubted) abandoned_.add(wait->mode, wait->names.front().bytes);
+}
+
+void LockTable::begin_term() {
+  if (!planted(Bug::reuse_fence)) use_fences_through(counters_.last_fence + kFencesSkippedEachTerm);
+  if (planted(Bug::time_out_heir)) return;
+  for (const auto& [name, queue] : index_.queues()[LockMode::exclusive]) {
+    Wait* heir = index_.heir_to(name);
+    if (heir == nullptr || heir->doubted) continue;
+    ledger_.insert(Table::doubted_waits, heir->session, true);
+    doubt(*heir);
+  }
+}
+
+void LockTable::doubt(Wait& wait) {
+  wait.doubted = true;
+  if (wait.deadline) deadlines_.erase({*wait.deadline, wait.ticket});
+}
+
+void LockTable::confirm_wait(SessionId session) {
+  Wait& wait = *index_.find_wait(session);
+  touch_holder_of(wait);
+  if (!std::exchange(wait.doubted, false)) return;
+  ledger_.erase(Table::doubted_waits, session);
+  if (wait.deadline) deadlines_[{*wait.deadline, wait.ticket}] = session;
+}
+
+bool LockTable::can_grant_early(const Wait& heir) const {
+  return !heir.doubted && !abandoned_.any_against(heir.mode, heir.names.front().bytes);
+}
+
+void LockTable::use_fences_through(uint64_t fence) {
+  if (fence <= counters_.last_fence) return;
+  counters_.last_fence = fence;
+  ledger_.put(Table::lock_counters, OnlyRow{}, counters_);
+}
+
+void LockTable::touch_holder_of(const Wait& wait) {
+  if (const auto holder = index_.exclusive_holder(wait.names.front().bytes)) touched_.push_back(*holder);
+}
+
+std::vector<SessionId> LockTable::take_touched() {
+  std::sort(touched_.begin(), touched_.end());
+  touched_.erase(std::unique(touched_.begin(), touched_.end()), touched_.end());
+  return std::exchange(touched_, {});
 }
 
 void LockTable::drop_wait(SessionId session) {
@@ -102,6 +156,9 @@ void LockTable::drop_wait(SessionId session) {
   wake_all(wait->watchers);
   if (wait->deadline) deadlines_.erase({*wait->deadline, wait->ticket});
   ledger_.erase(Table::waits, session);
+  if (wait->doubted) ledger_.erase(Table::doubted_waits, session);
+  touched_.push_back(session);
+  touch_holder_of(*wait);
   index_.remove_wait(*wait);
 }
 
@@ -148,7 +205,7 @@ void LockTable::check_invariants() const {
     LARCH_CHECK(index_.any_wait_ahead(wait, [&](Wait& ahead) { return &ahead.watchers == wait.watching; }) ||
                 index_.any_holder_against(
                     wait, [&](SessionId, Hold& hold) { return &hold.watchers == wait.watching; }));
-    if (wait.deadline) ++deadlines;
+    if (wait.deadline && !wait.doubted) ++deadlines;
   }
   LARCH_CHECK(deadlines == deadlines_.size());
 }

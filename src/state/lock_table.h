@@ -29,8 +29,19 @@ class LockTable {
   std::optional<Result> lock(SessionId session, Lock request, ClusterTime now);
   void unlock(SessionId session, const Unlock& request);
   void unlock_all(SessionId session);
-  void abandon_all(SessionId session);
   void drop_wait(SessionId session);
+  // Before an expired session's wait is dropped and its locks are freed.
+  void abandon_all(SessionId session);
+
+  // The last leader may have told heirs that they have their locks, and lost the unlocks that say so.
+  void begin_term();
+  // Its client has asked again, so it was told nothing.
+  void confirm_wait(SessionId session);
+  bool can_grant_early(const Wait& heir) const;
+  void use_fences_through(uint64_t fence);
+  uint64_t last_fence() const { return counters_.last_fence; }
+  // The sessions whose locks' heirs may have changed since the last call.
+  std::vector<SessionId> take_touched();
 
   // Grants the earliest wait that nothing is in the way of.
   std::optional<Grant> next_grant(ClusterTime now);
@@ -56,6 +67,8 @@ class LockTable {
   Result grant(const Wait& wait, ClusterTime now);
   void release(SessionId session, LockMode mode, const std::string& name, Hold& hold);
   Wait& enqueue(Wait wait);
+  void doubt(Wait& wait);
+  void touch_holder_of(const Wait& wait);
   void wake(Wait& wait);
   void wake_all(Watchers& watchers);
 
@@ -67,6 +80,7 @@ class LockTable {
   LockIndex::Queue woken_;
   absl::btree_map<std::pair<ClusterTime, Ticket>, SessionId> deadlines_;
   absl::btree_map<ClusterTime, size_t> holds_since_;
+  std::vector<SessionId> touched_;
 };
 
 }  // namespace larch::state

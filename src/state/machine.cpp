@@ -8,6 +8,7 @@
 #include "state/executor.h"
 #include "state/live_tree.h"
 #include "state/prefetch.h"
+#include "state/successions.h"
 #include "state/tables.h"
 #include "state/verify_marks.h"
 
@@ -76,6 +77,7 @@ void Machine::apply(Entry&& entry, const Bookmark& bookmark) {
   if (std::any_of(entry.inputs.begin(), entry.inputs.end(), opens_view)) parts_->write_pending();
 
   tables.sessions.expect(entry);
+  if (entry.starts_term && tables.ledger.format() >= kFormatWithHandovers) tables.locks.begin_term();
   executor.begin_entry(entry.elapsed);
   parts_->marks.drop_old(tables.now);
   std::vector<uint64_t> marks;
@@ -89,7 +91,12 @@ void Machine::apply(Entry&& entry, const Bookmark& bookmark) {
                             if (session != nullptr) tables.sessions.refuse_renewals(*session);
                           },
                           [&](MarkForVerify& mark) { marks.push_back(mark.token); },
-                          [&](MergeStep& /*step*/) { tables.merges.step(tables.now); }},
+                          [&](MergeStep& /*step*/) { tables.merges.step(tables.now); },
+                          [&](RaiseFormat& raise) {
+                            LARCH_CHECK(raise.to <= kNewestFormat);
+                            tables.ledger.raise_format(raise.to);
+                          },
+                          [&](Handover& handover) { executor.handle(input.link, std::move(handover)); }},
                input.what);
   }
   parts_->unwritten = bookmark;
@@ -106,6 +113,9 @@ Outcome Machine::commit() {
   outcome.large_replies = parts_->tables.sessions.take_large_replies();
   add_deadlines(parts_->tables, outcome);
   outcome.merging = parts_->tables.merges.spans_needing_steps();
+  outcome.successions = take_successions(parts_->tables);
+  outcome.last_fence = parts_->tables.locks.last_fence();
+  outcome.format = parts_->tables.ledger.format();
   outcome.counts = counts_of(parts_->tables);
   return outcome;
 }

@@ -41,6 +41,22 @@ struct LargeReplies {
   ClientHash client = 0;
 };
 
+// A waiter that will be granted a lock when its holder unlocks it, whatever other sessions do meanwhile.
+struct Heir {
+  Key name;
+  SessionId session;
+  RequestNumber request;
+  LinkId link;
+  wire::Route route;
+  Duration time_left{};  // Of cluster time, until its wait or either session's lease could end.
+};
+struct Succession {
+  SessionId holder;
+  RequestNumber next_request;
+  bool holds_nothing_else = false;
+  std::vector<Heir> heirs;
+};
+
 // What a batch of entries did.
 struct Outcome {
   std::vector<Outgoing> outgoing;  // In the order decided.
@@ -50,6 +66,10 @@ struct Outcome {
   std::optional<Duration> next_timeout;     // Cluster time until the next lease or lock wait is due.
   std::optional<Duration> next_lapse;       // The same, for leases alone.
   std::vector<Span> merging;  // Sources and destinations of the merges that need more MergeSteps.
+  // Each replaces its holder's last. An heir also stops being one with any Reply to it.
+  std::vector<Succession> successions;
+  uint64_t last_fence = 0;
+  uint32_t format = 0;
   Counts counts;
 };
 

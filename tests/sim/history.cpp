@@ -7,6 +7,11 @@
 namespace larch::sim {
 namespace {
 
+const wire::Request* request_in(const state::Input& input) {
+  const auto* handover = std::get_if<state::Handover>(&input.what);
+  return handover != nullptr ? &handover->unlock : std::get_if<wire::Request>(&input.what);
+}
+
 bool is_live(const Diary& diary) {
   return diary.session != nullptr && diary.session->state() == SessionState::live;
 }
@@ -34,8 +39,8 @@ Diary* History::find(SessionId id) {
 }
 
 void History::on_committed(const consensus::Entry& entry, Time proposed) {
-  const auto decoded =
-      entry.payload.empty() ? state::Entry{} : codec::decode<state::Entry>(entry.payload.view());
+  auto decoded = entry.payload.empty() ? state::Entry{} : codec::decode<state::Entry>(entry.payload.view());
+  decoded.starts_term = std::exchange(term_, entry.term) != entry.term;
   note_inputs(decoded);
   machine_.apply(state::Entry(decoded), {entry.index});
   const state::Outcome outcome = machine_.commit();
@@ -61,7 +66,7 @@ void History::note_inputs(const state::Entry& entry) {
   for (const state::Input& input : entry.inputs) {
     if (const auto* open = std::get_if<wire::Open>(&input.what)) {
       by_nonce_[open->nonce] = &diaries_.at(std::stoul(open->owner.user));
-    } else if (const auto* request = std::get_if<wire::Request>(&input.what)) {
+    } else if (const wire::Request* request = request_in(input)) {
       Diary* diary = find(request->session.id);
       if (diary == nullptr) continue;
       diary->logged[request->number] = request->command;

@@ -87,6 +87,7 @@ class History {
   // Only says which logged requests were carried out, and when sessions ended.
   state::MemoryStore store_;
   state::Machine machine_;
+  Term term_;
   std::vector<std::shared_ptr<const Model>> versions_;
   Version floor_ = 0;  // Some caller has seen this.
   std::deque<Diary> diaries_;

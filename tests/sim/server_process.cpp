@@ -49,6 +49,7 @@ void ServerProcess::on_death() {
   const server::Counters counters = core_->health(now()).counters;
   timeline().tally("ranges leased", counters.fills);
   timeline().tally("ranges recalled", counters.recalls);
+  timeline().tally("locks granted early", counters.early_grants);
   timeline().tally("drafts accepted", counters.drafts_accepted);
   timeline().tally("drafts rejected", counters.drafts_rejected);
   timeline().tally("drafts given up", counters.drafts_given_up);

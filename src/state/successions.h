@@ -1,0 +1,13 @@
+#pragma once
+
+#include <vector>
+
+#include "state/machine.h"
+#include "state/tables.h"
+
+namespace larch::state {
+
+// One for each session whose heirs may have changed since the last call.
+std::vector<Succession> take_successions(Tables& tables);
+
+}  // namespace larch::state
