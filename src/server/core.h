@@ -35,6 +35,7 @@ class Core final : public wire::Endpoint {
   // If this server leads, it starts to pass the lead on.
   void hand_over(Instant now, ServerId target = {});
   bool leads() const { return leader_ != nullptr; }
+  const Counters& counters() const { return counters_; }
   Health health(Instant now) const;
 
  private:

@@ -15,7 +15,7 @@ void Actor::use_hot_node() {
 void Actor::queue_for(const Key& node, uint64_t turns) {
   if (turns == 0 || caller_->ended()) return;
   Lock lock{.names = {node}, .mode = random_.one_in(6) ? LockMode::shared : LockMode::exclusive};
-  if (random_.one_in(2)) lock.timeout = random_.one_of({0ms, 5ms, 50ms, 500ms, 5000ms});
+  if (random_.one_in(2)) lock.timeout = random_.one_of({0ms, 5ms, 50ms, 300ms, 500ms, 5000ms});
   const Task next = [this, node, turns] {
     if (random_.one_in(4)) meddle(node, 1);  // Whatever came with the lock must not outlast it unleased.
     queue_for(node, turns - 1);

@@ -49,19 +49,18 @@ void Caller::execute(const Command& command, const Callback& done) {
   if (timeline_.tracing()) timeline_.trace("session #{} asks {}", diary_.number, describe(command));
   if (std::holds_alternative<Unlock>(command) || std::holds_alternative<UnlockAll>(command) ||
       std::holds_alternative<CloseSession>(command)) {
-    diary_.holds.clear();
-    ++unlocks_;
+    History::begin_unlock(diary_);
   }
   const size_t write = writes_tree(command) ? History::begin_write(diary_, command) : 0;
-  session_->execute(command, [this, command, write, unlocks = unlocks_, done](Result result) {
-    check_status(result);
-    if (writes_tree(command)) history_.end_write(diary_, write, result);
-    if (const auto* lock = std::get_if<Lock>(&command); lock != nullptr && result.ok()) {
-      // With an unlock already on its way, the caller can't count on the lock.
-      history_.on_granted(diary_, unlocks == unlocks_ ? *lock : Lock{});
-    }
-    done(std::move(result));
-  });
+  session_->execute(command,
+                    [this, command, write, start = history_.begin_lock(diary_), done](Result result) {
+                      check_status(result);
+                      if (writes_tree(command)) history_.end_write(diary_, write, result);
+                      if (const auto* lock = std::get_if<Lock>(&command); lock != nullptr && result.ok()) {
+                        history_.on_granted(diary_, start, *lock, result);
+                      }
+                      done(std::move(result));
+                    });
 }
 
 }  // namespace larch::sim

@@ -30,7 +30,6 @@ class Caller {
   History& history_;
   Diary& diary_;
   std::unique_ptr<AsyncSession> session_;
-  uint64_t unlocks_ = 0;
 };
 
 }  // namespace larch::sim

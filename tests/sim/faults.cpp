@@ -36,6 +36,12 @@ Faults::Faults(World& world)
     }
   }
   spares_sessions_ = std::ranges::none_of(mix_, &Kind::can_end_sessions);
+  if (random_.one_in(world.setup().workload.hot_locks > 0 ? 2 : 8)) {
+    spares_sessions_ = spares_sessions_ && random_.one_in(3);
+    world.log().after_early_grants([this, active = active_, odds = random_.one_of({1, 4, 16})](ServerId id) {
+      if (*active && random_.one_in(odds)) ambush(world_.server(id));
+    });
+  }
   later(random_.between(0s, 1s), [this] { keep_striking(); });
   // The first moments of a term are where Raft is subtlest.
   world.log().on_new_term([this, active = active_, strikes_then = random_.one_in(3)] {
@@ -177,6 +183,25 @@ void Faults::topple() {
   sever({leader}, servers_but(*leader), true, span);
   later(random_.between(0s, span), [leader] { leader->kill(); });
   later(span, [leader] { leader->start(); });
+}
+
+// The leader has just told a waiter that it has a lock, and the unlock may never commit. Clients are held up
+// too, since the old holder would else repeat its unlock at once.
+void Faults::ambush(ServerProcess& leader) {
+  timeline_.trace("FAULT: ambush");
+  timeline_.tally("faults: leaders lost after an early grant");
+  const Duration span = random_.between(400ms, 1500ms);
+  const Task cut = [this, &leader, span] { sever({&leader}, servers_but(leader), true, span); };
+  random_.one_in(3) ? later(random_.spread(10us, 20ms), cut) : cut();
+  if (random_.one_in(2)) later(random_.spread(10us, span), [this, &leader] { take_down(leader); });
+  if (random_.one_in(6)) leaders_to_topple_ = random_.between(1, 3);
+  if (spares_sessions_) return;
+  for (ClientProcess& client : world_.clients()) {
+    later(random_.spread(100us, 200ms), [this, &client, span] {
+      if (random_.one_in(12)) return take_down(client);
+      if (random_.one_in(3)) freeze(client, random_.one_in(6) ? random_.between(8s, 12s) : span + outage());
+    });
+  }
 }
 
 // One follower is cut off and stands. The rest, whose logs are kept from outgrowing its log, restart during

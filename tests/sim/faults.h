@@ -48,6 +48,7 @@ class Faults {
   void leave_the_ignorant();
   void topple_leaders();
   void topple();
+  void ambush(ServerProcess& leader);
   void restart_followers();
   void cut_server_link();
   void cut_agent();

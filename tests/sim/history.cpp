@@ -16,9 +16,11 @@ bool is_live(const Diary& diary) {
   return diary.session != nullptr && diary.session->state() == SessionState::live;
 }
 
-bool conflict(const Diary::Hold& left, const Diary::Hold& right) {
-  return (left.mode == LockMode::exclusive || right.mode == LockMode::exclusive) &&
-         (left.name.contains(right.name) || right.name.contains(left.name));
+// False for refusals and repeats.
+bool uses_number(const wire::Reply& reply) {
+  const Status status = reply.result.status;
+  return !reply.repeat && status != Status::retry && status != Status::expired &&
+         status != Status::unknown_session;
 }
 
 }  // namespace
@@ -41,12 +43,15 @@ Diary* History::find(SessionId id) {
 void History::on_committed(const consensus::Entry& entry, Time proposed) {
   auto decoded = entry.payload.empty() ? state::Entry{} : codec::decode<state::Entry>(entry.payload.view());
   decoded.starts_term = std::exchange(term_, entry.term) != entry.term;
+  if (decoded.starts_term) {
+    for (const Diary& diary : diaries_) grants_.on_new_term(diary);
+  }
   note_inputs(decoded);
   machine_.apply(state::Entry(decoded), {entry.index});
   const state::Outcome outcome = machine_.commit();
   if (checks_tables_ && !outcome.outgoing.empty()) machine_.check_invariants();
 
-  closed_now_.clear();
+  note_expiries(outcome);
   for (const state::Outgoing& outgoing : outcome.outgoing) {
     if (const auto* reply = std::get_if<wire::Reply>(&outgoing.message)) on_reply(*reply);
     const auto* opened = std::get_if<wire::Opened>(&outgoing.message);
@@ -55,15 +60,14 @@ void History::on_committed(const consensus::Entry& entry, Time proposed) {
       by_id_[opened->session]->renewed = proposed;
     }
   }
-  for (const SessionId id : outcome.ended) {
-    if (std::ranges::count(closed_now_, id) == 0) on_ended(*by_id_.at(id));
-  }
   note_renewals(decoded, proposed);
 }
 
 void History::note_inputs(const state::Entry& entry) {
   asked_now_.clear();
   for (const state::Input& input : entry.inputs) {
+    if (const auto* handover = std::get_if<state::Handover>(&input.what))
+      grants_.on_handover(handover->fence);
     if (const auto* open = std::get_if<wire::Open>(&input.what)) {
       by_nonce_[open->nonce] = &diaries_.at(std::stoul(open->owner.user));
     } else if (const wire::Request* request = request_in(input)) {
@@ -89,24 +93,31 @@ void History::note_renewals(const state::Entry& entry, Time proposed) {
   }
 }
 
+// They come before the entry's inputs.
+void History::note_expiries(const state::Outcome& outcome) {
+  for (const SessionId id : outcome.ended) {
+    Diary& diary = *by_id_.at(id);
+    const auto closes = [&](const state::Outgoing& outgoing) {
+      const auto* reply = std::get_if<wire::Reply>(&outgoing.message);
+      return reply != nullptr && reply->session == id && uses_number(*reply) &&
+             std::holds_alternative<CloseSession>(diary.logged.at(reply->number));
+    };
+    if (std::ranges::none_of(outcome.outgoing, closes)) on_ended(diary);
+  }
+}
+
 void History::on_reply(const wire::Reply& reply) {
-  const Status status = reply.result.status;
   Diary* diary = find(reply.session);
   if (reply.repeat) timeline_.tally("repeats answered from stored replies");
-  if (diary == nullptr || reply.repeat || status == Status::retry || status == Status::expired ||
-      status == Status::unknown_session) {
-    return;
-  }
+  if (diary == nullptr || !uses_number(reply)) return;
   const Command& command = diary->logged.at(reply.number);
   if (diary->expired != Time::max())
     timeline_.fail("{} applied after its session expired", describe(command));
   if (writes_tree(command)) take_effect(*diary, command);
-  if (std::holds_alternative<CloseSession>(command)) closed_now_.push_back(reply.session);
-  if (std::holds_alternative<Lock>(command)) {
-    diary->granted_at = versions_.size() - 1;
-    if (status == Status::ok && std::ranges::count(asked_now_, diary) == 0)
-      timeline_.tally("locks handed over");
-  }
+  grants_.on_outcome(*diary, reply.number, reply.result, versions_.size() - 1);
+  if (std::holds_alternative<Lock>(command) && reply.result.ok() &&
+      std::ranges::count(asked_now_, diary) == 0)
+    timeline_.tally("locks handed over");
   if (std::holds_alternative<OpenView>(command)) views_[{reply.result.number}] = versions_.size() - 1;
 }
 
@@ -117,6 +128,8 @@ void History::take_effect(Diary& diary, const Command& command) {
     return timeline_.fail("{} of session #{} applied twice, out of order, or though refused",
                           describe(command), diary.number);
   }
+  if (diary.next_write < diary.outrun)
+    timeline_.fail("{} of session #{} applied after its lock had passed on", describe(command), diary.number);
   Diary::Write& write = diary.writes[diary.next_write++];
   auto tree = std::make_shared<Model>(latest());
   write.effect = apply(*tree, command);
@@ -130,6 +143,7 @@ void History::on_ended(Diary& diary) {
   timeline_.trace("session #{} expires", diary.number);
   diary.expired = timeline_.now();
   diary.expired_in_use = diary.session != nullptr;
+  grants_.on_expired(diary);
   if (diary.expired < diary.renewed + kSessionLease) {
     timeline_.fail("session #{} expired {} ms after its renewal", diary.number,
                    (diary.expired - diary.renewed) / 1ms);
@@ -184,10 +198,19 @@ void History::end_write(Diary& diary, size_t write, const Result& result) {
   observe(diary, call.version);
 }
 
-void History::on_granted(Diary& diary, const Lock& lock) {
+void History::begin_unlock(Diary& diary) {
+  diary.holds.clear();
+  diary.unlocks.push_back(diary.writes.size());
+}
+
+void History::on_granted(Diary& diary, const GrantWatch::Start& start, const Lock& lock,
+                         const Result& result) {
   timeline_.tally("locks granted");
-  observe(diary, diary.granted_at);
-  for (const Key& name : lock.names) diary.holds.push_back({name, lock.mode});
+  observe(diary, grants_.on_told(diary, start, lock, result));
+  // With an unlock already on its way, the caller can't count on the lock.
+  if (start.unlocks == diary.unlocks.size()) {
+    for (const Key& name : lock.names) diary.holds.push_back({name, lock.mode});
+  }
   if (is_live(diary)) check_live(diary);
 }
 

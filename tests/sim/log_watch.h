@@ -19,7 +19,12 @@ class LogWatch {
   void on_synced(ServerId server, const consensus::Entry& entry);
   void on_committed(ServerId server, const consensus::Entry& entry);
 
+  void on_early_grant(ServerId leader) const {
+    if (on_early_grant_) on_early_grant_(leader);
+  }
+
   void on_new_term(Task task) { on_new_term_ = std::move(task); }
+  void after_early_grants(std::function<void(ServerId)> task) { on_early_grant_ = std::move(task); }
 
   Index committed() const { return {committed_.size()}; }
   const consensus::Membership& membership() const { return membership_; }
@@ -37,6 +42,7 @@ class LogWatch {
   Timeline& timeline_;
   History& history_;
   Task on_new_term_;
+  std::function<void(ServerId)> on_early_grant_;
   std::map<Term, Reign> reigns_;
   std::map<std::pair<Index, Term>, std::set<ServerId>> synced_;  // Of uncommitted entries.
   std::vector<consensus::Entry> committed_;

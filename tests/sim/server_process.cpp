@@ -46,7 +46,7 @@ void ServerProcess::on_start() {
 }
 
 void ServerProcess::on_death() {
-  const server::Counters counters = core_->health(now()).counters;
+  const server::Counters& counters = core_->counters();
   timeline().tally("ranges leased", counters.fills);
   timeline().tally("ranges recalled", counters.recalls);
   timeline().tally("locks granted early", counters.early_grants);
@@ -60,6 +60,7 @@ void ServerProcess::on_death() {
   machine_.reset();
   unapplied_.clear();
   applying_ = false;
+  early_grants_ = 0;
   folder_.store.crash();
 
   // Any prefix of what was not synced may have reached the disk.
@@ -83,6 +84,8 @@ void ServerProcess::after_event() {
   const Instant lease = raft_->lease_until();
   watch_.on_leading(id_, raft_->term(), raft_->last_index(),
                     lease == Instant::min() ? std::nullopt : std::optional(time_of(lease) - 10ns));
+  const uint64_t early_grants = core_->counters().early_grants;
+  if (std::exchange(early_grants_, early_grants) != early_grants) watch_.on_early_grant(id_);
 }
 
 Duration ServerProcess::work_time(Duration longest, Time stalled_until) {

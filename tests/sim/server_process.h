@@ -80,6 +80,7 @@ class ServerProcess final : public Process, private server::Host {
   Time log_stalled_until_{};
   Time store_stalled_until_{};
   uint64_t snapshots_ = 0;
+  uint64_t early_grants_ = 0;
 
   std::unique_ptr<state::Machine> machine_;
   std::unique_ptr<server::Applier> applier_;

@@ -20,6 +20,8 @@ SYMPTOMS = {
     "lose_recall": "stale or wrong read",
     "stale_cache_lease": "stale or wrong read",
     "trust_follower": "stale or wrong read",
+    "time_out_heir": "a grant was undone|wrong word on the last holder",
+    "reuse_fence": "fencing number",
 }
 
 
@@ -36,7 +38,9 @@ def test_random_faults_break_no_promise_and_reach_the_rare_paths():
                  "repeats answered from stored replies", "refusals for overload", "orders done: member_add",
                  "starts with the store ahead of the log", "digests compared", "ranges recalled",
                  "agents: refusals", "agents: reads_cached", "agents: revalidations",
-                 "agents: fetches_with_locks", "locks handed over",
+                 "agents: fetches_with_locks", "locks handed over", "grants told before their commit",
+                 "early grants that a new leader inherited", "early grants that the log numbered otherwise",
+                 "sessions that expired with a grant that the log lacked", "grants after an expired holder",
                  "reads from a client's cache", "drafts accepted", "drafts rejected", "drafts given up"]:
         assert tallies.get(what, 0) > 0, what
 

@@ -136,6 +136,8 @@ void World::audit() {
     });
   });
   demand("an operator's order was never carried out", kRecovery, [this] { return admin_.idle(); });
+  demand("a grant that was told never reached the log", kRecovery,
+         [this] { return history_.grants_settled(); });
   audit_tree();
   audit_replicas();
 }

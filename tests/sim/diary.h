@@ -1,0 +1,52 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "client/async_client.h"
+#include "sim/timeline.h"
+
+namespace larch::sim {
+
+// A position in the one order of all writes.
+using Version = size_t;
+
+struct Hold {
+  Key name;
+  LockMode mode = LockMode::exclusive;
+
+  bool operator==(const Hold& other) const = default;
+};
+
+inline bool conflict(const Hold& left, const Hold& right) {
+  return (left.mode == LockMode::exclusive || right.mode == LockMode::exclusive) &&
+         (left.name.contains(right.name) || right.name.contains(left.name));
+}
+
+// What one session's caller has asked and been told.
+struct Diary {
+  struct Write {
+    Command command;
+    std::optional<Result> effect;  // What the model answered, once it has applied.
+    Version version = 0;
+    bool refused = false;  // The caller was told that it did not apply.
+  };
+
+  uint32_t number = 0;                    // Sent as the owner's user, which ties it to the log.
+  const AsyncSession* session = nullptr;  // While the caller has it.
+  std::deque<Write> writes;
+  size_t next_write = 0;  // All before it have applied, or never may.
+  size_t outrun = 0;      // Writes before this were made under a lock that another session has got since.
+  Version seen = 0;
+  std::vector<Hold> holds;      // As the caller believes.
+  std::vector<size_t> unlocks;  // For each call that frees locks, how many writes came before it.
+  std::map<RequestNumber, Command> logged;
+  Time renewed{};
+  Time expired = Time::max();
+  bool ordered_to_end = false;
+  bool expired_in_use = false;  // Its caller still had it.
+};
+
+}  // namespace larch::sim

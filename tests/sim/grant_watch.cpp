@@ -1,0 +1,185 @@
+#include "sim/grant_watch.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/codec.h"
+#include "sim/describe.h"
+
+namespace larch::sim {
+
+GrantWatch::Call* GrantWatch::next_call(const Diary& diary) {
+  Session& session = sessions_[diary.number];
+  const auto next = diary.logged.find(session.used + 1);
+  const auto* lock = next == diary.logged.end() ? nullptr : std::get_if<Lock>(&next->second);
+  if (lock == nullptr || session.ended) return nullptr;
+  if (std::exchange(session.latest_lock, next->first) != next->first) session.call = {*lock};
+  return &session.call;
+}
+
+void GrantWatch::on_new_term(const Diary& diary) {
+  Call* call = next_call(diary);
+  if (call == nullptr) return;
+  call->outlived_leader = true;
+  if (call->told) timeline_.tally("early grants that a new leader inherited");
+}
+
+void GrantWatch::on_outcome(const Diary& diary, RequestNumber number, const Result& result, Version version) {
+  Call* call = next_call(diary);
+  Session& session = sessions_[diary.number];
+  if (number != ++session.used) return timeline_.fail("session #{} skipped a number", diary.number);
+  const Command& command = diary.logged.at(number);
+  if (call != nullptr) {
+    on_lock_outcome(diary, *call, result, version);
+  } else if (const auto* unlock = std::get_if<Unlock>(&command)) {
+    for (const Key& name : unlock->names) {
+      const auto held = std::ranges::find(session.holds, Hold{name, unlock->mode});
+      if (held != session.holds.end()) session.holds.erase(held);
+    }
+  } else if (frees_locks(command)) {
+    session.holds.clear();
+  }
+}
+
+void GrantWatch::on_lock_outcome(const Diary& diary, Call& call, const Result& result, Version version) {
+  const Work left = work_left_under(call.lock);
+  call.outcome = {result, version, left == Work::unfinished};
+  if (call.told) {
+    --unsettled_;
+    compare(diary, call);
+  }
+  if (!result.ok()) return;
+
+  if (result.number <= std::exchange(highest_logged_, result.number))
+    timeline_.fail("the log's fencing numbers did not rise at {}", result.number);
+  if (left != Work::perhaps && result.flag != (left != Work::none)) {
+    timeline_.fail("wrong word on the last holder: session #{} asked {} and the log gave {}", diary.number,
+                   describe(Command(call.lock)), describe(result));
+  }
+  if (result.flag) timeline_.tally("grants after an expired holder");
+  for (const Key& name : call.lock.names) {
+    sessions_[diary.number].holds.push_back({name, call.lock.mode});
+    if (call.lock.mode != LockMode::exclusive) continue;
+    std::erase_if(remains_, [&](const Remains& each) { return name.contains(each.hold.name); });
+    for (Remains& each : remains_) {
+      if (each.hold.name.contains(name)) each.taken_over.push_back(name);
+    }
+  }
+}
+
+void GrantWatch::on_expired(const Diary& diary) {
+  Session& session = sessions_[diary.number];
+  for (const Hold& hold : session.holds)
+    remains_.push_back({hold, diary.holds.empty() ? Work::finished : Work::unfinished});
+  session.holds.clear();
+  const bool waited = next_call(diary) != nullptr;
+  session.ended = true;
+  if (!waited) return;
+
+  Call& call = session.call;
+  call.outcome = {{Status::expired}};
+  const Hold awaited{call.lock.names.front(), call.lock.mode};
+  if (call.told) {
+    --unsettled_;
+    timeline_.tally("sessions that expired with a grant that the log lacked");
+    remains_.push_back({awaited, Work::unfinished});
+  } else if (call.outlived_leader && call.lock.names.size() == 1 && awaited.mode == LockMode::exclusive) {
+    remains_.push_back({awaited, Work::perhaps});
+  }
+}
+
+GrantWatch::Work GrantWatch::work_left_under(const Lock& lock) const {
+  Work most = Work::none;
+  for (const Remains& each : remains_) {
+    for (const Key& name : lock.names) {
+      const Key& shared_part = name.contains(each.hold.name) ? each.hold.name : name;
+      const auto covers = [&](const Key& taken) { return taken.contains(shared_part); };
+      if (conflict(each.hold, {name, lock.mode}) && std::ranges::none_of(each.taken_over, covers))
+        most = std::max(most, each.work);
+    }
+  }
+  return most;
+}
+
+// The log may give the same grant another number. It may also blame a last holder who had finished and
+// asked to unlock, if that unlock was lost with its leader.
+void GrantWatch::compare(const Diary& diary, const Call& call) {
+  const Result& told = call.told.value();
+  const Outcome& logged = call.outcome.value();
+  if (logged.result.status == Status::expired) return;
+  if (!logged.result.ok()) {
+    return timeline_.fail("a grant was undone: session #{} was told {}, but the log says {}", diary.number,
+                          describe(told), describe(logged.result));
+  }
+  if (told.number != logged.result.number) timeline_.tally("early grants that the log numbered otherwise");
+  const bool excused = !told.flag && !logged.after_unfinished && told.number != logged.result.number;
+  if (told.flag != logged.result.flag && !excused) {
+    timeline_.fail("wrong word on the last holder: session #{} was told {}, but the log says {}",
+                   diary.number, describe(told), describe(logged.result));
+  }
+}
+
+Version GrantWatch::on_told(Diary& diary, const Start& start, const Lock& lock, const Result& result) {
+  next_call(diary);
+  Call& call = sessions_[diary.number].call;
+  if (call.told || codec::encode(call.lock) != codec::encode(lock)) {
+    timeline_.fail("session #{} was granted {}, which is not in the log", diary.number,
+                   describe(Command(lock)));
+    return 0;
+  }
+  call.told = result;
+  if (call.outcome) {
+    compare(diary, call);
+  } else {
+    ++unsettled_;
+    timeline_.tally("grants told before their commit");
+  }
+  check_fence(diary, start, result.number);
+  // A grant may reach a session that has expired since, and been succeeded.
+  if (diary.expired != Time::max()) return 0;
+
+  // One that waited for its commit also comes after all that the log has before it.
+  const bool early =
+      !call.outcome || call.outcome->result.number != result.number || handed_over_.contains(result.number);
+  Version least = early ? 0 : call.outcome->version;
+  for (const Key& name : lock.names)
+    least = std::max(least, succeed(diary, {name, lock.mode}, result.number));
+  for (const Key& name : lock.names) {
+    const Hold hold{name, lock.mode};
+    std::erase_if(tenures_, [&](const Tenure& each) { return each.diary == &diary && each.hold == hold; });
+    tenures_.push_back({hold, &diary, result.number, start.unlocks});
+  }
+  return least;
+}
+
+void GrantWatch::check_fence(const Diary& diary, const Start& start, uint64_t fence) {
+  if (!told_fences_.insert(fence).second) timeline_.fail("fencing number {} was given out twice", fence);
+  if (fence <= start.fence) {
+    timeline_.fail("fencing number {} of session #{} is below {}, which was told before it asked", fence,
+                   diary.number, start.fence);
+  }
+  highest_told_ = std::max(highest_told_, fence);
+}
+
+// Each write that an earlier holder made before it unlocked has applied by now, or never may.
+Version GrantWatch::succeed(const Diary& diary, const Hold& hold, uint64_t fence) {
+  Version last = 0;
+  for (const Tenure& tenure : tenures_) {
+    if (!conflict(tenure.hold, hold)) continue;
+    if (fence <= tenure.fence) {
+      timeline_.fail("fencing number {} of session #{} is below its predecessor's {}", fence, diary.number,
+                     tenure.fence);
+    }
+    Diary& earlier = *tenure.diary;
+    if (&earlier == &diary) continue;
+    const size_t writes =
+        tenure.unlock < earlier.unlocks.size() ? earlier.unlocks[tenure.unlock] : earlier.writes.size();
+    earlier.outrun = std::max(earlier.outrun, writes);
+    size_t applied = std::min(writes, earlier.next_write);
+    while (applied > 0 && !earlier.writes[applied - 1].effect) --applied;
+    if (applied > 0) last = std::max(last, earlier.writes[applied - 1].version);
+  }
+  return last;
+}
+
+}  // namespace larch::sim

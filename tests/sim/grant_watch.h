@@ -1,0 +1,88 @@
+#pragma once
+
+#include <set>
+
+#include "sim/diary.h"
+
+namespace larch::sim {
+
+// Holds each grant that a caller is told against docs/locks.md, and against what the log decides, earlier or
+// later. It shares no code with the lock table.
+class GrantWatch {
+ public:
+  struct Start {
+    uint64_t fence = 0;  // Some caller has been told this.
+    size_t unlocks = 0;  // Of this caller.
+  };
+
+  explicit GrantWatch(Timeline& timeline) : timeline_(timeline) {}
+
+  // From the log, in order.
+  void on_new_term(const Diary& diary);
+  void on_handover(uint64_t fence) { handed_over_.insert(fence); }
+  void on_outcome(const Diary& diary, RequestNumber number, const Result& result, Version version);
+  void on_expired(const Diary& diary);
+
+  // From callers.
+  Start begin_lock(const Diary& diary) const { return {highest_told_, diary.unlocks.size()}; }
+  // Returns the version that the caller must see from now on.
+  Version on_told(Diary& diary, const Start& start, const Lock& lock, const Result& result);
+
+  // Whether the log has caught up with every grant that was told.
+  bool settled() const { return unsettled_ == 0; }
+
+ private:
+  struct Outcome {
+    Result result;
+    Version version = 0;
+    bool after_unfinished = false;  // It took over from a holder that expired without asking to unlock.
+  };
+  // A lock call in the log.
+  struct Call {
+    Lock lock;
+    bool outlived_leader = false;
+    std::optional<Outcome> outcome;
+    std::optional<Result> told;
+  };
+  struct Session {
+    RequestNumber used;
+    bool ended = false;
+    RequestNumber latest_lock;
+    Call call;                // The library sends nothing behind a lock call until it is answered.
+    std::vector<Hold> holds;  // As the log has it, once for each count.
+  };
+  // The latest grant of one name that a session was told.
+  struct Tenure {
+    Hold hold;
+    Diary* diary = nullptr;
+    uint64_t fence = 0;
+    size_t unlock = 0;  // Which of Diary::unlocks ends it.
+  };
+  enum class Work { none, perhaps, finished, unfinished };
+  // What an expired session may have left half done.
+  struct Remains {
+    Hold hold;
+    Work work = Work::none;
+    std::vector<Key> taken_over;
+  };
+
+  // The lock call that has the session's next number, if the log has one.
+  Call* next_call(const Diary& diary);
+  void on_lock_outcome(const Diary& diary, Call& call, const Result& result, Version version);
+  void compare(const Diary& diary, const Call& call);
+  Work work_left_under(const Lock& lock) const;
+  void check_fence(const Diary& diary, const Start& start, uint64_t fence);
+  Version succeed(const Diary& diary, const Hold& hold, uint64_t fence);
+
+  Timeline& timeline_;
+  std::map<uint32_t, Session> sessions_;  // By Diary::number.
+  std::vector<Tenure> tenures_;
+  std::vector<Remains> remains_;
+  std::set<uint64_t> handed_over_;
+  std::set<uint64_t> told_fences_;
+  size_t unsettled_ = 0;
+  uint64_t highest_told_ = 0;
+  uint64_t highest_logged_ = 0;
+};
+
+}  // namespace larch::sim
