@@ -121,8 +121,10 @@ void Core::on_server_message(Instant now, wire::Message&& message) {
 void Core::on_reply(wire::Message& message) {
   auto& reply = std::get<wire::Reply>(message);
   if (cache_) cache_->on_reply(reply);
-  if (cache_ && reply.result.ok() && cache_->is_fetching_for(reply)) {
-    grants_[{{}, reply.session, wire::tag_for_lock(reply.number)}] = std::move(reply);
+  const Exchange fetch{{}, reply.session, wire::tag_for_lock(reply.number)};
+  // Each copy of a lock call gets a reply, and any of them may be the one that the client still awaits.
+  if (cache_ && reply.result.ok() && cache_->is_fetching_for(reply) && !grants_.contains(fetch)) {
+    grants_[fetch] = std::move(reply);
   } else {
     send_to(reply.route, message);
   }

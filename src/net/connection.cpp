@@ -110,11 +110,10 @@ void Connection::start(int descriptor_to_pass) {
     return owner_.wants_handshake(*this);
   }
   phase_ = Phase::preamble;
-  if (descriptor_to_pass >= 0) {
-    send_with_descriptor(socket_, wire::kPreamble, descriptor_to_pass);
-  } else if (!offer_rings()) {
-    frames_out_.tail() += wire::kPreamble;
-  }
+  // A client must not send, and then move to another agent, before this one knows of it: an agent that
+  // froze there could pass on stale calls after a failover, unasked by any Resend.
+  owed_descriptor_ = descriptor_to_pass;
+  if (descriptor_to_pass < 0 && !offer_rings()) frames_out_.tail() += wire::kPreamble;
   ask_for_flush();
 }
 
@@ -264,6 +263,10 @@ void Connection::consume(Instant now, std::string_view bytes) {
 
 void Connection::check_preamble(Instant now, std::string_view& bytes) {
   constexpr size_t kVersionAt = wire::kPreamble.size() - 1;
+  if (owed_descriptor_ >= 0 && bytes.size() > kVersionAt) {
+    attempt([this] { send_with_descriptor(socket_, wire::kPreamble, std::exchange(owed_descriptor_, -1)); });
+    if (phase_ == Phase::closed) return;
+  }
   if (!wire::kPreamble.starts_with(bytes.substr(0, kVersionAt))) {
     return fail("the peer doesn't speak Larch's protocol");
   }

@@ -122,6 +122,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   std::optional<TlsSession> tls_;
   Peer peer_;
   Descriptor descriptor_;
+  int owed_descriptor_ = -1;  // Goes with the preamble, once the peer's has come.
 
   std::optional<Rings> rings_;
   bool ring_in_ = false;

@@ -62,7 +62,8 @@ void Leader::on_request(Instant now, LinkId link, wire::Request&& request) {
   const bool room =
       proposer_.has_room(frees_locks(request.command) ? kUrgentShare : 1) && has_room_for_reply(now, request);
   const Haste haste = lines_.would_wait(request) ? Haste::with_next : Haste::at_once;
-  if (room) lines_.on_request(request);
+  // Nothing would take an ended session out of its line.
+  if (room && parts_.sessions.admits(request.session)) lines_.on_request(request);
   if (room && grant_early(now, link, request)) return;
   state::Input input{link, std::move(request)};
   if (room && gate_.submit(now, refusal.session, input, haste)) return;

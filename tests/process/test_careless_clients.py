@@ -196,3 +196,14 @@ def test_a_flood_of_large_reads_leaves_another_client_of_that_agent_its_share(cl
         assert numbers_in(other.receive(), 5)[4] == 0
     reader.join()
     assert sum(server["counters"]["refusals_total"] for server in cluster.status()["servers"]) == 0
+
+
+def test_an_agent_lets_no_client_send_before_it_knows_of_that_client(cluster):
+    """Else calls could lie unread in a frozen agent, and reach a later leader after their client had left."""
+    with socket.socket(socket.AF_UNIX) as connection:
+        connection.connect(cluster.agents[0].socket)
+        cluster.client("set", "^N", "1")
+        with pytest.raises(BlockingIOError):
+            connection.recv(1, socket.MSG_DONTWAIT)
+        connection.sendall(PREAMBLE)
+        assert connection.recv(len(PREAMBLE)) == PREAMBLE
