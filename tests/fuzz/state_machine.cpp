@@ -5,6 +5,12 @@
 #include "state/machine.h"
 #include "state/memory_store.h"
 
+// The machine stops at one, on purpose.
+static bool is_of_a_later_format(const larch::state::Input& input) {
+  const auto* raise = std::get_if<larch::state::RaiseFormat>(&input.what);
+  return raise != nullptr && raise->to > larch::state::kNewestFormat;
+}
+
 // NOLINTNEXTLINE(readability-identifier-naming): libFuzzer's name.
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   namespace state = larch::state;
@@ -27,6 +33,8 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
     machine->check_invariants();
     try {
       entry = decoder.next<state::Entry>();
+      entry.starts_term = decoder.next<bool>();
+      std::erase_if(entry.inputs, is_of_a_later_format);
     } catch (const larch::codec::Malformed&) {
       return 0;
     }

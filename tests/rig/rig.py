@@ -86,6 +86,7 @@ class Round:
             self.bed.await_sound()
             for recorder in recorders:
                 recorder.ask_to_finish()
+            self._count_early_grants()
             stuck = self._unfinished(recorders, PATIENCE)
             sweep = self._start_recorder("sweep", agents[:1], "--sweep", int(time.monotonic() - began) + 5)
             stuck += self._unfinished([sweep], 2 * PATIENCE)
@@ -105,6 +106,13 @@ class Round:
     def contents(self):
         references = [f"^{self.tag}{kind}" for kind in "HCBGPQ"]
         return larch("extract", "--agent", self.bed.agents[0].socket, *references).stdout.splitlines()[2:]
+
+    def _count_early_grants(self):
+        """Misses those of servers that have restarted since."""
+        for server in self.bed.status()["servers"]:
+            total = (server["counters"] or {}).get("early_grants_total", 0)
+            self.counts["early_grants"] += max(0, total - self.bed.early_grants[server["id"]])
+            self.bed.early_grants[server["id"]] = total
 
     def _build_for(self, recorder):
         return BUILD

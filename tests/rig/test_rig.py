@@ -61,7 +61,7 @@ def test_random_faults_break_no_promise(folder, servers, seed):
 def test_hot_locks_change_hands_soundly_among_every_kind_of_client(folder):
     counts = counts_of_a_good_run(folder, "--seed", 3, "--seconds", 15, "--clinic-rate", 0, "--hot-locks",
                                   "--faults", "crash", "transfer", "reset_connections", "crash_agent")
-    assert counts["grants"] and counts["gnp_grants"] and counts["cancelled"]
+    assert counts["grants"] and counts["gnp_grants"] and counts["cancelled"] and counts["early_grants"]
 
 
 def test_reads_that_followers_answer_break_no_promise(folder):

@@ -1,5 +1,6 @@
 """The rig's cluster: servers behind proxies, on disks that can lose what was not synced."""
 
+import collections
 import json
 import os
 import shutil
@@ -134,6 +135,7 @@ class Testbed:
         self.proxies = Proxies()
         self.servers = []
         self.agents = []
+        self.early_grants = collections.Counter()  # By server, when last counted.
         self._entries = {}
         self._port = free_ports(PORTS)
 
@@ -186,6 +188,10 @@ class Testbed:
             return status["leader"] and all(server["verified"]
                                             for server in status["servers"] if server["voter"])
         wait_for(sound, timeout=120, what="every server to catch up")
+
+    def formats(self):
+        """Of the servers' states. Programs from before format 2 don't say, and one just started says 0."""
+        return {(server["counters"] or {}).get("format", 1) for server in self.status()["servers"]}
 
     def check_alive(self):
         for server in self.servers:

@@ -1,6 +1,7 @@
 #!/usr/bin/env python3
 """Upgrades a cluster from an earlier build under recorded load, one process at a time."""
 
+import subprocess
 import sys
 import time
 from pathlib import Path
@@ -12,6 +13,11 @@ STEP_SECONDS = 1.5  # Of load on each mix of versions.
 
 class Mixed(Round):
     """Random faults. Half of the clients are old."""
+
+    def run(self, seconds):
+        super().run(seconds)
+        if any(server.argv[0] != LARCH for server in self.bed.servers):
+            assert max(self.bed.formats()) == 1, "the format was raised beside an old server"
 
     def _build_for(self, recorder):
         return self.options.old if recorder.endswith(tuple("13579")) else BUILD
@@ -57,12 +63,28 @@ class SecondHalf(FirstHalf):
         return processes
 
 
+class Last(Mixed):
+    """The cluster has raised its format by itself, so the old program must refuse its data."""
+
+    def run(self, seconds):
+        wait_for(lambda: self.bed.formats() == {2}, what="format 2")
+        super().run(seconds)
+        server = self.bed.servers[0]
+        server.stop()
+        old = subprocess.run([self.options.old / "larch", *server.argv[1:]], text=True, capture_output=True,
+                             timeout=60)
+        assert old.returncode != 0 and "state has format 2" in old.stderr, old.stderr
+        server.start()
+        self.bed.await_sound()
+        self.bed.admin("verify", "--timeout", 60)
+
+
 def main():
     parser = make_parser(__doc__)
     parser.add_argument("old", type=lambda text: Path(text).resolve(),
                         help="the earlier build's folder, with its larch and rig_record")
     options = parser.parse_args()
-    return run(options, [Mixed, FirstHalf, Mixed, SecondHalf, Mixed], str(options.old / "larch"))
+    return run(options, [Mixed, FirstHalf, Mixed, SecondHalf, Last], str(options.old / "larch"))
 
 
 if __name__ == "__main__":

@@ -15,6 +15,7 @@ void Actor::use_hot_node() {
 void Actor::queue_for(const Key& node, uint64_t turns) {
   if (turns == 0 || caller_->ended()) return;
   Lock lock{.names = {node}, .mode = random_.one_in(6) ? LockMode::shared : LockMode::exclusive};
+  if (random_.one_in(20)) lock.names.push_back(Key::of("H", random_.between(1, 3)));
   if (random_.one_in(2)) lock.timeout = random_.one_of({0ms, 5ms, 50ms, 300ms, 500ms, 5000ms});
   const Task next = [this, node, turns] {
     if (random_.one_in(4)) meddle(node, 1);  // Whatever came with the lock must not outlast it unleased.
@@ -36,6 +37,7 @@ void Actor::queue_for(const Key& node, uint64_t turns) {
 void Actor::take_turn(const Lock& lock, const Task& then) {
   const Key& node = lock.names.front();
   const Task unlock = [this, lock, then] {
+    if (random_.one_in(12)) return linger(lock, then);
     release(random_.one_in(10) ? Command(UnlockAll{}) : Unlock{lock.names, lock.mode}, then);
   };
   const Callback write = [this, lock, node, unlock](const Result& /*checked by the caller*/) {
@@ -56,6 +58,18 @@ void Actor::take_turn(const Lock& lock, const Task& then) {
                     caller_->read(draw_hot_read(node), reread);
                   });
                 }));
+}
+
+// It takes a second lock that is in the next waiter's way, so that its unlock hands nothing over.
+void Actor::linger(const Lock& lock, const Task& then) {
+  const Key& node = lock.names.front();
+  const Lock second{
+      {random_.one_of({node, node.child(1)})}, random_.one_of({LockMode::exclusive, LockMode::shared}), 0ms};
+  const Callback leave = counted([this, then](const Result& /*none*/) { release(UnlockAll{}, then); });
+  const Task pause = [this, leave] { process_.after(random_.spread(1ms, 50ms), [leave] { leave({}); }); };
+  caller_->execute(second, counted([this, lock, pause](const Result& /*checked*/) {
+                     release(Unlock{lock.names, lock.mode}, pause);
+                   }));
 }
 
 void Actor::release(const Command& unlock, const Task& then) {

@@ -79,6 +79,15 @@ void ServerProcess::on_power_loss() {
   set_clock();
 }
 
+void ServerProcess::send(wire::ConnectionId connection, const wire::Message& message) {
+  if (old_ && std::holds_alternative<wire::AdminCall>(message)) return;
+  const auto* reply = std::get_if<wire::AdminReply>(&message);
+  if (!old_ || reply == nullptr) return Process::send(connection, message);
+  wire::AdminReply older = *reply;
+  if (const size_t at = older.body.find("newest_format"); at != std::string::npos) older.body[at] = '_';
+  Process::send(connection, older);
+}
+
 void ServerProcess::after_event() {
   if (!raft_->is_leader()) return;
   const Instant lease = raft_->lease_until();

@@ -39,6 +39,7 @@ class ServerProcess final : public Process, private server::Host {
   bool owes_data() const { return owed_.has_value(); }
   void stall_log(Duration span) { log_stalled_until_ = timeline().now() + span; }
   void stall_store(Duration span) { store_stalled_until_ = timeline().now() + span; }
+  void upgrade() { old_ = false; }
   uint64_t snapshots() const { return snapshots_; }
 
   bool leads() const { return running() && raft_->is_leader(); }
@@ -47,6 +48,7 @@ class ServerProcess final : public Process, private server::Host {
   server::Core& core() { return *core_; }
   state::Machine& machine() { return *machine_; }
   wire::Endpoint& endpoint() override { return *core_; }
+  void send(wire::ConnectionId connection, const wire::Message& message) override;
 
  private:
   void on_start() override;
@@ -73,6 +75,7 @@ class ServerProcess final : public Process, private server::Host {
   LogWatch& watch_;
   Peers& peers_;
 
+  bool old_ = id_.value <= setup_.old_servers;
   bool in_service_ = false;
   Folder folder_;
   std::optional<consensus::Witness> witness_;

@@ -67,7 +67,11 @@ class Driver {
   void stop_checking() { checking_ = false; }
 
   const Outcome& apply(std::vector<Input> inputs, Duration elapsed = {}) {
-    machine_->apply({std::chrono::floor<ClusterTime>(elapsed), false, std::move(inputs)}, {++index_});
+    return apply_entry({std::chrono::floor<ClusterTime>(elapsed), false, std::move(inputs)});
+  }
+  void begin_term() { apply_entry({.starts_term = true}); }
+  const Outcome& apply_entry(Entry entry) {
+    machine_->apply(std::move(entry), {++index_});
     outcome_ = machine_->commit();
     if (checking_) machine_->check_invariants();
     for (const Outgoing& outgoing : outcome_.outgoing) {

@@ -31,8 +31,8 @@ std::string summary_of(const Outcome& outcome) {
   const Counts& counts = outcome.counts;
   return codec::encode(outcome.next_timeout) + codec::encode(outcome.merging) +
          codec::encode(counts.oldest_lock) +
-         codec::encode(
-             std::vector{counts.sessions, counts.locks, counts.waits, counts.views, counts.expiries});
+         codec::encode(std::vector{counts.sessions, counts.locks, counts.waits, counts.views, counts.expiries,
+                                   outcome.last_fence, uint64_t{outcome.format}});
 }
 
 struct Logged {
@@ -65,10 +65,12 @@ class Recording {
 
   void add_entry() {
     Entry entry{ClusterTime(dice_.below(3) * 125'000)};
+    entry.starts_term = dice_.one_in(15);
+    if (dice_.one_in(100)) entry.inputs.push_back({kLink, RaiseFormat{kNewestFormat}});
     while (!dice_.one_in(5)) entry.inputs.push_back(random_input());
     const bool marked = dice_.one_in(10);
     if (marked) entry.inputs.push_back({kLink, MarkForVerify{log.size()}});
-    const Outcome& outcome = driver_.apply(entry.inputs, entry.elapsed);
+    const Outcome& outcome = driver_.apply_entry(entry);
     count_replies(outcome);
     for (const wire::Credentials& opened : outcome.opened) clients_[opened.id] = {opened};
     while (clients_.size() > 10) clients_.erase(clients_.begin());
@@ -100,6 +102,8 @@ class Recording {
     request.confirmed = {dice_.below(client.answered.value + 1)};
     request.route = ++last_route_;
     unanswered_.emplace(link, request.route);
+    if (frees_locks(request.command) && dice_.one_in(2))
+      return {link, Handover{std::move(request), driver_.outcome().last_fence + 1 + dice_.below(5)}};
     return {link, std::move(request)};
   }
 
@@ -109,6 +113,7 @@ class Recording {
     if (dice_.one_in(20)) return CloseView{{dice_.below(20)}};
     if (dice_.one_in(10)) return UnlockAll{};
     if (dice_.one_in(8)) return undo(random_lock(dice_));
+    if (dice_.one_in(4)) return within(600ms, exclusive(Key::of("Hot")));  // So that there are heirs.
     return dice_.one_in(2) ? random_lock(dice_) : random_write(dice_);
   }
 
