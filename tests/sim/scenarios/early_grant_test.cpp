@@ -23,8 +23,10 @@ class EarlyGrant : public Scenario {
   }
   bool is_granted_early(const Pending& grant, const Command& unlock) {
     stop_commits();
+    const uint64_t before = leader().core().counters().early_grants;
     start(*holder, unlock);
-    return await(grant, 20ms).ok();
+    // The heir's agent may be holding the grant back for its range.
+    return await(grant, 20ms).ok() || leader().core().counters().early_grants > before;
   }
   void replace_leader() {
     ServerProcess& old = leader();
@@ -37,6 +39,7 @@ class EarlyGrant : public Scenario {
   // The heir is told, the leader dies, and the holder sleeps before it can repeat its unlock.
   void lose_the_unlock(const Pending& grant) {
     ASSERT_TRUE(is_granted_early(grant, Unlock{{name}}));
+    ASSERT_TRUE(grant->has_value());
     holder_process().pause();
     replace_leader();
   }
