@@ -1,5 +1,7 @@
 #include "server/applier.h"
 
+#include <utility>
+
 #include "base/check.h"
 #include "base/codec.h"
 
@@ -31,6 +33,9 @@ Applied Applier::apply(const std::vector<consensus::Entry>& entries) {
     bytes += weight_of(entry);
   }
   state::Outcome outcome = machine_.commit();
+  // An older program finds the new format in the store and says so. In the log it finds only a bad entry.
+  const uint32_t format_before = std::exchange(format_, outcome.format);
+  if (format_before != 0 && format_before != format_) store_.start_flush();
   pace_flushes(entries.size(), bytes);
   return {position_.index, durable_, bytes, inherited_clear_caches_, std::move(outcome)};
 }

@@ -42,6 +42,7 @@ class Applier {
   consensus::SnapshotPosition position_;
   bool caches_clear_ = false;
   bool inherited_clear_caches_ = false;
+  uint32_t format_ = 0;  // As of the last batch.
   Index durable_;
   uint64_t batches_ = 0;
   uint64_t unflushed_entries_ = 0;
