@@ -64,6 +64,7 @@ void Leader::on_request(Instant now, LinkId link, wire::Request&& request) {
   const Haste haste = lines_.would_wait(request) ? Haste::with_next : Haste::at_once;
   // Nothing would take an ended session out of its line.
   if (room && parts_.sessions.admits(request.session)) lines_.on_request(request);
+  if (const auto rousing = lines_.take_rousing()) links_.send(rousing->link, rousing->message);
   if (room && grant_early(now, link, request)) return;
   state::Input input{link, std::move(request)};
   if (room && gate_.submit(now, refusal.session, input, haste)) return;
@@ -84,7 +85,7 @@ bool Leader::grant_early(Instant now, LinkId link, wire::Request& unlock) {
   ++parts_.counters.early_grants;
   proposer_.add(now, {link, state::Handover{std::move(unlock), grant->reply.result.number}},
                 Haste::with_next);
-  lines_.on_reply(grant->reply);
+  lines_.on_early_grant(now, grant->reply);
   links_.send(grant->link, grant->reply);
   return true;
 }
