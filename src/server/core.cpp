@@ -28,7 +28,7 @@ Core::Core(consensus::Raft& raft, wire::Transport& transport, Host& host, const 
       host_(host),
       options_(options),
       peers_(transport, raft, options_),
-      relay_(transport, host, options_, counters_),
+      relay_(raft.self(), transport, host, options_, counters_),
       admin_(raft, transport, host, sessions_, [this](Instant now) { return health(now); }),
       directory_{.self = raft.self()},
       applied_(resumed.position.index) {

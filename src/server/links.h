@@ -25,6 +25,9 @@ class Links {
   std::vector<LinkId> all() const;
   uint64_t epoch(LinkId link) const { return links_.at(link).epoch; }
   bool relayed(LinkId link) const { return links_.at(link).path.channel != 0; }
+  bool leads_through(LinkId link, ServerId follower) const {
+    return server::leads_through(links_.at(link).path, follower);
+  }
   bool attached(LinkId link) const { return links_.contains(link); }
   // By this leader, whether or not it is still attached.
   bool issued(LinkId link) const { return link.value >> kCounterBits == last_.value >> kCounterBits; }

@@ -11,6 +11,14 @@ struct Path {
   auto operator<=>(const Path&) const = default;
 };
 
+// A follower numbers its channels from here, so that the leader can tell whose they are. Only speed depends
+// on it.
+inline constexpr int kChannelBits = 40;
+constexpr uint64_t channel_base(ServerId follower) { return follower.value << kChannelBits; }
+constexpr bool leads_through(Path path, ServerId follower) {
+  return path.channel >> kChannelBits << kChannelBits == channel_base(follower);
+}
+
 inline void send(wire::Transport& transport, Path path, const wire::Message& message) {
   if (path.channel == 0) {
     transport.send(path.connection, message);

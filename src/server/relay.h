@@ -14,11 +14,12 @@ namespace larch::server {
 // like a direct one, except that most Reads reach it as Drafts.
 class Relay {
  public:
-  Relay(wire::Transport& transport, Host& host, const Options& options, Counters& counters)
+  Relay(ServerId self, wire::Transport& transport, Host& host, const Options& options, Counters& counters)
       : transport_(transport),
         options_(options),
         drafter_(host, options, counters),
-        pacer_(transport, options) {}
+        pacer_(transport, options),
+        last_channel_(channel_base(self)) {}
 
   // Ends every attachment if the leader or the term has changed. The address is empty while there is none.
   void set_leader(Term term, const std::string& address);
@@ -54,7 +55,7 @@ class Relay {
   bool upstream_open_ = false;
   std::vector<wire::Message> batch_;  // For the leader.
   Instant next_batch_;
-  uint64_t last_channel_ = 0;
+  uint64_t last_channel_;
   std::map<uint64_t, Channel> channels_;
   std::map<wire::ConnectionId, uint64_t> channel_of_;
 };

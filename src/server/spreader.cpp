@@ -15,8 +15,10 @@ constexpr int kPeriodsAveraged = 8;      // A short burst each second must not k
 constexpr Duration kLongestTurn = 10ms;  // A longer one is a pause, which fewer agents would not shorten.
 // Each agent that moves has to check its cache again, so only a few move in a period.
 constexpr double kShareSentAway = 0.15;
-constexpr double kShareCalledBack = 0.02;
-constexpr double kCrowdedShare = 0.2;  // Of the most direct packets.
+constexpr double kGentleShare = 0.02;  // Called back, or moved between followers.
+constexpr double kMostUneven = 1.3;
+constexpr uint64_t kMostEntriesBehind = 64;  // So that an outage is soon forgotten.
+constexpr double kCrowdedShare = 0.2;        // Of the most direct packets.
 
 }  // namespace
 
@@ -58,10 +60,12 @@ void Spreader::end_period(Instant now) {
   // A follower would add about as much to each wait.
   const Duration bearable = std::max(commits.least, options_.bearable_queueing);
   const double wanted = packets_to_keep(all, followers.size(), crowded_ && queued > bearable);
+  const auto relayed = [this](LinkId link) { return links_.relayed(link); };
   const bool lags = lag_ > options_.most_loop_lag;
   busy_periods_ = lags || direct > wanted ? busy_periods_ + 1 : 0;
   if (busy_periods_ >= kBusyPeriods && links_.size() >= options_.fewest_agents_to_spread) {
-    reroute(false, lags ? kShareSentAway : std::min(kShareSentAway, 1 - wanted / direct), followers);
+    reroute(std::not_fn(relayed), lags ? kShareSentAway : std::min(kShareSentAway, 1 - wanted / direct),
+            followers);
   }
 
   usual_lag_ += (lag_ - usual_lag_) / kPeriodsAveraged;
@@ -70,7 +74,8 @@ void Spreader::end_period(Instant now) {
       usual_lag_ > options_.most_loop_lag / 3)
     busy_at_ = now;
   // An agent that can't reach the leader stays where it is.
-  if (now > busy_at_ + options_.quiet_before_calling_back) reroute(true, kShareCalledBack, {report.leader});
+  if (now > busy_at_ + options_.quiet_before_calling_back) reroute(relayed, kGentleShare, {report.leader});
+  even_out(report, followers);
 }
 
 // The more there is in all, the less the leader keeps, down to an even share. If its link is full it keeps
@@ -92,11 +97,31 @@ std::vector<ServerId> Spreader::sound_followers(const consensus::Report& report)
   return followers;
 }
 
-// Moves a share of the agents that are `relayed`, or of those that aren't.
-void Spreader::reroute(bool relayed, double share, const std::vector<ServerId>& through) {
-  if (through.empty() || (relayed && links_.relayed_count() == 0)) return;
+// Machines differ, and a follower whose link is full acknowledges the log later than the others.
+void Spreader::even_out(const consensus::Report& report, const std::vector<ServerId>& sound) {
+  std::map<ServerId, double> behind;
+  for (const consensus::Report::Peer& peer : report.members) {
+    if (peer.member.id == report.leader) continue;
+    const auto entries = static_cast<double>(std::min(report.last_index - peer.match, kMostEntriesBehind));
+    behind[peer.member.id] = std::lerp(usually_behind_[peer.member.id], entries, 1.0 / kPeriodsAveraged);
+  }
+  usually_behind_ = behind;
+  if (!crowded_ || sound.empty() || links_.relayed_count() == 0) return;
+
+  const ServerId quickest = *std::min_element(
+      sound.begin(), sound.end(), [&](ServerId one, ServerId other) { return behind[one] < behind[other]; });
+  for (const auto& follower : usually_behind_) {
+    if (follower.second <= kMostUneven * behind[quickest] + 1) continue;
+    reroute([&](LinkId link) { return links_.leads_through(link, follower.first); }, kGentleShare,
+            {quickest});
+  }
+}
+
+void Spreader::reroute(const std::function<bool(LinkId)>& among, double share,
+                       const std::vector<ServerId>& through) {
+  if (through.empty()) return;
   std::vector<LinkId> agents = links_.all();
-  std::erase_if(agents, [&](LinkId link) { return links_.relayed(link) != relayed; });
+  std::erase_if(agents, std::not_fn(among));
   for (auto left = std::lround(std::ceil(share * static_cast<double>(agents.size()))); left > 0; --left) {
     ++next_;
     links_.send(agents[next_ % agents.size()], wire::Reroute{through[next_ % through.size()]});

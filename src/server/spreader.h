@@ -40,7 +40,8 @@ class Spreader {
   void end_period(Instant now);
   double packets_to_keep(double all, size_t followers, bool link_full) const;
   std::vector<ServerId> sound_followers(const consensus::Report& report);
-  void reroute(bool relayed, double share, const std::vector<ServerId>& through);
+  void even_out(const consensus::Report& report, const std::vector<ServerId>& sound);
+  void reroute(const std::function<bool(LinkId)>& among, double share, const std::vector<ServerId>& through);
 
   const Reporter report_;
   Links& links_;
@@ -54,8 +55,9 @@ class Spreader {
   Duration lag_{};
   Duration usual_lag_{};
   Duration usual_queueing_{};
-  Index committed_before_;  // At the start of the period.
-  int busy_periods_ = 0;    // In a row.
+  std::map<ServerId, double> usually_behind_;  // Entries, by follower.
+  Index committed_before_;                     // At the start of the period.
+  int busy_periods_ = 0;                       // In a row.
   Instant busy_at_;
   size_t next_ = 0;
 };

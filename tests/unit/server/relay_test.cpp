@@ -21,13 +21,13 @@ TEST(Relays, AnswersDoNotPileUpForASlowAgent) {
   IdleHost host;
   const Options options;
   Counters counters;
-  Relay relay(transport, host, options, counters);
+  Relay relay({2}, transport, host, options, counters);
   const wire::ConnectionId agent = transport.accept();
   relay.set_leader({1}, "leader:1");
   relay.from_agent({}, agent, wire::Attach{1});
   transport.clogged[agent] = 0;
 
-  const wire::Relayed large{1,
+  const wire::Relayed large{channel_base({2}) + 1,
                             wire::encode(wire::Answers{.results = {{.value = std::string(1 << 20, 'x')}}})};
   for (int i = 0; i < 40; ++i) relay.from_leader({}, large);
   const auto answers = transport.take<wire::Answers>(agent);
@@ -43,12 +43,12 @@ TEST(Relays, NoReplyIsHeldPastTheEndOfItsAttachment) {
   IdleHost host;
   const Options options{.most_unpaced_replies = 1};
   Counters counters;
-  Relay relay(transport, host, options, counters);
+  Relay relay({2}, transport, host, options, counters);
   const wire::ConnectionId agent = transport.accept();
   relay.set_leader({1}, "leader:1");
   Instant now{};
   relay.from_agent(now, agent, wire::Attach{1});
-  const wire::Relayed reply{1, wire::encode(wire::Reply{})};
+  const wire::Relayed reply{channel_base({2}) + 1, wire::encode(wire::Reply{})};
   for (int i = 0; i < 10; ++i) relay.from_leader(now, reply);
   relay.poll(now += 1s);
   for (int i = 0; i < 2; ++i) relay.from_leader(now += 1us, reply);

@@ -37,15 +37,17 @@ class Spreading : public testing::Test {
   const Options options{};
   Links links{transport, options, {1}};
   bool third_is_down = false;
+  uint64_t third_trails_by = 0;
   Duration commit_time = 2ms;
 
  private:
-  static constexpr uint64_t kRelays = 1000;
+  static constexpr uint64_t kRelays = 1024;
 
   consensus::Report report() {
-    ++committed_;
-    if (!third_is_down) third_match_ = committed_;
+    committed_ = committed_ + 200;
+    if (!third_is_down) third_match_ = committed_ - third_trails_by;
     return {.leader = {1},
+            .last_index = committed_ + 4,
             .commit_index = committed_,
             .members = {{{.id = {1}}, committed_}, {{.id = {2}}, committed_}, {{.id = {3}}, third_match_}}};
   }
@@ -60,10 +62,12 @@ class Spreading : public testing::Test {
         }
         const auto* order = std::get_if<wire::Reroute>(&message);
         if (order == nullptr) continue;
-        const uint64_t agent = from.channel != 0 ? from.channel : connection.value;
+        const uint64_t agent = from.channel != 0 ? from.channel % kRelays : connection.value;
         links.detach(links.find(from));
-        links.attach(
-            order->through.value == 1 ? Path{{agent}} : Path{{kRelays + order->through.value}, agent}, 1);
+        links.attach(order->through.value == 1
+                         ? Path{{agent}}
+                         : Path{{kRelays + order->through.value}, channel_base(order->through) + agent},
+                     1);
       }
     }
   }
@@ -141,6 +145,17 @@ TEST_F(Spreading, NobodyIsSentToAFollowerThatHasFallenBehind) {
   run(2s, 2ms, 10);
   EXPECT_GT(through(2), 50);
   EXPECT_EQ(through(3), 0);
+}
+
+TEST_F(Spreading, AFollowerThatTrailsTheOtherLosesAgentsToIt) {
+  third_trails_by = 1;
+  run(3s, 50us, 3);
+  const size_t share = through(3);
+  EXPECT_GT(share, 30);
+  third_trails_by = 5;
+  run(4s, 50us, 3);
+  EXPECT_LT(through(3), share - 5);
+  EXPECT_GT(through(2), share + 5);
 }
 
 TEST_F(Spreading, AgentsComeBackOnlyOnceTheLoopHasRoomToSpare) {
