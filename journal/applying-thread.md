@@ -31,7 +31,7 @@ from what it writes to its log, and from what it replays.
 | 80,000, with 6,000 sessions | 23.1 | 14.2 | 0.6 | 4.9 | 10.0 |
 | `bench set`, 32 sessions | 15.5 | 12.4 | 0 | 6.2 | 0 |
 
-So under the clinic the thread does about 40% less. The three together use 0 to 8% more at high loads, and a fifth more in the last two rows.
+So under the clinic the thread does about 40% less. The three together use 5% less to 8% more at high loads, and a fifth more in the last two rows.
 That is why reading ahead is on only while the thread is busy and its reads are slow, or reach the disk. In the fourth row it was the crowded machine that turned it on.
 This machine could not carry 800,000 requests/s.
 
