@@ -34,9 +34,10 @@ class File {
   // Starts writing a stretch to disk, so that a long copy never piles up in front of the log's syncs.
   void start_writeback(uint64_t offset, uint64_t length) const;
 
- private:
+  // Throws for errno, unless the call succeeded.
   void check(bool succeeded, std::string_view action) const;
 
+ private:
   Path path_;
   net::Descriptor descriptor_;
 };

@@ -55,10 +55,12 @@ class Summaries {
 
 void Log::create(const Path& folder, const WriteBatch& first, const LogOptions& options) {
   make_folder(folder);
+  SyncWriter writer;
   Segment::begin(Spare(folder, options.segment_bytes).make_first(), {.number = 1, .salt = random_number()})
       ->append_and_sync({.hard_state = first.hard_state.value_or(consensus::HardState{}),
                          .start = first.restart_after.value_or(consensus::EntryId{}),
-                         .entries = first.entries});
+                         .entries = first.entries},
+                        writer);
 }
 
 Log::Log(Path folder, const LogOptions& options, WitnessFile* witness, Recovered& recovered)
@@ -149,7 +151,7 @@ void Log::gather(const WriteBatch& batch) {
 
 void Log::write_frame() {
   roll_if_full();
-  const Extent extent = current_->append_and_sync(frame_);
+  const Extent extent = current_->append_and_sync(frame_, writer_);
   {
     const std::lock_guard lock(mutex_);
     index_.add(frame_, current_->header().number, extent);

@@ -19,6 +19,8 @@
 #include <mutex>
 #include <string>
 
+#include "aio_hook.h"
+
 namespace {
 
 std::string target_of(const std::string& link) {
@@ -79,6 +81,16 @@ class TrackedFile {
 };
 
 }  // namespace
+
+int before_aio(iocb& call) {
+  const TrackedFile file(static_cast<int>(call.aio_fildes));
+  if (call.aio_lio_opcode == IOCB_CMD_PWRITE) {
+    if (file) file.before_write(call.aio_offset, call.aio_nbytes);
+    return 0;
+  }
+  call.aio_lio_opcode = IOCB_CMD_PWRITE;  // Of no bytes.
+  return file ? file.sync() : 0;
+}
 
 // NOLINTBEGIN(readability-inconsistent-declaration-parameter-name)
 extern "C" {

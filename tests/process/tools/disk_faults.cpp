@@ -4,12 +4,15 @@
 //   stall:TEXT  syncs wait until the link is removed
 // Only files with TEXT in their paths are affected.
 #include <dlfcn.h>
+#include <fcntl.h>
 #include <unistd.h>
 
 #include <cerrno>
 #include <cstdlib>
 #include <filesystem>
 #include <string>
+
+#include "aio_hook.h"
 
 namespace {
 
@@ -44,14 +47,27 @@ ssize_t faulty_write(const char* name, int descriptor, const void* bytes, size_t
   return call_real<ssize_t>(name, descriptor, bytes, size, offset...);
 }
 
-int faulty_sync(const char* name, int descriptor) {
+bool sync_fails(int descriptor) {
   while (shows("stall:", descriptor)) usleep(10'000);
-  if (!shows("lose:", descriptor)) return call_real<int>(name, descriptor);
+  if (!shows("lose:", descriptor)) return false;
   unlink(control());
-  return fail(EIO);
+  return true;
+}
+
+int faulty_sync(const char* name, int descriptor) {
+  return sync_fails(descriptor) ? fail(EIO) : call_real<int>(name, descriptor);
 }
 
 }  // namespace
+
+int before_aio(iocb& call) {
+  const int descriptor = static_cast<int>(call.aio_fildes);
+  if (call.aio_lio_opcode != IOCB_CMD_PWRITE) return sync_fails(descriptor) ? EIO : 0;
+  if (shows("full:", descriptor)) return ENOSPC;
+  static const int nowhere = open("/dev/null", O_WRONLY | O_CLOEXEC);
+  if (shows("lose:", descriptor)) call.aio_fildes = nowhere;
+  return 0;
+}
 
 // NOLINTBEGIN(readability-inconsistent-declaration-parameter-name)
 extern "C" {
