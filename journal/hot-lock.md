@@ -13,7 +13,7 @@ must survive a failover. The clinic's header lock has the same shape, and at sca
 | The value travels with the lock | 94aa40d | 907, 921, 958 | 671, 704, 773 |
 | The next holder is told early | 1a2c1e2 | 1,307, 1,299, 1,329 | 633, 799, 806 |
 | The one after that is woken ahead | 11bba37 | 1,547, 1,545, 1,630 | The host was too busy in its turns |
-| The log's writer polls for the disk | See below | 1,904, 2,151, and 133 on a very busy host | 849, 893, 352 |
+| The log's writer polls for the disk | fbbfa44 | 1,904, 2,151, and 133 on a very busy host | 849, 893, 352 |
 
 These are from `bench/compare.py`, on several machines. Neighbouring rows mostly ran in turn.
 
