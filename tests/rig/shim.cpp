@@ -82,15 +82,13 @@ class TrackedFile {
 
 }  // namespace
 
-int before_aio(iocb& call) {
+int before_aio_write(iocb& call) {
   const TrackedFile file(static_cast<int>(call.aio_fildes));
-  if (call.aio_lio_opcode == IOCB_CMD_PWRITE) {
-    if (file) file.before_write(call.aio_offset, call.aio_nbytes);
-    return 0;
-  }
-  call.aio_lio_opcode = IOCB_CMD_PWRITE;  // Of no bytes.
-  return file ? file.sync() : 0;
+  if (file) file.before_write(call.aio_offset, call.aio_nbytes);
+  return 0;
 }
+
+int finish_aio_sync(int descriptor) { return fdatasync(descriptor); }
 
 // NOLINTBEGIN(readability-inconsistent-declaration-parameter-name)
 extern "C" {

@@ -47,27 +47,24 @@ ssize_t faulty_write(const char* name, int descriptor, const void* bytes, size_t
   return call_real<ssize_t>(name, descriptor, bytes, size, offset...);
 }
 
-bool sync_fails(int descriptor) {
-  while (shows("stall:", descriptor)) usleep(10'000);
-  if (!shows("lose:", descriptor)) return false;
-  unlink(control());
-  return true;
-}
-
 int faulty_sync(const char* name, int descriptor) {
-  return sync_fails(descriptor) ? fail(EIO) : call_real<int>(name, descriptor);
+  while (shows("stall:", descriptor)) usleep(10'000);
+  if (!shows("lose:", descriptor)) return call_real<int>(name, descriptor);
+  unlink(control());
+  return fail(EIO);
 }
 
 }  // namespace
 
-int before_aio(iocb& call) {
+int before_aio_write(iocb& call) {
   const int descriptor = static_cast<int>(call.aio_fildes);
-  if (call.aio_lio_opcode != IOCB_CMD_PWRITE) return sync_fails(descriptor) ? EIO : 0;
-  if (shows("full:", descriptor)) return ENOSPC;
+  const bool full = shows("full:", descriptor);
   static const int nowhere = open("/dev/null", O_WRONLY | O_CLOEXEC);
-  if (shows("lose:", descriptor)) call.aio_fildes = nowhere;
-  return 0;
+  if (full || shows("lose:", descriptor)) call.aio_fildes = nowhere;
+  return full ? ENOSPC : 0;
 }
+
+int finish_aio_sync(int descriptor) { return faulty_sync("fdatasync", descriptor) == 0 ? 0 : errno; }
 
 // NOLINTBEGIN(readability-inconsistent-declaration-parameter-name)
 extern "C" {
