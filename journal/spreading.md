@@ -81,15 +81,44 @@ turned down 36% of drafts, and 45% with five servers.
 After both, on 160 machines and a freshly loaded database, 7 to 12% of drafts were turned down, and five servers gave a view's p99 of 27 ms against 55.
 The fresh database flatters that comparison.
 
-## What is left
+## A full link
 
-At the ordinary peak the leader's link is the limit, and neither signal sees it. Two things were tried on 160 machines, for 10 s each, and lost:
+At the ordinary peak the leader's link was the limit, and neither signal saw it. Two things were tried on 160 machines, for 10 s each, and lost:
 
 | Try | Set p50 | Save p99 |
 |---|---|---|
 | 320 agents: three uncommitted entries and not eight, which cut Raft's entries from 3,000 to 1,150 a second | 6.8 against 5.0 ms | 248 against 180 ms |
 | 1,000 agents: a threshold of 20,000 packets and not 40,000 | 8.4 against 7.3 ms | 419 against 352 ms |
 
-The second proves little. By chance the usual threshold had more agents on followers, 481 against 279, and the busiest thread of the leader's
-tunnel was at 90% or more in both. The next signal to try is the time that an entry takes to commit, against its least. Heartbeats are also 5,000
-of that leader's packets a second, and could ride on other packets.
+The second proves little. By chance the usual threshold had more agents on followers, 481 against 279. And we later learned that
+[runs in a row can't be compared](leader-packets.md#the-options) on these hosts.
+
+So a scratch switch fixed the leader's share of 297 agents, and changed it every 7 or 8 s, three times over. They were on 33 machines, and the leader was the slowest server.
+
+| The leader keeps | 80,000 requests/s: write p50, read p99 ms | 800,000 |
+|---|---|---|
+| All | 5.9, 13.6 | |
+| 60% | 5.1, 10.1 | |
+| 45% | | 95, 377 |
+| 33% | 5.1, 8.4 | 54, 71 |
+| 20% | | 41, 50 |
+| 5% | | 30, 40 |
+
+**Two wrong beliefs.** We had thought that a follower's extra round trip could never pay at the ordinary peak. Here it did, while commits took
+2.7 ms against a least of 1.3. And an even share is too much for a leader that also carries the log.
+
+The leader now times its commits. If they take twice their least, it sends agents away, until it has a fifth of the packets with two
+followers, or half with one (68ea754). Its loop's lag can still take it lower. A slow disk looks the same as a full link, and then costs those
+agents a round trip for nothing. With a thousand machines 815 agents had moved 6 s into the first run, and they stayed.
+
+## A slow follower
+
+With most agents on two followers, one acknowledged entries in 10.4 ms and the other in 5.0, and a view's p99 was 62 ms. The leader now moves
+agents from a follower that trails to the one that is furthest ahead (9c82f24).
+
+| View p99, ms | Without | With |
+|---|---|---|
+| 800,000 requests/s, the machines as they came; two pairs of runs | 44, 62 | 52, 61 |
+| 600,000, one follower's link capped at 250 Mbit/s | 772 | 50 |
+
+The first row shows no gain, though the followers did come closer: from 1.3 and 1.6 times apart to 1.2 and 1.3. We kept it for the second.
