@@ -75,8 +75,9 @@ class Nemesis:
         return self.random.sample(others, len(others))
 
     def _minority(self):
+        """While a member is replaced there is one server too many, and half could be a majority of voters."""
         first = self._server()
-        return [first, *self._others(first)[:self.random.randrange(len(self.bed.servers) // 2)]]
+        return [first, *self._others(first)[:self.random.randrange((len(self.bed.servers) - 1) // 2)]]
 
     def _agent(self):
         return self.random.choice(self.bed.agents[1:])
