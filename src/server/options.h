@@ -45,7 +45,7 @@ struct Options {
 
   double most_direct_packets = 40'000;  // A second, from agents. Beyond this some go through followers.
   Duration most_loop_lag = 1500us;      // And beyond this, however few the packets.
-  Duration bearable_queueing = 1ms;     // And while commits take twice their least, and this much more.
+  Duration bearable_queueing = 1ms;     // And while commits queue for twice this, and twice their least.
   size_t fewest_agents_to_spread = 32;  // Fewer are so busy that their packets hold many messages.
   Duration quiet_before_calling_back = 5s;
   Duration relay_gap = 250us;  // The least time between two of a follower's batches to the leader.

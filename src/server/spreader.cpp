@@ -16,7 +16,7 @@ constexpr Duration kLongestTurn = 10ms;  // A longer one is a pause, which fewer
 // Each agent that moves has to check its cache again, so only a few move in a period.
 constexpr double kShareSentAway = 0.15;
 constexpr double kGentleShare = 0.02;  // Called back, or moved between followers.
-constexpr double kMostUneven = 1.3;
+constexpr double kMostUneven = 1.5;
 constexpr uint64_t kMostEntriesBehind = 64;  // So that an outage is soon forgotten.
 constexpr double kCrowdedShare = 0.2;        // Of the most direct packets.
 
@@ -57,8 +57,8 @@ void Spreader::end_period(Instant now) {
 
   const CommitTimer::Period commits = commits_.end_period();
   const Duration queued = commits.mean - commits.least;
-  // A follower would add about as much to each wait.
-  const Duration bearable = std::max(commits.least, options_.bearable_queueing);
+  // A follower adds about one least commit to each wait, and a busy host's jitter looks like as much again.
+  const Duration bearable = 2 * std::max(commits.least, options_.bearable_queueing);
   const double wanted = packets_to_keep(all, followers.size(), crowded_ && queued > bearable);
   const auto relayed = [this](LinkId link) { return links_.relayed(link); };
   const bool lags = lag_ > options_.most_loop_lag;
@@ -111,7 +111,7 @@ void Spreader::even_out(const consensus::Report& report, const std::vector<Serve
   const ServerId quickest = *std::min_element(
       sound.begin(), sound.end(), [&](ServerId one, ServerId other) { return behind[one] < behind[other]; });
   for (const auto& follower : usually_behind_) {
-    if (follower.second <= kMostUneven * behind[quickest] + 1) continue;
+    if (follower.second <= kMostUneven * behind[quickest] + 2) continue;
     reroute([&](LinkId link) { return links_.leads_through(link, follower.first); }, kGentleShare,
             {quickest});
   }

@@ -115,9 +115,12 @@ TEST_F(Spreading, CommitsThatQueueOnACrowdedLeaderSendAgentsAwayUntilTheyStop) {
   run(2s, 100us, 2);
   commit_time = 5ms;
   run(2s, 100us, 2);
+  EXPECT_EQ(links.relayed_count(), 0);
+  commit_time = 8ms;
+  run(2s, 100us, 2);
   const size_t away = links.relayed_count();
   EXPECT_GT(away, 50);
-  commit_time = 3500us;
+  commit_time = 5500us;
   run(10s, 100us, 2);
   EXPECT_GT(links.relayed_count(), away / 2);
   commit_time = 2ms;
@@ -152,7 +155,7 @@ TEST_F(Spreading, AFollowerThatTrailsTheOtherLosesAgentsToIt) {
   run(3s, 50us, 3);
   const size_t share = through(3);
   EXPECT_GT(share, 30);
-  third_trails_by = 5;
+  third_trails_by = 8;
   run(4s, 50us, 3);
   EXPECT_LT(through(3), share - 5);
   EXPECT_GT(through(2), share + 5);
