@@ -107,9 +107,20 @@ So a scratch switch fixed the leader's share of 297 agents, and changed it every
 **Two wrong beliefs.** We had thought that a follower's extra round trip could never pay at the ordinary peak. Here it did, while commits took
 2.7 ms against a least of 1.3. And an even share is too much for a leader that also carries the log.
 
-The leader now times its commits. If they take twice their least, it sends agents away, until it has a fifth of the packets with two
+So we had the leader time its commits. If they took twice their least, it sent agents away, until it had a fifth of the packets with two
 followers, or half with one (68ea754). Its loop's lag can still take it lower. A slow disk looks the same as a full link, and then costs those
 agents a round trip for nothing. With a thousand machines 815 agents had moved 6 s into the first run, and they stayed.
+
+**That was too eager.** On 300 machines a busy host's jitter was enough to set it off, and the rule of the next section then put nearly all those agents
+on one follower. They paid a round trip for nothing. The leader now waits for three times the least, and bears more difference between followers (7182c2f).
+
+| Five minutes at the peak | Agents on followers | Write p50 | View, open, save p99 ms | Idle round trip |
+|---|---|---|---|---|
+| Twice the least (ed081cf) | 237 | 8.7 ms | 18, 26, 403 | 2.7 ms |
+| Three times | 0 | 5.4 ms | 13, 17, 277 | 2.4 ms |
+
+The runs were 19 minutes apart and had different leaders, so not all of that is the rule's. We had fitted the first threshold to one slow leader and 33 machines, where it gained
+0.8 ms; being wrong cost four times that. The thousand machines, and the capped link below, were not run again.
 
 ## A slow follower
 
