@@ -61,6 +61,10 @@ The second and fourth rows each followed one of the two slowest settings, and ma
   the quick cluster. There a limit of two cut Raft's packets from 17,100 to 6,200, and a write's median stayed at 3.5 ms. We
   took a gap over that limit, which would also slow a few busy clients and distant followers.
 
+The gain is shown only for 900 agents. With 300, we have no fair comparison of waits.
+Two runs in a row at the busy hour favoured the old settings (a save's p99 of 319 ms against 436, with a compaction in the latter). And the best
+figures from 300 machines are those of 0.2.0 on the quiet cluster, over 22 s: 12, 18 and 172 ms for a view, an open and a save.
+
 We did not make pings wait for company. That would keep a dead client's locks for up to 0.4 s longer.
 
 ## What lost
