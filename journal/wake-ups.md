@@ -79,3 +79,21 @@ serial save of 503 ms and the peers 176 to 235. They ran minutes apart, so I can
 
 **Left on the table.** Alone, three writers of 4 KiB on this disk had two of them done after 320 to 370 µs with `fdatasync`, and after 250
 to 270 with polled AIO and `O_DSYNC`. We keep `fdatasync`, which operators can see and the fault tests can make fail.
+
+## What 0.3.0 cost
+
+0.2.0 and ed081cf in turn, three times, with servers of four cores:
+
+| | 0.2.0 | ed081cf |
+|---|---|---|
+| View p99, 2 ms apart, ms | 3.8, 5.1, 3.9 | 3.6, 4.0, 3.9 |
+| Open p99 | 6.3, 7.7, 6.8 | 5.7, 7.1, 5.9 |
+| Serial save p99 | 138, 136, 136 | 127, 127, 126 |
+| Pipelined save p99 | 22, 23, 20 | 15, 18, 16 |
+| Request p99 at 640,000/s | 2.1, 1.6, 1.7 | 2.4, 2.6, 2.8 |
+| Most requests/s within 5 ms, thousands | 825, 918, 906 | 783, 992, 607 |
+
+Saves gained, and the tail at eight times the peak lost. Two changes put more busy threads on those four cores: [polling for the disk](hot-lock.md#polling-for-the-disk)
+and [reading ahead of the applier](applying-thread.md). With scratch switches at 700,000 requests/s, the p99 was 7.7, 4.9 and 4.1 ms with both; 5.2, 4.3 and 3.9 without
+polling; 6.9, 3.2 and 3.2 without reading ahead; and 4.2, 3.5 and 4.0 with neither. So each may cost something, but these runs can't apportion it, and both stay.
+The next thing to try is to do neither while a server's cores are full.
