@@ -113,6 +113,24 @@ void Connection::at(Instant time, std::function<void()> task) {
   });
 }
 
+// Doubt is enough, since a session that isn't renewed hears of its expiry only when it next asks.
+void Connection::note_sleep(SessionState state) {
+  if (state == SessionState::live) {
+    if (!process_->expired) host_.expired_asleep.erase(far_end_.claimed_process);
+    return;
+  }
+  const ProcessStatus status = status_of(far_end_.claimed_process);
+  if (!status.stopped) return;
+  std::erase_if(host_.expired_asleep,
+                [](const auto& each) { return status_of(each.first).started != each.second; });
+  host_.expired_asleep[far_end_.claimed_process] = status.started;
+}
+
+bool Connection::has_expired_before() const {
+  const auto found = host_.expired_asleep.find(far_end_.claimed_process);
+  return found != host_.expired_asleep.end() && found->second == status_of(found->first).started;
+}
+
 std::unique_ptr<AsyncSession> Connection::open_session(wire::Owner owner) {
   if (!owner.machine.empty() && !process_name_) {
     process_name_ = {owner.machine, owner.process};
@@ -122,6 +140,7 @@ std::unique_ptr<AsyncSession> Connection::open_session(wire::Owner owner) {
     ++process_->connections;
     // GT.M cuts the machine's name to fit its field.
     if (host_.machine.starts_with(owner.machine)) far_end_.claimed_process = owner.process;
+    process_->expired |= has_expired_before();
   }
   if (host_.machine.starts_with(owner.machine)) owner.machine = host_.machine;
 
@@ -129,8 +148,9 @@ std::unique_ptr<AsyncSession> Connection::open_session(wire::Owner owner) {
   options.is_alive = [&stopped = host_.stopped, end = far_end_] { return !stopped.include(end); };
   options.on_state = [weak = weak_from_this(), id = owner.process](SessionState state) {
     const auto self = weak.lock();
-    if (!self || self->closing_ || state != SessionState::expired) return;
-    if (std::exchange(self->process_->expired, true)) return;
+    if (!self || self->closing_) return;
+    self->note_sleep(state);
+    if (state != SessionState::expired || std::exchange(self->process_->expired, true)) return;
     log::warning("the lease of process {} on port {} has expired, and all its requests will fail", id,
                  self->far_end_.listener_port);
   };

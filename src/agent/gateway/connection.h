@@ -24,6 +24,8 @@ struct Host {
   std::array<char, 64 << 10> read_buffer{};
   std::set<std::shared_ptr<Connection>> connections;
   std::map<ProcessName, std::weak_ptr<Process>> processes;
+  // When each process started that was stopped for a whole lease. GT.M may wake confused and reconnect.
+  std::map<uint32_t, std::string> expired_asleep;
 };
 
 // Runs one Translator on one socket.
@@ -38,6 +40,7 @@ class Connection final : public Peer, public std::enable_shared_from_this<Connec
   void send(std::string_view bytes) override;
   void close() override;
   bool closing() const override { return closing_; }
+  bool stopped() const override { return host_.stopped.include(far_end_); }
   Instant now() const override { return BootClock::now(); }
   void at(Instant time, std::function<void()> task) override;
   std::unique_ptr<AsyncSession> open_session(wire::Owner owner) override;
@@ -47,6 +50,8 @@ class Connection final : public Peer, public std::enable_shared_from_this<Connec
   void await_input();
   void read_input();
   void write_backlog();
+  void note_sleep(SessionState state);
+  bool has_expired_before() const;
 
   Host& host_;
   asio::ip::tcp::socket socket_;

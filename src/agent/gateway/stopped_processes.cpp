@@ -35,13 +35,6 @@ std::vector<fs::path> list(const fs::path& folder, std::error_code& error) {
   return paths;
 }
 
-bool is_stopped(const fs::path& process) {
-  std::string stat;
-  std::getline(std::ifstream(process / "stat"), stat, '\0');
-  const size_t name_end = stat.rfind(") ");  // The state follows the name, which may hold anything.
-  return name_end != std::string::npos && (stat[name_end + 2] == 'T' || stat[name_end + 2] == 't');
-}
-
 // False if the process's files may not be looked at.
 bool add_sockets(const fs::path& process, std::set<uint64_t>& inodes) {
   constexpr std::string_view kSocket = "socket:[";
@@ -76,6 +69,20 @@ void add_connections(const char* table, const std::set<uint64_t>& inodes,
 
 }  // namespace
 
+ProcessStatus status_of(uint32_t process) {
+  constexpr int kColumnsUntilStart = 19;
+  std::string stat;
+  std::getline(std::ifstream(fs::path("/proc") / std::to_string(process) / "stat"), stat, '\0');
+  const size_t name_end = stat.rfind(") ");  // The state follows the name, which may hold anything.
+  if (name_end == std::string::npos) return {};
+  std::istringstream columns(stat.substr(name_end + 2));
+  std::string column;
+  columns >> column;
+  const bool stopped = column == "T" || column == "t";
+  for (int i = 0; i < kColumnsUntilStart; ++i) columns >> column;
+  return {stopped, column};
+}
+
 StoppedProcesses::StoppedProcesses() : thread_([this] { watch(); }) {}
 
 StoppedProcesses::~StoppedProcesses() {
@@ -100,7 +107,7 @@ StoppedProcesses::Scan StoppedProcesses::scan() {
   std::error_code error;
   for (const fs::path& process : list("/proc", error)) {
     const auto id = number_in<uint32_t>(process.filename().native());
-    if (id != 0 && is_stopped(process) && !add_sockets(process, inodes)) found.unlisted.insert(id);
+    if (id != 0 && status_of(id).stopped && !add_sockets(process, inodes)) found.unlisted.insert(id);
   }
   if (!inodes.empty()) {
     add_connections("/proc/net/tcp", inodes, found.connections);

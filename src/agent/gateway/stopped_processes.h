@@ -5,6 +5,7 @@
 #include <memory>
 #include <mutex>
 #include <set>
+#include <string>
 #include <thread>
 #include <utility>
 
@@ -16,6 +17,12 @@ struct FarEnd {
   uint16_t listener_port = 0;
   uint32_t claimed_process = 0;  // Zero, unless the program says that it runs on this machine.
 };
+
+struct ProcessStatus {
+  bool stopped = false;
+  std::string started;  // Tells it from others with its id. Empty if there is no such process.
+};
+ProcessStatus status_of(uint32_t process);
 
 // Watches /proc for processes stopped by a signal or a debugger, on a thread of its own so that no request
 // waits for a scan. It scans every second, and only while somebody asks.

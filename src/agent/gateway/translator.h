@@ -30,6 +30,8 @@ class Peer {
   virtual void close() = 0;
   // True after close(), and once the program has gone or left too many replies unread.
   virtual bool closing() const = 0;
+  // By a signal or a debugger, as of a second ago at most.
+  virtual bool stopped() const = 0;
   virtual Instant now() const = 0;
   // There is one timer, so this replaces any task that has not run yet.
   virtual void at(Instant time, std::function<void()> task) = 0;

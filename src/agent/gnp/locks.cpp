@@ -15,6 +15,8 @@ constexpr Duration kRefusalDelay = 25ms;
 // GT.M raises BADSRVRNETMSG if a reply lands just as its timer fires. The timeout is never sent, but nearly
 // all are whole seconds, so no wait is answered this close to one.
 constexpr Duration kTimerMargin = 30ms;
+// For the same reason no wait is answered while its process is stopped, since its timer fires as it wakes.
+constexpr Duration kLookAgainIfStopped = 100ms;
 // In GT.M a cycle of timed LOCKs ends with a timeout, which programs expect, and not with an error, which
 // they don't. So a wait in a cycle is tried again, and fails only once it has outlasted the usual timeouts.
 constexpr auto kDeadlockPatience = 10s;
@@ -120,6 +122,8 @@ void Locks::on_wait_ended(const Result& result) {
 void Locks::end_wait_at(Instant time, std::string reply) {
   auto end = [this, reply = std::move(reply)] {
     if (wait_ != Wait::on_timer) return;
+    if (peer_.stopped())
+      return end_wait_at(clear_of_timer(attempt_->started, peer_.now() + kLookAgainIfStopped), reply);
     wait_ = Wait::none;
     attempt_->wait_answered = true;
     finish_(reply);

@@ -179,6 +179,29 @@ def test_the_lease_ends_the_locks_of_killed_and_stopped_processes_but_not_of_qui
     assert quiet.run("write $data(^A),$data(^Other)") == "00"
 
 
+def test_a_process_that_sleeps_through_its_lock_and_its_lease_never_writes_again(gtm):
+    holder, rival, refused, granted = (gtm.mumps() for _ in range(4))
+    holder.run("lock +^L(1),+^L(2)")
+    for number, sleeper in enumerate([refused, granted], 1):
+        sleeper.run(f"lock +^OWN({number})")
+        sleeper.start(f"lock +^L({number}):3")
+    time.sleep(0.5)
+    for sleeper in (refused, granted):
+        sleeper.process.send_signal(signal.SIGSTOP)
+    holder.run("lock -^L(2)")
+    assert rival.run("lock +(^OWN(1),^OWN(2)):50 write $test") == "1"
+
+    for sleeper in (refused, granted):
+        sleeper.process.send_signal(signal.SIGCONT)
+    assert "%LARCH-E-EXPIRED" in refused.result(30)
+    for _ in range(3):
+        assert "%LARCH-E-EXPIRED" in refused.run("set ^A=1")
+    # This one's grant was already on its way, so GT.M may trip over it and reconnect.
+    granted.result(30)
+    assert "%LARCH-E-EXPIRED" in [granted.run("set ^A=1") for _ in range(3)][-1]
+    assert holder.run("write $data(^A)") == "0"
+
+
 def test_an_agent_restart_is_one_error_and_frees_no_lock_early(cluster, gtm):
     m = gtm.mumps()
     m.run("lock +^A set ^A=1")

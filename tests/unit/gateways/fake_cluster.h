@@ -186,6 +186,7 @@ class FakePeer final : public Peer {
   }
   void close() override { closed = true; }
   bool closing() const override { return closed; }
+  bool stopped() const override { return false; }
   Instant now() const override { return now_; }
   void at(Instant time, std::function<void()> task) override {
     due_ = time;
