@@ -145,7 +145,10 @@ std::unique_ptr<AsyncSession> Connection::open_session(wire::Owner owner) {
   if (host_.machine.starts_with(owner.machine)) owner.machine = host_.machine;
 
   SessionOptions options;
-  options.is_alive = [&stopped = host_.stopped, end = far_end_] { return !stopped.include(end); };
+  // A process whose requests are all refused could never unlock.
+  options.is_alive = [&stopped = host_.stopped, end = far_end_, process = process_] {
+    return !process->expired && !stopped.include(end);
+  };
   options.on_state = [weak = weak_from_this(), id = owner.process](SessionState state) {
     const auto self = weak.lock();
     if (!self || self->closing_) return;
