@@ -118,3 +118,8 @@ Nine temporary bugs tested the new checks, on a busy machine. The rig caught eac
 | GNP turns a refusal that took over 300 ms into a grant | `locks-never-overlap` | 2 | |
 | A stopped GT.M or OMI program is renewed | `frozen-sessions-expire` | 1 | |
 | A backup doesn't wait for its source to catch up | `linearizable` | 5 | |
+
+On `7182c2f`, seed 9713 failed `gateways-only-delay`: GT.M, frozen past its lease in a timed `LOCK`, woke to both the answer and its timer, and
+a script showed that it then reconnected and wrote without its locks, in 8 of 8 tries. `80eca01` holds the answer back and remembers the expiry
+(0 of 8 wrote), but took doubt for expiry: a process that woke within a window of 0.4 s and opened a second region was refused, yet kept its
+locks, in 10 of 30 stops of 9.0 to 10.2 s. `246d231` renews no session of a refused process, and none of the 30 was then both refused and a holder.
