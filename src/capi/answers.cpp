@@ -25,7 +25,7 @@ bool larch_poll(larch_call* call, int64_t timeout_ms) {
                     : call->ticket->take(larch::capi::timeout_of(timeout_ms));
   if (!result) return false;
   call->result = std::move(*result);
-  if (!call->origin.inherited()) call->ticket.reset();
+  call->ticket.reset();
   return true;
 }
 
@@ -34,7 +34,7 @@ void larch_notify(larch_call* call, void (*ended)(void*), void* context) {
   call->ticket->notify([ended, context] { ended(context); });
 }
 
-void larch_call_free(larch_call* call) { larch::capi::free_handle(call); }
+void larch_call_free(larch_call* call) { delete call; }
 
 larch_status larch_wait(larch_call* call) { return static_cast<larch_status>(result_of(call).status); }
 

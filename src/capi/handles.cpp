@@ -1,26 +1,8 @@
 #include "capi/handles.h"
 
-#include <pthread.h>
-
 #include "tree/subscript.h"
 
 namespace larch::capi {
-namespace {
-
-unsigned forks = 0;  // Changes only in a new child, which has one thread.
-
-}  // namespace
-
-Origin::Origin() : forks_(forks) {
-  [[maybe_unused]] static const int kRegistered = pthread_atfork(nullptr, nullptr, [] { ++forks; });
-}
-
-bool Origin::inherited() const { return forks_ != forks; }
-
-void Origin::check() const {
-  if (inherited())
-    throw Error(Status::invalid, "the session belongs to the parent process; connect again after a fork");
-}
 
 larch_ref Parts::assign(std::string_view key) {
   text_.clear();

@@ -2,25 +2,11 @@
 
 #include "capi/larch.h"
 #include "client/client.h"
+#include "client/origin.h"
 
 namespace larch::capi {
 
-// Tells an object made in this process from one that it inherited, whose thread stayed in the parent.
-class Origin {
- public:
-  Origin();
-  bool inherited() const;
-  void check() const;  // Throws Error if inherited.
-
- private:
-  unsigned forks_;
-};
-
-// An inherited handle is leaked, since to destroy it would wait for a thread that isn't there.
-template <class Handle>
-void free_handle(Handle* handle) {
-  if (handle != nullptr && !handle->origin.inherited()) delete handle;
-}
+using client::Origin;
 
 // A key taken apart for a larch_ref to point into.
 class Parts {

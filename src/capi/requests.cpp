@@ -204,4 +204,4 @@ larch_call* larch_walk_next(larch_walk* walk) {
   });
 }
 
-void larch_walk_free(larch_walk* walk) { larch::capi::free_handle(walk); }
+void larch_walk_free(larch_walk* walk) { delete walk; }

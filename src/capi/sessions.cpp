@@ -25,7 +25,7 @@ larch_client* larch_client_open(const char* agents) {
 
 const char* larch_open_error() { return open_error.c_str(); }
 
-void larch_client_free(larch_client* client) { larch::capi::free_handle(client); }
+void larch_client_free(larch_client* client) { delete client; }
 
 larch_session* larch_session_open(larch_client* client, int64_t timeout_ms) {
   if (client->origin.inherited()) return new larch_session{{}, client->origin};
@@ -33,7 +33,7 @@ larch_session* larch_session_open(larch_client* client, int64_t timeout_ms) {
       client->client.start_session({.give_up_after = larch::capi::timeout_of(timeout_ms)})};
 }
 
-void larch_session_free(larch_session* session) { larch::capi::free_handle(session); }
+void larch_session_free(larch_session* session) { delete session; }
 
 void larch_abandon(larch_session* session) {
   if (!session->origin.inherited()) session->session->abandon();

@@ -9,9 +9,12 @@ AsyncClient::AsyncClient(net::Loop& loop, ClientOptions options)
   host_->network().serve(host_->core());
 }
 
-AsyncClient::~AsyncClient() = default;
+AsyncClient::~AsyncClient() {
+  if (host_->origin().inherited()) client::leak(host_);
+}
 
 std::unique_ptr<AsyncSession> AsyncClient::open(SessionOptions options) {
+  host_->origin().check();
   return host_->core().open(std::move(options));
 }
 

@@ -9,6 +9,7 @@
 namespace larch {
 
 using client::Driver;
+using client::leak;
 
 // Keeps the client's thread running for as long as anything may use it.
 class Connection {
@@ -23,6 +24,11 @@ class Connection {
     pthread_sigmask(SIG_SETMASK, &before, nullptr);
   }
   ~Connection() {
+    if (driver_->inherited()) {
+      leak(driver_);
+      leak(thread_);
+      return;
+    }
     driver_->stop();
     if (thread_.get_id() == std::this_thread::get_id()) {
       thread_.detach();  // A callback let go of the last session.
@@ -55,6 +61,10 @@ class SessionLink {
     driver().hurry();
   }
   ~SessionLink() {
+    if (driver().inherited()) {
+      leak(handle_);
+      return;
+    }
     const Driver::Guard guard = driver().guard();
     handle_.reset();
     driver().hurry();
@@ -195,9 +205,13 @@ SessionState Session::state() const {
 struct Walk::State {
   State(std::shared_ptr<SessionLink> session, Page pages) : link(std::move(session)) {
     const Driver::Guard guard = link->driver().guard();
-    walk.emplace(link->handle(), std::move(pages));
+    walk = std::make_unique<AsyncWalk>(link->handle(), std::move(pages));
   }
   ~State() {
+    if (link->driver().inherited()) {
+      leak(walk);
+      return;
+    }
     const Driver::Guard guard = link->driver().guard();
     walk.reset();
   }
@@ -205,7 +219,7 @@ struct Walk::State {
   State& operator=(const State&) = delete;
 
   std::shared_ptr<SessionLink> link;
-  std::optional<AsyncWalk> walk;
+  std::unique_ptr<AsyncWalk> walk;
   bool more = true;
   Nodes page;
   std::optional<Nodes::Iterator> place;

@@ -138,7 +138,8 @@ class ScopedLock {
 };
 
 // One connection to an agent and one thread, for any number of sessions. Copies share them, and they last as
-// long as any session. Their end waits up to a second for closing sessions. A forked child needs its own.
+// long as any session. Their end waits up to a second for closing sessions. A forked child needs its own:
+// there, calls on what it inherited throw `invalid`, and destructors do nothing.
 class Client {
  public:
   explicit Client(ClientOptions options = {});

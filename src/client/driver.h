@@ -32,8 +32,14 @@ class Driver final : private wire::Endpoint {
   void serve();
   void stop();
 
-  // All the rest need the guard, which callbacks from the core already have.
-  Guard guard() { return Guard(mutex_); }
+  // In a forked child, which has neither the thread nor the rings, and must leave the socket alone.
+  bool inherited() const { return host_.origin().inherited(); }
+
+  // All the rest need the guard, which callbacks from the core already have. Throws if inherited.
+  Guard guard() {
+    host_.origin().check();
+    return Guard(mutex_);
+  }
   Core& core() { return host_.core(); }
 
   // Before a call that is to be waited for. Throws inside a callback, where waiting would never end.

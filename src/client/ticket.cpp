@@ -17,7 +17,7 @@ Ticket::Ticket(Driver& driver, std::shared_ptr<void> owner)
     : driver_(driver), owner_(std::move(owner)), state_(std::make_shared<State>()) {}
 
 Ticket::~Ticket() {
-  if (!state_) return;
+  if (!state_ || driver_.inherited()) return;
   const Driver::Guard guard = driver_.guard();
   if (state_->waiter.unanswered > 0) driver_.hurry();
 }

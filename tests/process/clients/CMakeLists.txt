@@ -5,3 +5,6 @@ target_link_libraries(c_api_check PRIVATE larch_c)
 
 add_executable(exit_check exit_check.cpp)
 target_link_libraries(exit_check PRIVATE larch_capi)
+
+add_executable(fork_check fork_check.cpp)
+target_link_libraries(fork_check PRIVATE larch_capi)

@@ -1,4 +1,4 @@
-"""Programs that exit while the client's thread still has callbacks to run."""
+"""Programs that exit or fork while the client's thread still has work to do."""
 
 import subprocess
 import sys
@@ -26,6 +26,11 @@ def test_no_callback_runs_while_statics_are_destroyed(shared, way):
 def test_a_statics_destructor_may_use_its_session_and_wait_for_callbacks(shared):
     exits_cleanly(shared, PROGRAM, "flush")
     assert (shared.client("get", "^N"), shared.client("get", "^Flushed")) == ("1001", "1")
+
+
+def test_a_forked_child_is_refused_its_parents_client_and_leaves_it_unharmed(shared):
+    exits_cleanly(shared, PROGRAM.with_name("fork_check"))
+    assert [shared.client("data", name) for name in ("^Child", "^Wrong")] == ["1", "0"]
 
 
 def test_python_exits_with_asyncio_calls_unanswered(shared):
