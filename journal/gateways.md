@@ -66,6 +66,25 @@ GNP's handshake names a process, but a container's ids aren't the agent's, and O
 processes in `/proc` and matches their sockets to connections. With two scans a second, an agent with one idle program
 used 3.9% of a core among 487 processes. With one scan a second it used 1.2% among 552.
 
+## A process that reconnects
+
+GT.M reconnects by itself after a network error, so an expiry must belong to the process and not to its session. 0.3.0 kept a flag
+for connected processes, and beside it a list of those that were seen stopped and in doubt. That missed whoever lost locks in another way.
+There is now one table of processes, by machine, id and start time. Each of these let a process write without its locks:
+
+| Way | Now |
+|---|---|
+| It dropped a connection that held locks | Refused |
+| It cancelled a grant as it woke, and dropped the connection before the agent heard of the expiry | Doubt at the close is enough to refuse it. I had expected the first row to cover this; a real `mumps` showed otherwise. |
+| It woke, and wrote through a new region before the old one's expiry was heard | The write waits for every session to be live |
+| A grant that was held back while it was stopped was told after its lease | The cluster is asked again |
+| The agent restarted, and it wrote through a region other than that of its locks | Refused, from a note that the last start left |
+
+For the last, looking in `/proc` for the process's dead sockets would need no file, but an agent under its own user may not list them.
+Refusing every lock holder after a restart is simpler, but would stop the programs with one region, which GT.M does tell.
+One session for all of a process's regions would also cover a write in flight, but GT.M waits for locks in several regions at once,
+and a session waits for one call at a time. None of the three was built.
+
 ## One session for an OMI connection
 
 At first each client id that held a lock had a session of its own, and data requests, which name no client, went in the

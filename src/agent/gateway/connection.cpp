@@ -41,7 +41,8 @@ void Connection::finish() {
   if (!translator_) return;
   closing_ = true;
   translator_.reset();
-  if (process_name_ && --process_->connections == 0) host_.processes.erase(*process_name_);
+  std::erase(process_->sessions, session_);
+  if (process_name_) host_.processes.release(*process_name_);
   timer_.cancel();
   std::error_code ignored;
   socket_.close(ignored);
@@ -113,35 +114,34 @@ void Connection::at(Instant time, std::function<void()> task) {
   });
 }
 
-// Doubt is enough, since a session that isn't renewed hears of its expiry only when it next asks.
-void Connection::note_sleep(SessionState state) {
-  if (state == SessionState::live) {
-    if (!process_->expired) host_.expired_asleep.erase(far_end_.claimed_process);
-    return;
-  }
+bool Connection::stopped() const {
+  return is_visible_mumps_ ? status_of(far_end_.claimed_process).stopped : host_.stopped.include(far_end_);
+}
+
+void Connection::join_process(const wire::Owner& owner, uint64_t started) {
+  // GT.M cuts the machine's name to fit its field.
+  if (host_.machine.starts_with(owner.machine)) far_end_.claimed_process = owner.process;
+  // A container's process id may be a stranger's here. Its own word on its start is only second best, since
+  // GT.M changes that whenever it writes to a local journal.
   const ProcessStatus status = status_of(far_end_.claimed_process);
-  if (!status.stopped) return;
-  std::erase_if(host_.expired_asleep,
-                [](const auto& each) { return status_of(each.first).started != each.second; });
-  host_.expired_asleep[far_end_.claimed_process] = status.started;
+  is_visible_mumps_ = status.program == "mumps" || status.program == "yottadb";
+  process_name_ =
+      std::hash<std::string>()(fmt::format("{} {} {}", owner.machine, owner.process,
+                                           is_visible_mumps_ ? status.started : std::to_string(started)));
+  process_ = host_.processes.find_or_add(*process_name_);
 }
 
-bool Connection::has_expired_before() const {
-  const auto found = host_.expired_asleep.find(far_end_.claimed_process);
-  return found != host_.expired_asleep.end() && found->second == status_of(found->first).started;
+void Connection::note_region(std::string_view name) {
+  region_ = std::hash<std::string_view>()(name);
+  if (process_name_) host_.processes.note_opening(*process_name_, region_);
 }
 
-std::unique_ptr<AsyncSession> Connection::open_session(wire::Owner owner) {
-  if (!owner.machine.empty() && !process_name_) {
-    process_name_ = {owner.machine, owner.process};
-    std::weak_ptr<Process>& known = host_.processes[*process_name_];
-    if (known.expired()) known = process_;
-    process_ = known.lock();
-    ++process_->connections;
-    // GT.M cuts the machine's name to fit its field.
-    if (host_.machine.starts_with(owner.machine)) far_end_.claimed_process = owner.process;
-    process_->expired |= has_expired_before();
-  }
+void Connection::note_locking() {
+  if (process_name_) host_.processes.note_locking(*process_name_, region_);
+}
+
+std::unique_ptr<AsyncSession> Connection::open_session(wire::Owner owner, uint64_t started) {
+  if (!owner.machine.empty()) join_process(owner, started);
   if (host_.machine.starts_with(owner.machine)) owner.machine = host_.machine;
 
   SessionOptions options;
@@ -152,13 +152,14 @@ std::unique_ptr<AsyncSession> Connection::open_session(wire::Owner owner) {
   options.on_state = [weak = weak_from_this(), id = owner.process](SessionState state) {
     const auto self = weak.lock();
     if (!self || self->closing_) return;
-    self->note_sleep(state);
     if (state != SessionState::expired || std::exchange(self->process_->expired, true)) return;
     log::warning("the lease of process {} on port {} has expired, and all its requests will fail", id,
                  self->far_end_.listener_port);
   };
   options.owner = std::move(owner);
-  return host_.client.open(std::move(options));
+  std::unique_ptr<AsyncSession> session = host_.client.open(std::move(options));
+  session_ = process_->sessions.emplace_back(session.get());
+  return session;
 }
 
 }  // namespace larch::gateway

@@ -3,7 +3,6 @@
 #include <array>
 #include <asio/ip/tcp.hpp>
 #include <asio/steady_timer.hpp>
-#include <map>
 #include <set>
 
 #include "agent/gateway/stopped_processes.h"
@@ -13,19 +12,16 @@
 namespace larch::gateway {
 
 class Connection;
-using ProcessName = std::pair<std::string, uint32_t>;  // Its machine and id.
 
 // What all connections have in common. It belongs to the loop's thread.
 struct Host {
   net::Loop& loop;
   AsyncClient& client;
   std::string machine;
+  Processes processes;
   StoppedProcesses stopped;
   std::array<char, 64 << 10> read_buffer{};
   std::set<std::shared_ptr<Connection>> connections;
-  std::map<ProcessName, std::weak_ptr<Process>> processes;
-  // When each process started that was stopped for a whole lease. GT.M may wake confused and reconnect.
-  std::map<uint32_t, std::string> expired_asleep;
 };
 
 // Runs one Translator on one socket.
@@ -40,18 +36,19 @@ class Connection final : public Peer, public std::enable_shared_from_this<Connec
   void send(std::string_view bytes) override;
   void close() override;
   bool closing() const override { return closing_; }
-  bool stopped() const override { return host_.stopped.include(far_end_); }
+  bool stopped() const override;
   Instant now() const override { return BootClock::now(); }
   void at(Instant time, std::function<void()> task) override;
-  std::unique_ptr<AsyncSession> open_session(wire::Owner owner) override;
+  std::unique_ptr<AsyncSession> open_session(wire::Owner owner, uint64_t started) override;
   Process& process() override { return *process_; }
+  void note_region(std::string_view name) override;
+  void note_locking() override;
 
  private:
   void await_input();
   void read_input();
   void write_backlog();
-  void note_sleep(SessionState state);
-  bool has_expired_before() const;
+  void join_process(const wire::Owner& owner, uint64_t started);
 
   Host& host_;
   asio::ip::tcp::socket socket_;
@@ -59,7 +56,10 @@ class Connection final : public Peer, public std::enable_shared_from_this<Connec
   uint64_t timers_set_ = 0;
   FarEnd far_end_;
   std::shared_ptr<Process> process_ = std::make_shared<Process>();
-  std::optional<ProcessName> process_name_;
+  std::optional<Processes::Name> process_name_;
+  Processes::Name region_ = 0;
+  bool is_visible_mumps_ = false;
+  const AsyncSession* session_ = nullptr;
   std::string backlog_;  // Not yet taken by the socket.
   bool closing_ = false;
   std::unique_ptr<Translator> translator_;

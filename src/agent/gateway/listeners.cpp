@@ -21,8 +21,9 @@ constexpr Duration kAcceptAgainAfter = 100ms;
 
 class Listeners::Shell {
  public:
-  Shell(const std::vector<Service>& services, ClientOptions agent)
-      : client_(loop_, std::move(agent)), host_{loop_, client_, asio::ip::host_name()} {
+  Shell(const std::vector<Service>& services, const std::string& socket)
+      : client_(loop_, {.agents = {socket}}),
+        host_{loop_, client_, asio::ip::host_name(), Processes(socket + ".lockers")} {
     for (const Service& service : services) listen(service);
     thread_ = std::thread([this] {
       pthread_setname_np(pthread_self(), "gateways");
@@ -74,8 +75,8 @@ class Listeners::Shell {
   std::thread thread_;
 };
 
-Listeners::Listeners(const std::vector<Service>& services, ClientOptions agent)
-    : shell_(std::make_unique<Shell>(services, std::move(agent))) {}
+Listeners::Listeners(const std::vector<Service>& services, const std::string& socket)
+    : shell_(std::make_unique<Shell>(services, socket)) {}
 
 Listeners::~Listeners() = default;
 

@@ -14,12 +14,12 @@ struct Service {
   MakeTranslator make_translator = nullptr;
 };
 
-// Serves foreign protocols on 127.0.0.1, on a thread of its own, as a client of an agent.
+// Serves foreign protocols on 127.0.0.1, on a thread of its own, as a client of the agent at a socket.
 // Destroying it closes the connections and leaves their locks to their leases.
 class Listeners {
  public:
   // Throws std::runtime_error if a port can't be had.
-  Listeners(const std::vector<Service>& services, ClientOptions agent);
+  Listeners(const std::vector<Service>& services, const std::string& socket);
   ~Listeners();
 
  private:

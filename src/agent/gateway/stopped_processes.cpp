@@ -80,7 +80,8 @@ ProcessStatus status_of(uint32_t process) {
   columns >> column;
   const bool stopped = column == "T" || column == "t";
   for (int i = 0; i < kColumnsUntilStart; ++i) columns >> column;
-  return {stopped, column};
+  const size_t name_start = stat.find('(') + 1;
+  return {stat.substr(name_start, name_end - name_start), stopped, column};
 }
 
 StoppedProcesses::StoppedProcesses() : thread_([this] { watch(); }) {}

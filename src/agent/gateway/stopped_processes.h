@@ -19,6 +19,7 @@ struct FarEnd {
 };
 
 struct ProcessStatus {
+  std::string program;
   bool stopped = false;
   std::string started;  // Tells it from others with its id. Empty if there is no such process.
 };

@@ -4,6 +4,7 @@
 #include <memory>
 #include <string_view>
 
+#include "agent/gateway/processes.h"
 #include "client/async_client.h"
 
 // How the logic of a foreign protocol meets its socket and the client library. All calls are on one thread,
@@ -12,14 +13,6 @@ namespace larch::gateway {
 
 // Both protocols allow one request at a time, so only a broken peer gets this far ahead, in either direction.
 inline constexpr size_t kMaxBufferedBytes = 1 << 20;
-
-// What the connections from one process know in common. GT.M opens one for each region.
-struct Process {
-  // Set for good once any of its sessions has expired: a program that has lost the locks of one region must
-  // not go on writing through another.
-  bool expired = false;
-  size_t connections = 0;
-};
 
 // One program's connection.
 class Peer {
@@ -30,15 +23,19 @@ class Peer {
   virtual void close() = 0;
   // True after close(), and once the program has gone or left too many replies unread.
   virtual bool closing() const = 0;
-  // By a signal or a debugger, as of a second ago at most.
+  // By a signal or a debugger, as of a second ago at most, and as of now for a `mumps` that can be seen.
   virtual bool stopped() const = 0;
   virtual Instant now() const = 0;
   // There is one timer, so this replaces any task that has not run yet.
   virtual void at(Instant time, std::function<void()> task) = 0;
-  // The session is renewed while the program runs. An empty `owner.machine` means this one.
-  virtual std::unique_ptr<AsyncSession> open_session(wire::Owner owner) = 0;
-  // The one that the first session's owner named, or else one that is this connection's alone.
+  // Once. The session is renewed while the program runs. An empty `owner.machine` means this one. `started`
+  // is the program's own word on when it did.
+  virtual std::unique_ptr<AsyncSession> open_session(wire::Owner owner, uint64_t started) = 0;
+  // The one that the session's owner named, or else one that is this connection's alone.
   virtual Process& process() = 0;
+  // For a protocol in which a process has a connection for each region.
+  virtual void note_region(std::string_view /*name*/) {}
+  virtual void note_locking() {}
 };
 
 // Destroying it means that the connection has closed.

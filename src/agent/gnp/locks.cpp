@@ -15,7 +15,8 @@ constexpr Duration kRefusalDelay = 25ms;
 // GT.M raises BADSRVRNETMSG if a reply lands just as its timer fires. The timeout is never sent, but nearly
 // all are whole seconds, so no wait is answered this close to one.
 constexpr Duration kTimerMargin = 30ms;
-// For the same reason no wait is answered while its process is stopped, since its timer fires as it wakes.
+// For the same reason no wait is answered while its process is stopped, or just after: its timer fires as it
+// wakes.
 constexpr Duration kLookAgainIfStopped = 100ms;
 // In GT.M a cycle of timed LOCKs ends with a timeout, which programs expect, and not with an error, which
 // they don't. So a wait in a cycle is tried again, and fails only once it has outlasted the usual timeouts.
@@ -34,6 +35,7 @@ Locks::Locks(gateway::Peer& peer, AsyncSession& session, Finish finish)
     : peer_(peer), session_(session), finish_(std::move(finish)) {}
 
 void Locks::handle(LockRequest request) {
+  peer_.note_locking();
   attempt_.reset();
   add_part(request.names);
   if (request.kind == LockRequest::Kind::more_follow) return finish_({});
@@ -72,7 +74,7 @@ void Locks::try_now() {
     }
     if (attempt_->request.kind != LockRequest::Kind::immediate)
       return finish_(lock_reply(LockReply::blocked));
-    finish_at(peer_.now() + (peer_.process().connections > 1 ? kRefusalDelay : 0ms),
+    finish_at(peer_.now() + (peer_.process().sessions.size() > 1 ? kRefusalDelay : 0ms),
               lock_reply(LockReply::refused));
   });
 }
@@ -122,14 +124,20 @@ void Locks::on_wait_ended(const Result& result) {
 void Locks::end_wait_at(Instant time, std::string reply) {
   auto end = [this, reply = std::move(reply)] {
     if (wait_ != Wait::on_timer) return;
-    if (peer_.stopped())
-      return end_wait_at(clear_of_timer(attempt_->started, peer_.now() + kLookAgainIfStopped), reply);
+    if (peer_.stopped()) return wait_again_once_awake();
     wait_ = Wait::none;
     attempt_->wait_answered = true;
     finish_(reply);
   };
   if (time <= peer_.now()) return end();
   peer_.at(time, std::move(end));
+}
+
+// The answer isn't kept, since the lease may end meanwhile, and a grant with it.
+void Locks::wait_again_once_awake() {
+  peer_.at(peer_.now() + kLookAgainIfStopped, [this, was_stopped = peer_.stopped()] {
+    if (wait_ == Wait::on_timer) was_stopped ? wait_again_once_awake() : wait();
+  });
 }
 
 void Locks::interrupt() {
@@ -170,6 +178,8 @@ void Locks::handle(const Release& request) {
 }
 
 void Locks::handle(ReleaseAll request) {
+  // GT.M has lost another connection. The program didn't ask for this.
+  if (!request.answered && holds_any()) peer_.process().expired = true;
   settle();
   unlock(holds_.release_all(request.claim), request.answered ? lock_reply(LockReply::released) : "");
 }

@@ -30,7 +30,8 @@ class Locks {
 
   // True while an urgent cancel could still come.
   bool unsettled() const { return attempt_.has_value(); }
-  bool may_hold_any() const { return !holds_.empty() || attempt_.has_value(); }
+  bool holds_any() const { return !holds_.empty(); }
+  bool may_hold_any() const { return holds_any() || attempt_.has_value(); }
 
  private:
   // One LOCK or ZALLOCATE command, from its first frame until the client is known to have seen its outcome.
@@ -51,6 +52,7 @@ class Locks {
   void wait();
   void on_wait_ended(const Result& result);
   void end_wait_at(Instant time, std::string reply);
+  void wait_again_once_awake();
   void drop_wait();
   std::vector<Key> undo_grant();
   void unlock(std::vector<Key> names, std::string reply, Instant not_before = {});

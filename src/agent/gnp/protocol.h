@@ -25,8 +25,11 @@ struct LockName {
 
 struct Hello {
   wire::Owner owner;
+  uint64_t started = 0;
 };
-struct OpenRegion {};
+struct OpenRegion {
+  std::string file;
+};
 struct Goodbye {};
 // The fields of a request's key block that its reply repeats.
 struct KeyEcho {

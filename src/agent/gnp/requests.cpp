@@ -45,7 +45,8 @@ Hello parse_hello(ByteReader& in) {
   return {{.machine = padded_text(process.substr(24, 16)),
            .process = ByteReader(process).number<uint32_t>(),
            .user = padded_text(process.substr(40, 12)),
-           .program = "mumps (GNP)"}};
+           .program = "mumps (GNP)"},
+          ByteReader(process.substr(8)).number<uint64_t>()};
 }
 
 struct KeyBlock {
@@ -128,7 +129,7 @@ Request parse_fields(ByteReader in) {
     case Type::hello:
       return parse_hello(in);
     case Type::open_region:
-      return OpenRegion{};
+      return OpenRegion{std::string(in.counted<uint16_t>())};
     case Type::goodbye:
       return Goodbye{};
     case Type::get:

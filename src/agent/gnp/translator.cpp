@@ -1,5 +1,6 @@
 #include "agent/gnp/translator.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "agent/gnp/locks.h"
@@ -9,6 +10,8 @@
 
 namespace larch::gnp {
 namespace {
+
+constexpr Duration kLookAgainAtOtherRegions = 5ms;
 
 bool expects_reply(const Request& request) {
   return std::visit(
@@ -25,6 +28,9 @@ class Translator final : public gateway::Translator {
   // Only a goodbye frees locks. Without one the process may still be running, and believe that it has them.
   ~Translator() override {
     if (!session_) return;
+    // A halt unlocks first. So this one has died, or has met a network error and will reconnect by itself.
+    // Doubt is enough, since nobody will be left to hear how it ends.
+    if (locks_->holds_any() || session_->state() == SessionState::in_doubt) peer_.process().expired = true;
     if (said_goodbye_) {
       session_->cancel_lock();
     } else if (locks_->may_hold_any()) {
@@ -79,21 +85,38 @@ class Translator final : public gateway::Translator {
     // Closing instead would make GT.M reconnect by itself, and the program would go on without its locks.
     if (peer_.process().expired && !std::holds_alternative<OpenRegion>(request)) {
       const auto expiry =
-          Result::failure(Status::expired, "this process's lease ran out, and its locks are gone");
+          Result::failure(Status::expired, "this process's session has ended, and its locks are gone");
       return finish(expects_reply(request) ? error_reply(expiry) : "");
+    }
+    if (must_wait_for_other_regions(request)) {
+      return peer_.at(peer_.now() + kLookAgainAtOtherRegions,
+                      [this, request = std::move(request)] { dispatch(request); });
     }
     std::visit([this](auto& held) { this->handle(std::move(held)); }, request);
   }
 
+  // The cluster refuses a request only if its own session has expired. One that is younger than the others,
+  // or still opening, could outlive those that hold the locks.
+  bool must_wait_for_other_regions(const Request& request) const {
+    const auto& sessions = peer_.process().sessions;
+    return sessions.size() > 1 &&
+           (std::holds_alternative<ReadRequest>(request) || std::holds_alternative<UpdateRequest>(request)) &&
+           std::ranges::any_of(sessions,
+                               [](const auto* each) { return each->state() != SessionState::live; });
+  }
+
   void handle(Hello hello) {
-    session_ = peer_.open_session(std::move(hello.owner));
+    session_ = peer_.open_session(std::move(hello.owner), hello.started);
     locks_.emplace(peer_, *session_, [this](const std::string& reply) { finish(reply); });
     finish(hello_reply());
   }
 
   void handle(Goodbye /*taken by dispatch*/) {}
 
-  void handle(OpenRegion /*request*/) { finish(region_reply(next_region_++)); }
+  void handle(const OpenRegion& request) {
+    peer_.note_region(request.file);
+    finish(region_reply(next_region_++));
+  }
 
   void handle(ReadRequest request) {
     locks_->settle();

@@ -77,7 +77,7 @@ class Translator final : public gateway::Translator {
   void handle(const Connect& connect) {
     limits_ = connect.enforced();
     session_ =
-        peer_.open_session({.program = connect.agent_name.substr(0, wire::kMaxOwnerText / 2) + " (OMI)"});
+        peer_.open_session({.program = connect.agent_name.substr(0, wire::kMaxOwnerText / 2) + " (OMI)"}, 0);
     succeed(connect_fields(connect));
   }
 

@@ -1,9 +1,12 @@
 """Runs real GT.M processes, against Larch or against a local database file."""
 
+import contextlib
 import os
 import select
 import shlex
+import socket
 import subprocess
+import threading
 
 # Runs each line of its input as M, and answers with one line: what that wrote, or the error that it raised.
 DRIVER = '''\
@@ -61,6 +64,25 @@ class Mumps:
         self.process.stdout.close()
 
 
+class Relay:
+    """Passes connections on to a port, one at a time, and can break them."""
+
+    def __init__(self, port):
+        self.listener = socket.create_server(("127.0.0.1", 0))
+        self.address = f"[127.0.0.1]:{self.listener.getsockname()[1]}"
+        threading.Thread(target=self._serve, args=[port], daemon=True).start()
+
+    def _serve(self, port):
+        while True:
+            with self.listener.accept()[0] as self.near, socket.create_connection(("127.0.0.1", port)) as far:
+                with contextlib.suppress(ConnectionError):  # A request that meets the cut resets it.
+                    while data := (source := select.select([self.near, far], [], [])[0][0]).recv(1 << 16):
+                        (self.near if source is far else far).sendall(data)
+
+    def cut(self):
+        self.near.shutdown(socket.SHUT_RDWR)
+
+
 class Directory:
     """A global directory from `larch gtm-env`, and the processes that use it."""
 
@@ -89,8 +111,12 @@ class Directory:
         self.tool("mumps", "-run", "GDE", commands="change -segment DEFAULT -file=local.dat\nexit\n")
         self.tool("mupip", "create", "-region=DEFAULT")
 
-    def mumps(self):
+    def mumps(self, name=None):
+        """Under another name the agent doesn't trust its process id, as if it ran in a container."""
         self.processes.append(Mumps(self.environment, self.folder))
+        if name:
+            rename = f'set f="/proc/self/comm" open f use f write "{name}" set $x=0 close f use $p'
+            assert self.processes[-1].run(rename) == ""
         return self.processes[-1]
 
     def close(self):

@@ -9,6 +9,7 @@ import pytest
 
 import m_programs
 from cluster import larch, wait_for
+from gtm import Relay
 
 SEEDS = range(int(os.environ.get("LARCH_M_SEEDS", 2)))
 
@@ -171,7 +172,7 @@ def test_the_lease_ends_the_locks_of_killed_and_stopped_processes_but_not_of_qui
     assert rival.run("lock +^L(2):1 write $test") == "0"
 
     stopped.process.send_signal(signal.SIGCONT)
-    lines = ["set ^A=1", "write $data(^A)", "lock +^L(1):0", "lock +^B", "lock -^L(1)", "set ^Other=1"]
+    lines = ["set ^Other=1", "set ^A=1", "write $data(^A)", "lock +^L(1):0", "lock +^B", "lock -^L(1)"]
     for line in lines * 2:
         assert "%LARCH-E-EXPIRED" in stopped.run(line), line
     stopped.process.stdin.close()
@@ -193,13 +194,64 @@ def test_a_process_that_sleeps_through_its_lock_and_its_lease_never_writes_again
 
     for sleeper in (refused, granted):
         sleeper.process.send_signal(signal.SIGCONT)
-    assert "%LARCH-E-EXPIRED" in refused.result(30)
-    for _ in range(3):
-        assert "%LARCH-E-EXPIRED" in refused.run("set ^A=1")
-    # This one's grant was already on its way, so GT.M may trip over it and reconnect.
-    granted.result(30)
-    assert "%LARCH-E-EXPIRED" in [granted.run("set ^A=1") for _ in range(3)][-1]
+        assert "%LARCH-E-EXPIRED" in sleeper.result(30)
+        for _ in range(3):
+            assert "%LARCH-E-EXPIRED" in sleeper.run("set ^A=1")
     assert holder.run("write $data(^A)") == "0"
+
+
+def test_a_process_stopped_just_before_its_grant_times_out_and_keeps_its_other_locks(cluster, gtm):
+    holder, sleeper = gtm.mumps(), gtm.mumps()
+    holder.run("lock +^L")
+    sleeper.run("lock +^OWN")
+    sleeper.start("lock +^L:3 write $test")
+    wait_for(lambda: len(cluster.listing("locks", "^L")) == 2)
+    sleeper.process.send_signal(signal.SIGSTOP)
+    os.waitpid(sleeper.process.pid, os.WUNTRACED)
+    holder.run("lock  hang 3.5")
+    sleeper.process.send_signal(signal.SIGCONT)
+    assert sleeper.result() == "0"
+    assert sleeper.run("set ^A=1") == ""
+    assert holder.run("lock +^OWN:0 write $test lock +^L:0 write $test") == "01"
+
+
+def test_a_process_stopped_with_its_grant_unread_never_writes_after_its_lease(cluster, gtm):
+    holder, sleeper = gtm.mumps(), gtm.mumps("unseen")  # So the agent learns too late that it is stopped.
+    holder.run("lock +^L")
+    sleeper.start("lock +^L:3")
+    wait_for(lambda: len(cluster.listing("locks", "^L")) == 2)
+    sleeper.process.send_signal(signal.SIGSTOP)
+    assert holder.run("lock  lock +^L:50 write $test") == "1"
+    sleeper.process.send_signal(signal.SIGCONT)
+    sleeper.result(30)
+    errors = [sleeper.run("set ^A=1") for _ in range(3)]
+    assert all(errors) and "%LARCH-E-EXPIRED" in errors[-1], errors
+    assert holder.run("write $data(^A)") == "0"
+
+
+@pytest.mark.parametrize("name", [None, "unseen"])
+def test_a_process_that_reconnects_is_refused_if_it_had_locks(gtm, gnp_port, name):
+    rival, relay = gtm.mumps(), Relay(gnp_port)
+    gtm.environment["GTCM_0"] = relay.address
+    m = gtm.mumps(name)
+    m.run("lock +^L,-^L")
+    relay.cut()
+    assert "LCKSCANCELLED" in m.run("set ^A=1")
+    assert m.run("set ^A=2 lock +^L hang 1") == ""
+    relay.cut()
+    assert "LCKSCANCELLED" in m.run("set ^A=3")
+    for line in ["set ^A=4", "lock +^M", "set ^A=5"]:
+        assert "%LARCH-E-EXPIRED" in m.run(line)
+    assert rival.run("write ^A") == "2"
+
+
+def test_a_process_refused_in_one_region_loses_its_locks_in_the_others(cluster, gtm):
+    gtm.add_remote_region("Other")
+    holder, rival = gtm.mumps(), gtm.mumps()
+    holder.run("lock +^A,+^Other")
+    cluster.admin("sessions", "end", cluster.listing("locks", "^Other")[0]["session"])
+    assert rival.run("lock +^A:50 write $test") == "1"
+    assert "%LARCH-E-EXPIRED" in holder.run("set ^A=1")
 
 
 def test_an_agent_restart_is_one_error_and_frees_no_lock_early(cluster, gtm):
@@ -209,6 +261,22 @@ def test_an_agent_restart_is_one_error_and_frees_no_lock_early(cluster, gtm):
     wait_for(lambda: gtm.mumps().run("write ^A") == "1")
     assert "LCKSCANCELLED" in m.run("set ^A=2")
     assert m.run("write ^A lock +^A:0 write $test") == "10"
+
+
+@pytest.mark.parametrize("end", ["stop", "kill"])
+def test_after_an_agent_restart_no_region_writes_while_anothers_locks_seem_held(cluster, gtm, end):
+    gtm.add_remote_region("Other")
+    locker, lockless, halter = (gtm.mumps() for _ in range(3))
+    locker.run("lock +^A")
+    lockless.run("set ^A=1")
+    halter.start("lock +^B halt")
+    halter.process.wait(60)
+    wait_for(lambda: len(os.listdir(cluster.agents[0].socket + ".lockers")) == 1)
+    getattr(cluster.agents[0], end)()
+    cluster.agents[0].start()
+    wait_for(lambda: gtm.mumps().run("write ^A") == "1")
+    assert "%LARCH-E-EXPIRED" in locker.run("set ^Other=1")
+    assert lockless.run("write $data(^Other)") == "0"
 
 
 def test_long_values_arrive_whole_or_fail_clearly(gtm, omi):

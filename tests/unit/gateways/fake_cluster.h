@@ -186,15 +186,16 @@ class FakePeer final : public Peer {
   }
   void close() override { closed = true; }
   bool closing() const override { return closed; }
-  bool stopped() const override { return false; }
+  bool stopped() const override { return is_stopped; }
   Instant now() const override { return now_; }
   void at(Instant time, std::function<void()> task) override {
     due_ = time;
     task_ = std::move(task);
   }
-  std::unique_ptr<AsyncSession> open_session(wire::Owner owner) override {
+  std::unique_ptr<AsyncSession> open_session(wire::Owner owner, uint64_t /*started*/) override {
     auto session = cluster_.open(std::move(owner));
     sessions.push_back(&cluster_.sessions.back());
+    process_.sessions.push_back(session.get());
     return session;
   }
   Process& process() override {
@@ -212,6 +213,7 @@ class FakePeer final : public Peer {
  public:
   std::string sent;
   bool closed = false;
+  bool is_stopped = false;
   std::vector<FakeCluster::SessionRecord*> sessions;
   std::unique_ptr<Translator> translator;
 };

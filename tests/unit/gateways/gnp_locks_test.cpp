@@ -97,6 +97,28 @@ TEST_F(GnpLocks, NoWaitIsAnsweredJustAsAWholeSecondRunsOut) {
   EXPECT_EQ(waiter.replies(), granted);
 }
 
+TEST_F(GnpLocks, NoWaitIsAnsweredUntilAStoppedProcessHasHadTimeToCancel) {
+  start_waiting(7);
+  waiter.is_stopped = true;
+  release_holder();
+  waiter.advance(100ms);
+  waiter.is_stopped = false;
+  waiter.advance(100ms);
+  EXPECT_EQ(waiter.replies(), "");
+  waiter.advance(100ms);
+  EXPECT_EQ(waiter.replies(), granted);
+}
+
+TEST_F(GnpLocks, AGrantHeldBackIsNotToldAfterItsLeaseHasEnded) {
+  start_waiting(7);
+  waiter.is_stopped = true;
+  release_holder();
+  cluster.expire(*waiter.sessions[0]);
+  waiter.is_stopped = false;
+  for (int look = 0; look < 2; ++look) waiter.advance(100ms);
+  EXPECT_THAT(waiter.replies(), HasSubstr("%LARCH-E-EXPIRED"));
+}
+
 TEST_F(GnpLocks, AGrantHeldBackIsUndoneByTheTimeout) {
   start_waiting(7);
   waiter.advance(990ms);
@@ -146,7 +168,7 @@ TEST_F(GnpLocks, AResumeThatFindsTheNameTakenWaitsForIt) {
 
 TEST_F(GnpLocks, ARefusalLetsTheOtherRegionsOfItsProcessAnswerFirst) {
   holder.exchange(lock(1, {"^a"}));
-  waiter.process().connections = 2;
+  const auto other_region = waiter.open_session({}, 0);
   EXPECT_EQ(waiter.exchange(lock_list(0x05, kPlus, 1, {{"^a"}})), "");
   waiter.advance(25ms);
   EXPECT_EQ(waiter.replies(), refused);
@@ -219,6 +241,42 @@ TEST_F(GnpLocks, AGoodbyeFreesLocksButABareCloseLeavesThemToTheLease) {
   EXPECT_EQ(holder.sessions[0]->state, SessionState::closed);
   EXPECT_TRUE(waiter.sessions[0]->abandoned);
   EXPECT_EQ(cluster.locks_held(), 1);
+}
+
+TEST_F(GnpLocks, AProcessThatClosesAConnectionIsRefusedOnlyIfItHeldLocksThere) {
+  start_waiting(7);
+  holder.exchange(frame_of({0x23}));
+  waiter.translator.reset();
+  holder.translator.reset();
+  EXPECT_TRUE(holder.process().expired);
+  EXPECT_FALSE(waiter.process().expired);
+}
+
+TEST_F(GnpLocks, AProcessThatClosesAConnectionWhoseLeaseMayHaveEndedIsRefused) {
+  holder.sessions[0]->state = SessionState::in_doubt;
+  holder.translator.reset();
+  EXPECT_TRUE(holder.process().expired);
+}
+
+TEST_F(GnpLocks, AProcessThatDropsItsLocksAfterLosingAnotherConnectionIsRefused) {
+  holder.exchange(lock(1, {"^a"}));
+  for (gateway::FakePeer* peer : {&holder, &waiter}) peer->exchange(frame_of({0x02, kPlain}));
+  EXPECT_THAT(holder.exchange(frames::put(Key::of("a"), "x")), HasSubstr("%LARCH-E-EXPIRED"));
+  EXPECT_EQ(waiter.exchange(frames::put(Key::of("a"), "x")), frame_of({0x1d}));
+}
+
+TEST_F(GnpLocks, AWriteWaitsToLearnWhetherAnotherRegionHasKeptItsLocks) {
+  const auto other_region = holder.open_session({}, 0);
+  const auto write_in_doubt = [&](const char* name, SessionState outcome) {
+    holder.sessions[1]->state = SessionState::in_doubt;
+    EXPECT_EQ(holder.exchange(frames::put(Key::of(name), "x")), "");
+    holder.sessions[1]->state = outcome;
+    holder.advance(1s);
+    return holder.replies();
+  };
+  EXPECT_EQ(write_in_doubt("a", SessionState::live), frame_of({0x1d}));
+  EXPECT_THAT(write_in_doubt("b", SessionState::expired), HasSubstr("%LARCH-E-EXPIRED"));
+  EXPECT_EQ(cluster.tree.size(), 1);
 }
 
 TEST_F(GnpLocks, AfterExpiryEveryRequestFailsAndTheConnectionStaysOpen) {
