@@ -4,7 +4,6 @@
 #include <rocksdb/file_checksum.h>
 #include <rocksdb/filter_policy.h>
 #include <rocksdb/table.h>
-#include <rocksdb/utilities/table_properties_collectors.h>
 #include <rocksdb/write_buffer_manager.h>
 
 #include <algorithm>
@@ -12,6 +11,7 @@
 
 #include "storage/checksum.h"
 #include "storage/memtable.h"
+#include "storage/spent_tables.h"
 #include "storage/stopping_file_system.h"
 #include "storage/write_pace.h"
 
@@ -102,9 +102,7 @@ rocksdb::Options rocks_options(uint64_t memory_bytes) {
   options.level0_slowdown_writes_trigger = 3 * WritePace::kLevel0FilesAtLeastRate;
   options.level0_stop_writes_trigger = 128;
   options.delayed_write_rate = 32 * kMiB;
-  // A table that is nearly all deleted keys, as a queue leaves them, is compacted away early.
-  options.table_properties_collector_factories.push_back(
-      rocksdb::NewCompactOnDeletionCollectorFactory(1 << 16, 60000));
+  compact_spent_tables(options);
   return options;
 }
 

@@ -1,0 +1,74 @@
+#include "storage/spent_tables.h"
+
+#include <rocksdb/sst_partitioner.h>
+#include <rocksdb/table_properties.h>
+
+namespace larch::storage {
+namespace {
+
+using rocksdb::Slice;
+
+constexpr uint64_t kFewestDeletes = 60000;
+constexpr uint64_t kDeletesPerLiveKey = 10;
+
+class DeleteCount final : public rocksdb::TablePropertiesCollector {
+ public:
+  explicit DeleteCount(bool flushed) : flushed_(flushed) {}
+
+  rocksdb::Status AddUserKey(const Slice& /*key*/, const Slice& /*value*/, rocksdb::EntryType type,
+                             rocksdb::SequenceNumber /*sequence*/, uint64_t /*file_size*/) override {
+    ++(type == rocksdb::kEntryDelete ? deletes_ : others_);
+    return {};
+  }
+  // A flushed table spans all keys, and is soon compacted anyway.
+  bool NeedCompact() const override {
+    return !flushed_ && deletes_ >= std::max(kFewestDeletes, kDeletesPerLiveKey * others_);
+  }
+  rocksdb::Status Finish(rocksdb::UserCollectedProperties* /*properties*/) override { return {}; }
+  rocksdb::UserCollectedProperties GetReadableProperties() const override { return {}; }
+  const char* Name() const override { return "LarchDeleteCount"; }
+
+ private:
+  const bool flushed_;
+  uint64_t deletes_ = 0;
+  uint64_t others_ = 0;
+};
+
+struct DeleteCounts final : rocksdb::TablePropertiesCollectorFactory {
+  rocksdb::TablePropertiesCollector* CreateTablePropertiesCollector(Context context) override {
+    return new DeleteCount(context.level_at_creation == 0);
+  }
+  const char* Name() const override { return "LarchDeleteCounts"; }
+};
+
+// The journal deletes a key for each commit, so it gets tables of its own. Like each other kind of record
+// outside the tree, its keys start with a zero byte and a letter.
+struct KindBorder final : rocksdb::SstPartitioner {
+  static Slice kind_of(const Slice& key) { return {key.data(), key.size() >= 2 && key[0] == '\0' ? 2U : 0U}; }
+
+  rocksdb::PartitionerResult ShouldPartition(const rocksdb::PartitionerRequest& next) override {
+    return kind_of(*next.prev_user_key) == kind_of(*next.current_user_key) ? rocksdb::kNotRequired
+                                                                           : rocksdb::kRequired;
+  }
+  bool CanDoTrivialMove(const Slice& first, const Slice& last) override {
+    return kind_of(first) == kind_of(last);
+  }
+  const char* Name() const override { return "LarchKindBorder"; }
+};
+
+struct KindBorders final : rocksdb::SstPartitionerFactory {
+  std::unique_ptr<rocksdb::SstPartitioner> CreatePartitioner(
+      const rocksdb::SstPartitioner::Context& /*context*/) const override {
+    return std::make_unique<KindBorder>();
+  }
+  const char* Name() const override { return "LarchKindBorders"; }
+};
+
+}  // namespace
+
+void compact_spent_tables(rocksdb::Options& options) {
+  options.table_properties_collector_factories.push_back(std::make_shared<DeleteCounts>());
+  options.sst_partitioner_factory = std::make_shared<KindBorders>();
+}
+
+}  // namespace larch::storage
