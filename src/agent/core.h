@@ -6,6 +6,7 @@
 
 #include "agent/cache.h"
 #include "agent/counters.h"
+#include "agent/depositor.h"
 #include "agent/uplink.h"
 
 namespace larch::agent {
@@ -54,6 +55,8 @@ class Core final : public wire::Endpoint, private Uplink::Listener {
   void on_server_message(Instant now, wire::Message&& message) override;
 
   void send_errands(Instant now);
+  void on_receipt(const wire::Receipt& receipt);
+  void on_leaders_reply(Instant now, wire::Message& message);
   void on_reply(wire::Message& message);
   void on_answers(Instant now, wire::Message& message);
   void on_client_message(Instant now, Client& client, wire::Message& message);
@@ -69,6 +72,7 @@ class Core final : public wire::Endpoint, private Uplink::Listener {
   wire::Transport& transport_;
   Counters counters_;
   Uplink uplink_;
+  Depositor depositor_{transport_, uplink_.servers()};
   std::optional<Cache> cache_;
   std::map<wire::ConnectionId, Client> clients_;
   wire::Credentials recent_session_;  // For the cache's own reads.

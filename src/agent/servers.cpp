@@ -92,6 +92,13 @@ std::optional<Way> Servers::best_way() {
   return followers[++turn_ % followers.size()];
 }
 
+wire::ConnectionId Servers::connection_to(ServerId id) const {
+  for (const Link& link : links_) {
+    if (link.directory && link.directory->self == id) return link.connection;
+  }
+  return {};
+}
+
 Servers::Link* Servers::find(wire::ConnectionId connection) {
   const auto link = std::find_if(links_.begin(), links_.end(),
                                  [&](const Link& each) { return each.connection == connection; });

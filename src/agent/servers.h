@@ -33,6 +33,8 @@ class Servers {
 
   // The best way to the newest leader that any server names. Among followers, each call takes the next.
   std::optional<Way> best_way();
+  // None, unless that server has answered on it.
+  wire::ConnectionId connection_to(ServerId id) const;
   // Makes that server the best way in this term, until its connection is lost.
   void prefer(Term term, ServerId through) { preferred_ = {term, through}; }
 

@@ -43,6 +43,9 @@ void Uplink::on_message(Instant now, wire::ConnectionId connection, wire::Messag
     log::warning("a server is closing the connection: {}", goodbye->reason);
     return;
   }
+  // A keeper's comes from outside the attachment, and says nothing of the leader's health.
+  if (std::holds_alternative<wire::Receipt>(message))
+    return listener_.on_server_message(now, std::move(message));
   if (!way_ || connection != way_->connection) return;
 
   heard_at_ = now;

@@ -31,6 +31,7 @@ class Uplink {
   // Ends the attachment, if there is one, and tells the server.
   void leave(Instant now);
 
+  const Servers& servers() const { return servers_; }
   bool attached() const { return attached_; }
   // Whether anything was sent since the last call. A heartbeat makes it so at least twice a second.
   bool take_sent() { return std::exchange(sent_, false); }
@@ -66,7 +67,7 @@ class Uplink {
   bool attached_ = false;
   bool sent_ = false;
   bool forwarded_ = false;  // Since the last poll.
-  uint64_t epoch_ = 0;
+  uint64_t epoch_ = wire::kEpochsWithEscrow;
   Instant attach_at_;
   Backoff attach_backoff_{4ms, 100ms};
   Instant lost_since_ = kNever;  // Since when no server has named a leader.

@@ -37,6 +37,16 @@ using SessionId = Id<struct SessionTag>;
 using RequestNumber = Id<struct RequestTag>;
 using ViewId = Id<struct ViewTag>;
 
+// One choice, by one leader, of the followers that keep writes for it. Later ones compare greater.
+struct EscrowId {
+  Term term;
+  uint64_t number = 0;
+  LARCH_FIELDS(term, number)
+
+  constexpr explicit operator bool() const { return number != 0; }
+  constexpr auto operator<=>(const EscrowId&) const = default;
+};
+
 }  // namespace larch
 
 template <class Tag>

@@ -16,6 +16,10 @@ enum class Bug {
   trust_follower,
   time_out_heir,
   reuse_fence,
+  forget_deposits,
+  recover_at_once,
+  read_past_receipt,
+  receipt_before_sync,
 };
 
 #ifdef LARCH_PLANTED_BUGS

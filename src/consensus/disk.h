@@ -95,13 +95,39 @@ struct SnapshotPosition {
   bool operator==(const SnapshotPosition&) const = default;
 };
 
+// A request that an agent sent straight to a follower, in case the leader is lost before it commits.
+struct Deposit {
+  SessionId session;
+  RequestNumber number;
+  Payload input;
+  uint64_t serial = 0;  // Counts this server's deposits in one escrow.
+  LARCH_FIELDS(session, number, input, serial)
+  bool operator==(const Deposit&) const = default;
+};
+
+// Names the last deposit that a server took.
+struct DepositMark {
+  EscrowId escrow;
+  uint64_t serial = 0;
+  LARCH_FIELDS(escrow, serial)
+  auto operator<=>(const DepositMark&) const = default;
+};
+
+struct Deposits {
+  DepositMark last;
+  std::vector<Deposit> kept;  // In the order taken. The rest have been committed, or never can be.
+  LARCH_FIELDS(last, kept)
+  bool operator==(const Deposits&) const = default;
+};
+
 // The promises that a verified server has made. It is kept outside the data folder, is never synced, and
 // must not outlive the machine's boot.
 struct Witness {
   Term term;
   ServerId vote;
   EntryId last;
-  LARCH_FIELDS(term, vote, last)
+  DepositMark deposited;
+  LARCH_FIELDS(term, vote, last, deposited)
   bool operator==(const Witness&) const = default;
 };
 
@@ -110,9 +136,10 @@ struct Witness {
 struct WriteBatch {
   uint64_t sequence = 0;  // Rises by one. Raft::on_written takes it once every step is done and synced.
   std::optional<HardState> hard_state;
+  std::optional<Deposits> deposits;  // In place of the earlier ones.
   // Drop the whole log. The next entry follows this one.
   std::optional<EntryId> restart_after;
-  // Consecutive. If the log already has the first one's index, it is cut off from there first.
+  // Consecutive. If the log already has the first one's index, it is cut off from there in the same step.
   std::vector<Entry> entries;
   // Entries up to this one are no longer needed. The disk may drop them late, or keep some.
   std::optional<EntryId> discard_through;
@@ -139,6 +166,7 @@ struct Recovered {
   };
 
   HardState hard_state;
+  Deposits deposits;
   EntryId start;                   // The entry before the first one in the log; zero if none was dropped.
   std::vector<Summary> entries;    // Filled by add().
   std::vector<Entry> memberships;  // Filled by add().

@@ -42,7 +42,8 @@ void Node::start_poll() {
 
 void Node::start_election(Ballot ballot) {
   enter_term(term() + 1, self_);
-  role_ = Candidate{.closes = now_ + options_.vote_window};
+  Candidate& candidate = role_.emplace<Candidate>(Candidate{.closes = now_ + options_.vote_window});
+  if (keeps_deposits_for(ballot, log_.last())) candidate.deposits[self_] = writes_.deposits();
   request_votes(ballot, term());
 }
 
@@ -67,7 +68,7 @@ void Node::count_own_vote(Candidate& candidate) {
 
 void Node::conclude(const Candidate& candidate) {
   if (candidate.own_vote_synced && now_ < candidate.closes && candidate.tally.wins(log_.membership())) {
-    become_leader(candidate.tally);
+    become_leader(candidate.tally, recover_deposits(candidate));
   }
 }
 
@@ -90,7 +91,9 @@ void Node::on(const Message& message, const VoteRequest& request) {
     // Never granted twice, even to the same server: it may have forgotten that it led this term.
     reply.granted = true;
     writes_.set_state({term(), message.from, trust_ == Trust::known_bad});
-    follower->vote = envelope(message.from, reply);
+    follower->vote = keeps_deposits_for(request.ballot, request.last)
+                         ? envelope(message.from, KeepersVote{reply, writes_.deposits()})
+                         : envelope(message.from, reply);
     poll_.reset();
     postpone_standing();
     return;
@@ -110,6 +113,12 @@ void Node::on(const Message& message, const VoteReply& reply) {
     candidate->tally.add(vote);
     conclude(*candidate);
   }
+}
+
+void Node::on(const Message& message, const KeepersVote& vote) {
+  auto* candidate = std::get_if<Candidate>(&role_);
+  if (candidate != nullptr && vote.vote.term == term()) candidate->deposits[message.from] = vote.deposits;
+  on(message, vote.vote);
 }
 
 void Node::on(const Message& message, const TakeOver& /*request*/) {

@@ -1,6 +1,7 @@
 #include <algorithm>
 #include <array>
 
+#include "base/planted.h"
 #include "consensus/node.h"
 
 namespace larch::consensus {
@@ -24,12 +25,14 @@ T reached_by_quorum(const Membership& membership, const Leader& leader, T none, 
 
 }  // namespace
 
-void Node::become_leader(Tally tally) {
+void Node::become_leader(Tally tally, Payload recovered) {
   poll_.reset();
   failed_elections_ = 0;
   Leader& leader = role_.emplace<Leader>(Leader{.term_start = log_.last().index + 1, .elected = now_});
   track_members(leader);
-  append({});
+  append(std::move(recovered));
+  if (log_.has_recovery_after(commit_) && !planted(Bug::recover_at_once))
+    leader.commits_from = now_ + recovery_.wait;
   if (!tally.unanimous(log_.membership())) return;
   become_verified();
   for (const Tally::Vote& vote : tally.votes()) {
@@ -45,7 +48,10 @@ Index Node::append(Payload payload, std::optional<Membership> membership) {
   const Entry entry{log_.last().index + 1, term(), std::move(payload), std::move(membership)};
   log_.append(entry);
   writes_.append(entry);
-  if (entry.membership) track_members(std::get<Leader>(role_));
+  if (entry.membership) {
+    close_escrow(std::get<Leader>(role_));
+    track_members(std::get<Leader>(role_));
+  }
   return entry.index;
 }
 
@@ -59,6 +65,7 @@ void Node::on(const Message& message, const AppendReply& reply) {
   if (progress.nonce && progress.nonce != message.nonce) {
     // It has restarted, perhaps with another disk.
     progress = Progress{.next = progress.next, .probing = true};
+    if (std::ranges::count(leader->escrow.keepers, message.from) > 0) close_escrow(*leader);
   }
   progress.nonce = message.nonce;
   progress.last_reply = now_;
@@ -98,7 +105,7 @@ void Node::rewind(Progress& progress, const Mismatch& mismatch) {
 void Node::advance_commit(Leader& leader) {
   const Index agreed = reached_by_quorum(log_.membership(), leader, Index{}, verified() ? synced() : Index{},
                                          [](const Progress& progress) { return progress.counted; });
-  if (agreed < leader.term_start || agreed <= commit_) return;
+  if (agreed < leader.term_start || agreed <= commit_ || now_ < leader.commits_from) return;
   const bool settles_membership = commit_ < log_.membership_index() && agreed >= log_.membership_index();
   commit_ = agreed;
   become_verified();  // If we were not, a quorum has just committed an entry of this start without us.
@@ -128,7 +135,9 @@ Instant Node::quorum_lost_at(const Leader& leader, const Membership& membership)
 
 void Node::lead(Leader& leader) {
   if (!stays_in_office(leader)) return step_down();
+  if (commit_ < leader.term_start && due(leader.commits_from)) advance_commit(leader);
   finish_changes(leader);
+  tend_escrow(leader);
   for (auto& [id, progress] : leader.followers) replicate(id, progress);
 }
 

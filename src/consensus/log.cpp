@@ -5,12 +5,6 @@
 #include "base/check.h"
 
 namespace larch::consensus {
-namespace {
-
-// So that limits in bytes also bound the number of entries.
-constexpr size_t kEntryOverhead = 64;
-
-}  // namespace
 
 Log::Log(const Recovered& disk) : start_(disk.start) {
   for (const Recovered::Summary& entry : disk.entries) add_slot(entry.term, entry.payload_bytes);
@@ -33,6 +27,17 @@ bool Log::contains(EntryId id) const {
 EntryId Log::last_within(EntryId bound) const {
   const auto later = std::ranges::upper_bound(slots_, bound.term, {}, &Slot::term);
   return id_at(std::clamp(bound.index, start_.index, start_.index + (later - slots_.begin())));
+}
+
+bool Log::has_recovery_after(Index index) const {
+  for (EntryId end = last(); end.index > std::max(index, start_.index);) {
+    const EntryId before = last_within({end.index, end.term - 1});
+    const Index first = before.index + 1;
+    if (first > index && before.term != end.term && bytes_between(before.index, first) > kEntryOverhead)
+      return true;
+    end = before;
+  }
+  return false;
 }
 
 uint64_t Log::end_of(Index index) const {

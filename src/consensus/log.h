@@ -8,6 +8,8 @@
 
 namespace larch::consensus {
 
+inline constexpr size_t kEntryOverhead = 64;
+
 // The log as Raft sees it, written or not: every entry's term and size, the memberships, and the payloads of
 // a tail.
 class Log {
@@ -28,6 +30,9 @@ class Log {
   Index run_end(Index first, Index limit, size_t bytes) const;
   // The highest index that has at least `bytes` after it, up to `through`; or else start().
   Index keeping(size_t bytes, Index through) const;
+
+  // Whether any entry after `index` is the first of its term, and has a payload.
+  bool has_recovery_after(Index index) const;
 
   Index first_in_memory() const { return last().index + 1 - payloads_.size(); }
   void copy(Index first, Index last, std::vector<Entry>& into) const;

@@ -33,6 +33,13 @@ struct VoteReply {
   LARCH_FIELDS(ballot, term, candidate, granted)
 };
 
+// A granted vote of a server that keeps deposits which the candidate's log may lack.
+struct KeepersVote {
+  VoteReply vote;
+  Deposits deposits;
+  LARCH_FIELDS(vote, deposits)
+};
+
 // The leader's word that the start with this nonce is verified once it holds the log up to `through`.
 struct Voucher {
   Nonce nonce;
@@ -76,7 +83,7 @@ struct Message {
   Nonce nonce;
   Trust trust = Trust::verified;
   std::string address;  // The sender's, in requests: the receiver might not know it.
-  std::variant<Append, AppendReply, VoteRequest, VoteReply, TakeOver> body;
+  std::variant<Append, AppendReply, VoteRequest, VoteReply, TakeOver, KeepersVote> body;
   LARCH_FIELDS(from, to, term, nonce, trust, address, body)
 };
 

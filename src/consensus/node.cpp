@@ -19,7 +19,7 @@ Node::Node(ServerId self, const Options& options, const Recovered& disk, uint64_
       nonce_{random_() | 1},
       now_(now),
       log_(disk),
-      writes_(disk.hard_state),
+      writes_(disk.hard_state, disk.deposits),
       forgotten_votes_end_(now + lengthened_for_drift(options.vote_window)),
       promised_until_(now + options.election_timeout) {
   LARCH_CHECK(options.lease <= shortened_for_drift(options.election_timeout));
@@ -39,7 +39,8 @@ bool Node::keeps_promises(const Witness& witness, Index store) const {
   const HardState& state = writes_.state();
   const bool has_vote = state.term > witness.term ||
                         (state.term == witness.term && (!witness.vote || witness.vote == state.vote));
-  return has_vote && (witness.last.index <= store || log_.contains(witness.last));
+  return has_vote && witness.deposited <= writes_.deposits().last &&
+         (witness.last.index <= store || log_.contains(witness.last));
 }
 
 void Node::become_verified() {

@@ -54,6 +54,12 @@ struct Leader {
   std::optional<Transfer> transfer;
   bool lease_given_up = false;
   Instant lease = kLongAgo;
+  Instant commits_from = kLongAgo;
+
+  bool wants_escrow = false;
+  Escrow escrow;
+  uint64_t escrows = 0;  // Opened in this term.
+  Index escrow_ended;    // All that the last one made safe is in the log up to here.
 };
 
 struct Follower {
@@ -70,6 +76,7 @@ struct Candidate {
   Instant closes;
   Tally tally;
   bool own_vote_synced = false;
+  std::map<ServerId, Deposits> deposits;  // By keeper.
 };
 
 class Node {
@@ -98,6 +105,11 @@ class Node {
   Change remove_member(ServerId id);
   Change transfer_leadership(Instant now, ServerId target);
 
+  // escrow.cpp
+  void set_recovery(Recovery recovery) { recovery_ = std::move(recovery); }
+  void want_escrow(bool wanted);
+  std::optional<uint64_t> deposit(EscrowId escrow, Deposit deposit);
+
   // report.cpp
   Report report(Instant now) const;
 
@@ -105,6 +117,7 @@ class Node {
   Term term() const { return writes_.state().term; }
   bool verified() const { return trust_ == Trust::verified; }
   const Log& log() const { return log_; }
+  WriteQueue& writes() { return writes_; }
   Index commit() const { return commit_; }
   Index synced() const;
   const Leader* leading() const { return std::get_if<Leader>(&role_); }
@@ -131,6 +144,7 @@ class Node {
   // election.cpp
   void on(const Message& message, const VoteRequest& request);
   void on(const Message& message, const VoteReply& reply);
+  void on(const Message& message, const KeepersVote& vote);
   void on(const Message& message, const TakeOver& request);
   void run_election_timer();
   void postpone_standing();
@@ -149,7 +163,7 @@ class Node {
   void answer_leader(Follower& follower);
 
   // leader.cpp
-  void become_leader(Tally tally);
+  void become_leader(Tally tally, Payload recovered);
   void on(const Message& message, const AppendReply& reply);
   void rewind(Progress& progress, const Mismatch& mismatch);
   void lead(Leader& leader);
@@ -169,6 +183,12 @@ class Node {
   bool continue_transfer(Leader& leader);
   bool stays_in_office(Leader& leader);
 
+  // escrow.cpp
+  void tend_escrow(Leader& leader);
+  void close_escrow(Leader& leader);
+  bool keeps_deposits_for(Ballot ballot, EntryId candidates_last) const;
+  Payload recover_deposits(const Candidate& candidate) const;
+
   // delivery.cpp
   std::vector<Entry> read(Backfill& backfill, Index first, Index limit, size_t bytes);
   void load(Backfill& backfill, Index first, Index limit);
@@ -184,6 +204,7 @@ class Node {
   Instant now_;
   Log log_;
   WriteQueue writes_;
+  Recovery recovery_;
   Effects effects_;
   std::variant<Follower, Candidate, Leader> role_;
   std::map<ServerId, Contact> contacts_;

@@ -47,6 +47,25 @@ Instant Raft::lease_until() const { return is_leader() ? node_->leading()->lease
 
 Index Raft::term_start() const { return is_leader() ? node_->leading()->term_start : Index{}; }
 
+void Raft::set_recovery(Recovery recovery) { node_->set_recovery(std::move(recovery)); }
+
+void Raft::want_escrow(bool wanted) { node_->want_escrow(wanted); }
+
+const Escrow& Raft::escrow() const {
+  static const Escrow kNone;
+  return is_leader() ? node_->leading()->escrow : kNone;
+}
+
+std::optional<uint64_t> Raft::deposit(EscrowId escrow, Deposit deposit) {
+  return node_->deposit(escrow, std::move(deposit));
+}
+
+uint64_t Raft::written() const { return node_->writes().written(); }
+
+void Raft::drop_deposits(const std::function<bool(const Deposit&)>& is_settled) {
+  node_->writes().drop_deposits(is_settled);
+}
+
 Change Raft::add_member(ServerId id, const std::string& address) { return node_->add_member(id, address); }
 
 Change Raft::remove_member(ServerId id) { return node_->remove_member(id); }
@@ -68,6 +87,8 @@ ServerId Raft::leader() const { return node_->leader(); }
 bool Raft::verified() const { return node_->verified(); }
 
 Index Raft::last_index() const { return node_->log().last().index; }
+
+Index Raft::synced_index() const { return node_->synced(); }
 
 Index Raft::commit_index() const { return node_->commit(); }
 

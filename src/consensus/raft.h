@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <optional>
 #include <string>
@@ -48,6 +49,18 @@ struct Report {
   std::vector<Peer> members;
 };
 
+// While it is open, a request is safe once it is synced in the leader's log and deposited with every keeper.
+struct Escrow {
+  EscrowId id;  // None, if none is open.
+  std::vector<ServerId> keepers;
+};
+
+// What a new leader does with the deposits that the votes brought.
+struct Recovery {
+  std::function<Payload(const std::vector<Deposit>&)> join;  // Into the first entry of its term.
+  Duration wait{};                                           // From an election until any such entry commits.
+};
+
 class Node;
 
 // One server's share of Raft. It touches no socket, disk, clock or thread: feed it events, then call poll()
@@ -91,6 +104,17 @@ class Raft {
   // On the leader: the first entry of its term, which is Raft's own.
   Index term_start() const;
 
+  // Before any event, if deposits may ever be made.
+  void set_recovery(Recovery recovery);
+  // On the leader. An escrow opens at a later poll, and may close at any event.
+  void want_escrow(bool wanted);
+  const Escrow& escrow() const;
+  // On a follower. It is on disk once written() reaches the result. None: it is refused.
+  std::optional<uint64_t> deposit(EscrowId escrow, Deposit deposit);
+  uint64_t written() const;
+  // Of those whose requests have committed, or can no longer take effect.
+  void drop_deposits(const std::function<bool(const Deposit&)>& is_settled);
+
   // These three are idempotent: call again while the answer is `pending`.
   // Adds a learner, which becomes a voter once it has caught up; `ok` comes then. Or changes an address.
   Change add_member(ServerId id, const std::string& address);
@@ -108,6 +132,7 @@ class Raft {
   ServerId leader() const;  // None, if unknown.
   bool verified() const;    // Else the host serves nothing.
   Index last_index() const;
+  Index synced_index() const;  // On this server's disk.
   Index commit_index() const;
   const Membership& membership() const;  // The latest in the log, committed or not.
   // Also knows servers that have only sent a message. Empty if unknown.

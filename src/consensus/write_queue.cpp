@@ -1,6 +1,7 @@
 #include "consensus/write_queue.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace larch::consensus {
 
@@ -13,6 +14,18 @@ void WriteQueue::set_state(const HardState& state) {
   state_ = state;
   open().hard_state = state;
   state_sequence_ = last_sequence_;
+}
+
+uint64_t WriteQueue::deposit(EscrowId escrow, Deposit deposit) {
+  if (escrow != deposits_.last.escrow) deposits_ = {{escrow}};
+  deposit.serial = ++deposits_.last.serial;
+  deposits_.kept.push_back(std::move(deposit));
+  deposits_changed_ = true;
+  return open().sequence;
+}
+
+void WriteQueue::drop_deposits(const std::function<bool(const Deposit&)>& is_settled) {
+  if (std::erase_if(deposits_.kept, is_settled) > 0) deposits_changed_ = true;
 }
 
 void WriteQueue::append(const Entry& entry) { open().entries.push_back(entry); }
@@ -49,7 +62,8 @@ void WriteQueue::unsync_after(Index index) {
 WriteQueue::Sealed WriteQueue::seal(EntryId last) {
   Sealed sealed{std::move(open()), last.index};
   open_.reset();
-  if (witnessing_) sealed.batch.witness = Witness{state_.term, state_.vote, last};
+  if (std::exchange(deposits_changed_, false)) sealed.batch.deposits = deposits_;
+  if (witnessing_) sealed.batch.witness = Witness{state_.term, state_.vote, last, deposits_.last};
   return sealed;
 }
 

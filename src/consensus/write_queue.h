@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 #include <optional>
 
 #include "base/time.h"
@@ -11,11 +12,18 @@ namespace larch::consensus {
 // Gathers changes into write batches, and knows how much of the log has reached the disk.
 class WriteQueue {
  public:
-  explicit WriteQueue(const HardState& state) : state_(state) {}
+  WriteQueue(const HardState& state, Deposits deposits) : state_(state), deposits_(std::move(deposits)) {}
 
   const HardState& state() const { return state_; }
   void set_state(const HardState& state);
   bool state_synced() const { return state_sequence_ <= written_; }
+
+  const Deposits& deposits() const { return deposits_; }
+  // Returns the sequence of the batch that holds it. A newer escrow replaces all earlier deposits.
+  uint64_t deposit(EscrowId escrow, Deposit deposit);
+  // The disk learns of it with the next batch.
+  void drop_deposits(const std::function<bool(const Deposit&)>& is_settled);
+  uint64_t written() const { return written_; }
 
   void append(const Entry& entry);
   void discard_through(EntryId id);
@@ -52,6 +60,8 @@ class WriteQueue {
 
   HardState state_;
   uint64_t state_sequence_ = 0;  // The batch that holds `state_`.
+  Deposits deposits_;
+  bool deposits_changed_ = false;  // Since the last batch was sealed.
   bool witnessing_ = false;
   std::optional<WriteBatch> open_;
   // Each of these lowers the witness, and must be written before any later batch begins.

@@ -14,11 +14,13 @@
 namespace larch::replica {
 namespace {
 
-// Every acknowledged write is in the log of a majority, so some server of any majority has it. The leader's
-// word alone would not do, since it may have been deposed.
+// The newest leader's log has every acknowledged write, even one that is still in escrow. Its word alone
+// would not do, since it may have been deposed, and then some server of any majority has a later term.
 Index end_of_acknowledged_writes(const std::vector<admin::Answer>& answers) {
   const admin::ClusterStatus cluster = admin::summarize(answers);
-  if (cluster.sound_voters() <= cluster.voters() / 2) {
+  const Term newest = std::ranges::max(cluster.servers, {}, &admin::ServerStatus::term).term;
+  if (!cluster.leader || cluster.find(cluster.leader)->term < newest ||
+      cluster.sound_voters() <= cluster.voters() / 2) {
     throw std::runtime_error(
         "the cluster has no working majority, so a backup could lack recent writes; "
         "--allow-stale takes one all the same");

@@ -16,7 +16,7 @@ bool is_one_of(const wire::Message& message) {
 
 bool agents_may_send(const wire::Message& message) {
   return is_one_of<wire::Request, wire::Reads, wire::Ping, wire::Open, wire::Cancel, wire::Attach,
-                   wire::Detached, wire::Heartbeat, wire::Recalled, wire::Release>(message);
+                   wire::Detached, wire::Heartbeat, wire::Recalled, wire::Release, wire::Escrowed>(message);
 }
 
 }  // namespace
@@ -78,6 +78,8 @@ void Core::dispatch(Instant now, wire::ConnectionId connection, wire::Role peer,
     } else {
       relay_.from_agent(now, connection, message);
     }
+  } else if (peer == wire::Role::agent && is_one_of<wire::Deposit>(message)) {
+    keeper_.on_deposit(connection, std::get<wire::Deposit>(std::move(message)));
   } else if (peer == wire::Role::server &&
              is_one_of<wire::RaftFrame, wire::Relayed, wire::PeerHello, wire::AdminReply>(message)) {
     from_server(now, connection, std::move(message));
@@ -119,6 +121,11 @@ void Core::on_relayed(Instant now, wire::ConnectionId connection, const wire::Re
   }
 }
 
+void Core::on_written(Instant now, uint64_t sequence) {
+  raft_.on_written(now, sequence);
+  keeper_.on_written();
+}
+
 void Core::on_applied(Instant now, Applied&& applied) {
   applied_ = applied.index;
   applying_bytes_ -= applied.bytes;
@@ -126,6 +133,7 @@ void Core::on_applied(Instant now, Applied&& applied) {
   counts_ = applied.outcome.counts;
   format_ = applied.outcome.format;
   sessions_.update(applied.outcome);
+  keeper_.on_applied();
   raft_.on_store_durable(applied.durable);
   follow_raft(now);
   if (leader_) leader_->on_applied(now, std::move(applied));

@@ -5,6 +5,7 @@
 
 #include "server/admin_desk.h"
 #include "server/format_survey.h"
+#include "server/keeper.h"
 #include "server/leader.h"
 #include "server/peers.h"
 #include "server/relay.h"
@@ -23,7 +24,7 @@ class Core final : public wire::Endpoint {
   void on_close(Instant now, wire::ConnectionId connection, const std::string& reason) override;
   Instant poll(Instant now) override;
 
-  void on_written(Instant now, uint64_t sequence) { raft_.on_written(now, sequence); }
+  void on_written(Instant now, uint64_t sequence);
   void on_loaded(uint64_t tag, std::vector<consensus::Entry> entries) {
     raft_.on_loaded(tag, std::move(entries));
   }
@@ -60,6 +61,7 @@ class Core final : public wire::Endpoint {
   Relay relay_;
   AdminDesk admin_;
   SessionRoll sessions_;
+  Keeper keeper_{raft_, transport_, sessions_, counters_, options_.cache_grace};
   std::unique_ptr<Leader> leader_;
   wire::Directory directory_;
   consensus::Membership published_members_;

@@ -18,22 +18,29 @@ Leader::Leader(const Parts& parts, Instant now)
       links_(parts.transport, parts.options, term_),
       leases_(links_, parts.options, parts.counters),
       proposer_(parts.raft, parts.options, parts.counters, now),
-      gate_(links_, leases_, proposer_, parts.options, now + lengthened_for_drift(parts.options.cache_grace)),
+      receipts_(parts.raft, parts.sessions, proposer_, links_, parts.counters),
+      gate_(links_, leases_, proposer_, receipts_, parts.options,
+            now + lengthened_for_drift(parts.options.cache_grace)),
       reads_({parts.raft, parts.host, parts.sessions, parts.options, parts.counters, links_, leases_,
-              proposer_, gate_}),
-      spreader_([&raft = parts.raft](Instant at) { return raft.report(at); }, links_, parts.options, now) {}
+              proposer_, gate_, receipts_}),
+      spreader_([&raft = parts.raft](Instant at) { return raft.report(at); }, links_, parts.options, now),
+      escrow_switch_(parts.options, now) {}
 
 void Leader::on_message(Instant now, Path path, wire::Message&& message) {
   const LinkId link = links_.find(path);
   if (const auto* attach = std::get_if<wire::Attach>(&message)) {
     if (link) detach(now, link, false);
-    links_.attach(path, attach->epoch);
+    receipts_.on_attached(links_.attach(path, attach->epoch));
     return;
   }
   if (!link) return;
   spreader_.count(now, path, message);
   std::visit(Overloaded{
                  [&](wire::Request& request) { on_request(now, link, std::move(request)); },
+                 [&](wire::Escrowed& escrowed) {
+                   const Receipts::Claim claim{escrowed.escrow, wire::receipt_for(escrowed)};
+                   on_request(now, link, std::move(escrowed.request), claim);
+                 },
                  [&](wire::Reads& reads) { on_reads(link, std::move(reads)); },
                  [&](wire::Draft& draft) { on_draft(now, link, std::move(draft)); },
                  [&](wire::Open& open) { on_open(now, link, std::move(open)); },
@@ -56,8 +63,11 @@ void Leader::on_message(Instant now, Path path, wire::Message&& message) {
              message);
 }
 
-void Leader::on_request(Instant now, LinkId link, wire::Request&& request) {
+void Leader::on_request(Instant now, LinkId link, wire::Request&& request, WriteGate::Claim claim) {
   ++parts_.counters.requests;
+  const bool suits_escrow = wire::suits_escrow(request);
+  if (suits_escrow) escrow_switch_.count();
+  if (claim && (!suits_escrow || !parts_.sessions.admits(request.session))) claim.reset();
   wire::Reply refusal{request.route, request.session.id, request.number, false, {Status::retry}};
   const bool room =
       proposer_.has_room(frees_locks(request.command) ? kUrgentShare : 1) && has_room_for_reply(now, request);
@@ -67,7 +77,7 @@ void Leader::on_request(Instant now, LinkId link, wire::Request&& request) {
   if (const auto rousing = lines_.take_rousing()) links_.send(rousing->link, rousing->message);
   if (room && grant_early(now, link, request)) return;
   state::Input input{link, std::move(request)};
-  if (room && gate_.submit(now, refusal.session, input, haste)) return;
+  if (room && gate_.submit(now, refusal.session, input, haste, claim)) return;
   lines_.on_reply(refusal);
   // In the last step of a handover, a refusal would only make the client back off.
   if (!parts_.raft.can_propose()) return;
@@ -150,20 +160,27 @@ void Leader::detach_all() {
 
 void Leader::on_applied(Instant now, Applied&& applied) {
   applied_ = applied.index;
+  format_ = applied.outcome.format;
   if (!has_applied(merge_step_)) next_merge_step_ = now + merge_pause_;
   proposer_.on_applied(now, applied.index, applied.outcome.next_timeout, applied.outcome.next_lapse);
   gate_.set_merging(std::move(applied.outcome.merging));
   reads_.on_applied(now, applied.index);
   if (applied.index >= parts_.raft.term_start() && applied.inherited_clear_caches) gate_.open_early(now);
-  for (const state::Outgoing& outgoing : applied.outcome.outgoing) {
-    if (const auto* reply = std::get_if<wire::Reply>(&outgoing.message)) {
-      if (early_grants_.on_reply(outgoing.link, *reply)) continue;
-      lines_.on_reply(*reply);
-    }
-    links_.send(outgoing.link, outgoing.message);
-  }
+  for (const state::Outgoing& outgoing : applied.outcome.outgoing) send_outcome(now, outgoing);
+  receipts_.on_applied(applied.outcome);
   early_grants_.on_applied(applied.outcome);
   for (const SessionId session : applied.outcome.ended) lines_.leave(session);
+}
+
+void Leader::send_outcome(Instant now, const state::Outgoing& outgoing) {
+  if (const auto* reply = std::get_if<wire::Reply>(&outgoing.message)) {
+    if (early_grants_.on_reply(outgoing.link, *reply)) return;
+    lines_.on_reply(*reply);
+    // Most likely its caller has moved on, and it can share a packet with the next Receipt.
+    if (receipts_.on_reply(*reply) && spreader_.crowded())
+      return links_.send_by(now + parts_.options.longest_final_reply_wait, outgoing.link, *reply);
+  }
+  links_.send(outgoing.link, outgoing.message);
 }
 
 void Leader::on_read(ReadJob&& job) {
@@ -204,6 +221,8 @@ void Leader::continue_handover(Instant now, Handover& handover) {
 }
 
 Instant Leader::poll(Instant now) {
+  consensus::Raft& raft = parts_.raft;
+  receipts_.poll(now);
   Instant wake = std::min(gate_.poll(now), step_merges(now));
   for (LockLines::Fetch& fetch : lines_.take_due()) {
     if (links_.attached(fetch.link)) reads_.submit(fetch.link, std::move(fetch.reads));
@@ -212,7 +231,10 @@ Instant Leader::poll(Instant now) {
   leases_.set_recall_gap(spreader_.crowded() ? parts_.options.recall_gap : Duration{});
   proposer_.set_entry_gap(spreader_.crowded() ? parts_.options.entry_gap : Duration{});
   wake = std::min(wake, proposer_.poll(now));
-  spreader_.poll(now, parts_.raft.last_index(), parts_.raft.commit_index());
+  spreader_.poll(now, raft.last_index(), raft.commit_index());
+  const bool escrow_pays =
+      escrow_switch_.poll(now, raft.last_index(), raft.synced_index(), raft.commit_index());
+  raft.want_escrow(escrow_pays && ready() && format_ >= state::kFormatWithEscrow);
   if (handover_) continue_handover(now, *handover_);
   return std::min(wake, links_.poll(now));
 }

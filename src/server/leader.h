@@ -2,6 +2,7 @@
 
 #include "server/applier.h"
 #include "server/early_grants.h"
+#include "server/escrow_switch.h"
 #include "server/lock_lines.h"
 #include "server/read_service.h"
 #include "server/spreader.h"
@@ -63,7 +64,8 @@ class Leader {
     bool caches_clear = false;
   };
 
-  void on_request(Instant now, LinkId link, wire::Request&& request);
+  void on_request(Instant now, LinkId link, wire::Request&& request, WriteGate::Claim claim = {});
+  void send_outcome(Instant now, const state::Outgoing& outgoing);
   bool grant_early(Instant now, LinkId link, wire::Request& unlock);
   void on_reads(LinkId link, wire::Reads&& reads);
   void on_draft(Instant now, LinkId link, wire::Draft&& draft);
@@ -79,12 +81,15 @@ class Leader {
   Links links_;
   RangeLeases leases_;
   Proposer proposer_;
+  Receipts receipts_;
   WriteGate gate_;
   ReadService reads_;
   LockLines lines_;
   EarlyGrants early_grants_{proposer_};
   Spreader spreader_;
+  EscrowSwitch escrow_switch_;
   Index applied_;
+  uint32_t format_ = 0;
   uint64_t merge_step_ = 0;  // The last one's input number.
   Duration merge_pause_{};
   Instant next_merge_step_;

@@ -58,6 +58,12 @@ struct Options {
   Duration recall_gap = 250us;
   Duration longest_heartbeat_wait = 10ms;  // Of its reply, for another message to the same agent.
 
+  Duration longest_final_reply_wait = 2ms;  // Of one that a Receipt went ahead of.
+
+  Duration escrow_period = 200ms;          // Over which these two are measured.
+  double most_escrowed_requests = 20'000;  // A second.
+  Duration least_escrow_saving = 150us;    // Of a commit over the leader's own sync, beyond half a sync.
+
   double most_unpaced_replies = 15'000;  // A second, from a follower. Beyond this they wait to share packets.
   Duration longest_reply_gap = 6ms;
 

@@ -1,5 +1,7 @@
 #include "server/proposer.h"
 
+#include <algorithm>
+
 #include "base/codec.h"
 
 namespace larch::server {
@@ -27,6 +29,8 @@ void Proposer::add(Instant now, const state::Input& input, Haste haste) {
   added_.bytes += gathered_.size() - before;
   ++added_.inputs;
   if (std::holds_alternative<wire::Cancel>(input.what)) last_cancel_ = added_.inputs;
+  const auto* request = std::get_if<wire::Request>(&input.what);
+  if (request != nullptr && std::holds_alternative<Merge>(request->command)) last_merge_ = added_.inputs;
   entry_wanted_ |= haste == Haste::at_once;
   entry_wanted_at_ = std::min(entry_wanted_at_, now + options_.longest_wait_for_company);
   if (gathered_.size() >= options_.entry_bytes || added_.inputs - proposed_.inputs == codec::kMaxElements) {
@@ -88,6 +92,11 @@ void Proposer::on_applied(Instant now, Index index, std::optional<Duration> next
   }
   next_timeout_ = next_timeout ? std::optional(applied_.time + *next_timeout) : std::nullopt;
   next_lapse_ = next_lapse ? std::optional(applied_.time + *next_lapse) : std::nullopt;
+}
+
+uint64_t Proposer::inputs_through(Index index) const {
+  const auto later = std::ranges::upper_bound(unapplied_, index, {}, &Totals::index);
+  return later == unapplied_.begin() ? applied_.inputs : std::prev(later)->inputs;
 }
 
 Index Proposer::unapplied_expiry() const {

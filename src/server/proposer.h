@@ -36,6 +36,9 @@ class Proposer {
   uint64_t added_inputs() const { return added_.inputs; }
   uint64_t applied_inputs() const { return applied_.inputs; }
   bool has_unapplied_cancel() const { return last_cancel_ > applied_.inputs; }
+  bool has_unapplied_merge() const { return last_merge_ > applied_.inputs; }
+  // How many are in the entries up to that one, or have applied.
+  uint64_t inputs_through(Index index) const;
   // Cluster time since this term began.
   Duration proposed_time() const { return proposed_.time; }
   Duration applied_time() const { return applied_.time; }
@@ -65,7 +68,8 @@ class Proposer {
   Instant entry_wanted_at_ = kNever;
   Duration entry_gap_{};
   bool caches_clear_ = false;
-  uint64_t last_cancel_ = 0;  // Its input's number.
+  uint64_t last_cancel_ = 0;  // These two are inputs' numbers.
+  uint64_t last_merge_ = 0;
   Instant counted_until_;
   Totals added_;
   Totals proposed_;

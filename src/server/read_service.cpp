@@ -1,6 +1,9 @@
 #include "server/read_service.h"
 
+#include <algorithm>
+
 #include "base/planted.h"
+#include "server/spans_seen.h"
 
 namespace larch::server {
 namespace {
@@ -25,6 +28,24 @@ void ReadService::submit(LinkId link, wire::Reads&& reads) {
   const size_t bytes = weight_of(reads);
   outstanding_bytes_ += bytes;
   ReadJob job{.link = link, .bytes = bytes, .reads = std::move(reads)};
+  if (!could_miss_told_write(job.reads)) return line_up(std::move(job));
+  ++parts_.counters.reads_behind_receipts;
+  parked_.push_back({std::move(job), parts_.receipts.last_told()});
+}
+
+// Not only of the told writes themselves: all that the log has before one of them comes before it.
+bool ReadService::could_miss_told_write(const wire::Reads& reads) const {
+  if (parts_.receipts.last_told() <= parts_.proposer.applied_inputs() || planted(Bug::read_past_receipt))
+    return false;
+  // The last holder's writes would cut the range short.
+  if (wire::is_for_lock(reads) && parts_.gate.has_unapplied_write(reads.fill->bounds)) return true;
+  return std::ranges::any_of(reads.reads, [this](const Read& read) {
+    const Span span = span_within_reach(read);
+    return !span.empty() && parts_.gate.has_unapplied_write(span);
+  });
+}
+
+void ReadService::line_up(ReadJob&& job) {
   if (PageQueue::is_for(job.reads)) return pages_.add(std::move(job));
   arrived_.push_back(std::move(job));
 }
@@ -59,7 +80,7 @@ void ReadService::refuse(LinkId link, const wire::Reads& reads, Status status) {
 
 void ReadService::start_jobs() {
   std::vector<ReadJob> jobs;
-  const auto running = [this] { return outstanding_ - pages_.waiting() - arrived_.size(); };
+  const auto running = [this] { return outstanding_ - parked_.size() - pages_.waiting() - arrived_.size(); };
   for (; !arrived_.empty() && running() < parts_.options.max_running_reads; arrived_.pop_front()) {
     ReadJob& job = arrived_.front();
     if (!parts_.links.attached(job.link) || !parts_.sessions.admits(job.reads.session)) {
@@ -90,6 +111,10 @@ void ReadService::poll(Instant now, Index applied) {
   }
 
   if (now < parts_.raft.lease_until() || planted(Bug::read_when_deposed)) answer_finished(applied);
+  for (; !parked_.empty() && parked_.front().awaited_input <= parts_.proposer.applied_inputs();
+       parked_.pop_front()) {
+    line_up(std::move(parked_.front().job));
+  }
   pages_.release_into(arrived_);
   if (!arrived_.empty() && parts_.proposer.first_entry_applied()) start_jobs();
   if (window_bytes_ > parts_.options.answer_window / 8 && window_.back().after == parts_.raft.last_index()) {

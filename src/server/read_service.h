@@ -24,6 +24,7 @@ class ReadService {
     RangeLeases& leases;
     Proposer& proposer;
     WriteGate& gate;
+    const Receipts& receipts;
   };
   explicit ReadService(const Parts& parts) : parts_(parts), drafts_(parts.gate, parts.links, parts.options) {}
 
@@ -41,11 +42,18 @@ class ReadService {
     Index awaited;
   };
 
+  struct Parked {
+    ReadJob job;
+    uint64_t awaited_input = 0;
+  };
+
   struct Sent {
     Index after;  // The log's last entry at the time.
     size_t bytes = 0;
   };
 
+  bool could_miss_told_write(const wire::Reads& reads) const;
+  void line_up(ReadJob&& job);
   void answer_finished(Index applied);
   void start_jobs();
   bool is_large_and_out_of_turn(const ReadJob& job) const;
@@ -59,6 +67,7 @@ class ReadService {
   const Parts parts_;
   DraftCheck drafts_;
   PageQueue pages_{parts_.links, parts_.options};
+  std::deque<Parked> parked_;
   std::deque<ReadJob> arrived_;
   std::deque<Finished> finished_;
   std::deque<Sent> window_;

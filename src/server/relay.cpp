@@ -62,7 +62,7 @@ void Relay::from_leader(Instant now, const wire::Relayed& relayed) {
     if (auto answers = drafter_.on_verdict(*verdict)) hand_down(agent, std::move(*answers));
     return;
   }
-  if (std::holds_alternative<wire::Reply>(message))
+  if (std::holds_alternative<wire::Reply>(message) || std::holds_alternative<wire::Receipt>(message))
     return pacer_.send_reply(now, {agent}, std::move(message));
   pacer_.send_at_once({agent}, message);
   if (std::holds_alternative<wire::Detached>(message)) end_channel_of(agent);

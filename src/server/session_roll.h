@@ -17,6 +17,12 @@ class SessionRoll {
   void update(const state::Outcome& outcome) {
     add(outcome.opened);
     replies_.update(outcome);
+    for (const state::Outgoing& outgoing : outcome.outgoing) {
+      const auto* reply = std::get_if<wire::Reply>(&outgoing.message);
+      if (reply == nullptr || !state::uses_number(*reply)) continue;
+      if (const auto found = open_.find(reply->session); found != open_.end())
+        found->second.used = reply->number;
+    }
     for (const SessionId session : outcome.ended) open_.erase(session);
   }
   bool admits(const wire::Credentials& session) const {
@@ -26,6 +32,10 @@ class SessionRoll {
   bool contains(SessionId session) const { return open_.contains(session); }
   // False for one that an unapplied entry may open, and after a reset for those newer than every open one.
   bool has_ended(SessionId session) const { return session <= newest_ && !contains(session); }
+  RequestNumber used_by(SessionId session) const {
+    const auto found = open_.find(session);
+    return found == open_.end() ? RequestNumber{} : found->second.used;
+  }
   state::ClientHash client_of(SessionId session) const {
     const auto found = open_.find(session);
     return found == open_.end() ? 0 : found->second.client;

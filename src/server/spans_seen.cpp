@@ -44,11 +44,15 @@ bool goes_backwards(const Read& read) {
       read);
 }
 
+Span span_asked_by(const Read& checked) {
+  Probe probe;
+  evaluate(probe, checked);
+  return std::move(probe.asked);
+}
+
 Span span_seen(const Read& read, const Result& result) {
   if (!result.ok()) return {};  // It failed its check, on any database.
-  Probe probe;
-  evaluate(probe, read);
-  Span span = std::move(probe.asked);
+  Span span = span_asked_by(read);
   if (result.key.empty()) return span;
   // It stopped at that key.
   if (goes_backwards(read)) return {result.key.bytes, span.end};
@@ -61,6 +65,16 @@ bool share_first_subscript(const Span& one, const Span& other) {
 }
 
 }  // namespace
+
+Span span_within_reach(const Read& read) {
+  if (const auto* page = std::get_if<Page>(&read); page != nullptr && page->view) return {};
+  try {
+    check(read);
+    return span_asked_by(read);
+  } catch (const Error&) {
+    return {};
+  }
+}
 
 std::vector<Span> spans_seen(const wire::Reads& reads, const wire::Answers& answers) {
   std::vector<Span> spans;

@@ -1,23 +1,25 @@
 #include "server/write_gate.h"
 
+#include <algorithm>
+
 #include "base/codec.h"
 
 namespace larch::server {
 
-bool WriteGate::submit(Instant now, SessionId session, state::Input& input, Haste haste) {
+bool WriteGate::submit(Instant now, SessionId session, state::Input& input, Haste haste, const Claim& claim) {
   const auto* request = std::get_if<wire::Request>(&input.what);
   std::vector<Span> spans = request != nullptr ? spans_written(request->command) : std::vector<Span>();
   std::erase_if(spans, [](const Span& span) { return span.empty(); });
 
   const bool behind_another = held_.contains(session);
   if (!behind_another && may_pass(now, session, input.link, spans)) {
-    pass(now, input, std::move(spans), haste);
+    pass(now, input, std::move(spans), claim, haste);
     return true;
   }
   if (held_count_ >= options_.max_held_requests || held_bytes_ >= options_.max_held_bytes) return false;
   const size_t bytes = codec::size_of(input);
   for (const Span& span : spans) held_spans_.insert(span, session);
-  held_[session].push_back({std::move(input), std::move(spans), bytes});
+  held_[session].push_back({std::move(input), std::move(spans), bytes, claim});
   ++held_count_;
   held_bytes_ += bytes;
   return true;
@@ -37,8 +39,13 @@ bool WriteGate::may_pass(Instant now, SessionId session, LinkId link, const std:
   return leases_.clear_for_write(now, link, session, spans);
 }
 
-void WriteGate::pass(Instant now, const state::Input& input, std::vector<Span> spans, Haste haste) {
+void WriteGate::pass(Instant now, const state::Input& input, std::vector<Span> spans, const Claim& claim,
+                     Haste haste) {
+  const uint64_t before = proposer_.added_inputs();
   proposer_.add(now, input, haste);
+  if (claim && proposer_.added_inputs() > before &&
+      std::ranges::none_of(spans, [this](const Span& span) { return has_unapplied_write(span); }))
+    receipts_.on_added(input.link, *claim);
   for (Span& span : spans) note_written(std::move(span));
 }
 
@@ -56,7 +63,7 @@ void WriteGate::resume(Instant now, SessionId session) {
     for (const Span& span : first.spans) held_spans_.erase(span, session);
     --held_count_;
     held_bytes_ -= first.bytes;
-    if (wanted) pass(now, first.input, std::move(first.spans));
+    if (wanted) pass(now, first.input, std::move(first.spans), first.claim);
   }
   held_.erase(found);
 }
@@ -91,6 +98,13 @@ Instant WriteGate::poll(Instant now) {
 
 void WriteGate::end_fill(uint64_t applied_inputs) {
   if (--fills_.at(applied_inputs) == 0) fills_.erase(applied_inputs);
+}
+
+bool WriteGate::has_unapplied_write(const Span& span) const {
+  bool found = false;
+  written_.for_each_after(proposer_.applied_inputs(), span,
+                          [&](const Span& write) { found = found || write.overlaps(span); });
+  return found;
 }
 
 Span WriteGate::untouched(Span span, const std::string& position, uint64_t applied_inputs) const {

@@ -7,6 +7,7 @@
 
 #include "server/proposer.h"
 #include "server/range_leases.h"
+#include "server/receipts.h"
 #include "server/recent_writes.h"
 
 namespace larch::server {
@@ -15,12 +16,21 @@ namespace larch::server {
 // Only that session waits, and its later requests stay in order behind it.
 class WriteGate {
  public:
+  using Claim = std::optional<Receipts::Claim>;
+
   // Until `opens_at`, agents may hold leases from an earlier leader.
-  WriteGate(Links& links, RangeLeases& leases, Proposer& proposer, const Options& options, Instant opens_at)
-      : links_(links), leases_(leases), proposer_(proposer), options_(options), opens_at_(opens_at) {}
+  WriteGate(Links& links, RangeLeases& leases, Proposer& proposer, Receipts& receipts, const Options& options,
+            Instant opens_at)
+      : links_(links),
+        leases_(leases),
+        proposer_(proposer),
+        receipts_(receipts),
+        options_(options),
+        opens_at_(opens_at) {}
 
   // Takes a Request or a Cancel. False, and the input is left as it was, if there is no room to hold it.
-  bool submit(Instant now, SessionId session, state::Input& input, Haste haste = Haste::at_once);
+  bool submit(Instant now, SessionId session, state::Input& input, Haste haste = Haste::at_once,
+              const Claim& claim = {});
   void open_early(Instant now) { opens_at_ = std::min(opens_at_, now); }
   bool is_open() const { return open_; }
   void set_merging(std::vector<Span> spans);
@@ -33,6 +43,8 @@ class WriteGate {
   // The widest part of `span` around `position` that no write has touched since then, or is about to.
   Span untouched(Span span, const std::string& position, uint64_t applied_inputs) const;
 
+  bool has_unapplied_write(const Span& span) const;
+
   size_t held() const { return held_count_; }
 
  private:
@@ -40,17 +52,20 @@ class WriteGate {
     state::Input input;
     std::vector<Span> spans;
     size_t bytes = 0;
+    Claim claim;
   };
 
   // If not, the session will be woken.
   bool may_pass(Instant now, SessionId session, LinkId link, const std::vector<Span>& spans);
-  void pass(Instant now, const state::Input& input, std::vector<Span> spans, Haste haste = Haste::at_once);
+  void pass(Instant now, const state::Input& input, std::vector<Span> spans, const Claim& claim,
+            Haste haste = Haste::at_once);
   void note_written(Span span);
   void resume(Instant now, SessionId session);
 
   Links& links_;
   RangeLeases& leases_;
   Proposer& proposer_;
+  Receipts& receipts_;
   const Options& options_;
 
   Instant opens_at_;

@@ -13,7 +13,8 @@ inline constexpr Duration kMaxTick = 250ms;
 
 // A state starts in format 1, and RaiseFormat moves it on.
 inline constexpr uint32_t kFormatWithHandovers = 2;
-inline constexpr uint32_t kNewestFormat = kFormatWithHandovers;
+inline constexpr uint32_t kFormatWithEscrow = 3;
+inline constexpr uint32_t kNewestFormat = kFormatWithEscrow;
 // So that no fencing number is given out twice, though its Handover was lost with its leader.
 inline constexpr uint64_t kFencesSkippedEachTerm = 1 << 24;
 

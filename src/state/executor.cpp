@@ -162,7 +162,9 @@ std::optional<Result> Executor::execute_checked(Session& session, Command&& comm
 bool Executor::is_entry_too_full_for(const Command& command) {
   const size_t output = tables_.tree.pending().bytes() - pending_before_entry_;
   if (std::holds_alternative<OpenView>(command)) return output > tables_.options.entry_output_for_views;
-  return output > tables_.options.entry_output_for_writes && !spans_written(command).empty();
+  if (output <= tables_.options.entry_output_for_writes || spans_written(command).empty()) return false;
+  // Its caller may have been told already.
+  return tables_.ledger.format() < kFormatWithEscrow || !is_blind(command);
 }
 
 Status Executor::resume_or_open(const wire::Open& open, SessionId& id) {

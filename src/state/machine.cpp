@@ -113,6 +113,7 @@ Outcome Machine::commit() {
   outcome.large_replies = parts_->tables.sessions.take_large_replies();
   add_deadlines(parts_->tables, outcome);
   outcome.merging = parts_->tables.merges.spans_needing_steps();
+  outcome.has_large_merges = parts_->tables.merges.any();
   outcome.successions = take_successions(parts_->tables);
   outcome.last_fence = parts_->tables.locks.last_fence();
   outcome.format = parts_->tables.ledger.format();

@@ -17,6 +17,13 @@ struct Outgoing {
   wire::Message message;  // A Reply, Pong or Opened.
 };
 
+// False for refusals and repeats.
+inline bool uses_number(const wire::Reply& reply) {
+  const Status status = reply.result.status;
+  return !reply.repeat && status != Status::retry && status != Status::expired &&
+         status != Status::unknown_session;
+}
+
 struct Counts {
   uint64_t sessions = 0;
   uint64_t locks = 0;
@@ -31,6 +38,7 @@ using ClientHash = uint64_t;
 
 struct OpenSession : wire::Credentials {
   ClientHash client = 0;
+  RequestNumber used;
 };
 
 // The large ones among a session's stored replies.
@@ -65,7 +73,8 @@ struct Outcome {
   std::vector<LargeReplies> large_replies;  // Those that changed; in a Machine's first Outcome, all.
   std::optional<Duration> next_timeout;     // Cluster time until the next lease or lock wait is due.
   std::optional<Duration> next_lapse;       // The same, for leases alone.
-  std::vector<Span> merging;  // Sources and destinations of the merges that need more MergeSteps.
+  std::vector<Span> merging;      // Sources and destinations of the merges that need more MergeSteps.
+  bool has_large_merges = false;  // At any stage.
   // Each replaces its holder's last. An heir also stops being one with any Reply to it.
   std::vector<Succession> successions;
   uint64_t last_fence = 0;

@@ -19,6 +19,7 @@ class Merges {
 
   // Takes a checked merge. None: it must be sent again later.
   std::optional<Result> merge(const Merge& merge);
+  bool any() const { return !jobs_.empty(); }
   bool blocks(const Command& command) const;
   void step(ClusterTime now);
   void drop_unclaimed_verdicts(ClusterTime now);

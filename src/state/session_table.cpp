@@ -32,7 +32,8 @@ bool by_deadline(const Session* left, const Session* right) {
 OpenSession Session::summary() const {
   const wire::Owner& owner = identity.owner;
   return {{id, identity.secret},
-          XXH3_64bits_withSeed(owner.machine.data(), owner.machine.size(), owner.process)};
+          XXH3_64bits_withSeed(owner.machine.data(), owner.machine.size(), owner.process),
+          progress.used};
 }
 
 SessionTable::SessionTable(const Options& options, Ledger& ledger, const Rows& rows)

@@ -12,7 +12,9 @@ namespace larch::storage {
 namespace fs = std::filesystem;
 namespace {
 
-constexpr int kFormat = 1;
+// A folder moves on with its first deposit, which a program that reads only format 1 would take for damage.
+constexpr int kFirstFormat = 1;
+constexpr int kFormatWithDeposits = 2;
 constexpr const char* kIdentity = "identity";  // Written last and removed first: it vouches for the rest.
 constexpr const char* kLog = "log";
 constexpr const char* kSetAside = "damaged";
@@ -47,9 +49,10 @@ void check_identity(const Path& folder, const Identity& expected) {
   int format = 0;
   Identity found;
   text >> label >> format >> label >> found.server.value >> label >> found.cluster;
-  if (format != kFormat) {
-    throw std::runtime_error(fmt::format("{} is in disk format {}, and this version of Larch reads format {}",
-                                         folder.string(), format, kFormat));
+  if (format < kFirstFormat || format > kFormatWithDeposits) {
+    throw std::runtime_error(
+        fmt::format("{} is in disk format {}, and this version of Larch reads up to format {}",
+                    folder.string(), format, kFormatWithDeposits));
   }
   if (found.cluster != expected.cluster || found.server != expected.server) {
     throw std::runtime_error(fmt::format("{} belongs to server {} of cluster {}, not server {} of cluster {}",
@@ -60,11 +63,15 @@ void check_identity(const Path& folder, const Identity& expected) {
 
 void create_empty_store(const Path& folder) { RocksStore(store_path(folder, 1), {.create = true}); }
 
+void write_identity(const Path& folder, const Identity& identity, int format) {
+  write_sealed(folder / kIdentity, fmt::format("format {}\nserver {}\ncluster {}\n", format,
+                                               identity.server.value, identity.cluster));
+}
+
 // The store must be there already.
 void finish_creating(const Path& folder, const Identity& identity, const consensus::WriteBatch& first) {
   Log::create(folder / kLog, first);
-  write_sealed(folder / kIdentity, fmt::format("format {}\nserver {}\ncluster {}\n", kFormat,
-                                               identity.server.value, identity.cluster));
+  write_identity(folder, identity, kFirstFormat);
 }
 
 File make_and_lock(const Path& folder) {
@@ -131,6 +138,7 @@ DataFolder::DataFolder(Path folder, const Identity& identity, FolderOptions opti
     }
   }
   fs::remove_all(checkpoints_folder());
+  log_->before_deposits([this, identity] { write_identity(folder_, identity, kFormatWithDeposits); });
   recovered_.witness = witness_->found();
 }
 

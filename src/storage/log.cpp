@@ -97,6 +97,7 @@ void Log::replay(Recovered& recovered) {
       index_.add(frame, header.number, at);
       summaries.add(frame);
       frame_.hard_state = frame.hard_state;
+      if (frame.deposits) frame.deposits->apply_to(deposits_);
       any_frame = true;
     });
   }
@@ -105,6 +106,7 @@ void Log::replay(Recovered& recovered) {
   }
   current_->resume(end);
   recovered.hard_state = frame_.hard_state;
+  recovered.deposits = deposits_;
   recovered.start = frame_.start = index_.start();
   summaries.move_to(recovered, index_.last() - index_.start().index);
 }
@@ -124,12 +126,16 @@ void Log::write(std::span<const WriteBatch> batches) {
 void Log::gather(const WriteBatch& batch) {
   std::vector<Entry>& entries = frame_.entries;
   if (batch.hard_state) frame_.hard_state = *batch.hard_state;
+  if (batch.deposits) {
+    deposits_ = *batch.deposits;
+    deposits_changed_ = true;
+  }
   if (batch.restart_after) {
     frame_.restart = true;
     frame_.start = *batch.restart_after;
     entries.clear();
   }
-  frame_changed_ = frame_changed_ || batch.hard_state || batch.restart_after;
+  frame_changed_ = frame_changed_ || batch.hard_state || batch.deposits || batch.restart_after;
 
   for (const Entry& entry : batch.entries) {
     if (frame_bytes_ >= options_.frame_bytes) write_frame();
@@ -151,6 +157,7 @@ void Log::gather(const WriteBatch& batch) {
 
 void Log::write_frame() {
   roll_if_full();
+  frame_.deposits = take_deposit_change();
   const Extent extent = current_->append_and_sync(frame_, writer_);
   {
     const std::lock_guard lock(mutex_);
@@ -163,6 +170,13 @@ void Log::write_frame() {
   retire_unneeded_segments();
 }
 
+// A segment's first frame has them all, since the segments before it may be retired.
+std::optional<DepositChange> Log::take_deposit_change() {
+  if (!std::exchange(deposits_changed_, false) && deposited_ == deposits_.last) return std::nullopt;
+  if (before_deposits_) std::exchange(before_deposits_, {})();
+  return DepositChange::between(std::exchange(deposited_, deposits_.last), deposits_);
+}
+
 // Without a spare the segment just grows, which makes each sync slower but holds nothing up.
 void Log::roll_if_full() {
   if (current_->end() + frame_bytes_ + kBlockBytes <= current_->size()) return;
@@ -171,6 +185,7 @@ void Log::roll_if_full() {
   const uint64_t number = current_->header().number + 1;
   current_ =
       Segment::begin(*spare, {.number = number, .salt = random_number(), .previous_end = current_->end()});
+  deposited_ = {};
   spare_.prepare(current_->size());
   const std::lock_guard lock(mutex_);
   segments_[number] = current_;

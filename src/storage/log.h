@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <memory>
 #include <mutex>
@@ -27,6 +28,9 @@ class Log {
   // Fills the log's part of `recovered`. Throws Damaged. `witness` may be null, and must outlive the log.
   Log(Path folder, const LogOptions& options, WitnessFile* witness, consensus::Recovered& recovered);
 
+  // Before any write. It is called once, ahead of the first frame with deposits that this start writes.
+  void before_deposits(std::function<void()> prepare) { before_deposits_ = std::move(prepare); }
+
   // One thread's call. Does every step of the batches, the witness too, with one sync for them all.
   void write(std::span<const consensus::WriteBatch> batches);
 
@@ -41,6 +45,7 @@ class Log {
   void gather(const consensus::WriteBatch& batch);
   void write_frame();
   void roll_if_full();
+  std::optional<DepositChange> take_deposit_change();
   void retire_unneeded_segments();
   bool read_some(Index first, Index last, uint64_t& bytes_left, std::vector<consensus::Entry>& entries);
 
@@ -55,6 +60,10 @@ class Log {
   Frame frame_;  // The next one.
   uint64_t frame_bytes_ = 0;
   bool frame_changed_ = false;
+  consensus::Deposits deposits_;
+  bool deposits_changed_ = false;
+  consensus::DepositMark deposited_;  // The last that this start has written to the current segment.
+  std::function<void()> before_deposits_;
 
   std::mutex mutex_;  // Never held across I/O. Guards the rest, which only the writer changes.
   LogIndex index_;

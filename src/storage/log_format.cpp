@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 #include <xxhash.h>
 
+#include <algorithm>
 #include <bit>
 #include <cstring>
 
@@ -26,10 +27,10 @@ uint64_t checksum_of(std::string_view body, uint64_t salt, uint64_t offset) {
   return XXH3_64bits_withSeed(body.data(), body.size(), salt ^ offset);
 }
 
-template <class Record>
-std::string seal(const Record& record, uint64_t salt, uint64_t offset) {
+template <class... Records>
+std::string seal(uint64_t salt, uint64_t offset, const Records&... records) {
   std::string bytes(sizeof(Prefix), '\0');
-  codec::Encoder(bytes).put(record);
+  (codec::Encoder(bytes).put(records), ...);
   const std::string_view body = std::string_view(bytes).substr(sizeof(Prefix));
   const Prefix prefix{salt, body.size(), checksum_of(body, salt, offset)};
   std::memcpy(bytes.data(), &prefix, sizeof(prefix));
@@ -50,7 +51,13 @@ template <class Record>
 Record decode(std::optional<std::string_view> body, uint64_t offset) {
   if (!body) throw Damaged(fmt::format("the log record at byte {} fails its checksum", offset));
   try {
-    return codec::decode<Record>(*body);
+    codec::Decoder decoder(*body);
+    auto record = decoder.next<Record>();
+    if constexpr (std::is_same_v<Record, Frame>) {
+      if (!decoder.done()) decoder.get(record.deposits.emplace());
+    }
+    if (!decoder.done()) throw codec::Malformed("bytes follow the last field");
+    return record;
   } catch (const codec::Malformed& error) {
     throw Damaged(fmt::format("the log record at byte {} is malformed: {}", offset, error.what()));
   }
@@ -69,8 +76,28 @@ Frame decode_frame(std::optional<std::string_view> body, uint64_t offset) {
 
 }  // namespace
 
+DepositChange DepositChange::between(const consensus::DepositMark& written, const consensus::Deposits& now) {
+  DepositChange change{.added = {now.last}};
+  for (const consensus::Deposit& deposit : now.kept) {
+    if (now.last.escrow == written.escrow && deposit.serial <= written.serial) {
+      change.carried.push_back(deposit.serial);
+    } else {
+      change.added.kept.push_back(deposit);
+    }
+  }
+  return change;
+}
+
+void DepositChange::apply_to(consensus::Deposits& deposits) const {
+  std::erase_if(deposits.kept, [this](const consensus::Deposit& deposit) {
+    return !std::ranges::binary_search(carried, deposit.serial);
+  });
+  deposits.kept.insert(deposits.kept.end(), added.kept.begin(), added.kept.end());
+  deposits.last = added.last;
+}
+
 std::string encode_header(const SegmentHeader& header) {
-  std::string block = seal(header, kHeaderSalt, 0);
+  std::string block = seal(kHeaderSalt, 0, header);
   block.resize(kBlockBytes);
   return block;
 }
@@ -81,7 +108,7 @@ SegmentHeader parse_header(std::string_view segment) {
 }
 
 std::string encode_frame(const Frame& frame, uint64_t salt, uint64_t offset) {
-  return seal(frame, salt, offset);
+  return frame.deposits ? seal(salt, offset, frame, *frame.deposits) : seal(salt, offset, frame);
 }
 
 Frame parse_frame(std::string_view bytes, uint64_t salt, uint64_t offset) {

@@ -19,6 +19,16 @@ struct SegmentHeader {
   LARCH_FIELDS(number, salt, previous_end)
 };
 
+// A server's deposits, in terms of those that the segment's earlier frames left.
+struct DepositChange {
+  std::vector<uint64_t> carried;  // The serials of the earlier ones that are still kept, rising.
+  consensus::Deposits added;
+  LARCH_FIELDS(carried, added)
+
+  static DepositChange between(const consensus::DepositMark& written, const consensus::Deposits& now);
+  void apply_to(consensus::Deposits& deposits) const;
+};
+
 // What one sync made durable. It counts whole or not at all.
 struct Frame {
   consensus::HardState hard_state;
@@ -26,6 +36,8 @@ struct Frame {
   bool restart = false;                   // Every entry of earlier frames is void.
   std::vector<consensus::Entry> entries;  // Consecutive. They void earlier frames' from the first one on.
   LARCH_FIELDS(hard_state, start, restart, entries)
+
+  std::optional<DepositChange> deposits;  // Follows the fields, if there is one.
 };
 
 struct Extent {

@@ -4,50 +4,80 @@
 #include <sys/mman.h>
 #include <xxhash.h>
 
-#include <span>
+#include <array>
 #include <system_error>
 
 namespace larch::storage {
 namespace {
 
-constexpr size_t kSlots = 2;
+template <class Record>
+struct Slot {
+  static_assert(std::has_unique_object_representations_v<Record>);
+
+  uint64_t sequence;
+  Record record;
+  uint64_t checksum;  // Of the rest.
+
+  uint64_t checksum_with(uint64_t seed) const {
+    return XXH3_64bits_withSeed(this, offsetof(Slot, checksum), seed);
+  }
+};
+
+// Written in turn.
+template <class Record>
+struct TwoSlots {
+  std::array<Slot<Record>, 2> slots;
+
+  // All zero, if there is none.
+  Slot<Record> newest(uint64_t seed) const {
+    Slot<Record> found{};
+    for (const Slot<Record>& slot : slots) {
+      if (slot.checksum == slot.checksum_with(seed) && slot.sequence > found.sequence) found = slot;
+    }
+    return found;
+  }
+
+  void write(uint64_t sequence, const Record& record, uint64_t seed) {
+    Slot<Record> slot{sequence, record, 0};
+    slot.checksum = slot.checksum_with(seed);
+    slots[sequence % slots.size()] = slot;
+  }
+};
+
+struct LogPromises {
+  Term term;
+  ServerId vote;
+  consensus::EntryId last;
+};
 
 }  // namespace
 
-struct WitnessFile::Slot {
-  uint64_t sequence;
-  consensus::Witness witness;
-  uint64_t checksum;  // Of the rest and the boot id.
+struct WitnessFile::Layout {
+  TwoSlots<LogPromises> log;
+  TwoSlots<consensus::DepositMark> deposited;
 };
-static_assert(std::has_unique_object_representations_v<consensus::Witness>);
 
-WitnessFile::WitnessFile(const Path& path, std::string boot_id) : boot_id_(std::move(boot_id)) {
-  constexpr size_t kBytes = kSlots * sizeof(Slot);
+WitnessFile::WitnessFile(const Path& path, const std::string& boot_id)
+    : seed_(XXH3_64bits(boot_id.data(), boot_id.size())) {
   const File file(path, O_RDWR | O_CREAT | O_NOFOLLOW);
-  if (file.size() < kBytes) file.write(0, std::string(kBytes, '\0'));
-  void* mapped = ::mmap(nullptr, kBytes, PROT_READ | PROT_WRITE, MAP_SHARED, file.descriptor(), 0);
+  if (const uint64_t size = file.size(); size < sizeof(Layout))
+    file.write(size, std::string(sizeof(Layout) - size, '\0'));
+  void* mapped = ::mmap(nullptr, sizeof(Layout), PROT_READ | PROT_WRITE, MAP_SHARED, file.descriptor(), 0);
   if (mapped == MAP_FAILED)
     throw std::system_error(errno, std::generic_category(), "cannot map " + path.string());
-  slots_ = static_cast<Slot*>(mapped);
-  for (const Slot& slot : std::span(slots_, kSlots)) {
-    if (slot.checksum != checksum_of(slot) || slot.sequence <= sequence_) continue;
-    sequence_ = slot.sequence;
-    found_ = slot.witness;
-  }
+  file_ = static_cast<Layout*>(mapped);
+  const auto [sequence, log, checksum] = file_->log.newest(seed_);
+  sequence_ = sequence;
+  if (sequence != 0) found_ = {log.term, log.vote, log.last, file_->deposited.newest(seed_).record};
 }
 
-WitnessFile::~WitnessFile() { ::munmap(slots_, kSlots * sizeof(Slot)); }
+WitnessFile::~WitnessFile() { ::munmap(file_, sizeof(Layout)); }
 
 std::string WitnessFile::this_boot() { return File("/proc/sys/kernel/random/boot_id", O_RDONLY).read(0, 64); }
 
 void WitnessFile::write(const consensus::Witness& witness) {
-  Slot slot{++sequence_, witness, 0};
-  slot.checksum = checksum_of(slot);
-  slots_[sequence_ % kSlots] = slot;
-}
-
-uint64_t WitnessFile::checksum_of(const Slot& slot) const {
-  return XXH3_64bits_withSeed(&slot, offsetof(Slot, checksum), XXH3_64bits(boot_id_.data(), boot_id_.size()));
+  file_->deposited.write(++sequence_, witness.deposited, seed_);
+  file_->log.write(sequence_, {witness.term, witness.vote, witness.last}, seed_);
 }
 
 }  // namespace larch::storage

@@ -12,7 +12,7 @@ namespace larch::storage {
 // only.
 class WitnessFile {
  public:
-  explicit WitnessFile(const Path& path, std::string boot_id = this_boot());
+  explicit WitnessFile(const Path& path, const std::string& boot_id = this_boot());
   WitnessFile(const WitnessFile&) = delete;
   WitnessFile& operator=(const WitnessFile&) = delete;
   ~WitnessFile();
@@ -25,12 +25,10 @@ class WitnessFile {
   void write(const consensus::Witness& witness);
 
  private:
-  struct Slot;
+  struct Layout;
 
-  uint64_t checksum_of(const Slot& slot) const;
-
-  const std::string boot_id_;
-  Slot* slots_ = nullptr;  // Two, written in turn.
+  const uint64_t seed_;  // Of the checksums, from the boot id.
+  Layout* file_ = nullptr;
   uint64_t sequence_ = 0;
   std::optional<consensus::Witness> found_;
 };

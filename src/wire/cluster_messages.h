@@ -32,6 +32,8 @@ struct Attach {
   uint64_t epoch = 0;  // Rises with each Attach of this agent process.
   LARCH_FIELDS(epoch)
 };
+// An agent whose epochs start here understands Escrow. An older one would hang up on it.
+inline constexpr uint64_t kEpochsWithEscrow = 1ULL << 48;
 struct Attached {
   uint64_t epoch = 0;
   LARCH_FIELDS(epoch)
@@ -78,6 +80,35 @@ struct Release {
   std::vector<RangeId> ranges;
   LARCH_FIELDS(ranges)
 };
+
+// From the leader: a blind request is safe once this leader and all these followers give a Receipt for it.
+struct Escrow {
+  EscrowId id;  // None: there is no escrow until further notice.
+  std::vector<ServerId> keepers;
+  LARCH_FIELDS(id, keepers)
+};
+// In place of the Request, on the attachment. It gets a Reply in any case, and perhaps a Receipt before that.
+struct Escrowed {
+  EscrowId escrow;
+  uint64_t tag = 0;  // Never used twice by one agent process.
+  Request request;
+  LARCH_FIELDS(escrow, tag, request)
+};
+// The same, straight to each keeper. It gets a Receipt or nothing.
+struct Deposit {
+  Escrowed copy;
+  LARCH_FIELDS(copy)
+};
+struct Receipt {
+  Route route;
+  SessionId session;
+  RequestNumber number;
+  uint64_t tag = 0;
+  LARCH_FIELDS(route, session, number, tag)
+};
+inline Receipt receipt_for(const Escrowed& escrowed) {
+  return {escrowed.request.route, escrowed.request.session.id, escrowed.request.number, escrowed.tag};
+}
 
 // The first message on a connection that one server opens to another for Raft.
 struct PeerHello {

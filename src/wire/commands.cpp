@@ -52,6 +52,24 @@ bool frees_locks(const Command& command) {
          std::holds_alternative<CloseSession>(command);
 }
 
+bool is_blind(const Command& command) {
+  size_t bytes = 0;
+  if (const auto* unlock = std::get_if<Unlock>(&command)) {
+    for (const Key& name : unlock->names) bytes += name.bytes.size();
+  } else if (const auto* set = std::get_if<Set>(std::get_if<Update>(&command))) {
+    bytes = set->key.bytes.size() + set->value.size();
+  } else if (!std::holds_alternative<UnlockAll>(command)) {
+    return false;
+  }
+  if (bytes > kMaxBlindBytes) return false;
+  try {
+    check(command);
+    return true;
+  } catch (const Error&) {
+    return false;
+  }
+}
+
 std::vector<Span> spans_written(const Command& command) {
   std::vector<Span> spans;
   if (const auto* update = std::get_if<Update>(&command)) {

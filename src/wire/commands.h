@@ -55,6 +55,10 @@ void check(const Command& command);
 // Such commands go first under overload.
 bool frees_locks(const Command& command);
 
+inline constexpr size_t kMaxBlindBytes = 4096;
+// A valid Set, Unlock or UnlockAll, of at most that size. Its reply is the same whatever the database holds.
+bool is_blind(const Command& command);
+
 // The keys that a command may change, as spans that don't overlap. Accepts unchecked commands.
 std::vector<Span> spans_written(const Command& command);
 

@@ -51,7 +51,7 @@ void Caller::execute(const Command& command, const Callback& done) {
       std::holds_alternative<CloseSession>(command)) {
     History::begin_unlock(diary_);
   }
-  const size_t write = writes_tree(command) ? History::begin_write(diary_, command) : 0;
+  const size_t write = writes_tree(command) ? history_.begin_write(diary_, command) : 0;
   session_->execute(command,
                     [this, command, write, start = history_.begin_lock(diary_), done](Result result) {
                       check_status(result);

@@ -13,6 +13,9 @@ namespace larch::sim {
 // A position in the one order of all writes.
 using Version = size_t;
 
+// Counts the ends of calls. One that begins at moment n comes after the first n of them.
+using Moment = size_t;
+
 struct Hold {
   Key name;
   LockMode mode = LockMode::exclusive;
@@ -29,6 +32,7 @@ inline bool conflict(const Hold& left, const Hold& right) {
 struct Diary {
   struct Write {
     Command command;
+    Moment began = 0;
     std::optional<Result> effect;  // What the model answered, once it has applied.
     Version version = 0;
     bool refused = false;  // The caller was told that it did not apply.

@@ -42,6 +42,11 @@ Faults::Faults(World& world)
       if (*active && random_.one_in(odds)) ambush(world_.server(id));
     });
   }
+  if (random_.one_in(3)) {
+    world.log().after_receipts([this, active = active_, odds = random_.one_of({2, 8, 32})](ServerId id) {
+      if (*active && random_.one_in(odds)) later(0s, [this, id] { ambush_escrow(world_.server(id)); });
+    });
+  }
   later(random_.between(0s, 1s), [this] { keep_striking(); });
   // The first moments of a term are where Raft is subtlest.
   world.log().on_new_term([this, active = active_, strikes_then = random_.one_in(3)] {
@@ -202,6 +207,21 @@ void Faults::ambush(ServerProcess& leader) {
       if (random_.one_in(3)) freeze(client, random_.one_in(6) ? random_.between(8s, 12s) : span + outage());
     });
   }
+}
+
+// The leader goes on giving receipts to agents, while its followers get none of its entries. Then a keeper
+// may lose what it hasn't synced, or its whole disk.
+void Faults::ambush_escrow(ServerProcess& leader) {
+  if (timeline_.now() < ambush_ends_) return;
+  timeline_.trace("FAULT: ambush of the escrow");
+  timeline_.tally("faults: leaders lost after a receipt");
+  const Duration span = random_.between(400ms, 1500ms);
+  ambush_ends_ = timeline_.now() + span;
+  sever({&leader}, servers_but(leader), true, span);
+  if (random_.one_in(2)) later(random_.spread(1ms, span), [this, &leader] { take_down(leader); });
+  if (random_.one_in(3)) later(random_.spread(1ms, span), [this] { crash_server(); });
+  if (random_.one_in(4)) later(random_.spread(1ms, span), [this] { swap_disk(); });
+  if (random_.one_in(6)) leaders_to_topple_ = random_.between(1, 3);
 }
 
 // One follower is cut off and stands. The rest, whose logs are kept from outgrowing its log, restart during

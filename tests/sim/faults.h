@@ -49,6 +49,7 @@ class Faults {
   void topple_leaders();
   void topple();
   void ambush(ServerProcess& leader);
+  void ambush_escrow(ServerProcess& leader);
   void restart_followers();
   void cut_server_link();
   void cut_agent();
@@ -66,6 +67,7 @@ class Faults {
   Random& random_;
   std::shared_ptr<bool> active_ = std::make_shared<bool>(true);
   std::vector<Kind> mix_;
+  Time ambush_ends_{};
   bool spares_sessions_ = true;
   int64_t leaders_to_topple_ = 0;
   Duration gap_;

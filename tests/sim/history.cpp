@@ -16,11 +16,11 @@ bool is_live(const Diary& diary) {
   return diary.session != nullptr && diary.session->state() == SessionState::live;
 }
 
-// False for refusals and repeats.
-bool uses_number(const wire::Reply& reply) {
-  const Status status = reply.result.status;
-  return !reply.repeat && status != Status::retry && status != Status::expired &&
-         status != Status::unknown_session;
+bool overlap(const Command& one, const Command& other) {
+  const std::vector<Span> spans = spans_written(other);
+  return std::ranges::any_of(spans_written(one), [&](const Span& span) {
+    return std::ranges::any_of(spans, [&](const Span& each) { return each.overlaps(span); });
+  });
 }
 
 }  // namespace
@@ -29,7 +29,7 @@ History::History(Timeline& timeline, const state::Options& options, bool checks_
     : timeline_(timeline),
       checks_tables_(checks_tables),
       machine_(store_, options),
-      versions_{std::make_shared<Model>()} {}
+      versions_{{std::make_shared<Model>()}} {}
 
 Diary& History::open_diary() {
   return diaries_.emplace_back(Diary{.number = static_cast<uint32_t>(diaries_.size())});
@@ -42,13 +42,15 @@ Diary* History::find(SessionId id) {
 
 void History::on_committed(const consensus::Entry& entry, Time proposed) {
   auto decoded = entry.payload.empty() ? state::Entry{} : codec::decode<state::Entry>(entry.payload.view());
-  decoded.starts_term = std::exchange(term_, entry.term) != entry.term;
+  const Term term_before = std::exchange(term_, entry.term);
+  decoded.starts_term = term_before != entry.term;
   if (decoded.starts_term) {
     for (const Diary& diary : diaries_) grants_.on_new_term(diary);
   }
   note_inputs(decoded);
   machine_.apply(state::Entry(decoded), {entry.index});
-  const state::Outcome outcome = machine_.commit();
+  state::Outcome outcome = machine_.commit();
+  if (decoded.starts_term) put_in_order_of_receipts(term_before, outcome.outgoing);
   if (checks_tables_ && !outcome.outgoing.empty()) machine_.check_invariants();
 
   note_expiries(outcome);
@@ -61,6 +63,39 @@ void History::on_committed(const consensus::Entry& entry, Time proposed) {
     }
   }
   note_renewals(decoded, proposed);
+  run_checks();
+}
+
+void History::on_receipt(Term term, const wire::Receipt& receipt) {
+  receipts_.try_emplace({term, receipt.session, receipt.number}, receipts_.size());
+}
+
+// They apply in one entry, so nobody sees the order that it lists them in. Replies of one session, and writes
+// that overlap, keep that order all the same, so the tree ends up as the servers have it.
+void History::put_in_order_of_receipts(Term term, std::vector<state::Outgoing>& recovered) {
+  std::vector<std::pair<size_t, wire::Reply>> ranked;
+  for (const state::Outgoing& outgoing : recovered) {
+    const auto& reply = std::get<wire::Reply>(outgoing.message);
+    if (!state::uses_number(reply)) continue;
+    const auto receipt = receipts_.find({term, reply.session, reply.number});
+    const bool told = receipt != receipts_.end();
+    timeline_.tally(told ? "requests recovered after a receipt" : "requests recovered without a receipt");
+    ranked.emplace_back(told ? receipt->second : receipts_.size(), reply);
+  }
+  const auto command = [this](const wire::Reply& reply) {
+    return by_id_.at(reply.session)->logged.at(reply.number);
+  };
+  for (auto later = ranked.rbegin(); later != ranked.rend(); ++later) {
+    for (auto earlier = std::next(later); earlier != ranked.rend(); ++earlier) {
+      const wire::Reply& reply = earlier->second;
+      if (reply.session == later->second.session || overlap(command(reply), command(later->second)) ||
+          (frees_locks(command(reply)) && std::holds_alternative<Lock>(command(later->second))))
+        earlier->first = std::min(earlier->first, later->first);
+    }
+  }
+  std::ranges::stable_sort(ranked, {}, [](const auto& pair) { return pair.first; });
+  recovered.clear();
+  for (auto& [rank, reply] : ranked) recovered.push_back({{}, std::move(reply)});
 }
 
 void History::note_inputs(const state::Entry& entry) {
@@ -99,7 +134,7 @@ void History::note_expiries(const state::Outcome& outcome) {
     Diary& diary = *by_id_.at(id);
     const auto closes = [&](const state::Outgoing& outgoing) {
       const auto* reply = std::get_if<wire::Reply>(&outgoing.message);
-      return reply != nullptr && reply->session == id && uses_number(*reply) &&
+      return reply != nullptr && reply->session == id && state::uses_number(*reply) &&
              std::holds_alternative<CloseSession>(diary.logged.at(reply->number));
     };
     if (std::ranges::none_of(outcome.outgoing, closes)) on_ended(diary);
@@ -109,7 +144,7 @@ void History::note_expiries(const state::Outcome& outcome) {
 void History::on_reply(const wire::Reply& reply) {
   Diary* diary = find(reply.session);
   if (reply.repeat) timeline_.tally("repeats answered from stored replies");
-  if (diary == nullptr || !uses_number(reply)) return;
+  if (diary == nullptr || !state::uses_number(reply)) return;
   const Command& command = diary->logged.at(reply.number);
   if (diary->expired != Time::max())
     timeline_.fail("{} applied after its session expired", describe(command));
@@ -134,7 +169,7 @@ void History::take_effect(Diary& diary, const Command& command) {
   auto tree = std::make_shared<Model>(latest());
   write.effect = apply(*tree, command);
   write.version = versions_.size();
-  versions_.push_back(std::move(tree));
+  versions_.push_back({std::move(tree), write.began});
   if (timeline_.tracing()) timeline_.trace("version {} is {}", write.version, describe(command));
 }
 
@@ -157,7 +192,7 @@ void History::observe(Diary& diary, Version version) {
 }
 
 bool History::answers(Version version, const Read& read, const Result& result) const {
-  MapReader tree(*versions_[version]);
+  MapReader tree(*versions_[version].tree);
   return evaluate(tree, read) == result;
 }
 
@@ -169,17 +204,49 @@ void History::end_read(Diary& diary, const Start& start, const Read& read, const
     if (!answers(views_.at(page->view), read, result)) timeline_.fail("a view changed: {}", describe(read));
     return;
   }
-  const Version least = std::max(start.floor, diary.seen);
-  for (Version version = least; version < versions_.size(); ++version) {
-    if (answers(version, read, result)) return observe(diary, version);
-  }
-  MapReader tree(*versions_[least]);
-  timeline_.fail("stale or wrong read: session #{} asked {} and got {}, but version {} has {}", diary.number,
-                 describe(read), describe(result), least, describe(evaluate(tree, read)));
+  const auto least = [this, &diary, start] { return std::max(floors_.at(start.moment), diary.seen); };
+  const auto complaint = [=, this, &diary] {
+    MapReader tree(*versions_[least()].tree);
+    return fmt::format("stale or wrong read: session #{} asked {} and got {}, but version {} has {}",
+                       diary.number, describe(read), describe(result), least(),
+                       describe(evaluate(tree, read)));
+  };
+  const auto settle = [=, this, &diary, ended = moment()] {
+    Version version = least();
+    for (; version < versions_.size() && versions_[version].began <= ended; ++version) {
+      if (!answers(version, read, result)) continue;
+      observe(diary, version);
+      return true;
+    }
+    if (version == versions_.size() && has_unapplied_blind_write(ended)) return false;
+    timeline_.fail("{}", complaint());
+    return true;
+  };
+  add_check({settle, complaint});
 }
 
-size_t History::begin_write(Diary& diary, const Command& command) {
-  diary.writes.push_back({command});
+bool History::has_unapplied_blind_write(Moment began_by) const {
+  return std::ranges::any_of(diaries_, [&](const Diary& diary) {
+    return diary.expired == Time::max() &&
+           std::any_of(diary.writes.begin() + static_cast<ptrdiff_t>(diary.next_write), diary.writes.end(),
+                       [&](const Diary::Write& write) {
+                         return !write.refused && write.began <= began_by && is_blind(write.command);
+                       });
+  });
+}
+
+void History::add_check(Check check) {
+  unchecked_.push_back(std::move(check));
+  if (unchecked_.size() == 1) run_checks();
+}
+
+void History::run_checks() {
+  for (; !unchecked_.empty() && unchecked_.front().settle(); unchecked_.pop_front())
+    floors_.push_back(floor_);
+}
+
+size_t History::begin_write(Diary& diary, const Command& command) const {
+  diary.writes.push_back({command, moment()});
   return diary.writes.size() - 1;
 }
 
@@ -189,13 +256,23 @@ void History::end_write(Diary& diary, size_t write, const Result& result) {
   timeline_.tally("writes checked");
   call.refused = !result.ok() && result.status != Status::condition_failed;
   if (call.refused && !call.effect) return;
-  if (!call.effect || call.effect->status != result.status || (result.ok() && *call.effect != result)) {
-    return timeline_.fail("wrong reply: session #{} asked {} and got {}, but the model says {}", diary.number,
-                          describe(call.command), describe(result),
-                          call.effect ? describe(*call.effect) : "that it never applied");
-  }
-  if (call.version <= diary.seen) timeline_.fail("{} overtook an earlier read", describe(call.command));
-  observe(diary, call.version);
+  const auto complaint = [&diary, &call, result] {
+    return fmt::format("wrong reply: session #{} asked {} and got {}, but the model says {}", diary.number,
+                       describe(call.command), describe(result),
+                       call.effect ? describe(*call.effect) : "that it never applied");
+  };
+  if (!call.effect && !is_blind(call.command)) return timeline_.fail("{}", complaint());
+  if (!call.effect) timeline_.tally("writes told before their commit");
+  const auto settle = [=, this, &diary, &call] {
+    if (!call.effect) return false;
+    if (call.effect->status != result.status || (result.ok() && *call.effect != result))
+      timeline_.fail("{}", complaint());
+    if (call.version <= std::max(diary.seen, floors_.at(call.began)))
+      timeline_.fail("{} overtook an earlier call", describe(call.command));
+    observe(diary, call.version);
+    return true;
+  };
+  add_check({settle, complaint});
 }
 
 void History::begin_unlock(Diary& diary) {
@@ -206,7 +283,10 @@ void History::begin_unlock(Diary& diary) {
 void History::on_granted(Diary& diary, const GrantWatch::Start& start, const Lock& lock,
                          const Result& result) {
   timeline_.tally("locks granted");
-  observe(diary, grants_.on_told(diary, start, lock, result));
+  add_check({[this, &diary, version = grants_.on_told(diary, start, lock, result)] {
+    observe(diary, version);
+    return true;
+  }});
   // With an unlock already on its way, the caller can't count on the lock.
   if (start.unlocks == diary.unlocks.size()) {
     for (const Key& name : lock.names) diary.holds.push_back({name, lock.mode});

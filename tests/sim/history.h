@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 #include <map>
 #include <memory>
 
@@ -16,10 +17,13 @@ namespace larch::sim {
 // Holds every answer against the promises. The committed log only suggests an order of the writes. The run is
 // linearizable if the model, taking them in that order, gives every answer, at a version that no call which
 // had already ended was past.
+//
+// A Set may be answered from escrow, and read from its agent's cache, before the log has it. Such an answer
+// waits to be checked, and all later ones wait behind it.
 class History {
  public:
   struct Start {
-    Version floor = 0;
+    Moment moment = 0;
     Time time{};
   };
 
@@ -28,11 +32,14 @@ class History {
   // From the log, in order.
   void on_committed(const consensus::Entry& entry, Time proposed);
 
+  // From leaders. It too only suggests an order: of the writes that the next leader recovers.
+  void on_receipt(Term term, const wire::Receipt& receipt);
+
   // From callers.
   Diary& open_diary();
-  Start begin_read() const { return {floor_, timeline_.now()}; }
+  Start begin_read() const { return {moment(), timeline_.now()}; }
   void end_read(Diary& diary, const Start& start, const Read& read, const Result& result);
-  static size_t begin_write(Diary& diary, const Command& command);
+  size_t begin_write(Diary& diary, const Command& command) const;
   void end_write(Diary& diary, size_t write, const Result& result);
   GrantWatch::Start begin_lock(const Diary& diary) const { return grants_.begin_lock(diary); }
   static void begin_unlock(Diary& diary);
@@ -40,12 +47,29 @@ class History {
   // Call whenever the library says that the session is live.
   void check_live(const Diary& diary);
 
+  // Empty once the log has borne out every answer.
+  std::string unproven() const { return unchecked_.empty() ? "" : unchecked_.front().complaint(); }
   bool grants_settled() const { return grants_.settled(); }
   state::Machine& reference() { return machine_; }
-  const Model& latest() const { return *versions_.back(); }
+  const Model& latest() const { return *versions_.back().tree; }
   const std::deque<Diary>& diaries() const { return diaries_; }
 
  private:
+  // The end of a call.
+  struct Check {
+    std::function<bool()> settle;  // False: the log may yet bear it out.
+    std::function<std::string()> complaint;
+  };
+  struct Stage {
+    std::shared_ptr<const Model> tree;
+    Moment began = 0;  // Of the write that made it.
+  };
+
+  Moment moment() const { return floors_.size() - 1 + unchecked_.size(); }
+  void add_check(Check check);
+  void run_checks();
+  bool has_unapplied_blind_write(Moment began_by) const;
+  void put_in_order_of_receipts(Term term, std::vector<state::Outgoing>& recovered);
   void note_inputs(const state::Entry& entry);
   void note_renewals(const state::Entry& entry, Time proposed);
   void note_expiries(const state::Outcome& outcome);
@@ -63,8 +87,11 @@ class History {
   state::Machine machine_;
   Term term_;
   GrantWatch grants_{timeline_};
-  std::vector<std::shared_ptr<const Model>> versions_;
-  Version floor_ = 0;  // Some caller has seen this.
+  std::vector<Stage> versions_;
+  Version floor_ = 0;               // Some caller has seen this.
+  std::vector<Version> floors_{0};  // The same, at each moment up to the first unchecked.
+  std::deque<Check> unchecked_;
+  std::map<std::tuple<Term, SessionId, RequestNumber>, size_t> receipts_;  // In the order given.
   std::deque<Diary> diaries_;
   std::map<uint64_t, Diary*> by_nonce_;
   std::map<SessionId, Diary*> by_id_;

@@ -23,6 +23,12 @@ class LogWatch {
     if (on_early_grant_) on_early_grant_(leader);
   }
 
+  void on_receipt(ServerId leader, Term term, const wire::Receipt& receipt) {
+    history_.on_receipt(term, receipt);
+    if (on_receipt_) on_receipt_(leader);
+  }
+
+  void after_receipts(std::function<void(ServerId)> task) { on_receipt_ = std::move(task); }
   void on_new_term(Task task) { on_new_term_ = std::move(task); }
   void after_early_grants(std::function<void(ServerId)> task) { on_early_grant_ = std::move(task); }
 
@@ -43,6 +49,7 @@ class LogWatch {
   History& history_;
   Task on_new_term_;
   std::function<void(ServerId)> on_early_grant_;
+  std::function<void(ServerId)> on_receipt_;
   std::map<Term, Reign> reigns_;
   std::map<std::pair<Index, Term>, std::set<ServerId>> synced_;  // Of uncommitted entries.
   std::vector<consensus::Entry> committed_;

@@ -11,6 +11,7 @@ namespace larch::sim {
 // What the log's files hold. A copy of it is an old disk.
 struct MemoryLog {
   consensus::HardState hard_state;
+  consensus::Deposits deposits;
   consensus::EntryId start;
   std::deque<consensus::Entry> entries;
 
@@ -22,17 +23,17 @@ struct MemoryLog {
   void write(const consensus::WriteBatch& batch, size_t steps = std::numeric_limits<size_t>::max()) {
     const auto step = [&] { return steps > 0 && steps-- > 0; };
     if (step() && batch.hard_state) hard_state = *batch.hard_state;
+    if (step() && batch.deposits) deposits = *batch.deposits;
     if (step() && batch.restart_after) {
       start = *batch.restart_after;
       entries.clear();
     }
-    if (step() && !batch.entries.empty()) {
-      const Index first = batch.entries.front().index;
-      LARCH_CHECK(first > start.index && first <= last() + 1);
-      entries.resize(first - start.index - 1);
-    }
     for (const consensus::Entry& entry : batch.entries) {
-      if (step()) entries.push_back(entry);
+      if (!step()) break;
+      // As in the real log, where an entry voids those from its index on by being written.
+      LARCH_CHECK(entry.index > start.index && entry.index <= last() + 1);
+      entries.resize(entry.index - start.index - 1);
+      entries.push_back(entry);
     }
     if (!step() || !batch.discard_through) return;
     for (; start.index < batch.discard_through->index; entries.pop_front()) start = entries.at(0).id();
@@ -47,7 +48,8 @@ struct MemoryLog {
   }
 
   consensus::Recovered recover() const {
-    consensus::Recovered recovered{.hard_state = hard_state, .start = start, .known_bad = !hard_state.term};
+    consensus::Recovered recovered{
+        .hard_state = hard_state, .deposits = deposits, .start = start, .known_bad = !hard_state.term};
     for (const consensus::Entry& entry : entries) recovered.add(entry);
     return recovered;
   }

@@ -50,6 +50,8 @@ void ServerProcess::on_death() {
   timeline().tally("ranges leased", counters.fills);
   timeline().tally("ranges recalled", counters.recalls);
   timeline().tally("locks granted early", counters.early_grants);
+  timeline().tally("receipts of leaders", counters.receipts);
+  timeline().tally("reads behind receipts", counters.reads_behind_receipts);
   timeline().tally("drafts accepted", counters.drafts_accepted);
   timeline().tally("drafts rejected", counters.drafts_rejected);
   timeline().tally("drafts given up", counters.drafts_given_up);
@@ -80,12 +82,21 @@ void ServerProcess::on_power_loss() {
 }
 
 void ServerProcess::send(wire::ConnectionId connection, const wire::Message& message) {
+  if (leads()) watch_for_receipt(message);
   if (old_ && std::holds_alternative<wire::AdminCall>(message)) return;
   const auto* reply = std::get_if<wire::AdminReply>(&message);
   if (!old_ || reply == nullptr) return Process::send(connection, message);
   wire::AdminReply older = *reply;
   if (const size_t at = older.body.find("newest_format"); at != std::string::npos) older.body[at] = '_';
   Process::send(connection, older);
+}
+
+void ServerProcess::watch_for_receipt(const wire::Message& message) {
+  const auto* relayed = std::get_if<wire::Relayed>(&message);
+  const wire::Message inner =
+      relayed != nullptr && !relayed->message.empty() ? wire::decode(relayed->message) : wire::Message();
+  if (const auto* receipt = std::get_if<wire::Receipt>(relayed != nullptr ? &inner : &message))
+    watch_.on_receipt(id_, raft_->term(), *receipt);
 }
 
 void ServerProcess::after_event() {

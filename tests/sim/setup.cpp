@@ -17,6 +17,7 @@ void vary_raft(Random& random, consensus::Options& raft) {
   vary(random, raft.memory_bytes, {0, 2000});
   raft.retained_bytes = random.one_of<size_t>({0, 1000, 10'000, 1 << 20});
   vary(random, raft.held_bytes, {20'000});
+  vary(random, raft.deposit_bytes, {100, 400});
   vary(random, raft.hold_grace, {1s});
 }
 
@@ -47,6 +48,10 @@ void vary_server(Random& random, server::Options& server) {
   vary(random, server.draft_patience, {2ms, 2s});
   vary(random, server.oldest_draft, {0ms, 5s});
   vary(random, server.max_read_bytes, {300});
+  server.escrow_period = random.one_of<Duration>({1ms, 20ms, 200ms});
+  server.least_escrow_saving = random.one_of<Duration>({-10s, -10s, 150us});
+  vary(random, server.most_escrowed_requests, {30, 300});
+  vary(random, server.longest_final_reply_wait, {50ms});
   vary(random, server.merge_pause, {50ms});
   vary(random, server.apply_batch_bytes, {1, 500});
   server.flush_after_entries = random.one_of({1, 10, 100});

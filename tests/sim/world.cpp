@@ -139,6 +139,8 @@ void World::audit() {
   demand("a grant that was told never reached the log", kRecovery,
          [this] { return history_.grants_settled(); });
   audit_tree();
+  // The auditor's writes came after all of those.
+  if (const std::string answer = history_.unproven(); !answer.empty()) timeline_.fail("{}", answer);
   audit_replicas();
 }
 
