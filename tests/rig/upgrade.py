@@ -8,6 +8,7 @@ from pathlib import Path
 
 from rig import BUILD, LARCH, Round, make_parser, run, wait_for
 
+NEWEST_FORMAT = 3
 STEP_SECONDS = 1.5  # Of load on each mix of versions.
 
 
@@ -17,7 +18,7 @@ class Mixed(Round):
     def run(self, seconds):
         super().run(seconds)
         if any(server.argv[0] != LARCH for server in self.bed.servers):
-            assert max(self.bed.formats()) == 1, "the format was raised beside an old server"
+            assert max(self.bed.formats()) < NEWEST_FORMAT, "the format was raised beside an old server"
 
     def _build_for(self, recorder):
         return self.options.old if recorder.endswith(tuple("13579")) else BUILD
@@ -67,13 +68,14 @@ class Last(Mixed):
     """The cluster has raised its format by itself, so the old program must refuse its data."""
 
     def run(self, seconds):
-        wait_for(lambda: self.bed.formats() == {2}, what="format 2")
+        wait_for(lambda: self.bed.formats() == {NEWEST_FORMAT}, what="the newest format")
         super().run(seconds)
         server = self.bed.servers[0]
         server.stop()
         old = subprocess.run([self.options.old / "larch", *server.argv[1:]], text=True, capture_output=True,
                              timeout=60)
-        assert old.returncode != 0 and "state has format 2" in old.stderr, old.stderr
+        refusals = (f"state has format {NEWEST_FORMAT}", "is in disk format 2")
+        assert old.returncode != 0 and any(words in old.stderr for words in refusals), old.stderr
         server.start()
         self.bed.await_sound()
         self.bed.admin("verify", "--timeout", 60)

@@ -218,6 +218,14 @@ void Faults::ambush_escrow(ServerProcess& leader) {
   const Duration span = random_.between(400ms, 1500ms);
   ambush_ends_ = timeline_.now() + span;
   sever({&leader}, servers_but(leader), true, span);
+  if (!spares_sessions_ && random_.one_in(2)) {
+    // One agent keeps its cache with the old leader, which hears nothing of what the others deposit.
+    for (AgentProcess& agent : world_.agents()) {
+      const bool stays = &agent == &world_.agents().front();
+      sever({&agent}, stays ? servers_but(leader) : std::vector<Process*>{&leader}, true, span);
+    }
+    return;
+  }
   if (random_.one_in(2)) later(random_.spread(1ms, span), [this, &leader] { take_down(leader); });
   if (random_.one_in(3)) later(random_.spread(1ms, span), [this] { crash_server(); });
   if (random_.one_in(4)) later(random_.spread(1ms, span), [this] { swap_disk(); });

@@ -22,6 +22,10 @@ SYMPTOMS = {
     "trust_follower": "stale or wrong read",
     "time_out_heir": "a grant was undone|wrong word on the last holder",
     "reuse_fence": "fencing number",
+    "forget_deposits": "it never applied",
+    "recover_at_once": "stale or wrong read",
+    "read_past_receipt": "stale or wrong read",
+    "receipt_before_sync": "it never applied",
 }
 
 
@@ -41,7 +45,9 @@ def test_random_faults_break_no_promise_and_reach_the_rare_paths():
                  "agents: fetches_with_locks", "locks handed over", "grants told before their commit",
                  "early grants that a new leader inherited", "early grants that the log numbered otherwise",
                  "sessions that expired with a grant that the log lacked", "grants after an expired holder",
-                 "reads from a client's cache", "drafts accepted", "drafts rejected", "drafts given up"]:
+                 "reads from a client's cache", "drafts accepted", "drafts rejected", "drafts given up",
+                 "writes told before their commit", "reads behind receipts",
+                 "requests recovered after a receipt", "requests recovered without a receipt"]:
         assert tallies.get(what, 0) > 0, what
 
 

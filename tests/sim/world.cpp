@@ -122,10 +122,17 @@ void World::settle_doubt() {
 void World::demand(const char* what, Duration limit, const std::function<bool()>& done) {
   const Time end = timeline_.now() + limit;
   while (timeline_.failure().empty() && !done()) {
-    if (timeline_.now() >= end) timeline_.fail("no progress: {}{}", what, survey());
+    if (timeline_.now() >= end) {
+      demand_proofs();  // A session whose write was lost is stuck, and that is the better explanation.
+      timeline_.fail("no progress: {}{}", what, survey());
+    }
     if (leader() == nullptr) settle_doubt();
     timeline_.run_for(kAuditPeriod);
   }
+}
+
+void World::demand_proofs() {
+  if (const std::string answer = history_.unproven(); !answer.empty()) timeline_.fail("{}", answer);
 }
 
 void World::audit() {
@@ -139,8 +146,7 @@ void World::audit() {
   demand("a grant that was told never reached the log", kRecovery,
          [this] { return history_.grants_settled(); });
   audit_tree();
-  // The auditor's writes came after all of those.
-  if (const std::string answer = history_.unproven(); !answer.empty()) timeline_.fail("{}", answer);
+  demand_proofs();  // The auditor's writes came after every answer.
   audit_replicas();
 }
 

@@ -38,6 +38,8 @@ class EarlyGrant : public Scenario {
   }
   // The heir is told, the leader dies, and the holder sleeps before it can repeat its unlock.
   void lose_the_unlock(const Pending& grant) {
+    for (size_t i = 0; i < 2; ++i)
+      world().network().cut(agent(0), follower(i));  // Or a keeper would have it.
     ASSERT_TRUE(is_granted_early(grant, Unlock{{name}}));
     ASSERT_TRUE(grant->has_value());
     holder_process().pause();
@@ -192,7 +194,7 @@ TEST_P(EarlyGrant, NoneIsMadeUntilEveryMemberHasSaidThatItKnowsTheFormat) {
   EXPECT_EQ(format(), 1);
   old.start();
   run(3s);
-  EXPECT_EQ(format(), 2);
+  EXPECT_EQ(format(), state::kNewestFormat);
   std::swap(holder, heir);
   EXPECT_TRUE(is_granted_early(queue(*heir), Unlock{{name}}));
 }

@@ -198,12 +198,14 @@ TEST_P(Leases, ALockOrUnlockWhoseReplyIsLostInAFailoverCountsOnce) {
   Caller& holder = open(0);
   Caller& rival = open(1);
   const auto call_losing_reply = [&](const Command& command) {
+    const uint64_t repeats = tally("repeats answered from stored replies");
     ServerProcess& victim = leader();
     world().network().cut(victim, agent(0));
     const Pending pending = start(holder, command);
     run(20ms);
     victim.cut_power();
     Result result = await(pending);
+    EXPECT_GT(tally("repeats answered from stored replies"), repeats);
     world().heal();
     run(2s);
     return result;
@@ -211,7 +213,6 @@ TEST_P(Leases, ALockOrUnlockWhoseReplyIsLostInAFailoverCountsOnce) {
   ASSERT_TRUE(call(holder, lock_now(patient)).ok());
   ASSERT_TRUE(call_losing_reply(lock_now(patient)).ok());
   ASSERT_TRUE(call_losing_reply(Unlock{{patient}}).ok());
-  EXPECT_EQ(tally("repeats answered from stored replies"), 2);
   EXPECT_EQ(call(rival, lock_now(patient)).status, Status::lock_timeout);
   ASSERT_TRUE(call(holder, Unlock{{patient}}).ok());
   EXPECT_TRUE(call(rival, lock_now(patient)).ok());

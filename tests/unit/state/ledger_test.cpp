@@ -61,7 +61,7 @@ TEST(Ledger, AnotherFormatOrAMissingRecordIsRefused) {
     driver.restart();
   };
   EXPECT_NO_THROW(start_after_writing("\0v"s, "1"));
-  EXPECT_THROW(start_after_writing("\0v"s, "3"), std::runtime_error);
+  EXPECT_THROW(start_after_writing("\0v"s, std::to_string(kNewestFormat + 1)), std::runtime_error);
   EXPECT_THROW(start_after_writing("\0j0000000000000001"s, std::nullopt), std::runtime_error);
 }
 

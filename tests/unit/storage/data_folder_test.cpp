@@ -61,9 +61,19 @@ TEST_F(DataFolderTest, RefusesASecondUserAnotherServerAnotherClusterAndAnotherFo
   for (const Identity& other : {Identity{"cluster", ServerId{2}}, Identity{"other", ServerId{1}}}) {
     EXPECT_THAT([&] { open(other); }, ThrowsMessage<std::runtime_error>(HasSubstr("belongs to server 1")));
   }
-  write_sealed(path() / "identity", "format 2\n");
-  EXPECT_THAT([&] { open(); }, ThrowsMessage<std::runtime_error>(HasSubstr("format 2")));
+  write_sealed(path() / "identity", "format 3\n");
+  EXPECT_THAT([&] { open(); }, ThrowsMessage<std::runtime_error>(HasSubstr("format 3")));
   EXPECT_FALSE(fs::exists(path() / "damaged"));
+}
+
+TEST_F(DataFolderTest, MovesToFormatTwoWithItsFirstDeposit) {
+  form();
+  open().log().write(std::vector<consensus::WriteBatch>{{.hard_state = consensus::HardState{Term{2}}}});
+  EXPECT_THAT(read_sealed(path() / "identity"), HasSubstr("format 1"));
+  const consensus::Deposits deposits{{{Term{2}, 1}, 1}, {{{7}, {3}, consensus::Payload("a set"), 1}}};
+  open().log().write(std::vector<consensus::WriteBatch>{{.deposits = deposits}});
+  EXPECT_THAT(read_sealed(path() / "identity"), HasSubstr("format 2"));
+  EXPECT_EQ(open().take_recovered().deposits, deposits);
 }
 
 TEST_F(DataFolderTest, AnyMissingOrGarbledPartSetsTheRestAside) {
@@ -113,10 +123,18 @@ TEST_F(DataFolderTest, AnInstalledCheckpointStaysAndTheOldStoreGoesWithItsLastRe
 
 TEST_F(DataFolderTest, TheWitnessOutlivesTheFolder) {
   form();
-  const Witness witness{Term{4}, ServerId{2}, {Index{1}, Term{1}}};
+  const Witness witness{Term{4}, ServerId{2}, {Index{1}, Term{1}}, {{Term{4}, 2}, 7}};
   open().log().write(std::vector<consensus::WriteBatch>{{.witness = witness}});
   fs::remove_all(path());
   EXPECT_EQ(open().take_recovered().witness, witness);
+}
+
+TEST(Witness, OneFromBeforeDepositsStillCounts) {
+  const Scratch scratch;
+  const Path path = scratch / "witness";
+  WitnessFile(path, "boot").write({.term = Term{1}, .deposited = {{Term{1}, 1}, 1}});
+  fs::resize_file(path, 96);
+  EXPECT_EQ(WitnessFile(path, "boot").found(), Witness{.term = Term{1}});
 }
 
 TEST(Witness, CountsForOneBootAndSurvivesATornUpdate) {

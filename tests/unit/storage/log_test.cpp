@@ -59,6 +59,7 @@ struct Model {
   WriteBatch change() {
     WriteBatch batch;
     if (random() % 5 == 0) batch.hard_state = hard_state = {hard_state.term + 1, ServerId{random() % 4}};
+    if (random() % 3 == 0) batch.deposits = change_deposits();
     if (random() % 60 == 0) {
       batch.restart_after = start = {start.index + random() % 50, hard_state.term};
       entries.clear();
@@ -79,10 +80,21 @@ struct Model {
     }
     return batch;
   }
+  consensus::Deposits change_deposits() {
+    if (!deposits.last.escrow || random() % 40 == 0)
+      deposits = {{{hard_state.term, deposits.last.escrow.number + 1}}};
+    std::erase_if(deposits.kept, [&](const consensus::Deposit& /*any*/) { return random() % 8 == 0; });
+    for (uint64_t count = random() % 3; count > 0; --count) {
+      deposits.kept.push_back(
+          {{random()}, {random()}, Payload(std::to_string(random())), ++deposits.last.serial});
+    }
+    return deposits;
+  }
   Index last() const { return start.index + entries.size(); }
 
   std::mt19937_64 random{1};
   consensus::HardState hard_state;
+  consensus::Deposits deposits;
   consensus::EntryId start;
   std::vector<Entry> entries;
 };
@@ -101,6 +113,7 @@ TEST_F(LogTest, AgreesWithAListThroughTruncationsDiscardsAndRestarts) {
     consensus::Recovered expected{.start = model.start};
     for (const Entry& entry : model.entries) expected.add(entry);
     ASSERT_EQ(recovered_.hard_state, model.hard_state);
+    ASSERT_EQ(recovered_.deposits, model.deposits);
     ASSERT_EQ(recovered_.start, model.start);
     ASSERT_EQ(recovered_.memberships, expected.memberships);
     ASSERT_TRUE(std::ranges::equal(recovered_.entries, expected.entries, [](auto one, auto other) {
