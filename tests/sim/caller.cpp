@@ -56,6 +56,7 @@ void Caller::execute(const Command& command, const Callback& done) {
                     [this, command, write, start = history_.begin_lock(diary_), done](Result result) {
                       check_status(result);
                       if (writes_tree(command)) history_.end_write(diary_, write, result);
+                      if (frees_locks(command) && result.ok()) history_.end_unlock(diary_);
                       if (const auto* lock = std::get_if<Lock>(&command); lock != nullptr && result.ok()) {
                         history_.on_granted(diary_, start, *lock, result);
                       }

@@ -46,6 +46,8 @@ struct Diary {
   Version seen = 0;
   std::vector<Hold> holds;      // As the caller believes.
   std::vector<size_t> unlocks;  // For each call that frees locks, how many writes came before it.
+  size_t unlocks_told = 0;
+  size_t unlocks_applied = 0;
   std::map<RequestNumber, Command> logged;
   Time renewed{};
   Time expired = Time::max();

@@ -149,6 +149,7 @@ void History::on_reply(const wire::Reply& reply) {
   if (diary->expired != Time::max())
     timeline_.fail("{} applied after its session expired", describe(command));
   if (writes_tree(command)) take_effect(*diary, command);
+  if (frees_locks(command) && reply.result.ok()) ++diary->unlocks_applied;
   grants_.on_outcome(*diary, reply.number, reply.result, versions_.size() - 1);
   if (std::holds_alternative<Lock>(command) && reply.result.ok() &&
       std::ranges::count(asked_now_, diary) == 0)
@@ -278,6 +279,13 @@ void History::end_write(Diary& diary, size_t write, const Result& result) {
 void History::begin_unlock(Diary& diary) {
   diary.holds.clear();
   diary.unlocks.push_back(diary.writes.size());
+}
+
+void History::end_unlock(Diary& diary) {
+  add_check({[&diary, told = ++diary.unlocks_told] { return diary.unlocks_applied >= told; },
+             [&diary] {
+               return fmt::format("session #{} was told of an unlock, but it never applied", diary.number);
+             }});
 }
 
 void History::on_granted(Diary& diary, const GrantWatch::Start& start, const Lock& lock,

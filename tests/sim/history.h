@@ -43,6 +43,7 @@ class History {
   void end_write(Diary& diary, size_t write, const Result& result);
   GrantWatch::Start begin_lock(const Diary& diary) const { return grants_.begin_lock(diary); }
   static void begin_unlock(Diary& diary);
+  void end_unlock(Diary& diary);  // It succeeded.
   void on_granted(Diary& diary, const GrantWatch::Start& start, const Lock& lock, const Result& result);
   // Call whenever the library says that the session is live.
   void check_live(const Diary& diary);

@@ -23,10 +23,11 @@ SYMPTOMS = {
     "time_out_heir": "a grant was undone|wrong word on the last holder",
     "reuse_fence": "fencing number",
     "forget_deposits": "it never applied",
-    "recover_at_once": "stale or wrong read",
     "read_past_receipt": "stale or wrong read",
     "receipt_before_sync": "it never applied",
 }
+# Those that random seeds reach too seldom, and the scripted story that catches each.
+STORIES = {"recover_at_once": "ADepositThatNoLeaderSawWaitsOutTheCachesThatHideIt"}
 
 
 def simulate(*arguments, plant="none"):
@@ -59,7 +60,7 @@ def test_seeds_replay_exactly_in_another_process():
 
 def test_every_planted_bug_has_a_symptom_here():
     header = (ROOT / "src" / "base" / "planted.h").read_text()
-    assert set(re.findall(r"^  (\w+),$", header, re.MULTILINE)) == {"none", *SYMPTOMS}
+    assert set(re.findall(r"^  (\w+),$", header, re.MULTILINE)) == {"none", *SYMPTOMS, *STORIES}
 
 
 @pytest.mark.planted
@@ -71,3 +72,11 @@ def test_a_planted_bug_is_caught_and_its_seed_replays(bug):
     print(failure[0])
     assert failure[0] in simulate("--seed", failure[1], plant=bug).stdout
     assert simulate("--seed", failure[1]).returncode == 0
+
+
+@pytest.mark.planted
+@pytest.mark.parametrize("bug", STORIES)
+def test_a_planted_bug_is_caught_by_its_story(bug):
+    story = subprocess.run([SIMULATOR.with_name("test_sim"), f"--gtest_filter=*{STORIES[bug]}*"],
+                           env={**os.environ, "LARCH_PLANT": bug}, capture_output=True, text=True, check=False)
+    assert "stale or wrong read" in story.stdout, story.stdout

@@ -30,8 +30,8 @@ class Escrow : public Scenario {
   void expect_value(const std::string& value) { EXPECT_EQ(call(*other, Get{key}).value, value); }
   Command set(const std::string& value) const { return Update(Set{key, value}); }
 
-  const Key key = Key::of("A", 1);
-  const Key elsewhere = Key::of("B", 1);
+  const Key key = Key::of("E", 1);
+  const Key elsewhere = Key::of("F", 1);
   Caller* writer = nullptr;
   Caller* other = nullptr;
 };
@@ -120,7 +120,7 @@ TEST_P(Escrow, AReadOfAToldWriteOrOfAnEarlierOneWaitsAndOthersDoNot) {
 TEST_P(Escrow, NothingIsToldBehindAnOverlappingWrite) {
   begin_with();
   stop_commits();
-  start(*other, Update(Kill{Key::of("A")}));
+  start(*other, Update(Kill{Key::of("E")}));
   run(20ms);
   EXPECT_FALSE(is_told(*writer, set("after the kill")));
 }
