@@ -26,9 +26,10 @@ PLANTS = {
     "stale_cache_lease": (["cut_agent"], "linearizable"),
     "trust_follower": (["hide_leader"], "linearizable"),
 }
-# These need the leader lost within a commit of an early grant or a receipt. Only the simulator can aim that well.
-LEFT_TO_THE_SIMULATOR = ["time_out_heir", "reuse_fence", "forget_deposits", "recover_at_once", "read_past_receipt",
-                         "receipt_before_sync"]
+# These need the leader lost within a commit of an early grant or a receipt. Only the simulator can
+# aim that well.
+LEFT_TO_THE_SIMULATOR = ["time_out_heir", "reuse_fence", "forget_deposits", "recover_at_once",
+                         "read_past_receipt", "receipt_before_sync"]
 
 
 @pytest.fixture

@@ -78,5 +78,6 @@ def test_a_planted_bug_is_caught_and_its_seed_replays(bug):
 @pytest.mark.parametrize("bug", STORIES)
 def test_a_planted_bug_is_caught_by_its_story(bug):
     story = subprocess.run([SIMULATOR.with_name("test_sim"), f"--gtest_filter=*{STORIES[bug]}*"],
-                           env={**os.environ, "LARCH_PLANT": bug}, capture_output=True, text=True, check=False)
+                           env={**os.environ, "LARCH_PLANT": bug}, capture_output=True, text=True,
+                           check=False)
     assert "stale or wrong read" in story.stdout, story.stdout
