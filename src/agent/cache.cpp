@@ -19,9 +19,11 @@ constexpr size_t kMaxPatchedBytes = 512 << 10;
 
 }  // namespace
 
-Cache::Cache(size_t max_bytes, uint32_t piece_bytes, cache::LeaseTable table, Counters& counters)
+Cache::Cache(size_t max_bytes, uint32_t piece_bytes, const Reach::Options& reach, cache::LeaseTable table,
+             Counters& counters)
     : counters_(counters),
       holdings_(max_bytes, std::move(table)),
+      policy_(reach),
       fetcher_(holdings_, policy_, counters, piece_bytes) {}
 
 Cache::Served Cache::serve(Instant now, const wire::Reads& reads, size_t largest_copy) {
@@ -48,6 +50,8 @@ std::optional<Result> Cache::answer(Instant now, SessionId session, const Read& 
   const auto find = [&](cache::Position position) -> const cache::Range* {
     const auto at = holdings_.ranges().find(position);
     if (at == holdings_.ranges().end() || !at->second.id) return nullptr;
+    if (std::exchange(at->second.unread_middle, false))
+      policy_.reach(at->second.place).on_read_between(at->second.cut, at->second.range->span(), position.key);
     if (used.empty() || used.back() != &at->second) used.push_back(&at->second);
     return at->second.range.get();
   };
@@ -181,12 +185,14 @@ void Cache::patch(const Update& update) {
 void Cache::on_recall(Instant now, const wire::Recall& recall) {
   if (recall.all) holdings_.make_all_stale();
   for (const wire::RangeId id : recall.ranges) {
-    const auto at = holdings_.find(id);
-    if (at == holdings_.ranges().end()) continue;
+    const Holdings::Parts parts = holdings_.parts_of(id);
+    if (parts.empty()) continue;
     ++counters_.recalls;
-    policy_.on_recall(now, at->second.place, at->second.paid || at->second.wide);
-    fetcher_.on_recall(now, at->second);
-    holdings_.forget(at);
+    const Holdings::Entry& first = parts.front()->second;
+    const bool paid = std::ranges::any_of(parts, [](Holdings::Iterator at) { return at->second.paid; });
+    policy_.on_recall(now, first.place, paid || first.wide);
+    fetcher_.on_recall(now, first);
+    for (const auto at : parts) holdings_.forget(at);
   }
 }
 

@@ -20,7 +20,8 @@ class Cache {
     std::vector<wire::Copy> copies;
   };
 
-  Cache(size_t max_bytes, uint32_t piece_bytes, cache::LeaseTable table, Counters& counters);
+  Cache(size_t max_bytes, uint32_t piece_bytes, const Reach::Options& reach, cache::LeaseTable table,
+        Counters& counters);
 
   // With no results the reads must be forwarded. Only ranges up to `largest_copy` bytes are copied.
   Served serve(Instant now, const wire::Reads& reads, size_t largest_copy);

@@ -43,7 +43,7 @@ std::optional<std::string> fault_in(const wire::Message& message) {
 Core::Core(wire::Transport& transport, const Options& options)
     : transport_(transport), uplink_(transport, *this, counters_, options.servers, options.seed) {
   if (options.cache_bytes > 0)
-    cache_.emplace(options.cache_bytes, options.piece_bytes, options.table, counters_);
+    cache_.emplace(options.cache_bytes, options.piece_bytes, options.reach, options.table, counters_);
 }
 
 void Core::on_open(Instant /*now*/, wire::ConnectionId connection, wire::Role peer) {

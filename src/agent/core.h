@@ -17,6 +17,7 @@ struct Options {
   size_t cache_bytes = 256 << 20;  // Zero turns the cache off.
   cache::LeaseTable table;         // Without one, clients get no copies.
   uint32_t piece_bytes = 3 << 10;  // About how much of a dictionary one write recalls.
+  Reach::Options reach;
 };
 
 // The logic of an agent: it carries all its clients on one attachment to the leader. It queues nothing of its

@@ -40,6 +40,12 @@ wire::Reads own_reads(const wire::Credentials& session, uint64_t tag, const Key&
   return {.session = session, .tag = tag, .reads = {Get{Key::of(near.name())}}};
 }
 
+std::shared_ptr<const cache::Range> part_of(const std::shared_ptr<const cache::Range>& whole,
+                                            const Span& part) {
+  if (part == whole->span()) return whole;
+  return cache::Range::make(part, part.empty() ? Nodes() : whole->nodes_in(part));
+}
+
 }  // namespace
 
 const Key& subject_of(const Read& read) {
@@ -50,9 +56,20 @@ const Key& subject_of(const Read& read) {
 
 void Fetcher::on_miss(Instant now, Missed missed, wire::Reads& reads) {
   Fetch fetch{.miss = std::move(missed.miss), .place = missed.place};
+  learn_from_gap(fetch.miss.position());
   if (can_fetch(fetch.miss.position()) && choose_bounds(now, reads, missed.streak, fetch)) {
     fetches_.push_back(ask(std::move(fetch), reads));
   }
+}
+
+void Fetcher::learn_from_gap(cache::Position position) {
+  const auto after = holdings_.ranges().after(position);
+  if (after == holdings_.ranges().begin() || after == holdings_.ranges().end()) return;
+  const Holdings::Entry& before = std::prev(after)->second;
+  if (!before.id || before.id != after->second.id) return;
+  ++counters_.gap_misses;
+  policy_.reach(before.place)
+      .on_read_between(before.cut, {before.range->span().end, after->first}, position.key);
 }
 
 bool Fetcher::can_fetch(cache::Position position) const {
@@ -185,7 +202,7 @@ Fetcher::Fetch Fetcher::ask(Fetch fetch, wire::Reads& reads) const {
                 fetch.miss.key,
                 fetch.miss.reverse,
                 fetch.plan.budget,
-                fetch.stale ? wire::checksum_of(*fetch.stale) : 0,
+                fetch.stale ? wire::checksum_of(*fetch.stale) : fill::wish_for(fetch.plan.cut.wish()),
                 fetch.plan.wide,
                 piece_bytes_};
   return fetch;
@@ -226,27 +243,45 @@ void Fetcher::install(Fetch& fetch, wire::Fill& fill) {
   const bool revalidated = fill.unchanged && fetch.stale && fetch.bounds == fill.span;
   ++(revalidated ? counters_.revalidations : counters_.fills);
   counters_.fill_bytes += fill.nodes.packed.size();
-  const auto whole = cache::Range::make(fill.span, std::move(revalidated ? *fetch.stale : fill.nodes));
+  std::optional<fill::Contents> contents = fill::unpack(std::move(revalidated ? *fetch.stale : fill.nodes));
+  const auto whole = contents ? cache::Range::make(fill.span, std::move(contents->nodes)) : nullptr;
   if (!whole || fill.unchanged != revalidated) {
     release(fill);
     return;
   }
   if (!fetch.subtree.empty()) {
-    policy_.on_fill(fetch.place, fetch.plan, whole->nodes().packed.size(), whole->bytes_in(fetch.subtree));
+    policy_.on_fill(fetch.place, fetch.plan, whole->nodes().packed.size(),
+                    whole->bytes_in(fetch.subtree) + contents->bytes_in_gaps);
   }
   Holding holding{.id = fill.id,
                   .place = fetch.place,
                   .wide = fetch.plan.wide || (!fill.cuts.empty() && !fetch.plan.borrowed),
                   .borrowed = fetch.plan.borrowed,
+                  .cut = fetch.plan.cut,
                   .unread_refreshes = fetch.unread_refreshes};
+  if (!fill.cuts.empty()) holding.cut = {};
+  if (!contents->gaps.empty()) ++counters_.fills_with_gaps;
   for (const Span& piece : wire::pieces_of(fill)) {
-    if (piece.empty()) {
-      holdings_.release(holding.id);
-    } else {
-      holdings_.add(fill.cuts.empty() ? whole : cache::Range::make(piece, whole->nodes_in(piece)), holding);
-    }
+    hold(part_of(whole, piece), contents->gaps, fetch.miss.key, holding);
     ++holding.id;
   }
+  holdings_.evict_to_fit();
+}
+
+// Holds what one id leases: whole, or in parts around its gaps. A trial makes gaps, but keeps their nodes.
+void Fetcher::hold(const std::shared_ptr<const cache::Range>& range, std::vector<Span> gaps,
+                   std::string_view wanted, Holding holding) {
+  const bool tries = holding.cut.on_trial && gaps.empty();
+  if (tries) gaps = fill::gaps_in(range->nodes(), holding.cut.ends, wanted);
+  if (gaps.empty()) holding.cut = {};
+  const std::vector<Span> parts = fill::parts_of(range->span(), gaps);
+  if (parts.empty()) return holdings_.release(holding.id);
+  for (const Span& part : parts) holdings_.add(part_of(range, part), holding);
+  if (!tries || gaps.empty()) return;
+
+  policy_.reach(holding.place).on_trial_fill();
+  holding.unread_middle = true;
+  for (const Span& middle : gaps) holdings_.add(part_of(range, middle), holding);
 }
 
 void Fetcher::release(const wire::Fill& fill) {

@@ -9,6 +9,7 @@
 #include "agent/counters.h"
 #include "agent/holdings.h"
 #include "cache/lookup.h"
+#include "fill/packing.h"
 
 namespace larch::agent {
 
@@ -64,6 +65,7 @@ class Fetcher {
     int tries = 0;
   };
 
+  void learn_from_gap(cache::Position position);
   bool can_fetch(cache::Position position) const;
   bool choose_bounds(Instant now, const wire::Reads& reads, uint32_t streak, Fetch& fetch);
   void take_stale(Holdings::Iterator stale, Fetch& fetch);
@@ -72,6 +74,8 @@ class Fetcher {
   Fetch ask(Fetch fetch, wire::Reads& reads) const;
   std::optional<Fetch> take(const Exchange& exchange);
   void install(Fetch& fetch, wire::Fill& fill);
+  void hold(const std::shared_ptr<const cache::Range>& range, std::vector<Span> gaps, std::string_view wanted,
+            Holding holding);
   void release(const wire::Fill& fill);
 
   Holdings& holdings_;

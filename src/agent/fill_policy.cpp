@@ -56,7 +56,10 @@ FillPolicy::Place FillPolicy::Place::of(std::string_view key) {
   return {hash_of(ancestor_or_self(key, 0)), hash_of(ancestor_or_self(key, 1))};
 }
 
-FillPolicy::FillPolicy() : streaks_(kTableSize), strikes_(kTableSize) {}
+FillPolicy::FillPolicy(const Reach::Options& reach)
+    : new_account_{.credit = kFirstCredit, .reach = Reach(reach)},
+      streaks_(kTableSize),
+      strikes_(kTableSize) {}
 
 uint32_t FillPolicy::on_read(SessionId session, Place place, const Key& key) {
   Streak& run = streak(session, place);
@@ -85,7 +88,7 @@ std::optional<FillPolicy::Plan> FillPolicy::plan_for_lock(SessionId session, Pla
   const auto spend = [](uint32_t& count) { return std::exchange(count, std::max(count, 1U) - 1) > 0; };
   const bool is_chart = spend(global.locks_read) && strikes(place) == 0;
   const bool is_counter = spend(global.locked_nodes_read);
-  if (is_chart) return Plan{.budget = kSubtreeBudget};
+  if (is_chart) return Plan{.budget = kSubtreeBudget, .cut = global.reach.next_cut()};
   if (is_counter) return Plan{.free = true, .budget = kBorrowedBudget, .borrowed = true};
   return std::nullopt;
 }
@@ -115,7 +118,10 @@ std::optional<FillPolicy::Plan> FillPolicy::plan(Instant now, const Miss& miss, 
   const bool trusted =
       global.credit > kTrustedCredit && strikes(miss.place) == 0 && global.misses % kAuditPeriod != 0;
   if (trusted) on_reading_on(streak(miss.session, miss.place), miss.place);  // The copy will hide it.
-  return Plan{.free = warming || trusted, .copy_at_once = trusted, .budget = kSubtreeBudget};
+  return Plan{.free = warming || trusted,
+              .copy_at_once = trusted,
+              .budget = kSubtreeBudget,
+              .cut = global.reach.next_cut()};
 }
 
 bool FillPolicy::is_scattering(Instant now, const Miss& miss) {
@@ -158,7 +164,7 @@ void FillPolicy::on_recall(Instant now, Place place, bool was_used) {
 
 FillPolicy::Account& FillPolicy::account(Place place) {
   if (accounts_.size() > kMaxAccounts) accounts_.clear();
-  return accounts_.try_emplace(place.global, Account{.credit = kFirstCredit}).first->second;
+  return accounts_.try_emplace(place.global, new_account_).first->second;
 }
 
 FillPolicy::Streak& FillPolicy::streak(SessionId session, Place place) {

@@ -5,6 +5,7 @@
 #include <optional>
 #include <vector>
 
+#include "agent/reach.h"
 #include "base/time.h"
 #include "tree/operations.h"
 
@@ -35,17 +36,17 @@ class FillPolicy {
     bool copy_at_once = false;  // Without waiting for a streak, which would cost the client a hop.
     uint32_t budget = 0;
     bool borrowed = false;  // Bounded by a lock's name, and given back with the first write to it.
+    Reach::Cut cut;
   };
 
-  FillPolicy();
+  explicit FillPolicy(const Reach::Options& reach);
 
   // Returns how many different keys of this subtree the session has now read in a row.
   uint32_t on_read(SessionId session, Place place, const Key& key);
   void on_write(Instant now, SessionId session, Place place);
 
   // For a lock on a name that isn't held. A plan, if such locks are followed by several reads, or by one of
-  // the
-  // very node that they name.
+  // the very node that they name.
   std::optional<Plan> plan_for_lock(SessionId session, Place place, const Key& name);
   std::optional<Plan> plan(Instant now, const Miss& miss, bool cache_has_room);
   bool is_calm(Instant now, Place place);  // Whether its global is seldom written.
@@ -55,6 +56,7 @@ class FillPolicy {
   // Hits on a client's copy aren't seen here, so the reads that earned the copy stand for them.
   void on_copy(Place place, size_t bytes);
   void on_recall(Instant now, Place place, bool was_used);
+  Reach& reach(Place place) { return account(place).reach; }
 
  private:
   struct Account {
@@ -67,6 +69,7 @@ class FillPolicy {
     Instant cooled_at;
     uint32_t locks_read = 0;  // Falls with each lock, and rises faster if its session reads on under it.
     uint32_t locked_nodes_read = 1;  // Likewise, if it reads the node that it named.
+    Reach reach;
   };
   struct Streak {
     uint64_t subtree = 0;
@@ -88,6 +91,7 @@ class FillPolicy {
   static void warm_up(Account& account, Instant now);
   static uint32_t heat(Account& account, Instant now);
 
+  const Account new_account_;
   absl::flat_hash_map<uint64_t, Account> accounts_;
   // Two fixed tables, indexed by hash. A collision costs at most a fill too many or too few.
   std::vector<Streak> streaks_;

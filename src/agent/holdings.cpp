@@ -4,15 +4,14 @@
 
 namespace larch::agent {
 
-Holdings::Iterator Holdings::find(wire::RangeId id) {
+Holdings::Parts Holdings::parts_of(wire::RangeId id) const {
   const auto found = by_id_.find(id);
-  return found == by_id_.end() ? ranges_.end() : found->second;
+  return found == by_id_.end() ? Parts() : found->second;
 }
 
 void Holdings::add(std::shared_ptr<const cache::Range> range, const Holding& holding) {
   ranges_.for_overlapping(range->span(), [&](Iterator at) { release(at); });
-  by_id_[holding.id] = ranges_.insert(std::move(range), holding);
-  evict_to_fit();
+  by_id_[holding.id].push_back(ranges_.insert(std::move(range), holding));
 }
 
 void Holdings::replace(Iterator at, std::shared_ptr<const cache::Range> range) {
@@ -37,22 +36,29 @@ void Holdings::evict_to_fit() {
 
 void Holdings::forget(Iterator at) {
   revoke_copies(at->second);
-  by_id_.erase(at->second.id);
+  if (const auto held = by_id_.find(at->second.id); held != by_id_.end()) {
+    held->second.erase(std::ranges::find(held->second, at));
+    if (held->second.empty()) by_id_.erase(held);
+  }
   ranges_.erase(at);
 }
 
 void Holdings::release(Iterator at) {
-  if (at->second.id) release(at->second.id);
+  const wire::RangeId id = at->second.id;
   forget(at);
+  if (id && !by_id_.contains(id)) release(id);
 }
 
 void Holdings::make_all_stale() {
   set_lease_end({});
-  for (auto& [begin, entry] : ranges_) {
-    revoke_copies(entry);
-    entry.id = {};
-  }
   by_id_.clear();
+  for (auto next = ranges_.begin(); next != ranges_.end();) {
+    const auto at = next++;
+    revoke_copies(at->second);
+    at->second.id = {};
+    // Each part would take a round trip to revalidate, and one fetches them all.
+    if (at->second.cut.ends) forget(at);
+  }
   released_.clear();
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
 
 #include <optional>
 #include <vector>
@@ -17,6 +18,8 @@ struct Holding {
   FillPolicy::Place place;
   bool wide = false;      // A piece of something larger than a chart.
   bool borrowed = false;  // For one turn under a lock, whose next holder would have to recall it.
+  Reach::Cut cut;         // If it is one of several parts of a chart, which share their id.
+  bool unread_middle = false;
   int unread_refreshes = 0;
   uint32_t hits = 0;     // Since it last changed or was copied.
   uint32_t patches = 0;  // Since the last hit.
@@ -31,6 +34,7 @@ class Holdings {
   using Map = cache::RangeMap<Holding>;
   using Iterator = Map::Iterator;
   using Entry = Map::Entry;
+  using Parts = absl::InlinedVector<Iterator, 2>;
 
   Holdings(size_t max_bytes, cache::LeaseTable table) : max_bytes_(max_bytes), table_(std::move(table)) {}
 
@@ -39,15 +43,14 @@ class Holdings {
     return ranges_.bytes() < max_bytes_ / 4 * 3 && ranges_.size() < kMaxRanges / 4 * 3;
   }
   size_t largest_range() const { return max_bytes_ / 4; }
-  // The end of ranges() if it isn't held.
-  Iterator find(wire::RangeId id);
+  Parts parts_of(wire::RangeId id) const;
 
-  // It takes the place of any that it overlaps, and evicts others as needed.
+  // It takes the place of any that it overlaps. Evict only once all parts with its id are there.
   void add(std::shared_ptr<const cache::Range> range, const Holding& holding);
   void replace(Iterator at, std::shared_ptr<const cache::Range> range);
   void evict_to_fit();
-  void forget(Iterator at);  // The server knows.
-  void release(Iterator at);
+  void forget(Iterator at);   // The server knows.
+  void release(Iterator at);  // The server is told when the last part with its id goes.
   void release(wire::RangeId id) { released_.push_back(id); }
   void make_all_stale();
   std::vector<wire::RangeId> take_released() { return std::exchange(released_, {}); }
@@ -65,7 +68,7 @@ class Holdings {
 
   const size_t max_bytes_;
   Map ranges_;
-  absl::flat_hash_map<wire::RangeId, Iterator> by_id_;
+  absl::flat_hash_map<wire::RangeId, Parts> by_id_;
   std::vector<wire::RangeId> released_;
   Instant lease_end_;
 

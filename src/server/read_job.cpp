@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "fill/packing.h"
 #include "server/spans_seen.h"
 
 namespace larch::server {
@@ -96,14 +97,27 @@ std::vector<std::string> cuts_in(const Nodes& nodes, size_t piece_bytes) {
   return cuts;
 }
 
+void pack(wire::Fill& fill, fill::Ends ends, std::string_view position) {
+  fill::Contents contents{std::move(fill.nodes)};
+  if (fill.cuts.empty()) contents.gaps = fill::gaps_in(contents.nodes, ends, position);
+  if (!contents.gaps.empty()) {
+    Nodes kept = fill::nodes_in(contents.nodes, fill::parts_of(fill.span, contents.gaps));
+    contents.bytes_in_gaps = contents.nodes.packed.size() - kept.packed.size();
+    contents.nodes = std::move(kept);
+  }
+  fill.nodes = fill::pack(contents);
+}
+
 }  // namespace
 
 wire::Fill read_fill(Reader& tree, const wire::FillRequest& request) {
   if (!well_formed(request) || request.bounds.empty()) return {};
   wire::Fill fill = FillReader(tree, request).read();
   if (request.in_pieces || fill.span != request.bounds) fill.cuts = cuts_in(fill.nodes, request.piece_bytes);
-  if (request.checksum != 0 && fill.span == request.bounds &&
-      wire::checksum_of(fill.nodes) == request.checksum) {
+  if (const std::optional<fill::Ends> ends = fill::wish_in(request)) {
+    pack(fill, *ends, request.position);
+  } else if (request.checksum != 0 && fill.span == request.bounds &&
+             wire::checksum_of(fill.nodes) == request.checksum) {
     fill.unchanged = true;
     fill.nodes = {};
   }

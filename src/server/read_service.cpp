@@ -3,20 +3,10 @@
 #include <algorithm>
 
 #include "base/planted.h"
+#include "fill/packing.h"
 #include "server/spans_seen.h"
 
 namespace larch::server {
-namespace {
-
-Nodes within(const Nodes& nodes, const Span& span) {
-  Nodes kept;
-  for (const NodeView& node : nodes) {
-    if (span.contains(node.key)) kept.add(node);
-  }
-  return kept;
-}
-
-}  // namespace
 
 void ReadService::submit(LinkId link, wire::Reads&& reads) {
   if (outstanding_ >= parts_.options.max_reads || outstanding_bytes_ >= parts_.options.max_read_bytes ||
@@ -182,10 +172,7 @@ bool ReadService::grant_fill(ReadJob& job) {
   const Span untouched = parts_.gate.untouched(fill.span, job.reads.fill->position, job.applied_inputs);
   if (untouched != fill.span) {
     if (untouched.empty() || fill.unchanged) return false;
-    fill.span = untouched;
-    fill.nodes = within(fill.nodes, untouched);
-    std::erase_if(fill.cuts,
-                  [&](const std::string& cut) { return cut <= untouched.begin || cut >= untouched.end; });
+    fill::cut_back(fill, untouched);
   }
   fill.id = lease(job.link, fill);
   parts_.counters.fill_bytes += fill.nodes.packed.size();

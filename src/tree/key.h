@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <compare>
 #include <concepts>
 #include <cstdint>
@@ -67,6 +68,11 @@ inline std::string_view ancestor_of(std::string_view key, size_t depth) {
 inline std::string_view ancestor_or_self(std::string_view key, size_t depth) {
   const std::string_view ancestor = ancestor_of(key, depth);
   return ancestor.empty() ? key : ancestor;
+}
+
+// How many bytes two keys start with alike.
+inline size_t shared_bytes(std::string_view one, std::string_view other) {
+  return std::mismatch(one.begin(), one.end(), other.begin(), other.end()).first - one.begin();
 }
 
 // The keys from `begin` up to, but not including, `end`. The bounds need not be well-formed keys.

@@ -94,8 +94,9 @@ struct FillRequest {
   Span bounds;           // The range must lie within these, and they within one global.
   std::string position;  // The first key that the agent lacked; in reverse, the keys it lacked end here.
   bool reverse = false;
-  uint32_t budget = 0;    // Bytes of nodes. The server reads on from `position`, then back with what is left.
-  uint64_t checksum = 0;  // If not zero, checksum_of() the nodes that the agent once held for `bounds`.
+  uint32_t budget = 0;  // Bytes of nodes. The server reads on from `position`, then back with what is left.
+  // If not zero, checksum_of() the nodes that the agent once held for `bounds`, or else a fill::wish_for().
+  uint64_t checksum = 0;
   bool in_pieces = false;    // A fill that runs out of budget comes in pieces anyway.
   uint32_t piece_bytes = 0;  // The least in each but the last.
   LARCH_FIELDS(bounds, position, reverse, budget, checksum, in_pieces, piece_bytes)
@@ -105,7 +106,7 @@ struct Fill {
   RangeId id;  // Rising within an attachment.
   Span span;
   bool unchanged = false;  // `span` is the request's bounds and its checksum matched, so `nodes` is left out.
-  Nodes nodes;
+  Nodes nodes;             // After a wish they may be packed, and have gaps.
   // Rising keys inside `span`. Each starts a range of its own, with the next id, so that a write recalls
   // little.
   std::vector<std::string> cuts;

@@ -43,6 +43,7 @@ def test_random_faults_break_no_promise_and_reach_the_rare_paths():
                  "repeats answered from stored replies", "refusals for overload", "orders done: member_add",
                  "starts with the store ahead of the log", "digests compared", "ranges recalled",
                  "agents: refusals", "agents: reads_cached", "agents: revalidations",
+                 "agents: fills_with_gaps", "agents: gap_misses",
                  "agents: fetches_with_locks", "locks handed over", "grants told before their commit",
                  "early grants that a new leader inherited", "early grants that the log numbered otherwise",
                  "sessions that expired with a grant that the log lacked", "grants after an expired holder",

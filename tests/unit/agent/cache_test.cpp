@@ -17,7 +17,7 @@ class AgentCache : public AgentTest {
       for (int number = 1; number <= 100; ++number)
         tree_[field(patient, number).bytes] = std::string(100, 'x');
     }
-    start();
+    start(1 << 20, reach_);
   }
 
   // Plays the leader for whatever the agent forwards.
@@ -28,12 +28,13 @@ class AgentCache : public AgentTest {
     return sent<wire::Answers>(client_).at(0).results.at(0);
   }
   void answer_forwarded() {
-    for (const wire::Reads& reads : sent<wire::Reads>(uplink_)) {
+    for (wire::Reads& reads : sent<wire::Reads>(uplink_)) {
       ++round_trips_;
       MapReader reader(tree_);
       wire::Answers answers{
           reads.route, reads.session.id, reads.tag, Status::ok, false, {evaluate(reader, reads.reads.at(0))}};
       if (reads.fill) {
+        if (leader_is_old_) reads.fill->checksum = 0;
         answers.fill = server::read_fill(reader, *reads.fill);
         answers.fill->id = last_range_ + 1;
         last_range_ = answers.fill->id + answers.fill->cuts.size();
@@ -77,7 +78,9 @@ class AgentCache : public AgentTest {
   }
   bool holds(const wire::Copy& copy) { return table_.generation(copy.slot) == copy.generation; }
 
+  Reach::Options reach_{.least_nodes = 100};  // So charts stay whole.
   MapReader::Map tree_;
+  bool leader_is_old_ = false;
   uint64_t tag_ = 0;
   wire::RangeId last_range_;
   int round_trips_ = 0;
@@ -306,6 +309,99 @@ TEST_F(AgentCache, AChartThatIsRecalledAfterEveryViewStillCostsOneRoundTrip) {
     ASSERT_EQ(round_trips_of_view(1), 1);
     recall_latest();
   }
+}
+
+class AgentLists : public AgentCache {
+ protected:
+  AgentLists() { reach_ = {}; }
+
+  // Reads a new chart's header and newest entries.
+  int round_trips_of_newest(int count) {
+    const int before = round_trips_;
+    run(50ms);
+    renew();
+    read(Get{field(++patient_, 1)});
+    Key key = Key::of("PAT", patient_, "");
+    for (int number = 100; number > 100 - count; --number) {
+      key = read(Order{key, true}).key;
+      EXPECT_EQ(key, field(patient_, number));
+    }
+    return round_trips_ - before;
+  }
+  void learn() {
+    while (core_->counters().fills_with_gaps == 0) ASSERT_EQ(round_trips_of_newest(10), 1);
+  }
+
+  int patient_ = 0;
+};
+
+TEST_F(AgentLists, UnreadMiddlesAreLeftOutAndLearningThatCostsNoRoundTrip) {
+  learn();
+  EXPECT_LT(patient_, 25);
+  EXPECT_EQ(round_trips_of_newest(20), 1);  // There is a margin.
+  EXPECT_EQ(read(Get{field(patient_, 50)}).value, std::string(100, 'x'));
+  EXPECT_EQ(core_->counters().gap_misses, 1);
+}
+
+TEST_F(AgentLists, ChartsThatAreReadWholeAreFetchedWhole) {
+  for (int view = 0; view < 40; ++view) ASSERT_EQ(round_trips_of_newest(100), 1);
+  EXPECT_EQ(core_->counters().fills_with_gaps, 0);
+}
+
+TEST_F(AgentLists, AChangeOfHabitCostsOneRoundTrip) {
+  learn();
+  EXPECT_EQ(round_trips_of_newest(100), 2);
+  for (int view = 0; view < 80; ++view) ASSERT_EQ(round_trips_of_newest(100), 1);
+}
+
+TEST_F(AgentLists, ALeaderOfAnEarlierReleaseSendsWholeCharts) {
+  leader_is_old_ = true;
+  for (int view = 0; view < 40; ++view) ASSERT_EQ(round_trips_of_newest(10), 1);
+  EXPECT_TRUE(is_cached(field(patient_, 50)));
+}
+
+TEST_F(AgentLists, OneRecallEndsEveryPart) {
+  receive(client_, wire::WantCopies{1 << 20});
+  learn();
+  sent<wire::Copy>(client_);
+  round_trips_of_newest(10);
+  const std::vector<wire::Copy> copies = sent<wire::Copy>(client_);
+  ASSERT_TRUE(std::ranges::any_of(
+      copies, [&](const auto& copy) { return copy.span.contains(field(patient_, 100).bytes); }));
+  recall_latest();
+  for (const wire::Copy& copy : copies) EXPECT_FALSE(holds(copy));
+  EXPECT_FALSE(is_cached(field(patient_, 1)));
+}
+
+TEST_F(AgentLists, TheLeaseIsReleasedOnlyWithItsLastPart) {
+  learn();
+  const auto drop = [&](int number) {
+    request(client_, Merge{field(patient_, number), field(200, 1)});
+    reply();
+    run(400ms);
+    renew();
+    return sent<wire::Release>(uplink_);
+  };
+  EXPECT_THAT(drop(1), IsEmpty());
+  EXPECT_TRUE(is_cached(field(patient_, 100)));
+  EXPECT_THAT(drop(100).at(0).ranges, testing::ElementsAre(last_range_));
+}
+
+TEST_F(AgentLists, AfterAFailoverAChartInPartsTakesOneRoundTrip) {
+  learn();
+  tell(2, 2, 2);
+  accept_attach(2);
+  receive(client_, wire::Resend{});
+  --patient_;
+  EXPECT_EQ(round_trips_of_newest(10), 1);
+}
+
+TEST(Reach, LearnsAnewSoThatOneReportDoesNotWidenEveryChartForGood) {
+  Reach reach({.least_nodes = 4, .trial_fills = 0, .fills_per_lesson = 10});
+  const Reach::Cut first = reach.next_cut();
+  for (int chart = 0; chart < 3; ++chart) reach.on_read_between(first, {"aa", "bb"}, "ba");
+  for (int fill = 1; fill < 10; ++fill) ASSERT_EQ(reach.next_cut().ends, (fill::Ends{4, 8}));
+  EXPECT_EQ(reach.next_cut().ends, first.ends);
 }
 
 }  // namespace

@@ -1,0 +1,1 @@
+larch_library(fill larch_wire dep_zstd)

@@ -1,0 +1,1 @@
+larch_test(fill larch_fill)

@@ -1,0 +1,119 @@
+#include "fill/packing.h"
+
+#include <gmock/gmock.h>
+#include <rapidcheck/gtest.h>
+#include <zstd.h>
+
+#include <map>
+#include <random>
+
+namespace larch::fill {
+namespace {
+
+Nodes chart(int64_t count, const std::function<std::string()>& value) {
+  Nodes nodes;
+  for (int64_t entry = 0; entry < count; ++entry) nodes.add({Key::of("PAT", 7, entry).bytes, true, value()});
+  return nodes;
+}
+Nodes chart(int64_t count) {
+  return chart(count, [] { return "3150101^ASPIRIN^81 MG"; });
+}
+
+// These three follow docs/wire-format.md, and not the code.
+template <class... Fields>
+std::string encoded(const Fields&... fields) {
+  return (codec::encode(fields) + ...);
+}
+std::string step(size_t shared, const std::string& rest, size_t value_bytes) {
+  return encoded(shared, rest, value_bytes);
+}
+Nodes packed(const std::string& columns, bool compressed = false, const std::vector<Span>& gaps = {}) {
+  return {encoded(0U, 2U, gaps, 0U, compressed, columns)};
+}
+Nodes plain(const std::string& steps, const std::string& values) { return packed(encoded(steps, values)); }
+
+std::string frame_of(const std::string& bytes) {
+  std::string frame(ZSTD_compressBound(bytes.size()), '\0');
+  frame.resize(ZSTD_compress(frame.data(), frame.size(), bytes.data(), bytes.size(), 1));
+  return frame;
+}
+
+RC_GTEST_PROP(Packing, AnyNodesComeBack, (const std::map<std::string, std::string>& tree)) {
+  Contents contents{.gaps = {{"a", "b"}}, .bytes_in_gaps = 9};
+  for (const auto& [key, value] : tree) contents.nodes.add({"A" + key, true, value});
+  const Contents back = unpack(pack(contents)).value_or(Contents{});
+  RC_ASSERT(back.nodes == contents.nodes && back.gaps == contents.gaps && back.bytes_in_gaps == 9U);
+}
+
+TEST(Packing, FollowsItsSpecification) {
+  Nodes nodes;
+  nodes.add({"ab", true, "1"});
+  nodes.add({"acd", true, "23"});
+  EXPECT_EQ(pack({nodes}), plain(step(0, "ab", 1) + step(1, "cd", 2), "123"));
+}
+
+TEST(Packing, ShrinksEvenValuesThatDoNotCompress) {
+  std::mt19937 random(1);
+  const Nodes noise = chart(100, [&] {
+    std::string value(500, '\0');
+    for (char& byte : value) byte = static_cast<char>(random());
+    return value;
+  });
+  EXPECT_LT(pack({noise}).packed.size(), noise.packed.size());
+  EXPECT_LT(pack({chart(100)}).packed.size(), chart(100).packed.size() / 5);
+}
+
+TEST(Packing, AnEarlierReleaseSendsPlainNodesAndCannotMistakePackedOnes) {
+  EXPECT_EQ(unpack(chart(3)).value_or(Contents{}).nodes, chart(3));
+  EXPECT_THROW(pack({chart(3)}).begin(), codec::Malformed);
+  EXPECT_FALSE(wish_in({.checksum = 0}));
+  EXPECT_FALSE(wish_in({.checksum = wire::checksum_of(chart(3))}));
+  EXPECT_EQ(wish_in({.checksum = wish_for({6, 50000})}), (Ends{6, 50000}));
+}
+
+TEST(Packing, RefusesWhatIsMalformed) {
+  ASSERT_TRUE(unpack(plain(step(0, "b", 1), "1")));
+  EXPECT_FALSE(unpack(plain(step(1, "b", 1), "1")));
+  EXPECT_FALSE(unpack(plain(step(0, "b", 2), "1")));
+  EXPECT_FALSE(unpack(plain(step(0, "b", 0), "1")));
+  EXPECT_FALSE(unpack(plain(step(0, "b", 0) + step(0, "a", 0), "")));
+  EXPECT_FALSE(unpack(plain(step(0, "b", 0) + step(1, "", 0), "")));
+
+  const std::string empty = encoded(std::string(), std::string());
+  ASSERT_TRUE(unpack(packed(empty, false, {{"a", "b"}, {"c", "d"}})));
+  EXPECT_FALSE(unpack(packed(empty, false, {{"a", "c"}, {"b", "d"}})));
+  EXPECT_FALSE(unpack(packed(empty, false, {{"b", "a"}})));
+  EXPECT_FALSE(unpack(packed(empty, true)));
+
+  const Nodes whole = pack({chart(200)});
+  for (size_t size = 2; size < whole.packed.size(); ++size)
+    EXPECT_FALSE(unpack({whole.packed.substr(0, size)}));
+}
+
+TEST(Packing, RefusesWhatWouldGrowTooLarge) {
+  const auto one_value = [](size_t bytes) {
+    return packed(frame_of(encoded(step(0, "a", bytes), std::string(bytes, 'x'))), true);
+  };
+  EXPECT_TRUE(unpack(one_value(kMaxUnpackedBytes / 2)));
+  EXPECT_FALSE(unpack(one_value(kMaxUnpackedBytes)));
+
+  std::string ever_longer_keys;
+  for (size_t size = 0; size < 100'000; ++size) ever_longer_keys += step(size, "a", 0);
+  EXPECT_FALSE(unpack(plain(ever_longer_keys, "")));
+}
+
+TEST(Packing, AFillThatIsCutBackKeepsItsFormAndItsGaps) {
+  const Span front{Key::of("PAT", 7).bytes, Key::of("PAT", 7, 50).bytes};
+  const std::vector<Span> gaps{Span::subtree(Key::of("PAT", 7, 9, 1))};
+  wire::Fill fill{.span = Span::subtree(Key::of("PAT", 7)), .nodes = pack({chart(100), gaps})};
+  cut_back(fill, front);
+  EXPECT_EQ(fill.span, front);
+  EXPECT_EQ(fill.nodes, pack({chart(50), gaps}));
+
+  fill.nodes = chart(100);
+  cut_back(fill, front);
+  EXPECT_EQ(fill.nodes, chart(50));
+}
+
+}  // namespace
+}  // namespace larch::fill
