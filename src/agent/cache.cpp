@@ -109,12 +109,12 @@ void Cache::before_forwarding(Instant now, wire::Reads& reads) {
   if (auto missed = std::exchange(missed_, {})) fetcher_.on_miss(now, std::move(*missed), reads);
 }
 
-std::optional<wire::Copy> Cache::on_answers(Instant now, wire::Answers& answers, size_t largest_copy) {
-  Holdings::Entry* entry = fetcher_.on_answers(answers);
-  if (entry == nullptr) return std::nullopt;
+Cache::Arrived Cache::on_answers(Instant now, wire::Answers& answers, size_t largest_copy) {
+  auto [entry, grant] = fetcher_.on_answers(answers);
+  if (entry == nullptr) return {.grant = std::move(grant)};
   std::optional<wire::Copy> made = copy(now, *entry, largest_copy);
   entry->paid = entry->viewed = made.has_value();
-  return made;
+  return {std::move(made), std::move(grant)};
 }
 
 bool Cache::is_in_flight(const wire::Request& request) const {

@@ -19,6 +19,11 @@ class Cache {
     std::vector<Result> results;  // Of the first reads.
     std::vector<wire::Copy> copies;
   };
+  // For clients, along with some Answers.
+  struct Arrived {
+    std::optional<wire::Copy> copy;
+    std::optional<wire::Reply> grant;
+  };
 
   Cache(size_t max_bytes, uint32_t piece_bytes, const Reach::Options& reach, cache::LeaseTable table,
         Counters& counters);
@@ -27,16 +32,17 @@ class Cache {
   Served serve(Instant now, const wire::Reads& reads, size_t largest_copy);
   // For reads that serve() could not answer, as they are forwarded. May add a FillRequest.
   void before_forwarding(Instant now, wire::Reads& reads);
-  // Takes the Fill out, if there is one, and may return a copy of it for the client.
-  std::optional<wire::Copy> on_answers(Instant now, wire::Answers& answers, size_t largest_copy);
+  // Takes the Fill out, if there is one.
+  Arrived on_answers(Instant now, wire::Answers& answers, size_t largest_copy);
 
   bool is_in_flight(const wire::Request& request) const;
   // Before the request leaves this process.
   void on_request(Instant now, const wire::Request& request);
   // What to send along with it, if anything.
   std::optional<wire::Reads> fetch_for(const wire::Request& request);
-  bool is_fetching_for(const wire::Reply& grant) const { return fetcher_.is_fetching_for(grant); }
   void on_reply(const wire::Reply& reply);
+  // If true, on_answers() gives it back.
+  bool keep_grant(wire::Reply& reply) { return fetcher_.keep_grant(reply); }
 
   void on_recall(Instant now, const wire::Recall& recall);
   std::optional<wire::Reads> next_refresh(Instant now, const wire::Credentials& session) {

@@ -99,7 +99,6 @@ void Core::on_attached(Instant /*now*/) {
 void Core::on_detached() {
   if (cache_) cache_->on_detached();
   depositor_.on_detached();
-  grants_.clear();
 }
 
 void Core::on_lease(Instant end) {
@@ -139,13 +138,7 @@ void Core::on_leaders_reply(Instant now, wire::Message& message) {
 void Core::on_reply(wire::Message& message) {
   auto& reply = std::get<wire::Reply>(message);
   if (cache_) cache_->on_reply(reply);
-  const Exchange fetch{{}, reply.session, wire::tag_for_lock(reply.number)};
-  // Each copy of a lock call gets a reply, and any of them may be the one that the client still awaits.
-  if (cache_ && reply.result.ok() && cache_->is_fetching_for(reply) && !grants_.contains(fetch)) {
-    grants_[fetch] = std::move(reply);
-  } else {
-    send_to(reply.route, message);
-  }
+  if (!cache_ || !cache_->keep_grant(reply)) send_to(reply.route, message);
 }
 
 void Core::on_answers(Instant now, wire::Message& message) {
@@ -156,7 +149,7 @@ void Core::on_answers(Instant now, wire::Message& message) {
       client->second.reading_bytes -= done.mapped();
   }
   const size_t largest_copy = client == clients_.end() ? 0 : client->second.largest_copy;
-  std::optional<wire::Copy> copy = cache_ ? cache_->on_answers(now, answers, largest_copy) : std::nullopt;
+  auto [copy, grant] = cache_ ? cache_->on_answers(now, answers, largest_copy) : Cache::Arrived();
   if (transport_.backlog(connection_of(answers.route)) > 2 * kMaxUnreadBytes) {
     answers.status = Status::retry;
     answers.results.clear();
@@ -164,9 +157,7 @@ void Core::on_answers(Instant now, wire::Message& message) {
     send_to(answers.route, std::move(*copy));
   }
   send_to(answers.route, message);
-  if (const auto grant = grants_.extract(Exchange{answers.route, answers.session, answers.tag})) {
-    send_to(grant.mapped().route, grant.mapped());
-  }
+  if (grant) send_to(grant->route, *grant);
 }
 
 void Core::on_client_message(Instant now, Client& client, wire::Message& message) {

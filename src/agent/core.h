@@ -77,8 +77,6 @@ class Core final : public wire::Endpoint, private Uplink::Listener {
   std::optional<Cache> cache_;
   std::map<wire::ConnectionId, Client> clients_;
   wire::Credentials recent_session_;  // For the cache's own reads.
-  // Replies to lock calls whose ranges are just behind them. A read in between would go to the leader.
-  absl::flat_hash_map<Exchange, wire::Reply> grants_;
   uint64_t spell_ = 0;
   bool stopping_ = false;
 };

@@ -143,8 +143,12 @@ std::optional<wire::Reads> Fetcher::fetch_for_lock(const wire::Request& request,
   return reads;
 }
 
-bool Fetcher::is_fetching_for(const wire::Reply& grant) const {
-  return for_locks_.contains(Exchange{{}, grant.session, wire::tag_for_lock(grant.number)});
+bool Fetcher::keep_grant(wire::Reply& reply) {
+  const auto fetch = for_locks_.find(Exchange{{}, reply.session, wire::tag_for_lock(reply.number)});
+  // Each copy of a lock call gets a reply, and any of them may be the one that the client still awaits.
+  if (fetch == for_locks_.end() || !reply.result.ok() || fetch->second.grant) return false;
+  fetch->second.grant = std::move(reply);
+  return true;
 }
 
 // Takes a stale range, with the pieces that adjoin it, so that one round trip revalidates them all.
@@ -218,25 +222,25 @@ std::optional<Fetcher::Fetch> Fetcher::take(const Exchange& exchange) {
   return fetch;
 }
 
-Holdings::Entry* Fetcher::on_answers(wire::Answers& answers) {
+Fetcher::Arrived Fetcher::on_answers(wire::Answers& answers) {
   std::optional<wire::Fill> fill = std::exchange(answers.fill, {});
   std::optional<Fetch> found = take({answers.route, answers.session, answers.tag});
   if (!found) {
     if (fill) release(*fill);
-    return nullptr;
+    return {};
   }
   Fetch& fetch = *found;
   if (answers.status == Status::ok && (!fill || !fetch.miss.position().within(fill->span))) {
     ++counters_.fills_declined;
     policy_.on_useless_fill(fetch.place);
   }
-  if (!fill) return nullptr;
+  if (!fill) return {.grant = std::move(fetch.grant)};
 
   std::erase_if(refreshes_, [&](const Refresh& refresh) { return refresh.span == fill->span; });
   install(fetch, *fill);
   const auto held = holdings_.ranges().find(fetch.miss.position());
   const bool to_copy = fetch.plan.copy_at_once && held != holdings_.ranges().end() && held->second.id;
-  return to_copy ? &held->second : nullptr;
+  return {to_copy ? &held->second : nullptr, std::move(fetch.grant)};
 }
 
 void Fetcher::install(Fetch& fetch, wire::Fill& fill) {

@@ -24,18 +24,23 @@ class Fetcher {
     FillPolicy::Place place;
     uint32_t streak = 0;
   };
+  struct Arrived {
+    Holdings::Entry* to_copy = nullptr;  // To the client, at once.
+    std::optional<wire::Reply> grant;    // That was kept for this range.
+  };
 
   Fetcher(Holdings& holdings, FillPolicy& policy, Counters& counters, uint32_t piece_bytes)
       : holdings_(holdings), policy_(policy), counters_(counters), piece_bytes_(piece_bytes) {}
 
   // Adds a FillRequest to reads whose first missed, if that is worth one.
   void on_miss(Instant now, Missed missed, wire::Reads& reads);
-  // Takes the Fill out. Returns its range if that is to be copied to the client at once.
-  Holdings::Entry* on_answers(wire::Answers& answers);
+  // Takes the Fill out.
+  Arrived on_answers(wire::Answers& answers);
 
   // A program locks a chart in order to read it, and the range can travel while the lock commits.
   std::optional<wire::Reads> fetch_for_lock(const wire::Request& request, const Key& name);
-  bool is_fetching_for(const wire::Reply& grant) const;
+  // Takes the reply if it is a grant whose range is just behind it. A read in between would go to the leader.
+  bool keep_grant(wire::Reply& reply);
 
   // Nearly every action reads a dictionary, so a recalled part of one is fetched again before it is missed.
   void on_recall(Instant now, const Holdings::Entry& entry);
@@ -55,6 +60,7 @@ class Fetcher {
     FillPolicy::Plan plan;
     std::optional<Nodes> stale;  // What was once held for the bounds.
     int unread_refreshes = 0;
+    std::optional<wire::Reply> grant;
   };
   struct Refresh {
     Span span;
