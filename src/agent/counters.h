@@ -22,10 +22,6 @@ struct Counters {
   uint64_t fills_declined = 0;
   uint64_t fills_with_gaps = 0;
   uint64_t gap_misses = 0;
-  uint64_t view_bytes = 0;
-  uint64_t open_bytes = 0;
-  uint64_t other_bytes = 0;
-  uint64_t seen_bytes = 0;
   uint64_t fetches_with_locks = 0;
   uint64_t revalidations = 0;
   uint64_t recalls = 0;
@@ -61,10 +57,6 @@ inline constexpr std::array kTotals = {
            "Fills that the leader refused or cut short of the miss."},
     Metric{"fills_with_gaps", &Counters::fills_with_gaps,
            "Charts fetched without the middles of their lists."},
-    Metric{"view_bytes", &Counters::view_bytes, "For a comparison."},
-    Metric{"open_bytes", &Counters::open_bytes, "For a comparison."},
-    Metric{"other_bytes", &Counters::other_bytes, "For a comparison."},
-    Metric{"seen_bytes", &Counters::seen_bytes, "For a comparison."},
     Metric{"gap_misses", &Counters::gap_misses, "Reads sent to the leader for want of such a middle."},
     Metric{"fetches_with_locks", &Counters::fetches_with_locks, "Ranges asked for along with a lock call."},
     Metric{"revalidations", &Counters::revalidations, "Ranges kept across a change of attachment."},

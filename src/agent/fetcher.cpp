@@ -1,11 +1,8 @@
 #include "agent/fetcher.h"
 
-#include <absl/container/flat_hash_set.h>
-
 #include <algorithm>
 
 #include "base/overloaded.h"
-#include "fill/trial.h"
 
 namespace larch::agent {
 namespace {
@@ -209,9 +206,7 @@ Fetcher::Fetch Fetcher::ask(Fetch fetch, wire::Reads& reads) const {
                 fetch.miss.key,
                 fetch.miss.reverse,
                 fetch.plan.budget,
-                fetch.stale            ? wire::checksum_of(*fetch.stale)
-                : fill::tried("plain") ? 0
-                                       : fill::wish_for(fetch.plan.cut.wish()),
+                fetch.stale ? wire::checksum_of(*fetch.stale) : fill::wish_for(fetch.plan.cut.wish()),
                 fetch.plan.wide,
                 piece_bytes_};
   return fetch;
@@ -257,18 +252,6 @@ void Fetcher::install(Fetch& fetch, wire::Fill& fill) {
   if (!whole || fill.unchanged != revalidated) {
     release(fill);
     return;
-  }
-  if (fill::tried("trace")) {
-    static absl::flat_hash_set<size_t> seen;
-    for (const NodeView& node : whole->nodes()) {
-      const std::string bytes = codec::encode(node);
-      const bool chart = node.key.starts_with("ZBPAT");
-      (!chart ? counters_.other_bytes
-       : fetch.exchange == Exchange{{}, std::get<1>(fetch.exchange), std::get<2>(fetch.exchange)}
-           ? counters_.open_bytes
-           : counters_.view_bytes) += bytes.size();
-      if (!seen.insert(std::hash<std::string>()(bytes)).second) counters_.seen_bytes += bytes.size();
-    }
   }
   if (!fetch.subtree.empty()) {
     policy_.on_fill(fetch.place, fetch.plan, whole->nodes().packed.size(),

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "fill/trial.h"
-
 namespace larch::agent {
 namespace {
 
@@ -24,7 +22,6 @@ fill::Ends Reach::Cut::wish() const {
 }
 
 Reach::Cut Reach::next_cut() {
-  if (fill::tried("whole")) return {};
   if (++fills_ > options_.fills_per_lesson) start_again();
   return {ends_, trial_left_ > 0};
 }

@@ -1,1 +1,1 @@
-larch_library(fill larch_wire dep_zstd lz4)
+larch_library(fill larch_wire dep_zstd)

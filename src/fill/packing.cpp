@@ -1,13 +1,11 @@
 #include "fill/packing.h"
 
-#include <lz4.h>
 #include <zstd.h>
 
 #include <algorithm>
 #include <memory>
 
 #include "base/check.h"
-#include "fill/trial.h"
 
 namespace larch::fill {
 namespace {
@@ -81,12 +79,7 @@ Nodes from_columns(std::string_view bytes) {
 
 // Nothing, unless that is shorter.
 std::optional<std::string> compress(std::string_view bytes) {
-  if (bytes.size() < kLeastToCompress || tried("prefix")) return std::nullopt;
-  if (tried("lz4")) {
-    std::string block(bytes.size(), '\0');
-    block.resize(LZ4_compress_default(bytes.data(), block.data(), bytes.size(), block.size()));
-    return block.empty() ? std::nullopt : std::optional(codec::encode(bytes.size()) + block);
-  }
+  if (bytes.size() < kLeastToCompress) return std::nullopt;
   thread_local const std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> context(ZSTD_createCCtx(),
                                                                                   ZSTD_freeCCtx);
   LARCH_CHECK(context != nullptr);
@@ -100,12 +93,6 @@ std::optional<std::string> compress(std::string_view bytes) {
 
 // In one step zstd needs no memory but its output, whatever the frame asks for.
 std::string decompress(std::string_view frame) {
-  if (tried("lz4")) {
-    codec::Decoder rest(frame);
-    std::string bytes(std::min(rest.next<size_t>(), kMaxUnpackedBytes), '\0');
-    LZ4_decompress_safe(rest.rest().data(), bytes.data(), rest.rest().size(), bytes.size());
-    return bytes;
-  }
   thread_local const std::unique_ptr<ZSTD_DCtx, decltype(&ZSTD_freeDCtx)> context(ZSTD_createDCtx(),
                                                                                   ZSTD_freeDCtx);
   LARCH_CHECK(context != nullptr);
