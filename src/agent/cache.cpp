@@ -83,20 +83,27 @@ void Cache::on_hit(Instant now, Holdings::Entry& entry, uint32_t streak, size_t 
   const size_t bytes = entry.range->bytes();
   const bool wanted =
       ++entry.hits >= kHitsBeforeCopy + bytes / kCopyBytesPerHit || entry.viewed || entry.wide;
-  if (!wanted || copies.size() == kMaxCopiesInAnswer) return;
-  if (std::optional<wire::Copy> made = copy(now, entry, largest_copy)) {
+  if (wanted && copies.size() < kMaxCopiesInAnswer && copy(now, entry, largest_copy, copies))
     policy_.on_copy(entry.place, bytes);
-    copies.push_back(std::move(*made));
-  }
 }
 
-std::optional<wire::Copy> Cache::copy(Instant now, Holdings::Entry& entry, size_t largest_copy) {
-  const size_t bytes = entry.range->bytes();
-  if (bytes > largest_copy || !holdings_.can_copy() || is_being_written(entry.range->span()))
-    return std::nullopt;
-  ++counters_.copies;
-  counters_.copy_bytes += bytes;
-  return holdings_.copy(now, entry);
+// A chart's other parts go too, since each would cost the client an exchange. False if nothing was added.
+bool Cache::copy(Instant now, const Holdings::Entry& entry, size_t largest_copy,
+                 std::vector<wire::Copy>& copies) {
+  if (!holdings_.can_copy()) return false;
+  const size_t before = copies.size();
+  for (const auto at : holdings_.parts_of(entry.id)) {
+    Holdings::Entry& part = at->second;
+    const size_t bytes = part.range->bytes();
+    const auto is_of_part = [&](const wire::Copy& made) { return made.slot == part.slot; };
+    if (part.unread_middle || bytes > largest_copy || is_being_written(part.range->span()) ||
+        std::ranges::any_of(copies, is_of_part))
+      continue;
+    ++counters_.copies;
+    counters_.copy_bytes += bytes;
+    copies.push_back(holdings_.copy(now, part));
+  }
+  return copies.size() > before;
 }
 
 bool Cache::is_being_written(const Span& span) const {
@@ -111,10 +118,9 @@ void Cache::before_forwarding(Instant now, wire::Reads& reads) {
 
 Cache::Arrived Cache::on_answers(Instant now, wire::Answers& answers, size_t largest_copy) {
   auto [entry, grant] = fetcher_.on_answers(answers);
-  if (entry == nullptr) return {.grant = std::move(grant)};
-  std::optional<wire::Copy> made = copy(now, *entry, largest_copy);
-  entry->paid = entry->viewed = made.has_value();
-  return {std::move(made), std::move(grant)};
+  Arrived arrived{.grant = std::move(grant)};
+  if (entry != nullptr) entry->paid = entry->viewed = copy(now, *entry, largest_copy, arrived.copies);
+  return arrived;
 }
 
 bool Cache::is_in_flight(const wire::Request& request) const {

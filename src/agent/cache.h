@@ -21,7 +21,7 @@ class Cache {
   };
   // For clients, along with some Answers.
   struct Arrived {
-    std::optional<wire::Copy> copy;
+    std::vector<wire::Copy> copies;
     std::optional<wire::Reply> grant;
   };
 
@@ -64,7 +64,7 @@ class Cache {
                                std::vector<wire::Copy>& copies);
   void on_hit(Instant now, Holdings::Entry& entry, uint32_t streak, size_t largest_copy,
               std::vector<wire::Copy>& copies);
-  std::optional<wire::Copy> copy(Instant now, Holdings::Entry& entry, size_t largest_copy);
+  bool copy(Instant now, const Holdings::Entry& entry, size_t largest_copy, std::vector<wire::Copy>& copies);
   bool is_being_written(const Span& span) const;
   void patch(const Update& update);
 

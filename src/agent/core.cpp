@@ -149,12 +149,12 @@ void Core::on_answers(Instant now, wire::Message& message) {
       client->second.reading_bytes -= done.mapped();
   }
   const size_t largest_copy = client == clients_.end() ? 0 : client->second.largest_copy;
-  auto [copy, grant] = cache_ ? cache_->on_answers(now, answers, largest_copy) : Cache::Arrived();
+  auto [copies, grant] = cache_ ? cache_->on_answers(now, answers, largest_copy) : Cache::Arrived();
   if (transport_.backlog(connection_of(answers.route)) > 2 * kMaxUnreadBytes) {
     answers.status = Status::retry;
     answers.results.clear();
-  } else if (copy) {
-    send_to(answers.route, std::move(*copy));
+  } else {
+    for (wire::Copy& copy : copies) send_to(answers.route, std::move(copy));
   }
   send_to(answers.route, message);
   if (grant) send_to(grant->route, *grant);

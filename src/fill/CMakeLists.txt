@@ -1,1 +1,1 @@
-larch_library(fill larch_wire dep_zstd)
+larch_library(fill larch_wire dep_lz4)

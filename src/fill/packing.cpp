@@ -1,9 +1,8 @@
 #include "fill/packing.h"
 
-#include <zstd.h>
+#include <lz4.h>
 
 #include <algorithm>
-#include <memory>
 
 #include "base/check.h"
 
@@ -13,15 +12,14 @@ namespace {
 constexpr uint64_t kWishMark = 0x4c41'5243;  // The upper half of a wish.
 constexpr std::string_view kPackedMark{"\0\2", 2};
 
-constexpr int kZstdLevel = 1;
 constexpr size_t kLeastToCompress = 1024;  // Less fits in one packet anyway.
 
 struct Packed {
   std::vector<Span> gaps;
   uint64_t bytes_in_gaps = 0;
-  bool compressed = false;
+  size_t full_size = 0;  // Of the columns, if they are compressed.
   std::string_view columns;
-  LARCH_FIELDS(gaps, bytes_in_gaps, compressed, columns)
+  LARCH_FIELDS(gaps, bytes_in_gaps, full_size, columns)
 };
 
 // Keys and values have little in common, and compress better apart.
@@ -80,27 +78,20 @@ Nodes from_columns(std::string_view bytes) {
 // Nothing, unless that is shorter.
 std::optional<std::string> compress(std::string_view bytes) {
   if (bytes.size() < kLeastToCompress) return std::nullopt;
-  thread_local const std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> context(ZSTD_createCCtx(),
-                                                                                  ZSTD_freeCCtx);
-  LARCH_CHECK(context != nullptr);
-  std::string frame(bytes.size() - 1, '\0');
-  const size_t size =
-      ZSTD_compressCCtx(context.get(), frame.data(), frame.size(), bytes.data(), bytes.size(), kZstdLevel);
-  if (ZSTD_isError(size) != 0) return std::nullopt;
-  frame.resize(size);
-  return frame;
+  const int size = static_cast<int>(bytes.size());
+  std::string block(LZ4_compressBound(size), '\0');
+  block.resize(LZ4_compress_default(bytes.data(), block.data(), size, static_cast<int>(block.size())));
+  if (block.empty() || block.size() >= bytes.size()) return std::nullopt;
+  return block;
 }
 
-// In one step zstd needs no memory but its output, whatever the frame asks for.
-std::string decompress(std::string_view frame) {
-  thread_local const std::unique_ptr<ZSTD_DCtx, decltype(&ZSTD_freeDCtx)> context(ZSTD_createDCtx(),
-                                                                                  ZSTD_freeDCtx);
-  LARCH_CHECK(context != nullptr);
-  const uint64_t size = ZSTD_getFrameContentSize(frame.data(), frame.size());  // Its errors are huge.
-  if (size > kMaxUnpackedBytes) throw codec::Malformed("no frame of a bearable size");
+std::string decompress(std::string_view block, size_t size) {
+  if (size > kMaxUnpackedBytes || block.size() > size)
+    throw codec::Malformed("a block of an impossible size");
   std::string bytes(size, '\0');
-  if (ZSTD_decompressDCtx(context.get(), bytes.data(), size, frame.data(), frame.size()) != size)
-    throw codec::Malformed("a damaged frame");
+  const int wanted = static_cast<int>(size);
+  if (LZ4_decompress_safe(block.data(), bytes.data(), static_cast<int>(block.size()), wanted) != wanted)
+    throw codec::Malformed("a damaged block");
   return bytes;
 }
 
@@ -121,10 +112,11 @@ std::optional<Ends> wish_in(const wire::FillRequest& request) {
 
 Nodes pack(const Contents& contents) {
   const std::string columns = to_columns(contents.nodes);
-  const std::optional<std::string> frame = compress(columns);
+  const std::optional<std::string> block = compress(columns);
   Nodes nodes{std::string(kPackedMark)};
   codec::Encoder(nodes.packed)
-      .put(Packed{contents.gaps, contents.bytes_in_gaps, frame.has_value(), frame ? *frame : columns});
+      .put(Packed{contents.gaps, contents.bytes_in_gaps, block ? columns.size() : 0,
+                  block ? *block : columns});
   return nodes;
 }
 
@@ -133,9 +125,9 @@ std::optional<Contents> unpack(Nodes nodes) {
   try {
     auto packed = codec::decode<Packed>(std::string_view(nodes.packed).substr(kPackedMark.size()));
     if (packed.gaps.size() > kMaxGaps || !are_in_order(packed.gaps)) return std::nullopt;
-    return Contents{
-        packed.compressed ? from_columns(decompress(packed.columns)) : from_columns(packed.columns),
-        std::move(packed.gaps), packed.bytes_in_gaps};
+    Nodes plain = packed.full_size == 0 ? from_columns(packed.columns)
+                                        : from_columns(decompress(packed.columns, packed.full_size));
+    return Contents{std::move(plain), std::move(packed.gaps), packed.bytes_in_gaps};
   } catch (const codec::Malformed&) {
     return std::nullopt;
   }

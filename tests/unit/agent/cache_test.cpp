@@ -360,6 +360,16 @@ TEST_F(AgentLists, ALeaderOfAnEarlierReleaseSendsWholeCharts) {
   EXPECT_TRUE(is_cached(field(patient_, 50)));
 }
 
+TEST_F(AgentLists, BothEndsAreCopiedTogetherButNotAMiddleOnTrial) {
+  receive(client_, wire::WantCopies{1 << 20});
+  read(Get{field(1, 1)});
+  read(Get{field(1, 2)});
+  const std::vector<wire::Copy> copies = sent<wire::Copy>(client_);
+  ASSERT_THAT(copies, SizeIs(2));
+  EXPECT_EQ(copies[0].span.end, field(1, 5).bytes);
+  EXPECT_TRUE(copies[1].span.contains(field(1, 97).bytes));
+}
+
 TEST_F(AgentLists, OneRecallEndsEveryPart) {
   receive(client_, wire::WantCopies{1 << 20});
   learn();

@@ -1,8 +1,8 @@
 #include "fill/packing.h"
 
 #include <gmock/gmock.h>
+#include <lz4.h>
 #include <rapidcheck/gtest.h>
-#include <zstd.h>
 
 #include <map>
 #include <random>
@@ -27,15 +27,16 @@ std::string encoded(const Fields&... fields) {
 std::string step(size_t shared, const std::string& rest, size_t value_bytes) {
   return encoded(shared, rest, value_bytes);
 }
-Nodes packed(const std::string& columns, bool compressed = false, const std::vector<Span>& gaps = {}) {
-  return {encoded(0U, 2U, gaps, 0U, compressed, columns)};
+Nodes packed(const std::string& columns, size_t full_size = 0, const std::vector<Span>& gaps = {}) {
+  return {encoded(0U, 2U, gaps, 0U, full_size, columns)};
 }
 Nodes plain(const std::string& steps, const std::string& values) { return packed(encoded(steps, values)); }
 
-std::string frame_of(const std::string& bytes) {
-  std::string frame(ZSTD_compressBound(bytes.size()), '\0');
-  frame.resize(ZSTD_compress(frame.data(), frame.size(), bytes.data(), bytes.size(), 1));
-  return frame;
+std::string block_of(const std::string& bytes) {
+  const int size = static_cast<int>(bytes.size());
+  std::string block(LZ4_compressBound(size), '\0');
+  block.resize(LZ4_compress_default(bytes.data(), block.data(), size, LZ4_compressBound(size)));
+  return block;
 }
 
 RC_GTEST_PROP(Packing, AnyNodesComeBack, (const std::map<std::string, std::string>& tree)) {
@@ -60,7 +61,7 @@ TEST(Packing, ShrinksEvenValuesThatDoNotCompress) {
     return value;
   });
   EXPECT_LT(pack({noise}).packed.size(), noise.packed.size());
-  EXPECT_LT(pack({chart(100)}).packed.size(), chart(100).packed.size() / 5);
+  EXPECT_LT(pack({chart(100)}).packed.size(), chart(100).packed.size() / 4);
 }
 
 TEST(Packing, AnEarlierReleaseSendsPlainNodesAndCannotMistakePackedOnes) {
@@ -80,10 +81,15 @@ TEST(Packing, RefusesWhatIsMalformed) {
   EXPECT_FALSE(unpack(plain(step(0, "b", 0) + step(1, "", 0), "")));
 
   const std::string empty = encoded(std::string(), std::string());
-  ASSERT_TRUE(unpack(packed(empty, false, {{"a", "b"}, {"c", "d"}})));
-  EXPECT_FALSE(unpack(packed(empty, false, {{"a", "c"}, {"b", "d"}})));
-  EXPECT_FALSE(unpack(packed(empty, false, {{"b", "a"}})));
-  EXPECT_FALSE(unpack(packed(empty, true)));
+  ASSERT_TRUE(unpack(packed(empty, 0, {{"a", "b"}, {"c", "d"}})));
+  EXPECT_FALSE(unpack(packed(empty, 0, {{"a", "c"}, {"b", "d"}})));
+  EXPECT_FALSE(unpack(packed(empty, 0, {{"b", "a"}})));
+
+  const std::string columns = encoded(step(0, "a", 99), std::string(99, 'x'));
+  ASSERT_TRUE(unpack(packed(block_of(columns), columns.size())));
+  for (const size_t lie : {columns.size() - 1, columns.size() + 1, ~size_t{0}})
+    EXPECT_FALSE(unpack(packed(block_of(columns), lie)));
+  EXPECT_FALSE(unpack(packed(std::string(50, '\xff'), 1000)));
 
   const Nodes whole = pack({chart(200)});
   for (size_t size = 2; size < whole.packed.size(); ++size)
@@ -92,7 +98,8 @@ TEST(Packing, RefusesWhatIsMalformed) {
 
 TEST(Packing, RefusesWhatWouldGrowTooLarge) {
   const auto one_value = [](size_t bytes) {
-    return packed(frame_of(encoded(step(0, "a", bytes), std::string(bytes, 'x'))), true);
+    const std::string columns = encoded(step(0, "a", bytes), std::string(bytes, 'x'));
+    return packed(block_of(columns), columns.size());
   };
   EXPECT_TRUE(unpack(one_value(kMaxUnpackedBytes / 2)));
   EXPECT_FALSE(unpack(one_value(kMaxUnpackedBytes)));
