@@ -8,6 +8,7 @@ import time
 
 from backups import Backup, record_time
 from cluster import larch, wait_for
+from counters import Rise
 
 LANES = {
     "servers": ["crash", "stop", "freeze", "crash_all", "power_loss", "power_loss_all", "slow_disk",
@@ -18,6 +19,9 @@ LANES = {
                 "freeze_client_long"],
     "extras": ["bounce", "flood", "backup"],
 }
+# Of the servers' lane, in rounds with the servers far apart. Each is drawn three times as often as another.
+ESCROW_FAULTS = ["strand_leader", "strand_in_blackout", "strand_with_agent"]
+FAR_LANES = {**LANES, "servers": LANES["servers"] + 3 * ESCROW_FAULTS}
 BACKUPS_KEPT = 3
 
 
@@ -119,12 +123,22 @@ class Nemesis:
                 server.set_sync_time(self.random.uniform(0.005, 0.1))  # More is then caught unsynced.
             self._sleep(0.2, 0.5)
             with self._down(servers):
-                for server in servers:
-                    self.counts["writes_unsynced"] += server.lose_unsynced(self.random)
-                    server.forget_boot()
-                    server.set_sync_time(0.0005)
+                self._lose_power(servers)
                 self._sleep(0, 1)
         self.bed.await_sound()
+
+    def _lose_power(self, servers):
+        for server in servers:
+            self.counts["writes_unsynced"] += server.lose_unsynced(self.random)
+            server.forget_boot()
+            server.set_sync_time(0.0005)
+
+    def _leader_in_escrow(self):
+        """Or after 3 s any leader, since the other lanes may keep escrow closed."""
+        rise, deadline = Rise("receipts"), time.monotonic() + 3
+        while not rise.note(self.bed.status())["receipts"] and time.monotonic() < deadline:
+            time.sleep(0.05)
+        return self.bed.leader()
 
     def _swap_disk(self, server, old):
         server.swap_disk(old)
@@ -210,6 +224,42 @@ class Nemesis:
         leader = self.bed.leader()
         with self._noted(leader), self.bed.proxies.cut(both_ways([leader], self.bed.agents)):
             self._sleep(11, 12)
+
+    def strand_leader(self):
+        """Agents get the leader's receipts, and its followers no entries. Then its power or its disk goes."""
+        leader = self._leader_in_escrow()
+        followers = self._others(leader)
+        victims = [leader, *followers[:self.random.randrange(len(followers) // 2)]]
+        with self._noted(victims), self.bed.proxies.cut(both_ways([leader], followers)):
+            self._sleep(0.02, 0.3)
+            with self._down(victims):
+                self._lose_power(victims)
+                for victim in victims:
+                    if self.random.random() < 0.5:
+                        victim.swap_disk(old=False)
+                self._sleep(1, 2)  # The entries that were held back arrive after an election.
+        self.bed.await_sound()
+
+    def strand_in_blackout(self):
+        """The same, but all lose power and the leader its disk, so only what keepers have synced is left."""
+        leader = self._leader_in_escrow()
+        followers = self._others(leader)
+        with self._noted(leader), contextlib.ExitStack() as outage:
+            with self.bed.proxies.cut(both_ways([leader], followers)):
+                for follower in followers:
+                    follower.set_sync_time(self.random.uniform(0.005, 0.1))
+                self._sleep(0.05, 0.25)
+                outage.enter_context(self._down(self.bed.servers))
+            self._lose_power(self.bed.servers)
+            leader.swap_disk(old=False)
+        self.bed.await_sound()
+
+    def strand_with_agent(self):
+        """One agent keeps its cache with the old leader, which hears nothing of what the others deposit."""
+        leader, agent = self._leader_in_escrow(), self._agent()
+        rest = self._others(leader) + [other for other in self.bed.agents if other is not agent]
+        with self._noted(leader, agent, agent=agent), self.bed.proxies.cut(both_ways([leader, agent], rest)):
+            self._sleep(1, 1.5)
 
     def transfer(self):
         with self._noted():

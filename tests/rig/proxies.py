@@ -10,6 +10,8 @@ class Proxies:
     """A process is named by the loopback address that it dials from."""
 
     def __init__(self):
+        self.distance = 0  # What one server sends to another waits for once to twice so many seconds.
+        self._servers = set()
         self._cuts = {}
         self._changed = asyncio.Event()
         self._loop = asyncio.new_event_loop()
@@ -20,6 +22,7 @@ class Proxies:
 
     def add(self, name, port):
         """Returns the port at which others reach the server that listens on `port`."""
+        self._servers.add(name)
         listener = socket.create_server(("127.0.0.1", 0))
         self._listeners.append(self._run(asyncio.start_server(
             lambda reader, writer: self._connect(name, port, reader, writer), sock=listener)))
@@ -65,6 +68,8 @@ class Proxies:
     async def _pump(self, pair, reader, writer):
         with contextlib.suppress(OSError):
             while data := await reader.read(1 << 18):
+                if self.distance and self._servers.issuperset(pair):
+                    await asyncio.sleep(self.distance)
                 await self._passable(pair)
                 writer.write(data)
                 await writer.drain()

@@ -22,13 +22,15 @@ sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "process"))
 
 from backups import record_backup  # noqa: E402
 from cluster import LARCH, larch, wait_for  # noqa: E402
-from nemesis import LANES, Nemesis  # noqa: E402
+from counters import watch  # noqa: E402
+from nemesis import ESCROW_FAULTS, FAR_LANES, LANES, Nemesis  # noqa: E402
 from routes import send_through_followers  # noqa: E402
 from testbed import BUILD, Node, Testbed  # noqa: E402
 
 PATIENCE = 20  # Seconds for a sound cluster to answer the last calls.
 RELAYS = Path(__file__).resolve().with_name("relays")
 CLIENTS = ["library", "gnp", "omi"]
+DISTANCE = 0.002  # Seconds between servers that are far apart, so that a commit is much slower than a sync.
 
 
 class Recorder(Node):
@@ -63,7 +65,10 @@ class Recorder(Node):
 
 
 class Round:
+    far = False
+
     def __init__(self, options, testbed, number):
+        self.far = self.far or options.far == "only"
         self.options = options
         self.bed = testbed
         self.tag = f"Rig{number}"
@@ -77,11 +82,13 @@ class Round:
 
     def run(self, seconds):
         began = time.monotonic()
+        self.bed.proxies.distance = DISTANCE if self.far else 0
         with self._cleanup:
             clinic = self._start_clinic(seconds) if self.options.clinic_rate else None
             agents = self.bed.agents
             recorders = self._start_recorders()
-            with self._routes():
+            with self._beside(self.options.through_followers, send_through_followers, agents[1:]), \
+                    self._beside(self.far, watch, ["receipts", "deposits", "reads_behind_receipts"]):
                 self._make_faults(recorders, time.monotonic() + seconds)
             self.bed.await_sound()
             for recorder in recorders:
@@ -102,10 +109,15 @@ class Round:
         self.bed.check_logs()
         for agent in agents:
             agent.check_alive()
+        if self.far:
+            self._check_escrow()
 
     def contents(self):
         references = [f"^{self.tag}{kind}" for kind in "HCBGPQ"]
         return larch("extract", "--agent", self.bed.agents[0].socket, *references).stdout.splitlines()[2:]
+
+    def _check_escrow(self):
+        assert self.counts["receipts"] and self.counts["deposits"], "escrow was never used"
 
     def _count_early_grants(self):
         """Misses those of servers that have restarted since."""
@@ -142,13 +154,14 @@ class Round:
         return f"{mumps} -run gnpcalls"
 
     @contextlib.contextmanager
-    def _routes(self):
-        if not self.options.through_followers:
+    def _beside(self, wanted, task, subjects):
+        """Runs the task meanwhile, and adds up what it counted."""
+        if not wanted:
             yield
             return
         done = threading.Event()
         with ThreadPoolExecutor() as pool:
-            counts = pool.submit(send_through_followers, self.bed, self.bed.agents[1:], done)
+            counts = pool.submit(task, self.bed, subjects, done)
             try:
                 yield
             finally:
@@ -188,7 +201,7 @@ class Round:
         # With both, an agent could be kept from a whole majority.
         faults = set(self.options.faults) - ({"hide_leader"} if self.options.through_followers else set())
         lanes = [(Nemesis(self.bed, recorders, Random(self.random.random()), self._journal), chosen)
-                 for names in LANES.values()
+                 for names in (FAR_LANES if self.far else LANES).values()
                  if (chosen := [name for name in names if name in faults])]
         with ThreadPoolExecutor() as pool:
             for future in [pool.submit(nemesis.run, names, deadline) for nemesis, names in lanes]:
@@ -208,6 +221,12 @@ class Round:
                             (word.split("=") for word in check.stdout.split()[1:])})
 
 
+class FarRound(Round):
+    """The servers are far apart, so escrow opens."""
+
+    far = True
+
+
 def run_rounds(options, testbed, kinds):
     totals = collections.Counter()
     previous = contents = None
@@ -224,7 +243,7 @@ def run_rounds(options, testbed, kinds):
 
 
 def make_parser(description):
-    every_fault = [name for names in LANES.values() for name in names]
+    every_fault = [name for names in LANES.values() for name in names] + ESCROW_FAULTS
     parser = argparse.ArgumentParser(description=description,
                                      formatter_class=argparse.ArgumentDefaultsHelpFormatter)
     parser.add_argument("--seed", type=int, default=Random().randrange(10 ** 6),
@@ -241,6 +260,8 @@ def make_parser(description):
     parser.add_argument("--through-followers", action="store_true",
                         help="keep all agents but the first from the leader, in place of hide_leader")
     parser.add_argument("--hot-locks", action="store_true", help="record nothing but work on a few hot locks")
+    parser.add_argument("--far", choices=["also", "only", "never"], default="also",
+                        help="rounds with the servers far apart; also: one more for every two of the others")
     parser.add_argument("--dir", help="where to make the run's folder, which is kept if the run fails")
     return parser
 
@@ -265,7 +286,8 @@ def run(options, kinds, program=LARCH):
 
 def main():
     options = make_parser(__doc__).parse_args()
-    return run(options, [Round] * -(-options.seconds // options.round))
+    rounds = -(-options.seconds // options.round)
+    return run(options, [Round] * rounds + [FarRound] * (rounds // 2 if options.far == "also" else 0))
 
 
 if __name__ == "__main__":

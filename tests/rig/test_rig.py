@@ -11,7 +11,7 @@ from pathlib import Path
 import pytest
 
 from cluster import ROOT
-from nemesis import LANES
+from nemesis import ESCROW_FAULTS, LANES
 
 HERE = Path(__file__).parent
 
@@ -25,11 +25,14 @@ PLANTS = {
     "lose_recall": ([], "linearizable"),
     "stale_cache_lease": (["cut_agent"], "linearizable"),
     "trust_follower": (["hide_leader"], "linearizable"),
+    "forget_deposits": (["strand_leader"], "linearizable"),
+    "receipt_before_sync": (["strand_in_blackout"], "linearizable"),
+    "read_past_receipt": ([], "linearizable"),
 }
-# These need the leader lost within a commit of an early grant or a receipt. Only the simulator can
-# aim that well.
-LEFT_TO_THE_SIMULATOR = ["time_out_heir", "reuse_fence", "forget_deposits", "recover_at_once",
-                         "read_past_receipt", "receipt_before_sync"]
+IN_ESCROW = ["forget_deposits", "receipt_before_sync", "read_past_receipt"]
+# These need the leader lost within a commit of an early grant, or a read in the last moments of a cache's
+# lease. Only the simulator can aim that well.
+LEFT_TO_THE_SIMULATOR = ["time_out_heir", "reuse_fence", "recover_at_once"]
 
 
 @pytest.fixture
@@ -81,6 +84,15 @@ def test_a_backup_taken_amid_faults_is_whole_and_fresh(folder):
     assert counts["backups_checked"]
 
 
+@pytest.mark.parametrize("servers, seed", [(3, 6), (5, 7)])
+def test_writes_told_from_escrow_outlive_their_leader(folder, servers, seed):
+    counts = counts_of_a_good_run(folder, "--servers", servers, "--seed", seed, "--seconds", 20,
+                                  "--pause", 15, "--clinic-rate", 1000, "--far", "only",
+                                  "--faults", *ESCROW_FAULTS, "transfer", "crash_agent", "bounce")
+    assert counts["receipts"] and counts["deposits"] and counts["reads_behind_receipts"]
+    assert counts["strand_leader"] + counts["strand_in_blackout"]
+
+
 def test_every_planted_bug_has_its_faults_here():
     header = (ROOT / "src" / "base" / "planted.h").read_text()
     assert set(re.findall(r"^  (\w+),$", header, re.MULTILINE)) == {"none", *PLANTS, *LEFT_TO_THE_SIMULATOR}
@@ -88,7 +100,7 @@ def test_every_planted_bug_has_its_faults_here():
 
 def assert_caught(folder, bug, faults, *words):
     rig = run("rig.py", "--dir", folder, "--seed", 1, "--seconds", 240, "--round", 12, "--clinic-rate", 0,
-              *words, "--faults", *faults, plant=bug)
+              "--far", "only" if bug in IN_ESCROW else "never", *words, "--faults", *faults, plant=bug)
     assert f"BROKEN {PLANTS[bug][1]}" in rig.stdout
     assert list(folder.glob("rig-*/round-*/*.record"))
 

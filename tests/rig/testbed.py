@@ -136,6 +136,7 @@ class Testbed:
         self.servers = []
         self.agents = []
         self.early_grants = collections.Counter()  # By server, when last counted.
+        self.old_format = None  # In an upgrade: of the cluster before it.
         self._entries = {}
         self._port = free_ports(PORTS)
 

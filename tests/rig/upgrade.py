@@ -17,11 +17,30 @@ class Mixed(Round):
 
     def run(self, seconds):
         super().run(seconds)
-        if any(server.argv[0] != LARCH for server in self.bed.servers):
-            assert max(self.bed.formats()) < NEWEST_FORMAT, "the format was raised beside an old server"
+        if self._has_old_server():
+            assert max(self.bed.formats()) == self.bed.old_format, "the format changed beside an old server"
+
+    def _has_old_server(self):
+        return any(server.argv[0] != LARCH for server in self.bed.servers)
+
+    def _check_escrow(self):
+        if self._has_old_server():
+            assert not self.counts["receipts"] + self.counts["deposits"], "escrow opened beside an old server"
+        else:
+            super()._check_escrow()
 
     def _build_for(self, recorder):
         return self.options.old if recorder.endswith(tuple("13579")) else BUILD
+
+
+class First(Mixed):
+    """The old build shows which format it moves to by itself."""
+
+    def _make_faults(self, recorders, deadline):
+        super()._make_faults(recorders, deadline)
+        self.bed.await_sound()
+        self.bed.old_format = max(self.bed.formats())
+        assert self.bed.old_format < NEWEST_FORMAT
 
 
 class FirstHalf(Mixed):
@@ -59,6 +78,9 @@ class FirstHalf(Mixed):
 
 
 class SecondHalf(FirstHalf):
+    def _check_escrow(self):
+        """It may open after the last server's upgrade, or not quite yet."""
+
     def _choose(self, processes):
         self.bed.program = LARCH
         return processes
@@ -74,11 +96,24 @@ class Last(Mixed):
         server.stop()
         old = subprocess.run([self.options.old / "larch", *server.argv[1:]], text=True, capture_output=True,
                              timeout=60)
-        refusals = (f"state has format {NEWEST_FORMAT}", "is in disk format 2")
-        assert old.returncode != 0 and any(words in old.stderr for words in refusals), old.stderr
+        kept_deposits = b"format 2" in (server.data / "identity").read_bytes()
+        refusal = "is in disk format 2" if kept_deposits else f"state has format {NEWEST_FORMAT}"
+        assert old.returncode != 0 and refusal in old.stderr, old.stderr
         server.start()
         self.bed.await_sound()
         self.bed.admin("verify", "--timeout", 60)
+
+
+class OldAgent(Last):
+    """An agent that knows nothing of escrow reads what the others write through it."""
+
+    far = True
+
+    def run(self, seconds):
+        agent = self.bed.agents[1]
+        agent.argv[0] = str(self.options.old / "larch")
+        agent.restart()
+        super().run(seconds)
 
 
 def main():
@@ -86,7 +121,7 @@ def main():
     parser.add_argument("old", type=lambda text: Path(text).resolve(),
                         help="the earlier build's folder, with its larch and rig_record")
     options = parser.parse_args()
-    return run(options, [Mixed, FirstHalf, Mixed, SecondHalf, Last], str(options.old / "larch"))
+    return run(options, [First, FirstHalf, Mixed, SecondHalf, Last, OldAgent], str(options.old / "larch"))
 
 
 if __name__ == "__main__":
