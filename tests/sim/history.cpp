@@ -170,7 +170,7 @@ void History::take_effect(Diary& diary, const Command& command) {
   auto tree = std::make_shared<Model>(latest());
   write.effect = apply(*tree, command);
   write.version = versions_.size();
-  versions_.push_back({std::move(tree), write.began});
+  versions_.push_back({std::move(tree), std::max(write.began, versions_.back().began)});
   if (timeline_.tracing()) timeline_.trace("version {} is {}", write.version, describe(command));
 }
 
@@ -264,12 +264,14 @@ void History::end_write(Diary& diary, size_t write, const Result& result) {
   };
   if (!call.effect && !is_blind(call.command)) return timeline_.fail("{}", complaint());
   if (!call.effect) timeline_.tally("writes told before their commit");
-  const auto settle = [=, this, &diary, &call] {
+  const auto settle = [=, this, &diary, &call, ended = moment()] {
     if (!call.effect) return false;
     if (call.effect->status != result.status || (result.ok() && *call.effect != result))
       timeline_.fail("{}", complaint());
     if (call.version <= std::max(diary.seen, floors_.at(call.began)))
       timeline_.fail("{} overtook an earlier call", describe(call.command));
+    if (versions_[call.version].began > ended)
+      timeline_.fail("{} was overtaken by a later call", describe(call.command));
     observe(diary, call.version);
     return true;
   };

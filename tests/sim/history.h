@@ -63,7 +63,7 @@ class History {
   };
   struct Stage {
     std::shared_ptr<const Model> tree;
-    Moment began = 0;  // Of the write that made it.
+    Moment began = 0;  // The latest, of the writes that made it.
   };
 
   Moment moment() const { return floors_.size() - 1 + unchecked_.size(); }
