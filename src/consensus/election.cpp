@@ -42,8 +42,9 @@ void Node::start_poll() {
 
 void Node::start_election(Ballot ballot) {
   enter_term(term() + 1, self_);
-  Candidate& candidate = role_.emplace<Candidate>(Candidate{.closes = now_ + options_.vote_window});
-  if (keeps_deposits_for(ballot, log_.last())) candidate.deposits[self_] = writes_.deposits();
+  role_ = Candidate{.closes = now_ + options_.vote_window,
+                    .leases_ended = std::min(leases_end_, now_),
+                    .deposits = {{self_, deposits_for(ballot, log_.last())}}};
   request_votes(ballot, term());
 }
 
@@ -68,7 +69,7 @@ void Node::count_own_vote(Candidate& candidate) {
 
 void Node::conclude(const Candidate& candidate) {
   if (candidate.own_vote_synced && now_ < candidate.closes && candidate.tally.wins(log_.membership())) {
-    become_leader(candidate.tally, recover_deposits(candidate));
+    become_leader(candidate);
   }
 }
 
@@ -91,8 +92,10 @@ void Node::on(const Message& message, const VoteRequest& request) {
     // Never granted twice, even to the same server: it may have forgotten that it led this term.
     reply.granted = true;
     writes_.set_state({term(), message.from, trust_ == Trust::known_bad});
-    follower->vote = keeps_deposits_for(request.ballot, request.last)
-                         ? envelope(message.from, KeepersVote{reply, writes_.deposits()})
+    FullVote full{reply, shortened_for_drift(std::max(now_ - leases_end_, Duration{})),
+                  deposits_for(request.ballot, request.last)};
+    follower->vote = peers_know_full_votes_ || !full.deposits.kept.empty()
+                         ? envelope(message.from, std::move(full))
                          : envelope(message.from, reply);
     poll_.reset();
     postpone_standing();
@@ -101,7 +104,10 @@ void Node::on(const Message& message, const VoteRequest& request) {
   send(message.from, reply);
 }
 
-void Node::on(const Message& message, const VoteReply& reply) {
+void Node::on(const Message& message, const VoteReply& reply) { on(message, FullVote{reply}); }
+
+void Node::on(const Message& message, const FullVote& full) {
+  const VoteReply& reply = full.vote;
   if (!reply.granted || reply.candidate != nonce_ || log_.membership().find_any(message.from) == nullptr)
     return;
   const Tally::Vote vote{message.from, message.nonce, message.trust};
@@ -111,14 +117,10 @@ void Node::on(const Message& message, const VoteReply& reply) {
     if (poll_->wins(log_.membership()) && may_stand()) start_election(Ballot::election);
   } else if (auto* candidate = std::get_if<Candidate>(&role_); candidate != nullptr && reply.term == term()) {
     candidate->tally.add(vote);
+    candidate->leases_ended = std::max(candidate->leases_ended, now_ - full.since_leases);
+    candidate->deposits[message.from] = full.deposits;
     conclude(*candidate);
   }
-}
-
-void Node::on(const Message& message, const KeepersVote& vote) {
-  auto* candidate = std::get_if<Candidate>(&role_);
-  if (candidate != nullptr && vote.vote.term == term()) candidate->deposits[message.from] = vote.deposits;
-  on(message, vote.vote);
 }
 
 void Node::on(const Message& message, const TakeOver& /*request*/) {

@@ -55,10 +55,10 @@ std::optional<uint64_t> Node::deposit(EscrowId escrow, Deposit deposit) {
 }
 
 // A transfer's target has the leader's whole log, and a log of a later term has that term's first entry.
-bool Node::keeps_deposits_for(Ballot ballot, EntryId candidates_last) const {
+Deposits Node::deposits_for(Ballot ballot, EntryId candidates_last) const {
   const Deposits& held = writes_.deposits();
-  return ballot == Ballot::election && !held.kept.empty() && held.last.escrow.term >= candidates_last.term &&
-         !planted(Bug::forget_deposits);
+  const bool needed = ballot == Ballot::election && held.last.escrow.term >= candidates_last.term;
+  return needed && !planted(Bug::forget_deposits) ? held : Deposits();
 }
 
 // Any one sound keeper's list has every request that was called safe, in an order that its callers could

@@ -26,6 +26,7 @@ void Node::on(const Message& message, const Append& append) {
   follower.leader = message.from;
   follower.latest_sent = std::max(follower.latest_sent, append.sent);
   promised_until_ = now_ + options_.election_timeout;
+  leases_end_ = now_ + lengthened_for_drift(options_.lease);
   postpone_standing();
   poll_.reset();
   failed_elections_ = 0;

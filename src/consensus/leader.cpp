@@ -25,14 +25,18 @@ T reached_by_quorum(const Membership& membership, const Leader& leader, T none, 
 
 }  // namespace
 
-void Node::become_leader(Tally tally, Payload recovered) {
+// NOLINTNEXTLINE(performance-unnecessary-value-param): the role that it came from ends here.
+void Node::become_leader(Candidate winner) {
+  const Tally& tally = winner.tally;
+  Payload recovered = recover_deposits(winner);
   poll_.reset();
   failed_elections_ = 0;
-  Leader& leader = role_.emplace<Leader>(Leader{.term_start = log_.last().index + 1, .elected = now_});
+  Leader& leader = role_.emplace<Leader>(Leader{
+      .term_start = log_.last().index + 1, .elected = now_, .earlier_leases_ended = winner.leases_ended});
   track_members(leader);
   append(std::move(recovered));
   if (log_.has_recovery_after(commit_) && !planted(Bug::recover_at_once))
-    leader.commits_from = now_ + recovery_.wait;
+    leader.commits_from = winner.leases_ended + recovery_.wait;
   if (!tally.unanimous(log_.membership())) return;
   become_verified();
   for (const Tally::Vote& vote : tally.votes()) {
@@ -118,6 +122,7 @@ void Node::extend_lease(Leader& leader) {
   if (leader.lease_given_up || from == kLongAgo) return;
   leader.lease = std::max(leader.lease, from + options_.lease);
   promised_until_ = std::max(promised_until_, leader.lease);
+  leases_end_ = std::max(leases_end_, leader.lease);
 }
 
 bool Node::has_voucher(const Progress& progress) const {

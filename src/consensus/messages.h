@@ -33,11 +33,12 @@ struct VoteReply {
   LARCH_FIELDS(ballot, term, candidate, granted)
 };
 
-// A granted vote of a server that keeps deposits which the candidate's log may lack.
-struct KeepersVote {
+// A granted vote, with what its winner has to know.
+struct FullVote {
   VoteReply vote;
-  Deposits deposits;
-  LARCH_FIELDS(vote, deposits)
+  Duration since_leases{};  // Every lease that rested on this voter ended at least this long ago.
+  Deposits deposits;        // Those that the candidate's log may lack.
+  LARCH_FIELDS(vote, since_leases, deposits)
 };
 
 // The leader's word that the start with this nonce is verified once it holds the log up to `through`.
@@ -83,7 +84,7 @@ struct Message {
   Nonce nonce;
   Trust trust = Trust::verified;
   std::string address;  // The sender's, in requests: the receiver might not know it.
-  std::variant<Append, AppendReply, VoteRequest, VoteReply, TakeOver, KeepersVote> body;
+  std::variant<Append, AppendReply, VoteRequest, VoteReply, TakeOver, FullVote> body;
   LARCH_FIELDS(from, to, term, nonce, trust, address, body)
 };
 

@@ -21,7 +21,8 @@ Node::Node(ServerId self, const Options& options, const Recovered& disk, uint64_
       log_(disk),
       writes_(disk.hard_state, disk.deposits),
       forgotten_votes_end_(now + lengthened_for_drift(options.vote_window)),
-      promised_until_(now + options.election_timeout) {
+      promised_until_(now + options.election_timeout),
+      leases_end_(now + lengthened_for_drift(options.lease)) {
   LARCH_CHECK(options.lease <= shortened_for_drift(options.election_timeout));
   postpone_standing();
 

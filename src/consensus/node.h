@@ -50,6 +50,7 @@ struct Transfer {
 struct Leader {
   Index term_start;
   Instant elected;
+  Instant earlier_leases_ended;
   std::map<ServerId, Progress> followers;
   std::optional<Transfer> transfer;
   bool lease_given_up = false;
@@ -76,7 +77,8 @@ struct Candidate {
   Instant closes;
   Tally tally;
   bool own_vote_synced = false;
-  std::map<ServerId, Deposits> deposits;  // By keeper.
+  Instant leases_ended;                   // As far as the voters know.
+  std::map<ServerId, Deposits> deposits;  // By voter.
 };
 
 class Node {
@@ -87,6 +89,7 @@ class Node {
   void on_written(Instant now, uint64_t sequence);
   Effects poll(Instant now);
   void become_verified();
+  void allow_full_votes() { peers_know_full_votes_ = true; }
   ServerId leader() const;
   std::string address_of(ServerId id) const;
 
@@ -144,7 +147,7 @@ class Node {
   // election.cpp
   void on(const Message& message, const VoteRequest& request);
   void on(const Message& message, const VoteReply& reply);
-  void on(const Message& message, const KeepersVote& vote);
+  void on(const Message& message, const FullVote& full);
   void on(const Message& message, const TakeOver& request);
   void run_election_timer();
   void postpone_standing();
@@ -163,7 +166,7 @@ class Node {
   void answer_leader(Follower& follower);
 
   // leader.cpp
-  void become_leader(Tally tally, Payload recovered);
+  void become_leader(Candidate winner);
   void on(const Message& message, const AppendReply& reply);
   void rewind(Progress& progress, const Mismatch& mismatch);
   void lead(Leader& leader);
@@ -186,7 +189,7 @@ class Node {
   // escrow.cpp
   void tend_escrow(Leader& leader);
   void close_escrow(Leader& leader);
-  bool keeps_deposits_for(Ballot ballot, EntryId candidates_last) const;
+  Deposits deposits_for(Ballot ballot, EntryId candidates_last) const;
   Payload recover_deposits(const Candidate& candidate) const;
 
   // delivery.cpp
@@ -214,6 +217,8 @@ class Node {
   Instant forgotten_votes_end_;  // An election that an earlier start voted in may run until then.
 
   Instant promised_until_;  // No vote before this, except in a transfer. Leases rest on it.
+  Instant leases_end_;      // Of all those leases.
+  bool peers_know_full_votes_ = false;
   Instant stand_at_;
   std::optional<Tally> poll_;  // For the next term. An election for this one may still be open.
   unsigned failed_elections_ = 0;

@@ -58,7 +58,7 @@ struct Escrow {
 // What a new leader does with the deposits that the votes brought.
 struct Recovery {
   std::function<Payload(const std::vector<Deposit>&)> join;  // Into the first entry of its term.
-  Duration wait{};                                           // From an election until any such entry commits.
+  Duration wait{};  // From earlier_leases_ended() until any such entry commits.
 };
 
 class Node;
@@ -101,6 +101,10 @@ class Raft {
   // restarts, except by a transfer that this one began. Instant::min() when there is no lease.
   // To serve reads, the host must also have applied term_start().
   Instant lease_until() const;
+  // On the leader: no lease of an earlier term ran after this, unless its holder gave it up for a transfer.
+  Instant earlier_leases_ended() const;
+  // Call once every member is known to decode a FullVote. Until then that time is the election's.
+  void allow_full_votes();
   // On the leader: the first entry of its term, which is Raft's own.
   Index term_start() const;
 

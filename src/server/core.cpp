@@ -132,6 +132,7 @@ void Core::on_applied(Instant now, Applied&& applied) {
   apply_progress_ = now;
   counts_ = applied.outcome.counts;
   format_ = applied.outcome.format;
+  if (format_ >= state::kFormatWithEscrow) raft_.allow_full_votes();
   sessions_.update(applied.outcome);
   keeper_.on_applied();
   raft_.on_store_durable(applied.durable);

@@ -20,7 +20,7 @@ Leader::Leader(const Parts& parts, Instant now)
       proposer_(parts.raft, parts.options, parts.counters, now),
       receipts_(parts.raft, parts.sessions, proposer_, links_, parts.counters),
       gate_(links_, leases_, proposer_, receipts_, parts.options,
-            now + lengthened_for_drift(parts.options.cache_grace)),
+            parts.raft.earlier_leases_ended() + lengthened_for_drift(parts.options.cache_grace)),
       reads_({parts.raft, parts.host, parts.sessions, parts.options, parts.counters, links_, leases_,
               proposer_, gate_, receipts_}),
       spreader_([&raft = parts.raft](Instant at) { return raft.report(at); }, links_, parts.options, now),

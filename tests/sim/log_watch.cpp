@@ -2,7 +2,8 @@
 
 namespace larch::sim {
 
-void LogWatch::on_leading(ServerId server, Term term, Index last, std::optional<Time> lease) {
+void LogWatch::on_leading(ServerId server, Term term, Index last, std::optional<Time> lease,
+                          Time earlier_leases_ended) {
   const auto [found, is_new] = reigns_.try_emplace(term, Reign{server});
   Reign& reign = found->second;
   if (reign.leader != server) timeline_.fail("term {} has two leaders", term.value);
@@ -10,8 +11,9 @@ void LogWatch::on_leading(ServerId server, Term term, Index last, std::optional<
     timeline_.tally("elections won");
     if (on_new_term_) on_new_term_();
     for (auto earlier = reigns_.begin(); earlier != found; ++earlier) {
-      if (earlier->second.lease > timeline_.now()) {
-        timeline_.fail("term {} began during the lease of term {}", term.value, earlier->first.value);
+      if (earlier->second.lease > std::min(earlier_leases_ended, timeline_.now())) {
+        timeline_.fail("term {} began during the lease of term {}, or counts from then", term.value,
+                       earlier->first.value);
       }
     }
   }

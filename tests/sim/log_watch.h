@@ -15,7 +15,8 @@ class LogWatch {
   LogWatch(Timeline& timeline, History& history) : timeline_(timeline), history_(history) {}
 
   // After every event on a leader. `lease` is none if it has no lease.
-  void on_leading(ServerId server, Term term, Index last, std::optional<Time> lease);
+  void on_leading(ServerId server, Term term, Index last, std::optional<Time> lease,
+                  Time earlier_leases_ended);
   void on_synced(ServerId server, const consensus::Entry& entry);
   void on_committed(ServerId server, const consensus::Entry& entry);
 

@@ -103,7 +103,8 @@ void ServerProcess::after_event() {
   if (!raft_->is_leader()) return;
   const Instant lease = raft_->lease_until();
   watch_.on_leading(id_, raft_->term(), raft_->last_index(),
-                    lease == Instant::min() ? std::nullopt : std::optional(time_of(lease) - 10ns));
+                    lease == Instant::min() ? std::nullopt : std::optional(time_of(lease) - 10ns),
+                    time_of(raft_->earlier_leases_ended()));
   const uint64_t early_grants = core_->counters().early_grants;
   if (std::exchange(early_grants_, early_grants) != early_grants) watch_.on_early_grant(id_);
 }

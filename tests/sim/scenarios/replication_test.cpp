@@ -20,6 +20,17 @@ INSTANTIATE_TEST_SUITE_P(Seeds, Replication, some_seeds());
 using ReplicationForMinutes = Replication;
 INSTANTIATE_TEST_SUITE_P(Seeds, ReplicationForMinutes, one_seed());
 
+TEST_P(Replication, WritesWaitForTheOldCacheLeasesAndNotAlsoForTheElection) {
+  begin();
+  Caller& writer = open(0);
+  keep_writing(writer, 100ms);
+  leader().kill();
+  const Duration stall = keep_writing(writer, 1s);
+  const Duration leases = world().setup().raft.lease + world().setup().server.cache_grace;
+  EXPECT_GT(stall, leases - 20ms);
+  EXPECT_LT(stall, leases + 40ms);
+}
+
 TEST_P(Replication, ALeaderThatWakesDeposedServesNoStaleRead) {
   sim::Setup setup = quiet();
   setup.server.cache_grace = 0ms;  // So that the new leader writes before the old one's agent gives up on it.
