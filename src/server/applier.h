@@ -12,6 +12,7 @@ namespace larch::server {
 struct Resumed {
   consensus::SnapshotPosition position;
   std::vector<state::OpenSession> sessions;
+  uint32_t format = 0;
 };
 
 struct Applied {
@@ -30,7 +31,7 @@ class Applier {
  public:
   Applier(state::Store& store, state::Machine& machine, const Options& options);
 
-  Resumed resumed() const { return {position_, machine_.open_sessions()}; }
+  Resumed resumed() const { return {position_, machine_.open_sessions(), machine_.format()}; }
   Applied apply(const std::vector<consensus::Entry>& entries);
 
  private:

@@ -33,6 +33,7 @@ Core::Core(consensus::Raft& raft, wire::Transport& transport, Host& host, const 
       directory_{.self = raft.self()},
       applied_(resumed.position.index) {
   sessions_.reset(resumed.sessions);
+  if (resumed.format >= state::kFormatWithEscrow) raft_.allow_full_votes();
 }
 
 void Core::on_open(Instant /*now*/, wire::ConnectionId connection, wire::Role peer) {

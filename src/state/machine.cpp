@@ -116,10 +116,12 @@ Outcome Machine::commit() {
   outcome.has_large_merges = parts_->tables.merges.any();
   outcome.successions = take_successions(parts_->tables);
   outcome.last_fence = parts_->tables.locks.last_fence();
-  outcome.format = parts_->tables.ledger.format();
+  outcome.format = format();
   outcome.counts = counts_of(parts_->tables);
   return outcome;
 }
+
+uint32_t Machine::format() const { return parts_->tables.ledger.format(); }
 
 std::vector<OpenSession> Machine::open_sessions() const {
   std::vector<OpenSession> all;

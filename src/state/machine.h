@@ -111,6 +111,7 @@ class Machine {
   // at commit() or earlier between two entries. How they are grouped changes no answer.
   void apply(Entry&& entry, const Bookmark& bookmark);
   Outcome commit();
+  uint32_t format() const;
   std::vector<OpenSession> open_sessions() const;
   std::vector<SessionInfo> sessions() const;
   std::vector<LockInfo> locks(const Key& root) const;  // Those that overlap `root`; all, if it is empty.
