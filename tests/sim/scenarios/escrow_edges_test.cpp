@@ -52,6 +52,11 @@ class EscrowEdges : public Scenario {
   void expect_value(const std::string& value) { EXPECT_EQ(call(*other, Get{key}).value, value); }
   Command set(const std::string& value) const { return Update(Set{key, value}); }
   ClientProcess& writers_process() { return world().clients().front(); }
+  void wait_until_the_writers_lease_nearly_ends() {
+    writers_process().pause();
+    const auto nearly_ends = [](const state::SessionInfo& session) { return session.lease_left <= 260ms; };
+    ASSERT_TRUE(run_until([&] { return std::ranges::any_of(old->machine().sessions(), nearly_ends); }, 11s));
+  }
 
   const Key key = Key::of("E", 1);
   Caller* writer = nullptr;
@@ -264,9 +269,7 @@ TEST_P(EscrowEdges, ADepositOfASessionThatThenExpiredNeverApplies) {
 // Its ping is lost with the leader, and so little of its lease is left that the new leader soon ends it.
 TEST_P(EscrowEdges, AWriteToldJustBeforeItsLeaseEndsIsRecoveredAheadOfTheExpiry) {
   begin_with();
-  writers_process().pause();
-  const auto is_nearly_over = [](const state::SessionInfo& session) { return session.lease_left <= 260ms; };
-  ASSERT_TRUE(run_until([&] { return std::ranges::any_of(old->machine().sessions(), is_nearly_over); }, 11s));
+  wait_until_the_writers_lease_nearly_ends();
   cut_from_servers(*old);
   start(*writer, set("told"));
   writers_process().resume();
@@ -276,6 +279,93 @@ TEST_P(EscrowEdges, AWriteToldJustBeforeItsLeaseEndsIsRecoveredAheadOfTheExpiry)
   expect_value("told");
   EXPECT_EQ(tally("requests recovered after a receipt"), 1);
   EXPECT_TRUE(await(start(*other, Lock{{key}}), 1s).ok());
+}
+
+TEST_P(EscrowEdges, NothingIsToldBehindAnExpiryThatHasNotApplied) {
+  begin_with();
+  wait_until_the_writers_lease_nearly_ends();
+  for (ServerProcess& server : world().servers()) server.stall_store(600ms);
+  run(400ms);
+  const Pending write = start(*writer, set("too late"));
+  writers_process().resume();
+  EXPECT_EQ(await(write).status, Status::expired);
+}
+
+TEST_P(EscrowEdges, NothingIsToldBeforeTheLeadersOwnSync) {
+  begin_with();
+  cut_from_servers(*old);
+  old->stall_log(200ms);
+  const Pending write = start(*writer, set("told"));
+  run(190ms);
+  EXPECT_FALSE(write->has_value());
+  EXPECT_TRUE(await(write, 40ms).ok());
+}
+
+TEST_P(EscrowEdges, ToldWritesAreRecoveredHoweverFullTheyMakeTheEntry) {
+  sim::Setup setup = quiet();
+  setup.state.entry_output_for_writes = 1;
+  begin_with(3, setup);
+  cut_from_servers(*old);
+  ASSERT_TRUE(is_told(*writer, Update(Set{Key::of("F"), "first"})));
+  ASSERT_TRUE(is_told(*writer, set("second")));
+  lose_disk(*old);
+  expect_value("second");
+}
+
+// The gate lets writes by once the merge needs no more steps, but the log still refuses them.
+TEST_P(EscrowEdges, NothingIsToldWhileALargeMergeWaitsForItsCallerToHearItsVerdict) {
+  sim::Setup setup = quiet();
+  setup.state.small_merge.nodes = 1;
+  begin_with(3, setup);
+  const std::string subscript(600, 'x');
+  ASSERT_TRUE(call(*other, set("before")).ok());
+  ASSERT_TRUE(call(*other, Update(Set{Key::of("E", subscript), "so the merge must check its keys"})).ok());
+  ASSERT_TRUE(call(*other, Update(Set{Key::of("E", 1, 1), "child"})).ok());
+  const Pending merge = start(*other, Merge{Key::of("F", subscript), key});
+  run(1ms);
+  world().clients().back().pause();
+  run(1s);
+  ASSERT_FALSE(merge->has_value());
+  EXPECT_FALSE(is_told(*writer, set("in the source")));
+}
+
+// A keeper of the next one would throw away what it keeps for the last.
+TEST_P(EscrowEdges, TheNextEscrowWaitsForAllThatTheLastOneCoveredToCommit) {
+  begin_with();
+  cut_both_ways(*old, *keepers[0]);
+  bystanders[0]->stall_log(700ms);
+  ASSERT_TRUE(is_told(*writer, set("told")));
+  run(500ms);
+  ASSERT_TRUE(old->leads());
+  EXPECT_FALSE(old->raft().escrow().id);
+  run(300ms);
+  EXPECT_EQ(old->raft().escrow().keepers, std::vector{bystanders[0]->id()});
+}
+
+TEST_P(EscrowEdges, AKeeperRefusesDepositsOfAnEarlierEscrowOrTermAndAllWhileUnverified) {
+  begin_with();
+  ServerProcess& keeper = *keepers[0];
+  const auto takes = [&](EscrowId escrow) { return keeper.raft().deposit(escrow, {}).has_value(); };
+  const EscrowId first = old->raft().escrow().id;
+  cut_both_ways(*old, *bystanders[0]);
+  keeper.kill();
+  keeper.start();
+  run(600ms);
+  const EscrowId second = old->raft().escrow().id;
+  ASSERT_GT(second, first);
+  ASSERT_TRUE(call(*writer, set("told")).ok());
+  EXPECT_FALSE(takes(first));
+
+  world().heal();
+  run(100ms);
+  keeper.cut_power();
+  keeper.start();
+  EXPECT_FALSE(takes(second));
+
+  ASSERT_TRUE(run_until([&] { return keeper.raft().verified(); }, 1s));
+  order("transfer", *bystanders[0]);
+  ASSERT_TRUE(run_until([&] { return keeper.raft().term() > second.term; }, 2s));
+  EXPECT_FALSE(takes(second));
 }
 
 }  // namespace
