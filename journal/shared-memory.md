@@ -82,3 +82,16 @@ there before. The agent now spins only after other messages (4a6ce7f).
 | Before: rings | 2.3, 3.6 | 16.9, 10.3 | 74, 61 |
 | After: socket | 1.4 | 3.3 | 6.9 |
 | After: rings | 1.4 | 3.4 | 6.8 |
+
+What remained was a ping a second from each client, at 45 to 60 µs: two wake-ups, and a TLS record each way. An agent with no client uses 0.05%.
+A machine's clients share a clock, so they now round their ping times to a grid. The agent could instead hold pings back, but it would
+still wake for each; that was not built. Two runs of `bench/idle_agent.py`, the four builds side by side at a load of 21 to 25:
+
+| Grid | 100 idle clients | 300 | 1,000 |
+|---|---|---|---|
+| None | 1.2, 0.9 | 1.9, 2.4 | 4.6, 6.0 |
+| 20 ms | 0.8, 0.7 | 1.2, 1.4 | 2.6, 2.8 |
+| **50 ms** | 0.6, 0.6 | 1.0, 1.0 | 2.3, 2.4 |
+| 100 ms | 0.4, 0.4 | 0.8, 0.8 | 2.2, 2.2 |
+
+A coarser grid gains little, and doubles the burst that a request can find ahead of it, which is about 1 ms with 1,000 clients.

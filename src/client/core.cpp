@@ -9,6 +9,8 @@ namespace larch::client {
 namespace {
 
 constexpr Duration kPingPeriod = 1s;
+// A machine's clients share a clock, and ping only at multiples of this. So its agent wakes once for many.
+constexpr Duration kPingGrid = 50ms;
 // An agent that brings no word from the cluster for this long may be frozen or cut off. Another is tried.
 constexpr Duration kAgentPatience = 2s;
 // Calls wait in their sessions while this much is unsent, so that pings never queue behind more.
@@ -173,8 +175,8 @@ void Core::resend_everything(Instant now) {
 
 void Core::ping(Instant now) {
   // A failover has every client ping at once. They must not go on doing so each second.
-  ping_at_ = now + kPingPeriod -
-             (std::exchange(pings_in_step_, false) ? Duration(random_() % kPingPeriod.count()) : Duration{});
+  const auto jitter = std::exchange(pings_in_step_, false) ? random_() % (kPingPeriod / kPingGrid) : 0;
+  ping_at_ = now - now.time_since_epoch() % kPingGrid + kPingPeriod - static_cast<int>(jitter) * kPingGrid;
   while (!pings_.empty() && pings_.begin()->second.sent + kSessionLease < now) pings_.erase(pings_.begin());
 
   std::vector<wire::Ping> batches;

@@ -159,14 +159,27 @@ TEST_F(SessionRetries, CallsWaitWhileTheConnectionIsClogged) {
 TEST_F(SessionLease, CountsFromTheSendingOfTheLastConfirmedPing) {
   std::vector<SessionState> states;
   start({.on_state = [&](SessionState state) { states.push_back(state); }});
-  run(5s);
-  receive(wire::Pong{.tag = sent<wire::Ping>().at(0).tag});  // Sent at 1 s.
+  std::vector<wire::Ping> first;
+  while ((first = sent<wire::Ping>()).empty()) run(1ms);
+  run(4s);
+  receive(wire::Pong{.tag = first.at(0).tag});
   run(5s);
   EXPECT_EQ(session_->state(), SessionState::live);
   run(700ms);
   EXPECT_EQ(session_->state(), SessionState::in_doubt);
   receive(wire::Pong{.tag = sent<wire::Ping>().back().tag});
   EXPECT_THAT(states, ElementsAre(SessionState::live, SessionState::in_doubt, SessionState::live));
+}
+
+TEST_F(SessionLease, IsRenewedAtInstantsThatAllOfAMachinesClientsShare) {
+  now_ += 7ms;
+  start();
+  for (int pings = 0; pings < 3;) {
+    run(1ms);
+    if (sent<wire::Ping>().empty()) continue;
+    EXPECT_EQ(now_.time_since_epoch() % 50ms, 0ms);
+    ++pings;
+  }
 }
 
 // As when a new leader has more of its log to apply than a lease lasts.
