@@ -20,10 +20,33 @@ servers, the witnesses removed, and a start 4 s later. `larch status` was asked 
 - An agent's dials were up to a second apart, which that wait had hidden. With no leader in sight they are now at most 250 ms apart.
 - The replay [reads ahead](applying-thread.md) when it meets the disk. That could not show here.
 
-Not built:
+## What was left in 0.3.0
+
+On separate machines, calls then stalled for 5.7 to 7.1 s, which includes the 4 s without power. `tests/rig/stalls.py --faults power_cut` repeats
+it on one machine. From the servers' start, by their logs, in four trials at 80,000 requests/s:
+
+| Step | Ends at, s |
+|---|---|
+| The folder is open, which the next step hides | 0.2 to 0.3 |
+| The unverified servers' second, and an election | 1.05 to 1.09 |
+| Every agent is attached | Within 2 ms of that |
+| The log since the last flush is replayed, and the longest call is answered | 1.3 to 1.6 |
+
+So the agents' back-off costs nothing. One wait was needless: the new leader held writes for 300 ms, for cache leases that had ended during the
+voters' second. It now skips that when every voter was unverified. The longest wait beyond the outage, in eight trials at a load of 23 to 34:
+
+| Requests/s | Before, s | After, s |
+|---|---|---|
+| 1,000 | 1.34 to 1.40, median 1.36 | 1.15 to 1.24, median 1.20 |
+| 80,000 | 1.35 to 1.74, median 1.47 | 1.12 to 1.67, median 1.38 |
+
+Under load the replay hides most of that wait, and the gain is within the noise. The further second of the clinic's lock calls on separate machines was not traced.
+
+## Not built
 
 | Option | Against it |
 |---|---|
 | Keep the commit index in the log, and replay during the wait | A new format, and a new thing that an old disk could claim, for at most 0.7 s |
 | Flush more often, for a shorter replay | More compaction at every peak, to shorten a rare outage |
+| No wait, where the candidate counts only votes of starts that answered its poll | About 0.6 s, for a new rule of elections that needs a new format in a rolling upgrade. A reboot takes far longer. |
 | A shorter wait | It bounds how slow a disk may be in any election |

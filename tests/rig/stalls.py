@@ -27,6 +27,7 @@ import larch  # noqa: E402
 
 LOADED_AGENTS = 4
 WATCH_SECONDS = 3
+OUTAGE_SECONDS = 4
 
 
 def timed(call):
@@ -117,6 +118,24 @@ class Trials:
         follower = random.choice(self.cluster.followers())
         return self._stall(follower.pause, follower.resume)
 
+    def power_cut(self):
+        """The wait beyond the outage, a write's included. Servers come back without their witnesses."""
+        def cut():
+            back_at = time.monotonic() + OUTAGE_SECONDS
+            for server in servers:
+                server.pause()
+            for server in servers:
+                server.kill()
+            for witness in (self.cluster.folder / "witness").iterdir():
+                witness.unlink()
+            time.sleep(max(0, back_at - time.monotonic()))
+            for server in servers:
+                server.start()
+            self.db.increment(("ProbeCuts",))
+            waits.append(time.monotonic() - back_at)
+        servers, waits = self.cluster.servers.values(), []
+        return max(self._stall(cut) - OUTAGE_SECONDS, *waits)
+
     def killed_agent(self):
         """The wait of a write to what the agent had cached."""
         words = self.db[f"ProbeCached{random.getrandbits(32)}"]
@@ -156,7 +175,7 @@ class Trials:
 # The least and the most seconds.
 TARGETS = {"no_fault": None, "leader_crash": (0, 1), "silent_leader": (0, 2), "handover": (0, 0.1),
            "leader_stop": (0, 0.1), "follower_crash": (0, 0.1), "silent_follower": (0, 0.1),
-           "killed_agent": (0, 1), "dead_agents_locks": (10, 11)}
+           "power_cut": None, "killed_agent": (0, 1), "dead_agents_locks": (10, 11)}
 
 
 @contextlib.contextmanager

@@ -200,6 +200,17 @@ TEST_P(Replication, APowerCutEverywhereLosesNoWriteSessionOrLock) {
   EXPECT_EQ(call(open(1), lock_now(key)).status, Status::lock_timeout);
 }
 
+TEST_P(Replication, AfterAPowerCutEverywhereNoWriteWaitsForOldCacheLeases) {
+  begin();
+  Caller& writer = open(0);
+  for (ServerProcess& server : world().servers()) server.cut_power();
+  const Pending write = start(writer, Set{key, "new"});
+  run(4s);
+  world().heal();
+  leader();
+  EXPECT_TRUE(await(write, 250ms).ok());
+}
+
 // In simulated time, so these bound the timeouts and the rounds of messages, not any machine's speed.
 TEST_P(Replication, StallsStayWithinTheirBounds) {
   begin();
