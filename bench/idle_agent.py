@@ -14,12 +14,12 @@ sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tests" / "process"
 from cluster import LARCH, Cluster  # noqa: E402
 
 
-def cpu_seconds(pid):
+def cpu_seconds(pid: int) -> float:
     threads = Path(f"/proc/{pid}/task").glob("*/schedstat")
     return sum(int(thread.read_text().split()[0]) for thread in threads) / 1e9
 
 
-def main():
+def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--clients", type=int, nargs="+", default=[0, 100, 300, 1000], help="rising counts")
     parser.add_argument("--seconds", type=float, default=10, help="for each count")
