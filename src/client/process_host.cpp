@@ -42,8 +42,6 @@ ClientOptions with_default_agents(ClientOptions options) {
 ProcessHost::ProcessHost(net::Loop& loop, ClientOptions options)
     : loop_(loop),
       network_(loop, {.offer_rings = loop.may_spin()}),
-      core_(network_, *this, with_default_agents(std::move(options)), this_process(), random_number()) {
-  loop_.add(*this);
-}
+      core_(network_, *this, with_default_agents(std::move(options)), this_process(), random_number()) {}
 
 }  // namespace larch::client

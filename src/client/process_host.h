@@ -8,13 +8,12 @@
 namespace larch::client {
 
 // A core on this process's clock and sockets.
-class ProcessHost final : public Host, private net::Loop::Poller {
+class ProcessHost final : public Host {
  public:
   // The caller has network() serve the core, or something that wraps it.
   ProcessHost(net::Loop& loop, ClientOptions options);
-  ~ProcessHost() override { loop_.remove(*this); }
 
-  const Origin& origin() const { return origin_; }
+  const Origin& origin() const { return fork_guard_.origin; }
   net::Network& network() { return network_; }
   Core& core() { return core_; }
 
@@ -26,13 +25,20 @@ class ProcessHost final : public Host, private net::Loop::Poller {
 
  private:
   // Ends a forked child's run of the loop before it sends anything, or takes the parent's events.
-  Instant poll(Instant /*now*/) override {
-    origin_.check();
-    return kNever;
-  }
+  struct ForkGuard final : net::Loop::Poller {
+    explicit ForkGuard(net::Loop& guarded) : loop(guarded) { loop.add(*this); }
+    ~ForkGuard() override { loop.remove(*this); }
+    Instant poll(Instant /*now*/) override {
+      origin.check();
+      return kNever;
+    }
 
-  const Origin origin_;
+    net::Loop& loop;
+    const Origin origin;
+  };
+
   net::Loop& loop_;
+  ForkGuard fork_guard_{loop_};  // Polled before the network, as it is made first.
   net::Network network_;
   Core core_;
 };

@@ -3,6 +3,8 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <thread>
+
 #include "base/check.h"
 #include "capi/larch.h"
 #include "client/client.h"
@@ -44,6 +46,7 @@ bool fork_with_loop() {
   };
   LARCH_CHECK(increment() == "1");
   const bool in_child = fork_and_wait();
+  std::this_thread::sleep_for(10ms);  // So that the loop's next turn would touch the rings.
   LARCH_CHECK(in_child ? is_refused(increment) && is_refused([&] { client.open(); }) : increment() == "2");
   return in_child;
 }
