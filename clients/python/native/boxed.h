@@ -1,5 +1,7 @@
 #pragma once
 
+#include <unistd.h>
+
 #include <new>
 #include <vector>
 
@@ -9,13 +11,17 @@ namespace larch::python {
 
 using Args = std::span<PyObject* const>;
 
-// Lets other Python threads run meanwhile. Not a guard object: at exit Python ends a daemon thread where it
-// takes the GIL back, and inside a destructor that would abort the process.
+// Lets other Python threads run meanwhile. At exit Python ends a daemon thread where it takes the GIL back.
+// Inside a destructor that would abort the process, so the thread sleeps until the end instead.
 template <class Action>
 void without_gil(const Action& action) {
   PyThreadState* state = PyEval_SaveThread();
   action();
-  PyEval_RestoreThread(state);
+  try {
+    PyEval_RestoreThread(state);
+  } catch (...) {
+    for (;;) ::pause();
+  }
 }
 
 // A function for Python to call with exactly kCount positional arguments.

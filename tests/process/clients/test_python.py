@@ -206,6 +206,20 @@ def test_an_outage_tells_not_applied_from_unknown(larch, cluster):
     assert db.get(("N",)) == b"1"
 
 
+def test_a_program_exits_cleanly_while_daemon_threads_drop_sessions(shared):
+    script = """if True:
+        import larch, threading, time
+        def churn():
+            while True:
+                larch.connect()
+        for _ in range(32):
+            threading.Thread(target=churn, daemon=True).start()
+        time.sleep(0.2)
+    """
+    for _ in range(10):
+        subprocess.run([sys.executable, "-c", script], env=shared.environment(), check=True, timeout=60)
+
+
 def test_a_program_exits_cleanly_while_daemon_threads_wait(shared, db):
     assert db.lock(("A",))
     script = """if True:
