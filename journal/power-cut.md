@@ -33,14 +33,14 @@ it on one machine. From the servers' start, by their logs, in four trials at 80,
 | The log since the last flush is replayed, and the longest call is answered | 1.3 to 1.6 |
 
 So the agents' back-off costs nothing. One wait was needless: the new leader held writes for 300 ms, for cache leases that had ended during the
-voters' second. It now skips that when every voter was unverified. The longest wait beyond the outage, in eight trials at a load of 23 to 34:
+voters' second. The votes now say when those ended, as in any election. The longest wait beyond the outage, in eight trials at a load of 29 to 37:
 
 | Requests/s | Before, s | After, s |
 |---|---|---|
-| 1,000 | 1.34 to 1.40, median 1.36 | 1.15 to 1.24, median 1.20 |
-| 80,000 | 1.35 to 1.74, median 1.47 | 1.12 to 1.67, median 1.38 |
+| 1,000 | 1.34 to 1.40, median 1.36 | 1.17 to 1.31, median 1.21 |
+| 80,000 | 1.35 to 1.74, median 1.47 | 1.21 to 2.05, median 1.50 |
 
-Under load the replay hides most of that wait, and the gain is within the noise. The further second of the clinic's lock calls on separate machines was not traced.
+Under load the replay hides that wait, and no gain shows. The further second of the clinic's lock calls on separate machines was not traced.
 
 ## Not built
 
