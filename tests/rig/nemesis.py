@@ -244,10 +244,11 @@ class Nemesis:
         """The same, but all lose power and the leader its disk, so only what keepers have synced is left."""
         leader = self._leader_in_escrow()
         followers = self._others(leader)
+        sync_time = self.random.choice([self.random.uniform(0.005, 0.1), 1])  # The longer never ends in time.
         with self._noted(leader), contextlib.ExitStack() as outage:
             with self.bed.proxies.cut(both_ways([leader], followers)):
                 for follower in followers:
-                    follower.set_sync_time(self.random.uniform(0.005, 0.1))
+                    follower.set_sync_time(sync_time)
                 self._sleep(0.05, 0.25)
                 outage.enter_context(self._down(self.bed.servers))
             self._lose_power(self.bed.servers)
