@@ -25,8 +25,8 @@ PLANTS = {
     "lose_recall": ([], "linearizable"),
     "stale_cache_lease": (["cut_agent"], "linearizable"),
     "trust_follower": (["hide_leader"], "linearizable"),
-    "forget_deposits": (["strand_leader"], "linearizable"),
-    "receipt_before_sync": (["strand_in_blackout"], "linearizable"),
+    "forget_deposits": (["strand_leader"], "linearizable|locks-come-free"),  # A set is lost, or an unlock.
+    "receipt_before_sync": (["strand_in_blackout"], "linearizable|locks-come-free"),
     "read_past_receipt": ([], "linearizable"),
 }
 IN_ESCROW = ["forget_deposits", "receipt_before_sync", "read_past_receipt"]
@@ -101,7 +101,7 @@ def test_every_planted_bug_has_its_faults_here():
 def assert_caught(folder, bug, faults, *words):
     rig = run("rig.py", "--dir", folder, "--seed", 1, "--seconds", 240, "--round", 12, "--clinic-rate", 0,
               "--far", "only" if bug in IN_ESCROW else "never", *words, "--faults", *faults, plant=bug)
-    assert f"BROKEN {PLANTS[bug][1]}" in rig.stdout
+    assert re.search(f"BROKEN ({PLANTS[bug][1]})", rig.stdout)
     assert list(folder.glob("rig-*/round-*/*.record"))
 
 
