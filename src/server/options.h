@@ -62,7 +62,7 @@ struct Options {
 
   Duration escrow_period = 200ms;          // Over which these two are measured.
   double most_escrowed_requests = 20'000;  // A second.
-  Duration least_escrow_saving = -10s;    // Of a commit over the leader's own sync, beyond half a sync.
+  Duration least_escrow_saving = 150us;    // Of a commit over the leader's own sync, beyond half a sync.
 
   double most_unpaced_replies = 15'000;  // A second, from a follower. Beyond this they wait to share packets.
   Duration longest_reply_gap = 6ms;
