@@ -29,8 +29,10 @@ class Translator final : public gateway::Translator {
   ~Translator() override {
     if (!session_) return;
     // A halt unlocks first. So this one has died, or has met a network error and will reconnect by itself.
-    // Doubt is enough, since nobody will be left to hear how it ends.
-    if (locks_->holds_any() || session_->state() == SessionState::in_doubt) peer_.process().expired = true;
+    // Doubt is enough, since nobody will be left to hear how it ends, or that it just has.
+    const SessionState state = session_->state();
+    if (locks_->holds_any() || state == SessionState::in_doubt || state == SessionState::expired)
+      peer_.process().expired = true;
     if (said_goodbye_) {
       session_->cancel_lock();
     } else if (locks_->may_hold_any()) {

@@ -258,6 +258,12 @@ TEST_F(GnpLocks, AProcessThatClosesAConnectionWhoseLeaseMayHaveEndedIsRefused) {
   EXPECT_TRUE(holder.process().expired);
 }
 
+TEST_F(GnpLocks, AProcessThatClosesJustBeforeItsExpiryIsReportedIsRefused) {
+  holder.sessions[0]->state = SessionState::expired;
+  holder.translator.reset();
+  EXPECT_TRUE(holder.process().expired);
+}
+
 TEST_F(GnpLocks, AProcessThatDropsItsLocksAfterLosingAnotherConnectionIsRefused) {
   holder.exchange(lock(1, {"^a"}));
   for (gateway::FakePeer* peer : {&holder, &waiter}) peer->exchange(frame_of({0x02, kPlain}));
