@@ -90,20 +90,19 @@ void Cache::on_hit(Instant now, Holdings::Entry& entry, uint32_t streak, size_t 
 // A chart's other parts go too, since each would cost the client an exchange. False if nothing was added.
 bool Cache::copy(Instant now, const Holdings::Entry& entry, size_t largest_copy,
                  std::vector<wire::Copy>& copies) {
-  if (!holdings_.can_copy()) return false;
-  const size_t before = copies.size();
-  for (const auto at : holdings_.parts_of(entry.id)) {
-    Holdings::Entry& part = at->second;
-    const size_t bytes = part.range->bytes();
+  const auto suits = [&](const Holdings::Entry& part) {
     const auto is_of_part = [&](const wire::Copy& made) { return made.slot == part.slot; };
-    if (part.unread_middle || bytes > largest_copy || is_being_written(part.range->span()) ||
-        std::ranges::any_of(copies, is_of_part))
-      continue;
+    return !part.unread_middle && part.range->bytes() <= largest_copy &&
+           !is_being_written(part.range->span()) && std::ranges::none_of(copies, is_of_part);
+  };
+  if (!holdings_.can_copy() || !suits(entry)) return false;
+  for (const auto at : holdings_.parts_of(entry.id)) {
+    if (!suits(at->second)) continue;
     ++counters_.copies;
-    counters_.copy_bytes += bytes;
-    copies.push_back(holdings_.copy(now, part));
+    counters_.copy_bytes += at->second.range->bytes();
+    copies.push_back(holdings_.copy(now, at->second));
   }
-  return copies.size() > before;
+  return true;
 }
 
 bool Cache::is_being_written(const Span& span) const {

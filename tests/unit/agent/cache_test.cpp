@@ -370,6 +370,14 @@ TEST_F(AgentLists, BothEndsAreCopiedTogetherButNotAMiddleOnTrial) {
   EXPECT_TRUE(copies[1].span.contains(field(1, 97).bytes));
 }
 
+TEST_F(AgentLists, ReadsOfAPartTooLargeToCopyDoNotSendTheOthersAgain) {
+  receive(client_, wire::WantCopies{4 << 10});
+  for (int number = 1; number <= 4; ++number) read(Get{field(1, number)});
+  ASSERT_THAT(sent<wire::Copy>(client_), testing::Not(IsEmpty()));
+  for (int number = 5; number <= 50; ++number) read(Get{field(1, number)});
+  EXPECT_EQ(sent<wire::Copy>(client_).size(), 0);
+}
+
 TEST_F(AgentLists, OneRecallEndsEveryPart) {
   receive(client_, wire::WantCopies{1 << 20});
   learn();
