@@ -41,6 +41,7 @@ void Connection::finish() {
   if (!translator_) return;
   closing_ = true;
   translator_.reset();
+  note_if_unlocked();
   std::erase(process_->sessions, session_);
   if (process_name_) host_.processes.release(*process_name_);
   timer_.cancel();
@@ -137,7 +138,14 @@ void Connection::note_region(std::string_view name) {
 }
 
 void Connection::note_locking() {
-  if (process_name_) host_.processes.note_locking(*process_name_, region_);
+  if (process_name_ && !std::exchange(has_noted_locking_, true))
+    host_.processes.note_locking(*process_name_, region_);
+}
+
+void Connection::note_if_unlocked() {
+  if (!has_noted_locking_ || (translator_ && translator_->may_hold_locks())) return;
+  has_noted_locking_ = false;
+  host_.processes.note_unlocked(*process_name_, region_);
 }
 
 std::unique_ptr<AsyncSession> Connection::open_session(wire::Owner owner, uint64_t started) {

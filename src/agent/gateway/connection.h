@@ -43,6 +43,7 @@ class Connection final : public Peer, public std::enable_shared_from_this<Connec
   Process& process() override { return *process_; }
   void note_region(std::string_view name) override;
   void note_locking() override;
+  void note_if_unlocked();
 
  private:
   void await_input();
@@ -58,6 +59,7 @@ class Connection final : public Peer, public std::enable_shared_from_this<Connec
   std::shared_ptr<Process> process_ = std::make_shared<Process>();
   std::optional<Processes::Name> process_name_;
   Processes::Name region_ = 0;
+  bool has_noted_locking_ = false;
   bool is_visible_mumps_ = false;
   const AsyncSession* session_ = nullptr;
   std::string backlog_;  // Not yet taken by the socket.

@@ -36,12 +36,12 @@ std::shared_ptr<Process> Processes::find_or_add(Name name) {
 void Processes::note_opening(Name name, Name region) {
   Entry& entry = known_.at(name);
   if (!std::exchange(entry.from_earlier_start, false)) return;
-  if (entry.locked_regions == std::set{region}) return erase_notes(name);
+  if (entry.locked_regions == std::multiset{region}) return erase_notes(name);
   entry.process->expired = true;
 }
 
 void Processes::note_locking(Name name, Name region) {
-  if (!known_.at(name).locked_regions.insert(region).second) return;
+  known_.at(name).locked_regions.insert(region);
   ::mkdir(notes_.c_str(), S_IRWXU);
   const fs::path note = note_of(name, region);
   if (net::Descriptor(::open(note.c_str(), O_CREAT | O_NOFOLLOW | O_CLOEXEC, S_IRUSR))) return;
@@ -49,10 +49,17 @@ void Processes::note_locking(Name name, Name region) {
   if (!std::exchange(has_complained_, true)) log::warning("can't make {}: {}", note.string(), cause);
 }
 
+void Processes::note_unlocked(Name name, Name region) {
+  Entry& entry = known_.at(name);
+  if (entry.process->expired || !entry.locked_regions.extract(region)) return;
+  std::error_code never_made;
+  if (!entry.locked_regions.contains(region)) fs::remove(note_of(name, region), never_made);
+}
+
 void Processes::release(Name name) {
-  const Process& process = *known_.at(name).process;
-  if (!process.sessions.empty()) return;
-  if (!process.expired) return forget(name);
+  const Entry& entry = known_.at(name);
+  if (!entry.process->sessions.empty()) return;
+  if (!entry.process->expired && !entry.from_earlier_start) return forget(name);
   departed_.push_back(name);
   for (; departed_.size() > kMaxDeparted; departed_.pop_front()) forget(departed_.front());
 }

@@ -20,7 +20,7 @@ struct Process {
 };
 
 // The processes that are connected, and the latest that left expired, since GT.M reconnects by itself.
-// An empty file for each region that a process has locked in tells the agent's next start.
+// An empty file for each region that a process may hold locks in tells the agent's next start.
 class Processes {
  public:
   using Name = uint64_t;  // Of a process or a region: a hash.
@@ -30,14 +30,16 @@ class Processes {
 
   std::shared_ptr<Process> find_or_add(Name name);
   void note_opening(Name name, Name region);
+  // In pairs, from each connection.
   void note_locking(Name name, Name region);
+  void note_unlocked(Name name, Name region);
   // After one of its connections has closed.
   void release(Name name);
 
  private:
   struct Entry {
     std::shared_ptr<Process> process = std::make_shared<Process>();
-    std::set<Name> locked_regions;
+    std::multiset<Name> locked_regions;
     bool from_earlier_start = false;
   };
 

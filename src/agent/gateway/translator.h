@@ -48,6 +48,8 @@ class Translator {
   // While this is false, an urgent byte is delivered as an ordinary one, which saves two system calls a read.
   virtual bool expects_urgent() const { return false; }
   virtual void on_urgent(uint8_t /*byte*/) {}
+  // Asked only after Peer::note_locking().
+  virtual bool may_hold_locks() const { return false; }
 };
 
 using MakeTranslator = std::unique_ptr<Translator> (*)(Peer& peer);

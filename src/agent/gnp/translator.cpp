@@ -48,6 +48,7 @@ class Translator final : public gateway::Translator {
   void on_urgent(uint8_t serial) override { on_bytes(cancel_frame(serial)); }
   bool expects_urgent() const override { return !input_.empty() || (locks_ && locks_->unsettled()); }
   bool mid_request() const override { return !input_.empty() && !busy_; }
+  bool may_hold_locks() const override { return locks_->may_hold_any(); }
 
  private:
   void serve() {

@@ -279,6 +279,19 @@ def test_after_an_agent_restart_no_region_writes_while_anothers_locks_seem_held(
     assert lockless.run("write $data(^Other)") == "0"
 
 
+def test_an_agents_crash_refuses_nobody_for_locks_that_were_given_up(cluster, gtm):
+    gtm.add_remote_region("Other")
+    m = gtm.mumps()
+    assert m.run("lock +^A,+^Other lock  set ^A=1") == ""
+    wait_for(lambda: not os.listdir(cluster.agents[0].socket + ".lockers"), timeout=10)
+    cluster.agents[0].kill()
+    cluster.agents[0].start()
+    wait_for(lambda: gtm.mumps().run("write ^A") == "1")
+    for name in ["^Other", "^A"]:
+        assert "EXPIRED" not in m.run(f"set {name}=2")  # It finds the connection broken.
+        assert m.run(f"set {name}=3") == ""
+
+
 def test_long_values_arrive_whole_or_fail_clearly(gtm, omi):
     m = gtm.mumps()
     m.run('set bytes="" for i=0:1:65535 set bytes=bytes_$char(i#256)')
