@@ -4,6 +4,7 @@
 #include <sys/socket.h>
 
 #include <algorithm>
+#include <map>
 
 #include "base/log.h"
 
@@ -42,8 +43,7 @@ void Connection::finish() {
   closing_ = true;
   translator_.reset();
   note_if_unlocked();
-  std::erase(process_->sessions, session_);
-  if (process_name_) host_.processes.release(*process_name_);
+  leave_process();
   timer_.cancel();
   std::error_code ignored;
   socket_.close(ignored);
@@ -126,15 +126,41 @@ void Connection::join_process(const wire::Owner& owner, uint64_t started) {
   // GT.M changes that whenever it writes to a local journal.
   const ProcessStatus status = status_of(far_end_.claimed_process);
   is_visible_mumps_ = status.program == "mumps" || status.program == "yottadb";
-  process_name_ =
-      std::hash<std::string>()(fmt::format("{} {} {}", owner.machine, owner.process,
-                                           is_visible_mumps_ ? status.started : std::to_string(started)));
+  machine_and_id_ = fmt::format("{} {}", owner.machine, owner.process);
+  process_name_ = std::hash<std::string>()(
+      fmt::format("{} {}", machine_and_id_, is_visible_mumps_ ? status.started : std::to_string(started)));
   process_ = host_.processes.find_or_add(*process_name_);
+}
+
+void Connection::leave_process() {
+  std::erase(process_->sessions, session_);
+  if (process_name_) host_.processes.release(*process_name_);
 }
 
 void Connection::note_region(std::string_view name) {
   region_ = std::hash<std::string_view>()(name);
-  if (process_name_) host_.processes.note_opening(*process_name_, region_);
+  if (!process_name_) return;
+  host_.processes.note_opening(*process_name_, region_);
+  const bool may_be_misnamed = !is_visible_mumps_ && process_->sessions.size() == 1 && !process_->expired;
+  const Connection* other = may_be_misnamed && !has_noted_locking_ ? other_region_of_namesake() : nullptr;
+  if (other == nullptr) return;
+  leave_process();
+  process_name_ = other->process_name_;
+  process_ = other->process_;
+  process_->sessions.push_back(session_);
+}
+
+// Containers may share a machine's name and an id, but no process opens a region twice.
+const Connection* Connection::other_region_of_namesake() const {
+  std::map<const Process*, const Connection*> namesakes;
+  std::vector<const Process*> with_this_region;
+  for (const auto& other : host_.connections) {
+    if (other->machine_and_id_ != machine_and_id_ || other->region_ == 0) continue;
+    namesakes[other->process_.get()] = other.get();
+    if (other->region_ == region_) with_this_region.push_back(other->process_.get());
+  }
+  for (const Process* process : with_this_region) namesakes.erase(process);
+  return namesakes.empty() ? nullptr : namesakes.begin()->second;
 }
 
 void Connection::note_locking() {
@@ -154,8 +180,9 @@ std::unique_ptr<AsyncSession> Connection::open_session(wire::Owner owner, uint64
 
   SessionOptions options;
   // A process whose requests are all refused could never unlock.
-  options.is_alive = [&stopped = host_.stopped, end = far_end_, process = process_] {
-    return !process->expired && !stopped.include(end);
+  options.is_alive = [weak = weak_from_this()] {
+    const auto self = weak.lock();
+    return !self || (!self->process_->expired && !self->host_.stopped.include(self->far_end_));
   };
   options.on_state = [weak = weak_from_this(), id = owner.process](SessionState state) {
     const auto self = weak.lock();

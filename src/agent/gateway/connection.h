@@ -50,6 +50,8 @@ class Connection final : public Peer, public std::enable_shared_from_this<Connec
   void read_input();
   void write_backlog();
   void join_process(const wire::Owner& owner, uint64_t started);
+  void leave_process();
+  const Connection* other_region_of_namesake() const;
 
   Host& host_;
   asio::ip::tcp::socket socket_;
@@ -58,6 +60,7 @@ class Connection final : public Peer, public std::enable_shared_from_this<Connec
   FarEnd far_end_;
   std::shared_ptr<Process> process_ = std::make_shared<Process>();
   std::optional<Processes::Name> process_name_;
+  std::string machine_and_id_;
   Processes::Name region_ = 0;
   bool has_noted_locking_ = false;
   bool is_visible_mumps_ = false;

@@ -70,6 +70,7 @@ class Relay:
     def __init__(self, port):
         self.listener = socket.create_server(("127.0.0.1", 0))
         self.address = f"[127.0.0.1]:{self.listener.getsockname()[1]}"
+        self.requests = []
         threading.Thread(target=self._serve, args=[port], daemon=True).start()
 
     def _serve(self, port):
@@ -77,6 +78,8 @@ class Relay:
             with self.listener.accept()[0] as self.near, socket.create_connection(("127.0.0.1", port)) as far:
                 with contextlib.suppress(ConnectionError):  # A request that meets the cut resets it.
                     while data := (source := select.select([self.near, far], [], [])[0][0]).recv(1 << 16):
+                        if source is self.near:
+                            self.requests.append(data)
                         (self.near if source is far else far).sendall(data)
 
     def cut(self):
@@ -105,6 +108,14 @@ class Directory:
             "add -segment OTHER -file=0:/other.dat\n"
             "add -region OTHER -dynamic=OTHER -key_size=1019 -record_size=32767 -stdnullcoll\n"
             f"add -name {name} -region=OTHER\nexit\n"))
+
+    def add_journaled_local_region(self, name):
+        self.tool("mumps", "-run", "GDE", commands=(
+            "add -segment JOURNALED -file=journaled.dat\n"
+            "add -region JOURNALED -dynamic=JOURNALED -stdnullcoll\n"
+            f"add -name {name} -region=JOURNALED\nexit\n"))
+        self.tool("mupip", "create", "-region=JOURNALED")
+        self.tool("mupip", "set", "-journal=enable,on,before", "-file", "journaled.dat")
 
     def make_local(self):
         """Replaces Larch with a file of GT.M's own."""

@@ -2,6 +2,7 @@
 
 import os
 import signal
+import socket
 import time
 from random import Random
 
@@ -252,6 +253,31 @@ def test_a_process_refused_in_one_region_loses_its_locks_in_the_others(cluster, 
     cluster.admin("sessions", "end", cluster.listing("locks", "^Other")[0]["session"])
     assert rival.run("lock +^A:50 write $test") == "1"
     assert "%LARCH-E-EXPIRED" in holder.run("set ^A=1")
+
+
+def test_a_process_that_changes_its_start_time_is_still_refused_in_a_new_region(cluster, gtm):
+    gtm.add_remote_region("Other")
+    gtm.add_journaled_local_region("Local")
+    holder, rival = gtm.mumps("unseen"), gtm.mumps()
+    assert holder.run("lock +^A hang 1.1 set ^Local=1") == ""
+    cluster.admin("sessions", "end", cluster.listing("locks", "^A")[0]["session"])
+    assert rival.run("lock +^A:50 write $test") == "1"
+    assert "%LARCH-E-EXPIRED" in holder.run("set ^Other=1")
+
+
+def test_a_process_outlives_another_containers_with_the_same_id(gtm, gnp_port):
+    relay = Relay(gnp_port)
+    gtm.environment["GTCM_0"] = relay.address
+    m = gtm.mumps("unseen")
+    m.run("lock +^L")
+    hello, *rest = map(bytearray, relay.requests)
+    m.run("lock")
+    hello[44] ^= 1  # Its start time.
+    with socket.create_connection(("127.0.0.1", gnp_port)) as twin:
+        for request in [hello, *rest]:
+            twin.sendall(request)
+            assert twin.recv(1 << 16)
+    assert m.run("lock +^L:0 write $test set ^A=1") == "0"
 
 
 def test_an_agent_restart_is_one_error_and_frees_no_lock_early(cluster, gtm):
