@@ -24,7 +24,8 @@ enum class Wait : uint8_t {
   increment,
   kill,
   atomic,
-  lock,
+  try_lock,
+  lock,  // Includes its time in the queue behind other sessions.
   unlock,
 };
 inline constexpr size_t kWaits = static_cast<size_t>(Wait::unlock) + 1;

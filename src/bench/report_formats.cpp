@@ -11,8 +11,8 @@ using Json = nlohmann::json;
 
 constexpr int kFormat = 1;
 constexpr std::array<const char*, kWaits> kWaitNames = {
-    "view",  "open", "save", "contended_open", "start_delay", "hand_over", "get",  "data",
-    "order", "page", "set",  "increment",      "kill",        "atomic",    "lock", "unlock"};
+    "view", "open", "save",      "contended_open", "start_delay", "hand_over", "get",  "data",  "order",
+    "page", "set",  "increment", "kill",           "atomic",      "try_lock",  "lock", "unlock"};
 constexpr std::array<const char*, kCounts> kCountNames = {
     "requests",          "reads",         "local_reads",  "hand_overs", "abandoned_opens",
     "unstarted_actions", "lost_sessions", "failed_checks"};

@@ -37,7 +37,10 @@ Terminal::Note Terminal::note_of(const Command& command) {
             return Note{Wait::atomic, atomic.conditions.size() + atomic.updates.size()};
           },
           // Workloads give a lock a time limit only where it waits for a person, and report that apart.
-          [](const Lock& lock) { return lock.timeout > 0ms ? Note{} : Note{Wait::lock}; },
+          [](const Lock& lock) {
+            if (!lock.timeout) return Note{Wait::lock};
+            return lock.timeout > 0ms ? Note{} : Note{Wait::try_lock};
+          },
           [](const Unlock&) { return Note{Wait::unlock}; },
           [](const auto&) {
             return Note{{}, 0};

@@ -30,7 +30,8 @@ void Bystanders::on_wait(Wait kind, Duration waited) {
   measuring_ = true;
   const std::lock_guard lock(mutex_);
   if (kind == Wait::view || kind == Wait::open || kind == Wait::save) felt_.actions.record(waited);
-  if (kind >= Wait::get) (kind == Wait::lock ? felt_.locks : felt_.requests).record(waited);
+  const bool locks = kind == Wait::try_lock || kind == Wait::lock;
+  if (kind >= Wait::get) (locks ? felt_.locks : felt_.requests).record(waited);
 }
 
 }  // namespace larch::bench::big

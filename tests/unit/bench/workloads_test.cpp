@@ -46,6 +46,8 @@ TEST_F(ClinicTest, ACorrectDatabasePassesInBothStylesOneAfterTheOther) {
     EXPECT_THAT(report.failures, IsEmpty());
     EXPECT_GT(report.parts.at(0).saves, 0);
     EXPECT_GT(report[Wait::view].count(), 0);
+    EXPECT_EQ(report[Wait::try_lock].count(),
+              report[Wait::open].count() + report[Wait::contended_open].count());
   }
 }
 
