@@ -16,6 +16,8 @@ constexpr Duration kLongestTurn = 10ms;  // A longer one is a pause, which fewer
 // Each agent that moves has to check its cache again, so only a few move in a period.
 constexpr double kShareSentAway = 0.15;
 constexpr double kGentleShare = 0.02;  // Called back, or moved between followers.
+constexpr int kHaste = 5;              // Of the first call back.
+constexpr Duration kTrial = 10s;       // Signs within this time of a call back are blamed on it.
 constexpr double kMostUneven = 1.5;
 constexpr uint64_t kMostEntriesBehind = 64;  // So that an outage is soon forgotten.
 constexpr double kCrowdedShare = 0.2;        // Of the most direct packets.
@@ -59,23 +61,38 @@ void Spreader::end_period(Instant now) {
   const Duration queued = commits.mean - commits.least;
   // A follower adds about one least commit to each wait, and a busy host's jitter looks like as much again.
   const Duration bearable = 2 * std::max(commits.least, options_.bearable_queueing);
-  const double wanted = packets_to_keep(all, followers.size(), crowded_ && queued > bearable);
-  const auto relayed = [this](LinkId link) { return links_.relayed(link); };
+  const bool link_full = crowded_ && queued > bearable;
+  const double wanted = packets_to_keep(all, followers.size(), link_full);
   const bool lags = lag_ > options_.most_loop_lag;
   busy_periods_ = lags || direct > wanted ? busy_periods_ + 1 : 0;
   if (busy_periods_ >= kBusyPeriods && links_.size() >= options_.fewest_agents_to_spread) {
-    reroute(std::not_fn(relayed), lags ? kShareSentAway : std::min(kShareSentAway, 1 - wanted / direct),
-            followers);
+    wary_ |= now < called_back_at_ + kTrial;
+    reroute([this](LinkId link) { return !links_.relayed(link); },
+            lags ? kShareSentAway : std::min(kShareSentAway, 1 - wanted / direct), followers);
   }
 
   usual_lag_ += (lag_ - usual_lag_) / kPeriodsAveraged;
   usual_queueing_ += (queued - usual_queueing_) / kPeriodsAveraged;
-  if (direct > wanted * 0.7 || (crowded_ && usual_queueing_ > bearable / 2) ||
-      usual_lag_ > options_.most_loop_lag / 3)
-    busy_at_ = now;
-  // An agent that can't reach the leader stays where it is.
-  if (now > busy_at_ + options_.quiet_before_calling_back) reroute(relayed, kGentleShare, {report.leader});
+  const bool little_room =
+      (crowded_ && usual_queueing_ > bearable / 2) || usual_lag_ > options_.most_loop_lag / 3;
+  if (direct > wanted * 0.7 || lags || link_full || (wary_ && little_room)) busy_at_ = now;
+  call_back(now, report.leader);
   even_out(report, followers);
+}
+
+// A passing fault gives the same signs as a lasting load, and only the agents' return tells them apart. So
+// the first return is prompt. If that brings the signs back, later ones wait for room to spare, and go
+// slowly. An agent that can't reach the leader stays where it is.
+void Spreader::call_back(Instant now, ServerId leader) {
+  if (links_.relayed_count() == 0) {
+    wary_ &= now < called_back_at_ + kTrial;
+    return;
+  }
+  if (now <= busy_at_ + options_.quiet_before_calling_back / (wary_ ? 1 : kHaste)) return;
+  called_back_at_ = now;
+  const double away = static_cast<double>(links_.relayed_count()) / static_cast<double>(links_.size());
+  reroute([this](LinkId link) { return links_.relayed(link); },
+          wary_ ? kGentleShare : std::min(1.0, kShareSentAway / away), {leader});
 }
 
 // The more there is in all, the less the leader keeps, down to an even share. If its link is full it keeps

@@ -38,6 +38,7 @@ class Spreader {
 
   void end_turn(Instant now);
   void end_period(Instant now);
+  void call_back(Instant now, ServerId leader);
   double packets_to_keep(double all, size_t followers, bool link_full) const;
   std::vector<ServerId> sound_followers(const consensus::Report& report);
   void even_out(const consensus::Report& report, const std::vector<ServerId>& sound);
@@ -59,6 +60,8 @@ class Spreader {
   Index committed_before_;                     // At the start of the period.
   int busy_periods_ = 0;                       // In a row.
   Instant busy_at_;
+  Instant called_back_at_ = Instant::min();
+  bool wary_ = false;  // A call back has failed.
   size_t next_ = 0;
 };
 

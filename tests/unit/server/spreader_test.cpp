@@ -118,6 +118,10 @@ TEST_F(Spreading, CommitsThatQueueOnACrowdedLeaderSendAgentsAwayUntilTheyStop) {
   EXPECT_EQ(links.relayed_count(), 0);
   commit_time = 8ms;
   run(2s, 100us, 2);
+  commit_time = 2ms;
+  run(2s, 100us, 2);
+  commit_time = 8ms;  // Their return has filled the link again.
+  run(2s, 100us, 2);
   const size_t away = links.relayed_count();
   EXPECT_GT(away, 50);
   commit_time = 5500us;
@@ -126,6 +130,19 @@ TEST_F(Spreading, CommitsThatQueueOnACrowdedLeaderSendAgentsAwayUntilTheyStop) {
   commit_time = 2ms;
   run(30s, 100us, 2);
   EXPECT_EQ(links.relayed_count(), 0);
+}
+
+TEST_F(Spreading, AgentsAreBackWithinThreeSecondsOfEachPassingFault) {
+  for (int fault = 0; fault < 2; ++fault) {
+    commit_time = 2ms;
+    run(15s, 100us, 2);
+    commit_time = 30ms;
+    run(2s, 100us, 2);
+    EXPECT_GT(links.relayed_count(), 50);
+    commit_time = 5ms;  // Too quick to send any away, but with little to spare.
+    run(3s, 100us, 2);
+    EXPECT_EQ(links.relayed_count(), 0);
+  }
 }
 
 TEST_F(Spreading, CommitsThatAreAlwaysSlowOrSlowWithFewPacketsMoveNobody) {
@@ -161,7 +178,9 @@ TEST_F(Spreading, AFollowerThatTrailsTheOtherLosesAgentsToIt) {
   EXPECT_GT(through(2), share + 5);
 }
 
-TEST_F(Spreading, AgentsComeBackOnlyOnceTheLoopHasRoomToSpare) {
+TEST_F(Spreading, AfterAFailedReturnAgentsComeBackOnlyOnceTheLoopHasRoomToSpare) {
+  run(2s, 2ms, 10);
+  run(2s, 1ms, 5);
   run(2s, 2ms, 10);
   run(1s, 1ms, 5);
   const size_t away = links.relayed_count();
