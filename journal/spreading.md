@@ -133,3 +133,16 @@ agents from a follower that trails to the one that is furthest ahead (9c82f24).
 | 600,000, one follower's link capped at 250 Mbit/s | 772 | 50 |
 
 The first row shows no gain, though the followers did come closer: from 1.3 and 1.6 times apart to 1.2 and 1.3. We kept it for the second.
+
+## A passing fault
+
+After a clinic's short cut-off the p99 had once stayed high, and we suspected that agents had been left on followers. Two more cut-offs, on quicker hosts, moved
+nobody. But any two seconds of slow commits did. We added 3 ms to the servers' packets for that long, with 304 agents on 38 machines, once for each rule:
+
+| Calling back | Most agents away | All back after | Save p50 before, and 6 s after |
+|---|---|---|---|
+| After 5 s with room to spare, 2% at a time (ab17c2a) | 209 | 29 s | 56, 70 ms |
+| First after 1 s without a sign, 15% at a time | Over 140 | 2 s | 54, 57 ms |
+
+The leader can't tell a passing fault from a load that the move has cured, except by trying. So it tries once, and goes back to the old rule if a sign
+returns within 10 s. A link that is really full pays with one more bad second. Under steady loads of 190,000 and 800,000 requests/s, the number away never fell.
