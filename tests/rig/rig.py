@@ -102,7 +102,7 @@ class Round:
                               int(time.monotonic() - began) + 30)
                 self.counts["backups_checked"] += 1
             self._check_records()
-            assert not stuck, f"{stuck} did not get every answer after the faults had healed"
+            assert not stuck, f"BROKEN calls-are-answered: {stuck} still waited after the faults had healed"
             if clinic:
                 assert clinic.wait(120) == 0, "the clinic workload's own checks failed"
         self.bed.admin("verify", "--timeout", 60)

@@ -15,6 +15,8 @@ from nemesis import ESCROW_FAULTS, LANES
 
 HERE = Path(__file__).parent
 
+# A set is lost, or an unlock. Either leaves a gap in its session's numbers, which stops its next write.
+LOST_DEPOSIT = "linearizable|locks-come-free|calls-are-answered"
 # The faults that bring each bug of src/base/planted.h out, and the promise that it must be caught breaking.
 PLANTS = {
     "ack_before_sync": (["power_loss_all"], "linearizable"),
@@ -25,8 +27,8 @@ PLANTS = {
     "lose_recall": ([], "linearizable"),
     "stale_cache_lease": (["cut_agent"], "linearizable"),
     "trust_follower": (["hide_leader"], "linearizable"),
-    "forget_deposits": (["strand_leader"], "linearizable|locks-come-free"),  # A set is lost, or an unlock.
-    "receipt_before_sync": (["strand_in_blackout"], "linearizable|locks-come-free"),
+    "forget_deposits": (["strand_leader"], LOST_DEPOSIT),
+    "receipt_before_sync": (["strand_in_blackout"], LOST_DEPOSIT),
     "read_past_receipt": ([], "linearizable"),
 }
 IN_ESCROW = ["forget_deposits", "receipt_before_sync", "read_past_receipt"]
