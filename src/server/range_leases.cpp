@@ -93,20 +93,11 @@ void RangeLeases::start_recall(Instant now, LinkId link, Holder& holder, bool al
     send_by > now ? links_.send_by(send_by, link, message) : links_.send(link, message);
   }
   const Instant deadline = std::max(now, holder.lease_end);
-  holder.recalls.push_back(
-      {tag, deadline, all, std::move(ranges), {}, send_by > now ? std::nullopt : std::optional(now)});
+  holder.recalls.push_back({tag, deadline, all, std::move(ranges), {}});
   deadlines_.emplace(deadline, link, tag);
 }
 
-std::optional<Duration> RangeLeases::on_recalled(Instant now, LinkId link, uint64_t tag) {
-  const std::deque<Recall>& recalls = holders_[link].recalls;
-  const std::optional<Instant> sent =
-      !recalls.empty() && recalls.front().tag == tag ? recalls.front().sent : std::nullopt;
-  finish_recalls_through(link, tag);
-  return sent ? std::optional(now - *sent) : std::nullopt;
-}
-
-void RangeLeases::finish_recalls_through(LinkId link, uint64_t tag) {
+void RangeLeases::on_recalled(LinkId link, uint64_t tag) {
   Holder& holder = holders_[link];
   while (!holder.recalls.empty() && holder.recalls.front().tag <= tag) finish_first_recall(link, holder);
 }
@@ -145,7 +136,7 @@ bool RangeLeases::any_lease(Instant now) const {
 void RangeLeases::on_detached(Instant now, LinkId link, bool gave_up) {
   Holder& holder = holders_[link];
   if (gave_up) {
-    finish_recalls_through(link, holder.last_recall);
+    on_recalled(link, holder.last_recall);
     holder.lease_end = {};
   }
   start_recall(now, link, holder, true, {});
@@ -163,7 +154,7 @@ Instant RangeLeases::expire(Instant now) {
     const auto [deadline, link, tag] = *deadlines_.begin();
     if (deadline > now) return deadline;
     Holder& holder = holders_.at(link);
-    finish_recalls_through(link, tag);
+    on_recalled(link, tag);
     forget_if_detached(link, holder);
   }
   return kNever;
