@@ -53,7 +53,10 @@ void Leader::on_message(Instant now, Path path, wire::Message&& message) {
                    if (proposer_.has_room(kUrgentShare)) gate_.submit(now, cancel.session.id, input);
                  },
                  [&](wire::Heartbeat& heartbeat) { on_heartbeat(now, link, heartbeat); },
-                 [&](wire::Recalled& recalled) { leases_.on_recalled(link, recalled.tag); },
+                 [&](wire::Recalled& recalled) {
+                   if (const auto trip = leases_.on_recalled(now, link, recalled.tag))
+                     spreader_.count_round_trip(path, *trip);
+                 },
                  [&](wire::Release& release) { leases_.release(link, release.ranges); },
                  [&](wire::Detached& detached) {
                    if (detached.epoch == links_.epoch(link)) detach(now, link, true);

@@ -93,11 +93,20 @@ void RangeLeases::start_recall(Instant now, LinkId link, Holder& holder, bool al
     send_by > now ? links_.send_by(send_by, link, message) : links_.send(link, message);
   }
   const Instant deadline = std::max(now, holder.lease_end);
-  holder.recalls.push_back({tag, deadline, all, std::move(ranges), {}});
+  holder.recalls.push_back(
+      {tag, deadline, all, std::move(ranges), {}, send_by > now ? std::nullopt : std::optional(now)});
   deadlines_.emplace(deadline, link, tag);
 }
 
-void RangeLeases::on_recalled(LinkId link, uint64_t tag) {
+std::optional<Duration> RangeLeases::on_recalled(Instant now, LinkId link, uint64_t tag) {
+  const std::deque<Recall>& recalls = holders_[link].recalls;
+  const std::optional<Instant> sent =
+      !recalls.empty() && recalls.front().tag == tag ? recalls.front().sent : std::nullopt;
+  finish_recalls_through(link, tag);
+  return sent ? std::optional(now - *sent) : std::nullopt;
+}
+
+void RangeLeases::finish_recalls_through(LinkId link, uint64_t tag) {
   Holder& holder = holders_[link];
   while (!holder.recalls.empty() && holder.recalls.front().tag <= tag) finish_first_recall(link, holder);
 }
@@ -136,7 +145,7 @@ bool RangeLeases::any_lease(Instant now) const {
 void RangeLeases::on_detached(Instant now, LinkId link, bool gave_up) {
   Holder& holder = holders_[link];
   if (gave_up) {
-    on_recalled(link, holder.last_recall);
+    finish_recalls_through(link, holder.last_recall);
     holder.lease_end = {};
   }
   start_recall(now, link, holder, true, {});
@@ -154,7 +163,7 @@ Instant RangeLeases::expire(Instant now) {
     const auto [deadline, link, tag] = *deadlines_.begin();
     if (deadline > now) return deadline;
     Holder& holder = holders_.at(link);
-    on_recalled(link, tag);
+    finish_recalls_through(link, tag);
     forget_if_detached(link, holder);
   }
   return kNever;

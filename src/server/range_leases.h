@@ -34,7 +34,8 @@ class RangeLeases {
   bool clear_for_write(Instant now, LinkId writer, SessionId session, const std::vector<Span>& spans);
   // Spaces out the recalls of a write that needs very many.
   void set_recall_gap(Duration gap) { recall_gap_ = gap; }
-  void on_recalled(LinkId link, uint64_t tag);
+  // Returns the round trip, if that recall left at once.
+  std::optional<Duration> on_recalled(Instant now, LinkId link, uint64_t tag);
   // Recalls everything, ahead of a handover. No lease may be renewed afterwards.
   void recall_all(Instant now);
   bool any_lease(Instant now) const;
@@ -58,6 +59,7 @@ class RangeLeases {
     bool all = false;
     std::vector<wire::RangeId> ranges;
     std::vector<SessionId> waiters;
+    std::optional<Instant> sent;
   };
   struct Holder {
     Instant lease_end;
@@ -71,6 +73,7 @@ class RangeLeases {
   void start_recall(Instant now, LinkId link, Holder& holder, bool all, std::vector<wire::RangeId> ranges,
                     Instant send_by = {});
   Instant next_turn_to_recall(Instant now);
+  void finish_recalls_through(LinkId link, uint64_t tag);
   void finish_first_recall(LinkId link, Holder& holder);
   void drop(LinkId link, Holder& holder, wire::RangeId range);
   void forget_if_detached(LinkId link, const Holder& holder);

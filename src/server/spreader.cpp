@@ -1,5 +1,6 @@
 #include "server/spreader.h"
 
+#include <algorithm>
 #include <cmath>
 #include <utility>
 
@@ -18,6 +19,7 @@ constexpr double kShareSentAway = 0.15;
 constexpr double kGentleShare = 0.02;  // Called back, or moved between followers.
 constexpr int kHaste = 5;              // Of the first call back.
 constexpr Duration kTrial = 10s;       // Signs within this time of a call back are blamed on it.
+constexpr int kPeriodsToForget = 128;
 constexpr double kMostUneven = 1.5;
 constexpr uint64_t kMostEntriesBehind = 64;  // So that an outage is soon forgotten.
 constexpr double kCrowdedShare = 0.2;        // Of the most direct packets.
@@ -35,6 +37,10 @@ void Spreader::count(Instant now, Path path, const wire::Message& message) {
   }
 }
 
+void Spreader::count_round_trip(Path path, Duration trip) {
+  if (path.channel == 0) period_.round_trips.push_back(trip);
+}
+
 void Spreader::poll(Instant now, Index last, Index committed) {
   commits_.poll(now, last, committed);
   end_turn(now);
@@ -47,7 +53,7 @@ void Spreader::end_turn(Instant now) {
 }
 
 void Spreader::end_period(Instant now) {
-  const Period ended = std::exchange(period_, {now});
+  Period ended = std::exchange(period_, {now});
   const double seconds = seconds_in(now - ended.start);
   const double direct = static_cast<double>(ended.direct) / seconds;
   const double all = direct + static_cast<double>(ended.relayed) / seconds;
@@ -58,7 +64,10 @@ void Spreader::end_period(Instant now) {
   const std::vector<ServerId> followers = sound_followers(report);
 
   const CommitTimer::Period commits = commits_.end_period();
-  const Duration queued = commits.mean - commits.least;
+  // A commit also waits for a follower's link and disk, and more agents there would only make that worse.
+  const Duration queued =
+      std::min(commits.mean - commits.least,
+               queueing_in_own_link(std::move(ended.round_trips)).value_or(Duration::max()));
   // A follower adds about one least commit to each wait, and a busy host's jitter looks like as much again.
   const Duration bearable = 2 * std::max(commits.least, options_.bearable_queueing);
   const bool link_full = crowded_ && queued > bearable;
@@ -78,6 +87,15 @@ void Spreader::end_period(Instant now) {
   if (direct > wanted * 0.7 || lags || link_full || (wary_ && little_room)) busy_at_ = now;
   call_back(now, report.leader);
   even_out(report, followers);
+}
+
+std::optional<Duration> Spreader::queueing_in_own_link(std::vector<Duration> round_trips) {
+  if (round_trips.empty()) return std::nullopt;
+  least_round_trip_ =
+      std::min(least_round_trip_ + least_round_trip_ / kPeriodsToForget, std::ranges::min(round_trips));
+  const auto median = round_trips.begin() + std::ssize(round_trips) / 2;
+  std::ranges::nth_element(round_trips, median);
+  return *median - least_round_trip_;
 }
 
 // A passing fault gives the same signs as a lasting load, and only the agents' return tells them apart. So

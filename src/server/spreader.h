@@ -21,6 +21,7 @@ class Spreader {
 
   // Messages that arrive together from one agent count as one packet.
   void count(Instant now, Path path, const wire::Message& message);
+  void count_round_trip(Path path, Duration trip);
   // Once in each turn of the loop.
   void poll(Instant now, Index last, Index committed);
   // How long a turn lasted at an average moment of the last period. An idle loop has none.
@@ -33,11 +34,13 @@ class Spreader {
     Instant start;
     uint64_t direct = 0;  // Packets.
     uint64_t relayed = 0;
-    double turn_squares = 0;  // In seconds squared.
+    double turn_squares = 0;            // In seconds squared.
+    std::vector<Duration> round_trips;  // To direct agents.
   };
 
   void end_turn(Instant now);
   void end_period(Instant now);
+  std::optional<Duration> queueing_in_own_link(std::vector<Duration> round_trips);
   void call_back(Instant now, ServerId leader);
   double packets_to_keep(double all, size_t followers, bool link_full) const;
   std::vector<ServerId> sound_followers(const consensus::Report& report);
@@ -54,6 +57,7 @@ class Spreader {
   int packets_in_turn_ = 0;
   bool crowded_ = false;
   Duration lag_{};
+  Duration least_round_trip_ = 1s;
   Duration usual_lag_{};
   Duration usual_queueing_{};
   std::map<ServerId, double> usually_behind_;  // Entries, by follower.

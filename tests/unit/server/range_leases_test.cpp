@@ -49,7 +49,7 @@ TEST_F(Recalls, HoldAWriteUntilTheAgentAnswers) {
   EXPECT_FALSE(may_write(0ms, writer, 7));
   ASSERT_EQ(sent.size(), 1);
   EXPECT_FALSE(woken_by(1ms));
-  leases.on_recalled(reader, sent[0].tag);
+  EXPECT_EQ(leases.on_recalled(start + 2ms, reader, sent[0].tag), 2ms);
   EXPECT_TRUE(woken_by(2ms));
   EXPECT_TRUE(may_write(2ms, writer, 7));
   EXPECT_EQ(leases.size(), 0);
@@ -82,7 +82,7 @@ TEST_F(Recalls, OfAWholeGlobalGoInRoundsAndMissNoRange) {
   while (!leases.clear_for_write(start, writer, session, {Span::subtree(Key::of("PAT"))})) {
     ASSERT_EQ(sent.size(), ++rounds);
     EXPECT_LE(sent.back().ranges.size(), 4);
-    leases.on_recalled(reader, sent.back().tag);
+    leases.on_recalled(start, reader, sent.back().tag);
     ASSERT_TRUE(woken_by(0ms));
   }
   EXPECT_EQ(leases.size(), 0);

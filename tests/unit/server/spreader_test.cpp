@@ -23,6 +23,7 @@ class Spreading : public testing::Test {
       }
       if (now_ >= proposed_at_ + commit_time) {
         spreader_.poll(now_, last_, last_);
+        if (round_trip) spreader_.count_round_trip({{1}}, *round_trip);
         ++last_;
         proposed_at_ = now_;
       }
@@ -39,6 +40,7 @@ class Spreading : public testing::Test {
   bool third_is_down = false;
   uint64_t third_trails_by = 0;
   Duration commit_time = 2ms;
+  std::optional<Duration> round_trip;  // To a direct agent.
 
  private:
   static constexpr uint64_t kRelays = 1024;
@@ -130,6 +132,17 @@ TEST_F(Spreading, CommitsThatQueueOnACrowdedLeaderSendAgentsAwayUntilTheyStop) {
   commit_time = 2ms;
   run(30s, 100us, 2);
   EXPECT_EQ(links.relayed_count(), 0);
+}
+
+TEST_F(Spreading, CommitsThatQueueElsewhereThanInTheLeadersLinkMoveNobody) {
+  round_trip = 2ms;
+  run(2s, 100us, 2);
+  commit_time = 8ms;
+  run(3s, 100us, 2);
+  EXPECT_EQ(links.relayed_count(), 0);
+  round_trip = 8ms;
+  run(2s, 100us, 2);
+  EXPECT_GT(links.relayed_count(), 50);
 }
 
 TEST_F(Spreading, AgentsAreBackWithinThreeSecondsOfEachPassingFault) {
