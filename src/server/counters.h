@@ -20,6 +20,7 @@ struct Counters {
   uint64_t drafts_given_up = 0;
   uint64_t drafts_accepted = 0;
   uint64_t drafts_rejected = 0;
+  uint64_t heartbeats = 0;
   uint64_t recalls = 0;
   uint64_t early_grants = 0;
   uint64_t receipts = 0;

@@ -27,6 +27,7 @@ std::vector<Health::Figure> Health::figures() const {
       {"drafts_given_up_total", "Those left to the leader for taking too long.", counters.drafts_given_up},
       {"drafts_accepted_total", "Followers' answers found current.", counters.drafts_accepted},
       {"drafts_rejected_total", "Followers' answers that this leader read again.", counters.drafts_rejected},
+      {"heartbeats_total", "Heartbeats of agents, received as leader.", counters.heartbeats},
       {"recalls_total", "Recalls sent to agents.", counters.recalls},
       {"early_grants_total", "Locks granted as their unlocks arrived.", counters.early_grants},
       {"receipts_total", "Requests vouched for as leader, ahead of their commit.", counters.receipts},

@@ -134,14 +134,38 @@ void Leader::on_open(Instant now, LinkId link, wire::Open&& open) {
 
 void Leader::on_heartbeat(Instant now, LinkId link, const wire::Heartbeat& heartbeat) {
   parts_.counters.cache_hits += heartbeat.cache_hits;
+  ++parts_.counters.heartbeats;
+  // An agent that is refused asks again at once. A thousand of those fill the link, and so keep our own lease
+  // from coming back.
+  if (heartbeat.wants_lease && !can_give_leases(now)) {
+    held_heartbeats_.push_back({link, heartbeat, now + parts_.options.longest_wait_for_lease});
+  } else {
+    answer_heartbeat(now, link, heartbeat);
+  }
+}
+
+bool Leader::can_give_leases(Instant now) const {
+  return !handover_ && proposer_.first_entry_applied() && parts_.raft.lease_until() > now;
+}
+
+void Leader::answer_heartbeat(Instant now, LinkId link, const wire::Heartbeat& heartbeat) {
   Duration lease{};
-  const Instant own_lease = parts_.raft.lease_until();
-  if (heartbeat.wants_lease && !handover_ && proposer_.first_entry_applied() && own_lease > now) {
-    lease = std::min(parts_.options.cache_lease, own_lease - now + parts_.options.cache_grace);
+  if (heartbeat.wants_lease && can_give_leases(now)) {
+    lease =
+        std::min(parts_.options.cache_lease, parts_.raft.lease_until() - now + parts_.options.cache_grace);
     leases_.renew(link, now + lease);
   }
   const Duration wait = spreader_.crowded() ? parts_.options.longest_heartbeat_wait : Duration{};
   links_.send_by(now + wait, link, wire::HeartbeatReply{heartbeat.tag, shortened_for_drift(lease)});
+}
+
+Instant Leader::answer_held_heartbeats(Instant now) {
+  for (; !held_heartbeats_.empty(); held_heartbeats_.pop_front()) {
+    const HeldHeartbeat& held = held_heartbeats_.front();
+    if (now < held.until && !can_give_leases(now)) return held.until;
+    if (links_.attached(held.link)) answer_heartbeat(now, held.link, held.heartbeat);
+  }
+  return kNever;
 }
 
 void Leader::detach(Instant now, LinkId link, bool gave_up_ranges) {
@@ -226,7 +250,7 @@ void Leader::continue_handover(Instant now, Handover& handover) {
 Instant Leader::poll(Instant now) {
   consensus::Raft& raft = parts_.raft;
   receipts_.poll(now);
-  Instant wake = std::min(gate_.poll(now), step_merges(now));
+  Instant wake = std::min({answer_held_heartbeats(now), gate_.poll(now), step_merges(now)});
   for (LockLines::Fetch& fetch : lines_.take_due()) {
     if (links_.attached(fetch.link)) reads_.submit(fetch.link, std::move(fetch.reads));
   }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <deque>
+
 #include "server/applier.h"
 #include "server/early_grants.h"
 #include "server/escrow_switch.h"
@@ -64,6 +66,12 @@ class Leader {
     bool caches_clear = false;
   };
 
+  struct HeldHeartbeat {
+    LinkId link;
+    wire::Heartbeat heartbeat;
+    Instant until;
+  };
+
   void on_request(Instant now, LinkId link, wire::Request&& request, WriteGate::Claim claim = {});
   void send_outcome(Instant now, const state::Outgoing& outgoing);
   bool grant_early(Instant now, LinkId link, wire::Request& unlock);
@@ -72,6 +80,9 @@ class Leader {
   bool has_room_for_reply(Instant now, const wire::Request& request);
   void on_open(Instant now, LinkId link, wire::Open&& open);
   void on_heartbeat(Instant now, LinkId link, const wire::Heartbeat& heartbeat);
+  bool can_give_leases(Instant now) const;
+  void answer_heartbeat(Instant now, LinkId link, const wire::Heartbeat& heartbeat);
+  Instant answer_held_heartbeats(Instant now);
   void detach(Instant now, LinkId link, bool gave_up_ranges);
   Instant step_merges(Instant now);
   void continue_handover(Instant now, Handover& handover);
@@ -94,6 +105,7 @@ class Leader {
   Duration merge_pause_{};
   Instant next_merge_step_;
   std::optional<Handover> handover_;
+  std::deque<HeldHeartbeat> held_heartbeats_;
 };
 
 }  // namespace larch::server

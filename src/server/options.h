@@ -14,6 +14,7 @@ struct Options {
   // So `cache_grace` is all that a new leader has to wait, and it must be the same on every server.
   Duration cache_lease = 500ms;
   Duration cache_grace = 300ms;
+  Duration longest_wait_for_lease = 250ms;  // Of a heartbeat, while the leader can give none.
   size_t max_ranges_per_agent = 1 << 16;
   size_t max_ranges = 1 << 21;
   size_t ranges_recalled_at_once = 1 << 13;

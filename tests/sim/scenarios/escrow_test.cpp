@@ -1,3 +1,5 @@
+#include <gmock/gmock.h>
+
 #include "sim/scenarios/scenario.h"
 
 namespace larch::sim {
@@ -152,6 +154,16 @@ TEST_P(Escrow, ADepositThatNoLeaderSawWaitsOutTheCachesThatHideIt) {
   world().heal();
   EXPECT_EQ(await(later).value, "new");
   EXPECT_EQ(tally("requests recovered without a receipt"), 1);
+}
+
+TEST_P(Escrow, AgentsDoNotKeepAskingForALeaseWhileTheRecoveryWaits) {
+  begin_with();
+  for (int i = 0; i < 20; ++i, run(10ms)) call(*other, Get{elsewhere});
+  write_without_commit();
+  leader().kill();
+  ServerProcess& next = leader();
+  ASSERT_TRUE(run_until([&] { return next.raft().commit_index() >= next.raft().term_start(); }, 1s));
+  EXPECT_THAT(next.core().counters().heartbeats, testing::AllOf(testing::Ge(1), testing::Le(4)));
 }
 
 TEST_P(Escrow, AHandOverRecoversNothingAndSoWaitsForNothing) {
