@@ -146,3 +146,20 @@ nobody. But any two seconds of slow commits did. We added 3 ms to the servers' p
 
 The leader can't tell a passing fault from a load that the move has cured, except by trying. So it tries once, and goes back to the old rule if a sign
 returns within 10 s. A link that is really full pays with one more bad second. Under steady loads of 190,000 and 800,000 requests/s, the number away never fell.
+
+## Whose link is full
+
+A slow commit was taken for a full link at the leader. But a commit also waits for a follower, and agents sent there make it slower still, which keeps them there.
+We saw it on 300 machines with one follower whose host was busy: half the agents went to it, and a save's p99 went from 130 ms to 450.
+
+The leader now also times recalls to its direct agents, and takes the smaller of the two queues (e1f56bb). One run each, a view's, an open's and a save's p99 in ms:
+
+| | Commits alone | With recalls |
+|---|---|---|
+| 800,000 requests/s on 300 machines, the leader's host busy: view | 55, 46 | 71, 58 |
+| The same, a follower's host slow: view | 38 | 37 |
+| The peak on 1,000 machines | 56, 63, 654 | 20, 25, 277 |
+| Agents away there; echo from a client, and from a follower, to the leader | 850; 2.0, 4.8 ms | 400; 2.5, 2.2 ms |
+
+After the first two rows we took it out (f150cf4), since at that load agents leave for other reasons too. The third row brought it back (404e05b). Its two runs were five minutes apart,
+so some of that gain may be the hosts'. The first row may be a real loss; its leader's stolen time fell from run to run, and so did the waits.
