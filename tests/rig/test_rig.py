@@ -15,8 +15,7 @@ from nemesis import ESCROW_FAULTS, LANES
 
 HERE = Path(__file__).parent
 
-# A set is lost, or an unlock. Either leaves a gap in its session's numbers, which stops its next write.
-LOST_DEPOSIT = "linearizable|locks-come-free|calls-are-answered"
+LOST_DEPOSIT = "linearizable|locks-come-free"  # A set is lost, or an unlock.
 # The faults that bring each bug of src/base/planted.h out, and the promise that it must be caught breaking.
 PLANTS = {
     "ack_before_sync": (["power_loss_all"], "linearizable"),
@@ -101,8 +100,12 @@ def test_every_planted_bug_has_its_faults_here():
 
 
 def assert_caught(folder, bug, faults, *words):
-    rig = run("rig.py", "--dir", folder, "--seed", 1, "--seconds", 240, "--round", 12, "--clinic-rate", 0,
-              "--far", "only" if bug in IN_ESCROW else "never", *words, "--faults", *faults, plant=bug)
+    for _ in range(4 if PLANTS[bug][1] == LOST_DEPOSIT else 1):
+        rig = run("rig.py", "--dir", folder, "--seed", 1, "--seconds", 240, "--round", 12, "--clinic-rate", 0,
+                  "--far", "only" if bug in IN_ESCROW else "never", *words, "--faults", *faults, plant=bug)
+        # A lost deposit may only stop its session, which ends the rig's run. But so would any hang.
+        if "BROKEN calls-are-answered" not in rig.stdout:
+            break
     assert re.search(f"BROKEN ({PLANTS[bug][1]})", rig.stdout)
     assert list(folder.glob("rig-*/round-*/*.record"))
 
