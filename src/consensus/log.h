@@ -8,6 +8,7 @@
 
 namespace larch::consensus {
 
+// So that limits in bytes also bound the number of entries.
 inline constexpr size_t kEntryOverhead = 64;
 
 // The log as Raft sees it, written or not: every entry's term and size, the memberships, and the payloads of

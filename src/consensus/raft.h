@@ -105,7 +105,7 @@ class Raft {
   Instant earlier_leases_ended() const;
   // Call once every member is known to decode a FullVote. Until then that time is the election's.
   void allow_full_votes();
-  // On the leader: the first entry of its term, which is Raft's own.
+  // On the leader: the first entry of its term, which is empty or holds recovered deposits.
   Index term_start() const;
 
   // Before any event, if deposits may ever be made.
