@@ -48,8 +48,7 @@ std::optional<uint64_t> Node::deposit(EscrowId escrow, Deposit deposit) {
   if (!verified() || !std::holds_alternative<Follower>(role_) || !escrow || escrow.term != term() ||
       escrow < held.last.escrow)
     return std::nullopt;
-  size_t bytes = deposit.input.size();
-  for (const Deposit& each : held.kept) bytes += each.input.size() + kEntryOverhead;
+  const size_t bytes = deposit.input.size() + writes_.deposited_bytes() + held.kept.size() * kEntryOverhead;
   if (escrow == held.last.escrow && bytes > options_.deposit_bytes) return std::nullopt;
   return writes_.deposit(escrow, std::move(deposit));
 }

@@ -5,6 +5,11 @@
 
 namespace larch::consensus {
 
+WriteQueue::WriteQueue(const HardState& state, Deposits deposits)
+    : state_(state), deposits_(std::move(deposits)) {
+  for (const Deposit& deposit : deposits_.kept) deposited_bytes_ += deposit.input.size();
+}
+
 WriteBatch& WriteQueue::open() {
   if (!open_) open_ = WriteBatch{.sequence = ++last_sequence_};
   return *open_;
@@ -17,7 +22,11 @@ void WriteQueue::set_state(const HardState& state) {
 }
 
 uint64_t WriteQueue::deposit(EscrowId escrow, Deposit deposit) {
-  if (escrow != deposits_.last.escrow) deposits_ = {{escrow}};
+  if (escrow != deposits_.last.escrow) {
+    deposits_ = {{escrow}};
+    deposited_bytes_ = 0;
+  }
+  deposited_bytes_ += deposit.input.size();
   deposit.serial = ++deposits_.last.serial;
   deposits_.kept.push_back(std::move(deposit));
   deposits_changed_ = true;
@@ -25,7 +34,12 @@ uint64_t WriteQueue::deposit(EscrowId escrow, Deposit deposit) {
 }
 
 void WriteQueue::drop_deposits(const std::function<bool(const Deposit&)>& is_settled) {
-  if (std::erase_if(deposits_.kept, is_settled) > 0) deposits_changed_ = true;
+  std::erase_if(deposits_.kept, [&](const Deposit& deposit) {
+    if (!is_settled(deposit)) return false;
+    deposited_bytes_ -= deposit.input.size();
+    deposits_changed_ = true;
+    return true;
+  });
 }
 
 void WriteQueue::append(const Entry& entry) { open().entries.push_back(entry); }

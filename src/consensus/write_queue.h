@@ -12,13 +12,14 @@ namespace larch::consensus {
 // Gathers changes into write batches, and knows how much of the log has reached the disk.
 class WriteQueue {
  public:
-  WriteQueue(const HardState& state, Deposits deposits) : state_(state), deposits_(std::move(deposits)) {}
+  WriteQueue(const HardState& state, Deposits deposits);
 
   const HardState& state() const { return state_; }
   void set_state(const HardState& state);
   bool state_synced() const { return state_sequence_ <= written_; }
 
   const Deposits& deposits() const { return deposits_; }
+  size_t deposited_bytes() const { return deposited_bytes_; }  // Of the inputs kept.
   // Returns the sequence of the batch that holds it. A newer escrow replaces all earlier deposits.
   uint64_t deposit(EscrowId escrow, Deposit deposit);
   // The disk learns of it with the next batch.
@@ -61,6 +62,7 @@ class WriteQueue {
   HardState state_;
   uint64_t state_sequence_ = 0;  // The batch that holds `state_`.
   Deposits deposits_;
+  size_t deposited_bytes_ = 0;
   bool deposits_changed_ = false;  // Since the last batch was sealed.
   bool witnessing_ = false;
   std::optional<WriteBatch> open_;

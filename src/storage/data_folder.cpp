@@ -42,7 +42,8 @@ std::vector<Path> server_data_in(const Path& folder) {
   return found;
 }
 
-void check_identity(const Path& folder, const Identity& expected) {
+// Returns the folder's format.
+int check_identity(const Path& folder, const Identity& expected) {
   if (!fs::exists(folder / kIdentity)) throw Damaged(fmt::format("it has no file named {}", kIdentity));
   std::istringstream text(read_sealed(folder / kIdentity));
   std::string label;
@@ -59,6 +60,7 @@ void check_identity(const Path& folder, const Identity& expected) {
                                          folder.string(), found.server.value, found.cluster,
                                          expected.server.value, expected.cluster));
   }
+  return format;
 }
 
 void create_empty_store(const Path& folder) { RocksStore(store_path(folder, 1), {.create = true}); }
@@ -124,13 +126,15 @@ DataFolder::DataFolder(Path folder, const Identity& identity, FolderOptions opti
     : folder_(std::move(folder)), options_(std::move(options)), lock_(make_and_lock(folder_)) {
   witness_ = std::make_unique<WitnessFile>(
       options_.witness_folder / fmt::format("{}-{}.witness", identity.cluster, identity.server.value));
+  int format = kFirstFormat;
   if (server_data_in(folder_).empty()) {
     log::warning("{} is empty: this server will get its data from the others", folder_.string());
     start_empty(identity);
   } else {
     try {
-      check_identity(folder_, identity);
+      const int found = check_identity(folder_, identity);
       open_parts();
+      format = found;  // Only now, since a damaged folder starts afresh.
     } catch (const Damaged& damage) {
       log::error("{} is damaged: {}. Its files go to {}, and this server will get its data from the others",
                  folder_.string(), damage.what(), (folder_ / kSetAside).string());
@@ -138,7 +142,9 @@ DataFolder::DataFolder(Path folder, const Identity& identity, FolderOptions opti
     }
   }
   fs::remove_all(checkpoints_folder());
-  log_->before_deposits([this, identity] { write_identity(folder_, identity, kFormatWithDeposits); });
+  sync_folder(folder_);  // The last start may have died before its new identity was durable.
+  if (format < kFormatWithDeposits)
+    log_->before_deposits([this, identity] { write_identity(folder_, identity, kFormatWithDeposits); });
   recovered_.witness = witness_->found();
 }
 

@@ -74,6 +74,14 @@ TEST_F(DataFolderTest, MovesToFormatTwoWithItsFirstDeposit) {
   open().log().write(std::vector<consensus::WriteBatch>{{.deposits = deposits}});
   EXPECT_THAT(read_sealed(path() / "identity"), HasSubstr("format 2"));
   EXPECT_EQ(open().take_recovered().deposits, deposits);
+
+  fs::create_hard_link(path() / "identity", scratch_ / "as-it-was");
+  open().log().write(std::vector<consensus::WriteBatch>{{.deposits = deposits}});
+  EXPECT_TRUE(fs::equivalent(path() / "identity", scratch_ / "as-it-was"));
+
+  fs::remove_all(path() / "log");
+  open().log().write(std::vector<consensus::WriteBatch>{{.deposits = deposits}});
+  EXPECT_THAT(read_sealed(path() / "identity"), HasSubstr("format 2"));
 }
 
 TEST_F(DataFolderTest, AnyMissingOrGarbledPartSetsTheRestAside) {
