@@ -169,6 +169,7 @@ void Core::follow_raft(Instant now) {
   if (!leader_ && raft_.is_leader()) {
     log::info("leading term {}", raft_.term().value);
     ++counters_.terms_led;
+    disk_watch_.on_new_term();
     leader_ = std::make_unique<Leader>(
         Leader::Parts{raft_, transport_, host_, sessions_, options_, counters_}, now);
   }
@@ -213,6 +214,14 @@ void Core::feed_applier(Instant now) {
   }
 }
 
+void Core::watch_disk(Instant now) {
+  if (!leader_ || !disk_watch_.poll(now, {raft_.last_index(), raft_.synced_index(), raft_.commit_index(),
+                                          raft_.backlog_bytes()}))
+    return;
+  log::warning("this server's syncs are far slower than its followers': handing over. Check its disk");
+  hand_over(now);
+}
+
 Instant Core::carry_out(Instant now, consensus::Effects effects) {
   if (effects.write) host_.write_log(std::move(*effects.write));
   for (const consensus::Message& message : effects.messages) peers_.send(now, message);
@@ -226,6 +235,7 @@ Instant Core::poll(Instant now) {
   feed_applier(now);
   raise_format(now);
   Instant wake = leader_ ? leader_->poll(now) : kNever;
+  watch_disk(now);
   const Index committed = raft_.commit_index();
   const Leader* const led_by = leader_.get();
   wake = std::min(wake, carry_out(now, raft_.poll(now)));

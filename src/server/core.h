@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "server/admin_desk.h"
+#include "server/disk_watch.h"
 #include "server/format_survey.h"
 #include "server/keeper.h"
 #include "server/leader.h"
@@ -48,6 +49,7 @@ class Core final : public wire::Endpoint {
   void publish_directory();
   void raise_format(Instant now);
   void feed_applier(Instant now);
+  void watch_disk(Instant now);
   Instant carry_out(Instant now, consensus::Effects effects);
 
   consensus::Raft& raft_;
@@ -63,6 +65,7 @@ class Core final : public wire::Endpoint {
   SessionRoll sessions_;
   Keeper keeper_{raft_, transport_, sessions_, counters_, options_.cache_grace};
   std::unique_ptr<Leader> leader_;
+  DiskWatch disk_watch_;
   wire::Directory directory_;
   consensus::Membership published_members_;
 

@@ -129,7 +129,7 @@ void ServerProcess::write_log(consensus::WriteBatch batch) {
 }
 
 void ServerProcess::start_sync() {
-  after(work_time(setup_.sync_time, log_stalled_until_), [this, count = unsynced_.size()] {
+  after(disk_delay_ + work_time(setup_.sync_time, log_stalled_until_), [this, count = unsynced_.size()] {
     uint64_t sequence = 0;
     for (size_t i = 0; i < count; ++i, unsynced_.pop_front()) {
       const consensus::WriteBatch& batch = unsynced_.front();
@@ -160,7 +160,7 @@ void ServerProcess::apply(std::vector<consensus::Entry> entries) {
 // Readers see the changes some time before the core hears of them.
 void ServerProcess::start_apply() {
   applying_ = true;
-  after(work_time(setup_.store_time, store_stalled_until_), [this] {
+  after(disk_delay_ + work_time(setup_.store_time, store_stalled_until_), [this] {
     auto applied = std::make_shared<server::Applied>(applier_->apply(std::exchange(unapplied_, {})));
     after(work_time(setup_.store_time), [this, applied] {
       applying_ = false;

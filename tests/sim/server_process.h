@@ -39,6 +39,8 @@ class ServerProcess final : public Process, private server::Host {
   bool owes_data() const { return owed_.has_value(); }
   void stall_log(Duration span) { log_stalled_until_ = timeline().now() + span; }
   void stall_store(Duration span) { store_stalled_until_ = timeline().now() + span; }
+  // Each sync, and each turn of the applier, takes this much longer.
+  void slow_disk(Duration delay) { disk_delay_ = delay; }
   void upgrade() { old_ = false; }
   uint64_t snapshots() const { return snapshots_; }
 
@@ -83,6 +85,7 @@ class ServerProcess final : public Process, private server::Host {
   std::optional<Index> owed_;  // What was committed when its folder went bad.
   Time log_stalled_until_{};
   Time store_stalled_until_{};
+  Duration disk_delay_{};
   uint64_t snapshots_ = 0;
   uint64_t early_grants_ = 0;
 

@@ -79,6 +79,7 @@ void World::heal() {
   for (ServerProcess& each : servers_) {
     each.stall_log({});
     each.stall_store({});
+    each.slow_disk({});
     if (each.in_service()) revive(each);
   }
   std::ranges::for_each(agents_, revive);
