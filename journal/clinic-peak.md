@@ -14,7 +14,7 @@ Each build had three fresh clusters, in turn, and each cluster three trials of 1
 | 0.4.0 without gaps | 4.3 (2.8 to 6.6) | 7.9 (4.5 to 10.5) | 9.7 (7.9 to 13.4) |
 | 0.4.0 without gaps or packing | 4.2 (2.8 to 13.9) | 5.4 (3.7 to 8.7) | 9.2 (6.3 to 13.6) |
 
-A 16% loss would move a row by a whole column. A loss of a few percent can't be ruled out: the leader used about 3% more CPU than 0.3.0's, and 1% less without packing.
+A 16% loss would move a row by a whole column. A loss of a few percent can't be ruled out: the leader used 4.5% more CPU than 0.3.0's, spinning included, and 1% less in the last two rows.
 In a profile at 700,000 requests/s, the check for escrow took 0.65% of the leader's core thread, and cutting packed fills back 0.4%.
 
 ## The search again
