@@ -62,6 +62,7 @@ void Core::on_message(Instant now, wire::ConnectionId connection, wire::Message&
 
 void Core::on_close(Instant now, wire::ConnectionId connection, const std::string& reason) {
   if (clients_.erase(connection) == 0) uplink_.on_close(now, connection, reason);
+  uplink_.drop_pings_of({connection.value});
   counters_.clients = clients_.size();
 }
 
@@ -114,7 +115,7 @@ void Core::on_server_message(Instant now, wire::Message&& message) {
                         [&](const wire::Pong& pong) { send_to(pong.route, message); },
                         [&](const wire::Recall& recall) {
                           if (cache_) cache_->on_recall(now, recall);
-                          uplink_.send(wire::Recalled{recall.tag});
+                          if (recall.tag != 0) uplink_.send(wire::Recalled{recall.tag});
                         },
                         [](const auto& /*not for agents*/) {}},
              message);
@@ -194,8 +195,10 @@ void Core::on_client_message(Instant now, Client& client, wire::Message& message
     if (auto* ping = std::get_if<wire::Ping>(&message)) {
       ping->route = client.route;
       if (!ping->sessions.empty()) recent_session_ = ping->sessions.front();
+      uplink_.forward_ping(now, std::move(*ping));
+    } else {
+      forward(client, message);
     }
-    forward(client, message);
   }
 }
 

@@ -8,14 +8,11 @@
 namespace larch::agent {
 namespace {
 
-// Alone, a heartbeat costs three packets with the acknowledgement of its reply. So it leaves early if it can
-// share a packet with a client's message, and else as late as the lease allows.
-constexpr Duration kSharedHeartbeatPeriod = 150ms;
-constexpr Duration kHeartbeatPeriod = 400ms;
-constexpr Duration kLeaseMargin = 100ms;
-constexpr int kRoundTripsOfMargin = 2;
-constexpr Duration kShortestHeartbeatPeriod = 20ms;  // While leases are short or refused.
-// With the wait for a heartbeat, about a second: when the followers notice a silent leader too.
+constexpr Duration kLongestPingWait = 500ms;
+constexpr size_t kMostWaitingPings = 64;
+// Sessions may have gone unrenewed for long, so no ping waits in this first part of an attachment.
+constexpr Duration kPromptPings = 1s;
+// After a heartbeat. With the wait for that, under the two seconds that a silent loss may cost.
 constexpr Duration kSilence = 800ms;
 // The word of a new leader can be lost with a connection that broke silently.
 constexpr Duration kLeaderlessPatience = 3s;
@@ -49,16 +46,19 @@ void Uplink::on_message(Instant now, wire::ConnectionId connection, wire::Messag
   if (!way_ || connection != way_->connection) return;
 
   heard_at_ = now;
+  if (pulse_) pulse_->on_heard();
   if (const auto* attached = std::get_if<wire::Attached>(&message)) {
-    if (attached->epoch == epoch_ && !attached_) on_attached(now);
+    if (attached->epoch == epoch_ && !pulse_) on_attached(now);
   } else if (const auto* detached = std::get_if<wire::Detached>(&message)) {
     if (detached->epoch != epoch_) return;
     servers_.prefer({}, {});
     leave(now);
-  } else if (!attached_) {
+  } else if (!pulse_) {
     return;  // The tail of an earlier attachment.
   } else if (const auto* reply = std::get_if<wire::HeartbeatReply>(&message)) {
-    on_heartbeat_reply(now, *reply);
+    if (const std::optional<Instant> end = pulse_->on_reply(now, *reply)) listener_.on_lease(*end);
+  } else if (const auto* crowded = std::get_if<wire::Crowded>(&message)) {
+    crowded_ = crowded->is_crowded;
   } else if (const auto* reroute = std::get_if<wire::Reroute>(&message)) {
     on_reroute(now, reroute->through);
   } else {
@@ -83,21 +83,19 @@ Instant Uplink::poll(Instant now) {
     attach_at_ = now;
   }
   if (!way_ && now >= attach_at_) attach(now);
-  const bool may_beat = attached_ && asked_at_ == kNever;
-  const bool shares = std::exchange(forwarded_, false) && now >= beat_at_ + kSharedHeartbeatPeriod;
-  if (may_beat && (shares || now >= heartbeat_at_ || (!lease_asked_ && listener_.wants_lease())))
-    send_heartbeat(now);
+  if (now >= pings_due_) send_pings();
+  if (pulse_) beat(now);
+  company_ = Pulse::Company::none;
 
-  const Instant next = !way_ ? attach_at_ : asked_at_ == kNever ? heartbeat_at_ : silence_deadline();
-  return std::min(next, servers_.poll(now));
+  const Instant next = !way_ ? attach_at_ : pulse_ ? std::min(pulse_->next_poll(), pings_due_) : kNever;
+  return std::min({next, silence_deadline(), servers_.poll(now)});
 }
 
 void Uplink::leave(Instant now) {
   if (!way_) return;
-  if (std::exchange(attached_, false)) listener_.on_detached();
+  if (std::exchange(pulse_, {})) listener_.on_detached();
   send(wire::Detached{epoch_});
   way_.reset();
-  asked_at_ = kNever;
   attach_at_ = now + attach_backoff_.next(random_);
   counters_.attached = counters_.relayed = 0;
 }
@@ -106,7 +104,7 @@ void Uplink::attach(Instant now) {
   way_ = servers_.best_way();
   if (way_) {
     send(wire::Attach{++epoch_});
-    asked_at_ = now;
+    attach_sent_ = now;
     lost_since_ = kNever;
     return;
   }
@@ -121,9 +119,7 @@ void Uplink::attach(Instant now) {
 void Uplink::on_attached(Instant now) {
   log::info("attached to leader {} of term {}{}", way_->leader.value, way_->term.value,
             way_->direct() ? "" : fmt::format(", through server {}", way_->through.value));
-  attached_ = true;
-  asked_at_ = kNever;
-  heartbeat_at_ = now;
+  pulse_.emplace(now, random_());
   attach_backoff_.reset();
   ++counters_.attachments;
   counters_.attached = 1;
@@ -139,31 +135,43 @@ void Uplink::on_reroute(Instant now, ServerId through) {
   attach_at_ = now;
 }
 
-void Uplink::send_heartbeat(Instant now) {
-  lease_asked_ = listener_.wants_lease();
+void Uplink::send(const wire::Message& message) {
+  send_pings();
+  sent_ = true;
+  transport_.send(way_->connection, message);
+}
+
+void Uplink::forward_ping(Instant now, wire::Ping ping) {
+  pings_.push_back(std::move(ping));
+  pings_due_ = std::min(pings_due_, now + kLongestPingWait);
+  if (!crowded_ || now < attach_sent_ + kPromptPings || pings_.size() == kMostWaitingPings) send_pings();
+}
+
+void Uplink::drop_pings_of(wire::Route route) {
+  std::erase_if(pings_, [&](const wire::Ping& ping) { return ping.route == route; });
+}
+
+void Uplink::send_pings() {
+  for (wire::Ping& ping : pings_) {
+    transport_.send(way_->connection, std::move(ping));
+    sent_ = true;
+    company_ = std::max(company_, Pulse::Company::pings);
+  }
+  pings_.clear();
+  pings_due_ = kNever;
+}
+
+void Uplink::beat(Instant now) {
+  std::optional<wire::Heartbeat> heartbeat = pulse_->poll({now, company_, listener_.wants_lease(), crowded_});
+  if (!heartbeat) return;
   const uint64_t hits = counters_.reads_cached + counters_.reads_on_copies;
-  send(wire::Heartbeat{++heartbeat_tag_, lease_asked_, hits - std::exchange(hits_reported_, hits)});
-  asked_at_ = beat_at_ = now;
-  heartbeat_at_ = now + jittered(kHeartbeatPeriod);
-}
-
-void Uplink::on_heartbeat_reply(Instant now, const wire::HeartbeatReply& reply) {
-  if (reply.tag != heartbeat_tag_ || asked_at_ == kNever) return;
-  const Instant sent = std::exchange(asked_at_, kNever);
-  if (!lease_asked_) return;
-  if (reply.lease > Duration::zero()) listener_.on_lease(sent + reply.lease);
-  const Duration margin = kLeaseMargin + kRoundTripsOfMargin * (now - sent);
-  const Duration period = std::max(reply.lease * 2 / 5, reply.lease - margin);
-  heartbeat_at_ = sent + jittered(std::clamp(period, kShortestHeartbeatPeriod, kHeartbeatPeriod));
-}
-
-// A failover attaches all agents at once, and their heartbeats would stay in step.
-Duration Uplink::jittered(Duration period) {
-  return period - Duration(random_() % static_cast<uint64_t>(period.count() / 8));
+  heartbeat->cache_hits = hits - std::exchange(hits_reported_, hits);
+  send(*heartbeat);
 }
 
 Instant Uplink::silence_deadline() const {
-  return asked_at_ == kNever ? kNever : std::max(asked_at_, heard_at_) + kSilence;
+  const Instant asked = pulse_ ? pulse_->unanswered_since() : way_ ? attach_sent_ : kNever;
+  return asked == kNever ? kNever : std::max(asked, heard_at_) + kSilence;
 }
 
 }  // namespace larch::agent

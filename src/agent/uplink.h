@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "agent/counters.h"
+#include "agent/pulse.h"
 #include "agent/servers.h"
 
 namespace larch::agent {
@@ -32,29 +33,30 @@ class Uplink {
   void leave(Instant now);
 
   const Servers& servers() const { return servers_; }
-  bool attached() const { return attached_; }
-  // Whether anything was sent since the last call. A heartbeat makes it so at least twice a second.
+  bool attached() const { return pulse_.has_value(); }
+  // Whether anything was sent since the last call. A heartbeat makes it so at least once a second.
   bool take_sent() { return std::exchange(sent_, false); }
-  // These three only while attached.
-  void send(const wire::Message& message) {
-    sent_ = true;
-    transport_.send(way_->connection, message);
-  }
+  // The client has gone, and its lease must run from before that.
+  void drop_pings_of(wire::Route route);
+
+  // These four only while attached.
+  void send(const wire::Message& message);
   // For what a client sent. A heartbeat that went along with a recall's answer would be in step with every
   // agent's.
   void forward(const wire::Message& message) {
-    forwarded_ = true;
+    company_ = Pulse::Company::call;
     send(message);
   }
+  // A crowded leader gets it with the next packet, or within half a second.
+  void forward_ping(Instant now, wire::Ping ping);
   size_t backlog() const { return transport_.backlog(way_->connection); }
 
  private:
   void attach(Instant now);
   void on_attached(Instant now);
-  void on_heartbeat_reply(Instant now, const wire::HeartbeatReply& reply);
   void on_reroute(Instant now, ServerId through);
-  void send_heartbeat(Instant now);
-  Duration jittered(Duration period);
+  void send_pings();
+  void beat(Instant now);
   Instant silence_deadline() const;
 
   wire::Transport& transport_;
@@ -64,21 +66,20 @@ class Uplink {
   Servers servers_;
 
   std::optional<Way> way_;  // Of the attachment, or of the Attach that awaits its answer.
-  bool attached_ = false;
-  bool sent_ = false;
-  bool forwarded_ = false;  // Since the last poll.
-  uint64_t epoch_ = wire::kEpochsWithEscrow;
+  uint64_t epoch_ = wire::kEpochsWithCrowded;
   Instant attach_at_;
+  Instant attach_sent_;
   Backoff attach_backoff_{4ms, 100ms};
   Instant lost_since_ = kNever;  // Since when no server has named a leader.
 
-  uint64_t heartbeat_tag_ = 0;
-  Instant asked_at_ = kNever;  // When the unanswered Attach or Heartbeat left.
+  std::optional<Pulse> pulse_;  // While attached.
+  bool crowded_ = false;
+  bool sent_ = false;
+  Pulse::Company company_ = Pulse::Company::none;  // Since the last poll.
+  std::vector<wire::Ping> pings_;
+  Instant pings_due_ = kNever;
   uint64_t hits_reported_ = 0;
   Instant heard_at_;
-  Instant beat_at_;  // When the last Heartbeat left.
-  Instant heartbeat_at_;
-  bool lease_asked_ = false;  // By the last Heartbeat.
 };
 
 }  // namespace larch::agent

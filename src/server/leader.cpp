@@ -156,6 +156,7 @@ void Leader::answer_heartbeat(Instant now, LinkId link, const wire::Heartbeat& h
     leases_.renew(link, now + lease);
   }
   const Duration wait = spreader_.crowded() ? parts_.options.longest_heartbeat_wait : Duration{};
+  links_.tell_crowded(now + wait, link, spreader_.crowded());
   links_.send_by(now + wait, link, wire::HeartbeatReply{heartbeat.tag, shortened_for_drift(lease)});
 }
 

@@ -1,5 +1,7 @@
 #include "server/links.h"
 
+#include <utility>
+
 #include "base/check.h"
 
 namespace larch::server {
@@ -48,6 +50,12 @@ void Links::send(LinkId link, const wire::Message& message) {
 void Links::send_by(Instant due, LinkId link, wire::Message message) {
   const auto found = links_.find(link);
   if (found != links_.end()) pacer_.send_by(due, found->second.path, std::move(message));
+}
+
+void Links::tell_crowded(Instant due, LinkId link, bool crowded) {
+  if (relayed(link) || epoch(link) < wire::kEpochsWithCrowded) return;
+  if (std::exchange(links_.at(link).told_crowded, crowded) != crowded)
+    send_by(due, link, wire::Crowded{crowded});
 }
 
 }  // namespace larch::server

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 
 #include "server/pacer.h"
 #include "state/entry.h"
@@ -37,6 +38,8 @@ class Links {
   // These do nothing for a link that is gone, or that belonged to another leader. They keep the order.
   void send(LinkId link, const wire::Message& message);
   void send_by(Instant due, LinkId link, wire::Message message);
+  // Tells the agent with its next packet, unless it knows already or can't be told.
+  void tell_crowded(Instant due, LinkId link, bool crowded);
   Instant poll(Instant now) { return pacer_.poll(now); }
   size_t backlog(LinkId link) const { return transport_.backlog(links_.at(link).path.connection); }
 
@@ -45,6 +48,7 @@ class Links {
   struct Link {
     Path path;
     uint64_t epoch = 0;
+    std::optional<bool> told_crowded;
   };
 
   wire::Transport& transport_;

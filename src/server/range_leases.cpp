@@ -62,6 +62,10 @@ bool RangeLeases::clear_for_write(Instant now, LinkId writer, SessionId session,
       }
       latest = std::max(latest, range.recall);
     }
+    if (!fresh.empty() && holder.lease_end <= now) {
+      take_lapsed(now, link, holder, std::move(fresh));
+      continue;
+    }
     if (!fresh.empty()) {
       const Instant send_by = ++told > options_.agents_recalled_at_once ? next_turn_to_recall(now) : now;
       start_recall(now, link, holder, false, std::move(fresh), send_by);
@@ -75,6 +79,13 @@ bool RangeLeases::clear_for_write(Instant now, LinkId writer, SessionId session,
     woken_.push_back(session);
   }
   return awaited == nullptr && !more;
+}
+
+// The agent can't use them before its next renewal, which takes this along.
+void RangeLeases::take_lapsed(Instant now, LinkId link, Holder& holder, std::vector<wire::RangeId> ranges) {
+  for (const wire::RangeId range : ranges) drop(link, holder, range);
+  ++counters_.recalls;
+  links_.send_by(now + options_.longest_notice_wait, link, wire::Recall{.ranges = std::move(ranges)});
 }
 
 // One packet to each agent clears every backlog, so no turn needs to be later than that takes.

@@ -72,6 +72,7 @@ class RangeLeases {
 
   void start_recall(Instant now, LinkId link, Holder& holder, bool all, std::vector<wire::RangeId> ranges,
                     Instant send_by = {});
+  void take_lapsed(Instant now, LinkId link, Holder& holder, std::vector<wire::RangeId> ranges);
   Instant next_turn_to_recall(Instant now);
   void finish_recalls_through(LinkId link, uint64_t tag);
   void finish_first_recall(LinkId link, Holder& holder);

@@ -58,8 +58,8 @@ void Spreader::end_period(Instant now) {
   const double direct = static_cast<double>(ended.direct) / seconds;
   const double all = direct + static_cast<double>(ended.relayed) / seconds;
   lag_ = duration_of(ended.turn_squares / seconds);
-  crowded_ =
-      links_.size() >= options_.fewest_agents_to_spread && all > options_.most_direct_packets * kCrowdedShare;
+  quiet_periods_ =
+      all > options_.most_direct_packets * kCrowdedShare ? 0 : std::min(quiet_periods_ + 1, kQuietPeriods);
   const consensus::Report report = report_(now);
   const std::vector<ServerId> followers = sound_followers(report);
 
@@ -70,7 +70,7 @@ void Spreader::end_period(Instant now) {
                queueing_in_own_link(std::move(ended.round_trips)).value_or(Duration::max()));
   // A follower adds about one least commit to each wait, and a busy host's jitter looks like as much again.
   const Duration bearable = 2 * std::max(commits.least, options_.bearable_queueing);
-  const bool link_full = crowded_ && queued > bearable;
+  const bool link_full = crowded() && queued > bearable;
   const double wanted = packets_to_keep(all, followers.size(), link_full);
   const bool lags = lag_ > options_.most_loop_lag;
   busy_periods_ = lags || direct > wanted ? busy_periods_ + 1 : 0;
@@ -83,7 +83,7 @@ void Spreader::end_period(Instant now) {
   usual_lag_ += (lag_ - usual_lag_) / kPeriodsAveraged;
   usual_queueing_ += (queued - usual_queueing_) / kPeriodsAveraged;
   const bool little_room =
-      (crowded_ && usual_queueing_ > bearable / 2) || usual_lag_ > options_.most_loop_lag / 3;
+      (crowded() && usual_queueing_ > bearable / 2) || usual_lag_ > options_.most_loop_lag / 3;
   if (direct > wanted * 0.7 || lags || link_full || (wary_ && little_room)) busy_at_ = now;
   call_back(now, report.leader);
   even_out(report, followers);
@@ -141,7 +141,7 @@ void Spreader::even_out(const consensus::Report& report, const std::vector<Serve
     behind[peer.member.id] = std::lerp(usually_behind_[peer.member.id], entries, 1.0 / kPeriodsAveraged);
   }
   usually_behind_ = behind;
-  if (!crowded_ || sound.empty() || links_.relayed_count() == 0) return;
+  if (!crowded() || sound.empty() || links_.relayed_count() == 0) return;
 
   const ServerId quickest = *std::min_element(
       sound.begin(), sound.end(), [&](ServerId one, ServerId other) { return behind[one] < behind[other]; });

@@ -27,9 +27,13 @@ class Spreader {
   // How long a turn lasted at an average moment of the last period. An idle loop has none.
   Duration lag() const { return lag_; }
   // Whether packets are worth saving, at the price of short waits.
-  bool crowded() const { return crowded_; }
+  bool crowded() const {
+    return quiet_periods_ < kQuietPeriods && links_.size() >= options_.fewest_agents_to_spread;
+  }
 
  private:
+  static constexpr int kQuietPeriods = 4;  // The pause of a failover is shorter.
+
   struct Period {
     Instant start;
     uint64_t direct = 0;  // Packets.
@@ -55,7 +59,7 @@ class Spreader {
   std::pair<Instant, Path> last_packet_;
   Instant turn_start_;
   int packets_in_turn_ = 0;
-  bool crowded_ = false;
+  int quiet_periods_ = 0;  // In a row. So a new leader expects a crowd.
   Duration lag_{};
   Duration least_round_trip_ = 1s;
   Duration usual_lag_{};

@@ -32,8 +32,9 @@ struct Attach {
   uint64_t epoch = 0;  // Rises with each Attach of this agent process.
   LARCH_FIELDS(epoch)
 };
-// An agent whose epochs start here understands Escrow. An older one would hang up on it.
+// An agent whose epochs start here understands that message. An older one would hang up on it.
 inline constexpr uint64_t kEpochsWithEscrow = 1ULL << 48;
+inline constexpr uint64_t kEpochsWithCrowded = 2ULL << 48;
 struct Attached {
   uint64_t epoch = 0;
   LARCH_FIELDS(epoch)
@@ -48,6 +49,13 @@ struct Detached {
 struct Reroute {
   ServerId through;
   LARCH_FIELDS(through)
+};
+
+// From the leader: whether the agent should trade short waits for fewer packets. It holds until a leader says
+// otherwise. Never sent through a follower, which may be too old to pass it on.
+struct Crowded {
+  bool is_crowded = false;
+  LARCH_FIELDS(is_crowded)
 };
 
 // Shows that the attachment is alive and, with `wants_lease`, renews the one lease on all its ranges.
@@ -66,7 +74,7 @@ struct HeartbeatReply {
 
 // The agent must stop answering from these ranges and then send Recalled, even if it knows none of them.
 struct Recall {
-  uint64_t tag = 0;  // Rising.
+  uint64_t tag = 0;  // Rising. Zero wants no answer, since the lease has lapsed.
   bool all = false;
   std::vector<RangeId> ranges;
   LARCH_FIELDS(tag, all, ranges)

@@ -21,7 +21,7 @@ using Message =
     std::variant<Goodbye, Open, Opened, Request, Reply, Cancel, Reads, Answers, Ping, Pong, Resend, Directory,
                  Attach, Attached, Detached, Heartbeat, HeartbeatReply, Recall, Recalled, Release, PeerHello,
                  RaftFrame, Relayed, AdminCall, AdminReply, WantCopies, Copy, CopyHits, Reroute, Draft,
-                 Verdict, Escrow, Escrowed, Deposit, Receipt>;
+                 Verdict, Escrow, Escrowed, Deposit, Receipt, Crowded>;
 
 // The memory that it takes, roughly.
 size_t weight_of(const Reads& reads);
