@@ -8,19 +8,32 @@
 
 namespace larch::server {
 
+inline constexpr Duration kTimingPeriod = 200ms;
+
+// The shortest of some waits. It creeps up in each period, since the nearest peer may have gone.
+class RecentLeast {
+ public:
+  void add(Duration wait) { least_ = std::min(least_, wait); }
+  void end_period() { least_ = std::min(least_ + least_ / kPeriodsToForget, kLongest); }
+  Duration get() const { return least_; }
+
+ private:
+  static constexpr int kPeriodsToForget = 128;
+  static constexpr Duration kLongest = 1s;
+
+  Duration least_ = kLongest;
+};
+
 // Times one entry after another, from the log to its commit. A machine can't see the queues of its own link,
 // but its commits wait in them.
 class CommitTimer {
  public:
-  struct Period {
-    Duration mean{};
-    Duration least{};  // Of this period and recent ones.
-  };
+  explicit CommitTimer(Instant now) : period_start_(now) {}
 
   void poll(Instant now, Index last, Index committed) {
     if (timed_ && committed >= timed_) {
       sum_ += now - began_;
-      least_ = std::min(least_, now - began_);
+      least_.add(now - began_);
       ++count_;
       timed_ = {};
     }
@@ -29,24 +42,24 @@ class CommitTimer {
       began_ = now;
     }
     last_seen_ = last;
+    if (now < period_start_ + kTimingPeriod) return;
+    period_start_ = now;
+    mean_ = std::exchange(sum_, {}) / std::max(std::exchange(count_, 0), 1);
+    least_.end_period();
   }
 
-  Period end_period() {
-    const Period ended{std::exchange(sum_, {}) / std::max(std::exchange(count_, 0), 1), least_};
-    least_ = std::min(least_ + least_ / kPeriodsToForget, kLongest);  // The nearest follower may have gone.
-    return ended;
-  }
+  Duration mean() const { return mean_; }  // Of the last period.
+  Duration least() const { return least_.get(); }
 
  private:
-  static constexpr int kPeriodsToForget = 128;
-  static constexpr Duration kLongest = 1s;
-
+  Instant period_start_;
   Index last_seen_;
   Index timed_;
   Instant began_;
   Duration sum_{};
   int count_ = 0;
-  Duration least_ = kLongest;
+  Duration mean_{};
+  RecentLeast least_;
 };
 
 }  // namespace larch::server

@@ -9,19 +9,19 @@ namespace larch::server {
 // and may find a keeper's disk busy with the write before it.
 class EscrowSwitch {
  public:
-  EscrowSwitch(const Options& options, Instant now) : options_(options), period_start_(now) {}
+  EscrowSwitch(const CommitTimer& commits, const Options& options, Instant now)
+      : commits_(commits), options_(options), syncs_(now), period_start_(now) {}
 
   // A request that suits escrow, whether or not it came that way.
   void count() { ++requests_; }
 
-  bool poll(Instant now, Index last, Index synced, Index committed) {
+  bool poll(Instant now, Index last, Index synced) {
     syncs_.poll(now, last, synced);
-    commits_.poll(now, last, committed);
     if (now < period_start_ + options_.escrow_period) return on_;
     const double rate = static_cast<double>(std::exchange(requests_, 0)) /
                         seconds_in(now - std::exchange(period_start_, now));
-    const Duration sync = syncs_.end_period().least;
-    const Duration saving = commits_.end_period().least - sync;
+    const Duration sync = syncs_.least();
+    const Duration saving = commits_.least() - sync;
     const Duration cost = options_.least_escrow_saving + sync / 2;
     // With margins, and a wait that the burst after a failover doesn't outlast.
     const bool pays = on_ ? rate <= options_.most_escrowed_requests && saving >= cost / 2
@@ -37,9 +37,9 @@ class EscrowSwitch {
  private:
   static constexpr int kPeriodsToTurn = 3;
 
+  const CommitTimer& commits_;
   const Options& options_;
   CommitTimer syncs_;
-  CommitTimer commits_;
   Instant period_start_;
   uint64_t requests_ = 0;
   int periods_against_ = 0;

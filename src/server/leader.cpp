@@ -23,14 +23,16 @@ Leader::Leader(const Parts& parts, Instant now)
             parts.raft.earlier_leases_ended() + lengthened_for_drift(parts.options.cache_grace)),
       reads_({parts.raft, parts.host, parts.sessions, parts.options, parts.counters, links_, leases_,
               proposer_, gate_, receipts_}),
-      spreader_([&raft = parts.raft](Instant at) { return raft.report(at); }, links_, parts.options, now),
-      escrow_switch_(parts.options, now) {}
+      commits_(now),
+      spreader_([&raft = parts.raft](Instant at) { return raft.report(at); }, commits_, links_, parts.options,
+                now),
+      escrow_switch_(commits_, parts.options, now) {}
 
 void Leader::on_message(Instant now, Path path, wire::Message&& message) {
   const LinkId link = links_.find(path);
   if (const auto* attach = std::get_if<wire::Attach>(&message)) {
     if (link) detach(now, link, false);
-    receipts_.on_attached(links_.attach(path, attach->epoch));
+    receipts_.on_attached(now, links_.attach(path, attach->epoch));
     return;
   }
   if (!link) return;
@@ -155,9 +157,8 @@ void Leader::answer_heartbeat(Instant now, LinkId link, const wire::Heartbeat& h
         std::min(parts_.options.cache_lease, parts_.raft.lease_until() - now + parts_.options.cache_grace);
     leases_.renew(link, now + lease);
   }
-  const Duration wait = spreader_.crowded() ? parts_.options.longest_heartbeat_wait : Duration{};
-  links_.tell_crowded(now + wait, link, spreader_.crowded());
-  links_.send_by(now + wait, link, wire::HeartbeatReply{heartbeat.tag, shortened_for_drift(lease)});
+  links_.tell_crowded(now, link, spreader_.crowded());
+  links_.send_soon(now, link, wire::HeartbeatReply{heartbeat.tag, shortened_for_drift(lease)});
 }
 
 Instant Leader::answer_held_heartbeats(Instant now) {
@@ -205,8 +206,9 @@ void Leader::send_outcome(Instant now, const state::Outgoing& outgoing) {
     if (early_grants_.on_reply(outgoing.link, *reply)) return;
     lines_.on_reply(*reply);
     // Most likely its caller has moved on, and it can share a packet with the next Receipt.
-    if (receipts_.on_reply(*reply) && spreader_.crowded())
-      return links_.send_by(now + parts_.options.longest_final_reply_wait, outgoing.link, *reply);
+    if (receipts_.on_reply(*reply)) return links_.send_soon(now, outgoing.link, outgoing.message);
+  } else if (std::holds_alternative<wire::Pong>(outgoing.message)) {
+    return links_.send_soon(now, outgoing.link, outgoing.message);
   }
   links_.send(outgoing.link, outgoing.message);
 }
@@ -248,6 +250,16 @@ void Leader::continue_handover(Instant now, Handover& handover) {
   parts_.raft.transfer_leadership(now, handover.target);
 }
 
+void Leader::save_packets_if_crowded() {
+  const Options& options = parts_.options;
+  const auto if_crowded = [this](Duration wait) { return spreader_.crowded() ? wait : Duration{}; };
+  leases_.set_recall_gap(if_crowded(options.recall_gap));
+  proposer_.set_entry_gap(if_crowded(options.entry_gap));
+  // The next message to a busy agent is about a round trip away, which is longest when the link is fullest.
+  links_.set_wait_for_packet(if_crowded(
+      std::min(options.least_wait_for_packet + 2 * commits_.mean(), options.longest_wait_for_packet)));
+}
+
 Instant Leader::poll(Instant now) {
   consensus::Raft& raft = parts_.raft;
   receipts_.poll(now);
@@ -256,12 +268,11 @@ Instant Leader::poll(Instant now) {
     if (links_.attached(fetch.link)) reads_.submit(fetch.link, std::move(fetch.reads));
   }
   reads_.poll(now, applied_);
-  leases_.set_recall_gap(spreader_.crowded() ? parts_.options.recall_gap : Duration{});
-  proposer_.set_entry_gap(spreader_.crowded() ? parts_.options.entry_gap : Duration{});
+  save_packets_if_crowded();
   wake = std::min(wake, proposer_.poll(now));
-  spreader_.poll(now, raft.last_index(), raft.commit_index());
-  const bool escrow_pays =
-      escrow_switch_.poll(now, raft.last_index(), raft.synced_index(), raft.commit_index());
+  commits_.poll(now, raft.last_index(), raft.commit_index());
+  spreader_.poll(now);
+  const bool escrow_pays = escrow_switch_.poll(now, raft.last_index(), raft.synced_index());
   raft.want_escrow(escrow_pays && ready() && format_ >= state::kFormatWithEscrow);
   if (handover_) continue_handover(now, *handover_);
   return std::min(wake, links_.poll(now));

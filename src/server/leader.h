@@ -84,6 +84,7 @@ class Leader {
   void answer_heartbeat(Instant now, LinkId link, const wire::Heartbeat& heartbeat);
   Instant answer_held_heartbeats(Instant now);
   void detach(Instant now, LinkId link, bool gave_up_ranges);
+  void save_packets_if_crowded();
   Instant step_merges(Instant now);
   void continue_handover(Instant now, Handover& handover);
 
@@ -97,6 +98,7 @@ class Leader {
   ReadService reads_;
   LockLines lines_;
   EarlyGrants early_grants_{proposer_};
+  CommitTimer commits_;
   Spreader spreader_;
   EscrowSwitch escrow_switch_;
   Index applied_;

@@ -52,10 +52,15 @@ void Links::send_by(Instant due, LinkId link, wire::Message message) {
   if (found != links_.end()) pacer_.send_by(due, found->second.path, std::move(message));
 }
 
-void Links::tell_crowded(Instant due, LinkId link, bool crowded) {
+void Links::send_soon(Instant now, LinkId link, wire::Message message) {
+  if (wait_for_packet_ == Duration::zero()) return send(link, message);
+  send_by(now + wait_for_packet_, link, std::move(message));
+}
+
+void Links::tell_crowded(Instant now, LinkId link, bool crowded) {
   if (relayed(link) || epoch(link) < wire::kEpochsWithCrowded) return;
   if (std::exchange(links_.at(link).told_crowded, crowded) != crowded)
-    send_by(due, link, wire::Crowded{crowded});
+    send_notice(now, link, wire::Crowded{crowded});
 }
 
 }  // namespace larch::server

@@ -38,13 +38,21 @@ class Links {
   // These do nothing for a link that is gone, or that belonged to another leader. They keep the order.
   void send(LinkId link, const wire::Message& message);
   void send_by(Instant due, LinkId link, wire::Message message);
-  // Tells the agent with its next packet, unless it knows already or can't be told.
-  void tell_crowded(Instant due, LinkId link, bool crowded);
+  // For what no caller awaits.
+  void send_soon(Instant now, LinkId link, wire::Message message);
+  void set_wait_for_packet(Duration wait) { wait_for_packet_ = wait; }
+  // For what the agent needs to know only once it sends something.
+  void send_notice(Instant now, LinkId link, wire::Message message) {
+    send_by(now + kLongestNoticeWait, link, std::move(message));
+  }
+  // As a notice, unless it knows already or can't be told.
+  void tell_crowded(Instant now, LinkId link, bool crowded);
   Instant poll(Instant now) { return pacer_.poll(now); }
   size_t backlog(LinkId link) const { return transport_.backlog(links_.at(link).path.connection); }
 
  private:
   static constexpr int kCounterBits = 32;
+  static constexpr Duration kLongestNoticeWait = 2s;
   struct Link {
     Path path;
     uint64_t epoch = 0;
@@ -53,6 +61,7 @@ class Links {
 
   wire::Transport& transport_;
   Pacer pacer_;
+  Duration wait_for_packet_{};
   LinkId last_;
   std::map<LinkId, Link> links_;
   std::map<Path, LinkId> by_path_;

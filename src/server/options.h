@@ -57,10 +57,9 @@ struct Options {
   // behind theirs.
   size_t agents_recalled_at_once = 64;
   Duration recall_gap = 250us;
-  Duration longest_notice_wait = 2s;       // Of what an agent needs to know only once it sends something.
-  Duration longest_heartbeat_wait = 10ms;  // Of its reply, for another message to the same agent.
-
-  Duration longest_final_reply_wait = 2ms;  // Of one that a Receipt went ahead of.
+  // What no caller awaits is held for the next message to its agent: this long and two commits.
+  Duration least_wait_for_packet = 2ms;
+  Duration longest_wait_for_packet = 60ms;
 
   Duration escrow_period = 200ms;          // Over which these two are measured.
   double most_escrowed_requests = 20'000;  // A second.

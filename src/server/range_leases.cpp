@@ -85,7 +85,7 @@ bool RangeLeases::clear_for_write(Instant now, LinkId writer, SessionId session,
 void RangeLeases::take_lapsed(Instant now, LinkId link, Holder& holder, std::vector<wire::RangeId> ranges) {
   for (const wire::RangeId range : ranges) drop(link, holder, range);
   ++counters_.recalls;
-  links_.send_by(now + options_.longest_notice_wait, link, wire::Recall{.ranges = std::move(ranges)});
+  links_.send_notice(now, link, wire::Recall{.ranges = std::move(ranges)});
 }
 
 // One packet to each agent clears every backlog, so no turn needs to be later than that takes.

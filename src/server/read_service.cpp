@@ -100,7 +100,7 @@ void ReadService::poll(Instant now, Index applied) {
     window_bytes_ -= window_.front().bytes;
   }
 
-  if (now < parts_.raft.lease_until() || planted(Bug::read_when_deposed)) answer_finished(applied);
+  if (now < parts_.raft.lease_until() || planted(Bug::read_when_deposed)) answer_finished(now, applied);
   for (; !parked_.empty() && parked_.front().awaited_input <= parts_.proposer.applied_inputs();
        parked_.pop_front()) {
     line_up(std::move(parked_.front().job));
@@ -112,7 +112,7 @@ void ReadService::poll(Instant now, Index applied) {
   }
 }
 
-void ReadService::answer_finished(Index applied) {
+void ReadService::answer_finished(Instant now, Index applied) {
   size_t sent = 0;
   for (; !finished_.empty() && finished_.front().awaited <= applied; finished_.pop_front()) {
     const bool window_full = window_bytes_ + sent >= parts_.options.answer_window;
@@ -124,7 +124,7 @@ void ReadService::answer_finished(Index applied) {
     if (window_full) break;
     if (parts_.links.attached(job.link)) {
       const size_t before = parts_.links.backlog(job.link);
-      answer(job);
+      answer(now, job);
       sent += std::max(parts_.links.backlog(job.link), before) - before;
     }
     if (job.reads.fill) parts_.gate.end_fill(job.applied_inputs);
@@ -149,7 +149,7 @@ void ReadService::read_again_in_turn(ReadJob&& job) {
   pages_.add({.link = job.link, .bytes = job.bytes, .reads = std::move(job.reads)});
 }
 
-void ReadService::answer(ReadJob& job) {
+void ReadService::answer(Instant now, ReadJob& job) {
   if (!parts_.sessions.admits(job.reads.session)) return refuse(job.link, job.reads, Status::expired);
   // Reads that were admitted together may have answers enough to overflow a connection that many clients
   // share.
@@ -161,6 +161,8 @@ void ReadService::answer(ReadJob& job) {
     job.answers.fill.reset();
     ++parts_.counters.fills_declined;
   }
+  const bool is_refresh = !job.reads.route && !wire::is_for_lock(job.reads);
+  if (is_refresh) return parts_.links.send_soon(now, job.link, std::move(job.answers));
   parts_.links.send(job.link, std::move(job.answers));
 }
 

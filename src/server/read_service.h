@@ -54,11 +54,11 @@ class ReadService {
 
   bool could_miss_told_write(const wire::Reads& reads) const;
   void line_up(ReadJob&& job);
-  void answer_finished(Index applied);
+  void answer_finished(Instant now, Index applied);
   void start_jobs();
   bool is_large_and_out_of_turn(const ReadJob& job) const;
   void read_again_in_turn(ReadJob&& job);
-  void answer(ReadJob& job);
+  void answer(Instant now, ReadJob& job);
   bool grant_fill(ReadJob& job);
   bool may_lease(LinkId link, const wire::Fill& fill) const;
   wire::RangeId lease(LinkId link, const wire::Fill& fill);

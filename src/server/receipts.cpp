@@ -1,12 +1,6 @@
 #include "server/receipts.h"
 
 namespace larch::server {
-namespace {
-
-// An agent that hasn't heard only takes the usual way, so the word can wait for a packet to share.
-constexpr Duration kAnnouncementWait = 200ms;
-
-}  // namespace
 
 void Receipts::on_added(LinkId link, const Claim& claim) {
   const SessionId session = claim.receipt.session;
@@ -31,7 +25,7 @@ void Receipts::on_applied(const state::Outcome& outcome) {
 void Receipts::poll(Instant now) {
   const EscrowId open = raft_.escrow().id;
   if (std::exchange(announced_, open) != open) {
-    for (const LinkId link : links_.all()) announce_to(link, now + kAnnouncementWait);
+    for (const LinkId link : links_.all()) announce_to(now, link);
   }
   if (unsynced_.empty()) return;
   const uint64_t synced = proposer_.inputs_through(raft_.synced_index());
@@ -48,9 +42,10 @@ void Receipts::poll(Instant now) {
   }
 }
 
-void Receipts::announce_to(LinkId link, Instant due) {
+// An agent that hasn't heard only takes the usual way.
+void Receipts::announce_to(Instant now, LinkId link) {
   if (links_.epoch(link) < wire::kEpochsWithEscrow) return;
-  links_.send_by(due, link, wire::Escrow{raft_.escrow().id, raft_.escrow().keepers});
+  links_.send_notice(now, link, wire::Escrow{raft_.escrow().id, raft_.escrow().keepers});
 }
 
 }  // namespace larch::server

@@ -24,7 +24,7 @@ class Receipts {
            Counters& counters)
       : raft_(raft), sessions_(sessions), proposer_(proposer), links_(links), counters_(counters) {}
 
-  void on_attached(LinkId link) { announce_to(link); }
+  void on_attached(Instant now, LinkId link) { announce_to(now, link); }
   // The request was the proposer's last input, and no unapplied write overlaps it.
   void on_added(LinkId link, const Claim& claim);
   // Each Reply of an Outcome, and then the rest of it. True if a Receipt went ahead of the Reply.
@@ -42,7 +42,7 @@ class Receipts {
     Claim claim;
   };
 
-  void announce_to(LinkId link, Instant due = {});
+  void announce_to(Instant now, LinkId link);
 
   const consensus::Raft& raft_;
   const SessionRoll& sessions_;

@@ -7,7 +7,6 @@
 namespace larch::server {
 namespace {
 
-constexpr Duration kPeriod = 200ms;
 constexpr int kBusyPeriods = 4;            // The burst after a failover is shorter.
 constexpr uint64_t kPacketsPerAnswer = 3;  // Most reads that leave an agent fetch a range.
 // A loop that sleeps is woken by the first packet, so a turn that finds several was spent working.
@@ -19,7 +18,6 @@ constexpr double kShareSentAway = 0.15;
 constexpr double kGentleShare = 0.02;  // Called back, or moved between followers.
 constexpr int kHaste = 5;              // Of the first call back.
 constexpr Duration kTrial = 10s;       // Signs within this time of a call back are blamed on it.
-constexpr int kPeriodsToForget = 128;
 constexpr double kMostUneven = 1.5;
 constexpr uint64_t kMostEntriesBehind = 64;  // So that an outage is soon forgotten.
 constexpr double kCrowdedShare = 0.2;        // Of the most direct packets.
@@ -41,10 +39,9 @@ void Spreader::count_round_trip(Path path, Duration trip) {
   if (path.channel == 0) period_.round_trips.push_back(trip);
 }
 
-void Spreader::poll(Instant now, Index last, Index committed) {
-  commits_.poll(now, last, committed);
+void Spreader::poll(Instant now) {
   end_turn(now);
-  if (now >= period_.start + kPeriod) end_period(now);
+  if (now >= period_.start + kTimingPeriod) end_period(now);
 }
 
 void Spreader::end_turn(Instant now) {
@@ -63,13 +60,12 @@ void Spreader::end_period(Instant now) {
   const consensus::Report report = report_(now);
   const std::vector<ServerId> followers = sound_followers(report);
 
-  const CommitTimer::Period commits = commits_.end_period();
   // A commit also waits for a follower's link and disk, and more agents there would only make that worse.
   const Duration queued =
-      std::min(commits.mean - commits.least,
+      std::min(commits_.mean() - commits_.least(),
                queueing_in_own_link(std::move(ended.round_trips)).value_or(Duration::max()));
   // A follower adds about one least commit to each wait, and a busy host's jitter looks like as much again.
-  const Duration bearable = 2 * std::max(commits.least, options_.bearable_queueing);
+  const Duration bearable = 2 * std::max(commits_.least(), options_.bearable_queueing);
   const bool link_full = crowded() && queued > bearable;
   const double wanted = packets_to_keep(all, followers.size(), link_full);
   const bool lags = lag_ > options_.most_loop_lag;
@@ -91,11 +87,11 @@ void Spreader::end_period(Instant now) {
 
 std::optional<Duration> Spreader::queueing_in_own_link(std::vector<Duration> round_trips) {
   if (round_trips.empty()) return std::nullopt;
-  least_round_trip_ =
-      std::min(least_round_trip_ + least_round_trip_ / kPeriodsToForget, std::ranges::min(round_trips));
+  least_round_trip_.end_period();
+  least_round_trip_.add(std::ranges::min(round_trips));
   const auto median = round_trips.begin() + std::ssize(round_trips) / 2;
   std::ranges::nth_element(round_trips, median);
-  return *median - least_round_trip_;
+  return *median - least_round_trip_.get();
 }
 
 // A passing fault gives the same signs as a lasting load, and only the agents' return tells them apart. So

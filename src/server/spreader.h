@@ -16,14 +16,19 @@ class Spreader {
  public:
   using Reporter = std::function<consensus::Report(Instant)>;
 
-  Spreader(Reporter report, Links& links, const Options& options, Instant now)
-      : report_(std::move(report)), links_(links), options_(options), period_{now}, busy_at_(now) {}
+  Spreader(Reporter report, const CommitTimer& commits, Links& links, const Options& options, Instant now)
+      : report_(std::move(report)),
+        commits_(commits),
+        links_(links),
+        options_(options),
+        period_{now},
+        busy_at_(now) {}
 
   // Messages that arrive together from one agent count as one packet.
   void count(Instant now, Path path, const wire::Message& message);
   void count_round_trip(Path path, Duration trip);
-  // Once in each turn of the loop.
-  void poll(Instant now, Index last, Index committed);
+  // Once in each turn of the loop, after the timer's.
+  void poll(Instant now);
   // How long a turn lasted at an average moment of the last period. An idle loop has none.
   Duration lag() const { return lag_; }
   // Whether packets are worth saving, at the price of short waits.
@@ -52,16 +57,16 @@ class Spreader {
   void reroute(const std::function<bool(LinkId)>& among, double share, const std::vector<ServerId>& through);
 
   const Reporter report_;
+  const CommitTimer& commits_;
   Links& links_;
   const Options& options_;
   Period period_;
-  CommitTimer commits_;
   std::pair<Instant, Path> last_packet_;
   Instant turn_start_;
   int packets_in_turn_ = 0;
   int quiet_periods_ = 0;  // In a row. So a new leader expects a crowd.
   Duration lag_{};
-  Duration least_round_trip_ = 1s;
+  RecentLeast least_round_trip_;
   Duration usual_lag_{};
   Duration usual_queueing_{};
   std::map<ServerId, double> usually_behind_;  // Entries, by follower.

@@ -51,7 +51,7 @@ void vary_server(Random& random, server::Options& server) {
   server.escrow_period = random.one_of<Duration>({1ms, 20ms, 200ms});
   server.least_escrow_saving = random.one_of<Duration>({-10s, -10s, 150us});
   vary(random, server.most_escrowed_requests, {30, 300});
-  vary(random, server.longest_final_reply_wait, {50ms});
+  vary(random, server.least_wait_for_packet, {50ms});
   vary(random, server.merge_pause, {50ms});
   vary(random, server.apply_batch_bytes, {1, 500});
   server.flush_after_entries = random.one_of({1, 10, 100});
