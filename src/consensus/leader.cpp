@@ -143,20 +143,28 @@ void Node::lead(Leader& leader) {
   if (commit_ < leader.term_start && due(leader.commits_from)) advance_commit(leader);
   finish_changes(leader);
   tend_escrow(leader);
-  for (auto& [id, progress] : leader.followers) replicate(id, progress);
+  for (auto& [id, progress] : leader.followers) replicate(leader, id, progress);
 }
 
-void Node::replicate(ServerId id, Progress& progress) {
+// Followers take turns, evenly spaced, so that an entry waits for only a part of the gap.
+Instant Node::turn_of(const Leader& leader, const Progress& progress) const {
+  return std::max(progress.entries_sent + leader.append_gap,
+                  leader.entries_sent + leader.append_gap / std::ssize(leader.followers));
+}
+
+void Node::replicate(Leader& leader, ServerId id, Progress& progress) {
   if (progress.next <= log_.start().index) {
     progress.next = log_.start().index + 1;
     progress.probing = true;
   }
   const Index last = log_.last().index;
-  while (!progress.probing && progress.next <= last &&
+  const bool has_turn = !progress.probing && progress.next <= last && due(turn_of(leader, progress));
+  while (has_turn && progress.next <= last &&
          log_.bytes_between(progress.window_start, progress.next - 1) < options_.in_flight_bytes) {
     std::vector<Entry> entries = read(progress.backfill, progress.next, last, options_.append_bytes);
     if (entries.empty()) break;
     send_append(id, progress, std::move(entries));
+    leader.entries_sent = progress.entries_sent = now_;
   }
   if (progress.heartbeat_due <= now_) send_append(id, progress, {});
   due(progress.heartbeat_due);

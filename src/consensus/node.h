@@ -31,6 +31,7 @@ struct Progress {
   Index window_start;  // Flow control counts the bytes from here to `next`.
   Backfill backfill;
   Instant heartbeat_due = kLongAgo;
+  Instant entries_sent = kLongAgo;
   Instant last_reply = kLongAgo;
 
   Nonce nonce;  // All above and below is about this start of the follower.
@@ -56,6 +57,8 @@ struct Leader {
   bool lease_given_up = false;
   Instant lease = kLongAgo;
   Instant commits_from = kLongAgo;
+  Duration append_gap{};
+  Instant entries_sent = kLongAgo;  // To any follower.
 
   bool wants_escrow = false;
   Escrow escrow;
@@ -102,6 +105,7 @@ class Node {
 
   // leader.cpp
   Index append(Payload payload, std::optional<Membership> membership = std::nullopt);
+  void set_append_gap(Duration gap) { std::get<Leader>(role_).append_gap = gap; }
 
   // administration.cpp
   Change add_member(ServerId id, const std::string& address);
@@ -174,7 +178,8 @@ class Node {
   void extend_lease(Leader& leader);
   Instant quorum_lost_at(const Leader& leader, const Membership& membership) const;
   bool has_voucher(const Progress& progress) const;
-  void replicate(ServerId id, Progress& progress);
+  Instant turn_of(const Leader& leader, const Progress& progress) const;
+  void replicate(Leader& leader, ServerId id, Progress& progress);
   void send_append(ServerId id, Progress& progress, std::vector<Entry> entries);
 
   // administration.cpp

@@ -33,6 +33,8 @@ Index Raft::propose(Payload payload) {
   return node_->append(std::move(payload));
 }
 
+void Raft::set_append_gap(Duration gap) { node_->set_append_gap(gap); }
+
 size_t Raft::backlog_bytes() const {
   return node_->log().bytes_between(std::min(commit_index(), node_->synced()), last_index());
 }

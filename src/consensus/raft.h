@@ -89,6 +89,8 @@ class Raft {
   bool can_propose() const;
   // Needs can_propose() and a payload that is not empty. The entry's term is term().
   Index propose(Payload payload);
+  // On the leader: the least time between two messages with entries to one follower.
+  void set_append_gap(Duration gap);
   // Bytes not yet both committed and on this server's disk. The host stops proposing when it is too much.
   size_t backlog_bytes() const;
   // The next committed entries, each once and in order, starting after the store's position: about

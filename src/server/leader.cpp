@@ -255,6 +255,7 @@ void Leader::save_packets_if_crowded() {
   const auto if_crowded = [this](Duration wait) { return spreader_.crowded() ? wait : Duration{}; };
   leases_.set_recall_gap(if_crowded(options.recall_gap));
   proposer_.set_entry_gap(if_crowded(options.entry_gap));
+  parts_.raft.set_append_gap(if_crowded(std::min(commits_.least(), options.longest_append_gap)));
   // The next message to a busy agent is about a round trip away, which is longest when the link is fullest.
   links_.set_wait_for_packet(if_crowded(
       std::min(options.least_wait_for_packet + 2 * commits_.mean(), options.longest_wait_for_packet)));

@@ -52,7 +52,8 @@ struct Options {
   Duration relay_gap = 250us;  // The least time between two of a follower's batches to the leader.
 
   // For a leader with many agents and packets.
-  Duration entry_gap = 500us;
+  Duration entry_gap = 500us;         // From an entry that is not yet synced here to the next.
+  Duration longest_append_gap = 2ms;  // For each follower. Else the time of a quick commit.
   // A write that recalls from more agents tells the rest this far apart. Else all other packets would queue
   // behind theirs.
   size_t agents_recalled_at_once = 64;

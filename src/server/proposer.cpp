@@ -7,6 +7,8 @@
 namespace larch::server {
 namespace {
 
+constexpr size_t kEntriesPerPacedAppend = 16;
+
 // This clock may be 1% fast, and cluster time must not be.
 constexpr Duration cluster_time_in(Duration measured) { return measured - measured / 100; }
 
@@ -76,11 +78,12 @@ Instant Proposer::poll(Instant now) {
   return std::min(next_tick(), entry_wanted_ ? pipe_opens() : entry_wanted_at_);
 }
 
-// Unless a commit opens it sooner.
+// Unless a commit or a sync opens it sooner.
 Instant Proposer::pipe_opens() const {
   const uint64_t uncommitted = raft_.last_index() - raft_.commit_index();
-  if (uncommitted >= options_.max_uncommitted_entries) return kNever;
-  return proposed_.proposed_at + (uncommitted == 0 ? Duration{} : entry_gap_);
+  const bool paced = entry_gap_ > Duration::zero();
+  if (uncommitted >= options_.max_uncommitted_entries * (paced ? kEntriesPerPacedAppend : 1)) return kNever;
+  return proposed_.proposed_at + (raft_.synced_index() == raft_.last_index() ? Duration{} : entry_gap_);
 }
 
 void Proposer::on_applied(Instant now, Index index, std::optional<Duration> next_timeout,

@@ -25,7 +25,7 @@ class Proposer {
   void declare_caches_clear(Instant now);
   // Makes sure that the next poll proposes an entry, if the pipe has room for it.
   void want_entry() { entry_wanted_ = true; }
-  // The least time from an uncommitted entry to the next, since each costs up to four packets a follower.
+  // For when Raft spaces out its messages. Entries then follow this server's syncs, for the sake of receipts.
   void set_entry_gap(Duration gap) { entry_gap_ = gap; }
   // Proposes what is due, and returns when more will be.
   Instant poll(Instant now);
