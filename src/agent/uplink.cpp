@@ -14,6 +14,8 @@ constexpr size_t kMostWaitingPings = 64;
 constexpr Duration kPromptPings = 1s;
 // After a heartbeat. With the wait for that, under the two seconds that a silent loss may cost.
 constexpr Duration kSilence = 800ms;
+constexpr Duration kFirstBeatWait = 50ms;  // For what the clients are about to send again.
+constexpr Duration kDetourWait = 500ms;
 // The word of a new leader can be lost with a connection that broke silently.
 constexpr Duration kLeaderlessPatience = 3s;
 
@@ -32,7 +34,7 @@ void Uplink::on_message(Instant now, wire::ConnectionId connection, wire::Messag
     servers_.on_directory(connection, std::move(*directory));
     const std::optional<Way> best = servers_.best_way();
     if (way_ && best && (best->term > way_->term || (best->direct() && !way_->direct()))) leave(now);
-    attach_at_ = now;
+    attach_at_ = now + wait_before_detour();
     attach_backoff_.reset();
     return;
   }
@@ -70,7 +72,7 @@ void Uplink::on_close(Instant now, wire::ConnectionId connection, const std::str
   servers_.on_close(now, connection, reason);
   if (way_ && connection == way_->connection) {
     leave(now);
-    attach_at_ = now;
+    attach_at_ = now + wait_before_detour();
   }
 }
 
@@ -96,8 +98,15 @@ void Uplink::leave(Instant now) {
   if (std::exchange(pulse_, {})) listener_.on_detached();
   send(wire::Detached{epoch_});
   way_.reset();
-  attach_at_ = now + attach_backoff_.next(random_);
+  attach_at_ = now + attach_backoff_.next(random_) + wait_before_detour();
   counters_.attached = counters_.relayed = 0;
+}
+
+// A follower names a dead leader for a while, and may name a new one before that one's own word comes. Trying
+// it would cost a crowd's packets just when the election needs the links.
+Duration Uplink::wait_before_detour() {
+  const std::optional<Way> best = servers_.best_way();
+  return crowded_ && best && !best->direct() ? kDetourWait : Duration{};
 }
 
 void Uplink::attach(Instant now) {
@@ -119,7 +128,7 @@ void Uplink::attach(Instant now) {
 void Uplink::on_attached(Instant now) {
   log::info("attached to leader {} of term {}{}", way_->leader.value, way_->term.value,
             way_->direct() ? "" : fmt::format(", through server {}", way_->through.value));
-  pulse_.emplace(now, random_());
+  pulse_.emplace(crowded_ ? now + kFirstBeatWait : now, random_());
   attach_backoff_.reset();
   ++counters_.attachments;
   counters_.attached = 1;

@@ -52,6 +52,7 @@ class Uplink {
   size_t backlog() const { return transport_.backlog(way_->connection); }
 
  private:
+  Duration wait_before_detour();
   void attach(Instant now);
   void on_attached(Instant now);
   void on_reroute(Instant now, ServerId through);

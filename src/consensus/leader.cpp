@@ -146,10 +146,11 @@ void Node::lead(Leader& leader) {
   for (auto& [id, progress] : leader.followers) replicate(leader, id, progress);
 }
 
-// Followers take turns, evenly spaced, so that an entry waits for only a part of the gap.
+// Followers take turns, evenly spaced, so that an entry waits for only a part of the gap. None may lose every
+// turn to another, as it could when polls are late.
 Instant Node::turn_of(const Leader& leader, const Progress& progress) const {
-  return std::max(progress.entries_sent + leader.append_gap,
-                  leader.entries_sent + leader.append_gap / std::ssize(leader.followers));
+  return std::clamp(leader.entries_sent + leader.append_gap / std::ssize(leader.followers),
+                    progress.entries_sent + leader.append_gap, progress.entries_sent + 2 * leader.append_gap);
 }
 
 void Node::replicate(Leader& leader, ServerId id, Progress& progress) {

@@ -30,7 +30,6 @@ Core::Core(consensus::Raft& raft, wire::Transport& transport, Host& host, const 
       peers_(transport, raft, options_),
       relay_(raft.self(), transport, host, options_, counters_),
       admin_(raft, transport, host, sessions_, [this](Instant now) { return health(now); }),
-      directory_{.self = raft.self()},
       applied_(resumed.position.index) {
   sessions_.reset(resumed.sessions);
   if (resumed.format >= state::kFormatWithEscrow) raft_.allow_full_votes();
@@ -43,11 +42,12 @@ void Core::on_open(Instant /*now*/, wire::ConnectionId connection, wire::Role pe
     return;
   }
   guests_[connection] = peer;
-  if (peer == wire::Role::agent) transport_.send(connection, directory_);
+  if (peer == wire::Role::agent) herald_.add(connection);
 }
 
 void Core::on_close(Instant now, wire::ConnectionId connection, const std::string& /*reason*/) {
   guests_.erase(connection);
+  herald_.remove(connection);
   peers_.on_close(now, connection);
   relay_.on_close(connection);
   if (leader_) leader_->on_connection_closed(now, connection);
@@ -162,7 +162,7 @@ void Core::hand_over(Instant now, ServerId target) {
 void Core::follow_raft(Instant now) {
   if (leader_ && (!raft_.is_leader() || raft_.term() != leader_->term())) {
     log::info("no longer the leader of term {}. {}", leader_->term().value, raft_.report(now).advice);
-    publish_directory();
+    publish_directory(now);
     leader_->detach_all();
     host_.discard(std::move(leader_));  // It may hold a million ranges.
   }
@@ -173,22 +173,11 @@ void Core::follow_raft(Instant now) {
     leader_ = std::make_unique<Leader>(
         Leader::Parts{raft_, transport_, host_, sessions_, options_, counters_}, now);
   }
-  publish_directory();
+  publish_directory(now);
 }
 
-void Core::publish_directory() {
-  if (directory_.term == raft_.term() && directory_.leader == raft_.leader() &&
-      published_members_ == raft_.membership()) {
-    return;
-  }
-  published_members_ = raft_.membership();
-  directory_ = {raft_.self(), raft_.term(), raft_.leader(), {}};
-  for (const consensus::Member& member : published_members_.members) {
-    directory_.servers.push_back({member.id, member.address});
-  }
-  for (const auto& [connection, role] : guests_) {
-    if (role == wire::Role::agent) transport_.send(connection, directory_);
-  }
+void Core::publish_directory(Instant now) {
+  if (!herald_.update(now)) return;
   const bool follows = raft_.leader() && !raft_.is_leader();
   relay_.set_leader(raft_.term(), follows ? raft_.address_of(raft_.leader()) : "");
 }
@@ -244,7 +233,7 @@ Instant Core::poll(Instant now) {
   relay_.set_applied(keeps_up ? applied_ : Index{});
   admin_.poll(leader_.get());
   if (raft_.commit_index() != committed || leader_.get() != led_by) wake = now;
-  return std::min({wake, peers_.poll(now), relay_.poll(now)});
+  return std::min({wake, peers_.poll(now), relay_.poll(now), herald_.poll(now)});
 }
 
 Health Core::health(Instant now) const {

@@ -6,6 +6,7 @@
 #include "server/admin_desk.h"
 #include "server/disk_watch.h"
 #include "server/format_survey.h"
+#include "server/herald.h"
 #include "server/keeper.h"
 #include "server/leader.h"
 #include "server/peers.h"
@@ -46,7 +47,7 @@ class Core final : public wire::Endpoint {
   void on_relayed(Instant now, wire::ConnectionId connection, const wire::Relayed& relayed);
   void turn_away(Instant now, wire::ConnectionId connection, const std::string& reason);
   void follow_raft(Instant now);
-  void publish_directory();
+  void publish_directory(Instant now);
   void raise_format(Instant now);
   void feed_applier(Instant now);
   void watch_disk(Instant now);
@@ -66,8 +67,7 @@ class Core final : public wire::Endpoint {
   Keeper keeper_{raft_, transport_, sessions_, counters_, options_.cache_grace};
   std::unique_ptr<Leader> leader_;
   DiskWatch disk_watch_;
-  wire::Directory directory_;
-  consensus::Membership published_members_;
+  Herald herald_{raft_, transport_};
 
   Index applied_;
   state::Counts counts_;

@@ -1,0 +1,36 @@
+#include "server/herald.h"
+
+namespace larch::server {
+namespace {
+
+// An election is usually over sooner, and its votes would queue behind a packet to every agent.
+constexpr Duration kLeaderlessDelay = 500ms;
+
+}  // namespace
+
+void Herald::add(wire::ConnectionId agent) {
+  agents_.insert(agent);
+  transport_.send(agent, directory_);
+}
+
+bool Herald::update(Instant now) {
+  if (directory_.term == raft_.term() && directory_.leader == raft_.leader() &&
+      members_ == raft_.membership())
+    return false;
+  const bool led = directory_.leader == raft_.self();
+  members_ = raft_.membership();
+  directory_ = {raft_.self(), raft_.term(), raft_.leader(), {}};
+  for (const consensus::Member& member : members_.members)
+    directory_.servers.push_back({member.id, member.address});
+  due_ = std::min(due_, directory_.leader || led ? now : now + kLeaderlessDelay);
+  poll(now);
+  return true;
+}
+
+Instant Herald::poll(Instant now) {
+  if (now < due_) return due_;
+  for (const wire::ConnectionId agent : agents_) transport_.send(agent, directory_);
+  return due_ = kNever;
+}
+
+}  // namespace larch::server
