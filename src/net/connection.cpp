@@ -22,6 +22,9 @@ constexpr size_t kMostEncryptedBytes = 512 << 10;
 
 constexpr size_t kTlsRecordBytes = 16 << 10;
 
+// After a little longer, Linux acknowledges each answer in a packet of its own, even if a request follows.
+constexpr Duration kPause = 30ms;
+
 // An empty frame. The sender's later frames are in its ring, and its later bytes on the socket are bells.
 constexpr std::string_view kMovedToRing{"\0\0\0\0", 4};
 
@@ -363,11 +366,17 @@ Connection::Parcel Connection::pack() {
     frames_out_.take(rings_->write(frames_out_.view()));
     if (rings_->take_owed_bell()) records_out_.tail() += '\0';
   }
-  return {.descriptor = socket_.native_handle(), .bytes = outgoing().view()};
+  Parcel parcel{.descriptor = socket_.native_handle(), .bytes = outgoing().view()};
+  if (tls_ && !parcel.bytes.empty()) {
+    const Instant now = BootClock::now();
+    parcel.after_pause = now - std::exchange(packed_at_, now) > kPause;
+  }
+  return parcel;
 }
 
 void Connection::Parcel::send() {
   if (bytes.empty()) return;
+  if (after_pause) delay_acknowledgements(descriptor);
   const ssize_t count = ::send(descriptor, bytes.data(), bytes.size(), MSG_NOSIGNAL);
   if (count < 0) error = {errno, asio::error::get_system_category()};
   sent = std::max<ssize_t>(count, 0);

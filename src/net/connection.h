@@ -38,6 +38,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
     std::shared_ptr<Connection> from;
     int descriptor = -1;
     std::string_view bytes;
+    bool after_pause = false;
     size_t sent = 0;
     asio::error_code error;
   };
@@ -144,6 +145,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   ByteQueue frames_out_;
   ByteQueue records_out_;  // Frames that TLS has encrypted, or what goes by the socket beside a ring.
+  Instant packed_at_;
   bool flush_asked_ = false;
   bool awaiting_room_ = false;
   bool parcel_out_ = false;

@@ -126,6 +126,11 @@ void tune_tcp(Socket& socket, Duration dead_peer_timeout) {
   set_option(socket, IPPROTO_TCP, TCP_KEEPINTVL, 1);
 }
 
+void delay_acknowledgements(int descriptor) {
+  const int quick = 0;
+  setsockopt(descriptor, IPPROTO_TCP, TCP_QUICKACK, &quick, sizeof quick);  // Only a saving, if it works.
+}
+
 Peer describe_peer(Socket& socket) {
   const SocketAddress address = socket.remote_endpoint();
   if (address.protocol().family() != AF_UNIX) {

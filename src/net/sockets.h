@@ -25,6 +25,8 @@ asio::ip::tcp::endpoint as_tcp(const SocketAddress& address);
 void keep_accepting(const std::shared_ptr<Acceptor>& acceptor, std::function<void(Socket)> on_socket);
 
 void tune_tcp(Socket& socket, Duration dead_peer_timeout);
+// Until it next has to send one alone, the kernel lets acknowledgements wait for data.
+void delay_acknowledgements(int descriptor);
 Peer describe_peer(Socket& socket);
 
 void send_with_descriptor(Socket& socket, std::string_view bytes, int descriptor);
