@@ -4,6 +4,8 @@
 #include <cmath>
 #include <utility>
 
+#include "base/log.h"
+
 namespace larch::server {
 namespace {
 
@@ -71,6 +73,10 @@ void Spreader::end_period(Instant now) {
   const bool lags = lag_ > options_.most_loop_lag;
   busy_periods_ = lags || direct > wanted ? busy_periods_ + 1 : 0;
   if (busy_periods_ >= kBusyPeriods && links_.size() >= options_.fewest_agents_to_spread) {
+    if (busy_periods_ == kBusyPeriods && links_.relayed_count() == 0) {
+      log::info("sending agents through followers: {:.0f} packets/s, {} us of queue, {} us of lag", direct,
+                queued / 1us, lag_ / 1us);
+    }
     wary_ |= now < called_back_at_ + kTrial;
     reroute([this](LinkId link) { return !links_.relayed(link); },
             lags ? kShareSentAway : std::min(kShareSentAway, 1 - wanted / direct), followers);
