@@ -106,7 +106,8 @@ void Uplink::leave(Instant now) {
 // it would cost a crowd's packets just when the election needs the links.
 Duration Uplink::wait_before_detour() {
   const std::optional<Way> best = servers_.best_way();
-  return crowded_ && best && !best->direct() ? kDetourWait : Duration{};
+  if (!crowded_ || !best || best->direct()) return {};
+  return best->term == attached_term_ || servers_.connection_to(best->leader) ? kDetourWait : Duration{};
 }
 
 void Uplink::attach(Instant now) {
@@ -128,6 +129,7 @@ void Uplink::attach(Instant now) {
 void Uplink::on_attached(Instant now) {
   log::info("attached to leader {} of term {}{}", way_->leader.value, way_->term.value,
             way_->direct() ? "" : fmt::format(", through server {}", way_->through.value));
+  attached_term_ = way_->term;
   pulse_.emplace(crowded_ ? now + kFirstBeatWait : now, random_());
   attach_backoff_.reset();
   ++counters_.attachments;

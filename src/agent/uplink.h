@@ -70,6 +70,7 @@ class Uplink {
   uint64_t epoch_ = wire::kEpochsWithCrowded;
   Instant attach_at_;
   Instant attach_sent_;
+  Term attached_term_;  // Of the last attachment.
   Backoff attach_backoff_{4ms, 100ms};
   Instant lost_since_ = kNever;  // Since when no server has named a leader.
 

@@ -32,7 +32,7 @@ Core::Core(consensus::Raft& raft, wire::Transport& transport, Host& host, const 
       admin_(raft, transport, host, sessions_, [this](Instant now) { return health(now); }),
       applied_(resumed.position.index) {
   sessions_.reset(resumed.sessions);
-  if (resumed.format >= state::kFormatWithEscrow) raft_.allow_full_votes();
+  set_format(resumed.format);
 }
 
 void Core::on_open(Instant /*now*/, wire::ConnectionId connection, wire::Role peer) {
@@ -132,8 +132,7 @@ void Core::on_applied(Instant now, Applied&& applied) {
   applying_bytes_ -= applied.bytes;
   apply_progress_ = now;
   counts_ = applied.outcome.counts;
-  format_ = applied.outcome.format;
-  if (format_ >= state::kFormatWithEscrow) raft_.allow_full_votes();
+  set_format(applied.outcome.format);
   sessions_.update(applied.outcome);
   keeper_.on_applied();
   raft_.on_store_durable(applied.durable);
@@ -171,7 +170,7 @@ void Core::follow_raft(Instant now) {
     ++counters_.terms_led;
     disk_watch_.on_new_term();
     leader_ = std::make_unique<Leader>(
-        Leader::Parts{raft_, transport_, host_, sessions_, options_, counters_}, now);
+        Leader::Parts{raft_, transport_, host_, sessions_, format_, options_, counters_}, now);
   }
   publish_directory(now);
 }
@@ -180,6 +179,11 @@ void Core::publish_directory(Instant now) {
   if (!herald_.update(now)) return;
   const bool follows = raft_.leader() && !raft_.is_leader();
   relay_.set_leader(raft_.term(), follows ? raft_.address_of(raft_.leader()) : "");
+}
+
+void Core::set_format(uint32_t format) {
+  format_ = format;
+  if (format_ >= state::kFormatWithEscrow) raft_.allow_full_votes();
 }
 
 void Core::raise_format(Instant now) {
@@ -231,6 +235,7 @@ Instant Core::poll(Instant now) {
   follow_raft(now);
   const bool keeps_up = raft_.verified() && applied_ + kMostLagToRead >= raft_.commit_index();
   relay_.set_applied(keeps_up ? applied_ : Index{});
+  if (!leader_) relay_.time_commits(now, raft_.last_index(), raft_.commit_index());
   admin_.poll(leader_.get());
   if (raft_.commit_index() != committed || leader_.get() != led_by) wake = now;
   return std::min({wake, peers_.poll(now), relay_.poll(now), herald_.poll(now)});

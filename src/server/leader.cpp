@@ -157,7 +157,7 @@ void Leader::answer_heartbeat(Instant now, LinkId link, const wire::Heartbeat& h
         std::min(parts_.options.cache_lease, parts_.raft.lease_until() - now + parts_.options.cache_grace);
     leases_.renew(link, now + lease);
   }
-  links_.tell_crowded(now, link, spreader_.crowded());
+  links_.tell_if_crowded(now, link);
   links_.send_soon(now, link, wire::HeartbeatReply{heartbeat.tag, shortened_for_drift(lease)});
 }
 
@@ -189,7 +189,6 @@ void Leader::detach_all() {
 
 void Leader::on_applied(Instant now, Applied&& applied) {
   applied_ = applied.index;
-  format_ = applied.outcome.format;
   if (!has_applied(merge_step_)) next_merge_step_ = now + merge_pause_;
   proposer_.on_applied(now, applied.index, applied.outcome.next_timeout, applied.outcome.next_lapse);
   gate_.set_merging(std::move(applied.outcome.merging));
@@ -274,7 +273,7 @@ Instant Leader::poll(Instant now) {
   commits_.poll(now, raft.last_index(), raft.commit_index());
   spreader_.poll(now);
   const bool escrow_pays = escrow_switch_.poll(now, raft.last_index(), raft.synced_index());
-  raft.want_escrow(escrow_pays && ready() && format_ >= state::kFormatWithEscrow);
+  raft.want_escrow(escrow_pays && ready() && parts_.format >= state::kFormatWithEscrow);
   if (handover_) continue_handover(now, *handover_);
   return std::min(wake, links_.poll(now));
 }

@@ -19,6 +19,7 @@ class Leader {
     wire::Transport& transport;
     Host& host;
     const SessionRoll& sessions;
+    const uint32_t& format;  // Of the state, as far as it has applied.
     const Options& options;
     Counters& counters;
   };
@@ -102,7 +103,6 @@ class Leader {
   Spreader spreader_;
   EscrowSwitch escrow_switch_;
   Index applied_;
-  uint32_t format_ = 0;
   uint64_t merge_step_ = 0;  // The last one's input number.
   Duration merge_pause_{};
   Instant next_merge_step_;

@@ -5,6 +5,11 @@
 #include "base/check.h"
 
 namespace larch::server {
+namespace {
+
+constexpr Duration kLongestNoticeWait = 2s;
+
+}  // namespace
 
 LinkId Links::attach(Path path, uint64_t epoch) {
   LARCH_CHECK(by_path_.emplace(path, ++last_).second);
@@ -53,14 +58,17 @@ void Links::send_by(Instant due, LinkId link, wire::Message message) {
 }
 
 void Links::send_soon(Instant now, LinkId link, wire::Message message) {
-  if (wait_for_packet_ == Duration::zero()) return send(link, message);
-  send_by(now + wait_for_packet_, link, std::move(message));
+  crowded() ? send_by(now + wait_for_packet_, link, std::move(message)) : send(link, message);
 }
 
-void Links::tell_crowded(Instant now, LinkId link, bool crowded) {
+void Links::send_notice(Instant now, LinkId link, wire::Message message) {
+  crowded() ? send_by(now + kLongestNoticeWait, link, std::move(message)) : send(link, message);
+}
+
+void Links::tell_if_crowded(Instant now, LinkId link) {
   if (relayed(link) || epoch(link) < wire::kEpochsWithCrowded) return;
-  if (std::exchange(links_.at(link).told_crowded, crowded) != crowded)
-    send_notice(now, link, wire::Crowded{crowded});
+  if (std::exchange(links_.at(link).told_crowded, crowded()) != crowded())
+    send_notice(now, link, wire::Crowded{crowded()});
 }
 
 }  // namespace larch::server

@@ -38,26 +38,24 @@ class Links {
   // These do nothing for a link that is gone, or that belonged to another leader. They keep the order.
   void send(LinkId link, const wire::Message& message);
   void send_by(Instant due, LinkId link, wire::Message message);
-  // For what no caller awaits.
-  void send_soon(Instant now, LinkId link, wire::Message message);
-  void set_wait_for_packet(Duration wait) { wait_for_packet_ = wait; }
-  // For what the agent needs to know only once it sends something.
-  void send_notice(Instant now, LinkId link, wire::Message message) {
-    send_by(now + kLongestNoticeWait, link, std::move(message));
-  }
-  // As a notice, unless it knows already or can't be told.
-  void tell_crowded(Instant now, LinkId link, bool crowded);
+  // On a crowded leader these two wait for another message to the agent: for that long, or for a heartbeat.
+  void send_soon(Instant now, LinkId link, wire::Message message);    // No caller awaits it.
+  void send_notice(Instant now, LinkId link, wire::Message message);  // It matters only once the agent sends.
+  void set_wait_for_packet(Duration wait) { wait_for_packet_ = wait; }  // Zero unless crowded.
+  // As a notice, unless the agent knows already or can't be told.
+  void tell_if_crowded(Instant now, LinkId link);
   Instant poll(Instant now) { return pacer_.poll(now); }
   size_t backlog(LinkId link) const { return transport_.backlog(links_.at(link).path.connection); }
 
  private:
   static constexpr int kCounterBits = 32;
-  static constexpr Duration kLongestNoticeWait = 2s;
   struct Link {
     Path path;
     uint64_t epoch = 0;
     std::optional<bool> told_crowded;
   };
+
+  bool crowded() const { return wait_for_packet_ > Duration::zero(); }
 
   wire::Transport& transport_;
   Pacer pacer_;

@@ -46,12 +46,13 @@ struct Options {
 
   double most_direct_packets = 40'000;  // A second, from agents. Beyond this some go through followers.
   Duration most_loop_lag = 1500us;      // And beyond this, however few the packets.
-  Duration bearable_queueing = 1ms;     // And while commits queue for twice this, and twice their least.
+  Duration bearable_queueing = 3ms;     // And while commits queue for twice this, and twice their least.
   size_t fewest_agents_to_spread = 32;  // Fewer are so busy that their packets hold many messages.
   Duration quiet_before_calling_back = 5s;
   Duration relay_gap = 250us;  // The least time between two of a follower's batches to the leader.
 
-  // For a leader with many agents and packets.
+  // For a leader with that many agents, and more packets a second than this.
+  double crowding_packets = 8000;
   Duration entry_gap = 500us;         // From an entry that is not yet synced here to the next.
   Duration longest_append_gap = 2ms;  // For each follower. Else the time of a quick commit.
   // A write that recalls from more agents tells the rest this far apart. Else all other packets would queue
@@ -67,7 +68,7 @@ struct Options {
   Duration least_escrow_saving = 150us;    // Of a commit over the leader's own sync, beyond half a sync.
 
   double most_unpaced_replies = 15'000;  // A second, from a follower. Beyond this they wait to share packets.
-  Duration longest_reply_gap = 6ms;
+  Duration longest_reply_gap = 20ms;
 
   size_t max_running_drafts = 1024;  // Reads on a follower's store. Any more go to the leader.
   Duration draft_patience = 100ms;   // So does one that takes longer.

@@ -7,7 +7,10 @@ namespace larch::server {
 namespace {
 
 constexpr Duration kPeriod = 200ms;
-constexpr size_t kMostHeld = 16;  // For one agent. They fill a packet well enough.
+constexpr size_t kMostHeld = 64;  // For one agent. They fill a packet well enough.
+// So that a quick network pays little, and a queue in the link gives way to a wait here, which reads don't
+// share.
+constexpr int kCommitsInGap = 4;
 
 }  // namespace
 
@@ -86,7 +89,8 @@ void Pacer::choose_gap(Instant now) {
   const double seconds = seconds_in(now - std::exchange(counted_from_, now));
   const double rate = static_cast<double>(std::exchange(replies_, 0)) / seconds;
   const double excess = std::clamp(rate / options_.most_unpaced_replies - 1, 0.0, 1.0);
-  gap_ = std::chrono::duration_cast<Duration>(options_.longest_reply_gap * excess);
+  gap_ = std::chrono::duration_cast<Duration>(
+      std::min(options_.longest_reply_gap, kCommitsInGap * commit_time_) * excess);
 }
 
 }  // namespace larch::server

@@ -20,6 +20,7 @@ class Pacer {
   // When replies to writes are more than the machine has packets for, each agent's are spaced out. Sessions
   // that are answered together send their next writes together, which saves as many packets coming in.
   void send_reply(Instant now, Path path, wire::Message reply);
+  void set_commit_time(Duration mean) { commit_time_ = mean; }
   void send_held(Path path);
   Instant poll(Instant now);
 
@@ -39,6 +40,7 @@ class Pacer {
 
   wire::Transport& transport_;
   const Options& options_;
+  Duration commit_time_{};
   Duration gap_{};
   Instant counted_from_;
   uint64_t replies_ = 0;

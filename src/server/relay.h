@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "server/commit_timer.h"
 #include "server/drafter.h"
 #include "server/pacer.h"
 #include "wire/transport.h"
@@ -24,6 +25,10 @@ class Relay {
   // Ends every attachment if the leader or the term has changed. The address is empty while there is none.
   void set_leader(Term term, const std::string& address);
   void set_applied(Index applied) { drafter_.set_applied(applied); }
+  void time_commits(Instant now, Index last, Index committed) {
+    commits_.poll(now, last, committed);
+    pacer_.set_commit_time(commits_.mean());
+  }
   void on_read(ReadJob&& job) { drafter_.on_read(std::move(job)); }
   void from_agent(Instant now, wire::ConnectionId agent, const wire::Message& message);
   void from_leader(Instant now, const wire::Relayed& relayed);
@@ -49,6 +54,7 @@ class Relay {
   const Options& options_;
   Drafter drafter_;
   Pacer pacer_;
+  CommitTimer commits_{Instant{}};
   Term term_;
   std::string address_;
   wire::ConnectionId upstream_;

@@ -22,7 +22,6 @@ constexpr int kHaste = 5;              // Of the first call back.
 constexpr Duration kTrial = 10s;       // Signs within this time of a call back are blamed on it.
 constexpr double kMostUneven = 1.5;
 constexpr uint64_t kMostEntriesBehind = 64;  // So that an outage is soon forgotten.
-constexpr double kCrowdedShare = 0.2;        // Of the most direct packets.
 
 }  // namespace
 
@@ -57,8 +56,7 @@ void Spreader::end_period(Instant now) {
   const double direct = static_cast<double>(ended.direct) / seconds;
   const double all = direct + static_cast<double>(ended.relayed) / seconds;
   lag_ = duration_of(ended.turn_squares / seconds);
-  quiet_periods_ =
-      all > options_.most_direct_packets * kCrowdedShare ? 0 : std::min(quiet_periods_ + 1, kQuietPeriods);
+  quiet_periods_ = all > options_.crowding_packets ? 0 : std::min(quiet_periods_ + 1, kQuietPeriods);
   const consensus::Report report = report_(now);
   const std::vector<ServerId> followers = sound_followers(report);
 
@@ -69,9 +67,9 @@ void Spreader::end_period(Instant now) {
   // A follower adds about one least commit to each wait, and a busy host's jitter looks like as much again.
   const Duration bearable = 2 * std::max(commits_.least(), options_.bearable_queueing);
   const bool link_full = crowded() && queued > bearable;
-  const double wanted = packets_to_keep(all, followers.size(), link_full);
   const bool lags = lag_ > options_.most_loop_lag;
-  busy_periods_ = lags || direct > wanted ? busy_periods_ + 1 : 0;
+  const double wanted = packets_to_keep(all, followers.size(), link_full || lags);
+  busy_periods_ = direct > wanted ? busy_periods_ + 1 : 0;
   if (busy_periods_ >= kBusyPeriods && links_.size() >= options_.fewest_agents_to_spread) {
     if (busy_periods_ == kBusyPeriods && links_.relayed_count() == 0) {
       log::info("sending agents through followers: {:.0f} packets/s, {} us of queue, {} us of lag", direct,
@@ -79,7 +77,7 @@ void Spreader::end_period(Instant now) {
     }
     wary_ |= now < called_back_at_ + kTrial;
     reroute([this](LinkId link) { return !links_.relayed(link); },
-            lags ? kShareSentAway : std::min(kShareSentAway, 1 - wanted / direct), followers);
+            std::min(kShareSentAway, 1 - wanted / direct), followers);
   }
 
   usual_lag_ += (lag_ - usual_lag_) / kPeriodsAveraged;
@@ -115,10 +113,10 @@ void Spreader::call_back(Instant now, ServerId leader) {
           wary_ ? kGentleShare : std::min(1.0, kShareSentAway / away), {leader});
 }
 
-// The more there is in all, the less the leader keeps, down to an even share. If its link is full it keeps
-// less still, since that link also carries the log to each follower, and every request waits in it.
-double Spreader::packets_to_keep(double all, size_t followers, bool link_full) const {
-  if (link_full) return all / static_cast<double>(1 + followers * followers);
+// The more there is in all, the less the leader keeps, down to an even share. If its link or its loop is full
+// it keeps less still, since every request waits in those. Not none: the followers' are then nearly full too.
+double Spreader::packets_to_keep(double all, size_t followers, bool full) const {
+  if (full) return all / static_cast<double>(1 + followers * followers);
   return std::max(2 * options_.most_direct_packets - all, all / static_cast<double>(1 + followers));
 }
 

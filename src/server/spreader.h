@@ -51,7 +51,7 @@ class Spreader {
   void end_period(Instant now);
   std::optional<Duration> queueing_in_own_link(std::vector<Duration> round_trips);
   void call_back(Instant now, ServerId leader);
-  double packets_to_keep(double all, size_t followers, bool link_full) const;
+  double packets_to_keep(double all, size_t followers, bool full) const;
   std::vector<ServerId> sound_followers(const consensus::Report& report);
   void even_out(const consensus::Report& report, const std::vector<ServerId>& sound);
   void reroute(const std::function<bool(LinkId)>& among, double share, const std::vector<ServerId>& through);

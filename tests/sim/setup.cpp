@@ -37,10 +37,12 @@ void vary_server(Random& random, server::Options& server) {
   vary(random, server.answer_window, {1, 200});
   vary(random, server.fewest_agents_to_spread, {1});
   vary(random, server.most_direct_packets, {10, 40});
+  server.crowding_packets = random.one_of({-1, 5, 20});
   vary(random, server.most_loop_lag, {1us});
   vary(random, server.agents_recalled_at_once, {0, 0, 1});
   vary(random, server.recall_gap, {5ms, 50ms});
   vary(random, server.entry_gap, {5ms});
+  vary(random, server.longest_append_gap, {20ms});
   vary(random, server.bearable_queueing, {1us});
   vary(random, server.most_unpaced_replies, {1});
   vary(random, server.quiet_before_calling_back, {300ms});

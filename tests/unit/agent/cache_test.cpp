@@ -55,7 +55,8 @@ class AgentCache : public AgentTest {
   void renew() {
     for (auto beats = sent<wire::Heartbeat>(uplink_); !beats.empty();
          beats = sent<wire::Heartbeat>(uplink_)) {
-      receive(uplink_, wire::HeartbeatReply{beats[0].tag, beats[0].wants_lease ? 500ms : 0ms});
+      for (const wire::Heartbeat& beat : beats)
+        receive(uplink_, wire::HeartbeatReply{beat.tag, beat.wants_lease ? 500ms : 0ms});
     }
   }
   void reply(Result result = {}, bool repeat = false) {

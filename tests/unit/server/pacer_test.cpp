@@ -9,6 +9,8 @@ namespace {
 
 class Pacing : public testing::Test {
  protected:
+  Pacing() { pacer.set_commit_time(10ms); }
+
   // Sends another agent replies at this rate for a second.
   void load(int rate) {
     for (int i = 0; i < rate; ++i) {
@@ -48,6 +50,14 @@ TEST_F(Pacing, UnderLoadRepliesShareAPacketAndWaitNoLongerThanTheGap) {
   EXPECT_LE(pacer.poll(now), gap_ends);
   pacer.poll(gap_ends);
   EXPECT_EQ(sent(), 3);
+}
+
+TEST_F(Pacing, OnAQuickNetworkTheGapIsShort) {
+  pacer.set_commit_time(200us);
+  load(50'000);
+  reply_after(1us, 1);
+  reply_after(1ms, 2);
+  EXPECT_EQ(sent(), 2);
 }
 
 TEST_F(Pacing, WhatCanWaitLeavesWithTheNextMessageOrWhenItIsDue) {

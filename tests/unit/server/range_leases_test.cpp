@@ -69,9 +69,16 @@ TEST_F(Recalls, OfASilentAgentEndWithTheLeaseThatItHad) {
   EXPECT_TRUE(may_write(500ms, writer, 7));
 }
 
-TEST_F(Recalls, AreSentButNotAwaitedOnceTheLeaseHasLapsed) {
+TEST_F(Recalls, OfALapsedLeaseHoldUpNoWriteAndGoAheadOfTheRenewal) {
+  links.set_wait_for_packet(10ms);
   EXPECT_TRUE(may_write(500ms, writer, 7));
-  EXPECT_EQ(sent.size(), 1);
+  EXPECT_EQ(leases.size(), 0);
+  links.poll(start + 1s);
+  EXPECT_TRUE(sent.empty());
+  links.send(reader, wire::HeartbeatReply{});
+  ASSERT_EQ(sent.size(), 1);
+  EXPECT_EQ(sent[0].tag, 0);
+  EXPECT_EQ(sent[0].ranges.size(), 1);
 }
 
 TEST_F(Recalls, OfAWholeGlobalGoInRoundsAndMissNoRange) {

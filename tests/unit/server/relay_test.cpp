@@ -50,7 +50,9 @@ TEST(Relays, NoReplyIsHeldPastTheEndOfItsAttachment) {
   relay.from_agent(now, agent, wire::Attach{1});
   const wire::Relayed reply{channel_base({2}) + 1, wire::encode(wire::Reply{})};
   for (int i = 0; i < 10; ++i) relay.from_leader(now, reply);
-  relay.poll(now += 1s);
+  relay.time_commits(now, {1}, {});
+  relay.time_commits(now += 1s, {1}, {1});
+  relay.poll(now);
   for (int i = 0; i < 2; ++i) relay.from_leader(now += 1us, reply);
   ASSERT_EQ(transport.take<wire::Reply>(agent).size(), 11);
 

@@ -22,12 +22,13 @@ class Spreading : public testing::Test {
         spreader_.count(now_, {{1}}, wire::Heartbeat{});
       }
       if (now_ >= proposed_at_ + commit_time) {
-        spreader_.poll(now_, last_, last_);
+        commits_.poll(now_, last_, last_);
         if (round_trip) spreader_.count_round_trip({{1}}, *round_trip);
         ++last_;
         proposed_at_ = now_;
       }
-      spreader_.poll(now_, last_, last_ - 1);
+      commits_.poll(now_, last_, last_ - 1);
+      spreader_.poll(now_);
       obey();
     }
   }
@@ -79,7 +80,8 @@ class Spreading : public testing::Test {
   Instant proposed_at_;
   Index committed_;
   Index third_match_;
-  Spreader spreader_{[this](Instant /*now*/) { return report(); }, links, options, now_};
+  CommitTimer commits_{now_};
+  Spreader spreader_{[this](Instant /*now*/) { return report(); }, commits_, links, options, now_};
 };
 
 TEST_F(Spreading, ALoopThatKeepsUpKeepsItsAgents) {
@@ -95,6 +97,13 @@ TEST_F(Spreading, PacketsAreSavedOnlyWhileManyAgentsSendMany) {
   for (uint64_t agent = 9; agent <= 100; ++agent) links.detach(links.find({{agent}}));
   run(1s, 100us, 2);
   EXPECT_FALSE(crowded());
+}
+
+TEST_F(Spreading, ANewLeaderExpectsACrowdAndAFailoversPauseDoesNotEndOne) {
+  EXPECT_TRUE(crowded());
+  run(1s, 100us, 2);
+  run(500ms, 1ms, 1);
+  EXPECT_TRUE(crowded());
 }
 
 TEST_F(Spreading, AnIdleLoopDoesNotSeemToLag) {
@@ -115,18 +124,18 @@ TEST_F(Spreading, ALaggingLoopSendsAgentsAwayHoweverFewThePackets) {
 
 TEST_F(Spreading, CommitsThatQueueOnACrowdedLeaderSendAgentsAwayUntilTheyStop) {
   run(2s, 100us, 2);
-  commit_time = 5ms;
+  commit_time = 7ms;
   run(2s, 100us, 2);
   EXPECT_EQ(links.relayed_count(), 0);
-  commit_time = 8ms;
+  commit_time = 10ms;
   run(2s, 100us, 2);
   commit_time = 2ms;
   run(2s, 100us, 2);
-  commit_time = 8ms;  // Their return has filled the link again.
+  commit_time = 10ms;  // Their return has filled the link again.
   run(2s, 100us, 2);
   const size_t away = links.relayed_count();
   EXPECT_GT(away, 50);
-  commit_time = 5500us;
+  commit_time = 7500us;
   run(10s, 100us, 2);
   EXPECT_GT(links.relayed_count(), away / 2);
   commit_time = 2ms;
@@ -137,10 +146,10 @@ TEST_F(Spreading, CommitsThatQueueOnACrowdedLeaderSendAgentsAwayUntilTheyStop) {
 TEST_F(Spreading, CommitsThatQueueElsewhereThanInTheLeadersLinkMoveNobody) {
   round_trip = 2ms;
   run(2s, 100us, 2);
-  commit_time = 8ms;
+  commit_time = 10ms;
   run(3s, 100us, 2);
   EXPECT_EQ(links.relayed_count(), 0);
-  round_trip = 8ms;
+  round_trip = 10ms;
   run(2s, 100us, 2);
   EXPECT_GT(links.relayed_count(), 50);
 }
@@ -152,7 +161,7 @@ TEST_F(Spreading, AgentsAreBackWithinThreeSecondsOfEachPassingFault) {
     commit_time = 30ms;
     run(2s, 100us, 2);
     EXPECT_GT(links.relayed_count(), 50);
-    commit_time = 5ms;  // Too quick to send any away, but with little to spare.
+    commit_time = 7ms;  // Too quick to send any away, but with little to spare.
     run(3s, 100us, 2);
     EXPECT_EQ(links.relayed_count(), 0);
   }

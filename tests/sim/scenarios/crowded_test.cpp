@@ -1,0 +1,72 @@
+#include "sim/scenarios/scenario.h"
+
+namespace larch::sim {
+namespace {
+
+// Two agents are a crowd here, and none is ever sent to a follower.
+class Crowded : public Scenario {
+ protected:
+  void SetUp() override {
+    sim::Setup setup = quiet();
+    setup.server.fewest_agents_to_spread = 1;
+    setup.server.crowding_packets = -1;
+    begin(setup);
+    reader = &open(0);
+    writer = &open(1);
+    ASSERT_TRUE(call(*writer, Set{name, "old"}).ok());
+    for (int read = 0; read < 3; ++read) call(*reader, Get{name});
+    ASSERT_GT(agent(0).counters().reads_cached, 0);
+  }
+
+  const Key patient = Key::of("P", 1);
+  const Key name = patient.child(1);
+  Caller* reader = nullptr;
+  Caller* writer = nullptr;
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, Crowded, some_seeds());
+
+TEST_P(Crowded, AWriteDoesNotWaitForAnIdleAgentWhichStillSeesIt) {
+  run(600ms);
+  isolate(agent(0));
+  EXPECT_TRUE(await(start(*writer, Set{name, "new"}), 50ms).ok());
+  world().heal();
+  for (int read = 0; read < 3; ++read) EXPECT_EQ(call(*reader, Get{name}).value, "new");
+}
+
+TEST_P(Crowded, AnIdleAgentKeepsItsRanges) {
+  const uint64_t fills = agent(0).counters().fills;
+  run(5s);
+  call(*reader, Get{name});
+  const uint64_t forwarded = agent(0).counters().reads_forwarded;
+  EXPECT_EQ(call(*reader, Get{name}).value, "old");
+  EXPECT_EQ(agent(0).counters().reads_forwarded, forwarded);
+  EXPECT_EQ(agent(0).counters().fills, fills);
+}
+
+TEST_P(Crowded, ACutOfSevenSecondsCostsNoLock) {
+  ASSERT_TRUE(call(*reader, lock_now(patient)).ok());
+  run(2s + GetParam() * 190ms);
+  isolate(agent(0));
+  run(7s);
+  world().heal();
+  run(5s);
+  EXPECT_EQ(call(*writer, lock_now(patient)).status, Status::lock_timeout);
+}
+
+TEST_P(Crowded, ALeadersCrashStallsWritesForUnderASecond) {
+  leader().kill();
+  EXPECT_LT(keep_writing(*writer, 2s), 1s);
+  EXPECT_EQ(agent(1).counters().attachments, 2);
+}
+
+TEST_P(Crowded, AGrantReachesAWaiterThatHasSilentlyLostTheLeaderWithinTwoSeconds) {
+  ASSERT_TRUE(call(*writer, lock_now(patient)).ok());
+  const Pending waiter = start(*reader, Lock{{patient}});
+  run(2s + GetParam() * 190ms);
+  cut_both_ways(agent(0), leader());
+  start(*writer, Unlock{{patient}});
+  EXPECT_TRUE(await(waiter, 2s).ok());
+}
+
+}  // namespace
+}  // namespace larch::sim
