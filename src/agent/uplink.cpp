@@ -102,12 +102,11 @@ void Uplink::leave(Instant now) {
   counters_.attached = counters_.relayed = 0;
 }
 
-// A follower names a dead leader for a while, and may name a new one before that one's own word comes. Trying
-// it would cost a crowd's packets just when the election needs the links.
+// Followers go on naming a dead leader for a while. Trying them would cost a crowd's packets just when the
+// election needs their links.
 Duration Uplink::wait_before_detour() {
   const std::optional<Way> best = servers_.best_way();
-  if (!crowded_ || !best || best->direct()) return {};
-  return best->term == attached_term_ || servers_.connection_to(best->leader) ? kDetourWait : Duration{};
+  return crowded_ && best && !best->direct() && best->term == attached_term_ ? kDetourWait : Duration{};
 }
 
 void Uplink::attach(Instant now) {

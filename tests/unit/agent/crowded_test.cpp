@@ -30,7 +30,7 @@ class CrowdedLeader : public AgentTest {
   }
   void ping(wire::ConnectionId client) { receive(client, wire::Ping{.sessions = {kSession}}); }
   std::vector<wire::Heartbeat> answer_heartbeats() {
-    const auto beats = sent<wire::Heartbeat>(uplink_);
+    auto beats = sent<wire::Heartbeat>(uplink_);
     for (const wire::Heartbeat& beat : beats)
       receive(uplink_, wire::HeartbeatReply{beat.tag, beat.wants_lease ? 500ms : 0ms});
     return beats;
@@ -143,8 +143,6 @@ TEST_F(CrowdedLeader, IsLeftSoonerIfACallGoesUnanswered) {
 TEST_F(CrowdedLeader, IsNotSoughtThroughFollowersDuringTheElectionAfterItsDeath) {
   core_->on_close(now_, server(1), "reset");
   run(400ms);
-  tell(3, 2, 2);
-  run(50ms);
   EXPECT_EQ(attaches(), 0);
   tell(2, 2, 2);
   EXPECT_THAT(sent<wire::Attach>(server(2)), SizeIs(1));
