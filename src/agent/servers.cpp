@@ -73,7 +73,7 @@ Instant Servers::poll(Instant now) {
   return next;
 }
 
-std::optional<Way> Servers::best_way() {
+std::optional<Way> Servers::best_way() const {
   const wire::Directory* newest = newest_directory();
   if (newest == nullptr) return std::nullopt;
   std::optional<Way> direct;
@@ -89,7 +89,7 @@ std::optional<Way> Servers::best_way() {
     }
   }
   if (direct) return direct;
-  return followers[++turn_ % followers.size()];
+  return followers[turn_ % followers.size()];
 }
 
 wire::ConnectionId Servers::connection_to(ServerId id) const {

@@ -31,8 +31,10 @@ class Servers {
   void redial_stalest(Instant now);
   Instant poll(Instant now);
 
-  // The best way to the newest leader that any server names. Among followers, each call takes the next.
-  std::optional<Way> best_way();
+  // The best way to the newest leader that any server names.
+  std::optional<Way> best_way() const;
+  // Among followers that are as good, that is then the next.
+  void take_turn() { ++turn_; }
   // None, unless that server has answered on it.
   wire::ConnectionId connection_to(ServerId id) const;
   // Makes that server the best way in this term, until its connection is lost.

@@ -104,12 +104,13 @@ void Uplink::leave(Instant now) {
 
 // Followers go on naming a dead leader for a while. Trying them would cost a crowd's packets just when the
 // election needs their links.
-Duration Uplink::wait_before_detour() {
+Duration Uplink::wait_before_detour() const {
   const std::optional<Way> best = servers_.best_way();
   return crowded_ && best && !best->direct() && best->term == attached_term_ ? kDetourWait : Duration{};
 }
 
 void Uplink::attach(Instant now) {
+  servers_.take_turn();
   way_ = servers_.best_way();
   if (way_) {
     send(wire::Attach{++epoch_});

@@ -52,7 +52,7 @@ class Uplink {
   size_t backlog() const { return transport_.backlog(way_->connection); }
 
  private:
-  Duration wait_before_detour();
+  Duration wait_before_detour() const;
   void attach(Instant now);
   void on_attached(Instant now);
   void on_reroute(Instant now, ServerId through);

@@ -49,6 +49,15 @@ TEST_F(Relay, AsksAgainAfterARefusalButNotAtOnce) {
   EXPECT_THAT(sent<wire::Attach>(uplink_), SizeIs(1));
 }
 
+TEST_F(Relay, TriesTheOtherFollowerAfterARefusal) {
+  core_->on_close(now_, server(1), "reset");
+  run();
+  const uint64_t first = transport_.sent[server(2)].empty() ? 3 : 2;
+  receive(server(first), wire::Detached{sent<wire::Attach>(server(first)).at(0).epoch});
+  run(100ms);
+  EXPECT_THAT(sent<wire::Attach>(server(5 - first)), SizeIs(1));
+}
+
 TEST_F(Relay, IgnoresTheTailOfAnEndedAttachment) {
   receive(uplink_, wire::Detached{epoch_});
   run(10ms);
