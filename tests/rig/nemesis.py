@@ -21,8 +21,13 @@ LANES = {
 }
 # Of the servers' lane, in rounds with the servers far apart. Each is drawn three times as often as another.
 ESCROW_FAULTS = ["strand_leader", "strand_in_blackout", "strand_with_agent"]
-FAR_LANES = {**LANES, "servers": LANES["servers"] + 3 * ESCROW_FAULTS}
+CROWD_FAULTS = ["cut_agent_5s", "cut_agent_15s"]  # Of the network's lane, beside a crowd.
 BACKUPS_KEPT = 3
+
+
+def lanes_of(far, crowded):
+    return {**LANES, "servers": LANES["servers"] + 3 * far * ESCROW_FAULTS,
+            "network": LANES["network"] + crowded * CROWD_FAULTS}
 
 
 def between(ones, others):
@@ -294,6 +299,17 @@ class Nemesis:
     def cut_agent(self):
         agent = self._agent()
         self._cut_off([agent], self.bed.servers, agent)
+
+    def cut_agent_5s(self):
+        self._cut_agent_for(5)
+
+    def cut_agent_15s(self):
+        self._cut_agent_for(15)
+
+    def _cut_agent_for(self, seconds):
+        agent = self._agent()
+        with self._noted(agent=agent), self.bed.proxies.cut(both_ways([agent], self.bed.servers)):
+            time.sleep(seconds)
 
     def reset_connections(self):
         with self._noted():

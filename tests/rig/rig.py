@@ -23,9 +23,9 @@ sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "process"))
 from backups import record_backup  # noqa: E402
 from cluster import LARCH, larch, wait_for  # noqa: E402
 from counters import watch  # noqa: E402
-from nemesis import ESCROW_FAULTS, FAR_LANES, LANES, Nemesis  # noqa: E402
+from nemesis import CROWD_FAULTS, ESCROW_FAULTS, LANES, Nemesis, lanes_of  # noqa: E402
 from routes import send_through_followers  # noqa: E402
-from testbed import BUILD, Node, Testbed  # noqa: E402
+from testbed import BUILD, Node, Testbed, crowd_load, load_words  # noqa: E402
 
 PATIENCE = 20  # Seconds for a sound cluster to answer the last calls.
 RELAYS = Path(__file__).resolve().with_name("relays")
@@ -86,10 +86,15 @@ class Round:
         with self._cleanup:
             clinic = self._start_clinic(seconds) if self.options.clinic_rate else None
             agents = self.bed.agents
+            crowd = self.bed.crowd and self._start_load(self.folder / "crowd.log", crowd_load(self.bed.crowd))
             recorders = self._start_recorders()
             with self._beside(self.options.through_followers, send_through_followers, agents[1:]), \
-                    self._beside(self.far, watch, ["receipts", "deposits", "reads_behind_receipts"]):
+                    self._beside(self.far, watch, ["receipts", "deposits", "reads_behind_receipts"]), \
+                    self._beside(crowd, watch, ["recalls_lapsed"]):
                 self._make_faults(recorders, time.monotonic() + seconds)
+            if crowd:
+                assert crowd.poll() is None, "the crowd's load ended by itself"
+                crowd.kill()
             self.bed.await_sound()
             for recorder in recorders:
                 recorder.ask_to_finish()
@@ -107,13 +112,13 @@ class Round:
                 assert clinic.wait(120) == 0, "the clinic workload's own checks failed"
         self.bed.admin("verify", "--timeout", 60)
         self.bed.check_logs()
-        for agent in agents:
+        for agent in agents + self.bed.crowd:
             agent.check_alive()
         if self.far:
             self._check_escrow()
 
     def contents(self):
-        references = [f"^{self.tag}{kind}" for kind in "HCBGPQ"]
+        references = [f"^{self.tag}{kind}" for kind in "HCBGPQI"]
         return larch("extract", "--agent", self.bed.agents[0].socket, *references).stdout.splitlines()[2:]
 
     def _check_escrow(self):
@@ -169,9 +174,9 @@ class Round:
             self.counts.update(counts.result())
 
     def _start_recorder(self, name, agents, *words):
-        recorder = Recorder(name, self.folder, agents,
-                            ["--tag", self.tag, "--seed", self.random.getrandbits(32), *words],
-                            self._build_for(name))
+        naps = self.options.crowded and agents[0] is not self.bed.agents[0]
+        words = ["--tag", self.tag, "--seed", self.random.getrandbits(32), *words, *["--naps"] * naps]
+        recorder = Recorder(name, self.folder, agents, words, BUILD if naps else self._build_for(name))
         self._cleanup.callback(recorder.discard)
         return recorder.start()
 
@@ -185,23 +190,25 @@ class Round:
 
     def _start_clinic(self, seconds):
         log = self.folder / "clinic.log"
-        words = [LARCH, "bench", "clinic", "--agent", self.bed.agents[0].socket, "--seconds", seconds,
-                 "--warm-up", 0,
-                 "--rate", self.options.clinic_rate, "--sessions", 100, "--patients", 200, "--threads", 1,
-                 "--think", 0.5, "--style", self.random.choice(["serial", "pipelined"])]
-        with log.open("w") as output:
-            clinic = subprocess.Popen(list(map(str, words)), stdout=output, stderr=output)
-        self._cleanup.enter_context(clinic)
-        self._cleanup.callback(clinic.kill)
+        clinic = self._start_load(log, load_words(
+            "clinic", self.bed.agents[:1], "--seconds", seconds, "--warm-up", 0,
+            "--rate", self.options.clinic_rate, "--sessions", 100, "--patients", 200, "--threads", 1,
+            "--think", 0.5, "--style", self.random.choice(["serial", "pipelined"])))
         wait_for(lambda: "running" in log.read_text() or clinic.poll() is not None, 120, "the clinic load")
         return clinic
+
+    def _start_load(self, log, words):
+        with log.open("w") as output:
+            load = self._cleanup.enter_context(subprocess.Popen(words, stdout=output, stderr=output))
+        self._cleanup.callback(load.kill)
+        return load
 
     def _make_faults(self, recorders, deadline):
         self._journal.touch()
         # With both, an agent could be kept from a whole majority.
         faults = set(self.options.faults) - ({"hide_leader"} if self.options.through_followers else set())
         lanes = [(Nemesis(self.bed, recorders, Random(self.random.random()), self._journal), chosen)
-                 for names in (FAR_LANES if self.far else LANES).values()
+                 for names in lanes_of(self.far, self.options.crowded).values()
                  if (chosen := [name for name in names if name in faults])]
         with ThreadPoolExecutor() as pool:
             for future in [pool.submit(nemesis.run, names, deadline) for nemesis, names in lanes]:
@@ -243,7 +250,7 @@ def run_rounds(options, testbed, kinds):
 
 
 def make_parser(description):
-    every_fault = [name for names in LANES.values() for name in names] + ESCROW_FAULTS
+    every_fault = [name for names in LANES.values() for name in names] + ESCROW_FAULTS + CROWD_FAULTS
     parser = argparse.ArgumentParser(description=description,
                                      formatter_class=argparse.ArgumentDefaultsHelpFormatter)
     parser.add_argument("--seed", type=int, default=Random().randrange(10 ** 6),
@@ -259,6 +266,8 @@ def make_parser(description):
     parser.add_argument("--clients", nargs="+", choices=CLIENTS, default=CLIENTS, help="the kinds to record")
     parser.add_argument("--through-followers", action="store_true",
                         help="keep all agents but the first from the leader, in place of hide_leader")
+    parser.add_argument("--crowded", action="store_true",
+                        help="add 32 busy agents, and let the recorders of all but the first agent nap")
     parser.add_argument("--hot-locks", action="store_true", help="record nothing but work on a few hot locks")
     parser.add_argument("--far", choices=["also", "only", "never"], default="also",
                         help="rounds with the servers far apart; also: one more for every two of the others")
@@ -272,7 +281,7 @@ def run(options, kinds, program=LARCH):
     print(f"seed {options.seed}, in {folder}", flush=True)
     testbed = Testbed(folder, program)
     try:
-        testbed.start(options.servers, options.agents)
+        testbed.start(options.servers, options.agents, options.crowded)
         run_rounds(options, testbed, kinds)
     except Exception:
         (folder / "failure.txt").write_text(f"{sys.argv}\nseed {options.seed}\n{traceback.format_exc()}")

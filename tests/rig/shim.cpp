@@ -1,5 +1,6 @@
 // For LD_PRELOAD into the rig's servers and agents.
 //   RIG_SOURCE  The loopback address to dial from, by which the rig's proxies know who calls.
+//   RIG_BYPASS  A folder with a link from each proxy's port to its server's, which is dialled instead.
 //   RIG_DATA    A folder whose files can lose their unsynced writes.
 //   RIG_UNDO    Where the means to that are kept: for each such file a hard link INODE, and in INODE.undo,
 //   for each
@@ -119,6 +120,13 @@ int connect(int descriptor, const sockaddr* address, socklen_t length) {
   if (const char* source = std::getenv("RIG_SOURCE"); source != nullptr && address->sa_family == AF_INET) {
     const sockaddr_in from{.sin_family = AF_INET, .sin_addr = {inet_addr(source)}};
     if (bind(descriptor, reinterpret_cast<const sockaddr*>(&from), sizeof from) != 0) return -1;
+  }
+  sockaddr_in direct{};
+  if (const char* ports = std::getenv("RIG_BYPASS"); ports != nullptr && address->sa_family == AF_INET) {
+    std::memcpy(&direct, address, sizeof direct);
+    const std::string port = target_of(ports + ("/" + std::to_string(ntohs(direct.sin_port))));
+    if (!port.empty()) direct.sin_port = htons(std::stoi(port));
+    address = reinterpret_cast<const sockaddr*>(&direct);
   }
   return static_cast<int>(syscall(SYS_connect, descriptor, address, length));
 }

@@ -20,6 +20,7 @@ from pathlib import Path
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "process"))
 
 from cluster import LARCH, Cluster, wait_for  # noqa: E402
+from testbed import CROWD, crowd_load, load_words  # noqa: E402
 
 sys.path.insert(0, str(Path(LARCH).parent / "python"))
 
@@ -71,7 +72,7 @@ class Trials:
 
     def __init__(self, cluster):
         self.cluster = cluster
-        *self.agents, self.victim = cluster.agents
+        *self.agents, self.victim = cluster.agents[:LOADED_AGENTS + 1]
         self.db = larch.connect(self.agents[0].socket, timeout=None)
 
     def _stall(self, fault, repair=None):
@@ -181,11 +182,9 @@ TARGETS = {"no_fault": None, "leader_crash": (0, 1), "silent_leader": (0, 2), "h
 @contextlib.contextmanager
 def clinic_load(cluster, options):
     log = cluster.folder / "clinic.txt"
-    words = [LARCH, "bench", "clinic", "--seconds", 86400, "--rate", options.rate, "--sessions",
-             options.sessions]
-    for agent in cluster.agents[:LOADED_AGENTS]:
-        words += ["--agent", agent.socket]
-    with log.open("w") as output, subprocess.Popen(map(str, words), stdout=output, stderr=output) as clinic:
+    words = load_words("clinic", cluster.agents[:LOADED_AGENTS], "--seconds", 86400, "--rate", options.rate,
+                       "--sessions", options.sessions)
+    with log.open("w") as output, subprocess.Popen(words, stdout=output, stderr=output) as clinic:
         try:
             wait_for(lambda: "running" in log.read_text() or clinic.poll() is not None, 600,
                      "the clinic load")
@@ -196,12 +195,25 @@ def clinic_load(cluster, options):
             clinic.kill()
 
 
+@contextlib.contextmanager
+def crowding(crowd):
+    if not crowd:
+        yield
+        return
+    with subprocess.Popen(crowd_load(crowd), stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL) as load:
+        try:
+            yield
+            assert load.poll() is None, "the crowd's load ended by itself"
+        finally:
+            load.kill()
+
+
 def measure(cluster, options):
     trials = Trials(cluster)
     results = {}
     print("| Fault | Least, ms | Median | Longest | Trials on target | Load average |")
     print("|---" * 6 + "|")
-    with trials.db, clinic_load(cluster, options):
+    with trials.db, crowding(cluster.agents[LOADED_AGENTS + 1:]), clinic_load(cluster, options):
         for name in options.faults:
             results[name] = seconds = [getattr(trials, name)() for _ in range(options.trials)]
             target = TARGETS[name]
@@ -220,12 +232,14 @@ def main():
                         help="to try")
     parser.add_argument("--rate", type=int, default=80000, help="of the clinic load, in requests/s")
     parser.add_argument("--sessions", type=int, default=6000, help="of the clinic load")
+    parser.add_argument("--crowded", action="store_true", help="add 32 agents, and crowd the leader")
     parser.add_argument("--warm-up", type=float, default=20, help="seconds of load before the first trial")
     parser.add_argument("--dir", help="where to put the cluster")
     parser.add_argument("--json", type=Path, help="a file for every trial's seconds")
     options = parser.parse_args()
     with tempfile.TemporaryDirectory(prefix="stalls-", dir=options.dir) as folder:
-        cluster = Cluster(Path(folder).resolve(), agents=LOADED_AGENTS + 1, options=["--memory", "1GiB"])
+        cluster = Cluster(Path(folder).resolve(), agents=LOADED_AGENTS + 1 + options.crowded * CROWD,
+                          options=["--memory", "1GiB"])
         try:
             results = measure(cluster.start(), options)
         finally:

@@ -94,6 +94,13 @@ def test_writes_told_from_escrow_outlive_their_leader(folder, servers, seed):
     assert counts["strand_leader"] + counts["strand_in_blackout"]
 
 
+def test_agents_that_nap_beside_a_crowded_leader_break_no_promise(folder):
+    counts = counts_of_a_good_run(folder, "--seed", 8, "--seconds", 20, "--pause", 15, "--clinic-rate", 0,
+                                  "--crowded", "--faults", "crash", "freeze", "transfer", "cut_agent_5s",
+                                  "crash_client")
+    assert counts["cut_agent_5s"] and counts["reads_of_copies"] and counts["gnp_ok"] and counts["omi_ok"]
+
+
 def test_every_planted_bug_has_its_faults_here():
     header = (ROOT / "src" / "base" / "planted.h").read_text()
     assert set(re.findall(r"^  (\w+),$", header, re.MULTILINE)) == {"none", *PLANTS, *LEFT_TO_THE_SIMULATOR}

@@ -15,6 +15,18 @@ from proxies import Proxies
 
 BUILD = Path(LARCH).parent
 PORTS = 32
+CROWD = 32  # The fewest agents that crowd a leader.
+
+
+def load_words(name, agents, *words):
+    return [LARCH, "bench", name, *(word for agent in agents for word in ("--agent", agent.socket)),
+            *map(str, words)]
+
+
+def crowd_load(crowd):
+    """Has packets enough to crowd the leader. Only some agents get them, so that few cores will do."""
+    return load_words("mix", crowd[:6], "--seconds", 86400, "--sessions", 24, "--patients", 300,
+                      "--threads", 1)
 
 
 class Node(Process):
@@ -124,6 +136,16 @@ class Agent(Node):
         super().__init__(f"agent-{number}", argv, config.parent, f"127.0.2.{number}")
 
 
+class Bystander(Node):
+    """An agent of the crowd. The proxies could not carry its packets, so no partition touches it."""
+
+    def __init__(self, number, config, program, ports):
+        self.socket = str(config.with_name(f"crowd-{number}.sock"))
+        super().__init__(f"crowd-{number}", [program, "agent", "--config", config, "--socket", self.socket],
+                         config.parent, f"127.0.3.{number}")
+        self.env.update(RIG_BYPASS=str(ports))
+
+
 class Testbed:
     __test__ = False
 
@@ -135,12 +157,15 @@ class Testbed:
         self.proxies = Proxies()
         self.servers = []
         self.agents = []
+        self.crowd = []
         self.early_grants = collections.Counter()  # By server, when last counted.
         self.old_format = None  # In an upgrade: of the cluster before it.
         self._entries = {}
         self._port = free_ports(PORTS)
+        self._bypass = folder / "ports"
+        self._bypass.mkdir()
 
-    def start(self, servers, agents):
+    def start(self, servers, agents, crowded=False):
         founders = [self._define_server() for _ in range(servers)]
         self._configure(founders)
         larch("init", "--config", self.config, "--id", *[server.id for server in founders],
@@ -149,10 +174,12 @@ class Testbed:
         port = free_ports(2 * agents)
         for number in range(agents):
             self.agents.append(Agent(number + 1, self.config, self.program, port + 2 * number).start())
+        for number in range(CROWD if crowded else 0):
+            self.crowd.append(Bystander(number + 1, self.config, self.program, self._bypass).start())
         self.await_sound()
 
     def stop(self):
-        for process in self.agents + self.servers:
+        for process in self.crowd + self.agents + self.servers:
             process.discard()
         self.proxies.close()
 
@@ -205,8 +232,10 @@ class Testbed:
     def _define_server(self):
         server = Server(len(self._entries) + 1, self.folder, self.program)
         port = self._port + server.id % PORTS
+        proxy = self.proxies.add(server.address, port)
+        (self._bypass / str(proxy)).symlink_to(str(port))
         self._entries[server.id] = (
-            f'[[server]]\nid = {server.id}\naddress = "127.0.0.1:{self.proxies.add(server.address, port)}"\n'
+            f'[[server]]\nid = {server.id}\naddress = "127.0.0.1:{proxy}"\n'
             f'listen = "127.0.0.1:{port}"\ndata = "{server.data}"\n')
         return server
 

@@ -8,7 +8,7 @@ from pathlib import Path
 
 from rig import BUILD, LARCH, Round, make_parser, run, wait_for
 
-NEWEST_FORMAT = 3
+NEWEST_FORMAT = FORMAT_WITH_ESCROW = 3
 STEP_SECONDS = 1.5  # Of load on each mix of versions.
 
 
@@ -24,7 +24,7 @@ class Mixed(Round):
         return any(server.argv[0] != LARCH for server in self.bed.servers)
 
     def _check_escrow(self):
-        if self._has_old_server():
+        if self._has_old_server() and self.bed.old_format < FORMAT_WITH_ESCROW:
             assert not self.counts["receipts"] + self.counts["deposits"], "escrow opened beside an old server"
         else:
             super()._check_escrow()
@@ -40,7 +40,6 @@ class First(Mixed):
         super()._make_faults(recorders, deadline)
         self.bed.await_sound()
         self.bed.old_format = max(self.bed.formats())
-        assert self.bed.old_format < NEWEST_FORMAT
 
 
 class FirstHalf(Mixed):
@@ -58,6 +57,14 @@ class FirstHalf(Mixed):
             for server in self.bed.servers:
                 self._hand_over_to(server)
                 time.sleep(STEP_SECONDS)
+
+    def run(self, seconds):
+        """The crowd's agents go first, while they have no load."""
+        old = [each for each in self.bed.crowd if each.argv[0] != LARCH]
+        for bystander in self._choose(old) if old else []:
+            bystander.argv[0] = LARCH
+            bystander.restart()
+        super().run(seconds)
 
     def _restart(self, process):
         """That of an agent breaks its GT.M and OMI programs' connections, so the checker must know of it."""
@@ -87,11 +94,15 @@ class SecondHalf(FirstHalf):
 
 
 class Last(Mixed):
-    """The cluster has raised its format by itself, so the old program must refuse its data."""
+    """The cluster has the newest format by now. An old program that lacks it must refuse the data."""
 
     def run(self, seconds):
         wait_for(lambda: self.bed.formats() == {NEWEST_FORMAT}, what="the newest format")
         super().run(seconds)
+        if self.bed.old_format < NEWEST_FORMAT:
+            self._check_refusal()
+
+    def _check_refusal(self):
         server = self.bed.servers[0]
         server.stop()
         old = subprocess.run([self.options.old / "larch", *server.argv[1:]], text=True, capture_output=True,
@@ -105,7 +116,7 @@ class Last(Mixed):
 
 
 class OldAgent(Last):
-    """An agent that knows nothing of escrow reads what the others write through it."""
+    """An old agent reads what the others write through escrow."""
 
     far = True
 

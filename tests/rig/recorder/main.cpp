@@ -25,6 +25,7 @@ struct Options {
   int seconds = 60;
   int sessions = 10;
   bool hot_locks = false;
+  bool naps = false;
   int pause_ms = 6;
   int sweep = 0;
   uint64_t seed = std::random_device()();
@@ -45,6 +46,16 @@ constexpr std::array kHotParts{Part{Role::queuer}, Part{Role::queuer}, Part{Role
 using OpenSession = std::function<std::shared_ptr<RecordedSession>(larch::Timeout give_up_after)>;
 
 std::atomic<bool> stopping;
+
+// All recorders of one agent nap together, for longer than its cache's lease. Each agent has its own rhythm,
+// so that others write meanwhile. Zero while they are awake.
+std::chrono::microseconds rest_of_nap(const std::string& agents, int64_t now) {
+  constexpr auto kAwake = 500ms;
+  const auto spread = static_cast<int64_t>(std::hash<std::string>()(split(agents, ',').at(0)) % 1'000'000);
+  const auto period = kAwake + 1200ms + spread * 1us;
+  const auto phase = now * 1us % period;
+  return phase > kAwake ? period - phase : 0us;
+}
 
 // A thread that works in one session after another.
 class Worker {
@@ -78,6 +89,7 @@ class Worker {
       while (!stopping && !session->ended()) {
         workload.act(role, *session);
         std::this_thread::sleep_for(workload.between(0, 2000 * options.pause_ms) * 1us);
+        if (options.naps) workload.nap(*session, [&] { return rest_of_nap(options.agents, record.now()); });
       }
       session->record_state();
       // To see that an ended session stays refused.
@@ -134,6 +146,7 @@ int main(int argc, char** argv) {
   app.add_option("--seconds", options.seconds);
   app.add_option("--sessions", options.sessions);
   app.add_flag("--hot-locks", options.hot_locks, "Every session works on the few hot locks and their nodes");
+  app.add_flag("--naps", options.naps, "Leave the agent idle for a second or two at a time");
   app.add_option("--pause", options.pause_ms, "Mean milliseconds between a session's actions");
   app.add_option("--seed", options.seed);
   app.add_option("--sweep", options.sweep,

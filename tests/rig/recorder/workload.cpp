@@ -222,9 +222,18 @@ void Workload::act(Role role, RecordedSession& session) {
   }
 }
 
+void Workload::nap(RecordedSession& session, const std::function<std::chrono::microseconds()>& time_left) {
+  if (time_left().count() == 0 || session.ended()) return;
+  const Cell idle = cell(kIdle);
+  read_in_a_row(session, idle);
+  std::this_thread::sleep_for(time_left());
+  read_in_a_row(session, idle);
+  if (!session.ended()) session.run_one({cell(kIdle), update()});
+}
+
 void sweep(const Record& record, RecordedSession& session, int seconds) {
   const int64_t now = record.now();
-  for (const CellKind& kind : {kHot, kCached, kBig, kGuarded, kChart, kQueued}) {
+  for (const CellKind& kind : {kHot, kCached, kBig, kGuarded, kChart, kQueued, kIdle}) {
     const int64_t last = kind.at(now, kind.at_once - 1).number;
     for (Cell cell = kind.at(now - seconds * 1'000'000LL, 0); cell.number <= last; ++cell.number) {
       while (!session.run_one({cell, "walk / on subtree 10000"}).ok() && !session.ended()) continue;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <chrono>
+#include <functional>
 #include <random>
 
 #include "recorded_session.h"
@@ -20,6 +22,7 @@ inline constexpr CellKind kBig{'B', 1, 10};     // Past the sizes at which kills
 inline constexpr CellKind kGuarded{'G', 1, 4};  // Counters, each raised only under the lock of the same path.
 inline constexpr CellKind kChart{'P', 12, 4};   // Locked and then read, so it comes with its lock.
 inline constexpr CellKind kQueued{'Q', 2, 2};   // Many wait for its lock, and others use it without.
+inline constexpr CellKind kIdle{'I', 16, 20};   // Read on both sides of a nap.
 inline constexpr Cell kLocks{'L', 0};
 
 // Makes up one session's actions.
@@ -29,6 +32,7 @@ class Workload {
 
   Workload(const Record& record, uint64_t seed) : record_(record), random_(seed) {}
   void act(Role role, RecordedSession& session);
+  void nap(RecordedSession& session, const std::function<std::chrono::microseconds()>& time_left);
   int between(int least, int most) { return std::uniform_int_distribution(least, most)(random_); }
 
  private:
