@@ -8,8 +8,6 @@
 namespace larch::gnp {
 namespace {
 
-// GT.M hangs if the reply to a wait and the reply to its cancel reach it in one read.
-constexpr Duration kPauseAfterCrossing = 25ms;
 // GT.M raises BADSRVRNETMSG if one region's grant of a LOCK comes after another region's refusal.
 constexpr Duration kRefusalDelay = 25ms;
 // GT.M raises BADSRVRNETMSG if a reply lands just as its timer fires. The timeout is never sent, but nearly

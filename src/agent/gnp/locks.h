@@ -8,6 +8,9 @@
 
 namespace larch::gnp {
 
+// GT.M hangs if the reply to a wait and the reply to its cancel reach it in one read.
+inline constexpr Duration kPauseAfterCrossing = 25ms;
+
 // The lock half of one connection. It takes one request at a time, and each ends with one call of `finish`,
 // at once or later, with the reply or with nothing where GT.M expects none.
 class Locks {

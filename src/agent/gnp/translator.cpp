@@ -89,6 +89,9 @@ class Translator final : public gateway::Translator {
     if (peer_.process().expired && !std::holds_alternative<OpenRegion>(request)) {
       const auto expiry =
           Result::failure(Status::expired, "this process's session has ended, and its locks are gone");
+      if (std::holds_alternative<CancelLock>(request))
+        return peer_.at(peer_.now() + kPauseAfterCrossing,
+                        [this, reply = error_reply(expiry)] { finish(reply); });
       return finish(expects_reply(request) ? error_reply(expiry) : "");
     }
     if (must_wait_for_other_regions(request)) {

@@ -1,0 +1,58 @@
+"""A GT.M program whose agent is cut off between a request and its reply, until its session has expired."""
+
+import contextlib
+import select
+import subprocess
+import time
+
+from cluster import larch, wait_for
+from nemesis import between
+from rig import RELAYS
+from testbed import Testbed
+
+# Whether two replies reach a program in one read is up to the scheduler, and likelier if its agent has few.
+AGENTS, PROGRAMS = 8, 4
+
+
+def ask(programs, call):
+    for program in programs:
+        print(f"L 1 {call}", file=program.stdin, flush=True)
+
+
+def answers(programs):
+    deadline = time.monotonic() + 30
+    return {program.stdout.readline().strip()
+            if select.select([program.stdout], [], [], max(0, deadline - time.monotonic()))[0] else "hangs"
+            for program in programs}
+
+
+def start_programs(count, agent, folder, cleanup):
+    exports = larch("gtm-env", "--gnp", agent.ports["gnp"], "--no-local", folder).stdout
+    mumps = f'{exports}cd {folder} && exec "$gtm_dist/mumps"'
+    subprocess.run(f"{mumps} {RELAYS / 'gnpcalls.m'}", shell=True, check=True)
+    programs = []
+    for _ in range(count):
+        programs.append(cleanup.enter_context(subprocess.Popen(
+            f"{mumps} -run gnpcalls", shell=True, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)))
+        cleanup.callback(programs[-1].kill)
+    assert answers(programs) == {"gnp"}
+    ask(programs, "set /1 x")
+    assert answers(programs) == {"ok"}
+    return programs
+
+
+def test_a_timed_lock_that_is_told_to_wait_only_after_its_expiry_still_ends(tmp_path_factory):
+    bed = Testbed(tmp_path_factory.mktemp("rig"))
+    with contextlib.ExitStack() as cleanup:
+        cleanup.callback(bed.stop)
+        bed.start(servers=3, agents=1 + AGENTS)
+        holder = start_programs(1, bed.agents[0], bed.folder / "holder", cleanup)
+        waiters = [program for agent in bed.agents[1:]
+                   for program in start_programs(PROGRAMS, agent, bed.folder / f"{agent}-gtm", cleanup)]
+        ask(holder, "lock exclusive /1 0")
+        assert answers(holder) == {"ok"}
+        with bed.proxies.cut(between(bed.servers, bed.agents[1:])):
+            ask(waiters, "lock exclusive /1 1000")
+            wait_for(lambda: bed.status()["servers"][0]["counters"]["expiries_total"] >= len(waiters),
+                     what="the expiries")
+        assert answers(waiters) == {"expired"}
