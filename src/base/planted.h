@@ -20,6 +20,7 @@ enum class Bug {
   recover_at_once,
   read_past_receipt,
   receipt_before_sync,
+  lose_lapsed_recall,
 };
 
 #ifdef LARCH_PLANTED_BUGS

@@ -30,6 +30,7 @@ class Leader {
     size_t reads = 0;
     size_t relayed_agents = 0;
     Duration lag{};
+    bool crowded = false;
   };
 
   Leader(const Parts& parts, Instant now);
@@ -57,7 +58,7 @@ class Leader {
   Term term() const { return term_; }
   Load load() const {
     return {links_.size(),        leases_.size(),         gate_.held(),
-            reads_.outstanding(), links_.relayed_count(), spreader_.lag()};
+            reads_.outstanding(), links_.relayed_count(), spreader_.lag(), spreader_.crowded()};
   }
 
  private:

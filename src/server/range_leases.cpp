@@ -85,6 +85,8 @@ bool RangeLeases::clear_for_write(Instant now, LinkId writer, SessionId session,
 void RangeLeases::take_lapsed(Instant now, LinkId link, Holder& holder, std::vector<wire::RangeId> ranges) {
   for (const wire::RangeId range : ranges) drop(link, holder, range);
   ++counters_.recalls;
+  ++counters_.recalls_lapsed;
+  if (planted(Bug::lose_lapsed_recall)) return;
   links_.send_notice(now, link, wire::Recall{.ranges = std::move(ranges)});
 }
 

@@ -24,6 +24,7 @@ PLANTS = {
     "vote_from_old_disk": (["amnesia"], "linearizable"),
     "expire_early": (["freeze_client"], "no-live-session-expires"),
     "lose_recall": ([], "linearizable"),
+    "lose_lapsed_recall": ([], "linearizable"),
     "stale_cache_lease": (["cut_agent"], "linearizable"),
     "trust_follower": (["hide_leader"], "linearizable"),
     "forget_deposits": (["strand_leader"], LOST_DEPOSIT),
@@ -31,6 +32,7 @@ PLANTS = {
     "read_past_receipt": ([], "linearizable"),
 }
 IN_ESCROW = ["forget_deposits", "receipt_before_sync", "read_past_receipt"]
+IN_A_CROWD = ["lose_lapsed_recall"]  # With no fault, only there does a lease lapse.
 # These need the leader lost within a commit of an early grant, or a read in the last moments of a cache's
 # lease. Only the simulator can aim that well.
 LEFT_TO_THE_SIMULATOR = ["time_out_heir", "reuse_fence", "recover_at_once"]
@@ -98,7 +100,7 @@ def test_agents_that_nap_beside_a_crowded_leader_break_no_promise(folder):
     counts = counts_of_a_good_run(folder, "--seed", 8, "--seconds", 20, "--pause", 15, "--clinic-rate", 0,
                                   "--crowded", "--faults", "crash", "freeze", "transfer", "cut_agent_5s",
                                   "crash_client")
-    assert counts["cut_agent_5s"] and counts["reads_of_copies"] and counts["gnp_ok"] and counts["omi_ok"]
+    assert counts["cut_agent_5s"] and counts["recalls_lapsed"] and counts["gnp_ok"] and counts["omi_ok"]
 
 
 def test_every_planted_bug_has_its_faults_here():
@@ -109,7 +111,8 @@ def test_every_planted_bug_has_its_faults_here():
 def assert_caught(folder, bug, faults, *words):
     for _ in range(4 if PLANTS[bug][1] == LOST_DEPOSIT else 1):
         rig = run("rig.py", "--dir", folder, "--seed", 1, "--seconds", 240, "--round", 12, "--clinic-rate", 0,
-                  "--far", "only" if bug in IN_ESCROW else "never", *words, "--faults", *faults, plant=bug)
+                  "--far", "only" if bug in IN_ESCROW else "never", *["--crowded"] * (bug in IN_A_CROWD),
+                  *words, "--faults", *faults, plant=bug)
         # A lost deposit may only stop its session, which ends the rig's run. But so would any hang.
         if "BROKEN calls-are-answered" not in rig.stdout:
             break
@@ -125,7 +128,7 @@ def test_a_planted_bug_is_caught(folder, bug):
 
 @pytest.mark.planted
 @pytest.mark.parametrize("protocol", ["gnp", "omi"])
-@pytest.mark.parametrize("bug", ["forget_replies", "lose_recall"])
+@pytest.mark.parametrize("bug", ["forget_replies", "lose_recall", "lose_lapsed_recall"])
 def test_the_calls_of_one_gateway_are_enough_to_catch_a_bug(folder, protocol, bug):
     assert_caught(folder, bug, PLANTS[bug][0], "--clients", protocol)
 

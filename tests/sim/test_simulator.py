@@ -18,6 +18,7 @@ SYMPTOMS = {
     "vote_from_old_disk": "committed another entry|has two leaders|a lease after a later term",
     "expire_early": "ms after its renewal",
     "lose_recall": "stale or wrong read",
+    "lose_lapsed_recall": "stale or wrong read",
     "stale_cache_lease": "stale or wrong read",
     "trust_follower": "stale or wrong read",
     "time_out_heir": "a grant was undone|wrong word on the last holder",
