@@ -34,6 +34,7 @@ class CommitTimer {
     if (timed_ && committed >= timed_) {
       sum_ += now - began_;
       least_.add(now - began_);
+      quickest_ = std::min(quickest_, now - began_);
       ++count_;
       timed_ = {};
     }
@@ -44,11 +45,13 @@ class CommitTimer {
     last_seen_ = last;
     if (now < period_start_ + kTimingPeriod) return;
     period_start_ = now;
+    floor_ = count_ == 0 ? Duration{} : std::exchange(quickest_, Duration::max());
     mean_ = std::exchange(sum_, {}) / std::max(std::exchange(count_, 0), 1);
     least_.end_period();
   }
 
-  Duration mean() const { return mean_; }  // Of the last period.
+  Duration mean() const { return mean_; }  // These two of the last period.
+  Duration floor() const { return floor_; }
   Duration least() const { return least_.get(); }
 
  private:
@@ -58,7 +61,9 @@ class CommitTimer {
   Instant began_;
   Duration sum_{};
   int count_ = 0;
+  Duration quickest_ = Duration::max();
   Duration mean_{};
+  Duration floor_{};
   RecentLeast least_;
 };
 

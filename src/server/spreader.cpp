@@ -13,6 +13,7 @@ constexpr int kBusyPeriods = 4;            // The burst after a failover is shor
 constexpr uint64_t kPacketsPerAnswer = 3;  // Most reads that leave an agent fetch a range.
 // A loop that sleeps is woken by the first packet, so a turn that finds several was spent working.
 constexpr int kPacketsInBusyTurn = 4;
+constexpr double kFullLoop = 0.9;        // Of its time in such turns.
 constexpr int kPeriodsAveraged = 8;      // A short burst each second must not keep agents away for ever.
 constexpr Duration kLongestTurn = 10ms;  // A longer one is a pause, which fewer agents would not shorten.
 // Each agent that moves has to check its cache again, so only a few move in a period.
@@ -46,8 +47,10 @@ void Spreader::poll(Instant now) {
 }
 
 void Spreader::end_turn(Instant now) {
-  const double turn = seconds_in(std::min(now - std::exchange(turn_start_, now), kLongestTurn));
-  if (std::exchange(packets_in_turn_, 0) >= kPacketsInBusyTurn) period_.turn_squares += turn * turn;
+  const Duration turn = now - std::exchange(turn_start_, now);
+  if (std::exchange(packets_in_turn_, 0) < kPacketsInBusyTurn) return;
+  period_.busy += turn;
+  period_.turn_squares += std::pow(seconds_in(std::min(turn, kLongestTurn)), 2);
 }
 
 void Spreader::end_period(Instant now) {
@@ -60,14 +63,15 @@ void Spreader::end_period(Instant now) {
   const consensus::Report report = report_(now);
   const std::vector<ServerId> followers = sound_followers(report);
 
+  // A busy host's pauses raise the mean as much as a full link does, but only the link's queue never empties.
   // A commit also waits for a follower's link and disk, and more agents there would only make that worse.
   const Duration queued =
-      std::min(commits_.mean() - commits_.least(),
+      std::min(commits_.floor() - commits_.least(),
                queueing_in_own_link(std::move(ended.round_trips)).value_or(Duration::max()));
-  // A follower adds about one least commit to each wait, and a busy host's jitter looks like as much again.
+  // A follower adds about one least commit to each wait, and its own queues.
   const Duration bearable = 2 * std::max(commits_.least(), options_.bearable_queueing);
   const bool link_full = crowded() && queued > bearable;
-  const bool lags = lag_ > options_.most_loop_lag;
+  const bool lags = lag_ > options_.most_loop_lag && seconds_in(ended.busy) > kFullLoop * seconds;
   const double wanted = packets_to_keep(all, followers.size(), link_full || lags);
   busy_periods_ = direct > wanted ? busy_periods_ + 1 : 0;
   if (busy_periods_ >= kBusyPeriods && links_.size() >= options_.fewest_agents_to_spread) {

@@ -154,6 +154,14 @@ TEST_F(Spreading, CommitsThatQueueElsewhereThanInTheLeadersLinkMoveNobody) {
   EXPECT_GT(links.relayed_count(), 50);
 }
 
+TEST_F(Spreading, AHostThatKeepsPausingTheLeaderMovesNobody) {
+  for (int pause = 0; pause < 100; ++pause) {
+    run(15ms, 100us, 2);
+    run(25ms, 25ms, 500);
+  }
+  EXPECT_EQ(links.relayed_count(), 0);
+}
+
 TEST_F(Spreading, AgentsAreBackWithinThreeSecondsOfEachPassingFault) {
   for (int fault = 0; fault < 2; ++fault) {
     commit_time = 2ms;
