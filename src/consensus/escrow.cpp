@@ -7,14 +7,22 @@
 // winner's must match, or from a keeper, whose deposits go into the winner's first entry.
 namespace larch::consensus {
 
+namespace {
+
+// A keeper is a little slower for being one. A change costs each writer about one more round trip.
+constexpr double kSlowKeeperFactor = 1.5;
+constexpr Duration kSlowKeeperMargin = 1ms;
+constexpr Duration kShortestKeeping = 2s;
+
+}  // namespace
+
 void Node::want_escrow(bool wanted) { std::get<Leader>(role_).wants_escrow = wanted; }
 
 void Node::tend_escrow(Leader& leader) {
-  const auto can_keep = [&](ServerId id) {
-    return log_.membership().is_voter(id) && keeps_up(leader.followers.at(id), options_.append_bytes);
-  };
   if (leader.escrow.id) {
-    if (!leader.wants_escrow || !std::ranges::all_of(leader.escrow.keepers, can_keep)) close_escrow(leader);
+    const bool sound =
+        std::ranges::all_of(leader.escrow.keepers, [&](ServerId id) { return can_keep(leader, id); });
+    if (!leader.wants_escrow || !sound || has_better_keepers(leader)) close_escrow(leader);
     return;
   }
   // A keeper that hears of a new escrow throws away its deposits for the old.
@@ -24,18 +32,29 @@ void Node::tend_escrow(Leader& leader) {
 
   std::vector<ServerId> keepers;
   for (const auto& [id, progress] : leader.followers) {
-    if (can_keep(id)) keepers.push_back(id);
+    if (can_keep(leader, id)) keepers.push_back(id);
   }
   const size_t needed = log_.membership().quorum() - 1;
   if (keepers.size() < needed) return;
-  // The quickest to acknowledge what they have.
-  std::ranges::stable_sort(keepers, [&](ServerId one, ServerId other) {
-    const Progress& first = leader.followers.at(one);
-    const Progress& second = leader.followers.at(other);
-    return std::tie(second.counted, first.last_reply) < std::tie(first.counted, second.last_reply);
-  });
+  std::ranges::stable_sort(keepers, {}, [&](ServerId id) { return leader.followers.at(id).answers.usual(); });
   keepers.resize(needed);
   leader.escrow = {{term(), ++leader.escrows}, std::move(keepers)};
+  leader.escrow_opened = now_;
+}
+
+bool Node::can_keep(const Leader& leader, ServerId id) const {
+  return log_.membership().is_voter(id) && keeps_up(leader.followers.at(id), options_.append_bytes);
+}
+
+bool Node::has_better_keepers(const Leader& leader) const {
+  if (now_ < leader.escrow_opened + kShortestKeeping) return false;
+  Duration slowest{};
+  for (const ServerId id : leader.escrow.keepers)
+    slowest = std::max(slowest, leader.followers.at(id).answers.usual());
+  return std::ranges::any_of(leader.followers, [&](const auto& other) {
+    return other.second.answers.usual() * kSlowKeeperFactor + kSlowKeeperMargin < slowest &&
+           std::ranges::count(leader.escrow.keepers, other.first) == 0 && can_keep(leader, other.first);
+  });
 }
 
 void Node::close_escrow(Leader& leader) {

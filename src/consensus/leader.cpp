@@ -75,6 +75,7 @@ void Node::on(const Message& message, const AppendReply& reply) {
   progress.last_reply = now_;
   progress.accepted = std::max(progress.accepted, reply.accepted);
   progress.synced = std::max(progress.synced, reply.synced);
+  progress.answers.on_synced(now_, progress.synced);
   if (reply.accepted) progress.window_start = progress.synced;
 
   if (progress.accepted + 1 >= progress.next && (progress.accepted || !reply.mismatch)) {
@@ -165,6 +166,7 @@ void Node::replicate(Leader& leader, ServerId id, Progress& progress) {
     std::vector<Entry> entries = read(progress.backfill, progress.next, last, options_.append_bytes);
     if (entries.empty()) break;
     send_append(id, progress, std::move(entries));
+    progress.answers.on_sent(now_, progress.next - 1);
     leader.entries_sent = progress.entries_sent = now_;
   }
   if (progress.heartbeat_due <= now_) send_append(id, progress, {});

@@ -6,6 +6,7 @@
 #include <utility>
 #include <variant>
 
+#include "consensus/answer_timer.h"
 #include "consensus/log.h"
 #include "consensus/raft.h"
 #include "consensus/tally.h"
@@ -33,6 +34,7 @@ struct Progress {
   Instant heartbeat_due = kLongAgo;
   Instant entries_sent = kLongAgo;
   Instant last_reply = kLongAgo;
+  AnswerTimer answers;
 
   Nonce nonce;  // All above and below is about this start of the follower.
   bool verified = false;
@@ -62,6 +64,7 @@ struct Leader {
 
   bool wants_escrow = false;
   Escrow escrow;
+  Instant escrow_opened;
   uint64_t escrows = 0;  // Opened in this term.
   Index escrow_ended;    // All that the last one made safe is in the log up to here.
 };
@@ -193,6 +196,8 @@ class Node {
 
   // escrow.cpp
   void tend_escrow(Leader& leader);
+  bool has_better_keepers(const Leader& leader) const;
+  bool can_keep(const Leader& leader, ServerId id) const;
   void close_escrow(Leader& leader);
   Deposits deposits_for(Ballot ballot, EntryId candidates_last) const;
   Payload recover_deposits(const Candidate& candidate) const;

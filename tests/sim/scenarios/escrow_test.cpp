@@ -166,6 +166,18 @@ TEST_P(Escrow, AgentsDoNotKeepAskingForALeaseWhileTheRecoveryWaits) {
   EXPECT_THAT(next.core().counters().heartbeats, testing::AllOf(testing::Ge(1), testing::Le(4)));
 }
 
+TEST_P(Escrow, ASlowKeeperIsReplacedAndAQuickOneStays) {
+  begin_with();
+  const EscrowId first = leader().raft().escrow().id;
+  keep_writing(*writer, 10s);
+  EXPECT_EQ(leader().raft().escrow().id, first);
+  ServerProcess& slow = keeper();
+  slow.slow_disk(20ms);
+  keep_writing(*writer, 2s);
+  EXPECT_NE(&keeper(), &slow);
+  write_without_commit();
+}
+
 TEST_P(Escrow, AHandOverRecoversNothingAndSoWaitsForNothing) {
   begin_with();
   ServerProcess& target = keeper();

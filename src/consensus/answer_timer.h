@@ -1,0 +1,23 @@
+#pragma once
+
+#include "base/id.h"
+#include "base/time.h"
+
+namespace larch::consensus {
+
+// How long an entry sent at an average moment of the last second or so took to reach one follower's disk. So
+// a pause counts by its length.
+class AnswerTimer {
+ public:
+  void on_sent(Instant now, Index last);
+  void on_synced(Instant now, Index synced);
+  Duration usual() const { return usual_; }
+
+ private:
+  Index timed_;
+  Instant sent_;
+  Instant last_answer_;
+  Duration usual_{};
+};
+
+}  // namespace larch::consensus
