@@ -1,6 +1,7 @@
 #include "base/cores.h"
 
 #include <sched.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <cstdint>
@@ -49,6 +50,16 @@ size_t usable_cores() {
   cpu_set_t cores;
   const size_t allowed = sched_getaffinity(0, sizeof cores, &cores) == 0 ? CPU_COUNT(&cores) : 1;
   return std::min(allowed, kQuota.value_or(allowed));
+}
+
+Duration stolen_time(const std::filesystem::path& root) {
+  constexpr int kFieldsBeforeSteal = 8;
+  std::ifstream stat(root / "proc/stat");
+  std::string skipped;
+  for (int field = 0; field < kFieldsBeforeSteal; ++field) stat >> skipped;
+  int64_t ticks = 0;
+  stat >> ticks;
+  return ticks * (Duration(1s) / sysconf(_SC_CLK_TCK));
 }
 
 }  // namespace larch

@@ -169,6 +169,7 @@ void Core::follow_raft(Instant now) {
     log::info("leading term {}", raft_.term().value);
     ++counters_.terms_led;
     disk_watch_.on_new_term();
+    steal_watch_.on_new_term(now);
     leader_ = std::make_unique<Leader>(
         Leader::Parts{raft_, transport_, host_, sessions_, format_, options_, counters_}, now);
   }
@@ -187,7 +188,9 @@ void Core::set_format(uint32_t format) {
 }
 
 void Core::raise_format(Instant now) {
-  if (!leader_ || !leader_->ready() || format_ == state::kNewestFormat || !survey_.poll(now)) return;
+  if (!leader_ || !leader_->ready() || format_ == state::kNewestFormat ||
+      !survey_.all_know_newest_format(now))
+    return;
   log::info("every server knows format {}, so the cluster moves on to it", state::kNewestFormat);
   leader_->order(now, {{}, state::RaiseFormat{state::kNewestFormat}});
 }
@@ -207,12 +210,17 @@ void Core::feed_applier(Instant now) {
   }
 }
 
-void Core::watch_disk(Instant now) {
-  if (!leader_ || !disk_watch_.poll(now, {raft_.last_index(), raft_.synced_index(), raft_.commit_index(),
-                                          raft_.backlog_bytes()}))
-    return;
-  log::warning("this server's syncs are far slower than its followers': handing over. Check its disk");
-  hand_over(now);
+void Core::watch_machine(Instant now) {
+  if (!leader_) return;
+  if (disk_watch_.poll(
+          now, {raft_.last_index(), raft_.synced_index(), raft_.commit_index(), raft_.backlog_bytes()})) {
+    log::warning("this server's syncs are far slower than its followers': handing over. Check its disk");
+    hand_over(now);
+  } else if (const ServerId calmer = steal_watch_.poll(now, raft_, survey_)) {
+    log::warning("this machine's host is taking {}% of a core from it: handing over to server {}",
+                 steal_watch_.percent(), calmer.value);
+    hand_over(now, calmer);
+  }
 }
 
 Instant Core::carry_out(Instant now, consensus::Effects effects) {
@@ -228,7 +236,7 @@ Instant Core::poll(Instant now) {
   feed_applier(now);
   raise_format(now);
   Instant wake = leader_ ? leader_->poll(now) : kNever;
-  watch_disk(now);
+  watch_machine(now);
   const Index committed = raft_.commit_index();
   const Leader* const led_by = leader_.get();
   wake = std::min(wake, carry_out(now, raft_.poll(now)));
@@ -242,9 +250,10 @@ Instant Core::poll(Instant now) {
 }
 
 Health Core::health(Instant now) const {
-  return {raft_.self(), raft_.report(now), applied_,
-          counters_,    counts_,           leader_ ? leader_->load() : Leader::Load{},
-          format_};
+  return {raft_.self(), raft_.report(now),
+          applied_,     counters_,
+          counts_,      leader_ ? leader_->load() : Leader::Load{},
+          format_,      steal_watch_.percent()};
 }
 
 }  // namespace larch::server

@@ -51,6 +51,8 @@ std::vector<Health::Figure> Health::figures() const {
       {"ranges", "Ranges that agents hold from this leader.", load.ranges},
       {"held_requests", "Writes waiting for recalls or for a large merge.", load.held_requests},
       {"reads_in_progress", "Read messages not yet answered.", load.reads},
+      {"stolen_percent", "Of one core, how much this virtual machine's host keeps it waiting.",
+       stolen_percent},
       {"is_leader", "1 on the leader.", raft.leader == id},
       {"term", "Rises with each election.", raft.term.value},
       {"commit_index", "The last entry known to be committed.", raft.commit_index.value},

@@ -22,6 +22,7 @@ struct Health {
   state::Counts counts;
   Leader::Load load;
   uint32_t format = 0;
+  uint64_t stolen_percent = 0;
 
   std::vector<Figure> figures() const;
   std::string to_json() const;

@@ -76,6 +76,7 @@ void run_server(const config::Config& config, ServerId id) {
        .trouble = [&] { return trouble_in(core.health(BootClock::now())); },
        .tls = tls});
 
+  loop.every(StealWatch::kSamplePeriod, [&] { core.on_stolen(BootClock::now(), stolen_time()); });
   loop.on_signals({SIGINT, SIGTERM}, [&] {
     log::info("stopping");
     // A server that has just handed over stays until its successor is elected, as its vote may be needed.

@@ -34,6 +34,12 @@ TEST_F(Quota, ThereIsNoneWithoutFilesOrWithoutALimit) {
   }
 }
 
+TEST_F(Quota, StolenTimeIsTheEighthFigureOfAllCores) {
+  EXPECT_EQ(stolen_time(root_), 0s);
+  write("proc/stat", "cpu  1 2 3 4 5 6 7 250 9 10\ncpu0 1 2 3 4 5 6 7 8 9 10");
+  EXPECT_EQ(stolen_time(root_), 2500ms);
+}
+
 TEST_F(Quota, AContainersOwnCountsInWholeCores) {
   write("proc/self/cgroup", "0::/");
   write("sys/fs/cgroup/cpu.max", "390000 100000");
