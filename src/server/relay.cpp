@@ -1,6 +1,15 @@
 #include "server/relay.h"
 
+#include <algorithm>
+
 namespace larch::server {
+namespace {
+
+// Slow commits mean a full link or a long way. Either way, fewer batches cost little.
+constexpr int kBatchesPerCommit = 4;
+constexpr int kLongestGap = 8;  // Times the least.
+
+}  // namespace
 
 void Relay::set_leader(Term term, const std::string& address) {
   if (term == term_ && address == address_) return;
@@ -100,7 +109,8 @@ Instant Relay::send_batch(Instant now) {
   if (now < next_batch_) return next_batch_;
   for (const wire::Message& message : batch_) transport_.send(upstream_, message);
   batch_.clear();
-  next_batch_ = now + options_.relay_gap;
+  next_batch_ = now + std::clamp(commits_.mean() / kBatchesPerCommit, options_.relay_gap,
+                                 kLongestGap * options_.relay_gap);
   return kNever;
 }
 
