@@ -21,4 +21,4 @@ In the simulator, two agents send 10 to 15 heartbeats during the hold without it
 **Wrong guess.** When we designed the hold, we counted what it cost reads and locks. We did not ask what else waits for a leader's first entry.
 
 **Not shown.** With 992 agents on 62 machines the collapse didn't happen either way: a write's longest wait was 0.67 s, in one run each. In the second of the failover the new leader
-took 23,000 packets without the change and 15,000 with it. So the cause is still an inference, and the next run on 1,000 machines must test it.
+took 23,000 packets without the change and 15,000 with it. So the cause was still an inference. A [model of the link](idle-agents.md#the-failover) later showed that this change was not enough.
