@@ -57,8 +57,8 @@ class Leader {
   bool ready() const { return proposer_.first_entry_applied(); }
   Term term() const { return term_; }
   Load load() const {
-    return {links_.size(),        leases_.size(),         gate_.held(),
-            reads_.outstanding(), links_.relayed_count(), spreader_.lag(), spreader_.crowded()};
+    return {links_.size(),          leases_.size(),  gate_.held(),       reads_.outstanding(),
+            links_.relayed_count(), spreader_.lag(), spreader_.crowded()};
   }
 
  private:
