@@ -6,6 +6,7 @@ import os
 import re
 import subprocess
 import sys
+import warnings
 from pathlib import Path
 
 import pytest
@@ -15,6 +16,7 @@ from nemesis import ESCROW_FAULTS, LANES
 
 HERE = Path(__file__).parent
 
+PLANTED_ROUND = 12  # Seconds.
 LOST_DEPOSIT = "linearizable|locks-come-free"  # A set is lost, or an unlock.
 # The faults that bring each bug of src/base/planted.h out, and the promise that it must be caught breaking.
 PLANTS = {
@@ -109,15 +111,27 @@ def test_every_planted_bug_has_its_faults_here():
 
 
 def assert_caught(folder, bug, faults, *words):
+    words = ["--dir", folder, "--seed", 1, "--round", PLANTED_ROUND, "--clinic-rate", 0,
+             "--far", "only" if bug in IN_ESCROW else "never", *["--crowded"] * (bug in IN_A_CROWD),
+             *words, "--faults", *faults]
     for _ in range(4 if PLANTS[bug][1] == LOST_DEPOSIT else 1):
-        rig = run("rig.py", "--dir", folder, "--seed", 1, "--seconds", 240, "--round", 12, "--clinic-rate", 0,
-                  "--far", "only" if bug in IN_ESCROW else "never", *["--crowded"] * (bug in IN_A_CROWD),
-                  *words, "--faults", *faults, plant=bug)
-        # A lost deposit may only stop its session, which ends the rig's run. But so would any hang.
+        rig = run("rig.py", "--seconds", 240, *words, plant=bug)
         if "BROKEN calls-are-answered" not in rig.stdout:
             break
-    assert re.search(f"BROKEN ({PLANTS[bug][1]})", rig.stdout)
-    assert list(folder.glob("rig-*/round-*/*.record"))
+        # A lost deposit may only stop its session, which ends the rig's run. But so would any hang.
+        rounds = 1 + len(re.findall(r"^round \d+ passed", rig.stdout, re.MULTILINE))
+        control = run("rig.py", "--seconds", rounds * PLANTED_ROUND, *words)
+        assert control.returncode == 0, "the same rounds fail without the bug"
+        warnings.warn(f"{bug} only stopped a session: see {evidence_of(rig)}")
+    verdicts = [verdict for verdict in evidence_of(rig).glob("round-*/verdict.txt")
+                if re.search(f"BROKEN ({PLANTS[bug][1]})", verdict.read_text())]
+    assert len(verdicts) == 1
+    assert list(verdicts[0].parent.glob("*-1.record"))
+
+
+def evidence_of(rig):
+    assert rig.returncode == 1, "the run broke no promise"
+    return Path(rig.stdout.split("The evidence is in ")[1].strip())
 
 
 @pytest.mark.planted
