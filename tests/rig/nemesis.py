@@ -21,12 +21,13 @@ LANES = {
 }
 # Of the servers' lane, in rounds with the servers far apart. Each is drawn three times as often as another.
 ESCROW_FAULTS = ["strand_leader", "strand_in_blackout", "strand_with_agent"]
+KEEPER_FAULTS = ["slow_keeper"]  # Of that lane and those rounds too.
 CROWD_FAULTS = ["cut_agent_5s", "cut_agent_15s"]  # Of the network's lane, beside a crowd.
 BACKUPS_KEPT = 3
 
 
 def lanes_of(far, crowded):
-    return {**LANES, "servers": LANES["servers"] + 3 * far * ESCROW_FAULTS,
+    return {**LANES, "servers": LANES["servers"] + far * (3 * ESCROW_FAULTS + KEEPER_FAULTS),
             "network": LANES["network"] + crowded * CROWD_FAULTS}
 
 
@@ -144,6 +145,16 @@ class Nemesis:
         while not rise.note(self.bed.status())["receipts"] and time.monotonic() < deadline:
             time.sleep(0.05)
         return self.bed.leader()
+
+    def _keepers(self):
+        """The servers that take deposits in the next tenth of a second."""
+        def deposits():
+            return {server["id"]: server["counters"].get("deposits_total", 0)
+                    for server in self.bed.status()["servers"] if server["counters"]}
+        before = deposits()
+        time.sleep(0.1)
+        risen = [number for number, total in deposits().items() if total > before.get(number, total)]
+        return [server for server in self.bed.servers if server.id in risen]
 
     def _swap_disk(self, server, old):
         server.swap_disk(old)
@@ -266,6 +277,23 @@ class Nemesis:
         rest = self._others(leader) + [other for other in self.bed.agents if other is not agent]
         with self._noted(leader, agent, agent=agent), self.bed.proxies.cut(both_ways([leader, agent], rest)):
             self._sleep(1, 1.5)
+
+    def slow_keeper(self):
+        """Its disk is slow until another follower has taken its place. Half the time the leader then goes."""
+        leader = self._leader_in_escrow()
+        first = self._keepers()
+        slow = self.random.choice(first or self._others(leader))
+        with self._noted(slow):
+            slow.set_sync_time(self.random.uniform(0.02, 0.1))
+            deadline = time.monotonic() + 5
+            while first and time.monotonic() < deadline:
+                keepers = self._keepers()
+                if set(keepers) - set(first) and slow not in keepers:
+                    self.counts["keepers_replaced"] += self.bed.leader() is leader
+                    break
+            if self.random.random() < 0.5:
+                self.strand_leader()
+            slow.set_sync_time(0.0005)
 
     def transfer(self):
         with self._noted():

@@ -23,7 +23,7 @@ sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "process"))
 from backups import record_backup  # noqa: E402
 from cluster import LARCH, larch, wait_for  # noqa: E402
 from counters import watch  # noqa: E402
-from nemesis import CROWD_FAULTS, ESCROW_FAULTS, LANES, Nemesis, lanes_of  # noqa: E402
+from nemesis import CROWD_FAULTS, ESCROW_FAULTS, KEEPER_FAULTS, LANES, Nemesis, lanes_of  # noqa: E402
 from routes import send_through_followers  # noqa: E402
 from testbed import BUILD, Node, Testbed, crowd_load, load_words  # noqa: E402
 
@@ -250,7 +250,7 @@ def run_rounds(options, testbed, kinds):
 
 
 def make_parser(description):
-    every_fault = [name for names in LANES.values() for name in names] + ESCROW_FAULTS + CROWD_FAULTS
+    every_fault = [*sum(LANES.values(), []), *ESCROW_FAULTS, *KEEPER_FAULTS, *CROWD_FAULTS]
     parser = argparse.ArgumentParser(description=description,
                                      formatter_class=argparse.ArgumentDefaultsHelpFormatter)
     parser.add_argument("--seed", type=int, default=Random().randrange(10 ** 6),

@@ -98,6 +98,12 @@ def test_writes_told_from_escrow_outlive_their_leader(folder, servers, seed):
     assert counts["strand_leader"] + counts["strand_in_blackout"]
 
 
+def test_a_slow_keeper_is_replaced_and_no_told_write_is_lost(folder):
+    counts = counts_of_a_good_run(folder, "--seed", 9, "--seconds", 20, "--pause", 15, "--clinic-rate", 1000,
+                                  "--far", "only", "--faults", "slow_keeper")
+    assert counts["keepers_replaced"]
+
+
 def test_agents_that_nap_beside_a_crowded_leader_break_no_promise(folder):
     counts = counts_of_a_good_run(folder, "--seed", 8, "--seconds", 20, "--pause", 15, "--clinic-rate", 0,
                                   "--crowded", "--faults", "crash", "freeze", "transfer", "cut_agent_5s",
