@@ -34,7 +34,10 @@ Relaying at that load had also saved nothing: 172 agents took 4,500 packets a se
 | **Hand over on steal, to a follower with far less** | Chosen (e17f244). Each server knows its own, and the status call carries it to the leader. |
 | Follow the calmest machine closely | A handover with 1,000 agents stalled saves for up to 1 s. More than one in 100 s sets the p99 by itself. |
 
-So the threshold is high, 75% of a core. It cuts off the worst, and can't bring a host that steals 40% within the goal.
+So the threshold is high. It cuts off the worst, and can't bring a host that steals 40% within the goal.
+
+The first rule was a mean of 75% over 2 s. In the fault rig it moved the lead between servers on one machine: the leader saw a short burst a sample before its follower did.
+It now needs 50% in ten samples of twelve, and compares that with the follower's mean.
 
 A keeper is cheap to change: each writer pays one more round trip. So keepers do follow the quickest follower, by the time that entries take to reach its disk (df83307).
 

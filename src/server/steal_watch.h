@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <optional>
 #include <utility>
 
 #include "server/survey.h"
@@ -15,7 +16,7 @@ class StealWatch {
 
   // All the time that the host has kept this machine's cores waiting.
   void on_sample(Instant now, Duration stolen);
-  // Of one core, over the last two seconds.
+  // Of one core, over the last three seconds.
   uint64_t percent() const { return percent_; }
 
   // While leading. A voter whose machine has been far less disturbed, if it is time to hand over to it.
@@ -23,8 +24,11 @@ class StealWatch {
   void on_new_term(Instant now);
 
  private:
-  std::deque<std::pair<Instant, Duration>> samples_;
+  std::optional<std::pair<Instant, Duration>> last_;
+  std::deque<uint64_t> samples_;
   uint64_t percent_ = 0;
+  uint64_t lasting_percent_ =
+      0;  // Nearly all samples are at least this, so a short burst counts for nothing.
   Instant rests_until_;
 };
 

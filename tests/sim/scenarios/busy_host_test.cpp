@@ -37,13 +37,13 @@ INSTANTIATE_TEST_SUITE_P(Seeds, BusyHost, some_seeds());
 
 TEST_P(BusyHost, ALeaderOnOneHandsOverToACalmFollower) {
   ServerProcess& calm = follower(GetParam() % 2);
-  run_with(3s, {{first, 2}, {&follower(1 - GetParam() % 2), 1}});
+  run_with(4s, {{first, 2}, {&follower(1 - GetParam() % 2), 1}});
   EXPECT_EQ(&leader(), &calm);
   EXPECT_EQ(world().log().terms_led(), 2);
 }
 
 TEST_P(BusyHost, ALeaderStaysIfItLosesLittleOrItsFollowersLoseMuchToo) {
-  run_with(10s, {{first, 0.5}});
+  run_with(10s, {{first, 0.4}});
   follower(0).kill();
   run_with(10s, {{first, 2}, {&follower(1), 1.5}});
   EXPECT_EQ(world().log().terms_led(), 1);
@@ -52,6 +52,20 @@ TEST_P(BusyHost, ALeaderStaysIfItLosesLittleOrItsFollowersLoseMuchToo) {
 TEST_P(BusyHost, OnePauseMovesNothing) {
   run_with(1ms, {{first, 8}});
   run_with(5s, {});
+  EXPECT_EQ(world().log().terms_led(), 1);
+}
+
+TEST_P(BusyHost, ServersOnOneMachineKeepTheirLeaderThoughItSeesEachBurstFirst) {
+  const std::map<ServerProcess*, double> followers{{&follower(0), 8}, {&follower(1), 8}};
+  auto all = followers;
+  all[first] = 8;
+  for (const Duration burst : {250ms, 1000ms, 4000ms}) {
+    run_with(1ms, {{first, 8}});
+    run_with(1ms, {{first, 8}});
+    run_with(burst, all);
+    run_with(1ms, followers);
+    run_with(4s, {});
+  }
   EXPECT_EQ(world().log().terms_led(), 1);
 }
 
