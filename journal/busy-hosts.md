@@ -19,8 +19,10 @@ and made a save's median 19 ms worse. Machines whose server was not even running
 ## What Larch did wrong
 
 It took the pauses for a full link, and sent 790 agents through followers. That adds a round trip, and every request still passes the paused leader.
-A full link's queue never empties, and a paused machine's does. So the sign is now the *quickest* commit of each 200 ms and not the mean, it must be 6 ms late and not 2,
-and the loop must be busy nine tenths of the time (2724ca4; its parent has the old rule).
+A full link's queue never empties, and a paused machine's does. So the sign is now the *quickest* commit of each 200 ms and not the mean, and it must be 6 ms late and not 2 (2724ca4; its parent has the old rule).
+
+That commit also counted the loop's lag only while nine tenths of its time went to turns with four packets or more. It was wrong: an overloaded leader on two cores then kept its agents,
+and the rig's test of a crowd failed four times in four. Without that condition it passed six times in six. So a badly starved leader still sends agents away, until it hands over.
 
 Relaying at that load had also saved nothing: 172 agents took 4,500 packets a second off the leader, and their batches, 250 µs apart, put 6,000 back. With a link too slow for the peak
 (40 µs a packet, on one machine), spacing batches by a quarter of a commit took a save's p99 from 10.7 s to 0.42 s, in one run each (661ccb1).

@@ -13,7 +13,6 @@ constexpr int kBusyPeriods = 4;            // The burst after a failover is shor
 constexpr uint64_t kPacketsPerAnswer = 3;  // Most reads that leave an agent fetch a range.
 // A loop that sleeps is woken by the first packet, so a turn that finds several was spent working.
 constexpr int kPacketsInBusyTurn = 4;
-constexpr double kFullLoop = 0.9;        // Of its time in such turns.
 constexpr int kPeriodsAveraged = 8;      // A short burst each second must not keep agents away for ever.
 constexpr Duration kLongestTurn = 10ms;  // A longer one is a pause, which fewer agents would not shorten.
 // Each agent that moves has to check its cache again, so only a few move in a period.
@@ -47,10 +46,8 @@ void Spreader::poll(Instant now) {
 }
 
 void Spreader::end_turn(Instant now) {
-  const Duration turn = now - std::exchange(turn_start_, now);
-  if (std::exchange(packets_in_turn_, 0) < kPacketsInBusyTurn) return;
-  period_.busy += turn;
-  period_.turn_squares += std::pow(seconds_in(std::min(turn, kLongestTurn)), 2);
+  const double turn = seconds_in(std::min(now - std::exchange(turn_start_, now), kLongestTurn));
+  if (std::exchange(packets_in_turn_, 0) >= kPacketsInBusyTurn) period_.turn_squares += turn * turn;
 }
 
 void Spreader::end_period(Instant now) {
@@ -71,7 +68,7 @@ void Spreader::end_period(Instant now) {
   // A follower adds about one least commit to each wait, and its own queues.
   const Duration bearable = 2 * std::max(commits_.least(), options_.bearable_queueing);
   const bool link_full = crowded() && queued > bearable;
-  const bool lags = lag_ > options_.most_loop_lag && seconds_in(ended.busy) > kFullLoop * seconds;
+  const bool lags = lag_ > options_.most_loop_lag;
   const double wanted = packets_to_keep(all, followers.size(), link_full || lags);
   busy_periods_ = direct > wanted ? busy_periods_ + 1 : 0;
   if (busy_periods_ >= kBusyPeriods && links_.size() >= options_.fewest_agents_to_spread) {

@@ -43,7 +43,6 @@ class Spreader {
     Instant start;
     uint64_t direct = 0;  // Packets.
     uint64_t relayed = 0;
-    Duration busy{};
     double turn_squares = 0;            // In seconds squared.
     std::vector<Duration> round_trips;  // To direct agents.
   };

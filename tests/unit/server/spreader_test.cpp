@@ -154,10 +154,12 @@ TEST_F(Spreading, CommitsThatQueueElsewhereThanInTheLeadersLinkMoveNobody) {
   EXPECT_GT(links.relayed_count(), 50);
 }
 
-TEST_F(Spreading, AHostThatKeepsPausingTheLeaderMovesNobody) {
+TEST_F(Spreading, ALinkThatKeepsPausingButEmptiesInBetweenMovesNobody) {
   for (int pause = 0; pause < 100; ++pause) {
-    run(15ms, 100us, 2);
-    run(25ms, 25ms, 500);
+    commit_time = 2ms;
+    run(3ms, 100us, 2);
+    commit_time = 40ms;
+    run(40ms, 100us, 2);
   }
   EXPECT_EQ(links.relayed_count(), 0);
 }
