@@ -39,9 +39,13 @@ Relaying at that load had also saved nothing: 172 agents took 4,500 packets a se
 So the threshold is high. It cuts off the worst, and can't bring a host that steals 40% within the goal.
 
 The first rule was a mean of 75% over 2 s. In the fault rig it moved the lead between servers on one machine: the leader saw a short burst a sample before its follower did.
-It now needs 50% in ten samples of twelve, and compares that with the follower's mean.
+It now needs 50% in ten samples of twelve, and compares that with the follower's mean. A follower still looks calm for its first 3 s; that is not fixed.
 
 A keeper is cheap to change: each writer pays one more round trip. So keepers do follow the quickest follower, by the time that entries take to reach its disk (df83307).
+
+**What came of it.** On a second thousand machines (661ccb1) the lead moved three times, in 0.14 to 0.27 s, all outside the measured runs. The serial save took 112 round trips, against 133 for 0.4.0
+and a goal of 100. But the hosts were slower, so in milliseconds it was worse: 336 against 277. We have no run of old and new on the same machines. An echo to the leader, which shares no code with Larch, had a
+p99 of 17 ms with its tunnel 57% busy. So what is left is that tunnel, and 8,200 of its packets each way are the calls themselves. Fewer would need a write that doesn't visit the leader.
 
 ## At ten times the peak
 
