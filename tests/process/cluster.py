@@ -1,5 +1,6 @@
 """A real cluster for tests: `larch up` in a folder, with each process open to faults."""
 
+import contextlib
 import json
 import os
 import random
@@ -21,8 +22,8 @@ _claims = []
 def free_ports(count):
     """The first of `count` free ports in a row, which no other test process will pick."""
     assert count <= 32
-    while True:
-        first = random.SystemRandom().randrange(20000, 32000, 32)
+    blocks = range(20000, 32000, 32)
+    for first in random.SystemRandom().sample(blocks, len(blocks)):
         claim = socket.socket(socket.AF_UNIX)
         try:
             claim.bind(f"\0larch-test-ports-{first}")
@@ -33,6 +34,16 @@ def free_ports(count):
             continue
         _claims.append(claim)
         return first
+    raise AssertionError("other tests have claimed every block of ports")
+
+
+@contextlib.contextmanager
+def ports_given_back():
+    """Those that were claimed meanwhile."""
+    earlier = len(_claims)
+    yield
+    while len(_claims) > earlier:
+        _claims.pop().close()
 
 
 def wait_for(condition, timeout=60, what="a condition"):

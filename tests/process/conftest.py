@@ -4,7 +4,14 @@ from pathlib import Path
 
 import pytest
 
-from cluster import Cluster
+from cluster import Cluster, ports_given_back
+
+
+@pytest.fixture(autouse=True)
+def ports():
+    """The suite would else hold over half of them by its end."""
+    with ports_given_back():
+        yield
 
 
 @pytest.fixture
