@@ -60,6 +60,25 @@ With those, 24 seeds of 2,000 data lines and 24 of 500 lock lines agree.
   60 processes fought in pairs for 40 s, with 1 s timeouts and holds of 0.94 to 1.06 s: 1,197 grants, 1,029 timeouts,
   no error and no overlap. I didn't run it without the margin.
 
+## A timeout that runs out before the first reply
+
+GT.M ignores its timer until it hears "blocked". If a cut-off has outlasted the timeout, it then asks to wait and cancels, some microseconds apart.
+A reply that lands between the two raises `BADSRVRNETMSG`, and two replies in one read hang it.
+
+| Option | Result |
+|---|---|
+| Pause 25 ms between the two replies (bad2945) | Passed on a calm machine, and failed one run in six beside busy loops. No pause is long enough for a process without a core. |
+| An urgent byte between the replies, since a read stops at one | Not built. By its published source, the client would then lose the event that ends its read. |
+| Ask the kernel whether the program's socket has been read | Not built. It ends the hang, but not the `BADSRVRNETMSG`. |
+| **Answer a wait only while its process sleeps and has sent nothing more** | Chosen. The process can't sleep between its request and its cancel. It costs no further read of `/proc`. |
+
+I had taken the first for a fix, since its test failed before it and passed after. That test left the scheduler to make the race, and more load didn't make it likelier: eight runs
+beside twice as many loops all passed. A preloaded library that stalls the program around its socket calls made the paused version fail three runs of three. It also failed three of three with no expiry at all,
+which I hadn't suspected: a grant races the cancel just as an error does.
+
+Reading the client's source also showed that it takes an error which crosses its cancel as the cancel's reply. Larch sent a second reply, which the program would read as the answer to its
+next request. Now it sends none.
+
 ## Seeing a stopped program
 
 GNP's handshake names a process, but a container's ids aren't the agent's, and OMI names none. So a thread lists stopped

@@ -8,6 +8,7 @@ add_executable(rig_check ${checker})
 
 add_library(rig_shim MODULE shim.cpp)
 target_include_directories(rig_shim PRIVATE ${PROJECT_SOURCE_DIR}/tests)
-set_target_properties(rig_shim PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR})
+add_library(rig_preempter MODULE preempter.cpp)
+set_target_properties(rig_shim rig_preempter PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR})
 
-add_custom_target(rig DEPENDS larch rig_record rig_check rig_shim)
+add_custom_target(rig DEPENDS larch rig_record rig_check rig_shim rig_preempter)

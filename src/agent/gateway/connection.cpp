@@ -115,8 +115,12 @@ void Connection::at(Instant time, std::function<void()> task) {
   });
 }
 
-bool Connection::stopped() const {
-  return is_visible_mumps_ ? status_of(far_end_.claimed_process).stopped : host_.stopped.include(far_end_);
+// The socket is asked last, since it by then has whatever an idle process sent before it slept.
+Activity Connection::activity() const {
+  if (!is_visible_mumps_ && host_.stopped.include(far_end_)) return Activity::stopped;
+  const Activity seen = is_visible_mumps_ ? status_of(far_end_.claimed_process).activity : Activity::idle;
+  std::error_code seen_by_the_next_read;
+  return seen == Activity::idle && socket_.available(seen_by_the_next_read) > 0 ? Activity::busy : seen;
 }
 
 void Connection::join_process(const wire::Owner& owner, uint64_t started) {

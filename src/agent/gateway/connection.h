@@ -36,7 +36,7 @@ class Connection final : public Peer, public std::enable_shared_from_this<Connec
   void send(std::string_view bytes) override;
   void close() override;
   bool closing() const override { return closing_; }
-  bool stopped() const override;
+  Activity activity() const override;
   Instant now() const override { return BootClock::now(); }
   void at(Instant time, std::function<void()> task) override;
   std::unique_ptr<AsyncSession> open_session(wire::Owner owner, uint64_t started) override;

@@ -11,6 +11,9 @@
 
 namespace larch::gateway {
 
+// A busy process is running, or wants a core or the disk. A stopped one is held by a signal or a debugger.
+enum class Activity : uint8_t { idle, busy, stopped };
+
 // What the connections from one process know in common. GT.M opens one for each region.
 struct Process {
   // Set for good once any of its sessions has expired, or it has lost a connection that held locks.

@@ -67,6 +67,11 @@ void add_connections(const char* table, const std::set<uint64_t>& inodes,
   }
 }
 
+Activity activity_in(std::string_view state) {
+  if (state == "T" || state == "t") return Activity::stopped;
+  return state == "R" || state == "D" ? Activity::busy : Activity::idle;
+}
+
 }  // namespace
 
 ProcessStatus status_of(uint32_t process) {
@@ -78,10 +83,10 @@ ProcessStatus status_of(uint32_t process) {
   std::istringstream columns(stat.substr(name_end + 2));
   std::string column;
   columns >> column;
-  const bool stopped = column == "T" || column == "t";
+  const Activity activity = activity_in(column);
   for (int i = 0; i < kColumnsUntilStart; ++i) columns >> column;
   const size_t name_start = stat.find('(') + 1;
-  return {stat.substr(name_start, name_end - name_start), stopped, column};
+  return {stat.substr(name_start, name_end - name_start), activity, column};
 }
 
 StoppedProcesses::StoppedProcesses() : thread_([this] { watch(); }) {}
@@ -108,7 +113,8 @@ StoppedProcesses::Scan StoppedProcesses::scan() {
   std::error_code error;
   for (const fs::path& process : list("/proc", error)) {
     const auto id = number_in<uint32_t>(process.filename().native());
-    if (id != 0 && status_of(id).stopped && !add_sockets(process, inodes)) found.unlisted.insert(id);
+    if (id != 0 && status_of(id).activity == Activity::stopped && !add_sockets(process, inodes))
+      found.unlisted.insert(id);
   }
   if (!inodes.empty()) {
     add_connections("/proc/net/tcp", inodes, found.connections);

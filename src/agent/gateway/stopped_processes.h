@@ -9,6 +9,8 @@
 #include <thread>
 #include <utility>
 
+#include "agent/gateway/processes.h"
+
 namespace larch::gateway {
 
 // The far end of a loopback connection.
@@ -20,7 +22,7 @@ struct FarEnd {
 
 struct ProcessStatus {
   std::string program;
-  bool stopped = false;
+  Activity activity = Activity::idle;
   std::string started;  // Tells it from others with its id. Empty if there is no such process.
 };
 ProcessStatus status_of(uint32_t process);

@@ -23,8 +23,9 @@ class Peer {
   virtual void close() = 0;
   // True after close(), and once the program has gone or left too many replies unread.
   virtual bool closing() const = 0;
-  // By a signal or a debugger, as of a second ago at most, and as of now for a `mumps` that can be seen.
-  virtual bool stopped() const = 0;
+  // As of now for a `mumps` that can be seen. Of any other program, only a stop is known, within a second.
+  // Bytes from it that are still to be delivered make any program busy.
+  virtual Activity activity() const = 0;
   virtual Instant now() const = 0;
   // There is one timer, so this replaces any task that has not run yet.
   virtual void at(Instant time, std::function<void()> task) = 0;

@@ -8,6 +8,10 @@
 namespace larch::gnp {
 namespace {
 
+using gateway::Activity;
+
+// GT.M hangs if a grant and the reply to its cancel reach it in one read.
+constexpr Duration kPauseAfterCrossing = 25ms;
 // GT.M raises BADSRVRNETMSG if one region's grant of a LOCK comes after another region's refusal.
 constexpr Duration kRefusalDelay = 25ms;
 // GT.M raises BADSRVRNETMSG if a reply lands just as its timer fires. The timeout is never sent, but nearly
@@ -16,6 +20,10 @@ constexpr Duration kTimerMargin = 30ms;
 // For the same reason no wait is answered while its process is stopped, or just after: its timer fires as it
 // wakes.
 constexpr Duration kLookAgainIfStopped = 100ms;
+// No pause is long enough for a process that is kept from its core, so replies also wait until it sleeps.
+// But not for ever: the process that is seen may be a stranger with the same id.
+constexpr Duration kLookAgainIfBusy = 1ms;
+constexpr Duration kBusyPatience = 5s;
 // In GT.M a cycle of timed LOCKs ends with a timeout, which programs expect, and not with an error, which
 // they don't. So a wait in a cycle is tried again, and fails only once it has outlasted the usual timeouts.
 constexpr auto kDeadlockPatience = 10s;
@@ -96,11 +104,21 @@ void Locks::acquire(std::optional<std::chrono::milliseconds> timeout, Callback d
 
 void Locks::handle(AwaitLock /*request*/) {
   if (!attempt_) return finish_({});  // Its cancel overtook it.
+  // A client whose timer ran out before it was told to wait asks to wait all the same, and then cancels.
+  if (peer_.now() - attempt_->started >= 1s) return wait_from(peer_.now() + kTimerMargin);
   wait();
+}
+
+void Locks::wait_from(Instant time) {
+  wait_ = Wait::on_timer;
+  peer_.at(time, [this] {
+    if (wait_ == Wait::on_timer) wait();
+  });
 }
 
 void Locks::wait() {
   wait_ = Wait::in_cluster;
+  if (peer_.process().expired) return on_wait_ended(expiry());
   acquire(attempt_->longest_wait, [this](const Result& result) { on_wait_ended(result); });
 }
 
@@ -109,31 +127,28 @@ void Locks::on_wait_ended(const Result& result) {
   const Instant now = peer_.now();
   if (result.status == Status::deadlock) {
     attempt_->deadlocked_since = attempt_->deadlocked_since.value_or(now);
-    if (now - *attempt_->deadlocked_since < kDeadlockPatience) {
-      return peer_.at(now + kDeadlockRetry, [this] {
-        if (wait_ == Wait::on_timer) wait();
-      });
-    }
+    if (now - *attempt_->deadlocked_since < kDeadlockPatience) return wait_from(now + kDeadlockRetry);
   }
-  end_wait_at(clear_of_timer(attempt_->started, now),
-              result.ok() ? lock_reply(LockReply::granted) : error_reply(result));
+  end_wait_at(now, result);
 }
 
-void Locks::end_wait_at(Instant time, std::string reply) {
-  auto end = [this, reply = std::move(reply)] {
+void Locks::end_wait_at(Instant time, Result result) {
+  time = clear_of_timer(attempt_->started, time);
+  unless_busy(time, time + kBusyPatience, [this, result = std::move(result)](Activity activity) {
     if (wait_ != Wait::on_timer) return;
-    if (peer_.stopped()) return wait_again_once_awake();
+    if (activity == Activity::stopped) return wait_again_once_awake();
+    if (result.ok() && peer_.process().expired) return wait();
+    const Instant now = peer_.now();
+    if (clear_of_timer(attempt_->started, now) > now) return end_wait_at(now, result);
     wait_ = Wait::none;
-    attempt_->wait_answered = true;
-    finish_(reply);
-  };
-  if (time <= peer_.now()) return end();
-  peer_.at(time, std::move(end));
+    attempt_->answer_to_wait = result.ok() ? Answer::grant : Answer::error;
+    finish_(result.ok() ? lock_reply(LockReply::granted) : error_reply(result));
+  });
 }
 
 // The answer isn't kept, since the lease may end meanwhile, and a grant with it.
 void Locks::wait_again_once_awake() {
-  peer_.at(peer_.now() + kLookAgainIfStopped, [this, was_stopped = peer_.stopped()] {
+  peer_.at(peer_.now() + kLookAgainIfStopped, [this, was_stopped = peer_.activity() == Activity::stopped] {
     if (wait_ == Wait::on_timer) was_stopped ? wait_again_once_awake() : wait();
   });
 }
@@ -152,19 +167,25 @@ void Locks::drop_wait() {
   finish_({});
 }
 
-// A grant that crossed the cancel has been ignored by the client, so it is taken back.
+// A grant that crossed the cancel has been ignored by the client, so it is taken back. An error that crossed
+// it is read as its reply, and one more would be read as the reply to the next request.
 void Locks::handle(CancelLock request) {
   const bool latest = attempt_ && attempt_->request.serial == request.serial;
-  const bool crossed = latest && attempt_->wait_answered;
+  const Answer crossed = latest ? attempt_->answer_to_wait : Answer::none;
   std::vector<Key> names = latest ? undo_grant() : std::vector<Key>();
   settle();
-  unlock(std::move(names), lock_reply(LockReply::released),
-         crossed ? peer_.now() + kPauseAfterCrossing : Instant{});
+  if (crossed == Answer::error && request.urgent) return unlock(std::move(names), "", finish_);
+  std::string reply = peer_.process().expired ? error_reply(expiry()) : lock_reply(LockReply::released);
+  if (crossed == Answer::none) return unlock(std::move(names), std::move(reply), finish_);
+  unlock(std::move(names), std::move(reply),
+         [this, time = peer_.now() + kPauseAfterCrossing](std::string last) {
+           finish_once_grant_is_read(time, std::move(last));
+         });
 }
 
 void Locks::handle(SuspendLock /*request*/) {
-  if (attempt_) attempt_->wait_answered = false;
-  unlock(undo_grant(), lock_reply(LockReply::suspended));
+  if (attempt_) attempt_->answer_to_wait = Answer::none;
+  unlock(undo_grant(), lock_reply(LockReply::suspended), finish_);
 }
 
 void Locks::handle(const Release& request) {
@@ -172,14 +193,14 @@ void Locks::handle(const Release& request) {
   if (parts_.size() > kMaxLockNames) return refuse_long_list();
   std::vector<Key> names = holds_.release(request.claim, parts_);
   settle();
-  unlock(std::move(names), lock_reply(LockReply::released));
+  unlock(std::move(names), lock_reply(LockReply::released), finish_);
 }
 
 void Locks::handle(ReleaseAll request) {
   // GT.M has lost another connection. The program didn't ask for this.
   if (!request.answered && holds_any()) peer_.process().expired = true;
   settle();
-  unlock(holds_.release_all(request.claim), request.answered ? lock_reply(LockReply::released) : "");
+  unlock(holds_.release_all(request.claim), request.answered ? lock_reply(LockReply::released) : "", finish_);
 }
 
 void Locks::settle() {
@@ -192,21 +213,39 @@ std::vector<Key> Locks::undo_grant() {
   return holds_.undo(*std::exchange(attempt_->grant, std::nullopt));
 }
 
-void Locks::unlock(std::vector<Key> names, std::string reply, Instant not_before) {
-  if (names.empty()) return finish_at(not_before, std::move(reply));
+void Locks::unlock(std::vector<Key> names, std::string reply, const Finish& finish) {
+  if (names.empty()) return finish(std::move(reply));
   const auto part = names.end() - static_cast<ptrdiff_t>(std::min(names.size(), kMaxLockNames));
   Unlock command{.names = {std::make_move_iterator(part), std::make_move_iterator(names.end())}};
   names.erase(part, names.end());
-  session_.execute(std::move(command), [this, names = std::move(names), reply = std::move(reply),
-                                        not_before](const Result& result) {
-    if (result.ok()) return unlock(names, reply, not_before);
-    finish_at(not_before, reply.empty() ? reply : error_reply(result));
-  });
+  session_.execute(std::move(command),
+                   [this, names = std::move(names), reply = std::move(reply), finish](const Result& result) {
+                     if (result.ok()) return unlock(names, reply, finish);
+                     finish(reply.empty() ? reply : error_reply(result));
+                   });
 }
 
 void Locks::finish_at(Instant time, std::string reply) {
   if (time <= peer_.now()) return finish_(std::move(reply));
   peer_.at(time, [this, reply = std::move(reply)] { finish_(reply); });
+}
+
+void Locks::finish_once_grant_is_read(Instant time, std::string reply) {
+  unless_busy(time, time + kBusyPatience, [this, reply = std::move(reply)](Activity activity) {
+    if (activity == Activity::stopped)
+      return finish_once_grant_is_read(peer_.now() + kLookAgainIfStopped, reply);
+    finish_(reply);
+  });
+}
+
+void Locks::unless_busy(Instant time, Instant patient_until, std::function<void(Activity)> task) {
+  auto look = [this, patient_until, task = std::move(task)] {
+    const Activity activity = peer_.activity();
+    if (activity != Activity::busy || peer_.now() >= patient_until) return task(activity);
+    unless_busy(peer_.now() + kLookAgainIfBusy, patient_until, task);
+  };
+  if (time <= peer_.now()) return look();
+  peer_.at(time, std::move(look));
 }
 
 }  // namespace larch::gnp

@@ -8,9 +8,6 @@
 
 namespace larch::gnp {
 
-// GT.M hangs if the reply to a wait and the reply to its cancel reach it in one read.
-inline constexpr Duration kPauseAfterCrossing = 25ms;
-
 // The lock half of one connection. It takes one request at a time, and each ends with one call of `finish`,
 // at once or later, with the reply or with nothing where GT.M expects none.
 class Locks {
@@ -37,6 +34,7 @@ class Locks {
   bool may_hold_any() const { return holds_any() || attempt_.has_value(); }
 
  private:
+  enum class Answer { none, grant, error };
   // One LOCK or ZALLOCATE command, from its first frame until the client is known to have seen its outcome.
   struct Attempt {
     LockRequest request;
@@ -44,7 +42,7 @@ class Locks {
     std::optional<Holds::Before> grant;
     std::optional<Instant> deadlocked_since;
     std::optional<std::chrono::milliseconds> longest_wait;
-    bool wait_answered = false;
+    Answer answer_to_wait = Answer::none;
   };
   enum class Wait { none, in_cluster, on_timer, interrupted };
 
@@ -53,13 +51,16 @@ class Locks {
   void try_now();
   void acquire(std::optional<std::chrono::milliseconds> timeout, Callback done);
   void wait();
+  void wait_from(Instant time);
   void on_wait_ended(const Result& result);
-  void end_wait_at(Instant time, std::string reply);
+  void end_wait_at(Instant time, Result result);
   void wait_again_once_awake();
   void drop_wait();
   std::vector<Key> undo_grant();
-  void unlock(std::vector<Key> names, std::string reply, Instant not_before = {});
+  void unlock(std::vector<Key> names, std::string reply, const Finish& finish);
   void finish_at(Instant time, std::string reply);
+  void finish_once_grant_is_read(Instant time, std::string reply);
+  void unless_busy(Instant time, Instant patient_until, std::function<void(gateway::Activity)> task);
 
   gateway::Peer& peer_;
   AsyncSession& session_;

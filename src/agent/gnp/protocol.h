@@ -56,6 +56,7 @@ struct LockRequest {
 struct AwaitLock {};
 struct CancelLock {
   uint8_t serial = 0;
+  bool urgent = false;  // The client was still waiting for another reply when it sent this.
 };
 struct SuspendLock {};
 struct ResumeLock {};
@@ -94,5 +95,8 @@ std::string read_reply(const ReadRequest& request, const Result& result);
 std::string update_reply(UpdateKind kind, const Result& result);
 std::string lock_reply(LockReply reply);
 std::string error_reply(const Result& failure);
+
+// What every request of an expired process gets.
+Result expiry();
 
 }  // namespace larch::gnp

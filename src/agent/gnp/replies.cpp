@@ -110,6 +110,10 @@ std::string update_reply(UpdateKind kind, const Result& result) {
 
 std::string lock_reply(LockReply reply) { return sealed(Frame(reply)); }
 
+Result expiry() {
+  return Result::failure(Status::expired, "this process's session has ended, and its locks are gone");
+}
+
 std::string error_reply(const Result& failure) {
   std::string name(name_of(failure.status));
   std::transform(name.begin(), name.end(), name.begin(), [](unsigned char c) { return std::toupper(c); });

@@ -10,6 +10,9 @@ namespace {
 
 using gateway::ByteReader;
 
+// Marks the cancel that stands for an urgent byte. GT.M never sends this flag.
+constexpr char kUrgentFlag = 1;
+
 enum class Type : uint8_t {
   release_all = 0x02,
   cancel = 0x03,
@@ -155,9 +158,10 @@ Request parse_fields(ByteReader in) {
       return SuspendLock{};
     case Type::resume:
       return ResumeLock{};
-    case Type::cancel:
-      in.take(1);
-      return CancelLock{in.number<uint8_t>()};
+    case Type::cancel: {
+      const bool urgent = in.number<uint8_t>() == kUrgentFlag;
+      return CancelLock{.serial = in.number<uint8_t>(), .urgent = urgent};
+    }
     case Type::release: {
       LockRequest list = parse_lock_list({}, in);
       return Release{list.claim, std::move(list.names)};
@@ -186,7 +190,7 @@ Request parse(std::string_view frame) {
 }
 
 std::string cancel_frame(uint8_t serial) {
-  return {0, 3, static_cast<char>(Type::cancel), 0, static_cast<char>(serial)};
+  return {0, 3, static_cast<char>(Type::cancel), kUrgentFlag, static_cast<char>(serial)};
 }
 
 }  // namespace larch::gnp

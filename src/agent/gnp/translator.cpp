@@ -21,6 +21,12 @@ bool expects_reply(const Request& request) {
       request);
 }
 
+// Locks refuses a wait and its cancel, since it knows when GT.M can take their replies.
+bool is_refused_at_once_after_expiry(const Request& request) {
+  return !std::holds_alternative<OpenRegion>(request) && !std::holds_alternative<AwaitLock>(request) &&
+         !std::holds_alternative<CancelLock>(request);
+}
+
 class Translator final : public gateway::Translator {
  public:
   explicit Translator(gateway::Peer& peer) : peer_(peer) {}
@@ -86,14 +92,8 @@ class Translator final : public gateway::Translator {
       return finish(error_reply(Result::failure(Status::invalid, "INITPROC must come first, and only once")));
     }
     // Closing instead would make GT.M reconnect by itself, and the program would go on without its locks.
-    if (peer_.process().expired && !std::holds_alternative<OpenRegion>(request)) {
-      const auto expiry =
-          Result::failure(Status::expired, "this process's session has ended, and its locks are gone");
-      if (std::holds_alternative<CancelLock>(request))
-        return peer_.at(peer_.now() + kPauseAfterCrossing,
-                        [this, reply = error_reply(expiry)] { finish(reply); });
-      return finish(expects_reply(request) ? error_reply(expiry) : "");
-    }
+    if (peer_.process().expired && is_refused_at_once_after_expiry(request))
+      return finish(expects_reply(request) ? error_reply(expiry()) : "");
     if (must_wait_for_other_regions(request)) {
       return peer_.at(peer_.now() + kLookAgainAtOtherRegions,
                       [this, request = std::move(request)] { dispatch(request); });

@@ -186,7 +186,7 @@ class FakePeer final : public Peer {
   }
   void close() override { closed = true; }
   bool closing() const override { return closed; }
-  bool stopped() const override { return is_stopped; }
+  Activity activity() const override { return doing; }
   Instant now() const override { return now_; }
   void at(Instant time, std::function<void()> task) override {
     due_ = time;
@@ -213,7 +213,7 @@ class FakePeer final : public Peer {
  public:
   std::string sent;
   bool closed = false;
-  bool is_stopped = false;
+  Activity doing = Activity::idle;
   std::vector<FakeCluster::SessionRecord*> sessions;
   std::unique_ptr<Translator> translator;
 };

@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "agent/gnp/protocol.h"
 #include "agent/gnp/translator.h"
 #include "unit/gateways/fake_cluster.h"
 #include "unit/gateways/gnp_frames.h"
@@ -9,6 +10,7 @@ namespace {
 
 using frames::frame_of;
 using frames::lock_list;
+using gateway::Activity;
 using testing::HasSubstr;
 
 constexpr uint8_t kPlain = 0x00;
@@ -88,6 +90,93 @@ TEST_F(GnpLocks, AGrantThatCrossedTheCancelIsUndoneAndTheRepliesAreKeptApart) {
   EXPECT_EQ(waiter.replies(), released);
 }
 
+TEST_F(GnpLocks, TheReplyToACancelWaitsUntilTheGrantThatItCrossedHasBeenRead) {
+  start_waiting(7);
+  release_holder();
+  ASSERT_EQ(waiter.replies(), granted);
+  waiter.translator->on_urgent(7);
+  for (const Activity doing : {Activity::busy, Activity::stopped, Activity::busy}) {
+    waiter.doing = doing;
+    waiter.advance(200ms);
+    EXPECT_EQ(waiter.replies(), "");
+  }
+  waiter.doing = Activity::idle;
+  waiter.advance(1ms);
+  EXPECT_EQ(waiter.replies(), released);
+}
+
+TEST_F(GnpLocks, AnErrorThatCrossedAnUrgentCancelIsItsOnlyReply) {
+  cluster.deadlocked = true;
+  start_waiting(7);
+  waiter.advance(10500ms);
+  ASSERT_THAT(waiter.replies(), HasSubstr("%LARCH-E-DEADLOCK"));
+  waiter.translator->on_urgent(7);
+  waiter.advance(1s);
+  EXPECT_EQ(waiter.replies(), "");
+  EXPECT_EQ(waiter.exchange(frames::put(Key::of("a"), "x")), frame_of({0x1d}));
+}
+
+TEST_F(GnpLocks, AnOrdinaryCancelIsAnsweredEvenAfterAnError) {
+  start_waiting(7);
+  cluster.expire(*waiter.sessions[0]);
+  ASSERT_THAT(waiter.replies(), HasSubstr("%LARCH-E-EXPIRED"));
+  waiter.exchange(frame_of({0x03, kPlus, 7}));
+  waiter.advance(25ms);
+  EXPECT_THAT(waiter.replies(), HasSubstr("%LARCH-E-EXPIRED"));
+}
+
+TEST_F(GnpLocks, AProcessThatIsToldToWaitLateHasTimeToCancelAndHearsOfItsExpiryOnce) {
+  holder.exchange(lock(1, {"^a"}));
+  waiter.translator->on_bytes(lock(7, {"^a"}));
+  waiter.advance(10500ms);
+  ASSERT_EQ(waiter.replies(), blocked);
+  cluster.expire(*waiter.sessions[0]);
+  EXPECT_EQ(waiter.exchange(frame_of({0x09, kPlus})), "");
+  waiter.translator->on_urgent(7);
+  waiter.advance(1s);
+  EXPECT_EQ(waiter.replies(), error_reply(expiry()));
+}
+
+TEST_F(GnpLocks, AWaitIsRefusedOnceAnotherRegionOfItsProcessHasExpired) {
+  holder.exchange(lock(1, {"^a"}));
+  ASSERT_EQ(waiter.exchange(lock(7, {"^a"})), blocked);
+  release_holder();
+  waiter.process().expired = true;
+  EXPECT_EQ(waiter.exchange(frame_of({0x09, kPlus})), error_reply(expiry()));
+  EXPECT_EQ(cluster.locks_held(), 0);
+}
+
+TEST_F(GnpLocks, NoWaitIsAnsweredWhileItsProcessIsBusyNorAsItSleepsNearAWholeSecond) {
+  start_waiting(7);
+  waiter.doing = Activity::busy;
+  release_holder();
+  waiter.advance(500ms);
+  EXPECT_EQ(waiter.replies(), "");
+  waiter.doing = Activity::idle;
+  waiter.advance(490ms);
+  EXPECT_EQ(waiter.replies(), "");
+  waiter.advance(40ms);
+  EXPECT_EQ(waiter.replies(), granted);
+}
+
+TEST_F(GnpLocks, AGrantHeldBackFromABusyProcessIsNotToldAfterItsLeaseHasEnded) {
+  start_waiting(7);
+  waiter.doing = Activity::busy;
+  release_holder();
+  cluster.expire(*waiter.sessions[0]);
+  waiter.doing = Activity::idle;
+  waiter.advance(1ms);
+  EXPECT_EQ(waiter.replies(), error_reply(expiry()));
+}
+
+TEST_F(GnpLocks, AProcessThatNeverSeemsToSleepIsAnsweredInTheEnd) {
+  start_waiting(7);
+  waiter.doing = Activity::busy;
+  release_holder();
+  waiter.advance(5500ms);
+  EXPECT_EQ(waiter.replies(), granted);
+}
+
 TEST_F(GnpLocks, NoWaitIsAnsweredJustAsAWholeSecondRunsOut) {
   start_waiting(7);
   waiter.advance(1990ms);
@@ -99,10 +188,10 @@ TEST_F(GnpLocks, NoWaitIsAnsweredJustAsAWholeSecondRunsOut) {
 
 TEST_F(GnpLocks, NoWaitIsAnsweredUntilAStoppedProcessHasHadTimeToCancel) {
   start_waiting(7);
-  waiter.is_stopped = true;
+  waiter.doing = Activity::stopped;
   release_holder();
   waiter.advance(100ms);
-  waiter.is_stopped = false;
+  waiter.doing = Activity::idle;
   waiter.advance(100ms);
   EXPECT_EQ(waiter.replies(), "");
   waiter.advance(100ms);
@@ -111,10 +200,10 @@ TEST_F(GnpLocks, NoWaitIsAnsweredUntilAStoppedProcessHasHadTimeToCancel) {
 
 TEST_F(GnpLocks, AGrantHeldBackIsNotToldAfterItsLeaseHasEnded) {
   start_waiting(7);
-  waiter.is_stopped = true;
+  waiter.doing = Activity::stopped;
   release_holder();
   cluster.expire(*waiter.sessions[0]);
-  waiter.is_stopped = false;
+  waiter.doing = Activity::idle;
   for (int look = 0; look < 2; ++look) waiter.advance(100ms);
   EXPECT_THAT(waiter.replies(), HasSubstr("%LARCH-E-EXPIRED"));
 }
