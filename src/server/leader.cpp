@@ -78,7 +78,11 @@ void Leader::on_request(Instant now, LinkId link, wire::Request&& request, Write
       proposer_.has_room(frees_locks(request.command) ? kUrgentShare : 1) && has_room_for_reply(now, request);
   const Haste haste = lines_.would_wait(request) ? Haste::with_next : Haste::at_once;
   // Nothing would take an ended session out of its line.
-  if (room && parts_.sessions.admits(request.session)) lines_.on_request(request);
+  if (room && parts_.sessions.admits(request.session)) {
+    lines_.on_request(request);
+    const auto* lock = std::get_if<Lock>(&request.command);
+    if (lock != nullptr && lines_.is_first(request.session.id)) gate_.on_locking(now, link, *lock);
+  }
   if (const auto rousing = lines_.take_rousing()) links_.send(rousing->link, rousing->message);
   if (room && grant_early(now, link, request)) return;
   state::Input input{link, std::move(request)};

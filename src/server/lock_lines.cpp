@@ -30,6 +30,11 @@ bool LockLines::would_wait(const wire::Request& request) const {
   return line != lines_.end() && line->second.sessions.front() != request.session.id;
 }
 
+bool LockLines::is_first(SessionId session) const {
+  const auto member = members_.find(session);
+  return member != members_.end() && lines_.at(member->second.name).sessions.front() == session;
+}
+
 void LockLines::on_request(const wire::Request& request) {
   const SessionId session = request.session.id;
   const auto member = members_.find(session);

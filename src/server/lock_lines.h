@@ -26,6 +26,7 @@ class LockLines {
 
   // Whether it is a lock call that will probably wait.
   bool would_wait(const wire::Request& request) const;
+  bool is_first(SessionId session) const;
   // For each request that is going to get a Reply, and for each Reply.
   void on_request(const wire::Request& request);
   void on_reply(const wire::Reply& reply);

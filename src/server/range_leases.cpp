@@ -30,6 +30,22 @@ void RangeLeases::release(LinkId link, const std::vector<wire::RangeId>& ranges)
 
 bool RangeLeases::clear_for_write(Instant now, LinkId writer, SessionId session,
                                   const std::vector<Span>& spans) {
+  const auto [awaited, more] = recall_others(now, writer, spans);
+  if (awaited != nullptr) {
+    awaited->waiters.push_back(session);
+  } else if (more) {
+    woken_.push_back(session);
+  }
+  return awaited == nullptr && !more;
+}
+
+void RangeLeases::recall_ahead(Instant now, LinkId writer, const Span& span) {
+  const uint64_t before = counters_.recalls;
+  recall_others(now, writer, {span});
+  counters_.recalls_ahead += counters_.recalls - before;
+}
+
+RangeLeases::Round RangeLeases::recall_others(Instant now, LinkId writer, const std::vector<Span>& spans) {
   // A kill of a whole global may meet a million ranges. It recalls them in rounds, so that Raft has its
   // turns.
   std::vector<Holding> others;
@@ -62,23 +78,18 @@ bool RangeLeases::clear_for_write(Instant now, LinkId writer, SessionId session,
       }
       latest = std::max(latest, range.recall);
     }
-    if (!fresh.empty() && holder.lease_end <= now) {
-      take_lapsed(now, link, holder, std::move(fresh));
-      continue;
-    }
     if (!fresh.empty()) {
+      if (holder.lease_end <= now) {
+        take_lapsed(now, link, holder, std::move(fresh));
+        continue;
+      }
       const Instant send_by = ++told > options_.agents_recalled_at_once ? next_turn_to_recall(now) : now;
       start_recall(now, link, holder, false, std::move(fresh), send_by);
     }
     Recall& recall = holder.recalls.at(latest - holder.recalls.front().tag);
     if (recall.deadline > now) awaited = &recall;
   }
-  if (awaited != nullptr) {
-    awaited->waiters.push_back(session);
-  } else if (more) {
-    woken_.push_back(session);
-  }
-  return awaited == nullptr && !more;
+  return {awaited, more};
 }
 
 // The agent can't use them before its next renewal, which takes this along.

@@ -32,6 +32,8 @@ class RangeLeases {
   // Recalls what other agents hold of these spans. If any may still be using it, returns false, and later
   // take_woken() names the session, which must then ask again.
   bool clear_for_write(Instant now, LinkId writer, SessionId session, const std::vector<Span>& spans);
+  // Starts the recalls that such a write would, and nobody waits for them.
+  void recall_ahead(Instant now, LinkId writer, const Span& span);
   // Spaces out the recalls of a write that needs very many.
   void set_recall_gap(Duration gap) { recall_gap_ = gap; }
   // Returns the round trip, if that recall left at once.
@@ -70,6 +72,12 @@ class RangeLeases {
   };
   using Holding = std::pair<LinkId, wire::RangeId>;
 
+  struct Round {
+    Recall* awaited = nullptr;  // Null if no agent can still be using what was recalled.
+    bool more = false;          // There may be ranges that this round didn't reach.
+  };
+
+  Round recall_others(Instant now, LinkId writer, const std::vector<Span>& spans);
   void start_recall(Instant now, LinkId link, Holder& holder, bool all, std::vector<wire::RangeId> ranges,
                     Instant send_by = {});
   void take_lapsed(Instant now, LinkId link, Holder& holder, std::vector<wire::RangeId> ranges);

@@ -25,6 +25,12 @@ bool WriteGate::submit(Instant now, SessionId session, state::Input& input, Hast
   return true;
 }
 
+void WriteGate::on_locking(Instant now, LinkId link, const Lock& lock) {
+  if (lock.mode != LockMode::exclusive || lock.names.empty()) return;
+  const Span span = Span::subtree(lock.names.front());
+  if (edits_.on_lock(Home::of(span))) leases_.recall_ahead(now, link, span);
+}
+
 bool WriteGate::may_pass(Instant now, SessionId session, LinkId link, const std::vector<Span>& spans) {
   if (spans.empty()) return true;
   const auto overlaps_write = [&](const Span& merge) {
@@ -46,7 +52,10 @@ void WriteGate::pass(Instant now, const state::Input& input, std::vector<Span> s
   if (claim && proposer_.added_inputs() > before &&
       std::ranges::none_of(spans, [this](const Span& span) { return has_unapplied_write(span); }))
     receipts_.on_added(input.link, *claim);
-  for (Span& span : spans) note_written(std::move(span));
+  for (Span& span : spans) {
+    edits_.on_write(Home::of(span));
+    note_written(std::move(span));
+  }
 }
 
 void WriteGate::note_written(Span span) { written_.add(proposer_.added_inputs(), std::move(span)); }

@@ -5,6 +5,7 @@
 #include <list>
 #include <map>
 
+#include "server/edit_guess.h"
 #include "server/proposer.h"
 #include "server/range_leases.h"
 #include "server/receipts.h"
@@ -31,6 +32,8 @@ class WriteGate {
   // Takes a Request or a Cancel. False, and the input is left as it was, if there is no room to hold it.
   bool submit(Instant now, SessionId session, state::Input& input, Haste haste = Haste::at_once,
               const Claim& claim = {});
+  // The agent is about to be granted this lock. If a write is likely to follow, its recalls start now.
+  void on_locking(Instant now, LinkId link, const Lock& lock);
   void open_early(Instant now) { opens_at_ = std::min(opens_at_, now); }
   bool is_open() const { return open_; }
   void set_merging(std::vector<Span> spans);
@@ -79,6 +82,7 @@ class WriteGate {
   size_t held_count_ = 0;
   size_t held_bytes_ = 0;
 
+  EditGuess edits_;
   RecentWrites written_;
   std::map<uint64_t, size_t> fills_;  // How many began at each count of applied inputs.
 };
