@@ -18,8 +18,9 @@ const state::Heir* EarlyGrants::heir_after(const wire::Request& request) const {
   const auto found = by_holder_.find(request.session.id);
   if (found == by_holder_.end()) return nullptr;
   const auto& [succession, as_of] = found->second;
-  // All that the holder did under the lock has applied, and nothing logged since can end the wait.
-  if (request.number != succession.next_request || proposer_.has_unapplied_cancel()) return nullptr;
+  // All that the holder did under the lock is safe, and nothing logged since can end the wait.
+  const bool is_safe = request.number == succession.next_request || receipts_.follows_told_sets(request);
+  if (!is_safe || proposer_.has_unapplied_cancel()) return nullptr;
   for (const state::Heir& heir : succession.heirs) {
     if (!frees_only(request.command, heir.name, succession.holds_nothing_else)) continue;
     return proposer_.proposed_time() + state::kMaxTick < as_of + heir.time_left ? &heir : nullptr;

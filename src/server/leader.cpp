@@ -40,7 +40,8 @@ void Leader::on_message(Instant now, Path path, wire::Message&& message) {
   std::visit(Overloaded{
                  [&](wire::Request& request) { on_request(now, link, std::move(request)); },
                  [&](wire::Escrowed& escrowed) {
-                   const Receipts::Claim claim{escrowed.escrow, wire::receipt_for(escrowed)};
+                   const Receipts::Claim claim{escrowed.escrow, wire::receipt_for(escrowed),
+                                               frees_locks(escrowed.request.command)};
                    on_request(now, link, std::move(escrowed.request), claim);
                  },
                  [&](wire::Reads& reads) { on_reads(link, std::move(reads)); },
@@ -84,7 +85,7 @@ void Leader::on_request(Instant now, LinkId link, wire::Request&& request, Write
     if (lock != nullptr && lines_.is_first(request.session.id)) gate_.on_locking(now, link, *lock);
   }
   if (const auto rousing = lines_.take_rousing()) links_.send(rousing->link, rousing->message);
-  if (room && grant_early(now, link, request)) return;
+  if (room && grant_early(now, link, request, claim)) return;
   state::Input input{link, std::move(request)};
   if (room && gate_.submit(now, refusal.session, input, haste, claim)) return;
   lines_.on_reply(refusal);
@@ -95,15 +96,17 @@ void Leader::on_request(Instant now, LinkId link, wire::Request&& request, Write
 }
 
 // It passes the gate by: an unlock recalls nothing, and all that its session has there are repeats.
-bool Leader::grant_early(Instant now, LinkId link, wire::Request& unlock) {
+bool Leader::grant_early(Instant now, LinkId link, wire::Request& unlock, const WriteGate::Claim& claim) {
   if (!frees_locks(unlock.command) || now >= parts_.raft.lease_until() ||
       !parts_.sessions.admits(unlock.session))
     return false;
   const std::optional<EarlyGrants::Grant> grant = early_grants_.grant_for(unlock);
   if (!grant) return false;
   ++parts_.counters.early_grants;
-  proposer_.add(now, {link, state::Handover{std::move(unlock), grant->reply.result.number}},
-                Haste::with_next);
+  // Where escrow pays, the heir's first write is too far off to share a sync, and its Receipt awaits this
+  // commit.
+  gate_.pass(now, {link, state::Handover{std::move(unlock), grant->reply.result.number}}, {}, claim,
+             claim ? Haste::at_once : Haste::with_next);
   lines_.on_early_grant(now, grant->reply);
   links_.send(grant->link, grant->reply);
   return true;

@@ -76,7 +76,7 @@ class Leader {
 
   void on_request(Instant now, LinkId link, wire::Request&& request, WriteGate::Claim claim = {});
   void send_outcome(Instant now, const state::Outgoing& outgoing);
-  bool grant_early(Instant now, LinkId link, wire::Request& unlock);
+  bool grant_early(Instant now, LinkId link, wire::Request& unlock, const WriteGate::Claim& claim);
   void on_reads(LinkId link, wire::Reads&& reads);
   void on_draft(Instant now, LinkId link, wire::Draft&& draft);
   bool has_room_for_reply(Instant now, const wire::Request& request);
@@ -99,7 +99,7 @@ class Leader {
   WriteGate gate_;
   ReadService reads_;
   LockLines lines_;
-  EarlyGrants early_grants_{proposer_};
+  EarlyGrants early_grants_{proposer_, receipts_};
   CommitTimer commits_;
   Spreader spreader_;
   EscrowSwitch escrow_switch_;

@@ -42,7 +42,7 @@ void LockLines::on_request(const wire::Request& request) {
     if (member != members_.end() && member->second.name == *name) return;
     leave(session);
     std::list<SessionId>& line = lines_[*name].sessions;
-    members_[session] = {*name, line.insert(line.end(), session), request.route};
+    members_[session] = {*name, line.insert(line.end(), session), request.route, request.number};
   } else if (member != members_.end() && frees(request.command, member->second.name)) {
     // No range is leased while a write to it is unapplied, as one that is pipelined with its unlock may be.
     if (request.confirmed + 1 == request.number) return leave(session);
@@ -54,7 +54,8 @@ void LockLines::on_request(const wire::Request& request) {
 
 void LockLines::on_reply(const wire::Reply& reply) {
   const auto found = members_.find(reply.session);
-  if (found == members_.end()) return;
+  // After a Receipt, a client moves on before its Reply is due.
+  if (found == members_.end() || reply.number < found->second.joined_with) return;
   Member& member = found->second;
   const bool refused = !std::exchange(member.answered, true) && !reply.result.ok();
   if (refused || (member.leaves_with && reply.number >= member.leaves_with)) return leave(reply.session);

@@ -52,6 +52,7 @@ class LockLines {
     std::string name;
     std::list<SessionId>::iterator place;
     wire::Route route;
+    RequestNumber joined_with;
     bool answered = false;
     bool rouses_next = false;
     RequestNumber leaves_with;

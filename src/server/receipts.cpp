@@ -1,25 +1,48 @@
 #include "server/receipts.h"
 
+#include <algorithm>
+
 namespace larch::server {
 
-void Receipts::on_added(LinkId link, const Claim& claim) {
-  const SessionId session = claim.receipt.session;
+RequestNumber Receipts::last_sure(SessionId session) const {
   const auto told = told_.find(session);
-  const RequestNumber before = told == told_.end() ? sessions_.used_by(session) : told->second;
-  if (claim.receipt.number != before + 1 || has_large_merges_ || proposer_.has_unapplied_merge()) return;
-  unsynced_.push_back({proposer_.added_inputs(), link, claim});
+  return told == told_.end() ? sessions_.used_by(session) : told->second.latest;
+}
+
+void Receipts::on_added(LinkId link, const Claim& claim) {
+  if (has_large_merges_ || proposer_.has_unapplied_merge()) return;
+  const Logged logged{proposer_.added_inputs(), link, claim};
+  const RequestNumber next = last_sure(claim.receipt.session) + 1;
+  if (claim.receipt.number == next) unsynced_.push_back(logged);
+  if (claim.receipt.number == next + 1) early_.push_back(logged);
+}
+
+void Receipts::admit_those_no_longer_early() {
+  std::erase_if(early_, [this](const Logged& logged) {
+    if (logged.input <= proposer_.applied_inputs()) return true;
+    if (sessions_.used_by(logged.claim.receipt.session) + 1 != logged.claim.receipt.number) return false;
+    unsynced_.insert(std::ranges::upper_bound(unsynced_, logged.input, {}, &Logged::input), logged);
+    return true;
+  });
+}
+
+bool Receipts::follows_told_sets(const wire::Request& request) const {
+  const auto told = told_.find(request.session.id);
+  return told != told_.end() && !told->second.frees_locks && told->second.latest + 1 == request.number &&
+         request.confirmed == told->second.latest;
 }
 
 bool Receipts::on_reply(const wire::Reply& reply) {
   const auto told = told_.find(reply.session);
   if (told == told_.end() || !state::uses_number(reply)) return false;
-  if (reply.number >= told->second) told_.erase(told);
+  if (reply.number >= told->second.latest) told_.erase(told);
   return true;
 }
 
 void Receipts::on_applied(const state::Outcome& outcome) {
   has_large_merges_ = outcome.has_large_merges;
   for (const SessionId session : outcome.ended) told_.erase(session);
+  admit_those_no_longer_early();
 }
 
 void Receipts::poll(Instant now) {
@@ -35,8 +58,9 @@ void Receipts::poll(Instant now) {
     if (!open || claim.escrow != open || receipt.number <= sessions_.used_by(receipt.session) ||
         !sessions_.contains(receipt.session) || proposer_.unapplied_expiry())
       continue;
-    told_[receipt.session] = receipt.number;
-    last_told_ = input;
+    Told& told = told_[receipt.session];
+    told = {receipt.number, told.frees_locks || claim.frees_locks};
+    last_told_ = std::max(last_told_, input);
     ++counters_.receipts;
     links_.send(link, receipt);
   }

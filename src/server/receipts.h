@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <deque>
+#include <vector>
 
 #include "server/links.h"
 #include "server/proposer.h"
@@ -18,6 +19,7 @@ class Receipts {
   struct Claim {
     EscrowId escrow;
     wire::Receipt receipt;
+    bool frees_locks = false;
   };
 
   Receipts(const consensus::Raft& raft, const SessionRoll& sessions, const Proposer& proposer, Links& links,
@@ -34,14 +36,23 @@ class Receipts {
 
   // Callers may know of every input up to this one, so a read must not miss any.
   uint64_t last_told() const { return last_told_; }
+  // Whether the calls before this one that are yet to apply are all sets, which its client knows to be done.
+  bool follows_told_sets(const wire::Request& request) const;
 
  private:
-  struct Unsynced {
+  struct Logged {
     uint64_t input = 0;
     LinkId link;
     Claim claim;
   };
+  // A session's Receipts, until the latest has applied.
+  struct Told {
+    RequestNumber latest;
+    bool frees_locks = false;
+  };
 
+  RequestNumber last_sure(SessionId session) const;
+  void admit_those_no_longer_early();
   void announce_to(Instant now, LinkId link);
 
   const consensus::Raft& raft_;
@@ -51,8 +62,9 @@ class Receipts {
   Counters& counters_;
   EscrowId announced_;
   bool has_large_merges_ = true;
-  std::deque<Unsynced> unsynced_;
-  absl::flat_hash_map<SessionId, RequestNumber> told_;  // The latest, until it has applied.
+  std::vector<Logged> early_;  // Behind an unapplied call with no Receipt, as a lock that was granted early.
+  std::deque<Logged> unsynced_;
+  absl::flat_hash_map<SessionId, Told> told_;
   uint64_t last_told_ = 0;
 };
 

@@ -32,6 +32,9 @@ class WriteGate {
   // Takes a Request or a Cancel. False, and the input is left as it was, if there is no room to hold it.
   bool submit(Instant now, SessionId session, state::Input& input, Haste haste = Haste::at_once,
               const Claim& claim = {});
+  // Logs it with no check, so no cache may hold these spans.
+  void pass(Instant now, const state::Input& input, std::vector<Span> spans, const Claim& claim,
+            Haste haste = Haste::at_once);
   // The agent is about to be granted this lock. If a write is likely to follow, its recalls start now.
   void on_locking(Instant now, LinkId link, const Lock& lock);
   void open_early(Instant now) { opens_at_ = std::min(opens_at_, now); }
@@ -60,8 +63,6 @@ class WriteGate {
 
   // If not, the session will be woken.
   bool may_pass(Instant now, SessionId session, LinkId link, const std::vector<Span>& spans);
-  void pass(Instant now, const state::Input& input, std::vector<Span> spans, const Claim& claim,
-            Haste haste = Haste::at_once);
   void note_written(Span span);
   void resume(Instant now, SessionId session);
 

@@ -19,6 +19,11 @@ wire::ConnectionId ClientProcess::dial(const std::string& address) {
   return Process::dial(address);
 }
 
+void ClientProcess::send(wire::ConnectionId connection, const wire::Message& message) {
+  if (const auto* request = std::get_if<wire::Request>(&message)) history_.on_sent(*request);
+  Process::send(connection, message);
+}
+
 Caller& ClientProcess::open_caller() {
   return callers_.emplace_back(timeline(), history_, *core_, name(), std::nullopt);
 }

@@ -21,6 +21,7 @@ class ClientProcess final : public Process {
   Caller& open_caller();
   std::list<Actor>& actors() { return actors_; }
   wire::ConnectionId dial(const std::string& address) override;
+  void send(wire::ConnectionId connection, const wire::Message& message) override;
   wire::Endpoint& endpoint() override { return *core_; }
 
  private:

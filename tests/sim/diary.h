@@ -36,13 +36,15 @@ struct Diary {
     std::optional<Result> effect;  // What the model answered, once it has applied.
     Version version = 0;
     bool refused = false;  // The caller was told that it did not apply.
+    // Set when another session gets the lock that it was made under: Diary::confirmed at that time.
+    std::optional<RequestNumber> outrun_after;
   };
 
   uint32_t number = 0;                    // Sent as the owner's user, which ties it to the log.
   const AsyncSession* session = nullptr;  // While the caller has it.
   std::deque<Write> writes;
-  size_t next_write = 0;  // All before it have applied, or never may.
-  size_t outrun = 0;      // Writes before this were made under a lock that another session has got since.
+  size_t next_write = 0;    // All before it have applied, or never may.
+  RequestNumber confirmed;  // The library has said that it has every reply up to this.
   Version seen = 0;
   std::vector<Hold> holds;      // As the caller believes.
   std::vector<size_t> unlocks;  // For each call that frees locks, how many writes came before it.

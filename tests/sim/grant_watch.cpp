@@ -119,13 +119,14 @@ void GrantWatch::compare(const Diary& diary, const Call& call) {
   }
 }
 
-Version GrantWatch::on_told(Diary& diary, const Start& start, const Lock& lock, const Result& result) {
+GrantWatch::Floor GrantWatch::on_told(Diary& diary, const Start& start, const Lock& lock,
+                                      const Result& result) {
   next_call(diary);
   Call& call = sessions_[diary.number].call;
   if (call.told || codec::encode(call.lock) != codec::encode(lock)) {
     timeline_.fail("session #{} was granted {}, which is not in the log", diary.number,
                    describe(Command(lock)));
-    return 0;
+    return {};
   }
   call.told = result;
   if (call.outcome) {
@@ -136,20 +137,19 @@ Version GrantWatch::on_told(Diary& diary, const Start& start, const Lock& lock, 
   }
   check_fence(diary, start, result.number);
   // A grant may reach a session that has expired since, and been succeeded.
-  if (diary.expired != Time::max()) return 0;
+  if (diary.expired != Time::max()) return {};
 
   // One that waited for its commit also comes after all that the log has before it.
   const bool early =
       !call.outcome || call.outcome->result.number != result.number || handed_over_.contains(result.number);
-  Version least = early ? 0 : call.outcome->version;
-  for (const Key& name : lock.names)
-    least = std::max(least, succeed(diary, {name, lock.mode}, result.number));
+  Floor floor{early ? 0 : call.outcome->version};
+  for (const Key& name : lock.names) succeed(diary, {name, lock.mode}, result.number, floor);
   for (const Key& name : lock.names) {
     const Hold hold{name, lock.mode};
     std::erase_if(tenures_, [&](const Tenure& each) { return each.diary == &diary && each.hold == hold; });
     tenures_.push_back({hold, &diary, result.number, start.unlocks});
   }
-  return least;
+  return floor;
 }
 
 void GrantWatch::check_fence(const Diary& diary, const Start& start, uint64_t fence) {
@@ -161,9 +161,9 @@ void GrantWatch::check_fence(const Diary& diary, const Start& start, uint64_t fe
   highest_told_ = std::max(highest_told_, fence);
 }
 
-// Each write that an earlier holder made before it unlocked has applied by now, or never may.
-Version GrantWatch::succeed(const Diary& diary, const Hold& hold, uint64_t fence) {
-  Version last = 0;
+// Each write that an earlier holder made before it unlocked has applied or been answered by now, or never
+// may.
+void GrantWatch::succeed(const Diary& diary, const Hold& hold, uint64_t fence, Floor& floor) {
   for (const Tenure& tenure : tenures_) {
     if (!conflict(tenure.hold, hold)) continue;
     if (fence <= tenure.fence) {
@@ -174,10 +174,22 @@ Version GrantWatch::succeed(const Diary& diary, const Hold& hold, uint64_t fence
     if (&earlier == &diary) continue;
     const size_t writes =
         tenure.unlock < earlier.unlocks.size() ? earlier.unlocks[tenure.unlock] : earlier.writes.size();
-    earlier.outrun = std::max(earlier.outrun, writes);
-    size_t applied = std::min(writes, earlier.next_write);
-    while (applied > 0 && !earlier.writes[applied - 1].effect) --applied;
-    if (applied > 0) last = std::max(last, earlier.writes[applied - 1].version);
+    for (size_t unapplied = earlier.next_write; unapplied < writes; ++unapplied) {
+      std::optional<RequestNumber>& outrun_after = earlier.writes[unapplied].outrun_after;
+      outrun_after = outrun_after.value_or(earlier.confirmed);
+    }
+    floor.predecessors.push_back({&earlier, writes, earlier.confirmed});
+  }
+}
+
+std::optional<Version> GrantWatch::version_of(const Floor& floor) const {
+  Version last = floor.version;
+  for (const auto& [earlier, writes, confirmed] : floor.predecessors) {
+    const Session& session = sessions_.at(earlier->number);
+    if (earlier->next_write < writes && session.used < confirmed && !session.ended) return std::nullopt;
+    size_t applied = std::min(writes, earlier->next_write);
+    while (applied > 0 && !earlier->writes[applied - 1].effect) --applied;
+    if (applied > 0) last = std::max(last, earlier->writes[applied - 1].version);
   }
   return last;
 }

@@ -15,6 +15,17 @@ class GrantWatch {
     size_t unlocks = 0;  // Of this caller.
   };
 
+  // What a new holder must see.
+  struct Floor {
+    struct Predecessor {
+      const Diary* diary = nullptr;
+      size_t writes = 0;  // Made before it unlocked.
+      RequestNumber confirmed;
+    };
+    Version version = 0;
+    std::vector<Predecessor> predecessors;
+  };
+
   explicit GrantWatch(Timeline& timeline) : timeline_(timeline) {}
 
   // From the log, in order.
@@ -25,8 +36,9 @@ class GrantWatch {
 
   // From callers.
   Start begin_lock(const Diary& diary) const { return {highest_told_, diary.unlocks.size()}; }
-  // Returns the version that the caller must see from now on.
-  Version on_told(Diary& diary, const Start& start, const Lock& lock, const Result& result);
+  Floor on_told(Diary& diary, const Start& start, const Lock& lock, const Result& result);
+  // Nothing, while the log lacks a write that a predecessor's library knew to be done.
+  std::optional<Version> version_of(const Floor& floor) const;
 
   // Whether the log has caught up with every grant that was told.
   bool settled() const { return unsettled_ == 0; }
@@ -72,7 +84,7 @@ class GrantWatch {
   void compare(const Diary& diary, const Call& call);
   Work work_left_under(const Lock& lock) const;
   void check_fence(const Diary& diary, const Start& start, uint64_t fence);
-  Version succeed(const Diary& diary, const Hold& hold, uint64_t fence);
+  void succeed(const Diary& diary, const Hold& hold, uint64_t fence, Floor& floor);
 
   Timeline& timeline_;
   std::map<uint32_t, Session> sessions_;  // By Diary::number.

@@ -70,6 +70,11 @@ void History::on_receipt(Term term, const wire::Receipt& receipt) {
   receipts_.try_emplace({term, receipt.session, receipt.number}, receipts_.size());
 }
 
+void History::on_sent(const wire::Request& request) {
+  if (Diary* diary = find(request.session.id))
+    diary->confirmed = std::max(diary->confirmed, request.confirmed);
+}
+
 // They apply in one entry, so nobody sees the order that it lists them in. Replies of one session, and writes
 // that overlap, keep that order all the same, so the tree ends up as the servers have it.
 void History::put_in_order_of_receipts(Term term, std::vector<state::Outgoing>& recovered) {
@@ -148,7 +153,7 @@ void History::on_reply(const wire::Reply& reply) {
   const Command& command = diary->logged.at(reply.number);
   if (diary->expired != Time::max())
     timeline_.fail("{} applied after its session expired", describe(command));
-  if (writes_tree(command)) take_effect(*diary, command);
+  if (writes_tree(command)) take_effect(*diary, reply.number, command);
   if (frees_locks(command) && reply.result.ok()) ++diary->unlocks_applied;
   grants_.on_outcome(*diary, reply.number, reply.result, versions_.size() - 1);
   if (std::holds_alternative<Lock>(command) && reply.result.ok() &&
@@ -157,16 +162,17 @@ void History::on_reply(const wire::Reply& reply) {
   if (std::holds_alternative<OpenView>(command)) views_[{reply.result.number}] = versions_.size() - 1;
 }
 
-void History::take_effect(Diary& diary, const Command& command) {
+void History::take_effect(Diary& diary, RequestNumber number, const Command& command) {
   while (diary.next_write < diary.writes.size() && diary.writes[diary.next_write].refused) ++diary.next_write;
   if (diary.next_write == diary.writes.size() ||
       codec::encode(diary.writes[diary.next_write].command) != codec::encode(command)) {
     return timeline_.fail("{} of session #{} applied twice, out of order, or though refused",
                           describe(command), diary.number);
   }
-  if (diary.next_write < diary.outrun)
-    timeline_.fail("{} of session #{} applied after its lock had passed on", describe(command), diary.number);
   Diary::Write& write = diary.writes[diary.next_write++];
+  if (write.outrun_after && number > *write.outrun_after)
+    timeline_.fail("{} of session #{} applied after its lock had passed on", describe(command), diary.number);
+  if (write.outrun_after) timeline_.tally("told writes that committed after their lock had passed on");
   auto tree = std::make_shared<Model>(latest());
   write.effect = apply(*tree, command);
   write.version = versions_.size();
@@ -293,10 +299,15 @@ void History::end_unlock(Diary& diary) {
 void History::on_granted(Diary& diary, const GrantWatch::Start& start, const Lock& lock,
                          const Result& result) {
   timeline_.tally("locks granted");
-  add_check({[this, &diary, version = grants_.on_told(diary, start, lock, result)] {
-    observe(diary, version);
-    return true;
-  }});
+  add_check({[this, &diary, floor = grants_.on_told(diary, start, lock, result)] {
+               const std::optional<Version> version = grants_.version_of(floor);
+               if (version) observe(diary, *version);
+               return version.has_value();
+             },
+             [&diary] {
+               return fmt::format("session #{} got a lock behind a told write, but it never applied",
+                                  diary.number);
+             }});
   // With an unlock already on its way, the caller can't count on the lock.
   if (start.unlocks == diary.unlocks.size()) {
     for (const Key& name : lock.names) diary.holds.push_back({name, lock.mode});

@@ -35,6 +35,9 @@ class History {
   // From leaders. It too only suggests an order: of the writes that the next leader recovers.
   void on_receipt(Term term, const wire::Receipt& receipt);
 
+  // From client libraries.
+  void on_sent(const wire::Request& request);
+
   // From callers.
   Diary& open_diary();
   Start begin_read() const { return {moment(), timeline_.now()}; }
@@ -75,7 +78,7 @@ class History {
   void note_renewals(const state::Entry& entry, Time proposed);
   void note_expiries(const state::Outcome& outcome);
   void on_reply(const wire::Reply& reply);
-  void take_effect(Diary& diary, const Command& command);
+  void take_effect(Diary& diary, RequestNumber number, const Command& command);
   void on_ended(Diary& diary);
   void observe(Diary& diary, Version version);
   bool answers(Version version, const Read& read, const Result& result) const;

@@ -49,6 +49,7 @@ void ServerProcess::on_death() {
   const server::Counters& counters = core_->counters();
   timeline().tally("ranges leased", counters.fills);
   timeline().tally("ranges recalled", counters.recalls);
+  timeline().tally("recalls ahead of writes", counters.recalls_ahead);
   timeline().tally("locks granted early", counters.early_grants);
   timeline().tally("receipts of leaders", counters.receipts);
   timeline().tally("reads behind receipts", counters.reads_behind_receipts);

@@ -47,7 +47,8 @@ def test_random_faults_break_no_promise_and_reach_the_rare_paths():
                  "agents: fills_with_gaps", "agents: gap_misses",
                  "agents: fetches_with_locks", "locks handed over", "grants told before their commit",
                  "early grants that a new leader inherited", "early grants that the log numbered otherwise",
-                 "grants after an expired holder",
+                 "grants after an expired holder", "told writes that committed after their lock had passed on",
+                 "recalls ahead of writes",
                  "reads from a client's cache", "drafts accepted", "drafts rejected", "drafts given up",
                  "writes told before their commit", "reads behind receipts",
                  "requests recovered after a receipt", "requests recovered without a receipt"]:

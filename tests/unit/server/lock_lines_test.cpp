@@ -56,6 +56,18 @@ TEST_F(LockLinesTest, EachUnlockLetsTheNextFetchGo) {
   EXPECT_THAT(due(), ElementsAre(3));
 }
 
+TEST_F(LockLinesTest, TheLateReplyToAnUnlockDoesNotLetTheNextLocksFetchGo) {
+  lock(1);
+  lock(2);
+  lock(3);
+  reply(1);
+  const wire::Request unlock = next(1, Unlock{{name_}});
+  lines_.on_request(unlock);
+  EXPECT_TRUE(lock(1));
+  lines_.on_reply({{}, {1}, unlock.number});
+  EXPECT_THAT(due(), ElementsAre(2));
+}
+
 // An agent holds a grant back until its fetch is answered, so a wrong guess must not keep one.
 TEST_F(LockLinesTest, NoFetchIsKeptPastItsLocksReply) {
   lock(1);
