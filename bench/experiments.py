@@ -146,8 +146,9 @@ class Experiments:
 
     def lock(self) -> None:
         self.repeat(
-            "lock", lambda: self.trial("lock", "--sessions", LOCK_SESSIONS, "--threads", LOCK_SESSIONS,
-                                       "--warm-up", 0.5, light=True))
+            "far-lock" if self.system.machines.delayed else "lock",
+            lambda: self.trial("lock", "--sessions", LOCK_SESSIONS, "--threads", LOCK_SESSIONS,
+                               "--warm-up", 0.5, light=True))
 
     def idle(self) -> None:
         def busiest_process() -> Report:
@@ -214,5 +215,6 @@ ROWS = {
     "agent-loss": Row(Experiments.agent_loss, Experiments.load_mix, ()),
     "clinic": Row(Experiments.clinic_rate, Experiments.load_clinic, ("zookeeper", )),
     "failover": Row(Experiments.failover, Experiments.load_clinic, ()),
+    "far-lock": Row(Experiments.lock, Experiments.load_mix, ("zookeeper", "postgres"), delayed=True),
     "waits": Row(Experiments.waits, Experiments.load_clinic, ("zookeeper", "postgres"), delayed=True),
 }

@@ -46,6 +46,7 @@ LINES = [
     Line("Lone get, cached in the process: p50 µs", "local-get", wait("get", "p50_ms", 1000),
          others_runs="get"),
     Line("Hand-overs/s of a hot lock", "lock", field("hand_overs_per_s"), True, 2),
+    Line("The same, 2 ms apart", "far-lock", field("hand_overs_per_s"), True, 2),
     Line("Reads answered in the process, 2 ms apart: %", "serial", field("local_read_share", 100), True,
          others_runs="-"),
     Line("The same at the clinic's most requests/s: %", "clinic", field("local_read_share", 100), True,
