@@ -218,7 +218,7 @@ void Core::watch_machine(Instant now) {
     hand_over(now);
   } else if (const ServerId calmer = steal_watch_.poll(now, raft_, survey_)) {
     log::warning("this machine's host is taking {}% of a core from it: handing over to server {}",
-                 steal_watch_.percent(), calmer.value);
+                 steal_watch_.percent().value_or(0), calmer.value);
     hand_over(now, calmer);
   }
 }

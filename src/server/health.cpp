@@ -12,7 +12,7 @@ std::vector<Health::Figure> Health::figures() const {
     ++voters;
     slowest = std::min(slowest, peer.match);
   }
-  return {
+  std::vector<Figure> figures{
       {"reads_total", "Reads answered as leader.", counters.reads},
       {"requests_total", "Writes and lock calls received as leader.", counters.requests},
       {"refusals_total", "Messages refused as retryable because of load.", counters.refusals},
@@ -52,8 +52,6 @@ std::vector<Health::Figure> Health::figures() const {
       {"ranges", "Ranges that agents hold from this leader.", load.ranges},
       {"held_requests", "Writes waiting for recalls or for a large merge.", load.held_requests},
       {"reads_in_progress", "Read messages not yet answered.", load.reads},
-      {"stolen_percent", "Of one core, how much this virtual machine's host keeps it waiting.",
-       stolen_percent},
       {"is_leader", "1 on the leader.", raft.leader == id},
       {"term", "Rises with each election.", raft.term.value},
       {"commit_index", "The last entry known to be committed.", raft.commit_index.value},
@@ -62,6 +60,12 @@ std::vector<Health::Figure> Health::figures() const {
       {"voters", "Members that vote.", voters},
       {"slowest_voter_index", "On the leader, the last entry on every voter's disk.", slowest.value},
   };
+  if (stolen_percent) {
+    figures.push_back({"stolen_percent",
+                       "Of one core, how much this virtual machine's host keeps it waiting.",
+                       *stolen_percent});
+  }
+  return figures;
 }
 
 std::string Health::to_json() const {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <string_view>
 #include <vector>
 
@@ -22,7 +23,7 @@ struct Health {
   state::Counts counts;
   Leader::Load load;
   uint32_t format = 0;
-  uint64_t stolen_percent = 0;
+  std::optional<uint64_t> stolen_percent;
 
   std::vector<Figure> figures() const;
   std::string to_json() const;

@@ -16,8 +16,8 @@ class StealWatch {
 
   // All the time that the host has kept this machine's cores waiting.
   void on_sample(Instant now, Duration stolen);
-  // Of one core, over the last three seconds.
-  uint64_t percent() const { return percent_; }
+  // Of one core, over the last three seconds. Unknown until it has watched for that long.
+  std::optional<uint64_t> percent() const { return percent_; }
 
   // While leading. A voter whose machine has been far less disturbed, if it is time to hand over to it.
   ServerId poll(Instant now, const consensus::Raft& raft, Survey& survey);
@@ -26,9 +26,9 @@ class StealWatch {
  private:
   std::optional<std::pair<Instant, Duration>> last_;
   std::deque<uint64_t> samples_;
-  uint64_t percent_ = 0;
-  uint64_t lasting_percent_ =
-      0;  // Nearly all samples are at least this, so a short burst counts for nothing.
+  std::optional<uint64_t> percent_;
+  // Nearly all samples are at least this, so a short burst counts for nothing.
+  uint64_t lasting_percent_ = 0;
   Instant rests_until_;
 };
 

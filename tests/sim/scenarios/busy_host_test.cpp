@@ -69,6 +69,15 @@ TEST_P(BusyHost, ServersOnOneMachineKeepTheirLeaderThoughItSeesEachBurstFirst) {
   EXPECT_EQ(world().log().terms_led(), 1);
 }
 
+TEST_P(BusyHost, AFollowerThatHasJustStartedIsNotTakenForCalm) {
+  const std::map<ServerProcess*, double> all{{first, 2}, {&follower(0), 2}, {&follower(1), 2}};
+  run_with(4s, all);
+  follower(0).kill();
+  follower(0).start();
+  run_with(6s, all);
+  EXPECT_EQ(world().log().terms_led(), 1);
+}
+
 TEST_P(BusyHost, TroubleThatComesWithTheLeadMovesItOnceAMinuteFromEachServer) {
   for (int second = 0; second < 55; ++second) run_with(1s, {{&leader(), 2}});
   EXPECT_LE(world().log().terms_led(), 4);
