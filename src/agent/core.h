@@ -13,7 +13,7 @@ namespace larch::agent {
 
 struct Options {
   std::vector<wire::ServerAddress> servers;
-  uint64_t seed = 0;
+  uint64_t seed = 0;               // Fresh randomness at each start: no two agents may draw the same epochs.
   size_t cache_bytes = 256 << 20;  // Zero turns the cache off.
   cache::LeaseTable table;         // Without one, clients get no copies.
   uint32_t piece_bytes = 3 << 10;  // About how much of a dictionary one write recalls.

@@ -114,6 +114,8 @@ void Uplink::attach(Instant now) {
   way_ = servers_.best_way();
   if (way_) {
     send(wire::Attach{++epoch_});
+    // Else writes would wait out a lease that is no longer used.
+    if (way_->term == attached_term_) send(wire::Detached{attached_epoch_});
     attach_sent_ = now;
     lost_since_ = kNever;
     return;
@@ -130,6 +132,7 @@ void Uplink::on_attached(Instant now) {
   log::info("attached to leader {} of term {}{}", way_->leader.value, way_->term.value,
             way_->direct() ? "" : fmt::format(", through server {}", way_->through.value));
   attached_term_ = way_->term;
+  attached_epoch_ = epoch_;
   pulse_.emplace(crowded_ ? now + kFirstBeatWait : now, random_());
   attach_backoff_.reset();
   ++counters_.attachments;

@@ -32,7 +32,9 @@ void Leader::on_message(Instant now, Path path, wire::Message&& message) {
   const LinkId link = links_.find(path);
   if (const auto* attach = std::get_if<wire::Attach>(&message)) {
     if (link) detach(now, link, false);
-    receipts_.on_attached(now, links_.attach(path, attach->epoch));
+    const LinkId fresh = links_.attach(path, attach->epoch);
+    leases_.on_attached(fresh);
+    receipts_.on_attached(now, fresh);
     return;
   }
   if (!link) return;
@@ -62,7 +64,9 @@ void Leader::on_message(Instant now, Path path, wire::Message&& message) {
                  },
                  [&](wire::Release& release) { leases_.release(link, release.ranges); },
                  [&](wire::Detached& detached) {
-                   if (detached.epoch == links_.epoch(link)) detach(now, link, true);
+                   const LinkId ended =
+                       detached.epoch == links_.epoch(link) ? link : leases_.link_of(detached.epoch);
+                   if (ended) detach(now, ended, true);
                  },
                  [](auto& /*not_from_agents*/) {},
              },
@@ -178,7 +182,7 @@ Instant Leader::answer_held_heartbeats(Instant now) {
 }
 
 void Leader::detach(Instant now, LinkId link, bool gave_up_ranges) {
-  links_.detach(link);
+  if (links_.attached(link)) links_.detach(link);
   leases_.on_detached(now, link, gave_up_ranges);
 }
 

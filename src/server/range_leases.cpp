@@ -4,6 +4,16 @@
 
 namespace larch::server {
 
+void RangeLeases::on_attached(LinkId link) {
+  const uint64_t epoch = links_.epoch(link);
+  if (epoch >= wire::kUniqueEpochs && by_epoch_.emplace(epoch, link).second) holders_[link].epoch = epoch;
+}
+
+LinkId RangeLeases::link_of(uint64_t epoch) const {
+  const auto found = by_epoch_.find(epoch);
+  return found == by_epoch_.end() ? LinkId{} : found->second;
+}
+
 bool RangeLeases::has_room(LinkId link) const {
   const auto found = holders_.find(link);
   return size_ < options_.max_ranges &&
@@ -179,6 +189,7 @@ void RangeLeases::forget_if_detached(LinkId link, const Holder& holder) {
   if (links_.attached(link) || !holder.recalls.empty()) return;
   for (const auto& [id, range] : holder.ranges) index_.erase(range.span, {link, id});
   size_ -= holder.ranges.size();
+  by_epoch_.erase(holder.epoch);
   holders_.erase(link);
 }
 

@@ -24,6 +24,10 @@ class RangeLeases {
   RangeLeases(Links& links, const Options& options, Counters& counters)
       : links_(links), options_(options), counters_(counters) {}
 
+  void on_attached(LinkId link);
+  // The link with that unique epoch, while it is attached or its lease may still run. Else none.
+  LinkId link_of(uint64_t epoch) const;
+
   bool has_room(LinkId link) const;
   wire::RangeId grant(LinkId link, const Span& span);
   void renew(LinkId link, Instant until);
@@ -42,7 +46,8 @@ class RangeLeases {
   void recall_all(Instant now);
   bool any_lease(Instant now) const;
 
-  // The link has ended. Its ranges last as long as its lease, unless the agent said that it `gave_up` them.
+  // The link has ended. Its ranges last as long as its lease, unless the agent said that it `gave_up` them,
+  // which it may also do later.
   void on_detached(Instant now, LinkId link, bool gave_up);
 
   // Ends the recalls whose leases have run out, and returns when the next will.
@@ -64,6 +69,7 @@ class RangeLeases {
     std::optional<Instant> sent;
   };
   struct Holder {
+    uint64_t epoch = 0;
     Instant lease_end;
     wire::RangeId last_range;
     uint64_t last_recall = 0;
@@ -91,6 +97,7 @@ class RangeLeases {
   const Options& options_;
   Counters& counters_;
   std::map<LinkId, Holder> holders_;
+  std::map<uint64_t, LinkId> by_epoch_;
   SubtreeIndex<Holding> index_;
   std::set<std::tuple<Instant, LinkId, uint64_t>> deadlines_;
   std::vector<SessionId> woken_;

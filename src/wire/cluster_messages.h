@@ -35,11 +35,14 @@ struct Attach {
 // An agent whose epochs start here understands that message. An older one would hang up on it.
 inline constexpr uint64_t kEpochsWithEscrow = 1ULL << 48;
 inline constexpr uint64_t kEpochsWithCrowded = 2ULL << 48;
+// From here an agent's first epoch has 63 random bits, so an epoch names one attachment among all agents'.
+inline constexpr uint64_t kUniqueEpochs = 1ULL << 62;
 struct Attached {
   uint64_t epoch = 0;
   LARCH_FIELDS(epoch)
 };
-// From a server: it refuses or ends the attachment. From an agent: it has stopped using its ranges.
+// From a server: it refuses or ends the attachment. From an agent: it has stopped using its ranges. An agent
+// with unique epochs repeats that in its next attachment, in case the old one's way was lost.
 struct Detached {
   uint64_t epoch = 0;
   LARCH_FIELDS(epoch)

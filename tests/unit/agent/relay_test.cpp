@@ -35,11 +35,22 @@ TEST_F(Relay, GoesRoundASilentLeaderAndComesBack) {
   EXPECT_TRUE(transport_.closed.contains(silent));
   const uint64_t follower = transport_.sent[server(2)].empty() ? 3 : 2;
   accept_attach(follower);
+  transport_.sent.clear();
   EXPECT_EQ(core_->counters().relayed, 1);
   tell(1, 1, 1);
   EXPECT_THAT(sent<wire::Detached>(server(follower)), SizeIs(1));
   accept_attach(1);
   EXPECT_EQ(core_->counters().relayed, 0);
+}
+
+TEST_F(Relay, GivesUpItsLastAttachmentInEachTryAtTheSameLeader) {
+  core_->on_close(now_, server(1), "reset");
+  run();
+  const uint64_t first = transport_.sent[server(2)].empty() ? 3 : 2;
+  EXPECT_EQ(std::get<wire::Detached>(transport_.sent[server(first)].at(1)).epoch, epoch_);
+  core_->on_close(now_, server(first), "reset");
+  run();
+  EXPECT_EQ(std::get<wire::Detached>(transport_.sent[server(5 - first)].at(1)).epoch, epoch_);
 }
 
 TEST_F(Relay, AsksAgainAfterARefusalButNotAtOnce) {
