@@ -45,7 +45,13 @@ void Uplink::on_message(Instant now, wire::ConnectionId connection, wire::Messag
   // A keeper's comes from outside the attachment, and says nothing of the leader's health.
   if (std::holds_alternative<wire::Receipt>(message))
     return listener_.on_server_message(now, std::move(message));
-  if (!way_ || connection != way_->connection) return;
+  if (!way_) return;
+  if (connection != way_->connection) {
+    // Our follower may be silent.
+    const auto* reroute = std::get_if<wire::Reroute>(&message);
+    if (reroute != nullptr && reroute->through == way_->leader) on_reroute(now, reroute->through);
+    return;
+  }
 
   heard_at_ = now;
   if (pulse_) pulse_->on_heard();

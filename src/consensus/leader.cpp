@@ -73,6 +73,7 @@ void Node::on(const Message& message, const AppendReply& reply) {
   }
   progress.nonce = message.nonce;
   progress.last_reply = now_;
+  progress.unanswered_since = kNever;
   progress.accepted = std::max(progress.accepted, reply.accepted);
   progress.synced = std::max(progress.synced, reply.synced);
   progress.answers.on_synced(now_, progress.synced);
@@ -139,6 +140,18 @@ Instant Node::quorum_lost_at(const Leader& leader, const Membership& membership)
   return std::max(heard, leader.elected) + options_.election_timeout + options_.election_jitter;
 }
 
+std::vector<ServerId> Node::silent_followers(Duration patience) const {
+  const auto& followers = std::get<Leader>(role_).followers;
+  Instant answered = kLongAgo;
+  for (const auto& [id, progress] : followers) answered = std::max(answered, progress.promised_from);
+  std::vector<ServerId> silent;
+  for (const auto& [id, progress] : followers) {
+    if (progress.unanswered_since != kNever && progress.unanswered_since + patience <= answered)
+      silent.push_back(id);
+  }
+  return silent;
+}
+
 void Node::lead(Leader& leader) {
   if (!stays_in_office(leader)) return step_down();
   if (commit_ < leader.term_start && due(leader.commits_from)) advance_commit(leader);
@@ -183,6 +196,7 @@ void Node::send_append(ServerId id, Progress& progress, std::vector<Entry> entri
     append.voucher = Voucher{progress.nonce, progress.voucher_entry};
   progress.next = progress.next + append.entries.size();
   progress.heartbeat_due = now_ + options_.heartbeat;
+  progress.unanswered_since = std::min(progress.unanswered_since, now_);
   send(id, std::move(append));
 }
 

@@ -34,6 +34,7 @@ struct Progress {
   Instant heartbeat_due = kLongAgo;
   Instant entries_sent = kLongAgo;
   Instant last_reply = kLongAgo;
+  Instant unanswered_since = kNever;  // The first message after that reply.
   AnswerTimer answers;
 
   Nonce nonce;  // All above and below is about this start of the follower.
@@ -109,6 +110,7 @@ class Node {
   // leader.cpp
   Index append(Payload payload, std::optional<Membership> membership = std::nullopt);
   void set_append_gap(Duration gap) { std::get<Leader>(role_).append_gap = gap; }
+  std::vector<ServerId> silent_followers(Duration patience) const;
 
   // administration.cpp
   Change add_member(ServerId id, const std::string& address);

@@ -35,6 +35,10 @@ Index Raft::propose(Payload payload) {
 
 void Raft::set_append_gap(Duration gap) { node_->set_append_gap(gap); }
 
+std::vector<ServerId> Raft::silent_followers(Duration patience) const {
+  return node_->silent_followers(patience);
+}
+
 size_t Raft::backlog_bytes() const {
   return node_->log().bytes_between(std::min(commit_index(), node_->synced()), last_index());
 }

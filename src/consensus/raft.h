@@ -91,6 +91,9 @@ class Raft {
   Index propose(Payload payload);
   // On the leader: the least time between two messages with entries to one follower.
   void set_append_gap(Duration gap);
+  // On the leader: those that have said nothing since a message, while another has answered one that was sent
+  // `patience` later. So neither our own pause nor a queue in our link makes any seem silent.
+  std::vector<ServerId> silent_followers(Duration patience) const;
   // Bytes not yet both committed and on this server's disk. The host stops proposing when it is too much.
   size_t backlog_bytes() const;
   // The next committed entries, each once and in order, starting after the store's position: about

@@ -24,6 +24,7 @@ struct Counters {
   uint64_t recalls = 0;
   uint64_t recalls_lapsed = 0;
   uint64_t recalls_ahead = 0;
+  uint64_t rescues = 0;
   uint64_t early_grants = 0;
   uint64_t receipts = 0;
   uint64_t deposits = 0;

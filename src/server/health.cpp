@@ -31,6 +31,7 @@ std::vector<Health::Figure> Health::figures() const {
       {"recalls_total", "Recalls sent to agents.", counters.recalls},
       {"recalls_lapsed_total", "Those not awaited, since the lease had lapsed.", counters.recalls_lapsed},
       {"recalls_ahead_total", "Recalls made for a lock, ahead of its writes.", counters.recalls_ahead},
+      {"rescues_total", "Agents called back from a silent follower.", counters.rescues},
       {"early_grants_total", "Locks granted as their unlocks arrived.", counters.early_grants},
       {"receipts_total", "Requests vouched for as leader, ahead of their commit.", counters.receipts},
       {"deposits_total", "Requests kept in escrow as a follower.", counters.deposits},

@@ -24,8 +24,9 @@ Leader::Leader(const Parts& parts, Instant now)
       reads_({parts.raft, parts.host, parts.sessions, parts.options, parts.counters, links_, leases_,
               proposer_, gate_, receipts_}),
       commits_(now),
-      spreader_([&raft = parts.raft](Instant at) { return raft.report(at); }, commits_, links_, parts.options,
-                now),
+      lifelines_(parts.raft.self(), parts.transport, parts.options, parts.counters),
+      spreader_([&raft = parts.raft](Instant at) { return raft.report(at); }, commits_, links_, lifelines_,
+                parts.options, now),
       escrow_switch_(commits_, parts.options, now) {}
 
 void Leader::on_message(Instant now, Path path, wire::Message&& message) {
@@ -34,6 +35,7 @@ void Leader::on_message(Instant now, Path path, wire::Message&& message) {
     if (link) detach(now, link, false);
     const LinkId fresh = links_.attach(path, attach->epoch);
     leases_.on_attached(fresh);
+    lifelines_.on_attached(path, attach->epoch);
     receipts_.on_attached(now, fresh);
     return;
   }
@@ -192,6 +194,7 @@ void Leader::on_path_closed(Instant now, Path path) {
 
 void Leader::on_connection_closed(Instant now, wire::ConnectionId connection) {
   for (const LinkId link : links_.on(connection)) detach(now, link, false);
+  lifelines_.on_connection_closed(connection);
 }
 
 void Leader::detach_all() {
@@ -282,6 +285,7 @@ Instant Leader::poll(Instant now) {
   save_packets_if_crowded();
   wake = std::min(wake, proposer_.poll(now));
   commits_.poll(now, raft.last_index(), raft.commit_index());
+  wake = std::min(wake, lifelines_.poll(now, raft.silent_followers(parts_.options.follower_silence)));
   spreader_.poll(now);
   const bool escrow_pays = escrow_switch_.poll(now, raft.last_index(), raft.synced_index());
   raft.want_escrow(escrow_pays && ready() && parts_.format >= state::kFormatWithEscrow);

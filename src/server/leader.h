@@ -101,6 +101,7 @@ class Leader {
   LockLines lines_;
   EarlyGrants early_grants_{proposer_, receipts_};
   CommitTimer commits_;
+  Lifelines lifelines_;
   Spreader spreader_;
   EscrowSwitch escrow_switch_;
   Index applied_;

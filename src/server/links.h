@@ -27,7 +27,7 @@ class Links {
   uint64_t epoch(LinkId link) const { return links_.at(link).epoch; }
   bool relayed(LinkId link) const { return links_.at(link).path.channel != 0; }
   bool leads_through(LinkId link, ServerId follower) const {
-    return server::leads_through(links_.at(link).path, follower);
+    return follower_of(links_.at(link).path) == follower;
   }
   bool attached(LinkId link) const { return links_.contains(link); }
   // By this leader, whether or not it is still attached.

@@ -50,6 +50,10 @@ struct Options {
   size_t fewest_agents_to_spread = 32;  // Fewer are so busy that their packets hold many messages.
   Duration quiet_before_calling_back = 5s;
   Duration relay_gap = 250us;  // The least time between two of a follower's batches to the leader.
+  // Then a follower's agents are called back. A follower with a slow disk still answers within a heartbeat.
+  Duration follower_silence = 60ms;
+  int agents_rescued_at_once = 32;
+  Duration rescue_gap = 1ms;  // For the rest.
 
   // For a leader with that many agents, and more packets a second than this.
   double crowding_packets = 8000;

@@ -15,9 +15,7 @@ struct Path {
 // on it.
 inline constexpr int kChannelBits = 40;
 constexpr uint64_t channel_base(ServerId follower) { return follower.value << kChannelBits; }
-constexpr bool leads_through(Path path, ServerId follower) {
-  return path.channel >> kChannelBits << kChannelBits == channel_base(follower);
-}
+constexpr ServerId follower_of(Path path) { return {path.channel >> kChannelBits}; }
 
 inline void send(wire::Transport& transport, Path path, const wire::Message& message) {
   if (path.channel == 0) {

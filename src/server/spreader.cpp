@@ -126,7 +126,8 @@ std::vector<ServerId> Spreader::sound_followers(const consensus::Report& report)
   const Index expected = std::exchange(committed_before_, report.commit_index);
   std::vector<ServerId> followers;
   for (const consensus::Report::Peer& peer : report.members) {
-    if (peer.member.id != report.leader && peer.match && peer.match >= expected) {
+    if (peer.member.id != report.leader && peer.match && peer.match >= expected &&
+        !lifelines_.is_silent(peer.member.id)) {
       followers.push_back(peer.member.id);
     }
   }
@@ -160,7 +161,10 @@ void Spreader::reroute(const std::function<bool(LinkId)>& among, double share,
   std::erase_if(agents, std::not_fn(among));
   for (auto left = std::lround(std::ceil(share * static_cast<double>(agents.size()))); left > 0; --left) {
     ++next_;
-    links_.send(agents[next_ % agents.size()], wire::Reroute{through[next_ % through.size()]});
+    const LinkId agent = agents[next_ % agents.size()];
+    const ServerId server = through[next_ % through.size()];
+    links_.send(agent, wire::Reroute{server});
+    lifelines_.on_sent_through(server, links_.epoch(agent));
   }
 }
 

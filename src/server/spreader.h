@@ -4,6 +4,7 @@
 
 #include "consensus/raft.h"
 #include "server/commit_timer.h"
+#include "server/lifelines.h"
 #include "server/links.h"
 #include "server/options.h"
 
@@ -16,10 +17,12 @@ class Spreader {
  public:
   using Reporter = std::function<consensus::Report(Instant)>;
 
-  Spreader(Reporter report, const CommitTimer& commits, Links& links, const Options& options, Instant now)
+  Spreader(Reporter report, const CommitTimer& commits, Links& links, Lifelines& lifelines,
+           const Options& options, Instant now)
       : report_(std::move(report)),
         commits_(commits),
         links_(links),
+        lifelines_(lifelines),
         options_(options),
         period_{now},
         busy_at_(now) {}
@@ -59,6 +62,7 @@ class Spreader {
   const Reporter report_;
   const CommitTimer& commits_;
   Links& links_;
+  Lifelines& lifelines_;
   const Options& options_;
   Period period_;
   std::pair<Instant, Path> last_packet_;

@@ -48,7 +48,8 @@ struct Detached {
   LARCH_FIELDS(epoch)
 };
 
-// From the leader: for the rest of this term, attach through that server if you can.
+// From the leader: for the rest of this term, attach through that server if you can. To call back an agent
+// with unique epochs, it may also come on the leader's own connection, outside the attachment.
 struct Reroute {
   ServerId through;
   LARCH_FIELDS(through)

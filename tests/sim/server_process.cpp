@@ -56,6 +56,7 @@ void ServerProcess::on_death() {
   timeline().tally("drafts accepted", counters.drafts_accepted);
   timeline().tally("drafts rejected", counters.drafts_rejected);
   timeline().tally("drafts given up", counters.drafts_given_up);
+  timeline().tally("agents called back from a silent follower", counters.rescues);
   timeline().tally("refusals for overload", counters.refusals);
   core_.reset();
   raft_.reset();

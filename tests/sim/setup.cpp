@@ -46,6 +46,7 @@ void vary_server(Random& random, server::Options& server) {
   vary(random, server.bearable_queueing, {1us});
   vary(random, server.most_unpaced_replies, {1});
   vary(random, server.quiet_before_calling_back, {300ms});
+  vary(random, server.follower_silence, {1us, 5ms});
   vary(random, server.max_running_drafts, {0, 1});
   vary(random, server.draft_patience, {2ms, 2s});
   vary(random, server.oldest_draft, {0ms, 5s});

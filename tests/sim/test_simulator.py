@@ -51,6 +51,7 @@ def test_random_faults_break_no_promise_and_reach_the_rare_paths():
                  "recalls ahead of writes",
                  "reads from a client's cache", "drafts accepted", "drafts rejected", "drafts given up",
                  "writes told before their commit", "reads behind receipts",
+                 "agents called back from a silent follower",
                  "requests recovered after a receipt", "requests recovered without a receipt"]:
         assert tallies.get(what, 0) > 0, what
 

@@ -53,6 +53,15 @@ TEST_F(Relay, GivesUpItsLastAttachmentInEachTryAtTheSameLeader) {
   EXPECT_EQ(std::get<wire::Detached>(transport_.sent[server(5 - first)].at(1)).epoch, epoch_);
 }
 
+TEST_F(Relay, IsCalledBackOnTheLeadersOwnConnectionEvenBeforeAFollowerHasAnswered) {
+  receive(uplink_, wire::Reroute{{2}});
+  ASSERT_THAT(sent<wire::Attach>(server(2)), SizeIs(1));
+  receive(server(1), wire::Reroute{{3}});  // The tail of the attachment that has ended.
+  EXPECT_THAT(sent<wire::Attach>(server(3)), IsEmpty());
+  receive(server(1), wire::Reroute{{1}});
+  EXPECT_THAT(sent<wire::Attach>(server(1)), SizeIs(1));
+}
+
 TEST_F(Relay, AsksAgainAfterARefusalButNotAtOnce) {
   receive(uplink_, wire::Detached{epoch_});
   EXPECT_THAT(sent<wire::Attach>(uplink_), IsEmpty());

@@ -38,6 +38,8 @@ class Spreading : public testing::Test {
   ScriptedTransport transport;
   const Options options{};
   Links links{transport, options, {1}};
+  Counters counters;
+  Lifelines lifelines{{1}, transport, options, counters};
   bool third_is_down = false;
   uint64_t third_trails_by = 0;
   Duration commit_time = 2ms;
@@ -81,7 +83,7 @@ class Spreading : public testing::Test {
   Index committed_;
   Index third_match_;
   CommitTimer commits_{now_};
-  Spreader spreader_{[this](Instant /*now*/) { return report(); }, commits_, links, options, now_};
+  Spreader spreader_{[this](Instant /*now*/) { return report(); }, commits_, links, lifelines, options, now_};
 };
 
 TEST_F(Spreading, ALoopThatKeepsUpKeepsItsAgents) {
@@ -194,6 +196,13 @@ TEST_F(Spreading, TheBurstAfterAFailoverMovesNobody) {
 TEST_F(Spreading, NobodyIsSentToAFollowerThatHasFallenBehind) {
   run(1s, 100us, 1);
   third_is_down = true;
+  run(2s, 2ms, 10);
+  EXPECT_GT(through(2), 50);
+  EXPECT_EQ(through(3), 0);
+}
+
+TEST_F(Spreading, NobodyIsSentToAFollowerThatHasJustFallenSilent) {
+  lifelines.poll({}, {{3}});
   run(2s, 2ms, 10);
   EXPECT_GT(through(2), 50);
   EXPECT_EQ(through(3), 0);
