@@ -20,6 +20,7 @@ void ServerProcess::form(const consensus::Membership& founders) {
 }
 
 void ServerProcess::swap_folder(const Folder& folder) {
+  owed_term_ = std::max(owed_term_, folder_.log.hard_state.term);
   folder_ = folder;
   folder_.store.crash();
   owed_ = watch_.committed();
@@ -139,7 +140,7 @@ void ServerProcess::start_sync() {
       sequence = batch.sequence;
       if (!batch.witness) continue;
       witness_ = batch.witness;
-      if (owed_ <= batch.witness->last.index) owed_.reset();
+      if (owed_ <= batch.witness->last.index && owed_term_ <= batch.witness->term) owed_.reset();
     }
     if (!unsynced_.empty()) start_sync();
     core_->on_written(now(), sequence);

@@ -83,6 +83,7 @@ class ServerProcess final : public Process, private server::Host {
   Folder folder_;
   std::optional<consensus::Witness> witness_;
   std::optional<Index> owed_;  // What was committed when its folder went bad.
+  Term owed_term_;  // It may have lost a vote in this term, which no witness covers if it was unverified.
   Time log_stalled_until_{};
   Time store_stalled_until_{};
   Duration disk_delay_{};
