@@ -25,7 +25,7 @@ from cluster import LARCH, larch, wait_for  # noqa: E402
 from counters import watch  # noqa: E402
 from nemesis import CROWD_FAULTS, ESCROW_FAULTS, KEEPER_FAULTS, LANES, Nemesis, lanes_of  # noqa: E402
 from routes import send_through_followers  # noqa: E402
-from testbed import BUILD, Node, Testbed, crowd_load, load_words  # noqa: E402
+from testbed import BUILD, Node, Testbed, crowding, load_words  # noqa: E402
 
 PATIENCE = 20  # Seconds for a sound cluster to answer the last calls.
 RELAYS = Path(__file__).resolve().with_name("relays")
@@ -86,15 +86,12 @@ class Round:
         with self._cleanup:
             clinic = self._start_clinic(seconds) if self.options.clinic_rate else None
             agents = self.bed.agents
-            crowd = self.bed.crowd and self._start_load(self.folder / "crowd.log", crowd_load(self.bed.crowd))
             recorders = self._start_recorders()
-            with self._beside(self.options.through_followers, send_through_followers, agents[1:]), \
+            with crowding(self.bed.crowd, self.folder), \
+                    self._beside(self.options.through_followers, send_through_followers, agents[1:]), \
                     self._beside(self.far, watch, ["receipts", "deposits", "reads_behind_receipts"]), \
-                    self._beside(crowd, watch, ["recalls_lapsed"]):
+                    self._beside(self.bed.crowd, watch, ["recalls_lapsed"]):
                 self._make_faults(recorders, time.monotonic() + seconds)
-            if crowd:
-                assert crowd.poll() is None, "the crowd's load ended by itself"
-                crowd.kill()
             self.bed.await_sound()
             for recorder in recorders:
                 recorder.ask_to_finish()
@@ -190,18 +187,15 @@ class Round:
 
     def _start_clinic(self, seconds):
         log = self.folder / "clinic.log"
-        clinic = self._start_load(log, load_words(
+        words = load_words(
             "clinic", self.bed.agents[:1], "--seconds", seconds, "--warm-up", 0,
             "--rate", self.options.clinic_rate, "--sessions", 100, "--patients", 200, "--threads", 1,
-            "--think", 0.5, "--style", self.random.choice(["serial", "pipelined"])))
+            "--think", 0.5, "--style", self.random.choice(["serial", "pipelined"]))
+        with log.open("w") as output:
+            clinic = self._cleanup.enter_context(subprocess.Popen(words, stdout=output, stderr=output))
+        self._cleanup.callback(clinic.kill)
         wait_for(lambda: "running" in log.read_text() or clinic.poll() is not None, 120, "the clinic load")
         return clinic
-
-    def _start_load(self, log, words):
-        with log.open("w") as output:
-            load = self._cleanup.enter_context(subprocess.Popen(words, stdout=output, stderr=output))
-        self._cleanup.callback(load.kill)
-        return load
 
     def _make_faults(self, recorders, deadline):
         self._journal.touch()

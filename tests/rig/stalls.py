@@ -20,7 +20,7 @@ from pathlib import Path
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "process"))
 
 from cluster import LARCH, Cluster, wait_for  # noqa: E402
-from testbed import CROWD, crowd_load, load_words  # noqa: E402
+from testbed import CROWD, crowding, load_words  # noqa: E402
 
 sys.path.insert(0, str(Path(LARCH).parent / "python"))
 
@@ -195,25 +195,13 @@ def clinic_load(cluster, options):
             clinic.kill()
 
 
-@contextlib.contextmanager
-def crowding(crowd):
-    if not crowd:
-        yield
-        return
-    with subprocess.Popen(crowd_load(crowd), stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL) as load:
-        try:
-            yield
-            assert load.poll() is None, "the crowd's load ended by itself"
-        finally:
-            load.kill()
-
-
 def measure(cluster, options):
     trials = Trials(cluster)
     results = {}
     print("| Fault | Least, ms | Median | Longest | Trials on target | Load average |")
     print("|---" * 6 + "|")
-    with trials.db, crowding(cluster.agents[LOADED_AGENTS + 1:]), clinic_load(cluster, options):
+    crowd = cluster.agents[LOADED_AGENTS + 1:]
+    with trials.db, crowding(crowd, cluster.folder), clinic_load(cluster, options):
         for name in options.faults:
             results[name] = seconds = [getattr(trials, name)() for _ in range(options.trials)]
             target = TARGETS[name]

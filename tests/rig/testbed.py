@@ -1,6 +1,7 @@
 """The rig's cluster: servers behind proxies, on disks that can lose what was not synced."""
 
 import collections
+import contextlib
 import json
 import os
 import shutil
@@ -23,10 +24,20 @@ def load_words(name, agents, *words):
             *map(str, words)]
 
 
-def crowd_load(crowd):
-    """Has packets enough to crowd the leader. Only some agents get them, so that few cores will do."""
-    return load_words("mix", crowd[:6], "--seconds", 86400, "--sessions", 24, "--patients", 300,
-                      "--threads", 1)
+@contextlib.contextmanager
+def crowding(crowd, folder):
+    """Sends packets enough to crowd the leader. Only some agents get them, so that few cores will do."""
+    if not crowd:
+        yield
+        return
+    words = load_words("mix", crowd[:6], "--seconds", 86400, "--sessions", 24, "--patients", 300,
+                       "--threads", 1)
+    with (folder / "crowd.log").open("w") as log, subprocess.Popen(words, stdout=log, stderr=log) as load:
+        try:
+            yield
+            assert load.poll() is None, "the crowd's load ended by itself"
+        finally:
+            load.kill()
 
 
 class Node(Process):
