@@ -6,6 +6,7 @@ import contextlib
 import json
 import os
 import random
+import re
 import select
 import socket
 import statistics
@@ -119,6 +120,21 @@ class Trials:
         follower = random.choice(self.cluster.followers())
         return self._stall(follower.pause, follower.resume)
 
+    def _relay(self):
+        """Waits for a follower that carries one of the timed agents. Only an overloaded leader has any."""
+        def relays():
+            ways = [re.findall(r"attached to leader .*", agent.log.read_text())[-1] for agent in self.agents]
+            return re.findall(r"through server (\d+)", "\n".join(ways))
+        return self.cluster.servers[int(random.choice(wait_for(relays, what="an agent to be sent away")))]
+
+    def relay_crash(self):
+        relay = self._relay()
+        return self._stall(relay.kill, relay.start)
+
+    def silent_relay(self):
+        relay = self._relay()
+        return self._stall(relay.pause, relay.resume)
+
     def power_cut(self):
         """The wait beyond the outage, a write's included. Servers come back without their witnesses."""
         def cut():
@@ -177,6 +193,8 @@ class Trials:
 TARGETS = {"no_fault": None, "leader_crash": (0, 1), "silent_leader": (0, 2), "handover": (0, 0.1),
            "leader_stop": (0, 0.1), "follower_crash": (0, 0.1), "silent_follower": (0, 0.1),
            "power_cut": None, "killed_agent": (0, 1), "dead_agents_locks": (10, 11)}
+# These need --crowded, and so few cores that the leader sends agents through its followers.
+RELAY_TARGETS = {"relay_crash": (0, 0.1), "silent_relay": (0, 0.1)}
 
 
 @contextlib.contextmanager
@@ -204,7 +222,7 @@ def measure(cluster, options):
     with trials.db, crowding(crowd, cluster.folder), clinic_load(cluster, options):
         for name in options.faults:
             results[name] = seconds = [getattr(trials, name)() for _ in range(options.trials)]
-            target = TARGETS[name]
+            target = (TARGETS | RELAY_TARGETS)[name]
             met = sum(target[0] <= each <= target[1] for each in seconds) if target else ""
             figures = " | ".join(f"{1000 * pick(seconds):,.0f}" for pick in (min, statistics.median, max))
             print(f"| {name} | {figures} | {met} | {os.getloadavg()[0]:.0f} on {os.cpu_count()} cores |",
@@ -216,8 +234,8 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__,
                                      formatter_class=argparse.ArgumentDefaultsHelpFormatter)
     parser.add_argument("--trials", type=int, default=20, help="of each fault")
-    parser.add_argument("--faults", nargs="+", choices=TARGETS, default=list(TARGETS), metavar="NAME",
-                        help="to try")
+    parser.add_argument("--faults", nargs="+", choices=TARGETS | RELAY_TARGETS, default=list(TARGETS),
+                        metavar="NAME", help="to try")
     parser.add_argument("--rate", type=int, default=80000, help="of the clinic load, in requests/s")
     parser.add_argument("--sessions", type=int, default=6000, help="of the clinic load")
     parser.add_argument("--crowded", action="store_true", help="add 32 agents, and crowd the leader")
