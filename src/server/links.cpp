@@ -57,8 +57,8 @@ void Links::send_by(Instant due, LinkId link, wire::Message message) {
   if (found != links_.end()) pacer_.send_by(due, found->second.path, std::move(message));
 }
 
-void Links::send_soon(Instant now, LinkId link, wire::Message message) {
-  crowded() ? send_by(now + wait_for_packet_, link, std::move(message)) : send(link, message);
+void Links::send_soon(Instant now, LinkId link, const wire::Message& message) {
+  crowded() ? send_by(now + wait_for_packet_, link, message) : send(link, message);
 }
 
 void Links::send_notice(Instant now, LinkId link, wire::Message message) {

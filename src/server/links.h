@@ -39,7 +39,7 @@ class Links {
   void send(LinkId link, const wire::Message& message);
   void send_by(Instant due, LinkId link, wire::Message message);
   // On a crowded leader these two wait for another message to the agent: for that long, or for a heartbeat.
-  void send_soon(Instant now, LinkId link, wire::Message message);    // No caller awaits it.
+  void send_soon(Instant now, LinkId link, const wire::Message& message);  // No caller awaits it.
   void send_notice(Instant now, LinkId link, wire::Message message);  // It matters only once the agent sends.
   void set_wait_for_packet(Duration wait) { wait_for_packet_ = wait; }  // Zero unless crowded.
   // As a notice, unless the agent knows already or can't be told.
