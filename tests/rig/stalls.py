@@ -21,7 +21,7 @@ from pathlib import Path
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "process"))
 
 from cluster import LARCH, Cluster, wait_for  # noqa: E402
-from testbed import CROWD, crowding, load_words  # noqa: E402
+from testbed import BUSY, CROWD, crowding, load_words  # noqa: E402
 
 sys.path.insert(0, str(Path(LARCH).parent / "python"))
 
@@ -193,7 +193,7 @@ class Trials:
 TARGETS = {"no_fault": None, "leader_crash": (0, 1), "silent_leader": (0, 2), "handover": (0, 0.1),
            "leader_stop": (0, 0.1), "follower_crash": (0, 0.1), "silent_follower": (0, 0.1),
            "power_cut": None, "killed_agent": (0, 1), "dead_agents_locks": (10, 11)}
-# These need --crowded, and so few cores that the leader sends agents through its followers.
+# These need --crowded, and so many --busy that the leader sends agents through its followers.
 RELAY_TARGETS = {"relay_crash": (0, 0.1), "silent_relay": (0, 0.1)}
 
 
@@ -219,7 +219,7 @@ def measure(cluster, options):
     print("| Fault | Least, ms | Median | Longest | Trials on target | Load average |")
     print("|---" * 6 + "|")
     crowd = cluster.agents[LOADED_AGENTS + 1:]
-    with trials.db, crowding(crowd, cluster.folder), clinic_load(cluster, options):
+    with trials.db, crowding(crowd, cluster.folder, options.busy), clinic_load(cluster, options):
         for name in options.faults:
             results[name] = seconds = [getattr(trials, name)() for _ in range(options.trials)]
             target = (TARGETS | RELAY_TARGETS)[name]
@@ -239,6 +239,7 @@ def main():
     parser.add_argument("--rate", type=int, default=80000, help="of the clinic load, in requests/s")
     parser.add_argument("--sessions", type=int, default=6000, help="of the clinic load")
     parser.add_argument("--crowded", action="store_true", help="add 32 agents, and crowd the leader")
+    parser.add_argument("--busy", type=int, default=BUSY, help="agents of that crowd that have a load")
     parser.add_argument("--warm-up", type=float, default=20, help="seconds of load before the first trial")
     parser.add_argument("--dir", help="where to put the cluster")
     parser.add_argument("--json", type=Path, help="a file for every trial's seconds")

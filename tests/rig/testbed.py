@@ -17,6 +17,7 @@ from proxies import Proxies
 BUILD = Path(LARCH).parent
 PORTS = 32
 CROWD = 32  # The fewest agents that crowd a leader.
+BUSY = 6  # Of those.
 
 
 def load_words(name, agents, *words):
@@ -25,13 +26,13 @@ def load_words(name, agents, *words):
 
 
 @contextlib.contextmanager
-def crowding(crowd, folder):
+def crowding(crowd, folder, busy=BUSY):
     """Sends packets enough to crowd the leader. Only some agents get them, so that few cores will do."""
     if not crowd:
         yield
         return
-    words = load_words("mix", crowd[:6], "--seconds", 86400, "--sessions", 24, "--patients", 300,
-                       "--threads", 1)
+    words = load_words("mix", crowd[:busy], "--seconds", 86400, "--sessions", 4 * busy,
+                       "--patients", 50 * busy, "--threads", 1)
     with (folder / "crowd.log").open("w") as log, subprocess.Popen(words, stdout=log, stderr=log) as load:
         try:
             yield
