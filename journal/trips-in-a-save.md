@@ -33,7 +33,7 @@ So each turn had one shortcut or the other.
 
 The third row was a surprise. Every turn now had its early grant and both receipts, and the get had begun to miss. A client that has its unlock's receipt asks for the lock again before the unlock's
 usual reply is due. The leader took that reply for the answer to the new call, and sent the header's range to the back of the queue, from where it was recalled. The fault was as old as escrow,
-but had cost only a third of the turns.
+but had cost only a fifth of the turns.
 
 Three runs in turn, 2.1 ms apart, gave 88, 133 and 138 hand-overs a second before, and 199, 192 and 193 after. On loopback nothing changed.
 
@@ -50,7 +50,7 @@ A chart is usually in some other agent's cache, if only its last editor's, so a 
 | Recall with every exclusive lock | Not built. A program that locks in order to read would empty the others' caches each time. |
 | **Recall with the lock, in globals where locks lead to writes** (2cbc754) | The same number of recalls, within a tenth, and none that can be unsafe. |
 
-The pipelined save's median fell from 11.8 to 12.6 ms to 10.5 in each of the three runs. Its p99 was 15.2, 18.9 and 19.4 before, and 15.7, 16.3 and 16.3 after.
+The pipelined save's median was 11.8, 12.1 and 12.6 ms before, and 10.5 each time after. Its p99 was 15.2, 18.9 and 19.4 before, and 15.7, 16.3 and 16.3 after.
 **The serial save did not gain measurably:** its median was 64 to 67 ms before and 65 to 67 after, and its p99 76 to 90 against 78. I had expected 2 ms, which is one bucket of the histogram.
 
 ## What is left, and why
