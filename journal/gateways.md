@@ -79,6 +79,9 @@ which I hadn't suspected: a grant races the cancel just as an error does.
 Reading the client's source also showed that it takes an error which crosses its cancel as the cancel's reply. Larch sent a second reply, which the program would read as the answer to its
 next request. Now it sends none.
 
+A `LOCK` over two regions has one more such reply: the client suspends the region that granted, while its timer runs. A starved run of the suite showed a
+`BADSRVRNETMSG` there, and pausing every server for 1.5 s hung the program three times in three. That reply now follows the rules of a grant.
+
 ## Seeing a stopped program
 
 GNP's handshake names a process, but a container's ids aren't the agent's, and OMI names none. So a thread lists stopped

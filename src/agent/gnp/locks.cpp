@@ -133,16 +133,23 @@ void Locks::on_wait_ended(const Result& result) {
 }
 
 void Locks::end_wait_at(Instant time, Result result) {
-  time = clear_of_timer(attempt_->started, time);
-  unless_busy(time, time + kBusyPatience, [this, result = std::move(result)](Activity activity) {
-    if (wait_ != Wait::on_timer) return;
+  when_client_can_read(time, [this, result = std::move(result)](Activity activity) {
     if (activity == Activity::stopped) return wait_again_once_awake();
     if (result.ok() && peer_.process().expired) return wait();
-    const Instant now = peer_.now();
-    if (clear_of_timer(attempt_->started, now) > now) return end_wait_at(now, result);
     wait_ = Wait::none;
     attempt_->answer_to_wait = result.ok() ? Answer::grant : Answer::error;
     finish_(result.ok() ? lock_reply(LockReply::granted) : error_reply(result));
+  });
+}
+
+// Or is found stopped. The task is dropped if the wait is.
+void Locks::when_client_can_read(Instant time, std::function<void(Activity)> task) {
+  time = clear_of_timer(attempt_->started, time);
+  unless_busy(time, time + kBusyPatience, [this, task = std::move(task)](Activity activity) {
+    if (wait_ != Wait::on_timer) return;
+    const Instant now = peer_.now();
+    if (clear_of_timer(attempt_->started, now) > now) return when_client_can_read(now, task);
+    task(activity);
   });
 }
 
@@ -176,16 +183,32 @@ void Locks::handle(CancelLock request) {
   settle();
   if (crossed == Answer::error && request.urgent) return unlock(std::move(names), "", finish_);
   std::string reply = peer_.process().expired ? error_reply(expiry()) : lock_reply(LockReply::released);
-  if (crossed == Answer::none) return unlock(std::move(names), std::move(reply), finish_);
+  if (crossed == Answer::none || (crossed == Answer::suspended && !request.urgent))
+    return unlock(std::move(names), std::move(reply), finish_);
   unlock(std::move(names), std::move(reply),
          [this, time = peer_.now() + kPauseAfterCrossing](std::string last) {
            finish_once_grant_is_read(time, std::move(last));
          });
 }
 
+// The client's timer runs meanwhile, so this is a wait too, and a cancel can end it or cross its reply.
 void Locks::handle(SuspendLock /*request*/) {
-  if (attempt_) attempt_->answer_to_wait = Answer::none;
-  unlock(undo_grant(), lock_reply(LockReply::suspended), finish_);
+  if (!attempt_) return finish_(lock_reply(LockReply::suspended));
+  attempt_->answer_to_wait = Answer::none;
+  wait_ = Wait::in_cluster;
+  unlock(undo_grant(), lock_reply(LockReply::suspended), [this](std::string reply) {
+    if (std::exchange(wait_, Wait::on_timer) == Wait::interrupted) return drop_wait();
+    end_suspending_at(peer_.now(), std::move(reply));
+  });
+}
+
+void Locks::end_suspending_at(Instant time, std::string reply) {
+  when_client_can_read(time, [this, reply = std::move(reply)](Activity activity) {
+    if (activity == Activity::stopped) return end_suspending_at(peer_.now() + kLookAgainIfStopped, reply);
+    wait_ = Wait::none;
+    attempt_->answer_to_wait = reply == lock_reply(LockReply::suspended) ? Answer::suspended : Answer::error;
+    finish_(reply);
+  });
 }
 
 void Locks::handle(const Release& request) {

@@ -34,7 +34,7 @@ class Locks {
   bool may_hold_any() const { return holds_any() || attempt_.has_value(); }
 
  private:
-  enum class Answer { none, grant, error };
+  enum class Answer { none, grant, suspended, error };
   // One LOCK or ZALLOCATE command, from its first frame until the client is known to have seen its outcome.
   struct Attempt {
     LockRequest request;
@@ -54,6 +54,8 @@ class Locks {
   void wait_from(Instant time);
   void on_wait_ended(const Result& result);
   void end_wait_at(Instant time, Result result);
+  void end_suspending_at(Instant time, std::string reply);
+  void when_client_can_read(Instant time, std::function<void(gateway::Activity)> task);
   void wait_again_once_awake();
   void drop_wait();
   std::vector<Key> undo_grant();

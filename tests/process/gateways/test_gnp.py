@@ -84,6 +84,25 @@ def test_a_lock_that_times_out_in_one_region_keeps_nothing_in_the_others(gtm, bu
     assert holder.run("lock +(^A,^Other,^TMP):1 write $test") == "1"
 
 
+def test_a_lock_in_two_regions_ends_cleanly_if_an_outage_outlasts_its_timeout(cluster, gtm):
+    gtm.add_remote_region("Other")
+    holder, *waiters = (gtm.mumps() for _ in range(9))
+    holder.run("lock +^A(1),+^Other(0)")
+    for waiter in waiters:
+        waiter.run("set x=$data(^A),x=$data(^Other)")
+    for server in cluster.servers.values():
+        server.pause()
+    for number, waiter in enumerate(waiters):
+        waiter.start(f"lock +(^A({number % 2},{number}),^Other({number % 2},{number})):1 write $test")
+    time.sleep(1.5)
+    for server in cluster.servers.values():
+        server.resume()
+    for waiter in waiters:
+        assert waiter.result() == "0"
+        assert waiter.run("write $data(^A),$data(^Other)") == "00"
+    assert holder.run("lock +(^A,^Other):0 write $test") == "1"
+
+
 @pytest.mark.sanitized
 def test_contended_locks_exclude_each_other(gtm):
     workers = [gtm.mumps() for _ in range(6)]

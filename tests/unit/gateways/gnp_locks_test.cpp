@@ -246,6 +246,39 @@ TEST_F(GnpLocks, SuspendUndoesOnceAndResumeTakesTheNamesAgain) {
   EXPECT_EQ(cluster.locks_held(), 1);
 }
 
+TEST_F(GnpLocks, ACancelThatOvertakesTheReplyToASuspendGetsTheOnlyReply) {
+  holder.exchange(lock(7, {"^a"}));
+  holder.translator->on_bytes(frame_of({0x0a, kPlus}));
+  holder.translator->on_urgent(7);
+  EXPECT_EQ(holder.replies(), released);
+  EXPECT_EQ(cluster.locks_held(), 0);
+  holder.advance(1s);
+  EXPECT_EQ(holder.replies(), "");
+}
+
+TEST_F(GnpLocks, ACancelThatCrossesTheReplyToASuspendIsAnsweredApart) {
+  holder.exchange(lock(7, {"^a"}));
+  ASSERT_EQ(holder.exchange(frame_of({0x0a, kPlus})), frame_of({0x0f}));
+  holder.translator->on_urgent(7);
+  EXPECT_EQ(holder.replies(), "");
+  holder.advance(25ms);
+  EXPECT_EQ(holder.replies(), released);
+}
+
+TEST_F(GnpLocks, ASuspendUnlocksAtOnceButIsAnsweredOnlyWhileItsProcessSleepsClearOfAWholeSecond) {
+  holder.exchange(lock(7, {"^a"}));
+  holder.doing = Activity::busy;
+  EXPECT_EQ(holder.exchange(frame_of({0x0a, kPlus})), "");
+  EXPECT_EQ(cluster.locks_held(), 0);
+  for (const Activity doing : {Activity::busy, Activity::stopped, Activity::idle}) {
+    holder.doing = doing;
+    holder.advance(330ms);
+    EXPECT_EQ(holder.replies(), "");
+  }
+  holder.advance(40ms);
+  EXPECT_EQ(holder.replies(), frame_of({0x0f}));
+}
+
 TEST_F(GnpLocks, AResumeThatFindsTheNameTakenWaitsForIt) {
   waiter.exchange(lock(1, {"^a"}));
   waiter.exchange(frame_of({0x0a, kPlus}));
