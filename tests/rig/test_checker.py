@@ -75,6 +75,14 @@ def holder_until_5(mode="exclusive"):
     return holder(mode).call(5, 5.1, f"unlock {mode} /1")
 
 
+def refused_from_2(*calls):
+    """A holder that is frozen with these calls sent, and wakes to find that it has expired."""
+    client = holder().beats(0, 2)
+    for call in calls:
+        client.call(2, 20, call, "expired")
+    return client.beats(20, 21)
+
+
 def taker(time, name="/1/2", outcome="ok 2", mode="exclusive"):
     return Client().call(time, time + 0.1, f"lock {mode} {name} 0", outcome)
 
@@ -180,6 +188,14 @@ PAIRS = {
                       [holder().call(2, 3, "lock exclusive /1 0", "ok 2").call(5, 5.1, "unlock exclusive /1"),
                        taker(6, outcome="ok 3")]),
     "dead holder's lock freed early": ("locks-never-overlap", [holder(), taker(11)], [holder(), taker(6)]),
+    "granted before an unlock that expired": ("locks-never-overlap",
+                                              [refused_from_2("unlock exclusive /1"), taker(2.1)],
+                                              [refused_from_2("unlock exclusive /1"), taker(1.5)]),
+    "granted at another's unlock": ("locks-never-overlap", [refused_from_2("unlock_all"), taker(2.1)],
+                                    [refused_from_2("unlock exclusive /2"), taker(2.1)]),
+    "granted ahead of a write that expired": ("locks-never-overlap",
+                                              [refused_from_2("unlock_all", "set /1 a"), taker(2.1)],
+                                              [refused_from_2("set /1 a", "unlock_all"), taker(2.1)]),
     "dead holder's lock kept": ("locks-come-free",
                                 [holder(), Client().writes(0, 20), taker(10, outcome="lock_timeout")],
                                 [holder(), Client().writes(0, 20), taker(15, outcome="lock_timeout")]),

@@ -1,6 +1,7 @@
 // Who held which lock, for certain and possibly, and whether grants and refusals agree with that.
 #include <algorithm>
 #include <functional>
+#include <utility>
 
 #include "history.h"
 #include "model.h"
@@ -37,6 +38,13 @@ std::vector<Name> names_of(const Call& call) {
   for (const std::string& path : split(words.at(2), ','))
     names.push_back({call.cell, parse_path(path), words[1] == "shared"});
   return names;
+}
+
+bool may_hand_over(const Call& call, const Name& name) {
+  if (name.shared) return false;
+  if (!call.is("unlock")) return call.is("unlock_all");
+  const std::vector<Name> names = names_of(call);
+  return names.size() == 1 && !(name < names.front()) && !(names.front() < name);
 }
 
 bool is_fenced(const Call& grant) { return grant.session->gateway.empty(); }
@@ -178,10 +186,21 @@ class LockCheck {
     hold = {};
   }
 
+  // For the first call that expiry refused. If it is an unlock, a leader may have passed the lock on as it
+  // arrived, and then been lost.
+  static void doubt(std::map<Name, Hold>& holds, const Call& call) {
+    for (auto& [name, hold] : holds) {
+      if (hold.count == 1 && may_hand_over(call, name))
+        hold.claim->certain_until = std::min(hold.claim->certain_until, call.start);
+    }
+  }
+
   void follow(const Session& session) {
     const Period end{earliest_expiry(history_, session), latest_expiry(history_, session, progress_)};
     std::map<Name, Hold> holds;
+    bool expired = false;
     for (const Call& call : session.calls) {
+      if (call.status == "expired" && !std::exchange(expired, true)) doubt(holds, call);
       if (call.is("lock")) {
         follow_lock(call, end, holds);
       } else if (call.is("unlock") && (call.ok() || call.unknown())) {
