@@ -87,15 +87,14 @@ class Round:
             clinic = self._start_clinic(seconds) if self.options.clinic_rate else None
             agents = self.bed.agents
             recorders = self._start_recorders()
+            counters = self._counters_to_watch()
             with crowding(self.bed.crowd, self.folder), \
                     self._beside(self.options.through_followers, send_through_followers, agents[1:]), \
-                    self._beside(self.far, watch, ["receipts", "deposits", "reads_behind_receipts"]), \
-                    self._beside(self.bed.crowd, watch, ["recalls_lapsed"]):
+                    self._beside(counters, watch, counters):
                 self._make_faults(recorders, time.monotonic() + seconds)
             self.bed.await_sound()
             for recorder in recorders:
                 recorder.ask_to_finish()
-            self._count_early_grants()
             stuck = self._unfinished(recorders, PATIENCE)
             sweep = self._start_recorder("sweep", agents[:1], "--sweep", int(time.monotonic() - began) + 5)
             stuck += self._unfinished([sweep], 2 * PATIENCE)
@@ -121,12 +120,10 @@ class Round:
     def _check_escrow(self):
         assert self.counts["receipts"] and self.counts["deposits"], "escrow was never used"
 
-    def _count_early_grants(self):
-        """Misses those of servers that have restarted since."""
-        for server in self.bed.status()["servers"]:
-            total = (server["counters"] or {}).get("early_grants_total", 0)
-            self.counts["early_grants"] += max(0, total - self.bed.early_grants[server["id"]])
-            self.bed.early_grants[server["id"]] = total
+    def _counters_to_watch(self):
+        return [*["receipts", "deposits", "reads_behind_receipts"] * self.far,
+                *["early_grants", "recalls_ahead"] * (self.far or self.options.hot_locks),
+                *["recalls_lapsed"] * bool(self.bed.crowd)]
 
     def _build_for(self, recorder):
         return BUILD

@@ -98,6 +98,12 @@ def test_writes_told_from_escrow_outlive_their_leader(folder, servers, seed):
     assert counts["strand_leader"] + counts["strand_in_blackout"]
 
 
+def test_hot_locks_pass_on_early_beside_escrow_and_outlive_their_leader(folder):
+    counts = counts_of_a_good_run(folder, "--seed", 10, "--seconds", 20, "--pause", 2, "--clinic-rate", 0,
+                                  "--far", "only", "--hot-locks", "--faults", "strand_leader", "transfer")
+    assert counts["early_grants"] and counts["receipts"] and counts["recalls_ahead"]
+
+
 def test_a_slow_keeper_is_replaced_and_no_told_write_is_lost(folder):
     counts = counts_of_a_good_run(folder, "--seed", 9, "--seconds", 20, "--pause", 15, "--clinic-rate", 1000,
                                   "--far", "only", "--faults", "slow_keeper")

@@ -1,6 +1,5 @@
 """The rig's cluster: servers behind proxies, on disks that can lose what was not synced."""
 
-import collections
 import contextlib
 import json
 import os
@@ -170,7 +169,6 @@ class Testbed:
         self.servers = []
         self.agents = []
         self.crowd = []
-        self.early_grants = collections.Counter()  # By server, when last counted.
         self.old_format = None  # In an upgrade: of the cluster before it.
         self._entries = {}
         self._port = free_ports(PORTS)
