@@ -50,6 +50,8 @@ class Cache {
   }
   void on_detached();
   bool wants_lease() { return holdings_.ranges().size() > 0 || fetcher_.busy(); }
+  // A session is queued for a lock whose value comes with it. A lapse would cost the whole queue round trips.
+  bool needs_lease() const { return fetcher_.awaits_borrowed_range(); }
   void on_lease(Instant end);
   // What to send as a Release. Brings the counters up to date too.
   std::vector<wire::RangeId> take_released();

@@ -52,6 +52,7 @@ class Core final : public wire::Endpoint, private Uplink::Listener {
   void on_attached(Instant now) override;
   void on_detached() override;
   bool wants_lease() override { return cache_ && cache_->wants_lease(); }
+  bool needs_lease() override { return cache_ && cache_->needs_lease(); }
   void on_lease(Instant end) override;
   void on_server_message(Instant now, wire::Message&& message) override;
 

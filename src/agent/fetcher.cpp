@@ -143,6 +143,10 @@ std::optional<wire::Reads> Fetcher::fetch_for_lock(const wire::Request& request,
   return reads;
 }
 
+bool Fetcher::awaits_borrowed_range() const {
+  return std::ranges::any_of(for_locks_, [](const auto& each) { return each.second.plan.borrowed; });
+}
+
 bool Fetcher::keep_grant(wire::Reply& reply) {
   const auto fetch = for_locks_.find(Exchange{{}, reply.session, wire::tag_for_lock(reply.number)});
   // Each copy of a lock call gets a reply, and any of them may be the one that the client still awaits.

@@ -48,6 +48,7 @@ class Fetcher {
   std::optional<wire::Reads> next_refresh(Instant now, const wire::Credentials& session);
 
   bool busy() const { return !fetches_.empty() || !for_locks_.empty(); }
+  bool awaits_borrowed_range() const;
   void clear();
 
  private:

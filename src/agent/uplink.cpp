@@ -182,7 +182,9 @@ void Uplink::send_pings() {
 }
 
 void Uplink::beat(Instant now) {
-  std::optional<wire::Heartbeat> heartbeat = pulse_->poll({now, company_, listener_.wants_lease(), crowded_});
+  const bool saves_packets = crowded_ && !listener_.needs_lease();
+  std::optional<wire::Heartbeat> heartbeat =
+      pulse_->poll({now, company_, listener_.wants_lease(), saves_packets});
   if (!heartbeat) return;
   const uint64_t hits = counters_.reads_cached + counters_.reads_on_copies;
   heartbeat->cache_hits = hits - std::exchange(hits_reported_, hits);

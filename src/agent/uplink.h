@@ -19,6 +19,7 @@ class Uplink {
     // Nothing more of the attachment will arrive. Called before the server is told.
     virtual void on_detached() = 0;
     virtual bool wants_lease() = 0;
+    virtual bool needs_lease() = 0;  // Even from a crowded leader.
     virtual void on_lease(Instant end) = 0;
     virtual void on_server_message(Instant now, wire::Message&& message) = 0;
   };

@@ -43,6 +43,24 @@ TEST_P(Crowded, AnIdleAgentKeepsItsRanges) {
   EXPECT_EQ(agent(0).counters().fills, fills);
 }
 
+TEST_P(Crowded, ACountersValueComesWithItsLockHoweverLongTheQueueAndThenTheLeaseLapses) {
+  const Key counter = Key::of("N", 0);
+  ASSERT_TRUE(call(*writer, Lock{{counter}}).ok());
+  const Pending grant = start(*reader, Lock{{counter}});
+  run(2s + GetParam() * 190ms);
+  ASSERT_TRUE(call(*writer, Set{counter, "1"}).ok());
+  ASSERT_TRUE(call(*writer, Unlock{{counter}}).ok());
+  ASSERT_TRUE(await(grant).ok());
+  const uint64_t forwarded = agent(0).counters().reads_forwarded;
+  EXPECT_EQ(call(*reader, Get{counter}).value, "1");
+  EXPECT_EQ(agent(0).counters().reads_forwarded, forwarded);
+
+  run(1s);
+  const uint64_t lapsed = leader().core().counters().recalls_lapsed;
+  ASSERT_TRUE(call(*writer, Set{name, "new"}).ok());
+  EXPECT_EQ(leader().core().counters().recalls_lapsed, lapsed + 1);
+}
+
 TEST_P(Crowded, ACutOfSevenSecondsCostsNoLock) {
   ASSERT_TRUE(call(*reader, lock_now(patient)).ok());
   run(2s + GetParam() * 190ms);
