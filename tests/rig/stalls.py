@@ -251,7 +251,7 @@ def main():
             results = measure(cluster.start(), options)
         finally:
             cluster.stop()
-        cluster.check_logs()
+            cluster.check_logs()
     if options.json:
         options.json.write_text(json.dumps(results))
 
