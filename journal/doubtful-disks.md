@@ -38,6 +38,12 @@ unverified voter, or all the voters. The first half of that comes down to a veri
 9. **The witness must be matched, not exceeded.** An old disk can end in a higher term than the entry that replaced it, so the
    log must contain the witness's very entry.
 
+## A fault of the simulator
+
+One seed gave a term two leaders. Server 3 had voted while unverified, which no witness records, and then got back an older folder that matched its witness.
+The simulator took it for caught up, and spoilt the disk of the server that it had voted for. Two forgotten votes of three are beyond the assumptions. One is harmless: an unverified vote
+counts only in a unanimous election, so all the others remember that term. The simulator now counts such a server as behind until it regains the term (97fe9b7).
+
 ## A wrong guess
 
 We thought that a forgotten vote also broke verification by a leader, and made that wait a second too (1ca4b88). The test for it

@@ -39,6 +39,16 @@ class Escrow : public Scenario {
 };
 INSTANTIATE_TEST_SUITE_P(Seeds, Escrow, some_seeds());
 
+TEST_P(Escrow, OfFiveServersTheLeaderAndAKeeperTogetherCostOneElection) {
+  sim::Setup setup = quiet();
+  setup.servers = 5;
+  begin_with(setup);
+  ASSERT_TRUE(call(*writer, set("told")).ok());
+  keeper().cut_power();
+  leader().cut_power();
+  EXPECT_LT(keep_writing(*writer, 2s), 700ms);
+}
+
 TEST_P(Escrow, ASetAndAnUnlockOutliveTheLeaderItsDiskAndTheirCaller) {
   begin_with();
   write_without_commit();
