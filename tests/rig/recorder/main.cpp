@@ -78,7 +78,7 @@ class Worker {
   void work(const Options& options, const OpenSession& open, Record& record, int index) {
     const auto [role, impatient] =
         options.hot_locks ? kHotParts.at(index % kHotParts.size()) : kParts.at(index % kParts.size());
-    Workload workload(record, options.seed * 1000 + index);
+    Workload workload(record, stopping, options.seed * 1000 + index);
     while (!stopping) {
       const auto session = open(impatient ? larch::Timeout(workload.between(30, 400)) : std::nullopt);
       watch(session);

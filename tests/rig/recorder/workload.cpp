@@ -105,6 +105,12 @@ void Workload::read_in_a_row(RecordedSession& session, Cell cell) {
   for (int count = between(4, 16); count > 0 && session.run_one({cell, read()}).ok();) --count;
 }
 
+// A session that gives up sooner than the cluster commits never hears that it worked. At the end its close
+// shows that instead, since that ends the session however late.
+void Workload::unlock_all(RecordedSession& session) {
+  while (!session.ended() && !session.run_one({kLocks, "unlock_all"}).ok() && !stopping_) continue;
+}
+
 void Workload::use_locks(RecordedSession& session) {
   const std::string name = path(one_in(30) ? 0 : 1, 3);
   const std::string mode = one_in(3) ? "shared" : "exclusive";
@@ -134,7 +140,7 @@ void Workload::use_locks(RecordedSession& session) {
     session.run_one(work);
     freed = freed && !one_in(30) && session.run_one(unlock).ok();
   }
-  while (!freed && !session.ended()) freed = session.run_one({kLocks, "unlock_all"}).ok();
+  if (!freed) unlock_all(session);
 }
 
 // Some write without the lock, to cross the range that travels with another's lock call.
@@ -147,7 +153,7 @@ void Workload::edit_chart(RecordedSession& session) {
   if (!session.run_one({chart, format("lock exclusive / {}", one_of({"0", "300"}))}).ok()) return;
   read_in_a_row(session, chart);
   bool freed = session.run({{chart, write()}, {chart, "unlock exclusive /"}}).back().ok();
-  while (!freed && !session.ended()) freed = session.run_one({kLocks, "unlock_all"}).ok();
+  if (!freed) unlock_all(session);
 }
 
 std::string Workload::read_of(const std::string& node) {
@@ -187,7 +193,7 @@ void Workload::queue_for_hot_lock(RecordedSession& session) {
     if (!pipelined) session.run_one(work);
     freed = session.run(pipelined ? std::vector{work, unlock} : std::vector{unlock}).back().ok();
   }
-  while (!freed && !session.ended()) freed = session.run_one({kLocks, "unlock_all"}).ok();
+  if (!freed) unlock_all(session);
   if (one_in(4)) session.run_one(read);
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <chrono>
 #include <functional>
 #include <random>
@@ -30,7 +31,8 @@ class Workload {
  public:
   enum class Role { writer, locker, reader, queuer, meddler };
 
-  Workload(const Record& record, uint64_t seed) : record_(record), random_(seed) {}
+  Workload(const Record& record, const std::atomic<bool>& stopping, uint64_t seed)
+      : record_(record), stopping_(stopping), random_(seed) {}
   void act(Role role, RecordedSession& session);
   void nap(RecordedSession& session, const std::function<std::chrono::microseconds()>& time_left);
   int between(int least, int most) { return std::uniform_int_distribution(least, most)(random_); }
@@ -52,6 +54,7 @@ class Workload {
   void use_big_cell(RecordedSession& session);
   void read_in_a_row(RecordedSession& session, Cell cell);
   void edit_chart(RecordedSession& session);
+  void unlock_all(RecordedSession& session);
   void use_locks(RecordedSession& session);
   std::string read_of(const std::string& node);
   std::string write_of(const std::string& node);
@@ -59,6 +62,7 @@ class Workload {
   void meddle(RecordedSession& session);
 
   const Record& record_;
+  const std::atomic<bool>& stopping_;
   std::mt19937_64 random_;
 };
 
