@@ -53,6 +53,23 @@ A chart is usually in some other agent's cache, if only its last editor's, so a 
 The pipelined save's median was 11.8, 12.1 and 12.6 ms before, and 10.5 each time after. Its p99 was 15.2, 18.9 and 19.4 before, and 15.7, 16.3 and 16.3 after.
 **The serial save did not gain measurably:** its median was 64 to 67 ms before and 65 to 67 after, and its p99 76 to 90 against 78. I had expected 2 ms, which is one bucket of the histogram.
 
+## With 1,000 agents
+
+There were no machines to repeat the runs on. So these are from [the model of the link](idle-agents.md), with 1,000 agents and 80,000 requests/s, old and new in turn, three times.
+
+**At 2.4 ms a round trip, nothing changed.** The serial save's p99 was 94 ms before (two runs; one failed to start) and 96 after, and the pipelined one's 20 to 23 against 20 to 21. A crowd's idle agents have let
+their leases lapse, so few saves had been waiting for a recall. And the header's lock is seldom contended when a turn takes 10 ms.
+
+The run whose p99 took 8.5 s to come back had slow hosts, so I tried 10 ms and killed the leader. The queue still took 7 s to drain, where 2.4 trips a turn should have cleared it in two.
+A waiter's agent is idle. After half a second in the queue its lease had lapsed, so the value that came with the lock was useless. Its get went to the leader and took a range, which the next holder's set had to recall.
+So a queue that grew past half a second moved at little more than half the speed. An agent now keeps its lease while it awaits such a value (bc6baf9).
+
+| 10 ms a round trip | Seconds after the kill until the longest wait stays under 0.55 s | Longest action, s |
+|---|---|---|
+| 8581e77 | 5, 4 and 3 | 1.6, 1.5 and 1.7 |
+| With the hand-over alone, one run on another machine | 7 | 1.9 |
+| **And with the lease kept** | 2, 2 and 2 | 1.5, 1.4 and 1.4 |
+
 ## What is left, and why
 
 - **A queue's lane.** I had taken every recall for a chart's. With 6 ms trips, four in five of those that saves still waited for were of a lane, which its poller caches while it drains it.
