@@ -26,7 +26,7 @@ class LostFollower : public Scenario {
   // Returns the longest wait, counting those that haven't ended.
   Duration work(Duration span) {
     Duration longest{};
-    for (const Time end = now() + span; now() < end; run(1ms)) {
+    for (const Time end = now() + span; now() < end && !failed(); run(1ms)) {
       for (size_t number = 0; number < clients_.size(); ++number) {
         Client& client = clients_[number];
         if (client.pending) longest = std::max(longest, now() - client.began);

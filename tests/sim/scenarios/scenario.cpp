@@ -63,7 +63,7 @@ Result Scenario::await(const Pending& pending, Duration limit) {
 
 Duration Scenario::keep_writing(Caller& caller, Duration span) {
   Duration longest{};
-  for (const Time end = now() + span; now() < end && timeline_.failure().empty(); run(10ms)) {
+  for (const Time end = now() + span; now() < end && !failed(); run(10ms)) {
     const Time began = now();
     EXPECT_EQ(call(caller, Increment{Key::of("N")}).status, Status::ok);
     longest = std::max(longest, now() - began);

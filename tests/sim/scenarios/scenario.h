@@ -23,6 +23,7 @@ class Scenario : public testing::TestWithParam<uint64_t> {
 
   World& world() { return *world_; }
   Time now() const { return timeline_.now(); }
+  bool failed() const { return !timeline_.failure().empty(); }  // Time then stands still.
   void run(Duration span) { timeline_.run_for(span); }
   bool run_until(const std::function<bool()>& done, Duration limit) {
     return timeline_.run_until(done, limit);
