@@ -17,6 +17,8 @@ class Mixed(Round):
 
     def run(self, seconds):
         super().run(seconds)
+        for log in self.bed.folder.glob("*.log"):
+            assert b"malformed" not in log.read_bytes(), f"{log} has a message that one version doesn't know"
         if self._has_old_server():
             assert max(self.bed.formats()) == self.bed.old_format, "the format changed beside an old server"
 

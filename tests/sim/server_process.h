@@ -68,7 +68,7 @@ class ServerProcess final : public Process, private server::Host {
   Duration work_time(Duration longest, Time stalled_until = {});
   void open_store();
   void write_to_disk(const consensus::WriteBatch& batch, size_t steps);
-  void watch_for_receipt(const wire::Message& message);
+  void watch_sent(const wire::Message& message);
   void start_sync();
   void start_apply();
   void install(const std::shared_ptr<state::MemoryStore>& copy);
