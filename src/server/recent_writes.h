@@ -13,12 +13,13 @@ namespace larch::server {
 // so a search passes few of the writes elsewhere, however many there were.
 class RecentWrites {
  public:
-  // Inputs' numbers must not fall.
-  void add(uint64_t input, Span span) {
+  // Inputs' numbers must not fall. Returns the span's Home, which is costly to work out twice.
+  Home add(uint64_t input, Span span) {
     const Home home = Home::of(span);
     const Serial serial = first_ + writes_.size();
     writes_.push_back({input, std::exchange(last_in_subtree_[subtree_slot(home)], serial),
                        std::exchange(last_in_global_[slot(home.global)], serial), std::move(span)});
+    return home;
   }
 
   void forget_through(uint64_t input) {

@@ -52,13 +52,10 @@ void WriteGate::pass(Instant now, const state::Input& input, std::vector<Span> s
   if (claim && proposer_.added_inputs() > before &&
       std::ranges::none_of(spans, [this](const Span& span) { return has_unapplied_write(span); }))
     receipts_.on_added(input.link, *claim);
-  for (Span& span : spans) {
-    edits_.on_write(Home::of(span));
-    note_written(std::move(span));
-  }
+  for (Span& span : spans) edits_.on_write(note_written(std::move(span)));
 }
 
-void WriteGate::note_written(Span span) { written_.add(proposer_.added_inputs(), std::move(span)); }
+Home WriteGate::note_written(Span span) { return written_.add(proposer_.added_inputs(), std::move(span)); }
 
 void WriteGate::resume(Instant now, SessionId session) {
   const auto found = held_.find(session);

@@ -63,7 +63,7 @@ class WriteGate {
 
   // If not, the session will be woken.
   bool may_pass(Instant now, SessionId session, LinkId link, const std::vector<Span>& spans);
-  void note_written(Span span);
+  Home note_written(Span span);
   void resume(Instant now, SessionId session);
 
   Links& links_;
