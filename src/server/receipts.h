@@ -26,7 +26,10 @@ class Receipts {
            Counters& counters)
       : raft_(raft), sessions_(sessions), proposer_(proposer), links_(links), counters_(counters) {}
 
-  void on_attached(Instant now, LinkId link) { announce_to(now, link); }
+  // Only an open escrow proves that a follower on the way knows the message. An older one would hang up.
+  void on_attached(Instant now, LinkId link) {
+    if (announced_) announce_to(now, link);
+  }
   // The request was the proposer's last input, and no unapplied write overlaps it.
   void on_added(LinkId link, const Claim& claim);
   // Each Reply of an Outcome, and then the rest of it. True if a Receipt went ahead of the Reply.
