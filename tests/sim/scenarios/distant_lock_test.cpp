@@ -20,10 +20,6 @@ class DistantLock : public Scenario {
     run(1s);
     ASSERT_TRUE(leader().raft().escrow().id);
   }
-  void stop_commits() {
-    for (size_t i = 0; i < 2; ++i) cut_both_ways(leader(), follower(i));
-  }
-  bool is_told(Caller& caller, const Command& command) { return await(start(caller, command), 40ms).ok(); }
   uint64_t early_grants() { return leader().core().counters().early_grants; }
   Command set(const std::string& value) const { return Update(Set{datum, value}); }
 

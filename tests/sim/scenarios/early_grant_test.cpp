@@ -18,9 +18,6 @@ class EarlyGrant : public Scenario {
     run(50ms);
     return grant;
   }
-  void stop_commits() {
-    for (size_t i = 0; i < 2; ++i) cut_both_ways(leader(), follower(i));
-  }
   bool is_granted_early(const Pending& grant, const Command& unlock) {
     stop_commits();
     const uint64_t before = leader().core().counters().early_grants;

@@ -22,12 +22,6 @@ class EscrowEdges : public Scenario {
       (keeps ? keepers : bystanders).push_back(&follower(i));
     }
   }
-  void cut_from_servers(ServerProcess& one) {
-    for (ServerProcess& server : world().servers()) {
-      if (&server != &one) cut_both_ways(one, server);
-    }
-  }
-  bool is_told(Caller& caller, const Command& command) { return await(start(caller, command), 40ms).ok(); }
   void write_without_commit() {
     cut_from_servers(*old);
     ASSERT_TRUE(is_told(*writer, set("told")));

@@ -18,13 +18,6 @@ class Escrow : public Scenario {
     ASSERT_TRUE(leader().raft().escrow().id);
   }
   ServerProcess& keeper() { return world().server(leader().raft().escrow().keepers.at(0)); }
-  void stop_commits() {
-    for (ServerProcess& server : world().servers()) {
-      if (&server != &leader()) cut_both_ways(leader(), server);
-    }
-  }
-  // While nothing commits.
-  bool is_told(Caller& caller, const Command& command) { return await(start(caller, command), 40ms).ok(); }
   void write_without_commit() {
     stop_commits();
     ASSERT_TRUE(is_told(*writer, set("told")));

@@ -40,6 +40,12 @@ void Scenario::cut_both_ways(Process& one, Process& other) {
   world().network().cut(other, one);
 }
 
+void Scenario::cut_from_servers(ServerProcess& one) {
+  for (ServerProcess& server : world().servers()) {
+    if (&server != &one) cut_both_ways(one, server);
+  }
+}
+
 void Scenario::isolate(Process& process) {
   for (Process* other : world().machines()) cut_both_ways(process, *other);
 }

@@ -36,6 +36,8 @@ class Scenario : public testing::TestWithParam<uint64_t> {
   Caller& open(size_t agent);  // In a process of its own.
   void isolate(Process& process);
   void cut_both_ways(Process& one, Process& other);
+  void cut_from_servers(ServerProcess& one);
+  void stop_commits() { cut_from_servers(leader()); }
 
   static Pending start(Caller& caller, const Command& command);
   static Pending start(Caller& caller, const Read& read);
@@ -43,6 +45,8 @@ class Scenario : public testing::TestWithParam<uint64_t> {
   Result await(const Pending& pending, Duration limit = 5s);
   Result call(Caller& caller, const Command& command) { return await(start(caller, command)); }
   Result call(Caller& caller, const Read& read) { return await(start(caller, read)); }
+  // For use while nothing commits, so that only escrow can answer.
+  bool is_told(Caller& caller, const Command& command) { return await(start(caller, command), 40ms).ok(); }
   // Increments again and again for this long, and returns the longest wait.
   Duration keep_writing(Caller& caller, Duration span);
 

@@ -21,14 +21,8 @@ class ToldHandover : public Scenario {
     ASSERT_TRUE(old->raft().escrow().id);
     keeper = &world().server(old->raft().escrow().keepers.front());
   }
-  void stop_commits() {
-    for (ServerProcess& server : world().servers()) {
-      if (&server != old) cut_both_ways(*old, server);
-    }
-  }
-  bool is_told(Caller& caller, const Command& command) { return await(start(caller, command), 40ms).ok(); }
   void tell_set() {
-    stop_commits();
+    cut_from_servers(*old);
     ASSERT_TRUE(is_told(*holder, set("holder's")));
   }
   void pass_on() {
@@ -154,7 +148,7 @@ TEST_P(ToldHandover, TheHeirsToldSetHoldsUpReadsAndOutlivesTheLeader) {
   pass_on();
   ASSERT_TRUE(await(grant, 20ms).ok());
   run(20ms);
-  stop_commits();
+  cut_from_servers(*old);
   const Pending write = start(*heir, set("heir's"));
   run(15ms);
   EXPECT_FALSE(write->has_value());
