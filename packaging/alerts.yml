@@ -1,6 +1,7 @@
 # Prometheus rules for one cluster, scraped as the jobs larch-server and larch-agent.
 groups:
   - name: larch
+    interval: 5s # Whatever the global evaluation_interval, which is a minute by default.
     rules:
       - alert: LarchNoLeader
         expr: absent(larch_is_leader == 1)

@@ -125,9 +125,6 @@ class Round:
                 *["early_grants", "recalls_ahead"] * (self.far or self.options.hot_locks),
                 *["recalls_lapsed"] * bool(self.bed.crowd)]
 
-    def _build_for(self, recorder):
-        return BUILD
-
     def _start_recorders(self):
         agents = self.bed.agents
         words = ("--seconds", 86400, "--pause", self.options.pause, *["--hot-locks"] * self.options.hot_locks)
@@ -170,7 +167,7 @@ class Round:
     def _start_recorder(self, name, agents, *words):
         naps = self.options.crowded and agents[0] is not self.bed.agents[0]
         words = ["--tag", self.tag, "--seed", self.random.getrandbits(32), *words, *["--naps"] * naps]
-        recorder = Recorder(name, self.folder, agents, words, BUILD if naps else self._build_for(name))
+        recorder = Recorder(name, self.folder, agents, words, BUILD)
         self._cleanup.callback(recorder.discard)
         return recorder.start()
 
