@@ -238,6 +238,7 @@ Instant Core::poll(Instant now) {
   Instant wake = leader_ ? leader_->poll(now) : kNever;
   watch_machine(now);
   const Index committed = raft_.commit_index();
+  const bool could_propose = raft_.can_propose();
   const Leader* const led_by = leader_.get();
   wake = std::min(wake, carry_out(now, raft_.poll(now)));
   follow_raft(now);
@@ -245,7 +246,8 @@ Instant Core::poll(Instant now) {
   relay_.set_applied(keeps_up ? applied_ : Index{});
   if (!leader_) relay_.time_commits(now, raft_.last_index(), raft_.commit_index());
   admin_.poll(leader_.get());
-  if (raft_.commit_index() != committed || leader_.get() != led_by) wake = now;
+  if (raft_.commit_index() != committed || leader_.get() != led_by || raft_.can_propose() != could_propose)
+    wake = now;
   return std::min({wake, peers_.poll(now), relay_.poll(now), herald_.poll(now)});
 }
 

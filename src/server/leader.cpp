@@ -95,15 +95,13 @@ void Leader::on_request(Instant now, LinkId link, wire::Request&& request, Write
   state::Input input{link, std::move(request)};
   if (room && gate_.submit(now, refusal.session, input, haste, claim)) return;
   lines_.on_reply(refusal);
-  // In the last step of a handover, a refusal would only make the client back off.
-  if (!parts_.raft.can_propose()) return;
   ++parts_.counters.refusals;
   links_.send(link, std::move(refusal));
 }
 
 // It passes the gate by: an unlock recalls nothing, and all that its session has there are repeats.
 bool Leader::grant_early(Instant now, LinkId link, wire::Request& unlock, const WriteGate::Claim& claim) {
-  if (!frees_locks(unlock.command) || now >= parts_.raft.lease_until() ||
+  if (!frees_locks(unlock.command) || now >= parts_.raft.lease_until() || !proposer_.is_flowing() ||
       !parts_.sessions.admits(unlock.session))
     return false;
   const std::optional<EarlyGrants::Grant> grant = early_grants_.grant_for(unlock);
@@ -142,7 +140,10 @@ bool Leader::has_room_for_reply(Instant now, const wire::Request& request) {
 }
 
 void Leader::on_open(Instant now, LinkId link, wire::Open&& open) {
-  if (proposer_.has_room()) return proposer_.add(now, {link, std::move(open)});
+  if (proposer_.has_room()) {
+    proposer_.add(now, {link, std::move(open)});
+    return;
+  }
   ++parts_.counters.refusals;
   links_.send(link, wire::Opened{open.route, open.nonce, Status::retry});
 }
@@ -230,11 +231,7 @@ void Leader::on_read(ReadJob&& job) {
   if (links_.issued(job.link)) reads_.on_read(std::move(job));
 }
 
-uint64_t Leader::order(Instant now, const state::Input& input) {
-  const uint64_t number = proposer_.added_inputs() + 1;
-  proposer_.add(now, input);
-  return number;
-}
+uint64_t Leader::order(Instant now, const state::Input& input) { return proposer_.add(now, input); }
 
 Instant Leader::step_merges(Instant now) {
   if (!gate_.merging() || !proposer_.first_entry_applied() || !has_applied(merge_step_)) return kNever;

@@ -1,6 +1,7 @@
 #include "server/proposer.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/codec.h"
 
@@ -18,54 +19,68 @@ Proposer::Proposer(consensus::Raft& raft, const Options& options, Counters& coun
     : raft_(raft), options_(options), counters_(counters), counted_until_(now) {}
 
 bool Proposer::has_room(size_t share) const {
-  return raft_.can_propose() && added_.inputs - applied_.inputs < share * options_.max_unapplied_inputs &&
+  return added_.inputs - applied_.inputs < share * options_.max_unapplied_inputs &&
          added_.bytes - applied_.bytes < share * options_.max_unapplied_bytes &&
          raft_.backlog_bytes() < share * options_.max_unapplied_bytes;
 }
 
-void Proposer::add(Instant now, const state::Input& input, Haste haste) {
-  // The term is ending, and the client will send it again to the next leader.
-  if (!raft_.can_propose()) return;
-  const size_t before = gathered_.size();
-  codec::Encoder(gathered_).put(input);
-  added_.bytes += gathered_.size() - before;
+uint64_t Proposer::add(Instant now, const state::Input& input, Haste haste) {
+  const size_t before = gathered_.encoded.size();
+  codec::Encoder(gathered_.encoded).put(input);
+  ++gathered_.inputs;
+  added_.bytes += gathered_.encoded.size() - before;
   ++added_.inputs;
   if (std::holds_alternative<wire::Cancel>(input.what)) last_cancel_ = added_.inputs;
   const auto* request = std::get_if<wire::Request>(&input.what);
   if (request != nullptr && std::holds_alternative<Merge>(request->command)) last_merge_ = added_.inputs;
   entry_wanted_ |= haste == Haste::at_once;
   entry_wanted_at_ = std::min(entry_wanted_at_, now + options_.longest_wait_for_company);
-  if (gathered_.size() >= options_.entry_bytes || added_.inputs - proposed_.inputs == codec::kMaxElements) {
-    propose(now);
+  if (gathered_.encoded.size() >= options_.entry_bytes || gathered_.inputs == codec::kMaxElements) {
+    full_batches_.push_back(std::exchange(gathered_, {}));
+    entry_wanted_ = false;
+    entry_wanted_at_ = kNever;
+    propose_full_batches(now);
   }
+  return added_.inputs;
 }
 
 void Proposer::declare_caches_clear(Instant now) {
   caches_clear_ = true;
-  if (raft_.can_propose()) propose(now);
+  propose_full_batches(now);
+  if (raft_.can_propose()) propose_gathered(now);
 }
 
-void Proposer::propose(Instant now) {
+void Proposer::propose_full_batches(Instant now) {
+  for (; raft_.can_propose() && !full_batches_.empty(); full_batches_.pop_front())
+    propose(now, full_batches_.front());
+}
+
+void Proposer::propose_gathered(Instant now) {
+  propose(now, gathered_);
+  gathered_.encoded.clear();
+  gathered_.inputs = 0;
+  entry_wanted_ = false;
+  entry_wanted_at_ = kNever;
+}
+
+void Proposer::propose(Instant now, const Batch& batch) {
   const auto elapsed = std::chrono::floor<std::chrono::microseconds>(
       std::min(cluster_time_in(now - counted_until_), state::kMaxTick));
   counted_until_ = now;
 
-  const consensus::Payload payload(
-      state::Entry::encode(elapsed, caches_clear_, added_.inputs - proposed_.inputs, gathered_));
-  gathered_.clear();
-  entry_wanted_ = false;
-  entry_wanted_at_ = kNever;
-
-  added_.time += elapsed;
-  added_.proposed_at = now;
-  added_.index = raft_.propose(payload);
-  proposed_ = added_;
+  proposed_.index = raft_.propose(
+      consensus::Payload(state::Entry::encode(elapsed, caches_clear_, batch.inputs, batch.encoded)));
+  proposed_.inputs += batch.inputs;
+  proposed_.bytes += batch.encoded.size();
+  proposed_.time += elapsed;
+  proposed_.proposed_at = now;
   unapplied_.push_back(proposed_);
   ++counters_.entries;
 }
 
 Instant Proposer::poll(Instant now) {
   if (!raft_.can_propose()) return kNever;
+  propose_full_batches(now);
   const auto next_tick = [&] {
     Duration wait = options_.tick;
     if (next_timeout_ && *next_timeout_ > proposed_.time) {
@@ -74,7 +89,7 @@ Instant Proposer::poll(Instant now) {
     return counted_until_ + wait;
   };
   entry_wanted_ |= now >= entry_wanted_at_;
-  if (!proposed_.index || now >= next_tick() || (entry_wanted_ && now >= pipe_opens())) propose(now);
+  if (!proposed_.index || now >= next_tick() || (entry_wanted_ && now >= pipe_opens())) propose_gathered(now);
   return std::min(next_tick(), entry_wanted_ ? pipe_opens() : entry_wanted_at_);
 }
 

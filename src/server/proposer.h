@@ -20,7 +20,11 @@ class Proposer {
 
   // `share` multiplies the usual limits.
   bool has_room(size_t share = 1) const;
-  void add(Instant now, const state::Input& input, Haste haste = Haste::at_once);
+  // Never drops it. While a leadership transfer stops the log it waits here, and if the transfer fails it is
+  // logged then. So an input either applies under its number, or the term ends.
+  uint64_t add(Instant now, const state::Input& input, Haste haste = Haste::at_once);
+  // Whether an input that is added now goes into the very next entry.
+  bool is_flowing() const { return raft_.can_propose() && full_batches_.empty(); }
   // Sets Entry::caches_clear, from the next entry on, and proposes that entry.
   void declare_caches_clear(Instant now);
   // Makes sure that the next poll proposes an entry, if the pipe has room for it.
@@ -57,13 +61,22 @@ class Proposer {
     Instant proposed_at;
   };
 
-  void propose(Instant now);
+  // The inputs of one entry.
+  struct Batch {
+    std::string encoded;
+    uint64_t inputs = 0;
+  };
+
+  void propose_full_batches(Instant now);
+  void propose_gathered(Instant now);
+  void propose(Instant now, const Batch& batch);
   Instant pipe_opens() const;
 
   consensus::Raft& raft_;
   const Options& options_;
   Counters& counters_;
-  std::string gathered_;  // Encoded inputs.
+  std::deque<Batch> full_batches_;  // Only during a transfer, and until the poll after it.
+  Batch gathered_;
   bool entry_wanted_ = false;
   Instant entry_wanted_at_ = kNever;
   Duration entry_gap_{};

@@ -47,10 +47,8 @@ bool WriteGate::may_pass(Instant now, SessionId session, LinkId link, const std:
 
 void WriteGate::pass(Instant now, const state::Input& input, std::vector<Span> spans, const Claim& claim,
                      Haste haste) {
-  const uint64_t before = proposer_.added_inputs();
   proposer_.add(now, input, haste);
-  if (claim && proposer_.added_inputs() > before &&
-      std::ranges::none_of(spans, [this](const Span& span) { return has_unapplied_write(span); }))
+  if (claim && std::ranges::none_of(spans, [this](const Span& span) { return has_unapplied_write(span); }))
     receipts_.on_added(input.link, *claim);
   for (Span& span : spans) edits_.on_write(note_written(std::move(span)));
 }

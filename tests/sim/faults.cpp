@@ -23,6 +23,7 @@ Faults::Faults(World& world)
                                    {"stalled stores", &Faults::stall_store},
                                    {"old, empty or damaged disks", &Faults::swap_disk},
                                    {"transfers", &Faults::transfer},
+                                   {"transfers that time out", &Faults::spoil_transfer},
                                    {"membership changes", &Faults::change_members},
                                    {"agent or client crashes", &Faults::crash_application, true},
                                    {"agent or client pauses", &Faults::pause_application, true},
@@ -303,10 +304,22 @@ void Faults::swap_disk() {
 
 void Faults::order(const std::string& verb, uint64_t id, Duration patience) {
   if (!world_.admin().idle()) return;
-  world_.admin().give({verb, fmt::format(R"({{"id":{}}})", id), timeline_.now() + patience});
+  world_.admin().give({verb, id, timeline_.now() + patience});
 }
 
 void Faults::transfer() { order("transfer", random_.one_in(3) ? 0 : some_server().id().value, 1s); }
+
+// The target stops hearing the leader just as the transfer begins, so it times out. An order arrives
+// meanwhile.
+void Faults::spoil_transfer() {
+  ServerProcess* leader = world_.leader();
+  ServerProcess& target = some_server();
+  if (leader == nullptr || leader == &target) return;
+  sever({leader}, {&target}, true, 2s);
+  leader->post([leader, id = target.id()] { leader->core().hand_over(leader->now(), id); });
+  later(random_.between(0s, 300ms),
+        [this] { spares_sessions_ ? order("verify_mark", random_.next(), 2s) : end_session(); });
+}
 
 void Faults::end_session() {
   const std::vector<state::OpenSession> open = world_.history().reference().open_sessions();
@@ -316,15 +329,13 @@ void Faults::end_session() {
 void Faults::change_members() {
   if (!world_.admin().idle()) return;
   ServerProcess& server = world_.servers()[random_.below(world_.servers().size())];
-  const std::string arguments =
-      fmt::format(R"({{"id":{},"address":"{}"}})", server.id().value, server.name());
   if (!server.in_service()) {
     server.set_in_service(true);
     server.start();
-    return world_.admin().give({"member_add", arguments});
+    return world_.admin().give({"member_add", server.id().value});
   }
   // Half of the removed servers are left running, where they may disturb the rest.
-  world_.admin().give({"member_remove", arguments, Time::max(), [&server, stop = random_.one_in(2)] {
+  world_.admin().give({"member_remove", server.id().value, Time::max(), [&server, stop = random_.one_in(2)] {
                          server.set_in_service(false);
                          if (stop) server.kill();
                        }});

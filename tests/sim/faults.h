@@ -59,6 +59,7 @@ class Faults {
   void stall_store() { some_server().stall_store(outage()); }
   void swap_disk();
   void transfer();
+  void spoil_transfer();
   void change_members();
   void end_session();
 

@@ -4,6 +4,7 @@ namespace larch::sim {
 
 void LogWatch::on_leading(ServerId server, Term term, Index last, std::optional<Time> lease,
                           Time earlier_leases_ended) {
+  orders_.on_leading(server, term);
   const auto [found, is_new] = reigns_.try_emplace(term, Reign{server});
   Reign& reign = found->second;
   if (reign.leader != server) timeline_.fail("term {} has two leaders", term.value);
@@ -51,6 +52,7 @@ void LogWatch::on_committed(ServerId server, const consensus::Entry& entry) {
   synced_.erase(synced_.begin(), synced_.lower_bound({entry.index + 1, {}}));
   committed_.push_back(entry);
   if (entry.membership) membership_ = *entry.membership;
+  orders_.on_committed(entry);
   history_.on_committed(entry, proposal_time(entry));
 }
 

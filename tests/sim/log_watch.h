@@ -6,13 +6,15 @@
 
 #include "consensus/disk.h"
 #include "sim/history.h"
+#include "sim/order_watch.h"
 
 namespace larch::sim {
 
 // Raft's invariants, across all servers and all their starts. It passes the committed log on to the History.
 class LogWatch {
  public:
-  LogWatch(Timeline& timeline, History& history) : timeline_(timeline), history_(history) {}
+  LogWatch(Timeline& timeline, History& history, OrderWatch& orders)
+      : timeline_(timeline), history_(history), orders_(orders) {}
 
   // After every event on a leader. `lease` is none if it has no lease.
   void on_leading(ServerId server, Term term, Index last, std::optional<Time> lease,
@@ -48,6 +50,7 @@ class LogWatch {
 
   Timeline& timeline_;
   History& history_;
+  OrderWatch& orders_;
   Task on_new_term_;
   std::function<void(ServerId)> on_early_grant_;
   std::function<void(ServerId)> on_receipt_;

@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "sim/order_watch.h"
 #include "sim/process.h"
 
 namespace larch::sim {
@@ -9,17 +10,10 @@ namespace larch::sim {
 // An operator's tool. It gives one order at a time, to each server in turn until one says yes or no.
 class OperatorProcess final : public Process, private wire::Endpoint {
  public:
-  struct Order {
-    std::string verb;
-    std::string arguments;
-    Time give_up_at = Time::max();
-    Task on_done;  // Only after a yes.
-  };
+  OperatorProcess(Timeline& timeline, Network& network, OrderWatch& watch, size_t servers)
+      : Process(timeline, network, "operator", wire::Role::admin), watch_(watch), servers_(servers) {}
 
-  OperatorProcess(Timeline& timeline, Network& network, size_t servers)
-      : Process(timeline, network, "operator", wire::Role::admin), servers_(servers) {}
-
-  void give(Order order);
+  void give(OperatorOrder order);
   bool idle() const { return orders_.empty(); }
   wire::Endpoint& endpoint() override { return *this; }
 
@@ -31,8 +25,12 @@ class OperatorProcess final : public Process, private wire::Endpoint {
   void on_close(Instant now, wire::ConnectionId connection, const std::string& reason) override;
   Instant poll(Instant now) override;
 
+  OperatorOrder take_first();
+
+  OrderWatch& watch_;
   const size_t servers_;
-  std::deque<Order> orders_;
+  std::deque<OperatorOrder> orders_;
+  bool first_is_sent_ = false;
   size_t turn_ = 0;
   wire::ConnectionId connection_;
   Instant move_on_at_;

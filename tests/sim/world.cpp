@@ -16,8 +16,8 @@ World::World(Timeline& timeline, Setup setup)
       setup_(std::move(setup)),
       network_(timeline),
       history_(timeline, setup_.state, setup_.checks_tables),
-      watch_(timeline, history_),
-      admin_(timeline, network_, setup_.servers + setup_.spare_servers) {
+      watch_(timeline, history_, orders_),
+      admin_(timeline, network_, orders_, setup_.servers + setup_.spare_servers) {
   network_.set_weather(setup_.weather);
   consensus::Membership founders;
   for (ServerId id{1}; id.value <= setup_.servers + setup_.spare_servers; ++id) {
@@ -133,7 +133,9 @@ void World::demand(const char* what, Duration limit, const std::function<bool()>
 }
 
 void World::demand_proofs() {
-  if (const std::string answer = history_.unproven(); !answer.empty()) timeline_.fail("{}", answer);
+  for (const std::string& answer : {history_.unproven(), orders_.unproven()}) {
+    if (!answer.empty()) timeline_.fail("{}", answer);
+  }
 }
 
 void World::audit() {
@@ -144,6 +146,7 @@ void World::audit() {
     });
   });
   demand("an operator's order was never carried out", kRecovery, [this] { return admin_.idle(); });
+  demand("an operator's yes never took effect", kRecovery, [this] { return orders_.unproven().empty(); });
   demand("a grant that was told never reached the log", kRecovery,
          [this] { return history_.grants_settled(); });
   audit_tree();
@@ -174,7 +177,7 @@ void World::audit_replicas() {
   demand("a member never caught up", kRecovery, [&] { return all_reach(goal); });
 
   const uint64_t token = goal.value;
-  admin_.give({"verify_mark", fmt::format(R"({{"token":{}}})", token)});
+  admin_.give({"verify_mark", token});
   demand("the mark was never made", kRecovery, [this] { return admin_.idle(); });
   const Index marked = watch_.committed();
   demand("a member never reached the mark", kRecovery, [&] { return all_reach(marked); });

@@ -51,6 +51,7 @@ class World {
   Setup setup_;
   Network network_;
   History history_;
+  OrderWatch orders_{timeline_};
   LogWatch watch_;
   std::deque<ServerProcess> servers_;
   std::deque<AgentProcess> agents_;

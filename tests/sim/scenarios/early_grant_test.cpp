@@ -89,7 +89,7 @@ TEST_P(EarlyGrant, TheNextHolderHearsOfAnHeirThatExpiredBeforeTheLogHadItsGrant)
   begin_with();
   const Pending grant = queue(*heir);
   const Pending next = queue(*third);
-  world().admin().give({"session_end", fmt::format(R"({{"id":{}}})", heir->session().id().value)});
+  world().admin().give({"session_end", heir->session().id().value});
   run(6s);
   lose_the_unlock(grant);
   ASSERT_TRUE(run_until([&] { return tally("sessions expired") == 1; }, 6s));
@@ -164,7 +164,7 @@ TEST_P(EarlyGrant, NoneHidesAHolderThatExpired) {
   begin_with();
   queue(*heir);
   const Pending next = queue(*third);
-  world().admin().give({"session_end", fmt::format(R"({{"id":{}}})", heir->session().id().value)});
+  world().admin().give({"session_end", heir->session().id().value});
   run(6s);
   world().clients()[1].pause();
   replace_leader();
@@ -179,7 +179,7 @@ TEST_P(EarlyGrant, NoneIsMadeUntilEveryMemberHasSaidThatItKnowsTheFormat) {
   setup.old_servers = 1;
   begin_with(setup);
   ServerProcess& old = world().server({1});
-  world().admin().give({"transfer", R"({"id":2})"});
+  world().admin().give({"transfer", 2});
   run(3s);
   EXPECT_EQ(format(), 1);
   const Pending grant = queue(*heir);

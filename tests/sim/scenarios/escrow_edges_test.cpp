@@ -40,8 +40,7 @@ class EscrowEdges : public Scenario {
     server.swap_folder(left);
   }
   void order(const char* verb, const ServerProcess& server) {
-    world().admin().give(
-        {verb, fmt::format(R"({{"id":{},"address":"{}"}})", server.id().value, server.name())});
+    world().admin().give({verb, server.id().value});
   }
   void expect_value(const std::string& value) { EXPECT_EQ(call(*other, Get{key}).value, value); }
   Command set(const std::string& value) const { return Update(Set{key, value}); }

@@ -187,7 +187,7 @@ TEST_P(Escrow, AHandOverRecoversNothingAndSoWaitsForNothing) {
   world().network().cut(agent(0), leader());
   start(*writer, set("only deposited"));
   run(20ms);
-  world().admin().give({"transfer", fmt::format(R"({{"id":{}}})", target.id().value)});
+  world().admin().give({"transfer", target.id().value});
   ASSERT_TRUE(run_until([&] { return target.leads(); }, 2s));
   EXPECT_TRUE(run_until([&] { return target.raft().commit_index() >= target.raft().term_start(); }, 100ms));
   EXPECT_EQ(tally("requests recovered without a receipt"), 0);
@@ -202,7 +202,7 @@ TEST_P(Escrow, NoneOpensBesideAnOldServerOrWhereTheDiskIsSlowerThanTheNetwork) {
     setup.sync_time = 4ms;
   }
   begin(setup);
-  world().admin().give({"transfer", R"({"id":2})"});
+  world().admin().give({"transfer", 2});
   run(5s);
   EXPECT_FALSE(leader().raft().escrow().id);
 }

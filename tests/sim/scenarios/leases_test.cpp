@@ -87,7 +87,7 @@ TEST_P(Leases, NoFollowerAnswersASessionWhoseExpiryTheLeaderHasYetToApply) {
   Caller& reader = open(0);
   ASSERT_TRUE(call(reader, Get{patient}).ok());
   ASSERT_EQ(leader().core().health(leader().now()).counters.drafts_accepted, 1);
-  world().admin().give({"session_end", fmt::format(R"({{"id":{}}})", reader.session().id().value)});
+  world().admin().give({"session_end", reader.session().id().value});
   run(2s);
   run(reader.diary().renewed + 9900ms - now());
   leader().stall_store(1s);
@@ -235,7 +235,7 @@ TEST_P(Leases, TenThousandLocksKeepTheirCountsOnAReplicaRebuiltFromASnapshot) {
   rebuilt.cut_power();
   rebuilt.swap_folder({});
   rebuilt.start();
-  world().admin().give({"transfer", fmt::format(R"({{"id":{}}})", rebuilt.id().value)});
+  world().admin().give({"transfer", rebuilt.id().value});
   ASSERT_TRUE(run_until([&] { return rebuilt.leads(); }, 5s));
   EXPECT_EQ(rebuilt.snapshots(), 1);
 
@@ -258,7 +258,7 @@ TEST_P(Leases, ASessionThatLeaksLocksMeetsALimitAndCanBeEnded) {
   EXPECT_EQ(call(leaker, lock_now(patient.child(100))).status, Status::limit);
   Caller& other = open(0);
   EXPECT_TRUE(call(other, lock_now(Key::of("P", 2))).ok());
-  world().admin().give({"session_end", fmt::format(R"({{"id":{}}})", leaker.session().id().value)});
+  world().admin().give({"session_end", leaker.session().id().value});
   EXPECT_TRUE(await(start(other, Lock{{patient}}), 11s).ok());
 }
 

@@ -13,7 +13,7 @@ TEST_P(OldFollower, IsGivenNothingToPassOnThatItDoesNotKnow) {
   setup.server.fewest_agents_to_spread = 1;
   setup.server.crowding_packets = -1;
   begin(setup);
-  world().admin().give({"transfer", R"({"id":2})"});
+  world().admin().give({"transfer", 2});
   run(1s);
   cut_both_ways(agent(0), leader());
   run(3s);

@@ -227,7 +227,7 @@ TEST_P(Replication, StallsStayWithinTheirBounds) {
   EXPECT_LT(stall_after([&] { leader().cut_power(); }), 2s);
   EXPECT_LT(stall_after([&] { leader().pause(); }), 2s);
   EXPECT_LT(stall_after([&] { follower().cut_power(); }), 100ms);
-  EXPECT_LT(stall_after([&] { world().admin().give({"transfer", "{}"}); }), 100ms);
+  EXPECT_LT(stall_after([&] { world().admin().give({"transfer"}); }), 100ms);
 }
 
 }  // namespace

@@ -1,0 +1,56 @@
+#include "sim/scenarios/scenario.h"
+
+namespace larch::sim {
+namespace {
+
+// The leader has stopped its log for a transfer, whose target can't hear it. So the transfer will time out.
+class FailedTransfer : public Scenario {
+ protected:
+  void SetUp() override {
+    begin();
+    writer = &open(0);
+    victim = &open(1);
+    ASSERT_TRUE(call(*victim, Lock{{key}}).ok());
+    ASSERT_TRUE(call(*writer, Update(Increment{key})).ok());
+    ServerProcess& first = leader();
+    cut_both_ways(first, follower());
+    first.post([&first, target = follower().id()] { first.core().hand_over(first.now(), target); });
+    ASSERT_TRUE(run_until([&] { return !first.raft().can_propose(); }, 250ms));
+  }
+  // The operator's yes is checked against the log. Other inputs follow, which could take the order's number.
+  void expect_yes(const std::string& verb, uint64_t subject) {
+    bool done = false;
+    world().admin().give({verb, subject, Time::max(), [&done] { done = true; }});
+    run(200ms);
+    keep_writing(*writer, 3s);
+    ASSERT_TRUE(run_until([&done] { return done; }, 5s));
+  }
+
+  const Key key = Key::of("N");
+  Caller* writer = nullptr;
+  Caller* victim = nullptr;
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, FailedTransfer, some_seeds());
+
+TEST_P(FailedTransfer, ASessionThatAnOperatorEndsMeanwhileLosesItsLock) {
+  expect_yes("session_end", world().history().reference().locks(key).at(0).session.value);
+  EXPECT_TRUE(await(start(*writer, Lock{{key}}), 12s).ok());
+}
+
+TEST_P(FailedTransfer, AMarkThatAnOperatorAsksForMeanwhileIsMade) {
+  expect_yes("verify_mark", 7);
+  EXPECT_TRUE(world().history().reference().take_digest_job(7));
+}
+
+TEST_P(FailedTransfer, WritesWaitNoLongerThanTheTransfer) {
+  const std::string large(20'000, 'x');  // Each fills an entry.
+  std::vector<Pending> writes;
+  for (int i = 0; i < 3; ++i) writes.push_back(start(*writer, Update(Set{key.child(i), large})));
+  writes.push_back(start(*victim, Update(Increment{key})));
+  run(world().setup().raft.transfer_timeout + 50ms);
+  for (const Pending& write : writes) EXPECT_TRUE(await(write, 0ms).ok());
+  EXPECT_EQ(world().log().terms_led(), 1);
+}
+
+}  // namespace
+}  // namespace larch::sim
