@@ -9,9 +9,15 @@ function(larch_add_subdirectories parent)
   endforeach()
 endfunction()
 
-# larch_library(NAME DEPENDENCY...) makes the library larch_NAME of the .cpp files in this folder.
+# larch_library(NAME DEPENDENCY...) makes the library larch_NAME of the .cpp files in this folder, and in those
+# below it that have no CMakeLists.txt of their own.
 function(larch_library name)
-  file(GLOB sources CONFIGURE_DEPENDS *.cpp *.h)
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} *.cpp *.h)
+  file(GLOB others CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} */CMakeLists.txt)
+  foreach(other ${others})
+    get_filename_component(folder ${other} DIRECTORY)
+    list(FILTER sources EXCLUDE REGEX "^${folder}/")
+  endforeach()
   add_library(larch_${name} STATIC ${sources})
   set_target_properties(larch_${name} PROPERTIES LINKER_LANGUAGE CXX)
   target_include_directories(larch_${name} PUBLIC ${PROJECT_SOURCE_DIR}/src)

@@ -4,10 +4,10 @@
 
 #include <map>
 
-#include "agent/cache.h"
+#include "agent/cache/cache.h"
 #include "agent/counters.h"
-#include "agent/depositor.h"
-#include "agent/uplink.h"
+#include "agent/uplink/depositor.h"
+#include "agent/uplink/uplink.h"
 
 namespace larch::agent {
 

@@ -4,7 +4,7 @@
 #include <optional>
 #include <vector>
 
-#include "cache/sorted_nodes.h"
+#include "tree/sorted_nodes.h"
 
 namespace larch::cache {
 

@@ -1,6 +1,6 @@
 #include <optional>
 
-#include "agent/shell.h"
+#include "agent/run_agent.h"
 #include "cli/cluster_options.h"
 #include "cli/subcommand.h"
 

@@ -1,7 +1,7 @@
 #include <fmt/core.h>
 
-#include "agent/gnp/directory.h"
 #include "cli/subcommand.h"
+#include "gateway/gnp/directory.h"
 
 namespace larch::cli {
 namespace {

@@ -3,14 +3,14 @@
 #include <map>
 #include <memory>
 
-#include "server/admin_desk.h"
-#include "server/disk_watch.h"
+#include "server/admin/admin_desk.h"
+#include "server/admin/disk_watch.h"
+#include "server/admin/steal_watch.h"
+#include "server/escrow/keeper.h"
 #include "server/herald.h"
-#include "server/keeper.h"
-#include "server/leader.h"
+#include "server/leader/leader.h"
 #include "server/peers.h"
-#include "server/relay.h"
-#include "server/steal_watch.h"
+#include "server/relay/relay.h"
 
 namespace larch::server {
 

@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "consensus/raft.h"
-#include "server/read_job.h"
+#include "server/reads/read_job.h"
 #include "wire/transport.h"
 
 namespace larch::server {

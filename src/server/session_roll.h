@@ -2,7 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include "server/reply_budget.h"
+#include "server/leader/reply_budget.h"
 #include "state/machine.h"
 
 namespace larch::server {

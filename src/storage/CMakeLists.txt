@@ -1,1 +1,1 @@
-larch_library(storage larch_consensus larch_state larch_cache dep_rocksdb dep_xxhash dep_absl)
+larch_library(storage larch_consensus larch_state dep_rocksdb dep_xxhash dep_absl)

@@ -5,8 +5,8 @@
 #include <optional>
 #include <vector>
 
-#include "cache/sorted_nodes.h"
 #include "tree/reader.h"
+#include "tree/sorted_nodes.h"
 
 namespace larch::storage {
 
@@ -35,7 +35,7 @@ class HotCopy {
 
   const std::string& root() const { return root_; }
   uint32_t stamp() const { return stamp_; }
-  cache::SortedNodes nodes() const { return {buffer_, starts_}; }
+  SortedNodes nodes() const { return {buffer_, starts_}; }
   size_t bytes() const;  // Of memory.
   bool is_being_read() const { return readings_ > 0; }
 

@@ -41,7 +41,7 @@ class CopyCursor final : public Cursor {
   }
 
   const HotCopy::Reading copy_;
-  const cache::SortedNodes nodes_;
+  const SortedNodes nodes_;
   const Span span_;
   size_t at_ = 0;
 };

@@ -1,5 +1,5 @@
-#include "agent/gnp/translator.h"
 #include "fuzz/translator.h"
+#include "gateway/gnp/translator.h"
 #include "unit/gateways/gnp_frames.h"
 
 namespace larch::gnp {

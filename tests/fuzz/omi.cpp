@@ -1,5 +1,5 @@
-#include "agent/omi/translator.h"
 #include "fuzz/translator.h"
+#include "gateway/omi/translator.h"
 #include "unit/gateways/omi_messages.h"
 
 namespace larch::omi {

@@ -1,4 +1,4 @@
-#include "server/read_job.h"
+#include "server/reads/read_job.h"
 #include "tree/map_reader.h"
 #include "unit/agent/agent_fixture.h"
 

@@ -6,8 +6,8 @@
 #include <map>
 #include <utility>
 
-#include "agent/gateway/translator.h"
 #include "base/check.h"
+#include "gateway/common/translator.h"
 #include "tree/map_reader.h"
 
 namespace larch::gateway {

@@ -2,8 +2,8 @@
 
 #include <random>
 
-#include "agent/gnp/positions.h"
-#include "agent/gnp/translator.h"
+#include "gateway/gnp/positions.h"
+#include "gateway/gnp/translator.h"
 #include "unit/gateways/fake_cluster.h"
 #include "unit/gateways/gnp_frames.h"
 

@@ -3,7 +3,7 @@
 #include <string>
 #include <vector>
 
-#include "agent/gateway/bytes.h"
+#include "gateway/common/bytes.h"
 #include "tree/key.h"
 
 // Builds the frames that GT.M sends.

@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 
-#include "agent/gnp/protocol.h"
-#include "agent/gnp/translator.h"
+#include "gateway/gnp/protocol.h"
+#include "gateway/gnp/translator.h"
 #include "unit/gateways/fake_cluster.h"
 #include "unit/gateways/gnp_frames.h"
 

@@ -3,7 +3,7 @@
 #include <string>
 #include <vector>
 
-#include "agent/gateway/bytes.h"
+#include "gateway/common/bytes.h"
 
 // Builds the messages that an OMI agent sends.
 namespace larch::omi::messages {

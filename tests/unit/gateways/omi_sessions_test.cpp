@@ -1,7 +1,7 @@
 #include <gtest/gtest.h>
 
-#include "agent/omi/protocol.h"
-#include "agent/omi/translator.h"
+#include "gateway/omi/protocol.h"
+#include "gateway/omi/translator.h"
 #include "unit/gateways/fake_cluster.h"
 #include "unit/gateways/omi_messages.h"
 

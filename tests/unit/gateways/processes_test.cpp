@@ -1,4 +1,4 @@
-#include "agent/gateway/processes.h"
+#include "gateway/common/processes.h"
 
 #include <gtest/gtest.h>
 

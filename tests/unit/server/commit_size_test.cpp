@@ -1,4 +1,4 @@
-#include "server/shell/commit_size.h"
+#include "server/runtime/commit_size.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "server/disk_watch.h"
+#include "server/admin/disk_watch.h"
 
 #include <gtest/gtest.h>
 

@@ -2,7 +2,7 @@
 
 #include <random>
 
-#include "server/read_job.h"
+#include "server/reads/read_job.h"
 #include "state/memory_store.h"
 
 namespace larch::server {

@@ -1,4 +1,4 @@
-#include "server/lifelines.h"
+#include "server/relay/lifelines.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "server/links.h"
+#include "server/leader/links.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "server/lock_lines.h"
+#include "server/locks/lock_lines.h"
 
 #include <gmock/gmock.h>
 

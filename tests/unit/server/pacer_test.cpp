@@ -1,4 +1,4 @@
-#include "server/pacer.h"
+#include "server/leader/pacer.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "server/page_queue.h"
+#include "server/reads/page_queue.h"
 
 #include <gmock/gmock.h>
 

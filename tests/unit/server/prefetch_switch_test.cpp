@@ -1,4 +1,4 @@
-#include "server/shell/prefetch_switch.h"
+#include "server/runtime/prefetch_switch.h"
 
 #include <gtest/gtest.h>
 

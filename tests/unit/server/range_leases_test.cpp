@@ -1,4 +1,4 @@
-#include "server/range_leases.h"
+#include "server/coherence/range_leases.h"
 
 #include <gtest/gtest.h>
 

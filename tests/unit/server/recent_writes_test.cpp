@@ -1,4 +1,4 @@
-#include "server/recent_writes.h"
+#include "server/coherence/recent_writes.h"
 
 #include <gtest/gtest.h>
 

@@ -3,7 +3,7 @@
 #include <map>
 #include <set>
 
-#include "server/subtree_index.h"
+#include "server/coherence/subtree_index.h"
 
 namespace larch::server {
 namespace {

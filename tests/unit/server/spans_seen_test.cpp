@@ -1,4 +1,4 @@
-#include "server/spans_seen.h"
+#include "server/reads/spans_seen.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "server/spreader.h"
+#include "server/relay/spreader.h"
 
 #include <gtest/gtest.h>
 

@@ -1,0 +1,222 @@
+#include "agent/cache/cache.h"
+
+#include <absl/container/inlined_vector.h>
+
+#include <algorithm>
+
+#include "base/planted.h"
+
+namespace larch::agent {
+namespace {
+
+constexpr size_t kMaxServedBytes = 1 << 20;
+// A copy costs about as much as answering one read, and one more for each so many bytes.
+constexpr size_t kCopyBytesPerHit = 16 << 10;
+constexpr uint32_t kHitsBeforeCopy = 4;
+constexpr size_t kMaxCopiesInAnswer = 4;
+constexpr uint32_t kMaxUnreadPatches = 64;
+constexpr size_t kMaxPatchedBytes = 512 << 10;
+
+}  // namespace
+
+Cache::Cache(size_t max_bytes, uint32_t piece_bytes, const Reach::Options& reach, cache::LeaseTable table,
+             Counters& counters)
+    : counters_(counters),
+      holdings_(max_bytes, std::move(table)),
+      policy_(reach),
+      fetcher_(holdings_, policy_, counters, piece_bytes) {}
+
+Cache::Served Cache::serve(Instant now, const wire::Reads& reads, size_t largest_copy) {
+  Served served;
+  missed_.reset();
+  size_t bytes = 0;
+  for (const Read& read : reads.reads) {
+    if (!reads.allow_cached || bytes > kMaxServedBytes || !cache::is_cacheable(read)) break;
+    const size_t copied = served.copies.size();
+    std::optional<Result> result = answer(now, reads.session.id, read, largest_copy, served.copies);
+    if (!result) break;
+    bytes += result->nodes.packed.size() + (result->value ? result->value->size() : 0);
+    served.results.push_back(std::move(*result));
+    // The client can go on from the copy by itself.
+    if (served.copies.size() > copied) break;
+  }
+  counters_.reads_cached += served.results.size();
+  return served;
+}
+
+std::optional<Result> Cache::answer(Instant now, SessionId session, const Read& read, size_t largest_copy,
+                                    std::vector<wire::Copy>& copies) {
+  absl::InlinedVector<Holdings::Entry*, 2> used;
+  const auto find = [&](cache::Position position) -> const cache::Range* {
+    const auto at = holdings_.ranges().find(position);
+    if (at == holdings_.ranges().end() || !at->second.id) return nullptr;
+    if (std::exchange(at->second.unread_middle, false))
+      policy_.reach(at->second.place).on_read_between(at->second.cut, at->second.range->span(), position.key);
+    if (used.empty() || used.back() != &at->second) used.push_back(&at->second);
+    return at->second.range.get();
+  };
+  Span touched;
+  auto outcome = cache::look_up(find, read, being_written_.empty() ? nullptr : &touched);
+
+  const Key& key = subject_of(read);
+  const auto place = FillPolicy::Place::of(key.bytes);
+  const uint32_t streak = policy_.on_read(session, place, key);
+  if (auto* miss = std::get_if<cache::Miss>(&outcome)) {
+    missed_ = {std::move(*miss), place, streak};
+    return std::nullopt;
+  }
+  if (now >= holdings_.lease_end() || is_being_written(touched)) return std::nullopt;
+
+  auto& result = std::get<Result>(outcome);
+  policy_.on_hit(place, result.nodes.packed.size());
+  for (Holdings::Entry* entry : used) on_hit(now, *entry, streak, largest_copy, copies);
+  return std::move(result);
+}
+
+void Cache::on_hit(Instant now, Holdings::Entry& entry, uint32_t streak, size_t largest_copy,
+                   std::vector<wire::Copy>& copies) {
+  entry.used = true;
+  entry.patches = 0;
+  entry.unread_refreshes = 0;
+  entry.viewed = entry.viewed || streak > 1;
+  entry.paid = entry.paid || entry.viewed || entry.hits > 0;
+  const size_t bytes = entry.range->bytes();
+  const bool wanted =
+      ++entry.hits >= kHitsBeforeCopy + bytes / kCopyBytesPerHit || entry.viewed || entry.wide;
+  if (wanted && copies.size() < kMaxCopiesInAnswer && copy(now, entry, largest_copy, copies))
+    policy_.on_copy(entry.place, bytes);
+}
+
+// A chart's other parts go too, since each would cost the client an exchange. False if nothing was added.
+bool Cache::copy(Instant now, const Holdings::Entry& entry, size_t largest_copy,
+                 std::vector<wire::Copy>& copies) {
+  const auto suits = [&](const Holdings::Entry& part) {
+    const auto is_of_part = [&](const wire::Copy& made) { return made.slot == part.slot; };
+    return !part.unread_middle && part.range->bytes() <= largest_copy &&
+           !is_being_written(part.range->span()) && std::ranges::none_of(copies, is_of_part);
+  };
+  if (!holdings_.can_copy() || !suits(entry)) return false;
+  for (const auto at : holdings_.parts_of(entry.id)) {
+    if (!suits(at->second)) continue;
+    ++counters_.copies;
+    counters_.copy_bytes += at->second.range->bytes();
+    copies.push_back(holdings_.copy(now, at->second));
+  }
+  return true;
+}
+
+bool Cache::is_being_written(const Span& span) const {
+  bool found = false;
+  being_written_.for_overlapping(span, [&](const Span& /*span*/, const Exchange& /*by*/) { found = true; });
+  return found;
+}
+
+void Cache::before_forwarding(Instant now, wire::Reads& reads) {
+  if (auto missed = std::exchange(missed_, {})) fetcher_.on_miss(now, std::move(*missed), reads);
+}
+
+Cache::Arrived Cache::on_answers(Instant now, wire::Answers& answers, size_t largest_copy) {
+  auto [entry, grant] = fetcher_.on_answers(answers);
+  Arrived arrived{.grant = std::move(grant)};
+  if (entry != nullptr) entry->paid = entry->viewed = copy(now, *entry, largest_copy, arrived.copies);
+  return arrived;
+}
+
+bool Cache::is_in_flight(const wire::Request& request) const {
+  return writes_.contains(Exchange{request.route, request.session.id, request.number.value});
+}
+
+void Cache::on_request(Instant now, const wire::Request& request) {
+  const Exchange exchange{request.route, request.session.id, request.number.value};
+  Write& write = writes_[exchange];
+  write.spans = spans_written(request.command);
+  std::erase_if(write.spans, [](const Span& span) { return span.empty(); });
+  if (write.spans.empty()) return;
+  write.command = request.command;
+  for (const Span& span : write.spans) {
+    being_written_.insert(span, exchange);
+    holdings_.ranges().for_overlapping(span, [&](Holdings::Iterator at) {
+      if (at->second.borrowed) return holdings_.release(at);
+      holdings_.revoke_copies(at->second);
+    });
+    policy_.on_write(now, request.session.id, FillPolicy::Place::of(span.begin));
+  }
+}
+
+std::optional<wire::Reads> Cache::fetch_for(const wire::Request& request) {
+  const auto* lock = std::get_if<Lock>(&request.command);
+  if (lock == nullptr || lock->names.empty()) return std::nullopt;
+  return fetcher_.fetch_for_lock(request, lock->names.front());
+}
+
+void Cache::on_reply(const wire::Reply& reply) {
+  const auto found = writes_.find(Exchange{reply.route, reply.session, reply.number.value});
+  if (found == writes_.end()) return;
+  const Write& write = found->second;
+  for (const Span& span : write.spans) being_written_.erase(span, found->first);
+  if (reply.result.ok() && !write.spans.empty()) {
+    const auto* update = std::get_if<Update>(&write.command);
+    const auto* atomic = std::get_if<Atomic>(&write.command);
+    // A range may or may not include a write that applied some time ago, and a merge's source isn't here.
+    if (reply.repeat || (update == nullptr && atomic == nullptr)) {
+      for (const Span& span : write.spans) {
+        holdings_.ranges().for_overlapping(span, [&](Holdings::Iterator at) { holdings_.release(at); });
+      }
+    } else if (update != nullptr) {
+      patch(*update);
+    } else {
+      for (const Update& step : atomic->updates) patch(step);
+    }
+    holdings_.evict_to_fit();
+  }
+  writes_.erase(found);
+}
+
+// Replies arrive in the order that their requests applied, so doing the same here gives the same data.
+void Cache::patch(const Update& update) {
+  holdings_.ranges().for_overlapping(span_of(update), [&](Holdings::Iterator at) {
+    Holdings::Entry& entry = at->second;
+    // Each patch copies the range, which is a waste for one that is written and no longer read.
+    const bool keep =
+        entry.id && ++entry.patches <= kMaxUnreadPatches && entry.range->bytes() <= kMaxPatchedBytes;
+    if (auto patched = keep ? entry.range->updated(update) : nullptr) {
+      holdings_.replace(at, std::move(patched));
+    } else {
+      holdings_.release(at);
+    }
+  });
+}
+
+void Cache::on_recall(Instant now, const wire::Recall& recall) {
+  if (recall.all) holdings_.make_all_stale();
+  for (const wire::RangeId id : recall.ranges) {
+    const Holdings::Parts parts = holdings_.parts_of(id);
+    if (parts.empty()) continue;
+    ++counters_.recalls;
+    const Holdings::Entry& first = parts.front()->second;
+    const bool paid = std::ranges::any_of(parts, [](Holdings::Iterator at) { return at->second.paid; });
+    policy_.on_recall(now, first.place, paid || first.wide);
+    fetcher_.on_recall(now, first);
+    for (const auto at : parts) holdings_.forget(at);
+  }
+}
+
+void Cache::on_detached() {
+  holdings_.make_all_stale();
+  writes_.clear();
+  being_written_ = {};
+  fetcher_.clear();
+}
+
+void Cache::on_lease(Instant end) {
+  if (planted(Bug::stale_cache_lease)) end += 5s;
+  holdings_.set_lease_end(std::max(end, holdings_.lease_end()));
+}
+
+std::vector<wire::RangeId> Cache::take_released() {
+  counters_.cache_ranges = holdings_.ranges().size();
+  counters_.cache_bytes = holdings_.ranges().bytes();
+  return holdings_.take_released();
+}
+
+}  // namespace larch::agent

@@ -1,0 +1,82 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <vector>
+
+#include "agent/cache/fetcher.h"
+#include "agent/counters.h"
+#include "tree/span_index.h"
+#include "wire/message.h"
+
+namespace larch::agent {
+
+// The agent's coherent cache; docs/cache.md says why its answers are linearizable.
+// The leader recalls a range before any other agent's write to it. This agent's own writes are tracked here.
+class Cache {
+ public:
+  struct Served {
+    std::vector<Result> results;  // Of the first reads.
+    std::vector<wire::Copy> copies;
+  };
+  // For clients, along with some Answers.
+  struct Arrived {
+    std::vector<wire::Copy> copies;
+    std::optional<wire::Reply> grant;
+  };
+
+  Cache(size_t max_bytes, uint32_t piece_bytes, const Reach::Options& reach, cache::LeaseTable table,
+        Counters& counters);
+
+  // With no results the reads must be forwarded. Only ranges up to `largest_copy` bytes are copied.
+  Served serve(Instant now, const wire::Reads& reads, size_t largest_copy);
+  // For reads that serve() could not answer, as they are forwarded. May add a FillRequest.
+  void before_forwarding(Instant now, wire::Reads& reads);
+  // Takes the Fill out, if there is one.
+  Arrived on_answers(Instant now, wire::Answers& answers, size_t largest_copy);
+
+  bool is_in_flight(const wire::Request& request) const;
+  // Before the request leaves this process.
+  void on_request(Instant now, const wire::Request& request);
+  // What to send along with it, if anything.
+  std::optional<wire::Reads> fetch_for(const wire::Request& request);
+  void on_reply(const wire::Reply& reply);
+  // If true, on_answers() gives it back.
+  bool keep_grant(wire::Reply& reply) { return fetcher_.keep_grant(reply); }
+
+  void on_recall(Instant now, const wire::Recall& recall);
+  std::optional<wire::Reads> next_refresh(Instant now, const wire::Credentials& session) {
+    return fetcher_.next_refresh(now, session);
+  }
+  void on_detached();
+  bool wants_lease() { return holdings_.ranges().size() > 0 || fetcher_.busy(); }
+  // A session is queued for a lock whose value comes with it. A lapse would cost the whole queue round trips.
+  bool needs_lease() const { return fetcher_.awaits_borrowed_range(); }
+  void on_lease(Instant end);
+  // What to send as a Release. Brings the counters up to date too.
+  std::vector<wire::RangeId> take_released();
+
+ private:
+  struct Write {
+    Command command;
+    std::vector<Span> spans;
+  };
+
+  std::optional<Result> answer(Instant now, SessionId session, const Read& read, size_t largest_copy,
+                               std::vector<wire::Copy>& copies);
+  void on_hit(Instant now, Holdings::Entry& entry, uint32_t streak, size_t largest_copy,
+              std::vector<wire::Copy>& copies);
+  bool copy(Instant now, const Holdings::Entry& entry, size_t largest_copy, std::vector<wire::Copy>& copies);
+  bool is_being_written(const Span& span) const;
+  void patch(const Update& update);
+
+  Counters& counters_;
+  Holdings holdings_;
+  FillPolicy policy_;
+  Fetcher fetcher_;
+  absl::flat_hash_map<Exchange, Write> writes_;  // Every Request in flight.
+  SpanIndex<Exchange> being_written_;
+  std::optional<Fetcher::Missed> missed_;  // By the last serve().
+};
+
+}  // namespace larch::agent

@@ -1,0 +1,102 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <optional>
+#include <tuple>
+#include <vector>
+
+#include "agent/cache/holdings.h"
+#include "agent/counters.h"
+#include "cache/lookup.h"
+#include "fill/packing.h"
+
+namespace larch::agent {
+
+// Names a message and its answer, by a Request's number or a Reads' tag.
+using Exchange = std::tuple<wire::Route, SessionId, uint64_t>;
+
+// Asks the leader for ranges, and hands them to the holdings.
+class Fetcher {
+ public:
+  struct Missed {
+    cache::Miss miss;
+    FillPolicy::Place place;
+    uint32_t streak = 0;
+  };
+  struct Arrived {
+    Holdings::Entry* to_copy = nullptr;  // To the client, at once.
+    std::optional<wire::Reply> grant;    // That was kept for this range.
+  };
+
+  Fetcher(Holdings& holdings, FillPolicy& policy, Counters& counters, uint32_t piece_bytes)
+      : holdings_(holdings), policy_(policy), counters_(counters), piece_bytes_(piece_bytes) {}
+
+  // Adds a FillRequest to reads whose first missed, if that is worth one.
+  void on_miss(Instant now, Missed missed, wire::Reads& reads);
+  // Takes the Fill out.
+  Arrived on_answers(wire::Answers& answers);
+
+  // A program locks a chart in order to read it, and the range can travel while the lock commits.
+  std::optional<wire::Reads> fetch_for_lock(const wire::Request& request, const Key& name);
+  // Takes the reply if it is a grant whose range is just behind it. A read in between would go to the leader.
+  bool keep_grant(wire::Reply& reply);
+
+  // Nearly every action reads a dictionary, so a recalled part of one is fetched again before it is missed.
+  void on_recall(Instant now, const Holdings::Entry& entry);
+  // Such a fetch, if one is due. The leader answers only sessions, so it borrows a client's.
+  std::optional<wire::Reads> next_refresh(Instant now, const wire::Credentials& session);
+
+  bool busy() const { return !fetches_.empty() || !for_locks_.empty(); }
+  bool awaits_borrowed_range() const;
+  void clear();
+
+ private:
+  struct Fetch {
+    Exchange exchange;
+    Span bounds;
+    Span subtree;  // Of the read's first subscript.
+    cache::Miss miss;
+    FillPolicy::Place place;
+    FillPolicy::Plan plan;
+    std::optional<Nodes> stale;  // What was once held for the bounds.
+    int unread_refreshes = 0;
+    std::optional<wire::Reply> grant;
+  };
+  struct Refresh {
+    Span span;
+    FillPolicy::Place place;
+    FillPolicy::Plan plan;
+    int unread_refreshes = 0;
+    Instant due;
+    int tries = 0;
+  };
+
+  void learn_from_gap(cache::Position position);
+  bool can_fetch(cache::Position position) const;
+  bool choose_bounds(Instant now, const wire::Reads& reads, uint32_t streak, Fetch& fetch);
+  void take_stale(Holdings::Iterator stale, Fetch& fetch);
+  void follow(const FillPolicy::Plan& plan, Fetch& fetch) const;
+  void narrow(Fetch& fetch);
+  Fetch ask(Fetch fetch, wire::Reads& reads) const;
+  std::optional<Fetch> take(const Exchange& exchange);
+  void install(Fetch& fetch, wire::Fill& fill);
+  void hold(const std::shared_ptr<const cache::Range>& range, std::vector<Span> gaps, std::string_view wanted,
+            Holding holding);
+  void release(const wire::Fill& fill);
+
+  Holdings& holdings_;
+  FillPolicy& policy_;
+  Counters& counters_;
+  const uint32_t piece_bytes_;
+  std::vector<Fetch> fetches_;
+  // These may last as long as a lock is waited for, so they stand in the way of no other.
+  absl::flat_hash_map<Exchange, Fetch> for_locks_;
+  std::vector<Refresh> refreshes_;
+  uint64_t last_tag_ = 0;
+};
+
+// The key that a read is about.
+const Key& subject_of(const Read& read);
+
+}  // namespace larch::agent

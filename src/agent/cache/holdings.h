@@ -1,0 +1,81 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
+
+#include <optional>
+#include <vector>
+
+#include "agent/cache/fill_policy.h"
+#include "cache/lease_table.h"
+#include "cache/range_map.h"
+#include "wire/session_messages.h"
+
+namespace larch::agent {
+
+struct Holding {
+  wire::RangeId id;  // None if it is stale: held under an earlier attachment, and kept to be revalidated.
+  FillPolicy::Place place;
+  bool wide = false;      // A piece of something larger than a chart.
+  bool borrowed = false;  // For one turn under a lock, whose next holder would have to recall it.
+  Reach::Cut cut;         // If it is one of several parts of a chart, which share their id.
+  bool unread_middle = false;
+  int unread_refreshes = 0;
+  uint32_t hits = 0;     // Since it last changed or was copied.
+  uint32_t patches = 0;  // Since the last hit.
+  bool paid = false;     // It has had enough hits to be worth its fill.
+  bool viewed = false;   // A session has read on and on in it, as it is now, so the next one will too.
+  std::optional<uint32_t> slot;  // In the lease table, while clients may hold copies.
+};
+
+// The ranges that an agent holds, within its memory limit. Whatever ends or changes one revokes its copies.
+class Holdings {
+ public:
+  using Map = cache::RangeMap<Holding>;
+  using Iterator = Map::Iterator;
+  using Entry = Map::Entry;
+  using Parts = absl::InlinedVector<Iterator, 2>;
+
+  Holdings(size_t max_bytes, cache::LeaseTable table) : max_bytes_(max_bytes), table_(std::move(table)) {}
+
+  Map& ranges() { return ranges_; }
+  bool has_room() const {
+    return ranges_.bytes() < max_bytes_ / 4 * 3 && ranges_.size() < kMaxRanges / 4 * 3;
+  }
+  size_t largest_range() const { return max_bytes_ / 4; }
+  Parts parts_of(wire::RangeId id) const;
+
+  // It takes the place of any that it overlaps. Evict only once all parts with its id are there.
+  void add(std::shared_ptr<const cache::Range> range, const Holding& holding);
+  void replace(Iterator at, std::shared_ptr<const cache::Range> range);
+  void evict_to_fit();
+  void forget(Iterator at);   // The server knows.
+  void release(Iterator at);  // The server is told when the last part with its id goes.
+  void release(wire::RangeId id) { released_.push_back(id); }
+  void make_all_stale();
+  std::vector<wire::RangeId> take_released() { return std::exchange(released_, {}); }
+
+  Instant lease_end() const { return lease_end_; }
+  void set_lease_end(Instant end);
+
+  bool can_copy() const { return static_cast<bool>(table_); }
+  wire::Copy copy(Instant now, Entry& entry);
+  void revoke_copies(Entry& entry);
+
+ private:
+  // A server grants no more, and fills that are on their way need room too.
+  static constexpr size_t kMaxRanges = cache::LeaseTable::kSlots - 4096;
+
+  const size_t max_bytes_;
+  Map ranges_;
+  absl::flat_hash_map<wire::RangeId, Parts> by_id_;
+  std::vector<wire::RangeId> released_;
+  Instant lease_end_;
+
+  cache::LeaseTable table_;
+  uint64_t last_generation_ = 0;
+  uint32_t slots_ever_used_ = 0;
+  std::vector<uint32_t> free_slots_;
+};
+
+}  // namespace larch::agent

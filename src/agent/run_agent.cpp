@@ -1,0 +1,85 @@
+#include "agent/run_agent.h"
+
+#include <csignal>
+
+#include "agent/core.h"
+#include "base/log.h"
+#include "base/random.h"
+#include "gateway/common/listeners.h"
+#include "gateway/gnp/translator.h"
+#include "gateway/omi/translator.h"
+#include "metrics/exporter.h"
+#include "net/network.h"
+
+namespace larch::agent {
+namespace {
+
+// Lets the loop spin only after a message that a program may be waiting for. Else the pings of a few hundred
+// idle clients would keep a core busy.
+class SpinGate final : public wire::Endpoint {
+ public:
+  SpinGate(net::Loop& loop, wire::Endpoint& core) : loop_(loop), core_(core) { loop_.spin_until({}); }
+
+  void on_open(Instant now, wire::ConnectionId connection, wire::Role peer) override {
+    core_.on_open(now, connection, peer);
+  }
+  void on_message(Instant now, wire::ConnectionId connection, wire::Message&& message) override {
+    if (!std::holds_alternative<wire::Ping>(message) && !std::holds_alternative<wire::Pong>(message) &&
+        !std::holds_alternative<wire::HeartbeatReply>(message)) {
+      loop_.spin_until(now + Spinner::kLong);
+    }
+    core_.on_message(now, connection, std::move(message));
+  }
+  void on_close(Instant now, wire::ConnectionId connection, const std::string& reason) override {
+    core_.on_close(now, connection, reason);
+  }
+  Instant poll(Instant now) override { return core_.poll(now); }
+
+ private:
+  net::Loop& loop_;
+  wire::Endpoint& core_;
+};
+
+std::unique_ptr<gateway::Listeners> start_gateways(const config::Agent& agent) {
+  std::vector<gateway::Service> services;
+  if (agent.gnp_port) services.push_back({"GNP", *agent.gnp_port, gnp::make_translator});
+  if (agent.omi_port) services.push_back({"OMI", *agent.omi_port, omi::make_translator});
+  if (services.empty()) return nullptr;
+  return std::make_unique<gateway::Listeners>(services, agent.socket);
+}
+
+metrics::Source metrics_of(const Counters& counters, std::shared_ptr<net::Tls> tls) {
+  const auto collect = [&counters](metrics::Page& page) {
+    for (const Metric& total : kTotals) {
+      page.counter(total.name, total.help, static_cast<double>(counters.*total.value));
+    }
+    for (const Metric& gauge : kGauges) {
+      page.gauge(gauge.name, gauge.help, static_cast<double>(counters.*gauge.value));
+    }
+  };
+  return {collect, [&counters] { return counters.attached != 0 ? "" : "not attached to a leader"; },
+          std::move(tls)};
+}
+
+}  // namespace
+
+void run(const config::Config& config) {
+  net::Loop loop({.spin = Spinner::kLong});
+  const auto tls = std::make_shared<net::Tls>(config.agent_tls());
+  net::Network network(loop, {.tls = tls});
+  const auto [table, descriptor] = cache::LeaseTable::shared();
+  Core core(network, {config.addresses(), random_number(), config.agent.cache_bytes, table});
+  SpinGate gate(loop, core);
+  network.serve(gate);
+  network.listen_unix({config.agent.socket, config.agent.socket_mode, descriptor.get()});
+  const auto gateways = start_gateways(config.agent);
+  const metrics::Exporter exporter(loop, config.agent.metrics, metrics_of(core.counters(), tls));
+  loop.on_signals({SIGINT, SIGTERM}, [&] {
+    core.shut_down(BootClock::now());
+    loop.stop();
+  });
+  log::info("the agent is listening on {}", config.agent.socket.string());
+  loop.run();
+}
+
+}  // namespace larch::agent

@@ -1,0 +1,199 @@
+#include "agent/uplink/uplink.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/log.h"
+
+namespace larch::agent {
+namespace {
+
+constexpr Duration kLongestPingWait = 500ms;
+constexpr size_t kMostWaitingPings = 64;
+// Sessions may have gone unrenewed for long, so no ping waits in this first part of an attachment.
+constexpr Duration kPromptPings = 1s;
+// After a heartbeat. With the wait for that, under the two seconds that a silent loss may cost.
+constexpr Duration kSilence = 800ms;
+constexpr Duration kFirstBeatWait = 50ms;  // For what the clients are about to send again.
+constexpr Duration kDetourWait = 500ms;
+// The word of a new leader can be lost with a connection that broke silently.
+constexpr Duration kLeaderlessPatience = 3s;
+
+}  // namespace
+
+Uplink::Uplink(wire::Transport& transport, Listener& listener, Counters& counters,
+               const std::vector<wire::ServerAddress>& servers, uint64_t seed)
+    : transport_(transport),
+      listener_(listener),
+      counters_(counters),
+      random_(seed),
+      servers_(transport, servers, random_()) {}
+
+void Uplink::on_message(Instant now, wire::ConnectionId connection, wire::Message&& message) {
+  if (auto* directory = std::get_if<wire::Directory>(&message)) {
+    servers_.on_directory(connection, std::move(*directory));
+    const std::optional<Way> best = servers_.best_way();
+    if (way_ && best && (best->term > way_->term || (best->direct() && !way_->direct()))) leave(now);
+    attach_at_ = now + wait_before_detour();
+    attach_backoff_.reset();
+    return;
+  }
+  if (const auto* goodbye = std::get_if<wire::Goodbye>(&message)) {
+    log::warning("a server is closing the connection: {}", goodbye->reason);
+    return;
+  }
+  // A keeper's comes from outside the attachment, and says nothing of the leader's health.
+  if (std::holds_alternative<wire::Receipt>(message))
+    return listener_.on_server_message(now, std::move(message));
+  if (!way_) return;
+  if (connection != way_->connection) {
+    // Our follower may be silent.
+    const auto* reroute = std::get_if<wire::Reroute>(&message);
+    if (reroute != nullptr && reroute->through == way_->leader) on_reroute(now, reroute->through);
+    return;
+  }
+
+  heard_at_ = now;
+  if (pulse_) pulse_->on_heard();
+  if (const auto* attached = std::get_if<wire::Attached>(&message)) {
+    if (attached->epoch == epoch_ && !pulse_) on_attached(now);
+  } else if (const auto* detached = std::get_if<wire::Detached>(&message)) {
+    if (detached->epoch != epoch_) return;
+    servers_.prefer({}, {});
+    leave(now);
+  } else if (!pulse_) {
+    return;  // The tail of an earlier attachment.
+  } else if (const auto* reply = std::get_if<wire::HeartbeatReply>(&message)) {
+    if (const std::optional<Instant> end = pulse_->on_reply(now, *reply)) listener_.on_lease(*end);
+  } else if (const auto* crowded = std::get_if<wire::Crowded>(&message)) {
+    crowded_ = crowded->is_crowded;
+  } else if (const auto* reroute = std::get_if<wire::Reroute>(&message)) {
+    on_reroute(now, reroute->through);
+  } else {
+    listener_.on_server_message(now, std::move(message));
+  }
+}
+
+void Uplink::on_close(Instant now, wire::ConnectionId connection, const std::string& reason) {
+  servers_.on_close(now, connection, reason);
+  if (way_ && connection == way_->connection) {
+    leave(now);
+    attach_at_ = now + wait_before_detour();
+  }
+}
+
+Instant Uplink::poll(Instant now) {
+  if (now >= silence_deadline()) {
+    const wire::ConnectionId silent = way_->connection;
+    ++counters_.silences;
+    leave(now);
+    servers_.redial(now, silent, "the leader is silent on it");
+    attach_at_ = now;
+  }
+  if (!way_ && now >= attach_at_) attach(now);
+  if (now >= pings_due_) send_pings();
+  if (pulse_) beat(now);
+  company_ = Pulse::Company::none;
+
+  const Instant next = !way_ ? attach_at_ : pulse_ ? std::min(pulse_->next_poll(), pings_due_) : kNever;
+  return std::min({next, silence_deadline(), servers_.poll(now)});
+}
+
+void Uplink::leave(Instant now) {
+  if (!way_) return;
+  if (std::exchange(pulse_, {})) listener_.on_detached();
+  send(wire::Detached{epoch_});
+  way_.reset();
+  attach_at_ = now + attach_backoff_.next(random_) + wait_before_detour();
+  counters_.attached = counters_.relayed = 0;
+}
+
+// Followers go on naming a dead leader for a while. Trying them would cost a crowd's packets just when the
+// election needs their links.
+Duration Uplink::wait_before_detour() const {
+  const std::optional<Way> best = servers_.best_way();
+  return crowded_ && best && !best->direct() && best->term == attached_term_ ? kDetourWait : Duration{};
+}
+
+void Uplink::attach(Instant now) {
+  servers_.take_turn();
+  way_ = servers_.best_way();
+  if (way_) {
+    send(wire::Attach{++epoch_});
+    // Else writes would wait out a lease that is no longer used.
+    if (way_->term == attached_term_) send(wire::Detached{attached_epoch_});
+    attach_sent_ = now;
+    lost_since_ = kNever;
+    return;
+  }
+  lost_since_ = std::min(lost_since_, now);
+  if (now >= lost_since_ + kLeaderlessPatience) {
+    servers_.redial_stalest(now);
+    lost_since_ = now;
+  }
+  attach_at_ = lost_since_ + kLeaderlessPatience;
+}
+
+void Uplink::on_attached(Instant now) {
+  log::info("attached to leader {} of term {}{}", way_->leader.value, way_->term.value,
+            way_->direct() ? "" : fmt::format(", through server {}", way_->through.value));
+  attached_term_ = way_->term;
+  attached_epoch_ = epoch_;
+  pulse_.emplace(crowded_ ? now + kFirstBeatWait : now, random_());
+  attach_backoff_.reset();
+  ++counters_.attachments;
+  counters_.attached = 1;
+  counters_.relayed = way_->direct() ? 0 : 1;
+  listener_.on_attached(now);
+}
+
+void Uplink::on_reroute(Instant now, ServerId through) {
+  servers_.prefer(way_->term, through);
+  const std::optional<Way> best = servers_.best_way();
+  if (!best || best->through != through || way_->through == through) return;
+  leave(now);
+  attach_at_ = now;
+}
+
+void Uplink::send(const wire::Message& message) {
+  send_pings();
+  sent_ = true;
+  transport_.send(way_->connection, message);
+}
+
+void Uplink::forward_ping(Instant now, wire::Ping ping) {
+  pings_.push_back(std::move(ping));
+  pings_due_ = std::min(pings_due_, now + kLongestPingWait);
+  if (!crowded_ || now < attach_sent_ + kPromptPings || pings_.size() == kMostWaitingPings) send_pings();
+}
+
+void Uplink::drop_pings_of(wire::Route route) {
+  std::erase_if(pings_, [&](const wire::Ping& ping) { return ping.route == route; });
+}
+
+void Uplink::send_pings() {
+  for (wire::Ping& ping : pings_) {
+    transport_.send(way_->connection, std::move(ping));
+    sent_ = true;
+    company_ = std::max(company_, Pulse::Company::pings);
+  }
+  pings_.clear();
+  pings_due_ = kNever;
+}
+
+void Uplink::beat(Instant now) {
+  const bool saves_packets = crowded_ && !listener_.needs_lease();
+  std::optional<wire::Heartbeat> heartbeat =
+      pulse_->poll({now, company_, listener_.wants_lease(), saves_packets});
+  if (!heartbeat) return;
+  const uint64_t hits = counters_.reads_cached + counters_.reads_on_copies;
+  heartbeat->cache_hits = hits - std::exchange(hits_reported_, hits);
+  send(*heartbeat);
+}
+
+Instant Uplink::silence_deadline() const {
+  const Instant asked = pulse_ ? pulse_->unanswered_since() : way_ ? attach_sent_ : kNever;
+  return asked == kNever ? kNever : std::max(asked, heard_at_) + kSilence;
+}
+
+}  // namespace larch::agent

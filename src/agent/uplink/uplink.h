@@ -1,0 +1,89 @@
+#pragma once
+
+#include <optional>
+#include <utility>
+
+#include "agent/counters.h"
+#include "agent/uplink/pulse.h"
+#include "agent/uplink/servers.h"
+
+namespace larch::agent {
+
+// Keeps the agent attached to the leader: directly if it can, and else through a follower.
+class Uplink {
+ public:
+  class Listener {
+   public:
+    virtual ~Listener() = default;
+    virtual void on_attached(Instant now) = 0;
+    // Nothing more of the attachment will arrive. Called before the server is told.
+    virtual void on_detached() = 0;
+    virtual bool wants_lease() = 0;
+    virtual bool needs_lease() = 0;  // Even from a crowded leader.
+    virtual void on_lease(Instant end) = 0;
+    virtual void on_server_message(Instant now, wire::Message&& message) = 0;
+  };
+
+  Uplink(wire::Transport& transport, Listener& listener, Counters& counters,
+         const std::vector<wire::ServerAddress>& servers, uint64_t seed);
+
+  void on_message(Instant now, wire::ConnectionId connection, wire::Message&& message);
+  void on_close(Instant now, wire::ConnectionId connection, const std::string& reason);
+  Instant poll(Instant now);
+  // Ends the attachment, if there is one, and tells the server.
+  void leave(Instant now);
+
+  const Servers& servers() const { return servers_; }
+  bool attached() const { return pulse_.has_value(); }
+  // Whether anything was sent since the last call. A heartbeat makes it so at least once a second.
+  bool take_sent() { return std::exchange(sent_, false); }
+  // The client has gone, and its lease must run from before that.
+  void drop_pings_of(wire::Route route);
+
+  // These four only while attached.
+  void send(const wire::Message& message);
+  // For what a client sent. A heartbeat that went along with a recall's answer would be in step with every
+  // agent's.
+  void forward(const wire::Message& message) {
+    company_ = Pulse::Company::call;
+    send(message);
+  }
+  // A crowded leader gets it with the next packet, or within half a second.
+  void forward_ping(Instant now, wire::Ping ping);
+  size_t backlog() const { return transport_.backlog(way_->connection); }
+
+ private:
+  Duration wait_before_detour() const;
+  void attach(Instant now);
+  void on_attached(Instant now);
+  void on_reroute(Instant now, ServerId through);
+  void send_pings();
+  void beat(Instant now);
+  Instant silence_deadline() const;
+
+  wire::Transport& transport_;
+  Listener& listener_;
+  Counters& counters_;
+  std::mt19937_64 random_;
+  Servers servers_;
+
+  std::optional<Way> way_;  // Of the attachment, or of the Attach that awaits its answer.
+  uint64_t epoch_ = wire::kUniqueEpochs + random_() / 2;
+  Instant attach_at_;
+  Instant attach_sent_;
+  Term attached_term_;  // These two of the last attachment.
+  uint64_t attached_epoch_ = 0;
+  Backoff attach_backoff_{4ms, 100ms};
+  Instant lost_since_ = kNever;  // Since when no server has named a leader.
+
+  std::optional<Pulse> pulse_;  // While attached.
+  bool crowded_ = false;
+  bool sent_ = false;
+  Pulse::Company company_ = Pulse::Company::none;  // Since the last poll.
+  std::vector<wire::Ping> pings_;
+  Instant pings_due_ = kNever;
+  uint64_t hits_reported_ = 0;
+  Instant heard_at_;
+};
+
+}  // namespace larch::agent

@@ -1,0 +1,204 @@
+#include "gateway/common/connection.h"
+
+#include <netinet/tcp.h>
+#include <sys/socket.h>
+
+#include <algorithm>
+#include <map>
+
+#include "base/log.h"
+
+namespace larch::gateway {
+namespace {
+
+using asio::ip::tcp;
+
+void switch_on(tcp::socket& socket, int level, int option) {
+  const int on = 1;
+  ::setsockopt(socket.native_handle(), level, option, &on, sizeof on);
+}
+
+bool would_block(ssize_t outcome) { return outcome < 0 && (errno == EAGAIN || errno == EINTR); }
+
+}  // namespace
+
+void Connection::start(Host& host, tcp::socket socket, MakeTranslator make_translator) {
+  const auto connection = std::make_shared<Connection>(host, std::move(socket));
+  connection->translator_ = make_translator(*connection);
+  host.connections.insert(connection);
+  connection->await_input();
+}
+
+Connection::Connection(Host& host, tcp::socket socket)
+    : host_(host), socket_(std::move(socket)), timer_(host.loop.context()) {
+  switch_on(socket_, IPPROTO_TCP, TCP_NODELAY);
+  switch_on(socket_, SOL_SOCKET, SO_OOBINLINE);  // Or a read that passed an urgent byte would drop it.
+  std::error_code already_gone;                  // The first read finds that out too.
+  far_end_.port = socket_.remote_endpoint(already_gone).port();
+  far_end_.listener_port = socket_.local_endpoint(already_gone).port();
+}
+
+void Connection::finish() {
+  if (!translator_) return;
+  closing_ = true;
+  translator_.reset();
+  note_if_unlocked();
+  leave_process();
+  timer_.cancel();
+  std::error_code ignored;
+  socket_.close(ignored);
+  host_.connections.erase(shared_from_this());
+}
+
+void Connection::close() {
+  if (std::exchange(closing_, true)) return;
+  host_.loop.post([self = shared_from_this()] { self->finish(); });
+}
+
+void Connection::await_input() {
+  socket_.async_wait(tcp::socket::wait_read, [self = shared_from_this()](std::error_code error) {
+    if (self->closing_) return;
+    if (error) return self->close();
+    self->read_input();
+    if (!self->closing_) self->await_input();
+  });
+}
+
+// A read stops short of an urgent byte unless it starts at one. Asking where it starts proves nothing while
+// the socket is empty, since the byte could come between the question and the read; hence the peek.
+void Connection::read_input() {
+  const int socket = socket_.native_handle();
+  char* const buffer = host_.read_buffer.data();
+  const bool careful = translator_->expects_urgent();
+  ssize_t size = careful ? ::recv(socket, buffer, 1, MSG_DONTWAIT | MSG_PEEK) : 1;
+  const bool urgent = careful && size > 0 && ::sockatmark(socket) == 1;
+  if (size > 0) size = ::recv(socket, buffer, urgent ? 1 : host_.read_buffer.size(), MSG_DONTWAIT);
+  if (would_block(size)) return;
+  if (size <= 0) return close();
+
+  if (urgent) {
+    translator_->on_urgent(static_cast<uint8_t>(*buffer));
+  } else {
+    translator_->on_bytes({buffer, static_cast<size_t>(size)});
+  }
+  // A sender that left Nagle's algorithm on holds the rest back until this much is acknowledged.
+  if (translator_->mid_request()) switch_on(socket_, IPPROTO_TCP, TCP_QUICKACK);
+}
+
+void Connection::send(std::string_view bytes) {
+  if (closing_) return;
+  const bool idle = backlog_.empty();
+  if (backlog_.size() + bytes.size() > kMaxBufferedBytes) {
+    log::warning("closing a connection to port {}: the program reads no replies", far_end_.listener_port);
+    return close();
+  }
+  backlog_.append(bytes);
+  if (idle) write_backlog();
+}
+
+void Connection::write_backlog() {
+  const ssize_t sent =
+      ::send(socket_.native_handle(), backlog_.data(), backlog_.size(), MSG_DONTWAIT | MSG_NOSIGNAL);
+  if (sent < 0 && !would_block(sent)) return close();
+  backlog_.erase(0, static_cast<size_t>(std::max<ssize_t>(sent, 0)));
+  if (backlog_.empty()) return;
+  socket_.async_wait(tcp::socket::wait_write, [self = shared_from_this()](std::error_code /*seen by send*/) {
+    if (!self->closing_) self->write_backlog();
+  });
+}
+
+void Connection::at(Instant time, std::function<void()> task) {
+  timer_.expires_after(time - now());
+  // A wait that has already ended can't be cancelled, so a count tells whether it is still the latest.
+  timer_.async_wait([self = shared_from_this(), task = std::move(task), mine = ++timers_set_](auto /*why*/) {
+    if (!self->closing_ && mine == self->timers_set_) task();
+  });
+}
+
+// The socket is asked last, since it by then has whatever an idle process sent before it slept.
+Activity Connection::activity() const {
+  if (!is_visible_mumps_ && host_.stopped.include(far_end_)) return Activity::stopped;
+  const Activity seen = is_visible_mumps_ ? status_of(far_end_.claimed_process).activity : Activity::idle;
+  std::error_code seen_by_the_next_read;
+  return seen == Activity::idle && socket_.available(seen_by_the_next_read) > 0 ? Activity::busy : seen;
+}
+
+void Connection::join_process(const wire::Owner& owner, uint64_t started) {
+  // GT.M cuts the machine's name to fit its field.
+  if (host_.machine.starts_with(owner.machine)) far_end_.claimed_process = owner.process;
+  // A container's process id may be a stranger's here. Its own word on its start is only second best, since
+  // GT.M changes that whenever it writes to a local journal.
+  const ProcessStatus status = status_of(far_end_.claimed_process);
+  is_visible_mumps_ = status.program == "mumps" || status.program == "yottadb";
+  machine_and_id_ = fmt::format("{} {}", owner.machine, owner.process);
+  process_name_ = std::hash<std::string>()(
+      fmt::format("{} {}", machine_and_id_, is_visible_mumps_ ? status.started : std::to_string(started)));
+  process_ = host_.processes.find_or_add(*process_name_);
+}
+
+void Connection::leave_process() {
+  std::erase(process_->sessions, session_);
+  if (process_name_) host_.processes.release(*process_name_);
+}
+
+void Connection::note_region(std::string_view name) {
+  region_ = std::hash<std::string_view>()(name);
+  if (!process_name_) return;
+  host_.processes.note_opening(*process_name_, region_);
+  const bool may_be_misnamed = !is_visible_mumps_ && process_->sessions.size() == 1 && !process_->expired;
+  const Connection* other = may_be_misnamed && !has_noted_locking_ ? other_region_of_namesake() : nullptr;
+  if (other == nullptr) return;
+  leave_process();
+  process_name_ = other->process_name_;
+  process_ = other->process_;
+  process_->sessions.push_back(session_);
+}
+
+// Containers may share a machine's name and an id, but no process opens a region twice.
+const Connection* Connection::other_region_of_namesake() const {
+  std::map<const Process*, const Connection*> namesakes;
+  std::vector<const Process*> with_this_region;
+  for (const auto& other : host_.connections) {
+    if (other->machine_and_id_ != machine_and_id_ || other->region_ == 0) continue;
+    namesakes[other->process_.get()] = other.get();
+    if (other->region_ == region_) with_this_region.push_back(other->process_.get());
+  }
+  for (const Process* process : with_this_region) namesakes.erase(process);
+  return namesakes.empty() ? nullptr : namesakes.begin()->second;
+}
+
+void Connection::note_locking() {
+  if (process_name_ && !std::exchange(has_noted_locking_, true))
+    host_.processes.note_locking(*process_name_, region_);
+}
+
+void Connection::note_if_unlocked() {
+  if (!has_noted_locking_ || (translator_ && translator_->may_hold_locks())) return;
+  has_noted_locking_ = false;
+  host_.processes.note_unlocked(*process_name_, region_);
+}
+
+std::unique_ptr<AsyncSession> Connection::open_session(wire::Owner owner, uint64_t started) {
+  if (!owner.machine.empty()) join_process(owner, started);
+  if (host_.machine.starts_with(owner.machine)) owner.machine = host_.machine;
+
+  SessionOptions options;
+  // A process whose requests are all refused could never unlock.
+  options.is_alive = [weak = weak_from_this()] {
+    const auto self = weak.lock();
+    return !self || (!self->process_->expired && !self->host_.stopped.include(self->far_end_));
+  };
+  options.on_state = [weak = weak_from_this(), id = owner.process](SessionState state) {
+    const auto self = weak.lock();
+    if (!self || self->closing_) return;
+    if (state != SessionState::expired || std::exchange(self->process_->expired, true)) return;
+    log::warning("the lease of process {} on port {} has expired, and all its requests will fail", id,
+                 self->far_end_.listener_port);
+  };
+  options.owner = std::move(owner);
+  std::unique_ptr<AsyncSession> session = host_.client.open(std::move(options));
+  session_ = process_->sessions.emplace_back(session.get());
+  return session;
+}
+
+}  // namespace larch::gateway

@@ -1,0 +1,73 @@
+#pragma once
+
+#include <array>
+#include <asio/ip/tcp.hpp>
+#include <asio/steady_timer.hpp>
+#include <set>
+
+#include "gateway/common/stopped_processes.h"
+#include "gateway/common/translator.h"
+#include "net/loop.h"
+
+namespace larch::gateway {
+
+class Connection;
+
+// What all connections have in common. It belongs to the loop's thread.
+struct Host {
+  net::Loop& loop;
+  AsyncClient& client;
+  std::string machine;
+  Processes processes;
+  StoppedProcesses stopped;
+  std::array<char, 64 << 10> read_buffer{};
+  std::set<std::shared_ptr<Connection>> connections;
+};
+
+// Runs one Translator on one socket.
+class Connection final : public Peer, public std::enable_shared_from_this<Connection> {
+ public:
+  static void start(Host& host, asio::ip::tcp::socket socket, MakeTranslator make_translator);
+  Connection(Host& host, asio::ip::tcp::socket socket);
+
+  // Destroys the Translator, so it must not be called from inside it.
+  void finish();
+
+  void send(std::string_view bytes) override;
+  void close() override;
+  bool closing() const override { return closing_; }
+  Activity activity() const override;
+  Instant now() const override { return BootClock::now(); }
+  void at(Instant time, std::function<void()> task) override;
+  std::unique_ptr<AsyncSession> open_session(wire::Owner owner, uint64_t started) override;
+  Process& process() override { return *process_; }
+  void note_region(std::string_view name) override;
+  void note_locking() override;
+  void note_if_unlocked();
+
+ private:
+  void await_input();
+  void read_input();
+  void write_backlog();
+  void join_process(const wire::Owner& owner, uint64_t started);
+  void leave_process();
+  const Connection* other_region_of_namesake() const;
+
+  Host& host_;
+  asio::ip::tcp::socket socket_;
+  asio::steady_timer timer_;
+  uint64_t timers_set_ = 0;
+  FarEnd far_end_;
+  std::shared_ptr<Process> process_ = std::make_shared<Process>();
+  std::optional<Processes::Name> process_name_;
+  std::string machine_and_id_;
+  Processes::Name region_ = 0;
+  bool has_noted_locking_ = false;
+  bool is_visible_mumps_ = false;
+  const AsyncSession* session_ = nullptr;
+  std::string backlog_;  // Not yet taken by the socket.
+  bool closing_ = false;
+  std::unique_ptr<Translator> translator_;
+};
+
+}  // namespace larch::gateway

@@ -1,0 +1,141 @@
+#include "gateway/common/stopped_processes.h"
+
+#include <charconv>
+#include <filesystem>
+#include <fstream>
+#include <sstream>
+#include <vector>
+
+#include "base/time.h"
+
+namespace larch::gateway {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr Duration kScanPeriod = 1s;
+// While a program is stopped, so that it is renewed again soon after it carries on.
+constexpr Duration kQuickScanPeriod = 250ms;
+constexpr int kScansAfterAsking = 12;
+
+// Zero if the text doesn't start with a number.
+template <class T>
+T number_in(std::string_view text, int base = 10) {
+  T number = 0;
+  std::from_chars(text.data(), text.data() + text.size(), number, base);
+  return number;
+}
+
+// Processes come and go during a scan, so no error here is exceptional.
+std::vector<fs::path> list(const fs::path& folder, std::error_code& error) {
+  std::vector<fs::path> paths;
+  for (fs::directory_iterator entry(folder, error), end; !error && entry != end; entry.increment(error)) {
+    paths.push_back(entry->path());
+  }
+  return paths;
+}
+
+// False if the process's files may not be looked at.
+bool add_sockets(const fs::path& process, std::set<uint64_t>& inodes) {
+  constexpr std::string_view kSocket = "socket:[";
+  std::error_code error;
+  for (const fs::path& file : list(process / "fd", error)) {
+    const std::string target = fs::read_symlink(file, error);
+    if (error == std::errc::permission_denied) break;
+    if (target.starts_with(kSocket)) inodes.insert(number_in<uint64_t>(target.substr(kSocket.size())));
+  }
+  return error != std::errc::permission_denied;
+}
+
+uint16_t port_of(std::string_view address) {
+  return number_in<uint16_t>(address.substr(address.find(':') + 1), 16);
+}
+
+void add_connections(const char* table, const std::set<uint64_t>& inodes,
+                     std::set<std::pair<uint16_t, uint16_t>>& connections) {
+  constexpr int kColumnsBeforeInode = 6;
+  std::ifstream file(table);
+  for (std::string line; std::getline(file, line);) {
+    std::istringstream columns(line);
+    std::string skipped;
+    std::string local;
+    std::string remote;
+    uint64_t inode = 0;
+    columns >> skipped >> local >> remote;
+    for (int i = 0; i < kColumnsBeforeInode; ++i) columns >> skipped;
+    if (columns >> inode && inodes.contains(inode)) connections.emplace(port_of(local), port_of(remote));
+  }
+}
+
+Activity activity_in(std::string_view state) {
+  if (state == "T" || state == "t") return Activity::stopped;
+  return state == "R" || state == "D" ? Activity::busy : Activity::idle;
+}
+
+}  // namespace
+
+ProcessStatus status_of(uint32_t process) {
+  constexpr int kColumnsUntilStart = 19;
+  std::string stat;
+  std::getline(std::ifstream(fs::path("/proc") / std::to_string(process) / "stat"), stat, '\0');
+  const size_t name_end = stat.rfind(") ");  // The state follows the name, which may hold anything.
+  if (name_end == std::string::npos) return {};
+  std::istringstream columns(stat.substr(name_end + 2));
+  std::string column;
+  columns >> column;
+  const Activity activity = activity_in(column);
+  for (int i = 0; i < kColumnsUntilStart; ++i) columns >> column;
+  const size_t name_start = stat.find('(') + 1;
+  return {stat.substr(name_start, name_end - name_start), activity, column};
+}
+
+StoppedProcesses::StoppedProcesses() : thread_([this] { watch(); }) {}
+
+StoppedProcesses::~StoppedProcesses() {
+  {
+    const std::lock_guard lock(mutex_);
+    stopping_ = true;
+  }
+  stop_.notify_one();
+  thread_.join();
+}
+
+bool StoppedProcesses::include(const FarEnd& end) {
+  const std::lock_guard lock(mutex_);
+  scans_wanted_ = kScansAfterAsking;
+  return latest_.connections.contains({end.port, end.listener_port}) ||
+         latest_.unlisted.contains(end.claimed_process);
+}
+
+StoppedProcesses::Scan StoppedProcesses::scan() {
+  Scan found;
+  std::set<uint64_t> inodes;
+  std::error_code error;
+  for (const fs::path& process : list("/proc", error)) {
+    const auto id = number_in<uint32_t>(process.filename().native());
+    if (id != 0 && status_of(id).activity == Activity::stopped && !add_sockets(process, inodes))
+      found.unlisted.insert(id);
+  }
+  if (!inodes.empty()) {
+    add_connections("/proc/net/tcp", inodes, found.connections);
+    add_connections("/proc/net/tcp6", inodes, found.connections);
+  }
+  return found;
+}
+
+void StoppedProcesses::watch() {
+  std::unique_lock lock(mutex_);
+  while (
+      !stop_.wait_for(lock, latest_.empty() ? kScanPeriod : kQuickScanPeriod, [this] { return stopping_; })) {
+    Scan found;
+    if (scans_wanted_ > 0) {
+      --scans_wanted_;
+      lock.unlock();
+      found = scan();
+      lock.lock();
+    }
+    latest_ = std::move(found);
+  }
+}
+
+}  // namespace larch::gateway

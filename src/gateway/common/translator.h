@@ -1,0 +1,72 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string_view>
+
+#include "client/async_client.h"
+#include "gateway/common/processes.h"
+
+// How the logic of a foreign protocol meets its socket and the client library. All calls are on one thread,
+// and a Peer never calls its Translator from inside a call by that Translator.
+namespace larch::gateway {
+
+// Both protocols allow one request at a time, so only a broken peer gets this far ahead, in either direction.
+inline constexpr size_t kMaxBufferedBytes = 1 << 20;
+
+// One program's connection.
+class Peer {
+ public:
+  virtual ~Peer() = default;
+  virtual void send(std::string_view bytes) = 0;
+  // Nothing more is sent or delivered, and the Translator is soon destroyed.
+  virtual void close() = 0;
+  // True after close(), and once the program has gone or left too many replies unread.
+  virtual bool closing() const = 0;
+  // As of now for a `mumps` that can be seen. Of any other program, only a stop is known, within a second.
+  // Bytes from it that are still to be delivered make any program busy.
+  virtual Activity activity() const = 0;
+  virtual Instant now() const = 0;
+  // There is one timer, so this replaces any task that has not run yet.
+  virtual void at(Instant time, std::function<void()> task) = 0;
+  // Once. The session is renewed while the program runs. An empty `owner.machine` means this one. `started`
+  // is the program's own word on when it did.
+  virtual std::unique_ptr<AsyncSession> open_session(wire::Owner owner, uint64_t started) = 0;
+  // The one that the session's owner named, or else one that is this connection's alone.
+  virtual Process& process() = 0;
+  // For a protocol in which a process has a connection for each region.
+  virtual void note_region(std::string_view /*name*/) {}
+  virtual void note_locking() {}
+};
+
+// Destroying it means that the connection has closed.
+class Translator {
+ public:
+  virtual ~Translator() = default;
+  virtual void on_bytes(std::string_view bytes) = 0;
+  // True while a part of a request has arrived and the rest is awaited.
+  virtual bool mid_request() const = 0;
+  // While this is false, an urgent byte is delivered as an ordinary one, which saves two system calls a read.
+  virtual bool expects_urgent() const { return false; }
+  virtual void on_urgent(uint8_t /*byte*/) {}
+  // Asked only after Peer::note_locking().
+  virtual bool may_hold_locks() const { return false; }
+};
+
+using MakeTranslator = std::unique_ptr<Translator> (*)(Peer& peer);
+
+// Calls `done` at once if the cache in this process has the answer.
+template <class Done>
+void read_soonest(AsyncSession& session, Read read, Done done) {
+  if (auto result = session.try_read(read)) {
+    done(std::move(*result));
+  } else {
+    session.read(std::move(read), std::move(done));
+  }
+}
+
+inline bool ends_session(Status status) {
+  return status == Status::expired || status == Status::unknown_session;
+}
+
+}  // namespace larch::gateway

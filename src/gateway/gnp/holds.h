@@ -1,0 +1,38 @@
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "gateway/gnp/protocol.h"
+
+namespace larch::gnp {
+
+// The counts and ZALLOCATE marks of one process, which GT.M leaves to its server. The cluster holds each name
+// once, for as long as it has either, so only the first claim and the last release have to reach it.
+class Holds {
+ public:
+  struct Hold {
+    uint64_t count = 0;
+    bool marked = false;
+  };
+  // Some names as they were before a grant.
+  using Before = std::map<Key, Hold>;
+
+  bool empty() const { return held_.empty(); }
+  // Those of the names that the cluster has yet to grant, each once.
+  std::vector<Key> lacking(const std::vector<LockName>& names) const;
+  Before grant(Claim claim, const std::vector<LockName>& names);
+
+  // Each returns the names that are no longer held at all.
+  std::vector<Key> undo(const Before& before);
+  std::vector<Key> release(Claim claim, const std::vector<LockName>& names);
+  std::vector<Key> release_all(Claim claim);
+
+ private:
+  using Table = std::map<Key, Hold>;
+  void drop_if_free(Table::iterator entry, std::vector<Key>& dropped);
+
+  Table held_;
+};
+
+}  // namespace larch::gnp

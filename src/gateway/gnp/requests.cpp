@@ -1,0 +1,196 @@
+#include <fmt/core.h>
+
+#include "gateway/common/bytes.h"
+#include "gateway/common/names.h"
+#include "gateway/gnp/positions.h"
+#include "gateway/gnp/protocol.h"
+
+namespace larch::gnp {
+namespace {
+
+using gateway::ByteReader;
+
+// Marks the cancel that stands for an urgent byte. GT.M never sends this flag.
+constexpr char kUrgentFlag = 1;
+
+enum class Type : uint8_t {
+  release_all = 0x02,
+  cancel = 0x03,
+  release = 0x04,
+  lock_immediate = 0x05,
+  lock_part = 0x06,
+  lock = 0x07,
+  resume = 0x08,
+  await = 0x09,
+  suspend = 0x0a,
+  data = 0x10,
+  get = 0x11,
+  kill = 0x12,
+  order = 0x13,
+  previous = 0x14,
+  put = 0x15,
+  query = 0x16,
+  zkill = 0x17,
+  hello = 0x21,
+  open_region = 0x22,
+  goodbye = 0x23,
+  increment = 0x35,
+};
+
+std::string padded_text(std::string_view field) { return std::string(field.substr(0, field.find('\0'))); }
+
+Hello parse_hello(ByteReader& in) {
+  const std::string_view banner = in.take(33);
+  if (banner.substr(12, 3) != "GCM" || banner.substr(15, 3) < "200") {
+    throw Error(Status::invalid, "this port speaks GT.CM GNP, level 200 and above");
+  }
+  const std::string_view process = in.take(88);
+  return {{.machine = padded_text(process.substr(24, 16)),
+           .process = ByteReader(process).number<uint32_t>(),
+           .user = padded_text(process.substr(40, 12)),
+           .program = "mumps (GNP)"},
+          ByteReader(process.substr(8)).number<uint64_t>()};
+}
+
+struct KeyBlock {
+  KeyEcho echo;
+  std::string_view position;
+
+  Key key() const { return {std::string(position)}; }
+};
+
+KeyBlock parse_key_block(ByteReader& in) {
+  ByteReader block(in.counted<uint16_t>());
+  KeyBlock parsed;
+  parsed.echo.region = block.number<uint8_t>();
+  parsed.echo.top = block.number<uint16_t>();
+  const auto end = block.number<uint16_t>();
+  parsed.echo.prev = block.number<uint16_t>();
+  parsed.position = block.take(end);
+  if (!parsed.position.ends_with('\0') || block.number<uint8_t>() != 0) {
+    throw codec::Malformed("a key doesn't end with two zeros");
+  }
+  return parsed;
+}
+
+ReadRequest parse_read(Type type, ByteReader& in) {
+  const KeyBlock block = parse_key_block(in);
+  ReadRequest request{.echo = block.echo};
+  if (type == Type::get) {
+    request.read = Get{block.key()};
+  } else if (type == Type::data) {
+    request.read = Data{block.key()};
+  } else if (type == Type::query) {
+    request.read = query_at(block.position);
+  } else {
+    request.read = order_at(block.position, block.echo.prev, type == Type::previous);
+  }
+  check(request.read);
+  return request;
+}
+
+UpdateRequest parse_update(Type type, ByteReader& in) {
+  Key key = parse_key_block(in).key();
+  if (type == Type::kill) return {UpdateKind::kill, Kill{std::move(key)}};
+  if (type == Type::zkill) return {UpdateKind::zkill, Zkill{std::move(key)}};
+  std::string value(in.counted<uint16_t>());
+  if (value.size() > kMaxValue) {
+    throw Error(Status::limit,
+                fmt::format("the value has {} bytes, and GNP carries at most {}", value.size(), kMaxValue));
+  }
+  if (type == Type::increment) return {UpdateKind::increment, Increment{std::move(key), std::move(value)}};
+  return {UpdateKind::set, Set{std::move(key), std::move(value)}};
+}
+
+Claim parse_claim(ByteReader& in) {
+  const auto flag = in.number<uint8_t>();
+  if ((flag & 0x80) != 0) return Claim::mark;
+  return (flag & 0x40) != 0 ? Claim::add_count : Claim::replace_count;
+}
+
+LockName parse_lock_name(ByteReader entry) {
+  entry.take(1);  // The region. Every region is the same tree.
+  LockName name{.times = entry.number<uint8_t>()};
+  const auto parts = entry.number<uint8_t>();
+  if (parts == 0 || name.times == 0) throw codec::Malformed("a lock's name is empty");
+  name.key = gateway::key_of_name(entry.counted<uint8_t>());
+  for (unsigned part = 1; part < parts; ++part) name.key.append(entry.counted<uint8_t>());
+  return name;
+}
+
+LockRequest parse_lock_list(LockRequest::Kind kind, ByteReader& in) {
+  LockRequest request{.kind = kind, .claim = parse_claim(in), .serial = in.number<uint8_t>()};
+  for (auto count = in.number<uint8_t>(); count > 0; --count) {
+    request.names.push_back(parse_lock_name(ByteReader(in.counted<uint16_t>())));
+  }
+  return request;
+}
+
+Request parse_fields(ByteReader in) {
+  const auto type = static_cast<Type>(in.number<uint8_t>());
+  switch (type) {
+    case Type::hello:
+      return parse_hello(in);
+    case Type::open_region:
+      return OpenRegion{std::string(in.counted<uint16_t>())};
+    case Type::goodbye:
+      return Goodbye{};
+    case Type::get:
+    case Type::data:
+    case Type::order:
+    case Type::previous:
+    case Type::query:
+      return parse_read(type, in);
+    case Type::put:
+    case Type::kill:
+    case Type::zkill:
+    case Type::increment:
+      return parse_update(type, in);
+    case Type::lock:
+      return parse_lock_list(LockRequest::Kind::may_wait, in);
+    case Type::lock_immediate:
+      return parse_lock_list(LockRequest::Kind::immediate, in);
+    case Type::lock_part:
+      return parse_lock_list(LockRequest::Kind::more_follow, in);
+    case Type::await:
+      return AwaitLock{};
+    case Type::suspend:
+      return SuspendLock{};
+    case Type::resume:
+      return ResumeLock{};
+    case Type::cancel: {
+      const bool urgent = in.number<uint8_t>() == kUrgentFlag;
+      return CancelLock{.serial = in.number<uint8_t>(), .urgent = urgent};
+    }
+    case Type::release: {
+      LockRequest list = parse_lock_list({}, in);
+      return Release{list.claim, std::move(list.names)};
+    }
+    case Type::release_all:
+      return ReleaseAll{.claim = parse_claim(in), .answered = !in.done()};
+  }
+  throw Error(Status::invalid, fmt::format("GNP message {:#04x} is not served", static_cast<int>(type)));
+}
+
+}  // namespace
+
+std::optional<std::string_view> first_frame(std::string_view input) {
+  if (input.size() < kLengthBytes) return std::nullopt;
+  const size_t size = static_cast<uint8_t>(input[0]) * size_t{256} + static_cast<uint8_t>(input[1]);
+  if (input.size() < kLengthBytes + size) return std::nullopt;
+  return input.substr(kLengthBytes, size);
+}
+
+Request parse(std::string_view frame) {
+  try {
+    return parse_fields(ByteReader(frame));
+  } catch (const codec::Malformed& malformed) {
+    throw Error(Status::invalid, fmt::format("malformed GNP message: {}", malformed.what()));
+  }
+}
+
+std::string cancel_frame(uint8_t serial) {
+  return {0, 3, static_cast<char>(Type::cancel), kUrgentFlag, static_cast<char>(serial)};
+}
+
+}  // namespace larch::gnp

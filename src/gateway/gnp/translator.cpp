@@ -1,0 +1,163 @@
+#include "gateway/gnp/translator.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/overloaded.h"
+#include "gateway/gnp/locks.h"
+#include "gateway/gnp/protocol.h"
+#include "net/byte_queue.h"
+
+namespace larch::gnp {
+namespace {
+
+constexpr Duration kLookAgainAtOtherRegions = 5ms;
+
+bool expects_reply(const Request& request) {
+  return std::visit(
+      Overloaded{[](const LockRequest& lock) { return lock.kind != LockRequest::Kind::more_follow; },
+                 [](const ReleaseAll& release) { return release.answered; },
+                 [](const auto& /*any other*/) { return true; }},
+      request);
+}
+
+// Locks refuses a wait and its cancel, since it knows when GT.M can take their replies.
+bool is_refused_at_once_after_expiry(const Request& request) {
+  return !std::holds_alternative<OpenRegion>(request) && !std::holds_alternative<AwaitLock>(request) &&
+         !std::holds_alternative<CancelLock>(request);
+}
+
+class Translator final : public gateway::Translator {
+ public:
+  explicit Translator(gateway::Peer& peer) : peer_(peer) {}
+
+  // Only a goodbye frees locks. Without one the process may still be running, and believe that it has them.
+  ~Translator() override {
+    if (!session_) return;
+    // A halt unlocks first. So this one has died, or has met a network error and will reconnect by itself.
+    // Doubt is enough, since nobody will be left to hear how it ends, or that it just has.
+    const SessionState state = session_->state();
+    if (locks_->holds_any() || state == SessionState::in_doubt || state == SessionState::expired)
+      peer_.process().expired = true;
+    if (said_goodbye_) {
+      session_->cancel_lock();
+    } else if (locks_->may_hold_any()) {
+      session_->abandon();
+    }
+  }
+
+  void on_bytes(std::string_view bytes) override {
+    if (input_.size() + bytes.size() > gateway::kMaxBufferedBytes) return peer_.close();
+    input_.tail().append(bytes);
+    serve();
+  }
+  void on_urgent(uint8_t serial) override { on_bytes(cancel_frame(serial)); }
+  bool expects_urgent() const override { return !input_.empty() || (locks_ && locks_->unsettled()); }
+  bool mid_request() const override { return !input_.empty() && !busy_; }
+  bool may_hold_locks() const override { return locks_->may_hold_any(); }
+
+ private:
+  void serve() {
+    if (std::exchange(serving_, true)) return;
+    while (const auto frame = peer_.closing() ? std::nullopt : first_frame(input_.view())) {
+      if (busy_ && locks_) locks_->interrupt();
+      std::optional<Request> request;
+      Result refusal;
+      try {
+        request = parse(*frame);
+      } catch (const Error& error) {
+        refusal = Result::failure(error.status(), error.what());
+      }
+      // The close that follows a goodbye won't wait for the request in progress.
+      if (busy_ && !(request && std::holds_alternative<Goodbye>(*request))) break;
+      input_.take(kLengthBytes + frame->size());
+      busy_ = true;
+      request ? dispatch(std::move(*request)) : finish(error_reply(refusal));
+    }
+    serving_ = false;
+  }
+
+  void finish(std::string_view reply) {
+    if (!reply.empty()) peer_.send(reply);
+    busy_ = false;
+    serve();
+  }
+
+  void dispatch(Request request) {
+    if (std::holds_alternative<Goodbye>(request)) {
+      said_goodbye_ = true;
+      return peer_.close();
+    }
+    if (std::holds_alternative<Hello>(request) == (session_ != nullptr)) {
+      return finish(error_reply(Result::failure(Status::invalid, "INITPROC must come first, and only once")));
+    }
+    // Closing instead would make GT.M reconnect by itself, and the program would go on without its locks.
+    if (peer_.process().expired && is_refused_at_once_after_expiry(request))
+      return finish(expects_reply(request) ? error_reply(expiry()) : "");
+    if (must_wait_for_other_regions(request)) {
+      return peer_.at(peer_.now() + kLookAgainAtOtherRegions,
+                      [this, request = std::move(request)] { dispatch(request); });
+    }
+    std::visit([this](auto& held) { this->handle(std::move(held)); }, request);
+  }
+
+  // The cluster refuses a request only if its own session has expired. One that is younger than the others,
+  // or still opening, could outlive those that hold the locks.
+  bool must_wait_for_other_regions(const Request& request) const {
+    const auto& sessions = peer_.process().sessions;
+    return sessions.size() > 1 &&
+           (std::holds_alternative<ReadRequest>(request) || std::holds_alternative<UpdateRequest>(request)) &&
+           std::ranges::any_of(sessions,
+                               [](const auto* each) { return each->state() != SessionState::live; });
+  }
+
+  void handle(Hello hello) {
+    session_ = peer_.open_session(std::move(hello.owner), hello.started);
+    locks_.emplace(peer_, *session_, [this](const std::string& reply) { finish(reply); });
+    finish(hello_reply());
+  }
+
+  void handle(Goodbye /*taken by dispatch*/) {}
+
+  void handle(const OpenRegion& request) {
+    peer_.note_region(request.file);
+    finish(region_reply(next_region_++));
+  }
+
+  void handle(ReadRequest request) {
+    locks_->settle();
+    reading_ = std::move(request);
+    gateway::read_soonest(*session_, reading_.read,
+                          [this](const Result& result) { finish(read_reply(reading_, result)); });
+  }
+
+  void handle(UpdateRequest request) {
+    locks_->settle();
+    session_->execute(std::move(request.update), [this, kind = request.kind](const Result& result) {
+      finish(update_reply(kind, result));
+    });
+  }
+
+  template <class LockMessage>
+  void handle(LockMessage request) {
+    locks_->handle(std::move(request));
+  }
+
+  gateway::Peer& peer_;
+  std::unique_ptr<AsyncSession> session_;
+  std::optional<Locks> locks_;
+  net::ByteQueue input_;
+  ReadRequest reading_;
+  uint8_t next_region_ = 0;
+  bool busy_ = false;     // A request has been started and not finished.
+  bool serving_ = false;  // serve() is on the stack.
+  bool said_goodbye_ = false;
+};
+
+}  // namespace
+
+std::unique_ptr<gateway::Translator> make_translator(gateway::Peer& peer) {
+  return std::make_unique<Translator>(peer);
+}
+
+}  // namespace larch::gnp

@@ -1,0 +1,181 @@
+#include "gateway/omi/translator.h"
+
+#include <utility>
+
+#include "gateway/omi/client_locks.h"
+#include "gateway/omi/protocol.h"
+#include "net/byte_queue.h"
+
+namespace larch::omi {
+namespace {
+
+class Translator final : public gateway::Translator {
+ public:
+  explicit Translator(gateway::Peer& peer) : peer_(peer) {}
+  // Leaves the locks that are still held to the lease.
+  ~Translator() override {
+    if (locking_ || !locks_.empty()) session_->abandon();
+  }
+
+  void on_bytes(std::string_view bytes) override {
+    if (input_.size() + bytes.size() > gateway::kMaxBufferedBytes) return peer_.close();
+    input_.tail().append(bytes);
+    serve();
+  }
+  bool mid_request() const override { return !input_.empty() && !busy_; }
+
+ private:
+  void serve() {
+    if (std::exchange(serving_, true)) return;
+    while (!busy_ && !peer_.closing()) {
+      size_t taken = 0;
+      try {
+        tag_ = tag_of(input_.view().substr(std::min(input_.size(), kLengthBytes)));
+        const auto message = first_message(input_.view());
+        if (!message) break;
+        taken = kLengthBytes + message->size();
+        busy_ = true;
+        dispatch(parse(*message, limits_));
+      } catch (const Refusal& refusal) {
+        refuse(refusal);
+      }
+      input_.take(taken);
+    }
+    serving_ = false;
+  }
+
+  void finish(const std::string& reply) {
+    peer_.send(reply);
+    busy_ = false;
+    serve();
+  }
+
+  void succeed(std::string_view fields = {}) { finish(success(tag_, fields)); }
+
+  void refuse(const Refusal& refusal) {
+    if (!refusal.fatal()) return finish(failure(tag_, refusal.failure));
+    peer_.send(failure(tag_, refusal.failure));
+    peer_.close();
+  }
+
+  // OMI has no number for most causes, so the modifier says which.
+  void fail(Status status) { finish(failure(tag_, Failure::unrecoverable, static_cast<uint16_t>(status))); }
+
+  void dispatch(Request request) {
+    if (peer_.process().expired && !std::holds_alternative<Disconnect>(request.operation))
+      return fail(Status::expired);
+    // There is one tree. Whatever a connection first calls it is accepted, but a second name would be a
+    // second database, and serving both from one could let a program destroy data that it meant to copy.
+    if (!request.environment.empty()) {
+      if (environment_.empty()) environment_ = request.environment;
+      if (environment_ != request.environment) throw Refusal(Failure::unknown_environment);
+    }
+    names_environment_ = !request.environment.empty();
+    std::visit([this](auto& operation) { this->handle(std::move(operation)); }, request.operation);
+  }
+
+  void handle(const Connect& connect) {
+    limits_ = connect.enforced();
+    session_ =
+        peer_.open_session({.program = connect.agent_name.substr(0, wire::kMaxOwnerText / 2) + " (OMI)"}, 0);
+    succeed(connect_fields(connect));
+  }
+
+  void handle(StatusCheck /*request*/) { succeed(); }
+
+  void handle(Disconnect /*request*/) {
+    unlock_all([this](const Result& /*an expired session holds nothing either*/) {
+      peer_.send(success(tag_, {}));
+      peer_.close();
+    });
+  }
+
+  void handle(Read read) {
+    reading_ = std::move(read);
+    gateway::read_soonest(*session_, reading_, [this](const Result& result) {
+      if (!result.ok()) return fail(result.status);
+      try {
+        succeed(read_fields(reading_, names_environment_ ? environment_ : "", result, *limits_));
+      } catch (const Refusal& refusal) {
+        refuse(refusal);
+      }
+    });
+  }
+
+  void handle(Update update) {
+    const bool is_increment = std::holds_alternative<Increment>(update);
+    session_->execute(std::move(update), [this, is_increment](const Result& result) {
+      if (result.ok()) return succeed(is_increment ? sum_fields(result.value.value_or("")) : "");
+      if (result.status == Status::limit && !is_increment) return refuse(Refusal(Failure::value_too_long));
+      fail(result.status);
+    });
+  }
+
+  void handle(const LockName& lock) {
+    if (locks_.held_by_another(lock.name, lock.client)) return deny_lock();
+    locking_ = true;
+    session_->execute(Lock{.names = {lock.name}, .timeout = 0ms}, [this, lock](const Result& result) {
+      locking_ = false;
+      if (result.ok()) locks_.add(lock.name, lock.client);
+      const bool decided = result.ok() || result.status == Status::lock_timeout;
+      decided ? succeed(lock_fields(result.ok())) : fail(result.status);
+    });
+  }
+
+  void deny_lock() {
+    if (session_->state() == SessionState::live) return succeed(lock_fields(false));
+    // The other client's lock may have expired. Any read finds out.
+    session_->read(Order{}, [this](const Result& result) {
+      result.ok() ? succeed(lock_fields(false)) : fail(result.status);
+    });
+  }
+
+  void handle(const UnlockName& unlock) {
+    if (!locks_.remove(unlock.name, unlock.client)) return succeed();
+    session_->execute(Unlock{.names = {unlock.name}}, acknowledge());
+  }
+
+  void handle(const UnlockClient& unlock) {
+    if (locks_.all_held_by(unlock.client)) return unlock_all(acknowledge());
+    std::vector<Key> names = locks_.remove_some(unlock.client, kMaxLockNames);
+    if (names.empty()) return succeed();
+    session_->execute(Unlock{.names = std::move(names)}, [this, unlock](const Result& result) {
+      result.ok() ? handle(unlock) : fail(result.status);
+    });
+  }
+
+  void handle(UnlockEveryClient /*request*/) { unlock_all(acknowledge()); }
+
+  Callback acknowledge() {
+    return [this](const Result& result) { result.ok() ? succeed() : fail(result.status); };
+  }
+
+  void unlock_all(Callback done) {
+    if (locks_.empty()) return done({});
+    locks_.clear();
+    session_->execute(UnlockAll{}, std::move(done));
+  }
+
+  gateway::Peer& peer_;
+  std::optional<Limits> limits_;  // These two are set by Connect.
+  std::unique_ptr<AsyncSession> session_;
+  ClientLocks locks_;
+  std::string environment_;
+  net::ByteQueue input_;
+  bool serving_ = false;  // serve() is on the stack.
+
+  // Of the request in progress.
+  bool busy_ = false;
+  bool locking_ = false;
+  Tag tag_;
+  bool names_environment_ = false;
+  Read reading_;
+};
+
+}  // namespace
+
+std::unique_ptr<gateway::Translator> make_translator(gateway::Peer& peer) {
+  return std::make_unique<Translator>(peer);
+}
+
+}  // namespace larch::omi

@@ -1,0 +1,95 @@
+#include "server/admin/health.h"
+
+#include <nlohmann/json.hpp>
+
+namespace larch::server {
+
+std::vector<Health::Figure> Health::figures() const {
+  uint64_t voters = 0;
+  Index slowest = raft.commit_index;
+  for (const consensus::Report::Peer& peer : raft.members) {
+    if (!peer.member.voter) continue;
+    ++voters;
+    slowest = std::min(slowest, peer.match);
+  }
+  std::vector<Figure> figures{
+      {"reads_total", "Reads answered as leader.", counters.reads},
+      {"requests_total", "Writes and lock calls received as leader.", counters.requests},
+      {"refusals_total", "Messages refused as retryable because of load.", counters.refusals},
+      {"entries_total", "Log entries proposed.", counters.entries},
+      {"entries_applied_total", "Of those proposed, the entries that applied.", counters.entries_applied},
+      {"entry_wait_us_total", "Their time from proposal until applied.", counters.entry_wait_us},
+      {"cache_hits_total", "Reads that agents report having answered themselves.", counters.cache_hits},
+      {"fills_total", "Ranges leased to agents.", counters.fills},
+      {"fills_declined_total", "Ranges read but not leased.", counters.fills_declined},
+      {"fill_bytes_total", "Bytes of ranges sent to agents.", counters.fill_bytes},
+      {"drafts_total", "Read messages run as a follower.", counters.drafts},
+      {"drafts_given_up_total", "Those left to the leader for taking too long.", counters.drafts_given_up},
+      {"drafts_accepted_total", "Followers' answers found current.", counters.drafts_accepted},
+      {"drafts_rejected_total", "Followers' answers that this leader read again.", counters.drafts_rejected},
+      {"heartbeats_total", "Heartbeats of agents, received as leader.", counters.heartbeats},
+      {"recalls_total", "Recalls sent to agents.", counters.recalls},
+      {"recalls_lapsed_total", "Those not awaited, since the lease had lapsed.", counters.recalls_lapsed},
+      {"recalls_ahead_total", "Recalls made for a lock, ahead of its writes.", counters.recalls_ahead},
+      {"rescues_total", "Agents called back from a silent follower.", counters.rescues},
+      {"early_grants_total", "Locks granted as their unlocks arrived.", counters.early_grants},
+      {"receipts_total", "Requests vouched for as leader, ahead of their commit.", counters.receipts},
+      {"deposits_total", "Requests kept in escrow as a follower.", counters.deposits},
+      {"reads_behind_receipts_total", "Read messages that waited for such a commit.",
+       counters.reads_behind_receipts},
+      {"terms_led_total", "Elections won.", counters.terms_led},
+      {"snapshots_total", "Rebuilds from another server's files.", counters.snapshots},
+      {"expiries_total", "Sessions ended by expiry, since the cluster was formed.", counts.expiries},
+      {"sessions", "Open sessions.", counts.sessions},
+      {"locks", "Locks held.", counts.locks},
+      {"lock_waits", "Requests waiting for a lock.", counts.waits},
+      {"oldest_lock_ms", "Age of the oldest lock.", static_cast<uint64_t>(counts.oldest_lock / 1ms)},
+      {"views", "Views kept for walks.", counts.views},
+      {"agents", "Agents attached to this leader.", load.agents},
+      {"relayed_agents", "Those of them that come through a follower.", load.relayed_agents},
+      {"crowded", "1 while this leader trades short waits for fewer packets.", load.crowded},
+      {"loop_lag_us", "How long a packet waits for this leader's loop.",
+       static_cast<uint64_t>(load.lag / 1us)},
+      {"ranges", "Ranges that agents hold from this leader.", load.ranges},
+      {"held_requests", "Writes waiting for recalls or for a large merge.", load.held_requests},
+      {"reads_in_progress", "Read messages not yet answered.", load.reads},
+      {"is_leader", "1 on the leader.", raft.leader == id},
+      {"term", "Rises with each election.", raft.term.value},
+      {"commit_index", "The last entry known to be committed.", raft.commit_index.value},
+      {"applied_index", "The last entry applied.", applied.value},
+      {"format", "Of the replicated state; 0 until an entry has applied.", format},
+      {"voters", "Members that vote.", voters},
+      {"slowest_voter_index", "On the leader, the last entry on every voter's disk.", slowest.value},
+  };
+  if (stolen_percent) {
+    figures.push_back({"stolen_percent",
+                       "Of one core, how much this virtual machine's host keeps it waiting.",
+                       *stolen_percent});
+  }
+  return figures;
+}
+
+std::string Health::to_json() const {
+  nlohmann::json status = {{"id", id.value},
+                           {"role", raft.role},
+                           {"term", raft.term.value},
+                           {"leader", raft.leader.value},
+                           {"first_index", raft.first_index.value},
+                           {"last_index", raft.last_index.value},
+                           {"commit_index", raft.commit_index.value},
+                           {"applied_index", applied.value},
+                           {"verified", raft.verified},
+                           {"advice", raft.advice},
+                           {"newest_format", state::kNewestFormat},
+                           {"members", nlohmann::json::array()}};
+  for (const consensus::Report::Peer& peer : raft.members) {
+    status["members"].push_back({{"id", peer.member.id.value},
+                                 {"address", peer.member.address},
+                                 {"voter", peer.member.voter},
+                                 {"match_index", peer.match.value}});
+  }
+  for (const Figure& figure : figures()) status["counters"][std::string(figure.name)] = figure.value;
+  return status.dump();
+}
+
+}  // namespace larch::server

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <optional>
+#include <string_view>
+#include <vector>
+
+#include "server/leader/leader.h"
+
+namespace larch::server {
+
+// One server's figures at one moment, for `larch status` and for metrics.
+struct Health {
+  struct Figure {
+    std::string_view name;  // A count that only rises ends in _total.
+    std::string_view help;
+    uint64_t value = 0;
+  };
+
+  ServerId id;
+  consensus::Report raft;
+  Index applied;
+  Counters counters;
+  state::Counts counts;
+  Leader::Load load;
+  uint32_t format = 0;
+  std::optional<uint64_t> stolen_percent;
+
+  std::vector<Figure> figures() const;
+  std::string to_json() const;
+};
+
+}  // namespace larch::server

@@ -1,0 +1,207 @@
+#include "server/coherence/range_leases.h"
+
+#include "base/planted.h"
+
+namespace larch::server {
+
+void RangeLeases::on_attached(LinkId link) {
+  const uint64_t epoch = links_.epoch(link);
+  if (epoch >= wire::kUniqueEpochs && by_epoch_.emplace(epoch, link).second) holders_[link].epoch = epoch;
+}
+
+LinkId RangeLeases::link_of(uint64_t epoch) const {
+  const auto found = by_epoch_.find(epoch);
+  return found == by_epoch_.end() ? LinkId{} : found->second;
+}
+
+bool RangeLeases::has_room(LinkId link) const {
+  const auto found = holders_.find(link);
+  return size_ < options_.max_ranges &&
+         (found == holders_.end() || found->second.ranges.size() < options_.max_ranges_per_agent);
+}
+
+wire::RangeId RangeLeases::grant(LinkId link, const Span& span) {
+  Holder& holder = holders_[link];
+  holder.ranges.emplace(++holder.last_range, Range{span});
+  index_.insert(span, {link, holder.last_range});
+  ++size_;
+  return holder.last_range;
+}
+
+void RangeLeases::renew(LinkId link, Instant until) {
+  Holder& holder = holders_[link];
+  holder.lease_end = std::max(holder.lease_end, until);
+}
+
+void RangeLeases::release(LinkId link, const std::vector<wire::RangeId>& ranges) {
+  Holder& holder = holders_[link];
+  for (const wire::RangeId range : ranges) drop(link, holder, range);
+}
+
+bool RangeLeases::clear_for_write(Instant now, LinkId writer, SessionId session,
+                                  const std::vector<Span>& spans) {
+  const auto [awaited, more] = recall_others(now, writer, spans);
+  if (awaited != nullptr) {
+    awaited->waiters.push_back(session);
+  } else if (more) {
+    woken_.push_back(session);
+  }
+  return awaited == nullptr && !more;
+}
+
+void RangeLeases::recall_ahead(Instant now, LinkId writer, const Span& span) {
+  const uint64_t before = counters_.recalls;
+  recall_others(now, writer, {span});
+  counters_.recalls_ahead += counters_.recalls - before;
+}
+
+RangeLeases::Round RangeLeases::recall_others(Instant now, LinkId writer, const std::vector<Span>& spans) {
+  // A kill of a whole global may meet a million ranges. It recalls them in rounds, so that Raft has its
+  // turns.
+  std::vector<Holding> others;
+  const auto enough = [&] { return others.size() >= options_.ranges_recalled_at_once; };
+  for (const Span& span : spans) {
+    index_.for_overlapping(
+        span,
+        [&](const Span& /*held*/, const Holding& holding) {
+          if (holding.first != writer) others.push_back(holding);
+        },
+        enough);
+  }
+  const bool more = enough();
+  std::sort(others.begin(), others.end());
+  others.erase(std::unique(others.begin(), others.end()), others.end());
+
+  // One recall is enough to wait for, since the session then asks again. The last sent tends to end last.
+  Recall* awaited = nullptr;
+  size_t told = 0;
+  for (auto at = others.begin(); at != others.end();) {
+    const LinkId link = at->first;
+    Holder& holder = holders_.at(link);
+    uint64_t latest = 0;
+    std::vector<wire::RangeId> fresh;
+    for (; at != others.end() && at->first == link; ++at) {
+      Range& range = holder.ranges.at(at->second);
+      if (range.recall == 0) {
+        range.recall = holder.last_recall + 1;
+        fresh.push_back(at->second);
+      }
+      latest = std::max(latest, range.recall);
+    }
+    if (!fresh.empty()) {
+      if (holder.lease_end <= now) {
+        take_lapsed(now, link, holder, std::move(fresh));
+        continue;
+      }
+      const Instant send_by = ++told > options_.agents_recalled_at_once ? next_turn_to_recall(now) : now;
+      start_recall(now, link, holder, false, std::move(fresh), send_by);
+    }
+    Recall& recall = holder.recalls.at(latest - holder.recalls.front().tag);
+    if (recall.deadline > now) awaited = &recall;
+  }
+  return {awaited, more};
+}
+
+// The agent can't use them before its next renewal, which takes this along.
+void RangeLeases::take_lapsed(Instant now, LinkId link, Holder& holder, std::vector<wire::RangeId> ranges) {
+  for (const wire::RangeId range : ranges) drop(link, holder, range);
+  ++counters_.recalls;
+  ++counters_.recalls_lapsed;
+  if (planted(Bug::lose_lapsed_recall)) return;
+  links_.send_notice(now, link, wire::Recall{.ranges = std::move(ranges)});
+}
+
+// One packet to each agent clears every backlog, so no turn needs to be later than that takes.
+Instant RangeLeases::next_turn_to_recall(Instant now) {
+  const Instant latest = now + recall_gap_ * static_cast<int64_t>(links_.size());
+  last_turn_ = std::min(std::max(last_turn_, now) + recall_gap_, latest);
+  return last_turn_;
+}
+
+void RangeLeases::start_recall(Instant now, LinkId link, Holder& holder, bool all,
+                               std::vector<wire::RangeId> ranges, Instant send_by) {
+  const uint64_t tag = ++holder.last_recall;
+  ++counters_.recalls;
+  if (!planted(Bug::lose_recall) || tag % 4 != 0) {
+    const wire::Recall message{tag, all, ranges};
+    send_by > now ? links_.send_by(send_by, link, message) : links_.send(link, message);
+  }
+  const Instant deadline = std::max(now, holder.lease_end);
+  holder.recalls.push_back(
+      {tag, deadline, all, std::move(ranges), {}, send_by > now ? std::nullopt : std::optional(now)});
+  deadlines_.emplace(deadline, link, tag);
+}
+
+std::optional<Duration> RangeLeases::on_recalled(Instant now, LinkId link, uint64_t tag) {
+  const std::deque<Recall>& recalls = holders_[link].recalls;
+  const std::optional<Instant> sent =
+      !recalls.empty() && recalls.front().tag == tag ? recalls.front().sent : std::nullopt;
+  finish_recalls_through(link, tag);
+  return sent ? std::optional(now - *sent) : std::nullopt;
+}
+
+void RangeLeases::finish_recalls_through(LinkId link, uint64_t tag) {
+  Holder& holder = holders_[link];
+  while (!holder.recalls.empty() && holder.recalls.front().tag <= tag) finish_first_recall(link, holder);
+}
+
+void RangeLeases::finish_first_recall(LinkId link, Holder& holder) {
+  const Recall& recall = holder.recalls.front();
+  for (const wire::RangeId range : recall.ranges) drop(link, holder, range);
+  if (recall.all) {
+    // Dropping a million ranges would hold up the handover, and without a lease they stop no write.
+    holder.lease_end = {};
+  }
+  woken_.insert(woken_.end(), recall.waiters.begin(), recall.waiters.end());
+  deadlines_.erase({recall.deadline, link, recall.tag});
+  holder.recalls.pop_front();
+}
+
+void RangeLeases::drop(LinkId link, Holder& holder, wire::RangeId range) {
+  const auto found = holder.ranges.find(range);
+  if (found == holder.ranges.end()) return;
+  index_.erase(found->second.span, {link, range});
+  holder.ranges.erase(found);
+  --size_;
+}
+
+void RangeLeases::recall_all(Instant now) {
+  for (auto& [link, holder] : holders_) {
+    if (holder.lease_end > now) start_recall(now, link, holder, true, {});
+  }
+}
+
+bool RangeLeases::any_lease(Instant now) const {
+  return std::any_of(holders_.begin(), holders_.end(),
+                     [&](const auto& holder) { return holder.second.lease_end > now; });
+}
+
+void RangeLeases::on_detached(Instant now, LinkId link, bool gave_up) {
+  Holder& holder = holders_[link];
+  if (gave_up) {
+    finish_recalls_through(link, holder.last_recall);
+    holder.lease_end = {};
+  }
+  start_recall(now, link, holder, true, {});
+}
+
+void RangeLeases::forget_if_detached(LinkId link, const Holder& holder) {
+  if (links_.attached(link) || !holder.recalls.empty()) return;
+  for (const auto& [id, range] : holder.ranges) index_.erase(range.span, {link, id});
+  size_ -= holder.ranges.size();
+  by_epoch_.erase(holder.epoch);
+  holders_.erase(link);
+}
+
+Instant RangeLeases::expire(Instant now) {
+  while (!deadlines_.empty()) {
+    const auto [deadline, link, tag] = *deadlines_.begin();
+    if (deadline > now) return deadline;
+    Holder& holder = holders_.at(link);
+    finish_recalls_through(link, tag);
+    forget_if_detached(link, holder);
+  }
+  return kNever;
+}
+
+}  // namespace larch::server

@@ -1,0 +1,109 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <deque>
+#include <map>
+#include <set>
+#include <utility>
+#include <vector>
+
+#include "server/admin/counters.h"
+#include "server/coherence/subtree_index.h"
+#include "server/leader/links.h"
+#include "server/options.h"
+
+namespace larch::server {
+
+// Which agent may answer reads of which keys by itself, and the recalls that take that right away.
+//
+// A recall is over when the agent says so, or when the lease that it had at the time runs out: any later
+// renewal reaches the agent after the recall.
+class RangeLeases {
+ public:
+  RangeLeases(Links& links, const Options& options, Counters& counters)
+      : links_(links), options_(options), counters_(counters) {}
+
+  void on_attached(LinkId link);
+  // The link with that unique epoch, while it is attached or its lease may still run. Else none.
+  LinkId link_of(uint64_t epoch) const;
+
+  bool has_room(LinkId link) const;
+  wire::RangeId grant(LinkId link, const Span& span);
+  void renew(LinkId link, Instant until);
+  void release(LinkId link, const std::vector<wire::RangeId>& ranges);
+
+  // Recalls what other agents hold of these spans. If any may still be using it, returns false, and later
+  // take_woken() names the session, which must then ask again.
+  bool clear_for_write(Instant now, LinkId writer, SessionId session, const std::vector<Span>& spans);
+  // Starts the recalls that such a write would, and nobody waits for them.
+  void recall_ahead(Instant now, LinkId writer, const Span& span);
+  // Spaces out the recalls of a write that needs very many.
+  void set_recall_gap(Duration gap) { recall_gap_ = gap; }
+  // Returns the round trip, if that recall left at once.
+  std::optional<Duration> on_recalled(Instant now, LinkId link, uint64_t tag);
+  // Recalls everything, ahead of a handover. No lease may be renewed afterwards.
+  void recall_all(Instant now);
+  bool any_lease(Instant now) const;
+
+  // The link has ended. Its ranges last as long as its lease, unless the agent said that it `gave_up` them,
+  // which it may also do later.
+  void on_detached(Instant now, LinkId link, bool gave_up);
+
+  // Ends the recalls whose leases have run out, and returns when the next will.
+  Instant expire(Instant now);
+  std::vector<SessionId> take_woken() { return std::exchange(woken_, {}); }
+  size_t size() const { return size_; }
+
+ private:
+  struct Range {
+    Span span;
+    uint64_t recall = 0;  // The tag, once recalled.
+  };
+  struct Recall {
+    uint64_t tag = 0;
+    Instant deadline;
+    bool all = false;
+    std::vector<wire::RangeId> ranges;
+    std::vector<SessionId> waiters;
+    std::optional<Instant> sent;
+  };
+  struct Holder {
+    uint64_t epoch = 0;
+    Instant lease_end;
+    wire::RangeId last_range;
+    uint64_t last_recall = 0;
+    absl::btree_map<wire::RangeId, Range> ranges;
+    std::deque<Recall> recalls;  // With consecutive tags.
+  };
+  using Holding = std::pair<LinkId, wire::RangeId>;
+
+  struct Round {
+    Recall* awaited = nullptr;  // Null if no agent can still be using what was recalled.
+    bool more = false;          // There may be ranges that this round didn't reach.
+  };
+
+  Round recall_others(Instant now, LinkId writer, const std::vector<Span>& spans);
+  void start_recall(Instant now, LinkId link, Holder& holder, bool all, std::vector<wire::RangeId> ranges,
+                    Instant send_by = {});
+  void take_lapsed(Instant now, LinkId link, Holder& holder, std::vector<wire::RangeId> ranges);
+  Instant next_turn_to_recall(Instant now);
+  void finish_recalls_through(LinkId link, uint64_t tag);
+  void finish_first_recall(LinkId link, Holder& holder);
+  void drop(LinkId link, Holder& holder, wire::RangeId range);
+  void forget_if_detached(LinkId link, const Holder& holder);
+
+  Links& links_;
+  const Options& options_;
+  Counters& counters_;
+  std::map<LinkId, Holder> holders_;
+  std::map<uint64_t, LinkId> by_epoch_;
+  SubtreeIndex<Holding> index_;
+  std::set<std::tuple<Instant, LinkId, uint64_t>> deadlines_;
+  std::vector<SessionId> woken_;
+  Duration recall_gap_{};
+  Instant last_turn_;
+  size_t size_ = 0;
+};
+
+}  // namespace larch::server

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <deque>
+
+#include "consensus/raft.h"
+#include "server/admin/counters.h"
+#include "server/session_roll.h"
+#include "wire/transport.h"
+
+namespace larch::server {
+
+// On a follower: keeps agents' deposits on disk until their requests have applied.
+class Keeper {
+ public:
+  Keeper(consensus::Raft& raft, wire::Transport& transport, const SessionRoll& sessions, Counters& counters,
+         Duration cache_grace);
+
+  void on_deposit(wire::ConnectionId agent, wire::Deposit&& deposit);
+  void on_written();
+  void on_applied();
+
+ private:
+  struct Unsynced {
+    uint64_t batch = 0;
+    wire::ConnectionId agent;
+    wire::Receipt receipt;
+  };
+
+  bool is_settled(SessionId session, RequestNumber number) const;
+
+  consensus::Raft& raft_;
+  wire::Transport& transport_;
+  const SessionRoll& sessions_;
+  Counters& counters_;
+  std::deque<Unsynced> unsynced_;
+};
+
+}  // namespace larch::server

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <deque>
+
+#include "server/coherence/write_gate.h"
+
+namespace larch::server {
+
+// On the leader: tells whether a follower's read gave what this server's store would give now.
+//
+// The follower's store may be behind ours or ahead of it, but either way they differ only by writes that went
+// through the gate after the earlier of the two. If none of those touches what the read saw, both agree.
+class DraftCheck {
+ public:
+  DraftCheck(WriteGate& gate, const Links& links, const Options& options)
+      : gate_(gate), links_(links), options_(options) {}
+
+  // For entries from this leader's first on.
+  void on_applied(Instant now, Index index, uint64_t applied_inputs);
+  bool is_current(const wire::Draft& draft) const;
+
+ private:
+  // The gate remembers every write after each of these.
+  struct Mark {
+    Index index;
+    uint64_t applied_inputs = 0;
+    Instant at;
+  };
+
+  WriteGate& gate_;
+  const Links& links_;
+  const Options& options_;
+  std::deque<Mark> marks_;
+};
+
+}  // namespace larch::server

@@ -1,0 +1,124 @@
+#include "server/leader/proposer.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/codec.h"
+
+namespace larch::server {
+namespace {
+
+constexpr size_t kEntriesPerPacedAppend = 16;
+
+// This clock may be 1% fast, and cluster time must not be.
+constexpr Duration cluster_time_in(Duration measured) { return measured - measured / 100; }
+
+}  // namespace
+
+Proposer::Proposer(consensus::Raft& raft, const Options& options, Counters& counters, Instant now)
+    : raft_(raft), options_(options), counters_(counters), counted_until_(now) {}
+
+bool Proposer::has_room(size_t share) const {
+  return added_.inputs - applied_.inputs < share * options_.max_unapplied_inputs &&
+         added_.bytes - applied_.bytes < share * options_.max_unapplied_bytes &&
+         raft_.backlog_bytes() < share * options_.max_unapplied_bytes;
+}
+
+uint64_t Proposer::add(Instant now, const state::Input& input, Haste haste) {
+  const size_t before = gathered_.encoded.size();
+  codec::Encoder(gathered_.encoded).put(input);
+  ++gathered_.inputs;
+  added_.bytes += gathered_.encoded.size() - before;
+  ++added_.inputs;
+  if (std::holds_alternative<wire::Cancel>(input.what)) last_cancel_ = added_.inputs;
+  const auto* request = std::get_if<wire::Request>(&input.what);
+  if (request != nullptr && std::holds_alternative<Merge>(request->command)) last_merge_ = added_.inputs;
+  entry_wanted_ |= haste == Haste::at_once;
+  entry_wanted_at_ = std::min(entry_wanted_at_, now + options_.longest_wait_for_company);
+  if (gathered_.encoded.size() >= options_.entry_bytes || gathered_.inputs == codec::kMaxElements) {
+    full_batches_.push_back(std::exchange(gathered_, {}));
+    entry_wanted_ = false;
+    entry_wanted_at_ = kNever;
+    propose_full_batches(now);
+  }
+  return added_.inputs;
+}
+
+void Proposer::declare_caches_clear(Instant now) {
+  caches_clear_ = true;
+  propose_full_batches(now);
+  if (raft_.can_propose()) propose_gathered(now);
+}
+
+void Proposer::propose_full_batches(Instant now) {
+  for (; raft_.can_propose() && !full_batches_.empty(); full_batches_.pop_front())
+    propose(now, full_batches_.front());
+}
+
+void Proposer::propose_gathered(Instant now) {
+  propose(now, gathered_);
+  gathered_.encoded.clear();
+  gathered_.inputs = 0;
+  entry_wanted_ = false;
+  entry_wanted_at_ = kNever;
+}
+
+void Proposer::propose(Instant now, const Batch& batch) {
+  const auto elapsed = std::chrono::floor<std::chrono::microseconds>(
+      std::min(cluster_time_in(now - counted_until_), state::kMaxTick));
+  counted_until_ = now;
+
+  proposed_.index = raft_.propose(
+      consensus::Payload(state::Entry::encode(elapsed, caches_clear_, batch.inputs, batch.encoded)));
+  proposed_.inputs += batch.inputs;
+  proposed_.bytes += batch.encoded.size();
+  proposed_.time += elapsed;
+  proposed_.proposed_at = now;
+  unapplied_.push_back(proposed_);
+  ++counters_.entries;
+}
+
+Instant Proposer::poll(Instant now) {
+  if (!raft_.can_propose()) return kNever;
+  propose_full_batches(now);
+  const auto next_tick = [&] {
+    Duration wait = options_.tick;
+    if (next_timeout_ && *next_timeout_ > proposed_.time) {
+      wait = std::min(wait, lengthened_for_drift(*next_timeout_ - proposed_.time) + 1ms);
+    }
+    return counted_until_ + wait;
+  };
+  entry_wanted_ |= now >= entry_wanted_at_;
+  if (!proposed_.index || now >= next_tick() || (entry_wanted_ && now >= pipe_opens())) propose_gathered(now);
+  return std::min(next_tick(), entry_wanted_ ? pipe_opens() : entry_wanted_at_);
+}
+
+// Unless a commit or a sync opens it sooner.
+Instant Proposer::pipe_opens() const {
+  const uint64_t uncommitted = raft_.last_index() - raft_.commit_index();
+  const bool paced = entry_gap_ > Duration::zero();
+  if (uncommitted >= options_.max_uncommitted_entries * (paced ? kEntriesPerPacedAppend : 1)) return kNever;
+  return proposed_.proposed_at + (raft_.synced_index() == raft_.last_index() ? Duration{} : entry_gap_);
+}
+
+void Proposer::on_applied(Instant now, Index index, std::optional<Duration> next_timeout,
+                          std::optional<Duration> next_lapse) {
+  for (; !unapplied_.empty() && unapplied_.front().index <= index; unapplied_.pop_front()) {
+    applied_ = unapplied_.front();
+    ++counters_.entries_applied;
+    counters_.entry_wait_us += (now - applied_.proposed_at) / 1us;
+  }
+  next_timeout_ = next_timeout ? std::optional(applied_.time + *next_timeout) : std::nullopt;
+  next_lapse_ = next_lapse ? std::optional(applied_.time + *next_lapse) : std::nullopt;
+}
+
+uint64_t Proposer::inputs_through(Index index) const {
+  const auto later = std::ranges::upper_bound(unapplied_, index, {}, &Totals::index);
+  return later == unapplied_.begin() ? applied_.inputs : std::prev(later)->inputs;
+}
+
+Index Proposer::unapplied_expiry() const {
+  return !unapplied_.empty() && next_lapse_ && *next_lapse_ <= proposed_.time ? proposed_.index : Index{};
+}
+
+}  // namespace larch::server

@@ -1,0 +1,95 @@
+#pragma once
+
+#include <deque>
+#include <string>
+
+#include "consensus/raft.h"
+#include "server/admin/counters.h"
+#include "server/options.h"
+#include "state/entry.h"
+
+namespace larch::server {
+
+// An input that nobody is in a hurry for would only keep the disks from the next one that is.
+enum class Haste { at_once, with_next };
+
+// Gathers a leader's inputs into log entries, and moves cluster time on with each.
+class Proposer {
+ public:
+  Proposer(consensus::Raft& raft, const Options& options, Counters& counters, Instant now);
+
+  // `share` multiplies the usual limits.
+  bool has_room(size_t share = 1) const;
+  // Never drops it. While a leadership transfer stops the log it waits here, and if the transfer fails it is
+  // logged then. So an input either applies under its number, or the term ends.
+  uint64_t add(Instant now, const state::Input& input, Haste haste = Haste::at_once);
+  // Whether an input that is added now goes into the very next entry.
+  bool is_flowing() const { return raft_.can_propose() && full_batches_.empty(); }
+  // Sets Entry::caches_clear, from the next entry on, and proposes that entry.
+  void declare_caches_clear(Instant now);
+  // Makes sure that the next poll proposes an entry, if the pipe has room for it.
+  void want_entry() { entry_wanted_ = true; }
+  // For when Raft spaces out its messages. Entries then follow this server's syncs, for the sake of receipts.
+  void set_entry_gap(Duration gap) { entry_gap_ = gap; }
+  // Proposes what is due, and returns when more will be.
+  Instant poll(Instant now);
+  void on_applied(Instant now, Index index, std::optional<Duration> next_timeout,
+                  std::optional<Duration> next_lapse);
+
+  // Inputs are numbered from 1 as they are added, and apply in that order.
+  uint64_t added_inputs() const { return added_.inputs; }
+  uint64_t applied_inputs() const { return applied_.inputs; }
+  bool has_unapplied_cancel() const { return last_cancel_ > applied_.inputs; }
+  bool has_unapplied_merge() const { return last_merge_ > applied_.inputs; }
+  // How many are in the entries up to that one, or have applied.
+  uint64_t inputs_through(Index index) const;
+  // Cluster time since this term began.
+  Duration proposed_time() const { return proposed_.time; }
+  Duration applied_time() const { return applied_.time; }
+  // The store then holds everything that any leader acknowledged, and the log says that caches may be in use.
+  bool first_entry_applied() const { return applied_.index != Index{}; }
+  // The last entry that may end a session's lease without having been applied, or none.
+  Index unapplied_expiry() const;
+
+ private:
+  // Running totals up to an entry.
+  struct Totals {
+    Index index;
+    uint64_t inputs = 0;
+    uint64_t bytes = 0;
+    Duration time{};
+    Instant proposed_at;
+  };
+
+  // The inputs of one entry.
+  struct Batch {
+    std::string encoded;
+    uint64_t inputs = 0;
+  };
+
+  void propose_full_batches(Instant now);
+  void propose_gathered(Instant now);
+  void propose(Instant now, const Batch& batch);
+  Instant pipe_opens() const;
+
+  consensus::Raft& raft_;
+  const Options& options_;
+  Counters& counters_;
+  std::deque<Batch> full_batches_;  // Only during a transfer, and until the poll after it.
+  Batch gathered_;
+  bool entry_wanted_ = false;
+  Instant entry_wanted_at_ = kNever;
+  Duration entry_gap_{};
+  bool caches_clear_ = false;
+  uint64_t last_cancel_ = 0;  // These two are inputs' numbers.
+  uint64_t last_merge_ = 0;
+  Instant counted_until_;
+  Totals added_;
+  Totals proposed_;
+  Totals applied_;
+  std::deque<Totals> unapplied_;
+  std::optional<Duration> next_timeout_;  // These two on the scale of Totals::time.
+  std::optional<Duration> next_lapse_;
+};
+
+}  // namespace larch::server

@@ -1,0 +1,75 @@
+#include "server/locks/early_grants.h"
+
+#include <algorithm>
+
+namespace larch::server {
+namespace {
+
+// A command that freed other names too would seem half applied until it commits.
+bool frees_only(const Command& command, const Key& name, bool holds_nothing_else) {
+  const auto* unlock = std::get_if<Unlock>(&command);
+  if (unlock == nullptr) return holds_nothing_else && std::holds_alternative<UnlockAll>(command);
+  return unlock->mode == LockMode::exclusive && unlock->names.size() == 1 && unlock->names.front() == name;
+}
+
+}  // namespace
+
+const state::Heir* EarlyGrants::heir_after(const wire::Request& request) const {
+  const auto found = by_holder_.find(request.session.id);
+  if (found == by_holder_.end()) return nullptr;
+  const auto& [succession, as_of] = found->second;
+  // All that the holder did under the lock is safe, and nothing logged since can end the wait.
+  const bool is_safe = request.number == succession.next_request || receipts_.follows_told_sets(request);
+  if (!is_safe || proposer_.has_unapplied_cancel()) return nullptr;
+  for (const state::Heir& heir : succession.heirs) {
+    if (!frees_only(request.command, heir.name, succession.holds_nothing_else)) continue;
+    return proposer_.proposed_time() + state::kMaxTick < as_of + heir.time_left ? &heir : nullptr;
+  }
+  return nullptr;
+}
+
+std::optional<EarlyGrants::Grant> EarlyGrants::grant_for(const wire::Request& request) {
+  const state::Heir* heir = heir_after(request);
+  if (heir == nullptr) return std::nullopt;
+  // Each wait, and each input ahead of this one, may take a number first.
+  const uint64_t fence = std::max(applied_fence_, last_told_fence_) + applied_waits_ +
+                         (proposer_.added_inputs() - proposer_.applied_inputs());
+  if (fence > applied_fence_ + state::kFencesSkippedEachTerm) return std::nullopt;
+  last_told_fence_ = fence;
+
+  Grant grant{heir->link, {heir->route, heir->session, heir->request}};
+  grant.reply.result.number = fence;
+  by_holder_.erase(request.session.id);
+  return told_[grant.reply.session] = grant;
+}
+
+bool EarlyGrants::on_reply(state::LinkId link, const wire::Reply& reply) {
+  if (const auto holder = holder_before_.extract(reply.session)) by_holder_.erase(holder.mapped());
+  if (const auto known = by_holder_.find(reply.session); known != by_holder_.end()) {
+    // A lock call or unlock also brings a new Succession, in the same Outcome.
+    if (reply.result.ok() && !reply.repeat) {
+      known->second.succession.next_request = reply.number + 1;
+    } else {
+      by_holder_.erase(known);
+    }
+  }
+  const auto told = told_.find(reply.session);
+  if (told == told_.end() || told->second.reply.number != reply.number) return false;
+  const bool same_way = told->second.link == link && told->second.reply.route == reply.route;
+  told_.erase(told);
+  return same_way && !reply.repeat;
+}
+
+void EarlyGrants::on_applied(const state::Outcome& outcome) {
+  if (!proposer_.first_entry_applied()) return;
+  applied_fence_ = outcome.last_fence;
+  applied_waits_ = outcome.counts.waits;
+  for (const state::Succession& succession : outcome.successions) {
+    by_holder_.erase(succession.holder);
+    if (succession.heirs.empty()) continue;
+    by_holder_[succession.holder] = {succession, proposer_.applied_time()};
+    for (const state::Heir& heir : succession.heirs) holder_before_[heir.session] = succession.holder;
+  }
+}
+
+}  // namespace larch::server

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <optional>
+#include <vector>
+
+#include "server/escrow/receipts.h"
+#include "state/machine.h"
+
+namespace larch::server {
+
+// Tells the next waiter that it has a lock as soon as the unlock arrives, so that the unlock can share a sync
+// with that waiter's first write. docs/locks.md says why no later leader can decide otherwise.
+class EarlyGrants {
+ public:
+  struct Grant {
+    state::LinkId link;
+    wire::Reply reply;
+  };
+
+  EarlyGrants(const Proposer& proposer, const Receipts& receipts)
+      : proposer_(proposer), receipts_(receipts) {}
+
+  // If this request of an open session hands a lock on for certain. The caller must hold the leader's lease,
+  // and add it at once as a Handover with the grant's fencing number.
+  std::optional<Grant> grant_for(const wire::Request& request);
+
+  // Each Reply of an Outcome, and then the rest of it. True if an early grant has said the same.
+  bool on_reply(state::LinkId link, const wire::Reply& reply);
+  void on_applied(const state::Outcome& outcome);
+
+ private:
+  struct Known {
+    state::Succession succession;
+    Duration as_of{};  // On the proposer's scale of cluster time.
+  };
+
+  const state::Heir* heir_after(const wire::Request& request) const;
+
+  const Proposer& proposer_;
+  const Receipts& receipts_;
+  absl::flat_hash_map<SessionId, Known> by_holder_;
+  absl::flat_hash_map<SessionId, SessionId> holder_before_;  // By heir.
+  absl::flat_hash_map<SessionId, Grant> told_;
+  uint64_t applied_fence_ = 0;
+  uint64_t applied_waits_ = 0;
+  uint64_t last_told_fence_ = 0;
+};
+
+}  // namespace larch::server

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <deque>
+#include <list>
+#include <map>
+
+#include "server/leader/links.h"
+#include "server/options.h"
+#include "server/reads/read_job.h"
+
+namespace larch::server {
+
+// Reads of pages wait here, since their answers can be large, and so do others whose answers proved large.
+// Agents take turns, each only as fast as it takes its answers, and so do the clients of one agent. So little
+// is ever ahead of a small read or a renewal, on the threads or on the wire.
+class PageQueue {
+ public:
+  PageQueue(const Links& links, const Options& options) : links_(links), options_(options) {}
+
+  static bool is_for(const wire::Reads& reads);
+
+  // Whether a large answer may leave for that agent without waiting for a turn.
+  bool is_clear(LinkId link) const;
+  void add(ReadJob&& job);
+  // Moves the jobs that may run now. on_answered() must follow for each.
+  void release_into(std::deque<ReadJob>& jobs);
+  void on_answered(LinkId link);
+  size_t waiting() const { return waiting_; }
+
+ private:
+  struct Lane {
+    ReadJob take_next();
+
+    std::map<wire::Route, std::list<ReadJob>> waiting;
+    std::deque<wire::Route> turns;
+    size_t running = 0;
+  };
+
+  bool may_run(LinkId link, const Lane& lane) const;
+
+  const Links& links_;
+  const Options& options_;
+  std::map<LinkId, Lane> lanes_;
+  std::deque<LinkId> turns_;  // Of the lanes with jobs waiting.
+  size_t waiting_ = 0;
+  size_t running_ = 0;
+};
+
+}  // namespace larch::server

@@ -1,0 +1,149 @@
+#include "server/reads/read_job.h"
+
+#include <utility>
+
+#include "fill/packing.h"
+#include "server/reads/spans_seen.h"
+
+namespace larch::server {
+namespace {
+
+bool well_formed(const wire::FillRequest& request) {
+  const Span& bounds = request.bounds;
+  const Span globals = Span::subtree({});
+  return globals.begin <= bounds.begin && bounds.begin <= request.position &&
+         request.position <= bounds.end && bounds.end <= globals.end &&
+         std::max(bounds.begin.size(), bounds.end.size()) <= 2 * kMaxKeyBytes &&
+         request.position.size() <= 2 * kMaxKeyBytes;
+}
+
+// Grows a span from one position, a node at a time, while the budget lasts.
+class FillReader {
+ public:
+  FillReader(Reader& tree, const wire::FillRequest& request)
+      : request_(request),
+        cursor_(tree.cursor(request.bounds)),
+        budget_(std::min<size_t>(request.budget, kMaxFillBytes)) {}
+
+  wire::Fill read() {
+    fill_.span = request_.bounds;
+    if (request_.reverse) read_backward();
+    read_forward();
+    if (!request_.reverse) read_backward();
+    if (!earlier_starts_.empty()) put_earlier_first();
+    return std::move(fill_);
+  }
+
+ private:
+  bool take(Nodes& into) {
+    const size_t size = cursor_->key().size() + cursor_->value().size();
+    if (size > budget_) return false;
+    budget_ -= size;
+    into.add({cursor_->key(), true, cursor_->value()});
+    return true;
+  }
+
+  void read_forward() {
+    if (request_.position == request_.bounds.end) return;
+    bool found = cursor_->seek(request_.position);
+    while (found && take(fill_.nodes)) found = cursor_->next();
+    if (found) fill_.span.end = cursor_->key();
+  }
+
+  void read_backward() {
+    if (request_.position == request_.bounds.begin) return;
+    bool found = cursor_->seek_before(request_.position);
+    for (size_t start = 0; found && take(earlier_); start = earlier_.packed.size()) {
+      earlier_starts_.push_back(start);
+      found = cursor_->previous();
+    }
+    if (found) fill_.span.begin = std::string(cursor_->key()) + '\0';
+  }
+
+  void put_earlier_first() {
+    std::string packed;
+    packed.reserve(earlier_.packed.size() + fill_.nodes.packed.size());
+    size_t end = earlier_.packed.size();
+    for (auto start = earlier_starts_.rbegin(); start != earlier_starts_.rend(); end = *start++) {
+      packed.append(earlier_.packed, *start, end - *start);
+    }
+    fill_.nodes.packed = std::move(packed.append(fill_.nodes.packed));
+  }
+
+  const wire::FillRequest& request_;
+  std::unique_ptr<Cursor> cursor_;
+  size_t budget_;
+  wire::Fill fill_;
+  Nodes earlier_;  // In falling order.
+  std::vector<size_t> earlier_starts_;
+};
+
+// Cuts fall between first subscripts where they can, since those subtrees tend to be read whole.
+std::vector<std::string> cuts_in(const Nodes& nodes, size_t piece_bytes) {
+  constexpr size_t kMostPieces = 256;
+  piece_bytes = std::max(piece_bytes, nodes.packed.size() / kMostPieces + 1);
+  std::vector<std::string> cuts;
+  std::string_view last_subtree;
+  size_t bytes = 0;
+  for (const NodeView& node : nodes) {
+    const std::string_view subtree = ancestor_of(node.key, 1);
+    const bool starts_subtree = std::exchange(last_subtree, subtree) != subtree;
+    if (bytes >= (starts_subtree ? piece_bytes : 3 * piece_bytes)) {
+      cuts.emplace_back(starts_subtree ? subtree : node.key);
+      bytes = 0;
+    }
+    bytes += node.key.size() + node.value.size();
+  }
+  return cuts;
+}
+
+void pack(wire::Fill& fill, fill::Ends ends, std::string_view position) {
+  fill::Contents contents{std::move(fill.nodes)};
+  if (fill.cuts.empty()) contents.gaps = fill::gaps_in(contents.nodes, ends, position);
+  if (!contents.gaps.empty()) {
+    Nodes kept = fill::nodes_in(contents.nodes, fill::parts_of(fill.span, contents.gaps));
+    contents.bytes_in_gaps = contents.nodes.packed.size() - kept.packed.size();
+    contents.nodes = std::move(kept);
+  }
+  fill.nodes = fill::pack(contents);
+}
+
+}  // namespace
+
+wire::Fill read_fill(Reader& tree, const wire::FillRequest& request) {
+  if (!well_formed(request) || request.bounds.empty()) return {};
+  wire::Fill fill = FillReader(tree, request).read();
+  if (request.in_pieces || fill.span != request.bounds) fill.cuts = cuts_in(fill.nodes, request.piece_bytes);
+  if (const std::optional<fill::Ends> ends = fill::wish_in(request)) {
+    pack(fill, *ends, request.position);
+  } else if (request.checksum != 0 && fill.span == request.bounds &&
+             wire::checksum_of(fill.nodes) == request.checksum) {
+    fill.unchanged = true;
+    fill.nodes = {};
+  }
+  return fill;
+}
+
+ViewId view_walked_by(const wire::Reads& reads) {
+  ViewId view;
+  for (const Read& read : reads.reads) {
+    if (const auto* page = std::get_if<Page>(&read); page != nullptr && page->view) view = page->view;
+  }
+  return view;
+}
+
+void run(const state::Machine& machine, ReadJob& job) {
+  const wire::Reads& reads = job.reads;
+  job.answers = {.route = reads.route, .session = reads.session.id, .tag = reads.tag};
+  size_t bytes = 0;
+  for (const Read& read : reads.reads) {
+    if (bytes > job.most_bytes || job.answers.results.size() == wire::kMaxReadsInMessage) break;
+    const Result& result = job.answers.results.emplace_back(machine.read(reads.session.id, read));
+    bytes += result.nodes.packed.size() + (result.value ? result.value->size() : 0);
+  }
+  job.answer_bytes = bytes;
+  if (reads.fill) machine.read_tree([&](Reader& tree) { job.answers.fill = read_fill(tree, *reads.fill); });
+  if (job.draft != 0) job.seen = spans_seen(reads, job.answers);
+}
+
+}  // namespace larch::server

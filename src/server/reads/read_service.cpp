@@ -1,0 +1,198 @@
+#include "server/reads/read_service.h"
+
+#include <algorithm>
+
+#include "base/planted.h"
+#include "fill/packing.h"
+#include "server/reads/spans_seen.h"
+
+namespace larch::server {
+
+void ReadService::submit(LinkId link, wire::Reads&& reads) {
+  if (outstanding_ >= parts_.options.max_reads || outstanding_bytes_ >= parts_.options.max_read_bytes ||
+      parts_.links.backlog(link) > parts_.options.max_read_backlog) {
+    ++parts_.counters.refusals;
+    return refuse(link, reads, Status::retry);
+  }
+  ++outstanding_;
+  const size_t bytes = weight_of(reads);
+  outstanding_bytes_ += bytes;
+  ReadJob job{.link = link, .bytes = bytes, .reads = std::move(reads)};
+  if (!could_miss_told_write(job.reads)) return line_up(std::move(job));
+  ++parts_.counters.reads_behind_receipts;
+  parked_.push_back({std::move(job), parts_.receipts.last_told()});
+}
+
+// Not only of the told writes themselves: all that the log has before one of them comes before it.
+bool ReadService::could_miss_told_write(const wire::Reads& reads) const {
+  if (parts_.receipts.last_told() <= parts_.proposer.applied_inputs() || planted(Bug::read_past_receipt))
+    return false;
+  // The last holder's writes would cut the range short.
+  if (wire::is_for_lock(reads) && parts_.gate.has_unapplied_write(reads.fill->bounds)) return true;
+  return std::ranges::any_of(reads.reads, [this](const Read& read) {
+    const Span span = span_within_reach(read);
+    return !span.empty() && parts_.gate.has_unapplied_write(span);
+  });
+}
+
+void ReadService::line_up(ReadJob&& job) {
+  if (PageQueue::is_for(job.reads)) return pages_.add(std::move(job));
+  arrived_.push_back(std::move(job));
+}
+
+// An accepted draft takes effect now, as of the last applied entry, which is also where the session roll is.
+// An expiry that is logged but not applied is missing from that roll, and only our own reads can wait for it.
+void ReadService::on_draft(Instant now, LinkId link, wire::Draft&& draft) {
+  if (now >= parts_.raft.lease_until() || !parts_.sessions.admits(draft.reads.session) ||
+      parts_.proposer.unapplied_expiry() || !drafts_.is_current(draft)) {
+    ++parts_.counters.drafts_rejected;
+    parts_.links.send(link, wire::Verdict{draft.number});
+    return submit(link, std::move(draft.reads));
+  }
+  ++parts_.counters.drafts_accepted;
+  parts_.counters.reads += draft.reads.reads.size();
+  wire::Verdict verdict{draft.number, true};
+  if (draft.fill && may_lease(link, *draft.fill)) {
+    verdict.range = lease(link, *draft.fill);
+  } else if (draft.fill) {
+    ++parts_.counters.fills_declined;
+  }
+  parts_.links.send(link, verdict);
+}
+
+void ReadService::on_applied(Instant now, Index index) {
+  if (parts_.proposer.first_entry_applied()) drafts_.on_applied(now, index, parts_.proposer.applied_inputs());
+}
+
+void ReadService::refuse(LinkId link, const wire::Reads& reads, Status status) {
+  parts_.links.send(link, wire::Answers{reads.route, reads.session.id, reads.tag, status});
+}
+
+void ReadService::start_jobs() {
+  std::vector<ReadJob> jobs;
+  const auto running = [this] { return outstanding_ - parked_.size() - pages_.waiting() - arrived_.size(); };
+  for (; !arrived_.empty() && running() < parts_.options.max_running_reads; arrived_.pop_front()) {
+    ReadJob& job = arrived_.front();
+    if (!parts_.links.attached(job.link) || !parts_.sessions.admits(job.reads.session)) {
+      // Even the refusal waits for the lease, since the session may have been opened by a later leader.
+      job.reads.fill.reset();
+      job.answers = {job.reads.route, job.reads.session.id, job.reads.tag, Status::retry};
+      finished_.push_back({std::move(job), {}});
+      parts_.proposer.want_entry();  // Brings the next poll.
+      continue;
+    }
+
+    job.applied_inputs = parts_.proposer.applied_inputs();
+    if (job.reads.fill) parts_.gate.begin_fill(job.applied_inputs);
+    parts_.counters.reads += job.reads.reads.size();
+    jobs.push_back(std::move(job));
+  }
+  if (!jobs.empty()) parts_.host.read(std::move(jobs));
+}
+
+void ReadService::on_read(ReadJob&& job) {
+  // The store runs ahead of the session roll, so the read may have seen what followed its session's expiry.
+  finished_.push_back({std::move(job), parts_.proposer.unapplied_expiry()});
+}
+
+void ReadService::poll(Instant now, Index applied) {
+  for (; !window_.empty() && window_.front().after < parts_.raft.commit_index(); window_.pop_front()) {
+    window_bytes_ -= window_.front().bytes;
+  }
+
+  if (now < parts_.raft.lease_until() || planted(Bug::read_when_deposed)) answer_finished(now, applied);
+  for (; !parked_.empty() && parked_.front().awaited_input <= parts_.proposer.applied_inputs();
+       parked_.pop_front()) {
+    line_up(std::move(parked_.front().job));
+  }
+  pages_.release_into(arrived_);
+  if (!arrived_.empty() && parts_.proposer.first_entry_applied()) start_jobs();
+  if (window_bytes_ > parts_.options.answer_window / 8 && window_.back().after == parts_.raft.last_index()) {
+    parts_.proposer.want_entry();
+  }
+}
+
+void ReadService::answer_finished(Instant now, Index applied) {
+  size_t sent = 0;
+  for (; !finished_.empty() && finished_.front().awaited <= applied; finished_.pop_front()) {
+    const bool window_full = window_bytes_ + sent >= parts_.options.answer_window;
+    ReadJob& job = finished_.front().job;
+    if (is_large_and_out_of_turn(job) && (window_full || !pages_.is_clear(job.link))) {
+      read_again_in_turn(std::move(job));
+      continue;
+    }
+    if (window_full) break;
+    if (parts_.links.attached(job.link)) {
+      const size_t before = parts_.links.backlog(job.link);
+      answer(now, job);
+      sent += std::max(parts_.links.backlog(job.link), before) - before;
+    }
+    if (job.reads.fill) parts_.gate.end_fill(job.applied_inputs);
+    if (job.queued) pages_.on_answered(job.link);
+    --outstanding_;
+    outstanding_bytes_ -= job.bytes;
+  }
+  if (sent == 0) return;
+  if (window_.empty() || window_.back().after != parts_.raft.last_index())
+    window_.push_back({parts_.raft.last_index()});
+  window_.back().bytes += sent;
+  window_bytes_ += sent;
+}
+
+bool ReadService::is_large_and_out_of_turn(const ReadJob& job) const {
+  return job.answer_bytes > parts_.options.large_answer && !job.queued && parts_.links.attached(job.link);
+}
+
+// To keep the answer meanwhile would let every session hold a megabyte here.
+void ReadService::read_again_in_turn(ReadJob&& job) {
+  if (job.reads.fill) parts_.gate.end_fill(job.applied_inputs);
+  pages_.add({.link = job.link, .bytes = job.bytes, .reads = std::move(job.reads)});
+}
+
+void ReadService::answer(Instant now, ReadJob& job) {
+  if (!parts_.sessions.admits(job.reads.session)) return refuse(job.link, job.reads, Status::expired);
+  // Reads that were admitted together may have answers enough to overflow a connection that many clients
+  // share.
+  if (parts_.links.backlog(job.link) > parts_.options.max_answer_backlog) {
+    ++parts_.counters.refusals;
+    return refuse(job.link, job.reads, Status::retry);
+  }
+  if (job.answers.fill && !grant_fill(job)) {
+    job.answers.fill.reset();
+    ++parts_.counters.fills_declined;
+  }
+  const bool is_refresh = !job.reads.route && !wire::is_for_lock(job.reads);
+  if (is_refresh) return parts_.links.send_soon(now, job.link, std::move(job.answers));
+  parts_.links.send(job.link, std::move(job.answers));
+}
+
+// The range is registered after it was read, so it is first cut back to what no write has touched since.
+// From here on the Answers are ahead of any Recall, on the same ordered stream.
+bool ReadService::grant_fill(ReadJob& job) {
+  if (!job.answers.fill || !job.reads.fill || !may_lease(job.link, *job.answers.fill)) return false;
+  wire::Fill& fill = *job.answers.fill;
+  const Span untouched = parts_.gate.untouched(fill.span, job.reads.fill->position, job.applied_inputs);
+  if (untouched != fill.span) {
+    if (untouched.empty() || fill.unchanged) return false;
+    fill::cut_back(fill, untouched);
+  }
+  fill.id = lease(job.link, fill);
+  parts_.counters.fill_bytes += fill.nodes.packed.size();
+  return true;
+}
+
+bool ReadService::may_lease(LinkId link, const wire::Fill& fill) const {
+  return fills_allowed_ && parts_.leases.has_room(link) && !fill.span.empty();
+}
+
+wire::RangeId ReadService::lease(LinkId link, const wire::Fill& fill) {
+  ++parts_.counters.fills;
+  wire::RangeId first;
+  for (const Span& piece : wire::pieces_of(fill)) {
+    const wire::RangeId id = parts_.leases.grant(link, piece);
+    if (!first) first = id;
+  }
+  return first;
+}
+
+}  // namespace larch::server

@@ -1,0 +1,80 @@
+#pragma once
+
+#include <deque>
+
+#include "server/coherence/write_gate.h"
+#include "server/follower_reads/draft_check.h"
+#include "server/host.h"
+#include "server/reads/page_queue.h"
+#include "server/session_roll.h"
+
+namespace larch::server {
+
+// A leader's reads. They skip the log: each runs on the store, and is answered only if afterwards this
+// server still holds its lease, and the session its own.
+class ReadService {
+ public:
+  struct Parts {
+    const consensus::Raft& raft;
+    Host& host;
+    const SessionRoll& sessions;
+    const Options& options;
+    Counters& counters;
+    Links& links;
+    RangeLeases& leases;
+    Proposer& proposer;
+    WriteGate& gate;
+    const Receipts& receipts;
+  };
+  explicit ReadService(const Parts& parts) : parts_(parts), drafts_(parts.gate, parts.links, parts.options) {}
+
+  void submit(LinkId link, wire::Reads&& reads);
+  void on_draft(Instant now, LinkId link, wire::Draft&& draft);
+  void on_applied(Instant now, Index index);
+  void on_read(ReadJob&& job);
+  void stop_fills() { fills_allowed_ = false; }
+  void poll(Instant now, Index applied);
+  size_t outstanding() const { return outstanding_; }
+
+ private:
+  struct Finished {
+    ReadJob job;
+    Index awaited;
+  };
+
+  struct Parked {
+    ReadJob job;
+    uint64_t awaited_input = 0;
+  };
+
+  struct Sent {
+    Index after;  // The log's last entry at the time.
+    size_t bytes = 0;
+  };
+
+  bool could_miss_told_write(const wire::Reads& reads) const;
+  void line_up(ReadJob&& job);
+  void answer_finished(Instant now, Index applied);
+  void start_jobs();
+  bool is_large_and_out_of_turn(const ReadJob& job) const;
+  void read_again_in_turn(ReadJob&& job);
+  void answer(Instant now, ReadJob& job);
+  bool grant_fill(ReadJob& job);
+  bool may_lease(LinkId link, const wire::Fill& fill) const;
+  wire::RangeId lease(LinkId link, const wire::Fill& fill);
+  void refuse(LinkId link, const wire::Reads& reads, Status status);
+
+  const Parts parts_;
+  DraftCheck drafts_;
+  PageQueue pages_{parts_.links, parts_.options};
+  std::deque<Parked> parked_;
+  std::deque<ReadJob> arrived_;
+  std::deque<Finished> finished_;
+  std::deque<Sent> window_;
+  size_t window_bytes_ = 0;
+  size_t outstanding_ = 0;
+  size_t outstanding_bytes_ = 0;
+  bool fills_allowed_ = true;
+};
+
+}  // namespace larch::server

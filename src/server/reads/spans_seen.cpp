@@ -1,0 +1,95 @@
+#include "server/reads/spans_seen.h"
+
+#include <algorithm>
+
+#include "tree/reader.h"
+
+namespace larch::server {
+namespace {
+
+// Each costs the leader a pass over the recent writes. Beyond this, the last one widens.
+constexpr size_t kMostSpans = 16;
+
+// An empty tree that notes where it was asked to look.
+class Probe final : public Reader {
+ public:
+  std::optional<std::string> get(std::string_view key) override {
+    asked = Span::node({std::string(key)});
+    return std::nullopt;
+  }
+  std::unique_ptr<Cursor> cursor(Span span) override {
+    asked = std::move(span);
+    return std::make_unique<Nothing>();
+  }
+
+  Span asked;
+
+ private:
+  struct Nothing final : Cursor {
+    bool seek(std::string_view /*position*/) override { return false; }
+    bool seek_before(std::string_view /*position*/) override { return false; }
+    bool next() override { return false; }
+    bool previous() override { return false; }
+    std::string_view key() const override { return {}; }
+    std::string_view value() const override { return {}; }
+  };
+};
+
+bool goes_backwards(const Read& read) {
+  return std::visit(
+      [](const auto& held) {
+        if constexpr (requires { held.reverse; }) return held.reverse;
+        return false;
+      },
+      read);
+}
+
+Span span_asked_by(const Read& checked) {
+  Probe probe;
+  evaluate(probe, checked);
+  return std::move(probe.asked);
+}
+
+Span span_seen(const Read& read, const Result& result) {
+  if (!result.ok()) return {};  // It failed its check, on any database.
+  Span span = span_asked_by(read);
+  if (result.key.empty()) return span;
+  // It stopped at that key.
+  if (goes_backwards(read)) return {result.key.bytes, span.end};
+  return {span.begin, std::min(span.end, Span::subtree(result.key).end)};
+}
+
+bool share_first_subscript(const Span& one, const Span& other) {
+  const std::string_view root = ancestor_of(one.begin, 1);
+  return !root.empty() && other.begin.starts_with(root);
+}
+
+}  // namespace
+
+Span span_within_reach(const Read& read) {
+  if (const auto* page = std::get_if<Page>(&read); page != nullptr && page->view) return {};
+  try {
+    check(read);
+    return span_asked_by(read);
+  } catch (const Error&) {
+    return {};
+  }
+}
+
+std::vector<Span> spans_seen(const wire::Reads& reads, const wire::Answers& answers) {
+  std::vector<Span> spans;
+  for (size_t i = 0; i < answers.results.size(); ++i) {
+    Span span = span_seen(reads.reads[i], answers.results[i]);
+    if (span.empty()) continue;
+    if (answers.fill && answers.fill->span.begin <= span.begin && span.end <= answers.fill->span.end)
+      continue;
+    if (spans.size() == kMostSpans || (!spans.empty() && share_first_subscript(spans.back(), span))) {
+      spans.back() = {std::min(spans.back().begin, span.begin), std::max(spans.back().end, span.end)};
+    } else {
+      spans.push_back(std::move(span));
+    }
+  }
+  return spans;
+}
+
+}  // namespace larch::server

@@ -1,0 +1,242 @@
+#include "server/runtime/disk_host.h"
+
+#include <sys/resource.h>
+
+#include <algorithm>
+
+#include "base/codec.h"
+#include "base/log.h"
+#include "replica/fetch.h"
+#include "server/runtime/listings.h"
+#include "storage/stop.h"
+
+namespace larch::server {
+namespace {
+
+// Far more threads than cores, since on a large database most of them wait for the disk.
+constexpr size_t kReaderThreads = 16;
+constexpr size_t kReadsAtATime = 16;
+constexpr Duration kReadPatience = 500us;
+constexpr size_t kWalkerThreads = 8;
+constexpr size_t kPrefetchThreads = 4;
+constexpr size_t kMaxQueuedPrefetches = 256;
+constexpr size_t kPrefetchJobBytes = 8 << 10;
+constexpr size_t kChoreThreads = 3;
+constexpr size_t kFileSenderThreads = 2;
+constexpr size_t kMaxAdminCalls = 64;
+constexpr size_t kMaxBodyBytes = wire::kMaxFrameBytes - 64;
+
+}  // namespace
+
+DiskHost::DiskHost(net::Loop& loop, wire::Transport& transport, storage::DataFolder& folder,
+                   const Options& options, net::TlsFiles tls, uint64_t hot_bytes)
+    : loop_(loop),
+      transport_(transport),
+      folder_(folder),
+      options_(options),
+      tls_(std::move(tls)),
+      hot_bytes_(hot_bytes),
+      files_(folder),
+      replica_(std::make_shared<Replica>(folder.store(), options, hot_bytes)),
+      chores_({.name = "chores", .threads = kChoreThreads, .niceness = 10}),
+      file_senders_({.name = "file-sender", .threads = kFileSenderThreads, .niceness = 10}),
+      log_reader_({.name = "log-reader"}),
+      log_writer_({.name = "log-writer", .spin = Spinner::kLong},
+                  [this](auto& batches) { write_batches(batches); }),
+      applier_({.name = "applier", .spin = Spinner::kLong}, [this](auto& jobs) { apply_jobs(jobs); }),
+      readers_({.name = "reader",
+                .threads = kReaderThreads,
+                .batch = kReadsAtATime,
+                .niceness = 3,
+                .spin = Spinner::kLong,
+                .patience = kReadPatience},
+               [this](auto& jobs) { read_jobs(jobs); }),
+      walkers_({.name = "walker", .threads = kWalkerThreads, .batch = 1, .niceness = 5},
+               [this](auto& jobs) { walk(jobs); }),
+      prefetchers_({.name = "prefetcher", .threads = kPrefetchThreads, .batch = 1, .niceness = 3},
+                   [this](auto& jobs) { prefetch_all(jobs.front()); }) {
+  loop_.add(*this);
+}
+
+DiskHost::~DiskHost() { loop_.remove(*this); }
+
+std::shared_ptr<DiskHost::Replica> DiskHost::replica() {
+  const std::lock_guard lock(mutex_);
+  return replica_;
+}
+
+void DiskHost::write_log(consensus::WriteBatch batch) {
+  if (!first_written_ && !batch.entries.empty()) first_written_ = batch.entries.front().index;
+  prefetch(batch.entries);
+  log_writer_.submit(std::move(batch));
+}
+
+void DiskHost::write_batches(std::vector<consensus::WriteBatch>& batches) {
+  folder_.log().write(batches);
+  loop_.post([this, sequence = batches.back().sequence] { core_->on_written(BootClock::now(), sequence); });
+}
+
+void DiskHost::load_entries(const consensus::Load& load) {
+  log_reader_.submit([this, load] {
+    loop_.post([this, tag = load.tag, entries = folder_.log().read(load.first, load.last)]() mutable {
+      core_->on_loaded(tag, std::move(entries));
+    });
+  });
+}
+
+void DiskHost::apply(std::vector<consensus::Entry> entries) {
+  applier_.allow_spinning(core_->leads());  // No commit waits for a follower's store.
+  if (!first_written_ || entries.front().index < *first_written_) prefetch(entries);
+  applier_.submit(std::move(entries));
+}
+
+void DiskHost::apply_jobs(std::vector<ApplyJob>& jobs) {
+  std::vector<consensus::Entry> joined;
+  size_t bytes = 0;
+  const auto apply_joined = [&] {
+    if (joined.empty()) return;
+    const Instant began = BootClock::now();
+    loop_.post([this, applied = replica_->applier.apply(joined)]() mutable {
+      core_->on_applied(BootClock::now(), std::move(applied));
+    });
+    const Duration took = BootClock::now() - began;
+    commit_size_.learn(bytes, took);
+    prefetching_.on_applied(began, took, replica_->foresight.take_time_unforeseen());
+    note_disk_reads();
+    joined.clear();
+    bytes = 0;
+  };
+  for (ApplyJob& job : jobs) {
+    if (auto* entries = std::get_if<std::vector<consensus::Entry>>(&job)) {
+      for (consensus::Entry& entry : *entries) {
+        bytes += weight_of(entry);
+        joined.push_back(std::move(entry));
+        if (bytes >= commit_size_.bytes()) apply_joined();
+      }
+    } else {
+      apply_joined();
+      std::get<Task>(job)();
+    }
+  }
+  apply_joined();
+}
+
+void DiskHost::read(std::vector<ReadJob> jobs) {
+  const auto walks =
+      std::partition(jobs.begin(), jobs.end(), [](const ReadJob& job) { return !view_walked_by(job.reads); });
+  for (auto job = walks; job != jobs.end(); ++job) walkers_.submit(std::move(*job));
+  jobs.erase(walks, jobs.end());
+  readers_.submit_all(std::move(jobs));
+}
+
+void DiskHost::walk(std::vector<ReadJob>& jobs) {
+  const SessionId session = jobs.front().reads.session.id;
+  const ViewId view = view_walked_by(jobs.front().reads);
+  read_jobs(jobs);
+  replica()->machine.read_ahead(session, view);
+}
+
+void DiskHost::read_jobs(std::vector<ReadJob>& jobs) {
+  const std::shared_ptr<Replica> current = replica();
+  for (ReadJob& job : jobs) run(current->machine, job);
+  loop_.post([this, done = std::move(jobs)]() mutable {
+    for (ReadJob& job : done) core_->on_read(std::move(job));
+  });
+}
+
+void DiskHost::prefetch(std::span<const consensus::Entry> entries) {
+  if (!prefetching_.is_on(BootClock::now())) return;
+  while (!entries.empty() && prefetchers_.queued() < kMaxQueuedPrefetches) {
+    Entries job;
+    for (size_t bytes = 0; !entries.empty() && bytes < kPrefetchJobBytes; entries = entries.subspan(1)) {
+      bytes += job.emplace_back(entries.front()).payload.size();
+    }
+    prefetchers_.submit(std::move(job));
+  }
+}
+
+void DiskHost::prefetch_all(const Entries& entries) {
+  const std::shared_ptr<Replica> current = replica();
+  for (const consensus::Entry& entry : entries) {
+    if (entry.payload.empty()) continue;
+    storage::Foresight::Scout scout(current->foresight, entry.index);
+    current->machine.prefetch(codec::decode<state::Entry>(entry.payload.view()), scout);
+  }
+  note_disk_reads();
+}
+
+void DiskHost::note_disk_reads() {
+  thread_local int64_t blocks_read = 0;
+  rusage usage{};
+  getrusage(RUSAGE_THREAD, &usage);
+  if (std::exchange(blocks_read, usage.ru_inblock) != usage.ru_inblock)
+    prefetching_.on_disk_read(BootClock::now());
+}
+
+void DiskHost::fetch_snapshot(const consensus::FetchSnapshot& fetch) {
+  fetcher_ = std::jthread([this, fetch](const std::stop_token& stop) {
+    adopt_thread({.name = "fetcher", .niceness = 5});
+    try {
+      replica::fetch_checkpoint(folder_, {fetch.from, fetch.address}, tls_, fetch.at_least, {.stop = stop});
+      applier_.submit(Task([this] { install_snapshot(); }));
+    } catch (const std::system_error& error) {
+      storage::stop_on_disk_error(error.what());
+    } catch (const std::exception& error) {
+      log::warning("the rebuild of this server failed, and will be tried again: {}", error.what());
+      loop_.post([this] { core_->on_snapshot_failed(BootClock::now()); });
+    }
+  });
+}
+
+void DiskHost::install_snapshot() {
+  storage::or_stop(folder_.store()->folder(), [this] { folder_.install_incoming(); });
+  auto other = std::make_shared<Replica>(folder_.store(), options_, hot_bytes_);
+  {
+    const std::lock_guard lock(mutex_);
+    replica_.swap(other);
+  }
+  loop_.post([this, resumed = resumed()] { core_->on_snapshot_installed(resumed); });
+  discard(std::move(other));  // Deleting the old store takes a while.
+}
+
+void DiskHost::reply(wire::ConnectionId connection, uint64_t tag, const std::function<std::string()>& body) {
+  wire::AdminReply reply{tag};
+  try {
+    reply.body = body();
+    if (reply.body.size() > kMaxBodyBytes) throw Error(Status::limit, "the list is too long to send");
+  } catch (const Error& error) {
+    reply = {tag, error.status(), error.what()};
+  } catch (const std::exception& error) {
+    reply = {tag, Status::invalid, error.what()};
+  }
+  send_reply(connection, std::move(reply));
+}
+
+void DiskHost::send_reply(wire::ConnectionId connection, wire::AdminReply reply) {
+  --admin_calls_;
+  loop_.post([this, connection, message = wire::Message(std::move(reply))] {
+    transport_.send(connection, message);
+  });
+}
+
+void DiskHost::run_admin(wire::ConnectionId connection, wire::AdminCall call) {
+  const uint64_t tag = call.tag;
+  if (++admin_calls_ > kMaxAdminCalls) {
+    return reply(connection, tag,
+                 []() -> std::string { throw Error(Status::retry, "too many admin calls"); });
+  }
+  if (replica::FileService::serves(call.verb)) {
+    return file_senders_.submit([this, connection, call] { send_reply(connection, files_.handle(call)); });
+  }
+  applier_.submit(Task([this, connection, tag, call = std::move(call)] {
+    std::function<std::string()> body;
+    try {
+      body = prepare_listing(replica_->machine, call);
+    } catch (...) {
+      body = [failure = std::current_exception()]() -> std::string { std::rethrow_exception(failure); };
+    }
+    chores_.submit([this, connection, tag, body, kept = replica_] { reply(connection, tag, body); });
+  }));
+}
+
+}  // namespace larch::server

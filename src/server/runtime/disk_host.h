@@ -1,0 +1,104 @@
+#pragma once
+
+#include <memory>
+#include <span>
+#include <variant>
+
+#include "base/workers.h"
+#include "config/config.h"
+#include "net/loop.h"
+#include "replica/file_service.h"
+#include "server/core.h"
+#include "server/runtime/commit_size.h"
+#include "server/runtime/prefetch_switch.h"
+#include "storage/data_folder.h"
+#include "storage/foresight.h"
+#include "storage/hot_store.h"
+#include "storage/write_behind.h"
+
+namespace larch::server {
+
+// Does a Core's slow work on threads of its own, and posts each result back to the loop.
+class DiskHost final : public Host, private net::Loop::Poller {
+ public:
+  DiskHost(net::Loop& loop, wire::Transport& transport, storage::DataFolder& folder, const Options& options,
+           net::TlsFiles tls, uint64_t hot_bytes);
+  ~DiskHost() override;
+
+  // Both come before the loop runs.
+  Resumed resumed() const { return replica_->applier.resumed(); }
+  void serve(Core& core) { core_ = &core; }
+
+  void write_log(consensus::WriteBatch batch) override;
+  void load_entries(const consensus::Load& load) override;
+  void apply(std::vector<consensus::Entry> entries) override;
+  void read(std::vector<ReadJob> jobs) override;
+  void fetch_snapshot(const consensus::FetchSnapshot& fetch) override;
+  void run_admin(wire::ConnectionId connection, wire::AdminCall call) override;
+  void discard(std::shared_ptr<void> garbage) override {
+    chores_.submit([garbage = std::move(garbage)] {});
+  }
+
+ private:
+  // A store and what runs on it. A rebuild replaces it whole.
+  struct Replica {
+    Replica(std::shared_ptr<storage::RocksStore> opened, const Options& options, uint64_t hot_bytes)
+        : store(std::move(opened)),
+          behind(*store),
+          foresight(behind),
+          hot(foresight, {hot_bytes}),
+          machine(hot),
+          applier(hot, machine, options) {}
+    std::shared_ptr<storage::RocksStore> store;
+    storage::WriteBehind behind;
+    storage::Foresight foresight;
+    storage::HotStore hot;
+    state::Machine machine;
+    Applier applier;
+  };
+  using Entries = std::vector<consensus::Entry>;
+  using ApplyJob = std::variant<Entries, Task>;
+
+  Instant poll(Instant now) override { return readers_.poll(now); }
+  std::shared_ptr<Replica> replica();
+  void write_batches(std::vector<consensus::WriteBatch>& batches);
+  void apply_jobs(std::vector<ApplyJob>& jobs);
+  void read_jobs(std::vector<ReadJob>& jobs);
+  void walk(std::vector<ReadJob>& jobs);
+  void prefetch(std::span<const consensus::Entry> entries);
+  void prefetch_all(const Entries& entries);
+  void note_disk_reads();
+  void install_snapshot();
+  void send_reply(wire::ConnectionId connection, wire::AdminReply reply);
+  void reply(wire::ConnectionId connection, uint64_t tag, const std::function<std::string()>& body);
+
+  net::Loop& loop_;
+  wire::Transport& transport_;
+  storage::DataFolder& folder_;
+  const Options options_;
+  const net::TlsFiles tls_;
+  const uint64_t hot_bytes_;
+  Core* core_ = nullptr;
+  replica::FileService files_;
+
+  std::mutex mutex_;  // Guards replica_, which only the applying thread changes.
+  std::shared_ptr<Replica> replica_;
+  std::atomic<size_t> admin_calls_ = 0;
+  PrefetchSwitch prefetching_;
+  std::optional<Index> first_written_;  // Earlier entries are replayed from the log of the last start.
+  CommitSize commit_size_;              // The applying thread's.
+
+  // Each stops before those above it, which it may hand work to.
+  Chores chores_;
+  Chores file_senders_;  // Apart from the chores, which can take hours.
+  Chores log_reader_;
+  Workers<consensus::WriteBatch> log_writer_;
+  Workers<ApplyJob> applier_;
+  Workers<ReadJob> readers_;
+  // For the pages of views, which take milliseconds that no small read should wait.
+  Workers<ReadJob> walkers_;
+  Workers<Entries> prefetchers_;
+  std::jthread fetcher_;
+};
+
+}  // namespace larch::server

@@ -1,0 +1,67 @@
+#include "server/runtime/listings.h"
+
+#include <nlohmann/json.hpp>
+
+#include "tree/zwr.h"
+
+namespace larch::server {
+namespace {
+
+using nlohmann::json;
+
+// JSON can't hold bytes that aren't UTF-8, and a reference may.
+std::string text_of(const json& value) { return value.dump(-1, ' ', false, json::error_handler_t::replace); }
+
+json row_of(const wire::Owner& owner, Duration age) {
+  return {{"machine", owner.machine},
+          {"process", owner.process},
+          {"user", owner.user},
+          {"program", owner.program},
+          {"age_ms", age / 1ms}};
+}
+
+std::function<std::string()> list_sessions(const state::Machine& machine) {
+  return [sessions = machine.sessions()] {
+    json rows = json::array();
+    for (const state::SessionInfo& session : sessions) {
+      json& row = rows.emplace_back(row_of(session.owner, session.age));
+      row.update({{"id", session.id.value},
+                  {"lease_left_ms", session.lease_left / 1ms},
+                  {"ending", session.ending},
+                  {"locks", session.locks}});
+    }
+    return text_of(rows);
+  };
+}
+
+std::function<std::string()> list_locks(const state::Machine& machine, const std::string& arguments) {
+  const std::string reference = json::parse(arguments).value("ref", "");
+  return [locks = machine.locks(reference.empty() ? Key{} : parse_lock_name(reference))] {
+    json rows = json::array();
+    for (const state::LockInfo& lock : locks) {
+      json& row = rows.emplace_back(row_of(lock.owner, lock.age));
+      row.update({{"name", format_reference(lock.name)},
+                  {"mode", lock.mode == LockMode::shared ? "shared" : "exclusive"},
+                  {"count", lock.count},
+                  {"session", lock.session.value}});
+    }
+    return text_of(rows);
+  };
+}
+
+std::function<std::string()> digest(state::Machine& machine, const std::string& arguments) {
+  auto compute = machine.take_digest_job(json::parse(arguments).at("token").get<uint64_t>());
+  if (!compute) throw Error(Status::view_lost, "this server has not reached that mark, or has lost its view");
+  return [compute = std::move(compute)] { return text_of({{"digest", compute()}}); };
+}
+
+}  // namespace
+
+std::function<std::string()> prepare_listing(state::Machine& machine, const wire::AdminCall& call) {
+  if (call.verb == "sessions") return list_sessions(machine);
+  if (call.verb == "locks") return list_locks(machine, call.arguments);
+  if (call.verb == "verify_digest") return digest(machine, call.arguments);
+  throw Error(Status::invalid, "this server does not know that verb");
+}
+
+}  // namespace larch::server

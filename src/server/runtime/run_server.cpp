@@ -1,0 +1,94 @@
+#include "server/runtime/run_server.h"
+
+#include <csignal>
+
+#include "base/cores.h"
+#include "base/log.h"
+#include "base/random.h"
+#include "metrics/exporter.h"
+#include "net/network.h"
+#include "server/runtime/disk_host.h"
+
+namespace larch::server {
+namespace {
+
+constexpr Duration kStopPatience = 2s;
+constexpr Duration kStopCheck = 10ms;
+constexpr size_t kCoresPerSendingThread = 4;
+constexpr size_t kMostSendingThreads = 4;
+
+void collect(const Health& health, storage::DataFolder& folder, const std::filesystem::path& data,
+             metrics::Page& page) {
+  const auto gauge = [&](std::string_view name, std::string_view help, uint64_t value) {
+    page.gauge(name, help, static_cast<double>(value));
+  };
+  for (const Health::Figure& figure : health.figures()) {
+    constexpr std::string_view kTotal = "_total";
+    if (figure.name.ends_with(kTotal)) {
+      page.counter(figure.name.substr(0, figure.name.size() - kTotal.size()), figure.help,
+                   static_cast<double>(figure.value));
+    } else {
+      gauge(figure.name, figure.help, figure.value);
+    }
+  }
+  for (const auto& [name, value] : folder.store()->counters()) gauge("store_" + name, "From RocksDB.", value);
+  std::error_code unknown;
+  const auto space = std::filesystem::space(data, unknown);
+  gauge("disk_free_bytes", "Free space under the data folder.", space.available);
+  gauge("disk_size_bytes", "Size of the data folder's file system.", space.capacity);
+}
+
+std::string trouble_in(const Health& health) {
+  if (!health.raft.advice.empty()) return health.raft.advice;
+  if (!health.raft.verified) return "this server has not yet caught up";
+  return health.raft.leader ? "" : "there is no leader";
+}
+
+}  // namespace
+
+void run_server(const config::Config& config, ServerId id) {
+  const config::Server& self = config.server(id);
+  const auto tls = std::make_shared<net::Tls>(config.server_tls(id));
+  config::prepare_witness_folder(config.witness);
+  net::raise_descriptor_limit();
+  const uint64_t hot_bytes = config.memory_bytes / 4;
+  storage::DataFolder folder(
+      self.data, {config.cluster_id(), id},
+      {.witness_folder = config.witness,
+       .store = {.memory_bytes = config.memory_bytes - hot_bytes, .page_cache = config.page_cache}});
+
+  const Options options;
+  net::Loop loop({.spin = Spinner::kLong});
+  net::Network network(
+      loop, {.tls = tls,
+             .sending_threads = std::min(usable_cores() / kCoresPerSendingThread, kMostSendingThreads)});
+  DiskHost host(loop, network, folder, options, config.server_tls(id), hot_bytes);
+  consensus::Raft raft(id, {}, folder.take_recovered(), random_number(), folder.locked_at());
+  Core core(raft, network, host, options, host.resumed());
+  host.serve(core);
+  network.serve(core);
+  network.listen_tcp(self.listen);
+
+  const metrics::Exporter exporter(
+      loop, self.metrics,
+      {.collect =
+           [&](metrics::Page& page) { collect(core.health(BootClock::now()), folder, self.data, page); },
+       .trouble = [&] { return trouble_in(core.health(BootClock::now())); },
+       .tls = tls});
+
+  loop.every(StealWatch::kSamplePeriod, [&] { core.on_stolen(BootClock::now(), stolen_time()); });
+  loop.on_signals({SIGINT, SIGTERM}, [&] {
+    log::info("stopping");
+    // A server that has just handed over stays until its successor is elected, as its vote may be needed.
+    const bool led = raft.is_leader();
+    const Instant deadline = BootClock::now() + kStopPatience;
+    core.hand_over(BootClock::now());
+    loop.every(kStopCheck, [&, led, deadline] {
+      if (!led || (raft.leader() && !raft.is_leader()) || BootClock::now() > deadline) loop.stop();
+    });
+  });
+  log::info("server {} is listening on {}", id.value, self.listen);
+  loop.run();
+}
+
+}  // namespace larch::server
