@@ -24,6 +24,9 @@ struct Malformed : std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
+template <class T>
+concept Open = T::kOpen;
+
 class Encoder {
  public:
   explicit Encoder(std::string& out) : out_(out) {}
@@ -66,10 +69,25 @@ class Encoder {
   template <class T>
   requires requires(const T& record) { record.fields(); }
   void put(const T& record) {
+    const size_t start = out_.size();
+    if constexpr (Open<T>) out_.push_back('\0');
     std::apply([&](const auto&... field) { (this->put(field), ...); }, record.fields());
+    if constexpr (Open<T>) put_length_at(start);
   }
 
  private:
+  // In place of the one byte that was left there, which is usually enough.
+  void put_length_at(size_t start) {
+    const size_t length = out_.size() - start - 1;
+    if (length < 0x80) {
+      out_[start] = static_cast<char>(length);
+      return;
+    }
+    std::string bytes;
+    Encoder(bytes).put(length);
+    out_.replace(start, 1, bytes);
+  }
+
   std::string& out_;
 };
 
@@ -125,7 +143,13 @@ class Decoder {
   template <class T>
   requires requires(T& record) { record.fields(); }
   void get(T& record) {
-    std::apply([&](auto&... field) { (this->get(field), ...); }, record.fields());
+    if constexpr (Open<T>) {
+      Decoder inside(next<std::string_view>());
+      std::apply([&](auto&... field) { ((inside.done() ? void() : inside.get(field)), ...); },
+                 record.fields());
+    } else {
+      std::apply([&](auto&... field) { (this->get(field), ...); }, record.fields());
+    }
   }
 
   template <class T>

@@ -92,11 +92,9 @@ void Node::on(const Message& message, const VoteRequest& request) {
     // Never granted twice, even to the same server: it may have forgotten that it led this term.
     reply.granted = true;
     writes_.set_state({term(), message.from, trust_ == Trust::known_bad});
-    FullVote full{reply, shortened_for_drift(std::max(now_ - leases_end_, Duration{})),
-                  deposits_for(request.ballot, request.last)};
-    follower->vote = peers_know_full_votes_ || !full.deposits.kept.empty()
-                         ? envelope(message.from, std::move(full))
-                         : envelope(message.from, reply);
+    reply.since_leases = shortened_for_drift(std::max(now_ - leases_end_, Duration{}));
+    reply.deposits = deposits_for(request.ballot, request.last);
+    follower->vote = envelope(message.from, std::move(reply));
     poll_.reset();
     postpone_standing();
     return;
@@ -104,10 +102,7 @@ void Node::on(const Message& message, const VoteRequest& request) {
   send(message.from, reply);
 }
 
-void Node::on(const Message& message, const VoteReply& reply) { on(message, FullVote{reply}); }
-
-void Node::on(const Message& message, const FullVote& full) {
-  const VoteReply& reply = full.vote;
+void Node::on(const Message& message, const VoteReply& reply) {
   if (!reply.granted || reply.candidate != nonce_ || log_.membership().find_any(message.from) == nullptr)
     return;
   const Tally::Vote vote{message.from, message.nonce, message.trust};
@@ -117,8 +112,8 @@ void Node::on(const Message& message, const FullVote& full) {
     if (poll_->wins(log_.membership()) && may_stand()) start_election(Ballot::election);
   } else if (auto* candidate = std::get_if<Candidate>(&role_); candidate != nullptr && reply.term == term()) {
     candidate->tally.add(vote);
-    candidate->leases_ended = std::max(candidate->leases_ended, now_ - full.since_leases);
-    candidate->deposits[message.from] = full.deposits;
+    candidate->leases_ended = std::max(candidate->leases_ended, now_ - reply.since_leases);
+    candidate->deposits[message.from] = reply.deposits;
     conclude(*candidate);
   }
 }

@@ -23,29 +23,24 @@ struct VoteRequest {
   Ballot ballot = Ballot::poll;
   Term term;  // The one to be won.
   EntryId last;
-  LARCH_FIELDS(ballot, term, last)
+  LARCH_OPEN_FIELDS(ballot, term, last)
 };
 struct VoteReply {
   Ballot ballot = Ballot::poll;
   Term term;        // As in the request.
   Nonce candidate;  // A vote is for one start: the next may have a shorter log.
   bool granted = false;
-  LARCH_FIELDS(ballot, term, candidate, granted)
-};
-
-// A granted vote, with what its winner has to know.
-struct FullVote {
-  VoteReply vote;
+  // These two come with a granted vote in an election.
   Duration since_leases{};  // Every lease that rested on this voter ended at least this long ago.
   Deposits deposits;        // Those that the candidate's log may lack.
-  LARCH_FIELDS(vote, since_leases, deposits)
+  LARCH_OPEN_FIELDS(ballot, term, candidate, granted, since_leases, deposits)
 };
 
 // The leader's word that the start with this nonce is verified once it holds the log up to `through`.
 struct Voucher {
   Nonce nonce;
   Index through;
-  LARCH_FIELDS(nonce, through)
+  LARCH_OPEN_FIELDS(nonce, through)
 };
 
 // Without entries it is a heartbeat.
@@ -56,25 +51,25 @@ struct Append {
   Duration sent{};      // On the leader's clock.
   bool oldest = false;  // The leader has nothing before `previous`: who lacks that needs a snapshot.
   std::optional<Voucher> voucher;
-  LARCH_FIELDS(previous, entries, commit, sent, oldest, voucher)
+  LARCH_OPEN_FIELDS(previous, entries, commit, sent, oldest, voucher)
 };
 
 struct Mismatch {
   Index refused;  // The Append's `previous`.
   EntryId hint;   // The follower's nearest entry that could still match.
-  LARCH_FIELDS(refused, hint)
+  LARCH_OPEN_FIELDS(refused, hint)
 };
 struct AppendReply {
   Index accepted;   // The log matches the leader's up to here,
   Index synced;     // and is on disk up to here.
   Duration sent{};  // The latest Append::sent heard. The follower votes for nobody for a while after it.
   std::optional<Mismatch> mismatch;
-  LARCH_FIELDS(accepted, synced, sent, mismatch)
+  LARCH_OPEN_FIELDS(accepted, synced, sent, mismatch)
 };
 
 // The leader asks the receiver to take over.
 struct TakeOver {
-  LARCH_FIELDS()
+  LARCH_OPEN_FIELDS()
 };
 
 struct Message {
@@ -84,8 +79,8 @@ struct Message {
   Nonce nonce;
   Trust trust = Trust::verified;
   std::string address;  // The sender's, in requests: the receiver might not know it.
-  std::variant<Append, AppendReply, VoteRequest, VoteReply, TakeOver, FullVote> body;
-  LARCH_FIELDS(from, to, term, nonce, trust, address, body)
+  std::variant<Append, AppendReply, VoteRequest, VoteReply, TakeOver> body;
+  LARCH_OPEN_FIELDS(from, to, term, nonce, trust, address, body)
 };
 
 }  // namespace larch::consensus

@@ -96,7 +96,6 @@ class Node {
   void on_written(Instant now, uint64_t sequence);
   Effects poll(Instant now);
   void become_verified();
-  void allow_full_votes() { peers_know_full_votes_ = true; }
   ServerId leader() const;
   std::string address_of(ServerId id) const;
 
@@ -156,7 +155,6 @@ class Node {
   // election.cpp
   void on(const Message& message, const VoteRequest& request);
   void on(const Message& message, const VoteReply& reply);
-  void on(const Message& message, const FullVote& full);
   void on(const Message& message, const TakeOver& request);
   void run_election_timer();
   void postpone_standing();
@@ -230,7 +228,6 @@ class Node {
 
   Instant promised_until_;  // No vote before this, except in a transfer. Leases rest on it.
   Instant leases_end_;      // Of all those leases.
-  bool peers_know_full_votes_ = false;
   Instant stand_at_;
   std::optional<Tally> poll_;  // For the next term. An election for this one may still be open.
   unsigned failed_elections_ = 0;

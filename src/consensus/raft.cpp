@@ -53,8 +53,6 @@ Instant Raft::lease_until() const { return is_leader() ? node_->leading()->lease
 
 Instant Raft::earlier_leases_ended() const { return node_->leading()->earlier_leases_ended; }
 
-void Raft::allow_full_votes() { node_->allow_full_votes(); }
-
 Index Raft::term_start() const { return is_leader() ? node_->leading()->term_start : Index{}; }
 
 void Raft::set_recovery(Recovery recovery) { node_->set_recovery(std::move(recovery)); }

@@ -108,8 +108,6 @@ class Raft {
   Instant lease_until() const;
   // On the leader: no lease of an earlier term ran after this, unless its holder gave it up for a transfer.
   Instant earlier_leases_ended() const;
-  // Call once every member is known to decode a FullVote. Until then that time is the election's.
-  void allow_full_votes();
   // On the leader: the first entry of its term, which is empty or holds recovered deposits.
   Index term_start() const;
 

@@ -284,7 +284,7 @@ void Connection::check_preamble(Instant now, std::string_view& bytes) {
   deadline_.cancel();
   if (!dialled_) {
     const Descriptor offer = take_descriptor();
-    if (offer && options_.accept_rings) rings_ = Rings::join(offer);
+    if (offer) rings_ = Rings::join(offer);
     if (rings_) move_output_to_ring();
   }
   owner_.opened(now, *this);

@@ -24,7 +24,6 @@ struct NetworkOptions {
   // A dialled Unix connection moves to shared memory, if the listener agrees. That saves system calls only
   // while a side is awake, so it is for loops that spin.
   bool offer_rings = false;
-  bool accept_rings = true;
 };
 
 struct UnixListener {

@@ -32,7 +32,7 @@ Core::Core(consensus::Raft& raft, wire::Transport& transport, Host& host, const 
       admin_(raft, transport, host, sessions_, [this](Instant now) { return health(now); }),
       applied_(resumed.position.index) {
   sessions_.reset(resumed.sessions);
-  set_format(resumed.format);
+  format_ = resumed.format;
 }
 
 void Core::on_open(Instant /*now*/, wire::ConnectionId connection, wire::Role peer) {
@@ -132,7 +132,7 @@ void Core::on_applied(Instant now, Applied&& applied) {
   applying_bytes_ -= applied.bytes;
   apply_progress_ = now;
   counts_ = applied.outcome.counts;
-  set_format(applied.outcome.format);
+  format_ = applied.outcome.format;
   sessions_.update(applied.outcome);
   keeper_.on_applied();
   raft_.on_store_durable(applied.durable);
@@ -182,19 +182,6 @@ void Core::publish_directory(Instant now) {
   relay_.set_leader(raft_.term(), follows ? raft_.address_of(raft_.leader()) : "");
 }
 
-void Core::set_format(uint32_t format) {
-  format_ = format;
-  if (format_ >= state::kFormatWithEscrow) raft_.allow_full_votes();
-}
-
-void Core::raise_format(Instant now) {
-  if (!leader_ || !leader_->ready() || format_ == state::kNewestFormat ||
-      !survey_.all_know_newest_format(now))
-    return;
-  log::info("every server knows format {}, so the cluster moves on to it", state::kNewestFormat);
-  leader_->order(now, {{}, state::RaiseFormat{state::kNewestFormat}});
-}
-
 void Core::feed_applier(Instant now) {
   if (applying_bytes_ == 0) apply_progress_ = now;
   if (applying_bytes_ < options_.apply_batch_bytes) {
@@ -234,7 +221,6 @@ Instant Core::carry_out(Instant now, consensus::Effects effects) {
 Instant Core::poll(Instant now) {
   follow_raft(now);
   feed_applier(now);
-  raise_format(now);
   Instant wake = leader_ ? leader_->poll(now) : kNever;
   watch_machine(now);
   const Index committed = raft_.commit_index();

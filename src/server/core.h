@@ -50,8 +50,6 @@ class Core final : public wire::Endpoint {
   void turn_away(Instant now, wire::ConnectionId connection, const std::string& reason);
   void follow_raft(Instant now);
   void publish_directory(Instant now);
-  void set_format(uint32_t format);
-  void raise_format(Instant now);
   void feed_applier(Instant now);
   void watch_machine(Instant now);
   Instant carry_out(Instant now, consensus::Effects effects);

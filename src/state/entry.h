@@ -14,7 +14,8 @@ inline constexpr Duration kMaxTick = 250ms;
 // A state starts in format 1, and RaiseFormat moves it on.
 inline constexpr uint32_t kFormatWithHandovers = 2;
 inline constexpr uint32_t kFormatWithEscrow = 3;
-inline constexpr uint32_t kNewestFormat = kFormatWithEscrow;
+inline constexpr uint32_t kFormat4 = 4;  // docs/state-format.md lists what it adds.
+inline constexpr uint32_t kNewestFormat = kFormat4;
 // So that no fencing number is given out twice, though its Handover was lost with its leader.
 inline constexpr uint64_t kFencesSkippedEachTerm = 1 << 24;
 
@@ -36,7 +37,7 @@ struct MergeStep {
   LARCH_FIELDS()
 };
 
-// Logged once every member's program knows that format.
+// A leader logs it ahead of all its other inputs, if the state is in an older format.
 struct RaiseFormat {
   uint32_t to = 0;
   LARCH_FIELDS(to)

@@ -11,7 +11,7 @@ namespace larch::wire {
 struct ServerAddress {
   ServerId id;
   std::string address;  // host:port
-  LARCH_FIELDS(id, address)
+  LARCH_OPEN_FIELDS(id, address)
   bool operator==(const ServerAddress&) const = default;
 };
 
@@ -21,7 +21,7 @@ struct Directory {
   Term term;
   ServerId leader;  // None, if it knows of none.
   std::vector<ServerAddress> servers;
-  LARCH_FIELDS(self, term, leader, servers)
+  LARCH_OPEN_FIELDS(self, term, leader, servers)
   bool operator==(const Directory&) const = default;
 };
 
@@ -29,37 +29,34 @@ struct Directory {
 // is attached through. A follower passes the attachment on to the leader. An attachment is one ordered stream
 // to one leader in one term, and its ranges end with it.
 struct Attach {
-  uint64_t epoch = 0;  // Rises with each Attach of this agent process.
-  LARCH_FIELDS(epoch)
+  // Rises with each Attach of this agent process. The first has 63 random bits, so an epoch names one
+  // attachment among all agents'.
+  uint64_t epoch = 0;
+  uint64_t gives_up = 0;  // An earlier epoch with this leader, whose Detached may have been lost.
+  LARCH_OPEN_FIELDS(epoch, gives_up)
 };
-// An agent whose epochs start here understands that message. An older one would hang up on it.
-inline constexpr uint64_t kEpochsWithEscrow = 1ULL << 48;
-inline constexpr uint64_t kEpochsWithCrowded = 2ULL << 48;
-// From here an agent's first epoch has 63 random bits, so an epoch names one attachment among all agents'.
-inline constexpr uint64_t kUniqueEpochs = 1ULL << 62;
 struct Attached {
   uint64_t epoch = 0;
-  LARCH_FIELDS(epoch)
+  LARCH_OPEN_FIELDS(epoch)
 };
-// From a server: it refuses or ends the attachment. From an agent: it has stopped using its ranges. An agent
-// with unique epochs repeats that in its next attachment, in case the old one's way was lost.
+// From a server: it refuses or ends the attachment. From an agent: it has stopped using its ranges.
 struct Detached {
   uint64_t epoch = 0;
-  LARCH_FIELDS(epoch)
+  LARCH_OPEN_FIELDS(epoch)
 };
 
-// From the leader: for the rest of this term, attach through that server if you can. To call back an agent
-// with unique epochs, it may also come on the leader's own connection, outside the attachment.
+// From the leader: for the rest of this term, attach through that server if you can. To call back an agent,
+// it may also come on the leader's own connection, outside the attachment.
 struct Reroute {
   ServerId through;
-  LARCH_FIELDS(through)
+  LARCH_OPEN_FIELDS(through)
 };
 
 // From the leader: whether the agent should trade short waits for fewer packets. It holds until a leader says
-// otherwise. Never sent through a follower, which may be too old to pass it on.
+// otherwise. Never sent through a follower.
 struct Crowded {
   bool is_crowded = false;
-  LARCH_FIELDS(is_crowded)
+  LARCH_OPEN_FIELDS(is_crowded)
 };
 
 // Shows that the attachment is alive and, with `wants_lease`, renews the one lease on all its ranges.
@@ -68,12 +65,12 @@ struct Heartbeat {
   uint64_t tag = 0;
   bool wants_lease = false;
   uint64_t cache_hits = 0;  // Since the last Heartbeat, for `larch top`.
-  LARCH_FIELDS(tag, wants_lease, cache_hits)
+  LARCH_OPEN_FIELDS(tag, wants_lease, cache_hits)
 };
 struct HeartbeatReply {
   uint64_t tag = 0;
   Duration lease{};  // From the sending of the Heartbeat, already shortened for drift. May be zero.
-  LARCH_FIELDS(tag, lease)
+  LARCH_OPEN_FIELDS(tag, lease)
 };
 
 // The agent must stop answering from these ranges and then send Recalled, even if it knows none of them.
@@ -81,42 +78,42 @@ struct Recall {
   uint64_t tag = 0;  // Rising. Zero wants no answer, since the lease has lapsed.
   bool all = false;
   std::vector<RangeId> ranges;
-  LARCH_FIELDS(tag, all, ranges)
+  LARCH_OPEN_FIELDS(tag, all, ranges)
 };
 struct Recalled {
   uint64_t tag = 0;  // Covers the earlier ones too.
-  LARCH_FIELDS(tag)
+  LARCH_OPEN_FIELDS(tag)
 };
 // The agent has dropped these ranges of its own accord.
 struct Release {
   std::vector<RangeId> ranges;
-  LARCH_FIELDS(ranges)
+  LARCH_OPEN_FIELDS(ranges)
 };
 
 // From the leader: a blind request is safe once this leader and all these followers give a Receipt for it.
 struct Escrow {
   EscrowId id;  // None: there is no escrow until further notice.
   std::vector<ServerId> keepers;
-  LARCH_FIELDS(id, keepers)
+  LARCH_OPEN_FIELDS(id, keepers)
 };
 // In place of the Request, on the attachment. It gets a Reply in any case, and perhaps a Receipt before that.
 struct Escrowed {
   EscrowId escrow;
   uint64_t tag = 0;  // Never used twice by one agent process.
   Request request;
-  LARCH_FIELDS(escrow, tag, request)
+  LARCH_OPEN_FIELDS(escrow, tag, request)
 };
 // The same, straight to each keeper. It gets a Receipt or nothing.
 struct Deposit {
   Escrowed copy;
-  LARCH_FIELDS(copy)
+  LARCH_OPEN_FIELDS(copy)
 };
 struct Receipt {
   Route route;
   SessionId session;
   RequestNumber number;
   uint64_t tag = 0;
-  LARCH_FIELDS(route, session, number, tag)
+  LARCH_OPEN_FIELDS(route, session, number, tag)
 };
 inline Receipt receipt_for(const Escrowed& escrowed) {
   return {escrowed.request.route, escrowed.request.session.id, escrowed.request.number, escrowed.tag};
@@ -125,7 +122,7 @@ inline Receipt receipt_for(const Escrowed& escrowed) {
 // The first message on a connection that one server opens to another for Raft.
 struct PeerHello {
   ServerId from;
-  LARCH_FIELDS(from)
+  LARCH_OPEN_FIELDS(from)
 };
 struct RaftFrame {
   std::string message;  // An encoded consensus message.
@@ -135,7 +132,7 @@ struct RaftFrame {
 struct Relayed {
   uint64_t channel = 0;
   std::string message;  // An encoded Message. Empty: the agent's connection has closed.
-  LARCH_FIELDS(channel, message)
+  LARCH_OPEN_FIELDS(channel, message)
 };
 
 // From a follower, in place of an agent's Reads that it has run on its own store. It keeps the answers.
@@ -145,14 +142,14 @@ struct Draft {
   Reads reads;
   std::vector<Span> seen;    // With the fill's span, every key that the answers depend on.
   std::optional<Fill> fill;  // Without its nodes.
-  LARCH_FIELDS(number, applied, reads, seen, fill)
+  LARCH_OPEN_FIELDS(number, applied, reads, seen, fill)
 };
 // To that follower. If accepted, it sends its Answers in this message's place. If not, the leader answers.
 struct Verdict {
   uint64_t draft = 0;
   bool accepted = false;
   RangeId range;  // The fill's id. None: leave the fill out.
-  LARCH_FIELDS(draft, accepted, range)
+  LARCH_OPEN_FIELDS(draft, accepted, range)
 };
 
 // A call by an operator's tool, or by a server that copies files. docs/wire-format.md lists the verbs.
@@ -160,19 +157,24 @@ struct AdminCall {
   uint64_t tag = 0;
   std::string verb;
   std::string arguments;  // A JSON object.
-  LARCH_FIELDS(tag, verb, arguments)
+  LARCH_OPEN_FIELDS(tag, verb, arguments)
 };
 struct AdminReply {
   uint64_t tag = 0;
   Status status = Status::ok;  // `retry`: ask the leader, or ask again later.
   std::string body;            // JSON, a file's bytes, or on failure a message.
-  LARCH_FIELDS(tag, status, body)
+  LARCH_OPEN_FIELDS(tag, status, body)
 };
 
 // Says why the sender is about to close the connection.
 struct Goodbye {
   std::string reason;
-  LARCH_FIELDS(reason)
+  LARCH_OPEN_FIELDS(reason)
+};
+
+// What a message of a later release's kind is decoded as. Everyone drops it.
+struct Unknown {
+  LARCH_OPEN_FIELDS()
 };
 
 }  // namespace larch::wire

@@ -27,7 +27,10 @@ size_t weight_of(const Reads& reads) { return codec::size_of(reads) + reads.read
 
 std::string encode(const Message& message) { return codec::encode(message); }
 
-Message decode(std::string_view bytes) { return codec::decode<Message>(bytes); }
+Message decode(std::string_view bytes) {
+  if (codec::Decoder(bytes).next<size_t>() >= std::variant_size_v<Message>) return Unknown{};
+  return codec::decode<Message>(bytes);
+}
 
 void append_frame(std::string& out, const Message& message) {
   const size_t start = out.size();
@@ -38,16 +41,18 @@ void append_frame(std::string& out, const Message& message) {
 }
 
 std::optional<Message> take_frame(std::string_view& in, size_t max_bytes) {
-  uint32_t length = 0;
-  if (in.size() < sizeof length) return std::nullopt;
-  std::memcpy(&length, in.data(), sizeof length);
-  if (length > max_bytes) {
-    throw codec::Malformed(fmt::format("a frame of {} bytes is over the limit of {}", length, max_bytes));
+  for (uint32_t length = 0; in.size() >= sizeof length;) {
+    std::memcpy(&length, in.data(), sizeof length);
+    if (length > max_bytes) {
+      throw codec::Malformed(fmt::format("a frame of {} bytes is over the limit of {}", length, max_bytes));
+    }
+    if (in.size() - sizeof length < length) break;
+    const std::string_view body = in.substr(sizeof length, length);
+    in.remove_prefix(sizeof length + length);
+    Message message = decode(body);
+    if (!std::holds_alternative<Unknown>(message)) return message;
   }
-  if (in.size() - sizeof length < length) return std::nullopt;
-  const std::string_view body = in.substr(sizeof length, length);
-  in.remove_prefix(sizeof length + length);
-  return decode(body);
+  return std::nullopt;
 }
 
 }  // namespace larch::wire

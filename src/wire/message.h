@@ -11,7 +11,7 @@
 namespace larch::wire {
 
 // Each side of a connection starts with these bytes. The last is the format's version.
-inline constexpr std::string_view kPreamble{"LARCH\r\n\x01", 8};
+inline constexpr std::string_view kPreamble{"LARCH\r\n\x02", 8};
 inline constexpr size_t kMaxFrameBytes = 16 << 20;
 // What a client may send in one frame, so that a relayed or logged copy always fits in one too.
 inline constexpr size_t kMaxClientFrameBytes = 3 << 20;
@@ -21,7 +21,7 @@ using Message =
     std::variant<Goodbye, Open, Opened, Request, Reply, Cancel, Reads, Answers, Ping, Pong, Resend, Directory,
                  Attach, Attached, Detached, Heartbeat, HeartbeatReply, Recall, Recalled, Release, PeerHello,
                  RaftFrame, Relayed, AdminCall, AdminReply, WantCopies, Copy, CopyHits, Reroute, Draft,
-                 Verdict, Escrow, Escrowed, Deposit, Receipt, Crowded>;
+                 Verdict, Escrow, Escrowed, Deposit, Receipt, Crowded, Unknown>;
 
 // The memory that it takes, roughly.
 size_t weight_of(const Reads& reads);
@@ -32,7 +32,7 @@ Message decode(std::string_view bytes);
 
 // A frame is a little-endian u32 length and an encoded message.
 void append_frame(std::string& out, const Message& message);
-// Removes the first frame from `in`, if all of it is there. Throws codec::Malformed.
+// Removes the first frame of a known kind from `in`, if all of it is there. Throws codec::Malformed.
 std::optional<Message> take_frame(std::string_view& in, size_t max_bytes = kMaxFrameBytes);
 
 }  // namespace larch::wire

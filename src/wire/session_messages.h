@@ -11,6 +11,9 @@
 //
 // A session has in flight either one Reads or a run of Requests, never both, and nothing behind a Lock.
 // That alone keeps its order, so neither agent nor server has to.
+//
+// Open, Request, Cancel and Ping are logged as they are, so they can't gain fields. A new need is a new
+// Command, or a message around them such as Escrowed.
 namespace larch::wire {
 
 inline constexpr size_t kRequestWindow = 64;  // Unanswered Requests of one session.
@@ -51,7 +54,7 @@ struct Opened {
   uint64_t nonce = 0;
   Status status = Status::ok;
   SessionId session;
-  LARCH_FIELDS(route, nonce, status, session)
+  LARCH_OPEN_FIELDS(route, nonce, status, session)
 };
 
 // Gets exactly one Reply, unless the way to the leader breaks. After `retry` its number is still unused,
@@ -80,7 +83,7 @@ struct Reply {
   RequestNumber number;
   bool repeat = false;  // The stored reply of a request that applied earlier.
   Result result;
-  LARCH_FIELDS(route, session, number, repeat, result)
+  LARCH_OPEN_FIELDS(route, session, number, repeat, result)
 };
 // Ends the wait of that Lock, if it is waiting. It has no answer but the Lock's own Reply.
 struct Cancel {
@@ -99,7 +102,7 @@ struct FillRequest {
   uint64_t checksum = 0;
   bool in_pieces = false;    // A fill that runs out of budget comes in pieces anyway.
   uint32_t piece_bytes = 0;  // The least in each but the last.
-  LARCH_FIELDS(bounds, position, reverse, budget, checksum, in_pieces, piece_bytes)
+  LARCH_OPEN_FIELDS(bounds, position, reverse, budget, checksum, in_pieces, piece_bytes)
 };
 // Every node in `span`. It stays true until a Recall names it, but for the agent's own Requests.
 struct Fill {
@@ -110,7 +113,7 @@ struct Fill {
   // Rising keys inside `span`. Each starts a range of its own, with the next id, so that a write recalls
   // little.
   std::vector<std::string> cuts;
-  LARCH_FIELDS(id, span, unchanged, nodes, cuts)
+  LARCH_OPEN_FIELDS(id, span, unchanged, nodes, cuts)
 };
 uint64_t checksum_of(const Nodes& nodes);
 std::vector<Span> pieces_of(const Fill& fill);
@@ -122,7 +125,7 @@ struct Reads {
   bool allow_cached = false;
   std::vector<Read> reads;
   std::optional<FillRequest> fill;  // From agents only.
-  LARCH_FIELDS(route, session, tag, allow_cached, reads, fill)
+  LARCH_OPEN_FIELDS(route, session, tag, allow_cached, reads, fill)
 };
 // The tag of the Reads that an agent sends behind a lock call, for the range that it locks. The leader may
 // keep them until that lock is about to be granted.
@@ -140,7 +143,7 @@ struct Answers {
   bool cached = false;
   std::vector<Result> results;
   std::optional<Fill> fill;  // To agents only.
-  LARCH_FIELDS(route, session, tag, status, cached, results, fill)
+  LARCH_OPEN_FIELDS(route, session, tag, status, cached, results, fill)
 };
 
 // Permits one renewal of each session. The Pong says that it has been committed.
@@ -155,19 +158,19 @@ struct Pong {
   uint64_t tag = 0;
   std::vector<SessionId> ending;  // Not renewed, by an operator's order. They live until their leases end.
   std::vector<SessionId> ended;
-  LARCH_FIELDS(route, tag, ending, ended)
+  LARCH_OPEN_FIELDS(route, tag, ending, ended)
 };
 
 // From agent to client: the way to the leader is new, so whatever is unanswered has been lost.
 // The client echoes it before sending anything again. Until then the agent drops what the client sends.
 struct Resend {
-  LARCH_FIELDS()
+  LARCH_OPEN_FIELDS()
 };
 
 // From a client that has mapped its agent's lease table, to that agent.
 struct WantCopies {
   uint64_t largest = 0;  // Bytes of one range.
-  LARCH_FIELDS(largest)
+  LARCH_OPEN_FIELDS(largest)
 };
 // From agent to client, ahead of some Answers. The client may answer reads in `span` from `nodes` while the
 // table's lease lasts and that slot holds that generation.
@@ -177,13 +180,13 @@ struct Copy {
   Duration clock{};  // The agent's, which the client's must not be behind.
   Span span;
   Nodes nodes;
-  LARCH_FIELDS(slot, generation, clock, span, nodes)
+  LARCH_OPEN_FIELDS(slot, generation, clock, span, nodes)
 };
 
 // From client to agent, with its pings. For metrics only.
 struct CopyHits {
   uint64_t reads = 0;  // Answered from copies since the last.
-  LARCH_FIELDS(reads)
+  LARCH_OPEN_FIELDS(reads)
 };
 
 }  // namespace larch::wire

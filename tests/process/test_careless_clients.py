@@ -10,7 +10,7 @@ import pytest
 from cluster import wait_for
 
 OPEN, OPENED, REQUEST, REPLY, CANCEL, READS, ANSWERS, PING, PONG, RESEND = range(1, 11)
-PREAMBLE = b"LARCH\r\n\x01"
+PREAMBLE = b"LARCH\r\n\x02"
 SECRET = 5
 RETRY = 1
 
@@ -27,7 +27,13 @@ def listed(items):
     return number(len(items)) + b"".join(items)
 
 
+def encoded(kind, fields):
+    """From a client, so its route is zero. Only the kinds that are logged lack a length."""
+    return bytes([kind]) + (text(b"\0" + fields) if kind == READS else b"\0" + fields)
+
+
 def numbers_in(message, count):
+    """The first of an answer's numbers: its kind, its length, and then its fields."""
     found, value, shift = [], 0, 0
     for byte in message[:10 * count]:
         value |= (byte & 0x7F) << shift
@@ -48,7 +54,7 @@ def page(name):
 
 def reads(credentials, read):
     """A message of one read, which no cache may answer."""
-    return bytes([READS, 0]) + credentials + b"\x01\0" + listed([read]) + b"\0"
+    return encoded(READS, credentials + b"\x01\0" + listed([read]) + b"\0")
 
 
 class RawSession:
@@ -64,7 +70,7 @@ class RawSession:
 
     def open(self, nonce):
         opened = self.ask(OPEN, number(nonce) + number(SECRET) + bytes(4), OPENED)
-        return number(numbers_in(opened, 5)[4]) + number(SECRET)
+        return number(numbers_in(opened, 6)[5]) + number(SECRET)
 
     def send(self, *messages):
         self.socket.sendall(b"".join(struct.pack("<I", len(message)) + message for message in messages))
@@ -73,10 +79,10 @@ class RawSession:
         return self.input.read(struct.unpack("<I", self.input.read(4))[0])
 
     def ask(self, kind, fields, answer):
-        self.send(bytes([kind, 0]) + fields)
+        self.send(encoded(kind, fields))
         while (message := self.receive())[0] != answer:
             if message[0] == RESEND:
-                self.send(message, bytes([kind, 0]) + fields)
+                self.send(message, encoded(kind, fields))
         return message
 
     def execute(self, command):
@@ -84,7 +90,7 @@ class RawSession:
         self.used += 1
         while True:
             reply = self.ask(REQUEST, self.credentials + number(self.used) + b"\0" + command, REPLY)
-            if (status := numbers_in(reply, 6)[5]) != RETRY:
+            if (status := numbers_in(reply, 7)[6]) != RETRY:
                 return status
 
 
@@ -193,7 +199,7 @@ def test_a_flood_of_large_reads_leaves_another_client_of_that_agent_its_share(cl
     for small in [get(b"A"), page(b"A")] * 5:
         other.ask(PING, b"\x01" + listed([other.credentials]), PONG)
         other.send(reads(other.credentials, small))
-        assert numbers_in(other.receive(), 5)[4] == 0
+        assert numbers_in(other.receive(), 6)[5] == 0
     reader.join()
     assert sum(server["counters"]["refusals_total"] for server in cluster.status()["servers"]) == 0
 

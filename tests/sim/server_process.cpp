@@ -86,12 +86,7 @@ void ServerProcess::on_power_loss() {
 
 void ServerProcess::send(wire::ConnectionId connection, const wire::Message& message) {
   if (leads()) watch_sent(message);
-  if (old_ && std::holds_alternative<wire::AdminCall>(message)) return;
-  const auto* reply = std::get_if<wire::AdminReply>(&message);
-  if (!old_ || reply == nullptr) return Process::send(connection, message);
-  wire::AdminReply older = *reply;
-  if (const size_t at = older.body.find("newest_format"); at != std::string::npos) older.body[at] = '_';
-  Process::send(connection, older);
+  Process::send(connection, message);
 }
 
 void ServerProcess::watch_sent(const wire::Message& message) {
@@ -100,9 +95,6 @@ void ServerProcess::watch_sent(const wire::Message& message) {
       relayed != nullptr && !relayed->message.empty() ? wire::decode(relayed->message) : wire::Message();
   if (const auto* receipt = std::get_if<wire::Receipt>(relayed != nullptr ? &inner : &message))
     watch_.on_receipt(id_, raft_->term(), *receipt);
-  // The last kind that servers without escrow know.
-  if (inner.index() > wire::Message(wire::Verdict{}).index())
-    timeline().tally("relayed messages that an old server would refuse");
 }
 
 void ServerProcess::after_event() {

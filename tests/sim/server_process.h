@@ -41,7 +41,6 @@ class ServerProcess final : public Process, private server::Host {
   void stall_store(Duration span) { store_stalled_until_ = timeline().now() + span; }
   // Each sync, and each turn of the applier, takes this much longer.
   void slow_disk(Duration delay) { disk_delay_ = delay; }
-  void upgrade() { old_ = false; }
   uint64_t snapshots() const { return snapshots_; }
 
   bool leads() const { return running() && raft_->is_leader(); }
@@ -78,7 +77,6 @@ class ServerProcess final : public Process, private server::Host {
   LogWatch& watch_;
   Peers& peers_;
 
-  bool old_ = id_.value <= setup_.old_servers;
   bool in_service_ = false;
   Folder folder_;
   std::optional<consensus::Witness> witness_;

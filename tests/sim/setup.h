@@ -22,7 +22,6 @@ struct Workload {
 struct Setup {
   size_t servers = 3;
   size_t spare_servers = 2;  // With empty folders, to be added.
-  size_t old_servers = 0;    // The first so many neither ask about formats nor say which they know.
   size_t agents = 2;
   size_t clients = 3;
   size_t sessions_per_client = 2;  // And one more that only reads, which a stuck write never silences.

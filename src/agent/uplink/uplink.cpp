@@ -119,9 +119,8 @@ void Uplink::attach(Instant now) {
   servers_.take_turn();
   way_ = servers_.best_way();
   if (way_) {
-    send(wire::Attach{++epoch_});
     // Else writes would wait out a lease that is no longer used.
-    if (way_->term == attached_term_) send(wire::Detached{attached_epoch_});
+    send(wire::Attach{++epoch_, way_->term == attached_term_ ? attached_epoch_ : 0});
     attach_sent_ = now;
     lost_since_ = kNever;
     return;

@@ -68,7 +68,7 @@ class Uplink {
   Servers servers_;
 
   std::optional<Way> way_;  // Of the attachment, or of the Attach that awaits its answer.
-  uint64_t epoch_ = wire::kUniqueEpochs + random_() / 2;
+  uint64_t epoch_ = random_() / 2;
   Instant attach_at_;
   Instant attach_sent_;
   Term attached_term_;  // These two of the last attachment.

@@ -1,10 +1,6 @@
 #include "server/admin/survey.h"
 
-#include <algorithm>
 #include <nlohmann/json.hpp>
-#include <utility>
-
-#include "state/entry.h"
 
 namespace larch::server {
 namespace {
@@ -28,24 +24,13 @@ void Survey::on_reply(const wire::AdminReply& reply) {
   if (reply.tag != round_ || reply.status != Status::ok) return;
   try {
     const auto status = nlohmann::json::parse(reply.body);
-    Answer answer{status.value<uint32_t>("newest_format", 1), {status.value<uint64_t>("applied_index", 0)}};
+    Answer answer{{status.value<uint64_t>("applied_index", 0)}};
     const nlohmann::json::json_pointer stolen("/counters/stolen_percent");
     if (status.contains(stolen)) answer.stolen_percent = status.at(stolen).get<uint64_t>();
     answers_[{status.at("id").get<uint64_t>()}] = answer;
   } catch (const nlohmann::json::exception& error) {
     throw codec::Malformed(error.what());
   }
-}
-
-bool Survey::all_know_newest_format(Instant now) {
-  const std::map<ServerId, Answer>& answers = ask(now);
-  const auto knows = [&](const consensus::Member& member) {
-    const auto answer = answers.find(member.id);
-    return member.id == raft_.self() ||
-           (answer != answers.end() && answer->second.newest_format >= state::kNewestFormat);
-  };
-  return std::ranges::all_of(raft_.membership().members, knows) &&
-         std::exchange(round_of_agreement_, round_) != round_;
 }
 
 }  // namespace larch::server

@@ -6,7 +6,7 @@ namespace larch::server {
 
 void RangeLeases::on_attached(LinkId link) {
   const uint64_t epoch = links_.epoch(link);
-  if (epoch >= wire::kUniqueEpochs && by_epoch_.emplace(epoch, link).second) holders_[link].epoch = epoch;
+  if (by_epoch_.emplace(epoch, link).second) holders_[link].epoch = epoch;
 }
 
 LinkId RangeLeases::link_of(uint64_t epoch) const {

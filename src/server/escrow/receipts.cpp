@@ -68,7 +68,6 @@ void Receipts::poll(Instant now) {
 
 // An agent that hasn't heard only takes the usual way.
 void Receipts::announce_to(Instant now, LinkId link) {
-  if (links_.epoch(link) < wire::kEpochsWithEscrow) return;
   links_.send_notice(now, link, wire::Escrow{raft_.escrow().id, raft_.escrow().keepers});
 }
 

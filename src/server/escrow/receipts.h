@@ -26,7 +26,6 @@ class Receipts {
            Counters& counters)
       : raft_(raft), sessions_(sessions), proposer_(proposer), links_(links), counters_(counters) {}
 
-  // Only an open escrow proves that a follower on the way knows the message. An older one would hang up.
   void on_attached(Instant now, LinkId link) {
     if (announced_) announce_to(now, link);
   }

@@ -27,7 +27,10 @@ Leader::Leader(const Parts& parts, Instant now)
       lifelines_(parts.raft.self(), parts.transport, parts.options, parts.counters),
       spreader_([&raft = parts.raft](Instant at) { return raft.report(at); }, commits_, links_, lifelines_,
                 parts.options, now),
-      escrow_switch_(commits_, parts.options, now) {}
+      escrow_switch_(commits_, parts.options, now) {
+  // Every program that speaks this wire format knows that state format.
+  if (parts.format < state::kNewestFormat) proposer_.add(now, {{}, state::RaiseFormat{state::kNewestFormat}});
+}
 
 void Leader::on_message(Instant now, Path path, wire::Message&& message) {
   const LinkId link = links_.find(path);
@@ -37,6 +40,7 @@ void Leader::on_message(Instant now, Path path, wire::Message&& message) {
     leases_.on_attached(fresh);
     lifelines_.on_attached(path, attach->epoch);
     receipts_.on_attached(now, fresh);
+    if (const LinkId old = leases_.link_of(attach->gives_up); old && old != fresh) detach(now, old, true);
     return;
   }
   if (!link) return;
@@ -66,9 +70,7 @@ void Leader::on_message(Instant now, Path path, wire::Message&& message) {
                  },
                  [&](wire::Release& release) { leases_.release(link, release.ranges); },
                  [&](wire::Detached& detached) {
-                   const LinkId ended =
-                       detached.epoch == links_.epoch(link) ? link : leases_.link_of(detached.epoch);
-                   if (ended) detach(now, ended, true);
+                   if (detached.epoch == links_.epoch(link)) detach(now, link, true);
                  },
                  [](auto& /*not_from_agents*/) {},
              },

@@ -66,7 +66,7 @@ void Links::send_notice(Instant now, LinkId link, wire::Message message) {
 }
 
 void Links::tell_if_crowded(Instant now, LinkId link) {
-  if (relayed(link) || epoch(link) < wire::kEpochsWithCrowded) return;
+  if (relayed(link)) return;
   if (std::exchange(links_.at(link).told_crowded, crowded()) != crowded())
     send_notice(now, link, wire::Crowded{crowded()});
 }

@@ -11,7 +11,6 @@ constexpr uint64_t agent_of(uint64_t epoch) { return epoch >> 24; }
 }  // namespace
 
 void Lifelines::on_attached(Path path, uint64_t epoch) {
-  if (epoch < wire::kUniqueEpochs) return;
   if (path.channel == 0) lines_[agent_of(epoch)] = path.connection;
   forget_whereabouts(line_of(epoch));
   if (path.channel != 0) on_sent_through(follower_of(path), epoch);

@@ -31,13 +31,13 @@ void Relay::end_all() {
   upstream_open_ = false;
 }
 
-void Relay::attach(wire::ConnectionId agent, uint64_t epoch) {
+void Relay::attach(wire::ConnectionId agent, const wire::Attach& request) {
   end_channel_of(agent);
-  if (address_.empty()) return pacer_.send_at_once({agent}, wire::Detached{epoch});
-  channels_[++last_channel_] = {agent, epoch};
+  if (address_.empty()) return pacer_.send_at_once({agent}, wire::Detached{request.epoch});
+  channels_[++last_channel_] = {agent, request.epoch};
   channel_of_[agent] = last_channel_;
   if (!upstream_) upstream_ = transport_.dial(address_);
-  pass_on(last_channel_, wire::encode(wire::Attach{epoch}));
+  pass_on(last_channel_, wire::encode(request));
 }
 
 void Relay::end_channel_of(wire::ConnectionId agent) {
@@ -51,7 +51,7 @@ void Relay::end_channel_of(wire::ConnectionId agent) {
 }
 
 void Relay::from_agent(Instant now, wire::ConnectionId agent, const wire::Message& message) {
-  if (const auto* request = std::get_if<wire::Attach>(&message)) return attach(agent, request->epoch);
+  if (const auto* request = std::get_if<wire::Attach>(&message)) return attach(agent, *request);
   const auto found = channel_of_.find(agent);
   if (found == channel_of_.end()) return;
   const auto* reads = std::get_if<wire::Reads>(&message);

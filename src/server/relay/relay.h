@@ -43,7 +43,7 @@ class Relay {
     uint64_t epoch = 0;
   };
 
-  void attach(wire::ConnectionId agent, uint64_t epoch);
+  void attach(wire::ConnectionId agent, const wire::Attach& request);
   void end_channel_of(wire::ConnectionId agent);
   void end_all();
   void hand_down(wire::ConnectionId agent, wire::Answers&& answers);

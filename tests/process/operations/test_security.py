@@ -10,7 +10,7 @@ from cluster import wait_for
 
 pytestmark = pytest.mark.sanitized
 
-PREAMBLE = b"LARCH\r\n\x01"
+PREAMBLE = b"LARCH\r\n\x02"
 
 
 def frame(body):
@@ -18,11 +18,11 @@ def frame(body):
 
 
 def admin_call(verb):
-    return frame(bytes([23, 1, len(verb)]) + verb.encode() + b"\x02{}")
+    return frame(bytes([23, len(verb) + 5, 1, len(verb)]) + verb.encode() + b"\x02{}")
 
 
-ATTACH = frame(bytes([12, 1]))
-PEER_HELLO = frame(bytes([20, 2]))
+ATTACH = frame(bytes([12, 1, 1]))
+PEER_HELLO = frame(bytes([20, 1, 2]))
 
 
 def connect(cluster, identity, version=ssl.TLSVersion.TLSv1_3):
@@ -87,7 +87,7 @@ def test_malformed_frames_get_an_error_and_harm_nobody(cluster):
     for connection in (to_agent, to_leader):
         with connection() as unfinished:
             unfinished.sendall(PREAMBLE + struct.pack("<I", 1 << 20) + b"\x03")
-            for bad in (b"\xff" * 4, frame(b""), frame(b"\x7f"), frame(b"\x03\x01"), frame(b"\x0c\x01\x01"),
+            for bad in (b"\xff" * 4, frame(b""), frame(b"\x80"), frame(b"\x03\x01"), frame(b"\x0c\x01\x01\x01"),
                         frame(b"\x0c" + b"\xff" * 20)):
                 assert b"malformed frame" in exchange(connection(), PREAMBLE + bad), bad
             assert exchange(connection(), b"LARCH\r\n\x63") == PREAMBLE

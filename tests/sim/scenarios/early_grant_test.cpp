@@ -174,29 +174,5 @@ TEST_P(EarlyGrant, NoneHidesAHolderThatExpired) {
   EXPECT_TRUE(await(next).flag);
 }
 
-TEST_P(EarlyGrant, NoneIsMadeUntilEveryMemberHasSaidThatItKnowsTheFormat) {
-  sim::Setup setup = quiet();
-  setup.old_servers = 1;
-  begin_with(setup);
-  ServerProcess& old = world().server({1});
-  world().admin().give({"transfer", 2});
-  run(3s);
-  EXPECT_EQ(format(), 1);
-  const Pending grant = queue(*heir);
-  EXPECT_FALSE(is_granted_early(grant, Unlock{{name}}));
-  world().heal();
-  ASSERT_TRUE(await(grant).ok());
-
-  old.kill();
-  old.upgrade();
-  run(3s);
-  EXPECT_EQ(format(), 1);
-  old.start();
-  run(3s);
-  EXPECT_EQ(format(), state::kNewestFormat);
-  std::swap(holder, heir);
-  EXPECT_TRUE(is_granted_early(queue(*heir), Unlock{{name}}));
-}
-
 }  // namespace
 }  // namespace larch::sim

@@ -193,14 +193,10 @@ TEST_P(Escrow, AHandOverRecoversNothingAndSoWaitsForNothing) {
   EXPECT_EQ(tally("requests recovered without a receipt"), 0);
 }
 
-TEST_P(Escrow, NoneOpensBesideAnOldServerOrWhereTheDiskIsSlowerThanTheNetwork) {
+TEST_P(Escrow, NoneOpensWhereTheDiskIsSlowerThanTheNetwork) {
   sim::Setup setup = quiet();
-  if (GetParam() % 2 == 0) {
-    setup.old_servers = 1;
-  } else {
-    setup.weather.latency = 20us;
-    setup.sync_time = 4ms;
-  }
+  setup.weather.latency = 20us;
+  setup.sync_time = 4ms;
   begin(setup);
   world().admin().give({"transfer", 2});
   run(5s);

@@ -47,10 +47,10 @@ TEST_F(Relay, GivesUpItsLastAttachmentInEachTryAtTheSameLeader) {
   core_->on_close(now_, server(1), "reset");
   run();
   const uint64_t first = transport_.sent[server(2)].empty() ? 3 : 2;
-  EXPECT_EQ(std::get<wire::Detached>(transport_.sent[server(first)].at(1)).epoch, epoch_);
+  EXPECT_EQ(sent<wire::Attach>(server(first)).at(0).gives_up, epoch_);
   core_->on_close(now_, server(first), "reset");
   run();
-  EXPECT_EQ(std::get<wire::Detached>(transport_.sent[server(5 - first)].at(1)).epoch, epoch_);
+  EXPECT_EQ(sent<wire::Attach>(server(5 - first)).at(0).gives_up, epoch_);
 }
 
 TEST_F(Relay, IsCalledBackOnTheLeadersOwnConnectionEvenBeforeAFollowerHasAnswered) {

@@ -187,7 +187,7 @@ TEST_F(NetworkTest, AMalformedFrameGetsAGoodbyeAndHarmsNoOtherConnection) {
   const auto connection = connect(client, socket_path());
   const std::string preamble(wire::kPreamble);
   EXPECT_THAT(read_until_closed(connect_raw(preamble + "\xff\xff\xff\x7f")), HasSubstr("over the limit"));
-  EXPECT_THAT(read_until_closed(connect_raw(preamble + std::string("\x01\0\0\0\x7f", 5))),
+  EXPECT_THAT(read_until_closed(connect_raw(preamble + std::string("\x01\0\0\0\x03", 5))),
               HasSubstr("malformed frame"));
   client.say(connection, "still here");
   EXPECT_TRUE(run_until([&] { return !server.texts.empty(); }));

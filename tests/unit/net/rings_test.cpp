@@ -136,16 +136,6 @@ TEST_F(RingConnectionTest, MessagesOfAnySizeKeepTheirOrderBothWaysThroughTheMove
   EXPECT_EQ(mapped_rings(), 2);
 }
 
-TEST_F(RingConnectionTest, AListenerThatKnowsNoRingsIsServedByTheSocket) {
-  Recorder old(loop_, {.accept_rings = false});
-  old.network.listen_unix({.path = folder_ / "old.sock"});
-  client_.say(connect(client_, folder_ / "old.sock"), "question");
-  ASSERT_TRUE(run_until([&] { return !old.texts.empty(); }));
-  old.say(old.latest, "answer");
-  EXPECT_TRUE(run_until([&] { return !client_.texts.empty(); }));
-  EXPECT_EQ(mapped_rings(), 1);
-}
-
 TEST_F(RingConnectionTest, AFullRingPushesBackUntilReadingResumes) {
   const auto connection = connect_and_move(client_);
   server_.network.pause_reading(server_.latest, true);

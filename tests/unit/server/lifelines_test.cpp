@@ -10,9 +10,7 @@ namespace {
 // Server 1 leads. Agent n has connection n to it.
 class Rescues : public testing::Test {
  protected:
-  static uint64_t epoch(uint64_t agent, uint64_t attachment) {
-    return wire::kUniqueEpochs + (agent << 32) + attachment;
-  }
+  static uint64_t epoch(uint64_t agent, uint64_t attachment) { return (agent << 32) + attachment; }
   static Path through(ServerId follower) { return {{9000 + follower.value}, channel_base(follower) + 1}; }
   void send_away(uint64_t agent, ServerId follower) {
     lifelines.on_attached({{agent}}, epoch(agent, 1));
@@ -53,14 +51,12 @@ TEST_F(Rescues, ReachAnAgentThatIsOnItsWayThereOrWasToldToLeaveButNeverHeard) {
   EXPECT_EQ(called(0ms, {second}), (std::vector<uint64_t>{1, 2}));
 }
 
-TEST_F(Rescues, SpareAnAgentThatHasMovedOnOrHungUpOrIsTooOld) {
+TEST_F(Rescues, SpareAnAgentThatHasMovedOnOrHungUp) {
   for (const uint64_t agent : {1, 2, 3}) send_away(agent, second);
   lifelines.on_attached({{1}}, epoch(1, 3));
   lifelines.on_attached(through(third), epoch(2, 3));
   lifelines.on_connection_closed({3});
   lifelines.on_attached(through(second), epoch(3, 3));
-  lifelines.on_attached({{4}}, wire::kEpochsWithEscrow + 1);
-  lifelines.on_attached(through(second), wire::kEpochsWithEscrow + 2);
   EXPECT_TRUE(called(0ms, {second}).empty());
 }
 

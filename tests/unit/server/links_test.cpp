@@ -24,17 +24,16 @@ class Crowding : public testing::Test {
 };
 
 TEST_F(Crowding, AnAgentHearsOfItAtFirstAndAtEachChange) {
-  const LinkId link = links.attach({{1}}, wire::kEpochsWithCrowded + 1);
+  const LinkId link = links.attach({{1}}, 1);
   EXPECT_FALSE(std::get<wire::Crowded>(told(link, 1).at(0)).is_crowded);
   links.set_wait_for_packet(5ms);
   EXPECT_TRUE(std::get<wire::Crowded>(told(link, 1).at(0)).is_crowded);
   EXPECT_TRUE(told(link, 1).empty());
 }
 
-TEST_F(Crowding, NeitherAnOlderAgentNorAFollowerGetsTheMessage) {
+TEST_F(Crowding, IsNotToldThroughAFollower) {
   links.set_wait_for_packet(5ms);
-  EXPECT_TRUE(told(links.attach({{1}}, wire::kEpochsWithEscrow + 1), 1).empty());
-  EXPECT_TRUE(told(links.attach({{2}, channel_base({2}) + 1}, wire::kEpochsWithCrowded + 1), 2).empty());
+  EXPECT_TRUE(told(links.attach({{2}, channel_base({2}) + 1}, 1), 2).empty());
 }
 
 }  // namespace

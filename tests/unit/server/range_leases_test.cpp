@@ -136,18 +136,19 @@ TEST_F(Recalls, AreNotNeededOnceTheAgentHasGivenUpItsRanges) {
 }
 
 TEST_F(Recalls, EndWhenTheAgentOfABrokenConnectionGivesUpItsRangesLater) {
-  const LinkId link = links.attach({{3}}, wire::kUniqueEpochs);
+  constexpr uint64_t kEpoch = 1ULL << 62;
+  const LinkId link = links.attach({{3}}, kEpoch);
   leases.on_attached(link);
   leases.renew(link, start + 500ms);
   leases.grant(link, Span::subtree(Key::of("PAT", 8)));
   links.detach(link);
   leases.on_detached(start, link, false);
   EXPECT_FALSE(may_write(1ms, writer, 8));
-  ASSERT_EQ(leases.link_of(wire::kUniqueEpochs), link);
+  ASSERT_EQ(leases.link_of(kEpoch), link);
   leases.on_detached(start + 2ms, link, true);
   EXPECT_TRUE(woken_by(2ms));
   EXPECT_TRUE(may_write(2ms, writer, 8));
-  EXPECT_FALSE(leases.link_of(wire::kUniqueEpochs));
+  EXPECT_FALSE(leases.link_of(kEpoch));
 }
 
 TEST_F(Recalls, KnowNoOlderAgentByItsEpochWhichOthersShare) {

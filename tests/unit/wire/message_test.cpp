@@ -36,8 +36,22 @@ TEST(Wire, AMessageCutShortOrTooLongIsMalformed) {
   EXPECT_THROW(decode(bytes + "x"), codec::Malformed);
 }
 
-TEST(Wire, UnknownTypesAndImpossibleCountsAreMalformed) {
-  EXPECT_THROW(decode("\x7f"), codec::Malformed);
+TEST(Wire, AFrameOfALaterKindIsSkipped) {
+  std::string frames = "\x03\0\0\0\x7f\x01x"s;
+  append_frame(frames, sample());
+  std::string_view rest = frames;
+  EXPECT_EQ(encode(take_frame(rest).value_or(Resend{})), encode(sample()));
+}
+
+TEST(Wire, AMessageMayHaveMoreOrFewerFieldsThanItsReaderKnows) {
+  const std::string longer = codec::encode(AdminCall{7, std::string(300, 'v'), "{}"});
+  EXPECT_EQ(codec::decode<Recalled>(longer).tag, 7);
+  const auto shorter = codec::decode<AdminCall>(codec::encode(Recalled{7}));
+  EXPECT_EQ(shorter.tag, 7);
+  EXPECT_EQ(shorter.verb, "");
+}
+
+TEST(Wire, ImpossibleCountsAreMalformed) {
   std::string release = encode(Release{});
   release.back() = '\x7f';
   EXPECT_THROW(decode(release), codec::Malformed);
