@@ -1,6 +1,7 @@
 #include <fmt/core.h>
 
 #include "bench/big/big.h"
+#include "cli/instead_of.h"
 #include "cli/subcommand.h"
 
 namespace larch::cli {
@@ -19,8 +20,11 @@ void add_big(CLI::App& larch) {
                            .add_subcommand("big",
                                            "Huge walks, merges, kills and queues beside the clinic. Replaces "
                                            "^ZBBIG and the clinic's globals");
-  command.add_option("--dir", arguments->folder, "Use every agent of the cluster that `larch up` runs there");
-  command.add_option("--agent", options.agents, "An agent's socket; may be repeated")->envname("LARCH_AGENT");
+  CLI::Option* dir = command.add_option("--dir", arguments->folder,
+                                        "Use every agent of the cluster that `larch up` runs there");
+  CLI::Option* agent = command.add_option("--agent", options.agents, "An agent's socket; may be repeated")
+                           ->envname("LARCH_AGENT");
+  use_instead_of(dir, agent);
   command.add_flag("--json", arguments->json, "Print the result as JSON");
   command.option_defaults()->always_capture_default();
   command

@@ -4,6 +4,7 @@
 #include <memory>
 #include <string>
 
+#include "cli/instead_of.h"
 #include "config/config.h"
 
 namespace larch::cli {
@@ -13,13 +14,15 @@ class ClusterOptions {
  public:
   static std::shared_ptr<ClusterOptions> add_to(CLI::App& command) {
     auto options = std::make_shared<ClusterOptions>();
-    command.add_option("--config", options->file_, "The cluster's configuration file")
-        ->type_name("FILE")
-        ->envname("LARCH_CONFIG")
-        ->capture_default_str();
-    command
-        .add_option("--dir", options->dir_, "The folder of a cluster from `larch up`, in place of --config")
-        ->type_name("DIR");
+    CLI::Option* file = command.add_option("--config", options->file_, "The cluster's configuration file")
+                            ->type_name("FILE")
+                            ->envname("LARCH_CONFIG")
+                            ->capture_default_str();
+    CLI::Option* dir = command
+                           .add_option("--dir", options->dir_,
+                                       "The folder of a cluster from `larch up`, in place of --config")
+                           ->type_name("DIR");
+    use_instead_of(dir, file);
     return options;
   }
 

@@ -174,6 +174,7 @@ void add_data_subcommands(CLI::App& larch) {
         ->envname("LARCH_AGENT")
         ->type_name("SOCKET")
         ->delimiter(',')
+        ->check([](const std::string& path) { return path.empty() ? "is empty" : ""; })
         ->allow_extra_args(false);
     command->add_option("--timeout", arguments->timeout_seconds, "Seconds to wait for each answer")
         ->check(CLI::Range(0.001, 1e6).description(""))

@@ -16,11 +16,26 @@ namespace {
 constexpr int kFailed = 1;
 constexpr int kBadUsage = 2;
 
+// CLI11 gives the environment to every subcommand, chosen or not. One that shares its variables with the
+// chosen one would overwrite what was typed, and a bad value would fail commands that have no use for it.
+void keep_environment_for_chosen(CLI::App& command) {
+  std::vector<std::pair<CLI::Option*, std::string>> names;
+  for (CLI::Option* option : command.get_options()) {
+    names.emplace_back(option, option->get_envname());
+    option->envname("");
+  }
+  command.preparse_callback([names](size_t /*words*/) {
+    for (const auto& [option, name] : names) option->envname(name);
+  });
+  for (CLI::App* below : command.get_subcommands({})) keep_environment_for_chosen(*below);
+}
+
 int run(int argc, char** argv) {
   CLI::App larch("Larch: a replicated database of M globals.", "larch");
   larch.set_version_flag("--version", LARCH_VERSION);
   larch.require_subcommand(1);
   for (const auto add : Subcommands::all()) add(larch);
+  keep_environment_for_chosen(larch);
   larch.footer("Exit codes: 0 done, 1 failed, 2 bad usage.");
   try {
     larch.parse(argc, argv);
