@@ -9,6 +9,7 @@
 #include <stdexcept>
 #include <string>
 #include <string_view>
+#include <tuple>
 #include <variant>
 #include <vector>
 
@@ -24,6 +25,10 @@ struct Malformed : std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
+template <class T>
+concept Record = requires(T& record) {
+  record.fields(std::ignore);
+};
 template <class T>
 concept Open = T::kOpen;
 
@@ -66,12 +71,11 @@ class Encoder {
     put(value.index());
     std::visit([this](const auto& held) { this->put(held); }, value);
   }
-  template <class T>
-  requires requires(const T& record) { record.fields(); }
+  template <Record T>
   void put(const T& record) {
     const size_t start = out_.size();
     if constexpr (Open<T>) out_.push_back('\0');
-    std::apply([&](const auto&... field) { (this->put(field), ...); }, record.fields());
+    record.fields([&](const auto&... field) { (this->put(field), ...); });
     if constexpr (Open<T>) put_length_at(start);
   }
 
@@ -140,15 +144,13 @@ class Decoder {
         [](Decoder& from, Variant& into) { from.get(into.template emplace<Ts>()); }...};
     kGetters[bounded(sizeof...(Ts) - 1)](*this, value);
   }
-  template <class T>
-  requires requires(T& record) { record.fields(); }
+  template <Record T>
   void get(T& record) {
     if constexpr (Open<T>) {
       Decoder inside(next<std::string_view>());
-      std::apply([&](auto&... field) { ((inside.done() ? void() : inside.get(field)), ...); },
-                 record.fields());
+      record.fields([&](auto&... field) { ((inside.done() ? void() : inside.get(field)), ...); });
     } else {
-      std::apply([&](auto&... field) { (this->get(field), ...); }, record.fields());
+      record.fields([&](auto&... field) { (this->get(field), ...); });
     }
   }
 

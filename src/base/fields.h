@@ -1,11 +1,16 @@
 #pragma once
 
-#include <tuple>
-
-// Names the members that base/codec.h stores, in their stored order.
-#define LARCH_FIELDS(...)                         \
-  auto fields() { return std::tie(__VA_ARGS__); } \
-  auto fields() const { return std::tie(__VA_ARGS__); }
+// Names the members that base/codec.h stores, in their stored order. As templates, these cost the compiler
+// nothing in a file that encodes nothing.
+#define LARCH_FIELDS(...)          \
+  template <class Visit>           \
+  void fields(Visit visit) {       \
+    visit(__VA_ARGS__);            \
+  }                                \
+  template <class Visit>           \
+  void fields(Visit visit) const { \
+    visit(__VA_ARGS__);            \
+  }
 
 // The same for a message that may gain members, at the end. A reader skips those that it doesn't know, and
 // leaves those that the writer didn't know at their defaults.

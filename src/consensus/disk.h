@@ -47,12 +47,12 @@ class Payload {
   bool empty() const { return view().empty(); }
   bool operator==(const Payload& other) const { return view() == other.view(); }
 
-  auto fields() const { return std::tuple(view()); }
+  void fields(auto visit) const { visit(view()); }
   // Only for the decoder, which gets a fresh string to fill.
-  auto fields() {
+  void fields(auto visit) {
     auto fresh = std::make_shared<std::string>();
     bytes_ = fresh;
-    return std::tie(*fresh);
+    visit(*fresh);
   }
 
  private:

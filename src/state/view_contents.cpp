@@ -14,7 +14,7 @@ ViewContents::ViewContents(Store& store, const Overlay& pending, std::vector<Mer
 Result ViewContents::answer(const Page& page) {
   const std::lock_guard lock(mutex_);
   std::optional<Result> result = take_ahead();
-  if (!result || !expected_ || expected_->fields() != page.fields()) result = evaluate(merged_, page);
+  if (!result || !expected_ || *expected_ != page) result = evaluate(merged_, page);
   expected_.reset();
   if (result->flag) expected_.emplace(page).after = result->key;
   return *std::move(result);

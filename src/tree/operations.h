@@ -72,6 +72,7 @@ struct Page {
   uint32_t limit = kMaxPageNodes;
   ViewId view;  // None reads live data.
   LARCH_FIELDS(root, scope, after, reverse, values, limit, view)
+  bool operator==(const Page&) const = default;
 };
 
 using Read = std::variant<Get, Data, Order, Query, Page>;

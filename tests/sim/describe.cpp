@@ -57,11 +57,10 @@ class Printer {
   void put(const std::variant<Ts...>& value) {
     std::visit([this](const auto& held) { this->put_named(held); }, value);
   }
-  template <class T>
-  requires requires(const T& record) { record.fields(); }
+  template <codec::Record T>
   void put(const T& record) {
     text_ += '{';
-    std::apply([&](const auto&... field) { ((this->put(field), text_ += ' '), ...); }, record.fields());
+    record.fields([&](const auto&... field) { ((this->put(field), text_ += ' '), ...); });
     if (text_.back() == ' ') text_.pop_back();
     text_ += '}';
   }

@@ -87,8 +87,8 @@ def test_malformed_frames_get_an_error_and_harm_nobody(cluster):
     for connection in (to_agent, to_leader):
         with connection() as unfinished:
             unfinished.sendall(PREAMBLE + struct.pack("<I", 1 << 20) + b"\x03")
-            for bad in (b"\xff" * 4, frame(b""), frame(b"\x80"), frame(b"\x03\x01"), frame(b"\x0c\x01\x01\x01"),
-                        frame(b"\x0c" + b"\xff" * 20)):
+            for bad in (b"\xff" * 4, frame(b""), frame(b"\x80"), frame(b"\x03\x01"),
+                        frame(b"\x0c\x01\x01\x01"), frame(b"\x0c" + b"\xff" * 20)):
                 assert b"malformed frame" in exchange(connection(), PREAMBLE + bad), bad
             assert exchange(connection(), b"LARCH\r\n\x63") == PREAMBLE
             cluster.client("incr", "^N")
