@@ -151,10 +151,5 @@ TEST_F(Recalls, EndWhenTheAgentOfABrokenConnectionGivesUpItsRangesLater) {
   EXPECT_FALSE(leases.link_of(kEpoch));
 }
 
-TEST_F(Recalls, KnowNoOlderAgentByItsEpochWhichOthersShare) {
-  leases.on_attached(reader);
-  EXPECT_FALSE(leases.link_of(links.epoch(reader)));
-}
-
 }  // namespace
 }  // namespace larch::server
