@@ -7,15 +7,15 @@ namespace larch::capi {
 namespace {
 
 static_assert(LARCH_NO_VALUE == static_cast<int>(Test::no_value) &&
-              LARCH_ABSENT == static_cast<int>(last_value(Test{})));
+              LARCH_ABSENT == static_cast<int>(Test::absent));
 
 std::string string_of(larch_bytes bytes) { return std::string(view_of(bytes)); }
 
 Key key_of(larch_ref ref) {
   if (ref.count == 0) return {};
   const std::string_view name = view_of(ref.parts[0]);
-  // A zero would end the name, and the rest would pass for subscripts.
-  if (name.find('\0') != std::string_view::npos) throw Error(Status::invalid, "a name holds a zero byte");
+  // A zero would end the name, and the rest would pass for subscripts. No request accepts an empty name.
+  if (name.find('\0') != std::string_view::npos) return Key::of("");
   Key key = Key::of(name);
   for (const larch_bytes subscript : std::span(ref.parts, ref.count).subspan(1))
     key.append(view_of(subscript));
@@ -162,6 +162,11 @@ larch_call* larch_atomic(larch_session* session, const larch_condition* conditio
     }
     return group;
   });
+}
+
+larch_call* larch_commit(larch_session* block) {
+  return larch::capi::start(block->origin,
+                            [&](larch_call& call) { call.ticket.emplace(block->session->start_commit()); });
 }
 
 larch_call* larch_lock(larch_session* session, const larch_ref* names, size_t count, larch_lock_mode mode,

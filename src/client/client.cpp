@@ -3,6 +3,7 @@
 #include <csignal>
 #include <thread>
 
+#include "client/atomic_block.h"
 #include "client/driver.h"
 #include "client/walk.h"
 
@@ -75,14 +76,6 @@ class SessionLink {
   Driver& driver() { return connection_->driver(); }
   client::SessionHandle& handle() { return *handle_; }
 
-  void start(Call call, Callback done) {
-    if (auto* read = std::get_if<Read>(&call)) {
-      handle_->read(std::move(*read), std::move(done));
-    } else {
-      handle_->execute(std::move(std::get<Command>(call)), std::move(done));
-    }
-  }
-
   // Hands `start` a callback, and waits for its result.
   template <class Start>
   Result await(Driver::Guard& guard, const Start& start) {
@@ -123,21 +116,50 @@ Session Client::open(SessionOptions options) {
   return session;
 }
 
+void Session::begin(Call call, Callback done) {
+  auto* read = std::get_if<Read>(&call);
+  if (block_ && read != nullptr) {
+    block_->read(std::move(*read), std::move(done));
+  } else if (block_) {
+    done(block_->write(std::get<Command>(std::move(call))));
+  } else if (read != nullptr) {
+    link_->handle().read(std::move(*read), std::move(done));
+  } else {
+    link_->handle().execute(std::get<Command>(std::move(call)), std::move(done));
+  }
+}
+
 Result Session::read(Read read) {
   Driver::Guard guard = link_->driver().guard();
-  if (std::optional<Result> cached = link_->handle().try_read(read)) return std::move(*cached);
-  return link_->await(guard, [&](Callback done) { link_->handle().read(std::move(read), std::move(done)); });
+  if (auto cached = block_ ? std::nullopt : link_->handle().try_read(read)) return std::move(*cached);
+  return link_->await(guard, [&](Callback done) { begin(std::move(read), std::move(done)); });
 }
 
 std::optional<Result> Session::try_read(const Read& read) {
   const Driver::Guard guard = link_->driver().guard();
-  return link_->handle().try_read(read);
+  return block_ ? std::nullopt : link_->handle().try_read(read);
 }
 
 Result Session::execute(Command command) {
   Driver::Guard guard = link_->driver().guard();
-  return link_->await(guard,
-                      [&](Callback done) { link_->handle().execute(std::move(command), std::move(done)); });
+  return link_->await(guard, [&](Callback done) { begin(std::move(command), std::move(done)); });
+}
+
+Session Session::atomic_block() {
+  const Driver::Guard guard = link_->driver().guard();
+  if (block_) return *this;
+  Session handle(link_);
+  handle.block_ = std::make_shared<AtomicBlock>(link_->handle());
+  return handle;
+}
+
+Ticket Session::start_commit() {
+  Ticket ticket(link_->driver(), link_);
+  const Driver::Guard guard = link_->driver().guard();
+  if (!block_) throw Error(Status::invalid, "only an atomic block can be committed");
+  link_->handle().check_room(1);
+  block_->commit(ticket.completion());
+  return ticket;
 }
 
 std::vector<Result> Session::pipeline(std::vector<Call> calls) {
@@ -145,15 +167,14 @@ std::vector<Result> Session::pipeline(std::vector<Call> calls) {
   Driver::Guard guard = driver.guard();
   driver.check_may_block();
   link_->handle().check_room(calls.size());
-  std::vector<Result> results;
-  results.reserve(calls.size());
+  std::vector<Result> results(calls.size());
   Driver::Waiter waiter{.unanswered = calls.size()};
-  const Callback collect = [&](Result result) {
-    results.push_back(std::move(result));
+  const auto collect = [&](size_t position, Result result) {
+    results[position] = std::move(result);
     driver.answer(waiter);
   };
-  for (Call& call : calls)
-    link_->start(std::move(call), [&collect](Result result) { collect(std::move(result)); });
+  for (size_t i = 0; i < calls.size(); ++i)
+    begin(std::move(calls[i]), [&collect, i](Result result) { collect(i, std::move(result)); });
   driver.wait(guard, waiter);
   return results;
 }
@@ -161,19 +182,19 @@ std::vector<Result> Session::pipeline(std::vector<Call> calls) {
 void Session::submit(Call call, Callback done) {
   const Driver::Guard guard = link_->driver().guard();
   link_->handle().check_room(1);
-  link_->start(std::move(call),
-               link_->driver().deferred([link = link_, done = std::move(done)](Result result) mutable {
-                 // First, so that a program that ends on this result waits for the client's thread.
-                 link.reset();
-                 if (done) done(std::move(result));
-               }));
+  begin(std::move(call),
+        link_->driver().deferred([link = link_, done = std::move(done)](Result result) mutable {
+          // First, so that a program that ends on this result waits for the client's thread.
+          link.reset();
+          if (done) done(std::move(result));
+        }));
 }
 
 Ticket Session::start(Call call) {
   Ticket ticket(link_->driver(), link_);
   const Driver::Guard guard = link_->driver().guard();
   link_->handle().check_room(1);
-  link_->start(std::move(call), ticket.completion());
+  begin(std::move(call), ticket.completion());
   return ticket;
 }
 
@@ -183,7 +204,7 @@ void Session::cancel_lock() {
 }
 
 void Session::close() {
-  Result result = execute(CloseSession{});
+  Result result = Session(link_).execute(CloseSession{});
   if (result.status != Status::expired) or_throw(std::move(result));
 }
 
@@ -203,9 +224,11 @@ SessionState Session::state() const {
 }
 
 struct Walk::State {
-  State(std::shared_ptr<SessionLink> session, Page pages) : link(std::move(session)) {
+  State(std::shared_ptr<SessionLink> session, const std::shared_ptr<AtomicBlock>& block, Page pages)
+      : link(std::move(session)) {
     const Driver::Guard guard = link->driver().guard();
-    walk = std::make_unique<AsyncWalk>(link->handle(), std::move(pages));
+    walk = block ? std::make_unique<AsyncWalk>(block, std::move(pages))
+                 : std::make_unique<AsyncWalk>(link->handle(), std::move(pages));
   }
   ~State() {
     if (link->driver().inherited()) {
@@ -225,7 +248,9 @@ struct Walk::State {
   std::optional<Nodes::Iterator> place;
 };
 
-Walk Session::walk(Page pages) { return Walk(std::make_shared<Walk::State>(link_, std::move(pages))); }
+Walk Session::walk(Page pages) {
+  return Walk(std::make_shared<Walk::State>(link_, block_, std::move(pages)));
+}
 
 std::optional<Nodes> Walk::next_page() {
   SessionLink& link = *state_->link;

@@ -14,6 +14,7 @@
 // A call that fails throws larch::Error, unless it returns a Result.
 namespace larch {
 
+class AtomicBlock;
 class Connection;
 class SessionLink;
 
@@ -82,6 +83,14 @@ class Session {
   // The sum of each Increment, or none if a condition failed.
   std::optional<std::vector<std::string>> atomic(Atomic group);
 
+  // A handle on this session for one serializable block. Its writes are held back, and an increment returns
+  // "". Its reads and walks see those writes, and become conditions. It refuses merges and lock calls. Blocks
+  // don't nest: on such a handle, this returns the same block.
+  Session atomic_block();
+  // On that handle: applies the writes unless an answer that it read has changed. Returns as atomic() does.
+  std::optional<std::vector<std::string>> commit();
+  Ticket start_commit();
+
   // None if the time ran out.
   std::optional<Grant> lock(std::vector<Key> names, Timeout timeout = {},
                             LockMode mode = LockMode::exclusive);
@@ -116,7 +125,10 @@ class Session {
  private:
   friend class Client;
   explicit Session(std::shared_ptr<SessionLink> link) : link_(std::move(link)) {}
+  void begin(Call call, Callback done);  // Under the driver's guard.
+
   std::shared_ptr<SessionLink> link_;
+  std::shared_ptr<AtomicBlock> block_;
 };
 
 // Unlocks when it goes out of scope.

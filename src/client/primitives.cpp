@@ -4,6 +4,17 @@
 #include "client/client.h"
 
 namespace larch {
+namespace {
+
+std::optional<std::vector<std::string>> sums_of(Result group) {
+  if (group.status == Status::condition_failed) return std::nullopt;
+  const Nodes nodes = or_throw(std::move(group)).nodes;
+  std::vector<std::string> sums;
+  for (const NodeView& sum : nodes) sums.emplace_back(sum.value);
+  return sums;
+}
+
+}  // namespace
 
 std::optional<std::string> Session::get(Key key) { return or_throw(read(Get{std::move(key)})).value; }
 
@@ -36,13 +47,10 @@ std::string Session::increment(Key key, std::string by) {
 }
 
 std::optional<std::vector<std::string>> Session::atomic(Atomic group) {
-  Result result = execute(std::move(group));
-  if (result.status == Status::condition_failed) return std::nullopt;
-  const Nodes nodes = or_throw(std::move(result)).nodes;
-  std::vector<std::string> sums;
-  for (const NodeView& sum : nodes) sums.emplace_back(sum.value);
-  return sums;
+  return sums_of(execute(std::move(group)));
 }
+
+std::optional<std::vector<std::string>> Session::commit() { return sums_of(start_commit().take({}).value()); }
 
 std::optional<Grant> Session::lock(std::vector<Key> names, Timeout timeout, LockMode mode) {
   Result result = execute(Lock{std::move(names), mode, timeout});

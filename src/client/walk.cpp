@@ -3,20 +3,31 @@
 #include <deque>
 #include <utility>
 
+#include "client/atomic_block.h"
+
 namespace larch {
 
-class AsyncWalk::State : public std::enable_shared_from_this<State> {
+class AsyncWalk::Source {
  public:
-  State(AsyncSession& session, Page pages) : session_(session), next_(std::move(pages)) { next_.view = {}; }
+  virtual ~Source() = default;
+  virtual void take(Callback done) = 0;
+  virtual void stop() = 0;
+};
 
-  void start() { ask(next_, &State::on_live_page); }
+class AsyncWalk::FromView final : public Source, public std::enable_shared_from_this<FromView> {
+ public:
+  FromView(AsyncSession& session, Page pages) : session_(session), next_(std::move(pages)) {
+    next_.view = {};
+  }
 
-  void take(Callback done) {
+  void start() { ask(next_, &FromView::on_live_page); }
+
+  void take(Callback done) override {
     taker_ = std::move(done);
     progress();
   }
 
-  void stop() {
+  void stop() override {
     taker_ = nullptr;
     finish({});
   }
@@ -24,7 +35,7 @@ class AsyncWalk::State : public std::enable_shared_from_this<State> {
  private:
   static constexpr size_t kPagesAhead = 4;
 
-  Callback resume(void (State::*step)(Result)) {
+  Callback resume(void (FromView::*step)(Result)) {
     busy_ = true;
     return [self = shared_from_this(), step](Result result) {
       self->busy_ = false;
@@ -32,7 +43,7 @@ class AsyncWalk::State : public std::enable_shared_from_this<State> {
       self->progress();
     };
   }
-  void ask(const Page& page, void (State::*step)(Result)) { session_.read(page, resume(step)); }
+  void ask(const Page& page, void (FromView::*step)(Result)) { session_.read(page, resume(step)); }
 
   void on_live_page(Result page) {
     if (finished_) return;
@@ -43,7 +54,7 @@ class AsyncWalk::State : public std::enable_shared_from_this<State> {
     }
   }
 
-  void open_view() { session_.execute(OpenView{}, resume(&State::on_view)); }
+  void open_view() { session_.execute(OpenView{}, resume(&FromView::on_view)); }
 
   // A step that is `aborted` was only queued behind a lock call of the walker's, so it is made again.
   void on_view(Result view) {
@@ -86,7 +97,7 @@ class AsyncWalk::State : public std::enable_shared_from_this<State> {
     } else if (taker_ && finished_) {
       page = failure_;
     }
-    if (!finished_ && !busy_ && ready_.size() < kPagesAhead) ask(next_, &State::on_page);
+    if (!finished_ && !busy_ && ready_.size() < kPagesAhead) ask(next_, &FromView::on_page);
     if (page) std::exchange(taker_, nullptr)(std::move(*page));
   }
 
@@ -99,16 +110,58 @@ class AsyncWalk::State : public std::enable_shared_from_this<State> {
   bool finished_ = false;
 };
 
-AsyncWalk::AsyncWalk(AsyncSession& session, Page pages)
-    : state_(std::make_shared<State>(session, std::move(pages))) {
-  state_->start();
+// Every page becomes a condition, so they start small and none is read ahead: a loop may stop early.
+class AsyncWalk::FromBlock final : public Source, public std::enable_shared_from_this<FromBlock> {
+ public:
+  FromBlock(std::shared_ptr<AtomicBlock> block, Page pages)
+      : block_(std::move(block)), writes_(block_->writes()), longest_(pages.limit), next_(std::move(pages)) {
+    next_.view = {};
+    next_.limit = std::min(longest_, kFirstPage);
+  }
+
+  void take(Callback done) override {
+    if (finished_) return done({});
+    block_->read_after(writes_, next_, [self = shared_from_this(), done = std::move(done)](Result page) {
+      if (self->stopped_) return;
+      self->advance(page);
+      done(std::move(page));
+    });
+  }
+
+  void stop() override { stopped_ = true; }
+
+ private:
+  static constexpr uint32_t kFirstPage = 16;
+
+  void advance(const Result& page) {
+    if (!page.ok()) return;
+    finished_ = !page.flag;
+    next_.after = page.key;
+    next_.limit = std::min(longest_, next_.limit * 4);
+  }
+
+  const std::shared_ptr<AtomicBlock> block_;
+  const size_t writes_;
+  const uint32_t longest_;
+  Page next_;
+  bool finished_ = false;
+  bool stopped_ = false;
+};
+
+AsyncWalk::AsyncWalk(AsyncSession& session, Page pages) {
+  const auto source = std::make_shared<FromView>(session, std::move(pages));
+  source->start();
+  source_ = source;
 }
 
-AsyncWalk::~AsyncWalk() { state_->stop(); }
+AsyncWalk::AsyncWalk(std::shared_ptr<AtomicBlock> block, Page pages)
+    : source_(std::make_shared<FromBlock>(std::move(block), std::move(pages))) {}
+
+AsyncWalk::~AsyncWalk() { source_->stop(); }
 
 void AsyncWalk::next(Callback done) {
-  const std::shared_ptr<State> state = state_;  // The callback may destroy this walk.
-  state->take(std::move(done));
+  const std::shared_ptr<Source> source = source_;  // The callback may destroy this walk.
+  source->take(std::move(done));
 }
 
 }  // namespace larch

@@ -7,6 +7,8 @@
 
 namespace larch {
 
+class AtomicBlock;
+
 // Reads a subtree or a node's children as they were at one instant, page by page, reading ahead.
 // Most walks fit in one page of live data. A longer one opens a view and starts again on that.
 // It is used on the client's loop, and the session must outlive it.
@@ -14,6 +16,9 @@ class AsyncWalk {
  public:
   // `pages.limit` is the size of each page, and `pages.after` where to start. `pages.view` is ignored.
   AsyncWalk(AsyncSession& session, Page pages);
+  // In an atomic block, whose commit vouches for the instant. It sees the writes that the block has made so
+  // far.
+  AsyncWalk(std::shared_ptr<AtomicBlock> block, Page pages);
   ~AsyncWalk();  // Closes the view. No callback follows.
   AsyncWalk(const AsyncWalk&) = delete;
   AsyncWalk& operator=(const AsyncWalk&) = delete;
@@ -23,8 +28,10 @@ class AsyncWalk {
   void next(Callback done);
 
  private:
-  class State;
-  std::shared_ptr<State> state_;
+  class Source;
+  class FromView;
+  class FromBlock;
+  std::shared_ptr<Source> source_;
 };
 
 }  // namespace larch

@@ -1,6 +1,7 @@
 #include "state/prefetch.h"
 
 #include "base/overloaded.h"
+#include "tree/range_condition.h"
 
 namespace larch::state {
 namespace {
@@ -25,26 +26,35 @@ void touch(Reader& store, const Update& update) {
   }
 }
 
-void touch(Reader& store, const Condition& condition) {
-  if (condition.test == Test::exists || condition.test == Test::absent) {
+void touch(Reader& store, const Condition& condition, size_t& bytes_read) {
+  if (condition.test == Test::same_answer) {
+    if (!RangeCondition::of(condition).holds(store, bytes_read)) throw Error(Status::condition_failed, {});
+  } else if (condition.test == Test::exists || condition.test == Test::absent) {
     touch_subtree(store, condition.key, {});
   } else {
     store.get(condition.key.bytes);
   }
 }
 
+void touch(Reader& store, const Atomic& atomic) {
+  try {
+    check(atomic);
+    size_t bytes_read = 0;
+    for (const Condition& condition : atomic.conditions) touch(store, condition, bytes_read);
+    for (const Update& update : atomic.updates) touch(store, update);
+  } catch (const Error&) {
+    // The applier will most likely stop there too.
+  }
+}
+
 }  // namespace
 
 void prefetch(Reader& store, const Command& command, const Options& options) {
-  std::visit(Overloaded{[&](const Update& update) { touch(store, update); },
-                        [&](const Merge& merge) { touch_subtree(store, merge.source, options.small_merge); },
-                        [&](const Atomic& atomic) {
-                          if (atomic.conditions.size() + atomic.updates.size() > kMaxAtomicSteps) return;
-                          for (const Condition& condition : atomic.conditions) touch(store, condition);
-                          for (const Update& update : atomic.updates) touch(store, update);
-                        },
-                        [](const auto& /*reads_nothing*/) {}},
-             command);
+  std::visit(
+      Overloaded{[&](const Update& update) { touch(store, update); },
+                 [&](const Merge& merge) { touch_subtree(store, merge.source, options.small_merge); },
+                 [&](const Atomic& atomic) { touch(store, atomic); }, [](const auto& /*reads_nothing*/) {}},
+      command);
 }
 
 }  // namespace larch::state

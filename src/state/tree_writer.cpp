@@ -4,10 +4,12 @@
 
 #include <utility>
 
+#include "tree/range_condition.h"
+
 namespace larch::state {
 namespace {
 
-bool holds(const Condition& condition, Reader& tree) {
+bool holds(const Condition& condition, Reader& tree, size_t& bytes_read) {
   const std::string& key = condition.key.bytes;
   switch (condition.test) {
     case Test::equals:
@@ -20,6 +22,8 @@ bool holds(const Condition& condition, Reader& tree) {
       return tree.cursor(Span::subtree(condition.key))->seek(key);
     case Test::absent:
       return !tree.cursor(Span::subtree(condition.key))->seek(key);
+    case Test::same_answer:
+      return RangeCondition::of(condition).holds(tree, bytes_read);
   }
   return false;
 }
@@ -49,8 +53,9 @@ Result TreeWriter::apply(Update&& update) {
 }
 
 Result TreeWriter::apply(Atomic&& atomic, Reader& tree) {
+  size_t bytes_read = 0;
   for (size_t position = 0; position < atomic.conditions.size(); ++position) {
-    if (holds(atomic.conditions[position], tree)) continue;
+    if (holds(atomic.conditions[position], tree, bytes_read)) continue;
     return {Status::condition_failed, fmt::format("condition {} does not hold", position), position};
   }
   // Apart at first, since a later update may yet pass a limit.

@@ -1,1 +1,1 @@
-larch_library(tree larch_base)
+larch_library(tree larch_base dep_xxhash)

@@ -4,6 +4,7 @@
 
 #include "base/overloaded.h"
 #include "tree/operations.h"
+#include "tree/range_condition.h"
 #include "tree/subscript.h"
 
 namespace larch {
@@ -111,8 +112,13 @@ void check(const Merge& merge) {
 void check(const Atomic& atomic) {
   check_limit("the atomic group", atomic.conditions.size() + atomic.updates.size(), "steps", kMaxAtomicSteps);
   size_t bytes = 0;
+  size_t nodes = 0;
   for (const Condition& condition : atomic.conditions) {
-    check_node(condition.key.bytes);
+    if (condition.test == Test::same_answer) {
+      nodes += RangeCondition::of(condition).nodes();
+    } else {
+      check_node(condition.key.bytes);
+    }
     check_value(condition.value);
     bytes += condition.key.bytes.size() + condition.value.size();
   }
@@ -120,6 +126,7 @@ void check(const Atomic& atomic) {
     check(update);
     bytes += key_of(update).bytes.size() + argument_bytes(update);
   }
+  check_limit("the atomic group", nodes, "nodes in its range conditions", kMaxConditionNodes);
   check_limit("the atomic group", bytes, "bytes of keys and values", kMaxAtomicBytes);
 }
 

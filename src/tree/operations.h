@@ -124,10 +124,11 @@ enum class Test : uint8_t {
   equals,
   has_value,
   no_value,
-  exists,
-  absent
-};  // The last two: $DATA is not 0, is 0.
-constexpr Test last_value(Test /*any*/) { return Test::absent; }
+  exists,       // $DATA is not 0.
+  absent,       // It is 0.
+  same_answer,  // Made by same_answer(), in tree/range_condition.h.
+};
+constexpr Test last_value(Test /*any*/) { return Test::same_answer; }
 
 struct Condition {
   Key key;

@@ -2,7 +2,8 @@
 
 from . import aio
 from ._atomic import Atomic
-from ._types import Grant, Number, Ref, Subscript, Tree, Value
+from ._grant import Grant
+from ._types import Number, Ref, Subscript, Tree, Value
 from .errors import (Aborted, ConditionFailed, Deadlock, Error, Expired, Invalid, LimitExceeded, LockTimeout,
                      OutcomeUnknown, Retryable, Unavailable, ViewLost)
 from .node import Node

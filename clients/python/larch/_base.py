@@ -10,7 +10,7 @@ from collections.abc import Iterable
 from typing import Any, Generic, Literal, Self, TypeVar
 
 from . import _native
-from ._atomic import block_of, open_blocks
+from ._atomic import PendingSum, block_of, open_blocks
 from ._types import WALK_CHILDREN, WALK_NO_VALUES, WALK_REVERSE
 from ._types import Call, Ref, Subscript, Update, Value
 from .errors import Error, Invalid, Unavailable
@@ -69,20 +69,18 @@ class BaseSession:
         """While it is "in_doubt", the lease may have run out, and the locks with it."""
         return _STATES[self._handle.state()]
 
+    def _here(self) -> _native.Session:
+        """The handle for a read or an update: that of this thread's or task's atomic block, if it has one."""
+        return (block_of(self._handle) or self._handle) if open_blocks.get() else self._handle
+
     def _get(self, ref: Ref) -> Call[bytes | None]:
-        if open_blocks.get() and (block := block_of(self._handle)):
-            return block._get(self._handle, ref)
-        return self._handle.get(ref)
+        return self._here().get(ref)
 
     def _apply(self, update: Update) -> Call[Any]:
-        block = block_of(self._handle)
-        return block._apply(update) if block else self._handle.apply(update)
+        return self._here().apply(update)
 
     def _apply_together(self, updates: Iterable[Update]) -> Call[Any]:
-        updates = tuple(updates)
-        if updates and (block := block_of(self._handle)):
-            return [block._apply(update) for update in updates][-1]
-        return self._handle.atomic((), updates)
+        return self._here().atomic((), tuple(updates))
 
     def _outside_atomic(self) -> _native.Session:
         """The handle, for a request that would overtake the writes of an open block."""
@@ -151,6 +149,10 @@ class BaseNode(Generic[SessionT]):
 
 def as_ref(parts: Value | Ref) -> Ref:
     return parts if isinstance(parts, tuple) else (parts,)
+
+
+def as_sum(answer: Any) -> Any:
+    return PendingSum() if answer is None else answer
 
 
 def as_text(value: bytes | None) -> str | None:

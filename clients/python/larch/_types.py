@@ -1,7 +1,6 @@
 """The package's types, and the numbers that larch.h gives to updates, tests and walks."""
 
 from collections.abc import Mapping
-from dataclasses import dataclass
 from decimal import Decimal
 from typing import Any, Protocol, TypeVar
 
@@ -34,11 +33,3 @@ class Call(Protocol[T]):
 
     def ready(self) -> bool:
         """Whether the answer is known to be here. This leaves the sending to whoever waits."""
-
-
-@dataclass(frozen=True)
-class Grant:
-    """A lock that was granted."""
-
-    fence: int  # Rises with each grant.
-    after_expiry: bool  # The last holder's session expired, so its work may be half done.

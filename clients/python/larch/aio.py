@@ -9,11 +9,12 @@ from contextlib import asynccontextmanager, suppress
 from typing import Any, Literal, Self
 
 from ._atomic import Atomic, gathering
-from ._base import DEFAULT_TIMEOUT, BaseNode, BaseSession, Names, Socket, as_ref, as_text, walk_flags
+from ._base import DEFAULT_TIMEOUT, BaseNode, BaseSession, Names, Socket, as_ref, as_sum, as_text, walk_flags
+from ._grant import Grant, LockCall
 from ._inbox import answer, answer_to_read, until_ended
 from ._trees import batches, flatten, nest
 from ._types import INCREMENT, KILL, SET, SET_EXTRACT, SET_PIECE, ZKILL
-from ._types import Call, Grant, Number, Ref, Subscript, Tree, Value
+from ._types import Call, Number, Ref, Subscript, Tree, Value
 from .errors import Expired, LockTimeout
 
 __all__ = ["Node", "Session", "connect"]
@@ -37,13 +38,13 @@ class Session(BaseSession):
         return [await answer(call) for call in [self._get(ref) for ref in refs]]
 
     async def data(self, ref: Ref) -> int:
-        return await answer_to_read(self._handle.data(ref))
+        return await answer_to_read(self._here().data(ref))
 
     async def order(self, ref: Ref, reverse: bool = False) -> Subscript | None:
-        return await answer_to_read(self._handle.order(ref, reverse))
+        return await answer_to_read(self._here().order(ref, reverse))
 
     async def query(self, ref: Ref, reverse: bool = False) -> tuple[Subscript, ...] | None:
-        return await answer_to_read(self._handle.query(ref, reverse))
+        return await answer_to_read(self._here().query(ref, reverse))
 
     async def walk(
         self,
@@ -54,7 +55,7 @@ class Session(BaseSession):
         values: bool = True,
         after: Ref = (),
     ) -> AsyncIterator[tuple[tuple[Subscript, ...], Any]]:
-        walk = self._handle.walk(ref, after, walk_flags(children, reverse, values))
+        walk = self._here().walk(ref, after, walk_flags(children, reverse, values))
         more = True
         while more:
             nodes, more = await answer(walk.next_page())
@@ -73,7 +74,7 @@ class Session(BaseSession):
         await answer(self._apply((SET_EXTRACT, ref, value, b"", first, first if last is None else last)))
 
     async def increment(self, ref: Ref, by: Value = 1) -> Number:
-        total: Number = await answer(self._apply((INCREMENT, ref, by)))
+        total: Number = as_sum(await answer(self._apply((INCREMENT, ref, by))))
         return total
 
     async def kill(self, ref: Ref) -> None:
@@ -87,15 +88,17 @@ class Session(BaseSession):
 
     @asynccontextmanager
     async def atomic(self) -> AsyncIterator[Atomic]:
-        with gathering(self._handle) as block:
+        with gathering(self._handle) as (block, handle):
             yield block
-        for read in block._reads.values():
-            await until_ended(read)
-        block.sums = await answer(block._commit(self._handle))
+        block.sums = await answer(handle.commit())
 
-    async def lock(
-        self, ref: Names, timeout: float | None = None, *, shared: bool = False
-    ) -> Grant | Literal[False]:
+    def lock(self, ref: Names, timeout: float | None = None, *, shared: bool = False) -> LockCall:
+        names: Names = list(ref) if isinstance(ref, list) else ref
+        return LockCall(
+            self._wait_for_lock(names, timeout, shared), lambda: self.unlock(names, shared=shared), timeout
+        )
+
+    async def _wait_for_lock(self, ref: Names, timeout: float | None, shared: bool) -> Grant | Literal[False]:
         async with self._one_wait:
             call = self._lock(ref, timeout, shared)
             try:
@@ -154,6 +157,13 @@ class Node(BaseNode[Session]):
     async def set(self, value: Value) -> None:
         await self._session.set(self._ref, value)
 
+    async def exists(self) -> bool:
+        """Whether the node has a value or descendants."""
+        return await self._session.data(self._ref) != 0
+
+    def __bool__(self) -> bool:
+        raise TypeError("an asyncio node has no truth value: await node.exists()")
+
     async def has_value(self) -> bool:
         return await self._session.data(self._ref) % 10 == 1
 
@@ -171,13 +181,8 @@ class Node(BaseNode[Session]):
 
     @asynccontextmanager
     async def lock(self, timeout: float | None = None, *, shared: bool = False) -> AsyncIterator[Grant]:
-        grant = await self._session.lock(self._ref, timeout, shared=shared)
-        if not grant:
-            raise LockTimeout(f"the lock was not granted within {timeout} s")
-        try:
+        async with self._session.lock(self._ref, timeout, shared=shared) as grant:
             yield grant
-        finally:
-            await self._session.unlock(self._ref, shared=shared)
 
     async def children(self, reverse: bool = False) -> AsyncIterator["Node"]:
         async for ref, _ in self._session.walk(self._ref, children=True, reverse=reverse, values=False):

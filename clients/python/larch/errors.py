@@ -34,7 +34,7 @@ class Aborted(Retryable):
 
 
 class LockTimeout(Retryable, TimeoutError):
-    """`with node.lock(timeout=...)` ran out of time."""
+    """The lock of a `with` block ran out of time."""
 
 
 class Deadlock(Error):

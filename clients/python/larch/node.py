@@ -5,9 +5,9 @@ from contextlib import contextmanager
 from typing import TYPE_CHECKING, Any
 
 from ._base import BaseNode, as_text
+from ._grant import Grant, timed_out
 from ._trees import batches, flatten, nest
-from ._types import KILL, Grant, Number, Ref, Subscript, Tree, Value
-from .errors import LockTimeout
+from ._types import KILL, Number, Ref, Subscript, Tree, Value
 
 if TYPE_CHECKING:
     from .session import Session  # noqa: F401 (named in a string)
@@ -61,11 +61,9 @@ class Node(BaseNode["Session"]):
         """Hold the subtree's lock for a `with` block. Raises LockTimeout if `timeout` seconds pass first."""
         grant = self._session.lock(self._ref, timeout, shared=shared)
         if not grant:
-            raise LockTimeout(f"the lock was not granted within {timeout} s")
-        try:
+            raise timed_out(timeout)
+        with grant:
             yield grant
-        finally:
-            self._session.unlock(self._ref, shared=shared)
 
     def children(self, reverse: bool = False) -> Iterator["Node"]:
         for ref, _ in self._session.walk(self._ref, children=True, reverse=reverse, values=False):
@@ -101,6 +99,10 @@ class Node(BaseNode["Session"]):
 
     def __delitem__(self, subscripts: Value | Ref) -> None:
         self[subscripts].kill()
+
+    def __bool__(self) -> bool:
+        """Whether the node has a value or descendants."""
+        return self._session.data(self._ref) != 0
 
     def __contains__(self, subscripts: Value | Ref) -> bool:
         return self._session.data(self[subscripts]._ref) != 0

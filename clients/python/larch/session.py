@@ -1,14 +1,16 @@
 """The blocking session."""
 
+import sys
 import threading
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager, suppress
 from typing import Any, Literal, Self
 
 from ._atomic import Atomic, gathering
-from ._base import DEFAULT_TIMEOUT, BaseSession, Names, Socket, as_ref, walk_flags
+from ._base import DEFAULT_TIMEOUT, BaseSession, Names, Socket, as_ref, as_sum, walk_flags
+from ._grant import Grant, is_subject_of_with, timed_out
 from ._types import INCREMENT, KILL, SET, SET_EXTRACT, SET_PIECE, ZKILL
-from ._types import Call, Grant, Number, Ref, Subscript, Tree, Value
+from ._types import Call, Number, Ref, Subscript, Tree, Value
 from .errors import Expired, LockTimeout
 from .node import Node
 
@@ -41,15 +43,15 @@ class Session(BaseSession):
 
     def data(self, ref: Ref) -> int:
         """1 if the node has a value, plus 10 if it has descendants."""
-        return self._handle.data(ref).result()
+        return self._here().data(ref).result()
 
     def order(self, ref: Ref, reverse: bool = False) -> Subscript | None:
         """The next sibling's subscript, or None. A last subscript of "" starts at either end."""
-        return self._handle.order(ref, reverse).result()
+        return self._here().order(ref, reverse).result()
 
     def query(self, ref: Ref, reverse: bool = False) -> tuple[Subscript, ...] | None:
         """The next reference with a value in the same global, or None."""
-        return self._handle.query(ref, reverse).result()
+        return self._here().query(ref, reverse).result()
 
     def walk(
         self,
@@ -61,7 +63,7 @@ class Session(BaseSession):
         after: Ref = ()
     ) -> Iterator[tuple[tuple[Subscript, ...], Any]]:
         """(reference, value) for each node with a value, or for each child, as they were at one instant."""
-        walk = self._handle.walk(ref, after, walk_flags(children, reverse, values))
+        walk = self._here().walk(ref, after, walk_flags(children, reverse, values))
         more = True
         while more:
             nodes, more = walk.next_page().result()
@@ -82,7 +84,7 @@ class Session(BaseSession):
 
     def increment(self, ref: Ref, by: Value = 1) -> Number:
         """Add to the node and return the sum."""
-        total: Number = self._apply((INCREMENT, ref, by)).result()
+        total: Number = as_sum(self._apply((INCREMENT, ref, by)).result())
         return total
 
     def kill(self, ref: Ref) -> None:
@@ -99,20 +101,26 @@ class Session(BaseSession):
 
     @contextmanager
     def atomic(self) -> Iterator[Atomic]:
-        """Apply the block's writes together at its end, unless a value that it got has changed by then."""
-        with gathering(self._handle) as block:
+        """Apply the block's writes together at its end, unless anything that it read has changed by then."""
+        with gathering(self._handle) as (block, handle):
             yield block
-        block.sums = block._commit(self._handle).result()
+        block.sums = handle.commit().result()
 
     def lock(
         self, ref: Names, timeout: float | None = None, *, shared: bool = False
     ) -> Grant | Literal[False]:
-        """Lock a subtree, or a list of them all at once. False if `timeout` seconds pass first."""
+        """Lock a subtree, or a list of them all at once. False if `timeout` seconds pass first.
+
+        `with db.lock(...):` holds it for the block, and raises LockTimeout in place of False.
+        """
+        names: Names = list(ref) if isinstance(ref, list) else ref
         with self._one_wait:
             call = self._lock(ref, timeout, shared)
             try:
-                return Grant(*call.result())
+                return Grant(*call.result(), lambda: self.unlock(names, shared=shared))
             except LockTimeout:
+                if is_subject_of_with(sys._getframe(1)):
+                    raise timed_out(timeout) from None
                 return False
             except BaseException:  # Such as Ctrl-C, after which the lock must not be granted unseen.
                 self._withdraw(call, ref, shared)

@@ -33,6 +33,11 @@ Object open_session(PyObject* self, Args args) {
       Session(larch_session_open(Boxed<Client>::of(self).get(), integer_of(args[0]))));
 }
 
+template <larch_session* (*kMake)(larch_session*)>
+Object other_handle(PyObject* self, Args /*none*/) {
+  return Boxed<Session>::make(Session(kMake(session_of(self))));
+}
+
 Object canonical(PyObject* /*module*/, Args args) {
   Arguments arguments;
   Object tuple = ref_object(arguments.ref(args[0]));
@@ -81,6 +86,10 @@ Object atomic(PyObject* self, Args args) {
   return make_call(
       larch_atomic(session_of(self), conditions.data(), conditions.size(), updates.data(), updates.size()),
       answer_sums);
+}
+
+Object commit(PyObject* self, Args /*none*/) {
+  return make_call(larch_commit(session_of(self)), answer_sums);
 }
 
 Object lock(PyObject* self, Args args) {
@@ -135,6 +144,8 @@ Object make_module() {
                              function<1, apply>("apply"),
                              function<2, merge>("merge"),
                              function<2, atomic>("atomic"),
+                             function<0, other_handle<larch_atomic_block>>("atomic_block"),
+                             function<0, commit>("commit"),
                              function<3, lock>("lock"),
                              function<2, unlock>("unlock"),
                              function<3, open_walk>("walk"),

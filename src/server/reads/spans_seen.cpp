@@ -2,38 +2,11 @@
 
 #include <algorithm>
 
-#include "tree/reader.h"
-
 namespace larch::server {
 namespace {
 
 // Each costs the leader a pass over the recent writes. Beyond this, the last one widens.
 constexpr size_t kMostSpans = 16;
-
-// An empty tree that notes where it was asked to look.
-class Probe final : public Reader {
- public:
-  std::optional<std::string> get(std::string_view key) override {
-    asked = Span::node({std::string(key)});
-    return std::nullopt;
-  }
-  std::unique_ptr<Cursor> cursor(Span span) override {
-    asked = std::move(span);
-    return std::make_unique<Nothing>();
-  }
-
-  Span asked;
-
- private:
-  struct Nothing final : Cursor {
-    bool seek(std::string_view /*position*/) override { return false; }
-    bool seek_before(std::string_view /*position*/) override { return false; }
-    bool next() override { return false; }
-    bool previous() override { return false; }
-    std::string_view key() const override { return {}; }
-    std::string_view value() const override { return {}; }
-  };
-};
 
 bool goes_backwards(const Read& read) {
   return std::visit(
@@ -44,15 +17,9 @@ bool goes_backwards(const Read& read) {
       read);
 }
 
-Span span_asked_by(const Read& checked) {
-  Probe probe;
-  evaluate(probe, checked);
-  return std::move(probe.asked);
-}
-
 Span span_seen(const Read& read, const Result& result) {
   if (!result.ok()) return {};  // It failed its check, on any database.
-  Span span = span_asked_by(read);
+  Span span = span_within_reach(read);
   if (result.key.empty()) return span;
   // It stopped at that key.
   if (goes_backwards(read)) return {result.key.bytes, span.end};
@@ -65,16 +32,6 @@ bool share_first_subscript(const Span& one, const Span& other) {
 }
 
 }  // namespace
-
-Span span_within_reach(const Read& read) {
-  if (const auto* page = std::get_if<Page>(&read); page != nullptr && page->view) return {};
-  try {
-    check(read);
-    return span_asked_by(read);
-  } catch (const Error&) {
-    return {};
-  }
-}
 
 std::vector<Span> spans_seen(const wire::Reads& reads, const wire::Answers& answers) {
   std::vector<Span> spans;

@@ -61,6 +61,22 @@ static void a_group_applies_once_and_a_walk_lists_it(larch_session* db) {
   assert(!larch_next_node(call, &ref, &value) && !larch_flag(call) && larch_finish(call) == LARCH_OK);
 }
 
+static void a_block_sees_its_writes_and_fails_if_what_it_read_has_changed(larch_session* db,
+                                                                          larch_session* other) {
+  const larch_ref slots = LARCH_REF(TEXT("S"));
+  for (int disturbed = 1; disturbed >= 0; --disturbed) {
+    larch_session* block = larch_atomic_block(db);
+    larch_call_free(larch_set(block, LARCH_REF(TEXT("S"), TEXT("2")), TEXT("mine")));
+    assert(answers(larch_query(block, slots, false), TEXT(disturbed ? "mine" : "theirs")));
+    if (disturbed)
+      assert(larch_finish(larch_set(other, LARCH_REF(TEXT("S"), TEXT("1")), TEXT("theirs"))) == 0);
+    assert(larch_finish(larch_commit(block)) == (disturbed ? LARCH_CONDITION_FAILED : LARCH_OK));
+    assert(larch_finish(larch_commit(block)) == LARCH_INVALID);
+    larch_session_free(block);
+  }
+  assert(answers(larch_query(db, LARCH_REF(TEXT("S"), TEXT("1")), false), TEXT("mine")));
+}
+
 static void a_lock_wait_can_time_out_be_cancelled_or_be_granted(larch_session* db, larch_session* other) {
   const larch_ref name = LARCH_REF(TEXT("L"));
   assert(larch_finish(larch_lock(other, &name, 1, LARCH_SHARED, LARCH_FOREVER)) == LARCH_OK);
@@ -84,6 +100,7 @@ int main(void) {
   pipelined_requests_apply_in_order(db);
   long_values_come_back_whole(db);
   a_group_applies_once_and_a_walk_lists_it(db);
+  a_block_sees_its_writes_and_fails_if_what_it_read_has_changed(db, other);
   a_lock_wait_can_time_out_be_cancelled_or_be_granted(db, other);
   larch_session_free(other);
   larch_session_free(db);

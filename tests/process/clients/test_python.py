@@ -4,6 +4,7 @@ import subprocess
 import sys
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from decimal import Decimal
 
 import pytest
@@ -122,6 +123,86 @@ def test_threads_that_read_and_write_in_atomic_blocks_lose_no_update(larch, db):
     with ThreadPoolExecutor(4) as threads:
         list(threads.map(add_one, range(40)))
     assert db["N"].value == b"40"
+
+
+READS = {
+    "in": lambda node: 2 in node,
+    "bool": lambda node: bool(node[2]),
+    "has_value": lambda node: node[2].has_value,
+    "has_children": lambda node: node.has_children,
+    "iteration": lambda node: [child.subscript for child in node],
+    "reversed": lambda node: [child.subscript for child in reversed(node)],
+    "items": lambda node: list(node.items()),
+    "to_dict": lambda node: node.to_dict(),
+    "order": lambda node: node._session.order((*node.ref, "")),
+    "query": lambda node: node._session.query(node.ref),
+}
+
+
+@pytest.mark.parametrize("name", READS)
+def test_every_read_in_a_block_sees_its_writes_and_is_a_condition(larch, db, other, name):
+    read, node = READS[name], db["SLOT"]
+    with pytest.raises(larch.ConditionFailed), db.atomic():
+        before = read(node)
+        other.set(("SLOT", 2), "theirs")
+        assert read(node) == before
+        db.set(("DONE",), 1)
+    assert not db["DONE"]
+
+    node.kill()
+    with db.atomic():
+        node[2].value = "mine"
+        inside = read(node)
+        other.set(("ELSEWHERE",), 1)
+    assert before != inside == read(node)
+
+
+def test_blocks_that_look_before_they_book_never_double_book(larch, shared):
+    def book(who):
+        booked = []
+        with larch.connect(shared.agents[0].socket) as db:
+            for slot in range(40):
+                with suppress(larch.ConditionFailed):
+                    with db.atomic():
+                        if slot in db["SLOT"]:
+                            continue
+                        db["SLOT"][slot].value = who
+                    booked.append(slot)
+        return booked
+
+    with ThreadPoolExecutor(4) as threads:
+        assert sorted(sum(threads.map(book, range(4)), [])) == list(range(40))
+
+
+def test_a_block_reads_within_limits_and_pays_only_for_what_it_read(larch, db, other):
+    db["A"].update(dict.fromkeys(range(17000), ""), atomic=False)
+    with pytest.raises(larch.LimitExceeded, match="16384 nodes"), db.atomic():
+        db["A"].to_dict()
+    with db.atomic():
+        next(iter(db["A"])).kill()
+        other.set(("A", 17000), "at the far end")
+        db.increment(("A", 1), 5)
+        assert db.get(("A", 1)) == b"5"
+    assert next(db["A"].items()) == (1, b"5")
+    with pytest.raises(larch.Invalid), db.atomic():
+        db.kill(("A",))
+        with suppress(larch.Invalid):
+            db.set(("not a name",), 1)
+    assert db["A"]
+
+
+def test_a_sessions_lock_can_be_held_for_a_block(larch, db, other):
+    with db.lock([("A",), ("B",)], timeout=5) as grant:
+        assert grant.fence > 0 and other.lock(("B",), timeout=0) is False
+        with pytest.raises(larch.LockTimeout):
+            with other.lock(("A", 1), timeout=0):
+                pytest.fail("the block ran without its lock")
+    assert other.lock([("A",), ("B",)], timeout=0)
+
+
+def test_a_node_is_true_if_anything_is_stored_there(db):
+    db.set(("A", 1), "")
+    assert db["A"] and db["A"][1] and not db["A"][2] and not db["B"]
 
 
 def test_a_lock_covers_its_subtree_until_the_block_ends(larch, db, other):

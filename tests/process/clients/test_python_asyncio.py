@@ -35,6 +35,26 @@ def test_primitives_and_nodes(larch, connect):
     asyncio.run(main())
 
 
+def test_blocks_of_locks_and_of_reads(larch, connect):
+    async def main():
+        async with await connect() as db, await connect() as other:
+            async with db.lock(("A",)):
+                with pytest.raises(larch.LockTimeout):
+                    async with other.lock(("A",), timeout=0):
+                        pytest.fail("the block ran without its lock")
+            assert await other.lock(("A",), timeout=0)
+            with pytest.raises(larch.ConditionFailed):
+                async with db.atomic():
+                    await db.set(("A", 1), "mine")
+                    assert await db["A"].to_dict() == {1: b"mine"}
+                    await other.set(("A", 2), "theirs")
+            assert not await db["A", 1].exists()
+            with pytest.raises(TypeError, match="exists"):
+                bool(db["A"])
+
+    asyncio.run(main())
+
+
 def test_gathered_requests_apply_in_order(connect):
     async def main():
         async with await connect() as db:

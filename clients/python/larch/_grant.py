@@ -1,0 +1,86 @@
+"""What a lock call returns, so that `with` can follow it."""
+
+import dis
+import functools
+from collections.abc import Awaitable, Callable, Coroutine, Generator
+from dataclasses import dataclass, field
+from types import CodeType, FrameType
+from typing import Any, Literal, Self
+
+from .errors import LockTimeout
+
+
+@dataclass(frozen=True)
+class Grant:
+    """A lock that was granted. `with` unlocks it at the end of the block."""
+
+    fence: int  # Rises with each grant.
+    after_expiry: bool  # The last holder's session expired, so its work may be half done.
+    _unlock: Callable[[], None] | None = field(default=None, compare=False, repr=False)
+
+    def __enter__(self) -> Self:
+        if self._unlock is None:
+            raise TypeError("an asyncio session's lock needs `async with db.lock(...)`")
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        assert self._unlock
+        self._unlock()
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        """A copy, or a pickle for another process, is only the numbers."""
+        return Grant, (self.fence, self.after_expiry)
+
+
+def timed_out(timeout: float | None) -> LockTimeout:
+    return LockTimeout(f"the lock was not granted within {timeout} s")
+
+
+def is_subject_of_with(caller: FrameType) -> bool:
+    """Whether the call that this frame is making is followed by `with`.
+
+    A timeout returns False itself, since programs test it with `is`. But `with False` could only raise
+    TypeError, so there the lock call raises LockTimeout instead.
+    """
+    return _is_followed_by_with(caller.f_code, caller.f_lasti)
+
+
+@functools.lru_cache(maxsize=256)
+def _is_followed_by_with(code: CodeType, offset: int) -> bool:
+    following = [step.opname for step in dis.get_instructions(code) if step.offset > offset]
+    return following[:1] == ["BEFORE_WITH"] or following[:2] == ["COPY", "LOAD_SPECIAL"]
+
+
+class LockCall(Coroutine[Any, Any, Grant | Literal[False]]):
+    """An asyncio lock call. Await it, or hold the lock for a block with `async with`."""
+
+    def __init__(
+        self,
+        call: Coroutine[Any, Any, Grant | Literal[False]],
+        unlock: Callable[[], Awaitable[None]],
+        timeout: float | None,
+    ) -> None:
+        self._call = call
+        self._unlock = unlock
+        self._timeout = timeout
+
+    async def __aenter__(self) -> Grant:
+        grant = await self._call
+        if not grant:
+            raise timed_out(self._timeout)
+        return grant
+
+    async def __aexit__(self, *exception: object) -> None:
+        await self._unlock()
+
+    def __await__(self) -> Generator[Any, None, Grant | Literal[False]]:
+        return self._call.__await__()
+
+    def send(self, value: Any, /) -> Any:
+        return self._call.send(value)
+
+    def throw(self, *exception: Any) -> Any:
+        return self._call.throw(*exception)
+
+    def close(self) -> None:
+        self._call.close()

@@ -1,0 +1,111 @@
+#include "client/atomic_block.h"
+
+#include <fmt/core.h>
+
+#include <utility>
+
+#include "tree/range_condition.h"
+
+namespace larch {
+namespace {
+
+Result has_ended() { return Result::failure(Status::invalid, "the atomic block has ended"); }
+
+}  // namespace
+
+Result AtomicBlock::write(Command command) {
+  if (ended_) return has_ended();
+  try {
+    add(std::move(command));
+    return {};
+  } catch (const Error& error) {
+    const Result refusal = Result::failure(error.status(), error.what());
+    if (!failure_) failure_ = refusal;
+    return refusal;
+  }
+}
+
+void AtomicBlock::add(Command command) {
+  check(command);
+  if (auto* update = std::get_if<Update>(&command)) {
+    draft_.add(std::move(*update));
+  } else if (auto* group = std::get_if<Atomic>(&command)) {
+    for (Condition& condition : group->conditions) expected_.push_back(std::move(condition));
+    for (Update& step : group->updates) draft_.add(std::move(step));
+  } else {
+    throw Error(Status::invalid,
+                "merge, lock and unlock can't be part of an atomic block; lock around the block");
+  }
+}
+
+void AtomicBlock::read_after(size_t writes, Read read, Callback done) {
+  if (ended_) return done(has_ended());
+  ++unanswered_;
+  pursue(writes, std::move(read), [self = shared_from_this(), done = std::move(done)](Result result) {
+    --self->unanswered_;
+    done(std::move(result));
+    self->commit_if_due();
+  });
+}
+
+// One read may need several answers of the database. Each time that one arrives, it is evaluated afresh.
+void AtomicBlock::pursue(size_t writes, Read read, Callback done) {
+  auto outcome = evaluate(writes, read);
+  if (auto* result = std::get_if<Result>(&outcome)) return done(std::move(*result));
+  const Read& asked = std::get<Unasked>(outcome).read;
+  session_.read(asked,
+                [this, writes, asked, read = std::move(read), done = std::move(done)](Result answer) mutable {
+                  if (!answer.ok()) return done(std::move(answer));
+                  learn(asked, std::move(answer));
+                  pursue(writes, std::move(read), std::move(done));
+                });
+}
+
+std::variant<Result, AtomicBlock::Unasked> AtomicBlock::evaluate(size_t writes, const Read& read) {
+  const auto base = [this](const Read& asked) -> const Result& {
+    const std::string name = codec::encode(asked);
+    if (!answers_.contains(name)) {
+      std::optional<Result> cached = session_.try_read(asked);
+      if (!cached) throw Unasked{asked};  // NOLINT(hicpp-exception-baseclass): it is caught just below.
+      learn(asked, std::move(*cached));
+    }
+    return answers_.at(name);
+  };
+  try {
+    check(read);
+    if (const auto* page = std::get_if<Page>(&read); page != nullptr && page->view)
+      throw Error(Status::invalid, "an atomic block can't read a view");
+    Result result = draft_.evaluate(read, writes, base);
+    if (nodes_observed_ <= kMaxConditionNodes) return result;
+    return Result::failure(Status::limit,
+                           fmt::format("an atomic block reads at most {} nodes", kMaxConditionNodes));
+  } catch (const Unasked& unasked) {
+    return unasked;
+  } catch (const Error& error) {
+    return Result::failure(error.status(), error.what());
+  }
+}
+
+void AtomicBlock::learn(const Read& read, Result answer) {
+  const auto [kept, is_new] = answers_.emplace(codec::encode(read), std::move(answer));
+  if (!is_new) return;
+  observed_.push_back(same_answer(read, kept->second));
+  nodes_observed_ += RangeCondition::of(observed_.back()).nodes();
+}
+
+void AtomicBlock::commit(Callback done) {
+  if (std::exchange(ended_, true)) return done(has_ended());
+  committed_ = std::move(done);
+  commit_if_due();
+}
+
+void AtomicBlock::commit_if_due() {
+  if (!committed_ || unanswered_ > 0) return;
+  Callback done = std::exchange(committed_, nullptr);
+  if (failure_) return done(*failure_);
+  Atomic group{std::move(expected_), draft_.updates()};
+  group.conditions.insert(group.conditions.end(), observed_.begin(), observed_.end());
+  session_.execute(std::move(group), std::move(done));
+}
+
+}  // namespace larch

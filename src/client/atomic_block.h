@@ -1,0 +1,54 @@
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "client/async_client.h"
+#include "client/draft.h"
+
+namespace larch {
+
+// Reads and writes that take effect as if at one instant. The writes are held back until commit(). Each read
+// sees those made before it, and all that it learns from the database becomes a condition of the commit.
+// Make it with std::make_shared. It is used on the client's loop, and the session must outlive it.
+// A callback may run inside the call that it answers.
+class AtomicBlock : public std::enable_shared_from_this<AtomicBlock> {
+ public:
+  explicit AtomicBlock(AsyncSession& session) : session_(session) {}
+
+  // Takes an Update, or an Atomic, whose conditions are about the database before the block.
+  // One that is refused also fails the commit, so that the others never apply without it.
+  Result write(Command command);
+  size_t writes() const { return draft_.updates().size(); }
+
+  void read(Read read, Callback done) { read_after(writes(), std::move(read), std::move(done)); }
+  // Sees only the block's first `writes` updates, as each page of one walk must.
+  void read_after(size_t writes, Read read, Callback done);
+
+  // Once every read is answered, sends the block as one Atomic, and gives its result. This ends the block.
+  void commit(Callback done);
+
+ private:
+  struct Unasked {
+    Read read;
+  };
+
+  std::variant<Result, Unasked> evaluate(size_t writes, const Read& read);
+  void pursue(size_t writes, Read read, Callback done);
+  void learn(const Read& read, Result answer);
+  void add(Command command);
+  void commit_if_due();
+
+  AsyncSession& session_;
+  client::Draft draft_;
+  std::vector<Condition> expected_;
+  std::vector<Condition> observed_;
+  std::map<std::string, Result> answers_;  // The database's, by the encoded read.
+  size_t nodes_observed_ = 0;
+  size_t unanswered_ = 0;
+  std::optional<Result> failure_;
+  bool ended_ = false;
+  Callback committed_;
+};
+
+}  // namespace larch
