@@ -20,6 +20,8 @@ from experiments import ROWS, Experiments
 from machines import BenchError, Cores, Machines, relay_round_trip_ms
 from systems import PEERS, Larch, Programs
 
+FIRST_VERSION = "09bc493"  # The first that worked. It has no cache.
+
 
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__,
@@ -27,11 +29,12 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--rows", nargs="+", choices=list(ROWS), default=list(ROWS), help="what to measure")
     parser.add_argument("--peers", nargs="*", choices=list(PEERS), help="by default, the best at each row")
     parser.add_argument("--larch", help="a binary or git ref, or `none`; by default this tree is built")
-    parser.add_argument("--baseline", default="baseline", help="a binary or git ref, or `none`")
+    parser.add_argument("--baseline", default=FIRST_VERSION, help="a binary or git ref, or `none`")
     parser.add_argument("--repeats", type=int, choices=range(1, 10), default=3,
                         help="runs behind each figure")
     parser.add_argument("--seconds", type=float, default=1.5, help="of each run; four times that for `waits`")
     parser.add_argument("--patients", type=int, default=10_000, help="in the clinic")
+    parser.add_argument("--mixes", nargs="+", type=int, default=[1, 2, 3], help="seeds, for the row `mixes`")
     parser.add_argument("--tools", type=Path, default=Path("/var/tmp/larch-bench"),
                         help="where the peers are unpacked, and where every system keeps its data")
     parser.add_argument("--json", type=Path, default=Path("build/comparison.json"), help="gets every run")
@@ -88,9 +91,11 @@ class Comparison:
     def measure(self, name: str, rows: list[str], machines: Machines) -> None:
         programs = Programs(self.tools, self.builds.get(name, Path()), self.build / "peer-bench")
         with contextlib.closing(PEERS.get(name, Larch)(machines, programs)) as system:
+            if name != "baseline":
+                system.start_trip_servers()
             system.start()
             experiments = Experiments(name, system, self.results.setdefault(name, {}), self.arguments.repeats,
-                                      self.arguments.seconds, self.arguments.patients)
+                                      self.arguments.seconds, self.arguments.patients, self.arguments.mixes)
             loaded = None
             for row in rows:
                 load = ROWS[row].load

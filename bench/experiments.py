@@ -17,6 +17,7 @@ LIGHT_RATE = 20_000  # Requests/s that every system carries over the relay.
 PEAK_RATE = 80_000
 CACHED_PATIENTS = 100
 LOCK_SESSIONS = 8
+ADDING_SESSIONS = (3, 40, 300)
 BISECTIONS = 3
 STEP_BACK = 0.85
 
@@ -62,6 +63,7 @@ class Experiments:
     repeats: int
     seconds: float
     patients: int
+    mix_seeds: list[int]
 
     def trial(self, workload: str, *options: object, seconds: float = 0, light: bool = False) -> Report:
         cpu, began = self.system.machines.cpu_seconds(), time.monotonic()
@@ -116,6 +118,26 @@ class Experiments:
             self.repeat(
                 style,
                 lambda: self.clinic(LIGHT_RATE, "--style", style, seconds=4 * self.seconds, light=True))
+
+    def mixes(self) -> None:
+        assert isinstance(self.system, Larch)
+        for seed in self.mix_seeds:
+            self.system.load("clinic", "--patients", self.patients, "--mix", seed)
+            self.clinic(2 * LIGHT_RATE, "--mix", seed, seconds=2)
+            self.repeat(f"mix-{seed}",
+                        lambda: self.clinic(LIGHT_RATE, "--mix", seed, seconds=4 * self.seconds, light=True))
+            self.system.check()
+
+    def each_write(self) -> None:
+        self.system.load("writes")
+        self.repeat("each-write", lambda: self.trial("writes", light=True))
+
+    def adds(self) -> None:
+        for sessions in ADDING_SESSIONS:
+            self.system.load("add")
+            self.repeat(f"add-{sessions}", lambda: self.trial(
+                "add", "--sessions", sessions, "--threads", min(THREADS, sessions), "--warm-up", 3,
+                light=True))
 
     def clinic_rate(self) -> None:
         self.most_within_limit("clinic", self.clinic, LIGHT_RATE, 100_000_000)
@@ -216,5 +238,8 @@ ROWS = {
     "clinic": Row(Experiments.clinic_rate, Experiments.load_clinic, ("zookeeper", )),
     "failover": Row(Experiments.failover, Experiments.load_clinic, ()),
     "far-lock": Row(Experiments.lock, Experiments.load_mix, ("zookeeper", "postgres"), delayed=True),
+    "each-write": Row(Experiments.each_write, None, (), delayed=True),
+    "adds": Row(Experiments.adds, None, (), delayed=True),
     "waits": Row(Experiments.waits, Experiments.load_clinic, ("zookeeper", "postgres"), delayed=True),
+    "mixes": Row(Experiments.mixes, None, (), delayed=True),
 }

@@ -28,9 +28,18 @@ class System:
         self.machines = machines
         self.programs = programs
         self.folder = machines.folder
+        self.trip_servers: list[str] = []
 
     def start(self) -> None:
         raise NotImplementedError
+
+    def start_trip_servers(self) -> None:
+        """Before start(), which starts the network."""
+        for server, port in enumerate(self.machines.ports()[:2]):
+            self.machines.start(f"trip-{server}", self.machines.cores.servers[server], [
+                self.programs.peer_bench, "trip-server", "--listen", f"127.0.0.1:{port.own}", "--dir", "."
+            ])
+            self.trip_servers.append(f"--trip=127.0.0.1:{port.public}")
 
     def generator(self, workload: str, light: bool) -> Argv:
         """The command for a workload. With a `light` load the system is set up for short waits."""
@@ -48,7 +57,7 @@ class System:
 
     def measure(self, workload: str, *options: object, light: bool = False) -> Report:
         result = self.folder / "result.json"
-        self._generate(workload, light, ["--phase", "run", "--json", result, *options])
+        self._generate(workload, light, ["--phase", "run", "--json", result, *self.trip_servers, *options])
         report: Report = json.loads(result.read_text())
         return report
 

@@ -4,9 +4,15 @@ import statistics
 from dataclasses import dataclass
 from typing import Callable
 
+from experiments import ADDING_SESSIONS
 from systems import Report
 
 Results = dict[str, dict[str, list[Report]]]  # By system, then by the name of the runs.
+
+
+def run_has(run: Report, title: str) -> bool:
+    """The baseline can't measure trips."""
+    return "trip" not in title or "trip" in run["waits"]
 
 
 @dataclass(frozen=True)
@@ -22,7 +28,8 @@ class Line:
     def figures(self, results: Results, system: str) -> list[float]:
         """From best to worst."""
         name = self.runs if system == "larch" else self.others_runs or self.runs
-        return sorted(map(self.figure, results.get(system, {}).get(name, [])), reverse=self.more_is_better)
+        runs = [run for run in results.get(system, {}).get(name, []) if run_has(run, self.title)]
+        return sorted(map(self.figure, runs), reverse=self.more_is_better)
 
 
 def wait(name: str, column: str = "p99_ms", scale: float = 1) -> Callable[[Report], float]:
@@ -33,11 +40,30 @@ def field(name: str, scale: float = 1) -> Callable[[Report], float]:
     return lambda report: scale * float(report[name])
 
 
+def trips_a_call(report: Report) -> float:
+    save = report["waits"]["save"]
+    return float(save["p50_trips"] * save["count"] / report["save_calls"])
+
+
+def lines_in_trips(title: str, runs: str) -> list[Line]:
+    return [
+        *(Line(f"{title}, {action}: p99 trips", runs, wait(action, "p99_trips"))
+          for action in ("view", "open", "save")),
+        Line(f"{title}, save: p50 trips for each write and lock call", runs, trips_a_call)
+    ]
+
+
 LINES = [
     Line("View, 2 ms apart: p99 ms", "serial", wait("view"), False, 10, 10),
     Line("Open, 2 ms apart: p99 ms", "serial", wait("open"), False, 10, 10),
     Line("Serial save, 2 ms apart: p99 ms", "serial", wait("save"), False, 1, 1),
     Line("Pipelined save against their serial: p99 ms", "pipelined", wait("save"), False, 5, 5, "serial"),
+    Line("A trip, 2 ms apart: p50 ms", "serial", wait("trip", "p50_ms")),
+    *lines_in_trips("The plain clinic", "serial"),
+    *(Line(f"Lone {kind}, 2 ms apart: p50 trips", "each-write", wait(kind, "p50_trips"))
+      for kind in ("set", "kill", "atomic", "increment", "lock", "unlock")),
+    *(Line(f"Adds/s to one file by {sessions} sessions, 2 ms apart", f"add-{sessions}",
+           field("hand_overs_per_s"), True) for sessions in ADDING_SESSIONS),
     Line("Clinic, p99 within 5 ms: requests/s", "clinic", field("requests_per_s"), True, 5, 2),
     Line("Mix, p99 within 5 ms: requests/s", "mix", field("requests_per_s"), True, 2),
     Line("Durable writes/s", "writes", field("requests_per_s"), True, 2),
@@ -82,7 +108,8 @@ def markdown(results: Results) -> str:
     peers = [system for system in results if system not in ("larch", "baseline")]
     rows = [["Median (worst run)", *results, "against the best peer", "against baseline"]]
     rows.append(["---"] * len(rows[0]))
-    for line in LINES:
+    mixes = [runs for runs in results.get("larch", {}) if runs.removeprefix("mix-").isdigit()]
+    for line in [*LINES, *(line for runs in mixes for line in lines_in_trips(runs.capitalize(), runs))]:
         figures = {system: line.figures(results, system) for system in results}
         ours = figures.get("larch", [])
         if ours or (line.others_runs is None and any(figures.values())):

@@ -11,6 +11,7 @@ struct ClinicOptions {
   double rate = 80000;  // Requests a second in the serial style. The pipelined style does the same actions.
   double think = 2;     // The mean, in seconds.
   Style style = Style::serial;
+  ClinicMix mix;
   int64_t patients = 0;  // To load. Zero for so many that about 3% of opens meet another editor.
   bool allow_lost_sessions = false;
   Observer* observer = nullptr;

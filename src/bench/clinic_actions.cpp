@@ -11,12 +11,20 @@ std::string_view text_in(const Result& result) { return result.value ? *result.v
 
 }  // namespace
 
-ClinicActions::ClinicActions(const ClinicData& data, Style style, bool saves_may_break)
+ClinicActions::ClinicActions(const ClinicData& data, Style style, bool tangled_saves, bool saves_may_break)
     : data_(data),
       style_(style),
+      tangled_saves_(tangled_saves),
       saves_may_break_(saves_may_break),
       entry_counts_(data.patients()),
       editing_(data.patients() + 1) {}
+
+Task<> ClinicActions::look_up(Terminal& terminal, int64_t patient) {
+  if (!data_.layout().indexed) co_return;
+  const Key name = data_.name(patient);
+  const Result found = co_await terminal.next(name.child(""));
+  expect(found.key == name.child(patient), "the index missed a patient", name);
+}
 
 Task<ChartHeader> ClinicActions::read_chart(Terminal& terminal, int64_t patient, int64_t entries) {
   const ChartHeader header = co_await read_header(terminal, patient);
@@ -30,8 +38,8 @@ Task<ChartHeader> ClinicActions::read_chart(Terminal& terminal, int64_t patient,
 
 Task<ChartHeader> ClinicActions::read_header(Terminal& terminal, int64_t patient) {
   const int64_t known = std::max(entry_counts_.at(patient), data_.loaded_entries(patient));
-  std::array<Key, kHeaderReads> keys = {keys::identity(patient), keys::entry_count(patient),
-                                        keys::doses(patient)};
+  std::array<Key, kHeaderReads> keys = {data_.identity_key(patient), data_.entry_count(patient),
+                                        data_.doses(patient)};
   std::vector<Result> results;
   if (style_ == Style::serial) {
     for (Key& key : keys) results.push_back(co_await terminal.get(std::move(key)));
@@ -42,18 +50,18 @@ Task<ChartHeader> ClinicActions::read_header(Terminal& terminal, int64_t patient
     results = co_await terminal.pipeline(std::move(requests));
   }
   const ChartHeader header{number_in(results[1]), number_in(results[2])};
-  if (results[0].value != data_.identity(patient)) wrong_answer("wrong value", keys::identity(patient));
-  if (header.entries < known) wrong_answer("stale or lost count of entries", keys::entry_count(patient));
+  if (results[0].value != data_.identity(patient)) wrong_answer("wrong value", data_.identity_key(patient));
+  if (header.entries < known) wrong_answer("stale or lost count of entries", data_.entry_count(patient));
   // A save counts its dose before its entry, and the counter was read last.
   if (header.doses < data_.doses_due(patient, header.entries))
-    wrong_answer("stale or lost dose", keys::doses(patient));
+    wrong_answer("stale or lost dose", data_.doses(patient));
   entry_counts_.learn(patient, header.entries);
   co_return header;
 }
 
 // Entries up to the header's count are whole and never change, so even a view knows every answer.
 Task<> ClinicActions::walk_entries(Terminal& terminal, int64_t patient, int64_t newest, int64_t count) {
-  const Key entries = keys::entries(patient);
+  const Key entries = data_.entries(patient);
   Key entry_key = entries.child(newest + 1);
   for (int64_t entry = newest; entry > newest - count; --entry) {
     Result found = co_await terminal.previous(std::move(entry_key));
@@ -81,7 +89,7 @@ Task<> ClinicActions::walk_entries(Terminal& terminal, int64_t patient, int64_t 
 }
 
 Task<> ClinicActions::page_entries(Terminal& terminal, int64_t patient, int64_t newest, int64_t count) {
-  const Key entries = keys::entries(patient);
+  const Key entries = data_.entries(patient);
   Page fields{.root = entries,
               .after = entries.child(newest + 1),
               .reverse = true,
@@ -118,7 +126,7 @@ Task<> ClinicActions::page_entries(Terminal& terminal, int64_t patient, int64_t 
 
 void ClinicActions::check_field(int64_t patient, int64_t entry, int64_t field, std::string_view value) const {
   if ((field == 0 ? after_first_piece(value) : value) != data_.entry_field(patient, entry, field)) {
-    wrong_answer("wrong value", keys::entries(patient).child(entry, field));
+    wrong_answer("wrong value", data_.entries(patient).child(entry, field));
   }
 }
 
@@ -147,9 +155,9 @@ void ClinicActions::check_definitions(int64_t file, const Nodes& page,
 void ClinicActions::claim(int64_t patient, const ChartHeader& header) {
   // A lost session's lock ends before it knows, and its save may have counted a dose but no entry.
   if (saves_may_break_) return;
-  if (editing_[patient].exchange(true)) wrong_answer("two sessions hold one lock", keys::chart(patient));
+  if (editing_[patient].exchange(true)) wrong_answer("two sessions hold one lock", data_.chart(patient));
   if (header.doses != data_.doses_due(patient, header.entries)) {
-    wrong_answer("under the lock, doses and entries disagree", keys::chart(patient));
+    wrong_answer("under the lock, doses and entries disagree", data_.chart(patient));
   }
 }
 
@@ -179,8 +187,8 @@ Task<> ClinicActions::save(Terminal& terminal, OrderRecord order, ChartHeader op
   std::vector<Update> updates;
   data_.add_order(order, updates);
   data_.add_entry(order, updates);
-  updates.emplace_back(Increment{keys::doses(order.patient)});
-  updates.emplace_back(Set{keys::entry_count(order.patient), std::to_string(order.entry)});
+  updates.emplace_back(Increment{data_.doses(order.patient)});
+  updates.emplace_back(Set{data_.entry_count(order.patient), std::to_string(order.entry)});
   updates.emplace_back(Set{keys::lane(lane).append(order.number), order.text()});
   int64_t doses = 0;
   if (style_ == Style::serial) {
@@ -188,31 +196,63 @@ Task<> ClinicActions::save(Terminal& terminal, OrderRecord order, ChartHeader op
   } else {
     doses = co_await write_atomically(terminal, std::move(updates), order, unsaved_header);
   }
-  if (doses != opened.doses + 1) wrong_answer("a dose was doubled or lost", keys::doses(order.patient));
+  if (doses != opened.doses + 1) wrong_answer("a dose was doubled or lost", data_.doses(order.patient));
 }
 
 Task<int64_t> ClinicActions::write_serially(Terminal& terminal, std::vector<Update> updates,
                                             OrderRecord order) {
   int64_t doses = 0;
-  for (Update& update : updates) {
-    const bool counts_dose = std::holds_alternative<Increment>(update);
-    const Result result = co_await terminal.execute(std::move(update));
-    if (counts_dose) doses = number_in(result);
+  if (tangled_saves_) co_await begin_tangle(terminal, order);
+  for (size_t at = 0; at < updates.size(); ++at) {
+    const Result result = co_await terminal.execute(updates[at]);
+    if (std::holds_alternative<Increment>(updates[at])) {
+      doses = number_in(result);
+    } else if (tangled_saves_ && at % 4 == 1) {
+      co_await read_between_writes(terminal, order, std::get<Set>(updates[at]));
+    }
   }
+  if (tangled_saves_) co_await end_tangle(terminal, order);
   entry_counts_.learn(order.patient, order.entry);
   // FileMan reads a file's header back after adding to it.
-  const int64_t entries = number_in(co_await terminal.get(keys::entry_count(order.patient)));
+  const int64_t entries = number_in(co_await terminal.get(data_.entry_count(order.patient)));
   if (entries != order.entry)
-    wrong_answer("a session can't read its own write", keys::entry_count(order.patient));
+    wrong_answer("a session can't read its own write", data_.entry_count(order.patient));
   release(order.patient);
-  co_await terminal.unlock(keys::chart(order.patient));
+  co_await terminal.unlock(data_.chart(order.patient));
   co_return doses;
+}
+
+// As a program does that calls a library, which can't know what its caller has locked.
+Task<> ClinicActions::begin_tangle(Terminal& terminal, OrderRecord order) {
+  co_await terminal.lock(data_.chart(order.patient));
+  co_await terminal.lock(data_.entries(order.patient).append(order.entry));
+  co_await terminal.set(data_.draft(order.patient).append(order.entry), order.text());
+}
+
+Task<> ClinicActions::read_between_writes(Terminal& terminal, OrderRecord order, Set last) {
+  const int64_t file = data_.file_of(order.patient, order.entry);
+  const int64_t known = versions_.at(definition_number(file, 0));
+  const Result definition = co_await terminal.get(keys::definition(file, 0));
+  check_definition(file, 0, text_in(definition), known);
+  // Its consumer may already have killed a message.
+  if (last.key.name() == keys::kQueue) co_return;
+  const Result written = co_await terminal.get(last.key);
+  expect(written.value == last.value, "a session can't read its own write", last.key);
+}
+
+Task<> ClinicActions::end_tangle(Terminal& terminal, OrderRecord order) {
+  const Key draft = data_.draft(order.patient);
+  co_await terminal.kill(draft);
+  const Result left = co_await terminal.data(draft);
+  expect(left.number == 0, "a session can't read its own kill", draft);
+  co_await terminal.unlock(data_.entries(order.patient).append(order.entry));
+  co_await terminal.unlock(data_.chart(order.patient));
 }
 
 Task<int64_t> ClinicActions::write_atomically(Terminal& terminal, std::vector<Update> updates,
                                               OrderRecord order, int64_t unsaved_header) {
-  const Condition unchanged{keys::entry_count(order.patient), Test::equals, std::to_string(order.entry - 1)};
-  Unlock unlock{{keys::chart(order.patient)}};
+  const Condition unchanged{data_.entry_count(order.patient), Test::equals, std::to_string(order.entry - 1)};
+  Unlock unlock{{data_.chart(order.patient)}};
   if (unsaved_header != 0) {
     updates.emplace_back(Set{keys::order_header(), std::to_string(unsaved_header)});
     unlock.names.push_back(keys::order_header());

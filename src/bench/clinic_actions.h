@@ -32,8 +32,13 @@ class ClinicActions {
   // Beyond reading the chart: the lock, the save, and the delivery of its message.
   static constexpr int64_t kOtherRequestsPerEdit = 1 + 24 + 5;
 
+  static constexpr int64_t kTangledRequests = 7 + 2 * 5;
+
   // With `saves_may_break`, a session may have been lost halfway through a save.
-  ClinicActions(const ClinicData& data, Style style, bool saves_may_break);
+  ClinicActions(const ClinicData& data, Style style, bool tangled_saves, bool saves_may_break);
+
+  // By name, if the layout has that index.
+  Task<> look_up(Terminal& terminal, int64_t patient);
 
   // Reads the header and the newest entries, and the dictionary's definition of each field.
   Task<ChartHeader> read_chart(Terminal& terminal, int64_t patient, int64_t entries);
@@ -57,6 +62,9 @@ class ClinicActions {
   Task<> walk_entries(Terminal& terminal, int64_t patient, int64_t newest, int64_t count);
   Task<> page_entries(Terminal& terminal, int64_t patient, int64_t newest, int64_t count);
   Task<int64_t> write_serially(Terminal& terminal, std::vector<Update> updates, OrderRecord order);
+  Task<> begin_tangle(Terminal& terminal, OrderRecord order);
+  Task<> read_between_writes(Terminal& terminal, OrderRecord order, Set last);
+  Task<> end_tangle(Terminal& terminal, OrderRecord order);
   Task<int64_t> write_atomically(Terminal& terminal, std::vector<Update> updates, OrderRecord order,
                                  int64_t unsaved_header);
 
@@ -66,6 +74,7 @@ class ClinicActions {
 
   const ClinicData& data_;
   Style style_;
+  bool tangled_saves_;
   bool saves_may_break_;
   KnownValues entry_counts_;
   KnownValues versions_{kDefinitions};

@@ -43,6 +43,13 @@ class FinalCheck {
     end_chart();
     if (charts_ != data_.patients())
       report_.fail(fmt::format("{} of {} charts are there", charts_, data_.patients()));
+    if (names_ != (data_.layout().indexed ? data_.patients() : 0))
+      report_.fail(fmt::format("the index has {} names", names_));
+    co_await scan(terminal, keys::kFiles, &FinalCheck::visit_file);
+    end_file();
+    co_await scan(terminal, keys::kAudit, &FinalCheck::visit_audit_row);
+    if (audit_rows_ < report_[Count::audit_rows])
+      report_.fail(fmt::format("{} of {} audit rows are there", audit_rows_, report_[Count::audit_rows]));
     compare_with_ledgers();
   }
 
@@ -63,6 +70,8 @@ class FinalCheck {
       for (const NodeView& node : page.nodes) {
         const Key key{std::string(node.key)};
         Subscripts subscripts = key.subscripts();
+        if (global == keys::kCharts && std::ssize(subscripts) >= data_.layout().depth)
+          subscripts.erase(subscripts.begin(), subscripts.begin() + data_.layout().depth - 1);
         subscripts.resize(4);
         try {
           (this->*visit)(key, subscripts, node.value);
@@ -114,6 +123,12 @@ class FinalCheck {
   }
 
   void visit_chart(const Key& key, const Subscripts& subscripts, std::string_view value) {
+    if (subscripts[0] == "B") {
+      ++names_;
+      const int64_t named = leading_number(subscripts[2]);
+      return expect(key == data_.name(named).append(named), "a name isn't its patient's", key);
+    }
+    if (subscripts[1] == "DRAFT") return expect(saves_may_break_, "a draft was left behind", key);
     const int64_t patient = leading_number(subscripts[0]);
     if (patient != chart_.patient) {
       end_chart();
@@ -156,9 +171,25 @@ class FinalCheck {
     if (extra_doses > 0) extra_doses_[chart_.patient] = extra_doses;
   }
 
+  void visit_file(const Key& /*key*/, const Subscripts& subscripts, std::string_view value) {
+    if (subscripts[1] != "0") {
+      --uncounted_records_;
+      return;
+    }
+    end_file();
+    uncounted_records_ = leading_number(value);
+  }
+
+  void end_file() {
+    if (uncounted_records_ > 0 || (uncounted_records_ < 0 && !saves_may_break_))
+      report_.fail("a file's header disagrees with its records");
+  }
+
+  void visit_audit_row(const Key& /*key*/, const Subscripts& subscripts, std::string_view /*value*/) {
+    if (leading_number(subscripts[0]) == run_) ++audit_rows_;
+  }
+
   void compare_with_ledgers() {
-    const auto setting = report_.settings.find("run");
-    const int64_t run = setting == report_.settings.end() ? -1 : leading_number(setting->second);
     std::set<int64_t> interrupted;
     for (const auto& [part, ledger] : report_.parts)
       interrupted.insert(ledger.interrupted.begin(), ledger.interrupted.end());
@@ -168,7 +199,7 @@ class FinalCheck {
       const OrderRecord& record = order.record;
       const auto part = static_cast<int>(record.part);
       const bool vouched_for =
-          record.run == run && report_.parts.contains(part) && !interrupted.contains(record.number);
+          record.run == run_ && report_.parts.contains(part) && !interrupted.contains(record.number);
       if (vouched_for) found[part].add(record.number);
       if (const char* flaw = order.flaw();
           flaw != nullptr && (vouched_for || record.run == 0 || !saves_may_break_)) {
@@ -195,6 +226,10 @@ class FinalCheck {
   const ClinicData& data_;
   Report& report_;
   bool saves_may_break_;
+  int64_t run_ = report_.settings.contains("run") ? leading_number(report_.settings.at("run")) : -1;
+  int64_t names_ = 0;
+  int64_t uncounted_records_ = 0;  // The header's count, less the records seen.
+  uint64_t audit_rows_ = 0;
   std::vector<FoundOrder> orders_;  // By number.
   Chart chart_;
   int64_t charts_ = 0;

@@ -28,6 +28,16 @@ OrderRecord OrderRecord::parse(int64_t number, std::string_view text) {
   return order;
 }
 
+ClinicData::ClinicData(uint64_t seed, int64_t patients, ChartLayout layout)
+    : seed_(seed), patients_(patients), layout_(layout), charts_(Key::of(keys::kCharts)), text_(seed) {
+  if (layout.depth > 1) charts_.append(55);
+  if (layout.depth > 2) charts_.append("PT");
+}
+
+Key ClinicData::name(int64_t patient) const {
+  return charts_.child("B", fmt::format("N{:016X}", hash_of(seed_, 'n', patient)));
+}
+
 // From 2 to 249 entries, which with the header is about 20 to 2,000 nodes. Most charts are short.
 int64_t ClinicData::loaded_entries(int64_t patient) const {
   return static_cast<int64_t>(Random(hash_of(seed_, 'c', patient)).power_law(2, 250, 1.7));
@@ -51,7 +61,7 @@ std::array<Key, 3> ClinicData::index_entries(const OrderRecord& order) const {
 }
 
 void ClinicData::add_entry(const OrderRecord& order, std::vector<Update>& updates) const {
-  const Key entry = keys::entries(order.patient).append(order.entry);
+  const Key entry = entries(order.patient).append(order.entry);
   updates.emplace_back(
       Set{entry.child(0), fmt::format("{}^{}", order.number, entry_field(order.patient, order.entry, 0))});
   for (int64_t field = 1; field < kEntryFields; ++field) {
@@ -72,9 +82,10 @@ void ClinicData::add_order(const OrderRecord& order, std::vector<Update>& update
 // Only the newest entry still has its order on file. The others' are archived, and numbered 0.
 void ClinicData::add_patient(int64_t patient, std::vector<Update>& updates) const {
   const OrderRecord newest{patient, patient, loaded_entries(patient)};
-  updates.emplace_back(Set{keys::identity(patient), std::string(identity(patient))});
-  updates.emplace_back(Increment{keys::doses(patient)});
-  updates.emplace_back(Set{keys::entry_count(patient), std::to_string(newest.entry)});
+  updates.emplace_back(Set{identity_key(patient), std::string(identity(patient))});
+  if (layout_.indexed) updates.emplace_back(Set{name(patient).append(patient), ""});
+  updates.emplace_back(Increment{doses(patient)});
+  updates.emplace_back(Set{entry_count(patient), std::to_string(newest.entry)});
   for (int64_t entry = 1; entry < newest.entry; ++entry) add_entry({0, patient, entry}, updates);
   add_entry(newest, updates);
   add_order(newest, updates);

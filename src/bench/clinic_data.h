@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "bench/clinic_mix.h"
 #include "bench/random.h"
 #include "tree/operations.h"
 
@@ -23,13 +24,10 @@ inline constexpr std::string_view kCharts = "ZBPAT";
 inline constexpr std::string_view kDictionary = "ZBDD";
 inline constexpr std::string_view kOrders = "ZBOR";
 inline constexpr std::string_view kQueue = "ZBQ";
-inline constexpr std::string_view kShape = "ZBCLINIC";  // "seed^patients"
+inline constexpr std::string_view kFiles = "ZBFILE";
+inline constexpr std::string_view kAudit = "ZBAUDIT";
+inline constexpr std::string_view kShape = "ZBCLINIC";  // "seed^patients^depth^indexed"
 
-inline Key chart(int64_t patient) { return Key::of(kCharts, patient); }
-inline Key identity(int64_t patient) { return Key::of(kCharts, patient, 0); }
-inline Key doses(int64_t patient) { return Key::of(kCharts, patient, "DOSE"); }
-inline Key entries(int64_t patient) { return Key::of(kCharts, patient, "ORD"); }
-inline Key entry_count(int64_t patient) { return Key::of(kCharts, patient, "ORD", 0); }
 inline Key definition(int64_t file, int64_t field) { return Key::of(kDictionary, file, field, 0); }
 inline Key screen(int64_t file, int64_t field) { return Key::of(kDictionary, file, field, "V"); }
 inline Key order_header() { return Key::of(kOrders, 0); }
@@ -57,10 +55,21 @@ std::string_view after_first_piece(std::string_view text);
 
 class ClinicData {
  public:
-  ClinicData(uint64_t seed, int64_t patients) : seed_(seed), patients_(patients), text_(seed) {}
+  ClinicData(uint64_t seed, int64_t patients, ChartLayout layout);
 
   uint64_t seed() const { return seed_; }
   int64_t patients() const { return patients_; }
+  ChartLayout layout() const { return layout_; }
+
+  const Key& charts() const { return charts_; }
+  Key chart(int64_t patient) const { return charts_.child(patient); }
+  Key identity_key(int64_t patient) const { return charts_.child(patient, 0); }
+  Key doses(int64_t patient) const { return charts_.child(patient, "DOSE"); }
+  Key draft(int64_t patient) const { return charts_.child(patient, "DRAFT"); }
+  Key entries(int64_t patient) const { return charts_.child(patient, "ORD"); }
+  Key entry_count(int64_t patient) const { return charts_.child(patient, "ORD", 0); }
+  // In the index of an indexed layout. Its one child is the patient's number.
+  Key name(int64_t patient) const;
 
   // Two sources of order numbers that never meet: loaded orders have their patients' numbers.
   int64_t order_by_increment(int64_t count) const { return patients_ + 2 * count; }
@@ -101,6 +110,8 @@ class ClinicData {
 
   uint64_t seed_;
   int64_t patients_;
+  ChartLayout layout_;
+  Key charts_;
   TextSource text_;
 };
 

@@ -6,13 +6,14 @@
 namespace larch::bench {
 
 void clear_clinic(Target& target) {
-  kill_globals(target, {Key::of(keys::kShape), Key::of(keys::kCharts), Key::of(keys::kDictionary),
-                        Key::of(keys::kOrders), Key::of(keys::kQueue)});
+  kill_globals(target,
+               {Key::of(keys::kShape), Key::of(keys::kCharts), Key::of(keys::kDictionary),
+                Key::of(keys::kOrders), Key::of(keys::kQueue), Key::of(keys::kFiles), Key::of(keys::kAudit)});
 }
 
 uint64_t load_clinic(Target& target, const ClinicOptions& options) {
   if (options.run.part.count == 1) clear_clinic(target);
-  const ClinicData data(options.run.seed, patients_for(options));
+  const ClinicData data(options.run.seed, patients_for(options), options.mix.layout);
   const uint64_t nodes =
       load_items(target, options.run, kDictionaryFiles + data.patients(), [&](int64_t item, auto& updates) {
         if (item <= kDictionaryFiles) {
@@ -23,7 +24,8 @@ uint64_t load_clinic(Target& target, const ClinicOptions& options) {
       });
   if (options.run.part.number == 0) {
     with_session(target, [&](Terminal& terminal) -> Task<> {
-      co_await terminal.set(Key::of(keys::kShape), fmt::format("{}^{}", data.seed(), data.patients()));
+      co_await terminal.set(Key::of(keys::kShape), fmt::format("{}^{}^{}^{:d}", data.seed(), data.patients(),
+                                                               data.layout().depth, data.layout().indexed));
     });
   }
   return nodes;
@@ -33,9 +35,14 @@ ClinicData loaded_clinic(Target& target) {
   Result shape;
   with_session(target,
                [&](Terminal& terminal) -> Task<> { shape = co_await terminal.get(Key::of(keys::kShape)); });
-  const int64_t patients = leading_number(after_first_piece(shape.value.value_or("")));
+  const std::string text = shape.value.value_or("");
+  std::string_view rest = text;
+  const auto next = [&] { return leading_number(rest = after_first_piece(rest)); };
+  const int64_t patients = next();
   if (patients < 1) throw std::runtime_error("the clinic's data isn't loaded: run with --phase load first");
-  return {static_cast<uint64_t>(number_in(shape)), patients};
+  return {static_cast<uint64_t>(number_in(shape)),
+          patients,
+          {static_cast<int>(std::max<int64_t>(next(), 1)), next() != 0}};
 }
 
 }  // namespace larch::bench

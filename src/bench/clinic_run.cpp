@@ -3,6 +3,8 @@
 #include <cmath>
 
 #include "bench/clinic.h"
+#include "bench/header_file.h"
+#include "bench/trip.h"
 
 namespace larch::bench {
 namespace {
@@ -18,8 +20,9 @@ constexpr double kMostHeaderLockShare = 0.25;  // Of saves, which matters only a
 constexpr double kMessagesPerLane = 20;  // A second: what one serial poller keeps up with over a network.
 constexpr auto kPatientLockWait = 5s;
 constexpr Duration kPollPeriod = 200ms;
-constexpr Duration kDictionaryPeriod = 1s;
-constexpr Duration kLatestStart = 5s;  // After the end, for an action that found no free session.
+constexpr double kAddsPerFile = 20;       // A second, with header saves.
+constexpr double kEditsPerEditor = 6.25;  // A second. Each editor has fields of its own.
+constexpr Duration kLatestStart = 5s;     // After the end, for an action that found no free session.
 constexpr double kRequestsPerThread = 200000;
 
 // Chooses each action, from the data's shape alone.
@@ -43,14 +46,18 @@ class Chooser {
     return {edits, patient, std::min(wanted, data_.loaded_entries(patient))};
   }
 
-  double mean_requests() const {
+  double mean_requests(const ClinicMix& mix) const {
     constexpr int kSamples = 50000;
     Random random(data_.seed());
+    const int64_t per_edit = ClinicActions::kOtherRequestsPerEdit +
+                             (mix.tangled_saves ? ClinicActions::kTangledRequests : 0) +
+                             (mix.header_saves ? HeaderFiles::kRequestsPerAdd : 0);
+    const int64_t per_view = mix.audited_views ? 1 : 0;
     int64_t requests = 0;
     for (int sample = 0; sample < kSamples; ++sample) {
       const Action action = draw(random);
       requests += ClinicActions::kHeaderReads + action.entries * ClinicActions::kReadsPerEntry +
-                  (action.edits ? ClinicActions::kOtherRequestsPerEdit : 0);
+                  (action.edits ? per_edit : per_view) + (data_.layout().indexed ? 1 : 0);
     }
     return static_cast<double>(requests) / kSamples;
   }
@@ -63,22 +70,28 @@ class Chooser {
 
 // What every thread of a part shares.
 struct Clinic {
-  Clinic(const ClinicOptions& chosen, const ClinicData& data)
+  Clinic(const ClinicOptions& chosen, const ClinicData& loaded)
       : options(chosen),
+        data(loaded),
         chooser(data),
-        actions(data, options.style, options.allow_lost_sessions),
-        actions_per_second(options.rate / chooser.mean_requests()),
+        actions(data, options.style, options.mix.tangled_saves, options.allow_lost_sessions),
+        actions_per_second(options.rate / chooser.mean_requests(options.mix)),
         lanes(static_cast<int64_t>(std::ceil(actions_per_second * kEditShare / kMessagesPerLane))),
+        files(static_cast<int64_t>(std::ceil(actions_per_second * kEditShare / kAddsPerFile))),
+        header_files(keys::kFiles, files, options.allow_lost_sessions),
         header_lock_share(
             std::min(kMostHeaderLockShare, kHeaderLocksPerSecond / (actions_per_second * kEditShare))),
         run(options.run.start_at > 0 ? std::llround(options.run.start_at * 1000)
                                      : std::chrono::system_clock::now().time_since_epoch() / 1ms) {}
 
   const ClinicOptions& options;
+  const ClinicData& data;
   Chooser chooser;
   ClinicActions actions;
   double actions_per_second;
   int64_t lanes;
+  int64_t files;
+  HeaderFiles header_files;
   double header_lock_share;
   int64_t run;  // Marks this run's orders.
 };
@@ -105,18 +118,26 @@ class Ward {
     for (int64_t lane = number_ + 1; lane <= clinic_.lanes; lane += wards_) {
       worker_.spawn(poll(worker_.add_terminal(), lane));
     }
-    if (number_ == 0) worker_.spawn(maintain_dictionary(worker_.add_terminal()));
+    const ClinicMix& mix = clinic_.options.mix;
+    const auto editors =
+        std::min(kEntryFields, static_cast<int64_t>(std::ceil(mix.dictionary_edits / kEditsPerEditor)));
+    for (int64_t editor = 0; number_ == 0 && editor < editors; ++editor) {
+      worker_.spawn(maintain_dictionary(worker_.add_terminal(), editor, editors));
+    }
 
     const double gap = static_cast<double>(wards_) / clinic_.actions_per_second;
-    const auto after = [&](Instant time) { return time + duration_of(random_.exponential(gap)); };
-    Instant due = after(schedule.start);
-    for (; !meter_.ends_before(due); due = after(due)) {
+    Duration even{};
+    const auto next = [&] {
+      return schedule.start + mix.arrival(even += duration_of(random_.exponential(gap)));
+    };
+    Instant due = next();
+    for (; !meter_.ends_before(due); due = next()) {
       if (!co_await wait_for_turn(due)) break;
       Terminal& terminal = *free_.front();
       free_.pop_front();
       worker_.spawn(serve(terminal, due));
     }
-    for (; !meter_.ends_before(due); due = after(due)) {
+    for (; !meter_.ends_before(due); due = next()) {
       ++meter_.report[Count::unstarted_actions];
       meter_.wait(Wait::start_delay, due, BootClock::now() - due);
     }
@@ -162,15 +183,22 @@ class Ward {
   }
 
   Task<> view(Terminal& terminal, Chooser::Action action, Instant due) {
+    co_await clinic_.actions.look_up(terminal, action.patient);
     co_await clinic_.actions.read_chart(terminal, action.patient, action.entries);
+    if (clinic_.options.mix.audited_views) {
+      const Key row = Key::of(keys::kAudit, clinic_.run, part_.number, number_, ++audit_rows_);
+      co_await terminal.set(row, std::to_string(action.patient));
+      ++meter_.report[Count::audit_rows];
+    }
     meter_.action(Wait::view, due, terminal.last_end());
   }
 
   Task<> edit(Terminal& terminal, Chooser::Action action, Instant due) {
+    co_await clinic_.actions.look_up(terminal, action.patient);
     // Like a real program, it tries the lock first, so that it can tell the user why it is waiting.
-    Result lock = co_await terminal.lock(keys::chart(action.patient), 0ms);
+    Result lock = co_await terminal.lock(clinic_.data.chart(action.patient), 0ms);
     const bool contended = !lock.ok();
-    if (contended) lock = co_await terminal.lock(keys::chart(action.patient), kPatientLockWait);
+    if (contended) lock = co_await terminal.lock(clinic_.data.chart(action.patient), kPatientLockWait);
     if (!lock.ok()) {
       meter_.wait(Wait::contended_open, due, terminal.last_end() - due);
       meter_.count(Count::abandoned_opens, due);
@@ -187,13 +215,20 @@ class Ward {
         terminal.last_end() + duration_of(clinic_.options.think * (0.5 + random_.fraction()));
     co_await worker_.sleep_until(decided);
     terminal.begin(decided);
+    const uint64_t commands = terminal.commands();
     co_await save(terminal, action.patient, header);
+    if (meter_.schedule().measures(decided))
+      meter_.report[Count::save_calls] += terminal.commands() - commands;
     meter_.action(Wait::save, decided, terminal.last_end());
   }
 
   Task<> save(Terminal& terminal, int64_t patient, ChartHeader header) {
     ClinicActions& actions = clinic_.actions;
-    Task<OrderNumber> numbering = random_.chance(clinic_.header_lock_share)
+    const bool adds_to_file = clinic_.options.mix.header_saves;
+    if (adds_to_file) {
+      co_await clinic_.header_files.add(terminal, random_.between(1, clinic_.files), std::to_string(patient));
+    }
+    Task<OrderNumber> numbering = !adds_to_file && random_.chance(clinic_.header_lock_share)
                                       ? actions.number_under_header_lock(terminal)
                                       : actions.number_by_increment(terminal);
     const OrderNumber taken = co_await numbering;
@@ -230,10 +265,14 @@ class Ward {
     });
   }
 
-  Task<> maintain_dictionary(Terminal& terminal) {
-    return repeat(terminal, kDictionaryPeriod, [this, &terminal] {
-      return clinic_.actions.change_definition(terminal, random_.between(1, kDictionaryFiles),
-                                               random_.between(0, kEntryFields - 1));
+  Task<> maintain_dictionary(Terminal& terminal, int64_t editor, int64_t editors) {
+    const ClinicMix& mix = clinic_.options.mix;
+    const Duration period = duration_of(static_cast<double>(editors) / mix.dictionary_edits);
+    return repeat(terminal, period, [this, &terminal, &mix, editor, editors] {
+      const int64_t file = mix.hot_edits ? clinic_.data.file_of(0, random_.between(0, INT32_MAX))
+                                         : random_.between(1, kDictionaryFiles);
+      const int64_t field = editor + editors * random_.between(0, (kEntryFields - 1 - editor) / editors);
+      return clinic_.actions.change_definition(terminal, file, field);
     });
   }
 
@@ -246,6 +285,7 @@ class Ward {
   Ledger& ledger_;
   Random random_;
   std::deque<Terminal*> free_;
+  int64_t audit_rows_ = 0;
   int starts_in_turn_ = 0;
 };
 
@@ -255,7 +295,7 @@ Task<> check_no_lock_is_left(Terminal& terminal, Duration think, std::vector<std
   const auto wait = std::chrono::duration_cast<std::chrono::milliseconds>(3 * think + 3 * kSessionLease);
   terminal.begin({});
   try {
-    for (const std::string_view global : {keys::kCharts, keys::kOrders}) {
+    for (const std::string_view global : {keys::kCharts, keys::kOrders, keys::kFiles}) {
       const Result lock = co_await terminal.lock(Key::of(global), wait, LockMode::shared);
       if (!lock.ok()) failures.push_back(fmt::format("a lock was left behind in ^{}", global));
       co_await terminal.unlock(Key::of(global), LockMode::shared);
@@ -284,12 +324,15 @@ Report run_clinic(Target& target, const ClinicOptions& options) {
       make_crew(target, run, std::llround(std::ceil(options.rate / run.part.count / kRequestsPerThread)));
   crew.open_sessions(run.own_sessions());
 
+  TripProbe trips(run);
   const Schedule schedule = schedule_of(run);
+  trips.start(schedule);
   std::vector<std::optional<Ward>> wards(crew.size());
   crew.run([&](Worker& worker) {
     return wards[worker.number()].emplace(clinic, worker, crew.size()).run(schedule);
   });
   Report report = crew.report();
+  trips.add_to(report);
 
   std::vector<std::string> failures;
   if (target.has_whole_tree()) {
@@ -314,6 +357,9 @@ Report run_clinic(Target& target, const ClinicOptions& options) {
                      {"seed", std::to_string(data.seed())},
                      {"parts", std::to_string(run.part.count)},
                      {"run", std::to_string(clinic.run)}};
+  ClinicMix mix = options.mix;
+  mix.layout = data.layout();
+  report.settings.merge(mix.settings());
   return report;
 }
 

@@ -6,6 +6,7 @@
 
 #include "bench/clinic.h"
 #include "bench/micro.h"
+#include "bench/trip.h"
 
 namespace larch::bench {
 namespace {
@@ -48,6 +49,10 @@ void add_run_options(CLI::App& command, Choices& choices, RunOptions& run,
   command.add_option("--part", choices.part, "I/N: this process is part I, from 0, of N");
   command.add_option("--start-at", run.start_at, "The Unix time at which every part starts")
       ->check(CLI::Range(0.0, 4e9));
+  command.add_option("--trip", run.trip_servers, "Two trip servers, to give waits in trips too")
+      ->type_name("HOST:PORT")
+      ->delimiter(',')
+      ->expected(2);
   add_json_option(command, choices);
 }
 
@@ -154,6 +159,41 @@ void add_lost_sessions_flag(CLI::App& command, bool& allow) {
                    "Clients may be cut off or killed, and leave their saves half done");
 }
 
+void add_mix_options(CLI::App& command, ClinicMix& mix) {
+  CLI::Option* drawn = command.add_option_function<uint64_t>(
+      "--mix", [&mix](uint64_t seed) { mix = ClinicMix::drawn_from(seed); },
+      "Draw the next eight settings from this seed");
+  for (CLI::Option* setting :
+       {command
+            .add_option("--record-depth", mix.layout.depth,
+                        "To load: which subscript is the patient's number")
+            ->check(CLI::Range(1, 3)),
+        command.add_flag("--indexed", mix.layout.indexed,
+                         "To load: each action looks its patient up by name"),
+        command.add_option("--dictionary-edits", mix.dictionary_edits, "A second")
+            ->check(CLI::Range(0.01, 50.0)),
+        command.add_flag("--hot-edits", mix.hot_edits, "Edit the definitions that are read most"),
+        command.add_flag("--tangled-saves", mix.tangled_saves,
+                         "Saves kill, read between writes, and take nested and repeated locks"),
+        command.add_flag("--header-saves", mix.header_saves,
+                         "Every save adds to a file under its header's lock"),
+        command.add_flag("--audited-views", mix.audited_views, "Every view writes a row"),
+        command.add_flag("--bursts", mix.bursts,
+                         "Four times the rate for 250 ms in every 2 s, at the same mean")}) {
+    setting->excludes(drawn);
+  }
+}
+
+void add_trip_server(CLI::App& parent) {
+  CLI::App& command = *parent.add_subcommand("trip-server", "Answer the probes of --trip, until interrupted");
+  const auto words = std::make_shared<std::array<std::string, 2>>();
+  auto& [address, folder] = *words;
+  command.add_option("--listen", address, "It admits anyone")->type_name("HOST:PORT")->required();
+  command.add_option("--dir", folder, "A folder on the server's disk, for a scratch file of 4 MiB")
+      ->required();
+  command.callback([words] { serve_trips(words->front(), words->back()); });
+}
+
 void add_clinic(CLI::App& command, const std::shared_ptr<Choices>& choices) {
   const auto options = std::make_shared<ClinicOptions>();
   add_run_options(command, *choices, options->run, {"all", "load", "run", "check", "clear"});
@@ -174,6 +214,7 @@ void add_clinic(CLI::App& command, const std::shared_ptr<Choices>& choices) {
       .add_option("--patients", options->patients,
                   "To load; 0 for so many that 3% of opens meet another editor")
       ->check(CLI::Range(int64_t{0}, kMostPatients));
+  add_mix_options(command, options->mix);
   add_lost_sessions_flag(command, options->allow_lost_sessions);
   command.callback([choices, options] { clinic_command(*choices, *options); });
 }
@@ -206,7 +247,9 @@ void add_commands(CLI::App& parent, const std::function<TargetMaker(CLI::App&)>&
     choices->make_target = add_target_options(command);
     fill(command, choices, arguments...);
   };
-  add("clinic", "Views and edits of charts, open loop. Replaces ^ZBPAT, ^ZBDD, ^ZBOR, ^ZBQ and ^ZBCLINIC",
+  add("clinic",
+      "Views and edits of charts, open loop. Replaces ^ZBPAT, ^ZBDD, ^ZBOR, ^ZBQ, ^ZBFILE, ^ZBAUDIT and "
+      "^ZBCLINIC",
       add_clinic);
   add("mix", "Gets, orders, sets and increments on hot patients. Replaces ^ZBMIX", add_micro, Micro::mix,
       256);
@@ -214,6 +257,11 @@ void add_commands(CLI::App& parent, const std::function<TargetMaker(CLI::App&)>&
   add("set", "Durable sets alone. Replaces ^ZBMIX", add_micro, Micro::set, 1);
   add("lock", "Hand-overs of one lock, with a get and a set inside. Replaces ^ZBMIX", add_micro, Micro::lock,
       8);
+  add("add", "Adds to one file as FileMan does: three reads and two sets under a lock. Replaces ^ZBMIX",
+      add_micro, Micro::add, 8);
+  add("writes", "A lock, set, group, increment, kill and unlock in turn, with no contention. Replaces ^ZBMIX",
+      add_micro, Micro::writes, 1);
+  add_trip_server(parent);
   add("merge", "Add up the results of a run's parts, and check the database against them", add_merge);
 }
 

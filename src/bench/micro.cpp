@@ -2,9 +2,11 @@
 
 #include <fmt/core.h>
 
+#include "bench/header_file.h"
 #include "bench/known.h"
 #include "bench/loader.h"
 #include "bench/random.h"
+#include "bench/trip.h"
 
 namespace larch::bench {
 namespace {
@@ -18,6 +20,7 @@ constexpr int kSessionsPerThread = 16;
 constexpr int kMostThreads = 8;
 constexpr int kLocalAnswersInATurn = 64;
 
+bool takes_turns(Micro kind) { return kind == Micro::lock || kind == Micro::add; }
 Key counter_of(int64_t patient) { return Key::of(kGlobal, patient, "CNT"); }
 
 struct Field {
@@ -72,7 +75,7 @@ class MicroRun {
       for (int step = 1; terminal.last_end() < meter.schedule().end; ++step) {
         terminal.begin(terminal.last_end());
         Task<> request =
-            options_.kind == Micro::lock ? hand_over(terminal, meter) : one_request(terminal, random);
+            takes_turns(options_.kind) ? hand_over(terminal, meter) : one_request(terminal, random);
         co_await request;
         // Answers from the process's cache never wait, and the loop still needs its turns.
         if (options_.kind == Micro::get && step % kLocalAnswersInATurn == 0) {
@@ -106,6 +109,7 @@ class MicroRun {
   Task<> one_request(Terminal& terminal, Random& random) {
     const Field field{patients_.draw(random), random.between(1, kOrders), random.between(1, kFields)};
     if (options_.kind == Micro::get) return get(terminal, field);
+    if (options_.kind == Micro::writes) return each_write(terminal, random.between(1, INT32_MAX));
     const int64_t percent = random.between(1, 100);
     if (options_.kind == Micro::set || percent <= 15) return set(terminal, field, random.bits());
     if (percent <= 20) return increment(terminal, field.patient);
@@ -137,9 +141,31 @@ class MicroRun {
     tallies_[patient].sum += sum;
   }
 
+  // Under a name that no other session uses.
+  static Task<> each_write(Terminal& terminal, int64_t name) {
+    const Key root = Key::of(kGlobal, "W", name);
+    co_await terminal.lock(root);
+    co_await terminal.set(root.child(1), "5");
+    Atomic group;
+    for (const int64_t child : {2, 3, 4}) group.updates.emplace_back(Set{root.child(child), "7"});
+    co_await terminal.execute(std::move(group));
+    const int64_t sum = number_in(co_await terminal.increment(root.child(4)));
+    expect(sum == 8, "an increment missed a write", root);
+    co_await terminal.kill(root);
+    co_await terminal.unlock(root);
+  }
+
   Task<> hand_over(Terminal& terminal, Meter& meter) {
-    const Key hot = Key::of(kGlobal, 0);
     const Instant began = terminal.last_end();
+    Task<> turn =
+        options_.kind == Micro::add ? files_.add(terminal, 0, "record") : count_under_lock(terminal);
+    co_await turn;
+    meter.action(Wait::hand_over, began, terminal.last_end());
+    meter.count(Count::hand_overs, terminal.last_end());
+  }
+
+  Task<> count_under_lock(Terminal& terminal) {
+    const Key hot = Key::of(kGlobal, 0);
     co_await terminal.lock(hot);
     expect(!hot_lock_held_.exchange(true), "two sessions hold one lock", hot);
     const int64_t count = number_in(co_await terminal.get(hot));
@@ -150,8 +176,6 @@ class MicroRun {
     counters_.learn(0, count + 1);
     hot_lock_held_ = false;
     co_await terminal.unlock(hot);
-    meter.action(Wait::hand_over, began, terminal.last_end());
-    meter.count(Count::hand_overs, terminal.last_end());
   }
 
   const MicroOptions& options_;
@@ -159,6 +183,7 @@ class MicroRun {
   Zipf patients_;
   KnownValues counters_;  // By patient. The hot node's is 0.
   std::vector<Tally> tallies_;
+  HeaderFiles files_{kGlobal, 1, false};
   std::atomic<int64_t> sessions_ = 0;
   std::atomic<bool> hot_lock_held_ = false;
 };
@@ -166,7 +191,7 @@ class MicroRun {
 }  // namespace
 
 std::string_view name_of(Micro kind) {
-  constexpr std::array<std::string_view, 4> kNames = {"mix", "get", "set", "lock"};
+  constexpr std::array<std::string_view, 6> kNames = {"mix", "get", "set", "lock", "add", "writes"};
   return kNames.at(static_cast<size_t>(kind));
 }
 
@@ -174,7 +199,7 @@ void clear_micro(Target& target) { kill_globals(target, {Key::of(kGlobal)}); }
 
 uint64_t load_micro(Target& target, const MicroOptions& options) {
   if (options.run.part.count == 1) clear_micro(target);
-  if (options.kind == Micro::lock) return 0;
+  if (takes_turns(options.kind) || options.kind == Micro::writes) return 0;
   const Values values(options.run.seed);
   return load_items(target, options.run, options.patients,
                     [&](int64_t patient, std::vector<Update>& updates) {
@@ -191,7 +216,9 @@ Report run_micro(Target& target, const MicroOptions& options) {
   Crew crew =
       make_crew(target, run, std::min<int64_t>(run.own_sessions() / kSessionsPerThread, kMostThreads));
   crew.open_sessions(run.own_sessions());
+  TripProbe trips(run);
   const Schedule schedule = schedule_of(run);
+  trips.start(schedule);
   MicroRun micro(options);
   crew.run([&](Worker& worker) -> Task<> {
     worker.meter().follow(schedule);
@@ -199,6 +226,7 @@ Report run_micro(Target& target, const MicroOptions& options) {
     co_return;
   });
   Report report = crew.report();
+  trips.add_to(report);
   crew.close_sessions();
   if (run.part.count == 1) micro.check_counters(report);
   report.workload = name_of(options.kind);

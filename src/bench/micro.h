@@ -9,7 +9,9 @@ enum class Micro : uint8_t {
   mix,  // 55% get, 25% order, 15% set and 5% increment.
   get,
   set,
-  lock,  // Every session locks the same node, reads it, writes it and unlocks it.
+  lock,    // Every session locks the same node, reads it, writes it and unlocks it.
+  add,     // Every session adds to the same file of header_file.h.
+  writes,  // Each kind of write and lock call in turn, with no contention.
 };
 
 struct MicroOptions {

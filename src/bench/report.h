@@ -16,7 +16,8 @@ enum class Wait : uint8_t {
   contended_open,  // Met another editor, and so waited for a person.
   start_delay,     // From an action's intended start to its real one.
   hand_over,
-  get,  // From here on, the primitives.
+  trip,  // Of bench/trip.h.
+  get,   // From here on, the primitives.
   data,
   order,
   page,
@@ -35,6 +36,8 @@ enum class Count : uint8_t {
   reads,
   local_reads,
   hand_overs,
+  save_calls,  // The writes and lock calls of the measured saves.
+  audit_rows,  // Written in the whole run.
   abandoned_opens,
   unstarted_actions,
   lost_sessions,

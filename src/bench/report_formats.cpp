@@ -11,11 +11,11 @@ using Json = nlohmann::json;
 
 constexpr int kFormat = 1;
 constexpr std::array<const char*, kWaits> kWaitNames = {
-    "view", "open", "save",      "contended_open", "start_delay", "hand_over", "get",  "data",  "order",
-    "page", "set",  "increment", "kill",           "atomic",      "try_lock",  "lock", "unlock"};
+    "view",  "open", "save", "contended_open", "start_delay", "hand_over", "trip",     "get",  "data",
+    "order", "page", "set",  "increment",      "kill",        "atomic",    "try_lock", "lock", "unlock"};
 constexpr std::array<const char*, kCounts> kCountNames = {
-    "requests",          "reads",         "local_reads",  "hand_overs", "abandoned_opens",
-    "unstarted_actions", "lost_sessions", "failed_checks"};
+    "requests",   "reads",           "local_reads",       "hand_overs",    "save_calls",
+    "audit_rows", "abandoned_opens", "unstarted_actions", "lost_sessions", "failed_checks"};
 
 double share(uint64_t part, uint64_t whole) {
   return whole == 0 ? 0 : static_cast<double>(part) / static_cast<double>(whole);
@@ -51,11 +51,20 @@ Json describe_timeline(const Report& report) {
   return timeline;
 }
 
-std::string table_row(std::string_view name, const Histogram& waits) {
+double in_trips(Duration wait, const Report& report) {
+  return seconds_in(wait) / seconds_in(report[Wait::trip].percentile(50));
+}
+
+std::string table_row(std::string_view name, const Histogram& waits, const Report& report) {
   if (waits.count() == 0) return "";
-  return fmt::format("{:<15}{:>12}{:>11.4f}{:>11.4f}{:>11.4f}{:>11.4f}\n", name, waits.count(),
-                     milliseconds_in(waits.percentile(50)), milliseconds_in(waits.percentile(99)),
-                     milliseconds_in(waits.percentile(99.9)), milliseconds_in(waits.longest()));
+  std::string row = fmt::format("{:<15}{:>12}{:>11.4f}{:>11.4f}{:>11.4f}{:>11.4f}", name, waits.count(),
+                                milliseconds_in(waits.percentile(50)), milliseconds_in(waits.percentile(99)),
+                                milliseconds_in(waits.percentile(99.9)), milliseconds_in(waits.longest()));
+  if (report[Wait::trip].count() > 0) {
+    row += fmt::format("{:>11.2f}{:>11.2f}", in_trips(waits.percentile(50), report),
+                       in_trips(waits.percentile(99), report));
+  }
+  return row + "\n";
 }
 
 std::string verdict(const Report& report) {
@@ -75,10 +84,15 @@ std::string to_text(const Report& report) {
   const Histogram requests = report.all_requests();
   std::string text = report.workload + ":";
   for (const auto& [name, value] : report.settings) text += fmt::format(" {}={}", name, value);
-  text += fmt::format("\n{:<15}{:>12}{:>11}{:>11}{:>11}{:>11}\n", "wait (ms)", "count", "p50", "p99", "p99.9",
-                      "max");
-  for (size_t wait = 0; wait < kWaits; ++wait) text += table_row(kWaitNames[wait], report.waits[wait]);
-  text += table_row("any request", requests);
+  text += fmt::format("\n{:<15}{:>12}{:>11}{:>11}{:>11}{:>11}{}\n", "wait (ms)", "count", "p50", "p99",
+                      "p99.9", "max", report[Wait::trip].count() > 0 ? "  p50 trips  p99 trips" : "");
+  for (size_t wait = 0; wait < kWaits; ++wait)
+    text += table_row(kWaitNames[wait], report.waits[wait], report);
+  text += table_row("any request", requests, report);
+  if (report[Count::save_calls] > 0) {
+    text += fmt::format("{:.1f} writes and lock calls in a save\n",
+                        share(report[Count::save_calls], report[Wait::save].count()));
+  }
   text += fmt::format("{:.0f} requests/s for {:g} s; {:.1f}% of reads answered in the client's process\n",
                       per_second(report, Count::requests), seconds_in(report.measured),
                       100 * share(report[Count::local_reads], report[Count::reads]));
@@ -116,6 +130,13 @@ std::string to_json(const Report& report) {
   for (size_t count = 0; count < kCounts; ++count) json[kCountNames[count]] = report.counts[count];
   for (size_t wait = 0; wait < kWaits; ++wait) json["waits"][kWaitNames[wait]] = describe(report.waits[wait]);
   json["waits"]["request"] = describe(requests);
+  if (report[Wait::trip].count() > 0) {
+    const double trip_ms = milliseconds_in(report[Wait::trip].percentile(50));
+    for (Json& wait : json["waits"]) {
+      wait["p50_trips"] = wait["p50_ms"].get<double>() / trip_ms;
+      wait["p99_trips"] = wait["p99_ms"].get<double>() / trip_ms;
+    }
+  }
   for (const auto& [part, ledger] : report.parts) {
     json["parts"].push_back({{"part", part},
                              {"saves", ledger.saves},

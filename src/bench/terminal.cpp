@@ -67,6 +67,7 @@ void Terminal::ended(const Note& note, Instant began) {
   if (note.wait) meter_.wait(*note.wait, intended_, last_end_ - began);
   meter_.requests_ended(note.primitives, last_end_);
   if (note.is_read) meter_.count(Count::reads, last_end_);
+  if (!note.is_read) ++commands_;
   if (note.local) meter_.count(Count::local_reads, last_end_);
 }
 

@@ -93,6 +93,7 @@ class Terminal {
 
   void begin(Instant intended) { intended_ = last_end_ = intended; }
   Instant last_end() const { return last_end_; }
+  uint64_t commands() const { return commands_; }  // Writes and lock calls so far.
   // Gives up the session, whose locks end with its lease, and opens another.
   void replace_session();
 
@@ -131,6 +132,7 @@ class Terminal {
   std::unique_ptr<AsyncSession> session_;
   Instant intended_;
   Instant last_end_;
+  uint64_t commands_ = 0;
 };
 
 }  // namespace larch::bench

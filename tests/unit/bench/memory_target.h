@@ -50,7 +50,11 @@ class MemoryTarget : public Target {
                               }
                             },
                             [&](const Unlock& unlock) {
-                              for (const Key& name : unlock.names) target_.holders_.erase(name);
+                              for (const Key& name : unlock.names) {
+                                if (const auto held = target_.holders_.find(name);
+                                    held != target_.holders_.end())
+                                  target_.holders_.erase(held);
+                              }
                             },
                             [](const auto&) {}},
                  command);
@@ -71,8 +75,8 @@ class MemoryTarget : public Target {
     void take(const Lock& lock, const Callback& done) {
       const auto below = target_.holders_.lower_bound(lock.names[0]);
       if (!target_.locks_exclude || below == target_.holders_.end() ||
-          !lock.names[0].contains(below->first)) {
-        target_.holders_[lock.names[0]] = this;
+          !lock.names[0].contains(below->first) || below->second == this) {
+        target_.holders_.emplace(lock.names[0], this);
         answer(done, {});
       } else if (lock.timeout == 0ms || lock.mode == LockMode::shared) {
         answer(done, {Status::lock_timeout});
@@ -95,6 +99,7 @@ class MemoryTarget : public Target {
   std::optional<std::string> apply(const Update& update) {
     const std::string& key = key_of(update).bytes;
     if (std::holds_alternative<Kill>(update)) {
+      if (times_applied(update) == 0) return {};
       const Span span = span_of(update);
       nodes.erase(nodes.lower_bound(span.begin), nodes.lower_bound(span.end));
       return {};
@@ -107,7 +112,7 @@ class MemoryTarget : public Target {
     return value;
   }
 
-  std::map<Key, const Session*> holders_;
+  std::multimap<Key, const Session*> holders_;
 };
 
 }  // namespace larch::bench

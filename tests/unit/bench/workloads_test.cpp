@@ -51,6 +51,37 @@ TEST_F(ClinicTest, ACorrectDatabasePassesInBothStylesOneAfterTheOther) {
   }
 }
 
+TEST_F(ClinicTest, ACorrectDatabasePassesInDrawnMixes) {
+  options.run.seconds = 0.2;
+  for (uint64_t seed = 1; seed <= 8; ++seed) {
+    options.mix = ClinicMix::drawn_from(seed);
+    load_clinic(target, options);
+    const Report report = run_and_check();
+    EXPECT_THAT(report.failures, IsEmpty()) << seed;
+    EXPECT_GT(report.parts.at(0).saves, 0) << seed;
+  }
+}
+
+TEST_F(ClinicTest, ALostAuditRowRecordOrKillIsCaught) {
+  options.mix = {.layout = {3, true}, .tangled_saves = true, .header_saves = true, .audited_views = true};
+  const std::vector<std::pair<std::function<bool(const Key&)>, std::string>> cases = {
+      {[](const Key& key) { return key.name() == keys::kAudit; }, "audit rows"},
+      {[](const Key& key) { return key.name() == keys::kFiles; }, "header disagrees"},
+      {[](const Key& key) { return key.last_subscript() == "DRAFT"; }, "own kill"}};
+  for (const auto& [matches, failure] : cases) {
+    load_clinic(target, options);
+    plant(0, matches);
+    EXPECT_THAT(run_and_check().failures, Contains(HasSubstr(failure)));
+  }
+}
+
+TEST(ClinicMixTest, BurstsHaveFourTimesTheMeanAndKeepIt) {
+  const ClinicMix mix{.bursts = true};
+  EXPECT_EQ(mix.arrival(4s + 400ms), 4s + 100ms);
+  EXPECT_EQ(mix.arrival(1s), 250ms);
+  EXPECT_NEAR(seconds_in(mix.arrival(2s - 1us)), 2, 1e-5);
+}
+
 TEST_F(ClinicTest, ADoubledDoseIsCaught) {
   plant(2, [](const Key& key) { return key.last_subscript() == "DOSE"; });
   EXPECT_THAT(run_and_check().failures, Contains(HasSubstr("dose")));
@@ -109,7 +140,7 @@ TEST_F(ClinicTest, ALockLeftBehindIsCaught) {
   net::Loop loop;
   const auto connection = target.connect(loop, 0);
   const auto forgetful = connection->open();
-  forgetful->execute(Lock{{keys::chart(99999)}}, [](const Result&) {});
+  forgetful->execute(Lock{{Key::of(keys::kCharts, 99999)}}, [](const Result&) {});
   EXPECT_THAT(run_clinic(target, options).failures, Contains(HasSubstr("left behind")));
 }
 
@@ -141,11 +172,19 @@ TEST_F(ClinicTest, OnlyDistinctPartsOfOneRunMerge) {
   EXPECT_EQ(parts[0].parts.size(), 2);
 }
 
+TEST(MicroTest, AddsPassAndALostOneIsCaught) {
+  MemoryTarget target;
+  const MicroOptions options{Micro::add, {.sessions = 4, .seconds = 0.2, .warm_up = 0, .threads = 1}};
+  EXPECT_THAT(run_micro(target, options).failures, IsEmpty());
+  target.times_applied = [turn = 0](const Update&) mutable { return ++turn % 7 == 0 ? 0 : 1; };
+  EXPECT_THAT(run_micro(target, options).failures, Contains(HasSubstr("header disagrees")));
+}
+
 TEST(MicroTest, EachWorkloadPassesOnACorrectDatabaseAndADoubledIncrementIsCaught) {
   MemoryTarget target;
   MicroOptions options{.run = {.sessions = 4, .seconds = 0.2, .warm_up = 0, .threads = 1}, .patients = 3};
   load_micro(target, options);
-  for (const Micro kind : {Micro::get, Micro::set, Micro::lock, Micro::mix}) {
+  for (const Micro kind : {Micro::get, Micro::set, Micro::lock, Micro::writes, Micro::mix}) {
     options.kind = kind;
     const Report report = run_micro(target, options);
     EXPECT_THAT(report.failures, IsEmpty());
