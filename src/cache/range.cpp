@@ -32,6 +32,9 @@ std::shared_ptr<const Range> Range::updated(const Update& update) const {
   try {
     const std::string& key = key_of(update).bytes;
     const auto value = std::holds_alternative<Kill>(update) ? std::nullopt : updated_value(update, get(key));
+    // Only the servers know which of the two sums their format gives.
+    if (std::holds_alternative<Increment>(update) && value != updated_value(update, get(key), Sums::exact))
+      return nullptr;
     if (value) written.add({key, true, *value});
   } catch (const Error&) {
     return nullptr;

@@ -4,6 +4,7 @@
 
 #include <utility>
 
+#include "state/entry.h"
 #include "tree/range_condition.h"
 
 namespace larch::state {
@@ -29,7 +30,7 @@ bool holds(const Condition& condition, Reader& tree, size_t& bytes_read) {
 }
 
 // Returns the sum, if it is an Increment.
-std::optional<std::string> apply_to(Overlay& overlay, Update&& update) {
+std::optional<std::string> apply_to(Overlay& overlay, Update&& update, Sums sums) {
   if (auto* set = std::get_if<Set>(&update)) {
     overlay.put(std::move(set->key.bytes), std::move(set->value));
     return std::nullopt;
@@ -39,7 +40,7 @@ std::optional<std::string> apply_to(Overlay& overlay, Update&& update) {
     return std::nullopt;
   }
   const std::string& key = key_of(update).bytes;
-  auto value = updated_value(update, needs_old_value(update) ? overlay.get(key) : std::nullopt);
+  auto value = updated_value(update, needs_old_value(update) ? overlay.get(key) : std::nullopt, sums);
   auto sum = std::holds_alternative<Increment>(update) ? value : std::nullopt;
   overlay.put(key, std::move(value));
   return sum;
@@ -47,9 +48,11 @@ std::optional<std::string> apply_to(Overlay& overlay, Update&& update) {
 
 }  // namespace
 
+Sums TreeWriter::sums() const { return ledger_.format() >= kFormat4 ? Sums::drop_fractions : Sums::exact; }
+
 Result TreeWriter::apply(Update&& update) {
   extents_.note(key_of(update).bytes);
-  return {Status::ok, apply_to(pending_, std::move(update))};
+  return {Status::ok, apply_to(pending_, std::move(update), sums())};
 }
 
 Result TreeWriter::apply(Atomic&& atomic, Reader& tree) {
@@ -63,7 +66,7 @@ Result TreeWriter::apply(Atomic&& atomic, Reader& tree) {
   Result result;
   for (Update& update : atomic.updates) {
     const std::string counter = std::holds_alternative<Increment>(update) ? key_of(update).bytes : "";
-    if (const auto sum = apply_to(staged, std::move(update))) result.nodes.add({counter, true, *sum});
+    if (const auto sum = apply_to(staged, std::move(update), sums())) result.nodes.add({counter, true, *sum});
     if (staged.bytes() > options_.max_atomic_output) {
       return Result::failure(
           Status::limit, fmt::format("an atomic group writes at most {} bytes", options_.max_atomic_output));

@@ -12,7 +12,7 @@ namespace larch::state {
 class TreeWriter {
  public:
   TreeWriter(Reader& store, const Options& options, Ledger& ledger, const Rows& rows)
-      : options_(options), pending_(store), extents_(ledger, rows) {}
+      : options_(options), ledger_(ledger), pending_(store), extents_(ledger, rows) {}
 
   Result apply(Update&& update);
   // The conditions are tested on `tree`.
@@ -23,7 +23,10 @@ class TreeWriter {
   const KeyExtents& extents() const { return extents_; }
 
  private:
+  Sums sums() const;
+
   const Options& options_;
+  const Ledger& ledger_;
   Overlay pending_;
   KeyExtents extents_;
 };

@@ -94,7 +94,7 @@ void check(const Update& update) {
                         [](const SetExtract& set) { check_value(set.value); },
                         [](const Increment& increment) {
                           check_value(increment.by);
-                          Number::read(increment.by);
+                          Number::read_amount(increment.by);
                         },
                         [](const auto& /*kill*/) {}},
              update);

@@ -8,7 +8,7 @@
 namespace larch {
 
 // An M number: a decimal of at most 18 significant digits that is 0, or at least 1E-43 and below 1E47.
-// Where M would round, this throws Error (`limit`).
+// Where M would drop a digit, this throws Error (`limit`), except where it says otherwise.
 class Number {
  public:
   static constexpr int kMaxDigits = 18;
@@ -24,6 +24,10 @@ class Number {
   static Number read(std::string_view text) { return take(text); }
   // As read(), and removes what it read from the text.
   static Number take(std::string_view& text);
+  // As take(), but drops the digits of a fraction that don't fit, as M does.
+  static Number take_leading_digits(std::string_view& text);
+  // Reads the amount of an increment in that way. Throws if all of it would be dropped.
+  static Number read_amount(std::string_view text);
 
   bool negative() const { return negative_; }
   uint64_t digits() const { return digits_; }  // With no trailing zero.
@@ -32,6 +36,9 @@ class Number {
   std::string text() const;
 
   Number operator+(const Number& other) const;
+  // M's sum, in which a fraction may lose digits. Where M would lose whole digits or add nothing, it is the
+  // exact sum, so it throws if that is not an M number.
+  Number plus_dropping_fractions(const Number& amount) const;
 
  private:
   uint64_t digits_ = 0;

@@ -164,8 +164,12 @@ const Key& key_of(const Update& update);
 // The keys that an update may change. Accepts unchecked updates.
 Span span_of(const Update& update);
 
+// How an Increment adds. Before state format 4, a sum that was not exact was refused.
+enum class Sums : uint8_t { drop_fractions, exact };
+
 // What any update but a Kill leaves in its node. Throws Error (`limit`) if that can't be stored.
-std::optional<std::string> updated_value(const Update& update, std::optional<std::string_view> old_value);
+std::optional<std::string> updated_value(const Update& update, std::optional<std::string_view> old_value,
+                                         Sums sums = Sums::drop_fractions);
 // False where updated_value() ignores the old value, so that the caller need not read it.
 bool needs_old_value(const Update& update);
 

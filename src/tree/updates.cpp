@@ -56,6 +56,11 @@ std::string replace(const SetExtract& set, std::string_view old, size_t first, s
   return splice(before, " ", first - 1 - before.size(), set.value, old.substr(std::min(last, old.size())));
 }
 
+Number sum_of(std::string_view old, std::string_view amount, Sums sums) {
+  if (sums == Sums::exact) return Number::read(old) + Number::read(amount);
+  return Number::take_leading_digits(old).plus_dropping_fractions(Number::read_amount(amount));
+}
+
 }  // namespace
 
 const Key& key_of(const Update& update) {
@@ -66,19 +71,19 @@ Span span_of(const Update& update) {
   return std::holds_alternative<Kill>(update) ? Span::subtree(key_of(update)) : Span::node(key_of(update));
 }
 
-std::optional<std::string> updated_value(const Update& update, std::optional<std::string_view> old_value) {
+std::optional<std::string> updated_value(const Update& update, std::optional<std::string_view> old_value,
+                                         Sums sums) {
   using Value = std::optional<std::string>;
   const std::string_view old = old_value.value_or("");
   return std::visit(
-      Overloaded{
-          [](const Set& set) -> Value { return set.value; },
-          [&](const Increment& add) -> Value { return (Number::read(old) + Number::read(add.by)).text(); },
-          [](const Kill& /*kill*/) { return Value(); }, [](const Zkill& /*zkill*/) { return Value(); },
-          [&](const auto& part) -> Value {
-            const int64_t first = std::max<int64_t>(part.first, 1);
-            if (part.last < first) return Value(old_value);
-            return replace(part, old, static_cast<size_t>(first), static_cast<size_t>(part.last));
-          }},
+      Overloaded{[](const Set& set) -> Value { return set.value; },
+                 [&](const Increment& add) -> Value { return sum_of(old, add.by, sums).text(); },
+                 [](const Kill& /*kill*/) { return Value(); }, [](const Zkill& /*zkill*/) { return Value(); },
+                 [&](const auto& part) -> Value {
+                   const int64_t first = std::max<int64_t>(part.first, 1);
+                   if (part.last < first) return Value(old_value);
+                   return replace(part, old, static_cast<size_t>(first), static_cast<size_t>(part.last));
+                 }},
       update);
 }
 

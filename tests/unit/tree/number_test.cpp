@@ -1,5 +1,6 @@
 #include "tree/number.h"
 
+#include "tree/operations.h"
 #include "unit/tree/generators.h"
 #include "unit/tree/model.h"
 
@@ -42,6 +43,38 @@ TEST(Number, ACounterFailsWhereMWouldStandStill) {
   EXPECT_EQ(sum_or_limit("1E18", "-1"), "999999999999999999");
   EXPECT_EQ(sum_or_limit("9E46", "1E46"), "limit");
   EXPECT_EQ(sum_or_limit("1.1E-43", "-1E-43"), "limit");
+}
+
+std::string incremented(std::string_view old, const char* amount) {
+  std::string sum;
+  const Status status = status_of([&] { sum = updated_value(Increment{{}, amount}, old).value_or(""); });
+  return status == Status::ok ? sum : std::string(name_of(status));
+}
+
+TEST(Number, AnIncrementDropsFractionsAsMDoes) {
+  EXPECT_EQ(incremented("9.99999999999999999", "3.33333333333333333"), "13.3333333333333333");
+  EXPECT_EQ(incremented("13.3333333333333333", "-3.33333333333333333"), "10");
+  EXPECT_EQ(incremented(".1234567890123456789999", "0"), ".123456789012345678");
+  EXPECT_EQ(incremented("1", "-2.0000000000000000009"), "-1");
+  EXPECT_EQ(incremented(".5", "1E18"), "1000000000000000000");
+  EXPECT_EQ(incremented("1E-50", "1"), "1");
+  EXPECT_EQ(incremented("1.1E-43", "-1E-43"), "0");
+}
+
+TEST(Number, AnIncrementNeverLosesAWholeDigitOrStandsStill) {
+  EXPECT_EQ(incremented("1E18", "-1"), "999999999999999999");
+  const std::vector<std::pair<const char*, const char*>> refused = {{"1E18", "1"},
+                                                                    {"1E18", "15"},
+                                                                    {"7", "1E30"},
+                                                                    {"999999999999999999", "2"},
+                                                                    {"1E17", ".5"},
+                                                                    {"1", "1E-18"},
+                                                                    {"0", "1E-44"},
+                                                                    {"1000000000000000001", "1"},
+                                                                    {"9E46", "1E46"},
+                                                                    {"0", "1E47"},
+                                                                    {"0", "1.000000000000000001E18"}};
+  for (const auto& [old, amount] : refused) EXPECT_EQ(incremented(old, amount), "limit") << old << amount;
 }
 
 TEST(Number, TextIsReadAsMReadsIt) {
