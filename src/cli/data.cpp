@@ -32,6 +32,7 @@ struct Arguments {
   bool from_stdin = false;
   bool value_only = false;
   bool gentle = false;
+  extract::Hints hints;
 
   Key key() const { return parse_reference(reference); }
 
@@ -96,7 +97,7 @@ void increment(const Arguments& arguments) {
   // M would read "ten" as 0 and "1,000" as 1. On a command line that is a mistake.
   const std::string by = arguments.value.value_or("1");
   std::string_view rest = by;
-  Number::take(rest);
+  Number::take_leading_digits(rest);
   if (!rest.empty() || std::none_of(by.begin(), by.end(), is_digit)) {
     throw CLI::ValidationError("BY", "not a number");
   }
@@ -124,12 +125,14 @@ void merge(const Arguments& arguments) {
   arguments.execute(Merge{arguments.key(), parse_reference(arguments.source)});
 }
 
-uint64_t load_file(Session& session, const std::string& path, console::Pace pace) {
+uint64_t load_file(Session& session, const std::string& path, const Arguments& arguments) {
+  const auto pace = arguments.gentle ? console::Pace::gentle : console::Pace::fast;
   const net::Descriptor file(path == "-" ? dup(STDIN_FILENO) : open(path.c_str(), O_RDONLY | O_CLOEXEC));
   if (file.get() < 0) throw std::system_error(errno, std::generic_category(), path);
   console::Progress progress(path);
   try {
-    return console::load(session, source_of(file.get()), pace, [&](uint64_t nodes) { progress.show(nodes); });
+    return console::load(session, extract::Parser(source_of(file.get()), arguments.hints), pace,
+                         [&](uint64_t nodes) { progress.show(nodes); });
   } catch (const Error& error) {
     throw Error(error.status(), fmt::format("{}: {}", path, error.what()));
   }
@@ -137,9 +140,8 @@ uint64_t load_file(Session& session, const std::string& path, console::Pace pace
 
 void load(const Arguments& arguments) {
   Session session = arguments.open();
-  const auto pace = arguments.gentle ? console::Pace::gentle : console::Pace::fast;
   for (const std::string& path : arguments.list) {
-    print(fmt::format("{}: loaded {} nodes", path, load_file(session, path, pace)));
+    print(fmt::format("{}: loaded {} nodes", path, load_file(session, path, arguments)));
   }
 }
 
@@ -149,7 +151,8 @@ void extract(const Arguments& arguments) {
   Session session = arguments.open();
   console::Progress progress("extract");
   const bool on_screen = isatty(STDOUT_FILENO) != 0;
-  console::dump(session, std::move(roots), std::cout, [&](uint64_t nodes) {
+  const Dialect dialect = arguments.hints.dialect.value_or(Dialect::extract);
+  console::dump(session, std::move(roots), dialect, std::cout, [&](uint64_t nodes) {
     if (!on_screen) progress.show(nodes);
   });
 }
@@ -164,6 +167,14 @@ void take_negative_fraction(const CLI::App& command, Arguments& arguments) {
   if (extras.size() > 1 || arguments.value || !extras.front().starts_with("-."))
     throw CLI::ExtrasError(extras);
   arguments.value = extras.front();
+}
+
+void add_charset(CLI::App& command, extract::Hints& hints, const char* description) {
+  const auto take = [&hints](const std::string& name) {
+    hints.dialect = name == "M" ? Dialect::extract : Dialect::utf8_extract;
+  };
+  command.add_option_function<std::string>("--charset", take, description)
+      ->transform(CLI::IsMember({"M", "UTF-8"}, CLI::ignore_case));
 }
 
 void add_data_subcommands(CLI::App& larch) {
@@ -221,11 +232,16 @@ void add_data_subcommands(CLI::App& larch) {
 
   command = add("load", "Load ZWR or GO extracts", load);
   command->add_flag("--gentle", arguments->gentle, "Go slower, to delay other sessions' writes less");
+  add_charset(*command, arguments->hints, "The exporter's character set, if the header doesn't name it");
+  command->add_flag("--no-header", arguments->hints.no_header,
+                    "The first line is a node, whatever follows it");
   command->add_option("FILE", arguments->list, "An extract, or - for standard input")
       ->required()
       ->check((CLI::ExistingFile | CLI::IsMember({"-"})).description(""));
-  add("extract", "Write a ZWR extract of one instant to standard output", extract)
-      ->add_option("REF", arguments->list, "A subtree, such as '^PAT(7)'. The default is every global");
+  command = add("extract", "Write a ZWR extract of one instant to standard output", extract);
+  add_charset(*command, arguments->hints,
+              "The character set of the M system that will load it; M by default");
+  command->add_option("REF", arguments->list, "A subtree, such as '^PAT(7)'. The default is every global");
   add("shell", "Run M-style commands: set, write, zwrite, kill, merge and lock", shell);
 }
 

@@ -21,9 +21,11 @@ std::vector<Key> outermost(std::vector<Key> roots) {
   return kept;
 }
 
-std::string header() {
+// `mupip load` refuses a file whose label names another character set than its own.
+std::string header(Dialect dialect) {
   const std::string now = fmt::format("{:%d-%b-%Y  %H:%M:%S}", fmt::localtime(std::time(nullptr)));
-  return fmt::format("Larch extract\n{} ZWR\n", upper_case(now));
+  return fmt::format("Larch extract{}\n{} ZWR\n", dialect == Dialect::utf8_extract ? " UTF-8" : "",
+                     upper_case(now));
 }
 
 void write(std::ostream& out, std::string_view text) {
@@ -33,10 +35,11 @@ void write(std::ostream& out, std::string_view text) {
 
 }  // namespace
 
-uint64_t dump(Session& session, std::vector<Key> roots, std::ostream& out, const OnProgress& on_progress) {
+uint64_t dump(Session& session, std::vector<Key> roots, Dialect dialect, std::ostream& out,
+              const OnProgress& on_progress) {
   roots = outermost(std::move(roots));
   const ViewId view{or_throw(session.execute(OpenView{})).number};
-  write(out, header());
+  write(out, header(dialect));
   uint64_t nodes = 0;
   std::string text;
   for (const Key& root : roots) {
@@ -48,7 +51,7 @@ uint64_t dump(Session& session, std::vector<Key> roots, std::ostream& out, const
       if (page.flag) pending = fetch(page.key);
       text.clear();
       for (const NodeView& node : page.nodes) {
-        extract::append_zwr_line(node, text);
+        extract::append_zwr_line(node, text, dialect);
         ++nodes;
       }
       write(out, text);

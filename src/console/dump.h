@@ -8,6 +8,7 @@ namespace larch::console {
 
 // Writes a ZWR extract of these subtrees as they were at one instant, in collation order and each node once.
 // With no roots it writes every global. Returns the count of nodes.
-uint64_t dump(Session& session, std::vector<Key> roots, std::ostream& out, const OnProgress& on_progress);
+uint64_t dump(Session& session, std::vector<Key> roots, Dialect dialect, std::ostream& out,
+              const OnProgress& on_progress);
 
 }  // namespace larch::console

@@ -6,7 +6,6 @@
 #include <utility>
 
 #include "console/submit.h"
-#include "extract/parser.h"
 
 namespace larch::console {
 namespace {
@@ -77,8 +76,7 @@ class BatchWriter {
 
 }  // namespace
 
-uint64_t load(Session& session, extract::Source source, Pace pace, const OnProgress& on_progress) {
-  extract::Parser parser(std::move(source));
+uint64_t load(Session& session, extract::Parser parser, Pace pace, const OnProgress& on_progress) {
   BatchWriter writer(session, pace, on_progress);
   const auto next_node = [&] {
     try {

@@ -3,7 +3,7 @@
 #include <functional>
 
 #include "client/client.h"
-#include "extract/line_reader.h"
+#include "extract/parser.h"
 
 namespace larch::console {
 
@@ -15,6 +15,6 @@ enum class Pace : uint8_t { gentle = 2, fast = 16 };
 
 // Stores the nodes of a ZWR or GO extract in the file's order, and returns their count.
 // If it can't store all, it throws Error with the line, the cause and how much was stored.
-uint64_t load(Session& session, extract::Source source, Pace pace, const OnProgress& on_progress);
+uint64_t load(Session& session, extract::Parser parser, Pace pace, const OnProgress& on_progress);
 
 }  // namespace larch::console

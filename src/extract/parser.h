@@ -1,17 +1,22 @@
 #pragma once
 
-#include <deque>
-
+#include "extract/header.h"
 #include "extract/line_reader.h"
 #include "tree/operations.h"
 #include "tree/zwr.h"
 
 namespace larch::extract {
 
+// What the user knows of a file that doesn't say so itself.
+struct Hints {
+  std::optional<Dialect> dialect;
+  bool no_header = false;
+};
+
 // Reads the nodes of a ZWR or GO extract, and tells which it is. docs/import-export.md lists what it accepts.
 class Parser {
  public:
-  explicit Parser(Source source) : lines_(std::move(source)) {}
+  explicit Parser(Source source, Hints hints = {}) : lines_(std::move(source)), hints_(hints) {}
 
   // The next node, which has passed check(), or none at the end. Throws Error for a bad line.
   std::optional<Set> next();
@@ -26,14 +31,16 @@ class Parser {
   Set parse_node(std::string_view line);
 
   LineReader lines_;
-  std::deque<std::string> lookahead_;
+  Hints hints_;
+  Lines lookahead_;
   std::string current_;  // The line last taken from lookahead_.
   uint64_t line_number_ = 0;
   Format format_ = Format::unknown;
   Dialect dialect_ = Dialect::extract;
+  bool is_extract_ = false;  // An exporter's header or a node has been seen.
 };
 
 // Appends a node's line as `mupip extract -format=zwr` writes it.
-void append_zwr_line(const NodeView& node, std::string& out);
+void append_zwr_line(const NodeView& node, std::string& out, Dialect dialect = Dialect::extract);
 
 }  // namespace larch::extract

@@ -8,33 +8,52 @@
 
 #include "tree/operations.h"
 #include "tree/subscript.h"
+#include "tree/utf8.h"
 
 namespace larch {
 namespace {
 
 constexpr int kMaxCodesPerCall = 256;  // GT.M takes no more arguments than this.
 
-bool is_printable(char c) {
-  const auto byte = static_cast<uint8_t>(c);
-  return (byte >= 32 && byte < 127) || (byte >= 160 && byte < 255);
+// The size of the character at the start of the text, or zero if it can't stand between quotes.
+size_t printable_size(std::string_view text, Dialect dialect) {
+  if (text.empty()) return 0;
+  const auto byte = static_cast<uint8_t>(text.front());
+  if (byte < 128) return byte >= 32 && byte < 127 ? 1 : 0;
+  if (dialect != Dialect::utf8_extract) return byte >= 160 && byte < 255 ? 1 : 0;
+  const auto character = utf8::first_character(text);
+  if (!character) return 0;
+  const uint32_t code = character->code;
+  const bool ends_line = code == 0x2028 || code == 0x2029;
+  // GT.M refuses Unicode's noncharacters.
+  const bool reserved = (code >= 0xfdd0 && code <= 0xfdef) || (code & 0xfffe) == 0xfffe;
+  return code >= 160 && !ends_line && !reserved ? character->size : 0;
 }
 
-bool is_character(uint32_t code) { return code < 0xd800 || (code >= 0xe000 && code <= 0x10ffff); }
-
-void append_utf8(uint32_t code, std::string& out) {
-  if (code < 0x80) return out.push_back(static_cast<char>(code));
-  int following = 1;
-  if (code >= 0x800) following = code < 0x10000 ? 2 : 3;
-  out.push_back(static_cast<char>((0xff80U >> following) | (code >> (6 * following))));
-  while (following-- > 0) out.push_back(static_cast<char>(0x80 | ((code >> (6 * following)) & 0x3f)));
-}
-
-void append_literal(std::string_view bytes, std::string& out) {
+void append_literal(std::string_view bytes, std::string& out, Dialect dialect) {
   if (Number::canonical(bytes)) {
     out.append(bytes);
   } else {
-    append_string(bytes, out);
+    append_string(bytes, out, dialect);
   }
+}
+
+void take_quoted(std::string_view& bytes, std::string& out, Dialect dialect) {
+  out.push_back('"');
+  while (size_t size = printable_size(bytes, dialect)) {
+    if (bytes.front() == '"') out.push_back('"');
+    for (; size > 0; --size, bytes.remove_prefix(1)) out.push_back(bytes.front());
+  }
+  out.push_back('"');
+}
+
+void take_codes(std::string_view& bytes, std::string& out, Dialect dialect) {
+  out.append(dialect == Dialect::utf8_extract ? "$ZCH(" : "$C(");
+  for (int codes = 0; codes < kMaxCodesPerCall && !bytes.empty() && printable_size(bytes, dialect) == 0;
+       ++codes, bytes.remove_prefix(1)) {
+    out.append(std::to_string(static_cast<uint8_t>(bytes.front()))).push_back(',');
+  }
+  out.back() = ')';
 }
 
 template <class Value>
@@ -59,11 +78,11 @@ std::string format_reference(const Key& key) {
 
 std::string format_literal(std::string_view bytes) {
   std::string text;
-  append_literal(bytes, text);
+  append_literal(bytes, text, Dialect::source);
   return text;
 }
 
-void append_reference(std::string_view key, std::string& out) {
+void append_reference(std::string_view key, std::string& out, Dialect dialect) {
   if (key.empty()) return;
   if (key.starts_with(kLocalLockMark)) {
     key.remove_prefix(1);
@@ -74,30 +93,16 @@ void append_reference(std::string_view key, std::string& out) {
   if (key.empty()) return;
   for (char separator = '('; !key.empty(); separator = ',') {
     out.push_back(separator);
-    append_literal(subscript::decode(subscript::take(key)), out);
+    append_literal(subscript::decode(subscript::take(key)), out, dialect);
   }
   out.push_back(')');
 }
 
-void append_string(std::string_view bytes, std::string& out) {
+void append_string(std::string_view bytes, std::string& out, Dialect dialect) {
   if (bytes.empty()) out.append("\"\"");
-  for (size_t at = 0; at < bytes.size();) {
-    if (at > 0) out.push_back('_');
-    if (is_printable(bytes[at])) {
-      out.push_back('"');
-      for (; at < bytes.size() && is_printable(bytes[at]); ++at) {
-        if (bytes[at] == '"') out.push_back('"');
-        out.push_back(bytes[at]);
-      }
-      out.push_back('"');
-    } else {
-      out.append("$C(");
-      for (int codes = 0; codes < kMaxCodesPerCall && at < bytes.size() && !is_printable(bytes[at]);
-           ++codes) {
-        out.append(std::to_string(static_cast<uint8_t>(bytes[at++]))).push_back(',');
-      }
-      out.back() = ')';
-    }
+  while (!bytes.empty()) {
+    printable_size(bytes, dialect) > 0 ? take_quoted(bytes, out, dialect) : take_codes(bytes, out, dialect);
+    if (!bytes.empty()) out.push_back('_');
   }
 }
 
@@ -134,8 +139,11 @@ std::string_view Scanner::word() {
 
 std::string_view Scanner::global_name() {
   if (!skip('^')) fail("expected a reference such as ^PAT(7,\"name\")");
+  if (rest_.starts_with('|') || rest_.starts_with('['))
+    fail("there is one database, so a reference can't name another");
   const std::string_view name = word();
   if (name.empty()) fail("expected a name");
+  if (rest_.starts_with('.')) fail("a global's name can't hold a dot");
   return name;
 }
 
@@ -191,17 +199,24 @@ void Scanner::append_characters(std::string& out) {
   const std::string function = upper_case(word());
   const bool characters = function == "C" || function == "CHAR";
   if (!characters && function != "ZCH" && function != "ZCHAR") fail("expected $C or $ZCH");
-  const bool utf8 = characters && dialect_ == Dialect::utf8_extract;
+  const bool unicode = characters && dialect_ == Dialect::utf8_extract;
   expect('(');
   do {
     uint32_t code = 0;
     const auto parsed = std::from_chars(rest_.data(), rest_.data() + rest_.size(), code);
-    if (parsed.ec != std::errc() || (utf8 ? !is_character(code) : code > UINT8_MAX)) {
-      fail(utf8 ? "expected a Unicode code point" : "expected a character code from 0 to 255");
+    // A UTF-8 process prints character 255 as it is, so only M mode writes $C(255).
+    if (characters && dialect_ == Dialect::either_extract && code > 127 && code != UINT8_MAX) {
+      fail("no header names the character set, so give --charset M or --charset UTF-8 for the $C");
+    }
+    if (parsed.ec != std::errc() || (unicode ? !utf8::is_character(code) : code > UINT8_MAX)) {
+      if (unicode) fail("expected a Unicode code point");
+      fail(characters && dialect_ == Dialect::extract
+               ? "expected a character code from 0 to 255, unless --charset UTF-8 is given,"
+               : "expected a character code from 0 to 255");
     }
     rest_.remove_prefix(static_cast<size_t>(parsed.ptr - rest_.data()));
-    if (utf8) {
-      append_utf8(code, out);
+    if (unicode) {
+      utf8::append(code, out);
     } else {
       out.push_back(static_cast<char>(code));
     }

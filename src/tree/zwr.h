@@ -16,15 +16,16 @@ std::string parse_literal(std::string_view text);
 std::string format_reference(const Key& key);        // Also for lock names. The empty key gives "".
 std::string format_literal(std::string_view bytes);  // Canonical numbers are bare.
 
-// The same, for callers that reuse a buffer. `key` is Key::bytes, and append_string() quotes numbers too.
-void append_reference(std::string_view key, std::string& out);
-void append_string(std::string_view bytes, std::string& out);
-
 enum class Dialect {
-  source,        // As in an M program, where a bare 007 is the number 7.
-  extract,       // As `mupip load` reads it, where a bare 007 is the text "007".
-  utf8_extract,  // And $C(200) is the UTF-8 form of that code point. $ZCH is always bytes.
+  source,         // As in an M program, where a bare 007 is the number 7.
+  extract,        // As `mupip load` reads it, where a bare 007 is the text "007".
+  utf8_extract,   // And $C(200) is the UTF-8 form of that code point. $ZCH is always bytes.
+  either_extract  // One of those two, so a $C that they read differently is an error.
 };
+
+// The same, for callers that reuse a buffer. `key` is Key::bytes, and append_string() quotes numbers too.
+void append_reference(std::string_view key, std::string& out, Dialect dialect = Dialect::extract);
+void append_string(std::string_view bytes, std::string& out, Dialect dialect = Dialect::extract);
 
 // Reads references and literals out of a longer text. Its errors give a column, and none of the text.
 class Scanner {

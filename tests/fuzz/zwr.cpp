@@ -16,13 +16,15 @@ Source source_of(std::string_view text) {
 void try_file(std::string_view file) {
   Parser parser(source_of(file));
   while (const auto node = parser.next()) {
-    std::string line;
-    append_zwr_line({node->key.bytes, true, node->value}, line);
-    [&]() noexcept {
-      check(*node);
-      const Set again = Parser(source_of(line)).next().value();
-      LARCH_CHECK(again.key == node->key && again.value == node->value);
-    }();
+    for (const Dialect dialect : {Dialect::extract, Dialect::utf8_extract}) {
+      std::string line;
+      append_zwr_line({node->key.bytes, true, node->value}, line, dialect);
+      [&]() noexcept {
+        check(*node);
+        const Set again = Parser(source_of(line), {dialect}).next().value();
+        LARCH_CHECK(again.key == node->key && again.value == node->value);
+      }();
+    }
   }
 }
 

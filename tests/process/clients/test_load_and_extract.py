@@ -9,6 +9,10 @@ import pytest
 from cluster import LARCH
 
 
+def icu_version():
+    return max(glob.glob("/usr/lib/*/libicuio.so.*.*")).split(".so.")[1]
+
+
 @pytest.fixture
 def gtm(folder):
     """Runs one of GT.M's programs on a database file of its own."""
@@ -19,8 +23,10 @@ def gtm(folder):
         "gtmgbldir": str(folder / "m.gld"),
     }
 
-    def gtm(program, *arguments, input=b""):
-        subprocess.run([dist + program, *arguments], input=input, env=environment, cwd=folder, check=True)
+    def gtm(program, *arguments, input=b"", utf8=False):
+        mode = {"gtm_chset": "UTF-8", "LC_ALL": "C.UTF-8", "gtm_icu_version": icu_version()} if utf8 else {}
+        subprocess.run([dist + program, *arguments], input=input, env=environment | mode, cwd=folder,
+                       check=True)
 
     gtm(
         "mumps",
@@ -88,6 +94,29 @@ def test_gtm_loads_our_extract(run, gtm, folder):
     gtm("mupip", "load", "ours.zwr")
     gtm("mupip", "extract", "-format=zwr", "out.zwr")
     assert body((folder / "out.zwr").read_bytes()) == body(ours)
+
+
+def test_every_byte_comes_back_from_gtm_in_utf8_mode(run, gtm, folder):
+    run("load", "-", input=awkward_nodes(3, 2000))
+    run("set", '^Fee("Kraków")', "9 € \u00ad\u0085\u2028\uffff\U0001f600")
+    before = run("extract").stdout
+    (folder / "ours.zwr").write_bytes(run("extract", "--charset", "utf-8").stdout)
+    gtm("mupip", "load", "ours.zwr", utf8=True)
+    gtm("mupip", "extract", "-format=zwr", "out.zwr", utf8=True)
+    assert '^Fee("Kraków")="9 € '.encode() in (folder / "out.zwr").read_bytes()
+    run("shell", input=b"kill ^%z,^A,^AB,^a1,^Fee")
+    run("load", folder / "out.zwr")
+    assert body(run("extract").stdout) == body(before)
+
+
+def test_options_say_what_a_file_with_no_header_does_not(run):
+    note, due = b'^A="co"_$C(173)_"op"\n', b"^B\n2021-02-09\n"
+    assert b"--charset" in run("load", "-", input=note, status=1).stderr
+    assert b"--no-header" in run("load", "-", input=due, status=1).stderr
+    assert body(run("extract").stdout) == [b""]
+    run("load", "--charset", "UTF-8", "-", input=note)
+    run("load", "--no-header", "-", input=due)
+    assert body(run("extract").stdout) == ['^A="co\u00adop"'.encode(), b'^B="2021-02-09"', b""]
 
 
 def test_gtms_go_extract_loads_with_either_line_end(run, gtm, folder):

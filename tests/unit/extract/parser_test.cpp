@@ -13,12 +13,14 @@ using testing::StartsWith;
 constexpr std::string_view kNodes = "^A(1)=\"one\"\n^A(2,\"b\")=\"22\"\n";
 
 // The nodes as ZWR lines, and then any error.
-std::string parsed(std::string_view file, size_t bytes_per_read = 3) {
-  Parser parser([&](std::span<char> buffer) {
-    const size_t size = file.copy(buffer.data(), std::min(bytes_per_read, buffer.size()));
-    file.remove_prefix(size);
-    return size;
-  });
+std::string parsed(std::string_view file, size_t bytes_per_read = 3, Hints hints = {}) {
+  Parser parser(
+      [&](std::span<char> buffer) {
+        const size_t size = file.copy(buffer.data(), std::min(bytes_per_read, buffer.size()));
+        file.remove_prefix(size);
+        return size;
+      },
+      hints);
   std::string out;
   try {
     while (const auto node = parser.next()) append_zwr_line({node->key.bytes, true, node->value}, out);
@@ -46,7 +48,7 @@ TEST(Parser, LineEndsAndSpellingsMakeNoDifference) {
 }
 
 TEST(Parser, AHeaderAloneIsAnEmptyExtract) {
-  for (const char* file : {"Other exporter\n2020-01-01 ZWR\n", "label\nZWR", "label\ndate\n\n"}) {
+  for (const char* file : {"Other exporter\n2020-01-01 ZWR\n", "label\nZWR", "label\n3 May 2021\n\n"}) {
     EXPECT_EQ(parsed(file), "") << file;
   }
 }
@@ -63,7 +65,60 @@ TEST(Parser, ABareNumberKeepsEveryCharacter) {
 TEST(Parser, CharactersAreCodePointsOnlyUnderAUtf8Label) {
   EXPECT_EQ(parsed("GT.M MUPIP EXTRACT UTF-8\nZWR\n^A=$C(233,8232,128512)_$ZCH(233)\n"),
             parsed("^A=\"\u00e9\u2028\U0001F600\xe9\"\n"));
-  EXPECT_THAT(parsed("^A=$C(8232)\n"), StartsWith("line 1: expected a character code"));
+  EXPECT_THAT(parsed("^A=$C(8232)\n"), HasSubstr("--charset UTF-8"));
+  EXPECT_THAT(parsed("x\nZWR\n^A=$C(8232)\n"), StartsWith("line 3: expected a character code"));
+}
+
+TEST(Parser, WithNoHeaderTheCharacterSetIsNeverGuessed) {
+  const std::string file = "^A=\"co\"_$C(173)_\"op\"\n";
+  EXPECT_THAT(parsed(file), StartsWith("line 1: no header names the character set"));
+  EXPECT_EQ(parsed(file, 3, {Dialect::utf8_extract}), "^A=\"co\xc2\xadop\"\n");
+  EXPECT_EQ(parsed(file, 3, {Dialect::extract}), "^A=\"co\xadop\"\n");
+  // Only M mode writes these.
+  for (const std::string bytes : {"^A=\"\xe2\"_$C(130)_\"\xac\"\n^B=$C(130)\n", "^A=$C(9,255)\n"}) {
+    EXPECT_EQ(parsed(bytes), bytes);
+  }
+}
+
+TEST(Parser, AUtf8ExtractHoldsOnlyCharactersThatGtmCanRead) {
+  std::string line;
+  append_zwr_line(
+      {Key::of("A", "\u0141").bytes, true, "5\u20ac\n\xe2\x82\u0085\u2028\uffff\xc0\x80\U0001F600"}, line,
+      Dialect::utf8_extract);
+  EXPECT_EQ(
+      line,
+      "^A(\"\u0141\")=\"5\u20ac\"_$ZCH(10,226,130,194,133,226,128,168,239,191,191,192,128)_\"\U0001F600\"\n");
+}
+
+TEST(Parser, ALabelThatLooksLikeANodeIsStillALabel) {
+  const std::string go = "^A(1)\none\n^A(2,\"b\")\n22\n";
+  for (const std::string header :
+       {"^A\n09-FEB-2021  08:15:00\n", "^A(1)\r\n9 Feb 2021   8:15 AM   Cache\r\n", "ward=7\n2021-02-09\n",
+        "^A and ^B\n9 February 2021\n", "^A=1\nFeb 9, 2021\n", " 8:15 AM  9-FEB-21\n^A\n"}) {
+    EXPECT_EQ(parsed(header + go), kNodes) << header;
+  }
+  for (const std::string header : {"^A(1)\n09-FEB-2021 08:15:00 ZWR\n", "^A=1\n2021-02-09 ZWR\n"}) {
+    EXPECT_EQ(parsed(header + std::string(kNodes)), kNodes) << header;
+  }
+}
+
+TEST(Parser, AFirstValueThatMayBeAHeadersDateNeedsTheUsersWord) {
+  const std::string file = "^DUE\n2021-02-09\n";
+  EXPECT_THAT(parsed(file), StartsWith("line 1: the first two lines may be a label and a date"));
+  EXPECT_EQ(parsed(file, 3, {.no_header = true}), "^DUE=\"2021-02-09\"\n");
+  EXPECT_EQ(parsed("^DUE\nrent^2021-02-09\n"), "^DUE=\"rent^2021-02-09\"\n");
+}
+
+TEST(Parser, EndMarkersArePassedOver) {
+  EXPECT_EQ(parsed("x\ny\n^A(1)\none\n***DONE***\n^A(2,\"b\")\n22\n\n*** END ***\n"), kNodes);
+}
+
+TEST(Parser, TextWithNoNodeAndNoExportersHeaderIsNotAnExtract) {
+  for (const char* file :
+       {"503 Service Unavailable", "Error\nAccess denied\n\n", "\n\n",
+        "{\"time\": \"2021-02-09\", \"error\": \"gone\"}\n", "Dear reader,\nthis is\na letter.\n"}) {
+    EXPECT_THAT(parsed(file), HasSubstr("not an extract")) << file;
+  }
 }
 
 TEST(Parser, ABadLineIsNamedAndEndsTheFile) {
@@ -84,11 +139,16 @@ TEST(Parser, ADamagedFirstNodeIsNotMistakenForAHeader) {
 
 TEST(Parser, AFileOfAnotherKindIsRefusedByName) {
   EXPECT_THAT(parsed("\xff\xfe^\0A\0"s), HasSubstr("UTF-16"));
-  EXPECT_THAT(parsed("\x1f\x8b\x08\0\0"s), HasSubstr("not text"));
+  EXPECT_THAT(parsed("\x1f\x8b\x08\n\0\0"s), HasSubstr("compressed"));
+  EXPECT_THAT(parsed("d\nGDS BINARY\0\0"s), HasSubstr("not text"));
+  EXPECT_THAT(parsed("<?xml version=\"1.0\"?>\n<Export>\n"), HasSubstr("XML export"));
+  EXPECT_THAT(parsed("\n<!doctype html>\n"), HasSubstr("web page"));
+  EXPECT_THAT(parsed("Saved on Feb 09, 2021\nA patch\n**KIDS**:ZZ*1.0*1^\n\n"), HasSubstr("KIDS build"));
+  EXPECT_THAT(parsed("x\nZWR\n^App.Data(1)=1\n"), StartsWith("line 3: a global's name can't hold a dot"));
+  EXPECT_THAT(parsed("^|\"other.gld\"|A=1\n"), HasSubstr("can't name another"));
   EXPECT_THAT(parsed(""), HasSubstr("empty"));
   EXPECT_THAT(parsed("^A \nvalue \n"), HasSubstr("padded"));
   EXPECT_THAT(parsed("x\rZWR\r^A=1\r"), HasSubstr("CR alone"));
-  EXPECT_THAT(parsed("Dear reader,\nthis is\na letter.\n"), StartsWith("line 3: expected a reference"));
 }
 
 TEST(Parser, TheLongestValueLoadsAndALongerOneIsRefused) {

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <deque>
+#include <string>
+#include <string_view>
+
+// What the first lines of a file say about it. docs/import-export.md has the rules.
+namespace larch::extract {
+
+inline constexpr size_t kMaxHeaderLines = 10;
+
+using Lines = std::deque<std::string>;
+
+struct Header {
+  size_t lines = 0;
+  bool names_zwr = false;
+  bool names_utf8 = false;
+  bool is_certain = false;  // An exporter wrote it, so the file is an extract even if no node follows.
+};
+
+// These take the file's first kMaxHeaderLines lines, or all if it has fewer, and throw Error (`invalid`).
+// A file of another kind is refused with its cause.
+void check_kind(const Lines& first);
+// Throws if the lines could be either a header or a node.
+Header find_header(const Lines& first);
+
+// Drops the blanks at the end, and the byte with which DOS ends a file.
+std::string_view trim_end(std::string_view line);
+
+}  // namespace larch::extract
