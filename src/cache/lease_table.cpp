@@ -28,7 +28,11 @@ std::pair<LeaseTable, net::Descriptor> LeaseTable::shared() {
   LeaseTable table = map(file, PROT_READ | PROT_WRITE);
   // The mapping above is the last that can write.
   constexpr int kSeals = F_SEAL_SHRINK | F_SEAL_GROW | F_SEAL_FUTURE_WRITE | F_SEAL_SEAL;
-  require(table && ::fcntl(file.get(), F_ADD_SEALS, kSeals) == 0);
+  require(static_cast<bool>(table));
+  if (::fcntl(file.get(), F_ADD_SEALS, kSeals) != 0) {
+    throw std::system_error(errno, std::generic_category(),
+                            "can't seal the cache's lease table, which needs Linux 5.1 or later");
+  }
   return {std::move(table), std::move(file)};
 }
 
