@@ -29,6 +29,7 @@ struct Agent {
   uint64_t cache_bytes = uint64_t{256} << 20;  // Zero turns the cache off.
   std::optional<uint16_t> gnp_port;            // On loopback.
   std::optional<uint16_t> omi_port;
+  std::vector<std::string> databases;  // More names by which programs on those ports may call the tree.
   std::string metrics;
 };
 

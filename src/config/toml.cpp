@@ -53,6 +53,16 @@ class Section {
     return value;
   }
 
+  std::vector<std::string> texts(std::string_view key) const {
+    if (!table_->contains(key)) return {};
+    const toml::array* list = (*table_)[key].as_array();
+    if (list == nullptr || (!list->empty() && !list->is_homogeneous<std::string>()))
+      refuse(key, R"(expected a list such as ["one", "two"])");
+    std::vector<std::string> found;
+    for (const toml::node& item : *list) found.push_back(item.ref<std::string>());
+    return found;
+  }
+
   std::optional<int64_t> number(std::string_view key, int64_t least, int64_t most) const {
     if (!table_->contains(key)) return std::nullopt;
     const auto value = (*table_)[key].value_exact<int64_t>();
@@ -128,13 +138,14 @@ Server read_server(const fs::path& file, const toml::node& node, const std::vect
 }
 
 Agent read_agent(const fs::path& file, const toml::node& node) {
-  const Section section(file, node, {"socket", "socket_mode", "cache", "gnp", "omi", "metrics"});
+  const Section section(file, node, {"socket", "socket_mode", "cache", "gnp", "omi", "databases", "metrics"});
   Agent agent;
   agent.socket = section.path("socket").value_or(agent.socket);
   agent.socket_mode = section.mode("socket_mode").value_or(agent.socket_mode);
   agent.cache_bytes = section.size("cache").value_or(agent.cache_bytes);
   agent.gnp_port = section.port("gnp");
   agent.omi_port = section.port("omi");
+  agent.databases = section.texts("databases");
   agent.metrics = section.address("metrics").value_or("");
   if (agent.omi_port && agent.omi_port == agent.gnp_port) section.refuse("omi", "`gnp` has the same port");
   return agent;
@@ -181,6 +192,9 @@ toml::table to_table(const Agent& agent) {
                     {"cache", size_text(agent.cache_bytes)}};
   if (agent.gnp_port) table.insert("gnp", *agent.gnp_port);
   if (agent.omi_port) table.insert("omi", *agent.omi_port);
+  toml::array databases;
+  databases.insert(databases.end(), agent.databases.begin(), agent.databases.end());
+  if (!databases.empty()) table.insert("databases", databases);
   if (!agent.metrics.empty()) table.insert("metrics", agent.metrics);
   return table;
 }

@@ -20,6 +20,7 @@ struct LocalCluster {
   // The first agent's. Each further agent takes the next.
   std::optional<uint16_t> gnp_port;
   std::optional<uint16_t> omi_port;
+  std::vector<std::string> databases;
   // The first server's. The other servers and then the agents take the next ones.
   std::optional<uint16_t> metrics_port;
 };

@@ -4,6 +4,7 @@
 #include <sys/socket.h>
 
 #include <algorithm>
+#include <charconv>
 #include <map>
 
 #include "base/log.h"
@@ -22,18 +23,19 @@ bool would_block(ssize_t outcome) { return outcome < 0 && (errno == EAGAIN || er
 
 }  // namespace
 
-void Connection::start(Host& host, tcp::socket socket, MakeTranslator make_translator) {
-  const auto connection = std::make_shared<Connection>(host, std::move(socket));
+void Connection::start(Host& host, tcp::socket socket, uid_t user, MakeTranslator make_translator) {
+  const auto connection = std::make_shared<Connection>(host, std::move(socket), user);
   connection->translator_ = make_translator(*connection);
   host.connections.insert(connection);
   connection->await_input();
 }
 
-Connection::Connection(Host& host, tcp::socket socket)
+Connection::Connection(Host& host, tcp::socket socket, uid_t user)
     : host_(host), socket_(std::move(socket)), timer_(host.loop.context()) {
   switch_on(socket_, IPPROTO_TCP, TCP_NODELAY);
   switch_on(socket_, SOL_SOCKET, SO_OOBINLINE);  // Or a read that passed an urgent byte would drop it.
   std::error_code already_gone;                  // The first read finds that out too.
+  far_end_.user = user;
   far_end_.port = socket_.remote_endpoint(already_gone).port();
   far_end_.listener_port = socket_.local_endpoint(already_gone).port();
 }
@@ -75,6 +77,7 @@ void Connection::read_input() {
   if (size > 0) size = ::recv(socket, buffer, urgent ? 1 : host_.read_buffer.size(), MSG_DONTWAIT);
   if (would_block(size)) return;
   if (size <= 0) return close();
+  far_end_.last_heard = now();
 
   if (urgent) {
     translator_->on_urgent(static_cast<uint8_t>(*buffer));
@@ -124,11 +127,12 @@ Activity Connection::activity() const {
 }
 
 void Connection::join_process(const wire::Owner& owner, uint64_t started) {
-  // GT.M cuts the machine's name to fit its field.
-  if (host_.machine.starts_with(owner.machine)) far_end_.claimed_process = owner.process;
+  far_end_.claimed_process = owner.process;
   // A container's process id may be a stranger's here. Its own word on its start is only second best, since
   // GT.M changes that whenever it writes to a local journal.
-  const ProcessStatus status = status_of(far_end_.claimed_process);
+  // GT.M cuts the machine's name to fit its field.
+  const ProcessStatus status =
+      host_.machine.starts_with(owner.machine) ? status_of(owner.process) : ProcessStatus();
   is_visible_mumps_ = status.program == "mumps" || status.program == "yottadb";
   machine_and_id_ = fmt::format("{} {}", owner.machine, owner.process);
   process_name_ = std::hash<std::string>()(
@@ -139,6 +143,25 @@ void Connection::join_process(const wire::Owner& owner, uint64_t started) {
 void Connection::leave_process() {
   std::erase(process_->sessions, session_);
   if (process_name_) host_.processes.release(*process_name_);
+}
+
+bool Connection::serves_database(std::string_view name) const {
+  if (Peer::serves_database(name) || std::ranges::count(host_.databases, name) > 0) return true;
+  log::warning("refused the database {:?} on port {}: it is not among the agent's `databases`", name,
+               far_end_.listener_port);
+  return false;
+}
+
+// A program with one client is taken to be that client, if a process of its user has the id.
+void Connection::note_client(std::string_view id) {
+  if (first_client_) {
+    if (*first_client_ != id) far_end_.claimed_process = 0;
+    return;
+  }
+  first_client_ = id;
+  uint32_t process = 0;
+  std::from_chars(id.data(), id.data() + id.size(), process);
+  if (user_of(process) == far_end_.user) far_end_.claimed_process = process;
 }
 
 void Connection::note_region(std::string_view name) {

@@ -18,6 +18,7 @@ struct Host {
   net::Loop& loop;
   AsyncClient& client;
   std::string machine;
+  std::vector<std::string> databases;
   Processes processes;
   StoppedProcesses stopped;
   std::array<char, 64 << 10> read_buffer{};
@@ -27,8 +28,8 @@ struct Host {
 // Runs one Translator on one socket.
 class Connection final : public Peer, public std::enable_shared_from_this<Connection> {
  public:
-  static void start(Host& host, asio::ip::tcp::socket socket, MakeTranslator make_translator);
-  Connection(Host& host, asio::ip::tcp::socket socket);
+  static void start(Host& host, asio::ip::tcp::socket socket, uid_t user, MakeTranslator make_translator);
+  Connection(Host& host, asio::ip::tcp::socket socket, uid_t user);
 
   // Destroys the Translator, so it must not be called from inside it.
   void finish();
@@ -41,6 +42,8 @@ class Connection final : public Peer, public std::enable_shared_from_this<Connec
   void at(Instant time, std::function<void()> task) override;
   std::unique_ptr<AsyncSession> open_session(wire::Owner owner, uint64_t started) override;
   Process& process() override { return *process_; }
+  bool serves_database(std::string_view name) const override;
+  void note_client(std::string_view id) override;
   void note_region(std::string_view name) override;
   void note_locking() override;
   void note_if_unlocked();
@@ -61,6 +64,7 @@ class Connection final : public Peer, public std::enable_shared_from_this<Connec
   std::shared_ptr<Process> process_ = std::make_shared<Process>();
   std::optional<Processes::Name> process_name_;
   std::string machine_and_id_;
+  std::optional<std::string> first_client_;
   Processes::Name region_ = 0;
   bool has_noted_locking_ = false;
   bool is_visible_mumps_ = false;

@@ -3,10 +3,13 @@
 #include <pthread.h>
 
 #include <asio/ip/host_name.hpp>
+#include <asio/post.hpp>
+#include <asio/thread_pool.hpp>
 #include <list>
 #include <thread>
 
 #include "base/log.h"
+#include "gateway/common/admission.h"
 #include "gateway/common/connection.h"
 
 namespace larch::gateway {
@@ -23,9 +26,11 @@ constexpr Duration kNoteUnlocksEvery = 1s;
 
 class Listeners::Shell {
  public:
-  Shell(const std::vector<Service>& services, const std::string& socket)
-      : client_(loop_, {.agents = {socket}}),
-        host_{loop_, client_, asio::ip::host_name(), Processes(socket + ".lockers")} {
+  Shell(const std::vector<Service>& services, const std::string& socket,
+        const std::vector<std::string>& databases)
+      : agent_socket_(socket),
+        client_(loop_, {.agents = {socket}}),
+        host_{loop_, client_, asio::ip::host_name(), databases, Processes(socket + ".lockers")} {
     for (const Service& service : services) listen(service);
     loop_.every(kNoteUnlocksEvery, [this] {
       for (const auto& connection : host_.connections) connection->note_if_unlocked();
@@ -53,7 +58,8 @@ class Listeners::Shell {
       throw std::runtime_error(fmt::format("can't listen for {} on 127.0.0.1:{}: {}", service.name,
                                            service.port, error.code().message()));
     }
-    log::info("serving {} on 127.0.0.1:{}, to every user of this machine", service.name, service.port);
+    log::info("serving {} on 127.0.0.1:{}, to the users who may use {}", service.name, service.port,
+              agent_socket_);
     accept(acceptors_.back(), service.make_translator);
   }
 
@@ -64,8 +70,8 @@ class Listeners::Shell {
         log::warning("can't accept a program's connection: {}", error.message());
         return loop_.after(kAcceptAgainAfter, [this, &acceptor, make] { accept(acceptor, make); });
       }
-      if (host_.connections.size() < kMaxConnections) {
-        Connection::start(host_, std::move(socket), make);
+      if (host_.connections.size() + being_checked_ < kMaxConnections) {
+        check_user(std::make_shared<tcp::socket>(std::move(socket)), make);
       } else {
         log::warning("refused a program's connection: {} are open", kMaxConnections);
       }
@@ -73,15 +79,42 @@ class Listeners::Shell {
     });
   }
 
+  // On another thread, since the user database may be across a network.
+  void check_user(const std::shared_ptr<tcp::socket>& socket, MakeTranslator make) {
+    ++being_checked_;
+    asio::post(checker_, [this, socket, make] {
+      loop_.post([this, socket, make, user = admitted_user(*socket)] {
+        --being_checked_;
+        if (user && acceptors_.front().is_open()) Connection::start(host_, std::move(*socket), *user, make);
+      });
+    });
+  }
+
+  std::optional<uid_t> admitted_user(tcp::socket& socket) const {
+    try {
+      const std::optional<uid_t> user = user_at_far_end(socket);
+      if (user && may_connect(*user, agent_socket_)) return user;
+      if (user) log::warning("refused a connection from user {}, who may not use {}", *user, agent_socket_);
+      if (!user) log::info("refused a connection that no running program of this machine has open");
+    } catch (const std::system_error& error) {
+      log::warning("refused a program's connection: {}", error.what());
+    }
+    return std::nullopt;
+  }
+
+  const std::string agent_socket_;
   net::Loop loop_{{.spin = Spinner::kLong}};
   AsyncClient client_;
   Host host_;
   std::list<tcp::acceptor> acceptors_;
+  size_t being_checked_ = 0;
+  asio::thread_pool checker_{1};
   std::thread thread_;
 };
 
-Listeners::Listeners(const std::vector<Service>& services, const std::string& socket)
-    : shell_(std::make_unique<Shell>(services, socket)) {}
+Listeners::Listeners(const std::vector<Service>& services, const std::string& socket,
+                     const std::vector<std::string>& databases)
+    : shell_(std::make_unique<Shell>(services, socket, databases)) {}
 
 Listeners::~Listeners() = default;
 

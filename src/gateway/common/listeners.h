@@ -15,11 +15,14 @@ struct Service {
 };
 
 // Serves foreign protocols on 127.0.0.1, on a thread of its own, as a client of the agent at a socket.
+// It admits the users whom that socket would.
 // Destroying it closes the connections and leaves their locks to their leases.
 class Listeners {
  public:
-  // Throws std::runtime_error if a port can't be had.
-  Listeners(const std::vector<Service>& services, const std::string& socket);
+  // `databases` are the tree's names beside kDefaultDatabase. Throws std::runtime_error if a port can't be
+  // had.
+  Listeners(const std::vector<Service>& services, const std::string& socket,
+            const std::vector<std::string>& databases);
   ~Listeners();
 
  private:

@@ -1,5 +1,8 @@
 #include "gateway/common/stopped_processes.h"
 
+#include <unistd.h>
+
+#include <algorithm>
 #include <charconv>
 #include <filesystem>
 #include <fstream>
@@ -17,6 +20,8 @@ constexpr Duration kScanPeriod = 1s;
 // While a program is stopped, so that it is renewed again soon after it carries on.
 constexpr Duration kQuickScanPeriod = 250ms;
 constexpr int kScansAfterAsking = 12;
+// What a process sent just before it stopped has been read by this much later.
+constexpr Duration kLongestReadDelay = 1s;
 
 // Zero if the text doesn't start with a number.
 template <class T>
@@ -72,7 +77,28 @@ Activity activity_in(std::string_view state) {
   return state == "R" || state == "D" ? Activity::busy : Activity::idle;
 }
 
+Instant start_of(const ProcessStatus& status) {
+  timespec uptime{};
+  ::clock_gettime(CLOCK_BOOTTIME, &uptime);
+  const Duration since_boot = number_in<int64_t>(status.started) * (Duration(1s) / ::sysconf(_SC_CLK_TCK));
+  return BootClock::now() - (uptime.tv_sec * 1s + uptime.tv_nsec * 1ns) + since_boot;
+}
+
+// The last word of a line of the process's status. Empty if it has gone.
+std::string last_word_of(uint32_t process, std::string_view label) {
+  std::ifstream file(fs::path("/proc") / std::to_string(process) / "status");
+  for (std::string line; std::getline(file, line);) {
+    if (line.starts_with(label)) return line.substr(line.rfind('\t') + 1);
+  }
+  return "";
+}
+
 }  // namespace
+
+std::optional<uid_t> user_of(uint32_t process) {
+  const std::string user = last_word_of(process, "Uid:");
+  return user.empty() ? std::nullopt : std::optional(number_in<uid_t>(user));
+}
 
 ProcessStatus status_of(uint32_t process) {
   constexpr int kColumnsUntilStart = 19;
@@ -104,17 +130,34 @@ bool StoppedProcesses::include(const FarEnd& end) {
   const std::lock_guard lock(mutex_);
   scans_wanted_ = kScansAfterAsking;
   return latest_.connections.contains({end.port, end.listener_port}) ||
-         latest_.unlisted.contains(end.claimed_process);
+         std::ranges::any_of(latest_.unlisted, [&](const auto& each) { return each.second.may_hold(end); });
 }
 
-StoppedProcesses::Scan StoppedProcesses::scan() {
+// Linux doesn't say which of another user's processes has a socket. A lock that is stuck does more harm than
+// a lease that ends, so any that can't be ruled out counts.
+bool StoppedProcesses::Unlisted::may_hold(const FarEnd& end) const {
+  if (user != end.user || (end.claimed_process != 0 && end.claimed_process != own_id)) return false;
+  return started <= end.last_heard && end.last_heard < stopped + kLongestReadDelay;
+}
+
+StoppedProcesses::Scan StoppedProcesses::scan(const Scan& previous) {
   Scan found;
   std::set<uint64_t> inodes;
   std::error_code error;
   for (const fs::path& process : list("/proc", error)) {
     const auto id = number_in<uint32_t>(process.filename().native());
-    if (id != 0 && status_of(id).activity == Activity::stopped && !add_sockets(process, inodes))
-      found.unlisted.insert(id);
+    const ProcessStatus status = id == 0 ? ProcessStatus() : status_of(id);
+    if (status.activity != Activity::stopped || add_sockets(process, inodes)) continue;
+    const auto user = user_of(id);
+    if (!user) continue;
+    Unlisted& unlisted = found.unlisted[id] = {.user = *user,
+                                               .own_id = number_in<uint32_t>(last_word_of(id, "NSpid:")),
+                                               .started = start_of(status),
+                                               .stopped = BootClock::now(),
+                                               .switches = last_word_of(id, "voluntary_ctxt_switches:")};
+    const auto before = previous.unlisted.find(id);
+    if (before != previous.unlisted.end() && before->second.switches == unlisted.switches)
+      unlisted.stopped = before->second.stopped;
   }
   if (!inodes.empty()) {
     add_connections("/proc/net/tcp", inodes, found.connections);
@@ -131,7 +174,7 @@ void StoppedProcesses::watch() {
     if (scans_wanted_ > 0) {
       --scans_wanted_;
       lock.unlock();
-      found = scan();
+      found = scan(latest_);  // Only this thread changes it.
       lock.lock();
     }
     latest_ = std::move(found);

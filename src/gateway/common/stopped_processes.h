@@ -1,9 +1,13 @@
 #pragma once
 
+#include <sys/types.h>
+
 #include <condition_variable>
 #include <cstdint>
+#include <map>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <set>
 #include <string>
 #include <thread>
@@ -17,7 +21,9 @@ namespace larch::gateway {
 struct FarEnd {
   uint16_t port = 0;
   uint16_t listener_port = 0;
-  uint32_t claimed_process = 0;  // Zero, unless the program says that it runs on this machine.
+  uid_t user = 0;
+  uint32_t claimed_process = 0;  // The program's own word on its id, or zero.
+  Instant last_heard;
 };
 
 struct ProcessStatus {
@@ -26,6 +32,7 @@ struct ProcessStatus {
   std::string started;  // Tells it from others with its id. Empty if there is no such process.
 };
 ProcessStatus status_of(uint32_t process);
+std::optional<uid_t> user_of(uint32_t process);
 
 // Watches /proc for processes stopped by a signal or a debugger, on a thread of its own so that no request
 // waits for a scan. It scans every second, and only while somebody asks.
@@ -34,17 +41,27 @@ class StoppedProcesses {
   StoppedProcesses();
   ~StoppedProcesses();
 
-  // As of the last scan. A claimed process id is believed only where the process's files can't be listed.
+  // As of the last scan.
   bool include(const FarEnd& end);
 
  private:
+  // A stopped process whose files can't be listed, as is so of another user's.
+  struct Unlisted {
+    uid_t user = 0;
+    uint32_t own_id = 0;  // In its container, if it has one.
+    Instant started;
+    Instant stopped;       // When it was first seen so.
+    std::string switches;  // Its count of waits, which changes if it runs between scans.
+
+    bool may_hold(const FarEnd& end) const;
+  };
   struct Scan {
     std::set<std::pair<uint16_t, uint16_t>> connections;  // Own port, then the other end's.
-    std::set<uint32_t> unlisted;
+    std::map<uint32_t, Unlisted> unlisted;
 
     bool empty() const { return connections.empty() && unlisted.empty(); }
   };
-  static Scan scan();
+  static Scan scan(const Scan& previous);
   void watch();
 
   std::mutex mutex_;  // Guards the three fields below.

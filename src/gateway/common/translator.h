@@ -14,6 +14,9 @@ namespace larch::gateway {
 // Both protocols allow one request at a time, so only a broken peer gets this far ahead, in either direction.
 inline constexpr size_t kMaxBufferedBytes = 1 << 20;
 
+// What `larch gtm-env` calls the tree.
+inline constexpr std::string_view kDefaultDatabase = "/larch.dat";
+
 // One program's connection.
 class Peer {
  public:
@@ -34,6 +37,10 @@ class Peer {
   virtual std::unique_ptr<AsyncSession> open_session(wire::Owner owner, uint64_t started) = 0;
   // The one that the session's owner named, or else one that is this connection's alone.
   virtual Process& process() = 0;
+  // Whether that file or environment is a name of the tree. Were every name one, two databases would merge.
+  virtual bool serves_database(std::string_view name) const { return name == kDefaultDatabase; }
+  // For a protocol whose locks say which process they are for.
+  virtual void note_client(std::string_view /*id*/) {}
   // For a protocol in which a process has a connection for each region.
   virtual void note_region(std::string_view /*name*/) {}
   virtual void note_locking() {}

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "tree/number.h"
+
 namespace larch::gnp {
 namespace {
 
@@ -73,5 +75,13 @@ Order order_at(std::string_view position, size_t last_subscript, bool reverse) {
 }
 
 Query query_at(std::string_view position) { return {Key{std::string(without_step(position))}}; }
+
+// To YottaDB an empty last subscript stands before its siblings, and to a Query in reverse, after them.
+Query reverse_query_at(std::string_view position) {
+  if (!position.ends_with('\0' + std::string(kEmptySubscript))) return {Key{std::string(position)}, true};
+  const std::string least_number = '-' + std::string(Number::kMaxDigits, '9') +
+                                   std::string(Number::kMaxMagnitude - Number::kMaxDigits, '0');
+  return {Key{std::string(without_step(position))}.append(least_number), true};
+}
 
 }  // namespace larch::gnp

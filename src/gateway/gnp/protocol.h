@@ -9,7 +9,7 @@
 #include "tree/operations.h"
 #include "wire/session_messages.h"
 
-// The frames of GT.CM GNP, level 210, in which GT.M reaches a remote database.
+// The frames of GT.CM GNP, level 220, in which GT.M and YottaDB reach a remote database.
 namespace larch::gnp {
 
 // GT.M reads a value's length as a signed 16-bit number.
@@ -98,5 +98,6 @@ std::string error_reply(const Result& failure);
 
 // What every request of an expired process gets.
 Result expiry();
+Result unknown_database(std::string_view file);
 
 }  // namespace larch::gnp

@@ -25,6 +25,7 @@ enum class Type : uint8_t {
   hello = 0x25,
   region = 0x26,
   sum = 0x36,
+  reverse_query = 0x38,
 };
 
 constexpr size_t kMaxErrorText = 480;
@@ -64,7 +65,7 @@ Frame key_frame(Type type, const KeyEcho& echo, const Key& key) {
 }  // namespace
 
 std::string hello_reply() {
-  return sealed(Frame(Type::hello).raw(fmt::format("{:33}", "X86LNXGTM070GCM210")).number<uint16_t>(1));
+  return sealed(Frame(Type::hello).raw(fmt::format("{:33}", "X86LNXGTM070GCM220")).number<uint16_t>(1));
 }
 
 std::string region_reply(uint8_t region) {
@@ -80,6 +81,9 @@ std::string region_reply(uint8_t region) {
 
 std::string read_reply(const ReadRequest& request, const Result& result) {
   if (!result.ok()) return error_reply(result);
+  const auto* query = std::get_if<Query>(&request.read);
+  if (query != nullptr && query->reverse)
+    return sealed(key_frame(Type::reverse_query, request.echo, result.key));
   if (result.value && result.value->size() > kMaxValue) {
     return error_reply(Result::failure(
         Status::limit,
@@ -112,6 +116,12 @@ std::string lock_reply(LockReply reply) { return sealed(Frame(reply)); }
 
 Result expiry() {
   return Result::failure(Status::expired, "this process's session has ended, and its locks are gone");
+}
+
+Result unknown_database(std::string_view file) {
+  return Result::failure(
+      Status::invalid,
+      fmt::format("Larch holds one database, and {:?} is not a name that is configured for it", file));
 }
 
 std::string error_reply(const Result& failure) {

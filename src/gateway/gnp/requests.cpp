@@ -35,6 +35,7 @@ enum class Type : uint8_t {
   open_region = 0x22,
   goodbye = 0x23,
   increment = 0x35,
+  reverse_query = 0x37,
 };
 
 std::string padded_text(std::string_view field) { return std::string(field.substr(0, field.find('\0'))); }
@@ -82,6 +83,8 @@ ReadRequest parse_read(Type type, ByteReader& in) {
     request.read = Data{block.key()};
   } else if (type == Type::query) {
     request.read = query_at(block.position);
+  } else if (type == Type::reverse_query) {
+    request.read = reverse_query_at(block.position);
   } else {
     request.read = order_at(block.position, block.echo.prev, type == Type::previous);
   }
@@ -140,6 +143,7 @@ Request parse_fields(ByteReader in) {
     case Type::order:
     case Type::previous:
     case Type::query:
+    case Type::reverse_query:
       return parse_read(type, in);
     case Type::put:
     case Type::kill:

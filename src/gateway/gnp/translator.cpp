@@ -120,6 +120,7 @@ class Translator final : public gateway::Translator {
   void handle(Goodbye /*taken by dispatch*/) {}
 
   void handle(const OpenRegion& request) {
+    if (!peer_.serves_database(request.file)) return finish(error_reply(unknown_database(request.file)));
     peer_.note_region(request.file);
     finish(region_reply(next_region_++));
   }

@@ -64,13 +64,9 @@ class Translator final : public gateway::Translator {
   void dispatch(Request request) {
     if (peer_.process().expired && !std::holds_alternative<Disconnect>(request.operation))
       return fail(Status::expired);
-    // There is one tree. Whatever a connection first calls it is accepted, but a second name would be a
-    // second database, and serving both from one could let a program destroy data that it meant to copy.
-    if (!request.environment.empty()) {
-      if (environment_.empty()) environment_ = request.environment;
-      if (environment_ != request.environment) throw Refusal(Failure::unknown_environment);
-    }
-    names_environment_ = !request.environment.empty();
+    if (!request.environment.empty() && !peer_.serves_database(request.environment))
+      throw Refusal(Failure::unknown_environment);
+    environment_ = request.environment;
     std::visit([this](auto& operation) { this->handle(std::move(operation)); }, request.operation);
   }
 
@@ -95,7 +91,7 @@ class Translator final : public gateway::Translator {
     gateway::read_soonest(*session_, reading_, [this](const Result& result) {
       if (!result.ok()) return fail(result.status);
       try {
-        succeed(read_fields(reading_, names_environment_ ? environment_ : "", result, *limits_));
+        succeed(read_fields(reading_, environment_, result, *limits_));
       } catch (const Refusal& refusal) {
         refuse(refusal);
       }
@@ -113,6 +109,7 @@ class Translator final : public gateway::Translator {
 
   void handle(const LockName& lock) {
     if (locks_.held_by_another(lock.name, lock.client)) return deny_lock();
+    peer_.note_client(lock.client);
     locking_ = true;
     session_->execute(Lock{.names = {lock.name}, .timeout = 0ms}, [this, lock](const Result& result) {
       locking_ = false;
@@ -160,7 +157,6 @@ class Translator final : public gateway::Translator {
   std::optional<Limits> limits_;  // These two are set by Connect.
   std::unique_ptr<AsyncSession> session_;
   ClientLocks locks_;
-  std::string environment_;
   net::ByteQueue input_;
   bool serving_ = false;  // serve() is on the stack.
 
@@ -168,7 +164,7 @@ class Translator final : public gateway::Translator {
   bool busy_ = false;
   bool locking_ = false;
   Tag tag_;
-  bool names_environment_ = false;
+  std::string environment_;
   Read reading_;
 };
 

@@ -13,7 +13,8 @@ def gnp_port():
 
 @pytest.fixture
 def cluster(make_cluster, gnp_port):
-    return make_cluster(options=["--gnp", gnp_port, "--omi", gnp_port + 1])
+    return make_cluster(options=["--gnp", gnp_port, "--omi", gnp_port + 1,
+                                 "--database", "/other.dat", "--database", "/db/live.gld"])
 
 
 @pytest.fixture

@@ -102,10 +102,10 @@ class Directory:
         subprocess.run([f"{self.environment['gtm_dist']}/{name}", *arguments], input=commands, text=True,
                        env=self.environment, cwd=self.folder, check=True, capture_output=True)
 
-    def add_remote_region(self, name):
+    def add_remote_region(self, name, file="/other.dat"):
         """Gives a global a region of its own, and so a second connection."""
         self.tool("mumps", "-run", "GDE", commands=(
-            "add -segment OTHER -file=0:/other.dat\n"
+            f"add -segment OTHER -file=0:{file}\n"
             "add -region OTHER -dynamic=OTHER -key_size=1019 -record_size=32767 -stdnullcoll\n"
             f"add -name {name} -region=OTHER\nexit\n"))
 

@@ -359,6 +359,28 @@ def test_keys_of_the_greatest_length_are_walked_both_ways(gtm):
     assert m.run("write $order(^K(1))=k,$order(^K(k)),$query(^K(k))") == "1"
 
 
+def test_a_second_database_is_refused_and_leaves_the_first_alone(gtm, make_directory):
+    training = make_directory()
+    training.tool("mumps", "-run", "GDE", commands="change -segment DEFAULT -file=0:/training.dat\nexit\n")
+    gtm.add_remote_region("Other", "/archive.dat")
+    m, trainee = gtm.mumps(), training.mumps()
+    m.run('lock +^PAT set ^PAT(1)="real"')
+    extended = f'set ^|"{training.environment["gtmgbldir"]}"|PAT(1)="made up"'
+    for process, line, name in [(trainee, 'set ^PAT(1)="made up"', "/training.dat"),
+                                (trainee, "lock +^B:0", "/training.dat"),
+                                (m, extended, "/training.dat"), (m, "set ^Other=1", "/archive.dat")] * 2:
+        assert f'"{name}" is not a name that is configured' in process.run(line)
+    assert m.run("write ^PAT(1)") == "real"
+    assert gtm.mumps().run("lock +^PAT:0 write $test") == "0"
+
+
+def test_increments_by_fractions_give_gtms_own_sums(gtm):
+    amounts = "(1+$random(999))/(1+$random(999))*(10**($random(9)-4))*(1-(2*$random(2)))"
+    check = (f"set sum=0 for i=1:1:1500 set by={amounts},sum=sum+by "
+             'write:$increment(^S,by)\'=sum!(^S\'=sum) by," " set:i#9=0 (^S,sum)=by')
+    assert gtm.mumps().run(check) == ""
+
+
 def test_scratch_globals_stay_on_this_machine(gtm, omi):
     gtm.mumps().run("set ^TMP($job)=1,^UTILITY($job)=1,^TMPL=1")
     assert [omi.define([name]) for name in ["^TMP", "^UTILITY", "^TMPL"]] == [0, 0, 1]

@@ -108,8 +108,9 @@ def test_a_malformed_message_stores_nothing_and_ends_the_connection(omi, dial):
     assert omi.define(["^A"]) == 0
 
 
-def test_a_connection_has_one_environment_under_any_name(omi):
+def test_only_configured_environments_mean_the_tree(omi):
     omi.set(["^A", 1], "v")
+    assert error_of(omi.call, op.KILL, b"\0" + ref(["^A"], "/db/test.gld")) == 2
     assert omi.call(op.QUERY, ref(["^A"], "/db/live.gld")) == ref(["^A", 1], "/db/live.gld")
     assert error_of(omi.call, op.KILL, b"\0" + ref(["^A"], "/db/test.gld")) == 2
     assert omi.query(["^A"]) == ("^A", "1")

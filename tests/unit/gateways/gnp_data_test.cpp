@@ -48,6 +48,22 @@ TEST_F(GnpData, AValueTooLongForGtmIsAnErrorEitherWay) {
   EXPECT_EQ(peer.exchange(frames::put(Key::of("a"), "")), stored);
 }
 
+TEST_F(GnpData, YottaDbsReverseQueryFindsTheLastKeyBeforeItsPosition) {
+  gateway::FakePeer fresh{cluster, make_translator};
+  EXPECT_THAT(fresh.exchange(frames::hello(43)), HasSubstr("GCM220"));
+  for (const Key& key : {Key::of("A", 9), Key::of("a", 1), Key::of("a", 1, -5), Key::of("a", 2)})
+    cluster.tree[key.bytes] = std::string(40000, 'x');  // No value is sent, so none is too long.
+  const auto before = [&](const Key& key) {
+    return peer.exchange(frame(frames::key_block(0x37, key.bytes)));
+  };
+  const auto found = [](const Key& key) { return frame(frames::key_block(0x38, key.bytes)); };
+  EXPECT_EQ(before(Key::of("a", 2)), found(Key::of("a", 1, -5)));
+  EXPECT_EQ(before(Key::of("a", 1, -5)), found(Key::of("a", 1)));
+  EXPECT_EQ(before(Key::of("a", 1, "")), found(Key::of("a", 1)));
+  for (const Key& first : {Key::of("a", 1), Key::of("a", ""), Key::of("a")})
+    EXPECT_EQ(before(first), frame_of({0x38, 1, 0, 0}));
+}
+
 TEST_F(GnpData, ACachedReadIsAnsweredWithoutWaiting) {
   cluster.tree[Key::of("a").bytes] = "kept";
   cluster.cached = true;

@@ -1,0 +1,155 @@
+"""The loopback ports, and programs of other users than the agent's."""
+
+import os
+import shutil
+import signal
+import socket
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from cluster import LARCH, Process, wait_for
+from omi_client import Agent
+
+pytestmark = pytest.mark.skipif(os.getuid() != 0, reason="only root can run programs as other users")
+
+NOBODY = 65534  # Both a user and its group.
+AGENTS_USER = 1
+
+# Runs each line of its input as a call on an OMI connection, and prints the outcome.
+PROGRAM = """
+import os, sys
+from omi_client import Agent
+for line in sys.stdin:
+    try:
+        if "omi" not in globals():
+            omi = Agent(int(sys.argv[1]))
+            omi.connect()
+        print(eval(line), flush=True)
+    except Exception as error:
+        print("failed:", error, flush=True)
+"""
+
+
+@pytest.fixture
+def start_program(folder, gnp_port):
+    """Returns a function that makes a call in a new program of that user, and has its `process`."""
+    folder.chmod(0o755)
+    shutil.copy(Path(__file__).with_name("omi_client.py"), folder)
+    started = []
+
+    def start(user=NOBODY):
+        process = subprocess.Popen([sys.executable, "-c", PROGRAM, str(gnp_port + 1)], cwd=folder, text=True,
+                                   user=user, group=user, extra_groups=[], stdin=subprocess.PIPE,
+                                   stdout=subprocess.PIPE)
+        started.append(process)
+
+        def call(line):
+            print(line, file=process.stdin, flush=True)
+            return process.stdout.readline().strip()
+
+        call.process = process
+        return call
+
+    yield start
+    for process in started:
+        process.kill()
+        process.communicate()
+
+
+def test_the_ports_admit_those_whom_the_socket_would(cluster, gnp_port, start_program):
+    path = Path(cluster.agents[0].socket)
+    cluster.folder.chmod(0o755)
+
+    def admitted():
+        connect = f"import socket; socket.socket(socket.AF_UNIX).connect({str(path)!r})"
+        by_socket = subprocess.run([sys.executable, "-c", connect], user=NOBODY, group=NOBODY, cwd="/",
+                                   extra_groups=[], capture_output=True).returncode == 0
+        assert (start_program()('omi.define(["^A"])') == "0") == by_socket
+        return by_socket
+
+    assert not admitted()
+    assert f"refused a connection from user {NOBODY}" in cluster.agents[0].log.read_text()
+    os.chown(path, -1, NOBODY)
+    assert admitted()
+    path.chmod(0o606)
+    assert not admitted()
+    os.chown(path, -1, 0)
+    assert admitted()
+    cluster.folder.chmod(0o750)
+    assert not admitted()
+    subprocess.run(["setfacl", "-m", f"user:{NOBODY}:x", cluster.folder], check=True)
+    assert admitted()
+    subprocess.run(["setfacl", "-m", f"group:{NOBODY}:r", path], check=True)
+    assert not admitted()
+
+
+def test_a_refused_user_gains_nothing_by_closing_before_the_check(cluster, omi, gnp_port, start_program):
+    recorder = Agent(gnp_port + 1)
+    sent, real = [], recorder.socket
+
+    class Recording:
+        def sendall(self, data):
+            sent.append(data)
+            real.sendall(data)
+
+        def __getattr__(self, name):
+            return getattr(real, name)
+
+    recorder.socket = Recording()
+    recorder.connect()
+    recorder.set(["^A"], "late")
+    omi.kill(["^A"])
+    cluster.agents[0].pause()
+    send = (f"import socket; s = socket.create_connection(('127.0.0.1', {gnp_port + 1})); "
+            f"s.sendall({b''.join(sent)!r}); s.close()")
+    subprocess.run([sys.executable, "-c", send], user=NOBODY, cwd="/", check=True)
+    cluster.agents[0].resume()
+    wait_for(lambda: "refused a connection" in cluster.agents[0].log.read_text())
+    assert omi.define(["^A"]) == 0
+    real.close()
+
+
+@pytest.fixture
+def unprivileged_agent(cluster, folder, gnp_port):
+    """As the package runs it, so that it can't list the files of other users' processes."""
+    cluster.agents[0].stop()
+    home = folder / "agent"
+    shutil.copytree(cluster.folder, home, ignore=shutil.ignore_patterns("*.sock*", "server-?", "witness"))
+    shutil.copy(LARCH, home)
+    for path in [home, *home.rglob("*")]:
+        os.chown(path, AGENTS_USER, AGENTS_USER)
+    for path in [folder, home]:
+        path.chmod(0o755)
+    agent = Process(["setpriv", f"--reuid={AGENTS_USER}", f"--regid={AGENTS_USER}", "--clear-groups",
+                     home / "larch", "agent", "--config", home / "larch.toml", "--socket", home / "a.sock",
+                     "--omi", gnp_port + 1], cluster.folder / "unprivileged.log").start()
+
+    def listening():
+        with socket.socket() as probe:
+            return probe.connect_ex(("127.0.0.1", gnp_port + 1)) == 0
+
+    wait_for(listening)
+    (home / "a.sock").chmod(0o666)
+    yield
+    agent.stop()
+
+
+def test_another_users_frozen_program_loses_its_locks_and_its_neighbours_do_not(unprivileged_agent,
+                                                                                start_program):
+    nameless, named, busy, quiet = (start_program() for _ in range(4))
+    stranger = start_program(user=2)
+    assert nameless('omi.lock(["^L", 1], client=0)') == named('omi.lock(["^L", 2], os.getpid())') == "True"
+    assert quiet('omi.lock(["^L", 3], os.getpid())') == stranger('omi.lock(["^L", 4], client=0)') == "True"
+    assert busy('omi.lock(["^L", 5], client=0)') == "True"
+    for frozen in [nameless, named]:
+        frozen.process.send_signal(signal.SIGSTOP)
+    for name in [1, 2]:
+        wait_for(lambda: busy(f'omi.lock(["^L", {name}], client=0)') == "True", what="the lock")
+    assert [busy(f'omi.lock(["^L", {name}], client=0)') for name in [3, 4]] == ["False", "False"]
+    for frozen in [nameless, named]:
+        frozen.process.send_signal(signal.SIGCONT)
+        assert "error 6, modifier 9" in frozen('omi.set(["^A"], "late")')
+    assert quiet('omi.define(["^A"])') == stranger('omi.define(["^A"])') == "0"
