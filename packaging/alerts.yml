@@ -58,7 +58,7 @@ groups:
         for: 10m
         labels: {severity: critical}
         annotations:
-          summary: "The disk of {{ $labels.instance }} is filling. A server stops when it is full."
+          summary: "The disk of {{ $labels.instance }} is filling. Writes are refused when only the reserve is left."
 
       - alert: LarchCertificateEnding
         expr: larch_certificate_expiry_timestamp_seconds - time() < 30 * 24 * 3600

@@ -68,6 +68,17 @@ bool Node::keeps_up(const Progress& progress, size_t lag_bytes) const {
          progress.counted >= log_.start().index && log_.bytes_between(progress.counted, commit_) <= lag_bytes;
 }
 
+bool Node::has_room_to_grow() const {
+  bool any_short = short_of_space_;
+  size_t roomy = short_of_space_ ? 0 : 1;
+  for (const auto& [id, progress] : leading()->followers) {
+    if (!log_.membership().is_voter(id)) continue;
+    any_short = any_short || progress.short_of_space;
+    if (!progress.short_of_space && progress.last_reply > now_ - options_.vote_window) ++roomy;
+  }
+  return !any_short || roomy >= log_.membership().quorum();
+}
+
 // Drops the one that is leaving, or promotes a learner that has caught up.
 void Node::finish_changes(Leader& leader) {
   if (leader.transfer || !membership_settled(leader)) return;

@@ -54,9 +54,10 @@ void Node::on_loaded(uint64_t tag, std::vector<Entry> entries) {
 void Node::on_store_durable(Index index) {
   if (fetching_) return;
   index = std::min({index, delivered_, writes_.synced()});
-  Index through = log_.keeping(options_.retained_bytes, index);
+  Index through = log_.keeping(short_of_space_ ? options_.append_bytes : options_.retained_bytes, index);
   if (const Leader* leader = leading()) {
-    const Index held_from = log_.keeping(options_.held_bytes, index);
+    const Index held_from =
+        log_.keeping(short_of_space_ ? options_.in_flight_bytes : options_.held_bytes, index);
     for (const auto& [id, progress] : leader->followers) {
       if (std::max(progress.last_reply, leader->elected) < now_ - options_.hold_grace) continue;
       const Index needs_after = progress.probing ? progress.next - 1 : progress.window_start;

@@ -127,7 +127,8 @@ struct Witness {
   ServerId vote;
   EntryId last;
   DepositMark deposited;
-  LARCH_FIELDS(term, vote, last, deposited)
+  Index committed;  // Every leader of `term` or later must have the log up to here.
+  LARCH_FIELDS(term, vote, last, deposited, committed)
   bool operator==(const Witness&) const = default;
 };
 

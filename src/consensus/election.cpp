@@ -7,8 +7,6 @@ namespace {
 
 constexpr unsigned kMaxDoublings = 8;
 
-auto freshness(EntryId last) { return std::tuple(last.term, last.index); }
-
 }  // namespace
 
 void Node::postpone_standing() {

@@ -63,8 +63,10 @@ void Node::close_escrow(Leader& leader) {
 
 std::optional<uint64_t> Node::deposit(EscrowId escrow, Deposit deposit) {
   const Deposits& held = writes_.deposits();
-  // A server that has voted in a later term has already handed its deposits over.
-  if (!verified() || !std::holds_alternative<Follower>(role_) || !escrow || escrow.term != term() ||
+  const auto* follower = std::get_if<Follower>(&role_);
+  // A server that has voted in a later term has already handed its deposits over. A copy of a server, at
+  // another address, gets no entries from the leader.
+  if (!verified() || follower == nullptr || !follower->accepted || !escrow || escrow.term != term() ||
       escrow < held.last.escrow)
     return std::nullopt;
   const size_t bytes = deposit.input.size() + writes_.deposited_bytes() + held.kept.size() * kEntryOverhead;

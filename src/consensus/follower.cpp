@@ -31,11 +31,11 @@ void Node::on(const Message& message, const Append& append) {
   poll_.reset();
   failed_elections_ = 0;
 
-  // Even entries that we know to be committed are compared: the store may be ahead of our term, and then the
-  // sender may be a deposed leader that lacks them.
+  if (contradicts_commit(append.previous, append.commit)) return;
   if (!log_.contains(append.previous)) return refuse(message, append, follower);
-  if (!store_entries(append.entries)) return;
+  if (!store_entries(append)) return;
   follower.accepted = std::max(follower.accepted, append.previous.index + append.entries.size());
+  writes_.note_committed(std::min(append.commit, follower.accepted));
   commit_ = std::max(commit_, std::min(append.commit, follower.accepted));
   // The sync sends the reply to entries. If that is slow, the leader's lease still needs one.
   follower.reply_due =
@@ -49,10 +49,21 @@ void Node::on(const Message& message, const Append& append) {
   }
 }
 
-bool Node::store_entries(const std::vector<Entry>& entries) {
-  for (const Entry& entry : entries) {
+// The store may be ahead of our term, and then the sender may be a deposed leader that lacks some of what it
+// holds. That is no contradiction until the sender calls its own entry committed.
+bool Node::contradicts_commit(EntryId theirs, Index their_commit) {
+  const Index sure = std::max(writes_.committed(), std::min(commit_, their_commit));
+  if (theirs.index > std::min(sure, log_.last().index)) return false;
+  if (theirs.index < log_.start().index ? theirs.term <= log_.start().term : log_.contains(theirs))
+    return false;
+  effects_.contradicted = theirs.index;
+  return true;
+}
+
+bool Node::store_entries(const Append& append) {
+  for (const Entry& entry : append.entries) {
     if (log_.contains(entry.id())) continue;
-    if (entry.index <= commit_) return false;
+    if (contradicts_commit(entry.id(), append.commit) || entry.index <= commit_) return false;
     if (entry.index <= log_.last().index) {
       log_.cut_from(entry.index);
       writes_.cut_after(log_.last());
@@ -83,7 +94,8 @@ void Node::answer_leader(Follower& follower) {
   send(follower.leader, AppendReply{.accepted = follower.accepted,
                                     .synced = on_disk,
                                     .sent = follower.latest_sent,
-                                    .mismatch = std::exchange(follower.mismatch, std::nullopt)});
+                                    .mismatch = std::exchange(follower.mismatch, std::nullopt),
+                                    .short_of_space = short_of_space_});
   follower.reported_synced = on_disk;
   follower.reply_due = kNever;
 }

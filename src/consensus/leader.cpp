@@ -73,6 +73,7 @@ void Node::on(const Message& message, const AppendReply& reply) {
   }
   progress.nonce = message.nonce;
   progress.last_reply = now_;
+  progress.short_of_space = reply.short_of_space;
   progress.unanswered_since = kNever;
   progress.accepted = std::max(progress.accepted, reply.accepted);
   progress.synced = std::max(progress.synced, reply.synced);
@@ -114,6 +115,7 @@ void Node::advance_commit(Leader& leader) {
   if (agreed < leader.term_start || agreed <= commit_ || now_ < leader.commits_from) return;
   const bool settles_membership = commit_ < log_.membership_index() && agreed >= log_.membership_index();
   commit_ = agreed;
+  writes_.note_committed(agreed);
   become_verified();  // If we were not, a quorum has just committed an entry of this start without us.
   if (settles_membership) track_members(leader);
 }

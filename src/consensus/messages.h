@@ -64,7 +64,8 @@ struct AppendReply {
   Index synced;     // and is on disk up to here.
   Duration sent{};  // The latest Append::sent heard. The follower votes for nobody for a while after it.
   std::optional<Mismatch> mismatch;
-  LARCH_OPEN_FIELDS(accepted, synced, sent, mismatch)
+  bool short_of_space = false;
+  LARCH_OPEN_FIELDS(accepted, synced, sent, mismatch, short_of_space)
 };
 
 // The leader asks the receiver to take over.

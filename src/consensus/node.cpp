@@ -33,6 +33,7 @@ Node::Node(ServerId self, const Options& options, const Recovered& disk, uint64_
   // Always a write, so that the recovered log counts as synced only once the witness covers it.
   writes_.set_state({term(), disk.hard_state.vote, bad});
   if ((disk.witness && !bad) || planted(Bug::vote_from_old_disk)) become_verified();
+  if (disk.witness && !bad) writes_.note_committed(disk.witness->committed);
   adopt_store(disk.store);
 }
 
@@ -67,21 +68,38 @@ void Node::adopt_store(const SnapshotPosition& position) {
 void Node::on_message(Instant now, Message&& message) {
   now_ = now;
   if (message.to != self_ || message.from == self_ || !message.from) return;
-  remember_sender(message);
+  learn_address(message);
+  Contact& contact = contact_of(message.from);
+  contact.trust = message.trust;
+  contact.heard = now_;
   // A request for a vote may have to be ignored, term and all.
   if (message.term > term() && !std::holds_alternative<VoteRequest>(message.body)) enter_term(message.term);
   std::visit([&](const auto& body) { on(message, body); }, message.body);
 }
 
-void Node::remember_sender(const Message& message) {
-  if (contacts_.size() >= kMaxContacts && !contacts_.contains(message.from)) {
+Node::Contact& Node::contact_of(ServerId id) {
+  if (contacts_.size() >= kMaxContacts && !contacts_.contains(id)) {
     contacts_.erase(
         std::ranges::min_element(contacts_, {}, [](const auto& pair) { return pair.second.heard; }));
   }
-  Contact& contact = contacts_[message.from];
-  if (!message.address.empty()) contact.address = message.address;
-  contact.trust = message.trust;
-  contact.heard = now_;
+  return contacts_[id];
+}
+
+void Node::learn_address(const Message& message) {
+  if (message.address.empty()) return;
+  const auto* request = std::get_if<VoteRequest>(&message.body);
+  Contact told{message.address, request != nullptr ? Term{} : message.term,
+               request != nullptr ? request->last : EntryId{}};
+  Contact& contact = contact_of(message.from);
+  // A process that was left behind at an old address must not undo the word of its successor.
+  if (told.address != contact.address && knows_better(contact) && !knows_better(told)) return;
+  contact.address = std::move(told.address);
+  contact.led = told.led;
+  contact.last = told.last;
+}
+
+bool Node::knows_better(const Contact& contact) const {
+  return (contact.led && contact.led >= term()) || freshness(contact.last) > freshness(log_.last());
 }
 
 void Node::on_written(Instant now, uint64_t sequence) {
@@ -122,13 +140,13 @@ ServerId Node::leader() const {
   return leading() != nullptr ? self_ : ServerId{};
 }
 
-std::string Node::address_of(ServerId id) const {
+const std::string& Node::address_of(ServerId id) const {
+  static const std::string kUnknown;
   const Member* member = log_.membership().find_any(id);
   const auto contact = contacts_.find(id);
-  const bool told = contact != contacts_.end() && !contact->second.address.empty();
-  // The leader's word is newer than our log.
-  if (told && (member == nullptr || id == leader())) return contact->second.address;
-  return member != nullptr ? member->address : std::string();
+  if (contact != contacts_.end() && (member == nullptr || knows_better(contact->second)))
+    return contact->second.address;
+  return member != nullptr ? member->address : kUnknown;
 }
 
 Message Node::envelope(ServerId to, decltype(Message::body) body) const {

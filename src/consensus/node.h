@@ -17,6 +17,8 @@ namespace larch::consensus {
 
 inline constexpr Instant kLongAgo = Instant::min();
 
+inline auto freshness(EntryId last) { return std::tuple(last.term, last.index); }
+
 // Entries that are read back from the disk for one consumer.
 struct Backfill {
   uint64_t tag = 0;  // Of the Load in progress, if any.
@@ -43,6 +45,7 @@ struct Progress {
   Instant promised_from = kLongAgo;  // The latest Append::sent echoed while verified.
   Index voucher_entry;               // Proposed after we heard that it is unverified.
   bool elected_us_unanimously = false;
+  bool short_of_space = false;
 };
 
 struct Transfer {
@@ -97,7 +100,9 @@ class Node {
   Effects poll(Instant now);
   void become_verified();
   ServerId leader() const;
-  std::string address_of(ServerId id) const;
+  void learn_address(const Message& message);
+  const std::string& address_of(ServerId id) const;
+  void set_short_of_space(bool is_short) { short_of_space_ = is_short; }
 
   // delivery.cpp
   std::vector<Entry> take_committed(size_t max_bytes);
@@ -115,6 +120,7 @@ class Node {
   Change add_member(ServerId id, const std::string& address);
   Change remove_member(ServerId id);
   Change transfer_leadership(Instant now, ServerId target);
+  bool has_room_to_grow() const;
 
   // escrow.cpp
   void set_recovery(Recovery recovery) { recovery_ = std::move(recovery); }
@@ -125,6 +131,7 @@ class Node {
   Report report(Instant now) const;
 
   ServerId self() const { return self_; }
+  Nonce nonce() const { return nonce_; }
   Term term() const { return writes_.state().term; }
   bool verified() const { return trust_ == Trust::verified; }
   const Log& log() const { return log_; }
@@ -135,15 +142,18 @@ class Node {
 
  private:
   struct Contact {
-    std::string address;
+    std::string address;  // As its own log has it.
+    Term led;             // These two say whether that log is newer than ours.
+    EntryId last;
     Trust trust = Trust::verified;
-    Instant heard;
+    Instant heard = kLongAgo;
   };
 
   // node.cpp
   bool keeps_promises(const Witness& witness, Index store) const;
   void adopt_store(const SnapshotPosition& position);
-  void remember_sender(const Message& message);
+  Contact& contact_of(ServerId id);
+  bool knows_better(const Contact& contact) const;
   void enter_term(Term term, ServerId vote = {});
   void step_down();
   Message envelope(ServerId to, decltype(Message::body) body) const;
@@ -168,7 +178,8 @@ class Node {
 
   // follower.cpp
   void on(const Message& message, const Append& append);
-  bool store_entries(const std::vector<Entry>& entries);
+  bool contradicts_commit(EntryId theirs, Index their_commit);
+  bool store_entries(const Append& append);
   void refuse(const Message& message, const Append& append, Follower& follower);
   void answer_leader(Follower& follower);
 
@@ -237,6 +248,7 @@ class Node {
   Backfill replay_;
   uint64_t last_load_tag_ = 0;
   bool fetching_ = false;
+  bool short_of_space_ = false;
   Instant fetch_again_at_ = kLongAgo;
 };
 

@@ -14,6 +14,8 @@ Raft::~Raft() = default;
 
 void Raft::on_message(Instant now, Message&& message) { node_->on_message(now, std::move(message)); }
 
+void Raft::on_unproven(const Message& message) { node_->learn_address(message); }
+
 void Raft::on_written(Instant now, uint64_t sequence) { node_->on_written(now, sequence); }
 
 void Raft::on_loaded(uint64_t tag, std::vector<Entry> entries) { node_->on_loaded(tag, std::move(entries)); }
@@ -23,6 +25,10 @@ void Raft::on_snapshot_installed(const SnapshotPosition& position) { node_->on_s
 void Raft::on_snapshot_failed(Instant now) { node_->on_snapshot_failed(now); }
 
 void Raft::on_store_durable(Index index) { node_->on_store_durable(index); }
+
+void Raft::set_short_of_space(bool is_short) { node_->set_short_of_space(is_short); }
+
+bool Raft::has_room_to_grow() const { return node_->has_room_to_grow(); }
 
 Effects Raft::poll(Instant now) { return node_->poll(now); }
 
@@ -86,6 +92,8 @@ void Raft::force_verified() { node_->become_verified(); }
 
 ServerId Raft::self() const { return node_->self(); }
 
+Nonce Raft::nonce() const { return node_->nonce(); }
+
 Term Raft::term() const { return node_->term(); }
 
 bool Raft::is_leader() const { return node_->leading() != nullptr; }
@@ -102,7 +110,7 @@ Index Raft::commit_index() const { return node_->commit(); }
 
 const Membership& Raft::membership() const { return node_->log().membership(); }
 
-std::string Raft::address_of(ServerId id) const { return node_->address_of(id); }
+const std::string& Raft::address_of(ServerId id) const { return node_->address_of(id); }
 
 Report Raft::report(Instant now) const { return node_->report(now); }
 

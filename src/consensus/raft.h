@@ -26,6 +26,8 @@ struct Effects {
   std::optional<WriteBatch> write;
   std::vector<Load> loads;
   std::optional<FetchSnapshot> fetch;
+  // The leader lacks this committed entry, so acknowledged writes are lost. The server must stop.
+  std::optional<Index> contradicted;
   Instant wake = kNever;  // Poll again no later than this.
 };
 
@@ -73,6 +75,9 @@ class Raft {
   ~Raft();
 
   void on_message(Instant now, Message&& message);
+  // In place of that, if the sender has not been found at address_of(message.from). It counts for nothing,
+  // but that address may change, if the sender knows better.
+  void on_unproven(const Message& message);
   // Covers the earlier batches too.
   void on_written(Instant now, uint64_t sequence);
   // Every Load must be answered.
@@ -82,6 +87,10 @@ class Raft {
   void on_snapshot_failed(Instant now);
   // No crash takes the store back before `index`, so the log up to it may be dropped.
   void on_store_durable(Index index);
+  // While it is, this server keeps little log, and tells the leader.
+  void set_short_of_space(bool is_short);
+  // On the leader: false if a quorum needs a disk that is short of space.
+  bool has_room_to_grow() const;
   // Call after every burst of events and calls, take_committed and propose included.
   Effects poll(Instant now);
 
@@ -134,6 +143,7 @@ class Raft {
   void force_verified();
 
   ServerId self() const;
+  Nonce nonce() const;
   Term term() const;
   bool is_leader() const;
   ServerId leader() const;  // None, if unknown.
@@ -143,7 +153,7 @@ class Raft {
   Index commit_index() const;
   const Membership& membership() const;  // The latest in the log, committed or not.
   // Also knows servers that have only sent a message. Empty if unknown.
-  std::string address_of(ServerId id) const;
+  const std::string& address_of(ServerId id) const;
   Report report(Instant now) const;
 
  private:

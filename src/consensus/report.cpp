@@ -50,6 +50,10 @@ std::string Node::advice(Instant now) const {
   if (disk_stalled())
     return "A write to the log has stalled. This server won't lead until it ends: check its disk.";
   if (fetching_) return "This server is too far behind for the log, and is copying the leader's store.";
+  if (leader() && verified() && short_of_space_) {
+    return "This server's disk is nearly full. While a quorum needs it, the database can't grow: kill some "
+           "data, or enlarge the disk.";
+  }
   if (leader()) {
     return verified() ? "" : "This server's disk may be out of date. It counts again once it has caught up.";
   }

@@ -77,7 +77,9 @@ WriteQueue::Sealed WriteQueue::seal(EntryId last) {
   Sealed sealed{std::move(open()), last.index};
   open_.reset();
   if (std::exchange(deposits_changed_, false)) sealed.batch.deposits = deposits_;
-  if (witnessing_) sealed.batch.witness = Witness{state_.term, state_.vote, last, deposits_.last};
+  if (witnessing_)
+    sealed.batch.witness =
+        Witness{state_.term, state_.vote, last, deposits_.last, std::min(committed_, last.index)};
   return sealed;
 }
 

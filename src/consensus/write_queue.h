@@ -33,6 +33,9 @@ class WriteQueue {
   void restart_after(EntryId start);
   // Every batch from now on carries a witness, and nothing counts as synced until the first has been written.
   void start_witnessing();
+  // Known to be committed in this term or before, unlike what a store holds. It goes into the witness.
+  Index committed() const { return committed_; }
+  void note_committed(Index index) { committed_ = std::max(committed_, index); }
 
   // `last` is the end of the log.
   std::optional<WriteBatch> take(Instant now, EntryId last);
@@ -73,6 +76,7 @@ class WriteQueue {
   uint64_t last_sequence_ = 0;
   uint64_t written_ = 0;
   Index synced_;
+  Index committed_;
 };
 
 }  // namespace larch::consensus

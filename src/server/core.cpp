@@ -95,6 +95,7 @@ void Core::from_server(Instant now, wire::ConnectionId connection, wire::Message
   if (const auto* frame = std::get_if<wire::RaftFrame>(&message)) {
     auto decoded = codec::decode<consensus::Message>(frame->message);
     if (decoded.to != raft_.self()) return turn_away(now, connection, "that server is not at this address");
+    if (!peers_.leads_to(connection, decoded.from)) return raft_.on_unproven(decoded);
     peers_.heard_from(decoded.from);
     raft_.on_message(now, std::move(decoded));
     follow_raft(now);
@@ -103,7 +104,7 @@ void Core::from_server(Instant now, wire::ConnectionId connection, wire::Message
   } else if (const auto* reply = std::get_if<wire::AdminReply>(&message)) {
     survey_.on_reply(*reply);
   } else {
-    peers_.on_hello(connection, std::get<wire::PeerHello>(message).from);
+    peers_.on_hello(now, connection, std::get<wire::PeerHello>(message));
   }
 }
 
@@ -211,6 +212,16 @@ void Core::watch_machine(Instant now) {
 }
 
 Instant Core::carry_out(Instant now, consensus::Effects effects) {
+  if (effects.contradicted) {
+    host_.stop(
+        fmt::format("server {} leads without entry {}, which was committed, so the cluster has lost "
+                    "acknowledged writes that "
+                    "this server holds. Keep a copy of its data folder, and see \"A server that contradicts "
+                    "the leader\" in "
+                    "the runbook",
+                    raft_.leader().value, effects.contradicted->value));
+    return kNever;
+  }
   if (effects.write) host_.write_log(std::move(*effects.write));
   for (const consensus::Message& message : effects.messages) peers_.send(now, message);
   for (const consensus::Load& load : effects.loads) host_.load_entries(load);

@@ -27,6 +27,8 @@ class Host {
   virtual void fetch_snapshot(const consensus::FetchSnapshot& fetch) = 0;
   // A verb that needs the state machine or the store. The host sends the AdminReply itself.
   virtual void run_admin(wire::ConnectionId connection, wire::AdminCall call) = 0;
+  // Ends the process, and leaves its disk as it is.
+  virtual void stop(const std::string& why) = 0;
   // Lets go of something that is slow to destroy. Nothing follows.
   virtual void discard(std::shared_ptr<void> garbage) { garbage.reset(); }
 };

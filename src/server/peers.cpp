@@ -1,13 +1,16 @@
 #include "server/peers.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "base/codec.h"
+#include "base/log.h"
 
 namespace larch::server {
 namespace {
 
 constexpr int kMaxDoublings = 3;
+constexpr Duration kCallerPatience = 3s;
 
 }  // namespace
 
@@ -15,19 +18,51 @@ void Peers::on_open(wire::ConnectionId connection) {
   for (auto& [id, peer] : peers_) {
     if (peer.dialled != connection) continue;
     peer.dialled_open = true;
-    transport_.send(connection, wire::PeerHello{raft_.self()});
+    peer.own_call = ++last_call_;
+    for (const wire::ConnectionId each : {peer.dialled, peer.accepted, peer.caller.connection})
+      greet(peer, each);
   }
 }
 
-void Peers::on_hello(wire::ConnectionId connection, ServerId from) {
-  Peer& peer = peers_[from];
-  if (peer.accepted && peer.accepted != connection) transport_.close(peer.accepted);
-  peer.accepted = connection;
+void Peers::greet(const Peer& peer, wire::ConnectionId connection) {
+  if (connection) transport_.send(connection, wire::PeerHello{raft_.self(), peer.own_call});
+}
+
+void Peers::on_hello(Instant now, wire::ConnectionId connection, const wire::PeerHello& hello) {
+  if (hello.from == raft_.self()) return;
+  Peer& peer = peers_[hello.from];
+  if (connection == peer.dialled) {
+    if (std::exchange(peer.their_call, hello.call) != hello.call && peer.accepted)
+      transport_.close(std::exchange(peer.accepted, {}));
+  } else if (std::ranges::none_of(peers_,
+                                  [&](const auto& other) { return other.second.dialled == connection; })) {
+    on_call(now, connection, peer, hello.call);
+  }
+  if (!peer.caller.connection || peer.caller.call != peer.their_call) return;
+  if (peer.accepted) transport_.close(peer.accepted);
+  peer.accepted = std::exchange(peer.caller, {}).connection;
+}
+
+void Peers::on_call(Instant now, wire::ConnectionId connection, Peer& peer, uint64_t call) {
+  greet(peer, connection);
+  if (connection == peer.accepted || connection == peer.caller.connection) return;
+  if (peer.caller.connection) transport_.close(peer.caller.connection);
+  peer.caller = {connection, call, now + kCallerPatience};
+  peer.next_dial = now;
+  // If the peer has lost power since we dialled, this is how we find out.
+  if (peer.dialled_open && call != peer.their_call) greet(peer, peer.dialled);
+}
+
+bool Peers::leads_to(wire::ConnectionId connection, ServerId id) const {
+  const auto found = peers_.find(id);
+  return found != peers_.end() && found->second.address == raft_.address_of(id) &&
+         (connection == found->second.dialled || connection == found->second.accepted);
 }
 
 void Peers::on_close(Instant now, wire::ConnectionId connection) {
   for (auto& [id, peer] : peers_) {
     if (peer.accepted == connection) peer.accepted = {};
+    if (peer.caller.connection == connection) peer.caller = {};
     if (peer.dialled != connection) continue;
     peer.dialled = {};
     peer.dialled_open = false;
@@ -47,16 +82,17 @@ void Peers::hang_up(Peer& peer) {
   if (peer.accepted) transport_.close(std::exchange(peer.accepted, {}));
   peer.dialled_open = false;
   peer.unanswered_since = kNever;
+  peer.their_call = 0;
 }
 
 void Peers::dial(Instant now, ServerId id, Peer& peer) {
-  if (peer.dialled || now < peer.next_dial) return;
-  peer.address = raft_.address_of(id);
-  if (peer.address.empty()) {
-    peer.next_dial = now + options_.redial;
-  } else {
-    peer.dialled = transport_.dial(peer.address);
+  if (const std::string& address = raft_.address_of(id); peer.address != address) {
+    hang_up(peer);
+    peer.address = address;
+    peer.next_dial = now;
   }
+  if (!peer.dialled && now >= peer.next_dial && !peer.address.empty())
+    peer.dialled = transport_.dial(peer.address);
 }
 
 void Peers::send(Instant now, const consensus::Message& message) {
@@ -83,14 +119,23 @@ bool Peers::send(ServerId to, const wire::Message& message) {
 }
 
 Instant Peers::poll(Instant now) {
+  const consensus::Membership& membership = raft_.membership();
+  for (const consensus::Member& member : membership.members) {
+    if (member.id != raft_.self()) peers_.try_emplace(member.id);
+  }
   Instant wake = kNever;
-  for (const consensus::Member& member : raft_.membership().members) {
-    if (member.id == raft_.self()) continue;
-    Peer& peer = peers_[member.id];
-    if (peer.dialled && peer.address != member.address && peer.address != raft_.address_of(member.id))
-      hang_up(peer);
-    dial(now, member.id, peer);
-    if (!peer.dialled) wake = std::min(wake, peer.next_dial);
+  for (auto& [id, peer] : peers_) {
+    if (membership.find(id) == nullptr && !peer.caller.connection) continue;
+    dial(now, id, peer);
+    if (peer.address.empty()) continue;
+    if (now >= peer.caller.warn_at) {
+      log::warning(
+          "a process calls itself server {}, but does not answer at {}, so it counts for nothing. "
+          "Stop it if it is a copy; else check that address, and the firewall",
+          id.value, peer.address);
+      peer.caller.warn_at = kNever;
+    }
+    wake = std::min({wake, peer.caller.warn_at, peer.dialled ? kNever : peer.next_dial});
   }
   return wake;
 }

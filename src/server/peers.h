@@ -8,15 +8,20 @@
 
 namespace larch::server {
 
-// The connections that carry Raft's messages. Each server dials every other, so that either can get through
-// alone. Both prefer the connection that the lower id dialled, so that replies carry TCP's acknowledgements.
+// The connections that carry Raft's messages. Each server dials every other. Both prefer the connection that
+// the lower id dialled, so that replies carry TCP's acknowledgements.
+//
+// Only the process at a member's own address counts as that member, since a copy of it has the same id and
+// certificate. So a connection that we accept is used only once the process that we dialled calls it its own.
 class Peers {
  public:
   Peers(wire::Transport& transport, const consensus::Raft& raft, const Options& options)
       : transport_(transport), raft_(raft), options_(options) {}
 
   void on_open(wire::ConnectionId connection);
-  void on_hello(wire::ConnectionId connection, ServerId from);
+  void on_hello(Instant now, wire::ConnectionId connection, const wire::PeerHello& hello);
+  // Whether the connection is known to lead to the process at that server's address.
+  bool leads_to(wire::ConnectionId connection, ServerId id) const;
   void on_close(Instant now, wire::ConnectionId connection);
   void heard_from(ServerId id);
   // Dropped if there is no connection yet.
@@ -25,11 +30,21 @@ class Peers {
   Instant poll(Instant now);
 
  private:
+  // An accepted connection that is not yet known to be the peer's.
+  struct Caller {
+    wire::ConnectionId connection;
+    uint64_t call = 0;
+    Instant warn_at = kNever;
+  };
+
   struct Peer {
     std::string address;
     wire::ConnectionId dialled;
     bool dialled_open = false;
+    uint64_t own_call = 0;
+    uint64_t their_call = 0;  // As the process at `address` has told us.
     wire::ConnectionId accepted;
+    Caller caller;
     Instant next_dial;
     Instant unanswered_since = kNever;
     int silences =
@@ -38,11 +53,14 @@ class Peers {
 
   void dial(Instant now, ServerId id, Peer& peer);
   void hang_up(Peer& peer);
+  void greet(const Peer& peer, wire::ConnectionId connection);
+  void on_call(Instant now, wire::ConnectionId connection, Peer& peer, uint64_t call);
 
   wire::Transport& transport_;
   const consensus::Raft& raft_;
   const Options& options_;
   std::map<ServerId, Peer> peers_;
+  uint64_t last_call_ = raft_.nonce().value;
 };
 
 }  // namespace larch::server

@@ -42,6 +42,7 @@ class DataFolder {
   // No earlier start of this server ran after this.
   Instant locked_at() const { return locked_at_; }
   Log& log() { return *log_; }
+  WitnessFile& witness() { return *witness_; }
 
   // Any thread's calls.
   std::shared_ptr<RocksStore> store();

@@ -1,5 +1,6 @@
 #include "storage/engine.h"
 
+#include <fmt/core.h>
 #include <rocksdb/convenience.h>
 #include <rocksdb/listener.h>
 #include <sys/resource.h>
@@ -63,6 +64,7 @@ Engine::Engine(Path folder, const StoreOptions& options)
       most_skips_(std::max(options.most_skips, kSkipsToPassOneKey)),
       bytes_worth_reclaiming_(options.bytes_worth_reclaiming),
       most_pinned_bytes_(options.memory_bytes / 2),
+      table_bytes_(memtable_bytes(options.memory_bytes)),
       pace_(memtable_bytes(options.memory_bytes)),
       gap_cache_(options.most_gaps) {
   check_not_marked_damaged(folder_);
@@ -77,6 +79,7 @@ Engine::Engine(Path folder, const StoreOptions& options)
   rocksdb::DB* opened = nullptr;
   throw_if_failed(rocksdb::DB::Open(settings, folder_, &opened));
   db_.reset(opened);
+  damage_watch_.arm();
   adjust_pace(*db_);
   durable_index_ = bookmark(rocksdb::kReadAllTier).index.value;
   surveyor_.emplace(WorkerOptions{.name = "larch-survey", .most_waiting = kMostWaitingSurveys});
@@ -264,12 +267,43 @@ void Engine::reclaim(const Span& cleared) {
   const rocksdb::Range range(cleared.begin, cleared.end);
   uint64_t bytes = 0;
   check(db_->GetApproximateSizes({.include_memtables = true}, db_->DefaultColumnFamily(), &range, 1, &bytes));
-  if (bytes < bytes_worth_reclaiming_) return;
+  if (bytes >= bytes_worth_reclaiming_) compact(cleared);
+}
+
+void Engine::compact(const Span& span) {
+  const rocksdb::Range range(span.begin, span.end);
   rocksdb::CompactRangeOptions options;
   options.exclusive_manual_compaction = false;
   options.bottommost_level_compaction = rocksdb::BottommostLevelCompaction::kForceOptimized;
   const rocksdb::Status status = db_->CompactRange(options, &range.start, &range.limit);
   if (!closing_) check(status);
+}
+
+void Engine::note_deleted(const Span& span) {
+  const std::lock_guard lock(deleted_mutex_);
+  deleted_ = deleted_ ? Span{std::min(span.begin, deleted_->begin), std::max(span.end, deleted_->end)} : span;
+}
+
+void Engine::tidy() {
+  start_flush();
+  if (reclaimer_->queued() > 0) return;
+  reclaimer_->submit([this] {
+    std::unique_lock lock(deleted_mutex_);
+    const std::optional<Span> deleted = std::exchange(deleted_, std::nullopt);
+    lock.unlock();
+    if (deleted) compact(*deleted);
+  });
+}
+
+DiskSpace Engine::space() const {
+  std::error_code error;
+  const std::filesystem::space_info disk = std::filesystem::space(folder_, error);
+  if (error) stop_on_disk_error(fmt::format("cannot examine {}: {}", folder_.string(), error.message()));
+  return {.capacity = disk.capacity,
+          .free = disk.available,
+          .stored = property(rocksdb::DB::Properties::kLiveSstFilesSize),
+          .unflushed = property(rocksdb::DB::Properties::kCurSizeAllMemTables),
+          .table_bytes = table_bytes_};
 }
 
 void Engine::wait_for_chores() {

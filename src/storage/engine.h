@@ -7,6 +7,8 @@
 #include <mutex>
 
 #include "base/workers.h"
+#include "storage/damage_watch.h"
+#include "storage/disk_space.h"
 #include "storage/gap_cache.h"
 #include "storage/pins.h"
 #include "storage/rocks_store.h"
@@ -48,6 +50,11 @@ class Engine {
   // Adds a range delete, and a note that its space is to be reclaimed, which outlasts a restart.
   void delete_range(const Span& span, rocksdb::WriteBatch& batch) const;
   void reclaim_later(const Span& cleared);
+  // Point deletes free nothing until a compaction happens to reach them. tidy() has those compacted that
+  // have been noted since the last time.
+  void note_deleted(const Span& span);
+  void tidy();
+  DiskSpace space() const;
   void wait_for_chores();
   bool closing() const { return closing_; }
   void delete_when_closed() { doomed_ = true; }
@@ -62,11 +69,14 @@ class Engine {
   void adjust_pace(rocksdb::DB& db);
   uint64_t pinned_memtable_bytes() const;
   void reclaim(const Span& cleared);
+  void compact(const Span& span);
 
   const Path folder_;
+  DamageWatch damage_watch_{folder_};
   const uint64_t most_skips_;
   const uint64_t bytes_worth_reclaiming_;
   const uint64_t most_pinned_bytes_;
+  const uint64_t table_bytes_;
   std::atomic<bool> closing_ = false;
   std::atomic<bool> doomed_ = false;
   std::atomic<uint64_t> durable_index_ = 0;
@@ -80,6 +90,8 @@ class Engine {
   std::string noted_gaps_;
   Instant next_note_ = kNever;  // Not before the last run's gaps have been found again.
   Pins pins_;
+  std::mutex deleted_mutex_;
+  std::optional<Span> deleted_;  // Around what has been deleted since the last tidy(). Guarded by that mutex.
   std::unique_ptr<rocksdb::DB> db_;
   std::optional<Chores> surveyor_;
   std::optional<Chores> reclaimer_;

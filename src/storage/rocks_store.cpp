@@ -29,6 +29,16 @@ Span around(const std::vector<Span>& spans) {
   return all;
 }
 
+void note_deleted(const state::Changes& changes, Engine& engine) {
+  const Span tree = Span::subtree({});
+  for (const Span& span : changes.cleared) {
+    if (span.overlaps(tree)) engine.note_deleted(span);
+  }
+  for (const auto& [key, value] : changes.nodes) {
+    if (!value && tree.contains(key)) engine.note_deleted(Span::node({key}));
+  }
+}
+
 }  // namespace
 
 RocksStore::RocksStore(const Path& folder, const StoreOptions& options)
@@ -84,6 +94,7 @@ void RocksStore::write(const state::Changes& changes) {
 
   for (const std::string_view position : to_survey) engine_->survey_later(position);
   for (const Span* span : range_deleted) engine_->reclaim_later(*span);
+  if (short_of_space_) note_deleted(changes, *engine_);
 
   const Duration took = BootClock::now() - start;
   longest_write_ = std::max(longest_write_.load(), took);
@@ -152,6 +163,10 @@ std::map<std::string, uint64_t> RocksStore::counters() {
 }
 
 void RocksStore::wait_for_chores() { engine_->wait_for_chores(); }
+
+DiskSpace RocksStore::space() const { return engine_->space(); }
+
+void RocksStore::free_space() { engine_->tidy(); }
 
 const Path& RocksStore::folder() const { return engine_->folder(); }
 

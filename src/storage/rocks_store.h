@@ -7,6 +7,7 @@
 
 #include "base/time.h"
 #include "state/store.h"
+#include "storage/disk_space.h"
 #include "storage/file.h"
 
 namespace rocksdb {
@@ -57,6 +58,11 @@ class RocksStore final : public state::Store {
   std::map<std::string, uint64_t> counters();
   // Waits for the surveys of gaps and the reclaiming of space that have been asked for so far.
   void wait_for_chores();
+  DiskSpace space() const;
+  // While the disk is short of space, every kill is remembered until free_space(), which flushes the store
+  // and has what was killed compacted away.
+  void set_short_of_space(bool is_short) { short_of_space_ = is_short; }
+  void free_space();
   void delete_when_closed();
   const Path& folder() const;
 
@@ -71,6 +77,7 @@ class RocksStore final : public state::Store {
   const std::shared_ptr<Engine> engine_;
   std::atomic<Duration> longest_write_{};
   std::atomic<uint64_t> stalls_ = 0;
+  std::atomic<bool> short_of_space_ = false;
   // The writer's alone.
   uint64_t deletes_since_survey_ = 0;
   uint64_t range_deletes_since_switch_ = 0;

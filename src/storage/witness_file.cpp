@@ -1,11 +1,14 @@
 #include "storage/witness_file.h"
 
 #include <fcntl.h>
+#include <fmt/core.h>
+#include <sys/file.h>
 #include <sys/mman.h>
 #include <xxhash.h>
 
 #include <array>
-#include <system_error>
+
+#include "base/log.h"
 
 namespace larch::storage {
 namespace {
@@ -55,20 +58,42 @@ struct LogPromises {
 struct WitnessFile::Layout {
   TwoSlots<LogPromises> log;
   TwoSlots<consensus::DepositMark> deposited;
+  TwoSlots<Index> committed;
+  TwoSlots<OutsideClocks> clocks;
 };
 
-WitnessFile::WitnessFile(const Path& path, const std::string& boot_id)
-    : seed_(XXH3_64bits(boot_id.data(), boot_id.size())) {
-  const File file(path, O_RDWR | O_CREAT | O_NOFOLLOW);
-  if (const uint64_t size = file.size(); size < sizeof(Layout))
-    file.write(size, std::string(sizeof(Layout) - size, '\0'));
+WitnessFile::WitnessFile(const Path& path, const std::string& boot_id, const OutsideClocks& now)
+    : seed_(XXH3_64bits(boot_id.data(), boot_id.size())), lock_(path, O_RDWR | O_CREAT | O_NOFOLLOW) {
+  if (::flock(lock_.descriptor(), LOCK_EX | LOCK_NB) != 0) {
+    throw std::runtime_error(
+        fmt::format("this server is already running on this machine: another process has {}", path.string()));
+  }
+  if (const uint64_t size = lock_.size(); size < sizeof(Layout))
+    lock_.write(size, std::string(sizeof(Layout) - size, '\0'));
+  const File file(path, O_RDWR | O_NOFOLLOW);  // A mapping of `lock_` could outlast a killed process.
   void* mapped = ::mmap(nullptr, sizeof(Layout), PROT_READ | PROT_WRITE, MAP_SHARED, file.descriptor(), 0);
-  if (mapped == MAP_FAILED)
-    throw std::system_error(errno, std::generic_category(), "cannot map " + path.string());
+  lock_.check(mapped != MAP_FAILED, "map");
   file_ = static_cast<Layout*>(mapped);
+  if (!still_counts(now)) {
+    log::warning("this machine has stood still, so its disk must be vouched for again");
+    file_->log = {};
+    file_->deposited = {};
+    file_->committed = {};
+    file_->clocks = {};
+    still_counts(now);
+  }
   const auto [sequence, log, checksum] = file_->log.newest(seed_);
   sequence_ = sequence;
-  if (sequence != 0) found_ = {log.term, log.vote, log.last, file_->deposited.newest(seed_).record};
+  if (sequence == 0) return;
+  found_ = {log.term, log.vote, log.last, file_->deposited.newest(seed_).record,
+            std::min(file_->committed.newest(seed_).record, log.last.index)};
+}
+
+bool WitnessFile::still_counts(const OutsideClocks& now) {
+  const auto [sequence, last, checksum] = file_->clocks.newest(seed_);
+  if (sequence != 0 && now.leapt_since(last)) return false;
+  file_->clocks.write(sequence + 1, now, seed_);
+  return true;
 }
 
 WitnessFile::~WitnessFile() { ::munmap(file_, sizeof(Layout)); }
@@ -78,6 +103,7 @@ std::string WitnessFile::this_boot() { return File("/proc/sys/kernel/random/boot
 void WitnessFile::write(const consensus::Witness& witness) {
   file_->deposited.write(++sequence_, witness.deposited, seed_);
   file_->log.write(sequence_, {witness.term, witness.vote, witness.last}, seed_);
+  file_->committed.write(sequence_, witness.committed, seed_);
 }
 
 }  // namespace larch::storage

@@ -5,29 +5,36 @@
 
 #include "consensus/disk.h"
 #include "storage/file.h"
+#include "storage/outside_clocks.h"
 
 namespace larch::storage {
 
-// Raft's witness, in a mapped file that is never synced. It outlasts the process but counts for one boot
-// only.
+// Raft's witness, in a mapped file that is never synced. It outlasts the process, but counts only for one
+// boot, and only until the machine seems to have been put back to a snapshot.
 class WitnessFile {
  public:
-  explicit WitnessFile(const Path& path, const std::string& boot_id = this_boot());
+  // Throws std::runtime_error if another process has it.
+  explicit WitnessFile(const Path& path, const std::string& boot_id = this_boot(),
+                       const OutsideClocks& now = OutsideClocks::read());
   WitnessFile(const WitnessFile&) = delete;
   WitnessFile& operator=(const WitnessFile&) = delete;
   ~WitnessFile();
 
   static std::string this_boot();
 
-  // What the file held when it was opened, if that was written during this boot.
+  // What the file held when it was opened, if that still counts.
   const std::optional<consensus::Witness>& found() const { return found_; }
   // Makes no system call. If the process dies midway, the previous witness stands.
   void write(const consensus::Witness& witness);
+  // Any one thread's call, several times a second. False if the clocks have leapt: then nothing that this
+  // process remembers can be trusted, and the next to open the file finds no witness.
+  bool still_counts(const OutsideClocks& now);
 
  private:
   struct Layout;
 
   const uint64_t seed_;  // Of the checksums, from the boot id.
+  const File lock_;
   Layout* file_ = nullptr;
   uint64_t sequence_ = 0;
   std::optional<consensus::Witness> found_;

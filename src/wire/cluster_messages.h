@@ -119,10 +119,12 @@ inline Receipt receipt_for(const Escrowed& escrowed) {
   return {escrowed.request.route, escrowed.request.session.id, escrowed.request.number, escrowed.tag};
 }
 
-// The first message on a connection that one server opens to another for Raft.
+// The first message each way on a connection that one server opens to another for Raft. It is repeated
+// whenever `call` changes.
 struct PeerHello {
   ServerId from;
-  LARCH_OPEN_FIELDS(from)
+  uint64_t call = 0;  // Names the newest connection that the sender has dialled to the receiver.
+  LARCH_OPEN_FIELDS(from, call)
 };
 struct RaftFrame {
   std::string message;  // An encoded consensus message.

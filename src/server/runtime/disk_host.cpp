@@ -23,6 +23,7 @@ constexpr size_t kMaxQueuedPrefetches = 256;
 constexpr size_t kPrefetchJobBytes = 8 << 10;
 constexpr size_t kChoreThreads = 3;
 constexpr size_t kFileSenderThreads = 2;
+constexpr int kContradictionExitCode = 65;  // EX_DATAERR
 constexpr size_t kMaxAdminCalls = 64;
 constexpr size_t kMaxBodyBytes = wire::kMaxFrameBytes - 64;
 
@@ -197,6 +198,11 @@ void DiskHost::install_snapshot() {
   }
   loop_.post([this, resumed = resumed()] { core_->on_snapshot_installed(resumed); });
   discard(std::move(other));  // Deleting the old store takes a while.
+}
+
+void DiskHost::stop(const std::string& why) {
+  log::error("stopping: {}", why);
+  std::_Exit(kContradictionExitCode);
 }
 
 void DiskHost::reply(wire::ConnectionId connection, uint64_t tag, const std::function<std::string()>& body) {

@@ -35,6 +35,7 @@ class DiskHost final : public Host, private net::Loop::Poller {
   void read(std::vector<ReadJob> jobs) override;
   void fetch_snapshot(const consensus::FetchSnapshot& fetch) override;
   void run_admin(wire::ConnectionId connection, wire::AdminCall call) override;
+  void stop(const std::string& why) override;
   void discard(std::shared_ptr<void> garbage) override {
     chores_.submit([garbage = std::move(garbage)] {});
   }

@@ -8,6 +8,7 @@
 #include "metrics/exporter.h"
 #include "net/network.h"
 #include "server/runtime/disk_host.h"
+#include "server/runtime/machine_watch.h"
 
 namespace larch::server {
 namespace {
@@ -17,8 +18,7 @@ constexpr Duration kStopCheck = 10ms;
 constexpr size_t kCoresPerSendingThread = 4;
 constexpr size_t kMostSendingThreads = 4;
 
-void collect(const Health& health, storage::DataFolder& folder, const std::filesystem::path& data,
-             metrics::Page& page) {
+void collect(const Health& health, storage::DataFolder& folder, metrics::Page& page) {
   const auto gauge = [&](std::string_view name, std::string_view help, uint64_t value) {
     page.gauge(name, help, static_cast<double>(value));
   };
@@ -32,9 +32,9 @@ void collect(const Health& health, storage::DataFolder& folder, const std::files
     }
   }
   for (const auto& [name, value] : folder.store()->counters()) gauge("store_" + name, "From RocksDB.", value);
-  std::error_code unknown;
-  const auto space = std::filesystem::space(data, unknown);
-  gauge("disk_free_bytes", "Free space under the data folder.", space.available);
+  const storage::DiskSpace space = folder.store()->space();
+  gauge("disk_free_bytes", "Free space under the data folder.", space.free);
+  gauge("disk_reserve_bytes", "With less free space than this, the database may not grow.", space.reserve());
   gauge("disk_size_bytes", "Size of the data folder's file system.", space.capacity);
 }
 
@@ -66,13 +66,13 @@ void run_server(const config::Config& config, ServerId id) {
   consensus::Raft raft(id, {}, folder.take_recovered(), random_number(), folder.locked_at());
   Core core(raft, network, host, options, host.resumed());
   host.serve(core);
+  const MachineWatch machine_watch(loop, folder, raft);
   network.serve(core);
   network.listen_tcp(self.listen);
 
   const metrics::Exporter exporter(
       loop, self.metrics,
-      {.collect =
-           [&](metrics::Page& page) { collect(core.health(BootClock::now()), folder, self.data, page); },
+      {.collect = [&](metrics::Page& page) { collect(core.health(BootClock::now()), folder, page); },
        .trouble = [&] { return trouble_in(core.health(BootClock::now())); },
        .tls = tls});
 

@@ -2,14 +2,22 @@
 //   full:TEXT   writes fail with ENOSPC
 //   lose:TEXT   writes vanish until the next sync, which fails; the link is then removed
 //   stall:TEXT  syncs wait until the link is removed
+//   size:MIB:FOLDER  the folder is on a disk of that size
+//   leap:SECONDS     the wall clock is that far ahead, as when a snapshot is resumed
 // Only files with TEXT in their paths are affected.
 #include <dlfcn.h>
 #include <fcntl.h>
+#include <sys/stat.h>
+#include <sys/statvfs.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
+#include <array>
 #include <cerrno>
 #include <cstdlib>
+#include <ctime>
 #include <filesystem>
+#include <optional>
 #include <string>
 
 #include "aio_hook.h"
@@ -30,6 +38,33 @@ bool shows(const std::string& fault, int descriptor) {
              std::string::npos;
 }
 
+struct SmallDisk {
+  uint64_t capacity = 0;
+  std::string folder;
+
+  uint64_t free() const {
+    uint64_t used = 0;
+    std::error_code gone;
+    for (std::filesystem::recursive_directory_iterator at(folder, gone), end; at != end; at.increment(gone)) {
+      struct stat file {};
+      if (lstat(at->path().c_str(), &file) == 0) used += file.st_size;
+    }
+    return capacity - std::min(used, capacity);
+  }
+};
+
+std::optional<SmallDisk> small_disk_under(const std::string& path) {
+  const std::string chosen = control() == nullptr ? "" : target_of(control());
+  if (!chosen.starts_with("size:")) return std::nullopt;
+  const SmallDisk disk{std::stoull(chosen.substr(5)) << 20, chosen.substr(chosen.find('/'))};
+  return path.starts_with(disk.folder) ? std::optional(disk) : std::nullopt;
+}
+
+bool is_full(int descriptor) {
+  const auto disk = small_disk_under(target_of("/proc/self/fd/" + std::to_string(descriptor)));
+  return shows("full:", descriptor) || (disk && disk->free() == 0);
+}
+
 int fail(int error) {
   errno = error;
   return -1;
@@ -42,7 +77,7 @@ Result call_real(const char* name, Arguments... arguments) {
 
 template <class... Offset>
 ssize_t faulty_write(const char* name, int descriptor, const void* bytes, size_t size, Offset... offset) {
-  if (shows("full:", descriptor)) return fail(ENOSPC);
+  if (is_full(descriptor)) return fail(ENOSPC);
   if (shows("lose:", descriptor)) return static_cast<ssize_t>(size);
   return call_real<ssize_t>(name, descriptor, bytes, size, offset...);
 }
@@ -58,7 +93,7 @@ int faulty_sync(const char* name, int descriptor) {
 
 int before_aio_write(iocb& call) {
   const int descriptor = static_cast<int>(call.aio_fildes);
-  const bool full = shows("full:", descriptor);
+  const bool full = is_full(descriptor);
   static const int nowhere = open("/dev/null", O_WRONLY | O_CLOEXEC);
   if (full || shows("lose:", descriptor)) call.aio_fildes = nowhere;
   return full ? ENOSPC : 0;
@@ -73,6 +108,24 @@ ssize_t write(int descriptor, const void* bytes, size_t size) {
 }
 ssize_t pwrite(int descriptor, const void* bytes, size_t size, off_t offset) {
   return faulty_write("pwrite", descriptor, bytes, size, offset);
+}
+int statvfs(const char* path, struct statvfs* found) noexcept {
+  const int result = call_real<int>("statvfs", path, found);
+  if (const auto disk = small_disk_under(path)) {
+    found->f_blocks = disk->capacity / found->f_frsize;
+    found->f_bfree = found->f_bavail = disk->free() / found->f_frsize;
+  }
+  return result;
+}
+int clock_gettime(clockid_t clock, timespec* time) noexcept {
+  const int result = static_cast<int>(syscall(SYS_clock_gettime, clock, time));
+  std::array<char, 32> chosen{};  // The allocator reads clocks, so this allocates nothing.
+  if (clock == CLOCK_REALTIME && control() != nullptr &&
+      readlink(control(), chosen.data(), chosen.size() - 1) > 0 &&
+      std::string_view(chosen.data()).starts_with("leap:")) {
+    time->tv_sec += std::strtol(&chosen[5], nullptr, 10);
+  }
+  return result;
 }
 int fdatasync(int descriptor) { return faulty_sync("fdatasync", descriptor); }
 int fsync(int descriptor) { return faulty_sync("fsync", descriptor); }

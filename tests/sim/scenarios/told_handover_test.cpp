@@ -177,8 +177,9 @@ TEST_P(ToldHandover, ALateReceiptLetsNoReadPassALaterToldSet) {
   ASSERT_TRUE(await(write, 90ms).ok());
   const Index committed = old->raft().commit_index();
   for (size_t i = 0; i < 2; ++i) world().network().mend(follower(i), *old);
+  // TCP tries again within half of the outage. The entry must then apply too.
+  ASSERT_TRUE(run_until([&] { return old->raft().commit_index() > committed; }, 50ms));
   run(20ms);
-  ASSERT_GT(old->raft().commit_index(), committed);
   const Pending read = start(reader, Get{Key::of("E", 1)});
   run(20ms);
   EXPECT_FALSE(read->has_value());

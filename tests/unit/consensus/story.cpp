@@ -91,6 +91,7 @@ void Story::serve(Server& server) {
   server.raft->on_store_durable(server.folder.position.index);
 
   Effects effects = server.raft->poll(now_);
+  if (effects.contradicted) server.contradicted = true;
   if (effects.write) server.writes.push_back(*effects.write);
   for (const Message& message : effects.messages) {
     if (server.raft->address_of(message.to).empty() || (drop && drop(message))) continue;

@@ -30,6 +30,7 @@ class Story {
     std::optional<FetchSnapshot> fetch;
     std::optional<Folder> copy;  // Taken when the fetch began.
     bool copying_stalled = false;
+    bool contradicted = false;
     int snapshots = 0;
     int loads = 0;
   };

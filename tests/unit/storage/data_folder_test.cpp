@@ -145,6 +145,28 @@ TEST(Witness, OneFromBeforeDepositsStillCounts) {
   EXPECT_EQ(WitnessFile(path, "boot").found(), Witness{.term = Term{1}});
 }
 
+TEST(Witness, IsVoidOnceAnOutsideClockHasLeaptAhead) {
+  const Scratch scratch;
+  const auto counts_at = [&](const OutsideClocks& later) {
+    fs::remove(scratch / "witness");
+    WitnessFile(scratch / "witness", "boot", {100s, 5000s, 9000s}).write({.term = Term{1}});
+    const bool counts = WitnessFile(scratch / "witness", "boot", later).found().has_value();
+    EXPECT_EQ(WitnessFile(scratch / "witness", "boot", later).found().has_value(), counts);
+    return counts;
+  };
+  EXPECT_TRUE(counts_at({1000s, 5905s, 9905s}));
+  EXPECT_TRUE(counts_at({101s, 10s, 0s}));
+  EXPECT_FALSE(counts_at({101s, 5001s, 9060s}));
+  EXPECT_FALSE(counts_at({101s, 5060s, 9001s}));
+}
+
+TEST(Witness, BelongsToOneProcessAtATime) {
+  const Scratch scratch;
+  const WitnessFile first(scratch / "witness");
+  EXPECT_THAT([&] { WitnessFile(scratch / "witness"); },
+              ThrowsMessage<std::runtime_error>(HasSubstr("already running")));
+}
+
 TEST(Witness, CountsForOneBootAndSurvivesATornUpdate) {
   const Scratch scratch;
   const Path path = scratch / "witness";

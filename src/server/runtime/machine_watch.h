@@ -1,0 +1,28 @@
+#pragma once
+
+#include <thread>
+
+#include "consensus/raft.h"
+#include "net/loop.h"
+#include "storage/data_folder.h"
+
+namespace larch::server {
+
+// Looks ten times a second, on a thread of its own, at what the machine does to a server: whether its disk is
+// short of space, and whether it may have been put back to a snapshot. In that case the program starts again.
+class MachineWatch {
+ public:
+  MachineWatch(net::Loop& loop, storage::DataFolder& folder, consensus::Raft& raft);
+
+ private:
+  void check_space();
+
+  net::Loop& loop_;
+  storage::DataFolder& folder_;
+  consensus::Raft& raft_;
+  bool short_of_space_ = false;
+  Instant next_freeing_;
+  std::jthread thread_;
+};
+
+}  // namespace larch::server

@@ -1,0 +1,22 @@
+#include "storage/disk_space.h"
+
+#include <algorithm>
+
+namespace larch::storage {
+namespace {
+
+constexpr uint64_t kForLog = 512 << 20;
+constexpr uint64_t kLogShareOfSmallDisk = 4;
+// A compaction frees its inputs only when it has written all its outputs, and three run at once.
+constexpr uint64_t kTablesInCompaction = 48;
+
+}  // namespace
+
+uint64_t DiskSpace::reserve() const {
+  return std::min(kForLog, capacity / kLogShareOfSmallDisk) + unflushed +
+         std::min(stored + unflushed, kTablesInCompaction * table_bytes);
+}
+
+bool DiskSpace::is_short(bool was_short) const { return free < reserve() + (was_short ? reserve() / 8 : 0); }
+
+}  // namespace larch::storage

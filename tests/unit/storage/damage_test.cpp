@@ -1,0 +1,110 @@
+#include <fmt/core.h>
+#include <gtest/gtest.h>
+
+#include <random>
+
+#include "storage/engine.h"
+#include "storage/stop.h"
+#include "unit/storage/scratch.h"
+
+namespace larch::storage {
+namespace {
+
+constexpr uint64_t kKeys = 8000;
+
+std::string key_of(uint64_t number) { return fmt::format("K{:08}", number); }
+
+// Leaves one level of several tables, and returns one from its middle.
+Path fill(const Path& folder) {
+  Engine engine(folder, {.memory_bytes = 8 << 20, .create = true});
+  std::mt19937_64 random(1);
+  std::string value(500, '\0');
+  for (uint64_t number = 0; number < kKeys; ++number) {
+    std::generate(value.begin(), value.end(), std::ref(random));
+    rocksdb::WriteBatch batch;
+    engine.check(batch.Put(key_of(number), value));
+    engine.write(batch);
+  }
+  rocksdb::CompactRangeOptions whole;
+  whole.bottommost_level_compaction = rocksdb::BottommostLevelCompaction::kForce;
+  engine.check(engine.db().CompactRange(whole, nullptr, nullptr));
+  std::vector<rocksdb::LiveFileMetaData> tables;
+  engine.db().GetLiveFilesMetaData(&tables);
+  std::ranges::sort(tables, {}, &rocksdb::LiveFileMetaData::smallestkey);
+  return folder / tables.at(tables.size() >= 3 ? 1 : tables.size()).relative_filename;
+}
+
+uint64_t data_bytes_in(const Path& table) {
+  Engine engine(table.parent_path(), {});
+  rocksdb::TablePropertiesCollection all;
+  engine.check(engine.db().GetPropertiesOfAllTables(&all));
+  return all.at(table)->data_size;
+}
+
+enum class Harm { first_block, middle_block, last_block, filter_or_index, cut_short };
+enum class Use { forward, backward, pinned_forward, pinned_backward, gets };
+
+void harm(const Path& table, uint64_t data_bytes, Harm how) {
+  if (how == Harm::first_block) flip_byte(table, 100);
+  if (how == Harm::middle_block) flip_byte(table, data_bytes / 2);
+  if (how == Harm::last_block) flip_byte(table, data_bytes - 100);
+  if (how == Harm::cut_short) std::filesystem::resize_file(table, 100);
+  if (how != Harm::filter_or_index) return;
+  for (uint64_t at = data_bytes; at < std::filesystem::file_size(table); at += 64) flip_byte(table, at);
+}
+
+// Returns at the first wrong answer, or at the end.
+void read_all(RocksStore& store, Use use) {
+  uint64_t seen = 0;
+  if (use == Use::gets) {
+    while (seen < kKeys && store.get(key_of(seen))) ++seen;
+    return;
+  }
+  const std::shared_ptr<Reader> pinned = store.pin(state::Grip::walk);
+  const auto cursor = (use == Use::forward || use == Use::backward ? store : *pinned).cursor({"K", "L"});
+  const bool forward = use == Use::forward || use == Use::pinned_forward;
+  for (bool found = forward ? cursor->seek("K") : cursor->seek_before("L");
+       found && cursor->key() == key_of(forward ? seen : kKeys - 1 - seen); ++seen) {
+    found = forward ? cursor->next() : cursor->previous();
+  }
+}
+
+using DamageDeathTest = testing::TestWithParam<std::tuple<Harm, Use>>;
+
+TEST_P(DamageDeathTest, StopsTheProcessBeforeItShapesAnAnswer) {
+  const DeathScratch scratch;
+  const auto read_damage = [&] {
+    const Path table = fill(scratch / "store");
+    const uint64_t data_bytes = data_bytes_in(table);
+    RocksStore store(scratch / "store", {});
+    harm(table, data_bytes, std::get<Harm>(GetParam()));
+    read_all(store, std::get<Use>(GetParam()));
+  };
+  EXPECT_EXIT(read_damage(), testing::ExitedWithCode(kDiskFailureExitCode), "stored data is damaged");
+  EXPECT_THROW(RocksStore(scratch / "store", {}), Damaged);
+}
+
+INSTANTIATE_TEST_SUITE_P(AnyBlock, DamageDeathTest,
+                         testing::ValuesIn(std::vector<std::tuple<Harm, Use>>{
+                             {Harm::first_block, Use::forward},
+                             {Harm::first_block, Use::pinned_forward},
+                             {Harm::first_block, Use::backward},
+                             {Harm::last_block, Use::backward},
+                             {Harm::last_block, Use::pinned_backward},
+                             {Harm::last_block, Use::forward},
+                             {Harm::middle_block, Use::gets},
+                             {Harm::filter_or_index, Use::forward},
+                             {Harm::filter_or_index, Use::backward},
+                             {Harm::filter_or_index, Use::gets},
+                             {Harm::cut_short, Use::forward},
+                             {Harm::cut_short, Use::backward}}));
+
+TEST(Damage, ThatIsMetWhileOpeningLetsTheServerSetTheStoreAside) {
+  const Scratch scratch;
+  const Path table = fill(scratch / "store");
+  flip_byte(table, std::filesystem::file_size(table) - 200);
+  EXPECT_THROW(RocksStore(scratch / "store", {}), Damaged);
+}
+
+}  // namespace
+}  // namespace larch::storage
