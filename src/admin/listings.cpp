@@ -16,13 +16,30 @@ Row with_owner(Row row, const json& record) {
   return row;
 }
 
+// The pages are of different instants, but what stays throughout is listed once.
+std::string fetch_pages(Client& client, const std::string& verb, json arguments) {
+  std::string rows;
+  for (;;) {
+    const json page = json::parse(client.call_leader(verb, arguments.dump()));
+    for (const json& row : page.at("rows")) rows += (rows.empty() ? "" : ",") + row.dump();
+    if (!page.contains("next")) return '[' + rows + ']';
+    arguments["after"] = page.at("next");
+  }
+}
+
 }  // namespace
 
 std::string fetch_locks(Client& client, const std::string& reference) {
-  return client.call_leader("locks", json{{"ref", reference}}.dump());
+  return fetch_pages(client, "locks", {{"ref", reference}});
 }
 
-std::string fetch_sessions(Client& client) { return client.call_leader("sessions"); }
+std::string fetch_sessions(Client& client) { return fetch_pages(client, "sessions", json::object()); }
+
+std::string format_oldest_locks(Client& client, ServerId leader, size_t most) {
+  const Answer page = client.ask(leader, "locks", json{{"oldest", most}}.dump());
+  if (page.status != Status::ok) return "The locks can't be listed: " + page.body + '\n';
+  return format_locks(json::parse(page.body).at("rows").dump(), most);
+}
 
 std::string format_locks(const std::string& locks, size_t most) {
   auto list = json::parse(locks).get<std::vector<json>>();

@@ -36,9 +36,7 @@ std::string Top::next_screen() {
   std::string screen = status.to_text();
   if (status.leader) {
     screen += '\n' + format_load(status, now - previous_time_) + '\n';
-    const Answer locks = client_.ask(status.leader, "locks", R"({"ref": ""})");
-    screen += locks.status == Status::ok ? format_locks(locks.body, kLocksShown)
-                                         : "The locks can't be listed: " + locks.body + '\n';
+    screen += format_oldest_locks(client_, status.leader, kLocksShown);
   }
   previous_ = status;
   previous_time_ = now;

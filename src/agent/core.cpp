@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "base/overloaded.h"
+#include "base/pause_watch.h"
 
 namespace larch::agent {
 namespace {
@@ -83,6 +84,11 @@ void Core::send_errands(Instant now) {
   uplink_.take_sent();
 }
 
+void Core::on_pause(Instant now) {
+  distrust_until_ = now + kDistrustAfterPause;
+  if (cache_) cache_->end_lease();
+}
+
 void Core::shut_down(Instant now) {
   stopping_ = true;
   uplink_.leave(now);
@@ -103,7 +109,7 @@ void Core::on_detached() {
 }
 
 void Core::on_lease(Instant end) {
-  if (cache_) cache_->on_lease(end);
+  if (cache_ && end > distrust_until_) cache_->on_lease(end);
 }
 
 void Core::on_server_message(Instant now, wire::Message&& message) {

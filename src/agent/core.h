@@ -31,6 +31,8 @@ class Core final : public wire::Endpoint, private Uplink::Listener {
   void on_close(Instant now, wire::ConnectionId connection, const std::string& reason) override;
   Instant poll(Instant now) override;
 
+  // The clock may have missed some time.
+  void on_pause(Instant now);
   // Takes leave of the leader, before the process ends.
   void shut_down(Instant now);
   const Counters& counters() const { return counters_; }
@@ -78,6 +80,7 @@ class Core final : public wire::Endpoint, private Uplink::Listener {
   std::optional<Cache> cache_;
   std::map<wire::ConnectionId, Client> clients_;
   wire::Credentials recent_session_;  // For the cache's own reads.
+  Instant distrust_until_;            // A lease that ends by then may have been asked for before a pause.
   uint64_t spell_ = 0;
   bool stopping_ = false;
 };

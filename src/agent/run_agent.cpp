@@ -10,6 +10,7 @@
 #include "gateway/omi/translator.h"
 #include "metrics/exporter.h"
 #include "net/network.h"
+#include "wire/pause_guard.h"
 
 namespace larch::agent {
 namespace {
@@ -69,7 +70,8 @@ void run(const config::Config& config) {
   net::Network network(loop, {.tls = tls});
   const auto [table, descriptor] = cache::LeaseTable::shared();
   Core core(network, {config.addresses(), random_number(), config.agent.cache_bytes, table});
-  SpinGate gate(loop, core);
+  wire::PauseGuard guard(core, [&](Instant now) { core.on_pause(now); });
+  SpinGate gate(loop, guard);
   network.serve(gate);
   network.listen_unix({config.agent.socket, config.agent.socket_mode, descriptor.get()});
   const auto gateways = start_gateways(config.agent);

@@ -25,7 +25,8 @@ void Copies::add(Instant now, wire::Copy&& copy) {
 }
 
 std::optional<Result> Copies::answer(Instant now, const Read& read) {
-  if (empty() || now >= table_.lease_end() || !cache::is_cacheable(read)) return std::nullopt;
+  if (empty() || now < trusted_from_ || now >= table_.lease_end() || !cache::is_cacheable(read))
+    return std::nullopt;
   const auto find = [&](cache::Position position) -> const cache::Range* {
     const auto at = ranges_.find(position);
     if (at == ranges_.end()) return nullptr;

@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "base/pause_watch.h"
 #include "cache/lease_table.h"
 #include "cache/range_map.h"
 #include "wire/session_messages.h"
@@ -18,6 +19,7 @@ class Copies {
   void reset(cache::LeaseTable table);
   size_t largest_wanted() const { return table_ ? max_bytes_ / 4 : 0; }
   void add(Instant now, wire::Copy&& copy);
+  void on_pause(Instant now) { trusted_from_ = now + kDistrustAfterPause; }
 
   bool empty() const { return ranges_.size() == 0; }
   // `now` must have been read after the call was made.
@@ -33,6 +35,7 @@ class Copies {
   const size_t max_bytes_;
   cache::LeaseTable table_;
   cache::RangeMap<Stamp> ranges_;
+  Instant trusted_from_;
   uint64_t hits_ = 0;
 };
 

@@ -51,6 +51,7 @@ void Core::on_open(Instant now, wire::ConnectionId connection, wire::Role /*peer
 }
 
 void Core::on_message(Instant now, wire::ConnectionId /*connection*/, wire::Message&& message) {
+  note_any_pause(now);
   std::visit(Overloaded{[&](wire::Reply& reply) {
                           if (Session* session = find(reply.session))
                             session->on_reply(now, std::move(reply));
@@ -81,12 +82,28 @@ void Core::on_close(Instant now, wire::ConnectionId /*connection*/, const std::s
 
 Instant Core::poll(Instant now) {
   poll_due_ = true;
+  note_any_pause(now);
   keep_connected(now);
   for (; resends_to_echo_ > 0; --resends_to_echo_) send(wire::Resend{});
   if (connected_ && now >= ping_at_) ping(now);
   run_sessions(now);
   poll_due_ = !runnable_.empty();
   return next_deadline(now);
+}
+
+Instant Core::now() {
+  const Instant now = host_.now();
+  note_any_pause(now);
+  return now;
+}
+
+void Core::note_any_pause(Instant now) {
+  const Duration length = std::min(host_.uncounted(now), kSessionLease);
+  if (length == Duration::zero()) return;
+  copies_.on_pause(now);
+  for (auto& [tag, ping] : pings_) ping.sent -= length;
+  for (const auto& [nonce, session] : sessions_) session->on_pause(length);
+  ping_at_ = now;
 }
 
 void Core::schedule(Session& session) {

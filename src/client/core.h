@@ -21,6 +21,8 @@ class Host {
  public:
   virtual ~Host() = default;
   virtual Instant now() = 0;
+  // The time since the last call that now() may have failed to count.
+  virtual Duration uncounted(Instant /*now*/) { return {}; }
   virtual void wake() = 0;  // Asks for a poll soon, but not inside this call.
   // That of the agent which has just been connected. Without one, every read goes to the agent.
   virtual cache::LeaseTable lease_table(wire::ConnectionId /*connection*/) { return {}; }
@@ -53,6 +55,7 @@ class Core final : public wire::Endpoint {
   using Timer = std::pair<Instant, uint64_t>;  // When, and the session's nonce.
 
   // For sessions.
+  Instant now();  // By which leases may be judged.
   void schedule(Session& session);
   void set_timer(const Session& session, Instant when) { timers_.emplace(when, session.nonce()); }
   bool can_send(Session& session);  // If not, the session runs again when it can.
@@ -60,6 +63,7 @@ class Core final : public wire::Endpoint {
   std::string trouble() const;  // Why calls go unanswered.
   void expect_to_hear(Instant now) { unheard_since_ = std::min(unheard_since_, now); }
 
+  void note_any_pause(Instant now);
   void on_opened(Instant now, const wire::Opened& opened);
   void on_pong(const wire::Pong& pong);
   Session* find(SessionId id);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/pause_watch.h"
 #include "client/core.h"
 #include "client/origin.h"
 #include "net/loop.h"
@@ -18,6 +19,7 @@ class ProcessHost final : public Host {
   Core& core() { return core_; }
 
   Instant now() override { return BootClock::now(); }
+  Duration uncounted(Instant now) override { return pauses_.check(now); }
   void wake() override { loop_.wake(); }
   cache::LeaseTable lease_table(wire::ConnectionId connection) override {
     return cache::LeaseTable::mapped(network_.take_descriptor(connection));
@@ -39,6 +41,7 @@ class ProcessHost final : public Host {
 
   net::Loop& loop_;
   ForkGuard fork_guard_{loop_};  // Polled before the network, as it is made first.
+  PauseWatch pauses_;
   net::Network network_;
   Core core_;
 };

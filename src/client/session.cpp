@@ -55,6 +55,7 @@ void Session::check_room(size_t calls) const {
 
 void Session::add(Work work, Callback done) {
   check_room(1);
+  just_warned_ = false;
   std::optional<Result> refusal = refusal_of(work);
   calls_.push_back({std::move(work), std::move(done), std::move(refusal)});
   core_.schedule(*this);
@@ -67,12 +68,14 @@ std::optional<Result> Session::try_read(const Read& read) {
 
 std::optional<Result> Session::read_copy(const Read& read) {
   if (core_.copies_.empty()) return std::nullopt;
-  const Instant now = core_.host_.now();
+  const Instant now = core_.now();
   if (state_at(now) != SessionState::live) return std::nullopt;
   return core_.copies_.answer(now, read);
 }
 
 void Session::cancel_lock() {
+  // The grant may be on its way to a caller who will only give it back.
+  if (std::exchange(just_warned_, false)) return pass_on_warning();
   const auto lock = std::find_if(calls_.begin() + static_cast<ptrdiff_t>(orphans_), calls_.end(),
                                  [](const Call& call) { return call.command<Lock>() != nullptr; });
   if (lock == calls_.end() || lock->result) return;
@@ -109,7 +112,7 @@ void Session::release() {
   core_.schedule(*this);
 }
 
-SessionState Session::state() const { return state_at(core_.host_.now()); }
+SessionState Session::state() const { return state_at(core_.now()); }
 
 SessionState Session::state_at(Instant now) const {
   if (phase_ == Phase::open) return now < sure_until_ ? SessionState::live : SessionState::in_doubt;
@@ -183,6 +186,12 @@ void Session::on_answers(Instant now, wire::Answers&& answers) {
 void Session::on_renewed(Instant ping_sent) {
   sure_until_ = std::max(sure_until_, ping_sent + kSureLease);
   if (reported_ == SessionState::in_doubt) core_.schedule(*this);
+}
+
+void Session::on_pause(Duration length) {
+  sure_until_ -= length;
+  open_sent_ -= length;
+  core_.schedule(*this);
 }
 
 void Session::on_ended() {
@@ -262,11 +271,18 @@ bool Session::deliver(Instant now) {
     }
     if (call.number && call.result->ok() && call.command<CloseSession>() != nullptr)
       end(Phase::closed, closed());
+    const bool warns = call.command<Lock>() != nullptr && call.result->ok() && call.result->flag;
     if (orphans_ > 0) {
       --orphans_;
       undo_orphan(call);
+      if (warns) {
+        pass_on_warning();
+        ++orphans_;
+      }
       continue;
     }
+    if (warns && (call.cancelling || silent_)) pass_on_warning();
+    just_warned_ = warns && calls_.empty();
     waiting_since_ = calls_.empty() ? kNever : now;
     if (call.command<Lock>() != nullptr && !call.result->ok() && !ended()) abort_calls_behind_lock();
     if (call.done && !silent_) call.done(std::move(*call.result));
@@ -292,6 +308,12 @@ void Session::abort_calls_behind_lock() {
       call.result = Result::failure(Status::aborted, "an earlier lock call failed");
     }
   }
+}
+
+// Nothing is sent behind a lock call, so this is the next request.
+void Session::pass_on_warning() {
+  calls_.push_front({Command{PassOnWarning{}}});
+  core_.schedule(*this);
 }
 
 // Gives back what was granted to a caller who has gone.
@@ -332,7 +354,7 @@ void Session::give_up() {
   for (Call& call : calls_) {
     // Giving something back is worth finishing, as the caller would have no way to try later.
     const bool frees = call.command<CloseSession>() != nullptr || call.command<CloseView>() != nullptr ||
-                       call.command<UnlockAll>() != nullptr ||
+                       call.command<UnlockAll>() != nullptr || call.command<PassOnWarning>() != nullptr ||
                        (call.command<Unlock>() != nullptr && !behind_lock);
     const bool keep = call.number || (frees && !call.result);
     const bool is_lock = call.command<Lock>() != nullptr;

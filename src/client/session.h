@@ -37,6 +37,7 @@ class Session {
   void on_reply(Instant now, wire::Reply&& reply);
   void on_answers(Instant now, wire::Answers&& answers);
   void on_renewed(Instant ping_sent);
+  void on_pause(Duration length);  // Which the clock didn't count.
   void on_ended();
   void on_lost();  // Whatever was in flight.
   void on_timer(Instant now);
@@ -78,6 +79,7 @@ class Session {
   void answer_locally(Call& call);
   std::optional<Result> read_copy(const Read& read);
   void abort_calls_behind_lock();
+  void pass_on_warning();
   void undo_orphan(const Call& call);
   Instant give_up_time(Instant now);
   void give_up();
@@ -123,6 +125,7 @@ class Session {
   Instant confirm_at_ = kNever;  // When to confirm a large reply, if no request has by then.
   Instant timer_ = kNever;
 
+  bool just_warned_ = false;  // The last call was a lock, and its grant followed an expiry.
   bool had_large_reply_ = false;
   bool runnable_ = false;
   bool congested_ = false;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "state/entry.h"
+
 namespace larch::state {
 
 AbandonedLocks::AbandonedLocks(const Options& options, Ledger& ledger, const Rows& rows)
@@ -10,39 +12,82 @@ AbandonedLocks::AbandonedLocks(const Options& options, Ledger& ledger, const Row
     marks_[name.mode][name.bytes] = mark;
     by_sequence_[mark.sequence] = name;
   });
+  rows.for_each<SessionId, std::vector<Key>>(
+      Table::warned_grants,
+      [this](SessionId session, std::vector<Key> names) { warned_[session] = std::move(names); });
 }
 
 void AbandonedLocks::add(LockMode mode, const std::string& name) { mark_subtree({mode, name}, true); }
 
 bool AbandonedLocks::any_against(LockMode mode, const std::string& name) const {
   const auto modes = modes_against(mode);
-  return std::any_of(modes.begin(), modes.end(), [&](LockMode held) {
-    return is_abandoned(held, name) ||
-           any_below(marks_[held], name,
-                     [](const auto& /*name*/, const Mark& mark) { return mark.abandoned; });
-  });
+  return std::any_of(modes.begin(), modes.end(), [&](LockMode held) { return is_any_abandoned(held, name); });
 }
 
-void AbandonedLocks::take_over(const std::string& name) {
-  if (by_sequence_.empty()) return;
-  for (const LockMode mode : kLockModes) mark_subtree({mode, name}, false);
+bool AbandonedLocks::on_grant(SessionId session, LockMode mode, const std::vector<Key>& names) {
+  if (by_sequence_.empty()) return false;
+  const bool warns =
+      std::ranges::any_of(names, [&](const Key& name) { return any_against(mode, name.bytes); });
+  if (mode == LockMode::shared) return warns;
+  if (warns && ledger_.format() >= kFormat4) {
+    ledger_.insert(Table::warned_grants, session, warned_[session] = names);
+  } else {
+    take_over(names);
+  }
+  return warns;
 }
 
-bool AbandonedLocks::is_abandoned(LockMode mode, const std::string& name) const {
-  bool abandoned = false;
-  any_above(marks_[mode], name, [&](const std::string& /*name*/, const Mark& nearer) {
-    abandoned = nearer.abandoned;
+void AbandonedLocks::settle(SessionId session) {
+  const auto warned = warned_.find(session);
+  if (warned == warned_.end()) return;
+  take_over(warned->second);
+  pass_on(session);
+}
+
+void AbandonedLocks::pass_on(SessionId session) {
+  if (warned_.erase(session) > 0) ledger_.erase(Table::warned_grants, session);
+}
+
+void AbandonedLocks::take_over(const std::vector<Key>& names) {
+  for (const Key& name : names) {
+    for (const LockMode mode : kLockModes) mark_subtree({mode, name.bytes}, false);
+  }
+}
+
+const AbandonedLocks::Mark* AbandonedLocks::ruling_mark(LockMode mode, const std::string& name) const {
+  const Mark* newest = nullptr;
+  any_above(marks_[mode], name, [&](const std::string& /*name*/, const Mark& mark) {
+    if (newest == nullptr || mark.sequence > newest->sequence) newest = &mark;
     return false;
   });
-  return abandoned;
+  return newest;
+}
+
+bool AbandonedLocks::is_any_abandoned(LockMode mode, const std::string& name) const {
+  // The marks that rule on the way down to the one in hand.
+  std::vector<std::pair<std::string_view, uint64_t>> rulers;
+  if (const Mark* above = ruling_mark(mode, name)) {
+    if (above->abandoned) return true;
+    rulers.emplace_back(name, above->sequence);
+  }
+  return any_below(marks_[mode], name, [&](const std::string& below, const Mark& mark) {
+    while (!rulers.empty() && !below.starts_with(rulers.back().first)) rulers.pop_back();
+    if (!rulers.empty() && mark.sequence <= rulers.back().second) return false;
+    rulers.emplace_back(below, mark.sequence);
+    return mark.abandoned;
+  });
 }
 
 void AbandonedLocks::mark_subtree(const Name& name, bool abandoned) {
   auto& marks = marks_[name.mode];
-  for (auto at = marks.lower_bound(name.bytes); at != marks.end() && at->first.starts_with(name.bytes);) {
-    erase((at++)->second.sequence);
+  auto at = marks.lower_bound(name.bytes);
+  const auto any_left = [&] { return at != marks.end() && at->first.starts_with(name.bytes); };
+  const size_t most = ledger_.format() >= kFormat4 ? options_.marks_erased_at_once : marks.size();
+  for (size_t erased = 0; erased < most && any_left(); ++erased) erase((at++)->second.sequence);
+  if (!abandoned && !any_left()) {
+    const Mark* above = ruling_mark(name.mode, name.bytes);
+    if (above == nullptr || !above->abandoned) return;
   }
-  if (!abandoned && !is_abandoned(name.mode, name.bytes)) return;
   const Mark mark{by_sequence_.empty() ? 0 : by_sequence_.rbegin()->first + 1, abandoned};
   marks[name.bytes] = mark;
   by_sequence_[mark.sequence] = name;

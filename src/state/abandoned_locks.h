@@ -2,6 +2,7 @@
 
 #include <map>
 #include <string>
+#include <vector>
 
 #include "state/ledger.h"
 #include "state/lock_names.h"
@@ -16,8 +17,14 @@ class AbandonedLocks {
 
   void add(LockMode mode, const std::string& name);
   bool any_against(LockMode mode, const std::string& name) const;
-  // The name has a new exclusive holder.
-  void take_over(const std::string& name);
+
+  // Whether a grant of these names must warn. An exclusive one takes them over, so that later ones need not.
+  // If it warns, that waits for settle(), since its caller may have given up.
+  bool on_grant(SessionId session, LockMode mode, const std::vector<Key>& names);
+  // The session's last grant was heard. Call it before its locks change.
+  void settle(SessionId session);
+  // It was not, so the next holder is warned too.
+  void pass_on(SessionId session);
 
  private:
   struct Name {
@@ -25,14 +32,16 @@ class AbandonedLocks {
     std::string bytes;
     LARCH_FIELDS(mode, bytes)
   };
-  // It speaks for its subtree, but for the parts that have marks of their own.
+  // It speaks for its subtree, but for the parts that have newer marks.
   struct Mark {
     uint64_t sequence = 0;
     bool abandoned = false;
     LARCH_FIELDS(sequence, abandoned)
   };
 
-  bool is_abandoned(LockMode mode, const std::string& name) const;
+  const Mark* ruling_mark(LockMode mode, const std::string& name) const;
+  bool is_any_abandoned(LockMode mode, const std::string& name) const;
+  void take_over(const std::vector<Key>& names);
   void mark_subtree(const Name& name, bool abandoned);
   void erase(uint64_t sequence);
 
@@ -40,6 +49,7 @@ class AbandonedLocks {
   Ledger& ledger_;
   ByModeAndName<Mark> marks_;
   std::map<uint64_t, Name> by_sequence_;
+  std::map<SessionId, std::vector<Key>> warned_;
 };
 
 }  // namespace larch::state

@@ -1,5 +1,7 @@
 #include "state/deadlock.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include <limits>
 #include <vector>
 
@@ -38,6 +40,7 @@ class Dependents {
     };
     for (const LockMode held : kLockModes) {
       for (const auto& hold : index_.holds_of(holder)[held]) {
+        ++index_.steps();
         for (const LockMode mode : modes_against(held)) {
           any_overlapping(index_.queues()[mode], hold.first, add_all);
         }
@@ -66,6 +69,7 @@ class Dependents {
     Ticket& all_found_after = all_found_after_.try_emplace(&queue, kLast).first->second;
     Ticket last_missing = std::min(after, all_found_after);
     for (auto at = queue.upper_bound(after); at != queue.end() && at->first <= all_found_after; ++at) {
+      ++index_.steps();
       if (!contains(at->second->session) && !offer(*at->second)) last_missing = at->first;
     }
     all_found_after = last_missing;
@@ -84,10 +88,32 @@ class Dependents {
   absl::flat_hash_map<const LockIndex::Queue*, Ticket> all_found_after_;
 };
 
+// False only if no chain of waits leads from this one to a lock of its own session. It goes from name to name
+// and walks no queue: a wait yields only to waits for its names or their descendants, so whatever holds up
+// one of those overlaps its names too. Only a wait for a list of names can lead elsewhere.
+bool may_close_cycle(const LockIndex& index, const Wait& root) {
+  if (index.holds_of(root.session).size() == 0) return false;
+  std::vector<const Key*> pending;
+  absl::flat_hash_set<std::string_view> seen;
+  const auto follow = [&](const Wait& wait) {
+    for (const Key& name : wait.names) {
+      if (seen.insert(name.bytes).second) pending.push_back(&name);
+    }
+    return false;
+  };
+  for (follow(root); !pending.empty();) {
+    const Wait widest{.session = root.session, .names = {*pending.back()}};
+    pending.pop_back();
+    if (index.waits_for_holds_of(widest, root.session)) return true;
+    index.any_waiting_holder_against(widest, follow);
+    index.any_list_below(widest.names.front().bytes, follow);
+  }
+  return false;
+}
+
 // These two spare a session with many locks the search, when nobody in its way waits.
 bool has_waiting_holder_against(const LockIndex& index, const Wait& wait) {
-  return index.any_holder_against(
-      wait, [&](SessionId holder, Hold& /*hold*/) { return index.find_wait(holder) != nullptr; });
+  return index.any_waiting_holder_against(wait, [](const Wait& /*holders*/) { return true; });
 }
 bool has_wait_ahead(const LockIndex& index, const Wait& wait) {
   return index.any_wait_ahead(wait, [](Wait& /*ahead*/) { return true; });
@@ -96,18 +122,22 @@ bool has_wait_ahead(const LockIndex& index, const Wait& wait) {
 }  // namespace
 
 bool closes_cycle_of_holders(const LockIndex& index, const Wait& wait) {
-  if (!has_waiting_holder_against(index, wait)) return false;
+  if (!has_waiting_holder_against(index, wait) || !may_close_cycle(index, wait)) return false;
   const Dependents dependents(index, wait.session, Follow::holds);
-  return index.any_holder_against(
-      wait, [&](SessionId holder, Hold& /*hold*/) { return dependents.contains(holder); });
+  return index.any_waiting_holder_against(
+      wait, [&](const Wait& other) { return dependents.contains(other.session); });
 }
 
 Wait* yielder_on_cycle(const LockIndex& index, Wait& wait) {
   if (!has_wait_ahead(index, wait) && !has_waiting_holder_against(index, wait)) return nullptr;
+  if (!may_close_cycle(index, wait)) return nullptr;
   const Dependents dependents(index, wait.session, Follow::holds_and_queues);
   if (dependents.empty()) return nullptr;
   if (index.any_wait_ahead(wait, [&](Wait& ahead) { return dependents.contains(ahead.session); }))
     return &wait;
+  const auto has_yielder = [&](const Wait& other) { return dependents.yielder(other.session) != nullptr; };
+  if (!index.any_waiting_holder_against(wait, has_yielder)) return nullptr;
+  // There is a cycle, and the order of the holds decides which wait gives way.
   Wait* yielder = nullptr;
   index.any_holder_against(wait, [&](SessionId holder, Hold& /*hold*/) {
     yielder = dependents.yielder(holder);

@@ -25,12 +25,15 @@ bool is_too_long(const wire::Owner& owner) {
 
 void Executor::begin_entry(ClusterTime elapsed) {
   pending_before_entry_ = tables_.tree.pending().bytes();
-  tables_.now += std::clamp(elapsed, ClusterTime{}, std::chrono::floor<ClusterTime>(kMaxTick));
+  elapsed = std::clamp(elapsed, ClusterTime{}, std::chrono::floor<ClusterTime>(kMaxTick));
+  tables_.now += elapsed;
+  tables_.locks.begin_entry();
   const ClusterTime now = tables_.now;
   for (Session* session : tables_.sessions.lapsed(now)) end_session(*session, Phase::expired);
   while (const auto waiter = tables_.locks.overdue_waiter(now)) {
     fail_wait(*tables_.sessions.find(*waiter), LockTable::timed_out());
   }
+  tables_.locks.remove_freed_holds(elapsed);
   // Only now, so that no lock goes to a session whose own lease ends with this tick.
   grant_waits();
   tables_.sessions.forget_ended(now);
@@ -144,6 +147,10 @@ std::optional<Result> Executor::execute_checked(Session& session, Command&& comm
             tables_.locks.unlock_all(session.id);
             return Result{};
           },
+          [&](PassOnWarning& /*command*/) -> Answer {
+            tables_.locks.pass_on_warning(session.id);
+            return Result{};
+          },
           [&](OpenView& /*command*/) -> Answer {
             return tables_.views.open(session.id, tables_.now, tables_.store, tables_.tree.pending(),
                                       tables_.merges.in_effect());
@@ -186,12 +193,8 @@ Status Executor::resume_or_open(const wire::Open& open, SessionId& id) {
 void Executor::end_session(Session& session, Phase how) {
   const std::optional<Caller> waiting = session.progress.waiting;
   tables_.sessions.end(session, how, tables_.now);
-  if (how == Phase::expired) tables_.locks.abandon_all(session.id);
-  if (waiting) {
-    tables_.locks.drop_wait(session.id);
-    reply(*waiting, session.id, session.progress.used + 1, ended(session));
-  }
-  tables_.locks.unlock_all(session.id);
+  if (waiting) reply(*waiting, session.id, session.progress.used + 1, ended(session));
+  tables_.locks.unlock_all(session.id, how == Phase::expired ? Freeing::expired : Freeing::closed);
   tables_.views.close_all(session.id);
   outcome_.ended.push_back(session.id);
 }

@@ -18,23 +18,36 @@ void remove_member(Names& names, const std::string& name, Member member) {
 
 }  // namespace
 
-Hold& LockIndex::add_hold(SessionId session, LockMode mode, const std::string& name) {
-  const auto [hold, added] = holds_[session][mode].try_emplace(name);
+Hold& LockIndex::add_hold(SessionId session, LockMode mode, const std::string& name, ClusterTime since) {
+  const auto [place, added] = holds_[session][mode].try_emplace(name);
+  Hold& hold = place->second;
   if (added) {
-    holders_[mode][name][session] = &hold->second;
-    ++hold_count_;
+    hold.since = since;
+    hold.place_by_age = by_age_.insert(by_age_.end(), {session, mode, &place->first, &hold});
+    holders_[mode][name][session] = &hold;
     name_bytes_ += name.size();
   }
-  return hold->second;
+  return hold;
 }
 
-void LockIndex::remove_hold(SessionId session, LockMode mode, const std::string& name) {
-  name_bytes_ -= name.size();
-  remove_member(holders_[mode], name, session);
-  const auto holds = holds_.find(session);
-  holds->second[mode].erase(name);
+void LockIndex::remove_hold(const Hold& hold) {
+  ++steps_;
+  const HoldRef gone = *hold.place_by_age;
+  by_age_.erase(hold.place_by_age);
+  name_bytes_ -= gone.name->size();
+  remove_member(holders_[gone.mode], *gone.name, gone.session);
+  const auto holds = holds_.find(gone.session);
+  auto& names = holds->second[gone.mode];
+  names.erase(names.find(*gone.name));
   if (holds->second.size() == 0) holds_.erase(holds);
-  --hold_count_;
+}
+
+void LockIndex::sort_by_age() {
+  std::vector<std::pair<ClusterTime, std::list<HoldRef>::iterator>> places;
+  places.reserve(by_age_.size());
+  for (auto at = by_age_.begin(); at != by_age_.end(); ++at) places.emplace_back(at->hold->since, at);
+  std::ranges::stable_sort(places, {}, [](const auto& place) { return place.first; });
+  for (const auto& place : places) by_age_.splice(by_age_.end(), by_age_, place.second);
 }
 
 Wait& LockIndex::add_wait(Wait wait) {
@@ -43,8 +56,10 @@ Wait& LockIndex::add_wait(Wait wait) {
   LARCH_CHECK(wait_of_.emplace(added.session, &added).second);
   for (const Key& name : added.names) {
     queues_[added.mode][name.bytes][ticket] = &added;
+    if (added.names.size() > 1) lists_[name.bytes][ticket] = &added;
     name_bytes_ += name.bytes.size();
   }
+  if (holds_.contains(added.session)) waiting_holders_[ticket] = &added;
   waited_name_count_ += added.names.size();
   return added;
 }
@@ -53,9 +68,11 @@ void LockIndex::remove_wait(const Wait& wait) {
   const Ticket ticket = wait.ticket;
   for (const Key& name : wait.names) {
     remove_member(queues_[wait.mode], name.bytes, ticket);
+    if (wait.names.size() > 1) remove_member(lists_, name.bytes, ticket);
     name_bytes_ -= name.bytes.size();
   }
   waited_name_count_ -= wait.names.size();
+  waiting_holders_.erase(ticket);
   wait_of_.erase(wait.session);
   waits_.erase(ticket);
 }
@@ -81,15 +98,42 @@ Wait* LockIndex::find_wait(SessionId session) const {
 bool LockIndex::any_holder_against(const Wait& wait, absl::FunctionRef<bool(SessionId, Hold&)> test) const {
   const auto any_other = [&](const std::string& /*name*/, const Holders& holders) {
     return std::any_of(holders.begin(), holders.end(), [&](const auto& holder) {
+      ++steps_;
       return holder.first != wait.session && test(holder.first, *holder.second);
     });
   };
+  const Key* cover = nullptr;
   for (const Key& name : wait.names) {
+    if (cover != nullptr && name.bytes.starts_with(cover->bytes)) continue;
+    cover = &name;
     for (const LockMode mode : modes_against(wait.mode)) {
       if (any_overlapping(holders_[mode], name.bytes, any_other)) return true;
     }
   }
   return false;
+}
+
+bool LockIndex::any_waiting_holder_against(const Wait& wait,
+                                           absl::FunctionRef<bool(const Wait&)> test) const {
+  // Whichever list is shorter is walked: the holds in the way, or the holders that wait.
+  size_t steps_left = waiting_holders_.size();
+  bool found = false;
+  const bool stopped = any_holder_against(wait, [&](SessionId holder, Hold& /*hold*/) {
+    const Wait* other = find_wait(holder);
+    found = other != nullptr && test(*other);
+    return found || steps_left-- == 0;
+  });
+  if (found || !stopped) return found;
+  return std::ranges::any_of(waiting_holders_, [&](const auto& place) {
+    const Wait& other = *place.second;
+    return other.session != wait.session && waits_for_holds_of(wait, other.session) && test(other);
+  });
+}
+
+bool LockIndex::any_list_below(const std::string& name, absl::FunctionRef<bool(const Wait&)> test) const {
+  return any_below(lists_, name, [&](const std::string& /*name*/, const Queue& queue) {
+    return std::ranges::any_of(queue, [&](const auto& place) { return test(*place.second); });
+  });
 }
 
 bool LockIndex::any_wait_ahead(const Wait& wait, absl::FunctionRef<bool(Wait&)> test) const {
@@ -136,6 +180,7 @@ Wait* LockIndex::heir_to(const std::string& name) const {
 }
 
 bool LockIndex::waits_for_holds_of(const Wait& wait, SessionId session) const {
+  ++steps_;
   return std::any_of(wait.names.begin(), wait.names.end(),
                      [&](const Key& name) { return holds_against(session, wait.mode, name.bytes); });
 }
@@ -166,7 +211,7 @@ void LockIndex::check_invariants() const {
       for (const auto& [ticket, wait] : queue.second) LARCH_CHECK(wait == &waits_.at(ticket));
     }
   }
-  LARCH_CHECK(holds == hold_count_ && waits_.size() == wait_of_.size());
+  LARCH_CHECK(holds == hold_count() && waits_.size() == wait_of_.size());
 }
 
 }  // namespace larch::state

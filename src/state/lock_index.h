@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/functional/function_ref.h>
 
+#include <list>
 #include <map>
 #include <optional>
 #include <set>
@@ -19,12 +20,22 @@ using Ticket = Id<struct TicketTag>;  // A place in the order of arrival.
 // The waits to look at again when a hold or a wait ends. Not stored.
 using Watchers = std::set<Ticket>;
 
+struct Hold;
+
+struct HoldRef {
+  SessionId session;
+  LockMode mode = LockMode::exclusive;
+  const std::string* name = nullptr;
+  Hold* hold = nullptr;
+};
+
 struct Hold {
   uint32_t count = 0;
   ClusterTime since{};
   LARCH_FIELDS(count, since)
 
   Watchers watchers;
+  std::list<HoldRef>::iterator place_by_age;
 };
 
 struct Wait {
@@ -52,25 +63,32 @@ class LockIndex {
   using Queue = std::map<Ticket, Wait*>;
 
   // A new one has a count of zero. Holds and waits keep their addresses.
-  Hold& add_hold(SessionId session, LockMode mode, const std::string& name);
-  void remove_hold(SessionId session, LockMode mode, const std::string& name);
+  Hold& add_hold(SessionId session, LockMode mode, const std::string& name, ClusterTime since);
+  void remove_hold(const Hold& hold);
+  void sort_by_age();  // After holds were added out of order.
   Wait& add_wait(Wait wait);
   void remove_wait(const Wait& wait);
 
   const ByModeAndName<Holders>& holders() const { return holders_; }
   const ByModeAndName<Queue>& queues() const { return queues_; }
   const std::map<Ticket, Wait>& waits() const { return waits_; }
+  const std::list<HoldRef>& holds_by_age() const { return by_age_; }
   const ByModeAndName<Hold>& holds_of(SessionId session) const;
   Hold* find_hold(SessionId session, LockMode mode, const std::string& name) const;
   Wait* find_wait(SessionId session) const;
   Wait& wait_with(Ticket ticket) { return waits_.at(ticket); }
-  size_t hold_count() const { return hold_count_; }
+  size_t hold_count() const { return by_age_.size(); }
   size_t waited_name_count() const { return waited_name_count_; }
   size_t name_bytes() const { return name_bytes_; }  // Of both.
 
   // These call `test` until it returns true, and say whether it did. `wait` need not have been added.
   // Other sessions' holds that conflict with it.
   bool any_holder_against(const Wait& wait, absl::FunctionRef<bool(SessionId, Hold&)> test) const;
+  // The waits of those sessions, in no set order, and perhaps more than once. It costs no more than there are
+  // sessions that both hold and wait, however many locks are in the way.
+  bool any_waiting_holder_against(const Wait& wait, absl::FunctionRef<bool(const Wait&)> test) const;
+  // The waits for several names, of which one is this name or a descendant.
+  bool any_list_below(const std::string& name, absl::FunctionRef<bool(const Wait&)> test) const;
   // The earlier waits that it must let go first, the nearest of each queue first.
   bool any_wait_ahead(const Wait& wait, absl::FunctionRef<bool(Wait&)> test) const;
 
@@ -80,6 +98,8 @@ class LockIndex {
   Wait* heir_to(const std::string& name) const;
 
   bool waits_for_holds_of(const Wait& wait, SessionId session) const;
+  // Counts the holds and waits that searches have looked at, so that tests can bound the work.
+  uint64_t& steps() const { return steps_; }
   void check_invariants() const;
 
  private:
@@ -87,12 +107,15 @@ class LockIndex {
 
   std::map<SessionId, ByModeAndName<Hold>> holds_;
   ByModeAndName<Holders> holders_;
-  size_t hold_count_ = 0;
+  std::list<HoldRef> by_age_;
   std::map<Ticket, Wait> waits_;
   absl::flat_hash_map<SessionId, Wait*> wait_of_;
   ByModeAndName<Queue> queues_;
+  ByModeAndName<Queue>::Names lists_;  // The part of `queues_` that waits for several names.
+  Queue waiting_holders_;
   size_t waited_name_count_ = 0;
   size_t name_bytes_ = 0;
+  mutable uint64_t steps_ = 0;
 };
 
 }  // namespace larch::state

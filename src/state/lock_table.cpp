@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <limits>
 
 #include "base/check.h"
 #include "base/planted.h"
@@ -15,12 +16,26 @@ namespace {
 // A longer timeout would overflow cluster time, and is as good as none.
 constexpr std::chrono::years kLongestTimeout{100};
 
+// How long a timeout is put off while the wait may be held up by nothing but freed holds.
+constexpr ClusterTime kReprieve = 50ms;
+
 struct HoldKey {
   SessionId session;
   LockMode mode = LockMode::exclusive;
   std::string name;
   LARCH_FIELDS(session, mode, name)
 };
+
+LockIndex index_of_holds(const Rows& rows) {
+  LockIndex index;
+  rows.for_each<HoldKey, Hold>(Table::holds, [&](const HoldKey& key, const Hold& hold) {
+    index.add_hold(key.session, key.mode, key.name, hold.since).count = hold.count;
+  });
+  index.sort_by_age();
+  return index;
+}
+
+Result behind_freed_holds() { return Result::failure(Status::retry, "freed locks are being removed"); }
 
 void watch(Wait& wait, Watchers& watchers) {
   watchers.insert(wait.ticket);
@@ -33,11 +48,9 @@ LockTable::LockTable(const Options& options, Ledger& ledger, const Rows& rows)
     : options_(options),
       ledger_(ledger),
       counters_(rows.only<Counters>(Table::lock_counters)),
-      abandoned_(options, ledger, rows) {
-  rows.for_each<HoldKey, Hold>(Table::holds, [this](const HoldKey& key, const Hold& hold) {
-    index_.add_hold(key.session, key.mode, key.name) = hold;
-    ++holds_since_[hold.since];
-  });
+      index_(index_of_holds(rows)),
+      abandoned_(options, ledger, rows),
+      freed_(ledger, rows, index_, [this](Hold& hold, Freeing why) { release(hold, why); }) {
   rows.for_each<SessionId, Wait>(
       Table::waits, [this](SessionId /*session*/, Wait wait) { wake(enqueue(std::move(wait))); });
   rows.for_each<SessionId, bool>(Table::doubted_waits, [this](SessionId session, bool /*doubted*/) {
@@ -51,10 +64,16 @@ std::optional<Result> LockTable::lock(SessionId session, Lock request, ClusterTi
   Wait wait{counters_.last_ticket + 1, session, std::move(request.names), request.mode, now};
   std::sort(wait.names.begin(), wait.names.end());
   touched_.push_back(session);
+  abandoned_.settle(session);
+  FreedHolds::Work work = options_.freeing_per_call;
+  freed_.remove_of(session, work);
+  if (freed_.contains(session)) return behind_freed_holds();
+  freed_.remove_in_way_of(wait, work);
   if (auto refusal = exceeded_limit(wait)) return refusal;
   if (anything_in_the_way(wait) == nullptr) return grant(wait, now);
 
   const bool may_wait = request.timeout != 0ms;
+  if (!may_wait && freed_.first_in_way_of(wait) != nullptr) return behind_freed_holds();
   if (!may_wait && holder_in_the_way(wait) != nullptr) return timed_out();
   if (closes_cycle_of_holders(index_, wait)) {
     return Result::failure(Status::deadlock, "the lock's holder is waiting for this session's locks");
@@ -75,33 +94,40 @@ std::optional<Result> LockTable::lock(SessionId session, Lock request, ClusterTi
 
 void LockTable::unlock(SessionId session, const Unlock& request) {
   touched_.push_back(session);
+  abandoned_.settle(session);
+  if (freed_.contains(session)) return;
   for (const Key& name : request.names) {
     Hold* hold = index_.find_hold(session, request.mode, name.bytes);
     if (hold == nullptr) continue;
     if (--hold->count == 0) {
-      release(session, request.mode, name.bytes, *hold);
+      release(*hold, Freeing::unlocked);
     } else {
       ledger_.put(Table::holds, HoldKey{session, request.mode, name.bytes}, *hold);
     }
   }
 }
 
-void LockTable::unlock_all(SessionId session) {
+void LockTable::unlock_all(SessionId session, Freeing why) {
   touched_.push_back(session);
-  for (const LockMode mode : kLockModes) {
-    while (!index_.holds_of(session)[mode].empty()) {
-      const std::string name = index_.holds_of(session)[mode].begin()->first;
-      release(session, mode, name, *index_.find_hold(session, mode, name));
-    }
+  abandoned_.settle(session);
+  std::optional<Key> maybe_granted;
+  if (const Wait* wait = index_.find_wait(session)) {
+    if (wait->doubted && why == Freeing::expired) maybe_granted = wait->names.front();
+    drop_wait(session);
   }
+  const bool may_hand_over =
+      why == Freeing::unlocked && index_.holds_of(session).size() <= kMostHoldsWithHeirs;
+  FreedHolds::Work unlimited = std::numeric_limits<FreedHolds::Work>::max();
+  freed_.add(session, why, may_hand_over || ledger_.format() < kFormat4 ? unlimited : work_left_in_entry_);
+
+  if (!maybe_granted) return;
+  if (const auto holder = index_.exclusive_holder(maybe_granted->bytes)) abandoned_.settle(*holder);
+  abandoned_.add(LockMode::exclusive, maybe_granted->bytes);
 }
 
-void LockTable::abandon_all(SessionId session) {
-  for (const LockMode mode : kLockModes) {
-    for (const auto& hold : index_.holds_of(session)[mode]) abandoned_.add(mode, hold.first);
-  }
-  const Wait* wait = index_.find_wait(session);
-  if (wait != nullptr && wait->doubted) abandoned_.add(wait->mode, wait->names.front().bytes);
+void LockTable::remove_freed_holds(ClusterTime elapsed) {
+  const size_t earned = options_.freeing_per_millisecond * static_cast<size_t>(elapsed.count()) / 1000;
+  freed_.remove_some(std::min(earned, options_.freeing_per_entry));
 }
 
 void LockTable::begin_term() {
@@ -180,9 +206,16 @@ std::optional<Grant> LockTable::next_grant(ClusterTime now) {
   return std::nullopt;
 }
 
-std::optional<SessionId> LockTable::overdue_waiter(ClusterTime now) const {
-  if (deadlines_.empty() || deadlines_.begin()->first.first > now) return std::nullopt;
-  return deadlines_.begin()->second;
+std::optional<SessionId> LockTable::overdue_waiter(ClusterTime now) {
+  while (!deadlines_.empty() && deadlines_.begin()->first.first <= now) {
+    Wait& wait = *index_.find_wait(deadlines_.begin()->second);
+    if (freed_.first_in_way_of(wait) == nullptr) return wait.session;
+    deadlines_.erase(deadlines_.begin());
+    wait.deadline = now + kReprieve;
+    deadlines_[{now + kReprieve, wait.ticket}] = wait.session;
+    ledger_.put(Table::waits, wait.session, wait);
+  }
+  return std::nullopt;
 }
 
 std::optional<ClusterTime> LockTable::next_deadline() const {
@@ -191,8 +224,8 @@ std::optional<ClusterTime> LockTable::next_deadline() const {
 }
 
 std::optional<ClusterTime> LockTable::oldest_hold() const {
-  if (holds_since_.empty()) return std::nullopt;
-  return holds_since_.begin()->first;
+  if (hold_count() == 0) return std::nullopt;
+  return index_.holds_by_age().front().hold->since;
 }
 
 void LockTable::check_invariants() const {
@@ -233,15 +266,16 @@ std::optional<Result> LockTable::exceeded_limit(const Wait& wait) const {
     return Result::failure(Status::limit,
                            fmt::format("a session holds at most {} locks", options_.max_session_locks));
   }
-  if (new_names > 0 && index_.hold_count() + index_.waited_name_count() + new_names > options_.max_locks) {
+  const bool too_many = index_.hold_count() + index_.waited_name_count() + new_names > options_.max_locks;
+  const bool too_long = index_.name_bytes() + new_bytes > options_.max_lock_name_bytes;
+  if (new_names == 0 || (!too_many && !too_long)) return std::nullopt;
+  if (!freed_.empty()) return behind_freed_holds();
+  if (too_many) {
     return Result::failure(Status::limit,
                            fmt::format("the lock table is full at {} locks", options_.max_locks));
   }
-  if (new_names > 0 && index_.name_bytes() + new_bytes > options_.max_lock_name_bytes) {
-    return Result::failure(Status::limit, fmt::format("the lock table is full at {} bytes of names",
-                                                      options_.max_lock_name_bytes));
-  }
-  return std::nullopt;
+  return Result::failure(Status::limit, fmt::format("the lock table is full at {} bytes of names",
+                                                    options_.max_lock_name_bytes));
 }
 
 Watchers* LockTable::holder_in_the_way(const Wait& wait) const {
@@ -276,27 +310,25 @@ Result LockTable::grant(const Wait& wait, ClusterTime now) {
   Result result;
   result.number = ++counters_.last_fence;
   ledger_.put(Table::lock_counters, OnlyRow{}, counters_);
+  result.flag = abandoned_.on_grant(wait.session, wait.mode, wait.names);
   for (const Key& name : wait.names) {
-    result.flag = result.flag || abandoned_.any_against(wait.mode, name.bytes);
-    if (wait.mode == LockMode::exclusive) abandoned_.take_over(name.bytes);
-    Hold& hold = index_.add_hold(wait.session, wait.mode, name.bytes);
+    Hold& hold = index_.add_hold(wait.session, wait.mode, name.bytes, now);
     const HoldKey key{wait.session, wait.mode, name.bytes};
     if (++hold.count > 1) {
       ledger_.put(Table::holds, key, hold);
-      continue;
+    } else {
+      ledger_.insert(Table::holds, key, hold);
     }
-    hold.since = now;
-    ++holds_since_[now];
-    ledger_.insert(Table::holds, key, hold);
   }
   return result;
 }
 
-void LockTable::release(SessionId session, LockMode mode, const std::string& name, Hold& hold) {
+void LockTable::release(Hold& hold, Freeing why) {
+  const HoldRef& held = *hold.place_by_age;
+  if (why == Freeing::expired) abandoned_.add(held.mode, *held.name);
   wake_all(hold.watchers);
-  if (--holds_since_[hold.since] == 0) holds_since_.erase(hold.since);
-  ledger_.erase(Table::holds, HoldKey{session, mode, name});
-  index_.remove_hold(session, mode, name);
+  ledger_.erase(Table::holds, HoldKey{held.session, held.mode, *held.name});
+  index_.remove_hold(hold);
 }
 
 Wait& LockTable::enqueue(Wait wait) {

@@ -7,10 +7,14 @@
 #include <vector>
 
 #include "state/abandoned_locks.h"
+#include "state/freed_holds.h"
 #include "state/ledger.h"
 #include "state/lock_index.h"
 
 namespace larch::state {
+
+// A session with more has no heirs, and with no more its unlock-all leaves nothing to be removed later.
+inline constexpr size_t kMostHoldsWithHeirs = 16;
 
 struct Grant {
   SessionId session;
@@ -25,13 +29,15 @@ class LockTable {
   LockTable(const Options& options, Ledger& ledger, const Rows& rows);
 
   // After any of these, call next_grant() until it has no more.
-  // Takes a checked request. None: it waits.
+  // Takes a checked request. None: it waits. `retry`: freed holds must be removed first.
   std::optional<Result> lock(SessionId session, Lock request, ClusterTime now);
   void unlock(SessionId session, const Unlock& request);
-  void unlock_all(SessionId session);
+  void unlock_all(SessionId session, Freeing why = Freeing::unlocked);  // And drops its wait.
   void drop_wait(SessionId session);
-  // Before an expired session's wait is dropped and its locks are freed.
-  void abandon_all(SessionId session);
+  // The session's caller never saw that its last grant followed an expiry.
+  void pass_on_warning(SessionId session) { abandoned_.pass_on(session); }
+  void begin_entry() { work_left_in_entry_ = options_.freeing_per_entry; }
+  void remove_freed_holds(ClusterTime elapsed);
 
   // The last leader may have told heirs that they have their locks, and lost the unlocks that say so.
   void begin_term();
@@ -47,10 +53,15 @@ class LockTable {
   std::optional<Grant> next_grant(ClusterTime now);
 
   static Result timed_out();
-  std::optional<SessionId> overdue_waiter(ClusterTime now) const;
+  std::optional<SessionId> overdue_waiter(ClusterTime now);
   std::optional<ClusterTime> next_deadline() const;
   std::optional<ClusterTime> oldest_hold() const;
-  const LockIndex& index() const { return index_; }
+  const LockIndex& index() const { return index_; }  // It includes the freed holds.
+  const FreedHolds& freed() const { return freed_; }
+  size_t hold_count() const { return index_.hold_count() - freed_.hold_count(); }
+  size_t hold_count_of(SessionId session) const {
+    return freed_.contains(session) ? 0 : index_.holds_of(session).size();
+  }
   void check_invariants() const;
 
  private:
@@ -65,7 +76,7 @@ class LockTable {
   Watchers* anything_in_the_way(const Wait& wait) const;
   void untangle_queues(Wait& wait);
   Result grant(const Wait& wait, ClusterTime now);
-  void release(SessionId session, LockMode mode, const std::string& name, Hold& hold);
+  void release(Hold& hold, Freeing why);
   Wait& enqueue(Wait wait);
   void doubt(Wait& wait);
   void touch_holder_of(const Wait& wait);
@@ -77,9 +88,10 @@ class LockTable {
   Counters counters_;
   LockIndex index_;
   AbandonedLocks abandoned_;
+  FreedHolds freed_;
+  FreedHolds::Work work_left_in_entry_ = 0;
   LockIndex::Queue woken_;
   absl::btree_map<std::pair<ClusterTime, Ticket>, SessionId> deadlines_;
-  absl::btree_map<ClusterTime, size_t> holds_since_;
   std::vector<SessionId> touched_;
 };
 

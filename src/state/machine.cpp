@@ -6,6 +6,7 @@
 #include "base/check.h"
 #include "base/overloaded.h"
 #include "state/executor.h"
+#include "state/listings.h"
 #include "state/live_tree.h"
 #include "state/prefetch.h"
 #include "state/successions.h"
@@ -15,22 +16,27 @@
 namespace larch::state {
 namespace {
 
+constexpr Duration kTickWhileFreeing = 4ms;
+
 bool opens_view(const Input& input) {
   const auto* request = std::get_if<wire::Request>(&input.what);
   return request != nullptr && std::holds_alternative<OpenView>(request->command);
 }
 
 void add_deadlines(const Tables& tables, Outcome& outcome) {
+  if (!tables.locks.freed().empty()) outcome.next_timeout = kTickWhileFreeing;
   // A session that waits has a lease.
   const std::optional<ClusterTime> lapse = tables.sessions.next_lapse();
   if (!lapse) return;
   outcome.next_lapse = *lapse - tables.now;
-  outcome.next_timeout = std::min(*lapse, tables.locks.next_deadline().value_or(*lapse)) - tables.now;
+  const Duration due = std::min(*lapse, tables.locks.next_deadline().value_or(*lapse)) - tables.now;
+  outcome.next_timeout = std::min(due, outcome.next_timeout.value_or(due));
 }
 
 Counts counts_of(const Tables& tables) {
   return {.sessions = tables.sessions.live_count(),
-          .locks = tables.locks.index().hold_count(),
+          .locks = tables.locks.hold_count(),
+          .freed_locks = tables.locks.freed().hold_count(),
           .waits = tables.locks.index().waits().size(),
           .views = tables.views.size(),
           .expiries = tables.sessions.expiries(),
@@ -125,50 +131,20 @@ uint32_t Machine::format() const { return parts_->tables.ledger.format(); }
 
 std::vector<OpenSession> Machine::open_sessions() const {
   std::vector<OpenSession> all;
-  for (const Session* session : parts_->tables.sessions.live()) all.push_back(session->summary());
+  for (const auto& [id, session] : parts_->tables.sessions.live()) all.push_back(session->summary());
   return all;
 }
 
-std::vector<SessionInfo> Machine::sessions() const {
-  const Tables& tables = parts_->tables;
-  std::vector<SessionInfo> all;
-  for (const Session* session : tables.sessions.live()) {
-    all.push_back({.id = session->id,
-                   .owner = session->identity.owner,
-                   .age = tables.now - session->identity.opened,
-                   .lease_left = session->progress.deadline - tables.now,
-                   .ending = session->progress.phase == Phase::ending,
-                   .locks = tables.locks.index().holds_of(session->id).size()});
-  }
-  return all;
+std::vector<SessionInfo> Machine::sessions(SessionId after, size_t most) const {
+  return list_sessions(parts_->tables, after, most);
 }
 
-std::vector<LockInfo> Machine::locks(const Key& root) const {
-  const Tables& tables = parts_->tables;
-  std::vector<LockInfo> all;
-  const auto add = [&](const std::string& name, LockMode mode, uint32_t count, SessionId id,
-                       ClusterTime since) {
-    all.push_back({Key{name}, mode, count, id, tables.sessions.at(id).identity.owner, tables.now - since});
-  };
-  for (const LockMode mode : kLockModes) {
-    any_overlapping(tables.locks.index().holders()[mode], root.bytes,
-                    [&](const auto& name, const auto& holders) {
-                      for (const auto& [session, hold] : holders)
-                        add(name, mode, hold->count, session, hold->since);
-                      return false;
-                    });
-    any_overlapping(tables.locks.index().queues()[mode], root.bytes,
-                    [&](const auto& name, const auto& queue) {
-                      for (const auto& [ticket, wait] : queue) add(name, mode, 0, wait->session, wait->since);
-                      return false;
-                    });
-  }
-  // By name; then holders before waiters, and the oldest first.
-  std::stable_sort(all.begin(), all.end(), [](const LockInfo& left, const LockInfo& right) {
-    if (left.name != right.name) return left.name < right.name;
-    return std::pair(left.count > 0, left.age) > std::pair(right.count > 0, right.age);
-  });
-  return all;
+LockPage Machine::locks(const Key& root, const Key& after, size_t most) const {
+  return list_locks(parts_->tables, root, after, most);
+}
+
+std::vector<LockInfo> Machine::oldest_locks(size_t most) const {
+  return list_oldest_locks(parts_->tables, most);
 }
 
 std::function<std::string()> Machine::take_digest_job(uint64_t token) {
@@ -183,14 +159,14 @@ void Machine::check_invariants() const {
   const LockIndex& locks = tables.locks.index();
   size_t holds = 0;
   size_t waits = 0;
-  for (const Session* session : tables.sessions.live()) {
+  for (const auto& [id, session] : tables.sessions.live()) {
     LARCH_CHECK(session->progress.deadline > tables.now);
     LARCH_CHECK(session->progress.waiting.has_value() == (locks.find_wait(session->id) != nullptr));
-    holds += locks.holds_of(session->id).size();
+    holds += tables.locks.hold_count_of(id);
     if (session->progress.waiting) ++waits;
   }
   // So no ended session has any.
-  LARCH_CHECK(holds == locks.hold_count() && waits == locks.waits().size());
+  LARCH_CHECK(holds == tables.locks.hold_count() && waits == locks.waits().size());
 }
 
 Result Machine::read(SessionId session, const Read& read) const {

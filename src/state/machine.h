@@ -27,6 +27,7 @@ inline bool uses_number(const wire::Reply& reply) {
 struct Counts {
   uint64_t sessions = 0;
   uint64_t locks = 0;
+  uint64_t freed_locks = 0;  // Still to be removed. While there are any, a lock call may get `retry`.
   uint64_t waits = 0;
   uint64_t views = 0;
   uint64_t expiries = 0;  // Ever.
@@ -71,10 +72,10 @@ struct Outcome {
   std::vector<OpenSession> opened;
   std::vector<SessionId> ended;
   std::vector<LargeReplies> large_replies;  // Those that changed; in a Machine's first Outcome, all.
-  std::optional<Duration> next_timeout;     // Cluster time until the next lease or lock wait is due.
-  std::optional<Duration> next_lapse;       // The same, for leases alone.
-  std::vector<Span> merging;      // Sources and destinations of the merges that need more MergeSteps.
-  bool has_large_merges = false;  // At any stage.
+  std::optional<Duration> next_timeout;  // Cluster time until an entry is needed, as for a lease or a wait.
+  std::optional<Duration> next_lapse;    // The same, for leases alone.
+  std::vector<Span> merging;             // Sources and destinations of the merges that need more MergeSteps.
+  bool has_large_merges = false;         // At any stage.
   // Each replaces its holder's last. An heir also stops being one with any Reply to it.
   std::vector<Succession> successions;
   uint64_t last_fence = 0;
@@ -100,6 +101,13 @@ struct LockInfo {
   Duration age{};
 };
 
+struct LockPage {
+  std::vector<LockInfo> locks;  // By name; then holders before waiters, and the oldest first.
+  Key next;                     // The next page's `after`, or empty at the end.
+};
+
+inline constexpr size_t kRowsInListing = 4096;
+
 // Sessions, leases, locks and the tree, as a function of the log alone.
 class Machine {
  public:
@@ -113,8 +121,10 @@ class Machine {
   Outcome commit();
   uint32_t format() const;
   std::vector<OpenSession> open_sessions() const;
-  std::vector<SessionInfo> sessions() const;
-  std::vector<LockInfo> locks(const Key& root) const;  // Those that overlap `root`; all, if it is empty.
+  std::vector<SessionInfo> sessions(SessionId after = {}, size_t most = kRowsInListing) const;  // By id.
+  // Those that overlap `root`; all, if it is empty. A page has about `most`, and all or none of a name's.
+  LockPage locks(const Key& root, const Key& after = {}, size_t most = kRowsInListing) const;
+  std::vector<LockInfo> oldest_locks(size_t most) const;  // That many holds, and that many waits.
   // Computes the digest, on any thread, of the tree, sessions and locks at that mark. Empty without the mark.
   std::function<std::string()> take_digest_job(uint64_t token);
   void check_invariants() const;

@@ -24,14 +24,21 @@ struct Options {
   ClusterTime keep_expired = 1h;
   ClusterTime keep_closed = 1min;
 
-  size_t max_locks = 2'000'000;  // Names held or waited for, by all sessions together.
-  // Of those names. All may expire in one entry, whose record the store must be able to take.
-  size_t max_lock_name_bytes = 128 << 20;
+  size_t max_locks = 2'000'000;            // Names held or waited for, by all sessions together.
+  size_t max_lock_name_bytes = 128 << 20;  // Of those names.
   size_t max_session_locks = 20'000;
   uint32_t max_lock_count = 65'535;
   size_t max_abandoned_locks = 100'000;
+  size_t marks_erased_at_once = 64;  // Of those, under a name that is taken over. The rest are overruled.
 
-  size_t max_views = 1024;
+  // The work of removing locks that were freed together. A unit is a lock, or 64 bytes of its name.
+  size_t freeing_per_entry = 1024;
+  size_t freeing_per_millisecond = 128;  // Of cluster time, for what didn't fit.
+  size_t freeing_per_call = 64;          // That a lock call may do for itself.
+
+  size_t max_views_before_format_4 = 1024;
+  size_t max_views =
+      8192;  // Then a session's first view waits for room, and further ones have twice as much.
   size_t max_session_views = 32;
   ClusterTime max_view_age = 1h;
 

@@ -48,6 +48,7 @@ SessionTable::SessionTable(const Options& options, Ledger& ledger, const Rows& r
                                                   queue_of(progress.phase).emplace(progress.deadline, id);
                                                 } else {
                                                   session.lease = leases_.insert(leases_.end(), &session);
+                                                  live_[id] = &session;
                                                 }
                                               });
   leases_.sort(by_deadline);
@@ -83,16 +84,11 @@ Session* SessionTable::find(const wire::Open& open) {
   return found == by_nonce_and_secret_.end() ? nullptr : found->second;
 }
 
-std::vector<const Session*> SessionTable::live() const {
-  std::vector<const Session*> sessions(leases_.begin(), leases_.end());
-  std::sort(sessions.begin(), sessions.end(), by_id);
-  return sessions;
-}
-
 Session& SessionTable::open(const wire::Open& open, ClusterTime now) {
   Session& session = add(++counters_.last_id, {open.secret, open.nonce, now, open.owner});
   session.progress.deadline = now + lease_length();
   session.lease = leases_.insert(leases_.end(), &session);
+  live_[session.id] = &session;
   ledger_.put(Table::session_counters, OnlyRow{}, counters_);
   ledger_.insert(Table::identities, session.id, session.identity);
   ledger_.insert(Table::progress, session.id, session.progress);
@@ -112,6 +108,7 @@ void SessionTable::refuse_renewals(Session& session) {
 void SessionTable::end(Session& session, Phase how, ClusterTime now) {
   LARCH_CHECK(!session.ended());
   leases_.erase(session.lease);
+  live_.erase(session.id);
   Session::Progress& progress = change(session);
   progress.phase = how;
   progress.deadline = now + (how == Phase::expired ? options_.keep_expired : options_.keep_closed);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 
@@ -68,7 +69,7 @@ class SessionTable {
   Session* find(const wire::Credentials& credentials);
   Session* find(const wire::Open& open);
   const Session& at(SessionId id) const { return *sessions_.at(id); }
-  std::vector<const Session*> live() const;  // By id.
+  const absl::btree_map<SessionId, const Session*>& live() const { return live_; }
   size_t live_count() const { return leases_.size(); }
   uint64_t expiries() const { return counters_.expiries; }
 
@@ -111,6 +112,7 @@ class SessionTable {
   absl::flat_hash_map<SessionId, std::unique_ptr<Session>> sessions_;
   absl::flat_hash_map<std::pair<uint64_t, uint64_t>, Session*> by_nonce_and_secret_;
   std::list<Session*> leases_;  // By deadline: all leases are equally long, so a renewal goes to the back.
+  absl::btree_map<SessionId, const Session*> live_;
   EndedQueue expired_;
   EndedQueue closed_;
   std::vector<Session*> changed_;

@@ -5,12 +5,10 @@
 namespace larch::state {
 namespace {
 
-// Each lock call of a session looks at all that it holds.
-constexpr size_t kMostHoldsWithHeirs = 16;
-
 Succession succession_of(const Tables& tables, SessionId id) {
   const ByModeAndName<Hold>& holds = tables.locks.index().holds_of(id);
   if (holds[LockMode::exclusive].empty() || holds.size() > kMostHoldsWithHeirs) return {id};
+  if (tables.locks.freed().contains(id)) return {id};
   const Session::Progress& holder = tables.sessions.at(id).progress;
   if (holder.waiting) return {id};
 

@@ -4,6 +4,8 @@
 
 #include <iterator>
 
+#include "state/entry.h"
+
 namespace larch::state {
 
 Views::Views(const Options& options, Ledger& ledger, const Rows& rows)
@@ -18,9 +20,15 @@ Result Views::open(SessionId session, ClusterTime now, Store& store, const Overl
                    const std::vector<Merge>& merges) {
   const auto own =
       std::distance(by_session_.lower_bound({session, {}}), by_session_.lower_bound({session + 1, {}}));
-  if (static_cast<size_t>(own) >= options_.max_session_views || views_.size() >= options_.max_views) {
+  const bool may_wait = ledger_.format() >= kFormat4;
+  const size_t most = may_wait ? 2 * options_.max_views : options_.max_views_before_format_4;
+  // One that holds a view must not wait for another, or all of them might.
+  if (may_wait && own == 0 && views_.size() >= options_.max_views) {
+    return Result::failure(Status::retry, "too many views are open");
+  }
+  if (static_cast<size_t>(own) >= options_.max_session_views || views_.size() >= most) {
     return Result::failure(Status::limit, fmt::format("at most {} views may be open, and {} in one session",
-                                                      options_.max_views, options_.max_session_views));
+                                                      most, options_.max_session_views));
   }
   const ViewId id = ++last_id_;
   views_[id] = {session, now};

@@ -45,9 +45,14 @@ struct CloseView {
 struct CloseSession {
   LARCH_FIELDS()
 };
+// The session's last grant had its `flag` set, but the caller had given up, so the next holder is told too.
+// It must come before the session's next lock, unlock or close.
+struct PassOnWarning {
+  LARCH_FIELDS()
+};
 
-using Command =
-    std::variant<Update, Merge, Atomic, Lock, Unlock, UnlockAll, OpenView, CloseView, CloseSession>;
+using Command = std::variant<Update, Merge, Atomic, Lock, Unlock, UnlockAll, OpenView, CloseView,
+                             CloseSession, PassOnWarning>;
 
 // Throws Error, `invalid` or `limit`, if the command can't be carried out on any database.
 void check(const Command& command);

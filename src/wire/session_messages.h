@@ -125,13 +125,12 @@ struct Reads {
   bool allow_cached = false;
   std::vector<Read> reads;
   std::optional<FillRequest> fill;  // From agents only.
-  LARCH_OPEN_FIELDS(route, session, tag, allow_cached, reads, fill)
+  // The lock call that an agent sends them behind, for the range that it locks. The leader may keep them
+  // until that lock is about to be granted.
+  RequestNumber for_lock;
+  LARCH_OPEN_FIELDS(route, session, tag, allow_cached, reads, fill, for_lock)
 };
-// The tag of the Reads that an agent sends behind a lock call, for the range that it locks. The leader may
-// keep them until that lock is about to be granted.
-inline constexpr uint64_t kLockTagBit = 1ULL << 63;
-inline uint64_t tag_for_lock(RequestNumber lock) { return kLockTagBit | lock.value; }
-inline bool is_for_lock(const Reads& reads) { return reads.fill && (reads.tag & kLockTagBit) != 0; }
+inline bool is_for_lock(const Reads& reads) { return reads.fill && reads.for_lock; }
 
 // Answers the first of the reads, in order, and at least one if `status` is ok. The client sends the rest
 // again.

@@ -36,6 +36,9 @@ void GrantWatch::on_outcome(const Diary& diary, RequestNumber number, const Resu
       const auto held = std::ranges::find(session.holds, Hold{name, unlock->mode});
       if (held != session.holds.end()) session.holds.erase(held);
     }
+  } else if (std::holds_alternative<PassOnWarning>(command)) {
+    timeline_.tally("warnings that were passed on");
+    std::ranges::move(std::exchange(last_warned_of_[diary.number], {}), std::back_inserter(remains_));
   } else if (frees_locks(command)) {
     session.holds.clear();
   }
@@ -57,6 +60,11 @@ void GrantWatch::on_lock_outcome(const Diary& diary, Call& call, const Result& r
                    describe(Command(call.lock)), describe(result));
   }
   if (result.flag) timeline_.tally("grants after an expired holder");
+  std::vector<Remains>& warned_of = last_warned_of_[diary.number] = remains_;
+  std::erase_if(warned_of, [&](const Remains& each) {
+    return std::ranges::none_of(call.lock.names,
+                                [&](const Key& name) { return conflict(each.hold, {name}); });
+  });
   for (const Key& name : call.lock.names) {
     sessions_[diary.number].holds.push_back({name, call.lock.mode});
     if (call.lock.mode != LockMode::exclusive) continue;

@@ -90,6 +90,7 @@ class GrantWatch {
   std::map<uint32_t, Session> sessions_;  // By Diary::number.
   std::vector<Tenure> tenures_;
   std::vector<Remains> remains_;
+  std::map<uint32_t, std::vector<Remains>> last_warned_of_;  // By Diary::number.
   std::set<uint64_t> handed_over_;
   std::set<uint64_t> told_fences_;
   size_t unsettled_ = 0;

@@ -66,6 +66,9 @@ void vary_state(Random& random, state::Options& state) {
   state.merge_step.nodes = random.one_of({1, 2, 512});
   vary(random, state.max_large_merges, {1, 2});
   vary(random, state.max_views, {1, 2});
+  vary(random, state.freeing_per_entry, {1, 2});
+  vary(random, state.freeing_per_call, {0, 1});
+  vary(random, state.marks_erased_at_once, {1});
   vary(random, state.max_pending_bytes, {1, 100});
   vary(random, state.fold_after_records, {2, 20});
   vary(random, state.fold_step_rows, {1, 3});

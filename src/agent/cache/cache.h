@@ -53,6 +53,7 @@ class Cache {
   // A session is queued for a lock whose value comes with it. A lapse would cost the whole queue round trips.
   bool needs_lease() const { return fetcher_.awaits_borrowed_range(); }
   void on_lease(Instant end);
+  void end_lease() { holdings_.set_lease_end({}); }
   // What to send as a Release. Brings the counters up to date too.
   std::vector<wire::RangeId> take_released();
 

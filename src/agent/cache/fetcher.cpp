@@ -35,6 +35,9 @@ FillPolicy::Plan plan_to_fetch_again(bool wide, size_t bytes) {
   return {.wide = wide, .free = true, .budget = static_cast<uint32_t>(2 * bytes + kRoomToGrow)};
 }
 
+// Apart from the tags of refreshes, which count up from one.
+uint64_t tag_for_lock(RequestNumber lock) { return ~lock.value; }
+
 // Only a carrier for a fill: its answer goes to no client.
 wire::Reads own_reads(const wire::Credentials& session, uint64_t tag, const Key& near) {
   return {.session = session, .tag = tag, .reads = {Get{Key::of(near.name())}}};
@@ -111,7 +114,7 @@ void Fetcher::follow(const FillPolicy::Plan& plan, Fetch& fetch) const {
 }
 
 std::optional<wire::Reads> Fetcher::fetch_for_lock(const wire::Request& request, const Key& name) {
-  const uint64_t tag = wire::tag_for_lock(request.number);
+  const uint64_t tag = tag_for_lock(request.number);
   if (name.bytes.size() > kMaxKeyBytes || ancestor_of(name.bytes, 0).empty() ||
       !Span::subtree({}).contains(name.bytes) || for_locks_.size() == kMaxFetches ||
       for_locks_.contains(Exchange{{}, request.session.id, tag})) {
@@ -138,6 +141,7 @@ std::optional<wire::Reads> Fetcher::fetch_for_lock(const wire::Request& request,
   }
   ++counters_.fetches_with_locks;
   wire::Reads reads = own_reads(request.session, tag, name);
+  reads.for_lock = request.number;
   fetch = ask(std::move(fetch), reads);
   for_locks_.emplace(Exchange(fetch.exchange), std::move(fetch));
   return reads;
@@ -148,7 +152,7 @@ bool Fetcher::awaits_borrowed_range() const {
 }
 
 bool Fetcher::keep_grant(wire::Reply& reply) {
-  const auto fetch = for_locks_.find(Exchange{{}, reply.session, wire::tag_for_lock(reply.number)});
+  const auto fetch = for_locks_.find(Exchange{{}, reply.session, tag_for_lock(reply.number)});
   // Each copy of a lock call gets a reply, and any of them may be the one that the client still awaits.
   if (fetch == for_locks_.end() || !reply.result.ok() || fetch->second.grant) return false;
   fetch->second.grant = std::move(reply);

@@ -20,32 +20,43 @@ json row_of(const wire::Owner& owner, Duration age) {
           {"age_ms", age / 1ms}};
 }
 
-std::function<std::string()> list_sessions(const state::Machine& machine) {
-  return [sessions = machine.sessions()] {
-    json rows = json::array();
+std::function<std::string()> list_sessions(const state::Machine& machine, const json& arguments) {
+  return [sessions = machine.sessions(SessionId{arguments.value<uint64_t>("after", 0)})] {
+    json page = {{"rows", json::array()}};
     for (const state::SessionInfo& session : sessions) {
-      json& row = rows.emplace_back(row_of(session.owner, session.age));
+      json& row = page["rows"].emplace_back(row_of(session.owner, session.age));
       row.update({{"id", session.id.value},
                   {"lease_left_ms", session.lease_left / 1ms},
                   {"ending", session.ending},
                   {"locks", session.locks}});
     }
-    return text_of(rows);
+    if (sessions.size() == state::kRowsInListing) page["next"] = sessions.back().id.value;
+    return text_of(page);
   };
 }
 
-std::function<std::string()> list_locks(const state::Machine& machine, const std::string& arguments) {
-  const std::string reference = json::parse(arguments).value("ref", "");
-  return [locks = machine.locks(reference.empty() ? Key{} : parse_lock_name(reference))] {
-    json rows = json::array();
-    for (const state::LockInfo& lock : locks) {
-      json& row = rows.emplace_back(row_of(lock.owner, lock.age));
+state::LockPage locks_asked_for(const state::Machine& machine, const json& arguments) {
+  if (arguments.contains("oldest"))
+    return {machine.oldest_locks(std::min(arguments.at("oldest").get<size_t>(), state::kRowsInListing))};
+  const std::string reference = arguments.value("ref", "");
+  const auto after = arguments.value("after", std::vector<char>());
+  return machine.locks(reference.empty() ? Key{} : parse_lock_name(reference),
+                       {{after.begin(), after.end()}});
+}
+
+std::function<std::string()> list_locks(const state::Machine& machine, const json& arguments) {
+  return [found = locks_asked_for(machine, arguments)] {
+    json page = {{"rows", json::array()}};
+    for (const state::LockInfo& lock : found.locks) {
+      json& row = page["rows"].emplace_back(row_of(lock.owner, lock.age));
       row.update({{"name", format_reference(lock.name)},
                   {"mode", lock.mode == LockMode::shared ? "shared" : "exclusive"},
                   {"count", lock.count},
                   {"session", lock.session.value}});
     }
-    return text_of(rows);
+    if (!found.next.empty())
+      page["next"] = std::vector<char>(found.next.bytes.begin(), found.next.bytes.end());
+    return text_of(page);
   };
 }
 
@@ -58,8 +69,8 @@ std::function<std::string()> digest(state::Machine& machine, const std::string& 
 }  // namespace
 
 std::function<std::string()> prepare_listing(state::Machine& machine, const wire::AdminCall& call) {
-  if (call.verb == "sessions") return list_sessions(machine);
-  if (call.verb == "locks") return list_locks(machine, call.arguments);
+  if (call.verb == "sessions") return list_sessions(machine, json::parse(call.arguments));
+  if (call.verb == "locks") return list_locks(machine, json::parse(call.arguments));
   if (call.verb == "verify_digest") return digest(machine, call.arguments);
   throw Error(Status::invalid, "this server does not know that verb");
 }

@@ -33,7 +33,7 @@ class FailedTransfer : public Scenario {
 INSTANTIATE_TEST_SUITE_P(Seeds, FailedTransfer, some_seeds());
 
 TEST_P(FailedTransfer, ASessionThatAnOperatorEndsMeanwhileLosesItsLock) {
-  expect_yes("session_end", world().history().reference().locks(key).at(0).session.value);
+  expect_yes("session_end", world().history().reference().locks(key).locks.at(0).session.value);
   EXPECT_TRUE(await(start(*writer, Lock{{key}}), 12s).ok());
 }
 

@@ -190,7 +190,7 @@ TEST_P(LeasesAtScale, SixThousandSessionsOver300ConnectionsSurviveAFailover) {
   }
   EXPECT_TRUE(run_until([&] { return resumed == holders.size(); }, 1s));
   run(11s);
-  EXPECT_EQ(world().history().reference().locks({}).size(), 6000);
+  EXPECT_EQ(world().history().reference().locks({}, {}, SIZE_MAX).locks.size(), 6000);
 }
 
 TEST_P(Leases, ALockOrUnlockWhoseReplyIsLostInAFailoverCountsOnce) {
@@ -239,7 +239,7 @@ TEST_P(Leases, TenThousandLocksKeepTheirCountsOnAReplicaRebuiltFromASnapshot) {
   ASSERT_TRUE(run_until([&] { return rebuilt.leads(); }, 5s));
   EXPECT_EQ(rebuilt.snapshots(), 1);
 
-  const std::vector<state::LockInfo> locks = rebuilt.machine().locks({});
+  const std::vector<state::LockInfo> locks = rebuilt.machine().locks({}, {}, SIZE_MAX).locks;
   EXPECT_EQ(locks.size(), 10'000);
   for (const state::LockInfo& lock : locks) {
     ASSERT_EQ(lock.session, holder.session().id());

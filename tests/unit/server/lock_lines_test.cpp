@@ -22,8 +22,7 @@ class LockLinesTest : public testing::Test {
     return fetch(session);
   }
   bool fetch(uint64_t session) {
-    wire::Reads reads{
-        .session = {{session}}, .tag = wire::tag_for_lock(numbers_[session]), .fill = wire::FillRequest{}};
+    wire::Reads reads{.session = {{session}}, .fill = wire::FillRequest{}, .for_lock = numbers_[session]};
     if (!lines_.keeps(reads)) return false;
     lines_.keep({{}, std::move(reads)});
     return true;

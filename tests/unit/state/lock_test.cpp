@@ -143,6 +143,22 @@ TEST_F(Locks, OnlyTheNextHolderOfEachPartHearsThatTheLastOneExpired) {
   EXPECT_FALSE(hears(exclusive(patient())));
 }
 
+TEST_F(Locks, AWarningThatNobodyHeardPassesToTheNextHolderOfThatPartAlone) {
+  driver.apply({{kLink, RaiseFormat{kFormat4}}});
+  driver.call(a, exclusive(patient(1)));
+  driver.pass(kSessionLease, {b, c});
+  ASSERT_TRUE(driver.call(b, exclusive(patient())).flag);
+  driver.restart();
+  driver.call(b, PassOnWarning{});
+  driver.call(b, UnlockAll{});
+  EXPECT_FALSE(driver.call(c, exclusive(patient(2))).flag);
+  EXPECT_TRUE(driver.call(c, exclusive(patient(1))).flag);
+  driver.restart();
+  EXPECT_FALSE(driver.call(c, exclusive(patient(1))).flag);
+  driver.call(c, CloseSession{});
+  EXPECT_FALSE(driver.call(b, exclusive(patient())).flag);
+}
+
 TEST_F(Locks, NoneIsGrantedOnAnExpiredLease) {
   const uint64_t fence = driver.call(a, exclusive(patient(1))).number;
   ASSERT_TRUE(waits(b, exclusive(patient(1, 2))));
@@ -176,7 +192,7 @@ TEST_F(Locks, ARetriedLockOrUnlockCountsOnce) {
   driver.call(a, lock);
   driver.call(a, lock);
   send_twice(undo(lock));
-  EXPECT_EQ(driver.machine().locks({}).at(0).count, 1U);
+  EXPECT_EQ(driver.machine().locks({}).locks.at(0).count, 1U);
 }
 
 TEST_F(Locks, TenThousandKeepTheirOwnerAndCountOnARebuiltReplica) {
@@ -190,7 +206,7 @@ TEST_F(Locks, TenThousandKeepTheirOwnerAndCountOnARebuiltReplica) {
   Driver rebuilt({}, &copy);
   rebuilt.machine().check_invariants();
   rebuilt.stop_checking();
-  const std::vector<LockInfo> locks = rebuilt.machine().locks({});
+  const std::vector<LockInfo> locks = rebuilt.machine().locks({}, {}, kCount).locks;
   ASSERT_EQ(locks.size(), kCount);
   for (int64_t n = 0; n < kCount; ++n) {
     const LockInfo& lock = locks[static_cast<size_t>(n)];
@@ -211,7 +227,7 @@ TEST_F(Locks, ASessionThatLeaksThemMeetsAClearLimitAndCanBeFoundAndEnded) {
   EXPECT_TRUE(granted_now(a, exclusive(patient(0))));
   EXPECT_TRUE(granted_now(b, exclusive(patient(-1))));
   EXPECT_EQ(driver.machine().sessions().at(0).locks, 20'000U);
-  EXPECT_EQ(driver.machine().locks(patient(7, 1)).at(0).owner.program, "chart");
+  EXPECT_EQ(driver.machine().locks(patient(7, 1)).locks.at(0).owner.program, "chart");
   driver.apply({{kLink, EndSession{a.id()}}});
   driver.pass(kSessionLease, {a, b});
   EXPECT_TRUE(granted_now(b, exclusive(patient())));

@@ -12,7 +12,7 @@ Options with_small_tables(Options options) {
   options.max_ended_sessions = 3;
   options.keep_closed = 2s;
   options.max_abandoned_locks = 4;
-  options.max_views = 4;
+  options.max_views = options.max_views_before_format_4 = 4;
   options.entry_output_for_writes = 40;
   options.entry_output_for_views = 10;
   options.max_view_age = 5s;

@@ -54,7 +54,7 @@ TEST(Views, OneBelongsToItsSessionAndEndsWithIt) {
 
 TEST(Views, TheyAreBoundedInNumberAndAge) {
   Options options;
-  options.max_views = 3;
+  options.max_views_before_format_4 = 3;
   options.max_session_views = 2;
   options.max_view_age = 2s;
   Driver driver(options);
@@ -69,6 +69,18 @@ TEST(Views, TheyAreBoundedInNumberAndAge) {
   driver.pass(1s);
   EXPECT_EQ(read_view(driver, greedy, oldest).status, Status::view_lost);
   EXPECT_EQ(driver.status(other, OpenView{}), Status::ok);
+}
+
+TEST(ViewRoom, AFirstViewWaitsForItAndASecondNeedNot) {
+  Driver driver({.max_views = 1});
+  driver.apply({{kLink, RaiseFormat{kFormat4}}});
+  Client walker = driver.open();
+  Client next = driver.open();
+  ASSERT_EQ(driver.status(walker, OpenView{}), Status::ok);
+  EXPECT_EQ(driver.status(next, OpenView{}), Status::retry);
+  EXPECT_EQ(driver.status(walker, OpenView{}), Status::ok);
+  driver.call(walker, CloseSession{});
+  EXPECT_EQ(driver.status(next, OpenView{}), Status::ok);
 }
 
 }  // namespace

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <vector>
+
+#include "wire/session_messages.h"
+
+// Between the leader and an agent, so that a grant brings what the lock's holders read.
+namespace larch::wire {
+
+inline constexpr size_t kMaxReadsInTurn = 16;
+
+// Ahead of the grant of that lock call, which the agent keeps back until the Brought that always follows.
+struct Bringing {
+  SessionId session;
+  RequestNumber lock;
+  LARCH_OPEN_FIELDS(session, lock)
+};
+// The agent gives these ranges back with the unlock, so that the next holder's writes need no recall.
+struct Brought {
+  SessionId session;
+  RequestNumber lock;
+  std::vector<Fill> fills;
+  LARCH_OPEN_FIELDS(session, lock, fills)
+};
+// From the agent, ahead of the unlock: the holder's first reads that no other range than those answered.
+struct TurnReport {
+  SessionId session;
+  RequestNumber lock;
+  std::vector<Read> reads;
+  LARCH_OPEN_FIELDS(session, lock, reads)
+};
+
+}  // namespace larch::wire

@@ -1,0 +1,90 @@
+#include "client_fixture.h"
+
+namespace larch::client {
+namespace {
+
+const Result kWarningGrant{.number = 5, .flag = true};
+
+class UnheardWarning : public ClientTest {
+ protected:
+  template <class Kind>
+  void expect_next(uint64_t number) {
+    const std::vector<wire::Request> requests = sent<wire::Request>();
+    ASSERT_FALSE(requests.empty());
+    EXPECT_EQ(requests[0].number.value, number);
+    EXPECT_TRUE(std::holds_alternative<Kind>(requests[0].command));
+  }
+  void send_lock(SessionOptions options = {}) {
+    start(std::move(options));
+    session_->execute(Lock{{key_}, LockMode::exclusive, 1ms}, record());
+    expect_next<Lock>(1);
+  }
+};
+
+TEST_F(UnheardWarning, IsPassedOnIfACancelCrossedTheGrant) {
+  send_lock();
+  session_->cancel_lock();
+  reply(1, kWarningGrant);
+  expect_next<PassOnWarning>(2);
+}
+
+TEST_F(UnheardWarning, IsPassedOnIfTheCancelCameJustAfter) {
+  send_lock();
+  reply(1, kWarningGrant);
+  session_->cancel_lock();
+  expect_next<PassOnWarning>(2);
+}
+
+TEST_F(UnheardWarning, IsPassedOnBeforeTheLockOfACallThatWasGivenUpIsReturned) {
+  send_lock({.give_up_after = 1s});
+  run(2s);
+  ASSERT_EQ(statuses_, std::vector{Status::outcome_unknown});
+  reply(1, kWarningGrant);
+  const std::vector<wire::Request> requests = sent<wire::Request>();
+  ASSERT_EQ(requests.size(), 2U);
+  EXPECT_TRUE(std::holds_alternative<PassOnWarning>(requests[0].command));
+  EXPECT_TRUE(std::holds_alternative<Unlock>(requests[1].command));
+}
+
+TEST_F(UnheardWarning, IsPassedOnBeforeASessionThatWasLetGoCloses) {
+  send_lock();
+  session_.reset();
+  reply(1, kWarningGrant);
+  expect_next<PassOnWarning>(2);
+}
+
+TEST_F(UnheardWarning, IsNotPassedOnOnceTheCallerHasGoneOn) {
+  send_lock();
+  reply(1, kWarningGrant);
+  set();
+  session_->cancel_lock();
+  expect_next<Update>(2);
+}
+
+class Paused : public ClientTest {
+ protected:
+  Duration uncounted(Instant /*now*/) override { return std::exchange(pause_, {}); }
+  Duration pause_{};
+};
+
+TEST_F(Paused, AShortPauseLeavesTheSessionLiveAndALongOnePutsItInDoubt) {
+  start();
+  pause_ = 2s;
+  EXPECT_EQ(session_->state(), SessionState::live);
+  pause_ = 8s;
+  EXPECT_EQ(session_->state(), SessionState::in_doubt);
+}
+
+TEST_F(Paused, OnlyAPingFromAfterThePauseEndsTheDoubt) {
+  start();
+  run(1s);
+  const uint64_t before = sent<wire::Ping>().back().tag;
+  pause_ = 1min;
+  receive(wire::Pong{.tag = before});
+  EXPECT_EQ(session_->state(), SessionState::in_doubt);
+  receive(wire::Pong{.tag = sent<wire::Ping>().back().tag});
+  EXPECT_EQ(session_->state(), SessionState::live);
+}
+
+}  // namespace
+}  // namespace larch::client
