@@ -1,4 +1,5 @@
 #include <fmt/core.h>
+#include <sys/prctl.h>
 
 #include <csignal>
 
@@ -52,6 +53,8 @@ int run(int argc, char** argv) {
 
 int main(int argc, char** argv) {
   std::signal(SIGPIPE, SIG_IGN);
+  // A core dump would hold patients' data, and RLIMIT_CORE doesn't stop one that is piped to a collector.
+  prctl(PR_SET_DUMPABLE, 0);
   try {
     return larch::cli::run(argc, argv);
   } catch (const std::exception& error) {
