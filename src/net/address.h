@@ -1,8 +1,10 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 namespace larch::net {
 
@@ -13,6 +15,10 @@ struct HostPort {
 
 // Accepts host:port and [IPv6]:port. Throws std::invalid_argument.
 HostPort parse_address(std::string_view address);
+
+// From a name to its numbers. It may block for long, and throws if there are none.
+using LookUp = std::function<std::vector<HostPort>(const HostPort& name)>;
+std::vector<HostPort> ask_the_system(const HostPort& name);
 
 // Anything with a slash or without a colon names a Unix socket.
 bool is_socket_path(std::string_view address);

@@ -4,8 +4,6 @@
 #include <fmt/core.h>
 #include <sys/socket.h>
 
-#include <asio/connect.hpp>
-#include <asio/local/stream_protocol.hpp>
 #include <asio/post.hpp>
 
 #include "base/codec.h"
@@ -20,8 +18,6 @@ constexpr size_t kMostLocalReadBytes = 64 << 10;
 constexpr size_t kMostReadBytes = 512 << 10;
 constexpr size_t kMostEncryptedBytes = 512 << 10;
 
-constexpr size_t kTlsRecordBytes = 16 << 10;
-
 // After a little longer, Linux acknowledges each answer in a packet of its own, even if a request follows.
 constexpr Duration kPause = 30ms;
 
@@ -35,6 +31,10 @@ template <class Step>
 void Connection::attempt(Step step) {
   try {
     step();
+  } catch (const TlsError& error) {
+    tls_failed_ = true;
+    frames_out_ = {};  // Only the alert can still leave.
+    fail(error.what());
   } catch (const std::exception& error) {
     fail(error.what());
   }
@@ -55,42 +55,41 @@ Connection::Connection(Owner& owner, const NetworkOptions& options, wire::Connec
       deadline_(socket_.get_executor()),
       read_space_(kFirstReadBytes) {}
 
-void Connection::dial(const std::string& address) {
+void Connection::dial(Names& names, const std::string& address) {
   dialled_ = true;
+  name_ = address;
   local_ = is_socket_path(address);
   set_deadline(options_.handshake_timeout, "the name lookup timed out");
-  asio::post(socket_.get_executor(), guarded([this, address] { attempt([&] { resolve(address); }); }));
+  asio::post(socket_.get_executor(), guarded([this, &names] { attempt([&] { resolve(names); }); }));
 }
 
 void Connection::accept(bool local, int descriptor_to_pass) {
   local_ = local;
+  fcntl(socket_.native_handle(), F_SETFD, FD_CLOEXEC);
   attempt([&] { start(descriptor_to_pass); });
 }
 
-void Connection::resolve(const std::string& address) {
-  if (local_) return connect({asio::local::stream_protocol::endpoint(address)});
-  const HostPort where = parse_address(address);
-  asio::error_code not_numeric;
-  const auto number = asio::ip::make_address(where.host, not_numeric);
-  if (!not_numeric) return connect({asio::ip::tcp::endpoint(number, where.port)});
-
-  const auto on_found = [this](asio::error_code error, const asio::ip::tcp::resolver::results_type& found) {
-    if (error) return fail("can't look up the name: " + error.message());
-    std::vector<SocketAddress> addresses;
-    for (const auto& entry : found) addresses.emplace_back(entry.endpoint());
-    connect(addresses);
-  };
-  resolver_.emplace(socket_.get_executor())
-      .async_resolve(where.host, std::to_string(where.port), asio::ip::tcp::resolver::numeric_service,
-                     guarded(on_found));
+void Connection::resolve(Names& names) {
+  names.find(name_, guarded([this](const std::vector<SocketAddress>& addresses, const std::string& trouble) {
+               addresses.empty() ? fail("can't look up the name: " + trouble)
+                                 : attempt([&] { connect(addresses); });
+             }));
 }
 
 void Connection::connect(const std::vector<SocketAddress>& addresses) {
-  set_deadline(local_ ? options_.handshake_timeout : options_.connect_timeout, "connecting timed out");
-  asio::async_connect(socket_, addresses, guarded([this](asio::error_code error, const SocketAddress&) {
-                        if (error) return fail(error.message());
-                        attempt([this] { start(-1); });
-                      }));
+  const Duration head_starts = Race::kHeadStart * (std::ssize(addresses) - 1);
+  set_deadline(local_ ? options_.handshake_timeout : options_.connect_timeout + head_starts,
+               "connecting timed out");
+  const auto on_done = [this](asio::error_code error, Socket& winner, const SocketAddress& address) {
+    const auto self = shared_from_this();
+    race_.reset();
+    if (error) return fail(error.message());
+    socket_ = std::move(winner);
+    reached_ = address;
+    attempt([this] { start(-1); });
+  };
+  race_ = std::make_shared<Race>(socket_.get_executor(), addresses, on_done);
+  race_->start();
 }
 
 void Connection::set_deadline(Duration delay, const char* reason) {
@@ -102,9 +101,9 @@ void Connection::set_deadline(Duration delay, const char* reason) {
 }
 
 void Connection::start(int descriptor_to_pass) {
-  fcntl(socket_.native_handle(), F_SETFD, FD_CLOEXEC);
   socket_.non_blocking(true);
   peer_ = describe_peer(socket_);
+  peer_.dialled = dialled_;
   set_deadline(options_.handshake_timeout, "the handshake timed out");
   if (!local_) {
     if (!options_.tls) throw std::runtime_error("TCP needs a certificate; a socket's path needs a slash");
@@ -177,7 +176,7 @@ void Connection::read_ring() {
 void Connection::continue_handshake() {
   if (phase_ != Phase::handshake) return;
   attempt([this] {
-    if (!tls_) tls_.emplace(*options_.tls, dialled_);
+    if (!tls_) tls_.emplace(*options_.tls, dialled_, options_.records_per_key);
     ask_for_flush();
     reading_ = false;
     if (!tls_->handshake()) return;
@@ -230,10 +229,10 @@ void Connection::on_read(asio::error_code error, size_t size) {
 void Connection::decrypt(Instant now) {
   std::array<char, kTlsRecordBytes> space;
   while (phase_ != Phase::closed) {
-    std::string_view bytes;
-    attempt([&] { bytes = tls_->decrypt(space); });
-    if (bytes.empty()) return;
-    consume(now, bytes);
+    size_t size = 0;
+    attempt([&] { size = tls_->decrypt(space); });
+    if (size == 0) return;
+    consume(now, {space.data(), size});
   }
 }
 
@@ -250,7 +249,7 @@ void Connection::consume(Instant now, std::string_view bytes) {
       bytes = {};
       break;
     }
-    auto message = next_message(bytes);
+    auto message = next_message(now, bytes);
     if (!message) break;
     if (const auto* goodbye = std::get_if<wire::Goodbye>(&*message)) {
       parting_reason_ = "the peer said: " + goodbye->reason;
@@ -290,9 +289,10 @@ void Connection::check_preamble(Instant now, std::string_view& bytes) {
   owner_.opened(now, *this);
 }
 
-std::optional<wire::Message> Connection::next_message(std::string_view& bytes) {
+std::optional<wire::Message> Connection::next_message(Instant now, std::string_view& bytes) {
   try {
-    return wire::take_frame(bytes, local_ && !dialled_ ? wire::kMaxClientFrameBytes : wire::kMaxFrameBytes);
+    if (!local_) return multiplexer_.take(now, bytes, frames_out_.tail());
+    return wire::take_frame(bytes, !dialled_ ? wire::kMaxClientFrameBytes : wire::kMaxFrameBytes);
   } catch (const codec::Malformed& error) {
     const std::string reason = std::string("malformed frame: ") + error.what();
     send(wire::Goodbye{reason});
@@ -303,7 +303,11 @@ std::optional<wire::Message> Connection::next_message(std::string_view& bytes) {
 
 void Connection::send(const wire::Message& message) {
   if (!is_open() || overflowed_ || write_failed_) return;
-  wire::append_frame(frames_out_.tail(), message);
+  if (local_) {
+    wire::append_frame(frames_out_.tail(), message);
+  } else {
+    multiplexer_.send(message, frames_out_.tail());
+  }
   overflowed_ = backlog() > (local_ && !dialled_ ? options_.max_local_backlog : options_.max_backlog);
   ask_for_flush();
 }
@@ -321,15 +325,16 @@ void Connection::flush(std::vector<Parcel>* parcels) {
   flush_asked_ = false;
   if (phase_ == Phase::closed) return;
   if (overflowed_) return fail("the peer is not reading what it is sent");
+  if (multiplexer_.waiting_bytes() > 0) multiplexer_.pump(BootClock::now(), frames_out_.tail());
   if (!awaiting_room_ && !write_failed_ && !parcel_out_) {
     attempt([&] {
       // Without TLS, send() would add to the parcel's own bytes.
-      if (parcels != nullptr && tls_ && is_open() && backlog() > 0) {
+      if (parcels != nullptr && tls_ && is_open() && ready_bytes() > 0) {
         parcels->emplace_back(pack()).from = shared_from_this();
         parcel_out_ = true;
       } else {
         write();
-        if (ring_out_ ? !records_out_.empty() : backlog() > 0) wait_for_room();
+        if (ring_out_ ? !records_out_.empty() : ready_bytes() > 0) wait_for_room();
       }
     });
     if (phase_ == Phase::closed) return;
@@ -343,7 +348,7 @@ void Connection::take_back(const Parcel& parcel) {
   note_sent(parcel);
   if (phase_ == Phase::closed) return shut();
   if (!outgoing().empty()) wait_for_room();
-  if (backlog() > 0 || write_failed_) ask_for_flush();
+  if (ready_bytes() > 0 || write_failed_) ask_for_flush();
 }
 
 void Connection::wait_for_room() {
@@ -400,15 +405,16 @@ void Connection::close() {
   if (std::exchange(phase_, Phase::closed) == Phase::closed) return;
   if (!parcel_out_) shut();
   deadline_.cancel();
-  if (resolver_) resolver_->cancel();
+  race_.reset();
 }
 
 void Connection::shut() {
+  if (!tls_failed_) multiplexer_.drain(frames_out_.tail());
   try {
     do {
-      const size_t before = backlog();
+      const size_t before = ready_bytes();
       write();
-      if (backlog() >= before) break;
+      if (ready_bytes() >= before) break;
     } while (!write_failed_);
   } catch (const std::runtime_error&) {  // TLS or the ring has failed, and takes no more frames.
     frames_out_ = {};

@@ -7,9 +7,12 @@
 #include <vector>
 
 #include "net/byte_queue.h"
+#include "net/names.h"
+#include "net/race.h"
 #include "net/rings.h"
 #include "net/sockets.h"
 #include "net/tls_session.h"
+#include "wire/multiplexer.h"
 
 namespace larch::net {
 
@@ -46,7 +49,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   Connection(Owner& owner, const NetworkOptions& options, wire::ConnectionId id, Socket socket);
 
   // One or the other, once. dial never calls the Owner before it returns.
-  void dial(const std::string& address);
+  void dial(Names& names, const std::string& address);
   void accept(bool local, int descriptor_to_pass);
 
   void continue_handshake();
@@ -68,8 +71,14 @@ class Connection : public std::enable_shared_from_this<Connection> {
   bool is_known() const { return dialled_ || was_open_; }
   // A probe of the port says nothing.
   bool has_spoken() const { return has_spoken_; }
+  bool tls_failed() const { return tls_failed_; }
+  // If it reached one of a name's addresses and never opened, the next dial should try the others first.
+  void report_failure(Names& names) const {
+    if (reached_ && !was_open_) names.shun(name_, *reached_);
+  }
   const Peer& peer() const { return peer_; }
-  size_t backlog() const { return frames_out_.size() + records_out_.size(); }
+  Instant last_progress() const { return multiplexer_.last_progress(); }
+  size_t backlog() const { return ready_bytes() + multiplexer_.waiting_bytes(); }
   Descriptor take_descriptor() { return std::move(descriptor_); }
 
  private:
@@ -81,7 +90,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   template <class Step>
   void attempt(Step step);  // An exception fails the connection.
 
-  void resolve(const std::string& address);
+  void resolve(Names& names);
   void connect(const std::vector<SocketAddress>& addresses);
   void set_deadline(Duration delay, const char* reason);
   void start(int descriptor_to_pass);
@@ -103,8 +112,9 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void decrypt(Instant now);
   void consume(Instant now, std::string_view bytes);
   void check_preamble(Instant now, std::string_view& bytes);
-  std::optional<wire::Message> next_message(std::string_view& bytes);
+  std::optional<wire::Message> next_message(Instant now, std::string_view& bytes);
 
+  size_t ready_bytes() const { return frames_out_.size() + records_out_.size(); }
   void ask_for_flush();
   ByteQueue& outgoing() { return tls_ || ring_out_ ? records_out_ : frames_out_; }
   Parcel pack();
@@ -119,7 +129,9 @@ class Connection : public std::enable_shared_from_this<Connection> {
   const wire::ConnectionId id_;
   Socket socket_;
   asio::steady_timer deadline_;
-  std::optional<asio::ip::tcp::resolver> resolver_;
+  std::shared_ptr<Race> race_;            // While connecting.
+  std::string name_;                      // What was dialled,
+  std::optional<SocketAddress> reached_;  // and which of its addresses answered.
   std::optional<TlsSession> tls_;
   Peer peer_;
   Descriptor descriptor_;
@@ -136,6 +148,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   bool local_ = false;
   bool was_open_ = false;
   bool has_spoken_ = false;
+  bool tls_failed_ = false;
   std::string parting_reason_;  // From a Goodbye or a failed write; says more than the end of input does.
 
   std::vector<char> read_space_;
@@ -143,6 +156,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   bool reading_ = false;
   bool paused_ = false;
 
+  wire::Multiplexer multiplexer_;  // Unless local.
   ByteQueue frames_out_;
   ByteQueue records_out_;  // Frames that TLS has encrypted, or what goes by the socket beside a ring.
   Instant packed_at_;

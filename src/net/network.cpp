@@ -31,6 +31,7 @@ class Network::Hub final : public Loop::Poller, public Connection::Owner {
   Hub(Loop& loop, NetworkOptions options)
       : loop_(loop),
         options_(std::move(options)),
+        names_(loop.context(), options_.look_up),
         senders_({.name = "sender",
                   .threads = options_.sending_threads,
                   .batch = kParcelsAtATime,
@@ -44,6 +45,7 @@ class Network::Hub final : public Loop::Poller, public Connection::Owner {
   }
 
   asio::io_context& context() { return loop_.context(); }
+  Names& names() { return names_; }
   void serve(wire::Endpoint& endpoint) {
     endpoint_ = &endpoint;
     loop_.wake();
@@ -118,13 +120,18 @@ class Network::Hub final : public Loop::Poller, public Connection::Owner {
   void failed(Connection& connection, const std::string& reason) override {
     connections_.erase(connection.id());
     const Instant now = BootClock::now();
-    if (connection.is_known()) {
-      loop_.wake();  // This may be a flush, with the poll already past.
-      endpoint_->on_close(now, connection.id(), reason);
-    } else if (connection.has_spoken() && now >= next_complaint_) {
+    connection.report_failure(names_);
+    const Peer& peer = connection.peer();
+    if ((connection.is_known() ? connection.tls_failed() : connection.has_spoken()) &&
+        now >= next_complaint_) {
       next_complaint_ = now + kComplaintPeriod;
-      log::warning("refused a connection from {}: {}", connection.peer().address, reason);
+      log::warning("{} {}{}{}: {}",
+                   connection.is_known() ? "lost the connection with" : "refused a connection from",
+                   peer.name, peer.name.empty() ? "" : " at ", peer.address, reason);
     }
+    if (!connection.is_known()) return;
+    loop_.wake();  // This may be a flush, with the poll already past.
+    endpoint_->on_close(now, connection.id(), reason);
   }
 
   void wants_flush(Connection& connection) override {
@@ -176,6 +183,7 @@ class Network::Hub final : public Loop::Poller, public Connection::Owner {
 
   Loop& loop_;
   const NetworkOptions options_;
+  Names names_;
   wire::Endpoint* endpoint_ = nullptr;
   std::vector<std::shared_ptr<Acceptor>> acceptors_;
   std::unordered_map<wire::ConnectionId, std::shared_ptr<Connection>> connections_;
@@ -210,7 +218,7 @@ void Network::listen_unix(const UnixListener& listener) {
 
 wire::ConnectionId Network::dial(const std::string& address) {
   const auto connection = hub_->add(Socket(hub_->context()));
-  connection->dial(address);
+  connection->dial(hub_->names(), address);
   return connection->id();
 }
 
@@ -228,6 +236,11 @@ void Network::close(wire::ConnectionId connection) { hub_->close(connection); }
 const Peer* Network::peer(wire::ConnectionId connection) const {
   const Connection* open = hub_->find_open(connection);
   return open != nullptr ? &open->peer() : nullptr;
+}
+
+Instant Network::last_progress(wire::ConnectionId connection) const {
+  const Connection* open = hub_->find_open(connection);
+  return open != nullptr ? open->last_progress() : Instant{};
 }
 
 Descriptor Network::take_descriptor(wire::ConnectionId connection) {

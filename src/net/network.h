@@ -3,6 +3,7 @@
 #include <memory>
 #include <string>
 
+#include "net/address.h"
 #include "net/descriptor.h"
 #include "net/loop.h"
 #include "net/tls.h"
@@ -11,11 +12,14 @@
 namespace larch::net {
 
 struct NetworkOptions {
-  std::shared_ptr<Tls> tls;          // None for a client, which has only Unix sockets.
-  Duration connect_timeout = 1s;     // Name lookup apart.
+  std::shared_ptr<Tls> tls;  // None for a client, which has only Unix sockets.
+  LookUp look_up = ask_the_system;
+  Duration connect_timeout = 1s;     // For each address.
   Duration handshake_timeout = 10s;  // From connecting until on_open.
   // A TCP connection closes when its data or its keepalive probes go unacknowledged for this long.
   Duration dead_peer_timeout = 10s;
+  // Then the sender moves to its next key. AES-GCM is safe for about 24 million full records (RFC 8446, 5.5).
+  uint64_t records_per_key = 1 << 20;
   size_t max_backlog = 256 << 20;       // Bytes queued on one connection.
   size_t max_local_backlog = 16 << 20;  // The same, for one accepted on a Unix socket.
   // They take over the system calls of a turn that writes to many agents. Servers' messages never wait for
@@ -32,13 +36,7 @@ struct UnixListener {
   int descriptor = -1;  // If set, each client gets a copy with the preamble. The caller keeps it open.
 };
 
-struct Peer {
-  wire::Role role = wire::Role::local;
-  std::string name;      // From the certificate, such as server-2.
-  std::string address;   // For logs.
-  uint32_t process = 0;  // This and `user` are the kernel's word, for Unix sockets only.
-  uint32_t user = 0;
-};
+using wire::Peer;
 
 // Real sockets for one Endpoint: TCP with mutual TLS, and Unix sockets. A dialled TCP peer must be a server.
 // Several may share a Loop, which must outlive them. Use it on the Loop's thread, or while the Loop is not
@@ -65,10 +63,10 @@ class Network final : public wire::Transport {
   wire::ConnectionId dial(const std::string& address) override;
   void send(wire::ConnectionId connection, const wire::Message& message) override;
   size_t backlog(wire::ConnectionId connection) const override;
+  const Peer* peer(wire::ConnectionId connection) const override;
+  Instant last_progress(wire::ConnectionId connection) const override;
   void close(wire::ConnectionId connection) override;
 
-  // Null unless the connection is open.
-  const Peer* peer(wire::ConnectionId connection) const;
   // What came with the preamble of a dialled Unix socket, if anything. There from on_open.
   Descriptor take_descriptor(wire::ConnectionId connection);
   // Stops or resumes reading, so that a peer that sends too much stalls only itself. Messages already read

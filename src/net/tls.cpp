@@ -42,7 +42,8 @@ void Tls::load() {
   }
   const auto expiry = std::min(openssl::expiry_of(*authority), openssl::expiry_of(*certificate));
   if (expiry < std::chrono::system_clock::now()) {
-    throw std::runtime_error(identity + " or its authority has expired; `larch init --renew` renews them");
+    throw std::runtime_error(
+        identity + " or its authority has expired by this machine's clock; `larch init --renew` renews them");
   }
 
   auto context = new_context();

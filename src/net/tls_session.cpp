@@ -1,8 +1,52 @@
 #include "net/tls_session.h"
 
-namespace larch::net {
+#include <fmt/chrono.h>
 
-TlsSession::TlsSession(const Tls& tls, bool dialled) : ssl_(SSL_new(tls.context().get())) {
+namespace larch::net {
+namespace {
+
+std::string wall_clock() { return fmt::format("{:%F %T} UTC", fmt::gmtime(std::time(nullptr))); }
+
+std::string explain_verdict(int verdict) {
+  switch (verdict) {
+    case X509_V_ERR_CERT_NOT_YET_VALID:
+      return fmt::format(
+          "the peer's certificate is not yet valid by this machine's clock, which says {}: check that clock",
+          wall_clock());
+    case X509_V_ERR_CERT_HAS_EXPIRED:
+      return fmt::format(
+          "the peer's certificate has expired by this machine's clock, which says {}: check that clock, or "
+          "renew the certificates",
+          wall_clock());
+    default:
+      return std::string("the peer's certificate is not valid in this cluster: ") +
+             X509_verify_cert_error_string(verdict);
+  }
+}
+
+// Empties this thread's error queue.
+std::string explain_error() {
+  const int code = ERR_GET_REASON(ERR_peek_error());
+  const std::string cause = "TLS: " + openssl::take_error();
+  switch (code) {
+    case SSL_R_SSLV3_ALERT_BAD_CERTIFICATE:
+      return "the peer refused our certificate, which may be too new for its clock: check that clock (" +
+             cause + ")";
+    case SSL_R_SSLV3_ALERT_CERTIFICATE_EXPIRED:
+      return "the peer says that our certificate has expired: check its clock, or renew the certificates (" +
+             cause + ")";
+    case SSL_R_DECRYPTION_FAILED_OR_BAD_RECORD_MAC:
+    case SSL_R_SSLV3_ALERT_BAD_RECORD_MAC:
+      return "bytes were damaged on the way (" + cause + ")";
+    default:
+      return cause;
+  }
+}
+
+}  // namespace
+
+TlsSession::TlsSession(const Tls& tls, bool dialled, uint64_t records_per_key)
+    : ssl_(SSL_new(tls.context().get())), records_per_key_(records_per_key) {
   openssl::require(ssl_ != nullptr, "can't start TLS");
   SSL_set_bio(ssl_.get(), BIO_new(BIO_s_mem()), BIO_new(BIO_s_mem()));
   (dialled ? SSL_set_connect_state : SSL_set_accept_state)(ssl_.get());
@@ -34,32 +78,39 @@ void TlsSession::identify(Peer& peer) const {
   if (certificate == nullptr) throw std::runtime_error("the peer has no certificate");
   peer.role = openssl::role_of(*certificate);
   peer.name = openssl::subject_field(*certificate, NID_commonName);
+  uint64_t serial = 0;
+  openssl::require(ASN1_INTEGER_get_uint64(&serial, X509_get0_serialNumber(certificate)) == 1,
+                   "the peer's certificate was not made by Larch");
+  peer.serial = fmt::format("{:016x}", serial);
 }
 
-std::string_view TlsSession::decrypt(std::span<char> space) {
-  if (BIO_ctrl_pending(SSL_get_rbio(ssl_.get())) == 0 && SSL_pending(ssl_.get()) == 0) return {};
+size_t TlsSession::decrypt(std::span<char> space) {
+  if (BIO_ctrl_pending(SSL_get_rbio(ssl_.get())) == 0 && SSL_pending(ssl_.get()) == 0) return 0;
   size_t size = 0;
   const int result = SSL_read_ex(ssl_.get(), space.data(), space.size(), &size);
   if (result != 1) throw_unless_waiting(result);
-  return {space.data(), size};
+  return size;
 }
 
 void TlsSession::encrypt(std::string_view bytes) {
+  if (bytes.empty()) return;
+  if (records_ >= records_per_key_) {
+    records_ = 0;
+    // The peer counts what it sends for itself.
+    if (SSL_key_update(ssl_.get(), SSL_KEY_UPDATE_NOT_REQUESTED) != 1) throw TlsError(explain_error());
+  }
+  records_ += (bytes.size() + kTlsRecordBytes - 1) / kTlsRecordBytes;
   size_t written = 0;
-  if (bytes.empty() || SSL_write_ex(ssl_.get(), bytes.data(), bytes.size(), &written) == 1) return;
-  throw std::runtime_error("TLS: " + openssl::take_error());
+  if (SSL_write_ex(ssl_.get(), bytes.data(), bytes.size(), &written) != 1) throw TlsError(explain_error());
 }
 
 void TlsSession::throw_unless_waiting(int result) {
   const int error = SSL_get_error(ssl_.get(), result);
   if (error == SSL_ERROR_WANT_READ) return;
   if (error == SSL_ERROR_ZERO_RETURN) throw std::runtime_error("the peer closed the connection");
-  std::string reason = "TLS: " + openssl::take_error();
-  if (const auto verdict = SSL_get_verify_result(ssl_.get()); verdict != X509_V_OK) {
-    reason = std::string("the peer's certificate is not valid in this cluster: ") +
-             X509_verify_cert_error_string(verdict);
-  }
-  throw std::runtime_error(reason);
+  const std::string reason = explain_error();
+  const auto verdict = static_cast<int>(SSL_get_verify_result(ssl_.get()));
+  throw TlsError(verdict == X509_V_OK ? reason : explain_verdict(verdict));
 }
 
 }  // namespace larch::net

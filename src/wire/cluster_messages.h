@@ -127,8 +127,9 @@ struct PeerHello {
   LARCH_OPEN_FIELDS(from, call)
 };
 struct RaftFrame {
-  std::string message;  // An encoded consensus message.
-  LARCH_FIELDS(message)
+  std::string message;        // An encoded consensus message.
+  bool in_log_order = false;  // It must not pass the entries that were sent before it.
+  LARCH_FIELDS(message, in_log_order)
 };
 // One message of an attachment, on a follower's relay connection to the leader.
 struct Relayed {

@@ -40,16 +40,22 @@ void append_frame(std::string& out, const Message& message) {
   std::memcpy(&out[start], &length, sizeof length);
 }
 
+std::optional<std::string_view> take_frame_body(std::string_view& in, size_t max_bytes) {
+  uint32_t length = 0;
+  if (in.size() < sizeof length) return std::nullopt;
+  std::memcpy(&length, in.data(), sizeof length);
+  if (length > max_bytes) {
+    throw codec::Malformed(fmt::format("a frame of {} bytes is over the limit of {}", length, max_bytes));
+  }
+  if (in.size() - sizeof length < length) return std::nullopt;
+  const std::string_view body = in.substr(sizeof length, length);
+  in.remove_prefix(sizeof length + length);
+  return body;
+}
+
 std::optional<Message> take_frame(std::string_view& in, size_t max_bytes) {
-  for (uint32_t length = 0; in.size() >= sizeof length;) {
-    std::memcpy(&length, in.data(), sizeof length);
-    if (length > max_bytes) {
-      throw codec::Malformed(fmt::format("a frame of {} bytes is over the limit of {}", length, max_bytes));
-    }
-    if (in.size() - sizeof length < length) break;
-    const std::string_view body = in.substr(sizeof length, length);
-    in.remove_prefix(sizeof length + length);
-    Message message = decode(body);
+  while (const auto body = take_frame_body(in, max_bytes)) {
+    Message message = decode(*body);
     if (!std::holds_alternative<Unknown>(message)) return message;
   }
   return std::nullopt;

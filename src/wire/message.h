@@ -33,6 +33,8 @@ Message decode(std::string_view bytes);
 
 // A frame is a little-endian u32 length and an encoded message.
 void append_frame(std::string& out, const Message& message);
+// Removes the first frame from `in`, if all of it is there, and leaves it encoded. Throws codec::Malformed.
+std::optional<std::string_view> take_frame_body(std::string_view& in, size_t max_bytes = kMaxFrameBytes);
 // Removes the first frame of a known kind from `in`, if all of it is there. Throws codec::Malformed.
 std::optional<Message> take_frame(std::string_view& in, size_t max_bytes = kMaxFrameBytes);
 

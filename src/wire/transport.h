@@ -14,7 +14,19 @@ using ConnectionId = Id<struct ConnectionTag>;  // Never reused.
 // From the certificate, or `local` over a Unix socket.
 enum class Role { server, agent, admin, local };
 
-// A connection delivers each message once and in order, or closes.
+// Who is at the other end of a connection.
+struct Peer {
+  Role role = Role::local;
+  std::string name;      // From the certificate, such as server-2.
+  std::string serial;    // The certificate's, as 16 lower-case hex digits.
+  std::string address;   // For logs. An accepted connection's says little, since routers rewrite it.
+  bool dialled = false;  // By this side. Only then is the peer known to listen at an address.
+  uint32_t process = 0;  // This and `user` are the kernel's word, for Unix sockets only.
+  uint32_t user = 0;
+};
+
+// A connection delivers each message once, or closes. They arrive in order, except that between machines a
+// large one may be passed by those of other lanes (wire/lanes.h).
 class Transport {
  public:
   virtual ~Transport() = default;
@@ -25,6 +37,10 @@ class Transport {
   virtual void send(ConnectionId connection, const Message& message) = 0;
   // Bytes queued and not yet taken by the network.
   virtual size_t backlog(ConnectionId connection) const = 0;
+  // Null unless the connection is open.
+  virtual const Peer* peer(ConnectionId connection) const = 0;
+  // When a large message last came closer to arriving, in either direction. Else the distant past.
+  virtual Instant last_progress(ConnectionId connection) const = 0;
   // Sends what it can without waiting. No event for this connection follows, not even on_close.
   virtual void close(ConnectionId connection) = 0;
 };

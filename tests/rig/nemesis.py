@@ -13,8 +13,9 @@ from counters import Rise
 LANES = {
     "servers": ["crash", "stop", "freeze", "crash_all", "power_loss", "power_loss_all", "slow_disk",
                 "old_disk",
-                "empty_disk", "amnesia", "zombie_leader", "hide_leader", "transfer", "replace_member"],
-    "network": ["isolate", "split", "cut_links", "cut_agent", "reset_connections"],
+                "empty_disk", "amnesia", "zombie_leader", "hide_leader", "transfer", "replace_member",
+                "wrong_clock"],
+    "network": ["isolate", "split", "cut_links", "cut_agent", "reset_connections", "flip_bits"],
     "clients": ["crash_agent", "stop_agent", "freeze_agent", "crash_client", "freeze_client",
                 "freeze_client_long"],
     "extras": ["bounce", "flood", "backup"],
@@ -295,6 +296,15 @@ class Nemesis:
                 self.strand_leader()
             slow.set_sync_time(0.0005)
 
+    def wrong_clock(self):
+        """By its wall clock every certificate is early, or has expired. Only new connections look."""
+        server, days = self._server(), self.random.choice([-2, 36500])
+        with self._noted(server, days, "days"):
+            server.set_wall_clock(days)
+            self.bed.proxies.reset_connections()
+            self._a_while()
+            server.set_wall_clock(0)
+
     def transfer(self):
         with self._noted():
             self.bed.admin("member", "transfer", "--timeout", 5, check=False)  # A partition may prevent it.
@@ -344,6 +354,11 @@ class Nemesis:
             for _ in range(self.random.randint(1, 5)):
                 self.bed.proxies.reset_connections()
                 self._sleep(0, 0.2)
+
+    def flip_bits(self):
+        with self._noted(), self.bed.proxies.damage(self.random, self.random.choice([0.01, 0.1])) as flipped:
+            self._sleep(0.1, 1)
+        self.counts["bits_flipped"] += len(flipped)
 
     def crash_agent(self):
         agent = self._agent()

@@ -13,6 +13,7 @@ class Proxies:
         self.distance = 0  # What one server sends to another waits for once to twice so many seconds.
         self._servers = set()
         self._cuts = {}
+        self._damage = None
         self._changed = asyncio.Event()
         self._loop = asyncio.new_event_loop()
         self._listeners = []
@@ -38,6 +39,16 @@ class Proxies:
         finally:
             del self._cuts[key]
             self._loop.call_soon_threadsafe(self._wake)
+
+    @contextlib.contextmanager
+    def damage(self, random, odds):
+        """Flips a bit in that share of the bursts that pass. Yields a list that gains each one's pair."""
+        flipped = []
+        self._damage = random, odds, flipped
+        try:
+            yield flipped
+        finally:
+            self._damage = None
 
     def reset_connections(self):
         self._run(self._reset())
@@ -65,13 +76,22 @@ class Proxies:
         while any(pair in cut for cut in list(self._cuts.values())):
             await self._changed.wait()
 
+    def _as_delivered(self, pair, data):
+        random, odds, flipped = self._damage or (None, 0, None)
+        if not odds or random.random() >= odds:
+            return data
+        flipped.append(pair)
+        damaged = bytearray(data)
+        damaged[random.randrange(len(data))] ^= 1 << random.randrange(8)
+        return damaged
+
     async def _pump(self, pair, reader, writer):
         with contextlib.suppress(OSError):
             while data := await reader.read(1 << 18):
                 if self.distance and self._servers.issuperset(pair):
                     await asyncio.sleep(self.distance)
                 await self._passable(pair)
-                writer.write(data)
+                writer.write(self._as_delivered(pair, data))
                 await writer.drain()
         await self._passable(pair)
         writer.close()

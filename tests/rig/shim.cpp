@@ -5,7 +5,8 @@
 //   RIG_UNDO    Where the means to that are kept: for each such file a hard link INODE, and in INODE.undo,
 //   for each
 //               write, its offset, the file's size and the count of the bytes it replaces, and then those
-//               bytes. The link `delay` there names the microseconds that a sync takes.
+//               bytes. The link `delay` there names the microseconds that a sync takes, and `clock` the
+//               seconds by which time(), which dates certificates, is ahead.
 #include <arpa/inet.h>
 #include <fcntl.h>
 #include <sys/stat.h>
@@ -115,6 +116,16 @@ int fdatasync(int descriptor) {
 }
 
 int fsync(int descriptor) { return fdatasync(descriptor); }
+
+time_t time(time_t* out) {
+  timespec real{};
+  clock_gettime(CLOCK_REALTIME, &real);
+  if (const char* folder = std::getenv("RIG_UNDO")) {
+    real.tv_sec += std::strtol(target_of(folder + std::string("/clock")).c_str(), nullptr, 10);
+  }
+  if (out != nullptr) *out = real.tv_sec;
+  return real.tv_sec;
+}
 
 int connect(int descriptor, const sockaddr* address, socklen_t length) {
   if (const char* source = std::getenv("RIG_SOURCE"); source != nullptr && address->sa_family == AF_INET) {

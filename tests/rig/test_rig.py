@@ -83,6 +83,13 @@ def test_reads_that_followers_answer_break_no_promise(folder):
     assert counts["drafts_accepted"] and counts["drafts_rejected"]
 
 
+def test_damaged_bytes_and_wrong_clocks_cost_only_connections(folder):
+    counts = counts_of_a_good_run(folder, "--seed", 11, "--seconds", 15, "--pause", 15, "--clinic-rate", 0,
+                                  "--clients", "library", "--far", "never", "--faults", "flip_bits",
+                                  "wrong_clock")
+    assert counts["bits_flipped"] and counts["wrong_clock"]
+
+
 def test_a_backup_taken_amid_faults_is_whole_and_fresh(folder):
     counts = counts_of_a_good_run(folder, "--seed", 5, "--seconds", 12, "--pause", 15, "--clinic-rate", 0,
                                   "--clients", "library", "--faults", "backup", "transfer", "cut_links")

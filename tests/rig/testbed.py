@@ -95,8 +95,14 @@ class Server(Node):
         self.set_sync_time(0.0005)
 
     def set_sync_time(self, seconds):
-        (self._undo / "next").symlink_to(str(int(seconds * 1e6)))
-        (self._undo / "next").replace(self._undo / "delay")
+        self._tell_shim("delay", int(seconds * 1e6))
+
+    def set_wall_clock(self, days_ahead):
+        self._tell_shim("clock", days_ahead * 86400)
+
+    def _tell_shim(self, name, number):
+        (self._undo / "next").symlink_to(str(number))
+        (self._undo / "next").replace(self._undo / name)
 
     def forget_boot(self):
         shutil.rmtree(self.witness, ignore_errors=True)

@@ -27,6 +27,8 @@ Faults::Faults(World& world)
                                    {"membership changes", &Faults::change_members},
                                    {"agent or client crashes", &Faults::crash_application, true},
                                    {"agent or client pauses", &Faults::pause_application, true},
+                                   {"thin links", &Faults::thin_links},
+                                   {"distant links", &Faults::lengthen_links},
                                    {"cut agents", &Faults::cut_agent, true},
                                    {"stranded leaders", &Faults::strand_leader, true},
                                    {"partitions", &Faults::partition, true},
@@ -255,6 +257,33 @@ void Faults::restart_followers() {
 void Faults::cut_server_link() {
   ServerProcess& server = some_server();
   sever({&server}, {random_.one_of(servers_but(server))}, random_.one_in(2), 2 * outage());
+}
+
+// Those with every server, or with one.
+void Faults::spoil_links(Process& process, const Shape& shape) {
+  std::vector<Process*> servers = servers_but(process);
+  if (random_.one_in(4)) servers = {random_.one_of(servers)};
+  const auto give = [this, &process, servers](const Shape& given) {
+    for (Process* server : servers) {
+      world_.network().shape(process, *server, given);
+      world_.network().shape(*server, process, given);
+    }
+  };
+  timeline_.trace("{} gets {} bit/s and {} ms", process.name(), shape.bits_per_second, shape.delay / 1ms);
+  give(shape);
+  later(2 * outage(), [give] { give({}); });
+}
+
+// The workload's messages are small, so these are as thin for them as a few Mbit/s are for large ones.
+void Faults::thin_links() {
+  Process& agent = world_.agents()[random_.below(world_.agents().size())];
+  spoil_links(random_.one_in(2) ? agent : some_server(),
+              {random_.one_of<uint64_t>({200'000, 500'000, 2'000'000})});
+}
+
+void Faults::lengthen_links() {
+  Process& agent = world_.agents()[random_.below(world_.agents().size())];
+  spoil_links(random_.one_in(2) ? agent : some_server(), {.delay = random_.between(20ms, 250ms)});
 }
 
 void Faults::cut_agent() {

@@ -52,6 +52,9 @@ class Faults {
   void ambush_escrow(ServerProcess& leader);
   void restart_followers();
   void cut_server_link();
+  void spoil_links(Process& process, const Shape& shape);
+  void thin_links();
+  void lengthen_links();
   void cut_agent();
   void partition();
   void reset_connections();

@@ -12,6 +12,7 @@ namespace {
 constexpr Duration kConnectTimeout = 1s;
 constexpr Duration kDeadPeerTimeout = 10s;
 constexpr Duration kLocalLatency = 20us;
+constexpr size_t kShapedPacketBytes = 3000;
 constexpr size_t kSocketBuffer = 1024;  // Tiny, so that small runs see a backlog.
 
 }  // namespace
@@ -21,8 +22,10 @@ void Network::listen(Process& process) { listeners_[process.name()] = &process; 
 wire::ConnectionId Network::dial(Process& from, const std::string& address) {
   const wire::ConnectionId near{ends_.size() + 1};
   const bool local = from.role() == wire::Role::local;
-  ends_.push_back({.owner = &from, .peer = near + 1, .state = State::dialling, .local = local});
-  ends_.push_back({.owner = listeners_.at(address), .peer = near, .local = local});
+  const wire::Multiplexer fresh(weather_.piece_bytes);
+  ends_.push_back(
+      {.owner = &from, .peer = near + 1, .state = State::dialling, .local = local, .multiplexer = fresh});
+  ends_.push_back({.owner = listeners_.at(address), .peer = near, .local = local, .multiplexer = fresh});
   emit(near, Kind::syn);
   from.after(kConnectTimeout, [this, near] {
     if (end(near).state == State::dialling) lose(near, "no answer");
@@ -48,12 +51,14 @@ void Network::send(wire::ConnectionId connection, const wire::Message& message) 
     if (random.one_in(2)) return;
   }
   if (from.outbox.empty()) from.owner->flush_later(connection);
-  wire::append_frame(from.outbox, message);
+  from.local ? wire::append_frame(from.outbox, message) : from.multiplexer.send(message, from.outbox);
 }
 
 void Network::flush(wire::ConnectionId connection) {
   End& from = end(connection);
-  if (from.state != State::open || from.outbox.empty()) return;
+  if (from.state != State::open) return;
+  from.multiplexer.pump(from.owner->now(), from.outbox);
+  if (from.outbox.empty()) return;
   timeline_.absorb(from.outbox);
   emit(connection, Kind::data, std::exchange(from.outbox, {}));
 }
@@ -62,13 +67,23 @@ size_t Network::backlog(wire::ConnectionId connection) const {
   if (!connection || end(connection).state != State::open) return 0;
   const End& from = end(connection);
   const size_t beyond_socket = std::max(end(from.peer).inbound_bytes, kSocketBuffer) - kSocketBuffer;
-  return (from.outbox.size() + beyond_socket) * weather_.byte_weight;
+  return (from.outbox.size() + from.multiplexer.waiting_bytes() + beyond_socket) * weather_.byte_weight;
+}
+
+const wire::Peer* Network::peer(wire::ConnectionId connection) const {
+  return connection && end(connection).state == State::open ? &end(connection).other : nullptr;
+}
+
+Instant Network::last_progress(wire::ConnectionId connection) const {
+  return connection && end(connection).state == State::open ? end(connection).multiplexer.last_progress()
+                                                            : Instant{};
 }
 
 void Network::close(wire::ConnectionId connection) {
   if (!connection) return;
-  flush(connection);
   End& closing = end(connection);
+  closing.multiplexer.drain(closing.outbox);
+  flush(connection);
   closing.state = State::closed;
   if (!std::exchange(closing.told_peer, true)) emit(connection, Kind::fin);
 }
@@ -94,8 +109,25 @@ void Network::emit(wire::ConnectionId from, Kind kind, std::string bytes) {
   const Duration least = receiver.local ? kLocalLatency : weather_.latency;
   Time arrives = timeline_.now() + random.between(least, 2 * least);
   if (!receiver.local && random.one_in(weather_.delay_odds)) arrives += random.spread(1ms, 600ms);
-  receiver.inbound_bytes += bytes.size();
-  receiver.inbound.push_back({arrives, kind, std::move(bytes)});
+  const auto shaped = shaped_.find({end(from).owner, receiver.owner});
+  if (shaped == shaped_.end()) return queue_packet(to, {arrives, kind, std::move(bytes)});
+
+  auto& [shape, busy_until] = shaped->second;
+  size_t sent = 0;
+  do {
+    std::string part = bytes.substr(sent, kShapedPacketBytes);
+    sent += part.size();
+    busy_until = std::max(busy_until, timeline_.now());
+    if (shape.bits_per_second > 0) busy_until += Duration(8s) * part.size() / shape.bits_per_second;
+    queue_packet(to, {arrives + (busy_until - timeline_.now()) + shape.delay, kind, std::move(part)});
+  } while (sent < bytes.size());
+}
+
+void Network::queue_packet(wire::ConnectionId to, Packet packet) {
+  End& receiver = end(to);
+  const Time arrives = packet.arrives;
+  receiver.inbound_bytes += packet.bytes.size();
+  receiver.inbound.push_back(std::move(packet));
   if (!std::exchange(receiver.pumping, true)) timeline_.at(arrives, [this, to] { pump(to); });
 }
 
@@ -155,17 +187,26 @@ void Network::arrive(wire::ConnectionId to, Packet packet) {
 void Network::accept(wire::ConnectionId connection) {
   End& self = end(connection);
   self.state = State::open;
-  const wire::Role peer = self.local ? wire::Role::local : end(self.peer).owner->role();
-  self.owner->endpoint().on_open(self.owner->now(), connection, peer);
+  const Process& other = *end(self.peer).owner;
+  self.other = {.role = self.local ? wire::Role::local : other.role(),
+                .name = other.certificate(),
+                .address = other.name(),
+                .dialled = connection < self.peer};
+  self.owner->endpoint().on_open(self.owner->now(), connection, self.other.role);
 }
 
 void Network::receive(wire::ConnectionId connection, std::string_view bytes) {
-  Process& process = *end(connection).owner;
-  while (end(connection).state == State::open) {
-    std::optional<wire::Message> message = wire::take_frame(bytes);
-    if (!message) return;
+  End& self = end(connection);
+  Process& process = *self.owner;
+  if (!self.partial_frame.empty()) bytes = self.partial_frame.append(bytes);
+  while (self.state == State::open) {
+    std::optional<wire::Message> message =
+        self.local ? wire::take_frame(bytes) : self.multiplexer.take(process.now(), bytes, self.outbox);
+    if (!message) break;
     process.endpoint().on_message(process.now(), connection, std::move(*message));
   }
+  self.partial_frame = std::string(bytes);
+  if (!self.outbox.empty() || self.multiplexer.waiting_bytes() > 0) process.flush_later(connection);
 }
 
 void Network::lose(wire::ConnectionId connection, const char* reason) {
@@ -187,7 +228,12 @@ void Network::mend(const Process& from, const Process& to) {
   unpark();
 }
 
+void Network::shape(const Process& from, const Process& to, const Shape& shape) {
+  shaped_[{&from, &to}].shape = shape;
+}
+
 void Network::mend_all() {
+  shaped_.clear();
   cuts_.clear();
   unpark();
 }

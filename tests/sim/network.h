@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "sim/timeline.h"
+#include "wire/multiplexer.h"
 #include "wire/transport.h"
 
 namespace larch::sim {
@@ -16,9 +17,16 @@ class Process;
 struct Weather {
   Duration latency = 500us;  // One way; each packet takes once to twice this.
   size_t byte_weight = 1;    // What a byte counts for in a backlog, so that small messages reach real limits.
+  size_t piece_bytes = wire::Multiplexer::kPieceBytes;
   // Odds, as one in so many. Zero means never.
   uint64_t delay_odds = 0;     // That a packet, and so all behind it, is held up.
   uint64_t mischief_odds = 0;  // That a Raft message is lost, repeated or overtaken.
+};
+
+// What makes one direction of one link worse than the weather does. Its queue has no end.
+struct Shape {
+  uint64_t bits_per_second = 0;  // Zero is no limit.
+  Duration delay{};
 };
 
 // TCP between processes. A cut link holds its packets until it is mended or the connection times out.
@@ -33,6 +41,8 @@ class Network {
   void send(wire::ConnectionId connection, const wire::Message& message);
   void flush(wire::ConnectionId connection);
   size_t backlog(wire::ConnectionId connection) const;
+  const wire::Peer* peer(wire::ConnectionId connection) const;
+  Instant last_progress(wire::ConnectionId connection) const;
   void close(wire::ConnectionId connection);
   // The process has died. With its machine, it can't tell its peers.
   void drop_connections(const Process& process, bool silently);
@@ -42,6 +52,8 @@ class Network {
   void mend(const Process& from, const Process& to);
   void mend_all();
   bool reaches(const Process& from, const Process& to) const { return !cuts_.contains({&from, &to}); }
+  // One way. It replaces the last, and mend_all() ends it.
+  void shape(const Process& from, const Process& to, const Shape& shape);
   // Resets some connection, losing what is in flight. Each side learns of it in its own time.
   void reset_one();
 
@@ -59,16 +71,25 @@ class Network {
     State state = State::unborn;
     bool local = false;
     bool told_peer = false;  // Of its closing.
+    wire::Peer other;        // From opening.
+    wire::Multiplexer multiplexer;
     std::string outbox;
+    std::string partial_frame;
     std::deque<Packet> inbound;
     size_t inbound_bytes = 0;
     bool pumping = false;  // A delivery is scheduled, or waits for a mend.
     Time parked_since = Time::max();
   };
 
+  struct ShapedLink {
+    Shape shape;
+    Time busy_until;
+  };
+
   End& end(wire::ConnectionId connection) { return ends_[connection.value - 1]; }
   const End& end(wire::ConnectionId connection) const { return ends_[connection.value - 1]; }
   void emit(wire::ConnectionId from, Kind kind, std::string bytes = {});
+  void queue_packet(wire::ConnectionId to, Packet packet);
   void pump(wire::ConnectionId to);
   void park(wire::ConnectionId to);
   void unpark();
@@ -83,6 +104,7 @@ class Network {
   std::deque<End> ends_;
   std::multiset<std::pair<const Process*, const Process*>>
       cuts_;  // Only looked up, so its order is no matter.
+  std::map<std::pair<const Process*, const Process*>, ShapedLink> shaped_;  // Likewise.
   std::vector<wire::ConnectionId> parked_;
 };
 

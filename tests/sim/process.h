@@ -15,6 +15,7 @@ class Process : public wire::Transport {
 
   const std::string& name() const { return name_; }  // Also its address.
   wire::Role role() const { return role_; }
+  virtual std::string certificate() const { return name_; }  // The name in it.
   bool running() const { return running_; }
   bool powered() const { return powered_; }
   bool paused() const { return paused_; }
@@ -37,6 +38,10 @@ class Process : public wire::Transport {
   wire::ConnectionId dial(const std::string& address) override { return network_.dial(*this, address); }
   void send(wire::ConnectionId connection, const wire::Message& message) override;
   size_t backlog(wire::ConnectionId connection) const override { return network_.backlog(connection); }
+  const wire::Peer* peer(wire::ConnectionId connection) const override { return network_.peer(connection); }
+  Instant last_progress(wire::ConnectionId connection) const override {
+    return network_.last_progress(connection);
+  }
   void close(wire::ConnectionId connection) override { network_.close(connection); }
   void flush_later(wire::ConnectionId connection) { unflushed_.push_back(connection); }
 

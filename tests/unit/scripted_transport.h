@@ -21,6 +21,12 @@ class ScriptedTransport : public wire::Transport {
   size_t backlog(wire::ConnectionId connection) const override {
     return clogged.contains(connection) ? clogged.at(connection) : 0;
   }
+  const wire::Peer* peer(wire::ConnectionId connection) const override {
+    return peers.contains(connection) ? &peers.at(connection) : &nameless_;
+  }
+  Instant last_progress(wire::ConnectionId connection) const override {
+    return heard.contains(connection) ? heard.at(connection) : Instant{};
+  }
   void close(wire::ConnectionId connection) override { closed.insert(connection); }
 
   wire::ConnectionId accept() { return ++last_; }
@@ -40,10 +46,13 @@ class ScriptedTransport : public wire::Transport {
   std::map<std::string, wire::ConnectionId> dialled;  // The latest to each address.
   std::map<wire::ConnectionId, std::vector<wire::Message>> sent;
   std::map<wire::ConnectionId, size_t> clogged;  // The backlogs of connections on which nothing leaves.
+  std::map<wire::ConnectionId, wire::Peer> peers;
+  std::map<wire::ConnectionId, Instant> heard;
   std::set<wire::ConnectionId> closed;
 
  private:
   wire::ConnectionId last_;
+  wire::Peer nameless_;
 };
 
 }  // namespace larch

@@ -192,7 +192,8 @@ void Uplink::beat(Instant now) {
 
 Instant Uplink::silence_deadline() const {
   const Instant asked = pulse_ ? pulse_->unanswered_since() : way_ ? attach_sent_ : kNever;
-  return asked == kNever ? kNever : std::max(asked, heard_at_) + kSilence;
+  if (asked == kNever) return kNever;
+  return std::max({asked, heard_at_, transport_.last_progress(way_->connection)}) + kSilence;
 }
 
 }  // namespace larch::agent

@@ -36,6 +36,8 @@ class Recalls : public testing::Test, wire::Transport {
     if (const auto* recall = std::get_if<wire::Recall>(&message)) sent.push_back(*recall);
   }
   size_t backlog(wire::ConnectionId /*connection*/) const override { return 0; }
+  const wire::Peer* peer(wire::ConnectionId /*connection*/) const override { return nullptr; }
+  Instant last_progress(wire::ConnectionId /*connection*/) const override { return {}; }
   void close(wire::ConnectionId /*connection*/) override {}
 };
 

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <optional>
+
+#include "wire/message.h"
+
+namespace larch::wire {
+
+// The messages of one lane arrive in the order sent. Those of another lane may pass a large one.
+// docs/wire-format.md says why no protocol needs more.
+struct Lane {
+  enum class Kind {
+    common,   // Also for all that touches an agent's ranges or their lease.
+    session,  // Its calls, and the answers to its reads.
+    renewals,
+    log,
+    channel,  // One relayed attachment.
+  };
+
+  Kind kind = Kind::common;
+  uint64_t id = 0;
+  auto operator<=>(const Lane&) const = default;
+};
+
+// None for a message that keeps its place among all, as the start and the end of an attachment do.
+std::optional<Lane> lane_of(const Message& message);
+
+}  // namespace larch::wire
