@@ -1,39 +1,63 @@
 #include <fmt/core.h>
 
 #include "cli/subcommand.h"
-#include "gateway/gnp/directory.h"
+#include "gtm/setup/directory.h"
+#include "tree/zwr.h"
 
 namespace larch::cli {
 namespace {
 
+CLI::Option* add_names(CLI::App& command, const std::string& option, std::vector<std::string>& names,
+                       const std::string& help) {
+  return command.add_option(option, names, help)
+      ->type_name("NAMES")
+      ->delimiter(',')
+      ->allow_extra_args(false)
+      ->capture_default_str();
+}
+
 void add(CLI::App& larch) {
   CLI::App* command = larch.add_subcommand(
       "gtm-env", "Write a GT.M global directory that uses Larch, and print the environment for it");
-  const auto options = std::make_shared<gnp::DirectoryOptions>();
-  options->local_globals = {"TMP", "UTILITY"};
-  command->add_option("folder", options->folder, "Where the directory and the local database file go")
+  const auto options = std::make_shared<gtm::DirectoryOptions>();
+  gtm::Settings& settings = options->settings;
+  settings.local_globals = {"TMP", "UTILITY"};
+
+  command->add_option("folder", settings.folder, "Where the directory and the local database file go")
       ->type_name("DIR")
       ->required();
-  command->add_option("--gnp", options->port, "The port given to `larch agent --gnp`")
+
+  CLI::App* way = command->add_option_group("How to reach the agent")->require_option(1);
+  CLI::Option* agent =
+      way->add_option("--agent", settings.agent, "Its socket. The session then runs inside each M process")
+          ->type_name("SOCKET")
+          ->check([](const std::string& path) { return path.empty() ? "the path is empty" : ""; });
+  way->add_option("--gnp", options->port, "The port given to `larch agent --gnp`")
       ->type_name("PORT")
-      ->check(CLI::Range(1, 65535))
-      ->required();
-  CLI::Option* local =
-      command
-          ->add_option("--local", options->local_globals, "The globals that stay on this machine, as TMP,ZZ*")
-          ->type_name("NAMES")
-          ->delimiter(',')
-          ->allow_extra_args(false)
-          ->capture_default_str();
+      ->check(CLI::Range(1, 65535));
+
+  CLI::Option* local = add_names(*command, "--local", settings.local_globals,
+                                 "The globals that stay on this machine, as TMP,ZZ*");
   command
       ->add_flag_callback(
-          "--no-local", [options] { options->local_globals.clear(); }, "Keep every global in Larch")
+          "--no-local", [&settings] { settings.local_globals.clear(); }, "Keep every global in Larch")
       ->excludes(local);
+  add_names(*command, "--database", settings.databases,
+            "Other files that mean Larch, in a directory of your own")
+      ->needs(agent);
+  command
+      ->add_flag("--ignore-transactions", settings.ignore_transactions,
+                 "Apply updates after TSTART at once, with no isolation and no rollback")
+      ->needs(agent);
   command->add_option("--gtm-dist", options->gtm_dist, "The folder of `mumps`; by default, Debian's")
       ->type_name("DIR")
       ->envname("gtm_dist");
-  command->footer("Use it as: eval \"$(larch gtm-env --gnp PORT DIR)\"");
-  command->callback([options] { fmt::print("{}", gnp::write_global_directory(*options)); });
+  command->footer("Use it as: eval \"$(larch gtm-env --agent SOCKET DIR)\"");
+  command->callback([options] {
+    const char* character_set = std::getenv("gtm_chset");  // NOLINT(concurrency-mt-unsafe)
+    options->utf8 = character_set != nullptr && upper_case(character_set) == "UTF-8";
+    fmt::print("{}", gtm::write_global_directory(*options));
+  });
 }
 
 const Subcommands kGtmEnv(add);

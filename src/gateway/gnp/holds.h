@@ -7,6 +7,11 @@
 
 namespace larch::gnp {
 
+// In GT.M a cycle of timed LOCKs ends with a timeout, which programs expect, and not with an error, which
+// they don't. So a wait in a cycle is tried again, and fails only once it has outlasted the usual timeouts.
+inline constexpr auto kDeadlockPatience = 10s;
+inline constexpr Duration kDeadlockRetry = 50ms;
+
 // The counts and ZALLOCATE marks of one process, which GT.M leaves to its server. The cluster holds each name
 // once, for as long as it has either, so only the first claim and the last release have to reach it.
 class Holds {

@@ -24,10 +24,6 @@ constexpr Duration kLookAgainIfStopped = 100ms;
 // But not for ever: the process that is seen may be a stranger with the same id.
 constexpr Duration kLookAgainIfBusy = 1ms;
 constexpr Duration kBusyPatience = 5s;
-// In GT.M a cycle of timed LOCKs ends with a timeout, which programs expect, and not with an error, which
-// they don't. So a wait in a cycle is tried again, and fails only once it has outlasted the usual timeouts.
-constexpr auto kDeadlockPatience = 10s;
-constexpr Duration kDeadlockRetry = 50ms;
 
 Instant clear_of_timer(Instant started, Instant now) {
   const auto second = std::chrono::round<std::chrono::seconds>(now - started);

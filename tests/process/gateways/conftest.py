@@ -22,7 +22,7 @@ def make_directory(folder, gnp_port):
     directories = []
 
     def make():
-        directories.append(Directory(LARCH, gnp_port, folder / f"gtm-{len(directories)}"))
+        directories.append(Directory(LARCH, ["--gnp", gnp_port], folder / f"gtm-{len(directories)}"))
         return directories[-1]
 
     yield make

@@ -3,7 +3,6 @@
 import contextlib
 import os
 import select
-import shlex
 import socket
 import subprocess
 import threading
@@ -24,9 +23,9 @@ failed write "error ",$piece($zstatus,",",3,99) set $ecode=""
 class Mumps:
     """One `mumps` process."""
 
-    def __init__(self, environment, folder):
+    def __init__(self, environment, folder, through=()):
         self.process = subprocess.Popen(
-            [environment["gtm_dist"] + "/mumps", "-run", "driver"],
+            [*through, environment["gtm_dist"] + "/mumps", "-run", "driver"],
             env=environment, cwd=folder, stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0)
 
     def start(self, code):
@@ -89,12 +88,14 @@ class Relay:
 class Directory:
     """A global directory from `larch gtm-env`, and the processes that use it."""
 
-    def __init__(self, larch, port, folder):
+    def __init__(self, larch, options, folder, variables=None):
         self.folder = folder
         self.processes = []
-        printed = subprocess.check_output([larch, "gtm-env", "--gnp", str(port), folder], text=True)
-        exports = [shlex.split(line)[-1].split("=", 1) for line in printed.splitlines()]
-        self.environment = {"PATH": os.environ["PATH"], "gtm_tmp": str(folder), **dict(exports)}
+        given = {"PATH": os.environ["PATH"], "gtm_tmp": str(folder), **(variables or {})}
+        command = [larch, "gtm-env", *map(str, options), folder]
+        printed = subprocess.check_output(command, env=given, text=True)
+        listed = subprocess.check_output(["sh", "-c", printed + "env -0"], env=given, text=True)
+        self.environment = dict(variable.split("=", 1) for variable in listed.split("\0")[:-1])
         (folder / "driver.m").write_text(DRIVER)
         self.tool("mumps", "driver.m")
 
@@ -122,9 +123,9 @@ class Directory:
         self.tool("mumps", "-run", "GDE", commands="change -segment DEFAULT -file=local.dat\nexit\n")
         self.tool("mupip", "create", "-region=DEFAULT")
 
-    def mumps(self, name=None):
+    def mumps(self, name=None, through=()):
         """Under another name the agent doesn't trust its process id, as if it ran in a container."""
-        self.processes.append(Mumps(self.environment, self.folder))
+        self.processes.append(Mumps(self.environment, self.folder, through))
         if name:
             rename = f'set f="/proc/self/comm" open f use f write "{name}" set $x=0 close f use $p'
             assert self.processes[-1].run(rename) == ""

@@ -1,0 +1,60 @@
+// The library's start and end in an M process. docs/gtm-library.md says how the parts fit together.
+#include <fcntl.h>
+#include <pthread.h>
+#include <unistd.h>
+
+#include <cstdlib>
+#include <system_error>
+
+#include "base/log.h"
+#include "gtm/library/jobs.h"
+#include "gtm/library/signals.h"
+#include "gtm/library/sockets.h"
+
+namespace larch::gtm {
+namespace {
+
+Process* process = nullptr;
+
+void exit_process(int status) {
+  process->on_exit();
+  std::exit(status);  // NOLINT(concurrency-mt-unsafe)
+}
+
+// Registered before the engine's own exit handler, and so run after it.
+void close_session() {
+  const SignalsPostponed postponed;
+  process->close();
+}
+
+// The engine ends in this way after an error in its exit handler.
+void exit_at_once(int status) {
+  close_session();
+  ::_exit(status);
+}
+
+// An agent that is merely away is waited for.
+void check_admitted(const std::filesystem::path& agent) {
+  if (::faccessat(AT_FDCWD, agent.c_str(), W_OK, AT_EACCESS) != 0 && errno == EACCES)
+    throw std::system_error(errno, std::generic_category(), "this user may not use " + agent.string());
+}
+
+}  // namespace
+
+// From preload.c, before the engine starts.
+extern "C" void larch_attach() try {
+  log::set_level(log::Level::error);  // Standard error is a clerk's terminal.
+  process = new Process(Settings::from_environment());
+  check_admitted(process->settings().agent);
+  ::pthread_atfork(nullptr, nullptr, [] { process->on_fork(); });
+  if (std::atexit(close_session) != 0) throw std::bad_alloc();
+  process->engine().redirect("exit", exit_process);
+  process->engine().redirect("_exit", exit_at_once);
+  intercept_signal_handlers(process->engine());
+  intercept_sockets(*process);
+  intercept_jobs(*process);
+} catch (const std::exception& error) {
+  give_up("F-SETUP", error.what());
+}
+
+}  // namespace larch::gtm

@@ -1,0 +1,94 @@
+#include "gtm/library/engine.h"
+
+#include <fmt/format.h>
+#include <link.h>
+#include <sys/mman.h>
+#include <unistd.h>
+
+#include <map>
+#include <optional>
+#include <stdexcept>
+#include <system_error>
+#include <utility>
+
+namespace larch::gtm {
+namespace {
+
+template <class T>
+T* at(uintptr_t address) {
+  return reinterpret_cast<T*>(address);  // NOLINT(performance-no-int-to-ptr)
+}
+
+dl_phdr_info find_image() {
+  std::optional<dl_phdr_info> found;
+  const auto look = [](dl_phdr_info* image, size_t /*size*/, void* result) {
+    if (!std::string_view(image->dlpi_name).ends_with("/libgtmshr.so")) return 0;
+    *static_cast<std::optional<dl_phdr_info>*>(result) = *image;
+    return 1;
+  };
+  ::dl_iterate_phdr(look, &found);
+  if (!found) throw std::runtime_error("libgtmshr.so is not loaded");
+  return *found;
+}
+
+std::string build_id_in(std::span<uint8_t> notes) {
+  const auto padded = [](size_t size) { return (size + 3) / 4 * 4; };
+  while (notes.size() >= sizeof(Elf64_Nhdr)) {
+    const auto& note = *reinterpret_cast<const Elf64_Nhdr*>(notes.data());
+    notes = notes.subspan(sizeof note + padded(note.n_namesz));
+    if (note.n_type == NT_GNU_BUILD_ID)
+      return fmt::format("{:02x}", fmt::join(notes.first(note.n_descsz), ""));
+    notes = notes.subspan(padded(note.n_descsz));
+  }
+  return {};
+}
+
+// The loader has already added the image's base to the addresses in this table.
+std::vector<Engine::Import> imports_in(uintptr_t base, const Elf64_Dyn* entry) {
+  std::map<int64_t, uintptr_t> table;
+  for (; entry->d_tag != DT_NULL; ++entry) table[entry->d_tag] = entry->d_un.d_ptr;
+  std::vector<Engine::Import> imports;
+  for (const auto& [start, size] : {std::pair{DT_JMPREL, DT_PLTRELSZ}, {DT_RELA, DT_RELASZ}}) {
+    for (const Elf64_Rela& use : std::span(at<Elf64_Rela>(table[start]), table[size] / sizeof(Elf64_Rela))) {
+      const Elf64_Sym& symbol = at<Elf64_Sym>(table[DT_SYMTAB])[ELF64_R_SYM(use.r_info)];
+      if (symbol.st_shndx != SHN_UNDEF || ELF64_ST_TYPE(symbol.st_info) != STT_FUNC) continue;
+      imports.push_back({at<char>(table[DT_STRTAB] + symbol.st_name), at<void*>(base + use.r_offset)});
+    }
+  }
+  return imports;
+}
+
+void protect(std::span<uint8_t> memory, int protection) {
+  if (::mprotect(memory.data(), memory.size(), protection) != 0)
+    throw std::system_error(errno, std::generic_category(), "can't redirect GT.M's calls");
+}
+
+}  // namespace
+
+Engine::Engine() {
+  const dl_phdr_info image = find_image();
+  const auto page = static_cast<uintptr_t>(::getpagesize());
+  for (const Elf64_Phdr& part : std::span(image.dlpi_phdr, image.dlpi_phnum)) {
+    const uintptr_t start = image.dlpi_addr + part.p_vaddr;
+    const std::span memory(at<uint8_t>(start), part.p_memsz);
+    if (part.p_type == PT_NOTE && build_.empty()) build_ = build_id_in(memory);
+    if (part.p_type == PT_LOAD && (part.p_flags & PF_W) != 0) variables_ = memory;
+    if (part.p_type == PT_DYNAMIC) imports_ = imports_in(image.dlpi_addr, at<Elf64_Dyn>(start));
+    if (part.p_type == PT_GNU_RELRO)
+      sealed_ = {at<uint8_t>(start / page * page), at<uint8_t>((start + part.p_memsz) / page * page)};
+  }
+  if (build_.empty()) throw std::runtime_error("libgtmshr.so has no build id");
+}
+
+void* Engine::redirect_address(std::string_view name, void* replacement) const {
+  void* original = nullptr;
+  protect(sealed_, PROT_READ | PROT_WRITE);
+  for (const Import& import : imports_) {
+    if (import.name == name) original = std::exchange(*import.slot, replacement);
+  }
+  protect(sealed_, PROT_READ);
+  if (original == nullptr) throw std::runtime_error(fmt::format("this GT.M doesn't call {}", name));
+  return original;
+}
+
+}  // namespace larch::gtm

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <optional>
+
+#include "gtm/library/process.h"
+#include "net/descriptor.h"
+
+namespace larch::gtm {
+
+// Values of $JOB that are unique among the cluster's live M processes. A process holds its number as a lock,
+// for as long as its session lasts. It also locks that byte of a file, which tells others on its machine its
+// process id. Call it with signals postponed.
+class JobNumbers {
+ public:
+  explicit JobNumbers(Process& process);  // Throws std::system_error.
+
+  // All have eight digits, so none is a process id.
+  static bool includes(pid_t number) { return number >= kFirst && number <= kLast; }
+
+  pid_t claim();  // Waits for the cluster. Throws Error if the session fails.
+  // Of the live process with that number, if it shares this one's folder and can be seen from here.
+  std::optional<pid_t> process_id(pid_t number) const;
+  bool is_free(pid_t number);  // False if the cluster can't say.
+
+ private:
+  static constexpr pid_t kFirst = 10'000'000;
+  static constexpr pid_t kLast = 99'999'999;
+
+  Process& process_;
+  net::Descriptor file_;
+  pid_t own_ = 0;
+};
+
+}  // namespace larch::gtm

@@ -1,0 +1,11 @@
+#pragma once
+
+#include "gtm/library/process.h"
+
+namespace larch::gtm {
+
+// Gives the process its cluster-wide $JOB as the engine starts, and has $ZJOB, ISPROCALIVE and $ZSIGPROC
+// speak of such numbers. The engine's own dealings with other processes go on using their true ids.
+void intercept_jobs(Process& process);
+
+}  // namespace larch::gtm

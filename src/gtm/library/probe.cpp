@@ -1,0 +1,79 @@
+// The call-outs of the program in setup/probe.cpp.
+#include <fmt/core.h>
+#include <unistd.h>
+
+#include <functional>
+#include <numeric>
+
+#include "base/file.h"
+#include "gtm/library/engine.h"
+#include "gtm/setup/settings.h"
+
+namespace larch::gtm {
+namespace {
+
+using Offsets = std::vector<size_t>;
+
+struct Probe {
+  Probe() {
+    std::iota(level.begin(), level.end(), 0);
+    timeout = level;
+    const std::string process = std::to_string(::getpid());
+    for (size_t offset = 0; offset + sizeof(Value) <= variables.size(); offset += alignof(Value)) {
+      const Value& value = value_at(offset);
+      const auto* text = reinterpret_cast<const uint8_t*>(value.text);
+      const bool inside = text >= variables.data() && text < &variables.back() - process.size();
+      if (inside && std::string_view(value.text, value.size) == process) job.push_back(offset);
+    }
+  }
+
+  Value& value_at(size_t offset) const { return *reinterpret_cast<Value*>(&variables[offset]); }
+  void keep_equal(Offsets& candidates, long value) const {
+    std::erase_if(candidates, [&](size_t offset) { return variables[offset] != value; });
+  }
+
+  Engine engine;
+  std::span<uint8_t> variables = engine.variables();
+  Offsets level = Offsets(variables.size());
+  Offsets timeout;
+  Offsets job;
+};
+
+size_t only(const Offsets& candidates, std::string_view what) {
+  if (candidates.size() == 1) return candidates.front();
+  throw std::runtime_error(fmt::format("{} places may hold {}", candidates.size(), what));
+}
+
+void take(const std::function<void(Probe&)>& step) noexcept try {
+  static Probe probe;
+  step(probe);
+} catch (const std::exception& error) {
+  fmt::print(stderr, "{}\n", error.what());
+  ::_exit(EXIT_FAILURE);
+}
+
+}  // namespace
+
+extern "C" void larch_probe_level(int /*count*/, long level) {
+  take([&](Probe& probe) { probe.keep_equal(probe.level, level); });
+}
+
+extern "C" void larch_probe_timeout(int /*count*/, long passed) {
+  take([&](Probe& probe) { probe.keep_equal(probe.timeout, passed); });
+}
+
+extern "C" void larch_probe_job(int /*count*/, long number) {
+  take([&](Probe& probe) { probe.value_at(only(probe.job, "$JOB")).overwrite(std::to_string(number)); });
+}
+
+extern "C" void larch_probe_report(int /*count*/, const char* file) {
+  take([&](Probe& probe) {
+    const Layout layout{.build = probe.engine.build(),
+                        .transaction_level = only(probe.level, "$TLEVEL"),
+                        .out_of_time = only(probe.timeout, "the end of a timeout"),
+                        .job = only(probe.job, "$JOB")};
+    replace_file(file, layout.text());
+  });
+}
+
+}  // namespace larch::gtm

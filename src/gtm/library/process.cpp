@@ -1,0 +1,101 @@
+#include "gtm/library/process.h"
+
+#include <fmt/core.h>
+#include <sys/time.h>
+#include <unistd.h>
+
+#include <thread>
+
+#include "gateway/gnp/holds.h"
+#include "gtm/library/signals.h"
+
+namespace larch::gtm {
+namespace {
+
+// Nearly every call is answered within the first wait, which therefore asks the kernel nothing.
+constexpr Duration kFirstWait = 10ms;
+constexpr Duration kLongestWait = 100ms;
+constexpr Duration kLongestGoodbye = 5s;
+
+// All the engine's timers share one alarm, and its signal doesn't end the client's wait.
+Duration time_to_next_look() {
+  itimerval alarm{};
+  ::getitimer(ITIMER_REAL, &alarm);
+  const Duration left =
+      std::chrono::seconds(alarm.it_value.tv_sec) + std::chrono::microseconds(alarm.it_value.tv_usec);
+  return left > 0s ? std::min<Duration>(left + 100us, kLongestWait) : kLongestWait;
+}
+
+}  // namespace
+
+Process::Process(Settings settings) : settings_(std::move(settings)) {
+  const Layout& layout = settings_.layout;
+  const size_t last = std::max({layout.transaction_level, layout.out_of_time, layout.job + sizeof(Value)});
+  if (layout.build != engine_.build() || last >= engine_.variables().size())
+    throw std::runtime_error("GT.M has changed since `larch gtm-env` ran: run that again");
+}
+
+std::optional<Result> Process::refusal_in_transaction() const {
+  if (variable(settings_.layout.transaction_level) == 0 || settings_.ignore_transactions) return std::nullopt;
+  return Result::failure(Status::invalid,
+                         "Larch can't roll back a transaction, so it takes no update or lock after TSTART");
+}
+
+Session& Process::session() {
+  if (!session_) session_ = Client({.agents = {settings_.agent}}).start_session();
+  return *session_;
+}
+
+Result Process::read(const Read& read) {
+  if (std::optional<Result> cached = session().try_read(read)) return std::move(*cached);
+  return await(session().start(read));
+}
+
+Result Process::execute(Command command) { return await(session().start(std::move(command))); }
+
+Result Process::lock(std::vector<Key> names, LockMode mode, const std::function<bool()>& has_timed_out) {
+  for (std::optional<Instant> deadlocked_since;; run_postponed_handlers()) {
+    bool late = has_timed_out();
+    Result result = await(session().start(Lock{names, mode, late ? Timeout(0ms) : Timeout()}), [&] {
+      if (!late && (late = has_timed_out())) session().cancel_lock();
+    });
+    if (result.status != Status::deadlock && result.status != Status::cancelled) return result;
+    if (late) return Result::failure(Status::lock_timeout, "the time ran out");
+    deadlocked_since = deadlocked_since.value_or(BootClock::now());
+    if (BootClock::now() - *deadlocked_since >= gnp::kDeadlockPatience) return result;
+    std::this_thread::sleep_for(gnp::kDeadlockRetry);
+  }
+}
+
+Result Process::await(Ticket ticket, const std::function<void()>& meanwhile) {
+  for (Duration patience = kFirstWait;;) {
+    if (std::optional<Result> result = ticket.take(patience)) return std::move(*result);
+    if (is_told_to_stop()) {
+      session().cancel_lock();
+      return Result::failure(Status::outcome_unknown, "the process is being stopped");
+    }
+    // The alarm may ring just after the handlers have run, and they may set another.
+    patience = time_to_next_look();
+    run_postponed_handlers();
+    patience = std::min(patience, time_to_next_look());
+    if (meanwhile) meanwhile();
+  }
+}
+
+void Process::close() {
+  if (!session_ || forked_) return;
+  session_->cancel_lock();
+  session_->start(CloseSession{}).take(kLongestGoodbye);
+}
+
+void tell_user(std::string_view code, std::string_view text) {
+  const std::string line = fmt::format("%LARCH-{}, {}\n", code, text);
+  [[maybe_unused]] const ssize_t written = ::write(STDERR_FILENO, line.data(), line.size());
+}
+
+void give_up(std::string_view code, std::string_view text) {
+  tell_user(code, text);
+  ::_exit(EXIT_FAILURE);
+}
+
+}  // namespace larch::gtm

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <string_view>
+
+#include "client/client.h"
+#include "gtm/library/engine.h"
+#include "gtm/setup/settings.h"
+
+namespace larch::gtm {
+
+// This M process: its one session, and what the engine is in the middle of. It is never destroyed, since the
+// engine uses it until the very end. Except for the questions about the engine, call it with signals
+// postponed.
+class Process {
+ public:
+  explicit Process(Settings settings);  // Throws std::runtime_error if the layout is another build's.
+
+  const Engine& engine() const { return engine_; }
+  const Settings& settings() const { return settings_; }
+  Value& job() const { return *reinterpret_cast<Value*>(&engine_.variables()[settings_.layout.job]); }
+  bool lock_has_timed_out() const { return variable(settings_.layout.out_of_time) != 0; }
+  // A failure if an update or a lock must be refused now.
+  std::optional<Result> refusal_in_transaction() const;
+
+  // A forked child has no session, and must leave its parent's alone.
+  bool is_forked() const { return forked_; }
+  void on_fork() { forked_ = true; }
+  bool is_exiting() const { return exiting_; }
+  void on_exit() { exiting_ = true; }
+
+  Session& session();  // Opened at first use.
+  Result read(const Read& read);
+  Result execute(Command command);
+  // Waits until the lock is granted or `has_timed_out`, and then ends as `lock_timeout`.
+  Result lock(std::vector<Key> names, LockMode mode, const std::function<bool()>& has_timed_out);
+  // Lets the engine's signal handlers run while it waits, and calls `meanwhile` after them.
+  Result await(Ticket ticket, const std::function<void()>& meanwhile = {});
+  // Frees every lock, unless the cluster takes too long to answer.
+  void close();
+
+ private:
+  uint8_t variable(size_t offset) const {
+    return *static_cast<const volatile uint8_t*>(&engine_.variables()[offset]);
+  }
+
+  const Engine engine_;
+  const Settings settings_;
+  std::optional<Session> session_;
+  bool forked_ = false;
+  bool exiting_ = false;
+};
+
+// Writes one line to standard error, in the form of GT.M's own messages.
+void tell_user(std::string_view code, std::string_view text);
+// The same, and then the process ends at once.
+[[noreturn]] void give_up(std::string_view code, std::string_view text);
+
+}  // namespace larch::gtm

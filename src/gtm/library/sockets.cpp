@@ -1,0 +1,124 @@
+#include "gtm/library/sockets.h"
+
+#include <netinet/in.h>
+#include <sys/select.h>
+#include <sys/socket.h>
+#include <unistd.h>
+
+#include <array>
+#include <csignal>
+#include <utility>
+
+#include "gtm/library/conversation.h"
+#include "gtm/library/signals.h"
+
+namespace larch::gtm {
+namespace {
+
+// What the engine is told instead of kInProcessAddress. Its socket is real, but never connects.
+constexpr const char* kStandInAddress = "[127.0.0.1]:1";
+constexpr uint16_t kStandInPort = 1;
+
+struct Link {
+  Conversation conversation;
+  std::string reply;
+  size_t taken = 0;  // Of the reply.
+};
+
+Process* process = nullptr;
+std::array<Link*, FD_SETSIZE> links;  // By descriptor. GT.M can use no higher one.
+bool has_real_link = false;
+
+// The engine's earlier functions, which may be barriers.
+decltype(&::connect) next_connect = nullptr;
+decltype(&::sendmsg) next_sendmsg = nullptr;
+decltype(&::recv) next_recv = nullptr;
+decltype(&::close) next_close = nullptr;
+decltype(&::getenv) next_getenv = nullptr;
+
+Link* link_of(int socket) { return socket >= 0 && socket < FD_SETSIZE ? links[socket] : nullptr; }
+
+char* get_variable(const char* name) noexcept {
+  char* value = next_getenv(name);
+  const bool ours =
+      value != nullptr && value == kInProcessAddress && std::string_view(name).starts_with("GTCM_");
+  return ours ? const_cast<char*>(kStandInAddress) : value;
+}
+
+int connect_socket(int socket, const sockaddr* address, socklen_t size) {
+  const auto* internet = reinterpret_cast<const sockaddr_in*>(address);
+  if (address->sa_family != AF_INET || ntohs(internet->sin_port) != kStandInPort ||
+      ntohl(internet->sin_addr.s_addr) != INADDR_LOOPBACK || socket >= FD_SETSIZE) {
+    return next_connect(socket, address, size);
+  }
+  const SignalsPostponed postponed;
+  links[socket] = new Link{Conversation(*process)};
+  return 0;
+}
+
+// The engine sends a frame's length and its body as two parts.
+ssize_t send_request(int socket, const msghdr* message, int flags) {
+  Link* link = link_of(socket);
+  if (link == nullptr) {
+    has_real_link = true;
+    return next_sendmsg(socket, message, flags);
+  }
+  const iovec& body = message->msg_iov[1];
+  if (!process->is_forked()) {
+    const SignalsPostponed postponed;
+    link->reply = link->conversation.answer({static_cast<const char*>(body.iov_base), body.iov_len});
+    link->taken = 0;
+  }
+  return static_cast<ssize_t>(gnp::kLengthBytes + body.iov_len);
+}
+
+ssize_t receive_reply(int socket, void* buffer, size_t size, int flags) {
+  Link* link = link_of(socket);
+  if (link == nullptr) return next_recv(socket, buffer, size, flags);
+  size = link->reply.copy(static_cast<char*>(buffer), size, link->taken);
+  link->taken += size;
+  return static_cast<ssize_t>(size);
+}
+
+int close_descriptor(int descriptor) {
+  if (link_of(descriptor) != nullptr) {
+    const SignalsPostponed postponed;
+    delete std::exchange(links[descriptor], nullptr);
+  }
+  return next_close(descriptor);
+}
+
+// The engine blocks SIGIO and SIGURG around each send and receive, which would be four system calls for each
+// request. Only a real connection raises them. So that call is skipped, and the mask that it returns is a
+// mark, so as to skip the call that restores it.
+// Handlers are postponed in between, since one that exits can't use a connection that is in the middle of a
+// call.
+int change_mask(int how, const sigset_t* set, sigset_t* old) noexcept {
+  constexpr unsigned long kNetworkSignals = (1UL << (SIGIO - 1)) | (1UL << (SIGURG - 1));
+  constexpr unsigned long kMark = 0x4c41'5243'4d41'534b;
+  if (set != nullptr && how == SIG_SETMASK && set->__val[0] == kMark) {
+    postpone_signals(set->__val[1] != 0);
+    return 0;
+  }
+  if (set == nullptr || how != SIG_BLOCK || set->__val[0] != kNetworkSignals || old == nullptr ||
+      has_real_link)
+    return ::sigprocmask(how, set, old);
+  old->__val[0] = kMark;
+  old->__val[1] = postpone_signals(true) ? 1 : 0;
+  return 0;
+}
+
+}  // namespace
+
+void intercept_sockets(Process& this_process) {
+  process = &this_process;
+  const Engine& engine = process->engine();
+  next_getenv = engine.redirect("getenv", get_variable);
+  next_connect = engine.redirect("connect", connect_socket);
+  next_sendmsg = engine.redirect("sendmsg", send_request);
+  next_recv = engine.redirect("recv", receive_reply);
+  next_close = engine.redirect("close", close_descriptor);
+  engine.redirect("sigprocmask", change_mask);
+}
+
+}  // namespace larch::gtm

@@ -1,0 +1,1 @@
+larch_library(gtm_setup larch_tree larch_base)

@@ -1,0 +1,82 @@
+#include "gtm/setup/installation.h"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <glob.h>
+#include <spawn.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include "base/file.h"
+
+namespace larch::gtm {
+namespace {
+
+namespace fs = std::filesystem;
+
+fs::path find_gtm(fs::path folder) {
+  if (folder.empty()) {
+    glob_t found{};
+    if (::glob("/usr/lib/*/fis-gtm/V*/mumps", 0, nullptr, &found) == 0) {
+      folder = fs::path(found.gl_pathv[found.gl_pathc - 1]).parent_path();
+    }
+    ::globfree(&found);
+  }
+  if (folder.empty() || !fs::exists(folder / "mumps")) {
+    throw std::runtime_error("can't find GT.M: install fis-gtm, or give the folder of `mumps` as --gtm-dist");
+  }
+  return fs::absolute(folder);
+}
+
+std::vector<char*> pointers_to(std::vector<std::string>& texts) {
+  std::vector<char*> pointers;
+  pointers.reserve(texts.size() + 1);
+  for (std::string& text : texts) pointers.push_back(text.data());
+  pointers.push_back(nullptr);
+  return pointers;
+}
+
+}  // namespace
+
+Installation::Installation(fs::path folder, fs::path workplace)
+    : folder_(find_gtm(std::move(folder))),
+      home_(fs::canonical(folder_ / "mumps").parent_path()),
+      workplace_(std::move(workplace)) {}
+
+fs::path Installation::routines(bool utf8) const {
+  fs::path folder = utf8 ? home_ / "utf8" : home_;
+  if (!fs::exists(folder)) throw std::runtime_error("gtm_chset is UTF-8, but this GT.M has no folder `utf8`");
+  for (const char* library : {"libyottadbutil.so", "libgtmutil.so"}) {
+    if (fs::exists(folder / library)) return folder / library;
+  }
+  return folder;
+}
+
+void Installation::run(std::vector<std::string> command, Environment environment, const std::string& input,
+                       const fs::path& product) const {
+  const fs::path script = workplace_ / "input";
+  const fs::path log = workplace_ / "log";
+  replace_file(script, input);
+  command.front() = home_ / command.front();
+  environment.insert({{"gtm_dist", home_}, {"gtmroutines", ". " + routines(false).string()}});
+  std::vector<std::string> variables;
+  for (const auto& [name, value] : environment) variables.push_back(fmt::format("{}={}", name, value));
+
+  posix_spawn_file_actions_t files;
+  posix_spawn_file_actions_init(&files);
+  posix_spawn_file_actions_addopen(&files, STDIN_FILENO, script.c_str(), O_RDONLY, 0);
+  posix_spawn_file_actions_addopen(&files, STDOUT_FILENO, log.c_str(), O_WRONLY | O_CREAT | O_APPEND, 0666);
+  posix_spawn_file_actions_adddup2(&files, STDOUT_FILENO, STDERR_FILENO);
+  posix_spawn_file_actions_addchdir_np(&files, workplace_.c_str());
+  pid_t child = 0;
+  const int error = posix_spawn(&child, command.front().c_str(), &files, nullptr, pointers_to(command).data(),
+                                pointers_to(variables).data());
+  posix_spawn_file_actions_destroy(&files);
+  if (error != 0) throw std::system_error(error, std::generic_category(), "can't run " + command.front());
+  int status = 0;
+  if (::waitpid(child, &status, 0) != child || status != 0 || !fs::exists(product)) {
+    throw std::runtime_error(fmt::format("{} failed; its output is in {}", command.front(), log.string()));
+  }
+}
+
+}  // namespace larch::gtm

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "gtm/setup/settings.h"
+
+namespace larch::gtm {
+
+// An installed GT.M, whose tools it runs. Everything throws std::runtime_error.
+class Installation {
+ public:
+  // An empty `folder` means Debian's package. The tools' input and output are kept in `workplace`.
+  Installation(std::filesystem::path folder, std::filesystem::path workplace);
+
+  const std::filesystem::path& folder() const { return folder_; }
+  const std::filesystem::path& workplace() const { return workplace_; }
+  // Where GT.M's own utility routines are.
+  std::filesystem::path routines(bool utf8) const;
+
+  // Runs a tool, always in M mode. It may exit 0 after failing, so it is judged by whether `product` exists.
+  void run(std::vector<std::string> command, Environment environment, const std::string& input,
+           const std::filesystem::path& product) const;
+
+ private:
+  std::filesystem::path folder_;
+  std::filesystem::path home_;  // Of `mumps` itself. The folder `utf8` has only a link to it.
+  std::filesystem::path workplace_;
+};
+
+}  // namespace larch::gtm

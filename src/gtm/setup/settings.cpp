@@ -1,0 +1,60 @@
+#include "gtm/setup/settings.h"
+
+#include <fmt/format.h>
+
+#include <cstdlib>
+#include <sstream>
+
+namespace larch::gtm {
+namespace {
+
+std::string variable(const char* name) {
+  const char* value = std::getenv(name);  // NOLINT(concurrency-mt-unsafe)
+  if (value == nullptr)
+    throw std::runtime_error(fmt::format("{} is not set: run `larch gtm-env` again", name));
+  return value;
+}
+
+std::string joined(const std::vector<std::string>& names) { return fmt::format("{}", fmt::join(names, ",")); }
+
+std::vector<std::string> split(const std::string& list) {
+  std::vector<std::string> names;
+  std::istringstream rest(list);
+  for (std::string name; std::getline(rest, name, ',');) names.push_back(name);
+  return names;
+}
+
+}  // namespace
+
+std::string Layout::text() const {
+  return fmt::format("{} {} {} {}", build, transaction_level, out_of_time, job);
+}
+
+Layout Layout::parse(const std::string& text) {
+  Layout layout;
+  if (!(std::istringstream(text) >> layout.build >> layout.transaction_level >> layout.out_of_time >>
+        layout.job))
+    throw std::runtime_error("GT.M's layout is not known: run `larch gtm-env` again");
+  return layout;
+}
+
+// Every variable is always set, so that none is left over from an earlier `eval`.
+Environment Settings::environment() const {
+  return {{"larch_gtm_folder", folder},
+          {"larch_gtm_agent", agent},
+          {"larch_gtm_layout", layout.text()},
+          {"larch_gtm_databases", joined(databases)},
+          {"larch_gtm_local", joined(local_globals)},
+          {"larch_gtm_transactions", ignore_transactions ? "ignore" : "refuse"}};
+}
+
+Settings Settings::from_environment() {
+  return {.folder = variable("larch_gtm_folder"),
+          .agent = variable("larch_gtm_agent"),
+          .layout = Layout::parse(variable("larch_gtm_layout")),
+          .databases = split(variable("larch_gtm_databases")),
+          .local_globals = split(variable("larch_gtm_local")),
+          .ignore_transactions = variable("larch_gtm_transactions") == "ignore"};
+}
+
+}  // namespace larch::gtm

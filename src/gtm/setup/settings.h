@@ -1,0 +1,43 @@
+#pragma once
+
+#include <cstddef>
+#include <filesystem>
+#include <map>
+#include <string>
+#include <string_view>
+#include <vector>
+
+// What `larch gtm-env` tells the library in each M process, through the environment.
+namespace larch::gtm {
+
+using Environment = std::map<std::string, std::string>;
+
+// As the value of a GTCM_ variable, it means the library. It is no address, so a process without the library
+// fails at its first reference.
+inline constexpr std::string_view kInProcessAddress = "[]";
+inline constexpr std::string_view kJobsFile = "jobs";  // In the settings' folder.
+
+// Where one build of GT.M keeps what the library must see, as offsets into its variables.
+struct Layout {
+  std::string build;
+  size_t transaction_level = 0;  // The low byte of $TLEVEL.
+  size_t out_of_time = 0;        // A byte that is set once the timeout of the present LOCK has passed.
+  size_t job = 0;                // The value of $JOB.
+
+  std::string text() const;
+  static Layout parse(const std::string& text);  // Throws std::runtime_error.
+};
+
+struct Settings {
+  std::filesystem::path folder;
+  std::filesystem::path agent;
+  Layout layout;
+  std::vector<std::string> databases;      // The file names that mean Larch in a global directory.
+  std::vector<std::string> local_globals;  // Names, each of which may end in `*`.
+  bool ignore_transactions = false;
+
+  Environment environment() const;
+  static Settings from_environment();  // Throws std::runtime_error.
+};
+
+}  // namespace larch::gtm

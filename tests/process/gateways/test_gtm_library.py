@@ -1,0 +1,253 @@
+"""Unmodified GT.M processes, with Larch's session inside each."""
+
+import os
+import shutil
+import signal
+import subprocess
+from pathlib import Path
+
+import pytest
+
+import test_gnp
+from cluster import LARCH, larch, wait_for
+from gtm import Directory
+
+ALIVE = 'write $zgetjpi({},"ISPROCALIVE")'
+
+
+@pytest.fixture
+def cluster(make_cluster):
+    return make_cluster(agents=2)
+
+
+@pytest.fixture
+def make_directory(cluster, folder):
+    directories = []
+
+    def make(*options, agent=0, **variables):
+        way = ["--agent", cluster.agents[agent].socket, "--database", "/other.dat", *options]
+        directories.append(Directory(LARCH, way, folder / f"gtm {len(directories)}", variables))
+        return directories[-1]
+
+    yield make
+    for directory in directories:
+        directory.close()
+
+
+# What holds over a socket holds here too.
+twins = test_gnp.twins
+for name in ["random_programs_see_the_same_data_as_on_a_local_file",
+             "random_programs_get_the_same_locks_as_on_a_local_file",
+             "a_list_too_long_for_one_frame_is_locked_and_unlocked_whole",
+             "a_lock_that_times_out_in_one_region_keeps_nothing_in_the_others",
+             "a_lock_in_two_regions_ends_cleanly_if_an_outage_outlasts_its_timeout",
+             "releases_that_race_with_timeouts_leave_no_lock_behind",
+             "timed_locks_in_a_cycle_time_out_as_in_gtm",
+             "an_untimed_lock_in_a_cycle_raises_a_deadlock_after_10_seconds",
+             "a_counter_and_its_lock_survive_a_leader_kill",
+             "the_lease_ends_the_locks_of_killed_and_stopped_processes_but_not_of_quiet_ones",
+             "keys_of_the_greatest_length_are_walked_both_ways"]:
+    globals()[f"test_{name}"] = getattr(test_gnp, f"test_{name}")
+
+
+def await_waiter(cluster, name):
+    wait_for(lambda: len(cluster.listing("locks", name)) == 2)
+
+
+def test_a_timed_lock_waits_its_time_or_until_its_holder_halts(gtm):
+    holder, waiter = gtm.mumps(), gtm.mumps()
+    holder.run("lock +^PAT(7)")
+    assert waiter.run('set t=$zut lock +^PAT(7,"ORD"):.25 write $test,$zut-t>240000') == "01"
+    waiter.start("lock +^PAT:8 write $test")
+    assert not waiter.finished(within=0.3)
+    holder.halt()
+    assert waiter.result() == "1"
+
+
+def test_locks_with_tiny_timeouts_exclude_each_other_and_raise_no_error(gtm):
+    workers = [gtm.mumps() for _ in range(6)]
+    for worker in workers:
+        worker.start("set n=0 for  lock +^Q:.001 if  set ^N=$get(^N)+1,n=n+1 lock -^Q quit:n=40")
+    assert [worker.result() for worker in workers] == [""] * 6
+    assert workers[0].run("lock +^Q:0 write $test,^N") == "1240"
+
+
+def test_a_lock_that_waits_for_a_local_name_holds_nothing_meanwhile_and_keeps_its_timeout(gtm):
+    holder, waiter = gtm.mumps(), gtm.mumps()
+    holder.run("lock +^TMP")
+    waiter.start("lock +(^A,^TMP):4 write $test")
+    assert not waiter.finished(within=0.3)
+    assert holder.run("lock +^A:3 write $test lock -^TMP") == "1"
+    assert waiter.result() == "0"
+    holder.run("lock")
+    assert waiter.run("lock +(^A,^TMP):0 write $test") == "1"
+
+
+def test_an_interrupt_never_lets_a_waiting_lock_through(cluster, gtm):
+    holder, waiter = gtm.mumps(), gtm.mumps()
+    holder.run("lock +^A")
+    waiter.run('set $zinterrupt="set interrupts=$get(interrupts)+1"')
+    waiter.start('lock +^A write "granted"')
+    await_waiter(cluster, "^A")
+    waiter.process.send_signal(signal.SIGUSR1)
+    assert not waiter.finished(within=1)
+    holder.run("lock")
+    assert waiter.result() == "granted"
+    assert waiter.run("write interrupts") == "1"
+    assert holder.run("lock +^A:0 write $test") == "0"
+
+
+def test_a_storm_of_interrupts_changes_no_answer(gtm):
+    m = gtm.mumps()
+    m.run('set $zinterrupt="set interrupts=$increment(^I)",interrupts=0,^A=0')
+    m.start("for n=1:1 set ^A=n for i=1:1:200 write:^A'=n \"wrong\" if interrupts>200 goto done^done")
+    (gtm.folder / "done.m").write_text('done write "done" quit\n')
+    while not m.finished(within=0.001):
+        m.process.send_signal(signal.SIGUSR1)
+    assert m.result() == "done"
+
+
+def test_a_process_that_is_stopped_by_mupip_in_a_lock_wait_frees_its_locks_at_once(cluster, gtm, capfd):
+    holder, waiter = gtm.mumps(), gtm.mumps()
+    holder.run("lock +^A")
+    waiter.start("lock +^B,+^A")
+    await_waiter(cluster, "^A")
+    waiter.process.terminate()
+    waiter.process.wait(60)
+    assert holder.run("lock +^B:0 write $test") == "1"
+    assert len(cluster.listing("locks", "^A")) == 1
+    assert "%GTM-E-" not in capfd.readouterr().err
+
+
+@pytest.mark.parametrize("line", ["set ^A=2", "kill ^A", "zkill ^A", "set x=$increment(^A)", "merge ^A=new",
+                                  "lock +^B", "lock +^B:0", "lock ^B", "lock", "lock -^A", "zallocate ^B"])
+def test_a_transaction_is_refused_and_changes_nothing(gtm, line):
+    m, rival = gtm.mumps(), gtm.mumps()
+    m.run("set ^A=1,new=2 lock +^A")
+    assert "after TSTART" in m.run(f"tstart  tstart  set x=^A {line}")
+    assert m.run("trollback:$tlevel  write ^A") == "1"
+    assert rival.run("lock +^A:0 write $test lock +^B:0 write $test lock") == "01"
+    assert m.run("set ^A=3 lock  lock +^C:0 write $test,^A") == "13"
+    assert rival.run("lock +(^A,^B):0 write $test") == "1"
+
+
+def test_a_transaction_may_read_larch_and_change_local_globals(gtm):
+    assert gtm.mumps().run("set ^A=1,^TMP=0 tstart  set ^TMP=^A write ^TMP trollback  write ^TMP") == "10"
+
+
+def test_transactions_can_be_ignored(make_directory):
+    m = make_directory("--ignore-transactions").mumps()
+    assert m.run("tstart  lock +^A set ^A=1 trollback  write ^A") == "1"
+
+
+def test_two_machines_with_the_same_process_id_have_different_jobs(make_directory):
+    contain = ["unshare", "--user", "--map-current-user", "--pid", "--fork", "--kill-child"]
+    first, second = (make_directory(agent=agent).mumps(through=contain) for agent in (0, 1))
+    first.run('set ^XUTL("XQ",$job,"DUZ")="first"')
+    second.run('set ^XUTL("XQ",$job,"DUZ")="second"')
+    assert first.run('write ^XUTL("XQ",$job,"DUZ")') == "first"
+    job = first.run("write $job")
+    assert second.run(ALIVE.format(job)) == "1"
+    assert second.run(f"write $zsigproc({job},0)") == "1"  # EPERM
+    first.halt()
+    assert second.run(ALIVE.format(job)) == "0"
+
+
+def test_job_starts_a_process_whose_number_its_parent_knows(gtm):
+    (gtm.folder / "child.m").write_text(
+        'child(parent) set $zinterrupt="set ^POKED=$job"\n'
+        ' set ^CHILD(parent)=$job_$zgetjpi(parent,"ISPROCALIVE")\n'
+        " lock +^GATE\n quit\n"
+        "brief quit\n")
+    m = gtm.mumps()
+    child = m.run("lock +^GATE job child^child($job) write $zjob")
+    assert len(child) == 8 and m.run(ALIVE.format("$zjob")) == "1"
+    wait_for(lambda: m.run("write $get(^CHILD($job))") == child + "1")
+    assert m.run("write $zsigproc($zjob,10) lock") == "0"
+    wait_for(lambda: m.run(ALIVE.format("$zjob")) == "0")
+    assert m.run("write ^POKED") == child
+    assert m.run("for i=1:1:10 job brief^child write $length($zjob)") == "8" * 10
+    assert "JOBFAIL" in m.run('job brief^child:(default="/absent")')
+    assert m.run(ALIVE.format("$job") + ",$zgetjpi(1,\"ISPROCALIVE\")") == "11"
+
+
+def test_children_get_neither_the_session_nor_its_descriptors(gtm):
+    m, rival = gtm.mumps(), gtm.mumps()
+    m.run("lock +^A set ^A=1")
+    m.run('zsystem "ls -l /proc/$$/fd >held; grep -c larch-gtm /proc/$$/maps >loaded"')
+    m.run('zsystem "grep SigBlk /proc/self/status >mask"')
+    held = (gtm.folder / "held").read_text()
+    assert not any(ours in held for ours in ["anon_inode", "memfd", "jobs"]), held
+    assert held.count("socket:") <= 1, held  # GT.M's own, which is connected to nothing.
+    assert (gtm.folder / "loaded").read_text() == "0\n"
+    assert int((gtm.folder / "mask").read_text().split()[1], 16) == 0
+    m.run('open "p":(command="echo 1234")::"pipe" use "p" read x#4 close "p" use $principal')
+    assert m.run("write x") == "1234"
+    assert m.run("set ^A=2 write ^A") == "2"
+    assert rival.run("lock +^A:0 write $test") == "0"
+
+
+@pytest.mark.parametrize("end", ["stop", "kill"])
+def test_an_agents_restart_costs_only_a_delay(cluster, make_directory, end):
+    counter, rival = make_directory().mumps(), make_directory(agent=1).mumps()
+    counter.run("lock +^COUNT")
+    counter.start('for i=1:1 set n=$increment(^COUNT) write:n\'=i "wrong" if n\'=i!$data(^STOP) write i quit')
+    for _ in range(3):
+        before = int(rival.run("write +$get(^COUNT)"))
+        wait_for(lambda: int(rival.run("write +$get(^COUNT)")) > before + 20)
+        getattr(cluster.agents[0], end)()
+        cluster.agents[0].start()
+    rival.run("set ^STOP=1")
+    assert counter.result() == rival.run("write ^COUNT")
+    assert rival.run("lock +^COUNT:0 write $test") == "0"
+    assert counter.run("set ^A=1 lock") == ""
+
+
+def test_a_process_waits_for_an_absent_agent(cluster, gtm):
+    cluster.agents[0].stop()
+    m = gtm.mumps()
+    m.start("write $data(^A)")
+    assert not m.finished(within=0.5)
+    cluster.agents[0].start()
+    assert m.result() == "0"
+
+
+def test_another_machines_write_is_seen_at_once_by_a_reader_with_a_copy(make_directory):
+    reader, writer = make_directory().mumps(), make_directory(agent=1).mumps()
+    for value in range(30):
+        writer.run(f"set ^DD(1,{value})={value}")
+        assert reader.run('for i=1:1:50 write ^DD(1,$order(^DD(1,""),-1))') == f"{value}" * 50
+
+
+def test_another_database_is_refused(gtm):
+    gtm.add_remote_region("Other", file="/second.dat")
+    m = gtm.mumps()
+    assert "/second.dat" in m.run("set ^Other=1")
+    assert m.run("set ^A=1") == ""
+
+
+@pytest.mark.parametrize("subfolder", ["", "utf8"])
+def test_utf8_mode(cluster, gtm, make_directory, subfolder):
+    icu = sorted(Path("/usr/lib").glob("*/libicuio.so.*.*"))[-1].name.removeprefix("libicuio.so.")
+    m = make_directory(gtm_chset="UTF-8", LC_ALL="C.utf8", gtm_icu_version=icu,
+                       gtm_dist=os.path.join(gtm.environment["gtm_dist"], subfolder)).mumps()
+    assert m.run('set ^A($char(955))=$char(8364) write $length(^A($char(955))),$$FUNC^%DH(255,2)') == "1FF"
+    assert cluster.client("get", '^A("λ")') == "€"
+
+
+@pytest.mark.parametrize("variable, value, complaint", [
+    ("larch_gtm_layout", "0badc0de 1 2 8", "run that again"),
+    ("larch_gtm_library", "/absent.so", "/absent.so"),
+    ("LD_PRELOAD", "", "NETDBOPNERR")])
+def test_a_broken_environment_fails_clearly(gtm, variable, value, complaint):
+    failed = subprocess.run([gtm.environment["gtm_dist"] + "/mumps", "-run", "%XCMD", "set ^A=1"],
+                            env={**gtm.environment, variable: value}, capture_output=True, text=True)
+    assert failed.returncode != 0 and complaint in failed.stdout + failed.stderr
+
+
+def test_gtm_env_needs_one_way_to_the_agent_and_its_library(folder):
+    for options in [[], ["--agent", "a", "--gnp", 1], ["--agent", ""], ["--gnp", 1, "--ignore-transactions"]]:
+        assert larch("gtm-env", *options, folder / "gtm", check=False).returncode != 0
+    alone = shutil.copy(LARCH, folder)
+    refused = larch("gtm-env", "--agent", "a", folder / "gtm", program=alone, check=False)
+    assert "liblarch-gtm.so" in refused.stderr
