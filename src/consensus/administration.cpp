@@ -6,6 +6,8 @@
 namespace larch::consensus {
 namespace {
 
+constexpr unsigned kMostDoublingsOfPatience = 6;
+
 Membership with_member(Membership membership, const Member& member) {
   std::erase_if(membership.members, [&](const Member& other) { return other.id == member.id; });
   membership.members.push_back(member);
@@ -136,7 +138,22 @@ bool Node::continue_transfer(Leader& leader) {
   return true;
 }
 
+// Without a lease it can answer no read, yet its heartbeats keep the others from standing.
+bool Node::is_too_far_to_lead(Leader& leader) {
+  if (leader.lease > now_) leaseless_terms_ = 0;
+  if (leader.lease > now_ || !hears_verified_quorum(leader)) {
+    leader.lease_missed_since = kNever;
+    return false;
+  }
+  leader.lease_missed_since = std::min(leader.lease_missed_since, now_);
+  if (!due(leader.lease_missed_since + options_.lease_patience * (1U << leaseless_terms_))) return false;
+  leaseless_terms_ = std::min(leaseless_terms_ + 1, kMostDoublingsOfPatience);
+  gave_way_at_ = now_;
+  return true;
+}
+
 bool Node::stays_in_office(Leader& leader) {
+  if (is_too_far_to_lead(leader)) return false;
   if (due(quorum_lost_at(leader, log_.membership()))) return false;
   return own_seat() != nullptr && !disk_stalled() && continue_transfer(leader);
 }

@@ -30,7 +30,7 @@ void Node::run_election_timer() {
   stand_at_ = now_ + options_.election_retry + up_to(options_.election_retry);
   due(stand_at_);
   if (auto* follower = std::get_if<Follower>(&role_)) follower->leader = {};
-  if (may_stand()) start_poll();
+  if (may_stand() && now_ >= gave_way_at_ + options_.lease_patience) start_poll();
 }
 
 void Node::start_poll() {

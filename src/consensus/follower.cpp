@@ -17,19 +17,31 @@ bool well_formed(const Append& append, Term term) {
 
 }  // namespace
 
-void Node::on(const Message& message, const Append& append) {
-  if (message.term < term()) return send(message.from, VoteReply{});  // Only to tell it our term.
-  if (leading() != nullptr || !well_formed(append, term())) return;
+// Makes the promise that the sender's lease rests on. Null if the sender doesn't lead.
+Follower* Node::follow(const Message& message, Duration sent) {
+  if (message.term < term()) send(message.from, VoteReply{});  // Only to tell it our term.
+  if (message.term < term() || leading() != nullptr) return nullptr;
   if (std::holds_alternative<Candidate>(role_)) step_down();
 
   auto& follower = std::get<Follower>(role_);
   follower.leader = message.from;
-  follower.latest_sent = std::max(follower.latest_sent, append.sent);
+  follower.latest_sent = std::max(follower.latest_sent, sent);
   promised_until_ = now_ + options_.election_timeout;
   leases_end_ = now_ + lengthened_for_drift(options_.lease);
   postpone_standing();
   poll_.reset();
   failed_elections_ = 0;
+  return &follower;
+}
+
+void Node::on(const Message& message, const Beat& beat) {
+  if (Follower* follower = follow(message, beat.sent)) follower->reply_due = now_;
+}
+
+void Node::on(const Message& message, const Append& append) {
+  Follower* const following = well_formed(append, term()) ? follow(message, append.sent) : nullptr;
+  if (following == nullptr) return;
+  Follower& follower = *following;
 
   if (contradicts_commit(append.previous, append.commit)) return;
   if (!log_.contains(append.previous)) return refuse(message, append, follower);

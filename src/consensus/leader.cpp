@@ -73,6 +73,7 @@ void Node::on(const Message& message, const AppendReply& reply) {
   }
   progress.nonce = message.nonce;
   progress.last_reply = now_;
+  progress.beat_due = std::max(progress.beat_due, Instant(reply.sent) + 2 * options_.heartbeat);
   progress.short_of_space = reply.short_of_space;
   progress.unanswered_since = kNever;
   progress.accepted = std::max(progress.accepted, reply.accepted);
@@ -127,6 +128,13 @@ void Node::extend_lease(Leader& leader) {
   leader.lease = std::max(leader.lease, from + options_.lease);
   promised_until_ = std::max(promised_until_, leader.lease);
   leases_end_ = std::max(leases_end_, leader.lease);
+}
+
+bool Node::hears_verified_quorum(const Leader& leader) const {
+  const Instant heard = reached_by_quorum(
+      log_.membership(), leader, kLongAgo, verified() ? now_ : kLongAgo,
+      [](const Progress& progress) { return progress.verified ? progress.last_reply : kLongAgo; });
+  return heard > now_ - options_.election_timeout;
 }
 
 bool Node::has_voucher(const Progress& progress) const {
@@ -186,6 +194,10 @@ void Node::replicate(Leader& leader, ServerId id, Progress& progress) {
   }
   if (progress.heartbeat_due <= now_) send_append(id, progress, {});
   due(progress.heartbeat_due);
+  if (due(std::max(progress.beat_due, leader.elected + 2 * options_.heartbeat))) {
+    send(id, Beat{now_.time_since_epoch()});
+    due(progress.beat_due = now_ + options_.heartbeat);
+  }
 }
 
 void Node::send_append(ServerId id, Progress& progress, std::vector<Entry> entries) {

@@ -54,6 +54,12 @@ struct Append {
   LARCH_OPEN_FIELDS(previous, entries, commit, sent, oldest, voucher)
 };
 
+// A heartbeat that says nothing of the log, so that it may pass entries which are slow to arrive.
+struct Beat {
+  Duration sent{};  // As in an Append.
+  LARCH_OPEN_FIELDS(sent)
+};
+
 struct Mismatch {
   Index refused;  // The Append's `previous`.
   EntryId hint;   // The follower's nearest entry that could still match.
@@ -62,7 +68,7 @@ struct Mismatch {
 struct AppendReply {
   Index accepted;   // The log matches the leader's up to here,
   Index synced;     // and is on disk up to here.
-  Duration sent{};  // The latest Append::sent heard. The follower votes for nobody for a while after it.
+  Duration sent{};  // The latest `sent` heard. The follower votes for nobody for a while after it.
   std::optional<Mismatch> mismatch;
   bool short_of_space = false;
   LARCH_OPEN_FIELDS(accepted, synced, sent, mismatch, short_of_space)
@@ -80,7 +86,7 @@ struct Message {
   Nonce nonce;
   Trust trust = Trust::verified;
   std::string address;  // The sender's, in requests: the receiver might not know it.
-  std::variant<Append, AppendReply, VoteRequest, VoteReply, TakeOver> body;
+  std::variant<Append, AppendReply, VoteRequest, VoteReply, TakeOver, Beat> body;
   LARCH_OPEN_FIELDS(from, to, term, nonce, trust, address, body)
 };
 

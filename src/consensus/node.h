@@ -36,6 +36,7 @@ struct Progress {
   Instant heartbeat_due = kLongAgo;
   Instant entries_sent = kLongAgo;
   Instant last_reply = kLongAgo;
+  Instant beat_due = kLongAgo;        // Unless something recent is answered first.
   Instant unanswered_since = kNever;  // The first message after that reply.
   AnswerTimer answers;
 
@@ -62,6 +63,7 @@ struct Leader {
   std::optional<Transfer> transfer;
   bool lease_given_up = false;
   Instant lease = kLongAgo;
+  Instant lease_missed_since = kNever;  // Although a quorum answers.
   Instant commits_from = kLongAgo;
   Duration append_gap{};
   Instant entries_sent = kLongAgo;  // To any follower.
@@ -179,6 +181,8 @@ class Node {
   // follower.cpp
   void on(const Message& message, const Append& append);
   bool contradicts_commit(EntryId theirs, Index their_commit);
+  void on(const Message& message, const Beat& beat);
+  Follower* follow(const Message& message, Duration sent);
   bool store_entries(const Append& append);
   void refuse(const Message& message, const Append& append, Follower& follower);
   void answer_leader(Follower& follower);
@@ -191,6 +195,7 @@ class Node {
   void advance_commit(Leader& leader);
   void extend_lease(Leader& leader);
   Instant quorum_lost_at(const Leader& leader, const Membership& membership) const;
+  bool hears_verified_quorum(const Leader& leader) const;
   bool has_voucher(const Progress& progress) const;
   Instant turn_of(const Leader& leader, const Progress& progress) const;
   void replicate(Leader& leader, ServerId id, Progress& progress);
@@ -203,6 +208,7 @@ class Node {
   void finish_changes(Leader& leader);
   void begin_transfer(Leader& leader, ServerId target);
   bool continue_transfer(Leader& leader);
+  bool is_too_far_to_lead(Leader& leader);
   bool stays_in_office(Leader& leader);
 
   // escrow.cpp
@@ -242,6 +248,8 @@ class Node {
   Instant stand_at_;
   std::optional<Tally> poll_;  // For the next term. An election for this one may still be open.
   unsigned failed_elections_ = 0;
+  unsigned leaseless_terms_ = 0;  // In a row, that this server gave up.
+  Instant gave_way_at_ = kLongAgo;
 
   Index commit_;
   Index delivered_;

@@ -49,6 +49,13 @@ std::string Node::role_name() const {
 std::string Node::advice(Instant now) const {
   if (disk_stalled())
     return "A write to the log has stalled. This server won't lead until it ends: check its disk.";
+  const bool misses_lease = leading() != nullptr && leading()->lease_missed_since < now - options_.lease;
+  if (misses_lease || (!leader() && gave_way_at_ > now - options_.lease_patience)) {
+    return fmt::format(
+        "The other servers' answers take over {} ms to reach this one, so as leader it can answer no read. "
+        "Check the network between them.",
+        options_.lease / 1ms);
+  }
   if (fetching_) return "This server is too far behind for the log, and is copying the leader's store.";
   if (leader() && verified() && short_of_space_) {
     return "This server's disk is nearly full. While a quorum needs it, the database can't grow: kill some "

@@ -104,9 +104,9 @@ void Peers::send(Instant now, const consensus::Message& message) {
   }
   dial(now, message.to, peer);
 
-  if (!send(message.to, wire::RaftFrame{codec::encode(message)})) return;
-  const bool expects_reply = std::holds_alternative<consensus::Append>(message.body) ||
-                             std::holds_alternative<consensus::VoteRequest>(message.body);
+  const bool appends = std::holds_alternative<consensus::Append>(message.body);
+  if (!send(message.to, wire::RaftFrame{codec::encode(message), appends})) return;
+  const bool expects_reply = appends || std::holds_alternative<consensus::VoteRequest>(message.body);
   if (expects_reply) peer.unanswered_since = std::min(peer.unanswered_since, now);
 }
 

@@ -95,6 +95,7 @@ Setup draw_setup(Random& random) {
 
   setup.weather.latency = random.spread(50us, 8ms);
   vary(random, setup.weather.byte_weight, {2000, 20'000});
+  vary(random, setup.weather.piece_bytes, {30, 60, 200});
   vary(random, setup.weather.delay_odds, {50, 500});
   vary(random, setup.weather.mischief_odds, {10, 100});
   setup.sync_time = random.spread(100us, 30ms);
