@@ -92,7 +92,6 @@ void Leader::on_request(Instant now, LinkId link, wire::Request&& request, Write
     const auto* lock = std::get_if<Lock>(&request.command);
     if (lock != nullptr && lines_.is_first(request.session.id)) gate_.on_locking(now, link, *lock);
   }
-  if (const auto rousing = lines_.take_rousing()) links_.send(rousing->link, rousing->message);
   if (room && grant_early(now, link, request, claim)) return;
   state::Input input{link, std::move(request)};
   if (room && gate_.submit(now, refusal.session, input, haste, claim)) return;
@@ -113,7 +112,7 @@ bool Leader::grant_early(Instant now, LinkId link, wire::Request& unlock, const 
   // commit.
   gate_.pass(now, {link, state::Handover{std::move(unlock), grant->reply.result.number}}, {}, claim,
              claim ? Haste::at_once : Haste::with_next);
-  lines_.on_early_grant(now, grant->reply);
+  lines_.on_reply(grant->reply);
   links_.send(grant->link, grant->reply);
   return true;
 }

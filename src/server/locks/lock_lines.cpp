@@ -5,8 +5,6 @@
 namespace larch::server {
 namespace {
 
-constexpr Duration kQuickTurn = 1ms;  // As long as a thread spins.
-
 const std::string* name_to_queue_for(const Command& command) {
   const auto* lock = std::get_if<Lock>(&command);
   if (lock == nullptr || lock->mode != LockMode::exclusive || lock->names.empty()) return nullptr;
@@ -27,12 +25,12 @@ bool LockLines::would_wait(const wire::Request& request) const {
   const std::string* name = name_to_queue_for(request.command);
   if (name == nullptr || std::get<Lock>(request.command).timeout == 0ms) return false;
   const auto line = lines_.find(*name);
-  return line != lines_.end() && line->second.sessions.front() != request.session.id;
+  return line != lines_.end() && line->second.front() != request.session.id;
 }
 
 bool LockLines::is_first(SessionId session) const {
   const auto member = members_.find(session);
-  return member != members_.end() && lines_.at(member->second.name).sessions.front() == session;
+  return member != members_.end() && lines_.at(member->second.name).front() == session;
 }
 
 void LockLines::on_request(const wire::Request& request) {
@@ -41,14 +39,12 @@ void LockLines::on_request(const wire::Request& request) {
   if (const std::string* name = name_to_queue_for(request.command)) {
     if (member != members_.end() && member->second.name == *name) return;
     leave(session);
-    std::list<SessionId>& line = lines_[*name].sessions;
-    members_[session] = {*name, line.insert(line.end(), session), request.route, request.number};
+    std::list<SessionId>& line = lines_[*name];
+    members_[session] = {*name, line.insert(line.end(), session), request.number};
   } else if (member != members_.end() && frees(request.command, member->second.name)) {
     // No range is leased while a write to it is unapplied, as one that is pipelined with its unlock may be.
     if (request.confirmed + 1 == request.number) return leave(session);
     member->second.leaves_with = request.number;
-  } else if (member != members_.end() && std::exchange(member->second.rouses_next, false)) {
-    rouse_next(member->second);
   }
 }
 
@@ -67,11 +63,11 @@ void LockLines::leave(SessionId session) {
   if (!left) return;
   let_go(left.mapped());
   const auto line = lines_.find(left.mapped().name);
-  line->second.sessions.erase(left.mapped().place);
-  if (line->second.sessions.empty()) {
+  line->second.erase(left.mapped().place);
+  if (line->second.empty()) {
     lines_.erase(line);
   } else {
-    let_go(members_.at(line->second.sessions.front()));
+    let_go(members_.at(line->second.front()));
   }
 }
 
@@ -79,30 +75,12 @@ bool LockLines::keeps(const wire::Reads& reads) const {
   if (!wire::is_for_lock(reads)) return false;
   const auto member = members_.find(reads.session.id);
   return member != members_.end() && !member->second.answered && !member->second.fetch &&
-         lines_.at(member->second.name).sessions.front() != reads.session.id;
+         lines_.at(member->second.name).front() != reads.session.id;
 }
 
 void LockLines::keep(Fetch fetch) {
   Member& member = members_.at(fetch.reads.session.id);
   member.fetch = std::move(fetch);
-}
-
-void LockLines::on_early_grant(Instant now, const wire::Reply& grant) {
-  on_reply(grant);
-  const auto holder = members_.find(grant.session);
-  if (holder == members_.end()) return;
-  holder->second.rouses_next =
-      now < std::exchange(lines_.at(holder->second.name).granted_at, now) + kQuickTurn;
-}
-
-// A refusal of reads that the client never sent, which every version of agent passes on and of client
-// ignores.
-void LockLines::rouse_next(const Member& holder) {
-  const auto place = std::next(holder.place);
-  if (place == lines_.at(holder.name).sessions.end()) return;
-  const Member& next = members_.at(*place);
-  if (next.fetch)
-    rousing_ = {next.fetch->link, wire::Answers{next.route, *place, next.fetch->reads.tag, Status::retry}};
 }
 
 void LockLines::let_go(Member& member) {

@@ -38,34 +38,21 @@ class LockLines {
   void keep(Fetch fetch);
   std::vector<Fetch> take_due() { return std::exchange(due_, {}); }
 
-  void on_early_grant(Instant now, const wire::Reply& grant);
-  // While a lock changes hands quickly, its holder's first request makes this a message for the next in line.
-  // That one's agent and client then spin through the commit, and needn't be woken for the grant.
-  std::optional<state::Outgoing> take_rousing() { return std::exchange(rousing_, {}); }
-
  private:
-  struct Line {
-    std::list<SessionId> sessions;
-    Instant granted_at;
-  };
   struct Member {
     std::string name;
     std::list<SessionId>::iterator place;
-    wire::Route route;
     RequestNumber joined_with;
     bool answered = false;
-    bool rouses_next = false;
     RequestNumber leaves_with;
     std::optional<Fetch> fetch;
   };
 
-  void rouse_next(const Member& holder);
   void let_go(Member& member);
 
   absl::flat_hash_map<SessionId, Member> members_;
-  absl::node_hash_map<std::string, Line> lines_;
+  absl::node_hash_map<std::string, std::list<SessionId>> lines_;
   std::vector<Fetch> due_;
-  std::optional<state::Outgoing> rousing_;
 };
 
 }  // namespace larch::server

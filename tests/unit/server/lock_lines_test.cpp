@@ -91,25 +91,6 @@ TEST_F(LockLinesTest, ASessionThatEndsOrIsRefusedLeavesItsLine) {
   EXPECT_FALSE(lock(4));
 }
 
-TEST_F(LockLinesTest, TheNextInLineIsRousedOnceAndOnlyWhileTurnsAreQuick) {
-  for (const uint64_t session : {1, 2, 3, 4, 5}) lock(session);
-  Instant now{1000s};
-  const auto roused_in_turn_of = [&](uint64_t holder, Duration last_turn) {
-    lines_.leave({holder - 1});
-    lines_.on_early_grant(now += last_turn, {{}, {holder}, numbers_[holder]});
-    std::vector<uint64_t> roused;
-    for (int write = 0; write < 2; ++write) {
-      lines_.on_request(next(holder, Update{Set{name_, "1"}}));
-      if (const auto each = lines_.take_rousing())
-        roused.push_back(std::get<wire::Answers>(each->message).session.value);
-    }
-    return roused;
-  };
-  EXPECT_THAT(roused_in_turn_of(2, 1s), IsEmpty());
-  EXPECT_THAT(roused_in_turn_of(3, 500us), ElementsAre(4));
-  EXPECT_THAT(roused_in_turn_of(4, 5ms), IsEmpty());
-}
-
 TEST_F(LockLinesTest, OnlyACallBehindAnotherSessionsWouldWait) {
   EXPECT_FALSE(lines_.would_wait(next(1, Lock{{name_}})));
   lock(1);
