@@ -51,6 +51,13 @@ groups:
         annotations:
           summary: Sessions are ending by expiry. Clients are dying, or can't reach the cluster.
 
+      - alert: LarchLeaderStarved
+        expr: rate(larch_stolen_seconds_total[2m]) > 0.5 and larch_is_leader == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The host of {{ $labels.instance }} keeps the leader's cores waiting. See the runbook on a busy host."
+
       - alert: LarchDiskFilling
         expr: >
           larch_disk_free_bytes < 0.15 * larch_disk_size_bytes

@@ -82,7 +82,7 @@ void Core::dispatch(Instant now, wire::ConnectionId connection, wire::Role peer,
   } else if (peer == wire::Role::agent && is_one_of<wire::Deposit>(message)) {
     keeper_.on_deposit(connection, std::get<wire::Deposit>(std::move(message)));
   } else if (peer == wire::Role::server &&
-             is_one_of<wire::RaftFrame, wire::Relayed, wire::PeerHello, wire::AdminReply>(message)) {
+             is_one_of<wire::RaftFrame, wire::Relayed, wire::PeerHello>(message)) {
     from_server(now, connection, std::move(message));
   } else if (call != nullptr && AdminDesk::permits(peer, call->verb)) {
     admin_.on_call(now, connection, std::move(*call), leader_.get());
@@ -101,8 +101,6 @@ void Core::from_server(Instant now, wire::ConnectionId connection, wire::Message
     follow_raft(now);
   } else if (const auto* relayed = std::get_if<wire::Relayed>(&message)) {
     on_relayed(now, connection, *relayed);
-  } else if (const auto* reply = std::get_if<wire::AdminReply>(&message)) {
-    survey_.on_reply(*reply);
   } else {
     peers_.on_hello(now, connection, std::get<wire::PeerHello>(message));
   }
@@ -170,7 +168,6 @@ void Core::follow_raft(Instant now) {
     log::info("leading term {}", raft_.term().value);
     ++counters_.terms_led;
     disk_watch_.on_new_term();
-    steal_watch_.on_new_term(now);
     leader_ = std::make_unique<Leader>(
         Leader::Parts{raft_, transport_, host_, sessions_, format_, options_, counters_}, now);
   }
@@ -198,16 +195,12 @@ void Core::feed_applier(Instant now) {
   }
 }
 
-void Core::watch_machine(Instant now) {
+void Core::watch_disk(Instant now) {
   if (!leader_) return;
   if (disk_watch_.poll(
           now, {raft_.last_index(), raft_.synced_index(), raft_.commit_index(), raft_.backlog_bytes()})) {
     log::warning("this server's syncs are far slower than its followers': handing over. Check its disk");
     hand_over(now);
-  } else if (const ServerId calmer = steal_watch_.poll(now, raft_, survey_)) {
-    log::warning("this machine's host is taking {}% of a core from it: handing over to server {}",
-                 steal_watch_.percent().value_or(0), calmer.value);
-    hand_over(now, calmer);
   }
 }
 
@@ -233,7 +226,7 @@ Instant Core::poll(Instant now) {
   follow_raft(now);
   feed_applier(now);
   Instant wake = leader_ ? leader_->poll(now) : kNever;
-  watch_machine(now);
+  watch_disk(now);
   const Index committed = raft_.commit_index();
   const bool could_propose = raft_.can_propose();
   const Leader* const led_by = leader_.get();
@@ -249,10 +242,9 @@ Instant Core::poll(Instant now) {
 }
 
 Health Core::health(Instant now) const {
-  return {raft_.self(), raft_.report(now),
-          applied_,     counters_,
-          counts_,      leader_ ? leader_->load() : Leader::Load{},
-          format_,      steal_watch_.percent()};
+  return {raft_.self(), raft_.report(now), applied_,
+          counters_,    counts_,           leader_ ? leader_->load() : Leader::Load{},
+          format_};
 }
 
 }  // namespace larch::server

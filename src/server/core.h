@@ -5,7 +5,6 @@
 
 #include "server/admin/admin_desk.h"
 #include "server/admin/disk_watch.h"
-#include "server/admin/steal_watch.h"
 #include "server/escrow/keeper.h"
 #include "server/herald.h"
 #include "server/leader/leader.h"
@@ -34,8 +33,6 @@ class Core final : public wire::Endpoint {
   void on_read(ReadJob&& job);
   void on_snapshot_installed(const Resumed& resumed);
   void on_snapshot_failed(Instant now) { raft_.on_snapshot_failed(now); }
-  // Each StealWatch::kSamplePeriod.
-  void on_stolen(Instant now, Duration in_all) { steal_watch_.on_sample(now, in_all); }
 
   // If this server leads, it starts to pass the lead on.
   void hand_over(Instant now, ServerId target = {});
@@ -51,7 +48,7 @@ class Core final : public wire::Endpoint {
   void follow_raft(Instant now);
   void publish_directory(Instant now);
   void feed_applier(Instant now);
-  void watch_machine(Instant now);
+  void watch_disk(Instant now);
   Instant carry_out(Instant now, consensus::Effects effects);
 
   consensus::Raft& raft_;
@@ -61,14 +58,12 @@ class Core final : public wire::Endpoint {
   Counters counters_;
   std::map<wire::ConnectionId, wire::Role> guests_;  // Every open connection but those with servers.
   Peers peers_;
-  Survey survey_{raft_, peers_};
   Relay relay_;
   AdminDesk admin_;
   SessionRoll sessions_;
   Keeper keeper_{raft_, transport_, sessions_, counters_, options_.cache_grace};
   std::unique_ptr<Leader> leader_;
   DiskWatch disk_watch_;
-  StealWatch steal_watch_;
   Herald herald_{raft_, transport_};
 
   Index applied_;

@@ -26,7 +26,6 @@ class Peers {
   void heard_from(ServerId id);
   // Dropped if there is no connection yet.
   void send(Instant now, const consensus::Message& message);
-  bool send(ServerId to, const wire::Message& message);
   Instant poll(Instant now);
 
  private:
@@ -51,6 +50,7 @@ class Peers {
         0;  // In a row. Each doubles the patience, so that a slow link still gets its bytes through.
   };
 
+  bool send(ServerId to, const wire::Message& message);
   void dial(Instant now, ServerId id, Peer& peer);
   void hang_up(Peer& peer);
   void greet(const Peer& peer, wire::ConnectionId connection);

@@ -12,7 +12,7 @@ std::vector<Health::Figure> Health::figures() const {
     ++voters;
     slowest = std::min(slowest, peer.match);
   }
-  std::vector<Figure> figures{
+  return {
       {"reads_total", "Reads answered as leader.", counters.reads},
       {"requests_total", "Writes and lock calls received as leader.", counters.requests},
       {"refusals_total", "Messages refused as retryable because of load.", counters.refusals},
@@ -61,12 +61,6 @@ std::vector<Health::Figure> Health::figures() const {
       {"voters", "Members that vote.", voters},
       {"slowest_voter_index", "On the leader, the last entry on every voter's disk.", slowest.value},
   };
-  if (stolen_percent) {
-    figures.push_back({"stolen_percent",
-                       "Of one core, how much this virtual machine's host keeps it waiting.",
-                       *stolen_percent});
-  }
-  return figures;
 }
 
 std::string Health::to_json() const {

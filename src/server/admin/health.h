@@ -1,6 +1,5 @@
 #pragma once
 
-#include <optional>
 #include <string_view>
 #include <vector>
 
@@ -23,7 +22,6 @@ struct Health {
   state::Counts counts;
   Leader::Load load;
   uint32_t format = 0;
-  std::optional<uint64_t> stolen_percent;
 
   std::vector<Figure> figures() const;
   std::string to_json() const;

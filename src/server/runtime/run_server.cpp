@@ -32,6 +32,8 @@ void collect(const Health& health, storage::DataFolder& folder, metrics::Page& p
     }
   }
   for (const auto& [name, value] : folder.store()->counters()) gauge("store_" + name, "From RocksDB.", value);
+  page.counter("stolen_seconds", "How long this virtual machine's host has kept its cores waiting.",
+               seconds_in(stolen_time()));
   const storage::DiskSpace space = folder.store()->space();
   gauge("disk_free_bytes", "Free space under the data folder.", space.free);
   gauge("disk_reserve_bytes", "With less free space than this, the database may not grow.", space.reserve());
@@ -76,7 +78,6 @@ void run_server(const config::Config& config, ServerId id) {
        .trouble = [&] { return trouble_in(core.health(BootClock::now())); },
        .tls = tls});
 
-  loop.every(StealWatch::kSamplePeriod, [&] { core.on_stolen(BootClock::now(), stolen_time()); });
   loop.on_signals({SIGINT, SIGTERM}, [&] {
     log::info("stopping");
     // A server that has just handed over stays until its successor is elected, as its vote may be needed.
