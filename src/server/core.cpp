@@ -169,7 +169,7 @@ void Core::follow_raft(Instant now) {
     ++counters_.terms_led;
     disk_watch_.on_new_term();
     leader_ = std::make_unique<Leader>(
-        Leader::Parts{raft_, transport_, host_, sessions_, format_, options_, counters_}, now);
+        Leader::Parts{raft_, transport_, host_, sessions_, options_, counters_}, format_, now);
   }
   publish_directory(now);
 }

@@ -24,7 +24,7 @@ class AdminDesk {
     wire::ConnectionId connection;
     uint64_t tag = 0;
     Term term;
-    uint64_t input = 0;
+    InputNumber input;
   };
 
   // Returns the reply's body, or nothing if the reply comes later. Throws Error.

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "server/coherence/subtree_index.h"
+#include "server/leader/input_number.h"
 
 namespace larch::server {
 
@@ -14,7 +15,7 @@ namespace larch::server {
 class RecentWrites {
  public:
   // Inputs' numbers must not fall. Returns the span's Home, which is costly to work out twice.
-  Home add(uint64_t input, Span span) {
+  Home add(InputNumber input, Span span) {
     const Home home = Home::of(span);
     const Serial serial = first_ + writes_.size();
     writes_.push_back({input, std::exchange(last_in_subtree_[subtree_slot(home)], serial),
@@ -22,13 +23,13 @@ class RecentWrites {
     return home;
   }
 
-  void forget_through(uint64_t input) {
+  void forget_through(InputNumber input) {
     for (; !writes_.empty() && writes_.front().input <= input; writes_.pop_front()) ++first_;
   }
 
   // Visits every write of a later input that overlaps the span, and a few that don't.
   template <class Visit>
-  void for_each_after(uint64_t input, const Span& span, const Visit& visit) const {
+  void for_each_after(InputNumber input, const Span& span, const Visit& visit) const {
     const auto follow = [&](Serial serial, const auto& previous) {
       while (serial >= first_ && writes_[serial - first_].input > input) {
         const Write& write = writes_[serial - first_];
@@ -51,7 +52,7 @@ class RecentWrites {
  private:
   using Serial = uint64_t;  // Counts writes, from 1.
   struct Write {
-    uint64_t input = 0;
+    InputNumber input;
     Serial previous_in_subtree = 0;
     Serial previous_in_global = 0;
     Span span;

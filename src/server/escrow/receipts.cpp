@@ -9,9 +9,20 @@ RequestNumber Receipts::last_sure(SessionId session) const {
   return told == told_.end() ? sessions_.used_by(session) : told->second.latest;
 }
 
+bool Receipts::on_request(const wire::Request& request) {
+  if (!wire::suits_escrow(request)) return false;
+  policy_.count_request();
+  return true;
+}
+
+void Receipts::choose_escrow(Instant now) {
+  const bool pays = policy_.poll(now, {raft_.last_index(), raft_.synced_index(), raft_.commit_index()});
+  raft_.want_escrow(pays && proposer_.first_entry_applied());
+}
+
 void Receipts::on_added(LinkId link, const Claim& claim) {
   if (has_large_merges_ || proposer_.has_unapplied_merge()) return;
-  const Logged logged{proposer_.added_inputs(), link, claim};
+  const Logged logged{proposer_.last_added(), link, claim};
   const RequestNumber next = last_sure(claim.receipt.session) + 1;
   if (claim.receipt.number == next) unsynced_.push_back(logged);
   if (claim.receipt.number == next + 1) early_.push_back(logged);
@@ -19,7 +30,7 @@ void Receipts::on_added(LinkId link, const Claim& claim) {
 
 void Receipts::admit_those_no_longer_early() {
   std::erase_if(early_, [this](const Logged& logged) {
-    if (logged.input <= proposer_.applied_inputs()) return true;
+    if (logged.input <= proposer_.last_applied()) return true;
     if (sessions_.used_by(logged.claim.receipt.session) + 1 != logged.claim.receipt.number) return false;
     unsynced_.insert(std::ranges::upper_bound(unsynced_, logged.input, {}, &Logged::input), logged);
     return true;
@@ -51,7 +62,7 @@ void Receipts::poll(Instant now) {
     for (const LinkId link : links_.all()) announce_to(now, link);
   }
   if (unsynced_.empty()) return;
-  const uint64_t synced = proposer_.inputs_through(raft_.synced_index());
+  const InputNumber synced = proposer_.last_through(raft_.synced_index());
   for (; !unsynced_.empty() && unsynced_.front().input <= synced; unsynced_.pop_front()) {
     const auto& [input, link, claim] = unsynced_.front();
     const wire::Receipt& receipt = claim.receipt;

@@ -5,6 +5,8 @@
 #include <deque>
 #include <vector>
 
+#include "server/escrow/claim.h"
+#include "server/escrow/escrow_switch.h"
 #include "server/leader/links.h"
 #include "server/leader/proposer.h"
 #include "server/session_roll.h"
@@ -15,35 +17,37 @@ namespace larch::server {
 // the log a later leader has to put it. docs/escrow.md says why each condition is needed.
 class Receipts {
  public:
-  // What an agent asked for with a request.
-  struct Claim {
-    EscrowId escrow;
-    wire::Receipt receipt;
-    bool frees_locks = false;
-  };
-
-  Receipts(const consensus::Raft& raft, const SessionRoll& sessions, const Proposer& proposer, Links& links,
-           Counters& counters)
-      : raft_(raft), sessions_(sessions), proposer_(proposer), links_(links), counters_(counters) {}
+  Receipts(consensus::Raft& raft, const SessionRoll& sessions, const Proposer& proposer, Links& links,
+           const Options& options, Counters& counters, Instant now)
+      : raft_(raft),
+        sessions_(sessions),
+        proposer_(proposer),
+        links_(links),
+        counters_(counters),
+        policy_(options, now) {}
 
   void on_attached(Instant now, LinkId link) {
     if (announced_) announce_to(now, link);
   }
+  // For every request, whether or not it came with a Claim. True if it may have a Receipt.
+  bool on_request(const wire::Request& request);
   // The request was the proposer's last input, and no unapplied write overlaps it.
   void on_added(LinkId link, const Claim& claim);
   // Each Reply of an Outcome, and then the rest of it. True if a Receipt went ahead of the Reply.
   bool on_reply(const wire::Reply& reply);
   void on_applied(const state::Outcome& outcome);
   void poll(Instant now);
+  // Has Raft open or close the escrow.
+  void choose_escrow(Instant now);
 
   // Callers may know of every input up to this one, so a read must not miss any.
-  uint64_t last_told() const { return last_told_; }
+  InputNumber last_told() const { return last_told_; }
   // Whether the calls before this one that are yet to apply are all sets, which its client knows to be done.
   bool follows_told_sets(const wire::Request& request) const;
 
  private:
   struct Logged {
-    uint64_t input = 0;
+    InputNumber input;
     LinkId link;
     Claim claim;
   };
@@ -57,17 +61,18 @@ class Receipts {
   void admit_those_no_longer_early();
   void announce_to(Instant now, LinkId link);
 
-  const consensus::Raft& raft_;
+  consensus::Raft& raft_;
   const SessionRoll& sessions_;
   const Proposer& proposer_;
   Links& links_;
   Counters& counters_;
+  EscrowSwitch policy_;
   EscrowId announced_;
   bool has_large_merges_ = true;
   std::vector<Logged> early_;  // Behind an unapplied call with no Receipt, as a lock that was granted early.
   std::deque<Logged> unsynced_;
   absl::flat_hash_map<SessionId, Told> told_;
-  uint64_t last_told_ = 0;
+  InputNumber last_told_;
 };
 
 }  // namespace larch::server

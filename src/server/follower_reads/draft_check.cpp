@@ -6,13 +6,13 @@
 
 namespace larch::server {
 
-void DraftCheck::on_applied(Instant now, Index index, uint64_t applied_inputs) {
-  if (!marks_.empty() && marks_.back().applied_inputs == applied_inputs) return;
-  gate_.begin_fill(applied_inputs);
-  marks_.push_back({index, applied_inputs, now});
+void DraftCheck::on_applied(Instant now, Index index, InputNumber last_applied) {
+  if (!marks_.empty() && marks_.back().last_applied == last_applied) return;
+  history_.pin(last_applied);
+  marks_.push_back({index, last_applied, now});
   const Duration kept = links_.relayed_count() > 0 ? options_.oldest_draft : Duration::zero();
   for (; marks_.size() > 1 && marks_[1].at + kept < now; marks_.pop_front()) {
-    gate_.end_fill(marks_.front().applied_inputs);
+    history_.unpin(marks_.front().last_applied);
   }
 }
 
@@ -20,8 +20,10 @@ bool DraftCheck::is_current(const wire::Draft& draft) const {
   const auto later = std::partition_point(marks_.begin(), marks_.end(),
                                           [&](const Mark& mark) { return mark.index <= draft.applied; });
   if (later == marks_.begin()) return false;
-  const uint64_t in_both = std::prev(planted(Bug::trust_follower) ? marks_.end() : later)->applied_inputs;
-  const auto untouched = [&](const Span& span) { return gate_.untouched(span, span.begin, in_both) == span; };
+  const InputNumber in_both = std::prev(planted(Bug::trust_follower) ? marks_.end() : later)->last_applied;
+  const auto untouched = [&](const Span& span) {
+    return history_.untouched(span, span.begin, in_both) == span;
+  };
   return (!draft.fill || untouched(draft.fill->span)) &&
          std::all_of(draft.seen.begin(), draft.seen.end(), untouched);
 }

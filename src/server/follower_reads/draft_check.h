@@ -2,7 +2,8 @@
 
 #include <deque>
 
-#include "server/coherence/write_gate.h"
+#include "server/coherence/write_history.h"
+#include "server/leader/links.h"
 
 namespace larch::server {
 
@@ -12,22 +13,22 @@ namespace larch::server {
 // through the gate after the earlier of the two. If none of those touches what the read saw, both agree.
 class DraftCheck {
  public:
-  DraftCheck(WriteGate& gate, const Links& links, const Options& options)
-      : gate_(gate), links_(links), options_(options) {}
+  DraftCheck(WriteHistory& history, const Links& links, const Options& options)
+      : history_(history), links_(links), options_(options) {}
 
   // For entries from this leader's first on.
-  void on_applied(Instant now, Index index, uint64_t applied_inputs);
+  void on_applied(Instant now, Index index, InputNumber last_applied);
   bool is_current(const wire::Draft& draft) const;
 
  private:
-  // The gate remembers every write after each of these.
+  // The history remembers every write after each of these.
   struct Mark {
     Index index;
-    uint64_t applied_inputs = 0;
+    InputNumber last_applied;
     Instant at;
   };
 
-  WriteGate& gate_;
+  WriteHistory& history_;
   const Links& links_;
   const Options& options_;
   std::deque<Mark> marks_;

@@ -1,17 +1,19 @@
 #pragma once
 
-#include <deque>
+#include <optional>
 
 #include "server/applier.h"
-#include "server/escrow/escrow_switch.h"
-#include "server/locks/early_grants.h"
-#include "server/locks/lock_lines.h"
+#include "server/coherence/lease_grants.h"
+#include "server/leader/leadership_transfer.h"
+#include "server/leader/merge_driver.h"
+#include "server/leader/request_intake.h"
 #include "server/reads/read_service.h"
 #include "server/relay/spreader.h"
 
 namespace larch::server {
 
-// All that a server does for agents while it leads one term. None of it outlives the term.
+// Owns all that a server does for agents while it leads one term, and none of that outlives the term. Its own
+// job is only to hand each event to the right parts, in the right order.
 class Leader {
  public:
   struct Parts {
@@ -19,7 +21,6 @@ class Leader {
     wire::Transport& transport;
     Host& host;
     const SessionRoll& sessions;
-    const uint32_t& format;  // Of the state, as far as it has applied.
     const Options& options;
     Counters& counters;
   };
@@ -33,7 +34,8 @@ class Leader {
     bool crowded = false;
   };
 
-  Leader(const Parts& parts, Instant now);
+  // `format` is the state's, as far as it has applied.
+  Leader(const Parts& parts, uint32_t format, Instant now);
   Leader(const Leader&) = delete;
   Leader& operator=(const Leader&) = delete;
 
@@ -46,11 +48,10 @@ class Leader {
   Instant poll(Instant now);
 
   // Logs an operator's input. It has been applied once has_applied(the result).
-  uint64_t order(Instant now, const state::Input& input);
-  bool has_applied(uint64_t input) const { return proposer_.applied_inputs() >= input; }
+  InputNumber order(Instant now, const state::Input& input) { return proposer_.add(now, input); }
+  bool has_applied(InputNumber input) const { return proposer_.has_applied(input); }
 
-  // Takes back every cache lease, so that the next leader need not wait them out, and then passes on the
-  // lead. It can't be undone: if the target doesn't take over, another server will.
+  // It can't be undone: if the target doesn't take over, another server will.
   void hand_over(Instant now, ServerId target);
   void detach_all();
 
@@ -62,54 +63,38 @@ class Leader {
   }
 
  private:
-  struct Handover {
-    ServerId target;
-    Instant began;
-    bool caches_clear = false;
-  };
-
-  struct HeldHeartbeat {
-    LinkId link;
-    wire::Heartbeat heartbeat;
-    Instant until;
-  };
-
-  void on_request(Instant now, LinkId link, wire::Request&& request, WriteGate::Claim claim = {});
-  void send_outcome(Instant now, const state::Outgoing& outgoing);
-  bool grant_early(Instant now, LinkId link, wire::Request& unlock, const WriteGate::Claim& claim);
+  void on_attach(Instant now, Path path, const wire::Attach& attach);
+  void detach(Instant now, LinkId link, bool gave_up_ranges);
   void on_reads(LinkId link, wire::Reads&& reads);
   void on_draft(Instant now, LinkId link, wire::Draft&& draft);
-  bool has_room_for_reply(Instant now, const wire::Request& request);
-  void on_open(Instant now, LinkId link, wire::Open&& open);
-  void on_heartbeat(Instant now, LinkId link, const wire::Heartbeat& heartbeat);
-  bool can_give_leases(Instant now) const;
-  void answer_heartbeat(Instant now, LinkId link, const wire::Heartbeat& heartbeat);
-  Instant answer_held_heartbeats(Instant now);
-  void detach(Instant now, LinkId link, bool gave_up_ranges);
+  void send_outcome(Instant now, const state::Outgoing& outgoing);
   void save_packets_if_crowded();
-  Instant step_merges(Instant now);
-  void continue_handover(Instant now, Handover& handover);
 
   const Parts parts_;
   const Term term_;
   Links links_;
-  RangeLeases leases_;
   Proposer proposer_;
-  Receipts receipts_;
+  MergeDriver merges_{proposer_, parts_.options};
+  // Coherence of agents' caches.
+  RangeLeases leases_;
+  LeaseGrants lease_grants_;
+  WriteHistory history_{proposer_};
   WriteGate gate_;
-  ReadService reads_;
-  LockLines lines_;
+  EarlyRecalls early_recalls_{leases_};
+  // Answers ahead of the commit.
+  Receipts receipts_;
   EarlyGrants early_grants_{proposer_, receipts_};
+  LockLines lines_;
+  // Requests and reads.
+  RequestIntake intake_;
+  ReadService reads_;
+  // Agents that go through followers.
   CommitTimer commits_;
   Lifelines lifelines_;
   Spreader spreader_;
-  EscrowSwitch escrow_switch_;
+
   Index applied_;
-  uint64_t merge_step_ = 0;  // The last one's input number.
-  Duration merge_pause_{};
-  Instant next_merge_step_;
-  std::optional<Handover> handover_;
-  std::deque<HeldHeartbeat> held_heartbeats_;
+  std::optional<LeadershipTransfer> transfer_;
 };
 
 }  // namespace larch::server

@@ -24,7 +24,7 @@ bool Proposer::has_room(size_t share) const {
          raft_.backlog_bytes() < share * options_.max_unapplied_bytes;
 }
 
-uint64_t Proposer::add(Instant now, const state::Input& input, Haste haste) {
+InputNumber Proposer::add(Instant now, const state::Input& input, Haste haste) {
   const size_t before = gathered_.encoded.size();
   codec::Encoder(gathered_.encoded).put(input);
   ++gathered_.inputs;
@@ -70,7 +70,7 @@ void Proposer::propose(Instant now, const Batch& batch) {
 
   proposed_.index = raft_.propose(
       consensus::Payload(state::Entry::encode(elapsed, caches_clear_, batch.inputs, batch.encoded)));
-  proposed_.inputs += batch.inputs;
+  proposed_.inputs = proposed_.inputs + batch.inputs;
   proposed_.bytes += batch.encoded.size();
   proposed_.time += elapsed;
   proposed_.proposed_at = now;
@@ -112,7 +112,7 @@ void Proposer::on_applied(Instant now, Index index, std::optional<Duration> next
   next_lapse_ = next_lapse ? std::optional(applied_.time + *next_lapse) : std::nullopt;
 }
 
-uint64_t Proposer::inputs_through(Index index) const {
+InputNumber Proposer::last_through(Index index) const {
   const auto later = std::ranges::upper_bound(unapplied_, index, {}, &Totals::index);
   return later == unapplied_.begin() ? applied_.inputs : std::prev(later)->inputs;
 }

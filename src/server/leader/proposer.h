@@ -5,6 +5,7 @@
 
 #include "consensus/raft.h"
 #include "server/admin/counters.h"
+#include "server/leader/input_number.h"
 #include "server/options.h"
 #include "state/entry.h"
 
@@ -22,7 +23,7 @@ class Proposer {
   bool has_room(size_t share = 1) const;
   // Never drops it. While a leadership transfer stops the log it waits here, and if the transfer fails it is
   // logged then. So an input either applies under its number, or the term ends.
-  uint64_t add(Instant now, const state::Input& input, Haste haste = Haste::at_once);
+  InputNumber add(Instant now, const state::Input& input, Haste haste = Haste::at_once);
   // Whether an input that is added now goes into the very next entry.
   bool is_flowing() const { return raft_.can_propose() && full_batches_.empty(); }
   // Sets Entry::caches_clear, from the next entry on, and proposes that entry.
@@ -36,13 +37,13 @@ class Proposer {
   void on_applied(Instant now, Index index, std::optional<Duration> next_timeout,
                   std::optional<Duration> next_lapse);
 
-  // Inputs are numbered from 1 as they are added, and apply in that order.
-  uint64_t added_inputs() const { return added_.inputs; }
-  uint64_t applied_inputs() const { return applied_.inputs; }
+  InputNumber last_added() const { return added_.inputs; }
+  InputNumber last_applied() const { return applied_.inputs; }
+  bool has_applied(InputNumber input) const { return input <= applied_.inputs; }
   bool has_unapplied_cancel() const { return last_cancel_ > applied_.inputs; }
   bool has_unapplied_merge() const { return last_merge_ > applied_.inputs; }
-  // How many are in the entries up to that one, or have applied.
-  uint64_t inputs_through(Index index) const;
+  // The last input in the entries up to that one, or that has applied.
+  InputNumber last_through(Index index) const;
   // Cluster time since this term began.
   Duration proposed_time() const { return proposed_.time; }
   Duration applied_time() const { return applied_.time; }
@@ -55,7 +56,7 @@ class Proposer {
   // Running totals up to an entry.
   struct Totals {
     Index index;
-    uint64_t inputs = 0;
+    InputNumber inputs;
     uint64_t bytes = 0;
     Duration time{};
     Instant proposed_at;
@@ -81,8 +82,8 @@ class Proposer {
   Instant entry_wanted_at_ = kNever;
   Duration entry_gap_{};
   bool caches_clear_ = false;
-  uint64_t last_cancel_ = 0;  // These two are inputs' numbers.
-  uint64_t last_merge_ = 0;
+  InputNumber last_cancel_;
+  InputNumber last_merge_;
   Instant counted_until_;
   Totals added_;
   Totals proposed_;

@@ -33,7 +33,7 @@ std::optional<EarlyGrants::Grant> EarlyGrants::grant_for(const wire::Request& re
   if (heir == nullptr) return std::nullopt;
   // Each wait, and each input ahead of this one, may take a number first.
   const uint64_t fence = std::max(applied_fence_, last_told_fence_) + applied_waits_ +
-                         (proposer_.added_inputs() - proposer_.applied_inputs());
+                         (proposer_.last_added() - proposer_.last_applied());
   if (fence > applied_fence_ + state::kFencesSkippedEachTerm) return std::nullopt;
   last_told_fence_ = fence;
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/codec.h"
+#include "server/leader/input_number.h"
 #include "state/machine.h"
 
 namespace larch::server {
@@ -11,11 +12,11 @@ inline constexpr size_t kMaxFillBytes = 1 << 20;
 // One Reads message on its way through the reading threads.
 struct ReadJob {
   state::LinkId link;
-  uint64_t draft = 0;           // Its number, on a follower.
-  size_t bytes = 0;             // Of memory that `reads` takes, roughly.
-  uint64_t applied_inputs = 0;  // Of this leader, when the job began.
-  bool queued = false;          // It has been through the PageQueue.
-  size_t answer_bytes = 0;      // Of the results, without the fill.
+  uint64_t draft = 0;        // Its number, on a follower.
+  size_t bytes = 0;          // Of memory that `reads` takes, roughly.
+  InputNumber last_applied;  // Of this leader, when the job began.
+  bool queued = false;       // It has been through the PageQueue.
+  size_t answer_bytes = 0;   // Of the results, without the fill.
   size_t most_bytes = kMaxAnswerBytes;
   wire::Reads reads;
   wire::Answers answers;

@@ -25,13 +25,13 @@ void ReadService::submit(LinkId link, wire::Reads&& reads) {
 
 // Not only of the told writes themselves: all that the log has before one of them comes before it.
 bool ReadService::could_miss_told_write(const wire::Reads& reads) const {
-  if (parts_.receipts.last_told() <= parts_.proposer.applied_inputs() || planted(Bug::read_past_receipt))
+  if (parts_.receipts.last_told() <= parts_.proposer.last_applied() || planted(Bug::read_past_receipt))
     return false;
   // The last holder's writes would cut the range short.
-  if (wire::is_for_lock(reads) && parts_.gate.has_unapplied_write(reads.fill->bounds)) return true;
+  if (wire::is_for_lock(reads) && parts_.history.has_unapplied_write(reads.fill->bounds)) return true;
   return std::ranges::any_of(reads.reads, [this](const Read& read) {
     const Span span = span_within_reach(read);
-    return !span.empty() && parts_.gate.has_unapplied_write(span);
+    return !span.empty() && parts_.history.has_unapplied_write(span);
   });
 }
 
@@ -61,7 +61,7 @@ void ReadService::on_draft(Instant now, LinkId link, wire::Draft&& draft) {
 }
 
 void ReadService::on_applied(Instant now, Index index) {
-  if (parts_.proposer.first_entry_applied()) drafts_.on_applied(now, index, parts_.proposer.applied_inputs());
+  if (parts_.proposer.first_entry_applied()) drafts_.on_applied(now, index, parts_.proposer.last_applied());
 }
 
 void ReadService::refuse(LinkId link, const wire::Reads& reads, Status status) {
@@ -82,8 +82,8 @@ void ReadService::start_jobs() {
       continue;
     }
 
-    job.applied_inputs = parts_.proposer.applied_inputs();
-    if (job.reads.fill) parts_.gate.begin_fill(job.applied_inputs);
+    job.last_applied = parts_.proposer.last_applied();
+    if (job.reads.fill) parts_.history.pin(job.last_applied);
     parts_.counters.reads += job.reads.reads.size();
     jobs.push_back(std::move(job));
   }
@@ -101,7 +101,7 @@ void ReadService::poll(Instant now, Index applied) {
   }
 
   if (now < parts_.raft.lease_until() || planted(Bug::read_when_deposed)) answer_finished(now, applied);
-  for (; !parked_.empty() && parked_.front().awaited_input <= parts_.proposer.applied_inputs();
+  for (; !parked_.empty() && parked_.front().awaited_input <= parts_.proposer.last_applied();
        parked_.pop_front()) {
     line_up(std::move(parked_.front().job));
   }
@@ -127,7 +127,7 @@ void ReadService::answer_finished(Instant now, Index applied) {
       answer(now, job);
       sent += std::max(parts_.links.backlog(job.link), before) - before;
     }
-    if (job.reads.fill) parts_.gate.end_fill(job.applied_inputs);
+    if (job.reads.fill) parts_.history.unpin(job.last_applied);
     if (job.queued) pages_.on_answered(job.link);
     --outstanding_;
     outstanding_bytes_ -= job.bytes;
@@ -145,7 +145,7 @@ bool ReadService::is_large_and_out_of_turn(const ReadJob& job) const {
 
 // To keep the answer meanwhile would let every session hold a megabyte here.
 void ReadService::read_again_in_turn(ReadJob&& job) {
-  if (job.reads.fill) parts_.gate.end_fill(job.applied_inputs);
+  if (job.reads.fill) parts_.history.unpin(job.last_applied);
   pages_.add({.link = job.link, .bytes = job.bytes, .reads = std::move(job.reads)});
 }
 
@@ -171,7 +171,7 @@ void ReadService::answer(Instant now, ReadJob& job) {
 bool ReadService::grant_fill(ReadJob& job) {
   if (!job.answers.fill || !job.reads.fill || !may_lease(job.link, *job.answers.fill)) return false;
   wire::Fill& fill = *job.answers.fill;
-  const Span untouched = parts_.gate.untouched(fill.span, job.reads.fill->position, job.applied_inputs);
+  const Span untouched = parts_.history.untouched(fill.span, job.reads.fill->position, job.last_applied);
   if (untouched != fill.span) {
     if (untouched.empty() || fill.unchanged) return false;
     fill::cut_back(fill, untouched);

@@ -2,7 +2,9 @@
 
 #include <deque>
 
-#include "server/coherence/write_gate.h"
+#include "server/coherence/range_leases.h"
+#include "server/coherence/write_history.h"
+#include "server/escrow/receipts.h"
 #include "server/follower_reads/draft_check.h"
 #include "server/host.h"
 #include "server/reads/page_queue.h"
@@ -23,10 +25,11 @@ class ReadService {
     Links& links;
     RangeLeases& leases;
     Proposer& proposer;
-    WriteGate& gate;
+    WriteHistory& history;
     const Receipts& receipts;
   };
-  explicit ReadService(const Parts& parts) : parts_(parts), drafts_(parts.gate, parts.links, parts.options) {}
+  explicit ReadService(const Parts& parts)
+      : parts_(parts), drafts_(parts.history, parts.links, parts.options) {}
 
   void submit(LinkId link, wire::Reads&& reads);
   void on_draft(Instant now, LinkId link, wire::Draft&& draft);
@@ -44,7 +47,7 @@ class ReadService {
 
   struct Parked {
     ReadJob job;
-    uint64_t awaited_input = 0;
+    InputNumber awaited_input;
   };
 
   struct Sent {

@@ -21,7 +21,7 @@ class FailedTransfer : public Scenario {
   void expect_yes(const std::string& verb, uint64_t subject) {
     bool done = false;
     world().admin().give({verb, subject, Time::max(), [&done] { done = true; }});
-    run(200ms);
+    run(world().setup().raft.transfer_timeout + 20ms);
     keep_writing(*writer, 3s);
     ASSERT_TRUE(run_until([&done] { return done; }, 5s));
   }

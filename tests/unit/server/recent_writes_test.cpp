@@ -19,15 +19,15 @@ const std::vector<Span>& spans() {
 
 std::vector<Span> visited(const RecentWrites& writes, uint64_t after, const Span& span) {
   std::vector<Span> found;
-  writes.for_each_after(after, span, [&](const Span& write) { found.push_back(write); });
+  writes.for_each_after({after}, span, [&](const Span& write) { found.push_back(write); });
   return found;
 }
 
 TEST(RecentWrites, MissNoLaterWriteThatOverlaps) {
   RecentWrites writes;
-  for (size_t i = 0; i < spans().size(); ++i) writes.add(i + 1, spans()[i]);
+  for (size_t i = 0; i < spans().size(); ++i) writes.add({i + 1}, spans()[i]);
   for (size_t after = 0; after <= spans().size(); ++after) {
-    writes.forget_through(after / 2);
+    writes.forget_through({after / 2});
     for (const Span& read : spans()) {
       const std::vector<Span> found = visited(writes, after, read);
       for (size_t i = 0; i < spans().size(); ++i) {
@@ -41,7 +41,7 @@ TEST(RecentWrites, MissNoLaterWriteThatOverlaps) {
 TEST(RecentWrites, PassFewOfTheWritesToOtherCharts) {
   RecentWrites writes;
   for (int patient = 1; patient <= 10'000; ++patient)
-    writes.add(patient, Span::node(Key::of("PAT", patient, 0)));
+    writes.add({static_cast<uint64_t>(patient)}, Span::node(Key::of("PAT", patient, 0)));
   EXPECT_LT(visited(writes, 0, Span::subtree(Key::of("PAT", 7))).size(), 10);
   EXPECT_LT(visited(writes, 0, Span::subtree(Key::of("DD"))).size(), 10);
 }

@@ -5,22 +5,28 @@
 #include <bitset>
 #include <cstdint>
 
-#include "server/coherence/subtree_index.h"
+#include "server/coherence/range_leases.h"
 
 namespace larch::server {
 
-// Learns for each global whether a lock on one of its subtrees is followed by a write there. It affects only
+// Starts a write's recalls with the lock that comes before it, which takes a round trip out of a save. It
+// learns for each global whether a lock on one of its subtrees is followed by a write there. It affects only
 // speed, so a collision of hashes costs at most a recall too many or too few.
-class EditGuess {
+class EarlyRecalls {
  public:
-  // True if a write will probably follow. Never for a lock on a whole global.
-  bool on_lock(const Home& home) {
-    if (home.subtree == 0) return false;
+  explicit EarlyRecalls(RangeLeases& leases) : leases_(leases) {}
+
+  // The agent is about to be granted this lock. A lock on a whole global recalls nothing.
+  void on_locking(Instant now, LinkId link, const Lock& lock) {
+    if (lock.mode != LockMode::exclusive || lock.names.empty()) return;
+    const Span span = Span::subtree(lock.names.front());
+    const Home home = Home::of(span);
+    if (home.subtree == 0) return;
     locked_.set(slot(home.subtree, locked_));
     uint8_t& credit = credits_[slot(home.global, credits_)];
-    if (credit == 0) return false;
+    if (credit == 0) return;
     --credit;
-    return true;
+    leases_.recall_ahead(now, link, span);
   }
 
   void on_write(const Home& home) {
@@ -38,6 +44,7 @@ class EditGuess {
   // A Home's hashes are odd.
   static size_t slot(size_t hash, const auto& table) { return (hash >> 1) % table.size(); }
 
+  RangeLeases& leases_;
   std::bitset<1 << 20> locked_;  // And not written since.
   std::array<uint8_t, 1 << 14> credits_{};
 };

@@ -1,0 +1,42 @@
+#include "server/coherence/lease_grants.h"
+
+#include <algorithm>
+
+namespace larch::server {
+
+void LeaseGrants::on_heartbeat(Instant now, LinkId link, const wire::Heartbeat& heartbeat) {
+  counters_.cache_hits += heartbeat.cache_hits;
+  ++counters_.heartbeats;
+  // An agent that is refused asks again at once. A thousand of those fill the network, and so keep our own
+  // lease from coming back.
+  if (heartbeat.wants_lease && !can_grant(now)) {
+    held_.push_back({link, heartbeat, now + options_.longest_wait_for_lease});
+  } else {
+    answer(now, link, heartbeat);
+  }
+}
+
+bool LeaseGrants::can_grant(Instant now) const {
+  return !stopped_ && proposer_.first_entry_applied() && raft_.lease_until() > now;
+}
+
+void LeaseGrants::answer(Instant now, LinkId link, const wire::Heartbeat& heartbeat) {
+  Duration lease{};
+  if (heartbeat.wants_lease && can_grant(now)) {
+    lease = std::min(options_.cache_lease, raft_.lease_until() - now + options_.cache_grace);
+    leases_.renew(link, now + lease);
+  }
+  links_.tell_if_crowded(now, link);
+  links_.send_soon(now, link, wire::HeartbeatReply{heartbeat.tag, shortened_for_drift(lease)});
+}
+
+Instant LeaseGrants::poll(Instant now) {
+  for (; !held_.empty(); held_.pop_front()) {
+    const Held& held = held_.front();
+    if (now < held.until && !can_grant(now)) return held.until;
+    if (links_.attached(held.link)) answer(now, held.link, held.heartbeat);
+  }
+  return kNever;
+}
+
+}  // namespace larch::server

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <deque>
+
+#include "server/coherence/range_leases.h"
+#include "server/leader/proposer.h"
+
+namespace larch::server {
+
+// Answers agents' heartbeats, and renews with each the one lease that covers all of that agent's ranges.
+class LeaseGrants {
+ public:
+  LeaseGrants(const consensus::Raft& raft, const Proposer& proposer, Links& links, RangeLeases& leases,
+              const Options& options, Counters& counters)
+      : raft_(raft),
+        proposer_(proposer),
+        links_(links),
+        leases_(leases),
+        options_(options),
+        counters_(counters) {}
+
+  void on_heartbeat(Instant now, LinkId link, const wire::Heartbeat& heartbeat);
+  // For the rest of the term.
+  void stop() { stopped_ = true; }
+  Instant poll(Instant now);
+
+ private:
+  struct Held {
+    LinkId link;
+    wire::Heartbeat heartbeat;
+    Instant until;
+  };
+
+  bool can_grant(Instant now) const;
+  void answer(Instant now, LinkId link, const wire::Heartbeat& heartbeat);
+
+  const consensus::Raft& raft_;
+  const Proposer& proposer_;
+  Links& links_;
+  RangeLeases& leases_;
+  const Options& options_;
+  Counters& counters_;
+  bool stopped_ = false;
+  std::deque<Held> held_;
+};
+
+}  // namespace larch::server

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "server/coherence/recent_writes.h"
+#include "server/leader/proposer.h"
+
+namespace larch::server {
+
+// Which keys have been written lately, or are about to be. Reads run beside the log, on a store that may be
+// older than it, and ask here whether what they saw is still true.
+class WriteHistory {
+ public:
+  explicit WriteHistory(const Proposer& proposer) : proposer_(proposer) {}
+
+  // The proposer's last input writes this span.
+  Home on_logged(Span span) { return written_.add(proposer_.last_added(), std::move(span)); }
+  // A write waits at the gate. No new range will cover it, or readers could keep it waiting for ever.
+  void expect(const Span& span, SessionId session) { expected_.insert(span, session); }
+  void stop_expecting(const Span& span, SessionId session) { expected_.erase(span, session); }
+  // What large merges are still copying. True if that has changed.
+  bool set_merging(std::vector<Span> spans);
+  const std::vector<Span>& merging() const { return merging_; }
+
+  // Writes after a pinned input are remembered even when they have applied.
+  void pin(InputNumber input) { ++pins_[input]; }
+  void unpin(InputNumber input);
+  void forget_unpinned();
+
+  // The widest part of `span` around `position` that no write has touched since that pinned input, or is
+  // about to.
+  Span untouched(Span span, const std::string& position, InputNumber since) const;
+  bool has_unapplied_write(const Span& span) const;
+
+ private:
+  const Proposer& proposer_;
+  RecentWrites written_;
+  SpanIndex<SessionId> expected_;
+  std::vector<Span> merging_;
+  std::map<InputNumber, size_t> pins_;
+};
+
+}  // namespace larch::server

@@ -1,0 +1,27 @@
+#include "server/leader/leadership_transfer.h"
+
+namespace larch::server {
+
+LeadershipTransfer::LeadershipTransfer(Instant now, ServerId target, consensus::Raft& raft,
+                                       Proposer& proposer, RangeLeases& leases, const WriteGate& gate,
+                                       const Options& options)
+    : raft_(raft),
+      proposer_(proposer),
+      leases_(leases),
+      gate_(gate),
+      target_(target),
+      any_will_do_from_(now + options.handover_patience) {
+  leases.recall_all(now);
+}
+
+void LeadershipTransfer::poll(Instant now) {
+  if (!caches_clear_) {
+    // The gate wakes us for both: the end of an earlier leader's leases, and of each recall.
+    if (!gate_.is_open() || leases_.any_lease(now)) return;
+    caches_clear_ = true;
+    proposer_.declare_caches_clear(now);
+  }
+  raft_.transfer_leadership(now, now < any_will_do_from_ ? target_ : ServerId{});
+}
+
+}  // namespace larch::server

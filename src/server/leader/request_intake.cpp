@@ -1,0 +1,97 @@
+#include "server/leader/request_intake.h"
+
+namespace larch::server {
+namespace {
+
+// Load must not cost a live session its locks, nor keep a lock from being freed.
+constexpr size_t kUrgentShare = 8;
+
+}  // namespace
+
+void RequestIntake::on_request(Instant now, LinkId link, wire::Request&& request,
+                               std::optional<Claim> claim) {
+  ++parts_.counters.requests;
+  const bool is_open = parts_.sessions.admits(request.session);
+  if (!parts_.receipts.on_request(request) || !is_open) claim.reset();
+  const wire::Reply refusal{request.route, request.session.id, request.number, false, {Status::retry}};
+  if (has_room_for(now, request)) {
+    const Haste haste = parts_.lines.would_wait(request) ? Haste::with_next : Haste::at_once;
+    // Nothing would take an ended session out of its line.
+    if (is_open) {
+      parts_.lines.on_request(request);
+      const auto* lock = std::get_if<Lock>(&request.command);
+      if (lock != nullptr && parts_.lines.is_first(request.session.id))
+        parts_.early_recalls.on_locking(now, link, *lock);
+      if (grant_early(now, link, request, claim)) return;
+    }
+    std::vector<Span> writes = spans_written(request.command);
+    std::erase_if(writes, [](const Span& span) { return span.empty(); });
+    if (parts_.gate.submit(now,
+                           {refusal.session, {link, std::move(request)}, std::move(writes), haste, claim}))
+      return;
+  }
+  parts_.lines.on_reply(refusal);
+  refuse(link, refusal);
+}
+
+bool RequestIntake::has_room_for(Instant now, const wire::Request& request) {
+  if (!parts_.proposer.has_room(frees_locks(request.command) ? kUrgentShare : 1)) return false;
+  const SessionRoll& sessions = parts_.sessions;
+  const SessionId id = request.session.id;
+  if (sessions.replies().has_room_for(request, sessions.client_of(id), parts_.options) ||
+      sessions.has_ended(id))
+    return true;
+  // Else sessions could wait for ever for the room that their own next requests would make.
+  if (sessions.replies().counts(id))
+    parts_.proposer.add(now, {{}, wire::confirmation(request.session, request.confirmed)});
+  return false;
+}
+
+// It passes the gate by: an unlock recalls nothing, and all that its session has there are repeats.
+bool RequestIntake::grant_early(Instant now, LinkId link, wire::Request& unlock,
+                                const std::optional<Claim>& claim) {
+  if (!frees_locks(unlock.command) || now >= parts_.raft.lease_until() || !parts_.proposer.is_flowing())
+    return false;
+  const std::optional<EarlyGrants::Grant> grant = parts_.early_grants.grant_for(unlock);
+  if (!grant) return false;
+  ++parts_.counters.early_grants;
+  // Where escrow pays, the heir's first write is too far off to share a sync, and its Receipt awaits this
+  // commit.
+  log(now, {.session = unlock.session.id,
+            .input = {link, state::Handover{std::move(unlock), grant->reply.result.number}},
+            .haste = claim ? Haste::at_once : Haste::with_next,
+            .claim = claim});
+  parts_.lines.on_reply(grant->reply);
+  parts_.links.send(grant->link, grant->reply);
+  return true;
+}
+
+void RequestIntake::on_open(Instant now, LinkId link, wire::Open&& open) {
+  if (!parts_.proposer.has_room()) return refuse(link, wire::Opened{open.route, open.nonce, Status::retry});
+  parts_.proposer.add(now, {link, std::move(open)});
+}
+
+// Without room these two are dropped, since the client repeats them.
+void RequestIntake::on_ping(Instant now, LinkId link, wire::Ping&& ping) {
+  if (parts_.proposer.has_room(kUrgentShare)) parts_.proposer.add(now, {link, std::move(ping)});
+}
+
+void RequestIntake::on_cancel(Instant now, LinkId link, const wire::Cancel& cancel) {
+  if (parts_.proposer.has_room(kUrgentShare)) parts_.gate.submit(now, {cancel.session.id, {link, cancel}});
+}
+
+void RequestIntake::log(Instant now, Submission&& submission) {
+  parts_.proposer.add(now, submission.input, submission.haste);
+  const auto follows_write = [this](const Span& span) { return parts_.history.has_unapplied_write(span); };
+  if (submission.claim && std::ranges::none_of(submission.writes, follows_write))
+    parts_.receipts.on_added(submission.input.link, *submission.claim);
+  for (Span& span : submission.writes)
+    parts_.early_recalls.on_write(parts_.history.on_logged(std::move(span)));
+}
+
+void RequestIntake::refuse(LinkId link, const wire::Message& refusal) {
+  ++parts_.counters.refusals;
+  parts_.links.send(link, refusal);
+}
+
+}  // namespace larch::server

@@ -1,0 +1,45 @@
+#pragma once
+
+#include "server/coherence/early_recalls.h"
+#include "server/coherence/write_gate.h"
+#include "server/locks/early_grants.h"
+#include "server/locks/lock_lines.h"
+
+namespace larch::server {
+
+// The way from a session into the log. It refuses what there is no room for, sends the rest through the gate,
+// and tells every part that must know of an input as it is logged.
+class RequestIntake {
+ public:
+  struct Parts {
+    const consensus::Raft& raft;
+    const SessionRoll& sessions;
+    const Options& options;
+    Counters& counters;
+    Links& links;
+    Proposer& proposer;
+    WriteGate& gate;
+    WriteHistory& history;
+    EarlyRecalls& early_recalls;
+    Receipts& receipts;
+    LockLines& lines;
+    EarlyGrants& early_grants;
+  };
+  explicit RequestIntake(const Parts& parts) : parts_(parts) {}
+
+  void on_request(Instant now, LinkId link, wire::Request&& request, std::optional<Claim> claim = {});
+  void on_open(Instant now, LinkId link, wire::Open&& open);
+  void on_ping(Instant now, LinkId link, wire::Ping&& ping);
+  void on_cancel(Instant now, LinkId link, const wire::Cancel& cancel);
+  // For what the gate lets pass.
+  void log(Instant now, Submission&& submission);
+
+ private:
+  bool has_room_for(Instant now, const wire::Request& request);
+  bool grant_early(Instant now, LinkId link, wire::Request& unlock, const std::optional<Claim>& claim);
+  void refuse(LinkId link, const wire::Message& refusal);
+
+  const Parts parts_;
+};
+
+}  // namespace larch::server

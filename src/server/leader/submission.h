@@ -1,0 +1,20 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "server/escrow/claim.h"
+#include "server/leader/proposer.h"
+
+namespace larch::server {
+
+// A session's input on its way to the log.
+struct Submission {
+  SessionId session;
+  state::Input input;
+  std::vector<Span> writes;  // None is empty.
+  Haste haste = Haste::at_once;
+  std::optional<Claim> claim;
+};
+
+}  // namespace larch::server
