@@ -105,7 +105,7 @@ void Core::on_attached(Instant /*now*/) {
 
 void Core::on_detached() {
   if (cache_) cache_->on_detached();
-  depositor_.on_detached();
+  escrow_.on_detached();
 }
 
 void Core::on_lease(Instant end) {
@@ -115,7 +115,7 @@ void Core::on_lease(Instant end) {
 void Core::on_server_message(Instant now, wire::Message&& message) {
   std::visit(Overloaded{[&](const wire::Reply& /*reply*/) { on_leaders_reply(now, message); },
                         [&](const wire::Receipt& receipt) { on_receipt(receipt); },
-                        [&](const wire::Escrow& escrow) { depositor_.on_escrow(escrow); },
+                        [&](const wire::Escrow& escrow) { escrow_.on_escrow(escrow); },
                         [&](const wire::Answers& /*answers*/) { on_answers(now, message); },
                         [&](const wire::Opened& opened) { send_to(opened.route, message); },
                         [&](const wire::Pong& pong) { send_to(pong.route, message); },
@@ -128,16 +128,16 @@ void Core::on_server_message(Instant now, wire::Message&& message) {
 }
 
 void Core::on_receipt(const wire::Receipt& receipt) {
-  std::optional<wire::Message> reply = depositor_.on_receipt(receipt);
+  std::optional<wire::Message> reply = escrow_.on_receipt(receipt);
   if (!reply) return;
   ++counters_.early_replies;
   on_reply(*reply);
 }
 
 void Core::on_leaders_reply(Instant now, wire::Message& message) {
-  const Depositor::Sequel sequel = depositor_.on_reply(std::get<wire::Reply>(message));
-  if (sequel == Depositor::Sequel::pass_on) on_reply(message);
-  if (sequel != Depositor::Sequel::contradiction) return;
+  const EscrowClient::Sequel sequel = escrow_.on_reply(std::get<wire::Reply>(message));
+  if (sequel == EscrowClient::Sequel::pass_on) on_reply(message);
+  if (sequel != EscrowClient::Sequel::contradiction) return;
   log::warning("a request did not end as its receipts said: a client may have used a number twice");
   uplink_.leave(now);
 }
@@ -220,7 +220,7 @@ void Core::on_request(Instant now, Client& client, wire::Message& message) {
   }
   ++counters_.requests;
   if (cache_) cache_->on_request(now, request);
-  if (std::optional<wire::Escrowed> escrowed = depositor_.deposit(request)) {
+  if (std::optional<wire::Escrowed> escrowed = escrow_.deposit(request)) {
     ++counters_.deposits;
     return forward(client, std::move(*escrowed));
   }

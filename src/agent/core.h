@@ -6,7 +6,7 @@
 
 #include "agent/cache/cache.h"
 #include "agent/counters.h"
-#include "agent/uplink/depositor.h"
+#include "agent/uplink/escrow_client.h"
 #include "agent/uplink/uplink.h"
 
 namespace larch::agent {
@@ -76,7 +76,7 @@ class Core final : public wire::Endpoint, private Uplink::Listener {
   wire::Transport& transport_;
   Counters counters_;
   Uplink uplink_;
-  Depositor depositor_{transport_, uplink_.servers()};
+  EscrowClient escrow_{transport_, uplink_.servers()};
   std::optional<Cache> cache_;
   std::map<wire::ConnectionId, Client> clients_;
   wire::Credentials recent_session_;  // For the cache's own reads.

@@ -42,12 +42,12 @@ void Core::on_open(Instant /*now*/, wire::ConnectionId connection, wire::Role pe
     return;
   }
   guests_[connection] = peer;
-  if (peer == wire::Role::agent) herald_.add(connection);
+  if (peer == wire::Role::agent) directory_.add(connection);
 }
 
 void Core::on_close(Instant now, wire::ConnectionId connection, const std::string& /*reason*/) {
   guests_.erase(connection);
-  herald_.remove(connection);
+  directory_.remove(connection);
   peers_.on_close(now, connection);
   relay_.on_close(connection);
   if (leader_) leader_->on_connection_closed(now, connection);
@@ -84,7 +84,7 @@ void Core::dispatch(Instant now, wire::ConnectionId connection, wire::Role peer,
   } else if (peer == wire::Role::server &&
              is_one_of<wire::RaftFrame, wire::Relayed, wire::PeerHello>(message)) {
     from_server(now, connection, std::move(message));
-  } else if (call != nullptr && AdminDesk::permits(peer, call->verb)) {
+  } else if (call != nullptr && AdminService::permits(peer, call->verb)) {
     admin_.on_call(now, connection, std::move(*call), leader_.get());
   } else {
     turn_away(now, connection, "the role in this certificate does not permit that");
@@ -152,11 +152,11 @@ void Core::on_snapshot_installed(const Resumed& resumed) {
   raft_.on_snapshot_installed(resumed.position);
 }
 
-void Core::hand_over(Instant now, ServerId target) {
-  if (leader_) leader_->hand_over(now, target);
+void Core::transfer_leadership(Instant now, ServerId target) {
+  if (leader_) leader_->transfer_leadership(now, target);
 }
 
-// Called whenever Raft may have changed its role, so that a Leader never acts outside its term.
+// Called whenever Raft may have changed its role, so that a LeaderTerm never acts outside its term.
 void Core::follow_raft(Instant now) {
   if (leader_ && (!raft_.is_leader() || raft_.term() != leader_->term())) {
     log::info("no longer the leader of term {}. {}", leader_->term().value, raft_.report(now).advice);
@@ -168,14 +168,14 @@ void Core::follow_raft(Instant now) {
     log::info("leading term {}", raft_.term().value);
     ++counters_.terms_led;
     disk_watch_.on_new_term();
-    leader_ = std::make_unique<Leader>(
-        Leader::Parts{raft_, transport_, host_, sessions_, options_, counters_}, format_, now);
+    leader_ = std::make_unique<LeaderTerm>(
+        LeaderTerm::Parts{raft_, transport_, host_, sessions_, options_, counters_}, format_, now);
   }
   publish_directory(now);
 }
 
 void Core::publish_directory(Instant now) {
-  if (!herald_.update(now)) return;
+  if (!directory_.update(now)) return;
   const bool follows = raft_.leader() && !raft_.is_leader();
   relay_.set_leader(raft_.term(), follows ? raft_.address_of(raft_.leader()) : "");
 }
@@ -191,7 +191,7 @@ void Core::feed_applier(Instant now) {
   if (now - apply_progress_ > options_.apply_stall && leader_) {
     log::warning("the store has applied nothing for {} ms: handing over", (now - apply_progress_) / 1ms);
     apply_progress_ = now;
-    hand_over(now);
+    transfer_leadership(now);
   }
 }
 
@@ -200,7 +200,7 @@ void Core::watch_disk(Instant now) {
   if (disk_watch_.poll(
           now, {raft_.last_index(), raft_.synced_index(), raft_.commit_index(), raft_.backlog_bytes()})) {
     log::warning("this server's syncs are far slower than its followers': handing over. Check its disk");
-    hand_over(now);
+    transfer_leadership(now);
   }
 }
 
@@ -229,7 +229,7 @@ Instant Core::poll(Instant now) {
   watch_disk(now);
   const Index committed = raft_.commit_index();
   const bool could_propose = raft_.can_propose();
-  const Leader* const led_by = leader_.get();
+  const LeaderTerm* const led_by = leader_.get();
   wake = std::min(wake, carry_out(now, raft_.poll(now)));
   follow_raft(now);
   const bool keeps_up = raft_.verified() && applied_ + kMostLagToRead >= raft_.commit_index();
@@ -238,12 +238,12 @@ Instant Core::poll(Instant now) {
   admin_.poll(leader_.get());
   if (raft_.commit_index() != committed || leader_.get() != led_by || raft_.can_propose() != could_propose)
     wake = now;
-  return std::min({wake, peers_.poll(now), relay_.poll(now), herald_.poll(now)});
+  return std::min({wake, peers_.poll(now), relay_.poll(now), directory_.poll(now)});
 }
 
 Health Core::health(Instant now) const {
   return {raft_.self(), raft_.report(now), applied_,
-          counters_,    counts_,           leader_ ? leader_->load() : Leader::Load{},
+          counters_,    counts_,           leader_ ? leader_->load() : LeaderTerm::Load{},
           format_};
 }
 

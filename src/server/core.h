@@ -3,11 +3,11 @@
 #include <map>
 #include <memory>
 
-#include "server/admin/admin_desk.h"
+#include "server/admin/admin_service.h"
 #include "server/admin/disk_watch.h"
-#include "server/escrow/keeper.h"
-#include "server/herald.h"
-#include "server/leader/leader.h"
+#include "server/directory_publisher.h"
+#include "server/escrow/escrow_keeper.h"
+#include "server/leader/leader_term.h"
 #include "server/peers.h"
 #include "server/relay/relay.h"
 
@@ -35,7 +35,7 @@ class Core final : public wire::Endpoint {
   void on_snapshot_failed(Instant now) { raft_.on_snapshot_failed(now); }
 
   // If this server leads, it starts to pass the lead on.
-  void hand_over(Instant now, ServerId target = {});
+  void transfer_leadership(Instant now, ServerId target = {});
   bool leads() const { return leader_ != nullptr; }
   const Counters& counters() const { return counters_; }
   Health health(Instant now) const;
@@ -59,12 +59,12 @@ class Core final : public wire::Endpoint {
   std::map<wire::ConnectionId, wire::Role> guests_;  // Every open connection but those with servers.
   Peers peers_;
   Relay relay_;
-  AdminDesk admin_;
-  SessionRoll sessions_;
-  Keeper keeper_{raft_, transport_, sessions_, counters_, options_.cache_grace};
-  std::unique_ptr<Leader> leader_;
+  AdminService admin_;
+  AppliedSessions sessions_;
+  EscrowKeeper keeper_{raft_, transport_, sessions_, counters_, options_.cache_grace};
+  std::unique_ptr<LeaderTerm> leader_;
   DiskWatch disk_watch_;
-  Herald herald_{raft_, transport_};
+  DirectoryPublisher directory_{raft_, transport_};
 
   Index applied_;
   state::Counts counts_;

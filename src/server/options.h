@@ -79,7 +79,7 @@ struct Options {
   Duration oldest_draft = 3s;        // How far that store may be behind the leader's.
 
   Duration merge_pause = 2ms;       // Between the steps of a large merge, for the sake of other sessions.
-  Duration handover_patience = 1s;  // Then any follower will do.
+  Duration transfer_patience = 1s;  // Then any follower will do.
   Duration redial = 100ms;
   Duration peer_silence = 2s;  // A connection that brings no answers for this long is replaced.
 

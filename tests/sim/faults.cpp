@@ -345,7 +345,7 @@ void Faults::spoil_transfer() {
   ServerProcess& target = some_server();
   if (leader == nullptr || leader == &target) return;
   sever({leader}, {&target}, true, 2s);
-  leader->post([leader, id = target.id()] { leader->core().hand_over(leader->now(), id); });
+  leader->post([leader, id = target.id()] { leader->core().transfer_leadership(leader->now(), id); });
   later(random_.between(0s, 300ms),
         [this] { spares_sessions_ ? order("verify_mark", random_.next(), 2s) : end_session(); });
 }

@@ -3,7 +3,7 @@
 #include <string_view>
 #include <vector>
 
-#include "server/leader/leader.h"
+#include "server/leader/leader_term.h"
 
 namespace larch::server {
 
@@ -20,7 +20,7 @@ struct Health {
   Index applied;
   Counters counters;
   state::Counts counts;
-  Leader::Load load;
+  LeaderTerm::Load load;
   uint32_t format = 0;
 
   std::vector<Figure> figures() const;

@@ -26,15 +26,15 @@ void LeaseGrants::answer(Instant now, LinkId link, const wire::Heartbeat& heartb
     lease = std::min(options_.cache_lease, raft_.lease_until() - now + options_.cache_grace);
     leases_.renew(link, now + lease);
   }
-  links_.tell_if_crowded(now, link);
-  links_.send_soon(now, link, wire::HeartbeatReply{heartbeat.tag, shortened_for_drift(lease)});
+  attachments_.tell_if_crowded(now, link);
+  attachments_.send_soon(now, link, wire::HeartbeatReply{heartbeat.tag, shortened_for_drift(lease)});
 }
 
 Instant LeaseGrants::poll(Instant now) {
   for (; !held_.empty(); held_.pop_front()) {
     const Held& held = held_.front();
     if (now < held.until && !can_grant(now)) return held.until;
-    if (links_.attached(held.link)) answer(now, held.link, held.heartbeat);
+    if (attachments_.attached(held.link)) answer(now, held.link, held.heartbeat);
   }
   return kNever;
 }

@@ -10,11 +10,11 @@ namespace larch::server {
 // Answers agents' heartbeats, and renews with each the one lease that covers all of that agent's ranges.
 class LeaseGrants {
  public:
-  LeaseGrants(const consensus::Raft& raft, const Proposer& proposer, Links& links, RangeLeases& leases,
-              const Options& options, Counters& counters)
+  LeaseGrants(const consensus::Raft& raft, const Proposer& proposer, Attachments& attachments,
+              RangeLeases& leases, const Options& options, Counters& counters)
       : raft_(raft),
         proposer_(proposer),
-        links_(links),
+        attachments_(attachments),
         leases_(leases),
         options_(options),
         counters_(counters) {}
@@ -36,7 +36,7 @@ class LeaseGrants {
 
   const consensus::Raft& raft_;
   const Proposer& proposer_;
-  Links& links_;
+  Attachments& attachments_;
   RangeLeases& leases_;
   const Options& options_;
   Counters& counters_;

@@ -5,11 +5,11 @@
 namespace larch::server {
 
 void RangeLeases::on_attached(LinkId link) {
-  const uint64_t epoch = links_.epoch(link);
+  const uint64_t epoch = attachments_.epoch(link);
   if (by_epoch_.emplace(epoch, link).second) holders_[link].epoch = epoch;
 }
 
-LinkId RangeLeases::link_of(uint64_t epoch) const {
+LinkId RangeLeases::attachment_of(uint64_t epoch) const {
   const auto found = by_epoch_.find(epoch);
   return found == by_epoch_.end() ? LinkId{} : found->second;
 }
@@ -108,12 +108,12 @@ void RangeLeases::take_lapsed(Instant now, LinkId link, Holder& holder, std::vec
   ++counters_.recalls;
   ++counters_.recalls_lapsed;
   if (planted(Bug::lose_lapsed_recall)) return;
-  links_.send_notice(now, link, wire::Recall{.ranges = std::move(ranges)});
+  attachments_.send_notice(now, link, wire::Recall{.ranges = std::move(ranges)});
 }
 
 // One packet to each agent clears every backlog, so no turn needs to be later than that takes.
 Instant RangeLeases::next_turn_to_recall(Instant now) {
-  const Instant latest = now + recall_gap_ * static_cast<int64_t>(links_.size());
+  const Instant latest = now + recall_gap_ * static_cast<int64_t>(attachments_.size());
   last_turn_ = std::min(std::max(last_turn_, now) + recall_gap_, latest);
   return last_turn_;
 }
@@ -124,7 +124,7 @@ void RangeLeases::start_recall(Instant now, LinkId link, Holder& holder, bool al
   ++counters_.recalls;
   if (!planted(Bug::lose_recall) || tag % 4 != 0) {
     const wire::Recall message{tag, all, ranges};
-    send_by > now ? links_.send_by(send_by, link, message) : links_.send(link, message);
+    send_by > now ? attachments_.send_by(send_by, link, message) : attachments_.send(link, message);
   }
   const Instant deadline = std::max(now, holder.lease_end);
   holder.recalls.push_back(
@@ -149,7 +149,7 @@ void RangeLeases::finish_first_recall(LinkId link, Holder& holder) {
   const Recall& recall = holder.recalls.front();
   for (const wire::RangeId range : recall.ranges) drop(link, holder, range);
   if (recall.all) {
-    // Dropping a million ranges would hold up the handover, and without a lease they stop no write.
+    // Dropping a million ranges would hold up the transfer, and without a lease they stop no write.
     holder.lease_end = {};
   }
   woken_.insert(woken_.end(), recall.waiters.begin(), recall.waiters.end());
@@ -186,7 +186,7 @@ void RangeLeases::on_detached(Instant now, LinkId link, bool gave_up) {
 }
 
 void RangeLeases::forget_if_detached(LinkId link, const Holder& holder) {
-  if (links_.attached(link) || !holder.recalls.empty()) return;
+  if (attachments_.attached(link) || !holder.recalls.empty()) return;
   for (const auto& [id, range] : holder.ranges) index_.erase(range.span, {link, id});
   size_ -= holder.ranges.size();
   by_epoch_.erase(holder.epoch);

@@ -10,7 +10,7 @@
 
 #include "server/admin/counters.h"
 #include "server/coherence/subtree_index.h"
-#include "server/leader/links.h"
+#include "server/leader/attachments.h"
 #include "server/options.h"
 
 namespace larch::server {
@@ -21,12 +21,12 @@ namespace larch::server {
 // renewal reaches the agent after the recall.
 class RangeLeases {
  public:
-  RangeLeases(Links& links, const Options& options, Counters& counters)
-      : links_(links), options_(options), counters_(counters) {}
+  RangeLeases(Attachments& attachments, const Options& options, Counters& counters)
+      : attachments_(attachments), options_(options), counters_(counters) {}
 
   void on_attached(LinkId link);
   // The link with that unique epoch, while it is attached or its lease may still run. Else none.
-  LinkId link_of(uint64_t epoch) const;
+  LinkId attachment_of(uint64_t epoch) const;
 
   bool has_room(LinkId link) const;
   wire::RangeId grant(LinkId link, const Span& span);
@@ -42,7 +42,7 @@ class RangeLeases {
   void set_recall_gap(Duration gap) { recall_gap_ = gap; }
   // Returns the round trip, if that recall left at once.
   std::optional<Duration> on_recalled(Instant now, LinkId link, uint64_t tag);
-  // Recalls everything, ahead of a handover. No lease may be renewed afterwards.
+  // Recalls everything, ahead of a transfer. No lease may be renewed afterwards.
   void recall_all(Instant now);
   bool any_lease(Instant now) const;
 
@@ -93,7 +93,7 @@ class RangeLeases {
   void drop(LinkId link, Holder& holder, wire::RangeId range);
   void forget_if_detached(LinkId link, const Holder& holder);
 
-  Links& links_;
+  Attachments& attachments_;
   const Options& options_;
   Counters& counters_;
   std::map<LinkId, Holder> holders_;

@@ -43,7 +43,7 @@ void WriteGate::resume(Instant now, SessionId session) {
   for (; !queue.empty(); queue.pop_front()) {
     Submission& first = queue.front().submission;
     // What came by an attachment that has ended will be sent again.
-    const bool wanted = links_.attached(first.input.link);
+    const bool wanted = attachments_.attached(first.input.link);
     if (wanted && !may_pass(now, first)) return;
     for (const Span& span : first.writes) history_.stop_expecting(span, session);
     --held_count_;

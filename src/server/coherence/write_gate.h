@@ -19,9 +19,9 @@ class WriteGate {
   using OnPass = std::function<void(Instant, Submission&&)>;
 
   // Until `opens_at`, agents may hold leases from an earlier leader.
-  WriteGate(const Links& links, RangeLeases& leases, WriteHistory& history, const Options& options,
-            Instant opens_at, OnPass on_pass)
-      : links_(links),
+  WriteGate(const Attachments& attachments, RangeLeases& leases, WriteHistory& history,
+            const Options& options, Instant opens_at, OnPass on_pass)
+      : attachments_(attachments),
         leases_(leases),
         history_(history),
         options_(options),
@@ -46,7 +46,7 @@ class WriteGate {
   bool may_pass(Instant now, const Submission& submission);
   void resume(Instant now, SessionId session);
 
-  const Links& links_;
+  const Attachments& attachments_;
   RangeLeases& leases_;
   WriteHistory& history_;
   const Options& options_;

@@ -10,7 +10,7 @@ LeadershipTransfer::LeadershipTransfer(Instant now, ServerId target, consensus::
       leases_(leases),
       gate_(gate),
       target_(target),
-      any_will_do_from_(now + options.handover_patience) {
+      any_will_do_from_(now + options.transfer_patience) {
   leases.recall_all(now);
 }
 

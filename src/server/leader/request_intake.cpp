@@ -12,15 +12,15 @@ void RequestIntake::on_request(Instant now, LinkId link, wire::Request&& request
                                std::optional<Claim> claim) {
   ++parts_.counters.requests;
   const bool is_open = parts_.sessions.admits(request.session);
-  if (!parts_.receipts.on_request(request) || !is_open) claim.reset();
+  if (!parts_.escrow.on_request(request) || !is_open) claim.reset();
   const wire::Reply refusal{request.route, request.session.id, request.number, false, {Status::retry}};
   if (has_room_for(now, request)) {
-    const Haste haste = parts_.lines.would_wait(request) ? Haste::with_next : Haste::at_once;
+    const Haste haste = parts_.lock_prefetch.would_wait(request) ? Haste::with_next : Haste::at_once;
     // Nothing would take an ended session out of its line.
     if (is_open) {
-      parts_.lines.on_request(request);
+      parts_.lock_prefetch.on_request(request);
       const auto* lock = std::get_if<Lock>(&request.command);
-      if (lock != nullptr && parts_.lines.is_first(request.session.id))
+      if (lock != nullptr && parts_.lock_prefetch.is_first(request.session.id))
         parts_.early_recalls.on_locking(now, link, *lock);
       if (grant_early(now, link, request, claim)) return;
     }
@@ -30,13 +30,13 @@ void RequestIntake::on_request(Instant now, LinkId link, wire::Request&& request
                            {refusal.session, {link, std::move(request)}, std::move(writes), haste, claim}))
       return;
   }
-  parts_.lines.on_reply(refusal);
+  parts_.lock_prefetch.on_reply(refusal);
   refuse(link, refusal);
 }
 
 bool RequestIntake::has_room_for(Instant now, const wire::Request& request) {
   if (!parts_.proposer.has_room(frees_locks(request.command) ? kUrgentShare : 1)) return false;
-  const SessionRoll& sessions = parts_.sessions;
+  const AppliedSessions& sessions = parts_.sessions;
   const SessionId id = request.session.id;
   if (sessions.replies().has_room_for(request, sessions.client_of(id), parts_.options) ||
       sessions.has_ended(id))
@@ -61,8 +61,8 @@ bool RequestIntake::grant_early(Instant now, LinkId link, wire::Request& unlock,
             .input = {link, state::Handover{std::move(unlock), grant->reply.result.number}},
             .haste = claim ? Haste::at_once : Haste::with_next,
             .claim = claim});
-  parts_.lines.on_reply(grant->reply);
-  parts_.links.send(grant->link, grant->reply);
+  parts_.lock_prefetch.on_reply(grant->reply);
+  parts_.attachments.send(grant->link, grant->reply);
   return true;
 }
 
@@ -84,14 +84,14 @@ void RequestIntake::log(Instant now, Submission&& submission) {
   parts_.proposer.add(now, submission.input, submission.haste);
   const auto follows_write = [this](const Span& span) { return parts_.history.has_unapplied_write(span); };
   if (submission.claim && std::ranges::none_of(submission.writes, follows_write))
-    parts_.receipts.on_added(submission.input.link, *submission.claim);
+    parts_.escrow.on_added(submission.input.link, *submission.claim);
   for (Span& span : submission.writes)
     parts_.early_recalls.on_write(parts_.history.on_logged(std::move(span)));
 }
 
 void RequestIntake::refuse(LinkId link, const wire::Message& refusal) {
   ++parts_.counters.refusals;
-  parts_.links.send(link, refusal);
+  parts_.attachments.send(link, refusal);
 }
 
 }  // namespace larch::server

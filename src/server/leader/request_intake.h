@@ -3,7 +3,7 @@
 #include "server/coherence/early_recalls.h"
 #include "server/coherence/write_gate.h"
 #include "server/locks/early_grants.h"
-#include "server/locks/lock_lines.h"
+#include "server/locks/lock_prefetch.h"
 
 namespace larch::server {
 
@@ -13,16 +13,16 @@ class RequestIntake {
  public:
   struct Parts {
     const consensus::Raft& raft;
-    const SessionRoll& sessions;
+    const AppliedSessions& sessions;
     const Options& options;
     Counters& counters;
-    Links& links;
+    Attachments& attachments;
     Proposer& proposer;
     WriteGate& gate;
     WriteHistory& history;
     EarlyRecalls& early_recalls;
-    Receipts& receipts;
-    LockLines& lines;
+    EscrowLeader& escrow;
+    LockPrefetch& lock_prefetch;
     EarlyGrants& early_grants;
   };
   explicit RequestIntake(const Parts& parts) : parts_(parts) {}

@@ -19,7 +19,7 @@ const state::Heir* EarlyGrants::heir_after(const wire::Request& request) const {
   if (found == by_holder_.end()) return nullptr;
   const auto& [succession, as_of] = found->second;
   // All that the holder did under the lock is safe, and nothing logged since can end the wait.
-  const bool is_safe = request.number == succession.next_request || receipts_.follows_told_sets(request);
+  const bool is_safe = request.number == succession.next_request || escrow_.follows_told_sets(request);
   if (!is_safe || proposer_.has_unapplied_cancel()) return nullptr;
   for (const state::Heir& heir : succession.heirs) {
     if (!frees_only(request.command, heir.name, succession.holds_nothing_else)) continue;

@@ -5,7 +5,7 @@
 #include <optional>
 #include <vector>
 
-#include "server/escrow/receipts.h"
+#include "server/escrow/escrow_leader.h"
 #include "state/machine.h"
 
 namespace larch::server {
@@ -19,8 +19,7 @@ class EarlyGrants {
     wire::Reply reply;
   };
 
-  EarlyGrants(const Proposer& proposer, const Receipts& receipts)
-      : proposer_(proposer), receipts_(receipts) {}
+  EarlyGrants(const Proposer& proposer, const EscrowLeader& escrow) : proposer_(proposer), escrow_(escrow) {}
 
   // If this request of an open session hands a lock on for certain. The caller must hold the leader's lease,
   // and add it at once as a Handover with the grant's fencing number.
@@ -39,7 +38,7 @@ class EarlyGrants {
   const state::Heir* heir_after(const wire::Request& request) const;
 
   const Proposer& proposer_;
-  const Receipts& receipts_;
+  const EscrowLeader& escrow_;
   absl::flat_hash_map<SessionId, Known> by_holder_;
   absl::flat_hash_map<SessionId, SessionId> holder_before_;  // By heir.
   absl::flat_hash_map<SessionId, Grant> told_;

@@ -27,7 +27,7 @@ ReadJob PageQueue::Lane::take_next() {
 bool PageQueue::is_clear(LinkId link) const {
   const auto lane = lanes_.find(link);
   return (lane == lanes_.end() || lane->second.waiting.empty()) &&
-         links_.backlog(link) < options_.page_backlog;
+         attachments_.backlog(link) < options_.page_backlog;
 }
 
 void PageQueue::add(ReadJob&& job) {
@@ -41,8 +41,9 @@ void PageQueue::add(ReadJob&& job) {
 }
 
 bool PageQueue::may_run(LinkId link, const Lane& lane) const {
-  if (!links_.attached(link)) return true;  // Only to be dropped.
-  return lane.running < options_.max_running_pages_per_agent && links_.backlog(link) < options_.page_backlog;
+  if (!attachments_.attached(link)) return true;  // Only to be dropped.
+  return lane.running < options_.max_running_pages_per_agent &&
+         attachments_.backlog(link) < options_.page_backlog;
 }
 
 void PageQueue::release_into(std::deque<ReadJob>& jobs) {

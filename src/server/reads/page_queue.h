@@ -4,7 +4,7 @@
 #include <list>
 #include <map>
 
-#include "server/leader/links.h"
+#include "server/leader/attachments.h"
 #include "server/options.h"
 #include "server/reads/read_job.h"
 
@@ -15,7 +15,8 @@ namespace larch::server {
 // is ever ahead of a small read or a renewal, on the threads or on the wire.
 class PageQueue {
  public:
-  PageQueue(const Links& links, const Options& options) : links_(links), options_(options) {}
+  PageQueue(const Attachments& attachments, const Options& options)
+      : attachments_(attachments), options_(options) {}
 
   static bool is_for(const wire::Reads& reads);
 
@@ -38,7 +39,7 @@ class PageQueue {
 
   bool may_run(LinkId link, const Lane& lane) const;
 
-  const Links& links_;
+  const Attachments& attachments_;
   const Options& options_;
   std::map<LinkId, Lane> lanes_;
   std::deque<LinkId> turns_;  // Of the lanes with jobs waiting.

@@ -3,7 +3,7 @@
 #include <utility>
 
 #include "fill/packing.h"
-#include "server/reads/spans_seen.h"
+#include "server/reads/read_set.h"
 
 namespace larch::server {
 namespace {
@@ -143,7 +143,7 @@ void run(const state::Machine& machine, ReadJob& job) {
   }
   job.answer_bytes = bytes;
   if (reads.fill) machine.read_tree([&](Reader& tree) { job.answers.fill = read_fill(tree, *reads.fill); });
-  if (job.draft != 0) job.seen = spans_seen(reads, job.answers);
+  if (job.draft != 0) job.seen = read_set(reads, job.answers);
 }
 
 }  // namespace larch::server

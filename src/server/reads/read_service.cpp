@@ -4,13 +4,13 @@
 
 #include "base/planted.h"
 #include "fill/packing.h"
-#include "server/reads/spans_seen.h"
+#include "server/reads/read_set.h"
 
 namespace larch::server {
 
 void ReadService::submit(LinkId link, wire::Reads&& reads) {
   if (outstanding_ >= parts_.options.max_reads || outstanding_bytes_ >= parts_.options.max_read_bytes ||
-      parts_.links.backlog(link) > parts_.options.max_read_backlog) {
+      parts_.attachments.backlog(link) > parts_.options.max_read_backlog) {
     ++parts_.counters.refusals;
     return refuse(link, reads, Status::retry);
   }
@@ -20,12 +20,12 @@ void ReadService::submit(LinkId link, wire::Reads&& reads) {
   ReadJob job{.link = link, .bytes = bytes, .reads = std::move(reads)};
   if (!could_miss_told_write(job.reads)) return line_up(std::move(job));
   ++parts_.counters.reads_behind_receipts;
-  parked_.push_back({std::move(job), parts_.receipts.last_told()});
+  parked_.push_back({std::move(job), parts_.escrow.last_told()});
 }
 
 // Not only of the told writes themselves: all that the log has before one of them comes before it.
 bool ReadService::could_miss_told_write(const wire::Reads& reads) const {
-  if (parts_.receipts.last_told() <= parts_.proposer.last_applied() || planted(Bug::read_past_receipt))
+  if (parts_.escrow.last_told() <= parts_.proposer.last_applied() || planted(Bug::read_past_receipt))
     return false;
   // The last holder's writes would cut the range short.
   if (wire::is_for_lock(reads) && parts_.history.has_unapplied_write(reads.fill->bounds)) return true;
@@ -40,13 +40,13 @@ void ReadService::line_up(ReadJob&& job) {
   arrived_.push_back(std::move(job));
 }
 
-// An accepted draft takes effect now, as of the last applied entry, which is also where the session roll is.
-// An expiry that is logged but not applied is missing from that roll, and only our own reads can wait for it.
+// An accepted draft takes effect now, as of the last applied entry, as `sessions` is.
+// An expiry that is logged but not applied is missing from those, and only our own reads can wait for it.
 void ReadService::on_draft(Instant now, LinkId link, wire::Draft&& draft) {
   if (now >= parts_.raft.lease_until() || !parts_.sessions.admits(draft.reads.session) ||
       parts_.proposer.unapplied_expiry() || !drafts_.is_current(draft)) {
     ++parts_.counters.drafts_rejected;
-    parts_.links.send(link, wire::Verdict{draft.number});
+    parts_.attachments.send(link, wire::Verdict{draft.number});
     return submit(link, std::move(draft.reads));
   }
   ++parts_.counters.drafts_accepted;
@@ -57,7 +57,7 @@ void ReadService::on_draft(Instant now, LinkId link, wire::Draft&& draft) {
   } else if (draft.fill) {
     ++parts_.counters.fills_declined;
   }
-  parts_.links.send(link, verdict);
+  parts_.attachments.send(link, verdict);
 }
 
 void ReadService::on_applied(Instant now, Index index) {
@@ -65,7 +65,7 @@ void ReadService::on_applied(Instant now, Index index) {
 }
 
 void ReadService::refuse(LinkId link, const wire::Reads& reads, Status status) {
-  parts_.links.send(link, wire::Answers{reads.route, reads.session.id, reads.tag, status});
+  parts_.attachments.send(link, wire::Answers{reads.route, reads.session.id, reads.tag, status});
 }
 
 void ReadService::start_jobs() {
@@ -73,7 +73,7 @@ void ReadService::start_jobs() {
   const auto running = [this] { return outstanding_ - parked_.size() - pages_.waiting() - arrived_.size(); };
   for (; !arrived_.empty() && running() < parts_.options.max_running_reads; arrived_.pop_front()) {
     ReadJob& job = arrived_.front();
-    if (!parts_.links.attached(job.link) || !parts_.sessions.admits(job.reads.session)) {
+    if (!parts_.attachments.attached(job.link) || !parts_.sessions.admits(job.reads.session)) {
       // Even the refusal waits for the lease, since the session may have been opened by a later leader.
       job.reads.fill.reset();
       job.answers = {job.reads.route, job.reads.session.id, job.reads.tag, Status::retry};
@@ -91,7 +91,7 @@ void ReadService::start_jobs() {
 }
 
 void ReadService::on_read(ReadJob&& job) {
-  // The store runs ahead of the session roll, so the read may have seen what followed its session's expiry.
+  // The store runs ahead of `sessions`, so the read may have seen what followed its session's expiry.
   finished_.push_back({std::move(job), parts_.proposer.unapplied_expiry()});
 }
 
@@ -122,10 +122,10 @@ void ReadService::answer_finished(Instant now, Index applied) {
       continue;
     }
     if (window_full) break;
-    if (parts_.links.attached(job.link)) {
-      const size_t before = parts_.links.backlog(job.link);
+    if (parts_.attachments.attached(job.link)) {
+      const size_t before = parts_.attachments.backlog(job.link);
       answer(now, job);
-      sent += std::max(parts_.links.backlog(job.link), before) - before;
+      sent += std::max(parts_.attachments.backlog(job.link), before) - before;
     }
     if (job.reads.fill) parts_.history.unpin(job.last_applied);
     if (job.queued) pages_.on_answered(job.link);
@@ -140,7 +140,8 @@ void ReadService::answer_finished(Instant now, Index applied) {
 }
 
 bool ReadService::is_large_and_out_of_turn(const ReadJob& job) const {
-  return job.answer_bytes > parts_.options.large_answer && !job.queued && parts_.links.attached(job.link);
+  return job.answer_bytes > parts_.options.large_answer && !job.queued &&
+         parts_.attachments.attached(job.link);
 }
 
 // To keep the answer meanwhile would let every session hold a megabyte here.
@@ -153,7 +154,7 @@ void ReadService::answer(Instant now, ReadJob& job) {
   if (!parts_.sessions.admits(job.reads.session)) return refuse(job.link, job.reads, Status::expired);
   // Reads that were admitted together may have answers enough to overflow a connection that many clients
   // share.
-  if (parts_.links.backlog(job.link) > parts_.options.max_answer_backlog) {
+  if (parts_.attachments.backlog(job.link) > parts_.options.max_answer_backlog) {
     ++parts_.counters.refusals;
     return refuse(job.link, job.reads, Status::retry);
   }
@@ -162,8 +163,8 @@ void ReadService::answer(Instant now, ReadJob& job) {
     ++parts_.counters.fills_declined;
   }
   const bool is_refresh = !job.reads.route && !wire::is_for_lock(job.reads);
-  if (is_refresh) return parts_.links.send_soon(now, job.link, std::move(job.answers));
-  parts_.links.send(job.link, std::move(job.answers));
+  if (is_refresh) return parts_.attachments.send_soon(now, job.link, std::move(job.answers));
+  parts_.attachments.send(job.link, std::move(job.answers));
 }
 
 // The range is registered after it was read, so it is first cut back to what no write has touched since.

@@ -2,13 +2,13 @@
 
 #include <deque>
 
+#include "server/applied_sessions.h"
 #include "server/coherence/range_leases.h"
 #include "server/coherence/write_history.h"
-#include "server/escrow/receipts.h"
-#include "server/follower_reads/draft_check.h"
+#include "server/escrow/escrow_leader.h"
+#include "server/follower_reads/draft_validator.h"
 #include "server/host.h"
 #include "server/reads/page_queue.h"
-#include "server/session_roll.h"
 
 namespace larch::server {
 
@@ -19,17 +19,17 @@ class ReadService {
   struct Parts {
     const consensus::Raft& raft;
     Host& host;
-    const SessionRoll& sessions;
+    const AppliedSessions& sessions;
     const Options& options;
     Counters& counters;
-    Links& links;
+    Attachments& attachments;
     RangeLeases& leases;
     Proposer& proposer;
     WriteHistory& history;
-    const Receipts& receipts;
+    const EscrowLeader& escrow;
   };
   explicit ReadService(const Parts& parts)
-      : parts_(parts), drafts_(parts.history, parts.links, parts.options) {}
+      : parts_(parts), drafts_(parts.history, parts.attachments, parts.options) {}
 
   void submit(LinkId link, wire::Reads&& reads);
   void on_draft(Instant now, LinkId link, wire::Draft&& draft);
@@ -68,8 +68,8 @@ class ReadService {
   void refuse(LinkId link, const wire::Reads& reads, Status status);
 
   const Parts parts_;
-  DraftCheck drafts_;
-  PageQueue pages_{parts_.links, parts_.options};
+  DraftValidator drafts_;
+  PageQueue pages_{parts_.attachments, parts_.options};
   std::deque<Parked> parked_;
   std::deque<ReadJob> arrived_;
   std::deque<Finished> finished_;

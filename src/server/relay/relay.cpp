@@ -22,7 +22,7 @@ void Relay::set_leader(Term term, const std::string& address) {
 void Relay::end_all() {
   for (const auto& [id, channel] : channels_) {
     pacer_.send_at_once({channel.agent}, wire::Detached{channel.epoch});
-    drafter_.end_channel(id);
+    reader_.end_channel(id);
   }
   channels_.clear();
   channel_of_.clear();
@@ -45,7 +45,7 @@ void Relay::end_channel_of(wire::ConnectionId agent) {
   if (found == channel_of_.end()) return;
   pacer_.send_held({agent});
   pass_on(found->second, {});
-  drafter_.end_channel(found->second);
+  reader_.end_channel(found->second);
   channels_.erase(found->second);
   channel_of_.erase(found);
 }
@@ -55,7 +55,7 @@ void Relay::from_agent(Instant now, wire::ConnectionId agent, const wire::Messag
   const auto found = channel_of_.find(agent);
   if (found == channel_of_.end()) return;
   const auto* reads = std::get_if<wire::Reads>(&message);
-  if (reads != nullptr && drafter_.submit(now, found->second, *reads)) return;
+  if (reads != nullptr && reader_.submit(now, found->second, *reads)) return;
   pass_on(found->second, wire::encode(message));
   const auto* detached = std::get_if<wire::Detached>(&message);
   if (detached != nullptr && detached->epoch == channels_.at(found->second).epoch) end_channel_of(agent);
@@ -68,7 +68,7 @@ void Relay::from_leader(Instant now, const wire::Relayed& relayed) {
   wire::Message message = wire::decode(relayed.message);
   if (auto* answers = std::get_if<wire::Answers>(&message)) return hand_down(agent, std::move(*answers));
   if (const auto* verdict = std::get_if<wire::Verdict>(&message)) {
-    if (auto answers = drafter_.on_verdict(*verdict)) hand_down(agent, std::move(*answers));
+    if (auto answers = reader_.on_verdict(*verdict)) hand_down(agent, std::move(*answers));
     return;
   }
   if (std::holds_alternative<wire::Reply>(message) || std::holds_alternative<wire::Receipt>(message))
@@ -97,8 +97,8 @@ void Relay::pass_on(uint64_t channel, std::string message) {
 }
 
 Instant Relay::poll(Instant now) {
-  const Instant wake = drafter_.poll(now);
-  for (const Drafter::Outgoing& outgoing : drafter_.take_for_leader()) {
+  const Instant wake = reader_.poll(now);
+  for (const FollowerReader::Outgoing& outgoing : reader_.take_for_leader()) {
     if (channels_.contains(outgoing.channel)) pass_on(outgoing.channel, wire::encode(outgoing.message));
   }
   return std::min({wake, send_batch(now), pacer_.poll(now)});

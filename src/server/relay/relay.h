@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "server/follower_reads/drafter.h"
+#include "server/follower_reads/follower_reader.h"
 #include "server/leader/commit_timer.h"
 #include "server/leader/pacer.h"
 #include "wire/transport.h"
@@ -18,18 +18,18 @@ class Relay {
   Relay(ServerId self, wire::Transport& transport, Host& host, const Options& options, Counters& counters)
       : transport_(transport),
         options_(options),
-        drafter_(host, options, counters),
+        reader_(host, options, counters),
         pacer_(transport, options),
         last_channel_(channel_base(self)) {}
 
   // Ends every attachment if the leader or the term has changed. The address is empty while there is none.
   void set_leader(Term term, const std::string& address);
-  void set_applied(Index applied) { drafter_.set_applied(applied); }
+  void set_applied(Index applied) { reader_.set_applied(applied); }
   void time_commits(Instant now, Index last, Index committed) {
     commits_.poll(now, last, committed);
     pacer_.set_commit_time(commits_.mean());
   }
-  void on_read(ReadJob&& job) { drafter_.on_read(std::move(job)); }
+  void on_read(ReadJob&& job) { reader_.on_read(std::move(job)); }
   void from_agent(Instant now, wire::ConnectionId agent, const wire::Message& message);
   void from_leader(Instant now, const wire::Relayed& relayed);
   void on_open(wire::ConnectionId connection);
@@ -52,7 +52,7 @@ class Relay {
 
   wire::Transport& transport_;
   const Options& options_;
-  Drafter drafter_;
+  FollowerReader reader_;
   Pacer pacer_;
   CommitTimer commits_{Instant{}};
   Term term_;

@@ -71,13 +71,13 @@ void Spreader::end_period(Instant now) {
   const bool lags = lag_ > options_.most_loop_lag;
   const double wanted = packets_to_keep(all, followers.size(), link_full || lags);
   busy_periods_ = direct > wanted ? busy_periods_ + 1 : 0;
-  if (busy_periods_ >= kBusyPeriods && links_.size() >= options_.fewest_agents_to_spread) {
-    if (busy_periods_ == kBusyPeriods && links_.relayed_count() == 0) {
+  if (busy_periods_ >= kBusyPeriods && attachments_.size() >= options_.fewest_agents_to_spread) {
+    if (busy_periods_ == kBusyPeriods && attachments_.relayed_count() == 0) {
       log::info("sending agents through followers: {:.0f} packets/s, {} us of queue, {} us of lag", direct,
                 queued / 1us, lag_ / 1us);
     }
     wary_ |= now < called_back_at_ + kTrial;
-    reroute([this](LinkId link) { return !links_.relayed(link); },
+    reroute([this](LinkId link) { return !attachments_.relayed(link); },
             std::min(kShareSentAway, 1 - wanted / direct), followers);
   }
 
@@ -103,14 +103,15 @@ std::optional<Duration> Spreader::queueing_in_own_link(std::vector<Duration> rou
 // the first return is prompt. If that brings the signs back, later ones wait for room to spare, and go
 // slowly. An agent that can't reach the leader stays where it is.
 void Spreader::call_back(Instant now, ServerId leader) {
-  if (links_.relayed_count() == 0) {
+  if (attachments_.relayed_count() == 0) {
     wary_ &= now < called_back_at_ + kTrial;
     return;
   }
   if (now <= busy_at_ + options_.quiet_before_calling_back / (wary_ ? 1 : kHaste)) return;
   called_back_at_ = now;
-  const double away = static_cast<double>(links_.relayed_count()) / static_cast<double>(links_.size());
-  reroute([this](LinkId link) { return links_.relayed(link); },
+  const double away =
+      static_cast<double>(attachments_.relayed_count()) / static_cast<double>(attachments_.size());
+  reroute([this](LinkId link) { return attachments_.relayed(link); },
           wary_ ? kGentleShare : std::min(1.0, kShareSentAway / away), {leader});
 }
 
@@ -143,13 +144,13 @@ void Spreader::even_out(const consensus::Report& report, const std::vector<Serve
     behind[peer.member.id] = std::lerp(usually_behind_[peer.member.id], entries, 1.0 / kPeriodsAveraged);
   }
   usually_behind_ = behind;
-  if (!crowded() || sound.empty() || links_.relayed_count() == 0) return;
+  if (!crowded() || sound.empty() || attachments_.relayed_count() == 0) return;
 
   const ServerId quickest = *std::min_element(
       sound.begin(), sound.end(), [&](ServerId one, ServerId other) { return behind[one] < behind[other]; });
   for (const auto& follower : usually_behind_) {
     if (follower.second <= kMostUneven * behind[quickest] + 2) continue;
-    reroute([&](LinkId link) { return links_.leads_through(link, follower.first); }, kGentleShare,
+    reroute([&](LinkId link) { return attachments_.leads_through(link, follower.first); }, kGentleShare,
             {quickest});
   }
 }
@@ -157,14 +158,14 @@ void Spreader::even_out(const consensus::Report& report, const std::vector<Serve
 void Spreader::reroute(const std::function<bool(LinkId)>& among, double share,
                        const std::vector<ServerId>& through) {
   if (through.empty()) return;
-  std::vector<LinkId> agents = links_.all();
+  std::vector<LinkId> agents = attachments_.all();
   std::erase_if(agents, std::not_fn(among));
   for (auto left = std::lround(std::ceil(share * static_cast<double>(agents.size()))); left > 0; --left) {
     ++next_;
     const LinkId agent = agents[next_ % agents.size()];
     const ServerId server = through[next_ % through.size()];
-    links_.send(agent, wire::Reroute{server});
-    lifelines_.on_sent_through(server, links_.epoch(agent));
+    attachments_.send(agent, wire::Reroute{server});
+    lifelines_.on_sent_through(server, attachments_.epoch(agent));
   }
 }
 

@@ -3,8 +3,8 @@
 #include <functional>
 
 #include "consensus/raft.h"
+#include "server/leader/attachments.h"
 #include "server/leader/commit_timer.h"
-#include "server/leader/links.h"
 #include "server/options.h"
 #include "server/relay/lifelines.h"
 
@@ -17,11 +17,11 @@ class Spreader {
  public:
   using Reporter = std::function<consensus::Report(Instant)>;
 
-  Spreader(Reporter report, const CommitTimer& commits, Links& links, Lifelines& lifelines,
+  Spreader(Reporter report, const CommitTimer& commits, Attachments& attachments, Lifelines& lifelines,
            const Options& options, Instant now)
       : report_(std::move(report)),
         commits_(commits),
-        links_(links),
+        attachments_(attachments),
         lifelines_(lifelines),
         options_(options),
         period_{now},
@@ -36,7 +36,7 @@ class Spreader {
   Duration lag() const { return lag_; }
   // Whether packets are worth saving, at the price of short waits.
   bool crowded() const {
-    return quiet_periods_ < kQuietPeriods && links_.size() >= options_.fewest_agents_to_spread;
+    return quiet_periods_ < kQuietPeriods && attachments_.size() >= options_.fewest_agents_to_spread;
   }
 
  private:
@@ -61,7 +61,7 @@ class Spreader {
 
   const Reporter report_;
   const CommitTimer& commits_;
-  Links& links_;
+  Attachments& attachments_;
   Lifelines& lifelines_;
   const Options& options_;
   Period period_;

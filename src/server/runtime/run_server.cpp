@@ -83,7 +83,7 @@ void run_server(const config::Config& config, ServerId id) {
     // A server that has just handed over stays until its successor is elected, as its vote may be needed.
     const bool led = raft.is_leader();
     const Instant deadline = BootClock::now() + kStopPatience;
-    core.hand_over(BootClock::now());
+    core.transfer_leadership(BootClock::now());
     loop.every(kStopCheck, [&, led, deadline] {
       if (!led || (raft.leader() && !raft.is_leader()) || BootClock::now() > deadline) loop.stop();
     });

@@ -14,7 +14,7 @@ class FailedTransfer : public Scenario {
     ASSERT_TRUE(call(*writer, Update(Increment{key})).ok());
     ServerProcess& first = leader();
     cut_both_ways(first, follower());
-    first.post([&first, target = follower().id()] { first.core().hand_over(first.now(), target); });
+    first.post([&first, target = follower().id()] { first.core().transfer_leadership(first.now(), target); });
     ASSERT_TRUE(run_until([&] { return !first.raft().can_propose(); }, 250ms));
   }
   // The operator's yes is checked against the log. Other inputs follow, which could take the order's number.

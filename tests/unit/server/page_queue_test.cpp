@@ -18,19 +18,19 @@ class PageQueueTest : public testing::Test {
   std::vector<LinkId> released() {
     std::deque<ReadJob> jobs;
     queue_.release_into(jobs);
-    std::vector<LinkId> links;
-    links.reserve(jobs.size());
-    for (const ReadJob& job : jobs) links.push_back(job.link);
-    return links;
+    std::vector<LinkId> attachments;
+    attachments.reserve(jobs.size());
+    for (const ReadJob& job : jobs) attachments.push_back(job.link);
+    return attachments;
   }
 
   ScriptedTransport transport_;
   const Options options_{.max_running_pages = 3, .max_running_pages_per_agent = 2};
-  Links links_{transport_, options_, Term{1}};
-  PageQueue queue_{links_, options_};
+  Attachments attachments_{transport_, options_, Term{1}};
+  PageQueue queue_{attachments_, options_};
   const wire::ConnectionId busy_connection_ = transport_.accept();
-  const LinkId busy_ = links_.attach({busy_connection_}, 1);
-  const LinkId quiet_ = links_.attach({transport_.accept()}, 1);
+  const LinkId busy_ = attachments_.attach({busy_connection_}, 1);
+  const LinkId quiet_ = attachments_.attach({transport_.accept()}, 1);
 };
 
 TEST_F(PageQueueTest, AgentsTakeTurnsAndFewPagesRunAtOnce) {
@@ -75,7 +75,7 @@ TEST_F(PageQueueTest, AnAgentThatTakesNoAnswersHoldsUpOnlyItself) {
 TEST_F(PageQueueTest, ThePagesOfADetachedAgentAreLetGo) {
   transport_.clogged[busy_connection_] = options_.page_backlog;
   add(busy_, 1);
-  links_.detach(busy_);
+  attachments_.detach(busy_);
   EXPECT_THAT(released(), ElementsAre(busy_));
 }
 

@@ -25,10 +25,10 @@ class Recalls : public testing::Test, wire::Transport {
   const SessionId session{9};
   Options options;
   Counters counters;
-  Links links{*this, options, {1}};
-  RangeLeases leases{links, options, counters};
-  const LinkId reader = links.attach({{1}}, 1);
-  const LinkId writer = links.attach({{2}}, 1);
+  Attachments attachments{*this, options, {1}};
+  RangeLeases leases{attachments, options, counters};
+  const LinkId reader = attachments.attach({{1}}, 1);
+  const LinkId writer = attachments.attach({{2}}, 1);
 
  private:
   wire::ConnectionId dial(const std::string& /*address*/) override { return {}; }
@@ -72,12 +72,12 @@ TEST_F(Recalls, OfASilentAgentEndWithTheLeaseThatItHad) {
 }
 
 TEST_F(Recalls, OfALapsedLeaseHoldUpNoWriteAndGoAheadOfTheRenewal) {
-  links.set_wait_for_packet(10ms);
+  attachments.set_wait_for_packet(10ms);
   EXPECT_TRUE(may_write(500ms, writer, 7));
   EXPECT_EQ(leases.size(), 0);
-  links.poll(start + 1s);
+  attachments.poll(start + 1s);
   EXPECT_TRUE(sent.empty());
-  links.send(reader, wire::HeartbeatReply{});
+  attachments.send(reader, wire::HeartbeatReply{});
   ASSERT_EQ(sent.size(), 1);
   EXPECT_EQ(sent[0].tag, 0);
   EXPECT_EQ(sent[0].ranges.size(), 1);
@@ -100,16 +100,16 @@ TEST_F(Recalls, OfAWholeGlobalGoInRoundsAndMissNoRange) {
 TEST_F(Recalls, FromManyAgentsAreSpacedOutAndHoldUpNoOthers) {
   leases.set_recall_gap(options.recall_gap);
   for (uint64_t agent = 10; agent < 310; ++agent) {
-    const LinkId link = links.attach({{agent}}, 1);
+    const LinkId link = attachments.attach({{agent}}, 1);
     leases.renew(link, start + 500ms);
     leases.grant(link, Span::subtree(Key::of("PAT", 8)));
   }
   EXPECT_FALSE(may_write(0ms, writer, 8));
   EXPECT_EQ(sent.size(), options.agents_recalled_at_once);
   EXPECT_FALSE(may_write(0ms, writer, 7));
-  links.poll(start + 10 * options.recall_gap);
+  attachments.poll(start + 10 * options.recall_gap);
   EXPECT_EQ(sent.size(), options.agents_recalled_at_once + 11);
-  links.poll(start + 300 * options.recall_gap);
+  attachments.poll(start + 300 * options.recall_gap);
   EXPECT_EQ(sent.size(), 301);
 }
 
@@ -118,12 +118,12 @@ TEST_F(Recalls, ThatWaitTheirTurnStillArriveBeforeARenewal) {
   options.agents_recalled_at_once = 0;
   EXPECT_FALSE(may_write(0ms, writer, 7));
   EXPECT_TRUE(sent.empty());
-  links.send(reader, wire::HeartbeatReply{});
+  attachments.send(reader, wire::HeartbeatReply{});
   EXPECT_EQ(sent.size(), 1);
 }
 
 TEST_F(Recalls, OutlastABrokenConnection) {
-  links.detach(reader);
+  attachments.detach(reader);
   leases.on_detached(start, reader, false);
   EXPECT_FALSE(may_write(1ms, writer, 7));
   EXPECT_FALSE(woken_by(499ms));
@@ -132,25 +132,25 @@ TEST_F(Recalls, OutlastABrokenConnection) {
 }
 
 TEST_F(Recalls, AreNotNeededOnceTheAgentHasGivenUpItsRanges) {
-  links.detach(reader);
+  attachments.detach(reader);
   leases.on_detached(start, reader, true);
   EXPECT_TRUE(may_write(1ms, writer, 7));
 }
 
 TEST_F(Recalls, EndWhenTheAgentOfABrokenConnectionGivesUpItsRangesLater) {
   constexpr uint64_t kEpoch = 1ULL << 62;
-  const LinkId link = links.attach({{3}}, kEpoch);
+  const LinkId link = attachments.attach({{3}}, kEpoch);
   leases.on_attached(link);
   leases.renew(link, start + 500ms);
   leases.grant(link, Span::subtree(Key::of("PAT", 8)));
-  links.detach(link);
+  attachments.detach(link);
   leases.on_detached(start, link, false);
   EXPECT_FALSE(may_write(1ms, writer, 8));
-  ASSERT_EQ(leases.link_of(kEpoch), link);
+  ASSERT_EQ(leases.attachment_of(kEpoch), link);
   leases.on_detached(start + 2ms, link, true);
   EXPECT_TRUE(woken_by(2ms));
   EXPECT_TRUE(may_write(2ms, writer, 8));
-  EXPECT_FALSE(leases.link_of(kEpoch));
+  EXPECT_FALSE(leases.attachment_of(kEpoch));
 }
 
 }  // namespace

@@ -14,6 +14,7 @@ struct IdleHost final : Host {
   void read(std::vector<ReadJob> /*jobs*/) override {}
   void fetch_snapshot(const consensus::FetchSnapshot& /*fetch*/) override {}
   void run_admin(wire::ConnectionId /*connection*/, wire::AdminCall /*call*/) override {}
+  void stop(const std::string& /*why*/) override {}
 };
 
 TEST(Relays, AnswersDoNotPileUpForASlowAgent) {

@@ -11,7 +11,7 @@ namespace {
 class Spreading : public testing::Test {
  protected:
   Spreading() {
-    for (uint64_t agent = 1; agent <= 100; ++agent) links.attach({{agent}}, 1);
+    for (uint64_t agent = 1; agent <= 100; ++agent) attachments.attach({{agent}}, 1);
   }
 
   // Each turn of the loop finds so many packets.
@@ -33,11 +33,11 @@ class Spreading : public testing::Test {
     }
   }
   bool crowded() const { return spreader_.crowded(); }
-  size_t through(uint64_t follower) const { return links.on({kRelays + follower}).size(); }
+  size_t through(uint64_t follower) const { return attachments.on({kRelays + follower}).size(); }
 
   ScriptedTransport transport;
   const Options options{};
-  Links links{transport, options, {1}};
+  Attachments attachments{transport, options, {1}};
   Counters counters;
   Lifelines lifelines{{1}, transport, options, counters};
   bool third_is_down = false;
@@ -68,11 +68,11 @@ class Spreading : public testing::Test {
         const auto* order = std::get_if<wire::Reroute>(&message);
         if (order == nullptr) continue;
         const uint64_t agent = from.channel != 0 ? from.channel % kRelays : connection.value;
-        links.detach(links.find(from));
-        links.attach(order->through.value == 1
-                         ? Path{{agent}}
-                         : Path{{kRelays + order->through.value}, channel_base(order->through) + agent},
-                     1);
+        attachments.detach(attachments.find(from));
+        attachments.attach(order->through.value == 1
+                               ? Path{{agent}}
+                               : Path{{kRelays + order->through.value}, channel_base(order->through) + agent},
+                           1);
       }
     }
   }
@@ -83,12 +83,13 @@ class Spreading : public testing::Test {
   Index committed_;
   Index third_match_;
   CommitTimer commits_{now_};
-  Spreader spreader_{[this](Instant /*now*/) { return report(); }, commits_, links, lifelines, options, now_};
+  Spreader spreader_{
+      [this](Instant /*now*/) { return report(); }, commits_, attachments, lifelines, options, now_};
 };
 
 TEST_F(Spreading, ALoopThatKeepsUpKeepsItsAgents) {
   run(5s, 100us, 2);
-  EXPECT_EQ(links.relayed_count(), 0);
+  EXPECT_EQ(attachments.relayed_count(), 0);
 }
 
 TEST_F(Spreading, PacketsAreSavedOnlyWhileManyAgentsSendMany) {
@@ -96,7 +97,7 @@ TEST_F(Spreading, PacketsAreSavedOnlyWhileManyAgentsSendMany) {
   EXPECT_FALSE(crowded());
   run(1s, 100us, 2);
   EXPECT_TRUE(crowded());
-  for (uint64_t agent = 9; agent <= 100; ++agent) links.detach(links.find({{agent}}));
+  for (uint64_t agent = 9; agent <= 100; ++agent) attachments.detach(attachments.find({{agent}}));
   run(1s, 100us, 2);
   EXPECT_FALSE(crowded());
 }
@@ -110,7 +111,7 @@ TEST_F(Spreading, ANewLeaderExpectsACrowdAndAFailoversPauseDoesNotEndOne) {
 
 TEST_F(Spreading, AnIdleLoopDoesNotSeemToLag) {
   run(5s, 5ms, 1);
-  EXPECT_EQ(links.relayed_count(), 0);
+  EXPECT_EQ(attachments.relayed_count(), 0);
 }
 
 TEST_F(Spreading, TooManyPacketsSendAgentsToEveryFollower) {
@@ -121,28 +122,28 @@ TEST_F(Spreading, TooManyPacketsSendAgentsToEveryFollower) {
 
 TEST_F(Spreading, ALaggingLoopSendsAgentsAwayHoweverFewThePackets) {
   run(2s, 2ms, 10);
-  EXPECT_GT(links.relayed_count(), 50);
+  EXPECT_GT(attachments.relayed_count(), 50);
 }
 
 TEST_F(Spreading, CommitsThatQueueOnACrowdedLeaderSendAgentsAwayUntilTheyStop) {
   run(2s, 100us, 2);
   commit_time = 7ms;
   run(2s, 100us, 2);
-  EXPECT_EQ(links.relayed_count(), 0);
+  EXPECT_EQ(attachments.relayed_count(), 0);
   commit_time = 10ms;
   run(2s, 100us, 2);
   commit_time = 2ms;
   run(2s, 100us, 2);
   commit_time = 10ms;  // Their return has filled the link again.
   run(2s, 100us, 2);
-  const size_t away = links.relayed_count();
+  const size_t away = attachments.relayed_count();
   EXPECT_GT(away, 50);
   commit_time = 7500us;
   run(10s, 100us, 2);
-  EXPECT_GT(links.relayed_count(), away / 2);
+  EXPECT_GT(attachments.relayed_count(), away / 2);
   commit_time = 2ms;
   run(30s, 100us, 2);
-  EXPECT_EQ(links.relayed_count(), 0);
+  EXPECT_EQ(attachments.relayed_count(), 0);
 }
 
 TEST_F(Spreading, CommitsThatQueueElsewhereThanInTheLeadersLinkMoveNobody) {
@@ -150,10 +151,10 @@ TEST_F(Spreading, CommitsThatQueueElsewhereThanInTheLeadersLinkMoveNobody) {
   run(2s, 100us, 2);
   commit_time = 10ms;
   run(3s, 100us, 2);
-  EXPECT_EQ(links.relayed_count(), 0);
+  EXPECT_EQ(attachments.relayed_count(), 0);
   round_trip = 10ms;
   run(2s, 100us, 2);
-  EXPECT_GT(links.relayed_count(), 50);
+  EXPECT_GT(attachments.relayed_count(), 50);
 }
 
 TEST_F(Spreading, ALinkThatKeepsPausingButEmptiesInBetweenMovesNobody) {
@@ -163,7 +164,7 @@ TEST_F(Spreading, ALinkThatKeepsPausingButEmptiesInBetweenMovesNobody) {
     commit_time = 40ms;
     run(40ms, 100us, 2);
   }
-  EXPECT_EQ(links.relayed_count(), 0);
+  EXPECT_EQ(attachments.relayed_count(), 0);
 }
 
 TEST_F(Spreading, AgentsAreBackWithinThreeSecondsOfEachPassingFault) {
@@ -172,10 +173,10 @@ TEST_F(Spreading, AgentsAreBackWithinThreeSecondsOfEachPassingFault) {
     run(15s, 100us, 2);
     commit_time = 30ms;
     run(2s, 100us, 2);
-    EXPECT_GT(links.relayed_count(), 50);
+    EXPECT_GT(attachments.relayed_count(), 50);
     commit_time = 7ms;  // Too quick to send any away, but with little to spare.
     run(3s, 100us, 2);
-    EXPECT_EQ(links.relayed_count(), 0);
+    EXPECT_EQ(attachments.relayed_count(), 0);
   }
 }
 
@@ -184,13 +185,13 @@ TEST_F(Spreading, CommitsThatAreAlwaysSlowOrSlowWithFewPacketsMoveNobody) {
   run(5s, 100us, 2);
   commit_time = 90ms;
   run(5s, 1ms, 1);
-  EXPECT_EQ(links.relayed_count(), 0);
+  EXPECT_EQ(attachments.relayed_count(), 0);
 }
 
 TEST_F(Spreading, TheBurstAfterAFailoverMovesNobody) {
   run(500ms, 2ms, 200);
   run(2s, 100us, 1);
-  EXPECT_EQ(links.relayed_count(), 0);
+  EXPECT_EQ(attachments.relayed_count(), 0);
 }
 
 TEST_F(Spreading, NobodyIsSentToAFollowerThatHasFallenBehind) {
@@ -224,14 +225,14 @@ TEST_F(Spreading, AfterAFailedReturnAgentsComeBackOnlyOnceTheLoopHasRoomToSpare)
   run(2s, 1ms, 5);
   run(2s, 2ms, 10);
   run(1s, 1ms, 5);
-  const size_t away = links.relayed_count();
+  const size_t away = attachments.relayed_count();
   run(20s, 1ms, 5);
-  EXPECT_EQ(links.relayed_count(), away);
+  EXPECT_EQ(attachments.relayed_count(), away);
   for (int second = 0; second < 30; ++second) {
     run(970ms, 1ms, 1);
     run(30ms, 2ms, 10);
   }
-  EXPECT_EQ(links.relayed_count(), 0);
+  EXPECT_EQ(attachments.relayed_count(), 0);
 }
 
 }  // namespace

@@ -1,4 +1,4 @@
-#include "server/reads/spans_seen.h"
+#include "server/reads/read_set.h"
 
 #include <gtest/gtest.h>
 
@@ -48,7 +48,7 @@ TEST_F(SpansSeen, NoWriteOutsideThemChangesAnAnswer) {
     reads.reads.resize(below(20) == 0 ? 40 : 2);
     std::generate(reads.reads.begin(), reads.reads.end(), [&] { return any_read(); });
     const wire::Answers before = answer(reads);
-    const std::vector<Span> seen = spans_seen(reads, before);
+    const std::vector<Span> seen = read_set(reads, before);
 
     const std::string key = any_key().bytes;
     state::Changes changes;

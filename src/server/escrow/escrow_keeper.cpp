@@ -1,4 +1,4 @@
-#include "server/escrow/keeper.h"
+#include "server/escrow/escrow_keeper.h"
 
 #include "base/planted.h"
 
@@ -14,14 +14,14 @@ consensus::Payload entry_of(const std::vector<consensus::Deposit>& deposits) {
 
 }  // namespace
 
-Keeper::Keeper(consensus::Raft& raft, wire::Transport& transport, const SessionRoll& sessions,
-               Counters& counters, Duration cache_grace)
+EscrowKeeper::EscrowKeeper(consensus::Raft& raft, wire::Transport& transport, const AppliedSessions& sessions,
+                           Counters& counters, Duration cache_grace)
     : raft_(raft), transport_(transport), sessions_(sessions), counters_(counters) {
   // The last leader may never have seen some of them, and so recalled nothing for them.
   raft.set_recovery({entry_of, lengthened_for_drift(cache_grace)});
 }
 
-void Keeper::on_deposit(wire::ConnectionId agent, wire::Deposit&& deposit) {
+void EscrowKeeper::on_deposit(wire::ConnectionId agent, wire::Deposit&& deposit) {
   const wire::Receipt receipt = wire::receipt_for(deposit.copy);
   wire::Request& request = deposit.copy.request;
   if (!sessions_.admits(request.session) || is_settled(receipt.session, receipt.number) ||
@@ -36,18 +36,18 @@ void Keeper::on_deposit(wire::ConnectionId agent, wire::Deposit&& deposit) {
   unsynced_.push_back({*batch, agent, receipt});
 }
 
-void Keeper::on_written() {
+void EscrowKeeper::on_written() {
   for (; !unsynced_.empty() && unsynced_.front().batch <= raft_.written(); unsynced_.pop_front()) {
     transport_.send(unsynced_.front().agent, unsynced_.front().receipt);
   }
 }
 
-void Keeper::on_applied() {
+void EscrowKeeper::on_applied() {
   raft_.drop_deposits(
       [this](const consensus::Deposit& deposit) { return is_settled(deposit.session, deposit.number); });
 }
 
-bool Keeper::is_settled(SessionId session, RequestNumber number) const {
+bool EscrowKeeper::is_settled(SessionId session, RequestNumber number) const {
   return number <= sessions_.used_by(session) || sessions_.has_ended(session);
 }
 

@@ -1,4 +1,4 @@
-#include "agent/uplink/depositor.h"
+#include "agent/uplink/escrow_client.h"
 
 #include <absl/container/inlined_vector.h>
 
@@ -9,12 +9,12 @@ constexpr size_t kMaxKeeperBacklog = 64 << 10;  // Behind this much, the leader'
 
 }  // namespace
 
-void Depositor::on_detached() {
+void EscrowClient::on_detached() {
   escrow_ = {};
   awaited_.clear();
 }
 
-std::optional<wire::Escrowed> Depositor::deposit(const wire::Request& request) {
+std::optional<wire::Escrowed> EscrowClient::deposit(const wire::Request& request) {
   if (!escrow_.id || !wire::suits_escrow(request)) return std::nullopt;
   absl::InlinedVector<wire::ConnectionId, 4> keepers;
   for (const ServerId id : escrow_.keepers) {
@@ -29,14 +29,14 @@ std::optional<wire::Escrowed> Depositor::deposit(const wire::Request& request) {
   return std::move(std::get<wire::Deposit>(message).copy);
 }
 
-std::optional<wire::Reply> Depositor::on_receipt(const wire::Receipt& receipt) {
+std::optional<wire::Reply> EscrowClient::on_receipt(const wire::Receipt& receipt) {
   const auto found = awaited_.find(std::tuple(receipt.route, receipt.session, receipt.number));
   if (found == awaited_.end() || found->second.tag != receipt.tag || --found->second.receipts > 0)
     return std::nullopt;
   return wire::Reply{receipt.route, receipt.session, receipt.number};
 }
 
-Depositor::Sequel Depositor::on_reply(const wire::Reply& reply) {
+EscrowClient::Sequel EscrowClient::on_reply(const wire::Reply& reply) {
   const auto ended = awaited_.extract(std::tuple(reply.route, reply.session, reply.number));
   if (!ended || ended.mapped().receipts > 0) return Sequel::pass_on;
   const bool as_told = reply.result.ok() && !(reply.repeat && ended.mapped().writes);

@@ -11,7 +11,7 @@ namespace larch::agent {
 
 // The agent's half of escrow. It sends a blind request to the keepers as well as the leader, and answers it
 // itself once all have it on disk. All that it knows ends with the attachment.
-class Depositor {
+class EscrowClient {
  public:
   enum class Sequel {
     pass_on,
@@ -19,7 +19,8 @@ class Depositor {
     contradiction,  // Only a client that uses a number twice can cause this. The cache can't be trusted.
   };
 
-  Depositor(wire::Transport& transport, const Servers& servers) : transport_(transport), servers_(servers) {}
+  EscrowClient(wire::Transport& transport, const Servers& servers)
+      : transport_(transport), servers_(servers) {}
 
   void on_escrow(wire::Escrow escrow) { escrow_ = std::move(escrow); }
   void on_detached();

@@ -1,4 +1,4 @@
-#include "server/locks/lock_lines.h"
+#include "server/locks/lock_prefetch.h"
 
 #include <algorithm>
 
@@ -21,19 +21,19 @@ bool frees(const Command& command, const std::string& name) {
 
 }  // namespace
 
-bool LockLines::would_wait(const wire::Request& request) const {
+bool LockPrefetch::would_wait(const wire::Request& request) const {
   const std::string* name = name_to_queue_for(request.command);
   if (name == nullptr || std::get<Lock>(request.command).timeout == 0ms) return false;
   const auto line = lines_.find(*name);
   return line != lines_.end() && line->second.front() != request.session.id;
 }
 
-bool LockLines::is_first(SessionId session) const {
+bool LockPrefetch::is_first(SessionId session) const {
   const auto member = members_.find(session);
   return member != members_.end() && lines_.at(member->second.name).front() == session;
 }
 
-void LockLines::on_request(const wire::Request& request) {
+void LockPrefetch::on_request(const wire::Request& request) {
   const SessionId session = request.session.id;
   const auto member = members_.find(session);
   if (const std::string* name = name_to_queue_for(request.command)) {
@@ -48,7 +48,7 @@ void LockLines::on_request(const wire::Request& request) {
   }
 }
 
-void LockLines::on_reply(const wire::Reply& reply) {
+void LockPrefetch::on_reply(const wire::Reply& reply) {
   const auto found = members_.find(reply.session);
   // After a Receipt, a client moves on before its Reply is due.
   if (found == members_.end() || reply.number < found->second.joined_with) return;
@@ -58,7 +58,7 @@ void LockLines::on_reply(const wire::Reply& reply) {
   let_go(member);
 }
 
-void LockLines::leave(SessionId session) {
+void LockPrefetch::leave(SessionId session) {
   auto left = members_.extract(session);
   if (!left) return;
   let_go(left.mapped());
@@ -71,19 +71,19 @@ void LockLines::leave(SessionId session) {
   }
 }
 
-bool LockLines::keeps(const wire::Reads& reads) const {
+bool LockPrefetch::keeps(const wire::Reads& reads) const {
   if (!wire::is_for_lock(reads)) return false;
   const auto member = members_.find(reads.session.id);
   return member != members_.end() && !member->second.answered && !member->second.fetch &&
          lines_.at(member->second.name).front() != reads.session.id;
 }
 
-void LockLines::keep(Fetch fetch) {
+void LockPrefetch::keep(Fetch fetch) {
   Member& member = members_.at(fetch.reads.session.id);
   member.fetch = std::move(fetch);
 }
 
-void LockLines::let_go(Member& member) {
+void LockPrefetch::let_go(Member& member) {
   if (member.fetch) due_.push_back(std::move(*member.fetch));
   member.fetch.reset();
 }

@@ -14,13 +14,13 @@ namespace larch::server {
 
 // Owns all that a server does for agents while it leads one term, and none of that outlives the term. Its own
 // job is only to hand each event to the right parts, in the right order.
-class Leader {
+class LeaderTerm {
  public:
   struct Parts {
     consensus::Raft& raft;
     wire::Transport& transport;
     Host& host;
-    const SessionRoll& sessions;
+    const AppliedSessions& sessions;
     const Options& options;
     Counters& counters;
   };
@@ -35,9 +35,9 @@ class Leader {
   };
 
   // `format` is the state's, as far as it has applied.
-  Leader(const Parts& parts, uint32_t format, Instant now);
-  Leader(const Leader&) = delete;
-  Leader& operator=(const Leader&) = delete;
+  LeaderTerm(const Parts& parts, uint32_t format, Instant now);
+  LeaderTerm(const LeaderTerm&) = delete;
+  LeaderTerm& operator=(const LeaderTerm&) = delete;
 
   // Anything that an agent may send. What comes by a path that is not attached is dropped.
   void on_message(Instant now, Path path, wire::Message&& message);
@@ -52,14 +52,14 @@ class Leader {
   bool has_applied(InputNumber input) const { return proposer_.has_applied(input); }
 
   // It can't be undone: if the target doesn't take over, another server will.
-  void hand_over(Instant now, ServerId target);
+  void transfer_leadership(Instant now, ServerId target);
   void detach_all();
 
   bool ready() const { return proposer_.first_entry_applied(); }
   Term term() const { return term_; }
   Load load() const {
-    return {links_.size(),          leases_.size(),  gate_.held(),       reads_.outstanding(),
-            links_.relayed_count(), spreader_.lag(), spreader_.crowded()};
+    return {attachments_.size(),          leases_.size(),  gate_.held(),       reads_.outstanding(),
+            attachments_.relayed_count(), spreader_.lag(), spreader_.crowded()};
   }
 
  private:
@@ -72,7 +72,7 @@ class Leader {
 
   const Parts parts_;
   const Term term_;
-  Links links_;
+  Attachments attachments_;
   Proposer proposer_;
   MergeDriver merges_{proposer_, parts_.options};
   // Coherence of agents' caches.
@@ -82,9 +82,9 @@ class Leader {
   WriteGate gate_;
   EarlyRecalls early_recalls_{leases_};
   // Answers ahead of the commit.
-  Receipts receipts_;
-  EarlyGrants early_grants_{proposer_, receipts_};
-  LockLines lines_;
+  EscrowLeader escrow_;
+  EarlyGrants early_grants_{proposer_, escrow_};
+  LockPrefetch lock_prefetch_;
   // Requests and reads.
   RequestIntake intake_;
   ReadService reads_;

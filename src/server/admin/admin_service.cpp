@@ -1,4 +1,4 @@
-#include "server/admin/admin_desk.h"
+#include "server/admin/admin_service.h"
 
 #include <nlohmann/json.hpp>
 
@@ -30,12 +30,13 @@ bool needs_leader(const std::string& verb) {
 
 }  // namespace
 
-bool AdminDesk::permits(wire::Role role, const std::string& verb) {
+bool AdminService::permits(wire::Role role, const std::string& verb) {
   return role == wire::Role::admin ||
          (role == wire::Role::server && (verb == "status" || verb.starts_with("files_")));
 }
 
-void AdminDesk::on_call(Instant now, wire::ConnectionId connection, wire::AdminCall&& call, Leader* leader) {
+void AdminService::on_call(Instant now, wire::ConnectionId connection, wire::AdminCall&& call,
+                           LeaderTerm* leader) {
   wire::AdminReply reply{call.tag};
   try {
     std::optional<std::string> body = serve(now, connection, call, leader);
@@ -49,8 +50,8 @@ void AdminDesk::on_call(Instant now, wire::ConnectionId connection, wire::AdminC
   transport_.send(connection, std::move(reply));
 }
 
-std::optional<std::string> AdminDesk::serve(Instant now, wire::ConnectionId connection, wire::AdminCall& call,
-                                            Leader* leader) {
+std::optional<std::string> AdminService::serve(Instant now, wire::ConnectionId connection,
+                                               wire::AdminCall& call, LeaderTerm* leader) {
   const std::string& verb = call.verb;
   if (verb == "status") return health_(now).to_json();
   if (verb == "force_verified") {
@@ -77,7 +78,7 @@ std::optional<std::string> AdminDesk::serve(Instant now, wire::ConnectionId conn
   if (verb == "member_remove") {
     if (ServerId{id} != raft_.self() || raft_.membership().voters() <= 2)
       return outcome_of(raft_.remove_member({id}));
-    leader->hand_over(now, {});
+    leader->transfer_leadership(now, {});
     throw Error(Status::retry, "the leader is handing over first");
   }
 
@@ -94,11 +95,11 @@ std::optional<std::string> AdminDesk::serve(Instant now, wire::ConnectionId conn
   return std::nullopt;
 }
 
-// The caller asks again until the target itself answers. Without a target, it is told that the handover
+// The caller asks again until the target itself answers. Without a target, it is told that the transfer
 // began.
-void AdminDesk::transfer(Instant now, ServerId target, Leader& leader) {
+void AdminService::transfer(Instant now, ServerId target, LeaderTerm& leader) {
   if (target == raft_.self()) return;
-  if (!target) return leader.hand_over(now, {});
+  if (!target) return leader.transfer_leadership(now, {});
   if (!raft_.membership().is_voter(target)) {
     throw Error(Status::invalid, fmt::format("server {} is not a voter", target.value));
   }
@@ -107,11 +108,11 @@ void AdminDesk::transfer(Instant now, ServerId target, Leader& leader) {
       throw Error(Status::retry, fmt::format("server {} is too far behind", target.value));
     }
   }
-  leader.hand_over(now, target);
-  throw Error(Status::retry, "the handover is in progress");
+  leader.transfer_leadership(now, target);
+  throw Error(Status::retry, "the transfer is in progress");
 }
 
-void AdminDesk::poll(const Leader* leader) {
+void AdminService::poll(const LeaderTerm* leader) {
   std::erase_if(awaited_, [&](const Awaited& awaited) {
     if (leader == nullptr || leader->term() != awaited.term) {
       transport_.send(awaited.connection,

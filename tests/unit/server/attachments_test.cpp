@@ -1,4 +1,4 @@
-#include "server/leader/links.h"
+#include "server/leader/attachments.h"
 
 #include <gtest/gtest.h>
 
@@ -12,28 +12,28 @@ class Crowding : public testing::Test {
   // What the agent on that connection is told along with a heartbeat's reply.
   std::vector<wire::Message> told(LinkId link, uint64_t connection) {
     transport.sent.clear();
-    links.tell_if_crowded({}, link);
-    links.send(link, wire::HeartbeatReply{});
+    attachments.tell_if_crowded({}, link);
+    attachments.send(link, wire::HeartbeatReply{});
     transport.sent[{connection}].pop_back();
     return transport.sent[{connection}];
   }
 
   ScriptedTransport transport;
   const Options options{};
-  Links links{transport, options, {1}};
+  Attachments attachments{transport, options, {1}};
 };
 
 TEST_F(Crowding, AnAgentHearsOfItAtFirstAndAtEachChange) {
-  const LinkId link = links.attach({{1}}, 1);
+  const LinkId link = attachments.attach({{1}}, 1);
   EXPECT_FALSE(std::get<wire::Crowded>(told(link, 1).at(0)).is_crowded);
-  links.set_wait_for_packet(5ms);
+  attachments.set_wait_for_packet(5ms);
   EXPECT_TRUE(std::get<wire::Crowded>(told(link, 1).at(0)).is_crowded);
   EXPECT_TRUE(told(link, 1).empty());
 }
 
 TEST_F(Crowding, IsNotToldThroughAFollower) {
-  links.set_wait_for_packet(5ms);
-  EXPECT_TRUE(told(links.attach({{2}, channel_base({2}) + 1}, 1), 2).empty());
+  attachments.set_wait_for_packet(5ms);
+  EXPECT_TRUE(told(attachments.attach({{2}, channel_base({2}) + 1}, 1), 2).empty());
 }
 
 }  // namespace

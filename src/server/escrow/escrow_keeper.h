@@ -4,16 +4,16 @@
 
 #include "consensus/raft.h"
 #include "server/admin/counters.h"
-#include "server/session_roll.h"
+#include "server/applied_sessions.h"
 #include "wire/transport.h"
 
 namespace larch::server {
 
 // On a follower: keeps agents' deposits on disk until their requests have applied.
-class Keeper {
+class EscrowKeeper {
  public:
-  Keeper(consensus::Raft& raft, wire::Transport& transport, const SessionRoll& sessions, Counters& counters,
-         Duration cache_grace);
+  EscrowKeeper(consensus::Raft& raft, wire::Transport& transport, const AppliedSessions& sessions,
+               Counters& counters, Duration cache_grace);
 
   void on_deposit(wire::ConnectionId agent, wire::Deposit&& deposit);
   void on_written();
@@ -30,7 +30,7 @@ class Keeper {
 
   consensus::Raft& raft_;
   wire::Transport& transport_;
-  const SessionRoll& sessions_;
+  const AppliedSessions& sessions_;
   Counters& counters_;
   std::deque<Unsynced> unsynced_;
 };

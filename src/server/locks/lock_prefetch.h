@@ -17,7 +17,7 @@ namespace larch::server {
 // holder's write would have to recall it.
 //
 // A session is in one line at most: that of the first name of its latest lock call.
-class LockLines {
+class LockPrefetch {
  public:
   struct Fetch {
     state::LinkId link;

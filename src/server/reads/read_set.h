@@ -8,6 +8,6 @@
 namespace larch::server {
 
 // A few spans that, with the fill's, cover every key on which these answers depend.
-std::vector<Span> spans_seen(const wire::Reads& reads, const wire::Answers& answers);
+std::vector<Span> read_set(const wire::Reads& reads, const wire::Answers& answers);
 
 }  // namespace larch::server

@@ -5,24 +5,24 @@
 #include <deque>
 #include <vector>
 
+#include "server/applied_sessions.h"
 #include "server/escrow/claim.h"
-#include "server/escrow/escrow_switch.h"
-#include "server/leader/links.h"
+#include "server/escrow/escrow_policy.h"
+#include "server/leader/attachments.h"
 #include "server/leader/proposer.h"
-#include "server/session_roll.h"
 
 namespace larch::server {
 
 // The leader's half of escrow. Its Receipt says that a request is on its disk, and will succeed wherever in
 // the log a later leader has to put it. docs/escrow.md says why each condition is needed.
-class Receipts {
+class EscrowLeader {
  public:
-  Receipts(consensus::Raft& raft, const SessionRoll& sessions, const Proposer& proposer, Links& links,
-           const Options& options, Counters& counters, Instant now)
+  EscrowLeader(consensus::Raft& raft, const AppliedSessions& sessions, const Proposer& proposer,
+               Attachments& attachments, const Options& options, Counters& counters, Instant now)
       : raft_(raft),
         sessions_(sessions),
         proposer_(proposer),
-        links_(links),
+        attachments_(attachments),
         counters_(counters),
         policy_(options, now) {}
 
@@ -62,11 +62,11 @@ class Receipts {
   void announce_to(Instant now, LinkId link);
 
   consensus::Raft& raft_;
-  const SessionRoll& sessions_;
+  const AppliedSessions& sessions_;
   const Proposer& proposer_;
-  Links& links_;
+  Attachments& attachments_;
   Counters& counters_;
-  EscrowSwitch policy_;
+  EscrowPolicy policy_;
   EscrowId announced_;
   bool has_large_merges_ = true;
   std::vector<Logged> early_;  // Behind an unapplied call with no Receipt, as a lock that was granted early.

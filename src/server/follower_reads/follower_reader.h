@@ -12,14 +12,14 @@ namespace larch::server {
 
 // On a follower: runs relayed reads on its own store, and keeps the answers while the leader checks them.
 // An answer leaves when its Verdict arrives, so it has the place in the stream that the leader's own would.
-class Drafter {
+class FollowerReader {
  public:
   struct Outgoing {
     uint64_t channel = 0;
     wire::Message message;
   };
 
-  Drafter(Host& host, const Options& options, Counters& counters)
+  FollowerReader(Host& host, const Options& options, Counters& counters)
       : host_(host), options_(options), counters_(counters) {}
 
   // The store holds at least the log up to `applied`. None: it is not fit to be read.

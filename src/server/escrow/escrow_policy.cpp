@@ -1,4 +1,4 @@
-#include "server/escrow/escrow_switch.h"
+#include "server/escrow/escrow_policy.h"
 
 #include <algorithm>
 #include <utility>
@@ -12,7 +12,7 @@ constexpr int kPeriodsToTurn = 3;  // The burst after a failover is shorter.
 
 }  // namespace
 
-void EscrowSwitch::time_entries(Instant now, const Log& log) {
+void EscrowPolicy::time_entries(Instant now, const Log& log) {
   if (timed_.index && !timed_.sync && log.synced >= timed_.index) timed_.sync = now - timed_.began;
   if (timed_.index && !timed_.commit && log.committed >= timed_.index) timed_.commit = now - timed_.began;
   if (timed_.sync && timed_.commit) {
@@ -25,7 +25,7 @@ void EscrowSwitch::time_entries(Instant now, const Log& log) {
   if (!timed_.index && grew && log.last > std::max(log.synced, log.committed)) timed_ = {log.last, now};
 }
 
-bool EscrowSwitch::poll(Instant now, const Log& log) {
+bool EscrowPolicy::poll(Instant now, const Log& log) {
   time_entries(now, log);
   if (now < period_start_ + options_.escrow_period) return on_;
   const double rate =

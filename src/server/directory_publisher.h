@@ -8,9 +8,9 @@
 namespace larch::server {
 
 // Tells every connected agent who leads, and who the members are.
-class Herald {
+class DirectoryPublisher {
  public:
-  Herald(const consensus::Raft& raft, wire::Transport& transport)
+  DirectoryPublisher(const consensus::Raft& raft, wire::Transport& transport)
       : raft_(raft), transport_(transport), directory_{.self = raft.self()} {}
 
   void add(wire::ConnectionId agent);

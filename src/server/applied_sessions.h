@@ -8,7 +8,7 @@
 namespace larch::server {
 
 // The open sessions as of the last applied entry, copied so that reads can be checked without the applier.
-class SessionRoll {
+class AppliedSessions {
  public:
   void reset(const std::vector<state::OpenSession>& open) {
     *this = {};

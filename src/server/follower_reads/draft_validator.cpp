@@ -1,4 +1,4 @@
-#include "server/follower_reads/draft_check.h"
+#include "server/follower_reads/draft_validator.h"
 
 #include <algorithm>
 
@@ -6,17 +6,17 @@
 
 namespace larch::server {
 
-void DraftCheck::on_applied(Instant now, Index index, InputNumber last_applied) {
+void DraftValidator::on_applied(Instant now, Index index, InputNumber last_applied) {
   if (!marks_.empty() && marks_.back().last_applied == last_applied) return;
   history_.pin(last_applied);
   marks_.push_back({index, last_applied, now});
-  const Duration kept = links_.relayed_count() > 0 ? options_.oldest_draft : Duration::zero();
+  const Duration kept = attachments_.relayed_count() > 0 ? options_.oldest_draft : Duration::zero();
   for (; marks_.size() > 1 && marks_[1].at + kept < now; marks_.pop_front()) {
     history_.unpin(marks_.front().last_applied);
   }
 }
 
-bool DraftCheck::is_current(const wire::Draft& draft) const {
+bool DraftValidator::is_current(const wire::Draft& draft) const {
   const auto later = std::partition_point(marks_.begin(), marks_.end(),
                                           [&](const Mark& mark) { return mark.index <= draft.applied; });
   if (later == marks_.begin()) return false;

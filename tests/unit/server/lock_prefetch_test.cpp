@@ -1,4 +1,4 @@
-#include "server/locks/lock_lines.h"
+#include "server/locks/lock_prefetch.h"
 
 #include <gmock/gmock.h>
 
@@ -10,7 +10,7 @@ namespace {
 using testing::ElementsAre;
 using testing::IsEmpty;
 
-class LockLinesTest : public testing::Test {
+class LockPrefetchTest : public testing::Test {
  protected:
   wire::Request next(uint64_t session, Command command) {
     const RequestNumber confirmed = numbers_[session];
@@ -32,16 +32,16 @@ class LockLinesTest : public testing::Test {
   }
   std::vector<uint64_t> due() {
     std::vector<uint64_t> sessions;
-    for (const LockLines::Fetch& each : lines_.take_due()) sessions.push_back(each.reads.session.id.value);
+    for (const LockPrefetch::Fetch& each : lines_.take_due()) sessions.push_back(each.reads.session.id.value);
     return sessions;
   }
 
   const Key name_ = Key::of("N", 0);
-  LockLines lines_;
+  LockPrefetch lines_;
   std::map<uint64_t, RequestNumber> numbers_;
 };
 
-TEST_F(LockLinesTest, EachUnlockLetsTheNextFetchGo) {
+TEST_F(LockPrefetchTest, EachUnlockLetsTheNextFetchGo) {
   EXPECT_FALSE(lock(1));
   EXPECT_TRUE(lock(2));
   EXPECT_TRUE(lock(3));
@@ -55,7 +55,7 @@ TEST_F(LockLinesTest, EachUnlockLetsTheNextFetchGo) {
   EXPECT_THAT(due(), ElementsAre(3));
 }
 
-TEST_F(LockLinesTest, TheLateReplyToAnUnlockDoesNotLetTheNextLocksFetchGo) {
+TEST_F(LockPrefetchTest, TheLateReplyToAnUnlockDoesNotLetTheNextLocksFetchGo) {
   lock(1);
   lock(2);
   lock(3);
@@ -68,7 +68,7 @@ TEST_F(LockLinesTest, TheLateReplyToAnUnlockDoesNotLetTheNextLocksFetchGo) {
 }
 
 // An agent holds a grant back until its fetch is answered, so a wrong guess must not keep one.
-TEST_F(LockLinesTest, NoFetchIsKeptPastItsLocksReply) {
+TEST_F(LockPrefetchTest, NoFetchIsKeptPastItsLocksReply) {
   lock(1);
   lock(2);
   lock(3);
@@ -79,7 +79,7 @@ TEST_F(LockLinesTest, NoFetchIsKeptPastItsLocksReply) {
   EXPECT_FALSE(fetch(3));
 }
 
-TEST_F(LockLinesTest, ASessionThatEndsOrIsRefusedLeavesItsLine) {
+TEST_F(LockPrefetchTest, ASessionThatEndsOrIsRefusedLeavesItsLine) {
   lock(1);
   lock(2);
   lock(3);
@@ -91,7 +91,7 @@ TEST_F(LockLinesTest, ASessionThatEndsOrIsRefusedLeavesItsLine) {
   EXPECT_FALSE(lock(4));
 }
 
-TEST_F(LockLinesTest, OnlyACallBehindAnotherSessionsWouldWait) {
+TEST_F(LockPrefetchTest, OnlyACallBehindAnotherSessionsWouldWait) {
   EXPECT_FALSE(lines_.would_wait(next(1, Lock{{name_}})));
   lock(1);
   EXPECT_FALSE(lines_.would_wait(next(1, Lock{{name_}})));

@@ -11,9 +11,9 @@ namespace larch::server {
 using state::LinkId;
 
 // The agents that are attached to this leader in this term.
-class Links {
+class Attachments {
  public:
-  Links(wire::Transport& transport, const Options& options, Term term)
+  Attachments(wire::Transport& transport, const Options& options, Term term)
       : transport_(transport), pacer_(transport, options), last_{term.value << kCounterBits} {}
 
   // The path must not be attached already.
@@ -24,15 +24,15 @@ class Links {
   LinkId find(Path path) const;
   std::vector<LinkId> on(wire::ConnectionId connection) const;
   std::vector<LinkId> all() const;
-  uint64_t epoch(LinkId link) const { return links_.at(link).epoch; }
-  bool relayed(LinkId link) const { return links_.at(link).path.channel != 0; }
+  uint64_t epoch(LinkId link) const { return attachments_.at(link).epoch; }
+  bool relayed(LinkId link) const { return attachments_.at(link).path.channel != 0; }
   bool leads_through(LinkId link, ServerId follower) const {
-    return follower_of(links_.at(link).path) == follower;
+    return follower_of(attachments_.at(link).path) == follower;
   }
-  bool attached(LinkId link) const { return links_.contains(link); }
+  bool attached(LinkId link) const { return attachments_.contains(link); }
   // By this leader, whether or not it is still attached.
   bool issued(LinkId link) const { return link.value >> kCounterBits == last_.value >> kCounterBits; }
-  size_t size() const { return links_.size(); }
+  size_t size() const { return attachments_.size(); }
   size_t relayed_count() const { return relayed_count_; }
 
   // These do nothing for a link that is gone, or that belonged to another leader. They keep the order.
@@ -45,7 +45,7 @@ class Links {
   // As a notice, unless the agent knows already or can't be told.
   void tell_if_crowded(Instant now, LinkId link);
   Instant poll(Instant now) { return pacer_.poll(now); }
-  size_t backlog(LinkId link) const { return transport_.backlog(links_.at(link).path.connection); }
+  size_t backlog(LinkId link) const { return transport_.backlog(attachments_.at(link).path.connection); }
 
  private:
   static constexpr int kCounterBits = 32;
@@ -61,7 +61,7 @@ class Links {
   Pacer pacer_;
   Duration wait_for_packet_{};
   LinkId last_;
-  std::map<LinkId, Link> links_;
+  std::map<LinkId, Link> attachments_;
   std::map<Path, LinkId> by_path_;
   size_t relayed_count_ = 0;
 };

@@ -1,4 +1,4 @@
-#include "server/follower_reads/drafter.h"
+#include "server/follower_reads/follower_reader.h"
 
 #include <algorithm>
 
@@ -23,7 +23,7 @@ std::optional<wire::Fill> without_nodes(std::optional<wire::Fill>& fill) {
 
 }  // namespace
 
-bool Drafter::submit(Instant now, uint64_t channel, const wire::Reads& reads) {
+bool FollowerReader::submit(Instant now, uint64_t channel, const wire::Reads& reads) {
   if (!applied_ || jobs_ >= options_.max_running_drafts || kept_.size() >= options_.max_reads ||
       bytes_ >= options_.max_read_bytes || std::any_of(reads.reads.begin(), reads.reads.end(), reads_view)) {
     return false;
@@ -35,7 +35,7 @@ bool Drafter::submit(Instant now, uint64_t channel, const wire::Reads& reads) {
   return true;
 }
 
-void Drafter::on_read(ReadJob&& job) {
+void FollowerReader::on_read(ReadJob&& job) {
   --jobs_;
   bytes_ -= job.bytes;
   const auto running = running_.extract(job.draft);
@@ -51,7 +51,7 @@ void Drafter::on_read(ReadJob&& job) {
   kept_[job.draft] = {channel, bytes, std::move(job.answers)};
 }
 
-std::optional<wire::Answers> Drafter::on_verdict(const wire::Verdict& verdict) {
+std::optional<wire::Answers> FollowerReader::on_verdict(const wire::Verdict& verdict) {
   const auto kept = kept_.extract(verdict.draft);
   if (!kept) return std::nullopt;
   bytes_ -= kept.mapped().bytes;
@@ -67,7 +67,7 @@ std::optional<wire::Answers> Drafter::on_verdict(const wire::Verdict& verdict) {
   return std::move(answers);
 }
 
-void Drafter::end_channel(uint64_t channel) {
+void FollowerReader::end_channel(uint64_t channel) {
   std::erase_if(running_, [&](const auto& each) { return each.second.channel == channel; });
   std::erase_if(kept_, [&](const auto& each) {
     if (each.second.channel == channel) bytes_ -= each.second.bytes;
@@ -75,7 +75,7 @@ void Drafter::end_channel(uint64_t channel) {
   });
 }
 
-Instant Drafter::poll(Instant now) {
+Instant FollowerReader::poll(Instant now) {
   if (!arrived_.empty()) host_.read(std::exchange(arrived_, {}));
   // Heartbeats still get through a follower whose disk has stalled, so its agents would not leave it.
   for (; !running_.empty(); running_.erase(running_.begin())) {

@@ -1,4 +1,4 @@
-#include "server/reads/spans_seen.h"
+#include "server/reads/read_set.h"
 
 #include <algorithm>
 
@@ -33,7 +33,7 @@ bool share_first_subscript(const Span& one, const Span& other) {
 
 }  // namespace
 
-std::vector<Span> spans_seen(const wire::Reads& reads, const wire::Answers& answers) {
+std::vector<Span> read_set(const wire::Reads& reads, const wire::Answers& answers) {
   std::vector<Span> spans;
   for (size_t i = 0; i < answers.results.size(); ++i) {
     Span span = span_seen(reads.reads[i], answers.results[i]);

@@ -1,35 +1,35 @@
-#include "server/leader/leader.h"
+#include "server/leader/leader_term.h"
 
 #include "base/overloaded.h"
 
 namespace larch::server {
 
-Leader::Leader(const Parts& parts, uint32_t format, Instant now)
+LeaderTerm::LeaderTerm(const Parts& parts, uint32_t format, Instant now)
     : parts_(parts),
       term_(parts.raft.term()),
-      links_(parts.transport, parts.options, term_),
+      attachments_(parts.transport, parts.options, term_),
       proposer_(parts.raft, parts.options, parts.counters, now),
-      leases_(links_, parts.options, parts.counters),
-      lease_grants_(parts.raft, proposer_, links_, leases_, parts.options, parts.counters),
-      gate_(links_, leases_, history_, parts.options,
+      leases_(attachments_, parts.options, parts.counters),
+      lease_grants_(parts.raft, proposer_, attachments_, leases_, parts.options, parts.counters),
+      gate_(attachments_, leases_, history_, parts.options,
             parts.raft.earlier_leases_ended() + lengthened_for_drift(parts.options.cache_grace),
             [this](Instant at, Submission&& passed) { intake_.log(at, std::move(passed)); }),
-      receipts_(parts.raft, parts.sessions, proposer_, links_, parts.options, parts.counters, now),
-      intake_({parts.raft, parts.sessions, parts.options, parts.counters, links_, proposer_, gate_, history_,
-               early_recalls_, receipts_, lines_, early_grants_}),
-      reads_({parts.raft, parts.host, parts.sessions, parts.options, parts.counters, links_, leases_,
-              proposer_, history_, receipts_}),
+      escrow_(parts.raft, parts.sessions, proposer_, attachments_, parts.options, parts.counters, now),
+      intake_({parts.raft, parts.sessions, parts.options, parts.counters, attachments_, proposer_, gate_,
+               history_, early_recalls_, escrow_, lock_prefetch_, early_grants_}),
+      reads_({parts.raft, parts.host, parts.sessions, parts.options, parts.counters, attachments_, leases_,
+              proposer_, history_, escrow_}),
       commits_(now),
       lifelines_(parts.raft.self(), parts.transport, parts.options, parts.counters),
-      spreader_([&raft = parts.raft](Instant at) { return raft.report(at); }, commits_, links_, lifelines_,
-                parts.options, now) {
+      spreader_([&raft = parts.raft](Instant at) { return raft.report(at); }, commits_, attachments_,
+                lifelines_, parts.options, now) {
   // Every program that speaks this wire format knows that state format.
   if (format < state::kNewestFormat) proposer_.add(now, {{}, state::RaiseFormat{state::kNewestFormat}});
 }
 
-void Leader::on_message(Instant now, Path path, wire::Message&& message) {
+void LeaderTerm::on_message(Instant now, Path path, wire::Message&& message) {
   if (const auto* attach = std::get_if<wire::Attach>(&message)) return on_attach(now, path, *attach);
-  const LinkId link = links_.find(path);
+  const LinkId link = attachments_.find(path);
   if (!link) return;
   spreader_.count(now, path, message);
   std::visit(Overloaded{
@@ -51,52 +51,52 @@ void Leader::on_message(Instant now, Path path, wire::Message&& message) {
                  },
                  [&](wire::Release& release) { leases_.release(link, release.ranges); },
                  [&](wire::Detached& detached) {
-                   if (detached.epoch == links_.epoch(link)) detach(now, link, true);
+                   if (detached.epoch == attachments_.epoch(link)) detach(now, link, true);
                  },
                  [](auto& /*not_from_agents*/) {},
              },
              message);
 }
 
-void Leader::on_attach(Instant now, Path path, const wire::Attach& attach) {
+void LeaderTerm::on_attach(Instant now, Path path, const wire::Attach& attach) {
   on_path_closed(now, path);
-  const LinkId fresh = links_.attach(path, attach.epoch);
+  const LinkId fresh = attachments_.attach(path, attach.epoch);
   leases_.on_attached(fresh);
   lifelines_.on_attached(path, attach.epoch);
-  receipts_.on_attached(now, fresh);
-  if (const LinkId old = leases_.link_of(attach.gives_up); old && old != fresh) detach(now, old, true);
+  escrow_.on_attached(now, fresh);
+  if (const LinkId old = leases_.attachment_of(attach.gives_up); old && old != fresh) detach(now, old, true);
 }
 
-void Leader::on_reads(LinkId link, wire::Reads&& reads) {
-  if (lines_.keeps(reads)) return lines_.keep({link, std::move(reads)});
+void LeaderTerm::on_reads(LinkId link, wire::Reads&& reads) {
+  if (lock_prefetch_.keeps(reads)) return lock_prefetch_.keep({link, std::move(reads)});
   reads_.submit(link, std::move(reads));
 }
 
-void Leader::on_draft(Instant now, LinkId link, wire::Draft&& draft) {
-  if (!lines_.keeps(draft.reads)) return reads_.on_draft(now, link, std::move(draft));
-  links_.send(link, wire::Verdict{draft.number});
-  lines_.keep({link, std::move(draft.reads)});
+void LeaderTerm::on_draft(Instant now, LinkId link, wire::Draft&& draft) {
+  if (!lock_prefetch_.keeps(draft.reads)) return reads_.on_draft(now, link, std::move(draft));
+  attachments_.send(link, wire::Verdict{draft.number});
+  lock_prefetch_.keep({link, std::move(draft.reads)});
 }
 
-void Leader::detach(Instant now, LinkId link, bool gave_up_ranges) {
-  if (links_.attached(link)) links_.detach(link);
+void LeaderTerm::detach(Instant now, LinkId link, bool gave_up_ranges) {
+  if (attachments_.attached(link)) attachments_.detach(link);
   leases_.on_detached(now, link, gave_up_ranges);
 }
 
-void Leader::on_path_closed(Instant now, Path path) {
-  if (const LinkId link = links_.find(path)) detach(now, link, false);
+void LeaderTerm::on_path_closed(Instant now, Path path) {
+  if (const LinkId link = attachments_.find(path)) detach(now, link, false);
 }
 
-void Leader::on_connection_closed(Instant now, wire::ConnectionId connection) {
-  for (const LinkId link : links_.on(connection)) detach(now, link, false);
+void LeaderTerm::on_connection_closed(Instant now, wire::ConnectionId connection) {
+  for (const LinkId link : attachments_.on(connection)) detach(now, link, false);
   lifelines_.on_connection_closed(connection);
 }
 
-void Leader::detach_all() {
-  for (const LinkId link : links_.all()) links_.detach(link);
+void LeaderTerm::detach_all() {
+  for (const LinkId link : attachments_.all()) attachments_.detach(link);
 }
 
-void Leader::on_applied(Instant now, Applied&& applied) {
+void LeaderTerm::on_applied(Instant now, Applied&& applied) {
   state::Outcome& outcome = applied.outcome;
   applied_ = applied.index;
   // First, since all the rest ask it what has applied.
@@ -107,53 +107,53 @@ void Leader::on_applied(Instant now, Applied&& applied) {
   reads_.on_applied(now, applied.index);
   // Replies before the rest of the outcome, which describes the state after them.
   for (const state::Outgoing& outgoing : outcome.outgoing) send_outcome(now, outgoing);
-  receipts_.on_applied(outcome);
+  escrow_.on_applied(outcome);
   early_grants_.on_applied(outcome);
-  for (const SessionId session : outcome.ended) lines_.leave(session);
+  for (const SessionId session : outcome.ended) lock_prefetch_.leave(session);
 }
 
-void Leader::send_outcome(Instant now, const state::Outgoing& outgoing) {
+void LeaderTerm::send_outcome(Instant now, const state::Outgoing& outgoing) {
   if (const auto* reply = std::get_if<wire::Reply>(&outgoing.message)) {
     if (early_grants_.on_reply(outgoing.link, *reply)) return;
-    lines_.on_reply(*reply);
+    lock_prefetch_.on_reply(*reply);
     // Most likely its caller has moved on, and it can share a packet with the next Receipt.
-    if (receipts_.on_reply(*reply)) return links_.send_soon(now, outgoing.link, outgoing.message);
+    if (escrow_.on_reply(*reply)) return attachments_.send_soon(now, outgoing.link, outgoing.message);
   } else if (std::holds_alternative<wire::Pong>(outgoing.message)) {
-    return links_.send_soon(now, outgoing.link, outgoing.message);
+    return attachments_.send_soon(now, outgoing.link, outgoing.message);
   }
-  links_.send(outgoing.link, outgoing.message);
+  attachments_.send(outgoing.link, outgoing.message);
 }
 
-void Leader::on_read(ReadJob&& job) {
-  if (links_.issued(job.link)) reads_.on_read(std::move(job));
+void LeaderTerm::on_read(ReadJob&& job) {
+  if (attachments_.issued(job.link)) reads_.on_read(std::move(job));
 }
 
-void Leader::hand_over(Instant now, ServerId target) {
+void LeaderTerm::transfer_leadership(Instant now, ServerId target) {
   if (transfer_) return;
   lease_grants_.stop();
   reads_.stop_fills();
   transfer_.emplace(now, target, parts_.raft, proposer_, leases_, gate_, parts_.options);
 }
 
-void Leader::save_packets_if_crowded() {
+void LeaderTerm::save_packets_if_crowded() {
   const Options& options = parts_.options;
   const auto if_crowded = [this](Duration wait) { return spreader_.crowded() ? wait : Duration{}; };
   leases_.set_recall_gap(if_crowded(options.recall_gap));
   proposer_.set_entry_gap(if_crowded(options.entry_gap));
   parts_.raft.set_append_gap(if_crowded(std::min(commits_.least(), options.longest_append_gap)));
   // The next message to a busy agent is about a round trip away, which is longest when the link is fullest.
-  links_.set_wait_for_packet(if_crowded(
+  attachments_.set_wait_for_packet(if_crowded(
       std::min(options.least_wait_for_packet + 2 * commits_.mean(), options.longest_wait_for_packet)));
 }
 
-Instant Leader::poll(Instant now) {
+Instant LeaderTerm::poll(Instant now) {
   consensus::Raft& raft = parts_.raft;
   // Receipts first: callers await them, and the reads below must know what has been told.
-  receipts_.poll(now);
+  escrow_.poll(now);
   // Then all that may add inputs, or want an entry.
   Instant wake = std::min({lease_grants_.poll(now), gate_.poll(now), merges_.poll(now)});
-  for (LockLines::Fetch& fetch : lines_.take_due()) {
-    if (links_.attached(fetch.link)) reads_.submit(fetch.link, std::move(fetch.reads));
+  for (LockPrefetch::Fetch& fetch : lock_prefetch_.take_due()) {
+    if (attachments_.attached(fetch.link)) reads_.submit(fetch.link, std::move(fetch.reads));
   }
   reads_.poll(now, applied_);
   history_.forget_unpinned();
@@ -161,7 +161,7 @@ Instant Leader::poll(Instant now) {
   save_packets_if_crowded();
   wake = std::min(wake, proposer_.poll(now));
   // Then those that time that entry.
-  receipts_.choose_escrow(now);
+  escrow_.choose_escrow(now);
   commits_.poll(now, raft.last_index(), raft.commit_index());
   wake = std::min(wake, lifelines_.poll(now, raft.silent_followers(parts_.options.follower_silence)));
   spreader_.poll(now);
@@ -169,7 +169,7 @@ Instant Leader::poll(Instant now) {
   // log.
   if (transfer_) transfer_->poll(now);
   // Last, since any of the others may have held a message back.
-  return std::min(wake, links_.poll(now));
+  return std::min(wake, attachments_.poll(now));
 }
 
 }  // namespace larch::server

@@ -1,26 +1,26 @@
-#include "server/escrow/receipts.h"
+#include "server/escrow/escrow_leader.h"
 
 #include <algorithm>
 
 namespace larch::server {
 
-RequestNumber Receipts::last_sure(SessionId session) const {
+RequestNumber EscrowLeader::last_sure(SessionId session) const {
   const auto told = told_.find(session);
   return told == told_.end() ? sessions_.used_by(session) : told->second.latest;
 }
 
-bool Receipts::on_request(const wire::Request& request) {
+bool EscrowLeader::on_request(const wire::Request& request) {
   if (!wire::suits_escrow(request)) return false;
   policy_.count_request();
   return true;
 }
 
-void Receipts::choose_escrow(Instant now) {
+void EscrowLeader::choose_escrow(Instant now) {
   const bool pays = policy_.poll(now, {raft_.last_index(), raft_.synced_index(), raft_.commit_index()});
   raft_.want_escrow(pays && proposer_.first_entry_applied());
 }
 
-void Receipts::on_added(LinkId link, const Claim& claim) {
+void EscrowLeader::on_added(LinkId link, const Claim& claim) {
   if (has_large_merges_ || proposer_.has_unapplied_merge()) return;
   const Logged logged{proposer_.last_added(), link, claim};
   const RequestNumber next = last_sure(claim.receipt.session) + 1;
@@ -28,7 +28,7 @@ void Receipts::on_added(LinkId link, const Claim& claim) {
   if (claim.receipt.number == next + 1) early_.push_back(logged);
 }
 
-void Receipts::admit_those_no_longer_early() {
+void EscrowLeader::admit_those_no_longer_early() {
   std::erase_if(early_, [this](const Logged& logged) {
     if (logged.input <= proposer_.last_applied()) return true;
     if (sessions_.used_by(logged.claim.receipt.session) + 1 != logged.claim.receipt.number) return false;
@@ -37,29 +37,29 @@ void Receipts::admit_those_no_longer_early() {
   });
 }
 
-bool Receipts::follows_told_sets(const wire::Request& request) const {
+bool EscrowLeader::follows_told_sets(const wire::Request& request) const {
   const auto told = told_.find(request.session.id);
   return told != told_.end() && !told->second.frees_locks && told->second.latest + 1 == request.number &&
          request.confirmed == told->second.latest;
 }
 
-bool Receipts::on_reply(const wire::Reply& reply) {
+bool EscrowLeader::on_reply(const wire::Reply& reply) {
   const auto told = told_.find(reply.session);
   if (told == told_.end() || !state::uses_number(reply)) return false;
   if (reply.number >= told->second.latest) told_.erase(told);
   return true;
 }
 
-void Receipts::on_applied(const state::Outcome& outcome) {
+void EscrowLeader::on_applied(const state::Outcome& outcome) {
   has_large_merges_ = outcome.has_large_merges;
   for (const SessionId session : outcome.ended) told_.erase(session);
   admit_those_no_longer_early();
 }
 
-void Receipts::poll(Instant now) {
+void EscrowLeader::poll(Instant now) {
   const EscrowId open = raft_.escrow().id;
   if (std::exchange(announced_, open) != open) {
-    for (const LinkId link : links_.all()) announce_to(now, link);
+    for (const LinkId link : attachments_.all()) announce_to(now, link);
   }
   if (unsynced_.empty()) return;
   const InputNumber synced = proposer_.last_through(raft_.synced_index());
@@ -73,13 +73,13 @@ void Receipts::poll(Instant now) {
     told = {receipt.number, told.frees_locks || claim.frees_locks};
     last_told_ = std::max(last_told_, input);
     ++counters_.receipts;
-    links_.send(link, receipt);
+    attachments_.send(link, receipt);
   }
 }
 
 // An agent that hasn't heard only takes the usual way.
-void Receipts::announce_to(Instant now, LinkId link) {
-  links_.send_notice(now, link, wire::Escrow{raft_.escrow().id, raft_.escrow().keepers});
+void EscrowLeader::announce_to(Instant now, LinkId link) {
+  attachments_.send_notice(now, link, wire::Escrow{raft_.escrow().id, raft_.escrow().keepers});
 }
 
 }  // namespace larch::server

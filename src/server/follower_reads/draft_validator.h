@@ -3,7 +3,7 @@
 #include <deque>
 
 #include "server/coherence/write_history.h"
-#include "server/leader/links.h"
+#include "server/leader/attachments.h"
 
 namespace larch::server {
 
@@ -11,10 +11,10 @@ namespace larch::server {
 //
 // The follower's store may be behind ours or ahead of it, but either way they differ only by writes that went
 // through the gate after the earlier of the two. If none of those touches what the read saw, both agree.
-class DraftCheck {
+class DraftValidator {
  public:
-  DraftCheck(WriteHistory& history, const Links& links, const Options& options)
-      : history_(history), links_(links), options_(options) {}
+  DraftValidator(WriteHistory& history, const Attachments& attachments, const Options& options)
+      : history_(history), attachments_(attachments), options_(options) {}
 
   // For entries from this leader's first on.
   void on_applied(Instant now, Index index, InputNumber last_applied);
@@ -29,7 +29,7 @@ class DraftCheck {
   };
 
   WriteHistory& history_;
-  const Links& links_;
+  const Attachments& attachments_;
   const Options& options_;
   std::deque<Mark> marks_;
 };

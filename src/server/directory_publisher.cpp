@@ -1,4 +1,4 @@
-#include "server/herald.h"
+#include "server/directory_publisher.h"
 
 namespace larch::server {
 namespace {
@@ -8,12 +8,12 @@ constexpr Duration kLeaderlessDelay = 500ms;
 
 }  // namespace
 
-void Herald::add(wire::ConnectionId agent) {
+void DirectoryPublisher::add(wire::ConnectionId agent) {
   agents_.insert(agent);
   transport_.send(agent, directory_);
 }
 
-bool Herald::update(Instant now) {
+bool DirectoryPublisher::update(Instant now) {
   if (directory_.term == raft_.term() && directory_.leader == raft_.leader() &&
       members_ == raft_.membership())
     return false;
@@ -27,7 +27,7 @@ bool Herald::update(Instant now) {
   return true;
 }
 
-Instant Herald::poll(Instant now) {
+Instant DirectoryPublisher::poll(Instant now) {
   if (now < due_) return due_;
   for (const wire::ConnectionId agent : agents_) transport_.send(agent, directory_);
   return due_ = kNever;

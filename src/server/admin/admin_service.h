@@ -8,16 +8,16 @@
 namespace larch::server {
 
 // Answers the admin verbs that concern Raft or go through the log, and hands the rest to the host.
-class AdminDesk {
+class AdminService {
  public:
-  AdminDesk(consensus::Raft& raft, wire::Transport& transport, Host& host, const SessionRoll& sessions,
-            std::function<Health(Instant)> health)
+  AdminService(consensus::Raft& raft, wire::Transport& transport, Host& host, const AppliedSessions& sessions,
+               std::function<Health(Instant)> health)
       : raft_(raft), transport_(transport), host_(host), sessions_(sessions), health_(std::move(health)) {}
 
   static bool permits(wire::Role role, const std::string& verb);
   // `leader` is null unless this server leads.
-  void on_call(Instant now, wire::ConnectionId connection, wire::AdminCall&& call, Leader* leader);
-  void poll(const Leader* leader);
+  void on_call(Instant now, wire::ConnectionId connection, wire::AdminCall&& call, LeaderTerm* leader);
+  void poll(const LeaderTerm* leader);
 
  private:
   struct Awaited {
@@ -29,13 +29,13 @@ class AdminDesk {
 
   // Returns the reply's body, or nothing if the reply comes later. Throws Error.
   std::optional<std::string> serve(Instant now, wire::ConnectionId connection, wire::AdminCall& call,
-                                   Leader* leader);
-  void transfer(Instant now, ServerId target, Leader& leader);
+                                   LeaderTerm* leader);
+  void transfer(Instant now, ServerId target, LeaderTerm& leader);
 
   consensus::Raft& raft_;
   wire::Transport& transport_;
   Host& host_;
-  const SessionRoll& sessions_;
+  const AppliedSessions& sessions_;
   std::function<Health(Instant)> health_;
   std::vector<Awaited> awaited_;
 };

@@ -9,7 +9,7 @@ namespace larch::server {
 
 // Decides whether escrow pays. It saves a round trip between servers, but each write costs twice the packets,
 // and may find a keeper's disk busy with the write before it.
-class EscrowSwitch {
+class EscrowPolicy {
  public:
   struct Log {
     Index last;
@@ -17,7 +17,7 @@ class EscrowSwitch {
     Index committed;
   };
 
-  EscrowSwitch(const Options& options, Instant now) : options_(options), period_start_(now) {}
+  EscrowPolicy(const Options& options, Instant now) : options_(options), period_start_(now) {}
 
   // One that suits escrow, whether or not it came that way.
   void count_request() { ++requests_; }

@@ -1,0 +1,74 @@
+#include "server/leader/attachments.h"
+
+#include <utility>
+
+#include "base/check.h"
+
+namespace larch::server {
+namespace {
+
+constexpr Duration kLongestNoticeWait = 2s;
+
+}  // namespace
+
+LinkId Attachments::attach(Path path, uint64_t epoch) {
+  LARCH_CHECK(by_path_.emplace(path, ++last_).second);
+  attachments_.emplace(last_, Link{path, epoch});
+  if (relayed(last_)) ++relayed_count_;
+  send(last_, wire::Attached{epoch});
+  return last_;
+}
+
+void Attachments::detach(LinkId link) {
+  send(link, wire::Detached{epoch(link)});
+  if (relayed(link)) --relayed_count_;
+  by_path_.erase(attachments_.at(link).path);
+  attachments_.erase(link);
+}
+
+LinkId Attachments::find(Path path) const {
+  const auto found = by_path_.find(path);
+  return found == by_path_.end() ? LinkId{} : found->second;
+}
+
+std::vector<LinkId> Attachments::on(wire::ConnectionId connection) const {
+  std::vector<LinkId> found;
+  for (auto at = by_path_.lower_bound({connection});
+       at != by_path_.end() && at->first.connection == connection; ++at) {
+    found.push_back(at->second);
+  }
+  return found;
+}
+
+std::vector<LinkId> Attachments::all() const {
+  std::vector<LinkId> found;
+  found.reserve(attachments_.size());
+  for (const auto& [id, link] : attachments_) found.push_back(id);
+  return found;
+}
+
+void Attachments::send(LinkId link, const wire::Message& message) {
+  const auto found = attachments_.find(link);
+  if (found != attachments_.end()) pacer_.send_at_once(found->second.path, message);
+}
+
+void Attachments::send_by(Instant due, LinkId link, wire::Message message) {
+  const auto found = attachments_.find(link);
+  if (found != attachments_.end()) pacer_.send_by(due, found->second.path, std::move(message));
+}
+
+void Attachments::send_soon(Instant now, LinkId link, const wire::Message& message) {
+  crowded() ? send_by(now + wait_for_packet_, link, message) : send(link, message);
+}
+
+void Attachments::send_notice(Instant now, LinkId link, wire::Message message) {
+  crowded() ? send_by(now + kLongestNoticeWait, link, std::move(message)) : send(link, message);
+}
+
+void Attachments::tell_if_crowded(Instant now, LinkId link) {
+  if (relayed(link)) return;
+  if (std::exchange(attachments_.at(link).told_crowded, crowded()) != crowded())
+    send_notice(now, link, wire::Crowded{crowded()});
+}
+
+}  // namespace larch::server
