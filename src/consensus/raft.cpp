@@ -8,7 +8,7 @@
 namespace larch::consensus {
 
 Raft::Raft(ServerId self, const Options& options, const Recovered& disk, uint64_t seed, Instant now)
-    : node_(std::make_unique<Node>(self, options, disk, seed, now)) {}
+    : node_(std::make_unique<Node>(self, options, disk, seed, now)), lease_length_(options.lease) {}
 
 Raft::~Raft() = default;
 
@@ -55,7 +55,10 @@ SnapshotPosition Raft::position_at(Index index) const {
   return {index, node_->log().id_at(index).term, node_->log().membership_at(index)};
 }
 
-Instant Raft::lease_until() const { return is_leader() ? node_->leading()->lease : kLongAgo; }
+Instant Raft::lease_until() const {
+  const Instant lease = is_leader() ? node_->leading()->lease : kLongAgo;
+  return lease > paused_at_ + lease_length_ ? lease : kLongAgo;
+}
 
 Instant Raft::earlier_leases_ended() const { return node_->leading()->earlier_leases_ended; }
 

@@ -115,6 +115,8 @@ class Raft {
   // restarts, except by a transfer that this one began. Instant::min() when there is no lease.
   // To serve reads, the host must also have applied term_start().
   Instant lease_until() const;
+  // The clock may have missed some time, so no lease that was asked for before now counts.
+  void on_pause(Instant now) { paused_at_ = now; }
   // On the leader: no lease of an earlier term ran after this, unless its holder gave it up for a transfer.
   Instant earlier_leases_ended() const;
   // On the leader: the first entry of its term, which is empty or holds recovered deposits.
@@ -158,6 +160,8 @@ class Raft {
 
  private:
   std::unique_ptr<Node> node_;
+  Duration lease_length_;
+  Instant paused_at_ = Instant::min();
 };
 
 }  // namespace larch::consensus

@@ -5,7 +5,7 @@
 namespace larch::state {
 namespace {
 
-constexpr size_t kBytesPerUnit = 64;
+constexpr size_t kBytesPerUnit = 192;
 constexpr size_t kStepsPerUnit = 32;
 
 size_t cost_of(const std::string& name) { return 1 + name.size() / kBytesPerUnit; }

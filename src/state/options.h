@@ -31,7 +31,7 @@ struct Options {
   size_t max_abandoned_locks = 100'000;
   size_t marks_erased_at_once = 64;  // Of those, under a name that is taken over. The rest are overruled.
 
-  // The work of removing locks that were freed together. A unit is a lock, or 64 bytes of its name.
+  // The work of removing locks that were freed together. A unit is a lock, or 192 bytes of its name.
   size_t freeing_per_entry = 1024;
   size_t freeing_per_millisecond = 128;  // Of cluster time, for what didn't fit.
   size_t freeing_per_call = 64;          // That a lock call may do for itself.

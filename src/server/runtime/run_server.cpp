@@ -9,6 +9,7 @@
 #include "net/network.h"
 #include "server/runtime/disk_host.h"
 #include "server/runtime/machine_watch.h"
+#include "wire/pause_guard.h"
 
 namespace larch::server {
 namespace {
@@ -69,7 +70,8 @@ void run_server(const config::Config& config, ServerId id) {
   Core core(raft, network, host, options, host.resumed());
   host.serve(core);
   const MachineWatch machine_watch(loop, folder, raft);
-  network.serve(core);
+  wire::PauseGuard guard(core, [&](Instant now) { raft.on_pause(now); });
+  network.serve(guard);
   network.listen_tcp(self.listen);
 
   const metrics::Exporter exporter(

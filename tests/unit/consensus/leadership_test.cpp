@@ -46,6 +46,18 @@ TEST(Lease, NobodyIsElectedBeforeItEndsEvenIfAllWhoPromisedRestart) {
   EXPECT_GT(story.now(), lease);
 }
 
+TEST(Lease, AfterAPauseOnlyNewPromisesGiveOne) {
+  Story story(3);
+  story.raft(1).propose(Payload("a"));
+  story.step();
+  story.raft(1).on_pause(story.now());
+  story.drop = [](const Message& message) { return message.from == ServerId{1}; };
+  for (int step = 0; step < 20; ++step, story.step()) ASSERT_EQ(story.raft(1).lease_until(), Instant::min());
+  story.heal();
+  EXPECT_TRUE(story.run_until([&] { return story.raft(1).lease_until() > story.now(); }, 200ms));
+  EXPECT_EQ(story.leader(), 1);
+}
+
 TEST(Lease, OutlastsItsHoldersTerm) {
   Story story(3);
   story.isolate({3});
