@@ -2,7 +2,6 @@
 
 #include "cli/subcommand.h"
 #include "gtm/setup/directory.h"
-#include "tree/zwr.h"
 
 namespace larch::cli {
 namespace {
@@ -53,11 +52,7 @@ void add(CLI::App& larch) {
       ->type_name("DIR")
       ->envname("gtm_dist");
   command->footer("Use it as: eval \"$(larch gtm-env --agent SOCKET DIR)\"");
-  command->callback([options] {
-    const char* character_set = std::getenv("gtm_chset");  // NOLINT(concurrency-mt-unsafe)
-    options->utf8 = character_set != nullptr && upper_case(character_set) == "UTF-8";
-    fmt::print("{}", gtm::write_global_directory(*options));
-  });
+  command->callback([options] { fmt::print("{}", gtm::write_global_directory(*options)); });
 }
 
 const Subcommands kGtmEnv(add);

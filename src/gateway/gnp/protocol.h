@@ -96,6 +96,8 @@ std::string update_reply(UpdateKind kind, const Result& result);
 std::string lock_reply(LockReply reply);
 std::string error_reply(const Result& failure);
 
+// As it appears in $ZSTATUS.
+std::string error_text(const Result& failure);
 // What every request of an expired process gets.
 Result expiry();
 Result unknown_database(std::string_view file);

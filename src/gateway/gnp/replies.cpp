@@ -124,11 +124,14 @@ Result unknown_database(std::string_view file) {
       fmt::format("Larch holds one database, and {:?} is not a name that is configured for it", file));
 }
 
-std::string error_reply(const Result& failure) {
+std::string error_text(const Result& failure) {
   std::string name(name_of(failure.status));
   std::transform(name.begin(), name.end(), name.begin(), [](unsigned char c) { return std::toupper(c); });
-  const std::string text =
-      fmt::format("%LARCH-E-{}, {}", name, failure.value.value_or("no detail")).substr(0, kMaxErrorText);
+  return fmt::format("%LARCH-E-{}, {}", name, failure.value.value_or("no detail")).substr(0, kMaxErrorText);
+}
+
+std::string error_reply(const Result& failure) {
+  const std::string text = error_text(failure);
   constexpr uint8_t kNoMoreParts = 0;
   constexpr uint8_t kFirstPart = 1;
   return sealed(Frame(Type::error)

@@ -7,6 +7,7 @@
 #include <system_error>
 
 #include "base/log.h"
+#include "gtm/library/call_outs.h"
 #include "gtm/library/jobs.h"
 #include "gtm/library/signals.h"
 #include "gtm/library/sockets.h"
@@ -53,6 +54,7 @@ extern "C" void larch_attach() try {
   intercept_signal_handlers(process->engine());
   intercept_sockets(*process);
   intercept_jobs(*process);
+  enable_call_outs(*process);
 } catch (const std::exception& error) {
   give_up("F-SETUP", error.what());
 }

@@ -85,7 +85,10 @@ std::string Conversation::handle(gnp::SuspendLock /*request*/) {
 std::string Conversation::handle(gnp::ResumeLock /*request*/) { return acquire(); }
 
 void Conversation::undo_grant() {
-  if (const auto grant = std::exchange(attempt_.grant, std::nullopt)) unlock(holds_.undo(*grant));
+  const auto grant = std::exchange(attempt_.grant, std::nullopt);
+  if (!grant) return;
+  process_.session().cancel_lock();  // Passes on any warning that came with it.
+  unlock(holds_.undo(*grant));
 }
 
 std::string Conversation::handle(const gnp::Release& request) {

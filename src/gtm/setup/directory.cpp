@@ -5,7 +5,9 @@
 #include <algorithm>
 #include <fstream>
 
+#include "base/file.h"
 #include "gateway/common/translator.h"
+#include "gtm/setup/call_out_table.h"
 #include "gtm/setup/probe.h"
 #include "tree/operations.h"
 
@@ -68,8 +70,12 @@ Environment prepare_library(const Installation& gtm, Settings& settings) {
   settings.layout = probe_layout(gtm, library);
   const fs::path jobs = settings.folder / kJobsFile;
   if (!fs::exists(jobs) && !std::ofstream(jobs)) throw std::runtime_error("can't write " + jobs.string());
+  const fs::path call_outs = settings.folder / "larch.xc";
+  replace_file(call_outs, kCallOutTable);
   Environment environment = settings.environment();
-  environment.insert({{"larch_gtm_library", library}, {"GTCM_0", std::string(kInProcessAddress)}});
+  environment.insert({{"larch_gtm_library", library},
+                      {"GTMXC_larch", call_outs},
+                      {"GTCM_0", std::string(kInProcessAddress)}});
   return environment;
 }
 
@@ -115,7 +121,7 @@ std::string write_global_directory(DirectoryOptions options) {
           : prepare_library(gtm, settings);
   const fs::path directory = folder / "larch.gld";
   environment.insert({{"gtm_dist", gtm.folder()}, {"gtmgbldir", directory}, {"larch_scratch", scratch}});
-  std::string commands = shell_commands(environment, gtm.routines(options.utf8));
+  std::string commands = shell_commands(environment, gtm.routines(is_utf8_mode()));
   fs::rename(draft, directory);
   fs::remove_all(gtm.workplace());
   return commands;

@@ -12,7 +12,6 @@ struct DirectoryOptions {
   Settings settings;  // But for the layout. Without an agent, only the folder and the local globals count.
   uint16_t port = 0;  // The agent's for GNP, if it is not reached through its socket.
   std::filesystem::path gtm_dist;  // Empty to look for Debian's package.
-  bool utf8 = false;
 };
 
 // Has GT.M write a global directory that sends every global but the local ones to Larch, and make a database

@@ -2,8 +2,11 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <cstdlib>
 #include <sstream>
+
+#include "tree/zwr.h"
 
 namespace larch::gtm {
 namespace {
@@ -36,6 +39,18 @@ Layout Layout::parse(const std::string& text) {
         layout.job))
     throw std::runtime_error("GT.M's layout is not known: run `larch gtm-env` again");
   return layout;
+}
+
+bool Settings::is_local(std::string_view global) const {
+  return std::ranges::any_of(local_globals, [&](std::string_view pattern) {
+    return pattern.ends_with('*') ? global.starts_with(pattern.substr(0, pattern.size() - 1))
+                                  : global == pattern;
+  });
+}
+
+bool is_utf8_mode() {
+  const char* character_set = std::getenv("gtm_chset");  // NOLINT(concurrency-mt-unsafe)
+  return character_set != nullptr && upper_case(character_set) == "UTF-8";
 }
 
 // Every variable is always set, so that none is left over from an earlier `eval`.

@@ -36,8 +36,12 @@ struct Settings {
   std::vector<std::string> local_globals;  // Names, each of which may end in `*`.
   bool ignore_transactions = false;
 
+  bool is_local(std::string_view global) const;
   Environment environment() const;
   static Settings from_environment();  // Throws std::runtime_error.
 };
+
+// Whether this environment has GT.M count characters, and not bytes.
+bool is_utf8_mode();
 
 }  // namespace larch::gtm

@@ -13,6 +13,8 @@ from cluster import LARCH, larch, wait_for
 from gtm import Directory
 
 ALIVE = 'write $zgetjpi({},"ISPROCALIVE")'
+ICU = max(Path("/usr/lib").glob("*/libicuio.so.*.*")).name.removeprefix("libicuio.so.")
+UTF8 = {"gtm_chset": "UTF-8", "LC_ALL": "C.utf8", "gtm_icu_version": ICU}
 
 
 @pytest.fixture
@@ -228,9 +230,7 @@ def test_another_database_is_refused(gtm):
 
 @pytest.mark.parametrize("subfolder", ["", "utf8"])
 def test_utf8_mode(cluster, gtm, make_directory, subfolder):
-    icu = sorted(Path("/usr/lib").glob("*/libicuio.so.*.*"))[-1].name.removeprefix("libicuio.so.")
-    m = make_directory(gtm_chset="UTF-8", LC_ALL="C.utf8", gtm_icu_version=icu,
-                       gtm_dist=os.path.join(gtm.environment["gtm_dist"], subfolder)).mumps()
+    m = make_directory(**UTF8, gtm_dist=os.path.join(gtm.environment["gtm_dist"], subfolder)).mumps()
     assert m.run('set ^A($char(955))=$char(8364) write $length(^A($char(955))),$$FUNC^%DH(255,2)') == "1FF"
     assert cluster.client("get", '^A("λ")') == "€"
 

@@ -1,0 +1,166 @@
+// The functions that setup/call_out_table.h declares to GT.M. Each is first told how many arguments it got.
+#include "gtm/library/call_outs.h"
+
+#include <fmt/core.h>
+
+#include <charconv>
+
+#include "gateway/gnp/protocol.h"
+#include "gtm/library/package.h"
+#include "gtm/library/signals.h"
+
+namespace larch::gtm {
+namespace {
+
+// GT.M's gtm_string_t. It copies an output from wherever that points, as soon as the call returns.
+struct Text {
+  long size;
+  const char* bytes;
+
+  std::string_view view() const { return {bytes, static_cast<size_t>(size)}; }
+  void point_to(std::string_view text) { *this = {std::ssize(text), text.empty() ? "" : text.data()}; }
+};
+
+Package* package = nullptr;
+std::string* last_error = nullptr;
+
+void expect_arguments(int given, int wanted) {
+  if (given != wanted) throw Error(Status::invalid, fmt::format("this call takes {} arguments", wanted));
+}
+
+// Returns GT.M's status, for which it raises ZCSTATUSRET unless it is 0.
+int call(int given, int wanted, const std::function<void()>& work) {
+  if (package == nullptr) return 1;
+  const SignalsPostponed postponed;
+  try {
+    expect_arguments(given, wanted);
+    work();
+    return 0;
+  } catch (const Error& error) {
+    *last_error = gnp::error_text(Result::failure(error.status(), error.what()));
+    return 1;
+  }
+}
+
+// GT.M ignores the status of a call made by DO, so a step's failure is kept for the commit.
+void step(int given, int wanted, const std::function<void(Atomic&)>& add) {
+  call(0, 0, [&] {
+    package->add_step([&](Atomic& group) {
+      expect_arguments(given, wanted);
+      add(group);
+    });
+  });
+}
+
+Test test_named(std::string_view name) {
+  if (name == "value") return Test::has_value;
+  if (name == "novalue") return Test::no_value;
+  if (name == "data") return Test::exists;
+  if (name == "nodata") return Test::absent;
+  throw Error(Status::invalid, "a test is value, novalue, data or nodata");
+}
+
+Instant deadline_after(std::string_view seconds) {
+  constexpr double kLongest = 1e9;
+  double parsed = 0;
+  const auto [end, error] = std::from_chars(seconds.begin(), seconds.end(), parsed);
+  if (seconds.empty()) return kNever;
+  if (error != std::errc() || end != seconds.end() || !(parsed < kLongest))
+    throw Error(Status::invalid, "a timeout is a number of seconds, or empty for none");
+  return BootClock::now() + duration_of(std::max(parsed, 0.0));
+}
+
+}  // namespace
+
+void enable_call_outs(Process& process) {
+  package = new Package(process);
+  last_error = new std::string;
+}
+
+extern "C" {
+
+void larch_m_begin(int /*count*/) {
+  call(0, 0, [] { package->begin(); });
+}
+
+void larch_m_equals(int count, const Text* node, const Text* value) {
+  step(count, 2, [&](Atomic& group) {
+    group.conditions.push_back({package->node(node->view()), Test::equals, std::string(value->view())});
+  });
+}
+
+void larch_m_has(int count, const Text* node, const Text* test) {
+  step(count, 2, [&](Atomic& group) {
+    group.conditions.push_back({package->node(node->view()), test_named(test->view())});
+  });
+}
+
+void larch_m_set(int count, const Text* node, const Text* value) {
+  step(count, 2, [&](Atomic& group) {
+    if (value->view().size() > gnp::kMaxValue)
+      throw Error(Status::limit, fmt::format("GT.M can't read a value of over {} bytes", gnp::kMaxValue));
+    group.updates.emplace_back(Set{package->node(node->view()), std::string(value->view())});
+  });
+}
+
+void larch_m_increment(int count, const Text* node, const Text* by) {
+  step(count, 2, [&](Atomic& group) {
+    group.updates.emplace_back(Increment{package->node(node->view()), std::string(by->view())});
+  });
+}
+
+void larch_m_kill(int count, const Text* node) {
+  step(count, 1, [&](Atomic& group) { group.updates.emplace_back(Kill{package->node(node->view())}); });
+}
+
+void larch_m_zkill(int count, const Text* node) {
+  step(count, 1, [&](Atomic& group) { group.updates.emplace_back(Zkill{package->node(node->view())}); });
+}
+
+int larch_m_commit(int count, long* applied) {
+  return call(count, 1, [&] { *applied = package->commit() ? 1 : 0; });
+}
+
+int larch_m_sum(int count, long position, Text* sum) {
+  return call(count, 2, [&] { sum->point_to(package->sum(position)); });
+}
+
+int larch_m_merge(int count, const Text* destination, const Text* source) {
+  return call(count, 2, [&] { package->merge(destination->view(), source->view()); });
+}
+
+int larch_m_share(int count, const Text* name, const Text* timeout, long* granted) {
+  return call(count, 3,
+              [&] { *granted = package->share(name->view(), deadline_after(timeout->view())) ? 1 : 0; });
+}
+
+int larch_m_unshare(int count, const Text* name) {
+  return call(count, 1, [&] { package->unshare(name->view()); });
+}
+
+int larch_m_walk(int count, const Text* root, long* walk) {
+  return call(count, 2, [&] { *walk = package->open_walk(root->view()); });
+}
+
+int larch_m_next(int count, long walk, Text* node, Text* value) {
+  return call(count, 3, [&] {
+    node->point_to({});
+    value->point_to({});
+    const Package::Found& found = package->next(walk);
+    node->point_to(found.reference);
+    value->point_to(found.value);
+  });
+}
+
+void larch_m_close(int count, long walk) {
+  call(count, 1, [&] { package->close_walk(walk); });
+}
+
+void larch_m_error(int count, Text* text) {
+  if (count == 1)
+    text->point_to(last_error != nullptr ? std::string_view(*last_error) : "Larch is not preloaded");
+}
+
+}  // extern "C"
+
+}  // namespace larch::gtm
