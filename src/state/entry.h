@@ -49,10 +49,17 @@ struct Handover {
   LARCH_FIELDS(unlock, fence)
 };
 
+// In place of a request that would have made the database grow while the disks are nearly full. It fails, but
+// uses up its number, so that the session's later calls go on.
+struct NoRoom {
+  wire::Request emptied;  // Its command is of the same kind, but has no contents.
+  LARCH_FIELDS(emptied)
+};
+
 struct Input {
   LinkId link;  // Where the answer goes.
   std::variant<wire::Request, wire::Ping, wire::Open, wire::Cancel, EndSession, MarkForVerify, MergeStep,
-               RaiseFormat, Handover>
+               RaiseFormat, Handover, NoRoom>
       what;
   LARCH_FIELDS(link, what)
 };

@@ -41,7 +41,7 @@ void Executor::begin_entry(ClusterTime elapsed) {
   tables_.merges.drop_unclaimed_verdicts(now);
 }
 
-void Executor::handle(LinkId link, wire::Request&& request) {
+void Executor::handle(LinkId link, wire::Request&& request, std::optional<Result> verdict) {
   const Caller caller{link, request.route};
   const auto refuse = [&](Result why) { reply(caller, request.session.id, request.number, std::move(why)); };
   Session* session = tables_.sessions.find(request.session);
@@ -61,7 +61,7 @@ void Executor::handle(LinkId link, wire::Request&& request) {
     return tables_.sessions.set_waiting(*session, caller);
   }
 
-  std::optional<Result> result = execute(*session, std::move(request.command));
+  std::optional<Result> result = verdict ? std::move(verdict) : execute(*session, std::move(request.command));
   if (!result) {
     tables_.sessions.set_waiting(*session, caller);
   } else if (result->status == Status::retry) {
@@ -70,6 +70,13 @@ void Executor::handle(LinkId link, wire::Request&& request) {
     conclude(caller, *session, std::move(*result));
   }
   grant_waits();
+}
+
+void Executor::handle(LinkId link, NoRoom&& refused) {
+  handle(link, std::move(refused.emptied),
+         Result::failure(
+             Status::unavailable,
+             "the servers' disks are nearly full, so the database can't grow; the request did not apply"));
 }
 
 void Executor::handle(LinkId link, Handover&& handover) {

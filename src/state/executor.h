@@ -15,7 +15,9 @@ class Executor {
   explicit Executor(Tables& tables) : tables_(tables) {}
 
   void begin_entry(ClusterTime elapsed);
-  void handle(LinkId link, wire::Request&& request);
+  // With `verdict`, that is the answer, unless the request has had one already.
+  void handle(LinkId link, wire::Request&& request, std::optional<Result> verdict = {});
+  void handle(LinkId link, NoRoom&& refused);
   void handle(LinkId link, Handover&& handover);
   void handle(LinkId link, const wire::Ping& ping);
   void handle(LinkId link, const wire::Open& open);

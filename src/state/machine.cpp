@@ -97,6 +97,7 @@ void Machine::apply(Entry&& entry, const Bookmark& bookmark) {
                             if (session != nullptr) tables.sessions.refuse_renewals(*session);
                           },
                           [&](MarkForVerify& mark) { marks.push_back(mark.token); },
+                          [&](NoRoom& refused) { executor.handle(input.link, std::move(refused)); },
                           [&](MergeStep& /*step*/) { tables.merges.step(tables.now); },
                           [&](RaiseFormat& raise) {
                             LARCH_CHECK(raise.to <= kNewestFormat);

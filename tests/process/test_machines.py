@@ -1,14 +1,26 @@
 """Servers on machines that are cloned, put back to snapshots, or filled up."""
 
 import base64
+import itertools
 import os
 import re
 import shutil
 import subprocess
+import sys
 from pathlib import Path
 
 from cluster import LARCH, Process, wait_for
 from test_disks import restart_on_faulty_disk
+
+REFUSED_SAVE = """
+import larch, pytest
+db, other = larch.connect(), larch.connect()
+assert db.lock(("ORD",))
+with pytest.raises(larch.Unavailable, match="nearly full"):
+    db.set(("ORD", 3), "refused")
+db.unlock(("ORD",))
+assert other.lock(("ORD",), timeout=0) and other.get(("ORD", 1)) == b"kept"
+"""
 
 
 def start_clone(cluster, server, folder):
@@ -108,40 +120,42 @@ def test_a_server_whose_machine_stood_still_must_be_vouched_for_again(cluster, f
 
 
 def test_equal_disks_that_fill_refuse_growth_and_go_on_serving(cluster, folder):
-    for server in cluster.servers.values():
-        restart_on_faulty_disk(cluster, server).symlink_to(f"size:256:{server.data}")
+    def resize(server, mebibytes):
+        (folder / "fault").symlink_to(f"size:{mebibytes}:{server.data}")
+        (folder / "fault").rename(cluster.folder / f"fault-{server.id}")
+
+    def mebibytes_in(server, pattern):
+        words = subprocess.run(["find", server.data, "-name", pattern, "-printf", "%s "], capture_output=True)
+        return sum(map(int, words.stdout.split())) >> 20
+
+    def run(*arguments):
+        return subprocess.run([LARCH, *arguments], env=cluster.environment(), capture_output=True, text=True)
 
     def load(number):
-        lines = (f'^BIG({number},{node})="{base64.b64encode(os.urandom(30_000)).decode()}"\n'
-                 for node in range(100))
-        (folder / "part.zwr").write_text("".join(lines))
-        return subprocess.run([LARCH, "load", folder / "part.zwr"], env=cluster.environment(),
-                              capture_output=True, text=True, timeout=120)
+        (folder / "part.zwr").write_text("".join(f'^BIG({number},{node})="{value}"\n' for node in range(100)))
+        return run("load", folder / "part.zwr")
 
-    def can_grow():
-        return subprocess.run([LARCH, "set", "^ORD(2)", "new"], env=cluster.environment()).returncode == 0
-
+    value = base64.b64encode(os.urandom(30_000)).decode()
+    for server in cluster.servers.values():
+        restart_on_faulty_disk(cluster, server)
+        resize(server, 512)
     cluster.client("set", "^ORD(1)", "kept")
-    refused = next(done for done in map(load, range(100)) if done.returncode != 0)
-    assert "nearly full" in refused.stderr
-    for server in cluster.servers.values():  # A start needs room too.
-        control = cluster.folder / f"fault-{server.id}"
+    # Cutting the log makes room at first.
+    numbers = itertools.count()
+    refusal = wait_for(lambda: (error := load(next(numbers)).stderr).count("nearly full") and error, 300)
+    wait_for(lambda: load(next(numbers)).returncode and mebibytes_in(cluster.servers[1], "*.sst") >= 110, 300)
+    assert "did not apply" in refusal
+
+    for server in cluster.servers.values():  # Something else eats into the reserve.
+        resize(server, mebibytes_in(server, "*") + 80)
+    for server in cluster.servers.values():
         assert server.running
-        server.kill()
-        server.start({**os.environ, "LD_PRELOAD": str(Path(LARCH).with_name("libdisk_faults.so")),
-                      "LARCH_DISK_FAULT": str(control)})
-        cluster.await_sound()
-    for server in cluster.servers.values():  # Something else takes room, so that only a kill can help.
-        control = cluster.folder / f"fault-{server.id}"
-        stored = sum(table.stat().st_size for table in server.data.glob("store-*/*.sst")) >> 20
-        control.unlink()
-        control.symlink_to(f"size:{min(256, 2 * stored + 110)}:{server.data}")
-    wait_for(lambda: not can_grow(), what="a refusal")
+        restart_on_faulty_disk(cluster, server)
+    assert "nearly full" in run("set", "^ORD(2)", "new").stderr
     assert "nearly full" in cluster.admin("status", check=False).stdout
-    script = 'lock +^ORD\nset ^ORD(3)=1\nlock -^ORD\nwrite ^ORD(1)\n'
-    output = cluster.client("shell", check=False, input=script)
-    assert "kept" in output
+    subprocess.run([sys.executable, "-c", REFUSED_SAVE], check=True, timeout=120,
+                   env={**cluster.environment(), "PYTHONPATH": str(Path(LARCH).with_name("python"))})
     cluster.client("kill", "^BIG")
-    wait_for(can_grow, what="room")
+    wait_for(lambda: run("set", "^ORD(2)", "new").returncode == 0, what="room")
     assert cluster.client("data", "^ORD(3)") == "0"
     cluster.admin("verify")

@@ -151,7 +151,8 @@ Instant LeaderTerm::poll(Instant now) {
   // Receipts first: callers await them, and the reads below must know what has been told.
   escrow_.poll(now);
   // Then all that may add inputs, or want an entry.
-  Instant wake = std::min({lease_grants_.poll(now), gate_.poll(now), merges_.poll(now)});
+  Instant wake =
+      std::min({lease_grants_.poll(now), gate_.poll(now), merges_.poll(now, parts_.raft.has_room_to_grow())});
   for (LockPrefetch::Fetch& fetch : lock_prefetch_.take_due()) {
     if (attachments_.attached(fetch.link)) reads_.submit(fetch.link, std::move(fetch.reads));
   }

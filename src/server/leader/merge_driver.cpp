@@ -15,8 +15,8 @@ void MergeDriver::on_applied(Instant now, bool needs_steps) {
   if (next_step_ == kNever && proposer_.has_applied(last_step_)) next_step_ = now + pause_;
 }
 
-Instant MergeDriver::poll(Instant now) {
-  if (!needs_steps_ || !proposer_.first_entry_applied()) return kNever;
+Instant MergeDriver::poll(Instant now, bool has_room_to_grow) {
+  if (!needs_steps_ || !has_room_to_grow || !proposer_.first_entry_applied()) return kNever;
   if (now < next_step_) return next_step_;
   const InputNumber previous = std::exchange(last_step_, proposer_.add(now, {{}, state::MergeStep{}}));
   const bool others_write = last_step_ != previous + 1;

@@ -10,7 +10,7 @@ class MergeDriver {
   MergeDriver(Proposer& proposer, const Options& options) : proposer_(proposer), options_(options) {}
 
   void on_applied(Instant now, bool needs_steps);
-  Instant poll(Instant now);
+  Instant poll(Instant now, bool has_room_to_grow);
 
  private:
   Proposer& proposer_;

@@ -1,5 +1,7 @@
 #include "server/leader/request_intake.h"
 
+#include "server/leader/growth.h"
+
 namespace larch::server {
 namespace {
 
@@ -24,14 +26,20 @@ void RequestIntake::on_request(Instant now, LinkId link, wire::Request&& request
         parts_.early_recalls.on_locking(now, link, *lock);
       if (grant_early(now, link, request, claim)) return;
     }
-    std::vector<Span> writes = spans_written(request.command);
-    std::erase_if(writes, [](const Span& span) { return span.empty(); });
-    if (parts_.gate.submit(now,
-                           {refusal.session, {link, std::move(request)}, std::move(writes), haste, claim}))
-      return;
+    if (parts_.gate.submit(now, submission_of(link, std::move(request), haste, claim))) return;
   }
   parts_.lock_prefetch.on_reply(refusal);
   refuse(link, refusal);
+}
+
+Submission RequestIntake::submission_of(LinkId link, wire::Request&& request, Haste haste,
+                                        const std::optional<Claim>& claim) const {
+  const SessionId session = request.session.id;
+  if (!parts_.raft.has_room_to_grow() && may_grow(request.command))
+    return {session, {link, refuse_growth(std::move(request))}};
+  std::vector<Span> writes = spans_written(request.command);
+  std::erase_if(writes, [](const Span& span) { return span.empty(); });
+  return {session, {link, std::move(request)}, std::move(writes), haste, claim};
 }
 
 bool RequestIntake::has_room_for(Instant now, const wire::Request& request) {

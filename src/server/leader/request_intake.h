@@ -35,6 +35,8 @@ class RequestIntake {
   void log(Instant now, Submission&& submission);
 
  private:
+  Submission submission_of(LinkId link, wire::Request&& request, Haste haste,
+                           const std::optional<Claim>& claim) const;
   bool has_room_for(Instant now, const wire::Request& request);
   bool grant_early(Instant now, LinkId link, wire::Request& unlock, const std::optional<Claim>& claim);
   void refuse(LinkId link, const wire::Message& refusal);
