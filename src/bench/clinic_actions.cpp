@@ -3,20 +3,16 @@
 namespace larch::bench {
 namespace {
 
-constexpr int64_t kByIncrement = 0;
-constexpr int64_t kByHeader = 1;
-
-int64_t definition_number(int64_t file, int64_t field) { return (file - 1) * kEntryFields + field; }
 std::string_view text_in(const Result& result) { return result.value ? *result.value : std::string_view(); }
 
 }  // namespace
 
 ClinicActions::ClinicActions(const ClinicData& data, Style style, bool tangled_saves, bool saves_may_break)
     : data_(data),
-      style_(style),
-      tangled_saves_(tangled_saves),
       saves_may_break_(saves_may_break),
       entry_counts_(data.patients()),
+      style_(style),
+      tangled_saves_(tangled_saves),
       editing_(data.patients() + 1) {}
 
 Task<> ClinicActions::look_up(Terminal& terminal, int64_t patient) {
@@ -37,7 +33,7 @@ Task<ChartHeader> ClinicActions::read_chart(Terminal& terminal, int64_t patient,
 }
 
 Task<ChartHeader> ClinicActions::read_header(Terminal& terminal, int64_t patient) {
-  const int64_t known = std::max(entry_counts_.at(patient), data_.loaded_entries(patient));
+  const int64_t known = entry_counts_.at(patient);
   std::array<Key, kHeaderReads> keys = {data_.identity_key(patient), data_.entry_count(patient),
                                         data_.doses(patient)};
   std::vector<Result> results;
@@ -50,13 +46,19 @@ Task<ChartHeader> ClinicActions::read_header(Terminal& terminal, int64_t patient
     results = co_await terminal.pipeline(std::move(requests));
   }
   const ChartHeader header{number_in(results[1]), number_in(results[2])};
-  if (results[0].value != data_.identity(patient)) wrong_answer("wrong value", data_.identity_key(patient));
-  if (header.entries < known) wrong_answer("stale or lost count of entries", data_.entry_count(patient));
+  check_header(patient, text_in(results[0]), header, known);
+  co_return header;
+}
+
+void ClinicActions::check_header(int64_t patient, std::string_view identity, const ChartHeader& header,
+                                 int64_t known) {
+  if (identity != data_.identity(patient)) wrong_answer("wrong value", data_.identity_key(patient));
+  if (header.entries < std::max(known, data_.loaded_entries(patient)))
+    wrong_answer("stale or lost count of entries", data_.entry_count(patient));
   // A save counts its dose before its entry, and the counter was read last.
   if (header.doses < data_.doses_due(patient, header.entries))
     wrong_answer("stale or lost dose", data_.doses(patient));
   entry_counts_.learn(patient, header.entries);
-  co_return header;
 }
 
 // Entries up to the header's count are whole and never change, so even a view knows every answer.

@@ -70,11 +70,11 @@ class Chooser {
 
 // What every thread of a part shares.
 struct Clinic {
-  Clinic(const ClinicOptions& chosen, const ClinicData& loaded)
+  Clinic(const ClinicOptions& chosen, const ClinicData& loaded, ClinicActions& chosen_actions)
       : options(chosen),
         data(loaded),
         chooser(data),
-        actions(data, options.style, options.mix.tangled_saves, options.allow_lost_sessions),
+        actions(chosen_actions),
         actions_per_second(options.rate / chooser.mean_requests(options.mix)),
         lanes(static_cast<int64_t>(std::ceil(actions_per_second * kEditShare / kMessagesPerLane))),
         files(static_cast<int64_t>(std::ceil(actions_per_second * kEditShare / kAddsPerFile))),
@@ -87,7 +87,7 @@ struct Clinic {
   const ClinicOptions& options;
   const ClinicData& data;
   Chooser chooser;
-  ClinicActions actions;
+  ClinicActions& actions;
   double actions_per_second;
   int64_t lanes;
   int64_t files;
@@ -307,6 +307,10 @@ Task<> check_no_lock_is_left(Terminal& terminal, Duration think, std::vector<std
 
 }  // namespace
 
+std::unique_ptr<ClinicActions> Target::own_actions(const ClinicData& /*data*/, bool /*saves_may_break*/) {
+  return nullptr;
+}
+
 int64_t patients_for(const ClinicOptions& options) {
   if (options.patients > 0) return options.patients;
   constexpr double kRequestsPerEdit = 280;  // Of all kinds, for each edit.
@@ -318,7 +322,9 @@ int64_t patients_for(const ClinicOptions& options) {
 
 Report run_clinic(Target& target, const ClinicOptions& options) {
   const ClinicData data = loaded_clinic(target);
-  Clinic clinic(options, data);
+  ClinicActions styled(data, options.style, options.mix.tangled_saves, options.allow_lost_sessions);
+  const auto own = target.own_actions(data, options.allow_lost_sessions);
+  Clinic clinic(options, data, own ? *own : styled);
   const RunOptions& run = options.run;
   Crew crew =
       make_crew(target, run, std::llround(std::ceil(options.rate / run.part.count / kRequestsPerThread)));
@@ -357,6 +363,7 @@ Report run_clinic(Target& target, const ClinicOptions& options) {
                      {"seed", std::to_string(data.seed())},
                      {"parts", std::to_string(run.part.count)},
                      {"run", std::to_string(clinic.run)}};
+  if (own) report.settings["style"] = "m";
   ClinicMix mix = options.mix;
   mix.layout = data.layout();
   report.settings.merge(mix.settings());

@@ -15,6 +15,7 @@ enum class Wait : uint8_t {
   save,
   contended_open,  // Met another editor, and so waited for a person.
   start_delay,     // From an action's intended start to its real one.
+  chart_in_m,      // The reading of a chart, as the M program itself timed it.
   hand_over,
   trip,  // Of bench/trip.h.
   get,   // From here on, the primitives.

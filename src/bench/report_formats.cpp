@@ -11,8 +11,9 @@ using Json = nlohmann::json;
 
 constexpr int kFormat = 1;
 constexpr std::array<const char*, kWaits> kWaitNames = {
-    "view",  "open", "save", "contended_open", "start_delay", "hand_over", "trip",     "get",  "data",
-    "order", "page", "set",  "increment",      "kill",        "atomic",    "try_lock", "lock", "unlock"};
+    "view", "open",   "save",     "contended_open", "start_delay", "chart_in_m", "hand_over",
+    "trip", "get",    "data",     "order",          "page",        "set",        "increment",
+    "kill", "atomic", "try_lock", "lock",           "unlock"};
 constexpr std::array<const char*, kCounts> kCountNames = {
     "requests",   "reads",           "local_reads",       "hand_overs",    "save_calls",
     "audit_rows", "abandoned_opens", "unstarted_actions", "lost_sessions", "failed_checks"};
@@ -93,9 +94,13 @@ std::string to_text(const Report& report) {
     text += fmt::format("{:.1f} writes and lock calls in a save\n",
                         share(report[Count::save_calls], report[Wait::save].count()));
   }
-  text += fmt::format("{:.0f} requests/s for {:g} s; {:.1f}% of reads answered in the client's process\n",
-                      per_second(report, Count::requests), seconds_in(report.measured),
-                      100 * share(report[Count::local_reads], report[Count::reads]));
+  text += fmt::format("{:.0f} requests/s for {:g} s", per_second(report, Count::requests),
+                      seconds_in(report.measured));
+  if (report[Wait::chart_in_m].count() == 0) {
+    text += fmt::format("; {:.1f}% of reads answered in the client's process",
+                        100 * share(report[Count::local_reads], report[Count::reads]));
+  }
+  text += "\n";
   if (report[Count::hand_overs] > 0) {
     text += fmt::format("{:.0f} hand-overs/s\n", per_second(report, Count::hand_overs));
   }

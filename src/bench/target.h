@@ -8,6 +8,9 @@
 
 namespace larch::bench {
 
+class ClinicActions;
+class ClinicData;
+
 // One client's way to the system under test. It outlives its sessions.
 class Connection {
  public:
@@ -24,6 +27,8 @@ class Target {
   virtual int entry_points() const = 0;
   // Pages, subtree locks and conditions, which the pipelined style and the final check need.
   virtual bool has_whole_tree() const = 0;
+  // If not null, the clinic's actions as programs that run inside the sessions, in place of any style.
+  virtual std::unique_ptr<ClinicActions> own_actions(const ClinicData& data, bool saves_may_break);
 };
 
 // Throws if a socket is missing. Without `local_cache`, every read goes at least as far as the agent.

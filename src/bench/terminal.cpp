@@ -71,6 +71,12 @@ void Terminal::ended(const Note& note, Instant began) {
   if (note.local) meter_.count(Count::local_reads, last_end_);
 }
 
+void Terminal::ran(size_t reads, size_t commands) {
+  last_end_ = BootClock::now();
+  meter_.requests_ended(reads + commands, last_end_);
+  commands_ += commands;
+}
+
 void Terminal::replace_session() {
   session_->abandon();
   session_ = connection_.open();

@@ -118,10 +118,15 @@ class Terminal {
 
   Pipeline pipeline(std::vector<Request> requests) { return {*this, std::move(requests)}; }
 
+  // For a session that runs whole programs, whose requests are counted but not timed.
+  AsyncSession& session() { return *session_; }
+  void ran(size_t reads, size_t commands);
+  void record(Wait kind, Duration waited) { meter_.wait(kind, intended_, waited); }
+  static void refuse_unless_timeout(const Result& result);
+
  private:
   static Note note_of(const Read& read);
   static Note note_of(const Command& command);
-  static void refuse_unless_timeout(const Result& result);
 
   void send(Read read, Callback done) { session_->read(std::move(read), std::move(done)); }
   void send(Command command, Callback done) { session_->execute(std::move(command), std::move(done)); }

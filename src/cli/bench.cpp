@@ -1,4 +1,5 @@
 #include "bench/commands.h"
+#include "bench/mumps/target.h"
 #include "cli/instead_of.h"
 #include "cli/subcommand.h"
 
@@ -10,6 +11,7 @@ bench::TargetMaker add_agent_options(CLI::App& command) {
     std::string folder;
     std::vector<std::string> agents;
     bool no_local_cache = false;
+    bool mumps = false;
   };
   const auto where = std::make_shared<Where>();
   CLI::Option* dir =
@@ -19,7 +21,20 @@ bench::TargetMaker add_agent_options(CLI::App& command) {
                            ->allow_extra_args(false);
   use_instead_of(dir, agent);
   command.add_flag("--no-local-cache", where->no_local_cache, "Send every read at least as far as the agent");
-  return [where] {
+  if (command.get_name() == "clinic" || command.get_name() == "merge") {
+    command
+        .add_flag("--mumps", where->mumps,
+                  "Run each session as an M process, on the database that $gtmgbldir names")
+        ->excludes(dir);
+  }
+  return [where, &command] {
+    if (where->mumps) {
+      for (const char* other : {"--style", "--tangled-saves"}) {
+        const CLI::Option* option = command.get_option_no_throw(other);
+        if (option != nullptr && option->count() > 0) throw CLI::ExcludesError("--mumps", other);
+      }
+      return bench::mumps::target();
+    }
     return bench::larch_target(where->folder.empty() ? where->agents : bench::agents_in(where->folder),
                                !where->no_local_cache);
   };

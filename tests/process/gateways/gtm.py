@@ -120,7 +120,8 @@ class Directory:
 
     def make_local(self):
         """Replaces Larch with a file of GT.M's own."""
-        self.tool("mumps", "-run", "GDE", commands="change -segment DEFAULT -file=local.dat\nexit\n")
+        self.tool("mumps", "-run", "GDE", commands=(
+            f"change -segment DEFAULT -file={self.folder}/local.dat\nexit\n"))
         self.tool("mupip", "create", "-region=DEFAULT")
 
     def mumps(self, name=None, through=()):

@@ -1,5 +1,11 @@
 """Seeded random lines of M, each of which writes what it saw."""
 
+import os
+from pathlib import Path
+
+# The tests run on YottaDB if $gtm_dist is its folder. Only it has a reverse $QUERY.
+QUERY_DIRECTIONS = ["", ",-1"] if Path(os.environ.get("gtm_dist", "/"), "yottadb").exists() else [""]
+
 SUBSCRIPTS = ["0", "1", "2", "10", "-1", "-1.5", ".5", "1E20", "-1E-30", "999999999999999999",
               '"01"', '"1.0"', '"a"', '"ab"', '"A"', "$char(0)", "$char(1)", "$char(1,1)", "$char(255)",
               "$char(255,255)"]
@@ -33,7 +39,7 @@ def data_line(random):
         f"write $data({n})",
         f"write $zwrite($order({start}))",
         f"write $zwrite($order({start},-1))",
-        f"write $zwrite($query({start}))",
+        f"write $zwrite($query({start}{random.choice(QUERY_DIRECTIONS)}))",
         f"merge {node(random, '1')}={node(random, '2')}" if random.random() < .5 else f"zkill {n}",
         f"kill {n}" if random.random() < .3 else f"write $data({node(random, '1')}),$data(^(2))",
     ])
