@@ -46,5 +46,8 @@ if(LARCH_CLIENT_ONLY)
   return()
 endif()
 larch_static_dependency(dep_rocksdb rocksdb snappy lz4 zstd bz2 z)
+larch_static_dependency(dep_absl_time absl_time absl_time_zone absl_civil_time absl_int128 absl_strings
+                        absl_strings_internal absl_base absl_spinlock_wait absl_raw_logging_internal
+                        absl_throw_delegate)
 larch_static_dependency(dep_lz4 lz4)
 larch_static_dependency(dep_jemalloc jemalloc_pic)

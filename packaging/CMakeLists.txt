@@ -9,7 +9,7 @@ foreach(target larch larch_c larch_python larch_gtm)
 endforeach()
 
 install(TARGETS larch)
-install(FILES larch-server@.service larch-agent.service DESTINATION lib/systemd/system)
+install(FILES larch-server@.service larch-agent.service larch-archive.service DESTINATION lib/systemd/system)
 install(FILES larch.toml alerts.yml DESTINATION ${CMAKE_INSTALL_DATADIR}/larch)
 install(PROGRAMS debian/postinst DESTINATION ${CMAKE_INSTALL_DATADIR}/larch RENAME prepare-machine)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs DESTINATION ${CMAKE_INSTALL_DOCDIR})

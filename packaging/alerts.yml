@@ -67,6 +67,19 @@ groups:
         annotations:
           summary: "The disk of {{ $labels.instance }} is filling. Writes are refused when only the reserve is left."
 
+      - alert: LarchArchiveBehind
+        expr: larch_archive_age_ms > 30 * 1000 and larch_is_leader == 1
+        labels: {severity: critical}
+        annotations:
+          summary: The log's archive has fallen behind, and will have a gap if it stays so. Check `larch backup --follow`.
+
+      - alert: LarchNoArchive
+        expr: larch_archives == 0 and larch_is_leader == 1
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: Nothing archives the log, so a mistake can be undone only as of a backup. Run `larch backup --follow`.
+
       - alert: LarchCertificateEnding
         expr: larch_certificate_expiry_timestamp_seconds - time() < 30 * 24 * 3600
         labels: {severity: warning}

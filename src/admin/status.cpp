@@ -29,6 +29,12 @@ ServerStatus read_status(const Answer& answer) {
   server.role = status.at("role");
   server.verified = status.at("verified");
   server.term = Term{status.at("term")};
+  server.lost_data = status.value("lost_data", false);
+  server.last_term = Term{status.value<uint64_t>("last_term", 0)};
+  server.last_index = Index{status.value<uint64_t>("last_index", 0)};
+  for (const json& member : status.at("members")) {
+    if (member.at("voter")) server.known_voters.push_back({member.at("id")});
+  }
   server.commit_index = Index{status.at("commit_index")};
   server.applied_index = Index{status.at("applied_index")};
   server.advice = status.at("advice");
@@ -112,6 +118,8 @@ std::string ClusterStatus::to_json() const {
                                  {"verified", server.verified},
                                  {"voter", or_null(server.voter)},
                                  {"term", server.term.value},
+                                 {"last_term", server.last_term.value},
+                                 {"last_index", server.last_index.value},
                                  {"commit_index", server.commit_index.value},
                                  {"applied_index", server.applied_index.value},
                                  {"lag", or_null(server.lag)},

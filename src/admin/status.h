@@ -17,6 +17,10 @@ struct ServerStatus {
   bool verified = false;
   std::optional<bool> voter;  // By the leader's word; none if it is no member, or there is no leader.
   Term term;
+  bool lost_data = false;  // It knows that it did, and has not caught up since.
+  Term last_term;
+  Index last_index;
+  std::vector<ServerId> known_voters;  // By its own log.
   Index commit_index;
   Index applied_index;
   std::optional<uint64_t> lag;  // Entries that the leader has committed and this server has not applied.

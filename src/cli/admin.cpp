@@ -1,8 +1,11 @@
 #include <fmt/core.h>
 #include <unistd.h>
 
+#include <iostream>
 #include <thread>
 
+#include "admin/certificates.h"
+#include "admin/last_resort.h"
 #include "admin/listings.h"
 #include "admin/members.h"
 #include "admin/top.h"
@@ -15,7 +18,9 @@ namespace {
 // Each command has its own, and uses a few of them.
 struct Arguments {
   bool json = false;
+  bool yes = false;
   std::string reference;
+  std::string certificate;
   uint64_t id = 0;
   uint64_t new_id = 0;
   unsigned seconds = 0;
@@ -127,12 +132,36 @@ void transfer(Invocation& run) {
   fmt::print("server {} leads\n", leader.value);
 }
 
-void trust(Invocation& run) {
-  if (admin::summarize(run.client.survey()).leader) {
-    throw std::runtime_error("the cluster has a leader, from which the server will catch up safely");
+void force_verified(Invocation& run) {
+  const admin::LastResort plan = admin::plan_last_resort(admin::summarize(run.client.survey()));
+  if (plan.forced.empty()) throw std::runtime_error("nothing was changed.\n" + plan.account);
+  fmt::print("{}", plan.account);
+  if (!run.arguments.yes) {
+    std::cout << "Make sure that no missing or removed server is running elsewhere. Then type yes to go on: "
+              << std::flush;
+    if (std::string answer; !std::getline(std::cin, answer) || answer != "yes")
+      throw std::runtime_error("nothing was changed");
+    if (admin::plan_last_resort(admin::summarize(run.client.survey())).account != plan.account)
+      throw std::runtime_error("the servers have changed meanwhile, so nothing was done; run this again");
   }
-  run.client.call(ServerId{run.arguments.id}, "force_verified");
-  fmt::print("server {} now votes with the disk that it has\n", run.arguments.id);
+  for (const ServerId id : plan.forced) {
+    run.client.call(id, "force_verified");
+    fmt::print("server {} now votes with the disk that it has\n", id.value);
+  }
+  fmt::print("server {} leads\n", run.client.find_leader(30s).value);
+}
+
+void revoke(Invocation& run) {
+  const std::string& name = run.arguments.certificate;
+  // A misspelt name would leave the real certificate working.
+  if (!run.arguments.yes && !exists(admin::certificate_file(run.config, name)) &&
+      !exists(admin::revocation_mark(run.config, name))) {
+    throw std::runtime_error(fmt::format("there is no {}; if the name is right all the same, add --unlisted",
+                                         admin::certificate_file(run.config, name).string()));
+  }
+  const std::vector<ServerId> behind = admin::revoke(run.client, run.config, name);
+  fmt::print("{} is revoked, and its connections are closed\n", name);
+  for (const ServerId id : behind) fmt::print("server {} will learn of that when it catches up\n", id.value);
 }
 
 void add_views(CLI::App& larch) {
@@ -172,15 +201,28 @@ void add_member_commands(CLI::App& larch) {
   const Command move =
       add_command(member, "transfer", "Make another server the leader", transfer).with_timeout(30s);
   move.app.add_option("ID", move.arguments.id, "The new leader; by default the voter that lags least");
-  add_command(member, "force-verified", "Let a server vote although its disk may be old", trust)
-      .with_id("ID", "The server")
-      .app.footer(
-          "Only when `larch status` advises it. If the disk is old, acknowledged writes may be lost.");
+  const Command force = add_command(member, "force-verified",
+                                    "Show each disk's position, and go on with the best", force_verified);
+  force.app.add_flag("--yes", force.arguments.yes, "Don't ask first");
+  force.app.footer(
+      "The last resort when no leader can be elected. It says what could be lost, and then asks.");
+}
+
+void add_revoke(CLI::App& larch) {
+  const Command command =
+      add_command(larch, "revoke", "Refuse a certificate from now on, and close its connections", revoke);
+  command.app
+      .add_option("NAME", command.arguments.certificate, "Its file's name less .pem, such as agent-app1")
+      ->required();
+  command.app.add_flag("--unlisted", command.arguments.yes,
+                       "Even if the folder of certificates has no such file");
+  command.app.footer("It is for good, and covers every certificate with that name, renewed ones too.");
 }
 
 const Subcommands kAdmin([](CLI::App& larch) {
   add_views(larch);
   add_member_commands(larch);
+  add_revoke(larch);
 });
 
 }  // namespace

@@ -2,10 +2,16 @@
 
 #include <fmt/core.h>
 
+#include <set>
+
+#include "admin/client.h"
+#include "cli/archive_options.h"
 #include "cli/cluster_options.h"
 #include "cli/size_option.h"
 #include "cli/subcommand.h"
 #include "launch/local_cluster.h"
+#include "replica/follow.h"
+#include "replica/log_archive.h"
 #include "replica/verify.h"
 
 namespace larch::cli {
@@ -13,46 +19,59 @@ namespace {
 
 constexpr int kExitDifferent = 3;
 
-std::string describe(const replica::Backup& backup) {
-  return fmt::format("backup {}: began {}, entry {} of server {}, {} bytes", backup.number, backup.began,
-                     backup.listing.index.value, backup.source.value, backup.listing.bytes());
-}
-
 void add_backup(CLI::App& larch) {
   struct Arguments {
     std::string folder;
     replica::BackupOptions options;
     std::optional<uint64_t> rate;
     uint32_t patience = options.patience.count();
+    bool follow = false;
+    bool unfollow = false;
   };
   auto arguments = std::make_shared<Arguments>();
   CLI::App& command = *larch.add_subcommand("backup", "Add a backup of the running cluster to a folder");
   const auto cluster = ClusterOptions::add_to(command);
-  command.add_option("folder,--to", arguments->folder, "The folder of backups")->type_name("DIR")->required();
+  auto* folder =
+      command.add_option("folder,--to", arguments->folder, "The folder of backups")->type_name("DIR");
   command.add_option("--server", arguments->options.source.value, "Copy this server; a follower by default");
   add_size(command, "--rate", arguments->rate, "Bytes a second; 100MiB by default");
-  command.add_option("--keep", arguments->options.keep, "Afterwards delete all but the newest this many")
+  command
+      .add_option("--keep", arguments->options.keep,
+                  "Afterwards delete all but this cluster's newest this many")
       ->check(CLI::Range(1, 1'000'000));
   command
       .add_option("--patience", arguments->patience, "Seconds to wait for a source that is silent or behind")
       ->capture_default_str();
-  command.add_flag("--allow-stale", arguments->options.allow_stale,
-                   "Copy a server of a cluster that is down, although it may lack recent writes");
+  auto* stale =
+      command.add_flag("--allow-stale", arguments->options.allow_stale,
+                       "Copy a server of a cluster that is down, although it may lack recent writes");
+  auto* follow = command
+                     .add_flag("--follow", arguments->follow,
+                               "Keep adding the log, until stopped; take a backup if one is needed")
+                     ->excludes(stale);
+  command
+      .add_flag("--unfollow", arguments->unfollow,
+                "Have the cluster forget every archive that no longer follows it")
+      ->excludes(follow, folder);
   command.footer(
       "It holds every write acknowledged before it began, and copies only files that the folder lacks.");
   command.callback([arguments, cluster] {
+    if (arguments->unfollow) {
+      admin::Client(cluster->load()).call_leader("log_forget");
+      return fmt::print("the servers keep no log for an archive until one follows again\n");
+    }
+    if (arguments->folder.empty()) throw CLI::RequiredError("--to");
     replica::BackupOptions& options = arguments->options;
     options.bytes_per_second = arguments->rate.value_or(options.bytes_per_second);
     options.patience = std::chrono::seconds(arguments->patience);
     if (options.bytes_per_second == 0) throw CLI::ValidationError("--rate", "must be more than zero");
+    if (arguments->follow) replica::follow_log(cluster->load(), replica::Archive(arguments->folder), options);
     const auto report = replica::take_backup(cluster->load(), replica::Archive(arguments->folder), options);
     fmt::print("{}, of which {} were copied\n", describe(report.backup), report.bytes_copied);
   });
 }
 
-struct RestoreArguments {
-  std::string folder;
-  uint64_t number = 0;
+struct RestoreArguments : ArchiveOptions {
   bool list = false;
   bool check = false;
   launch::LocalCluster local;
@@ -62,7 +81,7 @@ struct RestoreArguments {
 
 // A folder with a configuration but no data would start as a cluster of empty servers, so a failure leaves
 // none.
-void restore_local_cluster(const replica::Archive& archive, const replica::Backup& backup,
+void restore_local_cluster(const replica::Archive& archive, const replica::Point& point,
                            const launch::LocalCluster& local) {
   if (exists(local.folder) && !is_empty(local.folder)) {
     throw std::runtime_error(local.folder.string() + " is not empty; a restore forms a new cluster");
@@ -70,7 +89,7 @@ void restore_local_cluster(const replica::Archive& archive, const replica::Backu
   try {
     const config::Config config = launch::write_local_config(local);
     for (const config::Server& server : config.servers)
-      replica::restore_server(archive, backup, config, server.id);
+      replica::restore_server(archive, point, config, server.id);
   } catch (const std::exception&) {
     std::error_code ignored;
     remove_all(local.folder, ignored);
@@ -78,23 +97,56 @@ void restore_local_cluster(const replica::Archive& archive, const replica::Backu
   }
 }
 
+void list(const replica::Archive& archive, const std::string& cluster) {
+  const std::vector<replica::Backup> backups = archive.backups_of(cluster);
+  if (backups.empty()) throw std::runtime_error(archive.folder().string() + " holds no backup");
+  std::set<std::string> clusters;
+  for (const replica::Backup& backup : backups) {
+    fmt::print("{}\n", describe(backup));
+    if (exists(archive.log_folder(backup.cluster))) clusters.insert(backup.cluster);
+  }
+  for (const std::string& id : clusters) {
+    const replica::LogHead head = replica::read_log_head(archive.log_folder(id));
+    fmt::print("log of cluster {}: through entry {}, made at {}{}\n", id, head.last.index.value,
+               admin::format_time(head.time),
+               head.unbroken_from == head.began
+                   ? ""
+                   : fmt::format(", with a gap before entry {}", head.unbroken_from.value));
+  }
+}
+
+// Without a moment, also all the log that a restore could use.
+void check(const replica::Archive& archive, const RestoreArguments& arguments) {
+  const replica::Point point = arguments.point();
+  archive.check(point.backup);
+  fmt::print("{}, all intact\n", describe(point));
+  if (arguments.moment || arguments.number != 0 || !exists(archive.log_folder(point.backup.cluster))) return;
+  const replica::Backup oldest = replica::oldest_followed(archive, arguments.backups());
+  fmt::print("the log from entry {} through entry {}, all intact\n", oldest.listing.index.value,
+             replica::find_point(archive, {oldest}, replica::Latest{}).last.value);
+}
+
 void restore(const RestoreArguments& arguments) {
   const replica::Archive archive(arguments.folder);
-  const replica::Backup backup = archive.read(arguments.number);
   if (arguments.list) {
-    for (const uint64_t number : archive.numbers()) fmt::print("{}\n", describe(archive.read(number)));
+    list(archive, arguments.cluster);
   } else if (arguments.check) {
-    archive.check(backup);
-    fmt::print("{}, all intact\n", describe(backup));
+    check(archive, arguments);
   } else if (!arguments.local.folder.empty()) {
-    restore_local_cluster(archive, backup, arguments.local);
-    fmt::print("restored {}\nstart it with: larch up --dir {}\n", describe(backup),
+    const replica::Point point = arguments.point();
+    restore_local_cluster(archive, point, arguments.local);
+    fmt::print("restored {}\nstart it with: larch up --dir {}\n", describe(point),
                arguments.local.folder.string());
+    if (!arguments.moment && exists(archive.log_folder(point.backup.cluster)))
+      fmt::print("the archived log was not replayed; `--at latest` would have added it\n");
   } else if (!arguments.ids.empty()) {
+    if (arguments.number == 0 && !arguments.moment)
+      throw CLI::RequiredError("With --id, one of --backup, --at and --at-entry");
     const config::Config config = config::load(arguments.config_file);
+    const replica::Point point = arguments.point();
     for (const uint64_t id : arguments.ids) {
-      replica::restore_server(archive, backup, config, ServerId{id});
-      fmt::print("formed server {} from {}\n", id, describe(backup));
+      replica::restore_server(archive, point, config, ServerId{id});
+      fmt::print("formed server {} from {}\n", id, describe(point));
     }
   } else {
     throw CLI::RequiredError("One of --dir, --id, --list and --check");
@@ -103,15 +155,17 @@ void restore(const RestoreArguments& arguments) {
 
 void add_restore(CLI::App& larch) {
   auto arguments = std::make_shared<RestoreArguments>();
-  CLI::App& command = *larch.add_subcommand("restore", "Form a new cluster from a backup");
+  CLI::App& command =
+      *larch.add_subcommand("restore", "Form a new cluster from a backup, or as of any moment");
   command.add_option("folder,--from", arguments->folder, "The folder of backups")
       ->type_name("DIR")
       ->required();
-  auto* number = command.add_option("--backup", arguments->number, "Which one; the newest by default")
-                     ->check(CLI::PositiveNumber);
+  arguments->add_choices(command);
+  arguments->add_moment(command);
   auto* list = command.add_flag("--list", arguments->list, "Only list the backups");
   auto* check =
-      command.add_flag("--check", arguments->check, "Only check every byte of the backup")->excludes(list);
+      command.add_flag("--check", arguments->check, "Only check every byte of the backup and the log")
+          ->excludes(list);
   auto* dir =
       command.add_option("--dir", arguments->local.folder, "Form a whole cluster here, for `larch up`")
           ->type_name("DIR")
@@ -122,7 +176,6 @@ void add_restore(CLI::App& larch) {
   command.add_option("--port", arguments->local.first_port, "The first server's port; 7400 by default")
       ->needs(dir);
   command.add_option("--id", arguments->ids, "Form this server's data folder, in place of `larch init --id`")
-      ->needs(number)
       ->excludes(list, check, dir);
   command.add_option("--config", arguments->config_file, "The new cluster's configuration file, for --id")
       ->type_name("FILE")
@@ -130,7 +183,7 @@ void add_restore(CLI::App& larch) {
       ->capture_default_str();
   command.footer(
       "The new cluster needs new certificates, and has none of the old one's sessions or locks.\n"
-      "Every one of its founding servers must be formed from the same backup.");
+      "Every one of its founding servers must be formed from the same backup and moment.");
   command.callback([arguments] { restore(*arguments); });
 }
 

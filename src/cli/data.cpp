@@ -10,6 +10,7 @@
 #include "console/dump.h"
 #include "console/expression.h"
 #include "console/load.h"
+#include "console/load_missing.h"
 #include "console/progress.h"
 #include "console/shell.h"
 #include "net/descriptor.h"
@@ -32,6 +33,7 @@ struct Arguments {
   bool from_stdin = false;
   bool value_only = false;
   bool gentle = false;
+  bool missing_only = false;
   extract::Hints hints;
 
   Key key() const { return parse_reference(reference); }
@@ -125,14 +127,28 @@ void merge(const Arguments& arguments) {
   arguments.execute(Merge{arguments.key(), parse_reference(arguments.source)});
 }
 
-uint64_t load_file(Session& session, const std::string& path, const Arguments& arguments) {
+std::string load_missing(Session& session, extract::Parser parser, const Arguments& arguments) {
+  const auto patience = std::chrono::ceil<std::chrono::milliseconds>(duration_of(arguments.timeout_seconds));
+  const console::Refilled counts = console::load_missing(
+      session, std::move(parser), patience, [](const Set& node, const std::string& kept) {
+        print(fmt::format("conflict: {} keeps {}, and the file has {}", format_reference(node.key),
+                          format_literal(kept), format_literal(node.value)));
+      });
+  return fmt::format("stored {} nodes; {} were there already, and {} conflicts kept their values",
+                     counts.stored, counts.same, counts.conflicts);
+}
+
+// Returns what to tell the user.
+std::string load_file(Session& session, const std::string& path, const Arguments& arguments) {
   const auto pace = arguments.gentle ? console::Pace::gentle : console::Pace::fast;
   const net::Descriptor file(path == "-" ? dup(STDIN_FILENO) : open(path.c_str(), O_RDONLY | O_CLOEXEC));
   if (file.get() < 0) throw std::system_error(errno, std::generic_category(), path);
+  extract::Parser parser(source_of(file.get()), arguments.hints);
   console::Progress progress(path);
   try {
-    return console::load(session, extract::Parser(source_of(file.get()), arguments.hints), pace,
-                         [&](uint64_t nodes) { progress.show(nodes); });
+    if (arguments.missing_only) return load_missing(session, std::move(parser), arguments);
+    return fmt::format("loaded {} nodes", console::load(session, std::move(parser), pace,
+                                                        [&](uint64_t nodes) { progress.show(nodes); }));
   } catch (const Error& error) {
     throw Error(error.status(), fmt::format("{}: {}", path, error.what()));
   }
@@ -140,9 +156,8 @@ uint64_t load_file(Session& session, const std::string& path, const Arguments& a
 
 void load(const Arguments& arguments) {
   Session session = arguments.open();
-  for (const std::string& path : arguments.list) {
-    print(fmt::format("{}: loaded {} nodes", path, load_file(session, path, arguments)));
-  }
+  for (const std::string& path : arguments.list)
+    print(fmt::format("{}: {}", path, load_file(session, path, arguments)));
 }
 
 void extract(const Arguments& arguments) {
@@ -231,6 +246,8 @@ void add_data_subcommands(CLI::App& larch) {
   command->add_option("SOURCE", arguments->source)->required();
 
   command = add("load", "Load ZWR or GO extracts", load);
+  command->add_flag("--missing-only", arguments->missing_only,
+                    "Under a lock, store only the nodes that have no value, and list the conflicts");
   command->add_flag("--gentle", arguments->gentle, "Go slower, to delay other sessions' writes less");
   add_charset(*command, arguments->hints, "The exporter's character set, if the header doesn't name it");
   command->add_flag("--no-header", arguments->hints.no_header,

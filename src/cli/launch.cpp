@@ -40,7 +40,7 @@ void add_up(CLI::App& larch) {
 struct InitOptions {
   std::string file = config::kDefaultFile;
   std::vector<uint64_t> ids;
-  bool renew = false;
+  launch::CertificateOrder order;
   int days = launch::kCertificateLife.count();
 };
 
@@ -51,7 +51,9 @@ void init(const InitOptions& options) {
     fmt::print("formed server {} in {}\n", id, config.server(ServerId{id}).data.string());
   }
   if (!options.ids.empty()) return;
-  const auto written = launch::make_certificates(config, options.renew, std::chrono::days(options.days));
+  launch::CertificateOrder order = options.order;
+  order.life = std::chrono::days(options.days);
+  const auto written = launch::make_certificates(config, order);
   for (const auto& file : written) fmt::print("wrote {}\n", file.string());
   if (written.empty()) fmt::print("every certificate is already in {}\n", config.certificates.string());
 }
@@ -66,7 +68,13 @@ void add_init(CLI::App& larch) {
       ->capture_default_str();
   auto* id =
       command.add_option("--id", options->ids, "Form this server's data folder, for a new cluster only");
-  command.add_flag("--renew", options->renew, "Make every certificate again")->excludes(id);
+  command.add_option("--agent", options->order.machines, "Make agent-NAME.pem, for one application machine")
+      ->type_name("NAME")
+      ->excludes(id);
+  command.add_option("--operator", options->order.operators, "Make admin-NAME.pem, for one operator")
+      ->type_name("NAME")
+      ->excludes(id);
+  command.add_flag("--renew", options->order.renew, "Make every certificate again")->excludes(id);
   command.add_option("--days", options->days, "How long new certificates last")
       ->check(CLI::Range(1, 36500))
       ->capture_default_str()

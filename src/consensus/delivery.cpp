@@ -51,10 +51,12 @@ void Node::on_loaded(uint64_t tag, std::vector<Entry> entries) {
   *backfill = {.entries = std::move(entries)};
 }
 
-void Node::on_store_durable(Index index) {
+void Node::on_store_durable(Index index, Index wanted) {
   if (fetching_) return;
   index = std::min({index, delivered_, writes_.synced()});
   Index through = log_.keeping(short_of_space_ ? options_.append_bytes : options_.retained_bytes, index);
+  if (wanted && !short_of_space_)
+    through = std::min(through, std::max(wanted - 1, log_.keeping(options_.archive_bytes, index)));
   if (const Leader* leader = leading()) {
     const Index held_from =
         log_.keeping(short_of_space_ ? options_.in_flight_bytes : options_.held_bytes, index);

@@ -109,7 +109,7 @@ class Node {
   // delivery.cpp
   std::vector<Entry> take_committed(size_t max_bytes);
   void on_loaded(uint64_t tag, std::vector<Entry> entries);
-  void on_store_durable(Index index);
+  void on_store_durable(Index index, Index wanted);
   void on_snapshot_installed(const SnapshotPosition& position);
   void on_snapshot_failed(Instant now);
 

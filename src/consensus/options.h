@@ -37,6 +37,7 @@ struct Options {
   size_t memory_bytes = size_t{64} << 20;     // Payloads kept in memory after they are on disk.
   size_t retained_bytes = size_t{256} << 20;  // Log kept behind the store, for followers that come back.
   size_t held_bytes = size_t{16} << 30;       // The same, while a live follower still needs it.
+  size_t archive_bytes = size_t{4} << 30;     // The same, while an archive lacks it.
   size_t deposit_bytes = size_t{256} << 10;   // Kept by one follower.
 };
 

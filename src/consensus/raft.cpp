@@ -24,7 +24,7 @@ void Raft::on_snapshot_installed(const SnapshotPosition& position) { node_->on_s
 
 void Raft::on_snapshot_failed(Instant now) { node_->on_snapshot_failed(now); }
 
-void Raft::on_store_durable(Index index) { node_->on_store_durable(index); }
+void Raft::on_store_durable(Index index, Index wanted) { node_->on_store_durable(index, wanted); }
 
 void Raft::set_short_of_space(bool is_short) { node_->set_short_of_space(is_short); }
 

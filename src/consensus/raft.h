@@ -45,8 +45,10 @@ struct Report {
   ServerId leader;
   Index first_index;
   Index last_index;
+  Term last_term;
   Index commit_index;
   bool verified = false;
+  bool known_bad = false;
   std::string advice;  // For an operator; empty if all is well.
   std::vector<Peer> members;
 };
@@ -85,8 +87,9 @@ class Raft {
   // take_committed carries on after `position`.
   void on_snapshot_installed(const SnapshotPosition& position);
   void on_snapshot_failed(Instant now);
-  // No crash takes the store back before `index`, so the log up to it may be dropped.
-  void on_store_durable(Index index);
+  // No crash takes the store back before `index`, so the log up to it may be dropped. Within a limit, it
+  // is kept from `wanted` on, unless that is none.
+  void on_store_durable(Index index, Index wanted = {});
   // While it is, this server keeps little log, and tells the leader.
   void set_short_of_space(bool is_short);
   // On the leader: false if a quorum needs a disk that is short of space.

@@ -6,9 +6,7 @@ namespace larch::consensus {
 namespace {
 
 constexpr std::string_view kForcing =
-    "The last resort is to stop any server that was removed, and then force a majority of the members, those "
-    "with the highest last index, to count as verified (`larch member force-verified ID`). That can lose "
-    "acknowledged writes.";
+    "The last resort is `larch member force-verified`, which first shows each disk and what could be lost.";
 
 std::string listed(const std::vector<ServerId>& servers) {
   std::string text;
@@ -24,8 +22,10 @@ Report Node::report(Instant now) const {
                 .leader = leader(),
                 .first_index = log_.start().index + 1,
                 .last_index = log_.last().index,
+                .last_term = log_.last().term,
                 .commit_index = commit_,
                 .verified = verified(),
+                .known_bad = trust_ == Trust::known_bad,
                 .advice = advice(now)};
   for (const Member& member : log_.membership().members) {
     Index match;

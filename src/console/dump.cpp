@@ -1,7 +1,5 @@
 #include "console/dump.h"
 
-#include <fmt/chrono.h>
-
 #include <algorithm>
 
 #include "console/submit.h"
@@ -21,13 +19,6 @@ std::vector<Key> outermost(std::vector<Key> roots) {
   return kept;
 }
 
-// `mupip load` refuses a file whose label names another character set than its own.
-std::string header(Dialect dialect) {
-  const std::string now = fmt::format("{:%d-%b-%Y  %H:%M:%S}", fmt::localtime(std::time(nullptr)));
-  return fmt::format("Larch extract{}\n{} ZWR\n", dialect == Dialect::utf8_extract ? " UTF-8" : "",
-                     upper_case(now));
-}
-
 void write(std::ostream& out, std::string_view text) {
   if (!(out << text << std::flush))
     throw std::system_error(errno, std::generic_category(), "can't write the extract");
@@ -39,7 +30,7 @@ uint64_t dump(Session& session, std::vector<Key> roots, Dialect dialect, std::os
               const OnProgress& on_progress) {
   roots = outermost(std::move(roots));
   const ViewId view{or_throw(session.execute(OpenView{})).number};
-  write(out, header(dialect));
+  write(out, extract::zwr_header(dialect));
   uint64_t nodes = 0;
   std::string text;
   for (const Key& root : roots) {

@@ -1,5 +1,7 @@
 #include "extract/parser.h"
 
+#include <fmt/chrono.h>
+
 #include "tree/utf8.h"
 
 namespace larch::extract {
@@ -85,6 +87,13 @@ Set Parser::parse_node(std::string_view line) {
   }
   check_value(node.value);
   return node;
+}
+
+// `mupip load` refuses a file whose label names another character set than its own.
+std::string zwr_header(Dialect dialect) {
+  const std::string now = fmt::format("{:%d-%b-%Y  %H:%M:%S}", fmt::localtime(std::time(nullptr)));
+  return fmt::format("Larch extract{}\n{} ZWR\n", dialect == Dialect::utf8_extract ? " UTF-8" : "",
+                     upper_case(now));
 }
 
 void append_zwr_line(const NodeView& node, std::string& out, Dialect dialect) {

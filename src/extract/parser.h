@@ -40,6 +40,8 @@ class Parser {
   bool is_extract_ = false;  // An exporter's header or a node has been seen.
 };
 
+// The two lines with which an extract made now begins.
+std::string zwr_header(Dialect dialect);
 // Appends a node's line as `mupip extract -format=zwr` writes it.
 void append_zwr_line(const NodeView& node, std::string& out, Dialect dialect = Dialect::extract);
 

@@ -1,5 +1,9 @@
 #include "launch/setup.h"
 
+#include <map>
+#include <regex>
+
+#include "admin/certificates.h"
 #include "net/authority.h"
 #include "storage/data_folder.h"
 
@@ -10,9 +14,35 @@ namespace fs = std::filesystem;
 
 constexpr std::chrono::days kAuthorityLife{7300};
 
+std::map<std::string, wire::Role> certificates_for(const config::Config& config,
+                                                   const CertificateOrder& order) {
+  std::map<std::string, wire::Role> wanted{{"agent", wire::Role::agent}, {"admin", wire::Role::admin}};
+  for (const config::Server& server : config.servers)
+    wanted[config::certificate_name(server.id)] = wire::Role::server;
+  const auto add = [&](const std::string& prefix, wire::Role role, const std::vector<std::string>& names) {
+    for (const std::string& name : names) {
+      if (!std::regex_match(name, std::regex("[A-Za-z0-9_.@-]{1,58}")))
+        throw std::runtime_error("a certificate's name is 1 to 58 letters, digits, and any of _ . @ -");
+      if (exists(admin::revocation_mark(config, prefix + name)))
+        throw std::runtime_error(prefix + name + " was revoked, for good; choose another name");
+      wanted[prefix + name] = role;
+    }
+    if (!order.renew || !exists(config.certificates)) return;
+    for (const auto& entry : fs::directory_iterator(config.certificates)) {
+      const fs::path& file = entry.path();
+      if (file.extension() == ".pem" && file.stem().string().starts_with(prefix)) wanted[file.stem()] = role;
+    }
+  };
+  add("agent-", wire::Role::agent, order.machines);
+  add("admin-", wire::Role::admin, order.operators);
+  return wanted;
+}
+
 }  // namespace
 
-std::vector<fs::path> make_certificates(const config::Config& config, bool renew, std::chrono::days life) {
+std::vector<fs::path> make_certificates(const config::Config& config, const CertificateOrder& order) {
+  const std::map<std::string, wire::Role> wanted = certificates_for(config, order);
+  const bool renew = order.renew;
   const net::AuthorityFiles authority{config.admin_tls().authority, config.certificates / "ca.key"};
   if (!exists(authority.key) && (renew || exists(authority.certificate))) {
     throw std::runtime_error("certificates can be made only where the authority's key is; there is no " +
@@ -22,17 +52,15 @@ std::vector<fs::path> make_certificates(const config::Config& config, bool renew
   if (renew || !exists(authority.certificate)) {
     create_directories(config.certificates);
     if (!exists(authority.key)) written.push_back(authority.key);
-    net::make_authority(authority, std::max(life, kAuthorityLife));
+    net::make_authority(authority, std::max(order.life, kAuthorityLife));
     written.push_back(authority.certificate);
   }
-  const auto issue = [&](wire::Role role, const net::TlsFiles& files) {
-    if (!renew && exists(files.identity)) return;
-    net::issue_certificate(authority, role, files.identity.stem(), life, files.identity);
-    written.push_back(files.identity);
-  };
-  for (const config::Server& server : config.servers) issue(wire::Role::server, config.server_tls(server.id));
-  issue(wire::Role::agent, config.agent_tls());
-  issue(wire::Role::admin, config.admin_tls());
+  for (const auto& [name, role] : wanted) {
+    const fs::path file = admin::certificate_file(config, name);
+    if (exists(admin::revocation_mark(config, name)) || (!renew && exists(file))) continue;
+    net::issue_certificate(authority, role, name, order.life, file);
+    written.push_back(file);
+  }
   return written;
 }
 

@@ -11,10 +11,17 @@ namespace larch::launch {
 
 inline constexpr std::chrono::days kCertificateLife{730};
 
-// Makes the authority, if there is none, and each certificate that is missing. With `renew` it makes them all
-// again, under the same authority. Returns the files written.
-std::vector<std::filesystem::path> make_certificates(const config::Config& config, bool renew = false,
-                                                     std::chrono::days life = kCertificateLife);
+struct CertificateOrder {
+  bool renew = false;  // Make every one in the folder again, under the same authority.
+  std::chrono::days life = kCertificateLife;
+  std::vector<std::string> machines;   // Each gets agent-NAME.pem.
+  std::vector<std::string> operators;  // Each gets admin-NAME.pem.
+};
+
+// Makes the authority, if there is none, and each certificate that is missing and was not revoked. Returns
+// the files written.
+std::vector<std::filesystem::path> make_certificates(const config::Config& config,
+                                                     const CertificateOrder& order = {});
 
 // All the servers of the configuration. Throws unless they are 3 or 5.
 consensus::Membership founders_of(const config::Config& config);

@@ -96,6 +96,13 @@ std::string cluster_id_of(const fs::path& authority_certificate) {
   return id;
 }
 
+std::chrono::system_clock::time_point issue_time_of(const fs::path& certificate) {
+  std::tm start{};
+  require(ASN1_TIME_to_tm(X509_get0_notBefore(openssl::read_certificate(certificate).get()), &start) == 1,
+          "a certificate has no start date");
+  return std::chrono::system_clock::from_time_t(timegm(&start)) + std::chrono::days(kDaysBackdated);
+}
+
 void issue_certificate(const AuthorityFiles& authority, wire::Role role, const std::string& name,
                        std::chrono::days life, const fs::path& identity) {
   const auto issuer = openssl::read_certificate(authority.certificate);

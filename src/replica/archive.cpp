@@ -1,13 +1,14 @@
 #include "replica/archive.h"
 
 #include <fcntl.h>
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <algorithm>
 #include <nlohmann/json.hpp>
 #include <regex>
 #include <set>
 
+#include "replica/log_archive.h"
 #include "storage/checksum.h"
 
 namespace larch::replica {
@@ -51,11 +52,6 @@ std::vector<uint64_t> Archive::numbers() const {
 }
 
 Backup Archive::read(uint64_t number) const {
-  if (number == 0) {
-    const std::vector<uint64_t> all = numbers();
-    if (all.empty()) throw std::runtime_error(fmt::format("{} holds no backup", folder_.string()));
-    number = all.back();
-  }
   if (!fs::exists(manifest_path(number))) {
     throw std::runtime_error(fmt::format("{} holds no backup {}", folder_.string(), number));
   }
@@ -69,19 +65,56 @@ Backup Archive::read(uint64_t number) const {
       number, manifest.at("began"), manifest.at("cluster"), {manifest.at("source")}, manifest.get<Listing>()};
 }
 
-void Archive::check(const Backup& backup, const Path& copy_into) const {
-  for (const storage::CheckpointFile& file : backup.listing.files) {
-    const Path place = place_of(file);
-    const auto damaged = [&](const char* how) {
-      return Damaged(fmt::format("backup {} is damaged: {} {}", backup.number, place.string(), how));
-    };
-    if (!fs::exists(place)) throw damaged("is missing");
-    const File stored(place, O_RDONLY);
-    const std::string checksum =
-        copy_into.empty() ? storage::Checksum::of(stored) : copy_and_checksum(stored, copy_into / file.name);
-    if (checksum != file.checksum) throw damaged("fails its checksum");
+std::vector<Backup> Archive::backups_of(const std::string& cluster) const {
+  std::vector<Backup> backups;
+  for (const uint64_t number : numbers()) {
+    if (Backup backup = read(number); cluster.empty() || backup.cluster == cluster)
+      backups.push_back(std::move(backup));
   }
+  return backups;
+}
+
+std::vector<Backup> Archive::backups_of_one(const std::string& cluster) const {
+  std::vector<Backup> backups = backups_of(cluster);
+  std::set<std::string> clusters;
+  for (const Backup& backup : backups) clusters.insert(backup.cluster);
+  if (clusters.empty()) {
+    throw std::runtime_error(fmt::format("{} holds no backup{}{}", folder_.string(),
+                                         cluster.empty() ? "" : " of cluster ", cluster));
+  }
+  if (clusters.size() > 1) {
+    throw std::runtime_error(
+        fmt::format("{} holds backups of the clusters {}; choose with --cluster or --backup",
+                    folder_.string(), fmt::join(clusters, ", ")));
+  }
+  return backups;
+}
+
+void Archive::check(const Backup& backup, const Path& copy_into) const {
+  for (const storage::CheckpointFile& file : backup.listing.files) check(backup, file, copy_into);
   if (!copy_into.empty()) storage::sync_folder(copy_into);
+}
+
+void Archive::check(const Backup& backup, const storage::CheckpointFile& file, const Path& copy_into) const {
+  const auto damaged = [&](const char* how) {
+    return Damaged(fmt::format("backup {} is damaged: {} {}", backup.number, place_of(file).string(), how));
+  };
+  if (!fs::exists(place_of(file))) throw damaged("is missing");
+  const File stored(place_of(file), O_RDONLY);
+  const std::string checksum =
+      copy_into.empty() ? storage::Checksum::of(stored) : copy_and_checksum(stored, copy_into / file.name);
+  if (checksum != file.checksum) throw damaged("fails its checksum");
+}
+
+void Archive::lend(const Backup& backup, const Path& folder) const {
+  for (const storage::CheckpointFile& file : backup.listing.files) {
+    std::error_code missing;
+    if (file.name.ends_with(".sst") && fs::file_size(place_of(file), missing) == file.size) {
+      fs::create_symlink(fs::absolute(place_of(file)), folder / file.name);
+    } else {
+      check(backup, file, folder);
+    }
+  }
 }
 
 void Archive::add(Backup& backup) const {
@@ -96,15 +129,21 @@ void Archive::add(Backup& backup) const {
   storage::write_sealed(manifest_path(backup.number), manifest.dump(1) + '\n');
 }
 
-void Archive::keep_newest(size_t count) const {
-  const std::vector<uint64_t> all = numbers();
-  const size_t dropped = all.size() - std::min(count, all.size());
-  std::set<Path> unneeded(fs::directory_iterator(files_folder()), fs::directory_iterator{});
-  for (size_t i = dropped; i < all.size(); ++i) {
-    for (const storage::CheckpointFile& file : read(all[i]).listing.files) unneeded.erase(place_of(file));
-  }
-  for (size_t i = 0; i < dropped; ++i) fs::remove(manifest_path(all[i]));
+void Archive::keep_newest(const std::string& cluster, size_t count) const {
+  const std::vector<Backup> own = backups_of(cluster);
+  const size_t dropped = own.size() - std::min(count, own.size());
+  for (size_t i = 0; i < dropped; ++i) fs::remove(manifest_path(own[i].number));
   storage::sync_folder(folder_);
+
+  // A backup from a server that lagged can stand before an earlier one.
+  Index oldest = own.at(dropped).listing.index;
+  for (size_t i = dropped; i < own.size(); ++i) oldest = std::min(oldest, own[i].listing.index);
+  drop_log_before(log_folder(cluster), oldest);
+
+  std::set<Path> unneeded(fs::directory_iterator(files_folder()), fs::directory_iterator{});
+  for (const uint64_t number : numbers()) {
+    for (const storage::CheckpointFile& file : read(number).listing.files) unneeded.erase(place_of(file));
+  }
   for (const Path& path : unneeded) {
     if (path.filename().native().size() == storage::Checksum::kDigits) fs::remove(path);
   }

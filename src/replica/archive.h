@@ -17,6 +17,7 @@ struct Backup {
 };
 
 // A folder of backups. Each is one small manifest; the files that they name are stored once, by checksum.
+// It may hold those of several clusters, since a restore makes a new one.
 class Archive {
  public:
   explicit Archive(storage::Path folder) : folder_(std::move(folder)) {}
@@ -24,21 +25,29 @@ class Archive {
   const storage::Path& folder() const { return folder_; }
   storage::Path files_folder() const { return folder_ / "files"; }
   storage::Path place_of(const storage::CheckpointFile& file) const { return files_folder() / file.checksum; }
+  storage::Path log_folder(const std::string& cluster) const { return folder_ / ("log-" + cluster); }
 
   std::vector<uint64_t> numbers() const;  // Rising.
-  // Zero means the newest. Throws storage::Damaged, or std::runtime_error if there is no such backup.
+  // Throws storage::Damaged, or std::runtime_error if there is no such backup.
   Backup read(uint64_t number) const;
+  std::vector<Backup> backups_of(const std::string& cluster) const;  // Oldest first. Without a name, all.
+  // The same, but never empty. Without a name, the folder must hold only one cluster's.
+  std::vector<Backup> backups_of_one(const std::string& cluster) const;
   // Checks every byte, and copies the files into `folder` unless that is empty. Throws storage::Damaged.
   void check(const Backup& backup, const storage::Path& copy_into = {}) const;
+  // Fills `folder` with links to the tables, and copies of the files that opening a store rewrites.
+  void lend(const Backup& backup, const storage::Path& folder) const;
 
   // The rest is for whoever holds the lock on the folder.
   // Gives the backup its number. Its files must be in place and synced.
   void add(Backup& backup) const;
-  // Deletes all but the newest `count` backups, and every file that none of those needs.
-  void keep_newest(size_t count) const;
+  // Deletes all but that cluster's newest `count` backups, its log before them, and every file that no backup
+  // needs.
+  void keep_newest(const std::string& cluster, size_t count) const;
 
  private:
   storage::Path manifest_path(uint64_t number) const;
+  void check(const Backup& backup, const storage::CheckpointFile& file, const storage::Path& copy_into) const;
 
   storage::Path folder_;
 };

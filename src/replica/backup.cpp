@@ -2,13 +2,15 @@
 
 #include <fmt/chrono.h>
 
-#include <nlohmann/json.hpp>
+#include <xxhash.h>
 
 #include "admin/status.h"
 #include "base/codec.h"
 #include "launch/setup.h"
+#include "net/authority.h"
 #include "net/descriptor.h"
 #include "replica/download.h"
+#include "replica/replay.h"
 #include "state/restore.h"
 
 namespace larch::replica {
@@ -26,18 +28,17 @@ Index end_of_acknowledged_writes(const std::vector<admin::Answer>& answers) {
         "--allow-stale takes one all the same");
   }
   Index last;
-  for (const admin::Answer& answer : answers) {
-    const admin::ServerStatus& server = *cluster.find(answer.server.id);
-    if (server.verified) last = std::max(last, Index{nlohmann::json::parse(answer.body).at("last_index")});
+  for (const admin::ServerStatus& server : cluster.servers) {
+    if (server.verified) last = std::max(last, server.last_index);
   }
   return last;
 }
 
 // Each server has files of its own, so only a backup from the same one as before is incremental.
-ServerId choose_source(const admin::ClusterStatus& cluster, const Archive& archive) {
+ServerId choose_source(const admin::ClusterStatus& cluster, const Archive& archive, const std::string& id) {
   ServerId previous;
   try {
-    previous = archive.read(0).source;
+    previous = archive.backups_of_one(id).back().source;
   } catch (const std::runtime_error&) {
     previous = {};
   }
@@ -46,6 +47,15 @@ ServerId choose_source(const admin::ClusterStatus& cluster, const Archive& archi
                       server.id != cluster.leader, server.id == previous, server.applied_index);
   };
   return std::ranges::max(cluster.servers, {}, merit).id;
+}
+
+// The old cluster, or another restore, may have given out any number of fences since the point, and only time
+// bounds that. The new authority's date is a time on which all founders agree. A second is worth four
+// elections.
+uint64_t fence_after_every_earlier_cluster(const config::Config& config) {
+  constexpr std::chrono::sys_days kEpoch = std::chrono::year(2020) / 1 / 1;
+  const int64_t seconds = (net::issue_time_of(config.admin_tls().authority) - kEpoch) / 1s;
+  return static_cast<uint64_t>(std::max<int64_t>(seconds, 0)) * 4 * state::kFencesSkippedEachTerm;
 }
 
 }  // namespace
@@ -64,20 +74,22 @@ BackupReport take_backup(const config::Config& config, const Archive& archive, c
     answers = client.survey();
   }
   const Index at_least = options.allow_stale ? Index{} : end_of_acknowledged_writes(answers);
-  backup.source = options.source ? options.source : choose_source(admin::summarize(answers), archive);
+  backup.source =
+      options.source ? options.source : choose_source(admin::summarize(answers), archive, backup.cluster);
 
-  Download download(ask_of(client, backup.source), at_least,
-                    {.bytes_per_second = options.bytes_per_second, .patience = options.patience});
+  Download download(
+      ask_of(client, backup.source), at_least,
+      {.bytes_per_second = options.bytes_per_second, .patience = options.patience, .stop = options.stop});
   backup.listing = download.listing();
   for (const storage::CheckpointFile& file : backup.listing.files)
     download.copy(file, archive.place_of(file));
   archive.add(backup);
-  if (options.keep) archive.keep_newest(*options.keep);
+  if (options.keep) archive.keep_newest(backup.cluster, *options.keep);
   return {backup, download.bytes_received()};
 }
 
-void restore_server(const Archive& archive, const Backup& backup, const config::Config& config, ServerId id) {
-  if (config.cluster_id() == backup.cluster) {
+void restore_server(const Archive& archive, const Point& point, const config::Config& config, ServerId id) {
+  if (config.cluster_id() == point.backup.cluster) {
     throw std::runtime_error(
         "these are the certificates of the cluster that was backed up, whose servers could then join the new "
         "one; make new certificates in an empty folder with `larch init`");
@@ -86,12 +98,16 @@ void restore_server(const Archive& archive, const Backup& backup, const config::
   const consensus::Membership founders = launch::founders_of(config);
   storage::DataFolder::form_from(
       config.server(id).data, {config.cluster_id(), id}, [&](const storage::Path& into) {
-        archive.check(backup, into);
+        archive.check(point.backup, into);
         storage::RocksStore store(into, {.memory_bytes = config.memory_bytes});
-        // The log carries on from the same index, so no session id or fencing number up to it is used again.
+        Replay(store).run_to(archive, point);
         consensus::SnapshotPosition position = storage::position_of(store.bookmark());
         position.membership = founders;
-        state::forget_sessions(store, {position.index, codec::encode(position)});
+        const uint64_t fence = fence_after_every_earlier_cluster(config);
+        const std::string origin = fmt::format("{} {} {} {}", point.backup.cluster, position.index.value,
+                                               position.term.value, fence);
+        state::begin_anew(store, {position.index, codec::encode(position)},
+                          {.origin = XXH3_64bits(origin.data(), origin.size()), .least_fence = fence});
       });
 }
 

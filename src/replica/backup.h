@@ -2,9 +2,10 @@
 
 #include <chrono>
 #include <optional>
+#include <stop_token>
 
 #include "config/config.h"
-#include "replica/archive.h"
+#include "replica/moment.h"
 
 namespace larch::replica {
 
@@ -13,8 +14,9 @@ struct BackupOptions {
       source;  // None: the last backup's source if it is a sound follower, else another, else the leader.
   uint64_t bytes_per_second = 100 << 20;
   std::chrono::seconds patience{30};  // With a source that is silent, or behind.
-  std::optional<size_t> keep;         // Then delete all but this many.
+  std::optional<size_t> keep;         // Then delete all but this many of this cluster's.
   bool allow_stale = false;           // Take what the source has, even if the cluster has no leader.
+  std::stop_token stop;
 };
 
 struct BackupReport {
@@ -26,8 +28,8 @@ struct BackupReport {
 // keeps the files that arrived.
 BackupReport take_backup(const config::Config& config, const Archive& archive, const BackupOptions& options);
 
-// Forms one founder of a new cluster from the backup, without its sessions and locks. Every founder must be
-// formed from the same backup. Throws std::runtime_error, and then has formed nothing.
-void restore_server(const Archive& archive, const Backup& backup, const config::Config& config, ServerId id);
+// Forms one founder of a new cluster as of the point, without its sessions and locks. Founders that were
+// formed from different points refuse each other. Throws std::runtime_error, and then has formed nothing.
+void restore_server(const Archive& archive, const Point& point, const config::Config& config, ServerId id);
 
 }  // namespace larch::replica

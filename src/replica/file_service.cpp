@@ -4,6 +4,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "base/codec.h"
 #include "replica/listing.h"
 #include "storage/checksum.h"
 #include "storage/stop.h"
@@ -54,6 +55,7 @@ wire::AdminReply FileService::handle(const wire::AdminCall& call) {
 
 std::string FileService::answer(const wire::AdminCall& call) {
   const nlohmann::json arguments = nlohmann::json::parse(call.arguments);
+  if (call.verb == "log_read") return read_log({arguments.at("first")}, {arguments.at("last")});
   const uint64_t number = arguments.at("checkpoint");
   if (call.verb == "files_open") return open(number, Index{arguments.at("at_least")});
   if (call.verb == "files_close") {
@@ -77,6 +79,16 @@ std::string FileService::answer(const wire::AdminCall& call) {
   const uint64_t size = arguments.at("size");
   if (size > kMaxChunkBytes || offset > listed.size) throw Error(Status::limit, "the chunk is out of bounds");
   return storage::or_stop(offer->store_folder, [&] { return file.read(offset, size); });
+}
+
+std::string FileService::read_log(Index first, Index last) {
+  last = std::min(last, first + (codec::kMaxElements - 1));
+  std::vector<consensus::Entry> entries = folder_.log().read(first, last, kMaxChunkBytes);
+  if (entries.empty()) throw Error(Status::view_lost, "this server has dropped that part of its log");
+  // The caller asks again from the last that it has, so one alone would get it nowhere.
+  if (entries.size() == 1 && first < last)
+    std::ranges::move(folder_.log().read(first + 1, first + 1), std::back_inserter(entries));
+  return codec::encode(entries);
 }
 
 std::string FileService::open(uint64_t number, Index at_least) {

@@ -19,6 +19,7 @@ inline constexpr uint64_t kMaxChunkBytes = 512 << 10;
 //   files_read  {checkpoint, name, offset, size} -> the bytes, or `view_lost` once the checkpoint is gone
 //   files_doubt {checkpoint, name}               -> checks that file here, and stops if it is damaged
 //   files_close {checkpoint}
+//   log_read    {first, last}                    -> some of those entries, encoded, or `view_lost`
 class FileService {
  public:
   static constexpr size_t kMaxCheckpoints = 4;
@@ -26,7 +27,7 @@ class FileService {
   // A checkpoint keeps old files from being deleted, so one that nobody reads for `idle_limit` is dropped.
   explicit FileService(storage::DataFolder& folder, Duration idle_limit = 60s);
 
-  static bool serves(std::string_view verb) { return verb.starts_with("files_"); }
+  static bool serves(std::string_view verb) { return verb.starts_with("files_") || verb == "log_read"; }
   // Waits for the disk, so it belongs on a worker thread. Thread-safe, and never throws.
   wire::AdminReply handle(const wire::AdminCall& call);
 
@@ -34,6 +35,7 @@ class FileService {
   struct Offer;
 
   std::string answer(const wire::AdminCall& call);
+  std::string read_log(Index first, Index last);
   std::string open(uint64_t number, Index at_least);
   std::shared_ptr<const Offer> find(uint64_t number);
   void close(uint64_t number);

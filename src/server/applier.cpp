@@ -7,6 +7,15 @@
 
 namespace larch::server {
 
+state::Entry contents_of(const consensus::Entry& entry) {
+  auto contents = entry.payload.empty() ? state::Entry{} : codec::decode<state::Entry>(entry.payload.view());
+  if (!entry.membership) return contents;
+  state::Members note{.leaving = entry.membership->leaving ? entry.membership->leaving->id : ServerId{}};
+  for (const consensus::Member& member : entry.membership->members) note.staying.push_back(member.id);
+  contents.inputs.push_back({{}, state::Note{std::move(note)}});
+  return contents;
+}
+
 Applier::Applier(state::Store& store, state::Machine& machine, const Options& options)
     : store_(store), machine_(machine), options_(options) {
   const state::Bookmark bookmark = store.bookmark();
@@ -23,11 +32,8 @@ Applied Applier::apply(const std::vector<consensus::Entry>& entries) {
     position_.term = entry.term;
     if (entry.membership) position_.membership = *entry.membership;
 
-    state::Entry decoded;
-    if (!entry.payload.empty()) {
-      decoded = codec::decode<state::Entry>(entry.payload.view());
-      caches_clear_ = decoded.caches_clear;
-    }
+    state::Entry decoded = contents_of(entry);
+    if (!entry.payload.empty()) caches_clear_ = decoded.caches_clear;
     decoded.starts_term = starts_term;
     machine_.apply(std::move(decoded), {entry.index, codec::encode(position_)});
     bytes += weight_of(entry);
@@ -36,6 +42,9 @@ Applied Applier::apply(const std::vector<consensus::Entry>& entries) {
   // An older program finds the new format in the store and says so. In the log it finds only a bad entry.
   const uint32_t format_before = std::exchange(format_, outcome.format);
   if (format_before != 0 && format_before != format_) store_.start_flush();
+  // A restarted server must know whom to refuse before it has replayed its log.
+  const size_t barred = outcome.standing->revoked.size() + outcome.standing->removed.size();
+  if (std::exchange(barred_, barred) != barred) store_.start_flush();
   pace_flushes(entries.size(), bytes);
   return {position_.index, durable_, bytes, inherited_clear_caches_, std::move(outcome)};
 }

@@ -13,6 +13,7 @@ struct Resumed {
   consensus::SnapshotPosition position;
   std::vector<state::OpenSession> sessions;
   uint32_t format = 0;
+  std::shared_ptr<const state::Standing> standing;
 };
 
 struct Applied {
@@ -26,12 +27,17 @@ struct Applied {
 
 inline size_t weight_of(const consensus::Entry& entry) { return entry.payload.size() + sizeof entry; }
 
+// What the state machine is given for an entry, but for `starts_term`.
+state::Entry contents_of(const consensus::Entry& entry);
+
 // Feeds committed entries to the state machine, on the applying thread.
 class Applier {
  public:
   Applier(state::Store& store, state::Machine& machine, const Options& options);
 
-  Resumed resumed() const { return {position_, machine_.open_sessions(), machine_.format()}; }
+  Resumed resumed() const {
+    return {position_, machine_.open_sessions(), machine_.format(), machine_.standing()};
+  }
   Applied apply(const std::vector<consensus::Entry>& entries);
 
  private:
@@ -44,6 +50,7 @@ class Applier {
   bool caches_clear_ = false;
   bool inherited_clear_caches_ = false;
   uint32_t format_ = 0;  // As of the last batch.
+  size_t barred_ = 0;    // Certificates and servers, likewise.
   Index durable_;
   uint64_t batches_ = 0;
   uint64_t unflushed_entries_ = 0;

@@ -8,6 +8,8 @@ namespace {
 
 // Entries. The leader would reject most drafts from a store that is further behind.
 constexpr uint64_t kMostLagToRead = 3000;
+constexpr const char* kImpostor = "this certificate is another server's";
+constexpr Duration kComplaintPeriod = 1s;  // Whoever is turned away tends to call again.
 
 template <class... Types>
 bool is_one_of(const wire::Message& message) {
@@ -28,14 +30,17 @@ Core::Core(consensus::Raft& raft, wire::Transport& transport, Host& host, const 
       host_(host),
       options_(options),
       peers_(transport, raft, options_),
+      gatekeeper_(raft, transport, peers_, resumed.standing),
       relay_(raft.self(), transport, host, options_, counters_),
-      admin_(raft, transport, host, sessions_, [this](Instant now) { return health(now); }),
+      admin_(raft, transport, host, sessions_, gatekeeper_, scribe_,
+             [this](Instant now) { return health(now); }),
       applied_(resumed.position.index) {
   sessions_.reset(resumed.sessions);
   format_ = resumed.format;
 }
 
-void Core::on_open(Instant /*now*/, wire::ConnectionId connection, wire::Role peer) {
+void Core::on_open(Instant now, wire::ConnectionId connection, wire::Role peer) {
+  if (!gatekeeper_.on_open(connection)) return turn_away_revoked(now, connection);
   if (peer == wire::Role::server) {
     peers_.on_open(connection);
     relay_.on_open(connection);
@@ -47,6 +52,8 @@ void Core::on_open(Instant /*now*/, wire::ConnectionId connection, wire::Role pe
 
 void Core::on_close(Instant now, wire::ConnectionId connection, const std::string& /*reason*/) {
   guests_.erase(connection);
+  gatekeeper_.on_close(connection);
+  scribe_.on_close(connection);
   directory_.remove(connection);
   peers_.on_close(now, connection);
   relay_.on_close(connection);
@@ -54,10 +61,22 @@ void Core::on_close(Instant now, wire::ConnectionId connection, const std::strin
 }
 
 void Core::turn_away(Instant now, wire::ConnectionId connection, const std::string& reason) {
-  log::warning("closing a connection: {}", reason);
+  if (now >= next_complaint_) {
+    log::warning("closing a connection: {}", reason);
+    next_complaint_ = now + kComplaintPeriod;
+  }
   transport_.send(connection, wire::Goodbye{reason});
   transport_.close(connection);
   on_close(now, connection, reason);
+}
+
+void Core::turn_away_revoked(Instant now, wire::ConnectionId connection) {
+  turn_away(now, connection, "the certificate " + gatekeeper_.certificate_of(connection) + " is revoked");
+}
+
+void Core::adopt(Instant now, std::shared_ptr<const state::Standing> standing) {
+  for (const wire::ConnectionId revoked : gatekeeper_.update(std::move(standing)))
+    turn_away_revoked(now, revoked);
 }
 
 void Core::on_message(Instant now, wire::ConnectionId connection, wire::Message&& message) {
@@ -81,8 +100,11 @@ void Core::dispatch(Instant now, wire::ConnectionId connection, wire::Role peer,
     }
   } else if (peer == wire::Role::agent && is_one_of<wire::Deposit>(message)) {
     keeper_.on_deposit(connection, std::get<wire::Deposit>(std::move(message)));
+  } else if (peer == wire::Role::server && !is_one_of<wire::RaftFrame, wire::PeerHello>(message) &&
+             !gatekeeper_.is_member(gatekeeper_.server_of(connection))) {
+    turn_away(now, connection, gatekeeper_.certificate_of(connection) + " is not a member");
   } else if (peer == wire::Role::server &&
-             is_one_of<wire::RaftFrame, wire::Relayed, wire::PeerHello>(message)) {
+             is_one_of<wire::RaftFrame, wire::Relayed, wire::PeerHello, wire::AdminReply>(message)) {
     from_server(now, connection, std::move(message));
   } else if (call != nullptr && AdminService::permits(peer, call->verb)) {
     admin_.on_call(now, connection, std::move(*call), leader_.get());
@@ -93,17 +115,31 @@ void Core::dispatch(Instant now, wire::ConnectionId connection, wire::Role peer,
 
 void Core::from_server(Instant now, wire::ConnectionId connection, wire::Message&& message) {
   if (const auto* frame = std::get_if<wire::RaftFrame>(&message)) {
-    auto decoded = codec::decode<consensus::Message>(frame->message);
-    if (decoded.to != raft_.self()) return turn_away(now, connection, "that server is not at this address");
-    if (!peers_.leads_to(connection, decoded.from)) return raft_.on_unproven(decoded);
-    peers_.heard_from(decoded.from);
-    raft_.on_message(now, std::move(decoded));
-    follow_raft(now);
+    on_raft_frame(now, connection, *frame);
   } else if (const auto* relayed = std::get_if<wire::Relayed>(&message)) {
     on_relayed(now, connection, *relayed);
+  } else if (const auto* reply = std::get_if<wire::AdminReply>(&message)) {
+    gatekeeper_.on_reply(now, *reply);
+  } else if (const auto& hello = std::get<wire::PeerHello>(message);
+             hello.from == gatekeeper_.server_of(connection)) {
+    peers_.on_hello(now, connection, hello);
   } else {
-    peers_.on_hello(now, connection, std::get<wire::PeerHello>(message));
+    turn_away(now, connection, kImpostor);
   }
+}
+
+void Core::on_raft_frame(Instant now, wire::ConnectionId connection, const wire::RaftFrame& frame) {
+  auto message = codec::decode<consensus::Message>(frame.message);
+  const ServerId from = message.from;
+  if (message.to != raft_.self()) return turn_away(now, connection, "that server is not at this address");
+  if (from != gatekeeper_.server_of(connection)) return turn_away(now, connection, kImpostor);
+  if (!gatekeeper_.hears_raft_from(now, from, applied_) ||
+      !gatekeeper_.shares_origin(now, from, frame.origin))
+    return;
+  if (!peers_.leads_to(connection, from)) return raft_.on_unproven(message);
+  peers_.heard_from(from);
+  raft_.on_message(now, std::move(message));
+  follow_raft(now);
 }
 
 void Core::on_relayed(Instant now, wire::ConnectionId connection, const wire::Relayed& relayed) {
@@ -134,7 +170,8 @@ void Core::on_applied(Instant now, Applied&& applied) {
   format_ = applied.outcome.format;
   sessions_.update(applied.outcome);
   keeper_.on_applied();
-  raft_.on_store_durable(applied.durable);
+  adopt(now, applied.outcome.standing);
+  raft_.on_store_durable(applied.durable, gatekeeper_.standing().laggard().through);
   follow_raft(now);
   if (leader_) leader_->on_applied(now, std::move(applied));
 }
@@ -144,10 +181,11 @@ void Core::on_read(ReadJob&& job) {
   if (leader_) leader_->on_read(std::move(job));
 }
 
-void Core::on_snapshot_installed(const Resumed& resumed) {
+void Core::on_snapshot_installed(Instant now, const Resumed& resumed) {
   LARCH_CHECK(applying_bytes_ == 0);
   applied_ = resumed.position.index;
   sessions_.reset(resumed.sessions);
+  adopt(now, resumed.standing);
   ++counters_.snapshots;
   raft_.on_snapshot_installed(resumed.position);
 }
@@ -216,7 +254,7 @@ Instant Core::carry_out(Instant now, consensus::Effects effects) {
     return kNever;
   }
   if (effects.write) host_.write_log(std::move(*effects.write));
-  for (const consensus::Message& message : effects.messages) peers_.send(now, message);
+  for (const consensus::Message& message : effects.messages) peers_.send(now, message, gatekeeper_.origin());
   for (const consensus::Load& load : effects.loads) host_.load_entries(load);
   if (effects.fetch) host_.fetch_snapshot(*effects.fetch);
   return effects.wake;
@@ -225,7 +263,8 @@ Instant Core::carry_out(Instant now, consensus::Effects effects) {
 Instant Core::poll(Instant now) {
   follow_raft(now);
   feed_applier(now);
-  Instant wake = leader_ ? leader_->poll(now) : kNever;
+  Instant wake = scribe_.poll(now, leader_.get());
+  if (leader_) wake = std::min(wake, leader_->poll(now));
   watch_disk(now);
   const Index committed = raft_.commit_index();
   const bool could_propose = raft_.can_propose();
@@ -242,9 +281,15 @@ Instant Core::poll(Instant now) {
 }
 
 Health Core::health(Instant now) const {
-  return {raft_.self(), raft_.report(now), applied_,
-          counters_,    counts_,           leader_ ? leader_->load() : LeaderTerm::Load{},
-          format_};
+  Health health{raft_.self(), raft_.report(now), applied_,
+                counters_,    counts_,           leader_ ? leader_->load() : LeaderTerm::Load{},
+                format_};
+  if (const std::string foreign = gatekeeper_.advice(now); !foreign.empty()) health.raft.advice = foreign;
+  const state::Standing& standing = gatekeeper_.standing();
+  health.archives = standing.archives.size();
+  if (health.archives > 0 && options_.wall_clock != nullptr)
+    health.archive_age = std::max<Duration>(options_.wall_clock() - standing.laggard().time, 0s);
+  return health;
 }
 
 }  // namespace larch::server

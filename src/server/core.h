@@ -31,7 +31,7 @@ class Core final : public wire::Endpoint {
   }
   void on_applied(Instant now, Applied&& applied);
   void on_read(ReadJob&& job);
-  void on_snapshot_installed(const Resumed& resumed);
+  void on_snapshot_installed(Instant now, const Resumed& resumed);
   void on_snapshot_failed(Instant now) { raft_.on_snapshot_failed(now); }
 
   // If this server leads, it starts to pass the lead on.
@@ -43,8 +43,11 @@ class Core final : public wire::Endpoint {
  private:
   void dispatch(Instant now, wire::ConnectionId connection, wire::Role peer, wire::Message&& message);
   void from_server(Instant now, wire::ConnectionId connection, wire::Message&& message);
+  void on_raft_frame(Instant now, wire::ConnectionId connection, const wire::RaftFrame& frame);
   void on_relayed(Instant now, wire::ConnectionId connection, const wire::Relayed& relayed);
   void turn_away(Instant now, wire::ConnectionId connection, const std::string& reason);
+  void turn_away_revoked(Instant now, wire::ConnectionId connection);
+  void adopt(Instant now, std::shared_ptr<const state::Standing> standing);
   void follow_raft(Instant now);
   void publish_directory(Instant now);
   void feed_applier(Instant now);
@@ -58,6 +61,8 @@ class Core final : public wire::Endpoint {
   Counters counters_;
   std::map<wire::ConnectionId, wire::Role> guests_;  // Every open connection but those with servers.
   Peers peers_;
+  Gatekeeper gatekeeper_;
+  Scribe scribe_{raft_, peers_, gatekeeper_, options_};
   Relay relay_;
   AdminService admin_;
   AppliedSessions sessions_;
@@ -70,6 +75,7 @@ class Core final : public wire::Endpoint {
   state::Counts counts_;
   uint32_t format_ = 0;
   size_t applying_bytes_ = 0;
+  Instant next_complaint_;
   Instant apply_progress_;  // When the applier last finished something, or was last idle.
 };
 

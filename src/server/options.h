@@ -8,6 +8,9 @@ namespace larch::server {
 
 // The defaults are the product's. The simulator shrinks them to reach rare paths.
 struct Options {
+  // Microseconds since 1970. It only dates log entries, for the archive; without it they have no dates.
+  std::chrono::microseconds (*wall_clock)() = nullptr;
+
   Duration tick = 100ms;  // The longest time without a log entry.
 
   // An agent's cache lease lasts `cache_lease`, but ends at most `cache_grace` after the leader's own lease.

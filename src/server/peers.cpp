@@ -1,6 +1,7 @@
 #include "server/peers.h"
 
 #include <algorithm>
+#include <charconv>
 #include <utility>
 
 #include "base/codec.h"
@@ -14,9 +15,21 @@ constexpr Duration kCallerPatience = 3s;
 
 }  // namespace
 
+ServerId server_named(std::string_view certificate) {
+  constexpr std::string_view kPrefix = "server-";
+  ServerId id;
+  if (!certificate.starts_with(kPrefix)) return id;
+  const auto parsed = std::from_chars(certificate.begin() + kPrefix.size(), certificate.end(), id.value);
+  return parsed.ptr == certificate.end() ? id : ServerId{};
+}
+
 void Peers::on_open(wire::ConnectionId connection) {
   for (auto& [id, peer] : peers_) {
     if (peer.dialled != connection) continue;
+    if (const std::string& name = transport_.peer(connection)->name; server_named(name) != id) {
+      log::warning("{} answers at {}, which is the address of server {}", name, peer.address, id.value);
+      return;
+    }
     peer.dialled_open = true;
     peer.own_call = ++last_call_;
     for (const wire::ConnectionId each : {peer.dialled, peer.accepted, peer.caller.connection})
@@ -95,7 +108,7 @@ void Peers::dial(Instant now, ServerId id, Peer& peer) {
     peer.dialled = transport_.dial(peer.address);
 }
 
-void Peers::send(Instant now, const consensus::Message& message) {
+void Peers::send(Instant now, const consensus::Message& message, uint64_t origin) {
   Peer& peer = peers_[message.to];
   // After a partition, TCP's own retries can be many seconds apart. A new connection is quicker.
   if (peer.unanswered_since < now - options_.peer_silence * (1 << peer.silences)) {
@@ -105,7 +118,7 @@ void Peers::send(Instant now, const consensus::Message& message) {
   dial(now, message.to, peer);
 
   const bool appends = std::holds_alternative<consensus::Append>(message.body);
-  if (!send(message.to, wire::RaftFrame{codec::encode(message), appends})) return;
+  if (!send(message.to, wire::RaftFrame{codec::encode(message), appends, origin})) return;
   const bool expects_reply = appends || std::holds_alternative<consensus::VoteRequest>(message.body);
   if (expects_reply) peer.unanswered_since = std::min(peer.unanswered_since, now);
 }

@@ -25,7 +25,8 @@ class Peers {
   void on_close(Instant now, wire::ConnectionId connection);
   void heard_from(ServerId id);
   // Dropped if there is no connection yet.
-  void send(Instant now, const consensus::Message& message);
+  void send(Instant now, const consensus::Message& message, uint64_t origin);
+  bool send(ServerId to, const wire::Message& message);
   Instant poll(Instant now);
 
  private:
@@ -50,7 +51,6 @@ class Peers {
         0;  // In a row. Each doubles the patience, so that a slow link still gets its bytes through.
   };
 
-  bool send(ServerId to, const wire::Message& message);
   void dial(Instant now, ServerId id, Peer& peer);
   void hang_up(Peer& peer);
   void greet(const Peer& peer, wire::ConnectionId connection);
@@ -62,5 +62,8 @@ class Peers {
   std::map<ServerId, Peer> peers_;
   uint64_t last_call_ = raft_.nonce().value;
 };
+
+// The id in a certificate's name, or none.
+ServerId server_named(std::string_view certificate);
 
 }  // namespace larch::server

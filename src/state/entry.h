@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/codec.h"
+#include "state/notes.h"
 #include "wire/session_messages.h"
 
 namespace larch::state {
@@ -59,7 +60,7 @@ struct NoRoom {
 struct Input {
   LinkId link;  // Where the answer goes.
   std::variant<wire::Request, wire::Ping, wire::Open, wire::Cancel, EndSession, MarkForVerify, MergeStep,
-               RaiseFormat, Handover, NoRoom>
+               RaiseFormat, Handover, NoRoom, Note>
       what;
   LARCH_FIELDS(link, what)
 };
@@ -77,7 +78,9 @@ struct Entry {
   // The encoding of an Entry whose inputs were each encoded as they came.
   static std::string encode(std::chrono::microseconds elapsed, bool caches_clear, size_t count,
                             std::string_view inputs) {
+    constexpr size_t kRoomForTheRest = 32;
     std::string bytes;
+    bytes.reserve(inputs.size() + kRoomForTheRest);
     codec::Encoder encoder(bytes);
     encoder.put(elapsed);
     encoder.put(caches_clear);

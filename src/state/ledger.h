@@ -34,6 +34,11 @@ enum class Table : char {
   views = 'v',
   view_counter = 'V',
   waits = 'w',
+  acts = 'T',
+  archives = 'A',
+  origin = 'O',
+  removed_servers = 'K',
+  revoked = 'R',
 };
 
 // The key in a table of one row.

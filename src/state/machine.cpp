@@ -98,6 +98,7 @@ void Machine::apply(Entry&& entry, const Bookmark& bookmark) {
                           },
                           [&](MarkForVerify& mark) { marks.push_back(mark.token); },
                           [&](NoRoom& refused) { executor.handle(input.link, std::move(refused)); },
+                          [&](Note& note) { tables.notebook.apply(note); },
                           [&](MergeStep& /*step*/) { tables.merges.step(tables.now); },
                           [&](RaiseFormat& raise) {
                             LARCH_CHECK(raise.to <= kNewestFormat);
@@ -124,6 +125,7 @@ Outcome Machine::commit() {
   outcome.successions = take_successions(parts_->tables);
   outcome.last_fence = parts_->tables.locks.last_fence();
   outcome.format = format();
+  outcome.standing = standing();
   outcome.counts = counts_of(parts_->tables);
   return outcome;
 }
@@ -185,6 +187,14 @@ Result Machine::read(SessionId session, const Read& read) const {
   } catch (const Error& error) {
     return Result::failure(error.status(), error.what());
   }
+}
+
+std::shared_ptr<const Standing> Machine::standing() const { return parts_->tables.notebook.standing(); }
+
+std::vector<Act> Machine::acts() const { return parts_->tables.notebook.acts(); }
+
+const wire::Owner& Machine::owner_of(SessionId session) const {
+  return parts_->tables.sessions.at(session).identity.owner;
 }
 
 void Machine::read_ahead(SessionId session, ViewId view) const {

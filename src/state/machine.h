@@ -81,6 +81,7 @@ struct Outcome {
   uint64_t last_fence = 0;
   uint32_t format = 0;
   Counts counts;
+  std::shared_ptr<const Standing> standing;
 };
 
 struct SessionInfo {
@@ -128,6 +129,9 @@ class Machine {
   // Computes the digest, on any thread, of the tree, sessions and locks at that mark. Empty without the mark.
   std::function<std::string()> take_digest_job(uint64_t token);
   void check_invariants() const;
+  std::shared_ptr<const Standing> standing() const;
+  std::vector<Act> acts() const;
+  const wire::Owner& owner_of(SessionId session) const;  // It is open, or has only just ended.
 
   // Any thread's calls.
   // Checks and answers one read, on the live tree or on one of this session's views.

@@ -1,26 +1,40 @@
 #include "state/restore.h"
 
-#include "state/ledger.h"
+#include "state/tables.h"
 
 namespace larch::state {
 namespace {
 
+constexpr uint64_t kFencesSkippedWithoutAClock = uint64_t{1} << 40;
+
 bool outlives_sessions(Table table) {
   return table == Table::clock || table == Table::key_extents || table == Table::merges ||
-         table == Table::lock_counters || table == Table::view_counter;
+         table == Table::lock_counters || table == Table::view_counter || table == Table::abandoned_locks ||
+         table == Table::acts;
+}
+
+void let_sessions_expire(Store& store, const Bookmark& bookmark) {
+  Machine machine(store);
+  do {
+    machine.apply({.elapsed = std::chrono::floor<ClusterTime>(kMaxTick)}, bookmark);
+  } while (machine.commit().next_timeout);
 }
 
 }  // namespace
 
-void forget_sessions(Store& store, const Bookmark& bookmark) {
-  const Options options;
+void begin_anew(Store& store, const Bookmark& bookmark, const Beginning& beginning) {
+  let_sessions_expire(store, bookmark);
   const Rows rows(store);
-  Ledger ledger(options, rows);
+  Tables tables(store, {}, rows);
   for (const auto& [key, value] : rows.all()) {
-    if (!outlives_sessions(static_cast<Table>(key[0]))) ledger.erase_row(key);
+    if (!outlives_sessions(static_cast<Table>(key[0]))) tables.ledger.erase_row(key);
   }
+  const uint64_t last = tables.locks.last_fence();
+  tables.locks.use_fences_through(beginning.least_fence > last ? beginning.least_fence
+                                                               : last + kFencesSkippedWithoutAClock);
+  tables.ledger.put(Table::origin, OnlyRow{}, beginning.origin);
   Changes changes{.bookmark = bookmark};
-  ledger.write_into(changes);
+  tables.ledger.write_into(changes);
   store.write(changes);
 }
 

@@ -4,8 +4,15 @@
 
 namespace larch::state {
 
-// Readies a backup's store for a new cluster, in one write: no session, lock or view is left, while the tree,
-// the merges in progress and the counters carry on. No Machine may be using the store.
-void forget_sessions(Store& store, const Bookmark& bookmark);
+struct Beginning {
+  uint64_t origin = 0;  // See Standing.
+  uint64_t least_fence =
+      0;  // Fencing numbers go on from here, or if that is no rise, from far beyond the last.
+};
+
+// Readies a restored store for a new cluster. Its sessions expire, so the next holders of their locks are
+// warned of half-done work. The tree, the merges in progress and the operators' record carry on. No Machine
+// may be using the store.
+void begin_anew(Store& store, const Bookmark& bookmark, const Beginning& beginning);
 
 }  // namespace larch::state

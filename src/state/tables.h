@@ -3,6 +3,7 @@
 #include "state/ledger.h"
 #include "state/lock_table.h"
 #include "state/merges.h"
+#include "state/notebook.h"
 #include "state/session_table.h"
 #include "state/tree_writer.h"
 #include "state/views.h"
@@ -20,7 +21,8 @@ struct Tables {
         locks(options, ledger, rows),
         tree(store, options, ledger, rows),
         merges(options, ledger, rows, tree),
-        views(options, ledger, rows) {}
+        views(options, ledger, rows),
+        notebook(ledger, rows) {}
 
   Store& store;
   const Options options;
@@ -31,6 +33,7 @@ struct Tables {
   TreeWriter tree;
   Merges merges;
   Views views;
+  Notebook notebook;
 };
 
 }  // namespace larch::state

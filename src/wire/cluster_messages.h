@@ -129,7 +129,8 @@ struct PeerHello {
 struct RaftFrame {
   std::string message;        // An encoded consensus message.
   bool in_log_order = false;  // It must not pass the entries that were sent before it.
-  LARCH_FIELDS(message, in_log_order)
+  uint64_t origin = 0;        // Stands for the data that the log began with. Zero if the sender has none yet.
+  LARCH_FIELDS(message, in_log_order, origin)
 };
 // One message of an attachment, on a follower's relay connection to the leader.
 struct Relayed {

@@ -1,29 +1,25 @@
+import contextlib
+import itertools
 import re
 import shutil
 import subprocess
+import sys
 from pathlib import Path
 
 import pytest
 
-from cluster import LARCH, Cluster, larch
+from archiving import restored as restored_from
+from cluster import LARCH, Cluster, Process, larch, wait_for
+from load import lock_holder
 from loads import clinic
 
 
 @pytest.fixture
 def restore(folder):
     """Restores a backup to a new local cluster, and starts it."""
-    clusters = []
-
-    def start(*options):
-        cluster = Cluster(folder / f"restored-{len(clusters)}")
-        clusters.append(cluster)
-        larch("restore", folder / "backups", "--dir", cluster.folder, "--port", cluster.port, *options)
-        return cluster.start()
-
-    yield start
-    for cluster in clusters:
-        cluster.stop()
-        cluster.check_logs()
+    names = (folder / f"restored-{number}" for number in itertools.count())
+    with contextlib.ExitStack() as clusters:
+        yield lambda *words: clusters.enter_context(restored_from(folder / "backups", next(names), *words))
 
 
 def back_up(cluster, *options):
@@ -78,6 +74,67 @@ def test_a_second_backup_copies_only_what_is_new_from_the_same_follower(cluster,
     back_up(cluster, "--keep", 1)
     assert re.findall(r"backup \d+", larch("restore", folder / "backups", "--list").stdout) == ["backup 3"]
     assert restore().client("get", "^LATER") == "1"
+
+
+def test_keep_spares_another_clusters_backups(cluster, make_cluster, restore, folder):
+    other = make_cluster()
+    other.client("set", "^WHOSE", "the other's")
+    back_up(other)
+    back_up(cluster)
+    back_up(cluster, "--keep", 1)
+    listing = larch("restore", folder / "backups", "--list").stdout
+    assert re.findall(r"backup (\d+)", listing) == ["1", "3"]
+    unclear = larch("restore", folder / "backups", "--dir", folder / "new", check=False)
+    assert unclear.returncode == 1 and "--cluster" in unclear.stderr
+    first = re.search(r"cluster (\w+)", listing)[1]
+    assert restore("--cluster", first).client("get", "^WHOSE") == "the other's"
+
+
+@pytest.mark.parametrize("odd_one", ["another backup", "no backup"])
+def test_servers_formed_from_different_backups_refuse_each_other(cluster, folder, odd_one):
+    for value in ("first", "second"):
+        cluster.client("set", "^A", value)
+        back_up(cluster)
+    new = Cluster(folder / "new")
+    larch("restore", folder / "backups", "--backup", 2, "--dir", new.folder, "--port", new.port)
+
+    def form_again(*words):
+        shutil.rmtree(new.folder / "server-3")
+        larch(*words, "--config", new.config, "--id", 3)
+
+    form_again(*["init"] if odd_one == "no backup" else ["restore", folder / "backups", "--backup", 1])
+    with contextlib.ExitStack() as servers:
+        for n in (1, 2, 3):
+            argv = [LARCH, "server", "--config", new.config, "--id", n]
+            servers.callback(Process(argv, new.folder / f"server-{n}.log").start().stop)
+        wait_for(lambda: all("the same backup" in each["advice"] for each in new.status()["servers"]),
+                 what="every server's complaint")
+        assert new.status()["leader"] is None
+
+    form_again("restore", folder / "backups", "--backup", 2)
+    with contextlib.ExitStack() as cleanup:
+        cleanup.callback(new.stop)
+        assert new.start().client("get", "^A") == "second"
+
+
+def grant(cluster, reference):
+    """The fencing number of a lock, and whether it warns of half-done work."""
+    program = f"import larch; g = larch.connect().lock({reference}); print(g.fence, int(g.after_expiry))"
+    env = {**cluster.environment(), "PYTHONPATH": str(Path(LARCH).parent / "python")}
+    return tuple(map(int, subprocess.check_output([sys.executable, "-c", program], env=env).split()))
+
+
+def test_after_a_restore_fences_rise_and_locks_that_were_held_warn(cluster, restore):
+    with lock_holder(cluster, "^PAT(7)"):
+        back_up(cluster)
+    cluster.admin("member", "transfer")
+    fence, _ = grant(cluster, ("PAT", 8))
+    for _ in range(2):  # The second must pass the first, though it knows nothing of it.
+        new = restore()
+        later, warned = grant(new, ("PAT", 7))
+        assert later > fence and warned
+        fence, warned = grant(new, ("PAT", 9))
+        assert not warned
 
 
 def test_a_damaged_backup_is_refused_and_the_next_backup_does_not_build_on_it(cluster, folder):

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "server/applier.h"
 #include "sim/describe.h"
 
 namespace larch::sim {
@@ -41,7 +42,7 @@ Diary* History::find(SessionId id) {
 }
 
 void History::on_committed(const consensus::Entry& entry, Time proposed) {
-  auto decoded = entry.payload.empty() ? state::Entry{} : codec::decode<state::Entry>(entry.payload.view());
+  state::Entry decoded = server::contents_of(entry);
   const Term term_before = std::exchange(term_, entry.term);
   decoded.starts_term = term_before != entry.term;
   if (decoded.starts_term) {

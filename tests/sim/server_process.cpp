@@ -201,7 +201,7 @@ void ServerProcess::install(const std::shared_ptr<state::MemoryStore>& copy) {
   open_store();
   ++snapshots_;
   timeline().tally("snapshots installed");
-  after(work_time(setup_.sync_time), [this] { core_->on_snapshot_installed(applier_->resumed()); });
+  after(work_time(setup_.sync_time), [this] { core_->on_snapshot_installed(now(), applier_->resumed()); });
 }
 
 void ServerProcess::run_admin(wire::ConnectionId connection, wire::AdminCall call) {

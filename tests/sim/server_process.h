@@ -28,6 +28,7 @@ class ServerProcess final : public Process, private server::Host {
                 Peers& peers);
 
   ServerId id() const { return id_; }
+  std::string certificate() const override { return "server-" + std::to_string(id_.value); }
   void form(const consensus::Membership& founders);
   // A member, or about to be one, or not yet known to be removed: so it must come back after a fault.
   bool in_service() const { return in_service_; }

@@ -1,14 +1,15 @@
 #include "server/admin/admin_service.h"
 
-#include <nlohmann/json.hpp>
+#include <fmt/core.h>
 
-#include "base/log.h"
+#include <nlohmann/json.hpp>
 
 namespace larch::server {
 namespace {
 
 constexpr size_t kMaxAwaited = 1024;
 constexpr uint64_t kMaxTransferLag = 10'000;  // Entries.
+constexpr size_t kMaxCertificateName = 64;
 const char* const kDone = "{}";
 
 std::string outcome_of(consensus::Change change) {
@@ -25,12 +26,34 @@ std::string outcome_of(consensus::Change change) {
 
 bool needs_leader(const std::string& verb) {
   return verb == "member_add" || verb == "member_remove" || verb == "transfer" || verb == "session_end" ||
-         verb == "verify_mark";
+         verb == "verify_mark" || verb == "revoke" || verb == "record" || verb == "log_archived" ||
+         verb == "log_forget";
+}
+
+uint64_t id_in(const nlohmann::json& arguments) {
+  const auto id = arguments.value<uint64_t>("id", 0);
+  if (id == 0) throw Error(Status::invalid, "an id is needed");
+  return id;
+}
+
+// For the operators' record. Empty if the call is not worth a line there.
+std::string words_for(const std::string& verb, const nlohmann::json& arguments) {
+  if (verb == "member_add")
+    return fmt::format("add server {} at {}", id_in(arguments), arguments.at("address").get<std::string>());
+  if (verb == "member_remove") return fmt::format("remove server {}", id_in(arguments));
+  if (verb == "session_end") return fmt::format("end session {}", id_in(arguments));
+  if (verb == "revoke") return "revoke " + arguments.at("name").get<std::string>();
+  if (verb == "transfer")
+    return fmt::format("pass the lead to server {}", arguments.value<uint64_t>("id", 0));
+  if (verb == "verify_mark") return "verify the replicas";
+  if (verb == "log_forget") return "forget the log's archives";
+  return "";
 }
 
 }  // namespace
 
 bool AdminService::permits(wire::Role role, const std::string& verb) {
+  if (verb == "record" || verb == "vouch") return role == wire::Role::server;
   return role == wire::Role::admin ||
          (role == wire::Role::server && (verb == "status" || verb.starts_with("files_")));
 }
@@ -55,44 +78,113 @@ std::optional<std::string> AdminService::serve(Instant now, wire::ConnectionId c
   const std::string& verb = call.verb;
   if (verb == "status") return health_(now).to_json();
   if (verb == "force_verified") {
-    log::warning("an operator has declared this server's disk trustworthy");
+    scribe_.record(now, connection, fmt::format("trust the disk of server {} as it is", raft_.self().value),
+                   leader);
     raft_.force_verified();
+    return kDone;
+  }
+  if (verb == "vouch") {
+    vouch(call.arguments);
     return kDone;
   }
   if (!raft_.verified()) throw Error(Status::retry, "this server has not yet caught up");
   if (!needs_leader(verb)) {
-    host_.run_admin(connection, std::move(call));
+    pass_to_host(now, connection, call, leader);
     return std::nullopt;
   }
   if (leader == nullptr) throw Error(Status::retry, "this server is not the leader");
+  return serve_as_leader(now, connection, call, *leader);
+}
 
-  const auto arguments = nlohmann::json::parse(call.arguments);
-  const auto id = arguments.value<uint64_t>("id", 0);
-  if (verb == "transfer") {
-    transfer(now, {id}, *leader);
+std::optional<std::string> AdminService::serve_as_leader(Instant now, wire::ConnectionId connection,
+                                                         const wire::AdminCall& call, LeaderTerm& leader) {
+  if (call.verb == "record") {
+    leader.order(now, {{}, state::Note{codec::decode<state::Act>(call.arguments)}});
     return kDone;
   }
-  if (id == 0 && verb != "verify_mark") throw Error(Status::invalid, "an id is needed");
-  if (verb == "member_add")
-    return outcome_of(raft_.add_member({id}, arguments.at("address").get<std::string>()));
-  if (verb == "member_remove") {
-    if (ServerId{id} != raft_.self() || raft_.membership().voters() <= 2)
-      return outcome_of(raft_.remove_member({id}));
-    leader->transfer_leadership(now, {});
+  const auto arguments = nlohmann::json::parse(call.arguments);
+  const auto record = [&] {
+    if (const std::string words = words_for(call.verb, arguments); !words.empty())
+      scribe_.record(now, connection, words, &leader);
+  };
+  if (call.verb == "transfer") {
+    const ServerId target{arguments.value<uint64_t>("id", 0)};
+    if (target != raft_.self()) record();
+    transfer(now, target, leader);
+    return kDone;
+  }
+  if (call.verb == "member_add") {
+    const ServerId id{id_in(arguments)};
+    if (gatekeeper_.standing().revoked.contains(fmt::format("server-{}", id.value)))
+      throw Error(Status::invalid, "that server's certificate is revoked, so it needs another id");
+    record();
+    return outcome_of(raft_.add_member(id, arguments.at("address").get<std::string>()));
+  }
+  if (call.verb == "member_remove") {
+    const ServerId id{id_in(arguments)};
+    record();
+    if (id != raft_.self() || raft_.membership().voters() <= 2) return outcome_of(raft_.remove_member(id));
+    leader.transfer_leadership(now, {});
     throw Error(Status::retry, "the leader is handing over first");
   }
 
-  if (awaited_.size() >= kMaxAwaited || !leader->ready()) throw Error(Status::retry, "the leader is busy");
-  state::Input input{{}, state::EndSession{{id}}};
-  if (verb == "verify_mark") {
-    input.what = state::MarkForVerify{arguments.at("token").get<uint64_t>()};
-  } else if (sessions_.contains({id})) {
-    log::warning("an operator is ending session {}", id);
-  } else {
-    throw Error(Status::unknown_session, fmt::format("session {} is not open", id));
-  }
-  awaited_.push_back({connection, call.tag, leader->term(), leader->order(now, input)});
+  if (awaited_.size() >= kMaxAwaited || !leader.ready()) throw Error(Status::retry, "the leader is busy");
+  const state::Input input = input_for(connection, call);
+  record();
+  awaited_.push_back({connection, call.tag, leader.term(), leader.order(now, input)});
   return std::nullopt;
+}
+
+state::Input AdminService::input_for(wire::ConnectionId connection, const wire::AdminCall& call) const {
+  const auto arguments = nlohmann::json::parse(call.arguments);
+  if (call.verb == "verify_mark") return {{}, state::MarkForVerify{arguments.at("token").get<uint64_t>()}};
+  if (call.verb == "log_forget") return {{}, state::Note{state::ForgetArchives{}}};
+  if (call.verb == "log_archived") {
+    const state::WallTime time(arguments.at("time").get<int64_t>());
+    return {{}, state::Note{state::Archived{arguments.at("archive"), {arguments.at("through")}, time}}};
+  }
+  if (call.verb == "revoke") {
+    const std::string name = arguments.at("name");
+    if (name.empty() || name.size() > kMaxCertificateName)
+      throw Error(Status::invalid, "no certificate has such a name");
+    if (name == gatekeeper_.certificate_of(connection))
+      throw Error(Status::invalid,
+                  "that is your own certificate; make another with `larch init --operator`, and use it");
+    if (gatekeeper_.is_member(server_named(name)))
+      throw Error(Status::invalid,
+                  "that server is a member; `larch member remove` ends its certificate's use");
+    return {{}, state::Note{state::Revoke{name}}};
+  }
+  const SessionId session{id_in(arguments)};
+  if (!sessions_.contains(session))
+    throw Error(Status::unknown_session, fmt::format("session {} is not open", session.value));
+  return {{}, state::EndSession{session}};
+}
+
+void AdminService::pass_to_host(Instant now, wire::ConnectionId connection, wire::AdminCall& call,
+                                LeaderTerm* leader) {
+  if (gatekeeper_.server_of(connection)) {
+    if (!raft_.leader())
+      throw Error(Status::retry, "without a leader, this server can't tell who is a member");
+  } else if (call.verb == "files_open") {
+    scribe_.record(now, connection, fmt::format("back up server {}", raft_.self().value), leader);
+  } else if (call.verb == "log_read") {
+    scribe_.record(now, connection, fmt::format("copy the log of server {}", raft_.self().value), leader);
+    // Beyond its last sync, the disk may hold entries that were since replaced.
+    const Index last = std::min(raft_.commit_index(), raft_.synced_index());
+    const Index first{nlohmann::json::parse(call.arguments).at("first")};
+    if (!last || first > last) throw Error(Status::retry, "this server has not got that far");
+    call.arguments = nlohmann::json{{"first", (first ? first : last).value}, {"last", last.value}}.dump();
+  }
+  host_.run_admin(connection, std::move(call));
+}
+
+// That a server is a member, to one that has applied its removal. So this log must reach further than that.
+void AdminService::vouch(const std::string& arguments) const {
+  const auto question = nlohmann::json::parse(arguments);
+  if (raft_.commit_index() < Index{question.at("after")} ||
+      raft_.membership().find({id_in(question)}) == nullptr)
+    throw Error(Status::invalid, "it is not known here to be a member");
 }
 
 // The caller asks again until the target itself answers. Without a target, it is told that the transfer

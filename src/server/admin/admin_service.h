@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "server/admin/health.h"
+#include "server/admin/scribe.h"
 
 namespace larch::server {
 
@@ -11,8 +12,14 @@ namespace larch::server {
 class AdminService {
  public:
   AdminService(consensus::Raft& raft, wire::Transport& transport, Host& host, const AppliedSessions& sessions,
-               std::function<Health(Instant)> health)
-      : raft_(raft), transport_(transport), host_(host), sessions_(sessions), health_(std::move(health)) {}
+               const Gatekeeper& gatekeeper, Scribe& scribe, std::function<Health(Instant)> health)
+      : raft_(raft),
+        transport_(transport),
+        host_(host),
+        sessions_(sessions),
+        gatekeeper_(gatekeeper),
+        scribe_(scribe),
+        health_(std::move(health)) {}
 
   static bool permits(wire::Role role, const std::string& verb);
   // `leader` is null unless this server leads.
@@ -30,12 +37,20 @@ class AdminService {
   // Returns the reply's body, or nothing if the reply comes later. Throws Error.
   std::optional<std::string> serve(Instant now, wire::ConnectionId connection, wire::AdminCall& call,
                                    LeaderTerm* leader);
+  std::optional<std::string> serve_as_leader(Instant now, wire::ConnectionId connection,
+                                             const wire::AdminCall& call, LeaderTerm& leader);
+  void pass_to_host(Instant now, wire::ConnectionId connection, wire::AdminCall& call, LeaderTerm* leader);
+  void vouch(const std::string& arguments) const;
+  // What a verb that goes through the log puts there.
+  state::Input input_for(wire::ConnectionId connection, const wire::AdminCall& call) const;
   void transfer(Instant now, ServerId target, LeaderTerm& leader);
 
   consensus::Raft& raft_;
   wire::Transport& transport_;
   Host& host_;
   const AppliedSessions& sessions_;
+  const Gatekeeper& gatekeeper_;
+  Scribe& scribe_;
   std::function<Health(Instant)> health_;
   std::vector<Awaited> awaited_;
 };

@@ -58,6 +58,9 @@ std::vector<Health::Figure> Health::figures() const {
       {"commit_index", "The last entry known to be committed.", raft.commit_index.value},
       {"applied_index", "The last entry applied.", applied.value},
       {"format", "Of the replicated state; 0 until an entry has applied.", format},
+      {"archives", "Folders that follow the log.", archives},
+      {"archive_age_ms", "Age of the last entry in the one that lags most.",
+       static_cast<uint64_t>(archive_age / 1ms)},
       {"voters", "Members that vote.", voters},
       {"slowest_voter_index", "On the leader, the last entry on every voter's disk.", slowest.value},
   };
@@ -72,6 +75,8 @@ std::string Health::to_json() const {
                            {"last_index", raft.last_index.value},
                            {"commit_index", raft.commit_index.value},
                            {"applied_index", applied.value},
+                           {"last_term", raft.last_term.value},
+                           {"lost_data", raft.known_bad},
                            {"verified", raft.verified},
                            {"advice", raft.advice},
                            {"newest_format", state::kNewestFormat},

@@ -22,6 +22,8 @@ struct Health {
   state::Counts counts;
   LeaderTerm::Load load;
   uint32_t format = 0;
+  uint64_t archives = 0;
+  Duration archive_age{};
 
   std::vector<Figure> figures() const;
   std::string to_json() const;

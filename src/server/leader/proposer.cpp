@@ -8,6 +8,7 @@
 namespace larch::server {
 namespace {
 
+constexpr size_t kMaxInputsBesideStamp = codec::kMaxElements - 1;
 constexpr size_t kEntriesPerPacedAppend = 16;
 
 // This clock may be 1% fast, and cluster time must not be.
@@ -35,7 +36,7 @@ InputNumber Proposer::add(Instant now, const state::Input& input, Haste haste) {
   if (request != nullptr && std::holds_alternative<Merge>(request->command)) last_merge_ = added_.inputs;
   entry_wanted_ |= haste == Haste::at_once;
   entry_wanted_at_ = std::min(entry_wanted_at_, now + options_.longest_wait_for_company);
-  if (gathered_.encoded.size() >= options_.entry_bytes || gathered_.inputs == codec::kMaxElements) {
+  if (gathered_.encoded.size() >= options_.entry_bytes || gathered_.inputs == kMaxInputsBesideStamp) {
     full_batches_.push_back(std::exchange(gathered_, {}));
     entry_wanted_ = false;
     entry_wanted_at_ = kNever;
@@ -68,8 +69,13 @@ void Proposer::propose(Instant now, const Batch& batch) {
       std::min(cluster_time_in(now - counted_until_), state::kMaxTick));
   counted_until_ = now;
 
-  proposed_.index = raft_.propose(
-      consensus::Payload(state::Entry::encode(elapsed, caches_clear_, batch.inputs, batch.encoded)));
+  // The stamp is no input of anyone's, so it takes no number.
+  const bool stamped = options_.wall_clock != nullptr;
+  std::string payload =
+      state::Entry::encode(elapsed, caches_clear_, batch.inputs + (stamped ? 1 : 0), batch.encoded);
+  if (stamped)
+    codec::Encoder(payload).put(state::Input{{}, state::Note{state::Stamp{options_.wall_clock()}}});
+  proposed_.index = raft_.propose(consensus::Payload(std::move(payload)));
   proposed_.inputs = proposed_.inputs + batch.inputs;
   proposed_.bytes += batch.encoded.size();
   proposed_.time += elapsed;

@@ -196,7 +196,7 @@ void DiskHost::install_snapshot() {
     const std::lock_guard lock(mutex_);
     replica_.swap(other);
   }
-  loop_.post([this, resumed = resumed()] { core_->on_snapshot_installed(resumed); });
+  loop_.post([this, resumed = resumed()] { core_->on_snapshot_installed(BootClock::now(), resumed); });
   discard(std::move(other));  // Deleting the old store takes a while.
 }
 

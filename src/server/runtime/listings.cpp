@@ -71,6 +71,7 @@ std::function<std::string()> digest(state::Machine& machine, const std::string& 
 std::function<std::string()> prepare_listing(state::Machine& machine, const wire::AdminCall& call) {
   if (call.verb == "sessions") return list_sessions(machine, json::parse(call.arguments));
   if (call.verb == "locks") return list_locks(machine, json::parse(call.arguments));
+  if (call.verb == "acts") return [acts = machine.acts()] { return codec::encode(acts); };
   if (call.verb == "verify_digest") return digest(machine, call.arguments);
   throw Error(Status::invalid, "this server does not know that verb");
 }

@@ -2,6 +2,7 @@
 
 #include <csignal>
 
+#include "admin/times.h"
 #include "base/cores.h"
 #include "base/log.h"
 #include "base/random.h"
@@ -60,7 +61,7 @@ void run_server(const config::Config& config, ServerId id) {
       {.witness_folder = config.witness,
        .store = {.memory_bytes = config.memory_bytes - hot_bytes, .page_cache = config.page_cache}});
 
-  const Options options;
+  const Options options{.wall_clock = admin::wall_time};
   net::Loop loop({.spin = Spinner::kLong});
   net::Network network(
       loop, {.tls = tls,

@@ -40,7 +40,8 @@ def test_a_stuck_lock_is_traced_to_its_holder_and_ended(cluster):
 
         cluster.admin("sessions", "end", stuck)
         assert re.search(rf"^{stuck} +ending", cluster.admin("sessions").stdout, re.MULTILINE)
-        assert any(f"ending session {stuck}" in server.log.read_text() for server in cluster.servers.values())
+        assert any(f"admin asks to end session {stuck}" in each.log.read_text()
+                   for each in cluster.servers.values())
         wait_for(lambda: [lock["session"] for lock in cluster.listing("locks") if lock["count"]] == [waiter])
         holder.communicate("set ^LATE=1\n")
         assert cluster.client("data", "^LATE") == "0"

@@ -65,7 +65,7 @@ def test_a_change_that_would_stop_the_cluster_is_refused(cluster):
     dead.kill()
     assert "would need 2 sound voters" in cluster.admin("member", "remove", alive.id, check=False).stderr
     assert "not a sound member" in cluster.admin("member", "transfer", dead.id, check=False).stderr
-    assert "has a leader" in cluster.admin("member", "force-verified", alive.id, check=False).stderr
+    assert "has a leader" in cluster.admin("member", "force-verified", "--yes", check=False).stderr
     newcomer = cluster.start_newcomer(4)
     newcomer.stop()
     assert "start server 4 first" in cluster.admin("member", "add", 4, check=False).stderr

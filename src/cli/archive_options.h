@@ -1,0 +1,85 @@
+#pragma once
+
+#include <fmt/core.h>
+
+#include <CLI/CLI.hpp>
+#include <optional>
+#include <string>
+
+#include "admin/times.h"
+#include "replica/moment.h"
+
+namespace larch::cli {
+
+template <class Take>
+CLI::Option* add_time(CLI::App& command, const std::string& name, const std::string& description, Take take) {
+  const auto parse = [name, take](const std::string& text) {
+    try {
+      take(admin::parse_time(text));
+    } catch (const std::invalid_argument& error) {
+      throw CLI::ValidationError(name, error.what());
+    }
+  };
+  return command.add_option_function<std::string>(name, parse, description)->type_name("TIME");
+}
+
+inline std::string describe(const replica::Backup& backup) {
+  return fmt::format("backup {}: began {}, cluster {}, entry {} of server {}, {} bytes", backup.number,
+                     backup.began, backup.cluster, backup.listing.index.value, backup.source.value,
+                     backup.listing.bytes());
+}
+
+inline std::string describe(const replica::Point& point) {
+  if (!point.time) return describe(point.backup);
+  return fmt::format("backup {} (entry {}, began {}) and the log through entry {}, made at {}",
+                     point.backup.number, point.backup.listing.index.value, point.backup.began,
+                     point.last.value, admin::format_time(*point.time));
+}
+
+// How a command finds a backup, and a moment after it.
+struct ArchiveOptions {
+  std::string folder;
+  uint64_t number = 0;
+  std::string cluster;
+  std::optional<replica::Moment> moment;
+
+  void add_choices(CLI::App& command) {
+    auto* one =
+        command.add_option("--backup", number, "Start from this backup; the newest that will do by default")
+            ->check(CLI::PositiveNumber);
+    command.add_option("--cluster", cluster, "Which cluster's backups, if the folder has several's")
+        ->type_name("ID")
+        ->excludes(one);
+  }
+
+  void add_moment(CLI::App& command) {
+    const auto at = [this](const std::string& text) {
+      try {
+        moment = text == "latest" ? replica::Moment() : admin::parse_time(text);
+      } catch (const std::invalid_argument& error) {
+        throw CLI::ValidationError("--at", error.what());
+      }
+    };
+    auto* time = command.add_option_function<std::string>("--at", at, "As of this time, or `latest`")
+                     ->type_name("TIME");
+    command
+        .add_option_function<uint64_t>(
+            "--at-entry", [this](uint64_t entry) { moment = Index{entry}; },
+            "As of the end of this log entry")
+        ->check(CLI::PositiveNumber)
+        ->excludes(time);
+  }
+
+  // One cluster's, oldest first, and at least one.
+  std::vector<replica::Backup> backups() const {
+    const replica::Archive archive(folder);
+    return number != 0 ? std::vector{archive.read(number)} : archive.backups_of_one(cluster);
+  }
+
+  replica::Point point() const {
+    return moment ? replica::find_point(replica::Archive(folder), backups(), *moment)
+                  : replica::Point::of(backups().back());
+  }
+};
+
+}  // namespace larch::cli

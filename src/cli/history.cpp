@@ -1,0 +1,160 @@
+// The subcommands that look into the past.
+
+#include "replica/history.h"
+
+#include <fmt/core.h>
+
+#include <iostream>
+#include <nlohmann/json.hpp>
+
+#include "admin/client.h"
+#include "admin/table.h"
+#include "cli/archive_options.h"
+#include "cli/cluster_options.h"
+#include "cli/subcommand.h"
+#include "tree/zwr.h"
+
+namespace larch::cli {
+namespace {
+
+using nlohmann::json;
+
+struct Arguments : ArchiveOptions {
+  std::string reference;
+  std::string scratch;
+  std::optional<state::WallTime> since;
+  bool admin = false;
+  bool as_json = false;
+  std::string charset = "M";
+
+  Key root() const {
+    Key key = parse_reference(reference);
+    check_node(key.bytes);
+    return key;
+  }
+  storage::Path scratch_folder() const { return scratch.empty() ? folder : scratch; }
+  bool covers(state::WallTime time) const {
+    const auto* until = moment ? std::get_if<state::WallTime>(&*moment) : nullptr;
+    return time >= since.value_or(time) && (until == nullptr || time <= *until);
+  }
+  // What clients chose may hold any bytes, and must not steer the terminal.
+  void print(const json& record, const admin::Row& words) const {
+    std::cout << (as_json ? record.dump(-1, ' ', true, json::error_handler_t::replace) + '\n'
+                          : admin::format_table({words}));
+    if (!(std::cout << std::flush)) throw std::system_error(errno, std::generic_category(), "can't write");
+  }
+};
+
+// The newest backup from which a replay meets every entry since then.
+replica::Backup first_backup(const Arguments& arguments, const replica::Archive& archive) {
+  const std::vector<replica::Backup> backups = arguments.backups();
+  replica::Backup oldest = replica::oldest_followed(archive, backups);
+  if (!arguments.since) return oldest;
+  const std::optional<replica::Backup> later = replica::newest_before(archive, backups, *arguments.since);
+  return later.value_or(oldest);
+}
+
+void show_acts(const Arguments& arguments, const ClusterOptions& cluster) {
+  const auto show = [&](const state::Act& act) {
+    if (!arguments.covers(act.time)) return;
+    const std::string time = admin::format_time(act.time);
+    arguments.print({{"time", time}, {"certificate", act.certificate}, {"what", act.what}},
+                    {time, act.certificate, act.what});
+  };
+  if (arguments.folder.empty()) {
+    for (const state::Act& act :
+         codec::decode<std::vector<state::Act>>(admin::Client(cluster.load()).call_leader("acts")))
+      show(act);
+  } else {
+    const replica::Archive archive(arguments.folder);
+    replica::list_acts(archive, first_backup(arguments, archive), show);
+  }
+}
+
+void show_changes(const Arguments& arguments) {
+  if (arguments.reference.empty()) throw CLI::RequiredError("REF or --admin");
+  if (arguments.folder.empty()) throw CLI::RequiredError("--from");
+  const Key root = arguments.root();
+  const replica::Archive archive(arguments.folder);
+  const replica::Point point = replica::find_point(archive, {first_backup(arguments, archive)},
+                                                   arguments.moment.value_or(replica::Latest{}));
+  std::cerr << "replaying " << describe(point) << '\n';
+  replica::list_changes(archive, point, root, arguments.scratch_folder(), [&](const replica::Change& change) {
+    if (!arguments.covers(change.time)) return;
+    const std::string time = admin::format_time(change.time);
+    const wire::Owner& owner = change.owner;
+    arguments.print(
+        {{"time", time},
+         {"entry", change.entry.value},
+         {"session", change.session.value},
+         {"machine", owner.machine},
+         {"process", owner.process},
+         {"user", owner.user},
+         {"program", owner.program},
+         {"what", change.what}},
+        {time, fmt::format("entry {}", change.entry.value), fmt::format("{}@{}", owner.user, owner.machine),
+         fmt::format("{}[{}]", owner.program, owner.process), change.what});
+  });
+}
+
+void recover(const Arguments& arguments) {
+  if (!arguments.moment) throw CLI::RequiredError("--at or --at-entry");
+  const Key root = arguments.root();
+  const replica::Point point = arguments.point();
+  const uint64_t nodes = replica::recover_subtree(
+      replica::Archive(arguments.folder), point, root, arguments.scratch_folder(),
+      arguments.charset == "M" ? Dialect::extract : Dialect::utf8_extract, std::cout);
+  std::cerr << fmt::format("recovered {} nodes from {}\n", nodes, describe(point));
+}
+
+CLI::Option* add_common(CLI::App& command, Arguments& arguments) {
+  arguments.add_choices(command);
+  command
+      .add_option("--scratch", arguments.scratch,
+                  "Where the replay may write; the backups' folder by default")
+      ->type_name("DIR")
+      ->check(CLI::ExistingDirectory.description(""));
+  return command.add_option("--from", arguments.folder, "The folder of backups")->type_name("DIR");
+}
+
+void add_history(CLI::App& larch) {
+  auto arguments = std::make_shared<Arguments>();
+  CLI::App& command = *larch.add_subcommand("history", "List who changed what, from the archived log");
+  auto* reference =
+      command.add_option("REF", arguments->reference, "List the writes on, above and under this reference");
+  command
+      .add_flag("--admin", arguments->admin,
+                "List operators' actions instead; without --from, ask the cluster")
+      ->excludes(reference);
+  add_common(command, *arguments);
+  add_time(command, "--since", "Leave out what is older",
+           [arguments](state::WallTime time) { arguments->since = time; });
+  add_time(command, "--until", "Leave out what is newer",
+           [arguments](state::WallTime time) { arguments->moment = time; });
+  command.add_flag("--json", arguments->as_json, "Print one JSON object a line");
+  const auto cluster = ClusterOptions::add_to(command);
+  command.callback([arguments, cluster] {
+    arguments->admin ? show_acts(*arguments, *cluster) : show_changes(*arguments);
+  });
+}
+
+void add_recover(CLI::App& larch) {
+  auto arguments = std::make_shared<Arguments>();
+  CLI::App& command =
+      *larch.add_subcommand("recover", "Write a subtree as it once was, as ZWR, to standard output");
+  command.add_option("REF", arguments->reference, "A subtree, such as '^PAT(7)'")->required();
+  add_common(command, *arguments)->required();
+  arguments->add_moment(command);
+  command.add_option("--charset", arguments->charset, "That of the M system that will load it; M by default")
+      ->transform(CLI::IsMember({"M", "UTF-8"}, CLI::ignore_case));
+  command.footer("`larch load --missing-only` puts it back, and keeps every newer value.");
+  command.callback([arguments] { recover(*arguments); });
+}
+
+const Subcommands kHistory([](CLI::App& larch) {
+  add_history(larch);
+  add_recover(larch);
+});
+
+}  // namespace
+}  // namespace larch::cli

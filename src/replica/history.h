@@ -1,0 +1,36 @@
+#pragma once
+
+#include <functional>
+#include <ostream>
+
+#include "replica/moment.h"
+#include "tree/zwr.h"
+#include "wire/session_messages.h"
+
+// Questions about the past, answered from a folder of backups alone. Each throws std::runtime_error rather
+// than pass over a damaged or missing piece. `scratch` is a folder with room for what the replayed entries
+// wrote.
+namespace larch::replica {
+
+struct Change {
+  state::WallTime time{};
+  Index entry;
+  SessionId session;
+  wire::Owner owner;
+  std::string what;  // In M's words, such as `kill ^PAT(7)`.
+};
+
+// Visits each write on, above or under `root` that took effect after the backup and up to the point, in
+// order.
+void list_changes(const Archive& archive, const Point& point, const Key& root, const storage::Path& scratch,
+                  const std::function<void(const Change&)>& visit);
+
+// Visits the operators' actions in all of a cluster's archived log from the backup on, each once.
+void list_acts(const Archive& archive, const Backup& from,
+               const std::function<void(const state::Act&)>& visit);
+
+// Writes the subtree as it was at the point, as a ZWR extract. Returns the count of nodes.
+uint64_t recover_subtree(const Archive& archive, const Point& point, const Key& root,
+                         const storage::Path& scratch, Dialect dialect, std::ostream& out);
+
+}  // namespace larch::replica

@@ -1,0 +1,178 @@
+#include "replica/log_archive.h"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <zstd.h>
+
+#include <regex>
+
+#include "base/check.h"
+#include "base/codec.h"
+#include "base/random.h"
+#include "storage/checksum.h"
+
+namespace larch::replica {
+namespace fs = std::filesystem;
+namespace {
+
+using storage::Checksum;
+using storage::Damaged;
+using storage::File;
+using storage::Path;
+
+constexpr const char* kHead = "head";
+constexpr size_t kSizeDigits = 8;
+constexpr size_t kHeaderBytes = kSizeDigits + Checksum::kDigits;
+
+Path segment_path(const Path& folder, Index first) { return folder / fmt::format("{:016}.log", first.value); }
+
+std::map<Index, Path> segments_in(const Path& folder) {
+  std::map<Index, Path> segments;
+  if (!fs::is_directory(folder)) return segments;
+  const std::regex pattern("[0-9]{16}\\.log");
+  for (const auto& file : fs::directory_iterator(folder)) {
+    const std::string name = file.path().filename();
+    if (std::regex_match(name, pattern)) segments[{std::stoull(name)}] = file.path();
+  }
+  return segments;
+}
+
+std::string header_of(std::string_view body) {
+  return fmt::format("{:08x}{}", body.size(), Checksum::of(body));
+}
+
+std::string compressed(std::string_view bytes) {
+  std::string out(ZSTD_compressBound(bytes.size()), '\0');
+  out.resize(ZSTD_compress(out.data(), out.size(), bytes.data(), bytes.size(), ZSTD_CLEVEL_DEFAULT));
+  return out;
+}
+
+std::string expanded(std::string_view bytes) {
+  std::string out(ZSTD_getFrameContentSize(bytes.data(), bytes.size()), '\0');
+  out.resize(ZSTD_decompress(out.data(), out.size(), bytes.data(), bytes.size()));
+  return out;
+}
+
+void write_head(const Path& folder, const LogHead& head) {
+  storage::write_sealed(folder / kHead, codec::encode(head));
+}
+
+}  // namespace
+
+LogHead read_log_head(const Path& folder) {
+  if (!fs::is_directory(folder)) {
+    throw std::runtime_error(
+        fmt::format("there is no {}; `larch backup --follow` archives the log there", folder.string()));
+  }
+  if (!fs::exists(folder / kHead)) throw Damaged((folder / kHead).string() + " is missing");
+  const std::string bytes = storage::read_sealed(folder / kHead);
+  if (const auto format = codec::Decoder(bytes).next<uint32_t>(); format != LogHead().format) {
+    throw std::runtime_error(fmt::format("{} is in format {}, and this version of Larch reads format {}",
+                                         folder.string(), format, LogHead().format));
+  }
+  return codec::decode<LogHead>(bytes);
+}
+
+void drop_log_before(const Path& folder, Index index) {
+  Path previous;
+  for (const auto& [first, path] : segments_in(folder)) {
+    if (first > index) return;
+    if (!previous.empty()) fs::remove(previous);
+    previous = path;
+  }
+}
+
+LogWriter::LogWriter(Path folder, uint64_t segment_bytes)
+    : folder_(std::move(folder)), segment_bytes_(segment_bytes) {
+  storage::make_folder(folder_);
+  lock_ = storage::lock_folder(folder_);
+  const std::map<Index, Path> segments = segments_in(folder_);
+  if (segments.empty() && !fs::exists(folder_ / kHead)) write_head(folder_, {.archive = random_number()});
+  head_ = read_log_head(folder_);
+  for (const auto& [first, path] : segments) {
+    if (first > head_.segment) fs::remove(path);
+  }
+  if (!head_.segment) return;
+  const Path last = segment_path(folder_, head_.segment);
+  if (fs::exists(last) && fs::file_size(last) >= head_.bytes) {
+    fs::resize_file(last, head_.bytes);
+  } else {
+    throw Damaged(last.string() + " is missing, or has been cut short");
+  }
+}
+
+void LogWriter::append(const std::vector<DatedEntry>& entries) {
+  const Index first = entries.at(0).entry.index;
+  LARCH_CHECK(first > head_.last.index);
+  LogHead head = head_;
+  if (!head.began) head.began = first;
+  if (!head.segment || first != head.last.index + 1) head.unbroken_from = first;
+  if (head.unbroken_from == first || head.bytes >= segment_bytes_) {
+    head.segment = first;
+    head.bytes = 0;
+  }
+  const std::string body = compressed(codec::encode(entries));
+  const File file(segment_path(folder_, head.segment), O_WRONLY | O_CREAT);
+  file.write(head.bytes, header_of(body) + body);
+  file.sync();
+  if (head.bytes == 0) storage::sync_folder(folder_);
+
+  head.bytes += kHeaderBytes + body.size();
+  head.last = entries.back().entry.id();
+  head.time = entries.back().time;
+  write_head(folder_, head);
+  head_ = head;
+}
+
+LogReader::LogReader(Path folder, Index first) : folder_(std::move(folder)), next_(first) {
+  try {
+    last_ = read_log_head(folder_).last.index;
+  } catch (const Damaged& damage) {
+    head_trouble_ = damage.what();
+  }
+  segments_ = segments_in(folder_);
+}
+
+std::optional<DatedEntry> LogReader::next() {
+  if (last_ && next_ > *last_) return std::nullopt;
+  while (ready_.empty()) read_frame();
+  DatedEntry dated = std::move(ready_.front());
+  ready_.pop_front();
+  if (dated.entry.index != next_)
+    fail(fmt::format("{} holds entry {} in its place", file_->path().string(), dated.entry.index.value));
+  ++next_;
+  return dated;
+}
+
+void LogReader::read_frame() {
+  if (!file_ || offset_ == file_->size()) open_segment();
+  const std::string header = file_->read(offset_, kHeaderBytes);
+  const uint64_t size = std::strtoull(header.substr(0, kSizeDigits).c_str(), nullptr, 16);
+  const std::string body = file_->read(offset_ + kHeaderBytes, std::min(size, file_->size()));
+  if (header != header_of(body))
+    fail(fmt::format("{} fails its checksum at byte {}", file_->path().string(), offset_));
+  offset_ += kHeaderBytes + size;
+  for (DatedEntry& dated : codec::decode<std::vector<DatedEntry>>(expanded(body))) {
+    if (dated.entry.index >= next_) ready_.push_back(std::move(dated));
+  }
+}
+
+void LogReader::open_segment() {
+  const auto later = segments_.upper_bound(next_);
+  if (later == segments_.begin()) {
+    if (later == segments_.end() && !last_) throw Damaged(head_trouble_);
+    const Index through = later == segments_.end() ? *last_ : later->first - 1;
+    fail(fmt::format("entries {} to {} are missing, which would be {}{}", next_.value, through.value,
+                     file_ ? "at the end of " + file_->path().string() + " or in " : "in ",
+                     file_ ? segment_path(folder_, next_).string() : folder_.string()));
+  }
+  file_.emplace(std::prev(later)->second, O_RDONLY);
+  offset_ = 0;
+  segments_.erase(segments_.begin(), later);
+}
+
+void LogReader::fail(const std::string& cause) const {
+  throw Damaged(fmt::format("the archived log is damaged at entry {}: {}", next_.value, cause));
+}
+
+}  // namespace larch::replica

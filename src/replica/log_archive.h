@@ -1,0 +1,83 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "consensus/disk.h"
+#include "state/notes.h"
+#include "storage/file.h"
+
+// One cluster's committed log, in a folder of its own beside the backups. docs/disk-format.md specifies it.
+namespace larch::replica {
+
+struct DatedEntry {
+  state::WallTime time{};
+  consensus::Entry entry;
+  LARCH_FIELDS(time, entry)
+};
+
+// How far the archive reaches. It is replaced after each append, so a file that was lost or cut short can be
+// told from the end of the log.
+struct LogHead {
+  uint32_t format = 1;
+  uint64_t archive = 0;  // Random.
+  Index began;           // The first entry ever archived. None, while there is none.
+  Index unbroken_from;   // The first after the last gap.
+  consensus::EntryId last;
+  state::WallTime time{};  // Of the last.
+  Index segment;           // The first entry of the last file,
+  uint64_t bytes = 0;      // and how much of that file counts.
+  LARCH_FIELDS(format, archive, began, unbroken_from, last, time, segment, bytes)
+};
+
+// Throws storage::Damaged, or std::runtime_error if there is no archive.
+LogHead read_log_head(const storage::Path& folder);
+
+// Deletes the files that hold only entries before this one. It may run beside a writer.
+void drop_log_before(const storage::Path& folder, Index index);
+
+class LogWriter {
+ public:
+  // Makes the folder, locks it, and drops what a crash left beyond the head.
+  explicit LogWriter(storage::Path folder, uint64_t segment_bytes = 64 << 20);
+
+  const LogHead& head() const { return head_; }
+  // Durable when it returns. They are consecutive, and later than the last; if not right after it, a gap
+  // remains.
+  void append(const std::vector<DatedEntry>& entries);
+
+ private:
+  const storage::Path folder_;
+  const uint64_t segment_bytes_;
+  storage::File lock_;
+  LogHead head_;
+};
+
+// It may run beside a writer, and then ends where the archive did when the reader was made.
+class LogReader {
+ public:
+  LogReader(storage::Path folder, Index first);
+
+  // None at the end of the archive. Throws storage::Damaged, which names the piece, rather than pass over
+  // one.
+  std::optional<DatedEntry> next();
+
+ private:
+  void read_frame();
+  void open_segment();
+  [[noreturn]] void fail(const std::string& cause) const;
+
+  const storage::Path folder_;
+  Index next_;
+  // A bad head matters only to whoever needs to know where the log ends.
+  std::optional<Index> last_;
+  std::string head_trouble_;
+  std::map<Index, storage::Path> segments_;  // Those not yet opened, by their first entries.
+  std::optional<storage::File> file_;
+  uint64_t offset_ = 0;
+  std::deque<DatedEntry> ready_;
+};
+
+}  // namespace larch::replica

@@ -1,0 +1,95 @@
+#include "server/admin/gatekeeper.h"
+
+#include "base/log.h"
+
+namespace larch::server {
+namespace {
+
+constexpr uint64_t kFormedEmpty = 1;
+constexpr Duration kInquiryPeriod = 200ms;
+constexpr Duration kMemory = 3s;  // Of a vouching, or of a foreign server.
+
+bool lasts(const std::map<ServerId, Instant>& ends, ServerId id, Instant now) {
+  const auto end = ends.find(id);
+  return end != ends.end() && now < end->second;
+}
+
+}  // namespace
+
+std::vector<wire::ConnectionId> Gatekeeper::update(std::shared_ptr<const state::Standing> standing) {
+  const bool revokes = standing->revoked.size() != standing_->revoked.size();
+  standing_ = std::move(standing);
+  std::vector<wire::ConnectionId> revoked;
+  if (!revokes) return revoked;
+  for (const auto& [connection, holder] : holders_) {
+    if (standing_->revoked.contains(holder.certificate)) revoked.push_back(connection);
+  }
+  return revoked;
+}
+
+bool Gatekeeper::on_open(wire::ConnectionId connection) {
+  const wire::Peer& peer = *transport_.peer(connection);
+  holders_[connection] = {peer.name, peer.role == wire::Role::server ? server_named(peer.name) : ServerId{}};
+  return !standing_->revoked.contains(peer.name);
+}
+
+std::string Gatekeeper::certificate_of(wire::ConnectionId connection) const {
+  const auto holder = holders_.find(connection);
+  return holder == holders_.end() ? "" : holder->second.certificate;
+}
+
+ServerId Gatekeeper::server_of(wire::ConnectionId connection) const {
+  const auto holder = holders_.find(connection);
+  return holder == holders_.end() ? ServerId{} : holder->second.server;
+}
+
+bool Gatekeeper::is_member(ServerId id) const {
+  return id && (raft_.membership().find_any(id) != nullptr || id == raft_.leader());
+}
+
+bool Gatekeeper::hears_raft_from(Instant now, ServerId id, Index applied) {
+  if (is_member(id)) return true;
+  if (raft_.leader()) return false;
+  if (!standing_->removed.contains(id) || lasts(vouched_until_, id, now)) return true;
+  // It may have been added again while this server was away.
+  if (lasts(next_inquiry_, id, now)) return false;
+  next_inquiry_[id] = now + kInquiryPeriod;
+  const wire::AdminCall inquiry{id.value, "vouch",
+                                fmt::format(R"({{"id":{},"after":{}}})", id.value, applied.value)};
+  for (const consensus::Member& member : raft_.membership().members) {
+    if (member.id != raft_.self()) peers_.send(member.id, inquiry);
+  }
+  return false;
+}
+
+void Gatekeeper::on_reply(Instant now, const wire::AdminReply& reply) {
+  const ServerId id{reply.tag};
+  if (reply.status == Status::ok && next_inquiry_.contains(id)) vouched_until_[id] = now + kMemory;
+}
+
+uint64_t Gatekeeper::origin() const {
+  if (standing_->origin != 0) return standing_->origin;
+  return raft_.last_index() ? kFormedEmpty : 0;
+}
+
+bool Gatekeeper::shares_origin(Instant now, ServerId id, uint64_t origin) {
+  if (origin == 0 || this->origin() == 0 || origin == this->origin()) return true;
+  const bool is_news = !lasts(foreign_until_, id, now);
+  foreign_until_[id] = now + kMemory;
+  if (is_news) log::error("{}", advice(now));
+  return false;
+}
+
+std::string Gatekeeper::advice(Instant now) const {
+  for (const auto& [id, until] : foreign_until_) {
+    if (now >= until) continue;
+    return fmt::format(
+        "This server and server {} were not restored from the same backup and moment, so they ignore each "
+        "other. "
+        "Stop the wrong one, empty its data folder, and restore it as the others were.",
+        id.value);
+  }
+  return "";
+}
+
+}  // namespace larch::server

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "consensus/raft.h"
+#include "server/peers.h"
+#include "state/notes.h"
+
+namespace larch::server {
+
+// Decides who, of those that the cluster's authority has signed for, may still be heard.
+class Gatekeeper {
+ public:
+  Gatekeeper(const consensus::Raft& raft, const wire::Transport& transport, Peers& peers,
+             std::shared_ptr<const state::Standing> standing)
+      : raft_(raft), transport_(transport), peers_(peers), standing_(std::move(standing)) {}
+
+  const state::Standing& standing() const { return *standing_; }
+  // Returns the open connections whose certificates this revokes.
+  std::vector<wire::ConnectionId> update(std::shared_ptr<const state::Standing> standing);
+
+  // False if its certificate is revoked.
+  bool on_open(wire::ConnectionId connection);
+  void on_close(wire::ConnectionId connection) { holders_.erase(connection); }
+  std::string certificate_of(wire::ConnectionId connection) const;
+  ServerId server_of(wire::ConnectionId connection) const;  // None, unless the certificate is a server's.
+
+  // Only a member may relay, copy files or ask anything.
+  bool is_member(ServerId id) const;
+  // A server that has fallen behind must also hear members that it doesn't know of yet.
+  bool hears_raft_from(Instant now, ServerId id, Index applied);
+  // Another member's answer to what that asked.
+  void on_reply(Instant now, const wire::AdminReply& reply);
+
+  // Servers whose logs don't begin with the same data must never exchange entries. Zero, on a server with no
+  // data yet, goes with any.
+  uint64_t origin() const;
+  bool shares_origin(Instant now, ServerId id, uint64_t origin);
+  std::string advice(Instant now) const;  // Empty if all is well.
+
+ private:
+  struct Holder {
+    std::string certificate;
+    ServerId server;
+  };
+
+  const consensus::Raft& raft_;
+  const wire::Transport& transport_;
+  Peers& peers_;
+  std::shared_ptr<const state::Standing> standing_;
+  std::map<wire::ConnectionId, Holder> holders_;
+  std::map<ServerId, Instant> next_inquiry_;
+  std::map<ServerId, Instant> vouched_until_;
+  std::map<ServerId, Instant> foreign_until_;
+};
+
+}  // namespace larch::server

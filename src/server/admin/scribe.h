@@ -1,0 +1,38 @@
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "server/admin/gatekeeper.h"
+#include "server/options.h"
+
+namespace larch::server {
+
+class LeaderTerm;
+
+// Gets operators' actions into the log. The server that is asked does so, not the tool, and it keeps trying
+// until they have applied, since it may be a follower or there may be no leader.
+class Scribe {
+ public:
+  Scribe(const consensus::Raft& raft, Peers& peers, const Gatekeeper& gatekeeper, const Options& options)
+      : raft_(raft), peers_(peers), gatekeeper_(gatekeeper), options_(options) {}
+
+  // A tool repeats its call until it is done, so a repeat on the same connection is not another action.
+  void record(Instant now, wire::ConnectionId connection, const std::string& what, LeaderTerm* leader);
+  void on_close(wire::ConnectionId connection) { last_asked_.erase(connection); }
+  Instant poll(Instant now, LeaderTerm* leader);
+
+ private:
+  void send(Instant now, const state::Act& act, LeaderTerm* leader);
+
+  const consensus::Raft& raft_;
+  Peers& peers_;
+  const Gatekeeper& gatekeeper_;
+  const Options& options_;
+  std::map<wire::ConnectionId, std::string> last_asked_;
+  std::vector<state::Act> unlogged_;
+  Instant next_try_;
+};
+
+}  // namespace larch::server

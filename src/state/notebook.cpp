@@ -1,0 +1,93 @@
+#include "state/notebook.h"
+
+#include <algorithm>
+
+#include "base/overloaded.h"
+#include "state/entry.h"
+
+namespace larch::state {
+namespace {
+
+constexpr size_t kKeptActs = 10'000;
+constexpr size_t kRecentActs = 64;
+constexpr size_t kMaxArchives = 8;
+
+void add_recent(const Act& act, std::vector<Act>& recent) {
+  if (recent.size() == kRecentActs) recent.erase(recent.begin());
+  recent.push_back(act);
+}
+
+}  // namespace
+
+Archived Standing::laggard() const {
+  Archived least;
+  for (const auto& [id, archived] : archives) {
+    if (!least.through || archived.through < least.through) least = archived;
+  }
+  return least;
+}
+
+Notebook::Notebook(Ledger& ledger, const Rows& rows) : ledger_(ledger) {
+  Standing standing{.origin = rows.only<uint64_t>(Table::origin)};
+  rows.for_each<std::string, bool>(Table::revoked,
+                                   [&](std::string name, bool) { standing.revoked.insert(std::move(name)); });
+  rows.for_each<ServerId, bool>(Table::removed_servers,
+                                [&](ServerId id, bool) { standing.removed.insert(id); });
+  rows.for_each<uint64_t, Archived>(
+      Table::archives, [&](uint64_t id, Archived archived) { standing.archives[id] = archived; });
+  rows.for_each<uint64_t, Act>(Table::acts,
+                               [&](uint64_t number, Act act) { acts_[number] = std::move(act); });
+  for (const auto& [number, act] : acts_) add_recent(act, standing.recent_acts);
+  standing_ = std::make_shared<Standing>(std::move(standing));
+}
+
+void Notebook::apply(const Note& note) {
+  std::visit(Overloaded{[](const Stamp& /*stamp*/) {},
+                        [this](const auto& change) {
+                          const auto changed = std::make_shared<Standing>(*standing_);
+                          this->apply(change, *changed);
+                          standing_ = changed;
+                        }},
+             note);
+}
+
+std::vector<Act> Notebook::acts() const {
+  std::vector<Act> all;
+  all.reserve(acts_.size());
+  for (const auto& [number, act] : acts_) all.push_back(act);
+  return all;
+}
+
+void Notebook::apply(const Act& act, Standing& standing) {
+  if (std::ranges::count(standing.recent_acts, act) > 0) return;
+  add_recent(act, standing.recent_acts);
+  const uint64_t number = acts_.empty() ? 1 : acts_.rbegin()->first + 1;
+  ledger_.insert(Table::acts, number, acts_[number] = act);
+  if (acts_.size() > kKeptActs) ledger_.erase(Table::acts, acts_.extract(acts_.begin()).key());
+}
+
+void Notebook::apply(const Revoke& revoke, Standing& standing) {
+  if (standing.revoked.insert(revoke.certificate).second)
+    ledger_.insert(Table::revoked, revoke.certificate, true);
+}
+
+void Notebook::apply(const Members& members, Standing& standing) {
+  if (ledger_.format() < kFormat4) return;
+  for (const ServerId id : members.staying) {
+    if (standing.removed.erase(id) > 0) ledger_.erase(Table::removed_servers, id);
+  }
+  if (members.leaving && standing.removed.insert(members.leaving).second)
+    ledger_.insert(Table::removed_servers, members.leaving, true);
+}
+
+void Notebook::apply(const Archived& archived, Standing& standing) {
+  if (standing.archives.size() == kMaxArchives && !standing.archives.contains(archived.archive)) return;
+  ledger_.put(Table::archives, archived.archive, standing.archives[archived.archive] = archived);
+}
+
+void Notebook::apply(const ForgetArchives& /*forget*/, Standing& standing) {
+  for (const auto& [id, archived] : standing.archives) ledger_.erase(Table::archives, id);
+  standing.archives.clear();
+}
+
+}  // namespace larch::state

@@ -1,0 +1,70 @@
+#pragma once
+
+#include <chrono>
+#include <map>
+#include <set>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "base/id.h"
+
+// What the log says about the cluster itself. None of it changes an answer to a client.
+namespace larch::state {
+
+// Since 1970, in UTC. It only dates things: no lease or timeout depends on it.
+using WallTime = std::chrono::microseconds;
+
+// When the leader made this entry.
+struct Stamp {
+  WallTime time{};
+  LARCH_FIELDS(time)
+};
+
+// Something that an operator asked for. It may be logged more than once.
+struct Act {
+  WallTime time{};
+  std::string certificate;
+  std::string what;
+  LARCH_FIELDS(time, certificate, what)
+  auto operator<=>(const Act&) const = default;
+};
+
+// No certificate with this name is accepted again.
+struct Revoke {
+  std::string certificate;
+  LARCH_FIELDS(certificate)
+};
+
+// Not logged as such: the applier makes one of each change of members.
+struct Members {
+  std::vector<ServerId> staying;
+  ServerId leaving;
+  LARCH_FIELDS(staying, leaving)
+};
+
+// An archive has the log up to this entry, which was made at that time.
+struct Archived {
+  uint64_t archive = 0;
+  Index through;
+  WallTime time{};
+  LARCH_FIELDS(archive, through, time)
+};
+struct ForgetArchives {
+  LARCH_FIELDS()
+};
+
+using Note = std::variant<Stamp, Act, Revoke, Members, Archived, ForgetArchives>;
+
+// What the notes so far amount to, for a server's core.
+struct Standing {
+  uint64_t origin = 0;  // Stands for what the cluster was restored from. Zero if it was not.
+  std::set<std::string> revoked;
+  std::set<ServerId> removed;  // And not added again.
+  std::map<uint64_t, Archived> archives;
+  std::vector<Act> recent_acts;
+
+  Archived laggard() const;  // The archive that has least, or all zero.
+};
+
+}  // namespace larch::state
