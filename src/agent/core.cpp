@@ -44,7 +44,7 @@ std::optional<std::string> fault_in(const wire::Message& message) {
 Core::Core(wire::Transport& transport, const Options& options)
     : transport_(transport), uplink_(transport, *this, counters_, options.servers, options.seed) {
   if (options.cache_bytes > 0)
-    cache_.emplace(options.cache_bytes, options.piece_bytes, options.reach, options.table, counters_);
+    cache_.emplace(options.cache_bytes, options.piece_bytes, options.table, counters_);
 }
 
 void Core::on_open(Instant /*now*/, wire::ConnectionId connection, wire::Role peer) {
@@ -70,18 +70,22 @@ void Core::on_close(Instant now, wire::ConnectionId connection, const std::strin
 Instant Core::poll(Instant now) {
   if (stopping_) return kNever;
   const Instant wake = uplink_.poll(now);
-  if (cache_ && uplink_.take_sent()) send_errands(now);
+  if (cache_ && uplink_.take_sent()) send_releases();
   return wake;
 }
 
-// These can wait, so they share a packet with something that can't. That also spreads out the refreshes of
-// a range that was recalled from a thousand agents at once.
-void Core::send_errands(Instant now) {
+// They can wait, so they share a packet with something that can't.
+void Core::send_releases() {
   wire::Release release{cache_->take_released()};
   if (!release.ranges.empty()) uplink_.send(std::move(release));
-  while (std::optional<wire::Reads> refresh = cache_->next_refresh(now, recent_session_))
-    uplink_.send(std::move(*refresh));
   uplink_.take_sent();
+}
+
+// An action begins with a read or a lock call, so its holes are filled within a wait that it has anyway. That
+// also spreads out the refills of a range that was recalled from a thousand agents at once.
+void Core::fill_holes(Instant now, const wire::Credentials& session) {
+  if (!cache_) return;
+  for (wire::Reads& refill : cache_->fill_holes(now, session)) uplink_.send(std::move(refill));
 }
 
 void Core::on_pause(Instant now) {
@@ -155,13 +159,10 @@ void Core::on_answers(Instant now, wire::Message& message) {
     if (const auto done = client->second.reading.extract(answers.session))
       client->second.reading_bytes -= done.mapped();
   }
-  const size_t largest_copy = client == clients_.end() ? 0 : client->second.largest_copy;
-  auto [copies, grant] = cache_ ? cache_->on_answers(now, answers, largest_copy) : Cache::Arrived();
+  const std::optional<wire::Reply> grant = cache_ ? cache_->on_answers(now, answers) : std::nullopt;
   if (transport_.backlog(connection_of(answers.route)) > 2 * kMaxUnreadBytes) {
     answers.status = Status::retry;
     answers.results.clear();
-  } else {
-    for (wire::Copy& copy : copies) send_to(answers.route, std::move(copy));
   }
   send_to(answers.route, message);
   if (grant) send_to(grant->route, *grant);
@@ -200,7 +201,6 @@ void Core::on_client_message(Instant now, Client& client, wire::Message& message
   } else if (uplink_.backlog() < kOverflowBytes) {
     if (auto* ping = std::get_if<wire::Ping>(&message)) {
       ping->route = client.route;
-      if (!ping->sessions.empty()) recent_session_ = ping->sessions.front();
       uplink_.forward_ping(now, std::move(*ping));
     } else {
       forward(client, message);
@@ -219,7 +219,8 @@ void Core::on_request(Instant now, Client& client, wire::Message& message) {
     return;
   }
   ++counters_.requests;
-  if (cache_) cache_->on_request(now, request);
+  if (std::holds_alternative<Lock>(request.command)) fill_holes(now, request.session);
+  if (cache_) cache_->on_request(request);
   if (std::optional<wire::Escrowed> escrowed = escrow_.deposit(request)) {
     ++counters_.deposits;
     return forward(client, std::move(*escrowed));
@@ -231,7 +232,6 @@ void Core::on_request(Instant now, Client& client, wire::Message& message) {
 void Core::on_reads(Instant now, Client& client, wire::Message& message) {
   auto& reads = std::get<wire::Reads>(message);
   reads.route = client.route;
-  if (reads.allow_cached) recent_session_ = reads.session;
   const bool is_reading = transport_.backlog(connection_of(client.route)) <= kMaxUnreadBytes;
   if (is_reading && answer_from_cache(now, client, reads)) return;
   if (!is_reading || !admits_reads(client, reads)) {
@@ -241,6 +241,7 @@ void Core::on_reads(Instant now, Client& client, wire::Message& message) {
   }
   counters_.reads_forwarded += reads.reads.size();
   if (cache_) cache_->before_forwarding(now, reads);
+  if (reads.allow_cached) fill_holes(now, reads.session);
   forward(client, message);
 }
 

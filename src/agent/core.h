@@ -17,7 +17,6 @@ struct Options {
   size_t cache_bytes = 256 << 20;  // Zero turns the cache off.
   cache::LeaseTable table;         // Without one, clients get no copies.
   uint32_t piece_bytes = 3 << 10;  // About how much of a dictionary one write recalls.
-  Reach::Options reach;
 };
 
 // The logic of an agent: it carries all its clients on one attachment to the leader. It queues nothing of its
@@ -58,7 +57,8 @@ class Core final : public wire::Endpoint, private Uplink::Listener {
   void on_lease(Instant end) override;
   void on_server_message(Instant now, wire::Message&& message) override;
 
-  void send_errands(Instant now);
+  void send_releases();
+  void fill_holes(Instant now, const wire::Credentials& session);
   void on_receipt(const wire::Receipt& receipt);
   void on_leaders_reply(Instant now, wire::Message& message);
   void on_reply(wire::Message& message);
@@ -79,8 +79,7 @@ class Core final : public wire::Endpoint, private Uplink::Listener {
   EscrowClient escrow_{transport_, uplink_.servers()};
   std::optional<Cache> cache_;
   std::map<wire::ConnectionId, Client> clients_;
-  wire::Credentials recent_session_;  // For the cache's own reads.
-  Instant distrust_until_;            // A lease that ends by then may have been asked for before a pause.
+  Instant distrust_until_;  // A lease that ends by then may have been asked for before a pause.
   uint64_t spell_ = 0;
   bool stopping_ = false;
 };

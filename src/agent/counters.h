@@ -20,8 +20,8 @@ struct Counters {
   uint64_t fills = 0;
   uint64_t fill_bytes = 0;
   uint64_t fills_declined = 0;
-  uint64_t fills_with_gaps = 0;
-  uint64_t gap_misses = 0;
+  uint64_t keys_left_out = 0;
+  uint64_t refills = 0;
   uint64_t fetches_with_locks = 0;
   uint64_t revalidations = 0;
   uint64_t recalls = 0;
@@ -53,11 +53,9 @@ inline constexpr std::array kTotals = {
     Metric{"silences", &Counters::silences, "Attachments given up because the leader was silent."},
     Metric{"fills", &Counters::fills, "Ranges fetched."},
     Metric{"fill_bytes", &Counters::fill_bytes, "Bytes of ranges fetched, as they crossed the network."},
-    Metric{"fills_declined", &Counters::fills_declined,
-           "Fills that the leader refused or cut short of the miss."},
-    Metric{"fills_with_gaps", &Counters::fills_with_gaps,
-           "Charts fetched without the middles of their lists."},
-    Metric{"gap_misses", &Counters::gap_misses, "Reads sent to the leader for want of such a middle."},
+    Metric{"fills_declined", &Counters::fills_declined, "Fills that the leader refused."},
+    Metric{"keys_left_out", &Counters::keys_left_out, "Parts of fills that were being written."},
+    Metric{"refills", &Counters::refills, "Holes fetched again before a read missed them."},
     Metric{"fetches_with_locks", &Counters::fetches_with_locks, "Ranges asked for along with a lock call."},
     Metric{"revalidations", &Counters::revalidations, "Ranges kept across a change of attachment."},
     Metric{"recalls", &Counters::recalls, "Ranges given up for another agent's write."},

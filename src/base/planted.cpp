@@ -9,22 +9,25 @@
 namespace larch {
 
 bool planted(Bug bug) {
-  static constexpr std::array<std::string_view, 16> kNames = {"none",
-                                                              "ack_before_sync",
-                                                              "forget_replies",
-                                                              "read_when_deposed",
-                                                              "vote_from_old_disk",
-                                                              "expire_early",
-                                                              "lose_recall",
-                                                              "stale_cache_lease",
-                                                              "trust_follower",
-                                                              "time_out_heir",
-                                                              "reuse_fence",
-                                                              "forget_deposits",
-                                                              "recover_at_once",
-                                                              "read_past_receipt",
-                                                              "receipt_before_sync",
-                                                              "lose_lapsed_recall"};
+  static constexpr auto kNames = std::to_array<std::string_view>({
+      "none",
+      "ack_before_sync",
+      "forget_replies",
+      "read_when_deposed",
+      "vote_from_old_disk",
+      "expire_early",
+      "lose_recall",
+      "stale_cache_lease",
+      "trust_follower",
+      "time_out_heir",
+      "reuse_fence",
+      "forget_deposits",
+      "recover_at_once",
+      "read_past_receipt",
+      "receipt_before_sync",
+      "lose_lapsed_recall",
+      "lease_what_is_written",
+  });
   static const char* const chosen = std::getenv("LARCH_PLANT");
   return chosen != nullptr && kNames.at(static_cast<size_t>(bug)) == chosen;
 }

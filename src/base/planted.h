@@ -21,6 +21,7 @@ enum class Bug {
   read_past_receipt,
   receipt_before_sync,
   lose_lapsed_recall,
+  lease_what_is_written,
 };
 
 #ifdef LARCH_PLANTED_BUGS

@@ -4,22 +4,17 @@
 
 #include <algorithm>
 
-#include "base/check.h"
+#include "tree/key.h"
 
 namespace larch::fill {
 namespace {
 
-constexpr uint64_t kWishMark = 0x4c41'5243;  // The upper half of a wish.
-constexpr std::string_view kPackedMark{"\0\2", 2};
-
 constexpr size_t kLeastToCompress = 1024;  // Less fits in one packet anyway.
 
 struct Packed {
-  std::vector<Span> gaps;
-  uint64_t bytes_in_gaps = 0;
   size_t full_size = 0;  // Of the columns, if they are compressed.
   std::string_view columns;
-  LARCH_FIELDS(gaps, bytes_in_gaps, full_size, columns)
+  LARCH_FIELDS(full_size, columns)
 };
 
 // Keys and values have little in common, and compress better apart.
@@ -36,8 +31,6 @@ struct Step {
   size_t value_bytes = 0;
   LARCH_FIELDS(shared, rest_of_key, value_bytes)
 };
-
-bool is_packed(const Nodes& nodes) { return nodes.packed.starts_with(kPackedMark); }
 
 std::string to_columns(const Nodes& nodes) {
   std::string steps;
@@ -95,52 +88,22 @@ std::string decompress(std::string_view block, size_t size) {
   return bytes;
 }
 
-bool are_in_order(const std::vector<Span>& gaps) {
-  return std::ranges::none_of(gaps, &Span::empty) &&
-         std::ranges::adjacent_find(
-             gaps, [](const Span& one, const Span& next) { return one.end > next.begin; }) == gaps.end();
-}
-
 }  // namespace
 
-uint64_t wish_for(Ends ends) { return kWishMark << 32U | uint64_t{ends.front} << 16U | ends.back; }
-
-std::optional<Ends> wish_in(const wire::FillRequest& request) {
-  if (request.checksum >> 32U != kWishMark) return std::nullopt;
-  return Ends{static_cast<uint16_t>(request.checksum >> 16U), static_cast<uint16_t>(request.checksum)};
-}
-
-Nodes pack(const Contents& contents) {
-  const std::string columns = to_columns(contents.nodes);
+std::string pack(const Nodes& nodes) {
+  const std::string columns = to_columns(nodes);
   const std::optional<std::string> block = compress(columns);
-  Nodes nodes{std::string(kPackedMark)};
-  codec::Encoder(nodes.packed)
-      .put(Packed{contents.gaps, contents.bytes_in_gaps, block ? columns.size() : 0,
-                  block ? *block : columns});
-  return nodes;
+  return codec::encode(Packed{block ? columns.size() : 0, block ? *block : columns});
 }
 
-std::optional<Contents> unpack(Nodes nodes) {
-  if (!is_packed(nodes)) return Contents{std::move(nodes)};
+std::optional<Nodes> unpack(std::string_view bytes) {
   try {
-    auto packed = codec::decode<Packed>(std::string_view(nodes.packed).substr(kPackedMark.size()));
-    if (packed.gaps.size() > kMaxGaps || !are_in_order(packed.gaps)) return std::nullopt;
-    Nodes plain = packed.full_size == 0 ? from_columns(packed.columns)
-                                        : from_columns(decompress(packed.columns, packed.full_size));
-    return Contents{std::move(plain), std::move(packed.gaps), packed.bytes_in_gaps};
+    const auto packed = codec::decode<Packed>(bytes);
+    return packed.full_size == 0 ? from_columns(packed.columns)
+                                 : from_columns(decompress(packed.columns, packed.full_size));
   } catch (const codec::Malformed&) {
     return std::nullopt;
   }
-}
-
-void cut_back(wire::Fill& fill, const Span& span) {
-  const bool was_packed = is_packed(fill.nodes);
-  std::optional<Contents> contents = unpack(std::move(fill.nodes));
-  LARCH_CHECK(contents.has_value());
-  contents->nodes = nodes_in(contents->nodes, {span});
-  fill.span = span;
-  fill.nodes = was_packed ? pack(*contents) : std::move(contents->nodes);
-  std::erase_if(fill.cuts, [&](const std::string& cut) { return cut <= span.begin || cut >= span.end; });
 }
 
 }  // namespace larch::fill

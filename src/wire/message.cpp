@@ -14,15 +14,6 @@ static_assert(std::endian::native == std::endian::little);
 
 uint64_t checksum_of(const Nodes& nodes) { return XXH3_64bits(nodes.packed.data(), nodes.packed.size()); }
 
-std::vector<Span> pieces_of(const Fill& fill) {
-  std::vector<Span> pieces{fill.span};
-  for (const std::string& cut : fill.cuts) {
-    pieces.back().end = cut;
-    pieces.push_back({cut, fill.span.end});
-  }
-  return pieces;
-}
-
 size_t weight_of(const Reads& reads) { return codec::size_of(reads) + reads.reads.size() * sizeof(Read); }
 
 std::string encode(const Message& message) { return codec::encode(message); }

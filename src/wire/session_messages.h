@@ -98,25 +98,27 @@ struct FillRequest {
   std::string position;  // The first key that the agent lacked; in reverse, the keys it lacked end here.
   bool reverse = false;
   uint32_t budget = 0;  // Bytes of nodes. The server reads on from `position`, then back with what is left.
-  // If not zero, checksum_of() the nodes that the agent once held for `bounds`, or else a fill::wish_for().
+  // If not zero, checksum_of() the nodes that the agent once held for `bounds`.
   uint64_t checksum = 0;
   bool in_pieces = false;    // A fill that runs out of budget comes in pieces anyway.
   uint32_t piece_bytes = 0;  // The least in each but the last.
-  LARCH_OPEN_FIELDS(bounds, position, reverse, budget, checksum, in_pieces, piece_bytes)
+  uint32_t file_depth = 0;   // Subscripts above the records, between which pieces are best cut.
+  LARCH_OPEN_FIELDS(bounds, position, reverse, budget, checksum, in_pieces, piece_bytes, file_depth)
 };
 // Every node in `span`. It stays true until a Recall names it, but for the agent's own Requests.
 struct Fill {
   RangeId id;  // Rising within an attachment.
   Span span;
-  bool unchanged = false;  // `span` is the request's bounds and its checksum matched, so `nodes` is left out.
-  Nodes nodes;             // After a wish they may be packed, and have gaps.
+  bool unchanged = false;  // `span` is the request's bounds and its checksum matched, so there are no nodes.
+  std::string packed;      // The nodes, by fill::pack().
   // Rising keys inside `span`. Each starts a range of its own, with the next id, so that a write recalls
   // little.
   std::vector<std::string> cuts;
-  LARCH_OPEN_FIELDS(id, span, unchanged, nodes, cuts)
+  // Parts of `span`, in order, that are being written. They aren't leased, and their nodes must be ignored.
+  std::vector<Span> left_out;
+  LARCH_OPEN_FIELDS(id, span, unchanged, packed, cuts, left_out)
 };
 uint64_t checksum_of(const Nodes& nodes);
-std::vector<Span> pieces_of(const Fill& fill);
 
 struct Reads {
   Route route;

@@ -22,7 +22,6 @@ class AgentProcess final : public Process {
   void on_start() override {
     options_.seed = random().next();
     if (random().one_in(2)) options_.piece_bytes = 20;
-    if (random().one_in(2)) options_.reach = {1, random().one_of<uint32_t>({0, 1}), 4};
     if (!random().one_in(4)) options_.table = cache::LeaseTable::in_memory();
     core_ = std::make_unique<agent::Core>(*this, options_);
   }

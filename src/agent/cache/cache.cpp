@@ -19,11 +19,9 @@ constexpr size_t kMaxPatchedBytes = 512 << 10;
 
 }  // namespace
 
-Cache::Cache(size_t max_bytes, uint32_t piece_bytes, const Reach::Options& reach, cache::LeaseTable table,
-             Counters& counters)
+Cache::Cache(size_t max_bytes, uint32_t piece_bytes, cache::LeaseTable table, Counters& counters)
     : counters_(counters),
       holdings_(max_bytes, std::move(table)),
-      policy_(reach),
       fetcher_(holdings_, policy_, counters, piece_bytes) {}
 
 Cache::Served Cache::serve(Instant now, const wire::Reads& reads, size_t largest_copy) {
@@ -50,8 +48,6 @@ std::optional<Result> Cache::answer(Instant now, SessionId session, const Read& 
   const auto find = [&](cache::Position position) -> const cache::Range* {
     const auto at = holdings_.ranges().find(position);
     if (at == holdings_.ranges().end() || !at->second.id) return nullptr;
-    if (std::exchange(at->second.unread_middle, false))
-      policy_.reach(at->second.place).on_read_between(at->second.cut, at->second.range->span(), position.key);
     if (used.empty() || used.back() != &at->second) used.push_back(&at->second);
     return at->second.range.get();
   };
@@ -59,7 +55,7 @@ std::optional<Result> Cache::answer(Instant now, SessionId session, const Read& 
   auto outcome = cache::look_up(find, read, being_written_.empty() ? nullptr : &touched);
 
   const Key& key = subject_of(read);
-  const auto place = FillPolicy::Place::of(key.bytes);
+  const auto place = policy_.place_of(key.bytes);
   const uint32_t streak = policy_.on_read(session, place, key);
   if (auto* miss = std::get_if<cache::Miss>(&outcome)) {
     missed_ = {std::move(*miss), place, streak};
@@ -77,9 +73,9 @@ void Cache::on_hit(Instant now, Holdings::Entry& entry, uint32_t streak, size_t 
                    std::vector<wire::Copy>& copies) {
   entry.used = true;
   entry.patches = 0;
-  entry.unread_refreshes = 0;
+  entry.unread_refills = 0;
+  entry.was_read = true;
   entry.viewed = entry.viewed || streak > 1;
-  entry.paid = entry.paid || entry.viewed || entry.hits > 0;
   const size_t bytes = entry.range->bytes();
   const bool wanted =
       ++entry.hits >= kHitsBeforeCopy + bytes / kCopyBytesPerHit || entry.viewed || entry.wide;
@@ -87,21 +83,15 @@ void Cache::on_hit(Instant now, Holdings::Entry& entry, uint32_t streak, size_t 
     policy_.on_copy(entry.place, bytes);
 }
 
-// A chart's other parts go too, since each would cost the client an exchange. False if nothing was added.
-bool Cache::copy(Instant now, const Holdings::Entry& entry, size_t largest_copy,
-                 std::vector<wire::Copy>& copies) {
-  const auto suits = [&](const Holdings::Entry& part) {
-    const auto is_of_part = [&](const wire::Copy& made) { return made.slot == part.slot; };
-    return !part.unread_middle && part.range->bytes() <= largest_copy &&
-           !is_being_written(part.range->span()) && std::ranges::none_of(copies, is_of_part);
-  };
-  if (!holdings_.can_copy() || !suits(entry)) return false;
-  for (const auto at : holdings_.parts_of(entry.id)) {
-    if (!suits(at->second)) continue;
-    ++counters_.copies;
-    counters_.copy_bytes += at->second.range->bytes();
-    copies.push_back(holdings_.copy(now, at->second));
+bool Cache::copy(Instant now, Holdings::Entry& entry, size_t largest_copy, std::vector<wire::Copy>& copies) {
+  const auto is_of_entry = [&](const wire::Copy& made) { return made.slot == entry.slot; };
+  if (!holdings_.can_copy() || entry.range->bytes() > largest_copy || is_being_written(entry.range->span()) ||
+      std::ranges::any_of(copies, is_of_entry)) {
+    return false;
   }
+  ++counters_.copies;
+  counters_.copy_bytes += entry.range->bytes();
+  copies.push_back(holdings_.copy(now, entry));
   return true;
 }
 
@@ -115,18 +105,11 @@ void Cache::before_forwarding(Instant now, wire::Reads& reads) {
   if (auto missed = std::exchange(missed_, {})) fetcher_.on_miss(now, std::move(*missed), reads);
 }
 
-Cache::Arrived Cache::on_answers(Instant now, wire::Answers& answers, size_t largest_copy) {
-  auto [entry, grant] = fetcher_.on_answers(answers);
-  Arrived arrived{.grant = std::move(grant)};
-  if (entry != nullptr) entry->paid = entry->viewed = copy(now, *entry, largest_copy, arrived.copies);
-  return arrived;
-}
-
 bool Cache::is_in_flight(const wire::Request& request) const {
   return writes_.contains(Exchange{request.route, request.session.id, request.number.value});
 }
 
-void Cache::on_request(Instant now, const wire::Request& request) {
+void Cache::on_request(const wire::Request& request) {
   const Exchange exchange{request.route, request.session.id, request.number.value};
   Write& write = writes_[exchange];
   write.spans = spans_written(request.command);
@@ -139,7 +122,7 @@ void Cache::on_request(Instant now, const wire::Request& request) {
       if (at->second.borrowed) return holdings_.release(at);
       holdings_.revoke_copies(at->second);
     });
-    policy_.on_write(now, request.session.id, FillPolicy::Place::of(span.begin));
+    policy_.on_write(request.session.id, policy_.place_of(span.begin));
   }
 }
 
@@ -167,7 +150,7 @@ void Cache::on_reply(const wire::Reply& reply) {
     } else {
       for (const Update& step : atomic->updates) patch(step);
     }
-    holdings_.evict_to_fit();
+    holdings_.evict_to_fit(policy_);
   }
   writes_.erase(found);
 }
@@ -176,9 +159,9 @@ void Cache::on_reply(const wire::Reply& reply) {
 void Cache::patch(const Update& update) {
   holdings_.ranges().for_overlapping(span_of(update), [&](Holdings::Iterator at) {
     Holdings::Entry& entry = at->second;
+    if (!entry.id) return;
     // Each patch copies the range, which is a waste for one that is written and no longer read.
-    const bool keep =
-        entry.id && ++entry.patches <= kMaxUnreadPatches && entry.range->bytes() <= kMaxPatchedBytes;
+    const bool keep = ++entry.patches <= kMaxUnreadPatches && entry.range->bytes() <= kMaxPatchedBytes;
     if (auto patched = keep ? entry.range->updated(update) : nullptr) {
       holdings_.replace(at, std::move(patched));
     } else {
@@ -190,14 +173,10 @@ void Cache::patch(const Update& update) {
 void Cache::on_recall(Instant now, const wire::Recall& recall) {
   if (recall.all) holdings_.make_all_stale();
   for (const wire::RangeId id : recall.ranges) {
-    const Holdings::Parts parts = holdings_.parts_of(id);
-    if (parts.empty()) continue;
+    const auto range = holdings_.find(id);
+    if (range == holdings_.ranges().end()) continue;
     ++counters_.recalls;
-    const Holdings::Entry& first = parts.front()->second;
-    const bool paid = std::ranges::any_of(parts, [](Holdings::Iterator at) { return at->second.paid; });
-    policy_.on_recall(now, first.place, paid || first.wide);
-    fetcher_.on_recall(now, first);
-    for (const auto at : parts) holdings_.forget(at);
+    fetcher_.on_recall(now, range);
   }
 }
 

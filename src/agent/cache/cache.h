@@ -19,25 +19,21 @@ class Cache {
     std::vector<Result> results;  // Of the first reads.
     std::vector<wire::Copy> copies;
   };
-  // For clients, along with some Answers.
-  struct Arrived {
-    std::vector<wire::Copy> copies;
-    std::optional<wire::Reply> grant;
-  };
 
-  Cache(size_t max_bytes, uint32_t piece_bytes, const Reach::Options& reach, cache::LeaseTable table,
-        Counters& counters);
+  Cache(size_t max_bytes, uint32_t piece_bytes, cache::LeaseTable table, Counters& counters);
 
   // With no results the reads must be forwarded. Only ranges up to `largest_copy` bytes are copied.
   Served serve(Instant now, const wire::Reads& reads, size_t largest_copy);
   // For reads that serve() could not answer, as they are forwarded. May add a FillRequest.
   void before_forwarding(Instant now, wire::Reads& reads);
-  // Takes the Fill out, if there is one.
-  Arrived on_answers(Instant now, wire::Answers& answers, size_t largest_copy);
+  // Takes the Fill out, if there is one. Returns the grant that was kept for it.
+  std::optional<wire::Reply> on_answers(Instant now, wire::Answers& answers) {
+    return fetcher_.on_answers(now, answers);
+  }
 
   bool is_in_flight(const wire::Request& request) const;
   // Before the request leaves this process.
-  void on_request(Instant now, const wire::Request& request);
+  void on_request(const wire::Request& request);
   // What to send along with it, if anything.
   std::optional<wire::Reads> fetch_for(const wire::Request& request);
   void on_reply(const wire::Reply& reply);
@@ -45,8 +41,9 @@ class Cache {
   bool keep_grant(wire::Reply& reply) { return fetcher_.keep_grant(reply); }
 
   void on_recall(Instant now, const wire::Recall& recall);
-  std::optional<wire::Reads> next_refresh(Instant now, const wire::Credentials& session) {
-    return fetcher_.next_refresh(now, session);
+  // What to send ahead of a read or a lock call that goes to the leader.
+  std::vector<wire::Reads> fill_holes(Instant now, const wire::Credentials& session) {
+    return fetcher_.fill_holes(now, session);
   }
   void on_detached();
   bool wants_lease() { return holdings_.ranges().size() > 0 || fetcher_.busy(); }
@@ -67,7 +64,7 @@ class Cache {
                                std::vector<wire::Copy>& copies);
   void on_hit(Instant now, Holdings::Entry& entry, uint32_t streak, size_t largest_copy,
               std::vector<wire::Copy>& copies);
-  bool copy(Instant now, const Holdings::Entry& entry, size_t largest_copy, std::vector<wire::Copy>& copies);
+  bool copy(Instant now, Holdings::Entry& entry, size_t largest_copy, std::vector<wire::Copy>& copies);
   bool is_being_written(const Span& span) const;
   void patch(const Update& update);
 

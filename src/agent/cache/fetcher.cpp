@@ -3,39 +3,39 @@
 #include <algorithm>
 
 #include "base/overloaded.h"
+#include "fill/packing.h"
+#include "fill/pieces.h"
 
 namespace larch::agent {
 namespace {
 
 constexpr size_t kMaxFetches = 256;
-constexpr size_t kMaxRefreshes = 64;
-// The leader grants nothing until the write that caused the recall has applied. Each try waits twice as long.
-constexpr Duration kRefreshDelay = 5ms;
-constexpr int kRefreshTries = 6;
-constexpr int kMostUnreadRefreshes = 4;
+constexpr size_t kMaxHoles = 128;
+// A hole then waits for a miss: nobody reads it, or its next lease too would only hold up a writer.
+constexpr int kMostUnreadRefills = 16;
+constexpr Duration kShortestUsefulLease = 20ms;
 constexpr size_t kMostRevalidatedBytes = 128 << 10;
 constexpr size_t kRoomToGrow = 4 << 10;
 
-// The subtree of the key's global, with `depth` 0, or of its first subscript, with 1.
 Span subtree_at(const Key& key, size_t depth) {
   return Span::subtree({std::string(ancestor_or_self(key.bytes, depth))});
 }
 
+Span record_of(const Key& key, FillPolicy::Place place) {
+  return place.record == place.file ? Span::node(key) : subtree_at(key, place.depth + 1);
+}
+
 // By the first few reads of a batch, the first of which is at `place`.
-uint32_t subtrees_named(const std::vector<Read>& reads, FillPolicy::Place place) {
+uint32_t records_named(const FillPolicy& policy, const std::vector<Read>& reads, FillPolicy::Place place) {
   uint32_t count = 1;
   for (size_t i = 1; i < std::min<size_t>(reads.size(), 8); ++i) {
-    const auto next = FillPolicy::Place::of(subject_of(reads[i]).bytes);
-    if (next.global == place.global && std::exchange(place.subtree, next.subtree) != next.subtree) ++count;
+    const auto next = policy.place_of(subject_of(reads[i]).bytes);
+    if (next.file == place.file && std::exchange(place.record, next.record) != next.record) ++count;
   }
   return count;
 }
 
-FillPolicy::Plan plan_to_fetch_again(bool wide, size_t bytes) {
-  return {.wide = wide, .free = true, .budget = static_cast<uint32_t>(2 * bytes + kRoomToGrow)};
-}
-
-// Apart from the tags of refreshes, which count up from one.
+// Apart from the tags of refills, which count up from one.
 uint64_t tag_for_lock(RequestNumber lock) { return ~lock.value; }
 
 // Only a carrier for a fill: its answer goes to no client.
@@ -45,8 +45,7 @@ wire::Reads own_reads(const wire::Credentials& session, uint64_t tag, const Key&
 
 std::shared_ptr<const cache::Range> part_of(const std::shared_ptr<const cache::Range>& whole,
                                             const Span& part) {
-  if (part == whole->span()) return whole;
-  return cache::Range::make(part, part.empty() ? Nodes() : whole->nodes_in(part));
+  return part == whole->span() ? whole : cache::Range::make(part, whole->nodes_in(part));
 }
 
 }  // namespace
@@ -59,20 +58,9 @@ const Key& subject_of(const Read& read) {
 
 void Fetcher::on_miss(Instant now, Missed missed, wire::Reads& reads) {
   Fetch fetch{.miss = std::move(missed.miss), .place = missed.place};
-  learn_from_gap(fetch.miss.position());
   if (can_fetch(fetch.miss.position()) && choose_bounds(now, reads, missed.streak, fetch)) {
     fetches_.push_back(ask(std::move(fetch), reads));
   }
-}
-
-void Fetcher::learn_from_gap(cache::Position position) {
-  const auto after = holdings_.ranges().after(position);
-  if (after == holdings_.ranges().begin() || after == holdings_.ranges().end()) return;
-  const Holdings::Entry& before = std::prev(after)->second;
-  if (!before.id || before.id != after->second.id) return;
-  ++counters_.gap_misses;
-  policy_.reach(before.place)
-      .on_read_between(before.cut, {before.range->span().end, after->first}, position.key);
 }
 
 bool Fetcher::can_fetch(cache::Position position) const {
@@ -82,28 +70,22 @@ bool Fetcher::can_fetch(cache::Position position) const {
 
 bool Fetcher::choose_bounds(Instant now, const wire::Reads& reads, uint32_t streak, Fetch& fetch) {
   const cache::Position position = fetch.miss.position();
-  if (const auto stale = holdings_.ranges().find(position); stale != holdings_.ranges().end()) {
-    take_stale(stale, fetch);
-    return true;
-  }
-  for (const Refresh& refresh : refreshes_) {
-    if (!position.within(refresh.span)) continue;
-    fetch.bounds = refresh.span;
-    fetch.plan = refresh.plan;
-    return true;
-  }
-
   const Key& key = subject_of(reads.reads.front());
   if (key.empty()) return false;
-  fetch.subtree = subtree_at(key, 1);
-  const auto plan = policy_.plan(now,
-                                 {reads.session.id, fetch.place, streak, position.within(fetch.subtree),
-                                  subtrees_named(reads.reads, fetch.place)},
-                                 holdings_.has_room());
-  if (!plan) return false;
-  follow(*plan, fetch);
-  fetch.bounds = plan->wide ? subtree_at(key, 0) : fetch.subtree;
-  if (!position.within(fetch.bounds)) return false;  // It steps from one global to another.
+  const Span record = record_of(key, fetch.place);
+  const FillPolicy::Miss miss{reads.session.id, fetch.place, streak, position.within(record),
+                              records_named(policy_, reads.reads, fetch.place)};
+  if (!policy_.is_worth_a_fill(miss)) return false;
+  if (const auto stale = holdings_.ranges().find(position); stale != holdings_.ranges().end()) {
+    bound_by_stale(stale, fetch);
+    return true;
+  }
+  follow(policy_.plan(now, miss), fetch);
+  fetch.bounds = fetch.plan.wide ? subtree_at(key, fetch.place.depth) : record;
+  if (!position.within(fetch.bounds)) {  // It steps out of the file.
+    fetch.bounds = subtree_at(key, 0);
+    if (!position.within(fetch.bounds)) return false;
+  }
   narrow(fetch);
   return true;
 }
@@ -124,18 +106,18 @@ std::optional<wire::Reads> Fetcher::fetch_for_lock(const wire::Request& request,
   const auto held = holdings_.ranges().find(position);
   const bool known = held != holdings_.ranges().end() && !held->second.borrowed;
   if ((known && held->second.id) || !can_fetch(position)) return std::nullopt;
-  const auto place = FillPolicy::Place::of(name.bytes);
+  const auto place = policy_.place_of(name.bytes);
   const auto plan = policy_.plan_for_lock(request.session.id, place, name);
-  if (!plan || (!plan->borrowed && ancestor_of(name.bytes, 1).empty())) return std::nullopt;
+  if (!plan) return std::nullopt;
 
   Fetch fetch{.miss = {name.bytes}, .place = place};
   if (plan->borrowed) {
     fetch.bounds = Span::subtree(name);
     follow(*plan, fetch);
-  } else if (known) {
-    take_stale(held, fetch);
+  } else if (known && !held->second.wide) {
+    bound_by_stale(held, fetch);
   } else {
-    fetch.bounds = fetch.subtree = subtree_at(name, 1);
+    fetch.bounds = record_of(name, place);
     follow(*plan, fetch);
     narrow(fetch);
   }
@@ -159,13 +141,16 @@ bool Fetcher::keep_grant(wire::Reply& reply) {
   return true;
 }
 
-// Takes a stale range, with the pieces that adjoin it, so that one round trip revalidates them all.
-void Fetcher::take_stale(Holdings::Iterator stale, Fetch& fetch) {
+// With the stale pieces that adjoin it, so that one round trip does for all, and with the fragments that
+// earlier holes have left beside it.
+void Fetcher::bound_by_stale(Holdings::Iterator stale, Fetch& fetch) {
   size_t bytes = stale->second.range->bytes();
   const auto joins = [&](Holdings::Iterator before, Holdings::Iterator added) {
+    const Holdings::Entry& piece = added->second;
     const bool adjoin = before->second.range->span().end == std::next(before)->first;
-    if (!adjoin || added->second.id || !added->second.wide || bytes > kMostRevalidatedBytes) return false;
-    bytes += added->second.range->bytes();
+    const bool is_sound = piece.id && piece.range->nodes().packed.size() >= piece_bytes_;
+    if (!adjoin || is_sound || !piece.wide || bytes > kMostRevalidatedBytes) return false;
+    bytes += piece.range->bytes();
     return true;
   };
   const bool wide = stale->second.wide;
@@ -175,16 +160,13 @@ void Fetcher::take_stale(Holdings::Iterator stale, Fetch& fetch) {
   while (wide && first != holdings_.ranges().begin() && joins(std::prev(first), std::prev(first))) --first;
 
   fetch.bounds = {first->first, std::prev(last)->second.range->span().end};
-  fetch.plan = plan_to_fetch_again(wide, bytes);
+  fetch.plan = {.wide = wide, .budget = static_cast<uint32_t>(2 * bytes + kRoomToGrow)};
   fetch.stale.emplace();
-  while (first != last) {
-    fetch.stale->packed += first->second.range->nodes().packed;
-    holdings_.forget(first++);
-  }
+  for (; first != last; ++first) fetch.stale->packed += first->second.range->nodes().packed;
 }
 
 // Keeps the bounds clear of what is held or on its way. Small neighbours are fetched again instead, so that a
-// subtree doesn't fall into ever more pieces, each of which costs a round trip.
+// record doesn't fall into ever more pieces, each of which costs a round trip.
 void Fetcher::narrow(Fetch& fetch) {
   Span& bounds = fetch.bounds;
   const auto avoid = [&](const Span& other) {
@@ -199,6 +181,7 @@ void Fetcher::narrow(Fetch& fetch) {
 
   const auto pass_small_neighbours = [&](auto at, auto end) {
     for (size_t passed = 0; at != end && at->second.range->span().overlaps(bounds); ++at) {
+      if (!at->second.id) continue;
       passed += at->second.range->bytes();
       if (passed > fetch.plan.budget / 4 || at->second.wide) avoid(at->second.range->span());
     }
@@ -214,9 +197,10 @@ Fetcher::Fetch Fetcher::ask(Fetch fetch, wire::Reads& reads) const {
                 fetch.miss.key,
                 fetch.miss.reverse,
                 fetch.plan.budget,
-                fetch.stale ? wire::checksum_of(*fetch.stale) : fill::wish_for(fetch.plan.cut.wish()),
+                fetch.stale ? wire::checksum_of(*fetch.stale) : 0,
                 fetch.plan.wide,
-                piece_bytes_};
+                piece_bytes_,
+                static_cast<uint32_t>(fetch.place.depth)};
   return fetch;
 }
 
@@ -230,109 +214,94 @@ std::optional<Fetcher::Fetch> Fetcher::take(const Exchange& exchange) {
   return fetch;
 }
 
-Fetcher::Arrived Fetcher::on_answers(wire::Answers& answers) {
-  std::optional<wire::Fill> fill = std::exchange(answers.fill, {});
-  std::optional<Fetch> found = take({answers.route, answers.session, answers.tag});
-  if (!found) {
+std::optional<wire::Reply> Fetcher::on_answers(Instant now, wire::Answers& answers) {
+  const std::optional<wire::Fill> fill = std::exchange(answers.fill, {});
+  std::optional<Fetch> fetch = take({answers.route, answers.session, answers.tag});
+  if (!fetch) {
     if (fill) release(*fill);
     return {};
   }
-  Fetch& fetch = *found;
-  if (answers.status == Status::ok && (!fill || !fetch.miss.position().within(fill->span))) {
+  if (fill) {
+    install(now, *fetch, *fill);
+  } else if (answers.status == Status::ok) {
     ++counters_.fills_declined;
-    policy_.on_useless_fill(fetch.place);
+    if (!fetch->stale) policy_.on_loss(fetch->place, 0);
   }
-  if (!fill) return {.grant = std::move(fetch.grant)};
-
-  std::erase_if(refreshes_, [&](const Refresh& refresh) { return refresh.span == fill->span; });
-  install(fetch, *fill);
-  const auto held = holdings_.ranges().find(fetch.miss.position());
-  const bool to_copy = fetch.plan.copy_at_once && held != holdings_.ranges().end() && held->second.id;
-  return {to_copy ? &held->second : nullptr, std::move(fetch.grant)};
+  return std::move(fetch->grant);
 }
 
-void Fetcher::install(Fetch& fetch, wire::Fill& fill) {
+void Fetcher::install(Instant now, Fetch& fetch, const wire::Fill& fill) {
   const bool revalidated = fill.unchanged && fetch.stale && fetch.bounds == fill.span;
   ++(revalidated ? counters_.revalidations : counters_.fills);
-  counters_.fill_bytes += fill.nodes.packed.size();
-  std::optional<fill::Contents> contents = fill::unpack(std::move(revalidated ? *fetch.stale : fill.nodes));
-  const auto whole = contents ? cache::Range::make(fill.span, std::move(contents->nodes)) : nullptr;
-  if (!whole || fill.unchanged != revalidated) {
-    release(fill);
-    return;
-  }
-  if (!fetch.subtree.empty()) {
-    policy_.on_fill(fetch.place, fetch.plan, whole->nodes().packed.size(),
-                    whole->bytes_in(fetch.subtree) + contents->bytes_in_gaps);
-  }
-  Holding holding{.id = fill.id,
-                  .place = fetch.place,
-                  .wide = fetch.plan.wide || (!fill.cuts.empty() && !fetch.plan.borrowed),
+  counters_.fill_bytes += fill.packed.size();
+  std::optional<Nodes> nodes = revalidated ? std::move(fetch.stale) : fill::unpack(fill.packed);
+  const auto whole = nodes ? cache::Range::make(fill.span, std::move(*nodes)) : nullptr;
+  if (!whole || fill.unchanged != revalidated) return release(fill);
+
+  const bool overflowed =
+      fill.span != fetch.bounds && !fetch.plan.wide && !fetch.plan.borrowed && !fetch.stale;
+  if (overflowed) policy_.on_overflow(fetch.place, fill.span);
+  Holding holding{.place = overflowed ? policy_.place_of(fetch.miss.key) : fetch.place,
+                  .wide = fetch.plan.wide || overflowed,
                   .borrowed = fetch.plan.borrowed,
-                  .cut = fetch.plan.cut,
-                  .unread_refreshes = fetch.unread_refreshes};
-  if (!fill.cuts.empty()) holding.cut = {};
-  if (!contents->gaps.empty()) ++counters_.fills_with_gaps;
-  for (const Span& piece : wire::pieces_of(fill)) {
-    hold(part_of(whole, piece), contents->gaps, fetch.miss.key, holding);
+                  .refilled = fetch.stale.has_value(),
+                  .unread_refills = fetch.unread_refills,
+                  .since = now};
+  for (const Span& hole : fill.left_out) {
+    ++counters_.keys_left_out;
+    if (!holding.wide) continue;
+    holdings_.add(part_of(whole, hole), holding);
+    note_hole(hole.begin);
+  }
+  holding.id = fill.id;
+  for (const Span& piece : fill::pieces_of(fill)) {
+    holdings_.add(part_of(whole, piece), holding);
     ++holding.id;
   }
-  holdings_.evict_to_fit();
-}
-
-// Holds what one id leases: whole, or in parts around its gaps. A trial makes gaps, but keeps their nodes.
-void Fetcher::hold(const std::shared_ptr<const cache::Range>& range, std::vector<Span> gaps,
-                   std::string_view wanted, Holding holding) {
-  const bool tries = holding.cut.on_trial && gaps.empty();
-  if (tries) gaps = fill::gaps_in(range->nodes(), holding.cut.ends, wanted);
-  if (gaps.empty()) holding.cut = {};
-  const std::vector<Span> parts = fill::parts_of(range->span(), gaps);
-  if (parts.empty()) return holdings_.release(holding.id);
-  for (const Span& part : parts) holdings_.add(part_of(range, part), holding);
-  if (!tries || gaps.empty()) return;
-
-  policy_.reach(holding.place).on_trial_fill();
-  holding.unread_middle = true;
-  for (const Span& middle : gaps) holdings_.add(part_of(range, middle), holding);
+  holdings_.evict_to_fit(policy_);
 }
 
 void Fetcher::release(const wire::Fill& fill) {
-  for (size_t piece = 0; piece <= fill.cuts.size(); ++piece) holdings_.release(fill.id + piece);
+  const size_t pieces = fill::pieces_of(fill).size();
+  for (size_t piece = 0; piece < pieces; ++piece) holdings_.release(fill.id + piece);
 }
 
-void Fetcher::on_recall(Instant now, const Holdings::Entry& entry) {
-  if (!entry.wide || entry.unread_refreshes == kMostUnreadRefreshes || refreshes_.size() == kMaxRefreshes ||
-      !policy_.is_calm(now, entry.place)) {
-    return;
-  }
-  refreshes_.push_back({entry.range->span(), entry.place, plan_to_fetch_again(true, entry.range->bytes()),
-                        entry.unread_refreshes + 1, now + kRefreshDelay});
+void Fetcher::on_recall(Instant now, Holdings::Iterator range) {
+  const Holdings::Entry& entry = range->second;
+  const bool is_churning = now < entry.since + kShortestUsefulLease;
+  if (!entry.wide || !entry.refilled || is_churning) policy_.on_loss(entry.place, entry.range->bytes());
+  if (!entry.wide) return holdings_.forget(range);
+  holdings_.make_stale(range);
+  if (!is_churning) note_hole(range->first);
 }
 
-std::optional<wire::Reads> Fetcher::next_refresh(Instant now, const wire::Credentials& session) {
-  std::erase_if(refreshes_,
-                [&](const Refresh& each) { return each.due <= now && each.tries == kRefreshTries; });
-  for (Refresh& refresh : refreshes_) {
-    if (refresh.due > now) continue;
-    refresh.due = now + kRefreshDelay * (1 << ++refresh.tries);
-    const std::string& begin = refresh.span.begin;
-    if (!can_fetch({begin})) continue;
-    wire::Reads reads = own_reads(session, ++last_tag_, Key{begin});
-    fetches_.push_back(ask({.bounds = refresh.span,
-                            .miss = {begin},
-                            .place = refresh.place,
-                            .plan = refresh.plan,
-                            .unread_refreshes = refresh.unread_refreshes},
-                           reads));
-    return reads;
+void Fetcher::note_hole(const std::string& begin) {
+  if (holes_.size() < kMaxHoles) holes_.push_back(begin);
+}
+
+std::vector<wire::Reads> Fetcher::fill_holes(Instant now, const wire::Credentials& session) {
+  std::vector<wire::Reads> refills;
+  for (const std::string& begin : std::exchange(holes_, {})) {
+    const auto hole = holdings_.ranges().find({begin});
+    if (hole == holdings_.ranges().end() || hole->second.id ||
+        hole->second.unread_refills >= kMostUnreadRefills || !can_fetch({begin}) ||
+        !policy_.may_fetch_ahead(now, hole->second.place)) {
+      continue;
+    }
+    Fetch fetch{
+        .miss = {begin}, .place = hole->second.place, .unread_refills = hole->second.unread_refills + 1};
+    bound_by_stale(hole, fetch);
+    fetches_.push_back(
+        ask(std::move(fetch), refills.emplace_back(own_reads(session, ++last_tag_, Key{begin}))));
+    ++counters_.refills;
   }
-  return std::nullopt;
+  return refills;
 }
 
 void Fetcher::clear() {
   fetches_.clear();
   for_locks_.clear();
-  refreshes_.clear();
+  holes_.clear();
 }
 
 }  // namespace larch::agent

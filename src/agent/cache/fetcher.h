@@ -9,7 +9,6 @@
 #include "agent/cache/holdings.h"
 #include "agent/counters.h"
 #include "cache/lookup.h"
-#include "fill/packing.h"
 
 namespace larch::agent {
 
@@ -24,28 +23,25 @@ class Fetcher {
     FillPolicy::Place place;
     uint32_t streak = 0;
   };
-  struct Arrived {
-    Holdings::Entry* to_copy = nullptr;  // To the client, at once.
-    std::optional<wire::Reply> grant;    // That was kept for this range.
-  };
 
   Fetcher(Holdings& holdings, FillPolicy& policy, Counters& counters, uint32_t piece_bytes)
       : holdings_(holdings), policy_(policy), counters_(counters), piece_bytes_(piece_bytes) {}
 
   // Adds a FillRequest to reads whose first missed, if that is worth one.
   void on_miss(Instant now, Missed missed, wire::Reads& reads);
-  // Takes the Fill out.
-  Arrived on_answers(wire::Answers& answers);
+  // Takes the Fill out. Returns the grant that was kept for it, if any.
+  std::optional<wire::Reply> on_answers(Instant now, wire::Answers& answers);
 
   // A program locks a chart in order to read it, and the range can travel while the lock commits.
   std::optional<wire::Reads> fetch_for_lock(const wire::Request& request, const Key& name);
   // Takes the reply if it is a grant whose range is just behind it. A read in between would go to the leader.
   bool keep_grant(wire::Reply& reply);
 
-  // Nearly every action reads a dictionary, so a recalled part of one is fetched again before it is missed.
-  void on_recall(Instant now, const Holdings::Entry& entry);
-  // Such a fetch, if one is due. The leader answers only sessions, so it borrows a client's.
-  std::optional<wire::Reads> next_refresh(Instant now, const wire::Credentials& session);
+  // Nearly every action reads a dictionary, so a recalled piece of one stays as a hole.
+  void on_recall(Instant now, Holdings::Iterator range);
+  // Fetches for all the holes, to go with a call that must wait for the leader anyway. The leader answers
+  // only sessions, so they borrow the caller's.
+  std::vector<wire::Reads> fill_holes(Instant now, const wire::Credentials& session);
 
   bool busy() const { return !fetches_.empty() || !for_locks_.empty(); }
   bool awaits_borrowed_range() const;
@@ -55,34 +51,23 @@ class Fetcher {
   struct Fetch {
     Exchange exchange;
     Span bounds;
-    Span subtree;  // Of the read's first subscript.
     cache::Miss miss;
     FillPolicy::Place place;
     FillPolicy::Plan plan;
     std::optional<Nodes> stale;  // What was once held for the bounds.
-    int unread_refreshes = 0;
+    int unread_refills = 0;
     std::optional<wire::Reply> grant;
   };
-  struct Refresh {
-    Span span;
-    FillPolicy::Place place;
-    FillPolicy::Plan plan;
-    int unread_refreshes = 0;
-    Instant due;
-    int tries = 0;
-  };
 
-  void learn_from_gap(cache::Position position);
   bool can_fetch(cache::Position position) const;
   bool choose_bounds(Instant now, const wire::Reads& reads, uint32_t streak, Fetch& fetch);
-  void take_stale(Holdings::Iterator stale, Fetch& fetch);
+  void bound_by_stale(Holdings::Iterator stale, Fetch& fetch);
   void follow(const FillPolicy::Plan& plan, Fetch& fetch) const;
   void narrow(Fetch& fetch);
   Fetch ask(Fetch fetch, wire::Reads& reads) const;
   std::optional<Fetch> take(const Exchange& exchange);
-  void install(Fetch& fetch, wire::Fill& fill);
-  void hold(const std::shared_ptr<const cache::Range>& range, std::vector<Span> gaps, std::string_view wanted,
-            Holding holding);
+  void install(Instant now, Fetch& fetch, const wire::Fill& fill);
+  void note_hole(const std::string& begin);
   void release(const wire::Fill& fill);
 
   Holdings& holdings_;
@@ -92,7 +77,7 @@ class Fetcher {
   std::vector<Fetch> fetches_;
   // These may last as long as a lock is waited for, so they stand in the way of no other.
   absl::flat_hash_map<Exchange, Fetch> for_locks_;
-  std::vector<Refresh> refreshes_;
+  std::vector<std::string> holes_;  // Where those begin that are to be filled before they are missed.
   uint64_t last_tag_ = 0;
 };
 

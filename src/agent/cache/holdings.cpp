@@ -4,14 +4,15 @@
 
 namespace larch::agent {
 
-Holdings::Parts Holdings::parts_of(wire::RangeId id) const {
+Holdings::Iterator Holdings::find(wire::RangeId id) {
   const auto found = by_id_.find(id);
-  return found == by_id_.end() ? Parts() : found->second;
+  return found == by_id_.end() ? ranges_.end() : found->second;
 }
 
 void Holdings::add(std::shared_ptr<const cache::Range> range, const Holding& holding) {
   ranges_.for_overlapping(range->span(), [&](Iterator at) { release(at); });
-  by_id_[holding.id].push_back(ranges_.insert(std::move(range), holding));
+  const auto at = ranges_.insert(std::move(range), holding);
+  if (holding.id) by_id_[holding.id] = at;
 }
 
 void Holdings::replace(Iterator at, std::shared_ptr<const cache::Range> range) {
@@ -21,7 +22,7 @@ void Holdings::replace(Iterator at, std::shared_ptr<const cache::Range> range) {
   ranges_.replace(at, std::move(range));
 }
 
-void Holdings::evict_to_fit() {
+void Holdings::evict_to_fit(FillPolicy& policy) {
   while (ranges_.bytes() > max_bytes_ || ranges_.size() > kMaxRanges) {
     const auto coldest = ranges_.coldest();
     // Clients' hits on their copies aren't seen here. Those who still want it will now have to ask.
@@ -29,36 +30,30 @@ void Holdings::evict_to_fit() {
       revoke_copies(coldest->second);
       coldest->second.used = true;
     } else {
+      if (!coldest->second.was_read) policy.on_loss(coldest->second.place, coldest->second.range->bytes());
       release(coldest);
     }
   }
 }
 
 void Holdings::forget(Iterator at) {
-  revoke_copies(at->second);
-  if (const auto held = by_id_.find(at->second.id); held != by_id_.end()) {
-    held->second.erase(std::ranges::find(held->second, at));
-    if (held->second.empty()) by_id_.erase(held);
-  }
+  make_stale(at);
   ranges_.erase(at);
 }
 
 void Holdings::release(Iterator at) {
-  const wire::RangeId id = at->second.id;
+  if (at->second.id) release(at->second.id);
   forget(at);
-  if (id && !by_id_.contains(id)) release(id);
+}
+
+void Holdings::make_stale(Iterator at) {
+  revoke_copies(at->second);
+  by_id_.erase(std::exchange(at->second.id, {}));
 }
 
 void Holdings::make_all_stale() {
   set_lease_end({});
-  by_id_.clear();
-  for (auto next = ranges_.begin(); next != ranges_.end();) {
-    const auto at = next++;
-    revoke_copies(at->second);
-    at->second.id = {};
-    // Each part would take a round trip to revalidate, and one fetches them all.
-    if (at->second.cut.ends) forget(at);
-  }
+  for (auto at = ranges_.begin(); at != ranges_.end(); ++at) make_stale(at);
   released_.clear();
 }
 

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
-#include <absl/container/inlined_vector.h>
 
 #include <optional>
 #include <vector>
@@ -14,17 +13,18 @@
 namespace larch::agent {
 
 struct Holding {
-  wire::RangeId id;  // None if it is stale: held under an earlier attachment, and kept to be revalidated.
+  // None if it is stale: a hole, or held under an earlier attachment. It then only says what to fetch again.
+  wire::RangeId id;
   FillPolicy::Place place;
-  bool wide = false;      // A piece of something larger than a chart.
+  bool wide = false;      // A piece of something larger than a record.
   bool borrowed = false;  // For one turn under a lock, whose next holder would have to recall it.
-  Reach::Cut cut;         // If it is one of several parts of a chart, which share their id.
-  bool unread_middle = false;
-  int unread_refreshes = 0;
+  bool refilled = false;  // It has taken the place of a stale range.
+  int unread_refills = 0;
+  Instant since;
   uint32_t hits = 0;     // Since it last changed or was copied.
   uint32_t patches = 0;  // Since the last hit.
-  bool paid = false;     // It has had enough hits to be worth its fill.
-  bool viewed = false;   // A session has read on and on in it, as it is now, so the next one will too.
+  bool was_read = false;
+  bool viewed = false;  // A session has read on and on in it, as it is now, so the next one will too.
   std::optional<uint32_t> slot;  // In the lease table, while clients may hold copies.
 };
 
@@ -34,24 +34,22 @@ class Holdings {
   using Map = cache::RangeMap<Holding>;
   using Iterator = Map::Iterator;
   using Entry = Map::Entry;
-  using Parts = absl::InlinedVector<Iterator, 2>;
 
   Holdings(size_t max_bytes, cache::LeaseTable table) : max_bytes_(max_bytes), table_(std::move(table)) {}
 
   Map& ranges() { return ranges_; }
-  bool has_room() const {
-    return ranges_.bytes() < max_bytes_ / 4 * 3 && ranges_.size() < kMaxRanges / 4 * 3;
-  }
   size_t largest_range() const { return max_bytes_ / 4; }
-  Parts parts_of(wire::RangeId id) const;
+  Iterator find(wire::RangeId id);  // Or the end of the ranges.
 
-  // It takes the place of any that it overlaps. Evict only once all parts with its id are there.
+  // It takes the place of any that it overlaps.
   void add(std::shared_ptr<const cache::Range> range, const Holding& holding);
   void replace(Iterator at, std::shared_ptr<const cache::Range> range);
-  void evict_to_fit();
+  // Shows the policy those that nobody has read.
+  void evict_to_fit(FillPolicy& policy);
   void forget(Iterator at);   // The server knows.
-  void release(Iterator at);  // The server is told when the last part with its id goes.
+  void release(Iterator at);  // The server is told.
   void release(wire::RangeId id) { released_.push_back(id); }
+  void make_stale(Iterator at);  // The server knows.
   void make_all_stale();
   std::vector<wire::RangeId> take_released() { return std::exchange(released_, {}); }
 
@@ -68,7 +66,7 @@ class Holdings {
 
   const size_t max_bytes_;
   Map ranges_;
-  absl::flat_hash_map<wire::RangeId, Parts> by_id_;
+  absl::flat_hash_map<wire::RangeId, Iterator> by_id_;
   std::vector<wire::RangeId> released_;
   Instant lease_end_;
 

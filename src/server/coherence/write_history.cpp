@@ -27,20 +27,15 @@ bool WriteHistory::has_unapplied_write(const Span& span) const {
   return found;
 }
 
-Span WriteHistory::untouched(Span span, const std::string& position, InputNumber since) const {
-  const Span whole = span;
-  const auto avoid = [&](const Span& write) {
-    if (!write.overlaps(span)) return;
-    if (write.end <= position) {
-      span.begin = write.end;
-    } else {
-      span.end = std::max(write.begin, span.begin);
-    }
+std::vector<Span> WriteHistory::writes_over(const Span& span, InputNumber since) const {
+  std::vector<Span> writes;
+  const auto note = [&](const Span& write) {
+    if (write.overlaps(span)) writes.push_back(write);
   };
-  written_.for_each_after(since, whole, avoid);
-  for (const Span& merge : merging_) avoid(merge);
-  expected_.for_overlapping(whole, [&](const Span& write, SessionId /*session*/) { avoid(write); });
-  return span;
+  written_.for_each_after(since, span, note);
+  for (const Span& merge : merging_) note(merge);
+  expected_.for_overlapping(span, [&](const Span& write, SessionId /*session*/) { note(write); });
+  return writes;
 }
 
 }  // namespace larch::server

@@ -28,9 +28,8 @@ class WriteHistory {
   void unpin(InputNumber input);
   void forget_unpinned();
 
-  // The widest part of `span` around `position` that no write has touched since that pinned input, or is
-  // about to.
-  Span untouched(Span span, const std::string& position, InputNumber since) const;
+  // The writes that have touched the span since that pinned input, or are about to.
+  std::vector<Span> writes_over(const Span& span, InputNumber since) const;
   bool has_unapplied_write(const Span& span) const;
 
  private:

@@ -21,9 +21,7 @@ bool DraftValidator::is_current(const wire::Draft& draft) const {
                                           [&](const Mark& mark) { return mark.index <= draft.applied; });
   if (later == marks_.begin()) return false;
   const InputNumber in_both = std::prev(planted(Bug::trust_follower) ? marks_.end() : later)->last_applied;
-  const auto untouched = [&](const Span& span) {
-    return history_.untouched(span, span.begin, in_both) == span;
-  };
+  const auto untouched = [&](const Span& span) { return history_.writes_over(span, in_both).empty(); };
   return (!draft.fill || untouched(draft.fill->span)) &&
          std::all_of(draft.seen.begin(), draft.seen.end(), untouched);
 }

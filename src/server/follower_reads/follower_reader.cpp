@@ -15,9 +15,9 @@ bool reads_view(const Read& read) {
 
 std::optional<wire::Fill> without_nodes(std::optional<wire::Fill>& fill) {
   if (!fill) return std::nullopt;
-  Nodes nodes = std::exchange(fill->nodes, {});
+  std::string packed = std::exchange(fill->packed, {});
   wire::Fill outline = *fill;
-  fill->nodes = std::move(nodes);
+  fill->packed = std::move(packed);
   return outline;
 }
 
@@ -60,7 +60,7 @@ std::optional<wire::Answers> FollowerReader::on_verdict(const wire::Verdict& ver
   wire::Answers& answers = kept.mapped().answers;
   if (answers.fill && verdict.range) {
     answers.fill->id = verdict.range;
-    counters_.fill_bytes += answers.fill->nodes.packed.size();
+    counters_.fill_bytes += answers.fill->packed.size();
   } else {
     answers.fill.reset();
   }

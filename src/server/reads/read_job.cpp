@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "fill/packing.h"
+#include "fill/pieces.h"
 #include "server/reads/read_set.h"
 
 namespace larch::server {
@@ -20,12 +21,17 @@ bool well_formed(const wire::FillRequest& request) {
 // Grows a span from one position, a node at a time, while the budget lasts.
 class FillReader {
  public:
+  struct Contents {
+    Span span;
+    Nodes nodes;
+  };
+
   FillReader(Reader& tree, const wire::FillRequest& request)
       : request_(request),
         cursor_(tree.cursor(request.bounds)),
         budget_(std::min<size_t>(request.budget, kMaxFillBytes)) {}
 
-  wire::Fill read() {
+  Contents read() {
     fill_.span = request_.bounds;
     if (request_.reverse) read_backward();
     read_forward();
@@ -73,54 +79,22 @@ class FillReader {
   const wire::FillRequest& request_;
   std::unique_ptr<Cursor> cursor_;
   size_t budget_;
-  wire::Fill fill_;
+  Contents fill_;
   Nodes earlier_;  // In falling order.
   std::vector<size_t> earlier_starts_;
 };
-
-// Cuts fall between first subscripts where they can, since those subtrees tend to be read whole.
-std::vector<std::string> cuts_in(const Nodes& nodes, size_t piece_bytes) {
-  constexpr size_t kMostPieces = 256;
-  piece_bytes = std::max(piece_bytes, nodes.packed.size() / kMostPieces + 1);
-  std::vector<std::string> cuts;
-  std::string_view last_subtree;
-  size_t bytes = 0;
-  for (const NodeView& node : nodes) {
-    const std::string_view subtree = ancestor_of(node.key, 1);
-    const bool starts_subtree = std::exchange(last_subtree, subtree) != subtree;
-    if (bytes >= (starts_subtree ? piece_bytes : 3 * piece_bytes)) {
-      cuts.emplace_back(starts_subtree ? subtree : node.key);
-      bytes = 0;
-    }
-    bytes += node.key.size() + node.value.size();
-  }
-  return cuts;
-}
-
-void pack(wire::Fill& fill, fill::Ends ends, std::string_view position) {
-  fill::Contents contents{std::move(fill.nodes)};
-  if (fill.cuts.empty()) contents.gaps = fill::gaps_in(contents.nodes, ends, position);
-  if (!contents.gaps.empty()) {
-    Nodes kept = fill::nodes_in(contents.nodes, fill::parts_of(fill.span, contents.gaps));
-    contents.bytes_in_gaps = contents.nodes.packed.size() - kept.packed.size();
-    contents.nodes = std::move(kept);
-  }
-  fill.nodes = fill::pack(contents);
-}
 
 }  // namespace
 
 wire::Fill read_fill(Reader& tree, const wire::FillRequest& request) {
   if (!well_formed(request) || request.bounds.empty()) return {};
-  wire::Fill fill = FillReader(tree, request).read();
-  if (request.in_pieces || fill.span != request.bounds) fill.cuts = cuts_in(fill.nodes, request.piece_bytes);
-  if (const std::optional<fill::Ends> ends = fill::wish_in(request)) {
-    pack(fill, *ends, request.position);
-  } else if (request.checksum != 0 && fill.span == request.bounds &&
-             wire::checksum_of(fill.nodes) == request.checksum) {
-    fill.unchanged = true;
-    fill.nodes = {};
-  }
+  auto [span, nodes] = FillReader(tree, request).read();
+  wire::Fill fill{.span = std::move(span)};
+  if (request.in_pieces || fill.span != request.bounds)
+    fill.cuts = fill::cuts_in(nodes, request.piece_bytes, std::min<size_t>(request.file_depth, kMaxKeyBytes));
+  fill.unchanged =
+      request.checksum != 0 && fill.span == request.bounds && wire::checksum_of(nodes) == request.checksum;
+  if (!fill.unchanged) fill.packed = fill::pack(nodes);
   return fill;
 }
 

@@ -3,10 +3,16 @@
 #include <algorithm>
 
 #include "base/planted.h"
-#include "fill/packing.h"
+#include "fill/pieces.h"
 #include "server/reads/read_set.h"
 
 namespace larch::server {
+namespace {
+
+// A range with more writes under way would be recalled at once.
+constexpr size_t kMostLeftOut = 16;
+
+}  // namespace
 
 void ReadService::submit(LinkId link, wire::Reads&& reads) {
   if (outstanding_ >= parts_.options.max_reads || outstanding_bytes_ >= parts_.options.max_read_bytes ||
@@ -167,18 +173,16 @@ void ReadService::answer(Instant now, ReadJob& job) {
   parts_.attachments.send(job.link, std::move(job.answers));
 }
 
-// The range is registered after it was read, so it is first cut back to what no write has touched since.
+// The range is registered after it was read, so it leaves out what writes have touched since.
 // From here on the Answers are ahead of any Recall, on the same ordered stream.
 bool ReadService::grant_fill(ReadJob& job) {
   if (!job.answers.fill || !job.reads.fill || !may_lease(job.link, *job.answers.fill)) return false;
   wire::Fill& fill = *job.answers.fill;
-  const Span untouched = parts_.history.untouched(fill.span, job.reads.fill->position, job.last_applied);
-  if (untouched != fill.span) {
-    if (untouched.empty() || fill.unchanged) return false;
-    fill::cut_back(fill, untouched);
-  }
+  if (!planted(Bug::lease_what_is_written))
+    fill::leave_out(fill, parts_.history.writes_over(fill.span, job.last_applied));
+  if (fill.left_out.size() > kMostLeftOut || fill.left_out == std::vector{fill.span}) return false;
   fill.id = lease(job.link, fill);
-  parts_.counters.fill_bytes += fill.nodes.packed.size();
+  parts_.counters.fill_bytes += fill.packed.size();
   return true;
 }
 
@@ -189,7 +193,7 @@ bool ReadService::may_lease(LinkId link, const wire::Fill& fill) const {
 wire::RangeId ReadService::lease(LinkId link, const wire::Fill& fill) {
   ++parts_.counters.fills;
   wire::RangeId first;
-  for (const Span& piece : wire::pieces_of(fill)) {
+  for (const Span& piece : fill::pieces_of(fill)) {
     const wire::RangeId id = parts_.leases.grant(link, piece);
     if (!first) first = id;
   }

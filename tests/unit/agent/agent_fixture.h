@@ -12,10 +12,9 @@ class AgentTest : public testing::Test {
  protected:
   static constexpr wire::Credentials kSession{{7}};
 
-  void start(size_t cache_bytes = 1 << 20, const Reach::Options& reach = {}) {
-    core_.emplace(
-        transport_,
-        Options{.servers = members_, .seed = 1, .cache_bytes = cache_bytes, .table = table_, .reach = reach});
+  void start(size_t cache_bytes = 1 << 20) {
+    core_.emplace(transport_,
+                  Options{.servers = members_, .seed = 1, .cache_bytes = cache_bytes, .table = table_});
     run();
     for (const uint64_t id : {1, 2, 3}) tell(id, 1, 1);
     accept_attach(1);

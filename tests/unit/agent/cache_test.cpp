@@ -1,3 +1,4 @@
+#include "fill/pieces.h"
 #include "server/reads/read_job.h"
 #include "tree/map_reader.h"
 #include "unit/agent/agent_fixture.h"
@@ -17,7 +18,7 @@ class AgentCache : public AgentTest {
       for (int number = 1; number <= 100; ++number)
         tree_[field(patient, number).bytes] = std::string(100, 'x');
     }
-    start(1 << 20, reach_);
+    start();
   }
 
   // Plays the leader for whatever the agent forwards.
@@ -28,16 +29,17 @@ class AgentCache : public AgentTest {
     return sent<wire::Answers>(client_).at(0).results.at(0);
   }
   void answer_forwarded() {
-    for (wire::Reads& reads : sent<wire::Reads>(uplink_)) {
-      ++round_trips_;
+    std::vector<wire::Reads> packet = sent<wire::Reads>(uplink_);
+    round_trips_ += packet.empty() ? 0 : 1;
+    for (wire::Reads& reads : packet) {
       MapReader reader(tree_);
       wire::Answers answers{
           reads.route, reads.session.id, reads.tag, Status::ok, false, {evaluate(reader, reads.reads.at(0))}};
       if (reads.fill) {
-        if (leader_is_old_) reads.fill->checksum = 0;
         answers.fill = server::read_fill(reader, *reads.fill);
+        fill::leave_out(*answers.fill, being_written_);
         answers.fill->id = last_range_ + 1;
-        last_range_ = answers.fill->id + answers.fill->cuts.size();
+        last_range_ = last_range_ + fill::pieces_of(*answers.fill).size();
       }
       receive(uplink_, answers);
     }
@@ -79,9 +81,8 @@ class AgentCache : public AgentTest {
   }
   bool holds(const wire::Copy& copy) { return table_.generation(copy.slot) == copy.generation; }
 
-  Reach::Options reach_{.least_nodes = 100};  // So charts stay whole.
   MapReader::Map tree_;
-  bool leader_is_old_ = false;
+  std::vector<Span> being_written_;
   uint64_t tag_ = 0;
   wire::RangeId last_range_;
   int round_trips_ = 0;
@@ -238,6 +239,7 @@ TEST_F(AgentCache, AfterAFailoverRangesAreCheckedBeforeUse) {
 
 TEST_F(AgentCache, MemoryIsBoundedAndEvictionsAreReleased) {
   for (int patient = 1; patient <= 200; ++patient) {
+    run(50ms);
     round_trips_of_view(patient);
     ASSERT_LE(core_->counters().cache_bytes, 1 << 20);
   }
@@ -261,17 +263,98 @@ TEST_F(AgentCache, SmallChartsReadOneAtATimeAreNotTakenForADictionary) {
   }
 }
 
-TEST_F(AgentCache, ARecalledPartOfADictionaryIsFetchedBeforeItIsMissed) {
-  for (int entry = 0; entry < 100; ++entry) tree_[Key::of("DIC", entry).bytes] = "old";
-  for (int entry = 0; entry < 100; ++entry) read(Get{Key::of("DIC", entry)});
-  recall_latest();
-  tree_[Key::of("DIC", 50).bytes] = "new";
-  run(10ms);
-  EXPECT_THAT(sent<wire::Reads>(uplink_), IsEmpty());  // It waits for the next packet, here a heartbeat.
-  run(390ms);
-  answer_forwarded();
-  EXPECT_TRUE(is_cached(Key::of("DIC", 50)));
-  EXPECT_EQ(read(Get{Key::of("DIC", 50)}).value, "new");
+class AgentDictionary : public AgentCache {
+ protected:
+  static constexpr int kEntries = 1000;
+
+  void SetUp() override {
+    AgentCache::SetUp();
+    for (int entry = 0; entry < kEntries; ++entry) tree_[key(entry).bytes] = std::string(80, 'd');
+    read_all();
+    run(50ms);
+  }
+  static Key key(int entry) { return Key::of("DIC", entry); }
+  int read_all() {
+    const int before = round_trips_;
+    for (int entry = 0; entry < kEntries; ++entry)
+      EXPECT_EQ(read(Get{key(entry)}).value, tree_[key(entry).bytes]);
+    return round_trips_ - before;
+  }
+  void recall_every_third_piece() {
+    wire::Recall recall{.tag = ++tag_};
+    for (wire::RangeId id{1}; id <= last_range_; id = id + 3) recall.ranges.push_back(id);
+    receive(uplink_, recall);
+  }
+};
+
+TEST_F(AgentDictionary, HolesAreFilledWithTheNextCallThatGoesToTheLeaderAndNotBefore) {
+  recall_every_third_piece();
+  run(100ms);
+  EXPECT_THAT(sent<wire::Reads>(uplink_), IsEmpty());
+  EXPECT_EQ(round_trips_of_view(1), 1);
+  EXPECT_EQ(read_all(), 0);
+}
+
+TEST_F(AgentDictionary, AMissInOneHoleFillsThemAll) {
+  recall_every_third_piece();
+  EXPECT_EQ(read_all(), 1);
+}
+
+TEST_F(AgentDictionary, AKeyThatIsBeingWrittenCostsOnlyItsOwnReadsAndLeavesNoFragments) {
+  run(400ms);
+  const uint64_t ranges = core_->counters().cache_ranges;
+  being_written_ = {Span::node(key(500))};
+  receive(uplink_, wire::Recall{.tag = ++tag_, .all = true});
+  run(200ms);
+  renew();
+  EXPECT_FALSE(is_cached(key(499)));
+  EXPECT_TRUE(is_cached(key(499)));
+  EXPECT_TRUE(is_cached(key(501)));
+  EXPECT_FALSE(is_cached(key(500)));
+  tree_[key(500).bytes] = "new";
+  being_written_.clear();
+  read_all();
+  EXPECT_EQ(read_all(), 0);
+  run(400ms);
+  EXPECT_LE(core_->counters().cache_ranges, ranges + 1);
+}
+
+TEST_F(AgentDictionary, APieceThatNobodyReadsOrThatIsRecalledAtOnceIsNoLongerRefilled) {
+  const auto refills_in_rounds = [&](Duration lease) {
+    const uint64_t before = core_->counters().refills;
+    for (int round = 0; round < 50; ++round) {
+      run(lease);
+      recall_latest();
+      receive(client_,
+              wire::Reads{.session = kSession, .tag = ++tag_, .allow_cached = true, .reads = {Get{}}});
+      answer_forwarded();
+      renew();
+    }
+    sent<wire::Answers>(client_);
+    return core_->counters().refills - before;
+  };
+  EXPECT_EQ(refills_in_rounds(30ms), 16);
+  read_all();
+  EXPECT_EQ(refills_in_rounds(1ms), 0);
+}
+
+TEST_F(AgentCache, RecordsCostTheSameAtAnyDepth) {
+  for (const Key& file : {Key::of("PS", 55), Key::of("TIU", 8925, "TEXT")}) {
+    for (int record = 1; record <= 400; ++record) {
+      for (int number = 1; number <= 100; ++number)
+        tree_[file.child(record, number).bytes] = std::string(100, 'x');
+    }
+    read(Get{file.child(200, 1)});
+    for (int record = 1; record <= 10; ++record) {
+      run(50ms);
+      renew();
+      const int trips = round_trips_;
+      const uint64_t bytes = core_->counters().fill_bytes;
+      for (int number = 1; number <= 100; ++number) read(Get{file.child(record, number)});
+      EXPECT_EQ(round_trips_ - trips, 1);
+      EXPECT_LT(core_->counters().fill_bytes - bytes, 1000);
+    }
+  }
 }
 
 TEST_F(AgentCache, AChangeToADictionaryCostsOneSmallPieceAndAFailoverOneRoundTrip) {
@@ -285,7 +368,8 @@ TEST_F(AgentCache, AChangeToADictionaryCostsOneSmallPieceAndAFailoverOneRoundTri
   for (int entry = 0; entry < 1000; ++entry) tree_[Key::of("DIC", entry).bytes] = std::string(80, 'd');
   read_all();
   const uint64_t warm_bytes = core_->counters().fill_bytes;
-  receive(uplink_, wire::Recall{.tag = 1, .ranges = {last_range_ - 5}});
+  receive(uplink_, wire::Recall{.tag = 1, .ranges = {last_range_}});
+  tree_[Key::of("DIC", 999).bytes] = "changed";
   EXPECT_EQ(read_all(), 1);
   EXPECT_LT(core_->counters().fill_bytes - warm_bytes, 4096);
 
@@ -298,8 +382,10 @@ TEST_F(AgentCache, AChangeToADictionaryCostsOneSmallPieceAndAFailoverOneRoundTri
 
 TEST_F(AgentCache, WastedFillsStopButAViewStillGetsOne) {
   for (int step = 0; step < 5000; ++step) {
+    const wire::RangeId first = last_range_ + 1;
     read(Get{field(1 + step % 200, 1)});
-    recall_latest();
+    for (wire::RangeId id = first; id <= last_range_; ++id)
+      receive(uplink_, wire::Recall{++tag_, false, {id}});
   }
   EXPECT_LT(core_->counters().fills, 100);
   EXPECT_LE(round_trips_of_view(77), 4);
@@ -310,117 +396,6 @@ TEST_F(AgentCache, AChartThatIsRecalledAfterEveryViewStillCostsOneRoundTrip) {
     ASSERT_EQ(round_trips_of_view(1), 1);
     recall_latest();
   }
-}
-
-class AgentLists : public AgentCache {
- protected:
-  AgentLists() { reach_ = {}; }
-
-  // Reads a new chart's header and newest entries.
-  int round_trips_of_newest(int count) {
-    const int before = round_trips_;
-    run(50ms);
-    renew();
-    read(Get{field(++patient_, 1)});
-    Key key = Key::of("PAT", patient_, "");
-    for (int number = 100; number > 100 - count; --number) {
-      key = read(Order{key, true}).key;
-      EXPECT_EQ(key, field(patient_, number));
-    }
-    return round_trips_ - before;
-  }
-  void learn() {
-    while (core_->counters().fills_with_gaps == 0) ASSERT_EQ(round_trips_of_newest(10), 1);
-  }
-
-  int patient_ = 0;
-};
-
-TEST_F(AgentLists, UnreadMiddlesAreLeftOutAndLearningThatCostsNoRoundTrip) {
-  learn();
-  EXPECT_LT(patient_, 25);
-  EXPECT_EQ(round_trips_of_newest(20), 1);  // There is a margin.
-  EXPECT_EQ(read(Get{field(patient_, 50)}).value, std::string(100, 'x'));
-  EXPECT_EQ(core_->counters().gap_misses, 1);
-}
-
-TEST_F(AgentLists, ChartsThatAreReadWholeAreFetchedWhole) {
-  for (int view = 0; view < 40; ++view) ASSERT_EQ(round_trips_of_newest(100), 1);
-  EXPECT_EQ(core_->counters().fills_with_gaps, 0);
-}
-
-TEST_F(AgentLists, AChangeOfHabitCostsOneRoundTrip) {
-  learn();
-  EXPECT_EQ(round_trips_of_newest(100), 2);
-  for (int view = 0; view < 80; ++view) ASSERT_EQ(round_trips_of_newest(100), 1);
-}
-
-TEST_F(AgentLists, ALeaderOfAnEarlierReleaseSendsWholeCharts) {
-  leader_is_old_ = true;
-  for (int view = 0; view < 40; ++view) ASSERT_EQ(round_trips_of_newest(10), 1);
-  EXPECT_TRUE(is_cached(field(patient_, 50)));
-}
-
-TEST_F(AgentLists, BothEndsAreCopiedTogetherButNotAMiddleOnTrial) {
-  receive(client_, wire::WantCopies{1 << 20});
-  read(Get{field(1, 1)});
-  read(Get{field(1, 2)});
-  const std::vector<wire::Copy> copies = sent<wire::Copy>(client_);
-  ASSERT_THAT(copies, SizeIs(2));
-  EXPECT_EQ(copies[0].span.end, field(1, 5).bytes);
-  EXPECT_TRUE(copies[1].span.contains(field(1, 97).bytes));
-}
-
-TEST_F(AgentLists, ReadsOfAPartTooLargeToCopyDoNotSendTheOthersAgain) {
-  receive(client_, wire::WantCopies{4 << 10});
-  for (int number = 1; number <= 4; ++number) read(Get{field(1, number)});
-  ASSERT_THAT(sent<wire::Copy>(client_), testing::Not(IsEmpty()));
-  for (int number = 5; number <= 50; ++number) read(Get{field(1, number)});
-  EXPECT_EQ(sent<wire::Copy>(client_).size(), 0);
-}
-
-TEST_F(AgentLists, OneRecallEndsEveryPart) {
-  receive(client_, wire::WantCopies{1 << 20});
-  learn();
-  sent<wire::Copy>(client_);
-  round_trips_of_newest(10);
-  const std::vector<wire::Copy> copies = sent<wire::Copy>(client_);
-  ASSERT_TRUE(std::ranges::any_of(
-      copies, [&](const auto& copy) { return copy.span.contains(field(patient_, 100).bytes); }));
-  recall_latest();
-  for (const wire::Copy& copy : copies) EXPECT_FALSE(holds(copy));
-  EXPECT_FALSE(is_cached(field(patient_, 1)));
-}
-
-TEST_F(AgentLists, TheLeaseIsReleasedOnlyWithItsLastPart) {
-  learn();
-  const auto drop = [&](int number) {
-    request(client_, Merge{field(patient_, number), field(200, 1)});
-    reply();
-    run(400ms);
-    renew();
-    return sent<wire::Release>(uplink_);
-  };
-  EXPECT_THAT(drop(1), IsEmpty());
-  EXPECT_TRUE(is_cached(field(patient_, 100)));
-  EXPECT_THAT(drop(100).at(0).ranges, testing::ElementsAre(last_range_));
-}
-
-TEST_F(AgentLists, AfterAFailoverAChartInPartsTakesOneRoundTrip) {
-  learn();
-  tell(2, 2, 2);
-  accept_attach(2);
-  receive(client_, wire::Resend{});
-  --patient_;
-  EXPECT_EQ(round_trips_of_newest(10), 1);
-}
-
-TEST(Reach, LearnsAnewSoThatOneReportDoesNotWidenEveryChartForGood) {
-  Reach reach({.least_nodes = 4, .trial_fills = 0, .fills_per_lesson = 10});
-  const Reach::Cut first = reach.next_cut();
-  for (int chart = 0; chart < 3; ++chart) reach.on_read_between(first, {"aa", "bb"}, "ba");
-  for (int fill = 1; fill < 10; ++fill) ASSERT_EQ(reach.next_cut().ends, (fill::Ends{4, 8}));
-  EXPECT_EQ(reach.next_cut().ends, first.ends);
 }
 
 }  // namespace

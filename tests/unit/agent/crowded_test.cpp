@@ -1,3 +1,4 @@
+#include "fill/packing.h"
 #include "unit/agent/agent_fixture.h"
 
 namespace larch::agent {
@@ -20,7 +21,7 @@ class CrowdedLeader : public AgentTest {
                                    Status::ok,
                                    false,
                                    {Result{}},
-                                   wire::Fill{{1}, miss.fill.value().bounds}});
+                                   wire::Fill{{1}, miss.fill.value().bounds, false, fill::pack({})}});
     idle(2s);
     await_heartbeat();
   }

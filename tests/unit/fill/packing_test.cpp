@@ -7,6 +7,8 @@
 #include <map>
 #include <random>
 
+#include "tree/key.h"
+
 namespace larch::fill {
 namespace {
 
@@ -27,10 +29,10 @@ std::string encoded(const Fields&... fields) {
 std::string step(size_t shared, const std::string& rest, size_t value_bytes) {
   return encoded(shared, rest, value_bytes);
 }
-Nodes packed(const std::string& columns, size_t full_size = 0, const std::vector<Span>& gaps = {}) {
-  return {encoded(0U, 2U, gaps, 0U, full_size, columns)};
+std::string packed(const std::string& columns, size_t full_size = 0) { return encoded(full_size, columns); }
+std::string plain(const std::string& steps, const std::string& values) {
+  return packed(encoded(steps, values));
 }
-Nodes plain(const std::string& steps, const std::string& values) { return packed(encoded(steps, values)); }
 
 std::string block_of(const std::string& bytes) {
   const int size = static_cast<int>(bytes.size());
@@ -40,17 +42,16 @@ std::string block_of(const std::string& bytes) {
 }
 
 RC_GTEST_PROP(Packing, AnyNodesComeBack, (const std::map<std::string, std::string>& tree)) {
-  Contents contents{.gaps = {{"a", "b"}}, .bytes_in_gaps = 9};
-  for (const auto& [key, value] : tree) contents.nodes.add({"A" + key, true, value});
-  const Contents back = unpack(pack(contents)).value_or(Contents{});
-  RC_ASSERT(back.nodes == contents.nodes && back.gaps == contents.gaps && back.bytes_in_gaps == 9U);
+  Nodes nodes;
+  for (const auto& [key, value] : tree) nodes.add({"A" + key, true, value});
+  RC_ASSERT(unpack(pack(nodes)) == nodes);
 }
 
 TEST(Packing, FollowsItsSpecification) {
   Nodes nodes;
   nodes.add({"ab", true, "1"});
   nodes.add({"acd", true, "23"});
-  EXPECT_EQ(pack({nodes}), plain(step(0, "ab", 1) + step(1, "cd", 2), "123"));
+  EXPECT_EQ(pack(nodes), plain(step(0, "ab", 1) + step(1, "cd", 2), "123"));
 }
 
 TEST(Packing, ShrinksEvenValuesThatDoNotCompress) {
@@ -60,16 +61,8 @@ TEST(Packing, ShrinksEvenValuesThatDoNotCompress) {
     for (char& byte : value) byte = static_cast<char>(random());
     return value;
   });
-  EXPECT_LT(pack({noise}).packed.size(), noise.packed.size());
-  EXPECT_LT(pack({chart(100)}).packed.size(), chart(100).packed.size() / 4);
-}
-
-TEST(Packing, AnEarlierReleaseSendsPlainNodesAndCannotMistakePackedOnes) {
-  EXPECT_EQ(unpack(chart(3)).value_or(Contents{}).nodes, chart(3));
-  EXPECT_THROW(pack({chart(3)}).begin(), codec::Malformed);
-  EXPECT_FALSE(wish_in({.checksum = 0}));
-  EXPECT_FALSE(wish_in({.checksum = wire::checksum_of(chart(3))}));
-  EXPECT_EQ(wish_in({.checksum = wish_for({6, 50000})}), (Ends{6, 50000}));
+  EXPECT_LT(pack(noise).size(), noise.packed.size());
+  EXPECT_LT(pack(chart(100)).size(), chart(100).packed.size() / 4);
 }
 
 TEST(Packing, RefusesWhatIsMalformed) {
@@ -80,20 +73,14 @@ TEST(Packing, RefusesWhatIsMalformed) {
   EXPECT_FALSE(unpack(plain(step(0, "b", 0) + step(0, "a", 0), "")));
   EXPECT_FALSE(unpack(plain(step(0, "b", 0) + step(1, "", 0), "")));
 
-  const std::string empty = encoded(std::string(), std::string());
-  ASSERT_TRUE(unpack(packed(empty, 0, {{"a", "b"}, {"c", "d"}})));
-  EXPECT_FALSE(unpack(packed(empty, 0, {{"a", "c"}, {"b", "d"}})));
-  EXPECT_FALSE(unpack(packed(empty, 0, {{"b", "a"}})));
-
   const std::string columns = encoded(step(0, "a", 99), std::string(99, 'x'));
   ASSERT_TRUE(unpack(packed(block_of(columns), columns.size())));
   for (const size_t lie : {columns.size() - 1, columns.size() + 1, ~size_t{0}})
     EXPECT_FALSE(unpack(packed(block_of(columns), lie)));
   EXPECT_FALSE(unpack(packed(std::string(50, '\xff'), 1000)));
 
-  const Nodes whole = pack({chart(200)});
-  for (size_t size = 2; size < whole.packed.size(); ++size)
-    EXPECT_FALSE(unpack({whole.packed.substr(0, size)}));
+  const std::string whole = pack(chart(200));
+  for (size_t size = 0; size < whole.size(); ++size) EXPECT_FALSE(unpack(whole.substr(0, size)));
 }
 
 TEST(Packing, RefusesWhatWouldGrowTooLarge) {
@@ -107,19 +94,6 @@ TEST(Packing, RefusesWhatWouldGrowTooLarge) {
   std::string ever_longer_keys;
   for (size_t size = 0; size < 100'000; ++size) ever_longer_keys += step(size, "a", 0);
   EXPECT_FALSE(unpack(plain(ever_longer_keys, "")));
-}
-
-TEST(Packing, AFillThatIsCutBackKeepsItsFormAndItsGaps) {
-  const Span front{Key::of("PAT", 7).bytes, Key::of("PAT", 7, 50).bytes};
-  const std::vector<Span> gaps{Span::subtree(Key::of("PAT", 7, 9, 1))};
-  wire::Fill fill{.span = Span::subtree(Key::of("PAT", 7)), .nodes = pack({chart(100), gaps})};
-  cut_back(fill, front);
-  EXPECT_EQ(fill.span, front);
-  EXPECT_EQ(fill.nodes, pack({chart(50), gaps}));
-
-  fill.nodes = chart(100);
-  cut_back(fill, front);
-  EXPECT_EQ(fill.nodes, chart(50));
 }
 
 }  // namespace

@@ -2,6 +2,7 @@
 
 #include <random>
 
+#include "fill/packing.h"
 #include "server/reads/read_job.h"
 #include "state/memory_store.h"
 
@@ -37,7 +38,7 @@ TEST_F(Fills, HoldEveryNodeOfTheirSpanWhateverTheBudget) {
       for (uint32_t budget = 30; budget < 2000; budget += 97) {
         const wire::Fill fill = read_fill(store, {{key(10), key(90)}, key(position), reverse, budget});
         ASSERT_FALSE(fill.span.empty());
-        EXPECT_EQ(fill.nodes, everything_in(fill.span));
+        EXPECT_EQ(fill::unpack(fill.packed), everything_in(fill.span));
         EXPECT_LE(key(10), fill.span.begin);
         EXPECT_LE(fill.span.begin, key(position));
         EXPECT_LE(key(position), fill.span.end);
@@ -57,13 +58,13 @@ TEST_F(Fills, LeaveOutNodesOnlyIfTheChecksumMatches) {
   store.write(changes);
   const wire::Fill fill = read_fill(store, {bounds, key(10), false, 9999, checksum});
   EXPECT_FALSE(fill.unchanged);
-  EXPECT_EQ(fill.nodes, everything_in(bounds));
+  EXPECT_EQ(fill::unpack(fill.packed), everything_in(bounds));
 }
 
 TEST_F(Fills, NeverReachTheStateMachinesOwnRecords) {
   const wire::Fill fill = read_fill(store, {{"", "b"}, "", false, 9999});
   EXPECT_TRUE(fill.span.empty());
-  EXPECT_TRUE(fill.nodes.empty());
+  EXPECT_TRUE(fill.packed.empty());
 }
 
 }  // namespace
