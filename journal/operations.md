@@ -13,8 +13,7 @@ promtool starts a Prometheus server.
 
 **One file holds a certificate and its key,** so a renewal can't be seen half done. Renewing keeps the authority's key,
 so old and new certificates work together in any order, and a process rereads its files before a handshake. The
-cluster's id is in the authority's subject, which is how a restored cluster shuts out the old one. There is no
-revocation.
+cluster's id is in the authority's subject, which is how a restored cluster shuts out the old one. [Revocation](retired-keys.md) came later.
 
 **Trying the pages.** The commands of `docs/install.md` and `docs/runbook.md` were extracted and run against five minimal
 Debian 12 chroots in network namespaces, one installed from the tarball and four from the .deb. Small scripts stood in for
