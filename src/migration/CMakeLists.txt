@@ -1,0 +1,1 @@
+larch_library(migration larch_tree)

@@ -1,0 +1,278 @@
+#include "migration/check.h"
+
+#include <algorithm>
+#include <array>
+#include <set>
+#include <tuple>
+
+#include "migration/m_line.h"
+#include "tree/zwr.h"
+
+namespace larch::migration {
+namespace {
+
+using Kind = Token::Kind;
+
+constexpr std::array kAdvice = std::to_array<Advice>({
+    {"transaction",
+     "Larch can't roll back, so an update or lock inside a transaction is an error. Use a lock, or an atomic "
+     "group of the call-out package."},
+    {"trigger", "Triggers never fire on Larch. Make their updates in the code that sets the node."},
+    {"other-database",
+     "Larch holds one database, and refuses a directory that names another. A directory of local files still "
+     "works."},
+    {"database-tool",
+     "This asks about a database file or its locks, and Larch's regions have no file. Use `larch status`, "
+     "`larch locks`, `larch extract` or `larch backup`."},
+    {"process-id",
+     "$JOB is unique in the cluster, so it is not the id that other programs know the process by."},
+    {"empty-subscript", "Larch refuses an empty subscript, as GT.M does by default."},
+    {"lock-across-regions",
+     "A LOCK that names both local and shared globals may wait past its timeout. Take them in two commands."},
+    {"lock-timeout",
+     "Through the port, an interrupt ends an untimed LOCK as if it were granted, and a timeout with a "
+     "fraction "
+     "may fail. Give it whole seconds, and check $TEST."},
+    {"shared-job",
+     "Through the port, two machines can have the same $JOB. Use the library, or make this global local."},
+});
+static_assert(kAdvice.size() == static_cast<size_t>(Concern::shared_job) + 1);
+
+struct Keyword {
+  std::string_view name;
+  size_t least;  // Letters in its shortest form.
+  Concern concern;
+};
+
+constexpr std::array kCommands = std::to_array<Keyword>({
+    {"TSTART", 2, Concern::transaction},
+    {"TCOMMIT", 2, Concern::transaction},
+    {"TROLLBACK", 3, Concern::transaction},
+    {"TRESTART", 3, Concern::transaction},
+    {"ZTSTART", 3, Concern::transaction},
+    {"ZTCOMMIT", 3, Concern::transaction},
+    {"ZTRIGGER", 3, Concern::trigger},
+});
+constexpr std::array kSpecials = std::to_array<Keyword>({
+    {"$ZTRIGGER", 5, Concern::trigger},
+    {"$ZTRIGGEROP", 10, Concern::trigger},
+    {"$ZTVALUE", 5, Concern::trigger},
+    {"$ZTOLDVAL", 5, Concern::trigger},
+    {"$ZTWORMHOLE", 5, Concern::trigger},
+});
+constexpr std::array kFileKeywords = std::to_array<std::string_view>(
+    {"DBFLUSH", "DBSYNC", "EPOCH", "FLUSH", "FREEBLOCKS", "GVFILE", "GVSTAT", "GVSTATS", "JNLACTIVE",
+     "JNLFILE", "JNLFLUSH", "JNLWAIT", "POOLLIMIT", "PROBECRIT", "TOTALBLOCKS", "YDIRTREE"});
+constexpr std::array kFileRoutines =
+    std::to_array<std::string_view>({"%DUMPFHEAD", "%FREECNT", "%GBLDEF", "%PEEKBYNAME", "%YGBLSTAT"});
+constexpr std::array kFileTools = std::to_array<std::string_view>({"MUPIP", "DSE", "LKE"});
+constexpr std::array kProcessTools =
+    std::to_array<std::string_view>({"KILL", "PS", "LSOF", "RENICE", "PROC"});
+constexpr int kDeepestCodeInStrings = 4;
+
+bool is_special(const Token& token, std::string_view keyword, size_t least) {
+  return token.kind == Kind::special && abbreviates(token.text, keyword, least);
+}
+
+bool is_lone(const Tokens& tokens, Kind kind) { return tokens.size() == 1 && tokens.front().kind == kind; }
+
+// Which of the programs the text runs, as in "$gtm_dist/mupip stop " or "/proc/". Empty if none.
+template <class Programs>
+std::string_view program_named_in(std::string_view text, const Programs& programs) {
+  for (const std::string_view program : programs) {
+    std::string name(program);
+    for (char& letter : name) letter = static_cast<char>(letter - 'A' + 'a');
+    for (size_t at = text.find(name); at != std::string_view::npos; at = text.find(name, at + 1)) {
+      const size_t end = at + name.size();
+      const bool starts =
+          at == 0 || text[at - 1] == '/' || (at > 1 && text[at - 1] == ' ' && text[at - 2] == '|');
+      if (starts && (end == text.size() ? at > 0 : text[end] == ' ' || text[end] == '/')) return program;
+    }
+  }
+  return {};
+}
+
+class LineChecker {
+ public:
+  LineChecker(const CheckOptions& options, size_t line, std::vector<Finding>& findings)
+      : options_(options), line_(line), findings_(findings) {}
+
+  void check(const std::vector<Command>& commands) {
+    for (const Command& command : commands) {
+      check_word(command);
+      check_expression(command.condition, Role::value);
+      const bool locks = abbreviates(command.word, "LOCK", 1) || abbreviates(command.word, "ZALLOCATE", 2);
+      const bool calls = abbreviates(command.word, "DO", 1) || abbreviates(command.word, "JOB", 1);
+      const Role other = calls ? Role::routine : Role::value;
+      for (const Tokens& argument : command.arguments) {
+        if (argument.empty()) continue;
+        check_expression(argument, locks ? Role::lock : other);
+        check_argument(command.word, argument);
+        if (locks) check_lock(argument);
+      }
+    }
+  }
+
+ private:
+  enum class Role { value, lock, routine };  // What an expression begins with.
+
+  void note(size_t column, Concern concern, std::string_view what) {
+    findings_.push_back({line_, string_column_ != 0 ? string_column_ : column, concern, std::string(what)});
+  }
+
+  bool is_local(std::string_view global) const {
+    return std::ranges::any_of(options_.local_globals, [&](std::string_view name) {
+      if (name.starts_with('^')) name.remove_prefix(1);
+      return name.ends_with('*') ? global.starts_with(name.substr(0, name.size() - 1)) : global == name;
+    });
+  }
+
+  void check_word(const Command& command) {
+    for (const Keyword& keyword : kCommands) {
+      // GT.M takes no abbreviation of these but the shortest.
+      if (command.word == keyword.name || command.word == keyword.name.substr(0, keyword.least))
+        note(command.column, keyword.concern, keyword.name);
+    }
+  }
+
+  void check_argument(std::string_view word, const Tokens& argument) {
+    const Token& first = argument.front();
+    if (abbreviates(word, "XECUTE", 1)) {
+      for (const Token& token : argument) {
+        // A later part of the text may begin in the middle of a command.
+        if (token.depth == 0 && (&token == &first || token.text.starts_with(' '))) check_code_in(token);
+      }
+    } else if (abbreviates(word, "SET", 1)) {
+      if (is_special(first, "$ZGBLDIR", 3)) note(first.column, Concern::other_database, "SET $ZGBLDIR");
+      if (is_special(first, "$ETRAP", 3) || is_special(first, "$ZTRAP", 3) ||
+          is_special(first, "$ZINTERRUPT", 5)) {
+        for (const Token& token : argument) check_code_in(token);
+      }
+    } else if (abbreviates(word, "VIEW", 1)) {
+      check_view_keyword(first, "VIEW");
+    } else if (abbreviates(word, "ZSHOW", 3) && first.kind == Kind::string &&
+               first.text.find_first_of("LlGg") != std::string::npos) {
+      note(first.column, Concern::database_tool, "ZSHOW of locks or statistics");
+    }
+  }
+
+  void check_code_in(const Token& token) {
+    if (token.kind != Kind::string || strings_entered_ == kDeepestCodeInStrings) return;
+    LineChecker inner = *this;
+    ++inner.strings_entered_;
+    if (string_column_ == 0) inner.string_column_ = token.column;
+    inner.check(commands_of_code(token.text));
+  }
+
+  void check_view_keyword(const Token& token, std::string_view how) {
+    const std::string keyword = upper_case(token.text);
+    if (token.kind == Kind::string && std::ranges::count(kFileKeywords, keyword) > 0)
+      note(token.column, Concern::database_tool, std::string(how) + " " + keyword);
+  }
+
+  void check_expression(const Tokens& tokens, Role role) {
+    for (size_t at = 0; at < tokens.size(); ++at) {
+      const Token& token = tokens[at];
+      if (token.kind == Kind::extended) note(token.column, Concern::other_database, "an extended reference");
+      if (token.kind == Kind::special) check_special(tokens, at);
+      if (token.kind == Kind::string) check_string(token, at + 1 < tokens.size() && tokens[at + 1].is('_'));
+      if (token.kind == Kind::global || token.kind == Kind::name) check_routine_name(token);
+      const bool is_routine = role == Role::routine && at == 0;
+      if (token.kind == Kind::global && !is_routine && !is_local(token.text))
+        check_subscripts(tokens, at, role == Role::lock);
+    }
+  }
+
+  void check_special(const Tokens& tokens, size_t at) {
+    const Token& token = tokens[at];
+    const auto* const keyword = std::ranges::find_if(
+        kSpecials, [&](const Keyword& each) { return is_special(token, each.name, each.least); });
+    if (keyword != kSpecials.end()) note(token.column, keyword->concern, keyword->name);
+    if (is_special(token, "$VIEW", 2) && at + 2 < tokens.size()) check_view_keyword(tokens[at + 2], "$VIEW");
+  }
+
+  void check_string(const Token& token, bool is_continued) {
+    if (token.text.starts_with("^|\"") || token.text.starts_with("^[\""))
+      note(token.column, Concern::other_database, "an extended reference in a string");
+    const std::string_view tool = program_named_in(token.text, kFileTools);
+    if (!tool.empty()) note(token.column, Concern::database_tool, tool);
+    const bool signals =
+        !tool.empty() && (token.text.ends_with(" stop ") || token.text.ends_with(" intrpt "));
+    const bool wants_id = signals || !program_named_in(token.text, kProcessTools).empty();
+    if (is_continued && wants_id && !options_.through_port)
+      note(token.column, Concern::process_id, "a process id for the operating system");
+  }
+
+  void check_routine_name(const Token& token) {
+    if (std::ranges::count(kFileRoutines, token.text) > 0)
+      note(token.column, Concern::database_tool, token.text);
+  }
+
+  void check_subscripts(const Tokens& tokens, size_t at, bool names_locks) {
+    const std::vector<Tokens> subscripts = arguments_after(tokens, at);
+    const std::string name = "^" + tokens[at].text;
+    const auto follows = [&](std::string_view function, size_t least) {
+      return at >= 2 && tokens[at - 1].is('(') && is_special(tokens[at - 2], function, least);
+    };
+    const bool walks = follows("$ORDER", 2) || follows("$QUERY", 2) || follows("$ZPREVIOUS", 3);
+    const bool only_named = names_locks || follows("$NAME", 2);
+    for (const Tokens& subscript : subscripts) {
+      const bool may_be_empty = only_named || (walks && &subscript == &subscripts.back());
+      if (is_lone(subscript, Kind::string) && subscript.front().text.empty() && !may_be_empty)
+        note(subscript.front().column, Concern::empty_subscript, name);
+      if (options_.through_port && name.size() > 1 && is_lone(subscript, Kind::special) &&
+          is_special(subscript.front(), "$JOB", 2))
+        note(subscript.front().column, Concern::shared_job, name);
+    }
+  }
+
+  void check_lock(const Tokens& argument) {
+    const Token& first = argument.front();
+    if (first.is('-')) return;
+    const size_t start = first.is('+') && argument.size() > 1 ? 1 : 0;
+    std::set<bool> places;
+    for (size_t at = start + 1; argument[start].is('(') && at < argument.size(); ++at) {
+      const bool begins_name = argument[at].depth == 1 && (at == start + 1 || argument[at - 1].is(','));
+      if (begins_name && !argument[at].is('@'))
+        places.insert(argument[at].kind == Kind::global && is_local(argument[at].text));
+    }
+    if (places.size() > 1) note(first.column, Concern::lock_across_regions, "LOCK");
+
+    const bool is_local_alone = argument[start].kind == Kind::global && is_local(argument[start].text);
+    if (!options_.through_port || is_local_alone || first.is('@')) return;
+    const auto colon =
+        std::ranges::find_if(argument, [](const Token& token) { return token.depth == 0 && token.is(':'); });
+    if (colon == argument.end()) return note(first.column, Concern::lock_timeout, "LOCK with no timeout");
+    const Tokens timeout(colon + 1, argument.end());
+    if (is_lone(timeout, Kind::number) && timeout.front().text.find('.') != std::string::npos)
+      note(first.column, Concern::lock_timeout, "LOCK with a fraction in its timeout");
+  }
+
+  const CheckOptions& options_;
+  size_t line_;
+  std::vector<Finding>& findings_;
+  int strings_entered_ = 0;
+  size_t string_column_ = 0;  // Of the outermost string whose code is being checked.
+};
+
+}  // namespace
+
+const Advice& advice_on(Concern concern) { return kAdvice.at(static_cast<size_t>(concern)); }
+
+std::vector<Finding> check_routine(std::string_view source, const CheckOptions& options) {
+  std::vector<Finding> findings;
+  for (size_t number = 1; !source.empty(); ++number) {
+    std::string_view line = source.substr(0, source.find('\n'));
+    source.remove_prefix(std::min(line.size() + 1, source.size()));
+    if (line.ends_with('\r')) line.remove_suffix(1);
+    LineChecker(options, number, findings).check(commands_of_line(line));
+  }
+  const auto place = [](const Finding& each) {
+    return std::tie(each.line, each.column, each.concern, each.what);
+  };
+  std::ranges::sort(findings, {}, place);
+  findings.erase(std::ranges::unique(findings, {}, place).begin(), findings.end());
+  return findings;
+}
+
+}  // namespace larch::migration

@@ -1,0 +1,1 @@
+larch_test(migration larch_migration)
