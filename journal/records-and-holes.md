@@ -1,0 +1,53 @@
+# The record as the unit of caching, and holes
+
+**Problem.** The cache's policy was fitted to our own clinic. Its unit was the first subscript, so records at the second cost 120 times the bytes. And it took a
+global for a dictionary only while it was written under about eight times a second. Above that, a view of 300 agents' clinic took 78 ms at the median.
+
+## Finding the record
+
+| Option | Why not, or why |
+|---|---|
+| A depth for each global, in the configuration | `^PS(55,n)` and `^PS(52,n,1,m)` differ within one global, and a default that is wrong is no fix. |
+| Learn it from the names that are locked | Views take no locks, and dictionaries are never locked. |
+| The server picks the largest ancestor that fits | It needs no state, but reads 256 KiB for every fill in order to learn that the next ancestor doesn't fit. |
+| **The agent remembers each subtree that overflowed a fill** | One oversized fetch for each agent and file. The span that comes back also shows deeper files: whatever encloses all of it overflowed too. |
+
+The accounts moved from the global to the file, so an index and its records no longer share one. The table of accounts *is* the set of files.
+
+## Why a busy dictionary was slow
+
+Our first guess was the count of misses: twenty edits fall between two actions of one agent. That was the smaller part. A write that recalls from 300 agents
+waits about 75 ms at the gate, no range is leased over a waiting write, and a fill was *cut back* to one side of it. The hottest piece was then
+unleasable nearly half the time, and each of a view's 16 reads of it went to the leader.
+
+So a fill now leaves out only the written keys. The leader needn't unpack and repack the nodes for that, as it did to cut back: the agent ignores what isn't leased.
+A hole is simply a stale range, which already existed for failovers, so the list of refreshes with its timers and retries went.
+
+Holes are filled with the next read or lock call, not the next packet. The answer to a recall is itself a packet, so every agent would have held the piece again just in time for the next edit.
+
+## What went
+
+| Rule | Why it could go |
+|---|---|
+| Learning the ends of long lists (`Reach`, `fill/gaps`, several parts under one lease); last in 17e1983 | It knew lists only at the second subscript. By [its own journal](range-bytes.md) it saved bytes and no wait. |
+| Heat, calm and warming | A fill is now charged when it is lost and not when it is made, so what is seldom written never goes into debt. |
+| Strikes for each subtree | The file's account covers it. |
+| The trusted copy and its audits | It saved one hop between client and agent, of 10 to 20 µs, and hid the hits that the account needs. |
+| The mean size of a subtree | An allowance of 250 pieces a second bounds what any wrong guess can fetch. |
+
+The allowance is needed. Without it, on paper, the mix of hot patients feeds itself: a hit on a wide piece earns credit, refills are free, and each write then recalls from every agent.
+
+## Measurements
+
+300 agents on 30 one-core machines, three four-core servers, 60,000 patients, 80,000 requests/s. One run of 10 s each. A trip took 2.9 to 4.1 ms.
+
+| A view, in trips | p50 | p99 | Fills/s | Recalls/s |
+|---|---|---|---|---|
+| 0.5.0, quiet dictionary | 1.1 | 5.4 | 1,400 | 590 |
+| 0.5.0, 25 edits a second and bursts | 4.9 | 28 | 3,260 | 2,870 |
+| Holes, quiet | 1.4 | 5.6 | 1,450 | 650 |
+| Holes, quiet, bursts | 1.5 | 6.9 | 1,420 | 660 |
+| Holes, 25 edits and bursts | 3.1 | 15 | 5,310 | 4,610 |
+| Holes, 25 edits alone, two runs | 2.8 and 3.9 | 17 and 21 | 5,100 | 4,140 |
+
+Holes alone made the reads cheap and the leader's link dear: a set went from 1.3 trips to 1.8 and 2.4. No thread was busy (the core's took 0.6 of a core, much of it spinning). The link was full of recalls and their answers.
