@@ -164,8 +164,8 @@ def odd_names(stage: Stage) -> None:
         stage.cleanup.enter_context(socket.create_server(address, backlog=0))
         stage.cleanup.enter_context(socket.create_connection(address))
     began = time.monotonic()
-    agent = start_agent(stage, "named",
-                        lambda server: f"{'slow' if server == 1 else 'twice'}.test:{near_port(stage, server)}",
+    names = {1: "slow.test", 2: "twice.test", 3: "twice.test"}
+    agent = start_agent(stage, "named", lambda server: f"{names[server]}:{near_port(stage, server)}",
                         f"LD_PRELOAD={stage.build / 'libodd_names.so'}")
     larch.connect(agent, timeout=40).set(("NAMED",), 1)
     first_write = time.monotonic() - began

@@ -58,7 +58,8 @@ async def main() -> None:
     servers = [await forward(listen, target) for listen, target in zip(ports[::2], ports[1::2])]
     print("ready", flush=True)
     orders = asyncio.StreamReader()
-    await asyncio.get_running_loop().connect_read_pipe(lambda: asyncio.StreamReaderProtocol(orders), sys.stdin)
+    loop = asyncio.get_running_loop()
+    await loop.connect_read_pipe(lambda: asyncio.StreamReaderProtocol(orders), sys.stdin)
     while line := await orders.readline():
         megabits, round_trip_ms = map(float, line.split())
         for direction in (forth, back):

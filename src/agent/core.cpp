@@ -63,7 +63,6 @@ void Core::on_message(Instant now, wire::ConnectionId connection, wire::Message&
 
 void Core::on_close(Instant now, wire::ConnectionId connection, const std::string& reason) {
   if (clients_.erase(connection) == 0) uplink_.on_close(now, connection, reason);
-  uplink_.drop_pings_of({connection.value});
   counters_.clients = clients_.size();
 }
 
@@ -71,7 +70,7 @@ Instant Core::poll(Instant now) {
   if (stopping_) return kNever;
   const Instant wake = uplink_.poll(now);
   if (cache_ && uplink_.take_sent()) send_releases();
-  return wake;
+  return std::min(wake, uplink_.flush(now));
 }
 
 // They can wait, so they share a packet with something that can't.

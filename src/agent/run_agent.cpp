@@ -10,36 +10,11 @@
 #include "gateway/omi/translator.h"
 #include "metrics/exporter.h"
 #include "net/network.h"
+#include "net/spin_gate.h"
 #include "wire/pause_guard.h"
 
 namespace larch::agent {
 namespace {
-
-// Lets the loop spin only after a message that a program may be waiting for. Else the pings of a few hundred
-// idle clients would keep a core busy.
-class SpinGate final : public wire::Endpoint {
- public:
-  SpinGate(net::Loop& loop, wire::Endpoint& core) : loop_(loop), core_(core) { loop_.spin_until({}); }
-
-  void on_open(Instant now, wire::ConnectionId connection, wire::Role peer) override {
-    core_.on_open(now, connection, peer);
-  }
-  void on_message(Instant now, wire::ConnectionId connection, wire::Message&& message) override {
-    if (!std::holds_alternative<wire::Ping>(message) && !std::holds_alternative<wire::Pong>(message) &&
-        !std::holds_alternative<wire::HeartbeatReply>(message)) {
-      loop_.spin_until(now + Spinner::kLong);
-    }
-    core_.on_message(now, connection, std::move(message));
-  }
-  void on_close(Instant now, wire::ConnectionId connection, const std::string& reason) override {
-    core_.on_close(now, connection, reason);
-  }
-  Instant poll(Instant now) override { return core_.poll(now); }
-
- private:
-  net::Loop& loop_;
-  wire::Endpoint& core_;
-};
 
 std::unique_ptr<gateway::Listeners> start_gateways(const config::Agent& agent) {
   std::vector<gateway::Service> services;
@@ -71,7 +46,7 @@ void run(const config::Config& config) {
   const auto [table, descriptor] = cache::LeaseTable::shared();
   Core core(network, {config.addresses(), random_number(), config.agent.cache_bytes, table});
   wire::PauseGuard guard(core, [&](Instant now) { core.on_pause(now); });
-  SpinGate gate(loop, guard);
+  net::SpinGate gate(loop, guard, Spinner::kLong);
   network.serve(gate);
   network.listen_unix({config.agent.socket, config.agent.socket_mode, descriptor.get()});
   const auto gateways = start_gateways(config.agent);

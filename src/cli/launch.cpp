@@ -23,6 +23,8 @@ void add_up(CLI::App& larch) {
   add_size(up, "--memory", cluster->memory_bytes, "Each server's memory, such as 4GiB");
   up.add_option("--page-cache", cluster->page_cache,
                 "false keeps the servers' data out of the kernel's cache");
+  up.add_option("--packet-budget", cluster->packet_budget, "The packets that each server may send a second")
+      ->check(CLI::Range(config::kLeastPacketBudget, config::kMostPacketBudget));
   add_size(up, "--cache", cluster->cache_bytes, "Each agent's cache; 0 turns it off");
   up.add_option("--gnp", cluster->gnp_port, "The first agent's port for GT.M and YottaDB")->check(kPort);
   up.add_option("--omi", cluster->omi_port, "The first agent's port for OMI")->check(kPort);

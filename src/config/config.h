@@ -14,6 +14,8 @@
 namespace larch::config {
 
 inline constexpr const char* kDefaultFile = "/etc/larch/larch.toml";
+inline constexpr uint32_t kLeastPacketBudget = 1000;
+inline constexpr uint32_t kMostPacketBudget = 10'000'000;
 
 struct Server {
   ServerId id;
@@ -38,6 +40,7 @@ struct Config {
   std::filesystem::path witness;              // A folder; see prepare_witness_folder.
   uint64_t memory_bytes = uint64_t{1} << 30;  // For each server's caches and write buffers together.
   bool page_cache = true;                     // Whether the store also uses the kernel's cache.
+  uint32_t packet_budget = 0;                 // What a server may send a second. Zero is no limit.
   std::vector<Server> servers;
   Agent agent;
 

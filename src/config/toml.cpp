@@ -152,13 +152,16 @@ Agent read_agent(const fs::path& file, const toml::node& node) {
 }
 
 Config read_config(const fs::path& file, const toml::table& table) {
-  const Section section(file, table, {"certificates", "witness", "memory", "page_cache", "server", "agent"});
+  const Section section(
+      file, table, {"certificates", "witness", "memory", "page_cache", "packet_budget", "server", "agent"});
   Config config;
   config.certificates = section.required(&Section::path, "certificates");
   config.witness = section.path("witness").value_or(default_witness_folder());
   config.memory_bytes = section.size("memory").value_or(config.memory_bytes);
   if (config.memory_bytes < kLeastMemory) section.refuse("memory", "a server needs at least 32MiB");
   config.page_cache = section.flag("page_cache").value_or(config.page_cache);
+  config.packet_budget = static_cast<uint32_t>(
+      section.number("packet_budget", kLeastPacketBudget, kMostPacketBudget).value_or(0));
 
   const toml::array* servers = table["server"].as_array();
   if (servers == nullptr || servers->empty())
@@ -219,6 +222,7 @@ std::string to_toml(const Config& config) {
                     {"page_cache", config.page_cache},
                     {"server", servers},
                     {"agent", to_table(config.agent)}};
+  if (config.packet_budget != 0) table.insert("packet_budget", int64_t{config.packet_budget});
   if (!config.witness.empty() && config.witness != default_witness_folder()) {
     table.insert("witness", config.witness.string());
   }

@@ -170,27 +170,18 @@ void Node::lead(Leader& leader) {
   for (auto& [id, progress] : leader.followers) replicate(leader, id, progress);
 }
 
-// Followers take turns, evenly spaced, so that an entry waits for only a part of the gap. None may lose every
-// turn to another, as it could when polls are late.
-Instant Node::turn_of(const Leader& leader, const Progress& progress) const {
-  return std::clamp(leader.entries_sent + leader.append_gap / std::ssize(leader.followers),
-                    progress.entries_sent + leader.append_gap, progress.entries_sent + 2 * leader.append_gap);
-}
-
-void Node::replicate(Leader& leader, ServerId id, Progress& progress) {
+void Node::replicate(const Leader& leader, ServerId id, Progress& progress) {
   if (progress.next <= log_.start().index) {
     progress.next = log_.start().index + 1;
     progress.probing = true;
   }
   const Index last = log_.last().index;
-  const bool has_turn = !progress.probing && progress.next <= last && due(turn_of(leader, progress));
-  while (has_turn && progress.next <= last &&
+  while (!progress.probing && progress.next <= last &&
          log_.bytes_between(progress.window_start, progress.next - 1) < options_.in_flight_bytes) {
     std::vector<Entry> entries = read(progress.backfill, progress.next, last, options_.append_bytes);
     if (entries.empty()) break;
     send_append(id, progress, std::move(entries));
     progress.answers.on_sent(now_, progress.next - 1);
-    leader.entries_sent = progress.entries_sent = now_;
   }
   if (progress.heartbeat_due <= now_) send_append(id, progress, {});
   due(progress.heartbeat_due);

@@ -34,7 +34,6 @@ struct Progress {
   Index window_start;  // Flow control counts the bytes from here to `next`.
   Backfill backfill;
   Instant heartbeat_due = kLongAgo;
-  Instant entries_sent = kLongAgo;
   Instant last_reply = kLongAgo;
   Instant beat_due = kLongAgo;        // Unless something recent is answered first.
   Instant unanswered_since = kNever;  // The first message after that reply.
@@ -65,8 +64,6 @@ struct Leader {
   Instant lease = kLongAgo;
   Instant lease_missed_since = kNever;  // Although a quorum answers.
   Instant commits_from = kLongAgo;
-  Duration append_gap{};
-  Instant entries_sent = kLongAgo;  // To any follower.
 
   bool wants_escrow = false;
   Escrow escrow;
@@ -115,7 +112,6 @@ class Node {
 
   // leader.cpp
   Index append(Payload payload, std::optional<Membership> membership = std::nullopt);
-  void set_append_gap(Duration gap) { std::get<Leader>(role_).append_gap = gap; }
   std::vector<ServerId> silent_followers(Duration patience) const;
 
   // administration.cpp
@@ -197,8 +193,7 @@ class Node {
   Instant quorum_lost_at(const Leader& leader, const Membership& membership) const;
   bool hears_verified_quorum(const Leader& leader) const;
   bool has_voucher(const Progress& progress) const;
-  Instant turn_of(const Leader& leader, const Progress& progress) const;
-  void replicate(Leader& leader, ServerId id, Progress& progress);
+  void replicate(const Leader& leader, ServerId id, Progress& progress);
   void send_append(ServerId id, Progress& progress, std::vector<Entry> entries);
 
   // administration.cpp

@@ -39,8 +39,6 @@ Index Raft::propose(Payload payload) {
   return node_->append(std::move(payload));
 }
 
-void Raft::set_append_gap(Duration gap) { node_->set_append_gap(gap); }
-
 std::vector<ServerId> Raft::silent_followers(Duration patience) const {
   return node_->silent_followers(patience);
 }

@@ -101,8 +101,6 @@ class Raft {
   bool can_propose() const;
   // Needs can_propose() and a payload that is not empty. The entry's term is term().
   Index propose(Payload payload);
-  // On the leader: the least time between two messages with entries to one follower.
-  void set_append_gap(Duration gap);
   // On the leader: those that have said nothing since a message, while another has answered one that was sent
   // `patience` later. So neither our own pause nor a queue in our link makes any seem silent.
   std::vector<ServerId> silent_followers(Duration patience) const;

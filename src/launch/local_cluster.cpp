@@ -77,6 +77,7 @@ config::Config plan(const LocalCluster& cluster, unsigned agent = 0) {
   config::Config config = exists(config_file(cluster)) ? kept_config(cluster) : new_config(cluster);
   config.memory_bytes = cluster.memory_bytes.value_or(config.memory_bytes);
   config.page_cache = cluster.page_cache.value_or(config.page_cache);
+  config.packet_budget = cluster.packet_budget.value_or(config.packet_budget);
   if (cluster.witness) config.witness = absolute(*cluster.witness);
   size_t exporters = 0;
   for (config::Server& server : config.servers) {

@@ -15,6 +15,7 @@ struct LocalCluster {
   std::optional<uint16_t> first_port;
   std::optional<uint64_t> memory_bytes;
   std::optional<bool> page_cache;
+  std::optional<uint32_t> packet_budget;
   std::optional<uint64_t> cache_bytes;
   std::optional<std::filesystem::path> witness;
   // The first agent's. Each further agent takes the next.

@@ -26,13 +26,13 @@ bool agents_may_send(const wire::Message& message) {
 Core::Core(consensus::Raft& raft, wire::Transport& transport, Host& host, const Options& options,
            const Resumed& resumed)
     : raft_(raft),
-      transport_(transport),
+      transport_(transport, options.packet_budget),
       host_(host),
       options_(options),
-      peers_(transport, raft, options_),
-      gatekeeper_(raft, transport, peers_, resumed.standing),
-      relay_(raft.self(), transport, host, options_, counters_),
-      admin_(raft, transport, host, sessions_, gatekeeper_, scribe_,
+      peers_(transport_, raft, options_),
+      gatekeeper_(raft, transport_, peers_, resumed.standing),
+      relay_(transport_, host, options_, counters_),
+      admin_(raft, transport_, host, sessions_, gatekeeper_, scribe_,
              [this](Instant now) { return health(now); }),
       applied_(resumed.position.index) {
   sessions_.reset(resumed.sessions);
@@ -143,7 +143,7 @@ void Core::on_raft_frame(Instant now, wire::ConnectionId connection, const wire:
 }
 
 void Core::on_relayed(Instant now, wire::ConnectionId connection, const wire::Relayed& relayed) {
-  if (relay_.is_upstream(connection)) return relay_.from_leader(now, relayed);
+  if (relay_.is_upstream(connection)) return relay_.from_leader(relayed);
   const Path path{connection, relayed.channel};
   if (relayed.message.empty()) {
     if (leader_) leader_->on_path_closed(now, path);
@@ -153,7 +153,7 @@ void Core::on_relayed(Instant now, wire::ConnectionId connection, const wire::Re
   if (leader_) {
     leader_->on_message(now, path, std::move(message));
   } else if (const auto* attach = std::get_if<wire::Attach>(&message)) {
-    send(transport_, path, wire::Detached{attach->epoch});
+    send(transport_, now, path, wire::Detached{attach->epoch});
   }
 }
 
@@ -273,11 +273,10 @@ Instant Core::poll(Instant now) {
   follow_raft(now);
   const bool keeps_up = raft_.verified() && applied_ + kMostLagToRead >= raft_.commit_index();
   relay_.set_applied(keeps_up ? applied_ : Index{});
-  if (!leader_) relay_.time_commits(now, raft_.last_index(), raft_.commit_index());
   admin_.poll(leader_.get());
   if (raft_.commit_index() != committed || leader_.get() != led_by || raft_.can_propose() != could_propose)
     wake = now;
-  return std::min({wake, peers_.poll(now), relay_.poll(now), directory_.poll(now)});
+  return std::min({wake, peers_.poll(now), relay_.poll(now), directory_.poll(now), transport_.poll(now)});
 }
 
 Health Core::health(Instant now) const {

@@ -55,7 +55,7 @@ class Core final : public wire::Endpoint {
   Instant carry_out(Instant now, consensus::Effects effects);
 
   consensus::Raft& raft_;
-  wire::Transport& transport_;
+  wire::Outbox transport_;
   Host& host_;
   const Options options_;
   Counters counters_;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
 
 #include "base/time.h"
 
@@ -47,35 +48,14 @@ struct Options {
   // Answers sent since the last committed entry was. So they can't queue up in the network ahead of Raft.
   size_t answer_window = 2 << 20;
 
-  double most_direct_packets = 40'000;  // A second, from agents. Beyond this some go through followers.
-  Duration most_loop_lag = 1500us;      // And beyond this, however few the packets.
-  Duration bearable_queueing = 3ms;     // And while commits queue for twice this, and twice their least.
-  size_t fewest_agents_to_spread = 32;  // Fewer are so busy that their packets hold many messages.
-  Duration quiet_before_calling_back = 5s;
-  Duration relay_gap = 250us;  // The least time between two of a follower's batches to the leader.
-  // Then a follower's agents are called back. A follower with a slow disk still answers within a heartbeat.
-  Duration follower_silence = 60ms;
-  int agents_rescued_at_once = 32;
-  Duration rescue_gap = 1ms;  // For the rest.
-
-  // For a leader with that many agents, and more packets a second than this.
-  double crowding_packets = 8000;
-  Duration entry_gap = 500us;         // From an entry that is not yet synced here to the next.
-  Duration longest_append_gap = 2ms;  // For each follower. Else the time of a quick commit.
-  // A write that recalls from more agents tells the rest this far apart. Else all other packets would queue
-  // behind theirs.
-  size_t agents_recalled_at_once = 64;
-  Duration recall_gap = 250us;
-  // What no caller awaits is held for the next message to its agent: this long and two commits.
-  Duration least_wait_for_packet = 2ms;
-  Duration longest_wait_for_packet = 60ms;
+  // Off, since an ordinary network card needs none and it costs waits. Set it where a machine runs out of
+  // packets first, as behind tunnels in software. See wire::Outbox, and journal/outbox.md.
+  uint32_t packet_budget = 0;
+  size_t agents_recalled_at_once = 64;  // Under a budget, a write's recalls from any more are spread out.
 
   Duration escrow_period = 200ms;          // Over which these two are measured.
   double most_escrowed_requests = 20'000;  // A second.
   Duration least_escrow_saving = 150us;    // Of a commit over the leader's own sync, beyond half a sync.
-
-  double most_unpaced_replies = 15'000;  // A second, from a follower. Beyond this they wait to share packets.
-  Duration longest_reply_gap = 20ms;
 
   size_t max_running_drafts = 1024;  // Reads on a follower's store. Any more go to the leader.
   Duration draft_patience = 100ms;   // So does one that takes longer.

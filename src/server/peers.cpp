@@ -127,8 +127,11 @@ bool Peers::send(ServerId to, const wire::Message& message) {
   const Peer& peer = peers_[to];
   const bool use_dialled = peer.dialled_open && (raft_.self() < to || !peer.accepted);
   const wire::ConnectionId connection = use_dialled ? peer.dialled : peer.accepted;
-  if (connection) transport_.send(connection, message);
-  return static_cast<bool>(connection);
+  if (!connection) return false;
+  const auto* frame = std::get_if<wire::RaftFrame>(&message);
+  frame != nullptr && frame->in_log_order ? transport_.send_in_batch(connection, message)
+                                          : transport_.send(connection, message);
+  return true;
 }
 
 Instant Peers::poll(Instant now) {

@@ -4,7 +4,7 @@
 
 #include "consensus/raft.h"
 #include "server/options.h"
-#include "wire/transport.h"
+#include "wire/outbox.h"
 
 namespace larch::server {
 
@@ -15,7 +15,7 @@ namespace larch::server {
 // certificate. So a connection that we accept is used only once the process that we dialled calls it its own.
 class Peers {
  public:
-  Peers(wire::Transport& transport, const consensus::Raft& raft, const Options& options)
+  Peers(wire::Outbox& transport, const consensus::Raft& raft, const Options& options)
       : transport_(transport), raft_(raft), options_(options) {}
 
   void on_open(wire::ConnectionId connection);
@@ -56,7 +56,7 @@ class Peers {
   void greet(const Peer& peer, wire::ConnectionId connection);
   void on_call(Instant now, wire::ConnectionId connection, Peer& peer, uint64_t call);
 
-  wire::Transport& transport_;
+  wire::Outbox& transport_;
   const consensus::Raft& raft_;
   const Options& options_;
   std::map<ServerId, Peer> peers_;

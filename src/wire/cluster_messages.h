@@ -37,7 +37,8 @@ struct Attach {
 };
 struct Attached {
   uint64_t epoch = 0;
-  LARCH_OPEN_FIELDS(epoch)
+  uint32_t packet_budget = 0;  // The leader's. With one, the agent too trades short waits for fewer packets.
+  LARCH_OPEN_FIELDS(epoch, packet_budget)
 };
 // From a server: it refuses or ends the attachment. From an agent: it has stopped using its ranges.
 struct Detached {
@@ -50,13 +51,6 @@ struct Detached {
 struct Reroute {
   ServerId through;
   LARCH_OPEN_FIELDS(through)
-};
-
-// From the leader: whether the agent should trade short waits for fewer packets. It holds until a leader says
-// otherwise. Never sent through a follower.
-struct Crowded {
-  bool is_crowded = false;
-  LARCH_OPEN_FIELDS(is_crowded)
 };
 
 // Shows that the attachment is alive and, with `wants_lease`, renews the one lease on all its ranges.

@@ -104,7 +104,8 @@ def main():
                                      formatter_class=argparse.ArgumentDefaultsHelpFormatter)
     parser.add_argument("dir", type=Path, help="a new folder, which is left with the records and logs")
     parser.add_argument("--servers", type=int, choices=[3, 5], default=3)
-    parser.add_argument("--agents", type=int, default=40, help="at least 32")
+    parser.add_argument("--agents", type=int, default=40)
+    parser.add_argument("--packet-budget", type=int, default=2000, help="which the load must outgrow")
     parser.add_argument("--sessions", type=int, default=80, help="of the load, each with one call at a time")
     parser.add_argument("--seconds", type=int, default=150, help="of faults; each kind is made at least once")
     parser.add_argument("--recorders", type=int, default=8, help="more make the checker's search far longer")
@@ -112,7 +113,8 @@ def main():
     parser.add_argument("--least-drafts", type=int, default=1000, help="accepted a second, before each fault")
     options = parser.parse_args()
     with contextlib.ExitStack() as cleanup:
-        cluster = Cluster(options.dir.resolve(), options.servers, options.agents)
+        cluster = Cluster(options.dir.resolve(), options.servers, options.agents,
+                          options=["--packet-budget", options.packet_budget])
         cleanup.callback(cluster.stop)
         run(options, cluster.start(), cleanup)
     print("PASSED")

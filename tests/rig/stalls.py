@@ -21,7 +21,7 @@ from pathlib import Path
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "process"))
 
 from cluster import LARCH, Cluster, wait_for  # noqa: E402
-from testbed import BUSY, CROWD, crowding, load_words  # noqa: E402
+from testbed import BUSY, CROWD, PACKET_BUDGET, crowding, load_words  # noqa: E402
 
 sys.path.insert(0, str(Path(LARCH).parent / "python"))
 
@@ -246,7 +246,7 @@ def main():
     options = parser.parse_args()
     with tempfile.TemporaryDirectory(prefix="stalls-", dir=options.dir) as folder:
         cluster = Cluster(Path(folder).resolve(), agents=LOADED_AGENTS + 1 + options.crowded * CROWD,
-                          options=["--memory", "1GiB"])
+                          options=["--memory", "1GiB", *["--packet-budget", PACKET_BUDGET] * options.crowded])
         try:
             results = measure(cluster.start(), options)
         finally:

@@ -15,8 +15,9 @@ from proxies import Proxies
 
 BUILD = Path(LARCH).parent
 PORTS = 32
-CROWD = 32  # The fewest agents that crowd a leader.
-BUSY = 6  # Of those.
+CROWD = 32
+PACKET_BUDGET = 10000  # Of the servers, beside that crowd.
+BUSY = 6  # Of its agents.
 
 
 def load_words(name, agents, *words):
@@ -177,11 +178,13 @@ class Testbed:
         self.crowd = []
         self.old_format = None  # In an upgrade: of the cluster before it.
         self._entries = {}
+        self._settings = ""
         self._port = free_ports(PORTS)
         self._bypass = folder / "ports"
         self._bypass.mkdir()
 
     def start(self, servers, agents, crowded=False):
+        self._settings = f"packet_budget = {PACKET_BUDGET}\n" * crowded
         founders = [self._define_server() for _ in range(servers)]
         self._configure(founders)
         larch("init", "--config", self.config, "--id", *[server.id for server in founders],
@@ -256,8 +259,8 @@ class Testbed:
         return server
 
     def _configure(self, servers):
-        rest = 'certificates = "certs"\nmemory = "64MiB"\n' + "".join(self._entries[each.id]
-                                                                      for each in servers)
+        rest = f'certificates = "certs"\nmemory = "64MiB"\n{self._settings}' + "".join(
+            self._entries[each.id] for each in servers)
         texts = {f"{server.name}.toml": f'witness = "{server.witness}"\n{rest}' for server in servers}
         for name, text in {**texts, self.config.name: rest}.items():
             (self.folder / "next.toml").write_text(text)

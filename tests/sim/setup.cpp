@@ -35,18 +35,8 @@ void vary_server(Random& random, server::Options& server) {
   server.max_running_pages = std::min(server.max_running_pages, server.max_running_reads);
   vary(random, server.large_answer, {0, 20});
   vary(random, server.answer_window, {1, 200});
-  vary(random, server.fewest_agents_to_spread, {1});
-  vary(random, server.most_direct_packets, {10, 40});
-  server.crowding_packets = random.one_of({-1, 5, 20});
-  vary(random, server.most_loop_lag, {1us});
+  server.packet_budget = random.one_of<uint32_t>({0, 0, 0, 150, 300, 20'000});
   vary(random, server.agents_recalled_at_once, {0, 0, 1});
-  vary(random, server.recall_gap, {5ms, 50ms});
-  vary(random, server.entry_gap, {5ms});
-  vary(random, server.longest_append_gap, {20ms});
-  vary(random, server.bearable_queueing, {1us});
-  vary(random, server.most_unpaced_replies, {1});
-  vary(random, server.quiet_before_calling_back, {300ms});
-  vary(random, server.follower_silence, {1us, 5ms});
   vary(random, server.max_running_drafts, {0, 1});
   vary(random, server.draft_patience, {2ms, 2s});
   vary(random, server.oldest_draft, {0ms, 5s});
@@ -54,7 +44,6 @@ void vary_server(Random& random, server::Options& server) {
   server.escrow_period = random.one_of<Duration>({1ms, 20ms, 200ms});
   server.least_escrow_saving = random.one_of<Duration>({-10s, -10s, 150us});
   vary(random, server.most_escrowed_requests, {30, 300});
-  vary(random, server.least_wait_for_packet, {50ms});
   vary(random, server.merge_pause, {50ms});
   vary(random, server.apply_batch_bytes, {1, 500});
   server.flush_after_entries = random.one_of({1, 10, 100});

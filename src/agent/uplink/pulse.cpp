@@ -7,7 +7,7 @@ namespace {
 
 constexpr Duration kSharedPeriod = 150ms;
 constexpr Duration kPeriod = 400ms;
-constexpr Duration kCrowdedPeriod = 1s;
+constexpr Duration kPeriodWithoutLease = 1s;
 constexpr Duration kLeaseMargin = 100ms;
 constexpr int kRoundTripsOfMargin = 2;
 constexpr Duration kShortestPeriod = 20ms;  // While leases are short or refused.
@@ -15,18 +15,18 @@ constexpr Duration kShortestPeriod = 20ms;  // While leases are short or refused
 }  // namespace
 
 std::optional<wire::Heartbeat> Pulse::poll(const Moment& moment) {
-  const auto [now, company, holds_ranges, crowded] = moment;
+  const auto [now, company, holds_ranges, lets_lapse] = moment;
   if (company == Company::call) answer_due_ = std::min(answer_due_, now + kPeriod);
-  const bool wants_lease = holds_ranges && (!crowded || company == Company::call);
+  const bool wants_lease = holds_ranges && (!lets_lapse || company == Company::call);
   const bool shares =
       company != Company::none && unanswered_since_ == kNever && now >= beat_at_ + kSharedPeriod;
   if (!shares && now < next_poll() && (!wants_lease || lease_asked_)) return std::nullopt;
 
   beat_at_ = now;
   lease_asked_ = wants_lease;
-  keeps_lease_ = wants_lease && !crowded;
+  keeps_lease_ = wants_lease && !lets_lapse;
   unanswered_since_ = std::min(unanswered_since_, now);
-  due_ = now + jittered(crowded ? kCrowdedPeriod : kPeriod);
+  due_ = now + jittered(lets_lapse ? kPeriodWithoutLease : kPeriod);
   return wire::Heartbeat{++tag_, wants_lease};
 }
 

@@ -10,7 +10,7 @@ namespace larch::agent {
 // When an attached agent sends heartbeats. They show that the leader is there, and renew the cache's lease.
 //
 // Alone, a heartbeat costs three packets with the acknowledgement of its reply. So it leaves early if it can
-// share a packet, and else as late as the lease allows. For a crowded leader the lease is let lapse instead:
+// share a packet, and else as late as the lease allows. Under a packet budget the lease is let lapse instead:
 // most actions begin with a round trip anyway, and that brings it back.
 class Pulse {
  public:
@@ -19,7 +19,7 @@ class Pulse {
     Instant now;
     Company company = Company::none;
     bool holds_ranges = false;
-    bool crowded = false;
+    bool lets_lapse = false;
   };
 
   Pulse(Instant first_beat, uint64_t seed) : random_(seed), due_(first_beat) {}

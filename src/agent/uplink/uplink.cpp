@@ -8,8 +8,6 @@
 namespace larch::agent {
 namespace {
 
-constexpr Duration kLongestPingWait = 500ms;
-constexpr size_t kMostWaitingPings = 64;
 // Sessions may have gone unrenewed for long, so no ping waits in this first part of an attachment.
 constexpr Duration kPromptPings = 1s;
 // After a heartbeat. With the wait for that, under the two seconds that a silent loss may cost.
@@ -23,11 +21,11 @@ constexpr Duration kLeaderlessPatience = 3s;
 
 Uplink::Uplink(wire::Transport& transport, Listener& listener, Counters& counters,
                const std::vector<wire::ServerAddress>& servers, uint64_t seed)
-    : transport_(transport),
+    : outbox_(transport),
       listener_(listener),
       counters_(counters),
       random_(seed),
-      servers_(transport, servers, random_()) {}
+      servers_(outbox_, servers, random_()) {}
 
 void Uplink::on_message(Instant now, wire::ConnectionId connection, wire::Message&& message) {
   if (auto* directory = std::get_if<wire::Directory>(&message)) {
@@ -56,7 +54,9 @@ void Uplink::on_message(Instant now, wire::ConnectionId connection, wire::Messag
   heard_at_ = now;
   if (pulse_) pulse_->on_heard();
   if (const auto* attached = std::get_if<wire::Attached>(&message)) {
-    if (attached->epoch == epoch_ && !pulse_) on_attached(now);
+    if (attached->epoch != epoch_ || pulse_) return;
+    outbox_.set_budget(attached->packet_budget);
+    on_attached(now);
   } else if (const auto* detached = std::get_if<wire::Detached>(&message)) {
     if (detached->epoch != epoch_) return;
     servers_.prefer({}, {});
@@ -65,8 +65,6 @@ void Uplink::on_message(Instant now, wire::ConnectionId connection, wire::Messag
     return;  // The tail of an earlier attachment.
   } else if (const auto* reply = std::get_if<wire::HeartbeatReply>(&message)) {
     if (const std::optional<Instant> end = pulse_->on_reply(now, *reply)) listener_.on_lease(*end);
-  } else if (const auto* crowded = std::get_if<wire::Crowded>(&message)) {
-    crowded_ = crowded->is_crowded;
   } else if (const auto* reroute = std::get_if<wire::Reroute>(&message)) {
     on_reroute(now, reroute->through);
   } else {
@@ -91,11 +89,10 @@ Instant Uplink::poll(Instant now) {
     attach_at_ = now;
   }
   if (!way_ && now >= attach_at_) attach(now);
-  if (now >= pings_due_) send_pings();
   if (pulse_) beat(now);
   company_ = Pulse::Company::none;
 
-  const Instant next = !way_ ? attach_at_ : pulse_ ? std::min(pulse_->next_poll(), pings_due_) : kNever;
+  const Instant next = !way_ ? attach_at_ : pulse_ ? pulse_->next_poll() : kNever;
   return std::min({next, silence_deadline(), servers_.poll(now)});
 }
 
@@ -112,7 +109,8 @@ void Uplink::leave(Instant now) {
 // election needs their links.
 Duration Uplink::wait_before_detour() const {
   const std::optional<Way> best = servers_.best_way();
-  return crowded_ && best && !best->direct() && best->term == attached_term_ ? kDetourWait : Duration{};
+  return saves_packets() && best && !best->direct() && best->term == attached_term_ ? kDetourWait
+                                                                                    : Duration{};
 }
 
 void Uplink::attach(Instant now) {
@@ -138,7 +136,7 @@ void Uplink::on_attached(Instant now) {
             way_->direct() ? "" : fmt::format(", through server {}", way_->through.value));
   attached_term_ = way_->term;
   attached_epoch_ = epoch_;
-  pulse_.emplace(crowded_ ? now + kFirstBeatWait : now, random_());
+  pulse_.emplace(saves_packets() ? now + kFirstBeatWait : now, random_());
   attach_backoff_.reset();
   ++counters_.attachments;
   counters_.attached = 1;
@@ -155,35 +153,21 @@ void Uplink::on_reroute(Instant now, ServerId through) {
 }
 
 void Uplink::send(const wire::Message& message) {
-  send_pings();
   sent_ = true;
-  transport_.send(way_->connection, message);
+  outbox_.send(way_->connection, message);
 }
 
 void Uplink::forward_ping(Instant now, wire::Ping ping) {
-  pings_.push_back(std::move(ping));
-  pings_due_ = std::min(pings_due_, now + kLongestPingWait);
-  if (!crowded_ || now < attach_sent_ + kPromptPings || pings_.size() == kMostWaitingPings) send_pings();
-}
-
-void Uplink::drop_pings_of(wire::Route route) {
-  std::erase_if(pings_, [&](const wire::Ping& ping) { return ping.route == route; });
-}
-
-void Uplink::send_pings() {
-  for (wire::Ping& ping : pings_) {
-    transport_.send(way_->connection, std::move(ping));
-    sent_ = true;
-    company_ = std::max(company_, Pulse::Company::pings);
-  }
-  pings_.clear();
-  pings_due_ = kNever;
+  if (saves_packets() && now >= attach_sent_ + kPromptPings)
+    return outbox_.send(now, way_->connection, std::move(ping), wire::Patience::renewal);
+  company_ = std::max(company_, Pulse::Company::pings);
+  send(std::move(ping));
 }
 
 void Uplink::beat(Instant now) {
-  const bool saves_packets = crowded_ && !listener_.needs_lease();
+  const bool lets_lease_lapse = saves_packets() && !listener_.needs_lease();
   std::optional<wire::Heartbeat> heartbeat =
-      pulse_->poll({now, company_, listener_.wants_lease(), saves_packets});
+      pulse_->poll({now, company_, listener_.wants_lease(), lets_lease_lapse});
   if (!heartbeat) return;
   const uint64_t hits = counters_.reads_cached + counters_.reads_on_copies;
   heartbeat->cache_hits = hits - std::exchange(hits_reported_, hits);
@@ -193,7 +177,7 @@ void Uplink::beat(Instant now) {
 Instant Uplink::silence_deadline() const {
   const Instant asked = pulse_ ? pulse_->unanswered_since() : way_ ? attach_sent_ : kNever;
   if (asked == kNever) return kNever;
-  return std::max({asked, heard_at_, transport_.last_progress(way_->connection)}) + kSilence;
+  return std::max({asked, heard_at_, outbox_.last_progress(way_->connection)}) + kSilence;
 }
 
 }  // namespace larch::agent

@@ -6,6 +6,7 @@
 #include "agent/counters.h"
 #include "agent/uplink/pulse.h"
 #include "agent/uplink/servers.h"
+#include "wire/outbox.h"
 
 namespace larch::agent {
 
@@ -19,7 +20,7 @@ class Uplink {
     // Nothing more of the attachment will arrive. Called before the server is told.
     virtual void on_detached() = 0;
     virtual bool wants_lease() = 0;
-    virtual bool needs_lease() = 0;  // Even from a crowded leader.
+    virtual bool needs_lease() = 0;  // Even from a leader with a packet budget.
     virtual void on_lease(Instant end) = 0;
     virtual void on_server_message(Instant now, wire::Message&& message) = 0;
   };
@@ -30,6 +31,8 @@ class Uplink {
   void on_message(Instant now, wire::ConnectionId connection, wire::Message&& message);
   void on_close(Instant now, wire::ConnectionId connection, const std::string& reason);
   Instant poll(Instant now);
+  // After poll(), and after all that the turn sends.
+  Instant flush(Instant now) { return outbox_.poll(now); }
   // Ends the attachment, if there is one, and tells the server.
   void leave(Instant now);
 
@@ -37,8 +40,6 @@ class Uplink {
   bool attached() const { return pulse_.has_value(); }
   // Whether anything was sent since the last call. A heartbeat makes it so at least once a second.
   bool take_sent() { return std::exchange(sent_, false); }
-  // The client has gone, and its lease must run from before that.
-  void drop_pings_of(wire::Route route);
 
   // These four only while attached.
   void send(const wire::Message& message);
@@ -48,20 +49,20 @@ class Uplink {
     company_ = Pulse::Company::call;
     send(message);
   }
-  // A crowded leader gets it with the next packet, or within half a second.
+  // A leader with a packet budget gets it with the next packet, or within half a second.
   void forward_ping(Instant now, wire::Ping ping);
-  size_t backlog() const { return transport_.backlog(way_->connection); }
+  size_t backlog() const { return outbox_.backlog(way_->connection); }
 
  private:
+  bool saves_packets() const { return outbox_.budget() != 0; }
   Duration wait_before_detour() const;
   void attach(Instant now);
   void on_attached(Instant now);
   void on_reroute(Instant now, ServerId through);
-  void send_pings();
   void beat(Instant now);
   Instant silence_deadline() const;
 
-  wire::Transport& transport_;
+  wire::Outbox outbox_;  // With the last leader's budget.
   Listener& listener_;
   Counters& counters_;
   std::mt19937_64 random_;
@@ -77,11 +78,8 @@ class Uplink {
   Instant lost_since_ = kNever;  // Since when no server has named a leader.
 
   std::optional<Pulse> pulse_;  // While attached.
-  bool crowded_ = false;
   bool sent_ = false;
   Pulse::Company company_ = Pulse::Company::none;  // Since the last poll.
-  std::vector<wire::Ping> pings_;
-  Instant pings_due_ = kNever;
   uint64_t hits_reported_ = 0;
   Instant heard_at_;
 };

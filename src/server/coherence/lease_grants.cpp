@@ -26,8 +26,8 @@ void LeaseGrants::answer(Instant now, LinkId link, const wire::Heartbeat& heartb
     lease = std::min(options_.cache_lease, raft_.lease_until() - now + options_.cache_grace);
     leases_.renew(link, now + lease);
   }
-  attachments_.tell_if_crowded(now, link);
-  attachments_.send_soon(now, link, wire::HeartbeatReply{heartbeat.tag, shortened_for_drift(lease)});
+  attachments_.send(now, link, wire::HeartbeatReply{heartbeat.tag, shortened_for_drift(lease)},
+                    wire::Patience::unawaited);
 }
 
 Instant LeaseGrants::poll(Instant now) {

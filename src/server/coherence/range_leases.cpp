@@ -93,8 +93,9 @@ RangeLeases::Round RangeLeases::recall_others(Instant now, LinkId writer, const 
         take_lapsed(now, link, holder, std::move(fresh));
         continue;
       }
-      const Instant send_by = ++told > options_.agents_recalled_at_once ? next_turn_to_recall(now) : now;
-      start_recall(now, link, holder, false, std::move(fresh), send_by);
+      const bool is_many = ++told > options_.agents_recalled_at_once;
+      start_recall(now, link, holder, false, std::move(fresh),
+                   is_many ? wire::Patience::spread : wire::Patience::none);
     }
     Recall& recall = holder.recalls.at(latest - holder.recalls.front().tag);
     if (recall.deadline > now) awaited = &recall;
@@ -108,36 +109,18 @@ void RangeLeases::take_lapsed(Instant now, LinkId link, Holder& holder, std::vec
   ++counters_.recalls;
   ++counters_.recalls_lapsed;
   if (planted(Bug::lose_lapsed_recall)) return;
-  attachments_.send_notice(now, link, wire::Recall{.ranges = std::move(ranges)});
-}
-
-// One packet to each agent clears every backlog, so no turn needs to be later than that takes.
-Instant RangeLeases::next_turn_to_recall(Instant now) {
-  const Instant latest = now + recall_gap_ * static_cast<int64_t>(attachments_.size());
-  last_turn_ = std::min(std::max(last_turn_, now) + recall_gap_, latest);
-  return last_turn_;
+  attachments_.send(now, link, wire::Recall{.ranges = std::move(ranges)}, wire::Patience::notice);
 }
 
 void RangeLeases::start_recall(Instant now, LinkId link, Holder& holder, bool all,
-                               std::vector<wire::RangeId> ranges, Instant send_by) {
+                               std::vector<wire::RangeId> ranges, wire::Patience patience) {
   const uint64_t tag = ++holder.last_recall;
   ++counters_.recalls;
-  if (!planted(Bug::lose_recall) || tag % 4 != 0) {
-    const wire::Recall message{tag, all, ranges};
-    send_by > now ? attachments_.send_by(send_by, link, message) : attachments_.send(link, message);
-  }
+  if (!planted(Bug::lose_recall) || tag % 4 != 0)
+    attachments_.send(now, link, wire::Recall{tag, all, ranges}, patience);
   const Instant deadline = std::max(now, holder.lease_end);
-  holder.recalls.push_back(
-      {tag, deadline, all, std::move(ranges), {}, send_by > now ? std::nullopt : std::optional(now)});
+  holder.recalls.push_back({tag, deadline, all, std::move(ranges)});
   deadlines_.emplace(deadline, link, tag);
-}
-
-std::optional<Duration> RangeLeases::on_recalled(Instant now, LinkId link, uint64_t tag) {
-  const std::deque<Recall>& recalls = holders_[link].recalls;
-  const std::optional<Instant> sent =
-      !recalls.empty() && recalls.front().tag == tag ? recalls.front().sent : std::nullopt;
-  finish_recalls_through(link, tag);
-  return sent ? std::optional(now - *sent) : std::nullopt;
 }
 
 void RangeLeases::finish_recalls_through(LinkId link, uint64_t tag) {

@@ -38,10 +38,7 @@ class RangeLeases {
   bool clear_for_write(Instant now, LinkId writer, SessionId session, const std::vector<Span>& spans);
   // Starts the recalls that such a write would, and nobody waits for them.
   void recall_ahead(Instant now, LinkId writer, const Span& span);
-  // Spaces out the recalls of a write that needs very many.
-  void set_recall_gap(Duration gap) { recall_gap_ = gap; }
-  // Returns the round trip, if that recall left at once.
-  std::optional<Duration> on_recalled(Instant now, LinkId link, uint64_t tag);
+  void on_recalled(LinkId link, uint64_t tag) { finish_recalls_through(link, tag); }
   // Recalls everything, ahead of a transfer. No lease may be renewed afterwards.
   void recall_all(Instant now);
   bool any_lease(Instant now) const;
@@ -66,7 +63,6 @@ class RangeLeases {
     bool all = false;
     std::vector<wire::RangeId> ranges;
     std::vector<SessionId> waiters;
-    std::optional<Instant> sent;
   };
   struct Holder {
     uint64_t epoch = 0;
@@ -85,9 +81,8 @@ class RangeLeases {
 
   Round recall_others(Instant now, LinkId writer, const std::vector<Span>& spans);
   void start_recall(Instant now, LinkId link, Holder& holder, bool all, std::vector<wire::RangeId> ranges,
-                    Instant send_by = {});
+                    wire::Patience patience = wire::Patience::none);
   void take_lapsed(Instant now, LinkId link, Holder& holder, std::vector<wire::RangeId> ranges);
-  Instant next_turn_to_recall(Instant now);
   void finish_recalls_through(LinkId link, uint64_t tag);
   void finish_first_recall(LinkId link, Holder& holder);
   void drop(LinkId link, Holder& holder, wire::RangeId range);
@@ -101,8 +96,6 @@ class RangeLeases {
   SubtreeIndex<Holding> index_;
   std::set<std::tuple<Instant, LinkId, uint64_t>> deadlines_;
   std::vector<SessionId> woken_;
-  Duration recall_gap_{};
-  Instant last_turn_;
   size_t size_ = 0;
 };
 

@@ -79,7 +79,8 @@ void EscrowLeader::poll(Instant now) {
 
 // An agent that hasn't heard only takes the usual way.
 void EscrowLeader::announce_to(Instant now, LinkId link) {
-  attachments_.send_notice(now, link, wire::Escrow{raft_.escrow().id, raft_.escrow().keepers});
+  attachments_.send(now, link, wire::Escrow{raft_.escrow().id, raft_.escrow().keepers},
+                    wire::Patience::notice);
 }
 
 }  // namespace larch::server

@@ -1,21 +1,14 @@
 #include "server/leader/attachments.h"
 
-#include <utility>
-
 #include "base/check.h"
 
 namespace larch::server {
-namespace {
-
-constexpr Duration kLongestNoticeWait = 2s;
-
-}  // namespace
 
 LinkId Attachments::attach(Path path, uint64_t epoch) {
   LARCH_CHECK(by_path_.emplace(path, ++last_).second);
   attachments_.emplace(last_, Link{path, epoch});
   if (relayed(last_)) ++relayed_count_;
-  send(last_, wire::Attached{epoch});
+  send(last_, wire::Attached{epoch, outbox_.budget()});
   return last_;
 }
 
@@ -48,27 +41,12 @@ std::vector<LinkId> Attachments::all() const {
 }
 
 void Attachments::send(LinkId link, const wire::Message& message) {
+  send({}, link, message, wire::Patience::none);
+}
+
+void Attachments::send(Instant now, LinkId link, const wire::Message& message, wire::Patience patience) {
   const auto found = attachments_.find(link);
-  if (found != attachments_.end()) pacer_.send_at_once(found->second.path, message);
-}
-
-void Attachments::send_by(Instant due, LinkId link, wire::Message message) {
-  const auto found = attachments_.find(link);
-  if (found != attachments_.end()) pacer_.send_by(due, found->second.path, std::move(message));
-}
-
-void Attachments::send_soon(Instant now, LinkId link, const wire::Message& message) {
-  crowded() ? send_by(now + wait_for_packet_, link, message) : send(link, message);
-}
-
-void Attachments::send_notice(Instant now, LinkId link, wire::Message message) {
-  crowded() ? send_by(now + kLongestNoticeWait, link, std::move(message)) : send(link, message);
-}
-
-void Attachments::tell_if_crowded(Instant now, LinkId link) {
-  if (relayed(link)) return;
-  if (std::exchange(attachments_.at(link).told_crowded, crowded()) != crowded())
-    send_notice(now, link, wire::Crowded{crowded()});
+  if (found != attachments_.end()) server::send(outbox_, now, found->second.path, message, patience);
 }
 
 }  // namespace larch::server

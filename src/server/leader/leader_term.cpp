@@ -7,7 +7,7 @@ namespace larch::server {
 LeaderTerm::LeaderTerm(const Parts& parts, uint32_t format, Instant now)
     : parts_(parts),
       term_(parts.raft.term()),
-      attachments_(parts.transport, parts.options, term_),
+      attachments_(parts.outbox, term_),
       proposer_(parts.raft, parts.options, parts.counters, now),
       leases_(attachments_, parts.options, parts.counters),
       lease_grants_(parts.raft, proposer_, attachments_, leases_, parts.options, parts.counters),
@@ -19,10 +19,7 @@ LeaderTerm::LeaderTerm(const Parts& parts, uint32_t format, Instant now)
                history_, early_recalls_, escrow_, lock_prefetch_, early_grants_}),
       reads_({parts.raft, parts.host, parts.sessions, parts.options, parts.counters, attachments_, leases_,
               proposer_, history_, escrow_}),
-      commits_(now),
-      lifelines_(parts.raft.self(), parts.transport, parts.options, parts.counters),
-      spreader_([&raft = parts.raft](Instant at) { return raft.report(at); }, commits_, attachments_,
-                lifelines_, parts.options, now) {
+      router_(parts.raft, parts.outbox, attachments_, parts.counters, now) {
   // Every program that speaks this wire format knows that state format.
   if (format < state::kNewestFormat) proposer_.add(now, {{}, state::RaiseFormat{state::kNewestFormat}});
 }
@@ -31,7 +28,6 @@ void LeaderTerm::on_message(Instant now, Path path, wire::Message&& message) {
   if (const auto* attach = std::get_if<wire::Attach>(&message)) return on_attach(now, path, *attach);
   const LinkId link = attachments_.find(path);
   if (!link) return;
-  spreader_.count(now, path, message);
   std::visit(Overloaded{
                  [&](wire::Request& request) { intake_.on_request(now, link, std::move(request)); },
                  [&](wire::Escrowed& escrowed) {
@@ -45,10 +41,7 @@ void LeaderTerm::on_message(Instant now, Path path, wire::Message&& message) {
                  [&](wire::Reads& reads) { on_reads(link, std::move(reads)); },
                  [&](wire::Draft& draft) { on_draft(now, link, std::move(draft)); },
                  [&](wire::Heartbeat& heartbeat) { lease_grants_.on_heartbeat(now, link, heartbeat); },
-                 [&](wire::Recalled& recalled) {
-                   if (const auto trip = leases_.on_recalled(now, link, recalled.tag))
-                     spreader_.count_round_trip(path, *trip);
-                 },
+                 [&](wire::Recalled& recalled) { leases_.on_recalled(link, recalled.tag); },
                  [&](wire::Release& release) { leases_.release(link, release.ranges); },
                  [&](wire::Detached& detached) {
                    if (detached.epoch == attachments_.epoch(link)) detach(now, link, true);
@@ -62,7 +55,6 @@ void LeaderTerm::on_attach(Instant now, Path path, const wire::Attach& attach) {
   on_path_closed(now, path);
   const LinkId fresh = attachments_.attach(path, attach.epoch);
   leases_.on_attached(fresh);
-  lifelines_.on_attached(path, attach.epoch);
   escrow_.on_attached(now, fresh);
   if (const LinkId old = leases_.attachment_of(attach.gives_up); old && old != fresh) detach(now, old, true);
 }
@@ -89,7 +81,6 @@ void LeaderTerm::on_path_closed(Instant now, Path path) {
 
 void LeaderTerm::on_connection_closed(Instant now, wire::ConnectionId connection) {
   for (const LinkId link : attachments_.on(connection)) detach(now, link, false);
-  lifelines_.on_connection_closed(connection);
 }
 
 void LeaderTerm::detach_all() {
@@ -117,9 +108,10 @@ void LeaderTerm::send_outcome(Instant now, const state::Outgoing& outgoing) {
     if (early_grants_.on_reply(outgoing.link, *reply)) return;
     lock_prefetch_.on_reply(*reply);
     // Most likely its caller has moved on, and it can share a packet with the next Receipt.
-    if (escrow_.on_reply(*reply)) return attachments_.send_soon(now, outgoing.link, outgoing.message);
+    if (escrow_.on_reply(*reply))
+      return attachments_.send(now, outgoing.link, outgoing.message, wire::Patience::unawaited);
   } else if (std::holds_alternative<wire::Pong>(outgoing.message)) {
-    return attachments_.send_soon(now, outgoing.link, outgoing.message);
+    return attachments_.send(now, outgoing.link, outgoing.message, wire::Patience::unawaited);
   }
   attachments_.send(outgoing.link, outgoing.message);
 }
@@ -135,19 +127,7 @@ void LeaderTerm::transfer_leadership(Instant now, ServerId target) {
   transfer_.emplace(now, target, parts_.raft, proposer_, leases_, gate_, parts_.options);
 }
 
-void LeaderTerm::save_packets_if_crowded() {
-  const Options& options = parts_.options;
-  const auto if_crowded = [this](Duration wait) { return spreader_.crowded() ? wait : Duration{}; };
-  leases_.set_recall_gap(if_crowded(options.recall_gap));
-  proposer_.set_entry_gap(if_crowded(options.entry_gap));
-  parts_.raft.set_append_gap(if_crowded(std::min(commits_.least(), options.longest_append_gap)));
-  // The next message to a busy agent is about a round trip away, which is longest when the link is fullest.
-  attachments_.set_wait_for_packet(if_crowded(
-      std::min(options.least_wait_for_packet + 2 * commits_.mean(), options.longest_wait_for_packet)));
-}
-
 Instant LeaderTerm::poll(Instant now) {
-  consensus::Raft& raft = parts_.raft;
   // Receipts first: callers await them, and the reads below must know what has been told.
   escrow_.poll(now);
   // Then all that may add inputs, or want an entry.
@@ -159,18 +139,14 @@ Instant LeaderTerm::poll(Instant now) {
   reads_.poll(now, applied_);
   history_.forget_unpinned();
   // Then the entry that holds them.
-  save_packets_if_crowded();
   wake = std::min(wake, proposer_.poll(now));
   // Then those that time that entry.
   escrow_.choose_escrow(now);
-  commits_.poll(now, raft.last_index(), raft.commit_index());
-  wake = std::min(wake, lifelines_.poll(now, raft.silent_followers(parts_.options.follower_silence)));
-  spreader_.poll(now);
+  router_.poll(now);
   // After the proposer, so that what waited for a failed transfer is logged before the next try stops the
   // log.
   if (transfer_) transfer_->poll(now);
-  // Last, since any of the others may have held a message back.
-  return std::min(wake, attachments_.poll(now));
+  return wake;
 }
 
 }  // namespace larch::server

@@ -8,7 +8,7 @@
 #include "server/leader/merge_driver.h"
 #include "server/leader/request_intake.h"
 #include "server/reads/read_service.h"
-#include "server/relay/spreader.h"
+#include "server/relay/agent_router.h"
 
 namespace larch::server {
 
@@ -18,7 +18,7 @@ class LeaderTerm {
  public:
   struct Parts {
     consensus::Raft& raft;
-    wire::Transport& transport;
+    wire::Outbox& outbox;
     Host& host;
     const AppliedSessions& sessions;
     const Options& options;
@@ -30,8 +30,6 @@ class LeaderTerm {
     size_t held_requests = 0;
     size_t reads = 0;
     size_t relayed_agents = 0;
-    Duration lag{};
-    bool crowded = false;
   };
 
   // `format` is the state's, as far as it has applied.
@@ -58,8 +56,8 @@ class LeaderTerm {
   bool ready() const { return proposer_.first_entry_applied(); }
   Term term() const { return term_; }
   Load load() const {
-    return {attachments_.size(),          leases_.size(),  gate_.held(),       reads_.outstanding(),
-            attachments_.relayed_count(), spreader_.lag(), spreader_.crowded()};
+    return {attachments_.size(), leases_.size(), gate_.held(), reads_.outstanding(),
+            attachments_.relayed_count()};
   }
 
  private:
@@ -68,7 +66,6 @@ class LeaderTerm {
   void on_reads(LinkId link, wire::Reads&& reads);
   void on_draft(Instant now, LinkId link, wire::Draft&& draft);
   void send_outcome(Instant now, const state::Outgoing& outgoing);
-  void save_packets_if_crowded();
 
   const Parts parts_;
   const Term term_;
@@ -88,10 +85,7 @@ class LeaderTerm {
   // Requests and reads.
   RequestIntake intake_;
   ReadService reads_;
-  // Agents that go through followers.
-  CommitTimer commits_;
-  Lifelines lifelines_;
-  Spreader spreader_;
+  AgentRouter router_;
 
   Index applied_;
   std::optional<LeadershipTransfer> transfer_;

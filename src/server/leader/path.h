@@ -1,6 +1,6 @@
 #pragma once
 
-#include "wire/transport.h"
+#include "wire/outbox.h"
 
 namespace larch::server {
 
@@ -11,17 +11,12 @@ struct Path {
   auto operator<=>(const Path&) const = default;
 };
 
-// A follower numbers its channels from here, so that the leader can tell whose they are. Only speed depends
-// on it.
-inline constexpr int kChannelBits = 40;
-constexpr uint64_t channel_base(ServerId follower) { return follower.value << kChannelBits; }
-constexpr ServerId follower_of(Path path) { return {path.channel >> kChannelBits}; }
-
-inline void send(wire::Transport& transport, Path path, const wire::Message& message) {
+inline void send(wire::Outbox& outbox, Instant now, Path path, const wire::Message& message,
+                 wire::Patience patience = wire::Patience::none) {
   if (path.channel == 0) {
-    transport.send(path.connection, message);
+    outbox.send(now, path.connection, message, patience);
   } else {
-    transport.send(path.connection, wire::Relayed{path.channel, wire::encode(message)});
+    outbox.send(now, path.connection, wire::Relayed{path.channel, wire::encode(message)}, patience);
   }
 }
 

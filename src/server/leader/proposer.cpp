@@ -9,7 +9,8 @@ namespace larch::server {
 namespace {
 
 constexpr size_t kMaxInputsBesideStamp = codec::kMaxElements - 1;
-constexpr size_t kEntriesPerPacedAppend = 16;
+// Under a packet budget entries travel in batches, and receipts should not wait for those.
+constexpr size_t kEntriesPerBatch = 4;
 
 // This clock may be 1% fast, and cluster time must not be.
 constexpr Duration cluster_time_in(Duration measured) { return measured - measured / 100; }
@@ -35,7 +36,8 @@ InputNumber Proposer::add(Instant now, const state::Input& input, Haste haste) {
   const auto* request = std::get_if<wire::Request>(&input.what);
   if (request != nullptr && std::holds_alternative<Merge>(request->command)) last_merge_ = added_.inputs;
   entry_wanted_ |= haste == Haste::at_once;
-  entry_wanted_at_ = std::min(entry_wanted_at_, now + options_.longest_wait_for_company);
+  if (haste != Haste::with_tick)
+    entry_wanted_at_ = std::min(entry_wanted_at_, now + options_.longest_wait_for_company);
   if (gathered_.encoded.size() >= options_.entry_bytes || gathered_.inputs == kMaxInputsBesideStamp) {
     full_batches_.push_back(std::exchange(gathered_, {}));
     entry_wanted_ = false;
@@ -95,16 +97,13 @@ Instant Proposer::poll(Instant now) {
     return counted_until_ + wait;
   };
   entry_wanted_ |= now >= entry_wanted_at_;
-  if (!proposed_.index || now >= next_tick() || (entry_wanted_ && now >= pipe_opens())) propose_gathered(now);
-  return std::min(next_tick(), entry_wanted_ ? pipe_opens() : entry_wanted_at_);
+  if (!proposed_.index || now >= next_tick() || (entry_wanted_ && pipe_has_room())) propose_gathered(now);
+  return std::min(next_tick(), entry_wanted_ ? kNever : entry_wanted_at_);
 }
 
-// Unless a commit or a sync opens it sooner.
-Instant Proposer::pipe_opens() const {
-  const uint64_t uncommitted = raft_.last_index() - raft_.commit_index();
-  const bool paced = entry_gap_ > Duration::zero();
-  if (uncommitted >= options_.max_uncommitted_entries * (paced ? kEntriesPerPacedAppend : 1)) return kNever;
-  return proposed_.proposed_at + (raft_.synced_index() == raft_.last_index() ? Duration{} : entry_gap_);
+bool Proposer::pipe_has_room() const {
+  return raft_.last_index() - raft_.commit_index() <
+         options_.max_uncommitted_entries * (options_.packet_budget != 0 ? kEntriesPerBatch : 1);
 }
 
 void Proposer::on_applied(Instant now, Index index, std::optional<Duration> next_timeout,

@@ -12,7 +12,11 @@
 namespace larch::server {
 
 // An input that nobody is in a hurry for would only keep the disks from the next one that is.
-enum class Haste { at_once, with_next };
+enum class Haste {
+  at_once,
+  with_next,  // Or after a millisecond.
+  with_tick,  // Or with an earlier entry.
+};
 
 // Gathers a leader's inputs into log entries, and moves cluster time on with each.
 class Proposer {
@@ -30,8 +34,6 @@ class Proposer {
   void declare_caches_clear(Instant now);
   // Makes sure that the next poll proposes an entry, if the pipe has room for it.
   void want_entry() { entry_wanted_ = true; }
-  // For when Raft spaces out its messages. Entries then follow this server's syncs, for the sake of receipts.
-  void set_entry_gap(Duration gap) { entry_gap_ = gap; }
   // Proposes what is due, and returns when more will be.
   Instant poll(Instant now);
   void on_applied(Instant now, Index index, std::optional<Duration> next_timeout,
@@ -71,7 +73,7 @@ class Proposer {
   void propose_full_batches(Instant now);
   void propose_gathered(Instant now);
   void propose(Instant now, const Batch& batch);
-  Instant pipe_opens() const;
+  bool pipe_has_room() const;
 
   consensus::Raft& raft_;
   const Options& options_;
@@ -80,7 +82,6 @@ class Proposer {
   Batch gathered_;
   bool entry_wanted_ = false;
   Instant entry_wanted_at_ = kNever;
-  Duration entry_gap_{};
   bool caches_clear_ = false;
   InputNumber last_cancel_;
   InputNumber last_merge_;

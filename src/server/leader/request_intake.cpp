@@ -81,7 +81,8 @@ void RequestIntake::on_open(Instant now, LinkId link, wire::Open&& open) {
 
 // Without room these two are dropped, since the client repeats them.
 void RequestIntake::on_ping(Instant now, LinkId link, wire::Ping&& ping) {
-  if (parts_.proposer.has_room(kUrgentShare)) parts_.proposer.add(now, {link, std::move(ping)});
+  if (parts_.proposer.has_room(kUrgentShare))
+    parts_.proposer.add(now, {link, std::move(ping)}, Haste::with_tick);
 }
 
 void RequestIntake::on_cancel(Instant now, LinkId link, const wire::Cancel& cancel) {

@@ -169,7 +169,8 @@ void ReadService::answer(Instant now, ReadJob& job) {
     ++parts_.counters.fills_declined;
   }
   const bool is_refresh = !job.reads.route && !wire::is_for_lock(job.reads);
-  if (is_refresh) return parts_.attachments.send_soon(now, job.link, std::move(job.answers));
+  if (is_refresh)
+    return parts_.attachments.send(now, job.link, std::move(job.answers), wire::Patience::unawaited);
   parts_.attachments.send(job.link, std::move(job.answers));
 }
 

@@ -1,49 +1,38 @@
 #include "server/relay/relay.h"
 
-#include <algorithm>
-
 namespace larch::server {
-namespace {
-
-// Slow commits mean a full link or a long way. Either way, fewer batches cost little.
-constexpr int kBatchesPerCommit = 4;
-constexpr int kLongestGap = 8;  // Times the least.
-
-}  // namespace
 
 void Relay::set_leader(Term term, const std::string& address) {
   if (term == term_ && address == address_) return;
   term_ = term;
   address_ = address;
-  if (upstream_) transport_.close(upstream_);
+  if (upstream_) outbox_.close(upstream_);
   end_all();
 }
 
 void Relay::end_all() {
   for (const auto& [id, channel] : channels_) {
-    pacer_.send_at_once({channel.agent}, wire::Detached{channel.epoch});
+    outbox_.send(channel.agent, wire::Detached{channel.epoch});
     reader_.end_channel(id);
   }
   channels_.clear();
   channel_of_.clear();
-  batch_.clear();
   upstream_ = {};
   upstream_open_ = false;
 }
 
 void Relay::attach(wire::ConnectionId agent, const wire::Attach& request) {
   end_channel_of(agent);
-  if (address_.empty()) return pacer_.send_at_once({agent}, wire::Detached{request.epoch});
+  if (address_.empty()) return outbox_.send(agent, wire::Detached{request.epoch});
   channels_[++last_channel_] = {agent, request.epoch};
   channel_of_[agent] = last_channel_;
-  if (!upstream_) upstream_ = transport_.dial(address_);
+  if (!upstream_) upstream_ = outbox_.dial(address_);
   pass_on(last_channel_, wire::encode(request));
 }
 
 void Relay::end_channel_of(wire::ConnectionId agent) {
   const auto found = channel_of_.find(agent);
   if (found == channel_of_.end()) return;
-  pacer_.send_held({agent});
   pass_on(found->second, {});
   reader_.end_channel(found->second);
   channels_.erase(found->second);
@@ -61,7 +50,7 @@ void Relay::from_agent(Instant now, wire::ConnectionId agent, const wire::Messag
   if (detached != nullptr && detached->epoch == channels_.at(found->second).epoch) end_channel_of(agent);
 }
 
-void Relay::from_leader(Instant now, const wire::Relayed& relayed) {
+void Relay::from_leader(const wire::Relayed& relayed) {
   const auto found = channels_.find(relayed.channel);
   if (found == channels_.end()) return;
   const wire::ConnectionId agent = found->second.agent;
@@ -71,19 +60,17 @@ void Relay::from_leader(Instant now, const wire::Relayed& relayed) {
     if (auto answers = reader_.on_verdict(*verdict)) hand_down(agent, std::move(*answers));
     return;
   }
-  if (std::holds_alternative<wire::Reply>(message) || std::holds_alternative<wire::Receipt>(message))
-    return pacer_.send_reply(now, {agent}, std::move(message));
-  pacer_.send_at_once({agent}, message);
+  outbox_.send(agent, message);
   if (std::holds_alternative<wire::Detached>(message)) end_channel_of(agent);
 }
 
 // The leader can't see this backlog. A fill has been leased by now, so it goes on in any case.
 void Relay::hand_down(wire::ConnectionId agent, wire::Answers&& answers) {
-  if (answers.status == Status::ok && transport_.backlog(agent) > options_.max_answer_backlog) {
+  if (answers.status == Status::ok && outbox_.backlog(agent) > options_.max_answer_backlog) {
     answers.status = Status::retry;
     answers.results.clear();
   }
-  pacer_.send_at_once({agent}, std::move(answers));
+  outbox_.send(agent, std::move(answers));
 }
 
 void Relay::on_open(wire::ConnectionId connection) {
@@ -93,7 +80,7 @@ void Relay::on_open(wire::ConnectionId connection) {
 }
 
 void Relay::pass_on(uint64_t channel, std::string message) {
-  if (upstream_open_) batch_.emplace_back(wire::Relayed{channel, std::move(message)});
+  if (upstream_open_) outbox_.send_in_batch(upstream_, wire::Relayed{channel, std::move(message)});
 }
 
 Instant Relay::poll(Instant now) {
@@ -101,17 +88,7 @@ Instant Relay::poll(Instant now) {
   for (const FollowerReader::Outgoing& outgoing : reader_.take_for_leader()) {
     if (channels_.contains(outgoing.channel)) pass_on(outgoing.channel, wire::encode(outgoing.message));
   }
-  return std::min({wake, send_batch(now), pacer_.poll(now)});
-}
-
-Instant Relay::send_batch(Instant now) {
-  if (batch_.empty()) return kNever;
-  if (now < next_batch_) return next_batch_;
-  for (const wire::Message& message : batch_) transport_.send(upstream_, message);
-  batch_.clear();
-  next_batch_ = now + std::clamp(commits_.mean() / kBatchesPerCommit, options_.relay_gap,
-                                 kLongestGap * options_.relay_gap);
-  return kNever;
+  return wake;
 }
 
 void Relay::on_close(wire::ConnectionId connection) {

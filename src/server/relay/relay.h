@@ -2,12 +2,9 @@
 
 #include <map>
 #include <string>
-#include <vector>
 
 #include "server/follower_reads/follower_reader.h"
-#include "server/leader/commit_timer.h"
-#include "server/leader/pacer.h"
-#include "wire/transport.h"
+#include "wire/outbox.h"
 
 namespace larch::server {
 
@@ -15,23 +12,15 @@ namespace larch::server {
 // like a direct one, except that most Reads reach it as Drafts.
 class Relay {
  public:
-  Relay(ServerId self, wire::Transport& transport, Host& host, const Options& options, Counters& counters)
-      : transport_(transport),
-        options_(options),
-        reader_(host, options, counters),
-        pacer_(transport, options),
-        last_channel_(channel_base(self)) {}
+  Relay(wire::Outbox& outbox, Host& host, const Options& options, Counters& counters)
+      : outbox_(outbox), options_(options), reader_(host, options, counters) {}
 
   // Ends every attachment if the leader or the term has changed. The address is empty while there is none.
   void set_leader(Term term, const std::string& address);
   void set_applied(Index applied) { reader_.set_applied(applied); }
-  void time_commits(Instant now, Index last, Index committed) {
-    commits_.poll(now, last, committed);
-    pacer_.set_commit_time(commits_.mean());
-  }
   void on_read(ReadJob&& job) { reader_.on_read(std::move(job)); }
   void from_agent(Instant now, wire::ConnectionId agent, const wire::Message& message);
-  void from_leader(Instant now, const wire::Relayed& relayed);
+  void from_leader(const wire::Relayed& relayed);
   void on_open(wire::ConnectionId connection);
   void on_close(wire::ConnectionId connection);
   Instant poll(Instant now);
@@ -47,21 +36,16 @@ class Relay {
   void end_channel_of(wire::ConnectionId agent);
   void end_all();
   void hand_down(wire::ConnectionId agent, wire::Answers&& answers);
-  Instant send_batch(Instant now);
   void pass_on(uint64_t channel, std::string message);
 
-  wire::Transport& transport_;
+  wire::Outbox& outbox_;
   const Options& options_;
   FollowerReader reader_;
-  Pacer pacer_;
-  CommitTimer commits_{Instant{}};
   Term term_;
   std::string address_;
   wire::ConnectionId upstream_;
   bool upstream_open_ = false;
-  std::vector<wire::Message> batch_;  // For the leader.
-  Instant next_batch_;
-  uint64_t last_channel_;
+  uint64_t last_channel_ = 0;
   std::map<uint64_t, Channel> channels_;
   std::map<wire::ConnectionId, uint64_t> channel_of_;
 };

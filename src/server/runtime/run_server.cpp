@@ -8,6 +8,7 @@
 #include "base/random.h"
 #include "metrics/exporter.h"
 #include "net/network.h"
+#include "net/spin_gate.h"
 #include "server/runtime/disk_host.h"
 #include "server/runtime/machine_watch.h"
 #include "wire/pause_guard.h"
@@ -16,6 +17,7 @@ namespace larch::server {
 namespace {
 
 constexpr Duration kStopPatience = 2s;
+constexpr Duration kSpinAfterRequest = 10ms;  // Covers its commit.
 constexpr Duration kStopCheck = 10ms;
 constexpr size_t kCoresPerSendingThread = 4;
 constexpr size_t kMostSendingThreads = 4;
@@ -61,7 +63,7 @@ void run_server(const config::Config& config, ServerId id) {
       {.witness_folder = config.witness,
        .store = {.memory_bytes = config.memory_bytes - hot_bytes, .page_cache = config.page_cache}});
 
-  const Options options{.wall_clock = admin::wall_time};
+  const Options options{.wall_clock = admin::wall_time, .packet_budget = config.packet_budget};
   net::Loop loop({.spin = Spinner::kLong});
   net::Network network(
       loop, {.tls = tls,
@@ -72,7 +74,8 @@ void run_server(const config::Config& config, ServerId id) {
   host.serve(core);
   const MachineWatch machine_watch(loop, folder, raft);
   wire::PauseGuard guard(core, [&](Instant now) { raft.on_pause(now); });
-  network.serve(guard);
+  net::SpinGate gate(loop, guard, kSpinAfterRequest);
+  network.serve(gate);
   network.listen_tcp(self.listen);
 
   const metrics::Exporter exporter(

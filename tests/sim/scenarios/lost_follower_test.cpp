@@ -3,8 +3,9 @@
 namespace larch::sim {
 namespace {
 
-// A crowded leader has sent most of its agents through its followers. Each agent's two clients read a
-// node from its cache. After the fault the first also writes its neighbour's, and so depends on that lease.
+// A leader near its packet budget has sent most of its agents through its followers. Each agent's two clients
+// read a node from its cache. After the fault the first also writes its neighbour's, and so depends on that
+// lease.
 class LostFollower : public Scenario {
  protected:
   static constexpr size_t kAgents = 9;
@@ -12,9 +13,7 @@ class LostFollower : public Scenario {
   void SetUp() override {
     sim::Setup setup = quiet();
     setup.agents = kAgents;
-    setup.server.fewest_agents_to_spread = 1;
-    setup.server.crowding_packets = -1;
-    setup.server.most_direct_packets = 100;
+    setup.server.packet_budget = 2500;
     begin(setup);
     for (size_t number = 0; number < 2 * kAgents; ++number) clients_.push_back({&open(number % kAgents)});
     lost = &follower(GetParam() % 2);

@@ -32,7 +32,7 @@ class AgentTest : public testing::Test {
   void accept_attach(uint64_t id) {
     uplink_ = server(id);
     epoch_ = sent<wire::Attach>(uplink_).at(0).epoch;
-    receive(uplink_, wire::Attached{epoch_});
+    receive(uplink_, wire::Attached{epoch_, packet_budget_});
   }
 
   // Polls when the core asks, for this long.
@@ -61,6 +61,7 @@ class AgentTest : public testing::Test {
   wire::ConnectionId client_;
   wire::ConnectionId uplink_;
   uint64_t epoch_ = 0;
+  uint32_t packet_budget_ = 0;
   RequestNumber number_;
 };
 

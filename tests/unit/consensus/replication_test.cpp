@@ -29,41 +29,6 @@ TEST(Replication, ALoneProposalTakesOneRoundTripAndOneSync) {
   EXPECT_EQ(messages, 4);
 }
 
-// When each follower was sent entries, while one was proposed in every millisecond.
-std::map<uint64_t, std::vector<Instant>> paced_appends(Story& story, Duration gap) {
-  std::map<uint64_t, std::vector<Instant>> times;
-  story.drop = [&](const Message& message) {
-    const auto* append = std::get_if<Append>(&message.body);
-    if (append != nullptr && !append->entries.empty()) times[message.to.value].push_back(story.now());
-    return false;
-  };
-  story.raft(1).set_append_gap(gap);
-  for (int entry = 0; entry < 100; ++entry) {
-    story.raft(1).propose(Payload(std::to_string(entry)));
-    story.step();
-  }
-  story.heal();
-  return times;
-}
-
-TEST(Replication, PacedFollowersTakeTurnsAndGetEverything) {
-  Story story(3);
-  story.run(20ms);
-  auto times = paced_appends(story, 10ms);
-  ASSERT_EQ(times[2].size(), 10);
-  ASSERT_EQ(times[3].size(), 10);
-  EXPECT_EQ(times[3].back() - times[2].back(), 5ms);
-  story.run(100ms);
-  EXPECT_TRUE(story.has(2, "99") && story.has(3, "99"));
-}
-
-TEST(Replication, NoPacedFollowerStarvesWhenPollsAreLate) {
-  Story story(5);
-  story.run(20ms);
-  auto times = paced_appends(story, 1ms);
-  for (const uint64_t follower : {2, 3, 4, 5}) EXPECT_GE(times[follower].size(), 50);
-}
-
 TEST(Replication, NothingCommitsUntilTwoDisksHaveSynced) {
   Story story(3);
   story.server(2).disk_stalled = story.server(3).disk_stalled = true;

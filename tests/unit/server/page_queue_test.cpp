@@ -26,7 +26,8 @@ class PageQueueTest : public testing::Test {
 
   ScriptedTransport transport_;
   const Options options_{.max_running_pages = 3, .max_running_pages_per_agent = 2};
-  Attachments attachments_{transport_, options_, Term{1}};
+  wire::Outbox outbox_{transport_};
+  Attachments attachments_{outbox_, Term{1}};
   PageQueue queue_{attachments_, options_};
   const wire::ConnectionId busy_connection_ = transport_.accept();
   const LinkId busy_ = attachments_.attach({busy_connection_}, 1);

@@ -25,7 +25,8 @@ class Recalls : public testing::Test, wire::Transport {
   const SessionId session{9};
   Options options;
   Counters counters;
-  Attachments attachments{*this, options, {1}};
+  wire::Outbox outbox{*this};
+  Attachments attachments{outbox, {1}};
   RangeLeases leases{attachments, options, counters};
   const LinkId reader = attachments.attach({{1}}, 1);
   const LinkId writer = attachments.attach({{2}}, 1);
@@ -51,7 +52,7 @@ TEST_F(Recalls, HoldAWriteUntilTheAgentAnswers) {
   EXPECT_FALSE(may_write(0ms, writer, 7));
   ASSERT_EQ(sent.size(), 1);
   EXPECT_FALSE(woken_by(1ms));
-  EXPECT_EQ(leases.on_recalled(start + 2ms, reader, sent[0].tag), 2ms);
+  leases.on_recalled(reader, sent[0].tag);
   EXPECT_TRUE(woken_by(2ms));
   EXPECT_TRUE(may_write(2ms, writer, 7));
   EXPECT_EQ(leases.size(), 0);
@@ -72,10 +73,10 @@ TEST_F(Recalls, OfASilentAgentEndWithTheLeaseThatItHad) {
 }
 
 TEST_F(Recalls, OfALapsedLeaseHoldUpNoWriteAndGoAheadOfTheRenewal) {
-  attachments.set_wait_for_packet(10ms);
+  outbox.set_budget(20'000);
   EXPECT_TRUE(may_write(500ms, writer, 7));
   EXPECT_EQ(leases.size(), 0);
-  attachments.poll(start + 1s);
+  outbox.poll(start + 1s);
   EXPECT_TRUE(sent.empty());
   attachments.send(reader, wire::HeartbeatReply{});
   ASSERT_EQ(sent.size(), 1);
@@ -91,30 +92,31 @@ TEST_F(Recalls, OfAWholeGlobalGoInRoundsAndMissNoRange) {
   while (!leases.clear_for_write(start, writer, session, {Span::subtree(Key::of("PAT"))})) {
     ASSERT_EQ(sent.size(), ++rounds);
     EXPECT_LE(sent.back().ranges.size(), 4);
-    leases.on_recalled(start, reader, sent.back().tag);
+    leases.on_recalled(reader, sent.back().tag);
     ASSERT_TRUE(woken_by(0ms));
   }
   EXPECT_EQ(leases.size(), 0);
 }
 
 TEST_F(Recalls, FromManyAgentsAreSpacedOutAndHoldUpNoOthers) {
-  leases.set_recall_gap(options.recall_gap);
+  outbox.set_budget(20'000);
   for (uint64_t agent = 10; agent < 310; ++agent) {
     const LinkId link = attachments.attach({{agent}}, 1);
     leases.renew(link, start + 500ms);
     leases.grant(link, Span::subtree(Key::of("PAT", 8)));
   }
+  outbox.poll(start);
   EXPECT_FALSE(may_write(0ms, writer, 8));
   EXPECT_EQ(sent.size(), options.agents_recalled_at_once);
   EXPECT_FALSE(may_write(0ms, writer, 7));
-  attachments.poll(start + 10 * options.recall_gap);
+  outbox.poll(start + 10 * 250us);
   EXPECT_EQ(sent.size(), options.agents_recalled_at_once + 11);
-  attachments.poll(start + 300 * options.recall_gap);
+  outbox.poll(start + 300 * 250us);
   EXPECT_EQ(sent.size(), 301);
 }
 
 TEST_F(Recalls, ThatWaitTheirTurnStillArriveBeforeARenewal) {
-  leases.set_recall_gap(options.recall_gap);
+  outbox.set_budget(20'000);
   options.agents_recalled_at_once = 0;
   EXPECT_FALSE(may_write(0ms, writer, 7));
   EXPECT_TRUE(sent.empty());

@@ -22,45 +22,21 @@ TEST(Relays, AnswersDoNotPileUpForASlowAgent) {
   IdleHost host;
   const Options options;
   Counters counters;
-  Relay relay({2}, transport, host, options, counters);
+  wire::Outbox outbox(transport);
+  Relay relay(outbox, host, options, counters);
   const wire::ConnectionId agent = transport.accept();
   relay.set_leader({1}, "leader:1");
   relay.from_agent({}, agent, wire::Attach{1});
   transport.clogged[agent] = 0;
 
-  const wire::Relayed large{channel_base({2}) + 1,
+  const wire::Relayed large{1,
                             wire::encode(wire::Answers{.results = {{.value = std::string(1 << 20, 'x')}}})};
-  for (int i = 0; i < 40; ++i) relay.from_leader({}, large);
+  for (int i = 0; i < 40; ++i) relay.from_leader(large);
   const auto answers = transport.take<wire::Answers>(agent);
   ASSERT_EQ(answers.size(), 40);
   EXPECT_EQ(answers.front().status, Status::ok);
   EXPECT_EQ(answers.back().status, Status::retry);
   EXPECT_LT(transport.backlog(agent), options.max_answer_backlog + (2 << 20));
-}
-
-// Else this server, once elected, could attach the agent anew ahead of a reply of the old attachment.
-TEST(Relays, NoReplyIsHeldPastTheEndOfItsAttachment) {
-  ScriptedTransport transport;
-  IdleHost host;
-  const Options options{.most_unpaced_replies = 1};
-  Counters counters;
-  Relay relay({2}, transport, host, options, counters);
-  const wire::ConnectionId agent = transport.accept();
-  relay.set_leader({1}, "leader:1");
-  Instant now{};
-  relay.from_agent(now, agent, wire::Attach{1});
-  const wire::Relayed reply{channel_base({2}) + 1, wire::encode(wire::Reply{})};
-  for (int i = 0; i < 10; ++i) relay.from_leader(now, reply);
-  relay.time_commits(now, {1}, {});
-  relay.time_commits(now += 1s, {1}, {1});
-  relay.poll(now);
-  for (int i = 0; i < 2; ++i) relay.from_leader(now += 1us, reply);
-  ASSERT_EQ(transport.take<wire::Reply>(agent).size(), 11);
-
-  relay.from_agent(now, agent, wire::Detached{1});
-  transport.take<wire::Reply>(agent);
-  relay.poll(now + 1s);
-  EXPECT_EQ(transport.take<wire::Reply>(agent).size(), 0);
 }
 
 }  // namespace

@@ -3,13 +3,12 @@
 namespace larch::sim {
 namespace {
 
-// Two agents are a crowd here, and none is ever sent to a follower.
-class Crowded : public Scenario {
+// The budget is so wide that no agent is ever sent to a follower.
+class PacketBudget : public Scenario {
  protected:
   void SetUp() override {
     sim::Setup setup = quiet();
-    setup.server.fewest_agents_to_spread = 1;
-    setup.server.crowding_packets = -1;
+    setup.server.packet_budget = 20'000;
     begin(setup);
     reader = &open(0);
     writer = &open(1);
@@ -23,9 +22,9 @@ class Crowded : public Scenario {
   Caller* reader = nullptr;
   Caller* writer = nullptr;
 };
-INSTANTIATE_TEST_SUITE_P(Seeds, Crowded, some_seeds());
+INSTANTIATE_TEST_SUITE_P(Seeds, PacketBudget, some_seeds());
 
-TEST_P(Crowded, AWriteDoesNotWaitForAnIdleAgentWhichStillSeesIt) {
+TEST_P(PacketBudget, AWriteDoesNotWaitForAnIdleAgentWhichStillSeesIt) {
   run(600ms);
   isolate(agent(0));
   EXPECT_TRUE(await(start(*writer, Set{name, "new"}), 50ms).ok());
@@ -33,7 +32,7 @@ TEST_P(Crowded, AWriteDoesNotWaitForAnIdleAgentWhichStillSeesIt) {
   for (int read = 0; read < 3; ++read) EXPECT_EQ(call(*reader, Get{name}).value, "new");
 }
 
-TEST_P(Crowded, AnIdleAgentKeepsItsRanges) {
+TEST_P(PacketBudget, AnIdleAgentKeepsItsRanges) {
   const uint64_t fills = agent(0).counters().fills;
   run(5s);
   call(*reader, Get{name});
@@ -43,7 +42,7 @@ TEST_P(Crowded, AnIdleAgentKeepsItsRanges) {
   EXPECT_EQ(agent(0).counters().fills, fills);
 }
 
-TEST_P(Crowded, ACountersValueComesWithItsLockHoweverLongTheQueueAndThenTheLeaseLapses) {
+TEST_P(PacketBudget, ACountersValueComesWithItsLockHoweverLongTheQueueAndThenTheLeaseLapses) {
   const Key counter = Key::of("N", 0);
   ASSERT_TRUE(call(*writer, Lock{{counter}}).ok());
   const Pending grant = start(*reader, Lock{{counter}});
@@ -61,7 +60,7 @@ TEST_P(Crowded, ACountersValueComesWithItsLockHoweverLongTheQueueAndThenTheLease
   EXPECT_EQ(leader().core().counters().recalls_lapsed, lapsed + 1);
 }
 
-TEST_P(Crowded, ACutOfSevenSecondsCostsNoLock) {
+TEST_P(PacketBudget, ACutOfSevenSecondsCostsNoLock) {
   ASSERT_TRUE(call(*reader, lock_now(patient)).ok());
   run(2s + GetParam() * 190ms);
   isolate(agent(0));
@@ -71,13 +70,13 @@ TEST_P(Crowded, ACutOfSevenSecondsCostsNoLock) {
   EXPECT_EQ(call(*writer, lock_now(patient)).status, Status::lock_timeout);
 }
 
-TEST_P(Crowded, ALeadersCrashStallsWritesForUnderASecond) {
+TEST_P(PacketBudget, ALeadersCrashStallsWritesForUnderASecond) {
   leader().kill();
   EXPECT_LT(keep_writing(*writer, 2s), 1s);
   EXPECT_EQ(agent(1).counters().attachments, 2);
 }
 
-TEST_P(Crowded, AGrantReachesAWaiterThatHasSilentlyLostTheLeaderWithinTwoSeconds) {
+TEST_P(PacketBudget, AGrantReachesAWaiterThatHasSilentlyLostTheLeaderWithinTwoSeconds) {
   ASSERT_TRUE(call(*writer, lock_now(patient)).ok());
   const Pending waiter = start(*reader, Lock{{patient}});
   run(2s + GetParam() * 190ms);

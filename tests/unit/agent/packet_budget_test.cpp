@@ -7,12 +7,12 @@ namespace {
 using testing::IsEmpty;
 using testing::SizeIs;
 
-// The agent holds one range, and its leader has been crowded for a while.
-class CrowdedLeader : public AgentTest {
+// The agent holds one range, and its leader has a packet budget.
+class BudgetedLeader : public AgentTest {
  protected:
   void SetUp() override {
+    packet_budget_ = 20'000;
     start();
-    receive(uplink_, wire::Crowded{true});
     read();
     const wire::Reads miss = sent<wire::Reads>(uplink_).at(0);
     receive(uplink_, wire::Answers{miss.route,
@@ -56,14 +56,14 @@ class CrowdedLeader : public AgentTest {
   const Key key_ = Key::of("PAT", 7, "name");
 };
 
-TEST_F(CrowdedLeader, HearsFromAnIdleAgentOnceASecondAndGivesItNoLease) {
+TEST_F(BudgetedLeader, HearsFromAnIdleAgentOnceASecondAndGivesItNoLease) {
   const auto beats = idle(10s);
   EXPECT_THAT(beats, SizeIs(testing::AllOf(testing::Ge(10), testing::Le(11))));
   EXPECT_THAT(beats, testing::Each(testing::Field(&wire::Heartbeat::wants_lease, false)));
   EXPECT_FALSE(has_lease());
 }
 
-TEST_F(CrowdedLeader, AnswersTheFirstReadAfterALapseAndTheCacheAnswersTheNext) {
+TEST_F(BudgetedLeader, AnswersTheFirstReadAfterALapseAndTheCacheAnswersTheNext) {
   read();
   const wire::Reads forwarded = sent<wire::Reads>(uplink_).at(0);
   EXPECT_FALSE(forwarded.fill);
@@ -74,7 +74,7 @@ TEST_F(CrowdedLeader, AnswersTheFirstReadAfterALapseAndTheCacheAnswersTheNext) {
   EXPECT_TRUE(sent<wire::Answers>(client_).back().cached);
 }
 
-TEST_F(CrowdedLeader, GivesNoLeaseByAReplyToAnEarlierHeartbeat) {
+TEST_F(BudgetedLeader, GivesNoLeaseByAReplyToAnEarlierHeartbeat) {
   run(1s);
   const wire::Heartbeat earlier = sent<wire::Heartbeat>(uplink_).at(0);
   read();
@@ -84,21 +84,23 @@ TEST_F(CrowdedLeader, GivesNoLeaseByAReplyToAnEarlierHeartbeat) {
   EXPECT_TRUE(has_lease());
 }
 
-TEST_F(CrowdedLeader, GetsNoAnswerToARecallOfALapsedLease) {
+TEST_F(BudgetedLeader, GetsNoAnswerToARecallOfALapsedLease) {
   receive(uplink_, wire::Recall{.ranges = {{1}}});
   EXPECT_THAT(sent<wire::Recalled>(uplink_), IsEmpty());
   EXPECT_EQ(core_->counters().recalls, 1);
 }
 
-TEST_F(CrowdedLeader, KeepsLeasesRunningAgainOnceItIsCalm) {
-  receive(uplink_, wire::Crowded{false});
+TEST_F(BudgetedLeader, HasASuccessorWithoutOneThatKeepsLeasesRunning) {
+  packet_budget_ = 0;
+  tell(2, 2, 2);
+  accept_attach(2);
   for (int look = 0; look < 20; ++look) {
     idle(100ms);
     EXPECT_TRUE(has_lease());
   }
 }
 
-TEST_F(CrowdedLeader, GetsPingsTogetherWithinHalfASecondOrAheadOfACall) {
+TEST_F(BudgetedLeader, GetsPingsTogetherWithinHalfASecondOrAheadOfACall) {
   ping(client_);
   idle(400ms);
   ping(add_client());
@@ -112,14 +114,7 @@ TEST_F(CrowdedLeader, GetsPingsTogetherWithinHalfASecondOrAheadOfACall) {
   EXPECT_TRUE(std::holds_alternative<wire::Ping>(transport_.sent[uplink_].at(0)));
 }
 
-TEST_F(CrowdedLeader, GetsNoPingOfAClientThatHasGone) {
-  ping(client_);
-  core_->on_close(now_, client_, "killed");
-  idle(2s);
-  EXPECT_THAT(sent<wire::Ping>(uplink_), IsEmpty());
-}
-
-TEST_F(CrowdedLeader, GetsPingsAtOnceInANewAttachment) {
+TEST_F(BudgetedLeader, GetsPingsAtOnceInANewAttachment) {
   tell(2, 2, 2);
   accept_attach(2);
   receive(client_, wire::Resend{});
@@ -127,13 +122,13 @@ TEST_F(CrowdedLeader, GetsPingsAtOnceInANewAttachment) {
   EXPECT_THAT(sent<wire::Ping>(uplink_), SizeIs(1));
 }
 
-TEST_F(CrowdedLeader, IsLeftWithinTwoSecondsOfFallingSilent) {
+TEST_F(BudgetedLeader, IsLeftWithinTwoSecondsOfFallingSilent) {
   run(1800ms);
   EXPECT_EQ(core_->counters().silences, 1);
   EXPECT_EQ(attaches(), 1);
 }
 
-TEST_F(CrowdedLeader, IsLeftSoonerIfACallGoesUnanswered) {
+TEST_F(BudgetedLeader, IsLeftSoonerIfACallGoesUnanswered) {
   read();
   answer_heartbeats();
   request(client_, Set{key_, ""});
@@ -141,7 +136,7 @@ TEST_F(CrowdedLeader, IsLeftSoonerIfACallGoesUnanswered) {
   EXPECT_EQ(core_->counters().silences, 1);
 }
 
-TEST_F(CrowdedLeader, IsNotSoughtThroughFollowersDuringTheElectionAfterItsDeath) {
+TEST_F(BudgetedLeader, IsNotSoughtThroughFollowersDuringTheElectionAfterItsDeath) {
   core_->on_close(now_, server(1), "reset");
   run(400ms);
   EXPECT_EQ(attaches(), 0);
@@ -149,13 +144,13 @@ TEST_F(CrowdedLeader, IsNotSoughtThroughFollowersDuringTheElectionAfterItsDeath)
   EXPECT_THAT(sent<wire::Attach>(server(2)), SizeIs(1));
 }
 
-TEST_F(CrowdedLeader, IsSoughtThroughAFollowerIfItLivesButCannotBeReached) {
+TEST_F(BudgetedLeader, IsSoughtThroughAFollowerIfItLivesButCannotBeReached) {
   core_->on_close(now_, server(1), "reset");
   run(500ms);
   EXPECT_EQ(attaches(), 1);
 }
 
-TEST_F(CrowdedLeader, HasASuccessorThatCannotBeReachedSoughtThroughAFollowerAtOnce) {
+TEST_F(BudgetedLeader, HasASuccessorThatCannotBeReachedSoughtThroughAFollowerAtOnce) {
   core_->on_close(now_, server(2), "reset");
   tell(3, 2, 2);
   EXPECT_THAT(sent<wire::Attach>(server(3)), SizeIs(1));

@@ -1,0 +1,79 @@
+#include "server/relay/agent_router.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/log.h"
+
+namespace larch::server {
+namespace {
+
+constexpr Duration kPeriod = 200ms;
+constexpr int kBusyPeriods = 4;              // The burst after a failover is shorter.
+constexpr Duration kFollowerSilence = 60ms;  // One with a slow disk still answers within a heartbeat.
+// Shares of the budget.
+constexpr double kBusy = 0.75;
+constexpr double kRoomy = 0.4;
+// Each agent that moves has to check its cache again, so only one in so many moves in a period.
+constexpr size_t kStepsToMoveAll = 10;
+
+}  // namespace
+
+void AgentRouter::poll(Instant now) {
+  if (!sent_away_.empty()) {
+    for (const ServerId follower : raft_.silent_followers(kFollowerSilence)) call_back_from(now, follower);
+  }
+  if (outbox_.budget() != 0 && now >= period_start_ + kPeriod) end_period(now);
+}
+
+// Its agents would take a second to notice by themselves.
+void AgentRouter::call_back_from(Instant now, ServerId follower) {
+  counters_.rescues += std::erase_if(sent_away_, [&](const auto& agent) {
+    if (agent.second == follower)
+      outbox_.send(now, agent.first, wire::Reroute{raft_.self()}, wire::Patience::spread);
+    return agent.second == follower;
+  });
+}
+
+void AgentRouter::end_period(Instant now) {
+  const auto packets = static_cast<double>(outbox_.packets() - std::exchange(packets_, outbox_.packets()));
+  const double used = packets / seconds_in(now - std::exchange(period_start_, now)) / outbox_.budget();
+  const std::vector<ServerId> followers = followers_that_keep_up(now);
+  const size_t step = attachments_.size() / kStepsToMoveAll + 1;
+  busy_periods_ = used > kBusy ? busy_periods_ + 1 : 0;
+  if (used < kRoomy) move(/*relayed=*/true, step, {raft_.self()});
+  if (busy_periods_ < kBusyPeriods || followers.empty()) return;
+
+  // Under an even share, since it also carries the log. But the followers' links are no wider.
+  const size_t fewest = std::max<size_t>(attachments_.size() / (1 + followers.size() * followers.size()), 1);
+  const size_t direct = attachments_.size() - attachments_.relayed_count();
+  if (direct <= fewest) return;
+  if (direct == attachments_.size()) log::info("near the packet budget: sending agents through followers");
+  move(/*relayed=*/false, std::min(step, direct - fewest), followers);
+}
+
+std::vector<ServerId> AgentRouter::followers_that_keep_up(Instant now) {
+  const Index expected = std::exchange(committed_, raft_.commit_index());
+  std::vector<ServerId> followers;
+  for (const consensus::Report::Peer& peer : raft_.report(now).members) {
+    if (peer.member.id != raft_.self() && peer.match && peer.match >= expected)
+      followers.push_back(peer.member.id);
+  }
+  for (const ServerId silent : raft_.silent_followers(kFollowerSilence)) std::erase(followers, silent);
+  return followers;
+}
+
+// An agent that can't reach that server stays where it is.
+void AgentRouter::move(bool relayed, size_t count, const std::vector<ServerId>& through) {
+  std::vector<LinkId> agents = attachments_.all();
+  std::erase_if(agents, [&](LinkId agent) { return attachments_.relayed(agent) != relayed; });
+  for (count = std::min(count, agents.size()); count > 0; --count) {
+    ++turn_;
+    const LinkId agent = agents[turn_ % agents.size()];
+    const ServerId server = through[turn_ % through.size()];
+    attachments_.send(agent, wire::Reroute{server});
+    if (!relayed) sent_away_[attachments_.path(agent).connection] = server;
+  }
+}
+
+}  // namespace larch::server
