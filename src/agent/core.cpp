@@ -63,6 +63,7 @@ void Core::on_message(Instant now, wire::ConnectionId connection, wire::Message&
 
 void Core::on_close(Instant now, wire::ConnectionId connection, const std::string& reason) {
   if (clients_.erase(connection) == 0) uplink_.on_close(now, connection, reason);
+  if (cache_) cache_->turns().on_client_gone({connection.value});
   counters_.clients = clients_.size();
 }
 
@@ -120,6 +121,10 @@ void Core::on_server_message(Instant now, wire::Message&& message) {
                         [&](const wire::Receipt& receipt) { on_receipt(receipt); },
                         [&](const wire::Escrow& escrow) { escrow_.on_escrow(escrow); },
                         [&](const wire::Answers& /*answers*/) { on_answers(now, message); },
+                        [&](const wire::Bringing& bringing) {
+                          if (cache_) cache_->turns().on_bringing(bringing);
+                        },
+                        [&](const wire::Brought& brought) { on_brought(brought); },
                         [&](const wire::Opened& opened) { send_to(opened.route, message); },
                         [&](const wire::Pong& pong) { send_to(pong.route, message); },
                         [&](const wire::Recall& recall) {
@@ -151,6 +156,15 @@ void Core::on_reply(wire::Message& message) {
   if (!cache_ || !cache_->keep_grant(reply)) send_to(reply.route, message);
 }
 
+void Core::on_brought(const wire::Brought& brought) {
+  if (cache_) pass_on_grant(cache_->turns().on_brought(brought));
+}
+
+// Both the agent's own fetch and what the leader brings may keep it back.
+void Core::pass_on_grant(std::optional<wire::Reply> grant) {
+  if (grant && !cache_->keep_grant(*grant)) send_to(grant->route, *grant);
+}
+
 void Core::on_answers(Instant now, wire::Message& message) {
   auto& answers = std::get<wire::Answers>(message);
   const auto client = clients_.find(connection_of(answers.route));
@@ -164,7 +178,7 @@ void Core::on_answers(Instant now, wire::Message& message) {
     answers.results.clear();
   }
   send_to(answers.route, message);
-  if (grant) send_to(grant->route, *grant);
+  pass_on_grant(std::move(grant));
 }
 
 void Core::on_client_message(Instant now, Client& client, wire::Message& message) {
@@ -219,7 +233,10 @@ void Core::on_request(Instant now, Client& client, wire::Message& message) {
   }
   ++counters_.requests;
   if (std::holds_alternative<Lock>(request.command)) fill_holes(now, request.session);
-  if (cache_) cache_->on_request(request);
+  if (cache_) {
+    cache_->on_request(request);
+    for (wire::TurnReport& report : cache_->turns().on_request(request)) uplink_.send(std::move(report));
+  }
   if (std::optional<wire::Escrowed> escrowed = escrow_.deposit(request)) {
     ++counters_.deposits;
     return forward(client, std::move(*escrowed));

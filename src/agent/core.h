@@ -62,6 +62,8 @@ class Core final : public wire::Endpoint, private Uplink::Listener {
   void on_receipt(const wire::Receipt& receipt);
   void on_leaders_reply(Instant now, wire::Message& message);
   void on_reply(wire::Message& message);
+  void on_brought(const wire::Brought& brought);
+  void pass_on_grant(std::optional<wire::Reply> grant);
   void on_answers(Instant now, wire::Message& message);
   void on_client_message(Instant now, Client& client, wire::Message& message);
   void on_request(Instant now, Client& client, wire::Message& message);

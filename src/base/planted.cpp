@@ -27,6 +27,8 @@ bool planted(Bug bug) {
       "receipt_before_sync",
       "lose_lapsed_recall",
       "lease_what_is_written",
+      "bring_past_writes",
+      "keep_returned_range",
   });
   static const char* const chosen = std::getenv("LARCH_PLANT");
   return chosen != nullptr && kNames.at(static_cast<size_t>(bug)) == chosen;

@@ -22,6 +22,8 @@ enum class Bug {
   receipt_before_sync,
   lose_lapsed_recall,
   lease_what_is_written,
+  bring_past_writes,
+  keep_returned_range,
 };
 
 #ifdef LARCH_PLANTED_BUGS

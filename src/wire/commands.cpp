@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/overloaded.h"
+#include "tree/spans.h"
 
 namespace larch {
 namespace {
@@ -15,20 +16,6 @@ void check_names(const std::vector<Key>& names) {
     throw Error(Status::limit, fmt::format("a lock call takes at most {} names", kMaxLockNames));
   }
   for (const Key& name : names) check_lock_name(name);
-}
-
-std::vector<Span> united(std::vector<Span> spans) {
-  std::sort(spans.begin(), spans.end(),
-            [](const Span& one, const Span& other) { return one.begin < other.begin; });
-  std::vector<Span> apart;
-  for (Span& span : spans) {
-    if (apart.empty() || apart.back().end <= span.begin) {
-      apart.push_back(std::move(span));
-    } else if (apart.back().end < span.end) {
-      apart.back().end = std::move(span.end);
-    }
-  }
-  return apart;
 }
 
 }  // namespace

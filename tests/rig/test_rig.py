@@ -32,8 +32,11 @@ PLANTS = {
     "forget_deposits": (["strand_leader"], LOST_DEPOSIT),
     "receipt_before_sync": (["strand_in_blackout"], LOST_DEPOSIT),
     "read_past_receipt": ([], "linearizable"),
+    "bring_past_writes": ([], "linearizable"),
+    "keep_returned_range": ([], "linearizable"),
 }
 IN_ESCROW = ["forget_deposits", "receipt_before_sync", "read_past_receipt"]
+AT_HOT_LOCKS = ["bring_past_writes", "keep_returned_range"]
 IN_A_CROWD = ["lose_lapsed_recall"]  # With no fault, only there does a lease lapse.
 # These need the leader lost within a commit of an early grant, or a read in the last moments of a cache's
 # lease. Only the simulator can aim that well.
@@ -132,7 +135,7 @@ def test_every_planted_bug_has_its_faults_here():
 def assert_caught(folder, bug, faults, *words):
     words = ["--dir", folder, "--seed", 1, "--round", PLANTED_ROUND, "--clinic-rate", 0,
              "--far", "only" if bug in IN_ESCROW else "never", *["--crowded"] * (bug in IN_A_CROWD),
-             *words, "--faults", *faults]
+             *["--hot-locks"] * (bug in AT_HOT_LOCKS), *words, "--faults", *faults]
     for _ in range(4 if PLANTS[bug][1] == LOST_DEPOSIT else 1):
         rig = run("rig.py", "--seconds", 240, *words, plant=bug)
         if "BROKEN calls-are-answered" not in rig.stdout:

@@ -90,13 +90,14 @@ void Actor::meddle(const Key& node, uint64_t calls) {
 
 Read Actor::draw_hot_read(const Key& node) {
   return random_.one_of<Read>({Get{node}, Get{node}, Get{node}, Get{node}, Get{node.child(1)}, Data{node},
+                               Data{node.child(random_.between(1, 3))}, Order{node.child(""), true},
                                Query{node}, Page{.root = node, .scope = Scope::subtree}});
 }
 
 Command Actor::draw_hot_write(const Key& node) {
   const Update set = Set{node, draw_value()};
   return random_.one_of<Command>({set, set, set, set, Update(Increment{node}), Update(Kill{node}),
-                                  Update(Set{node.child(1), draw_value()}),
+                                  Update(Set{node.child(random_.between(1, 3)), draw_value()}),
                                   Atomic{{{node, Test::has_value}}, {set, Zkill{node.child(1)}}}});
 }
 

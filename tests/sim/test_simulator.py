@@ -25,6 +25,8 @@ SYMPTOMS = {
     "time_out_heir": "a grant was undone|wrong word on the last holder",
     "reuse_fence": "fencing number",
     "forget_deposits": "it never applied",
+    "bring_past_writes": "stale or wrong read",
+    "keep_returned_range": "stale or wrong read",
     "read_past_receipt": "stale or wrong read",
     "receipt_before_sync": "it never applied",
 }
@@ -45,7 +47,7 @@ def test_random_faults_break_no_promise_and_reach_the_rare_paths():
                  "repeats answered from stored replies", "refusals for overload", "orders done: member_add",
                  "starts with the store ahead of the log", "digests compared", "ranges recalled",
                  "agents: refusals", "agents: reads_cached", "agents: revalidations",
-                 "agents: keys_left_out", "agents: refills",
+                 "agents: keys_left_out", "agents: refills", "agents: ranges_brought",
                  "agents: fetches_with_locks", "locks handed over", "grants told before their commit",
                  "early grants that a new leader inherited", "early grants that the log numbered otherwise",
                  "grants after an expired holder", "recalls ahead of writes",

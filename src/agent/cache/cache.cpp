@@ -54,6 +54,10 @@ std::optional<Result> Cache::answer(Instant now, SessionId session, const Read& 
   Span touched;
   auto outcome = cache::look_up(find, read, being_written_.empty() ? nullptr : &touched);
 
+  const bool is_borrowed = std::ranges::any_of(used, &Holding::borrowed);
+  const bool is_miss = std::holds_alternative<cache::Miss>(outcome);
+  if (is_borrowed || is_miss) turns_.on_read(session, read);
+
   const Key& key = subject_of(read);
   const auto place = policy_.place_of(key.bytes);
   const uint32_t streak = policy_.on_read(session, place, key);
@@ -64,6 +68,7 @@ std::optional<Result> Cache::answer(Instant now, SessionId session, const Read& 
   if (now >= holdings_.lease_end() || is_being_written(touched)) return std::nullopt;
 
   auto& result = std::get<Result>(outcome);
+  if (is_borrowed) return std::move(result);
   policy_.on_hit(place, result.nodes.packed.size());
   for (Holdings::Entry* entry : used) on_hit(now, *entry, streak, largest_copy, copies);
   return std::move(result);
@@ -118,10 +123,8 @@ void Cache::on_request(const wire::Request& request) {
   write.command = request.command;
   for (const Span& span : write.spans) {
     being_written_.insert(span, exchange);
-    holdings_.ranges().for_overlapping(span, [&](Holdings::Iterator at) {
-      if (at->second.borrowed) return holdings_.release(at);
-      holdings_.revoke_copies(at->second);
-    });
+    holdings_.ranges().for_overlapping(span,
+                                       [&](Holdings::Iterator at) { holdings_.revoke_copies(at->second); });
     policy_.on_write(request.session.id, policy_.place_of(span.begin));
   }
 }
@@ -133,6 +136,7 @@ std::optional<wire::Reads> Cache::fetch_for(const wire::Request& request) {
 }
 
 void Cache::on_reply(const wire::Reply& reply) {
+  turns_.on_reply(reply);
   const auto found = writes_.find(Exchange{reply.route, reply.session, reply.number.value});
   if (found == writes_.end()) return;
   const Write& write = found->second;
@@ -176,7 +180,7 @@ void Cache::on_recall(Instant now, const wire::Recall& recall) {
     const auto range = holdings_.find(id);
     if (range == holdings_.ranges().end()) continue;
     ++counters_.recalls;
-    fetcher_.on_recall(now, range);
+    range->second.borrowed ? holdings_.forget(range) : fetcher_.on_recall(now, range);
   }
 }
 
@@ -185,6 +189,7 @@ void Cache::on_detached() {
   writes_.clear();
   being_written_ = {};
   fetcher_.clear();
+  turns_.on_detached();
 }
 
 void Cache::on_lease(Instant end) {

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "agent/cache/fetcher.h"
+#include "agent/cache/turns.h"
 #include "agent/counters.h"
 #include "tree/span_index.h"
 #include "wire/message.h"
@@ -38,7 +39,8 @@ class Cache {
   std::optional<wire::Reads> fetch_for(const wire::Request& request);
   void on_reply(const wire::Reply& reply);
   // If true, on_answers() gives it back.
-  bool keep_grant(wire::Reply& reply) { return fetcher_.keep_grant(reply); }
+  bool keep_grant(wire::Reply& reply) { return fetcher_.keep_grant(reply) || turns_.keep_grant(reply); }
+  Turns& turns() { return turns_; }
 
   void on_recall(Instant now, const wire::Recall& recall);
   // What to send ahead of a read or a lock call that goes to the leader.
@@ -46,9 +48,9 @@ class Cache {
     return fetcher_.fill_holes(now, session);
   }
   void on_detached();
-  bool wants_lease() { return holdings_.ranges().size() > 0 || fetcher_.busy(); }
+  bool wants_lease() { return holdings_.ranges().size() > 0 || fetcher_.busy() || needs_lease(); }
   // A session is queued for a lock whose value comes with it. A lapse would cost the whole queue round trips.
-  bool needs_lease() const { return fetcher_.awaits_borrowed_range(); }
+  bool needs_lease() const { return turns_.needs_lease(); }
   void on_lease(Instant end);
   void end_lease() { holdings_.set_lease_end({}); }
   // What to send as a Release. Brings the counters up to date too.
@@ -72,6 +74,7 @@ class Cache {
   Holdings holdings_;
   FillPolicy policy_;
   Fetcher fetcher_;
+  Turns turns_{holdings_, counters_};
   absl::flat_hash_map<Exchange, Write> writes_;  // Every Request in flight.
   SpanIndex<Exchange> being_written_;
   std::optional<Fetcher::Missed> missed_;  // By the last serve().

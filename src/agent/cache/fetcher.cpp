@@ -107,14 +107,11 @@ std::optional<wire::Reads> Fetcher::fetch_for_lock(const wire::Request& request,
   const bool known = held != holdings_.ranges().end() && !held->second.borrowed;
   if ((known && held->second.id) || !can_fetch(position)) return std::nullopt;
   const auto place = policy_.place_of(name.bytes);
-  const auto plan = policy_.plan_for_lock(request.session.id, place, name);
+  const auto plan = policy_.plan_for_lock(request.session.id, place);
   if (!plan) return std::nullopt;
 
   Fetch fetch{.miss = {name.bytes}, .place = place};
-  if (plan->borrowed) {
-    fetch.bounds = Span::subtree(name);
-    follow(*plan, fetch);
-  } else if (known && !held->second.wide) {
+  if (known && !held->second.wide) {
     bound_by_stale(held, fetch);
   } else {
     fetch.bounds = record_of(name, place);
@@ -127,10 +124,6 @@ std::optional<wire::Reads> Fetcher::fetch_for_lock(const wire::Request& request,
   fetch = ask(std::move(fetch), reads);
   for_locks_.emplace(Exchange(fetch.exchange), std::move(fetch));
   return reads;
-}
-
-bool Fetcher::awaits_borrowed_range() const {
-  return std::ranges::any_of(for_locks_, [](const auto& each) { return each.second.plan.borrowed; });
 }
 
 bool Fetcher::keep_grant(wire::Reply& reply) {
@@ -238,12 +231,10 @@ void Fetcher::install(Instant now, Fetch& fetch, const wire::Fill& fill) {
   const auto whole = nodes ? cache::Range::make(fill.span, std::move(*nodes)) : nullptr;
   if (!whole || fill.unchanged != revalidated) return release(fill);
 
-  const bool overflowed =
-      fill.span != fetch.bounds && !fetch.plan.wide && !fetch.plan.borrowed && !fetch.stale;
+  const bool overflowed = fill.span != fetch.bounds && !fetch.plan.wide && !fetch.stale;
   if (overflowed) policy_.on_overflow(fetch.place, fill.span);
   Holding holding{.place = overflowed ? policy_.place_of(fetch.miss.key) : fetch.place,
                   .wide = fetch.plan.wide || overflowed,
-                  .borrowed = fetch.plan.borrowed,
                   .refilled = fetch.stale.has_value(),
                   .unread_refills = fetch.unread_refills,
                   .since = now};

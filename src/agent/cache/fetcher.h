@@ -44,7 +44,6 @@ class Fetcher {
   std::vector<wire::Reads> fill_holes(Instant now, const wire::Credentials& session);
 
   bool busy() const { return !fetches_.empty() || !for_locks_.empty(); }
-  bool awaits_borrowed_range() const;
   void clear();
 
  private:

@@ -10,7 +10,6 @@ namespace {
 constexpr uint32_t kRecordBudget = 256 << 10;  // Holds the largest chart.
 constexpr uint32_t kWideBudget = 128 << 10;
 constexpr uint32_t kStepBudget = 32 << 10;  // For a read that steps from one record to the next.
-constexpr uint32_t kBorrowedBudget = 4 << 10;
 
 // The account's unit is the leader's work for one forwarded read.
 constexpr size_t kBytesPerUnit = 2048;
@@ -71,9 +70,6 @@ uint32_t FillPolicy::on_read(SessionId session, Place place, const Key& key) {
   if (std::exchange(run.record, place.record) != place.record) {
     run.length = 1;
     run.locked = false;
-  } else if (run.locked && run.length == 0) {
-    run.length = 1;
-    if (run.key == key_hash) count_read_lock(account(place.file).locked_nodes_read);
   } else if (run.key != key_hash) {
     ++run.length;
   }
@@ -99,14 +95,11 @@ FillPolicy::Plan FillPolicy::plan(Instant now, const Miss& miss) {
   return {.wide = !miss.in_record, .budget = miss.in_record ? kRecordBudget : kStepBudget};
 }
 
-std::optional<FillPolicy::Plan> FillPolicy::plan_for_lock(SessionId session, Place place, const Key& name) {
-  streak(session, place) = {.record = place.record, .key = hash_of(name.bytes), .locked = true};
+std::optional<FillPolicy::Plan> FillPolicy::plan_for_lock(SessionId session, Place place) {
+  streak(session, place) = {.record = place.record, .locked = true};
   Account& file = account(place.file);
-  const auto spend = [](uint32_t& count) { return std::exchange(count, std::max(count, 1U) - 1) > 0; };
-  const bool is_chart = spend(file.locks_read) && place.record != place.file;
-  const bool is_counter = spend(file.locked_nodes_read);
-  if (is_chart) return Plan{.budget = kRecordBudget};
-  if (is_counter) return Plan{.budget = kBorrowedBudget, .borrowed = true};
+  if (std::exchange(file.locks_read, std::max(file.locks_read, 1U) - 1) > 0 && place.record != place.file)
+    return Plan{.budget = kRecordBudget};
   return std::nullopt;
 }
 

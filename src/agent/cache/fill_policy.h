@@ -34,7 +34,6 @@ class FillPolicy {
   struct Plan {
     bool wide = false;  // Bounded by the file, not the record.
     uint32_t budget = 0;
-    bool borrowed = false;  // Bounded by a lock's name, and given back with the first write to it.
   };
 
   FillPolicy();
@@ -49,9 +48,8 @@ class FillPolicy {
 
   bool is_worth_a_fill(const Miss& miss);
   Plan plan(Instant now, const Miss& miss);
-  // For a lock on a name that isn't held. A plan, if such locks are followed by several reads, or by one of
-  // the very node that they name.
-  std::optional<Plan> plan_for_lock(SessionId session, Place place, const Key& name);
+  // For a lock on a name that isn't held. A plan, if such locks are followed by several reads.
+  std::optional<Plan> plan_for_lock(SessionId session, Place place);
   // Takes so many pieces, which no read has asked for, from the file's allowance.
   bool may_fetch_ahead(Instant now, Place place, int pieces = 1);
 
@@ -70,7 +68,6 @@ class FillPolicy {
     uint32_t wide_fills_left = 0;
     Instant allowance_spent_until;
     uint32_t locks_read = 0;  // Falls with each lock, and rises faster if its session reads on under it.
-    uint32_t locked_nodes_read = 1;  // Likewise, if it reads the node that it named.
   };
   struct Streak {
     uint64_t record = 0;
@@ -78,7 +75,7 @@ class FillPolicy {
     uint32_t length = 0;
     uint32_t scattered = 0;  // Records missed in quick succession.
     Instant missed_at;
-    bool locked = false;  // The session has just locked `record`, and until its first read `key` is the name.
+    bool locked = false;  // The session has just locked `record`.
   };
 
   Account& account(uint64_t file);

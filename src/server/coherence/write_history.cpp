@@ -38,4 +38,11 @@ std::vector<Span> WriteHistory::writes_over(const Span& span, InputNumber since)
   return writes;
 }
 
+std::vector<Span> WriteHistory::unfit_to_lease(const Span& span, InputNumber since) const {
+  std::vector<Span> unfit = writes_over(span, since);
+  reserved_.for_overlapping(
+      span, [&](const Span& reserved, std::monostate /*none*/) { unfit.push_back(reserved); });
+  return unfit;
+}
+
 }  // namespace larch::server

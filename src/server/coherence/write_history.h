@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <variant>
 #include <vector>
 
 #include "server/coherence/recent_writes.h"
@@ -19,6 +20,9 @@ class WriteHistory {
   // A write waits at the gate. No new range will cover it, or readers could keep it waiting for ever.
   void expect(const Span& span, SessionId session) { expected_.insert(span, session); }
   void stop_expecting(const Span& span, SessionId session) { expected_.erase(span, session); }
+  // The holders of a contended lock write this span. Only their grants bring ranges that cover it.
+  void reserve(const Span& span) { reserved_.insert(span, {}); }
+  void unreserve(const Span& span) { reserved_.erase(span, {}); }
   // What large merges are still copying. True if that has changed.
   bool set_merging(std::vector<Span> spans);
   const std::vector<Span>& merging() const { return merging_; }
@@ -30,12 +34,15 @@ class WriteHistory {
 
   // The writes that have touched the span since that pinned input, or are about to.
   std::vector<Span> writes_over(const Span& span, InputNumber since) const;
+  // Those, and the reserved spans that overlap it.
+  std::vector<Span> unfit_to_lease(const Span& span, InputNumber since) const;
   bool has_unapplied_write(const Span& span) const;
 
  private:
   const Proposer& proposer_;
   RecentWrites written_;
   SpanIndex<SessionId> expected_;
+  SpanIndex<std::monostate> reserved_;
   std::vector<Span> merging_;
   std::map<InputNumber, size_t> pins_;
 };

@@ -15,6 +15,7 @@ LeaderTerm::LeaderTerm(const Parts& parts, uint32_t format, Instant now)
             parts.raft.earlier_leases_ended() + lengthened_for_drift(parts.options.cache_grace),
             [this](Instant at, Submission&& passed) { intake_.log(at, std::move(passed)); }),
       escrow_(parts.raft, parts.sessions, proposer_, attachments_, parts.options, parts.counters, now),
+      grant_fills_({parts.raft, parts.host, parts.counters, attachments_, leases_, proposer_, history_}),
       intake_({parts.raft, parts.sessions, parts.options, parts.counters, attachments_, proposer_, gate_,
                history_, early_recalls_, escrow_, lock_prefetch_, early_grants_}),
       reads_({parts.raft, parts.host, parts.sessions, parts.options, parts.counters, attachments_, leases_,
@@ -40,6 +41,7 @@ void LeaderTerm::on_message(Instant now, Path path, wire::Message&& message) {
                  [&](wire::Cancel& cancel) { intake_.on_cancel(now, link, cancel); },
                  [&](wire::Reads& reads) { on_reads(link, std::move(reads)); },
                  [&](wire::Draft& draft) { on_draft(now, link, std::move(draft)); },
+                 [&](wire::TurnReport& report) { lock_prefetch_.on_report(report); },
                  [&](wire::Heartbeat& heartbeat) { lease_grants_.on_heartbeat(now, link, heartbeat); },
                  [&](wire::Recalled& recalled) { leases_.on_recalled(link, recalled.tag); },
                  [&](wire::Release& release) { leases_.release(link, release.ranges); },
@@ -100,7 +102,7 @@ void LeaderTerm::on_applied(Instant now, Applied&& applied) {
   for (const state::Outgoing& outgoing : outcome.outgoing) send_outcome(now, outgoing);
   escrow_.on_applied(outcome);
   early_grants_.on_applied(outcome);
-  for (const SessionId session : outcome.ended) lock_prefetch_.leave(session);
+  for (const SessionId session : outcome.ended) lock_prefetch_.on_ended(session);
 }
 
 void LeaderTerm::send_outcome(Instant now, const state::Outgoing& outgoing) {
@@ -117,13 +119,15 @@ void LeaderTerm::send_outcome(Instant now, const state::Outgoing& outgoing) {
 }
 
 void LeaderTerm::on_read(ReadJob&& job) {
-  if (attachments_.issued(job.link)) reads_.on_read(std::move(job));
+  if (!attachments_.issued(job.link)) return;
+  job.brought ? grant_fills_.on_read(std::move(job)) : reads_.on_read(std::move(job));
 }
 
 void LeaderTerm::transfer_leadership(Instant now, ServerId target) {
   if (transfer_) return;
   lease_grants_.stop();
   reads_.stop_fills();
+  grant_fills_.stop();
   transfer_.emplace(now, target, parts_.raft, proposer_, leases_, gate_, parts_.options);
 }
 
@@ -134,8 +138,14 @@ Instant LeaderTerm::poll(Instant now) {
   Instant wake =
       std::min({lease_grants_.poll(now), gate_.poll(now), merges_.poll(now, parts_.raft.has_room_to_grow())});
   for (LockPrefetch::Fetch& fetch : lock_prefetch_.take_due()) {
-    if (attachments_.attached(fetch.link)) reads_.submit(fetch.link, std::move(fetch.reads));
+    const wire::Reads& reads = fetch.reads;
+    if (fetch.is_declined) {
+      attachments_.send(fetch.link, wire::Answers{reads.route, reads.session.id, reads.tag, Status::retry});
+    } else if (attachments_.attached(fetch.link)) {
+      reads_.submit(fetch.link, std::move(fetch.reads));
+    }
   }
+  grant_fills_.poll(now);
   reads_.poll(now, applied_);
   history_.forget_unpinned();
   // Then the entry that holds them.

@@ -7,6 +7,7 @@
 #include "server/leader/leadership_transfer.h"
 #include "server/leader/merge_driver.h"
 #include "server/leader/request_intake.h"
+#include "server/locks/grant_fills.h"
 #include "server/reads/read_service.h"
 #include "server/relay/agent_router.h"
 
@@ -81,7 +82,9 @@ class LeaderTerm {
   // Answers ahead of the commit.
   EscrowLeader escrow_;
   EarlyGrants early_grants_{proposer_, escrow_};
-  LockPrefetch lock_prefetch_;
+  // What travels with a grant.
+  GrantFills grant_fills_;
+  LockPrefetch lock_prefetch_{grant_fills_};
   // Requests and reads.
   RequestIntake intake_;
   ReadService reads_;

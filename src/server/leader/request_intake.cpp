@@ -20,10 +20,8 @@ void RequestIntake::on_request(Instant now, LinkId link, wire::Request&& request
     const Haste haste = parts_.lock_prefetch.would_wait(request) ? Haste::with_next : Haste::at_once;
     // Nothing would take an ended session out of its line.
     if (is_open) {
-      parts_.lock_prefetch.on_request(request);
-      const auto* lock = std::get_if<Lock>(&request.command);
-      if (lock != nullptr && parts_.lock_prefetch.is_first(request.session.id))
-        parts_.early_recalls.on_locking(now, link, *lock);
+      if (parts_.lock_prefetch.on_request(link, request))
+        parts_.early_recalls.on_locking(now, link, std::get<Lock>(request.command));
       if (grant_early(now, link, request, claim)) return;
     }
     if (parts_.gate.submit(now, submission_of(link, std::move(request), haste, claim))) return;

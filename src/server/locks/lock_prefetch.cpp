@@ -2,90 +2,164 @@
 
 #include <algorithm>
 
+#include "wire/turns.h"
+
 namespace larch::server {
 namespace {
 
-const std::string* name_to_queue_for(const Command& command) {
-  const auto* lock = std::get_if<Lock>(&command);
-  if (lock == nullptr || lock->mode != LockMode::exclusive || lock->names.empty()) return nullptr;
-  const std::string& name = lock->names.front().bytes;
-  return name.size() <= kMaxKeyBytes ? &name : nullptr;
-}
-
-bool frees(const Command& command, const std::string& name) {
-  const auto* unlock = std::get_if<Unlock>(&command);
-  if (unlock == nullptr) return frees_locks(command);
-  return std::any_of(unlock->names.begin(), unlock->names.end(),
-                     [&](const Key& each) { return each.bytes == name; });
-}
+constexpr size_t kMostIdleLines = 4096;
+constexpr size_t kMostWritesInTurn = 8;
+// So a lock is hot from its second change of agent in a row, and stays so while a third of its turns are
+// such.
+constexpr int kHeatOfMove = 2;
+constexpr int kHot = 3;
+constexpr int kMostHeat = 12;
 
 }  // namespace
 
 bool LockPrefetch::would_wait(const wire::Request& request) const {
-  const std::string* name = name_to_queue_for(request.command);
+  const Key* name = wire::name_of_turn(request.command);
   if (name == nullptr || std::get<Lock>(request.command).timeout == 0ms) return false;
-  const auto line = lines_.find(*name);
-  return line != lines_.end() && line->second.front() != request.session.id;
+  const auto line = lines_.find(name->bytes);
+  if (line == lines_.end() || line->second.claims == 0) return false;
+  const auto own = claims_.find(request.session.id);
+  return own == claims_.end() || std::ranges::find(own->second, &*line, &Claim::line) == own->second.end();
 }
 
-bool LockPrefetch::is_first(SessionId session) const {
-  const auto member = members_.find(session);
-  return member != members_.end() && lines_.at(member->second.name).front() == session;
+bool LockPrefetch::on_request(state::LinkId link, const wire::Request& request) {
+  if (const Key* name = wire::name_of_turn(request.command)) return on_lock(link, request, *name);
+  const auto own = claims_.find(request.session.id);
+  if (own == claims_.end()) return false;
+  for (Claim& claim : own->second) note_writes(claim, request.command);
+  drop_claims(request.session.id, [&](const Claim& claim) {
+    return claim.lock < request.number && wire::ends_turn(request.command, Key{claim.line->first});
+  });
+  return false;
 }
 
-void LockPrefetch::on_request(const wire::Request& request) {
+bool LockPrefetch::on_lock(state::LinkId link, const wire::Request& request, const Key& name) {
   const SessionId session = request.session.id;
-  const auto member = members_.find(session);
-  if (const std::string* name = name_to_queue_for(request.command)) {
-    if (member != members_.end() && member->second.name == *name) return;
-    leave(session);
-    std::list<SessionId>& line = lines_[*name];
-    members_[session] = {*name, line.insert(line.end(), session), request.number};
-  } else if (member != members_.end() && frees(request.command, member->second.name)) {
-    // No range is leased while a write to it is unapplied, as one that is pipelined with its unlock may be.
-    if (request.confirmed + 1 == request.number) return leave(session);
-    member->second.leaves_with = request.number;
+  std::vector<Claim>& claims = claims_[session];
+  const auto earlier =
+      std::ranges::find_if(claims, [&](const Claim& claim) { return claim.line->first == name.bytes; });
+  if (earlier != claims.end()) {
+    // The call is sent again, and the attachment that it first came by is gone.
+    if (earlier->lock == request.number && std::exchange(earlier->link, link) != link) {
+      earlier->has_begun = earlier->is_answered = false;
+      let_go(*earlier);
+    }
+    return false;
   }
+  if (claims.size() == wire::kMaxNestedTurns) {
+    leave(claims.front());
+    claims.erase(claims.begin());
+  }
+  Claim& claim = claims.emplace_back(Claim{&join(name.bytes), link, request.number});
+  if (claim.line->second.claims > 1) return false;
+  begin_turn(session, claim);
+  return true;
 }
 
 void LockPrefetch::on_reply(const wire::Reply& reply) {
-  const auto found = members_.find(reply.session);
-  // After a Receipt, a client moves on before its Reply is due.
-  if (found == members_.end() || reply.number < found->second.joined_with) return;
-  Member& member = found->second;
-  const bool refused = !std::exchange(member.answered, true) && !reply.result.ok();
-  if (refused || (member.leaves_with && reply.number >= member.leaves_with)) return leave(reply.session);
-  let_go(member);
+  Claim* claim = find(reply.session, reply.number);
+  if (claim == nullptr || std::exchange(claim->is_answered, true)) return;
+  if (!reply.result.ok())
+    return drop_claims(reply.session, [&](const Claim& each) { return each.lock == reply.number; });
+  if (!claim->has_begun) begin_turn(reply.session, *claim);
 }
 
-void LockPrefetch::leave(SessionId session) {
-  auto left = members_.extract(session);
-  if (!left) return;
-  let_go(left.mapped());
-  const auto line = lines_.find(left.mapped().name);
-  line->second.erase(left.mapped().place);
-  if (line->second.empty()) {
-    lines_.erase(line);
-  } else {
-    let_go(members_.at(line->second.front()));
-  }
+void LockPrefetch::on_report(const wire::TurnReport& report) {
+  if (Claim* claim = find(report.session, report.lock)) claim->line->second.habits.learn(report.reads);
 }
 
-bool LockPrefetch::keeps(const wire::Reads& reads) const {
-  if (!wire::is_for_lock(reads)) return false;
-  const auto member = members_.find(reads.session.id);
-  return member != members_.end() && !member->second.answered && !member->second.fetch &&
-         lines_.at(member->second.name).front() != reads.session.id;
+void LockPrefetch::on_ended(SessionId session) {
+  drop_claims(session, [](const Claim& /*claim*/) { return true; });
+}
+
+bool LockPrefetch::keeps(const wire::Reads& reads) {
+  const Claim* claim = wire::is_for_lock(reads) ? find(reads.session.id, reads.for_lock) : nullptr;
+  return claim != nullptr && !claim->has_begun && !claim->fetch;
 }
 
 void LockPrefetch::keep(Fetch fetch) {
-  Member& member = members_.at(fetch.reads.session.id);
-  member.fetch = std::move(fetch);
+  Claim& claim = *find(fetch.reads.session.id, fetch.reads.for_lock);
+  claim.fetch = std::move(fetch);
 }
 
-void LockPrefetch::let_go(Member& member) {
-  if (member.fetch) due_.push_back(std::move(*member.fetch));
-  member.fetch.reset();
+LockPrefetch::Claim* LockPrefetch::find(SessionId session, RequestNumber lock) {
+  const auto own = claims_.find(session);
+  if (own == claims_.end()) return nullptr;
+  const auto claim = std::ranges::find(own->second, lock, &Claim::lock);
+  return claim == own->second.end() ? nullptr : &*claim;
+}
+
+LockPrefetch::NamedLine& LockPrefetch::join(const std::string& name) {
+  const auto [line, is_new] = lines_.try_emplace(name);
+  if (line->second.claims++ == 0 && !is_new) idle_.erase(line->second.place_while_idle);
+  return *line;
+}
+
+void LockPrefetch::note_writes(Claim& claim, const Command& command) {
+  if (claim.line->second.heat < kHot || claim.writes.size() == kMostWritesInTurn) return;
+  for (Span& span : spans_written(command)) {
+    if (claim.writes.size() < kMostWritesInTurn && !span.empty() && span.begin.size() <= kMaxKeyBytes)
+      claim.writes.push_back(std::move(span));
+  }
+}
+
+void LockPrefetch::begin_turn(SessionId session, Claim& claim) {
+  claim.has_begun = true;
+  Line& line = claim.line->second;
+  const state::LinkId before = std::exchange(line.last_holders_agent, claim.link);
+  line.heat = std::clamp(line.heat + (before && before != claim.link ? kHeatOfMove : -1), 0, kMostHeat);
+  if (line.heat >= kHot) {
+    listener_.bring({claim.link, session, claim.lock, line.habits.all(), line.last_writes});
+    // The record around a header may be its whole file, which the next holder would have to recall.
+    if (claim.fetch) claim.fetch->is_declined = !line.habits.all().empty();
+  }
+  let_go(claim);
+}
+
+void LockPrefetch::drop_claims(SessionId session, absl::FunctionRef<bool(const Claim&)> is_over) {
+  const auto own = claims_.find(session);
+  if (own == claims_.end()) return;
+  std::vector<Claim>& claims = own->second;
+  for (auto claim = claims.begin(); claim != claims.end();) {
+    if (!is_over(*claim)) {
+      ++claim;
+      continue;
+    }
+    leave(*claim);
+    claim = claims.erase(claim);
+  }
+  if (claims.empty()) claims_.erase(own);
+}
+
+void LockPrefetch::leave(Claim& claim) {
+  let_go(claim);
+  Line& line = claim.line->second;
+  --line.claims;
+  if (claim.has_begun) {
+    reserve_writes(line, false);
+    line.last_writes = std::move(claim.writes);
+  }
+  // The next holder will probably write the same keys, and its whole queue would wait for the recalls.
+  reserve_writes(line, line.claims > 0);
+  if (line.claims > 0) return;
+  line.place_while_idle = idle_.insert(idle_.end(), claim.line);
+  if (idle_.size() <= kMostIdleLines) return;
+  lines_.erase(lines_.find(idle_.front()->first));
+  idle_.pop_front();
+}
+
+void LockPrefetch::reserve_writes(Line& line, bool reserve) {
+  if (std::exchange(line.writes_are_reserved, reserve) == reserve) return;
+  for (const Span& span : line.last_writes) reserve ? listener_.reserve(span) : listener_.unreserve(span);
+}
+
+void LockPrefetch::let_go(Claim& claim) {
+  if (claim.fetch) due_.push_back(std::move(*claim.fetch));
+  claim.fetch.reset();
 }
 
 }  // namespace larch::server

@@ -107,6 +107,8 @@ ViewId view_walked_by(const wire::Reads& reads) {
 }
 
 void run(const state::Machine& machine, ReadJob& job) {
+  if (job.brought)
+    return machine.read_tree([&](Reader& tree) { job.brought->fills = read_for_habits(tree, job.habits); });
   const wire::Reads& reads = job.reads;
   job.answers = {.route = reads.route, .session = reads.session.id, .tag = reads.tag};
   size_t bytes = 0;

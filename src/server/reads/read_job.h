@@ -2,6 +2,7 @@
 
 #include "base/codec.h"
 #include "server/leader/input_number.h"
+#include "server/locks/habits.h"
 #include "state/machine.h"
 
 namespace larch::server {
@@ -21,6 +22,9 @@ struct ReadJob {
   wire::Reads reads;
   wire::Answers answers;
   std::vector<Span> seen;  // For a draft.
+  // For a grant, in place of `reads`.
+  std::vector<Habit> habits;
+  std::optional<wire::Brought> brought;
 };
 
 // The view of the last page among these reads that has one.

@@ -180,7 +180,7 @@ bool ReadService::grant_fill(ReadJob& job) {
   if (!job.answers.fill || !job.reads.fill || !may_lease(job.link, *job.answers.fill)) return false;
   wire::Fill& fill = *job.answers.fill;
   if (!planted(Bug::lease_what_is_written))
-    fill::leave_out(fill, parts_.history.writes_over(fill.span, job.last_applied));
+    fill::leave_out(fill, parts_.history.unfit_to_lease(fill.span, job.last_applied));
   if (fill.left_out.size() > kMostLeftOut || fill.left_out == std::vector{fill.span}) return false;
   fill.id = lease(job.link, fill);
   parts_.counters.fill_bytes += fill.packed.size();

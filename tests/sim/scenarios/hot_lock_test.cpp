@@ -14,15 +14,15 @@ class HotLock : public Scenario {
     ASSERT_TRUE(call(*holder, Get{counter}).ok());
     grant = start(*waiter, Lock{{counter}});
     run(100ms);
+    take_turns(4, false);  // From which the leader learns what holders read.
   }
 
   Update set(const std::string& value) const { return Set{counter, value}; }
   uint64_t total(uint64_t agent::Counters::*count) {
     return agent(0).counters().*count + agent(1).counters().*count;
   }
-  void take_turns(bool pipelined) {
-    const uint64_t forwarded = total(&agent::Counters::reads_forwarded);
-    for (int turn = 1; turn <= 10; ++turn) {
+  void take_turns(int count, bool pipelined) {
+    for (int turn = 1; turn <= count; ++turn) {
       const Pending written = start(*holder, set(std::to_string(turn)));
       if (!pipelined) await(written);
       ASSERT_TRUE(call(*holder, Unlock{{counter}}).ok());
@@ -32,8 +32,13 @@ class HotLock : public Scenario {
       run(100ms);
       EXPECT_EQ(call(*holder, Get{counter}).value, std::to_string(turn));
     }
+  }
+  void expect_turns_without_misses_or_recalls(bool pipelined) {
+    const uint64_t forwarded = total(&agent::Counters::reads_forwarded);
+    const uint64_t recalls = total(&agent::Counters::recalls);
+    take_turns(10, pipelined);
     EXPECT_EQ(total(&agent::Counters::reads_forwarded), forwarded);
-    EXPECT_EQ(total(&agent::Counters::recalls), 0);
+    EXPECT_EQ(total(&agent::Counters::recalls), recalls);
     EXPECT_TRUE(call(*holder, Unlock{{counter}}).ok());
     EXPECT_TRUE(await(grant).ok());
   }
@@ -45,9 +50,13 @@ class HotLock : public Scenario {
 };
 INSTANTIATE_TEST_SUITE_P(Seeds, HotLock, some_seeds());
 
-TEST_P(HotLock, TheValueTravelsWithTheLockAndNoWriteRecallsIt) { take_turns(false); }
+TEST_P(HotLock, TheValueTravelsWithTheLockAndNoWriteRecallsIt) {
+  expect_turns_without_misses_or_recalls(false);
+}
 
-TEST_P(HotLock, SoItDoesWhenTheWriteIsPipelinedWithTheUnlock) { take_turns(true); }
+TEST_P(HotLock, SoItDoesWhenTheWriteIsPipelinedWithTheUnlock) {
+  expect_turns_without_misses_or_recalls(true);
+}
 
 TEST_P(HotLock, AWriteWithoutTheLockIsSeenByItsHolder) {
   ASSERT_TRUE(call(*holder, Unlock{{counter}}).ok());

@@ -44,6 +44,13 @@ TEST_P(PacketBudget, AnIdleAgentKeepsItsRanges) {
 
 TEST_P(PacketBudget, ACountersValueComesWithItsLockHoweverLongTheQueueAndThenTheLeaseLapses) {
   const Key counter = Key::of("N", 0);
+  // From these turns the leader learns what holders read.
+  for (Caller* holder : {writer, reader, writer, reader, writer, reader}) {
+    call(*holder, Lock{{counter}});
+    call(*holder, Get{counter});
+    call(*holder, Set{counter, "0"});
+    call(*holder, Unlock{{counter}});
+  }
   ASSERT_TRUE(call(*writer, Lock{{counter}}).ok());
   const Pending grant = start(*reader, Lock{{counter}});
   run(2s + GetParam() * 190ms);

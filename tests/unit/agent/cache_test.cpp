@@ -112,18 +112,10 @@ TEST_F(AgentCache, OnceChartsAreReadUnderTheirLocksALockBringsItsChart) {
   EXPECT_FALSE(lock_chart(10));
 }
 
-TEST_F(AgentCache, ALockedCounterIsBorrowedUntilItIsWritten) {
-  const Key counter = field(1, 1);
-  for (int turn = 0; turn < 20; ++turn) {
-    ASSERT_TRUE(lock_brings_range(counter));
-    EXPECT_TRUE(is_cached(counter));
-    request(client_, Update{Set{counter, "1"}});
-    EXPECT_THAT(sent<wire::Release>(uplink_).at(0).ranges, testing::ElementsAre(last_range_));
-    reply();
-  }
-}
-
 TEST_F(AgentCache, AGrantWaitsForItsRangeButATimeoutDoesNot) {
+  lock_brings_range(Key::of("PAT", 3));
+  round_trips_of_view(3);
+  sent<wire::Reply>(client_);
   request(client_, Lock{{field(1, 1)}});
   reply();
   EXPECT_THAT(sent<wire::Reply>(client_), IsEmpty());

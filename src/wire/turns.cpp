@@ -1,0 +1,25 @@
+#include "wire/turns.h"
+
+#include <algorithm>
+
+namespace larch::wire {
+namespace {
+
+bool frees(const Unlock& unlock, const Key& name) {
+  return unlock.mode == LockMode::exclusive && std::ranges::find(unlock.names, name) != unlock.names.end();
+}
+
+}  // namespace
+
+const Key* name_of_turn(const Command& command) {
+  const auto* lock = std::get_if<Lock>(&command);
+  if (lock == nullptr || lock->mode != LockMode::exclusive || lock->names.empty()) return nullptr;
+  return lock->names.front().bytes.size() <= kMaxKeyBytes ? &lock->names.front() : nullptr;
+}
+
+bool ends_turn(const Command& command, const Key& name) {
+  if (const auto* unlock = std::get_if<Unlock>(&command)) return frees(*unlock, name);
+  return frees_locks(command);
+}
+
+}  // namespace larch::wire
