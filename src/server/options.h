@@ -34,7 +34,9 @@ struct Options {
   size_t max_unapplied_bytes = 32 << 20;
   size_t max_held_requests = 1 << 16;  // Writes that wait for caches, or for a large merge.
   size_t max_held_bytes = 64 << 20;
-  size_t max_reply_bytes = 256 << 20;  // Of large replies that their clients have not confirmed.
+  size_t large_write = 8 << 10;
+  size_t large_write_window = 2 << 20;  // With this much of them unapplied, the next waits outside the log.
+  size_t max_reply_bytes = 256 << 20;   // Of large replies that their clients have not confirmed.
   size_t max_reads = 1 << 17;
   size_t max_read_bytes = 64 << 20;
   size_t max_read_backlog = 8 << 20;     // Of answers that one connection has not yet taken.

@@ -15,7 +15,7 @@ namespace larch::wire {
 // them, so that the messages of other lanes pass between. `out` is always the bytes that are about to leave.
 class Multiplexer {
  public:
-  static constexpr size_t kPieceBytes = 8 << 10;  // 13 ms at 5 Mbit/s.
+  static constexpr size_t kPieceBytes = 4 << 10;  // 7 ms at 5 Mbit/s.
 
   explicit Multiplexer(size_t piece_bytes = kPieceBytes)
       : piece_bytes_(piece_bytes), window_(2 * piece_bytes) {}
@@ -40,7 +40,7 @@ class Multiplexer {
     uint32_t number = 0;  // Its pieces carry this.
   };
 
-  bool is_large(std::string_view frame) const { return frame.size() > piece_bytes_; }
+  bool is_large(std::string_view frame) const { return frame.size() > 2 * piece_bytes_; }
   // Without a time, the piece is outside the window.
   void send_next_piece(std::optional<Instant> now, std::string& out);
   std::optional<Message> take_piece(Instant now, std::string_view& in, std::string& out);

@@ -12,7 +12,7 @@ namespace larch::wire {
 // keeps the queue near 20 ms, or half of the round trip if that is more.
 class PieceWindow {
  public:
-  explicit PieceWindow(size_t least_bytes) : least_(least_bytes), size_(2 * least_bytes) {}
+  explicit PieceWindow(size_t least_bytes) : least_(least_bytes), size_(4 * least_bytes) {}
 
   bool is_open() const { return on_the_way_ < size_; }
   // Returns whether the piece must ask for an acknowledgement.

@@ -29,6 +29,8 @@ void vary_server(Random& random, server::Options& server) {
   vary(random, server.max_uncommitted_entries, {1, 2});
   vary(random, server.max_unapplied_inputs, {4, 8});
   vary(random, server.max_held_requests, {1, 4});
+  vary(random, server.large_write, {0, 35});
+  vary(random, server.large_write_window, {1, 200});
   vary(random, server.max_reads, {2, 4});
   vary(random, server.max_running_reads, {1, 2});
   vary(random, server.ranges_recalled_at_once, {1, 2});
@@ -84,7 +86,7 @@ Setup draw_setup(Random& random) {
 
   setup.weather.latency = random.spread(50us, 8ms);
   vary(random, setup.weather.byte_weight, {2000, 20'000});
-  vary(random, setup.weather.piece_bytes, {30, 60, 200});
+  vary(random, setup.weather.piece_bytes, {15, 30, 100});
   vary(random, setup.weather.delay_odds, {50, 500});
   vary(random, setup.weather.mischief_odds, {10, 100});
   setup.sync_time = random.spread(100us, 30ms);

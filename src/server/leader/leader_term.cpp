@@ -27,8 +27,10 @@ LeaderTerm::LeaderTerm(const Parts& parts, uint32_t format, Instant now)
 
 void LeaderTerm::on_message(Instant now, Path path, wire::Message&& message) {
   if (const auto* attach = std::get_if<wire::Attach>(&message)) return on_attach(now, path, *attach);
-  const LinkId link = attachments_.find(path);
-  if (!link) return;
+  if (const LinkId link = attachments_.find(path)) large_writes_.submit(now, link, std::move(message));
+}
+
+void LeaderTerm::dispatch(Instant now, LinkId link, wire::Message&& message) {
   std::visit(Overloaded{
                  [&](wire::Request& request) { intake_.on_request(now, link, std::move(request)); },
                  [&](wire::Escrowed& escrowed) {
@@ -135,6 +137,7 @@ Instant LeaderTerm::poll(Instant now) {
   // Receipts first: callers await them, and the reads below must know what has been told.
   escrow_.poll(now);
   // Then all that may add inputs, or want an entry.
+  large_writes_.poll(now);
   Instant wake =
       std::min({lease_grants_.poll(now), gate_.poll(now), merges_.poll(now, parts_.raft.has_room_to_grow())});
   for (LockPrefetch::Fetch& fetch : lock_prefetch_.take_due()) {

@@ -4,6 +4,7 @@
 
 #include "server/applier.h"
 #include "server/coherence/lease_grants.h"
+#include "server/leader/large_writes.h"
 #include "server/leader/leadership_transfer.h"
 #include "server/leader/merge_driver.h"
 #include "server/leader/request_intake.h"
@@ -62,6 +63,7 @@ class LeaderTerm {
   }
 
  private:
+  void dispatch(Instant now, LinkId link, wire::Message&& message);
   void on_attach(Instant now, Path path, const wire::Attach& attach);
   void detach(Instant now, LinkId link, bool gave_up_ranges);
   void on_reads(LinkId link, wire::Reads&& reads);
@@ -89,6 +91,8 @@ class LeaderTerm {
   RequestIntake intake_;
   ReadService reads_;
   AgentRouter router_;
+  LargeWrites large_writes_{attachments_, proposer_, parts_.options, parts_.counters,
+                            std::bind_front(&LeaderTerm::dispatch, this)};
 
   Index applied_;
   std::optional<LeadershipTransfer> transfer_;

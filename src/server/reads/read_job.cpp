@@ -118,7 +118,12 @@ void run(const state::Machine& machine, ReadJob& job) {
     bytes += result.nodes.packed.size() + (result.value ? result.value->size() : 0);
   }
   job.answer_bytes = bytes;
-  if (reads.fill) machine.read_tree([&](Reader& tree) { job.answers.fill = read_fill(tree, *reads.fill); });
+  // No range could hold a value so large, and an answer without one lets other messages pass on a thin link.
+  const auto outgrows_fill = [&](const Result& result) {
+    return result.value && result.value->size() > reads.fill->budget;
+  };
+  if (reads.fill && std::ranges::none_of(job.answers.results, outgrows_fill))
+    machine.read_tree([&](Reader& tree) { job.answers.fill = read_fill(tree, *reads.fill); });
   if (job.draft != 0) job.seen = read_set(reads, job.answers);
 }
 

@@ -104,6 +104,21 @@ TEST_P(ThinLinks, AClinicOnOneMegabitAndHalfASecondAwayKeepsItsAttachment) {
   expect_no_upheaval();
 }
 
+TEST_P(ThinLinks, AnEditPassesTheLargeWritesThatWaitForTheLog) {
+  for (ServerProcess& server : world().servers()) shape_from_servers(server, {1000 * kMegabit});
+  std::vector<Caller*> writers(16);
+  std::vector<Pending> writes;
+  for (Caller*& writer : writers) writer = &open(1);
+  run(100ms);
+  for (Caller* writer : writers) {
+    writes.push_back(
+        start(*writer, Set{large.child(static_cast<int>(writes.size())), std::string(kMebibyte, 'x')}));
+    run(2ms);
+  }
+  EXPECT_LT(edit_until(writes.back(), 1s), 4 * on_the_wire(kMebibyte, 1000 * kMegabit));
+  for (const Pending& write : writes) EXPECT_TRUE(await(write).ok());
+}
+
 TEST_P(ThinLinks, ALeaderTooFarFromItsFollowersToHoldItsLeaseGivesWayForGood) {
   ServerProcess& distant = leader();
   shape_from_servers(distant, {.delay = 150ms});

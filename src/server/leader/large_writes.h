@@ -1,0 +1,57 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <deque>
+#include <functional>
+#include <list>
+
+#include "server/leader/attachments.h"
+#include "server/leader/proposer.h"
+
+namespace larch::server {
+
+// The log is one queue, so a small call waits for every large write that is ahead of it. Large writes
+// therefore wait here instead, taking turns by session, with their sessions' later requests behind them. To
+// the rest of the leader that is only a slower network.
+class LargeWrites {
+ public:
+  using OnTurn = std::function<void(Instant, LinkId, wire::Message&&)>;
+
+  LargeWrites(Attachments& attachments, const Proposer& proposer, const Options& options, Counters& counters,
+              OnTurn on_turn)
+      : attachments_(attachments),
+        proposer_(proposer),
+        options_(options),
+        counters_(counters),
+        on_turn_(std::move(on_turn)) {}
+
+  // Any message of an agent's has its turn now or later, unless it is a request that finds no room.
+  void submit(Instant now, LinkId link, wire::Message&& message);
+  void poll(Instant now);
+
+ private:
+  struct Held {
+    LinkId link;
+    wire::Message message;
+    size_t bytes = 0;
+  };
+
+  bool must_wait(size_t bytes) const {
+    return bytes > options_.large_write && unapplied_bytes_ >= options_.large_write_window;
+  }
+  void pass(Instant now, Held&& held);
+
+  Attachments& attachments_;
+  const Proposer& proposer_;
+  const Options& options_;
+  Counters& counters_;
+  const OnTurn on_turn_;
+  absl::flat_hash_map<SessionId, std::list<Held>> held_;
+  std::deque<SessionId> turns_;  // Each of those once.
+  size_t held_bytes_ = 0;
+  std::deque<std::pair<InputNumber, size_t>> unapplied_;
+  size_t unapplied_bytes_ = 0;
+};
+
+}  // namespace larch::server
