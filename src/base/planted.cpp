@@ -29,6 +29,10 @@ bool planted(Bug bug) {
       "lease_what_is_written",
       "bring_past_writes",
       "keep_returned_range",
+      "skip_barrier",
+      "outlive_failed_batch",
+      "orphan_covered_lock",
+      "keep_loan",
   });
   static const char* const chosen = std::getenv("LARCH_PLANT");
   return chosen != nullptr && kNames.at(static_cast<size_t>(bug)) == chosen;

@@ -24,6 +24,10 @@ enum class Bug {
   lease_what_is_written,
   bring_past_writes,
   keep_returned_range,
+  skip_barrier,
+  outlive_failed_batch,
+  orphan_covered_lock,
+  keep_loan,
 };
 
 #ifdef LARCH_PLANTED_BUGS

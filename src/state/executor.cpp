@@ -61,13 +61,18 @@ void Executor::handle(LinkId link, wire::Request&& request, std::optional<Result
     return tables_.sessions.set_waiting(*session, caller);
   }
 
+  const bool is_batch = std::holds_alternative<Batch>(request.command);
+  // A full disk must not end a session, so deferred writes wait for room.
+  if (is_batch && verdict) verdict->status = Status::retry;
   std::optional<Result> result = verdict ? std::move(verdict) : execute(*session, std::move(request.command));
   if (!result) {
     tables_.sessions.set_waiting(*session, caller);
   } else if (result->status == Status::retry) {
     refuse(std::move(*result));
   } else {
+    const bool is_fatal = is_batch && !result->ok() && !planted(Bug::outlive_failed_batch);
     conclude(caller, *session, std::move(*result));
+    if (is_fatal) end_session(*session, Phase::expired);
   }
   grant_waits();
 }
@@ -145,6 +150,7 @@ std::optional<Result> Executor::execute_checked(Session& session, Command&& comm
             MergedReader tree(tables_.tree.pending(), tables_.merges.in_effect());
             return tables_.tree.apply(std::move(atomic), tree);
           },
+          [&](Batch& batch) -> Answer { return apply(session, std::move(batch)); },
           [&](Lock& lock) -> Answer { return tables_.locks.lock(session.id, std::move(lock), tables_.now); },
           [&](Unlock& unlock) -> Answer {
             tables_.locks.unlock(session.id, unlock);
@@ -171,6 +177,21 @@ std::optional<Result> Executor::execute_checked(Session& session, Command&& comm
             return Result{};
           }},
       command);
+}
+
+Result Executor::apply(const Session& session, Batch&& batch) {
+  // The locks come first, since a failure frees them again but couldn't take back the updates.
+  for (Lock& lock : batch.locks) {
+    lock.timeout = 0ms;
+    Result grant = tables_.locks.lock(session.id, std::move(lock), tables_.now).value();
+    if (grant.status == Status::retry && &lock != &batch.locks.front()) grant.status = Status::limit;
+    if (!grant.ok()) return grant;
+  }
+  Result result = tables_.tree.apply(Atomic{.updates = std::move(batch.updates)}, tables_.tree.pending());
+  if (!result.ok()) return result;
+  for (const Unlock& unlock : batch.unlocks) tables_.locks.unlock(session.id, unlock);
+  if (batch.unlock_all) tables_.locks.unlock_all(session.id);
+  return result;
 }
 
 bool Executor::is_entry_too_full_for(const Command& command) {

@@ -31,6 +31,7 @@ class Executor {
   // None: it waits. `retry`: it can't be carried out yet.
   std::optional<Result> execute(Session& session, Command&& command);
   std::optional<Result> execute_checked(Session& session, Command&& command);
+  Result apply(const Session& session, Batch&& batch);
   bool is_entry_too_full_for(const Command& command);
   Status resume_or_open(const wire::Open& open, SessionId& id);
 

@@ -50,11 +50,15 @@ void touch(Reader& store, const Atomic& atomic) {
 }  // namespace
 
 void prefetch(Reader& store, const Command& command, const Options& options) {
-  std::visit(
-      Overloaded{[&](const Update& update) { touch(store, update); },
-                 [&](const Merge& merge) { touch_subtree(store, merge.source, options.small_merge); },
-                 [&](const Atomic& atomic) { touch(store, atomic); }, [](const auto& /*reads_nothing*/) {}},
-      command);
+  std::visit(Overloaded{[&](const Update& update) { touch(store, update); },
+                        [&](const Merge& merge) { touch_subtree(store, merge.source, options.small_merge); },
+                        [&](const Atomic& atomic) { touch(store, atomic); },
+                        [&](const Batch& batch) {
+                          if (batch.updates.size() > kMaxAtomicSteps) return;
+                          for (const Update& update : batch.updates) touch(store, update);
+                        },
+                        [](const auto& /*reads_nothing*/) {}},
+             command);
 }
 
 }  // namespace larch::state

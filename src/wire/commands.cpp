@@ -18,12 +18,27 @@ void check_names(const std::vector<Key>& names) {
   for (const Key& name : names) check_lock_name(name);
 }
 
+void check_batch(const Batch& batch) {
+  check(Atomic{.updates = batch.updates});
+  size_t names = 0;
+  for (const Lock& lock : batch.locks) names += lock.names.size();
+  for (const Unlock& unlock : batch.unlocks) names += unlock.names.size();
+  if (names > 2 * kMaxLockNames) {
+    throw Error(Status::limit, fmt::format("a batch takes at most {} lock names", 2 * kMaxLockNames));
+  }
+  for (const Lock& lock : batch.locks) check_names(lock.names);
+  for (const Unlock& unlock : batch.unlocks) check_names(unlock.names);
+  if (std::ranges::any_of(batch.updates,
+                          [](const Update& each) { return std::holds_alternative<Increment>(each); }))
+    throw Error(Status::invalid, "an increment can't be deferred");
+}
+
 }  // namespace
 
 void check(const Command& command) {
   std::visit(
       Overloaded{[](const Update& update) { check(update); }, [](const Merge& merge) { check(merge); },
-                 [](const Atomic& atomic) { check(atomic); },
+                 [](const Atomic& atomic) { check(atomic); }, [](const Batch& batch) { check_batch(batch); },
                  [](const Lock& lock) {
                    check_names(lock.names);
                    if (lock.timeout && *lock.timeout < 0ms) {
@@ -57,18 +72,19 @@ bool is_blind(const Command& command) {
   }
 }
 
+std::span<const Update> updates_of(const Command& command) {
+  if (const auto* update = std::get_if<Update>(&command)) return {update, 1};
+  if (const auto* atomic = std::get_if<Atomic>(&command)) return atomic->updates;
+  if (const auto* batch = std::get_if<Batch>(&command)) return batch->updates;
+  return {};
+}
+
 std::vector<Span> spans_written(const Command& command) {
+  if (const auto* merge = std::get_if<Merge>(&command)) return {Span::subtree(merge->destination)};
   std::vector<Span> spans;
-  if (const auto* update = std::get_if<Update>(&command)) {
-    spans.push_back(span_of(*update));
-  } else if (const auto* merge = std::get_if<Merge>(&command)) {
-    spans.push_back(Span::subtree(merge->destination));
-  } else if (const auto* atomic = std::get_if<Atomic>(&command)) {
-    for (const Update& step : atomic->updates) spans.push_back(span_of(step));
-    // Or the leader would list each cached range of a global once for each step that kills it.
-    return united(std::move(spans));
-  }
-  return spans;
+  for (const Update& update : updates_of(command)) spans.push_back(span_of(update));
+  // Or the leader would list each cached range of a global once for each step that kills it.
+  return spans.size() > 1 ? united(std::move(spans)) : spans;
 }
 
 }  // namespace larch

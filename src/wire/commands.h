@@ -2,6 +2,7 @@
 
 #include <chrono>
 #include <optional>
+#include <span>
 #include <variant>
 #include <vector>
 
@@ -51,8 +52,18 @@ struct PassOnWarning {
   LARCH_FIELDS()
 };
 
+// Deferred writes and unlocks, which take effect at one instant or not at all. Its caller has run ahead, so
+// any failure ends the session as an expiry does.
+struct Batch {
+  std::vector<Update> updates;  // No Increment, and within an Atomic's limits.
+  std::vector<Lock> locks;      // Descendants of what is unlocked, which the session goes on holding.
+  std::vector<Unlock> unlocks;
+  bool unlock_all = false;
+  LARCH_FIELDS(updates, locks, unlocks, unlock_all)
+};
+
 using Command = std::variant<Update, Merge, Atomic, Lock, Unlock, UnlockAll, OpenView, CloseView,
-                             CloseSession, PassOnWarning>;
+                             CloseSession, PassOnWarning, Batch>;
 
 // Throws Error, `invalid` or `limit`, if the command can't be carried out on any database.
 void check(const Command& command);
@@ -63,6 +74,9 @@ bool frees_locks(const Command& command);
 inline constexpr size_t kMaxBlindBytes = 4096;
 // A valid Set, Unlock or UnlockAll, of at most that size. Its reply is the same whatever the database holds.
 bool is_blind(const Command& command);
+
+// Those of an Update, an Atomic or a Batch, in order.
+std::span<const Update> updates_of(const Command& command);
 
 // The keys that a command may change, as spans that don't overlap. Accepts unchecked commands.
 std::vector<Span> spans_written(const Command& command);

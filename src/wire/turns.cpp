@@ -19,6 +19,10 @@ const Key* name_of_turn(const Command& command) {
 
 bool ends_turn(const Command& command, const Key& name) {
   if (const auto* unlock = std::get_if<Unlock>(&command)) return frees(*unlock, name);
+  if (const auto* batch = std::get_if<Batch>(&command)) {
+    return batch->unlock_all ||
+           std::ranges::any_of(batch->unlocks, [&](const Unlock& unlock) { return frees(unlock, name); });
+  }
   return frees_locks(command);
 }
 

@@ -142,17 +142,13 @@ void Cache::on_reply(const wire::Reply& reply) {
   const Write& write = found->second;
   for (const Span& span : write.spans) being_written_.erase(span, found->first);
   if (reply.result.ok() && !write.spans.empty()) {
-    const auto* update = std::get_if<Update>(&write.command);
-    const auto* atomic = std::get_if<Atomic>(&write.command);
     // A range may or may not include a write that applied some time ago, and a merge's source isn't here.
-    if (reply.repeat || (update == nullptr && atomic == nullptr)) {
+    if (reply.repeat || updates_of(write.command).empty()) {
       for (const Span& span : write.spans) {
         holdings_.ranges().for_overlapping(span, [&](Holdings::Iterator at) { holdings_.release(at); });
       }
-    } else if (update != nullptr) {
-      patch(*update);
     } else {
-      for (const Update& step : atomic->updates) patch(step);
+      for (const Update& update : updates_of(write.command)) patch(update);
     }
     holdings_.evict_to_fit(policy_);
   }

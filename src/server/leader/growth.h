@@ -11,9 +11,7 @@ inline bool may_grow(const Command& command) {
   const auto writes = [](const Update& update) {
     return !std::holds_alternative<Kill>(update) && !std::holds_alternative<Zkill>(update);
   };
-  if (const auto* update = std::get_if<Update>(&command)) return writes(*update);
-  if (const auto* atomic = std::get_if<Atomic>(&command)) return std::ranges::any_of(atomic->updates, writes);
-  return std::holds_alternative<Merge>(command);
+  return std::holds_alternative<Merge>(command) || std::ranges::any_of(updates_of(command), writes);
 }
 
 inline state::NoRoom refuse_growth(wire::Request&& request) {
