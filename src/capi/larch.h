@@ -164,6 +164,14 @@ larch_call* larch_unlock_all(larch_session* session);
 /* Ends the earliest unanswered lock as LARCH_CANCELLED, unless its outcome is already decided. */
 void larch_cancel_lock(larch_session* session);
 
+/* ---- Deferred writes. docs/deferred-writes.md has the rules. ---- */
+
+/* A handle on the same session, to be freed with larch_session_free(). On it, a set, kill or unlock is mostly
+ * answered at once, and then LARCH_OK means only that it was accepted. Tell nobody of it before a barrier. */
+larch_session* larch_deferring(larch_session* session);
+/* LARCH_OK once every write made so far on such handles is on two disks. */
+larch_call* larch_barrier(larch_session* session);
+
 /* ---- Walks: a subtree as it was at one instant, page by page ---- */
 
 enum {

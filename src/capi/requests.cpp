@@ -84,8 +84,14 @@ larch_call* start_read(larch_session* handle, const Make& make) {
 
 template <class Make>
 larch_call* start_command(larch_session* handle, const Make& make) {
-  return start(handle->origin,
-               [&](larch_call& call) { call.ticket.emplace(handle->session->start(Command(make()))); });
+  return start(handle->origin, [&](larch_call& call) {
+    Command command = make();
+    if (auto at_once = handle->session->try_execute(command)) {
+      call.result = std::move(*at_once);
+    } else {
+      call.ticket.emplace(handle->session->start(std::move(command)));
+    }
+  });
 }
 
 larch_call* start_update(larch_session* handle, const larch_update& update) {
@@ -182,6 +188,11 @@ larch_call* larch_unlock(larch_session* session, const larch_ref* names, size_t 
 
 larch_call* larch_unlock_all(larch_session* session) {
   return start_command(session, [] { return larch::UnlockAll{}; });
+}
+
+larch_call* larch_barrier(larch_session* session) {
+  return larch::capi::start(
+      session->origin, [&](larch_call& call) { call.ticket.emplace(session->session->start_barrier()); });
 }
 
 larch_walk* larch_walk_open(larch_session* session, larch_ref root, larch_ref after, unsigned flags) {

@@ -38,6 +38,11 @@ larch_session* larch_atomic_block(larch_session* session) {
   return new larch_session{session->session->atomic_block()};
 }
 
+larch_session* larch_deferring(larch_session* session) {
+  if (session->origin.inherited()) return new larch_session{{}, session->origin};
+  return new larch_session{session->session->deferring()};
+}
+
 void larch_session_free(larch_session* session) { delete session; }
 
 void larch_abandon(larch_session* session) {

@@ -30,6 +30,17 @@ enum class SessionState {
   closed,
 };
 
+// Whether a write with no result may return before it is acknowledged. That saves a round trip for each. It
+// is off by default, since the program must then call the barrier before it tells anyone of its work. Turn it
+// on for a run of writes. docs/deferred-writes.md has the rules, and journal/deferred-writes.md the reasons.
+enum class Deferral { no, yes };
+
+enum class DeferredState {
+  acknowledged,  // Every deferred write is on two disks, so a barrier would add nothing.
+  unfinished,
+  lost,  // The session has ended without acknowledging some. What applied is a prefix.
+};
+
 struct SessionOptions {
   std::optional<wire::Owner> owner;  // By default, this process.
   // A call that has waited this long, beyond a lock's own wait, ends as `unavailable` or `outcome_unknown`.
@@ -49,6 +60,15 @@ class AsyncSession {
   // Answers at once if no call is unanswered and this process's cache holds the answer.
   virtual std::optional<Result> try_read(const Read& read) = 0;
   virtual void execute(Command command, Callback done) = 0;
+  // Answers at once, and may take the command, if it is a covered lock or unlock or a write that it can
+  // defer. If not, the command is as it was: execute() it, and await the answer.
+  virtual std::optional<Result> try_execute(Command& /*command*/, Deferral /*deferral*/) {
+    return std::nullopt;
+  }
+  // Answers ok once every write deferred so far is acknowledged. It waits for no other call.
+  virtual void barrier(Callback done) { done({}); }
+  virtual DeferredState deferred_state() const { return DeferredState::acknowledged; }
+  bool has_deferred() const { return deferred_state() != DeferredState::acknowledged; }
   // Ends the earliest unanswered Lock as `cancelled`, unless its outcome is already decided.
   virtual void cancel_lock() = 0;
   // Cancels any wait and stops renewing, so that the locks end with the lease. No callback follows.

@@ -116,17 +116,24 @@ Session Client::open(SessionOptions options) {
   return session;
 }
 
+std::optional<Result> Session::answer_at_once(Command& command) {
+  if (block_) return block_->write(std::move(command));
+  const bool was_sending = link_->driver().core().has_batches();
+  std::optional<Result> result = link_->handle().try_execute(command, deferral_);
+  if (!was_sending && link_->driver().core().has_batches()) link_->driver().hurry();
+  return result;
+}
+
 void Session::begin(Call call, Callback done) {
-  auto* read = std::get_if<Read>(&call);
-  if (block_ && read != nullptr) {
-    block_->read(std::move(*read), std::move(done));
-  } else if (block_) {
-    done(block_->write(std::get<Command>(std::move(call))));
-  } else if (read != nullptr) {
-    link_->handle().read(std::move(*read), std::move(done));
-  } else {
-    link_->handle().execute(std::get<Command>(std::move(call)), std::move(done));
+  if (auto* read = std::get_if<Read>(&call)) {
+    if (block_) return block_->read(std::move(*read), std::move(done));
+    return link_->handle().read(std::move(*read), std::move(done));
   }
+  auto& command = std::get<Command>(call);
+  if (std::optional<Result> result = answer_at_once(command)) return done(std::move(*result));
+  if (deferral_ == Deferral::yes)
+    return link_->handle().execute_in_scope(std::move(command), std::move(done));
+  link_->handle().execute(std::move(command), std::move(done));
 }
 
 Result Session::read(Read read) {
@@ -142,7 +149,44 @@ std::optional<Result> Session::try_read(const Read& read) {
 
 Result Session::execute(Command command) {
   Driver::Guard guard = link_->driver().guard();
-  return link_->await(guard, [&](Callback done) { begin(std::move(command), std::move(done)); });
+  link_->driver().check_may_block();
+  if (std::optional<Result> result = answer_at_once(command)) return std::move(*result);
+  return link_->await(guard,
+                      [&](Callback done) { link_->handle().execute(std::move(command), std::move(done)); });
+}
+
+std::optional<Result> Session::try_execute(Command& command) {
+  const Driver::Guard guard = link_->driver().guard();
+  return answer_at_once(command);
+}
+
+Session Session::deferring() const {
+  Session handle = *this;
+  handle.deferral_ = Deferral::yes;
+  return handle;
+}
+
+void Session::barrier() {
+  Driver::Guard guard = link_->driver().guard();
+  or_throw(link_->await(guard, [&](Callback done) { link_->handle().barrier(std::move(done)); }));
+}
+
+Ticket Session::start_barrier() {
+  Ticket ticket(link_->driver(), link_);
+  const Driver::Guard guard = link_->driver().guard();
+  link_->handle().barrier(ticket.completion());
+  return ticket;
+}
+
+DeferredState Session::deferred_state() const {
+  const Driver::Guard guard = link_->driver().guard();
+  return link_->handle().deferred_state();
+}
+
+void Session::deferred(const std::function<void(Session&)>& work) {
+  Session handle = deferring();
+  work(handle);
+  barrier();
 }
 
 Session Session::atomic_block() {
@@ -206,6 +250,7 @@ void Session::cancel_lock() {
 void Session::close() {
   Result result = Session(link_).execute(CloseSession{});
   if (result.status != Status::expired) or_throw(std::move(result));
+  if (has_deferred()) barrier();
 }
 
 void Session::abandon() {

@@ -91,6 +91,17 @@ class Session {
   std::optional<std::vector<std::string>> commit();
   Ticket start_commit();
 
+  // A handle on this session whose sets, kills and unlocks return before they are acknowledged. Tell nobody
+  // of them until barrier() has returned. Writes on other handles are awaited as ever.
+  Session deferring() const;
+  // Returns once every write deferred so far is on two disks. If one has failed, the session has ended.
+  void barrier();
+  Ticket start_barrier();
+  DeferredState deferred_state() const;
+  bool has_deferred() const { return deferred_state() != DeferredState::acknowledged; }
+  // Runs `work` with a deferring handle, and then the barrier. If `work` throws, its writes still go on.
+  void deferred(const std::function<void(Session&)>& work);
+
   // None if the time ran out.
   std::optional<Grant> lock(std::vector<Key> names, Timeout timeout = {},
                             LockMode mode = LockMode::exclusive);
@@ -106,6 +117,8 @@ class Session {
   Result execute(Command command);
   // Never waits. Answers if no call is unanswered and this process's cache holds the answer.
   std::optional<Result> try_read(const Read& read);
+  // Never waits. As AsyncSession::try_execute.
+  std::optional<Result> try_execute(Command& command);
   // Sends the calls together and returns their results in order.
   std::vector<Result> pipeline(std::vector<Call> calls);
   // Returns at once. The callback runs on the client's thread, in the order of the session's calls, and runs
@@ -116,6 +129,7 @@ class Session {
   Ticket start(Call call);
 
   // Waits for the earlier calls and frees every lock. Later calls fail as `expired`.
+  // Throws as barrier() does if deferred writes were lost.
   void close();
   // Stops renewing, so that the locks end with the lease. Unanswered calls end as `outcome_unknown`.
   void abandon();
@@ -125,10 +139,13 @@ class Session {
  private:
   friend class Client;
   explicit Session(std::shared_ptr<SessionLink> link) : link_(std::move(link)) {}
-  void begin(Call call, Callback done);  // Under the driver's guard.
+  // Under the driver's guard.
+  std::optional<Result> answer_at_once(Command& command);
+  void begin(Call call, Callback done);
 
   std::shared_ptr<SessionLink> link_;
   std::shared_ptr<AtomicBlock> block_;
+  Deferral deferral_ = Deferral::no;
 };
 
 // Unlocks when it goes out of scope.

@@ -40,6 +40,9 @@ class Core final : public wire::Endpoint {
   // Whether any session is open, or has yet to finish closing.
   bool has_sessions() const { return !sessions_.empty(); }
 
+  // Whether any has deferred writes to carry through, for which no caller is waiting.
+  bool has_batches() const { return batches_ > 0; }
+
   void on_open(Instant now, wire::ConnectionId connection, wire::Role peer) override;
   void on_message(Instant now, wire::ConnectionId connection, wire::Message&& message) override;
   void on_close(Instant now, wire::ConnectionId connection, const std::string& reason) override;
@@ -99,6 +102,7 @@ class Core final : public wire::Endpoint {
   std::vector<uint64_t> congested_;
   std::priority_queue<Timer, std::vector<Timer>, std::greater<>> timers_;
   bool poll_due_ = false;
+  size_t batches_ = 0;
 
   bool pings_in_step_ = false;
   Instant ping_at_;

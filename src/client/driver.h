@@ -63,7 +63,9 @@ class Driver final : private wire::Endpoint {
   Instant poll(Instant now) override;
 
   void run_loop(Guard& guard, Runner runner);
-  bool has_background_work() const { return waiters_ > 0 || submitted_ > 0 || !tasks_.empty(); }
+  bool has_background_work() {
+    return waiters_ > 0 || submitted_ > 0 || !tasks_.empty() || core().has_batches();
+  }
   bool done(Instant now) { return stop_by_ != kNever && (now >= stop_by_ || !core().has_sessions()); }
 
   net::Loop loop_{{.spin = Spinner::kLong}};

@@ -22,10 +22,10 @@ constexpr Duration kConfirmDelay = 1s;
 constexpr size_t kMaxAnswersInTurn = 1024;
 constexpr std::chrono::hours kLongestTimedWait{24 * 365};  // Keeps sums of times far from overflow.
 
-std::optional<Result> refusal_of(const Session::Work& work) {
+template <class Request>
+std::optional<Result> failed_check(const Request& request) {
   try {
-    if (const auto* read = std::get_if<Read>(&work)) check(*read);
-    if (const auto* command = std::get_if<Command>(&work)) check(*command);
+    check(request);
     return std::nullopt;
   } catch (const Error& error) {
     return Result::failure(error.status(), error.what());
@@ -47,6 +47,14 @@ Session::Session(Core& core, SessionOptions options, uint64_t nonce, uint64_t se
   }
 }
 
+std::optional<Result> Session::refusal_of(const Read& read) { return failed_check(read); }
+
+std::optional<Result> Session::refusal_of(const Command& command) {
+  if (std::holds_alternative<Batch>(command))
+    return Result::failure(Status::invalid, "only the library makes batches");
+  return failed_check(command);
+}
+
 void Session::check_room(size_t calls) const {
   if (calls_.size() + calls > kMaxQueuedCalls) {
     throw Error(Status::limit, fmt::format("a session may have {} calls unanswered", kMaxQueuedCalls));
@@ -56,8 +64,11 @@ void Session::check_room(size_t calls) const {
 void Session::add(Work work, Callback done) {
   check_room(1);
   just_warned_ = false;
-  std::optional<Result> refusal = refusal_of(work);
+  std::optional<Result> refusal;
+  if (const auto* read = std::get_if<Read>(&work)) refusal = refusal_of(*read);
+  if (const auto* command = std::get_if<Command>(&work)) refusal = refusal_of(*command);
   calls_.push_back({std::move(work), std::move(done), std::move(refusal)});
+  calls_.back().serial = ++last_serial_;
   core_.schedule(*this);
 }
 
@@ -157,6 +168,11 @@ void Session::on_reply(Instant now, wire::Reply&& reply) {
   backoff_.reset();
   call.result = std::move(reply.result);
   if (status == Status::expired || status == Status::unknown_session) end(Phase::expired, expired());
+  if (status != Status::ok && (call.scope == InScope::accepted || call.command<Batch>() != nullptr)) {
+    end(Phase::expired,
+        Result::failure(Status::expired, "the session ended when a deferred write or unlock failed: " +
+                                             call.result->value.value_or(std::string(name_of(status)))));
+  }
   if (status == Status::unknown_session && call.resent) {
     call.result =
         Result::failure(Status::outcome_unknown, "the session ended so long ago that it is forgotten");
@@ -258,8 +274,9 @@ void Session::report_state(Instant now) {
 // Returns whether it stopped short.
 bool Session::deliver(Instant now) {
   for (size_t count = 0; count < kMaxAnswersInTurn; ++count) {
+    answer_barriers();
     if (calls_.empty() || abandoning_) return false;
-    if (!calls_.front().result) answer_locally(calls_.front());
+    if (!calls_.front().result) answer_locally(now, calls_.front());
     if (!calls_.front().result) return false;
 
     Call call = std::move(calls_.front());
@@ -271,7 +288,10 @@ bool Session::deliver(Instant now) {
     }
     if (call.number && call.result->ok() && call.command<CloseSession>() != nullptr)
       end(Phase::closed, closed());
-    const bool warns = call.command<Lock>() != nullptr && call.result->ok() && call.result->flag;
+    on_scoped_call_ended(call, *call.result);
+    const bool granted = call.number && call.command<Lock>() != nullptr && call.result->ok();
+    if (granted) locks_.on_granted(*call.command<Lock>(), orphans_ > 0 ? nullptr : &*call.result);
+    const bool warns = granted && call.result->flag;
     if (orphans_ > 0) {
       --orphans_;
       undo_orphan(call);
@@ -290,7 +310,7 @@ bool Session::deliver(Instant now) {
   return true;
 }
 
-void Session::answer_locally(Call& call) {
+void Session::answer_locally(Instant now, Call& call) {
   // What has a number may have applied before the end, and only the cluster knows.
   if (call.number) return;
   if (ended()) {
@@ -299,6 +319,8 @@ void Session::answer_locally(Call& call) {
     call.result.emplace();
   } else if (const auto* read = std::get_if<Read>(&call.work); read != nullptr && reads_in_flight_ == 0) {
     call.result = read_copy(*read);
+  } else if (call.scope != InScope::accepted) {
+    answer_if_covered(now, call);
   }
 }
 
@@ -330,7 +352,8 @@ void Session::undo_orphan(const Call& call) {
 }
 
 Instant Session::give_up_time(Instant now) {
-  if (!options_.give_up_after || calls_.size() == orphans_) return kNever;
+  if (!options_.give_up_after || (calls_.size() == orphans_ && (orphans_ == 0 || barriers_.empty())))
+    return kNever;
   waiting_since_ = std::min(waiting_since_, now);
   Instant start = waiting_since_;
   const auto* lock = orphans_ == 0 && calls_.front().number ? calls_.front().command<Lock>() : nullptr;
@@ -356,7 +379,8 @@ void Session::give_up() {
     const bool frees = call.command<CloseSession>() != nullptr || call.command<CloseView>() != nullptr ||
                        call.command<UnlockAll>() != nullptr || call.command<PassOnWarning>() != nullptr ||
                        (call.command<Unlock>() != nullptr && !behind_lock);
-    const bool keep = call.number || (frees && !call.result);
+    const bool keep = call.number || call.scope == InScope::accepted || (frees && !call.result);
+    if (!keep) on_scoped_call_ended(call, call.result.value_or(given_up(false)));
     const bool is_lock = call.command<Lock>() != nullptr;
     if (call.done) {
       behind_lock = behind_lock || is_lock;
@@ -370,6 +394,8 @@ void Session::give_up() {
     }
     if (keep) kept.push_back(std::move(call));
   }
+  for (Barrier& barrier : std::exchange(barriers_, {}))
+    answers.emplace_back(std::move(barrier.done), given_up(true));
   calls_ = std::move(kept);
   orphans_ = calls_.size();
   reads_in_flight_ = 0;
@@ -393,6 +419,7 @@ void Session::drop_calls() {
       if (call.command<Lock>() != nullptr) core_.send(wire::Cancel{credentials_, call.number});
       call.result = Result::failure(Status::outcome_unknown, "the session was abandoned");
     }
+    on_scoped_call_ended(call, call.result.value_or(refusal_));
     if (call.done && !silent_) call.done(call.result.value_or(refusal_));
   }
 }
@@ -445,6 +472,8 @@ void Session::send_requests(Instant now) {
     const bool is_close = call.command<CloseSession>() != nullptr;
     if (!call.number && (!std::holds_alternative<Command>(call.work) || call.result || ended())) return;
     if (is_close && i > 0) return;
+    if (call.scope == InScope::accepted && !call.number && i + 1 == calls_.size() && now < hold_until_)
+      return;
     if (!call.result && !call.in_flight) {
       if (!core_.can_send(*this)) return;
       send_request(call);
@@ -459,6 +488,7 @@ void Session::send_requests(Instant now) {
 }
 
 void Session::send_request(Call& call) {
+  settle(call);
   call.resent = static_cast<bool>(call.number);
   if (!call.number) call.number = ++last_number_;
   call.in_flight = true;
@@ -472,8 +502,9 @@ void Session::send_request(Call& call) {
 
 void Session::set_timer(Instant now) {
   Instant when = give_up_time(now);
-  for (const Instant due : {resume_at_, cancel_at_, confirm_at_, phase_ == Phase::open ? sure_until_ : kNever,
-                            phase_ == Phase::opening ? repeat_open_at_ : kNever}) {
+  for (const Instant due :
+       {resume_at_, cancel_at_, confirm_at_, batches_ > 0 ? hold_until_ : kNever,
+        phase_ == Phase::open ? sure_until_ : kNever, phase_ == Phase::opening ? repeat_open_at_ : kNever}) {
     if (due > now) when = std::min(when, due);
   }
   if (when >= timer_) return;

@@ -7,6 +7,8 @@
 
 #include "base/backoff.h"
 #include "client/async_client.h"
+#include "client/batching.h"
+#include "client/held_locks.h"
 
 namespace larch::client {
 
@@ -24,6 +26,11 @@ class Session {
   // From the handle.
   void add(Work work, Callback done);
   std::optional<Result> try_read(const Read& read);
+  std::optional<Result> try_execute(Command& command, Deferral deferral);
+  // For a command of a deferred scope that try_execute() didn't take. The next barrier covers it too.
+  void add_in_scope(Command command, Callback done);
+  void barrier(Callback done);
+  DeferredState deferred_state() const;
   void check_room(size_t calls) const;
   void cancel_lock();
   void abandon();
@@ -52,6 +59,11 @@ class Session {
   const wire::Credentials& credentials() const { return credentials_; }
 
  private:
+  enum class InScope : uint8_t {
+    no,
+    accepted,  // Deferred writes, whose caller has run ahead. These are at the front of the queue.
+    awaited,
+  };
   struct Call {
     Work work;
     Callback done;
@@ -60,6 +72,10 @@ class Session {
     bool in_flight = false;
     bool resent = false;
     bool cancelling = false;
+    bool settled = false;  // The command is as the cluster is to get it.
+    InScope scope = InScope::no;
+    Load load;  // If accepted.
+    uint64_t serial = 0;
 
     template <class Kind>
     const Kind* command() const {
@@ -67,7 +83,14 @@ class Session {
       return held == nullptr ? nullptr : std::get_if<Kind>(held);
     }
   };
+  struct Barrier {
+    uint64_t after = 0;  // The serial of the last call that it covers.
+    Callback done;
+  };
   enum class Phase { opening, open, expired, closed };
+
+  static std::optional<Result> refusal_of(const Read& read);
+  static std::optional<Result> refusal_of(const Command& command);
 
   bool ended() const { return phase_ == Phase::expired || phase_ == Phase::closed; }
   SessionState state_at(Instant now) const;
@@ -76,7 +99,7 @@ class Session {
 
   void report_state(Instant now);
   bool deliver(Instant now);
-  void answer_locally(Call& call);
+  void answer_locally(Instant now, Call& call);
   std::optional<Result> read_copy(const Read& read);
   void abort_calls_behind_lock();
   void pass_on_warning();
@@ -85,6 +108,16 @@ class Session {
   void give_up();
   Result given_up(bool may_apply) const;
   void drop_calls();
+
+  // In session_deferral.cpp.
+  bool has_only_batches() const { return orphans_ == 0 && batches_ == calls_.size(); }
+  Batch batch_for(Command&& command);
+  void accept(Instant now, Batch&& batch);
+  void send_batch_now();
+  void settle(Call& call);
+  void answer_if_covered(Instant now, Call& call);
+  void on_scoped_call_ended(const Call& call, const Result& result);
+  void answer_barriers();
 
   void transmit(Instant now);
   void send_reads(Instant now);
@@ -110,6 +143,16 @@ class Session {
   Instant waiting_since_ = kNever;  // When the first call after the orphans became so.
   RequestNumber last_number_;
   RequestNumber confirmed_;
+
+  HeldLocks locks_;
+  size_t batches_ = 0;  // Accepted calls.
+  Load unacknowledged_;
+  Instant hold_until_;  // Of the last batch, if nothing is behind it.
+  uint64_t last_serial_ = 0;
+  uint64_t last_in_scope_ = 0;
+  std::deque<Barrier> barriers_;
+  std::optional<Result> lost_;    // What every barrier gets, once accepted writes have failed.
+  std::optional<Result> missed_;  // What the next one gets, if an awaited write of a scope has.
 
   Instant open_sent_;
   Instant repeat_open_at_;
@@ -145,6 +188,11 @@ class SessionHandle final : public AsyncSession {
   void read(Read read, Callback done) override { session_.add(std::move(read), std::move(done)); }
   std::optional<Result> try_read(const Read& read) override { return session_.try_read(read); }
   void execute(Command command, Callback done) override { session_.add(std::move(command), std::move(done)); }
+  std::optional<Result> try_execute(Command& command, Deferral deferral) override {
+    return session_.try_execute(command, deferral);
+  }
+  void barrier(Callback done) override { session_.barrier(std::move(done)); }
+  DeferredState deferred_state() const override { return session_.deferred_state(); }
   void cancel_lock() override { session_.cancel_lock(); }
   void abandon() override {
     session_.silence();
@@ -154,6 +202,9 @@ class SessionHandle final : public AsyncSession {
   SessionState state() const override { return session_.state(); }
 
   void check_room(size_t calls) const { session_.check_room(calls); }
+  void execute_in_scope(Command command, Callback done) {
+    session_.add_in_scope(std::move(command), std::move(done));
+  }
   void await_open(Callback done) { session_.add(Session::AwaitOpen{}, std::move(done)); }
   // As abandon(), but unanswered calls end as `unavailable` or `outcome_unknown`.
   void abandon_with_callbacks() { session_.abandon(); }

@@ -2,14 +2,11 @@
 
 from collections.abc import Iterator
 from contextlib import contextmanager
-from contextvars import ContextVar
 
 from . import _native
+from ._scopes import atomic_blocks
 from ._types import ABSENT, EQUALS, EXISTS, NO_VALUE, Number, Ref, Value
 from .errors import Invalid
-
-# Innermost last. Each thread and task has its own, so sharing a session doesn't mix their writes.
-open_blocks: ContextVar[tuple["Atomic", ...]] = ContextVar("larch_atomic", default=())
 
 
 class PendingSum:
@@ -19,10 +16,9 @@ class PendingSum:
 class Atomic:
     """Writes that apply together, and the conditions under which they do."""
 
-    def __init__(self, session: _native.Session) -> None:
+    def __init__(self, handle: _native.Session) -> None:
         self.sums: list[Number] = []  # Of each increment, in order, once the block has ended.
-        self._session: _native.Session | None = session  # None once it has ended.
-        self._handle: _native.Session | None = session.atomic_block()
+        self._handle: _native.Session | None = handle  # None once it has ended.
 
     def expect(self, ref: Ref, value: Value | None) -> None:
         """Require that the node had this value before the block, or with None that it had none."""
@@ -38,24 +34,14 @@ class Atomic:
         self._handle.atomic(((test, ref, value),), ()).result()
 
 
-def block_of(session: _native.Session) -> _native.Session | None:
-    """The handle of the block that this thread or task has open on the session."""
-    for block in open_blocks.get():
-        if block._session is session:
-            return block._handle
-    return None
-
-
 @contextmanager
 def gathering(session: _native.Session) -> Iterator[tuple[Atomic, _native.Session]]:
-    if block_of(session):
+    if atomic_blocks.handle_on(session):
         raise Invalid("atomic blocks don't nest")
-    block = Atomic(session)
-    assert block._handle
-    token = open_blocks.set((*open_blocks.get(), block))
+    handle = session.atomic_block()
+    block = Atomic(handle)
     try:
-        yield block, block._handle
+        with atomic_blocks.using(session, handle):
+            yield block, handle
     finally:
-        # A task that was started inside the block still has it in its context.
-        block._session = block._handle = None
-        open_blocks.reset(token)
+        block._handle = None

@@ -7,10 +7,12 @@ import os
 import time
 import weakref
 from collections.abc import Iterable
+from contextlib import AbstractContextManager
 from typing import Any, Generic, Literal, Self, TypeVar
 
 from . import _native
-from ._atomic import PendingSum, block_of, open_blocks
+from ._atomic import PendingSum
+from ._scopes import atomic_blocks, deferred_scopes
 from ._types import WALK_CHILDREN, WALK_NO_VALUES, WALK_REVERSE
 from ._types import Call, Ref, Subscript, Update, Value
 from .errors import Error, Invalid, Unavailable
@@ -70,8 +72,12 @@ class BaseSession:
         return _STATES[self._handle.state()]
 
     def _here(self) -> _native.Session:
-        """The handle for a read or an update: that of this thread's or task's atomic block, if it has one."""
-        return (block_of(self._handle) or self._handle) if open_blocks.get() else self._handle
+        """The handle for a read or an update: that of this thread's or task's scope, if it has one."""
+        plain = self._handle
+        return atomic_blocks.handle_on(plain) or deferred_scopes.handle_on(plain) or plain
+
+    def _deferring(self) -> AbstractContextManager[None]:
+        return deferred_scopes.using(self._handle, self._handle.deferring())
 
     def _get(self, ref: Ref) -> Call[bytes | None]:
         return self._here().get(ref)
@@ -84,9 +90,9 @@ class BaseSession:
 
     def _outside_atomic(self) -> _native.Session:
         """The handle, for a request that would overtake the writes of an open block."""
-        if block_of(self._handle):
+        if atomic_blocks.handle_on(self._handle):
             raise Invalid("merge, lock and unlock can't be part of an atomic block; lock around the block")
-        return self._handle
+        return self._here()
 
     def _lock(self, ref: Names, timeout: float | None, shared: bool) -> Call[tuple[int, bool]]:
         return self._outside_atomic().lock(_names(ref), shared, milliseconds(timeout))

@@ -92,6 +92,19 @@ class Session(BaseSession):
             yield block
         block.sums = await answer(handle.commit())
 
+    @asynccontextmanager
+    async def deferred(self) -> AsyncIterator[None]:
+        try:
+            with self._deferring():
+                yield
+        except Exception:  # But a cancellation must not wait for a cluster that is away.
+            await self.barrier()
+            raise
+        await self.barrier()
+
+    async def barrier(self) -> None:
+        await answer(self._handle.barrier())
+
     def lock(self, ref: Names, timeout: float | None = None, *, shared: bool = False) -> LockCall:
         names: Names = list(ref) if isinstance(ref, list) else ref
         return LockCall(

@@ -106,6 +106,21 @@ class Session(BaseSession):
             yield block
         block.sums = handle.commit().result()
 
+    @contextmanager
+    def deferred(self) -> Iterator[None]:
+        """Let the block's sets, kills and unlocks return at once. They are acknowledged when it ends."""
+        try:
+            with self._deferring():
+                yield
+        except Exception:  # But Ctrl-C must not wait for a cluster that is away.
+            self.barrier()
+            raise
+        self.barrier()
+
+    def barrier(self) -> None:
+        """Wait until every write deferred so far is on two disks."""
+        self._handle.barrier().result()
+
     def lock(
         self, ref: Names, timeout: float | None = None, *, shared: bool = False
     ) -> Grant | Literal[False]:

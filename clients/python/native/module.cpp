@@ -146,6 +146,8 @@ Object make_module() {
                              function<2, atomic>("atomic"),
                              function<0, other_handle<larch_atomic_block>>("atomic_block"),
                              function<0, commit>("commit"),
+                             function<0, other_handle<larch_deferring>>("deferring"),
+                             function<0, plain_request<larch_barrier>>("barrier"),
                              function<3, lock>("lock"),
                              function<2, unlock>("unlock"),
                              function<3, open_walk>("walk"),

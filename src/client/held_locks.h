@@ -1,0 +1,44 @@
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "wire/commands.h"
+
+namespace larch::client {
+
+// The locks that a session holds, as of the calls that it has sent or settled. Some counts are the cluster's.
+// The others are *covered*, and known only here: a repeat of a lock that the cluster counts, or a descendant
+// of an exclusive one. No other session can tell, since it conflicts with the cover too.
+class HeldLocks {
+ public:
+  // Without `grant`, its caller has given up, and it is about to be given back.
+  void on_granted(const Lock& lock, const Result* grant);
+  // Counts the lock and returns its grant, if all its names are covered. The lease must be certain.
+  std::optional<Result> take_covered(const Lock& lock);
+
+  bool is_covered(const Unlock& unlock) const;  // Then release() leaves nothing for the cluster.
+  // Each returns what the cluster has to do, which includes counting the locks that lose their cover.
+  Batch release(const Unlock& unlock);
+  Batch release_all();
+
+ private:
+  struct Hold {
+    size_t in_cluster = 0;
+    size_t covered = 0;
+    uint64_t fence = 0;
+    bool after_expiry = false;  // An exclusive grant settles that, so it lasts only for a shared one.
+  };
+  using Holds = std::map<std::string, Hold, std::less<>>;
+
+  Holds& holds(LockMode mode) { return mode == LockMode::exclusive ? exclusive_ : shared_; }
+  const Holds& holds(LockMode mode) const { return mode == LockMode::exclusive ? exclusive_ : shared_; }
+  const Hold* cover_of(std::string_view name, LockMode mode) const;
+  Lock uncovered_below(const std::vector<Key>& freed, LockMode mode);
+
+  Holds exclusive_;
+  Holds shared_;
+  size_t covered_ = 0;
+};
+
+}  // namespace larch::client
