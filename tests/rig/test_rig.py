@@ -34,6 +34,8 @@ PLANTS = {
     "read_past_receipt": ([], "linearizable"),
     "bring_past_writes": ([], "linearizable"),
     "keep_returned_range": ([], "linearizable"),
+    "skip_barrier": ([], "linearizable"),
+    "orphan_covered_lock": ([], "locks-never-overlap"),
 }
 IN_ESCROW = ["forget_deposits", "receipt_before_sync", "read_past_receipt"]
 AT_HOT_LOCKS = ["bring_past_writes", "keep_returned_range"]
@@ -41,6 +43,8 @@ IN_A_CROWD = ["lose_lapsed_recall"]  # With no fault, only there does a lease la
 # These need the leader lost within a commit of an early grant, or a read in the last moments of a cache's
 # lease. Only the simulator can aim that well.
 LEFT_TO_THE_SIMULATOR = ["time_out_heir", "reuse_fence", "recover_at_once"]
+# The rig's deferred writes can't fail, and its model has no reads that pass them.
+LEFT_TO_THE_SIMULATOR += ["outlive_failed_batch", "keep_loan"]
 
 
 @pytest.fixture
@@ -69,7 +73,7 @@ def test_random_faults_break_no_promise(folder, servers, seed):
     for names in LANES.values():
         assert any(counts[name] for name in names), names
     for name in ["grants", "lock_timeout", "condition_failed", "reads_of_copies", "gnp_ok", "gnp_grants",
-                 "omi_ok", "omi_grants"]:
+                 "omi_ok", "omi_grants", "deferred_calls", "covered_grants"]:
         assert counts[name], name
 
 

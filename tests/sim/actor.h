@@ -31,6 +31,10 @@ class Actor {
   void linger(const Lock& lock, const Task& then);
   void release(const Command& unlock, const Task& then);
   void meddle(const Key& node, uint64_t calls);
+  void run_ahead();
+  void defer_calls(const std::optional<Key>& hot, uint64_t calls, const Task& then);
+  void nest_locks(const Key& root, std::vector<Lock> held, uint64_t steps);
+  void pause(Duration longest, const Task& then);
   void walk();
   void read_pages(Page page);
   void read_chart(const Key& locked, uint64_t fields);

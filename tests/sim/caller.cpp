@@ -33,8 +33,10 @@ void Caller::check_status(const Result& result) {
 
 void Caller::read(const Read& read, const Callback& done) {
   if (timeline_.tracing()) timeline_.trace("session #{} asks {}", diary_.number, describe(read));
-  const Callback checked = [this, start = history_.begin_read(), read, done](Result result) {
+  const Callback checked = [this, start = history_.begin_read(), writes = diary_.writes.size(), read,
+                            done](Result result) {
     check_status(result);
+    if (result.ok()) acknowledge(writes);
     history_.end_read(diary_, start, read, result);
     done(std::move(result));
   };
@@ -45,23 +47,64 @@ void Caller::read(const Read& read, const Callback& done) {
   session_->read(read, checked);
 }
 
-void Caller::execute(const Command& command, const Callback& done) {
+void Caller::execute(const Command& command, const Callback& done) { send(command, Deferral::no, done); }
+
+void Caller::defer(const Command& command, const Callback& done) { send(command, Deferral::yes, done); }
+
+void Caller::send(const Command& command, Deferral deferral, const Callback& done) {
   if (timeline_.tracing()) timeline_.trace("session #{} asks {}", diary_.number, describe(command));
-  if (std::holds_alternative<Unlock>(command) || std::holds_alternative<UnlockAll>(command) ||
-      std::holds_alternative<CloseSession>(command)) {
-    History::begin_unlock(diary_);
+  if (frees_locks(command)) History::begin_unlock(diary_, command);
+  const GrantWatch::Start start = history_.begin_lock(diary_);
+  const auto* lock = std::get_if<Lock>(&command);
+  // Some programs use only execute(), where a covered lock is answered in its turn.
+  const bool tries = deferral == Deferral::yes || diary_.number % 2 == 0;
+  Command taken = command;
+  if (std::optional<Result> result = tries ? session_->try_execute(taken, deferral) : std::nullopt) {
+    check_status(*result);
+    lock != nullptr ? on_lock_answered(start, *lock, *result) : on_accepted(command);
+    return done(std::move(*result));
   }
-  const size_t write = writes_tree(command) ? history_.begin_write(diary_, command) : 0;
-  session_->execute(command,
-                    [this, command, write, start = history_.begin_lock(diary_), done](Result result) {
-                      check_status(result);
-                      if (writes_tree(command)) history_.end_write(diary_, write, result);
-                      if (frees_locks(command) && result.ok()) history_.end_unlock(diary_);
-                      if (const auto* lock = std::get_if<Lock>(&command); lock != nullptr && result.ok()) {
-                        history_.on_granted(diary_, start, *lock, result);
-                      }
-                      done(std::move(result));
-                    });
+
+  const size_t earlier_writes = diary_.writes.size();
+  if (writes_tree(command)) history_.begin_write(diary_, command);
+  session_->execute(command, [this, command, earlier_writes, start, done](Result result) {
+    check_status(result);
+    if (result.ok() || result.status == Status::condition_failed) acknowledge(earlier_writes);
+    if (writes_tree(command)) history_.end_write(diary_, earlier_writes, result);
+    if (frees_locks(command) && result.ok()) history_.end_unlock(diary_);
+    if (const auto* asked = std::get_if<Lock>(&command)) on_lock_answered(start, *asked, result);
+    done(std::move(result));
+  });
+}
+
+void Caller::on_accepted(const Command& command) {
+  for (const Update& update : updates_of(command)) {
+    deferred_.push_back(history_.begin_write(diary_, update));
+    diary_.doomed = diary_.doomed || must_fail(update);
+  }
+}
+
+void Caller::on_lock_answered(const GrantWatch::Start& start, const Lock& lock, const Result& result) {
+  const bool was_sent = std::exchange(locks_answered_, diary_.locks_sent) != diary_.locks_sent;
+  if (!result.ok()) return;
+  was_sent ? history_.on_granted(diary_, start, lock, result)
+           : history_.on_covered(diary_, start, lock, result);
+}
+
+void Caller::barrier(const Callback& done) {
+  session_->barrier([this, writes = diary_.writes.size(), done](Result result) {
+    check_status(result);
+    if (result.ok()) {
+      timeline_.tally("barriers");
+      acknowledge(writes);
+    }
+    done(std::move(result));
+  });
+}
+
+void Caller::acknowledge(size_t writes) {
+  for (; !deferred_.empty() && deferred_.front() < writes; deferred_.pop_front())
+    history_.end_write(diary_, deferred_.front(), {});
 }
 
 }  // namespace larch::sim

@@ -3,6 +3,7 @@
 #include <deque>
 #include <map>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "client/async_client.h"
@@ -46,7 +47,13 @@ struct Diary {
   size_t next_write = 0;    // All before it have applied, or never may.
   RequestNumber confirmed;  // The library has said that it has every reply up to this.
   Version seen = 0;
-  std::vector<Hold> holds;      // As the caller believes.
+  std::vector<Hold> holds;    // As the caller believes, until it begins any unlock.
+  std::vector<Hold> kept;     // The same, once for each count, until it begins to unlock that one.
+  std::set<uint64_t> fences;  // That the cluster has told it.
+  RequestNumber last_sent;
+  size_t locks_sent = 0;
+  size_t unlocks_sent = 0;
+  bool doomed = false;          // It has deferred a write that must fail, and so end it at any moment.
   std::vector<size_t> unlocks;  // For each call that frees locks, how many writes came before it.
   size_t unlocks_told = 0;
   size_t unlocks_applied = 0;

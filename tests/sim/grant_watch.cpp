@@ -29,13 +29,23 @@ void GrantWatch::on_outcome(const Diary& diary, RequestNumber number, const Resu
   Session& session = sessions_[diary.number];
   if (number != ++session.used) return timeline_.fail("session #{} skipped a number", diary.number);
   const Command& command = diary.logged.at(number);
+  const auto release = [&session](const Unlock& unlock) {
+    for (const Key& name : unlock.names) {
+      const auto held = std::ranges::find(session.holds, Hold{name, unlock.mode});
+      if (held != session.holds.end()) session.holds.erase(held);
+    }
+  };
   if (call != nullptr) {
     on_lock_outcome(diary, *call, result, version);
   } else if (const auto* unlock = std::get_if<Unlock>(&command)) {
-    for (const Key& name : unlock->names) {
-      const auto held = std::ranges::find(session.holds, Hold{name, unlock->mode});
-      if (held != session.holds.end()) session.holds.erase(held);
+    release(*unlock);
+  } else if (const auto* batch = std::get_if<Batch>(&command)) {
+    if (!result.ok()) return;
+    for (const Lock& lock : batch->locks) {
+      for (const Key& name : lock.names) session.holds.push_back({name, lock.mode});
     }
+    std::ranges::for_each(batch->unlocks, release);
+    if (batch->unlock_all) session.holds.clear();
   } else if (std::holds_alternative<PassOnWarning>(command)) {
     timeline_.tally("warnings that were passed on");
     std::ranges::move(std::exchange(last_warned_of_[diary.number], {}), std::back_inserter(remains_));

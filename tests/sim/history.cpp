@@ -1,6 +1,7 @@
 #include "sim/history.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "server/applier.h"
 #include "sim/describe.h"
@@ -11,6 +12,13 @@ namespace {
 const wire::Request* request_in(const state::Input& input) {
   const auto* handover = std::get_if<state::Handover>(&input.what);
   return handover != nullptr ? &handover->unlock : std::get_if<wire::Request>(&input.what);
+}
+
+// A batch with nothing in it stands for an unlock that the library has counted itself.
+bool unlocks(const Command& command) {
+  const auto* batch = std::get_if<Batch>(&command);
+  if (batch == nullptr) return frees_locks(command);
+  return batch->unlock_all || !batch->unlocks.empty() || batch->updates.empty();
 }
 
 bool is_live(const Diary& diary) {
@@ -72,8 +80,13 @@ void History::on_receipt(Term term, const wire::Receipt& receipt) {
 }
 
 void History::on_sent(const wire::Request& request) {
-  if (Diary* diary = find(request.session.id))
-    diary->confirmed = std::max(diary->confirmed, request.confirmed);
+  Diary* diary = find(request.session.id);
+  if (diary == nullptr) return;
+  diary->confirmed = std::max(diary->confirmed, request.confirmed);
+  if (request.number <= diary->last_sent) return;
+  diary->last_sent = request.number;
+  if (std::holds_alternative<Lock>(request.command)) ++diary->locks_sent;
+  if (unlocks(request.command)) ++diary->unlocks_sent;
 }
 
 // They apply in one entry, so nobody sees the order that it lists them in. Replies of one session, and writes
@@ -95,7 +108,7 @@ void History::put_in_order_of_receipts(Term term, std::vector<state::Outgoing>& 
     for (auto earlier = std::next(later); earlier != ranked.rend(); ++earlier) {
       const wire::Reply& reply = earlier->second;
       if (reply.session == later->second.session || overlap(command(reply), command(later->second)) ||
-          (frees_locks(command(reply)) && std::holds_alternative<Lock>(command(later->second))))
+          (unlocks(command(reply)) && std::holds_alternative<Lock>(command(later->second))))
         earlier->first = std::min(earlier->first, later->first);
     }
   }
@@ -140,8 +153,10 @@ void History::note_expiries(const state::Outcome& outcome) {
     Diary& diary = *by_id_.at(id);
     const auto closes = [&](const state::Outgoing& outgoing) {
       const auto* reply = std::get_if<wire::Reply>(&outgoing.message);
-      return reply != nullptr && reply->session == id && state::uses_number(*reply) &&
-             std::holds_alternative<CloseSession>(diary.logged.at(reply->number));
+      if (reply == nullptr || reply->session != id || !state::uses_number(*reply)) return false;
+      const Command& command = diary.logged.at(reply->number);
+      return std::holds_alternative<CloseSession>(command) ||
+             (std::holds_alternative<Batch>(command) && !reply->result.ok());
     };
     if (std::ranges::none_of(outcome.outgoing, closes)) on_ended(diary);
   }
@@ -155,12 +170,26 @@ void History::on_reply(const wire::Reply& reply) {
   if (diary->expired != Time::max())
     timeline_.fail("{} applied after its session expired", describe(command));
   if (writes_tree(command)) take_effect(*diary, reply.number, command);
-  if (frees_locks(command) && reply.result.ok()) ++diary->unlocks_applied;
+  if (unlocks(command) && reply.result.ok()) ++diary->unlocks_applied;
   grants_.on_outcome(*diary, reply.number, reply.result, versions_.size() - 1);
+  if (const auto* batch = std::get_if<Batch>(&command)) on_batch(*diary, reply, *batch);
   if (std::holds_alternative<Lock>(command) && reply.result.ok() &&
       std::ranges::count(asked_now_, diary) == 0)
     timeline_.tally("locks handed over");
   if (std::holds_alternative<OpenView>(command)) views_[{reply.result.number}] = versions_.size() - 1;
+}
+
+void History::on_batch(Diary& diary, const wire::Reply& reply, const Batch& batch) {
+  if (!reply.result.ok()) {
+    timeline_.tally("batches that failed");
+    if (!diary.doomed)
+      timeline_.fail("a batch of session #{} failed: {}", diary.number, describe(reply.result));
+    diary.expired = timeline_.now();
+    return grants_.on_expired(diary);
+  }
+  if (batch.updates.size() > 1) timeline_.tally("batches of several writes");
+  if (!batch.locks.empty()) timeline_.tally("covered locks that outlived their cover");
+  for (const Update& update : batch.updates) take_effect(diary, reply.number, update);
 }
 
 void History::take_effect(Diary& diary, RequestNumber number, const Command& command) {
@@ -233,6 +262,37 @@ void History::end_read(Diary& diary, const Start& start, const Read& read, const
   add_check({settle, complaint});
 }
 
+void History::end_passing_read(Diary& diary, const Start& start, size_t writes, const Read& read,
+                               const Result& result) {
+  if (!result.ok()) return;
+  timeline_.tally("reads that passed deferred writes");
+  const auto least = [this, &diary, start] { return std::max(floors_.at(start.moment), diary.seen); };
+  const auto complaint = [=, &diary] {
+    return fmt::format("stale or wrong read: session #{} asked {} past its writes, and got {} at version {}",
+                       diary.number, describe(read), describe(result), least());
+  };
+  const auto fits = [=, this, &diary](Version version) {
+    Model tree = *versions_[version].tree;
+    for (const Diary::Write& write : diary.writes | std::views::take(writes)) {
+      if (!write.refused && (!write.effect || write.version > version)) apply(tree, write.command);
+    }
+    MapReader reader(tree);
+    return evaluate(reader, read) == result;
+  };
+  const auto settle = [=, this, &diary, ended = moment()] {
+    Version version = least();
+    for (; version < versions_.size() && versions_[version].began <= ended; ++version) {
+      if (!fits(version)) continue;
+      observe(diary, version);
+      return true;
+    }
+    if (version == versions_.size() && has_unapplied_blind_write(ended)) return false;
+    timeline_.fail("{}", complaint());
+    return true;
+  };
+  add_check({settle, complaint});
+}
+
 bool History::has_unapplied_blind_write(Moment began_by) const {
   return std::ranges::any_of(diaries_, [&](const Diary& diary) {
     return diary.expired == Time::max() &&
@@ -285,13 +345,23 @@ void History::end_write(Diary& diary, size_t write, const Result& result) {
   add_check({settle, complaint});
 }
 
-void History::begin_unlock(Diary& diary) {
+void History::begin_unlock(Diary& diary, const Command& command) {
+  if (const auto* unlock = std::get_if<Unlock>(&command)) {
+    for (const Key& name : unlock->names) {
+      const auto kept = std::ranges::find(diary.kept, Hold{name, unlock->mode});
+      if (kept != diary.kept.end()) diary.kept.erase(kept);
+    }
+  } else {
+    diary.kept.clear();
+  }
   diary.holds.clear();
   diary.unlocks.push_back(diary.writes.size());
 }
 
 void History::end_unlock(Diary& diary) {
-  add_check({[&diary, told = ++diary.unlocks_told] { return diary.unlocks_applied >= told; },
+  // One that was covered was never sent, and deferred ones may have travelled together.
+  diary.unlocks_told = std::min(diary.unlocks_told + 1, diary.unlocks_sent);
+  add_check({[&diary, told = diary.unlocks_told] { return diary.unlocks_applied >= told; },
              [&diary] {
                return fmt::format("session #{} was told of an unlock, but it never applied", diary.number);
              }});
@@ -309,23 +379,39 @@ void History::on_granted(Diary& diary, const GrantWatch::Start& start, const Loc
                return fmt::format("session #{} got a lock behind a told write, but it never applied",
                                   diary.number);
              }});
+  diary.fences.insert(result.number);
+  believe(diary, start, lock);
+}
+
+void History::on_covered(Diary& diary, const GrantWatch::Start& start, const Lock& lock,
+                         const Result& result) {
+  timeline_.tally("covered locks");
+  if (!diary.fences.contains(result.number))
+    timeline_.fail("session #{} made up the fencing number {}", diary.number, result.number);
+  if (!is_live(diary)) timeline_.fail("session #{} granted itself a lock while in doubt", diary.number);
+  believe(diary, start, lock);
+}
+
+void History::believe(Diary& diary, const GrantWatch::Start& start, const Lock& lock) {
   // With an unlock already on its way, the caller can't count on the lock.
   if (start.unlocks == diary.unlocks.size()) {
-    for (const Key& name : lock.names) diary.holds.push_back({name, lock.mode});
+    for (const Key& name : lock.names) {
+      diary.holds.push_back({name, lock.mode});
+      diary.kept.push_back({name, lock.mode});
+    }
   }
   if (is_live(diary)) check_live(diary);
 }
 
 void History::check_live(const Diary& diary) {
+  if (diary.doomed) return;
   if (diary.expired != Time::max())
     timeline_.fail("session #{} thinks itself live after expiry", diary.number);
-  if (diary.holds.empty()) return;
+  if (diary.kept.empty()) return;
   for (const Diary& other : diaries_) {
-    if (&other == &diary) continue;
-    if (std::ranges::find_first_of(diary.holds, other.holds, conflict) != diary.holds.end() &&
-        is_live(other)) {
+    if (&other == &diary || other.doomed) continue;
+    if (std::ranges::find_first_of(diary.kept, other.kept, conflict) != diary.kept.end() && is_live(other))
       timeline_.fail("sessions #{} and #{} hold conflicting locks", diary.number, other.number);
-    }
   }
 }
 

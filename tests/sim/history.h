@@ -42,12 +42,17 @@ class History {
   Diary& open_diary();
   Start begin_read() const { return {moment(), timeline_.now()}; }
   void end_read(Diary& diary, const Start& start, const Read& read, const Result& result);
+  // For one that may have passed the session's first `writes` writes, and must see them all the same.
+  void end_passing_read(Diary& diary, const Start& start, size_t writes, const Read& read,
+                        const Result& result);
   size_t begin_write(Diary& diary, const Command& command) const;
   void end_write(Diary& diary, size_t write, const Result& result);
   GrantWatch::Start begin_lock(const Diary& diary) const { return grants_.begin_lock(diary); }
-  static void begin_unlock(Diary& diary);
+  static void begin_unlock(Diary& diary, const Command& command);
   void end_unlock(Diary& diary);  // It succeeded.
   void on_granted(Diary& diary, const GrantWatch::Start& start, const Lock& lock, const Result& result);
+  // For a grant that the library made by itself.
+  void on_covered(Diary& diary, const GrantWatch::Start& start, const Lock& lock, const Result& result);
   // Call whenever the library says that the session is live.
   void check_live(const Diary& diary);
 
@@ -78,9 +83,11 @@ class History {
   void note_renewals(const state::Entry& entry, Time proposed);
   void note_expiries(const state::Outcome& outcome);
   void on_reply(const wire::Reply& reply);
+  void on_batch(Diary& diary, const wire::Reply& reply, const Batch& batch);
   void take_effect(Diary& diary, RequestNumber number, const Command& command);
   void on_ended(Diary& diary);
   void observe(Diary& diary, Version version);
+  void believe(Diary& diary, const GrantWatch::Start& start, const Lock& lock);
   bool answers(Version version, const Read& read, const Result& result) const;
   Diary* find(SessionId id);
 

@@ -28,6 +28,7 @@ bool holds(const Model& tree, const Condition& condition) {
 }
 
 Result update(Model& tree, const Update& change) {
+  if (must_fail(change)) return {Status::limit};
   const Key& key = key_of(change);
   if (std::holds_alternative<Kill>(change)) {
     std::erase_if(tree, [&](const auto& node) { return node.first.starts_with(key.bytes); });
@@ -43,6 +44,11 @@ Result update(Model& tree, const Update& change) {
 }
 
 }  // namespace
+
+bool must_fail(const Update& update) {
+  const auto* extract = std::get_if<SetExtract>(&update);
+  return extract != nullptr && extract->first > static_cast<int64_t>(kMaxValueBytes);
+}
 
 bool writes_tree(const Command& command) {
   return std::holds_alternative<Update>(command) || std::holds_alternative<Merge>(command) ||

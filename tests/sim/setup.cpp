@@ -97,6 +97,7 @@ Setup draw_setup(Random& random) {
   setup.workload.think = random.spread(40ms, 600ms);
   setup.workload.write_odds = random.one_of({2, 5, 30});
   setup.workload.lock_odds = random.one_of({2, 5, 30});
+  setup.workload.defer_odds = random.one_of({0, 2, 6});
   if (random.one_in(4)) add_hot_locks(random, setup);
   vary(random, setup.agent.cache_bytes, {0, 2000, 8000});
   vary(random, setup.client.cache_bytes, {0, 1000, 4000});

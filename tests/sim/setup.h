@@ -13,6 +13,7 @@ struct Workload {
   Duration think = 100ms;    // The longest pause between a session's actions.
   uint64_t write_odds = 4;   // One call in so many writes.
   uint64_t lock_odds = 4;    // One action in so many takes locks.
+  uint64_t defer_odds = 0;   // One action in so many defers its writes, or nests its locks.
   bool impatient = true;     // Some sessions give up on slow calls.
   int64_t hot_locks = 0;     // If there are any, most actions queue for one of them.
   uint64_t meddle_odds = 0;  // One such action in so many uses the node without its lock.

@@ -29,6 +29,10 @@ SYMPTOMS = {
     "keep_returned_range": "stale or wrong read",
     "read_past_receipt": "stale or wrong read",
     "receipt_before_sync": "it never applied",
+    "skip_barrier": "it never applied|overtaken by a later call|stale or wrong read",
+    "outlive_failed_batch": "applied after its session expired|renewal|wrong word on the last holder",
+    "orphan_covered_lock": "hold conflicting locks",
+    "keep_loan": "stale or wrong read",
 }
 # Those that random seeds reach too seldom, and the scripted story that catches each.
 STORIES = {"recover_at_once": "ADepositThatNoLeaderSawWaitsOutTheCachesThatHideIt"}
@@ -54,6 +58,8 @@ def test_random_faults_break_no_promise_and_reach_the_rare_paths():
                  "told writes that committed after their lock had passed on",
                  "reads from a client's cache", "drafts accepted", "drafts rejected", "drafts given up",
                  "writes told before their commit", "reads behind receipts",
+                 "barriers", "batches of several writes", "batches that failed", "covered locks",
+                 "covered locks that outlived their cover", "reads that passed deferred writes",
                  "agents called back from a silent follower",
                  "requests recovered after a receipt", "requests recovered without a receipt"]:
         assert tallies.get(what, 0) > 0, what

@@ -97,6 +97,8 @@ void History::load(const std::string& path) {
           last_beat = time;
         } else if (words[2] == "copy") {
           ++reads_of_copies;
+        } else if (words[2] == "deferred") {
+          ++deferred_calls;
         } else {
           Session*& session = own[words[1]];
           if (session == nullptr)

@@ -1,6 +1,7 @@
 // Who held which lock, for certain and possibly, and whether grants and refusals agree with that.
 #include <algorithm>
 #include <functional>
+#include <set>
 #include <utility>
 
 #include "history.h"
@@ -47,7 +48,7 @@ bool may_hand_over(const Call& call, const Name& name) {
   return names.size() == 1 && !(name < names.front()) && !(names.front() < name);
 }
 
-bool is_fenced(const Call& grant) { return grant.session->gateway.empty(); }
+bool is_native(const Call& call) { return call.session->gateway.empty(); }
 int64_t fence_of(const Call& grant) { return std::stoll(grant.answer); }
 
 class LockCheck {
@@ -57,6 +58,7 @@ class LockCheck {
     std::sort(grants_.begin(), grants_.end(),
               [](auto* one, auto* other) { return fence_of(*one) < fence_of(*other); });
     verdict.counts["grants"] = all_grants_.size();
+    verdict.counts["covered_grants"] = covered_.size();
   }
 
   void check_fences() {
@@ -121,7 +123,7 @@ class LockCheck {
       const Time decided = refusal->start + wait - wait / 50;  // Clocks may differ in rate by 2%.
       if (refusal->end < decided) verdict_.broken["timeouts-never-early"].push_back(refusal->describe());
       // GT.M times a wait by itself, so it may end while the cluster is too slow to grant it.
-      const Time contested = is_fenced(*refusal) ? std::min(decided, refusal->end) : refusal->start;
+      const Time contested = is_native(*refusal) ? std::min(decided, refusal->end) : refusal->start;
       bool explained = false;
       for (const Name& name : names_of(*refusal)) {
         for (const auto& [claimed, sessions] : claimed_until) {
@@ -143,6 +145,26 @@ class LockCheck {
     int count = 0;
     Claim* claim = nullptr;
   };
+
+  // Whether the cluster gave it a number of its own.
+  bool is_fenced(const Call& grant) const { return is_native(grant) && !covered_.contains(&grant); }
+
+  // It repeats the number of an earlier grant of the session, whose holdings cover each of its names.
+  static bool is_covered(const Call& grant, const std::map<Name, Hold>& holds) {
+    const auto has_cover = [&](const Name& name) {
+      return std::any_of(holds.begin(), holds.end(), [&](const auto& each) {
+        const auto& [held, hold] = each;
+        return hold.count > 0 && held.cell == name.cell && covers(held.path, name.path) &&
+               (!held.shared || (name.shared && held.path == name.path));
+      });
+    };
+    const std::vector<Name> names = names_of(grant);
+    const auto earlier = grant.session->calls.rend() - static_cast<ptrdiff_t>(grant.number);
+    return std::all_of(names.begin(), names.end(), has_cover) &&
+           std::any_of(earlier, grant.session->calls.rend(), [&](const Call& call) {
+             return call.is("lock") && call.ok() && call.answer == grant.answer;
+           });
+  }
 
   bool before(const Call& call, Time time, const Call& timed_by) const {
     return call.end + history_.slack(*call.session, *timed_by.session) < time;
@@ -227,6 +249,7 @@ class LockCheck {
   }
 
   void follow_lock(const Call& call, Period session_end, std::map<Name, Hold>& holds) {
+    if (call.ok() && is_native(call) && is_covered(call, holds)) covered_.insert(&call);
     if (call.ok()) all_grants_.push_back(&call);
     if (call.ok() && is_fenced(call)) grants_.push_back(&call);
     if (call.status == "lock_timeout" || call.status == "deadlock") refusals_.push_back(&call);
@@ -246,6 +269,7 @@ class LockCheck {
   std::map<const Call*, std::vector<const Claim*>> claims_of_;
   std::vector<const Call*> grants_;  // Those with fencing numbers.
   std::vector<const Call*> all_grants_;
+  std::set<const Call*> covered_;
   Handovers handovers_;
   std::vector<const Call*> refusals_;
   std::map<std::string, std::vector<std::pair<int64_t, const Call*>>> guarded_;

@@ -53,6 +53,7 @@ int main(int argc, char** argv) {
     for (size_t i = 0; i < std::min<size_t>(evidence.size(), 3); ++i) fmt::print("  {}\n", evidence[i]);
   }
   verdict.counts["reads_of_copies"] = history.reads_of_copies;
+  verdict.counts["deferred_calls"] = history.deferred_calls;
   fmt::print("{}", verdict.broken.empty() ? "PASSED" : "FAILED");
   for (const auto& [name, count] : verdict.counts) fmt::print(" {}={}", name, count);
   fmt::print("\n");

@@ -129,7 +129,8 @@ std::vector<Time> progress_of(const History& history) {
   std::vector<Time> progress;
   for (const Session& session : history.sessions) {
     for (const Call& call : session.calls) {
-      if (call.ok() && !call.reads()) progress.push_back(call.end);
+      // The library may answer a lock call or an unlock by itself.
+      if (call.ok() && !call.reads() && !call.is("lock") && !call.is("unlock")) progress.push_back(call.end);
     }
   }
   std::sort(progress.begin(), progress.end());

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <future>
+#include <thread>
 
 #include "../text.h"
 
@@ -53,6 +54,38 @@ Outcome NativeSession::run_one(const Step& step) {
   const Result result = copy ? *copy : session_.read(*read);
   if (copy) note("copy");
   return record_outcome(number, {result.status, result.ok() ? answer_of(root, call, result) : ""});
+}
+
+std::vector<Outcome> NativeSession::run_deferred(const std::vector<Step>& steps,
+                                                 std::chrono::microseconds gap) {
+  struct Made {
+    int64_t number = 0;
+    std::optional<Outcome> awaited;  // None if it was accepted.
+  };
+  Session deferring = session_.deferring();
+  std::vector<Made> calls;
+  for (const Step& step : steps) {
+    const Key root = step.cell.root(tag_);
+    const Call call = call_of(root, step.text);
+    Made& made = calls.emplace_back(Made{record_call(step)});
+    record_.flush();
+    Command command = std::get<Command>(call);
+    if (deferring.try_execute(command)) {
+      note("deferred");
+    } else {
+      const Result result = session_.execute(command);
+      made.awaited = {result.status, result.ok() ? answer_of(root, call, result) : ""};
+    }
+    std::this_thread::sleep_for(gap);
+  }
+  const bool acknowledged = deferring.start_barrier().take({}).value().ok();
+  std::vector<Outcome> outcomes;
+  outcomes.reserve(calls.size());
+  for (const Made& made : calls) {
+    const Outcome accepted{acknowledged ? Status::ok : Status::outcome_unknown};
+    outcomes.push_back(record_outcome(made.number, made.awaited.value_or(accepted)));
+  }
+  return outcomes;
 }
 
 Outcome NativeSession::walk(const Step& step) {

@@ -11,6 +11,7 @@ class NativeSession final : public RecordedSession {
 
   // As a blocking read does, this tries the process's own copies first.
   Outcome run_one(const Step& step) override;
+  std::vector<Outcome> run_deferred(const std::vector<Step>& steps, std::chrono::microseconds gap) override;
   void abandon() override;
   bool ended() const override;
   void record_state() override;

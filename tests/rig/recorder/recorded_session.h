@@ -32,6 +32,11 @@ class RecordedSession {
     return run_together(steps, cancel_after);
   }
   virtual Outcome run_one(const Step& step) { return run({step}).front(); }
+  // Makes the writes and unlocks in a deferred scope, `gap` apart. Their answers are recorded at its barrier.
+  virtual std::vector<Outcome> run_deferred(const std::vector<Step>& steps,
+                                            std::chrono::microseconds /*gap*/) {
+    return run(steps);
+  }
   virtual void abandon() = 0;
   virtual bool ended() const = 0;
   // From any thread.

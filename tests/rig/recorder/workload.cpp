@@ -69,10 +69,19 @@ std::string Workload::write() {
   return one_in(3) ? one_of({atomic(), atomic(), merge}) : update();
 }
 
+// With a gap, they take several batches.
+std::vector<Outcome> Workload::defer(RecordedSession& session, const std::vector<Step>& steps) {
+  return session.run_deferred(steps, std::chrono::microseconds(one_in(3) ? between(0, 1500) : 0));
+}
+
 void Workload::use_hot_cell(RecordedSession& session) {
   const Cell hot = cell(kHot);
   if (one_in(15)) {
     session.run_one({hot, walk()});
+  } else if (one_in(8)) {
+    std::vector<Step> steps(between(1, 6));
+    for (Step& step : steps) step = {hot, one_in(10) ? write() : update()};
+    defer(session, steps);
   } else if (one_in(10)) {
     const std::string node = path(1, 2);
     const std::string seen = session.run_one({hot, "get " + node}).answer;
@@ -111,7 +120,21 @@ void Workload::unlock_all(RecordedSession& session) {
   while (!session.ended() && !session.run_one({kLocks, "unlock_all"}).ok() && !stopping_) continue;
 }
 
+// The library counts the child by itself, and has the cluster take it over when the parent goes.
+void Workload::outlive_cover(RecordedSession& session) {
+  const std::string parent = "exclusive " + path(1, 2);
+  const std::string child = parent + path(1, 1);
+  if (!session.run_one({kLocks, format("lock {} 40", parent)}).ok()) return;
+  const Step uncover{kLocks, "unlock " + parent};
+  bool freed = session.run_one({kLocks, format("lock {} 40", child)}).ok() &&
+               (one_in(2) ? session.run({uncover}) : defer(session, {uncover})).front().ok();
+  std::this_thread::sleep_for(milliseconds(between(0, 10)));
+  freed = freed && session.run_one({kLocks, "unlock " + child}).ok();
+  if (!freed) unlock_all(session);
+}
+
 void Workload::use_locks(RecordedSession& session) {
+  if (one_in(10)) return outlive_cover(session);
   const std::string name = path(one_in(30) ? 0 : 1, 3);
   const std::string mode = one_in(3) ? "shared" : "exclusive";
   const std::string names = format("{} {}{}", mode, name, one_in(4) ? "," + path(2, 3) : "");
@@ -152,8 +175,11 @@ void Workload::edit_chart(RecordedSession& session) {
   }
   if (!session.run_one({chart, format("lock exclusive / {}", one_of({"0", "300"}))}).ok()) return;
   read_in_a_row(session, chart);
-  bool freed = session.run({{chart, write()}, {chart, "unlock exclusive /"}}).back().ok();
-  if (!freed) unlock_all(session);
+  const Step unlock{chart, "unlock exclusive /"};
+  const std::vector<Outcome> outcomes = one_in(3)
+                                            ? defer(session, {{chart, update()}, {chart, update()}, unlock})
+                                            : session.run({{chart, write()}, unlock});
+  if (!outcomes.back().ok()) unlock_all(session);
 }
 
 std::string Workload::read_of(const std::string& node) {
@@ -191,7 +217,8 @@ void Workload::queue_for_hot_lock(RecordedSession& session) {
     }
     const bool pipelined = one_in(2);
     if (!pipelined) session.run_one(work);
-    freed = session.run(pipelined ? std::vector{work, unlock} : std::vector{unlock}).back().ok();
+    const std::vector<Step> last = pipelined ? std::vector{work, unlock} : std::vector{unlock};
+    freed = (!shared && one_in(3) ? defer(session, last) : session.run(last)).back().ok();
   }
   if (!freed) unlock_all(session);
   if (one_in(4)) session.run_one(read);

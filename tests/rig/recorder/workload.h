@@ -50,6 +50,8 @@ class Workload {
   std::string many_increments();
   std::string write();
 
+  std::vector<Outcome> defer(RecordedSession& session, const std::vector<Step>& steps);
+  void outlive_cover(RecordedSession& session);
   void use_hot_cell(RecordedSession& session);
   void use_big_cell(RecordedSession& session);
   void read_in_a_row(RecordedSession& session, Cell cell);
