@@ -71,7 +71,7 @@ bool larch_is_number(larch_bytes text);
 /* One connection and one thread, for any number of sessions. `agents` is socket paths separated by commas,
  * or null for $LARCH_AGENT. On failure it returns null, and larch_open_error() says why. */
 larch_client* larch_client_open(const char* agents);
-const char* larch_open_error(void);           /* Of this thread's last larch_client_open(). */
+const char* larch_open_error(void);           /* Why this thread last got null. */
 void larch_client_free(larch_client* client); /* Its sessions carry on. */
 
 /* Returns at once, and the session's requests wait for it to open. A request that has had no answer for
@@ -169,6 +169,9 @@ void larch_cancel_lock(larch_session* session);
 /* A handle on the same session, to be freed with larch_session_free(). On it, a set, kill or unlock is mostly
  * answered at once, and then LARCH_OK means only that it was accepted. Tell nobody of it before a barrier. */
 larch_session* larch_deferring(larch_session* session);
+/* The same, and its cached reads in these globals need not wait for those writes. `globals` is names
+ * separated by commas, or "*". If one is no name it returns null, and larch_open_error() says why. */
+larch_session* larch_deferring_with_passing_reads(larch_session* session, const char* globals);
 /* LARCH_OK once every write made so far on such handles is on two disks. */
 larch_call* larch_barrier(larch_session* session);
 

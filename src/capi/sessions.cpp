@@ -9,14 +9,18 @@ static_assert(LARCH_STATE_IN_DOUBT == static_cast<int>(larch::SessionState::in_d
 
 thread_local std::string open_error;
 
+std::vector<std::string> items_of(const char* list) {
+  std::vector<std::string> items;
+  std::istringstream stream(list == nullptr ? "" : list);
+  for (std::string item; std::getline(stream, item, ',');) items.push_back(item);
+  return items;
+}
+
 }  // namespace
 
 larch_client* larch_client_open(const char* agents) {
   try {
-    larch::ClientOptions options;
-    std::istringstream list(agents == nullptr ? "" : agents);
-    for (std::string path; std::getline(list, path, ',');) options.agents.push_back(path);
-    return new larch_client{larch::Client(std::move(options))};
+    return new larch_client{larch::Client({.agents = items_of(agents)})};
   } catch (const std::exception& error) {
     open_error = error.what();
     return nullptr;
@@ -39,8 +43,17 @@ larch_session* larch_atomic_block(larch_session* session) {
 }
 
 larch_session* larch_deferring(larch_session* session) {
+  return larch_deferring_with_passing_reads(session, nullptr);
+}
+
+larch_session* larch_deferring_with_passing_reads(larch_session* session, const char* globals) {
   if (session->origin.inherited()) return new larch_session{{}, session->origin};
-  return new larch_session{session->session->deferring()};
+  try {
+    return new larch_session{session->session->deferring(items_of(globals))};
+  } catch (const larch::Error& error) {
+    open_error = error.what();
+    return nullptr;
+  }
 }
 
 void larch_session_free(larch_session* session) { delete session; }

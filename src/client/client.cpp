@@ -5,6 +5,7 @@
 
 #include "client/atomic_block.h"
 #include "client/driver.h"
+#include "client/passing_reads.h"
 #include "client/walk.h"
 
 namespace larch {
@@ -116,6 +117,11 @@ Session Client::open(SessionOptions options) {
   return session;
 }
 
+std::optional<Result> Session::answer_at_once(const Read& read) {
+  if (block_) return std::nullopt;
+  return passing_ && passing_->covers(read) ? link_->handle().try_pass(read) : link_->handle().try_read(read);
+}
+
 std::optional<Result> Session::answer_at_once(Command& command) {
   if (block_) return block_->write(std::move(command));
   const bool was_sending = link_->driver().core().has_batches();
@@ -127,6 +133,8 @@ std::optional<Result> Session::answer_at_once(Command& command) {
 void Session::begin(Call call, Callback done) {
   if (auto* read = std::get_if<Read>(&call)) {
     if (block_) return block_->read(std::move(*read), std::move(done));
+    if (passing_ && passing_->covers(*read))
+      return link_->handle().read_passing(std::move(*read), std::move(done));
     return link_->handle().read(std::move(*read), std::move(done));
   }
   auto& command = std::get<Command>(call);
@@ -138,13 +146,13 @@ void Session::begin(Call call, Callback done) {
 
 Result Session::read(Read read) {
   Driver::Guard guard = link_->driver().guard();
-  if (auto cached = block_ ? std::nullopt : link_->handle().try_read(read)) return std::move(*cached);
+  if (std::optional<Result> cached = answer_at_once(read)) return std::move(*cached);
   return link_->await(guard, [&](Callback done) { begin(std::move(read), std::move(done)); });
 }
 
 std::optional<Result> Session::try_read(const Read& read) {
   const Driver::Guard guard = link_->driver().guard();
-  return block_ ? std::nullopt : link_->handle().try_read(read);
+  return answer_at_once(read);
 }
 
 Result Session::execute(Command command) {
@@ -160,9 +168,10 @@ std::optional<Result> Session::try_execute(Command& command) {
   return answer_at_once(command);
 }
 
-Session Session::deferring() const {
+Session Session::deferring(const std::vector<std::string>& passing_reads) const {
   Session handle = *this;
   handle.deferral_ = Deferral::yes;
+  if (!passing_reads.empty()) handle.passing_ = std::make_shared<PassingReads>(passing_reads);
   return handle;
 }
 
@@ -183,8 +192,9 @@ DeferredState Session::deferred_state() const {
   return link_->handle().deferred_state();
 }
 
-void Session::deferred(const std::function<void(Session&)>& work) {
-  Session handle = deferring();
+void Session::deferred(const std::function<void(Session&)>& work,
+                       const std::vector<std::string>& passing_reads) {
+  Session handle = deferring(passing_reads);
   work(handle);
   barrier();
 }

@@ -16,6 +16,7 @@ namespace larch {
 
 class AtomicBlock;
 class Connection;
+class PassingReads;
 class SessionLink;
 
 using Call = std::variant<Read, Command>;
@@ -93,14 +94,16 @@ class Session {
 
   // A handle on this session whose sets, kills and unlocks return before they are acknowledged. Tell nobody
   // of them until barrier() has returned. Writes on other handles are awaited as ever.
-  Session deferring() const;
+  // Its reads wait for them, except cached ones in the listed globals: see client/passing_reads.h.
+  Session deferring(const std::vector<std::string>& passing_reads = {}) const;
   // Returns once every write deferred so far is on two disks. If one has failed, the session has ended.
   void barrier();
   Ticket start_barrier();
   DeferredState deferred_state() const;
   bool has_deferred() const { return deferred_state() != DeferredState::acknowledged; }
   // Runs `work` with a deferring handle, and then the barrier. If `work` throws, its writes still go on.
-  void deferred(const std::function<void(Session&)>& work);
+  void deferred(const std::function<void(Session&)>& work,
+                const std::vector<std::string>& passing_reads = {});
 
   // None if the time ran out.
   std::optional<Grant> lock(std::vector<Key> names, Timeout timeout = {},
@@ -140,12 +143,14 @@ class Session {
   friend class Client;
   explicit Session(std::shared_ptr<SessionLink> link) : link_(std::move(link)) {}
   // Under the driver's guard.
+  std::optional<Result> answer_at_once(const Read& read);
   std::optional<Result> answer_at_once(Command& command);
   void begin(Call call, Callback done);
 
   std::shared_ptr<SessionLink> link_;
   std::shared_ptr<AtomicBlock> block_;
   Deferral deferral_ = Deferral::no;
+  std::shared_ptr<const PassingReads> passing_;
 };
 
 // Unlocks when it goes out of scope.

@@ -9,6 +9,8 @@
 #include "client/async_client.h"
 #include "client/batching.h"
 #include "client/held_locks.h"
+#include "client/loans.h"
+#include "wire/loan_messages.h"
 
 namespace larch::client {
 
@@ -29,6 +31,8 @@ class Session {
   std::optional<Result> try_execute(Command& command, Deferral deferral);
   // For a command of a deferred scope that try_execute() didn't take. The next barrier covers it too.
   void add_in_scope(Command command, Callback done);
+  std::optional<Result> try_pass(const Read& read);
+  void add_passing(Read read, Callback done);
   void barrier(Callback done);
   DeferredState deferred_state() const;
   void check_room(size_t calls) const;
@@ -43,6 +47,7 @@ class Session {
   void on_opened(Instant now, const wire::Opened& opened);
   void on_reply(Instant now, wire::Reply&& reply);
   void on_answers(Instant now, wire::Answers&& answers);
+  void on_lent(Instant now, wire::Lent&& lent);
   void on_renewed(Instant ping_sent);
   void on_pause(Duration length);  // Which the clock didn't count.
   void on_ended();
@@ -64,6 +69,7 @@ class Session {
     accepted,  // Deferred writes, whose caller has run ahead. These are at the front of the queue.
     awaited,
   };
+  enum class Passing : uint8_t { no, wanted, asked };  // The last: of the agent, for a loan.
   struct Call {
     Work work;
     Callback done;
@@ -76,6 +82,9 @@ class Session {
     InScope scope = InScope::no;
     Load load;  // If accepted.
     uint64_t serial = 0;
+    Passing passing = Passing::no;
+    std::vector<Loans::Stamp> passed_on;  // What the reads that passed this batch relied on.
+    bool outlived_attachment = false;
 
     template <class Kind>
     const Kind* command() const {
@@ -119,6 +128,11 @@ class Session {
   void on_scoped_call_ended(const Call& call, const Result& result);
   void answer_barriers();
 
+  // In session_passing.cpp.
+  std::optional<Result> read_loans(const Read& read);
+  void pass_waiting_read();
+  void count_passes(const Call& batch);
+
   void transmit(Instant now);
   void send_reads(Instant now);
   void send_requests(Instant now);
@@ -145,6 +159,7 @@ class Session {
   RequestNumber confirmed_;
 
   HeldLocks locks_;
+  Loans loans_;
   size_t batches_ = 0;  // Accepted calls.
   Load unacknowledged_;
   Instant hold_until_;  // Of the last batch, if nothing is behind it.
@@ -190,6 +205,10 @@ class SessionHandle final : public AsyncSession {
   void execute(Command command, Callback done) override { session_.add(std::move(command), std::move(done)); }
   std::optional<Result> try_execute(Command& command, Deferral deferral) override {
     return session_.try_execute(command, deferral);
+  }
+  std::optional<Result> try_pass(const Read& read) override { return session_.try_pass(read); }
+  void read_passing(Read read, Callback done) override {
+    session_.add_passing(std::move(read), std::move(done));
   }
   void barrier(Callback done) override { session_.barrier(std::move(done)); }
   DeferredState deferred_state() const override { return session_.deferred_state(); }

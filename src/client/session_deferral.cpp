@@ -48,6 +48,7 @@ void Session::accept(Instant now, Batch&& batch) {
   const Load load = Load::of(batch);
   const bool frees = batch.unlock_all || !batch.unlocks.empty();
   unacknowledged_ = unacknowledged_ + load;
+  loans_.apply(batch.updates);
   if (!calls_.empty() && !calls_.back().number && (calls_.back().load + load).fits_one_batch()) {
     Call& open = calls_.back();
     append(std::get<Batch>(std::get<Command>(open.work)), std::move(batch));
@@ -101,6 +102,7 @@ void Session::answer_if_covered(Instant now, Call& call) {
 void Session::on_scoped_call_ended(const Call& call, const Result& result) {
   if (call.scope == InScope::awaited && !result.ok() && !missed_) missed_ = result;
   if (call.scope != InScope::accepted) return;
+  count_passes(call);
   unacknowledged_ = unacknowledged_ - call.load;
   --batches_;
   --core_.batches_;

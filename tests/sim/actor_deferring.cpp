@@ -14,7 +14,7 @@ void Actor::run_ahead() {
                                      : std::nullopt;
   const Key root = hot.value_or(Key::of("A", random_.between(1, 3)));
   if (random_.one_in(3)) {
-    return defer_calls(hot, random_.between(1, 8), [this] {
+    return defer_calls(hot, random_.between(1, 12), [this] {
       if (!random_.one_in(4)) caller_->barrier(counted());
     });
   }
@@ -32,7 +32,10 @@ void Actor::defer_calls(const std::optional<Key>& hot, uint64_t calls, const Tas
   const Task rest = [this, hot, calls, then] { defer_calls(hot, calls - 1, then); };
   const Callback next =
       counted([this, rest](const Result& /*checked*/) { random_.one_in(4) ? pause(20ms, rest) : rest(); });
-  if (random_.one_in(3)) return caller_->read(hot ? draw_hot_read(*hot) : draw_read(), next);
+  if (random_.one_in(2)) {
+    const Read read = hot ? draw_hot_read(*hot) : draw_read();
+    return random_.one_in(4) ? caller_->read(read, next) : caller_->read_passing(read, next);
+  }
   constexpr int64_t kBeyondAnyValue = 2 * kMaxValueBytes;
   const Command failing = Update(SetExtract{draw_key(), "x", kBeyondAnyValue, kBeyondAnyValue});
   const Command group = Atomic{.updates = {draw_update(), draw_update()}};

@@ -283,7 +283,7 @@ void History::end_passing_read(Diary& diary, const Start& start, size_t writes, 
     Version version = least();
     for (; version < versions_.size() && versions_[version].began <= ended; ++version) {
       if (!fits(version)) continue;
-      observe(diary, version);
+      floor_ = std::max(floor_, version);  // Not `seen`, which the writes that it passed must come after.
       return true;
     }
     if (version == versions_.size() && has_unapplied_blind_write(ended)) return false;

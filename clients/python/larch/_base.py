@@ -76,8 +76,9 @@ class BaseSession:
         plain = self._handle
         return atomic_blocks.handle_on(plain) or deferred_scopes.handle_on(plain) or plain
 
-    def _deferring(self) -> AbstractContextManager[None]:
-        return deferred_scopes.using(self._handle, self._handle.deferring())
+    def _deferring(self, passing_reads: Iterable[str]) -> AbstractContextManager[None]:
+        names = passing_reads if isinstance(passing_reads, str) else ",".join(passing_reads)
+        return deferred_scopes.using(self._handle, self._handle.deferring(names.encode()))
 
     def _get(self, ref: Ref) -> Call[bytes | None]:
         return self._here().get(ref)

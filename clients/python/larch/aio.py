@@ -93,9 +93,9 @@ class Session(BaseSession):
         block.sums = await answer(handle.commit())
 
     @asynccontextmanager
-    async def deferred(self) -> AsyncIterator[None]:
+    async def deferred(self, passing_reads: Iterable[str] = ()) -> AsyncIterator[None]:
         try:
-            with self._deferring():
+            with self._deferring(passing_reads):
                 yield
         except Exception:  # But a cancellation must not wait for a cluster that is away.
             await self.barrier()

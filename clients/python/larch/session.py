@@ -107,10 +107,13 @@ class Session(BaseSession):
         block.sums = handle.commit().result()
 
     @contextmanager
-    def deferred(self) -> Iterator[None]:
-        """Let the block's sets, kills and unlocks return at once. They are acknowledged when it ends."""
+    def deferred(self, passing_reads: Iterable[str] = ()) -> Iterator[None]:
+        """Let the block's sets, kills and unlocks return at once. They are acknowledged when it ends.
+
+        Its reads wait for them, except cached ones in the globals that `passing_reads` names.
+        """
         try:
-            with self._deferring():
+            with self._deferring(passing_reads):
                 yield
         except Exception:  # But Ctrl-C must not wait for a cluster that is away.
             self.barrier()

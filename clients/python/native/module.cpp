@@ -33,9 +33,16 @@ Object open_session(PyObject* self, Args args) {
       Session(larch_session_open(Boxed<Client>::of(self).get(), integer_of(args[0]))));
 }
 
-template <larch_session* (*kMake)(larch_session*)>
-Object other_handle(PyObject* self, Args /*none*/) {
-  return Boxed<Session>::make(Session(kMake(session_of(self))));
+Object atomic_block(PyObject* self, Args /*none*/) {
+  return Boxed<Session>::make(Session(larch_atomic_block(session_of(self))));
+}
+
+Object deferring(PyObject* self, Args args) {
+  const char* globals = PyBytes_AsString(args[0]);
+  if (globals == nullptr) throw Raised();
+  larch_session* handle = larch_deferring_with_passing_reads(session_of(self), globals);
+  if (handle == nullptr) call_hook("fail", "(iy)", LARCH_INVALID, larch_open_error());
+  return Boxed<Session>::make(Session(handle));
 }
 
 Object canonical(PyObject* /*module*/, Args args) {
@@ -144,9 +151,9 @@ Object make_module() {
                              function<1, apply>("apply"),
                              function<2, merge>("merge"),
                              function<2, atomic>("atomic"),
-                             function<0, other_handle<larch_atomic_block>>("atomic_block"),
+                             function<0, atomic_block>("atomic_block"),
                              function<0, commit>("commit"),
-                             function<0, other_handle<larch_deferring>>("deferring"),
+                             function<1, deferring>("deferring"),
                              function<0, plain_request<larch_barrier>>("barrier"),
                              function<3, lock>("lock"),
                              function<2, unlock>("unlock"),

@@ -14,6 +14,7 @@ constexpr size_t kMaxServedBytes = 1 << 20;
 constexpr size_t kCopyBytesPerHit = 16 << 10;
 constexpr uint32_t kHitsBeforeCopy = 4;
 constexpr size_t kMaxCopiesInAnswer = 4;
+constexpr size_t kMaxLoansForRead = 16;
 constexpr uint32_t kMaxUnreadPatches = 64;
 constexpr size_t kMaxPatchedBytes = 512 << 10;
 
@@ -100,6 +101,34 @@ bool Cache::copy(Instant now, Holdings::Entry& entry, size_t largest_copy, std::
   return true;
 }
 
+std::vector<wire::Copy> Cache::lend(Instant now, const wire::Borrow& borrow, size_t largest_copy) {
+  if (!holdings_.can_copy() || now >= holdings_.lease_end() || !cache::is_cacheable(borrow.read)) return {};
+  absl::InlinedVector<Holdings::Entry*, 2> used;
+  const auto find = [&](cache::Position position) -> const cache::Range* {
+    const auto at = holdings_.ranges().find(position);
+    if (at == holdings_.ranges().end() || !at->second.id) return nullptr;
+    const cache::Range& range = *at->second.range;
+    bool suits = range.bytes() <= std::min(largest_copy, kMaxPatchedBytes);
+    being_written_.for_overlapping(range.span(), [&](const Span& /*span*/, const Exchange& by) {
+      suits = suits && std::get<SessionId>(by) == borrow.session &&
+              std::holds_alternative<Batch>(writes_.at(by).command);
+    });
+    if (std::ranges::find(used, &at->second) == used.end()) used.push_back(&at->second);
+    return suits && used.size() <= kMaxLoansForRead ? &range : nullptr;
+  };
+  if (std::holds_alternative<cache::Miss>(cache::look_up(find, borrow.read))) return {};
+
+  if (std::ranges::any_of(used, &Holding::borrowed)) turns_.on_read(borrow.session, borrow.read);
+  std::vector<wire::Copy> loans;
+  for (Holdings::Entry* entry : used) {
+    entry->used = entry->was_read = true;
+    entry->unread_refills = 0;
+    loans.push_back(holdings_.loans().lend(now, borrow.session, *entry->range));
+  }
+  counters_.loans += loans.size();
+  return loans;
+}
+
 bool Cache::is_being_written(const Span& span) const {
   bool found = false;
   being_written_.for_overlapping(span, [&](const Span& /*span*/, const Exchange& /*by*/) { found = true; });
@@ -121,8 +150,11 @@ void Cache::on_request(const wire::Request& request) {
   std::erase_if(write.spans, [](const Span& span) { return span.empty(); });
   if (write.spans.empty()) return;
   write.command = request.command;
+  // A session has laid its own batch over its loans already.
+  const SessionId spared = std::holds_alternative<Batch>(request.command) ? request.session.id : SessionId{};
   for (const Span& span : write.spans) {
     being_written_.insert(span, exchange);
+    if (!planted(Bug::keep_loan)) holdings_.loans().revoke(span, spared);
     holdings_.ranges().for_overlapping(span,
                                        [&](Holdings::Iterator at) { holdings_.revoke_copies(at->second); });
     policy_.on_write(request.session.id, policy_.place_of(span.begin));
@@ -161,7 +193,8 @@ void Cache::patch(const Update& update) {
     Holdings::Entry& entry = at->second;
     if (!entry.id) return;
     // Each patch copies the range, which is a waste for one that is written and no longer read.
-    const bool keep = ++entry.patches <= kMaxUnreadPatches && entry.range->bytes() <= kMaxPatchedBytes;
+    const bool is_read = ++entry.patches <= kMaxUnreadPatches || holdings_.loans().any(entry.range->span());
+    const bool keep = is_read && entry.range->bytes() <= kMaxPatchedBytes;
     if (auto patched = keep ? entry.range->updated(update) : nullptr) {
       holdings_.replace(at, std::move(patched));
     } else {

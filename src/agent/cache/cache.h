@@ -32,6 +32,9 @@ class Cache {
     return fetcher_.on_answers(now, answers);
   }
 
+  // None unless the ranges are here, and only the borrower's own batches are writing to them.
+  std::vector<wire::Copy> lend(Instant now, const wire::Borrow& borrow, size_t largest_copy);
+
   bool is_in_flight(const wire::Request& request) const;
   // Before the request leaves this process.
   void on_request(const wire::Request& request);

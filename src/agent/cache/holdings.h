@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "agent/cache/fill_policy.h"
+#include "agent/cache/loans.h"
 #include "cache/lease_table.h"
 #include "cache/range_map.h"
 #include "wire/session_messages.h"
@@ -56,6 +57,7 @@ class Holdings {
   Instant lease_end() const { return lease_end_; }
   void set_lease_end(Instant end);
 
+  Loans& loans() { return loans_; }  // They outlast a patch of their range, and end with it.
   bool can_copy() const { return static_cast<bool>(table_); }
   wire::Copy copy(Instant now, Entry& entry);
   void revoke_copies(Entry& entry);
@@ -71,6 +73,7 @@ class Holdings {
   Instant lease_end_;
 
   cache::LeaseTable table_;
+  Loans loans_{table_};
   uint64_t last_generation_ = 0;
   uint32_t slots_ever_used_ = 0;
   std::vector<uint32_t> free_slots_;

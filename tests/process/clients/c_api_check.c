@@ -77,6 +77,21 @@ static void a_block_sees_its_writes_and_fails_if_what_it_read_has_changed(larch_
   assert(answers(larch_query(db, LARCH_REF(TEXT("S"), TEXT("1")), false), TEXT("mine")));
 }
 
+static void a_barrier_covers_writes_that_were_made_while_the_session_opened(larch_client* client,
+                                                                            larch_session* other) {
+  larch_session* db = larch_session_open(client, 60000);
+  larch_session* scope = larch_deferring(db);
+  const larch_ref node = LARCH_REF(TEXT("D"));
+  larch_call_free(larch_set(scope, node, TEXT("early")));
+  assert(larch_finish(larch_barrier(scope)) == LARCH_OK && answers(larch_get(other, node), TEXT("early")));
+  larch_call* accepted = larch_set(scope, node, TEXT("late"));
+  assert(larch_ready(accepted) && larch_finish(accepted) == LARCH_OK);
+  assert(larch_finish(larch_barrier(scope)) == LARCH_OK && answers(larch_get(other, node), TEXT("late")));
+  assert(larch_deferring_with_passing_reads(db, "A,not a name") == NULL);
+  larch_session_free(scope);
+  larch_session_free(db);
+}
+
 static void a_lock_wait_can_time_out_be_cancelled_or_be_granted(larch_session* db, larch_session* other) {
   const larch_ref name = LARCH_REF(TEXT("L"));
   assert(larch_finish(larch_lock(other, &name, 1, LARCH_SHARED, LARCH_FOREVER)) == LARCH_OK);
@@ -95,6 +110,7 @@ int main(void) {
   larch_client* client = larch_client_open(NULL);
   larch_session* db = larch_session_open(client, 60000);
   larch_session* other = larch_session_open(client, LARCH_FOREVER);
+  a_barrier_covers_writes_that_were_made_while_the_session_opened(client, other);
   larch_client_free(client);
   assert(larch_finish(larch_ping(db)) == LARCH_OK && larch_session_state(db) == LARCH_STATE_LIVE);
   pipelined_requests_apply_in_order(db);

@@ -210,9 +210,11 @@ TEST_P(Leases, ALockOrUnlockWhoseReplyIsLostInAFailoverCountsOnce) {
     run(2s);
     return result;
   };
+  // With a second name, the library can't count the repeat by itself.
+  const std::vector<Key> both = {patient, Key::of("OTHER")};
   ASSERT_TRUE(call(holder, lock_now(patient)).ok());
-  ASSERT_TRUE(call_losing_reply(lock_now(patient)).ok());
-  ASSERT_TRUE(call_losing_reply(Unlock{{patient}}).ok());
+  ASSERT_TRUE(call_losing_reply(Lock{both, LockMode::exclusive, 0ms}).ok());
+  ASSERT_TRUE(call_losing_reply(Unlock{both}).ok());
   EXPECT_EQ(call(rival, lock_now(patient)).status, Status::lock_timeout);
   ASSERT_TRUE(call(holder, Unlock{{patient}}).ok());
   EXPECT_TRUE(call(rival, lock_now(patient)).ok());

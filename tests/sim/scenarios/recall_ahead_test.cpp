@@ -69,6 +69,7 @@ TEST_P(RecallAhead, LocksThatOnlyGuardReadsSoonRecallNothing) {
   view_and_lock(2, LockMode::shared);
   ASSERT_TRUE(call(*editor, Lock{{Key::of("CHART")}}).ok());
   EXPECT_EQ(counters().recalls_ahead, 0);
+  ASSERT_TRUE(call(*editor, Unlock{{Key::of("CHART")}}).ok());  // Or it would cover the rest.
   for (int number = 3; number < 20; ++number) view_and_lock(number);
   EXPECT_EQ(counters().recalls_ahead, 2);
 }

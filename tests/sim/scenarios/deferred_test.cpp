@@ -1,0 +1,121 @@
+#include "sim/scenarios/scenario.h"
+
+namespace larch::sim {
+namespace {
+
+// Two sessions on two agents, far from the servers.
+class Deferred : public Scenario {
+ protected:
+  void SetUp() override {
+    sim::Setup setup = quiet();
+    setup.weather.latency = 2ms;
+    begin(setup);
+    for (AgentProcess& each : world().agents()) {
+      while (!each.lease_table()) {  // Some start without one, and so lend nothing.
+        each.kill();
+        each.start();
+      }
+    }
+    first = &open(0);
+    second = &open(1);
+    ASSERT_TRUE(call(*first, Set{queue.child(0), ""}).ok());
+    ASSERT_TRUE(call(*second, Set{running, ""}).ok());
+  }
+  static bool is_accepted(Caller& caller, const Command& command) {
+    const auto answered = std::make_shared<bool>();
+    caller.defer(command, [answered](const Result& result) { *answered = result.ok(); });
+    return *answered;
+  }
+  static Callback into(const Pending& pending) {
+    return [pending](Result result) { *pending = std::move(result); };
+  }
+  static Pending start_barrier(Caller& caller) {
+    Pending pending = std::make_shared<std::optional<Result>>();
+    caller.barrier(into(pending));
+    return pending;
+  }
+  static Pending start_passing(Caller& caller, const Read& read) {
+    Pending pending = std::make_shared<std::optional<Result>>();
+    caller.read_passing(read, into(pending));
+    return pending;
+  }
+  void borrow(Caller& caller, const Read& read) {
+    for (int i = 0; i < 8; ++i) {
+      is_accepted(caller, Update(Set{chart, ""}));
+      await(start_passing(caller, read));
+      await(start_barrier(caller));
+    }
+  }
+  uint64_t requests() { return leader().core().counters().requests; }
+
+  const Key chart = Key::of("PAT", 7);
+  const Key queue = Key::of("Q", 1);
+  const Key running = Key::of("RUN", 1);
+  Caller* first = nullptr;
+  Caller* second = nullptr;
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, Deferred, some_seeds());
+
+TEST_P(Deferred, AWholeSaveAndItsUnlockAreOneRequestWhichOutlivesItsLeader) {
+  ASSERT_TRUE(call(*first, Lock{{chart}}).ok());
+  const Pending grant = start(*second, Lock{{chart}});
+  run(50ms);
+  const uint64_t before = requests();
+  for (int i = 1; i <= 25; ++i) ASSERT_TRUE(is_accepted(*first, Update(Set{chart.child(i), "saved"})));
+  ASSERT_TRUE(is_accepted(*first, Unlock{{chart}}));
+  ASSERT_TRUE(await(start_barrier(*first)).ok());
+  EXPECT_EQ(requests(), before + 1);
+  ServerProcess& old = leader();
+  old.cut_power();
+  old.swap_folder({});
+  ASSERT_TRUE(await(grant).ok());
+  EXPECT_EQ(call(*second, Get{chart.child(25)}).value, "saved");
+}
+
+TEST_P(Deferred, NeitherTheBarrierNorTheNextHolderHearsOfWritesThatOnlyTheLeaderHas) {
+  ASSERT_TRUE(call(*first, Lock{{chart}}).ok());
+  const Pending grant = start(*second, Lock{{chart}});
+  run(50ms);
+  stop_commits();
+  for (size_t i = 0; i < 2; ++i) world().network().cut(agent(0), follower(i));
+  ASSERT_TRUE(is_accepted(*first, Update(Set{chart, "unsafe"})));
+  ASSERT_TRUE(is_accepted(*first, Unlock{{chart}}));
+  const Pending barrier = start_barrier(*first);
+  run(100ms);
+  EXPECT_FALSE(barrier->has_value());
+  EXPECT_FALSE(grant->has_value());
+}
+
+TEST_P(Deferred, AFailedWriteStopsAllThatFollowsAndTheNextHolderIsWarned) {
+  ASSERT_TRUE(call(*first, Lock{{chart}}).ok());
+  ASSERT_TRUE(is_accepted(*first, Update(SetExtract{chart, "x", 1 << 21, 1 << 21})));
+  run(1500us);
+  ASSERT_TRUE(is_accepted(*first, Update(Set{chart, "later"})));
+  ASSERT_TRUE(is_accepted(*first, Unlock{{chart}}));
+  EXPECT_EQ(await(start_barrier(*first)).status, Status::expired);
+  EXPECT_TRUE(call(*second, Lock{{chart}}).flag);
+  EXPECT_EQ(call(*second, Get{chart}).value, std::nullopt);
+}
+
+// One queues work and looks for a worker, while the worker resigns and looks for work.
+TEST_P(Deferred, OnlyWithPassingReadsCanTwoSessionsEachMissTheOthersWrite) {
+  const Read worker = Data{running};
+  const Read work = Data{queue.child(1)};
+  for (const bool passes : {false, true}) {
+    call(*first, Kill{queue.child(1)});
+    call(*first, Set{running, ""});
+    run(1s);
+    borrow(*first, worker);
+    borrow(*second, work);
+    ASSERT_TRUE(is_accepted(*first, Update(Set{queue.child(1), "job"})));
+    ASSERT_TRUE(is_accepted(*second, Update(Kill{running})));
+    const Pending sees_worker = passes ? start_passing(*first, worker) : start(*first, worker);
+    const Pending sees_work = passes ? start_passing(*second, work) : start(*second, work);
+    EXPECT_EQ(await(sees_worker).number == 1 && await(sees_work).number == 0, passes);
+    await(start_barrier(*first));
+    await(start_barrier(*second));
+  }
+}
+
+}  // namespace
+}  // namespace larch::sim
