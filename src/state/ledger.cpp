@@ -20,6 +20,10 @@ constexpr int kRecordNumberBase = 16;
 
 // A commit folds one more row for this many that it changes, so that a fold ends however busy the table is.
 constexpr size_t kChangesPerFoldedRow = 4;
+// It also folds this many for each row that it adds to the next fold, which then can't outgrow this one.
+constexpr size_t kFoldedRowsPerNewRow = 2;
+// The table of changed rows doubles in one step, and a restart sorts it.
+constexpr size_t kFoldAfterRows = 100'000;
 
 std::string record_key(uint64_t number) { return fmt::format("{}{:016x}", kRecordPrefix, number); }
 
@@ -44,13 +48,20 @@ Rows::Rows(Reader& store) {
     throw std::runtime_error(fmt::format(
         "the store's state has format {}, and this program reads up to format {}", *version, kNewestFormat));
   }
-  scan_prefix(store, kRowPrefix, [this](std::string key, std::string_view value) {
-    rows_.emplace_hint(rows_.end(), std::move(key), value);
+  read_journal(store);
+  auto change = journaled_.begin();
+  const auto take_change = [&] {
+    if (change->second) rows_.emplace_back(change->first, *change->second);
+    ++change;
+  };
+  scan_prefix(store, kRowPrefix, [&](std::string key, std::string_view value) {
+    while (change != journaled_.end() && change->first < key) take_change();
+    if (change == journaled_.end() || change->first != key) rows_.emplace_back(std::move(key), value);
   });
-  replay_journal(store);
+  while (change != journaled_.end()) take_change();
 }
 
-void Rows::replay_journal(Reader& store) {
+void Rows::read_journal(Reader& store) {
   // Most changes are overwritten by later ones, and a hash table forgets those fastest.
   absl::flat_hash_map<std::string, std::optional<std::string>> latest;
   scan_prefix(store, kRecordPrefix, [&](const std::string& digits, std::string_view record) {
@@ -63,14 +74,8 @@ void Rows::replay_journal(Reader& store) {
       decoder.get(latest[std::move(key)]);
     }
   });
-  for (auto& [key, value] : latest) {
-    if (value) {
-      rows_[key] = std::move(*value);
-    } else {
-      rows_.erase(key);
-    }
-    journaled_.insert(key);
-  }
+  journaled_.assign(latest.begin(), latest.end());
+  std::ranges::sort(journaled_, {}, &Change::first);
 }
 
 Ledger::Ledger(const Options& options, const Rows& rows)
@@ -81,10 +86,8 @@ Ledger::Ledger(const Options& options, const Rows& rows)
       first_record_(rows.first_record_),
       fold_boundary_(rows.first_record_),
       next_record_(rows.next_record_) {
-  for (const std::string& key : rows.journaled_) {
-    const auto row = rows.rows_.find(key);
-    remember({key, row == rows.rows_.end() ? std::nullopt : std::optional(row->second), true});
-  }
+  for (const auto& [key, value] : rows.journaled_) remember({key, value, true});
+  changed_before_record_ = changed_.size();
 }
 
 void Ledger::record(const std::string& key, const std::optional<std::string>& value) {
@@ -135,13 +138,17 @@ void Ledger::write_into(Changes& changes) {
     journal_bytes_ += record_.size();
     changes.nodes.emplace(record_key(next_record_++), std::exchange(record_, {}));
   }
-  fold_step(options_.fold_step_rows + std::exchange(changes_in_record_, 0) / kChangesPerFoldedRow, changes);
+  const size_t new_rows = changed_.size() - std::min(changed_.size(), changed_before_record_);
+  fold_step(options_.fold_step_rows + std::exchange(changes_in_record_, 0) / kChangesPerFoldedRow +
+                new_rows * kFoldedRowsPerNewRow,
+            changes);
   start_fold_if_due();
+  changed_before_record_ = changed_.size();
 }
 
 void Ledger::start_fold_if_due() {
   if (first_record_ < fold_boundary_) return;
-  if (journal_bytes_ < options_.fold_after_bytes &&
+  if (journal_bytes_ < options_.fold_after_bytes && changed_.size() < kFoldAfterRows &&
       next_record_ - first_record_ < options_.fold_after_records) {
     return;
   }

@@ -3,9 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <algorithm>
-#include <map>
 #include <optional>
-#include <set>
 #include <string>
 #include <vector>
 
@@ -52,13 +50,15 @@ class Rows {
   // Throws std::runtime_error if the store has a format that this program doesn't know.
   explicit Rows(Reader& store);
 
-  // Keyed by the table's letter and the encoded key.
-  const std::map<std::string, std::string>& all() const { return rows_; }
+  // Sorted by key, which is the table's letter and the encoded key.
+  using Row = std::pair<std::string, std::string>;
+  const std::vector<Row>& all() const { return rows_; }
 
   template <class RowKey, class Value, class Visit>
   void for_each(Table table, Visit visit) const {
     const std::string letter(1, static_cast<char>(table));
-    for (auto row = rows_.lower_bound(letter); row != rows_.end() && row->first.starts_with(letter); ++row) {
+    for (auto row = std::ranges::lower_bound(rows_, letter, {}, &Row::first);
+         row != rows_.end() && row->first.starts_with(letter); ++row) {
       visit(codec::decode<RowKey>(std::string_view(row->first).substr(1)), codec::decode<Value>(row->second));
     }
   }
@@ -71,11 +71,12 @@ class Rows {
 
  private:
   friend class Ledger;
-  void replay_journal(Reader& store);
+  using Change = std::pair<std::string, std::optional<std::string>>;
+  void read_journal(Reader& store);
 
-  std::map<std::string, std::string> rows_;
-  std::set<std::string> journaled_;
-  uint32_t format_ = 0;  // Zero in an empty store.
+  std::vector<Row> rows_;
+  std::vector<Change> journaled_;  // The last change of each row, by key.
+  uint32_t format_ = 0;            // Zero in an empty store.
   uint64_t first_record_ = 0;
   uint64_t next_record_ = 0;
   size_t journal_bytes_ = 0;
@@ -142,6 +143,7 @@ class Ledger {
   uint32_t stored_format_;
   std::string record_;
   size_t changes_in_record_ = 0;
+  size_t changed_before_record_ = 0;
 
   std::vector<ChangedRow> changed_;  // Since the last fold began.
   absl::flat_hash_map<std::string, size_t> positions_;

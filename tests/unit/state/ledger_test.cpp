@@ -43,6 +43,23 @@ TEST(Ledger, ARestartAtAnyPointOfAFoldFindsTheSameRowsAndNoLitter) {
   }
 }
 
+TEST(Ledger, FoldsKeepUpWithAFloodOfNewRows) {
+  constexpr uint64_t kRows = 500'000;
+  const Options options;
+  MemoryStore store;
+  Ledger ledger(options, Rows(store));
+  for (uint64_t row = 1; row <= kRows; ++row) {
+    ledger.insert(Table::holds, row, row);
+    if (row % 1000 != 0) continue;
+    Changes changes;
+    ledger.write_into(changes);
+    ASSERT_LT(changes.nodes.size(), 3000U);
+    store.write(changes);
+  }
+  EXPECT_GT(own_records_in(store), kRows - 200'000);
+  EXPECT_EQ(Rows(store).all().size(), kRows);
+}
+
 TEST(Ledger, ACommitOfManyRenewalsWritesOneRecord) {
   Driver driver;
   std::vector<Client> clients;
