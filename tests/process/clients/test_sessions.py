@@ -145,19 +145,19 @@ def test_when_an_agent_is_killed_locks_stay_with_those_who_resume_and_the_rest_e
     assert [session.increment(("N",)) for session in survivors] == list(range(1, 201))
 
 
-def test_a_client_frozen_for_8_seconds_keeps_its_lock_and_one_frozen_for_12_is_refused(larch, cluster):
+def test_a_client_frozen_for_7_seconds_keeps_its_lock_and_one_frozen_for_12_is_refused(larch, cluster):
     witness = larch.connect(cluster.agents[0].socket)
-    with holder(larch, cluster, [12]) as long, holder(larch, cluster, [8]) as short:
+    with holder(larch, cluster, [12]) as long, holder(larch, cluster, [7]) as short:
         short.send_signal(SIGSTOP)
         long.send_signal(SIGSTOP)
-        time.sleep(8)
+        time.sleep(7)
         short.send_signal(SIGCONT)
-        time.sleep(4)
+        time.sleep(5)
         assert witness.lock(("HELD", 12), timeout=30).after_expiry
         long.send_signal(SIGCONT)
 
         assert (try_write(short), try_write(long)) == ("wrote", "expired")
-        assert not is_free(witness, ("HELD", 8))
+        assert not is_free(witness, ("HELD", 7))
         assert witness.data(("WROTE", 12)) == 0
 
 

@@ -24,6 +24,19 @@ TEST_P(Leases, ALeaderWhoseDiskStallsFor30SecondsCostsNoSessionItsLock) {
   EXPECT_EQ(tally("sessions expired"), 0);
 }
 
+TEST_P(Leases, AClientThatIsFrozenFor8SecondsKeepsItsLock) {
+  begin();
+  Caller& holder = open(0);
+  ASSERT_TRUE(call(holder, lock_now(patient)).ok());
+  run(2s + GetParam() * 190ms);
+  world().clients().front().pause();
+  run(8s);
+  world().clients().front().resume();
+  run(4s);
+  EXPECT_EQ(call(open(1), lock_now(patient)).status, Status::lock_timeout);
+  EXPECT_TRUE(call(holder, Set{patient, "still mine"}).ok());
+}
+
 TEST_P(Leases, AnElectionEveryFourSecondsNeitherSavesADeadHolderNorEndsALiveOne) {
   begin();
   Caller& dead = open(0);

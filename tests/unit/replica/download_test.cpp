@@ -124,7 +124,11 @@ TEST(Download, AnAbandonedCheckpointExpires) {
   const storage::Scratch scratch;
   Source source(scratch.path(), 20ms);
   Download download(source.ask(), {}, {});
-  while (!fs::is_empty(source.folder.checkpoints_folder())) std::this_thread::sleep_for(5ms);
+  const Instant deadline = BootClock::now() + 1min;
+  while (!fs::is_empty(source.folder.checkpoints_folder())) {
+    ASSERT_LT(BootClock::now(), deadline);
+    std::this_thread::sleep_for(5ms);
+  }
   EXPECT_THROW(download.copy_all(scratch / "copy"), std::runtime_error);
 }
 
