@@ -11,6 +11,7 @@
 #include "base/codec.h"
 #include "storage/rocks_cursor.h"
 #include "storage/rocks_options.h"
+#include "storage/spent_tables.h"
 #include "storage/stop.h"
 
 namespace larch::storage {
@@ -20,7 +21,8 @@ namespace {
 constexpr uint64_t kSkipsToPassOneKey = 32;
 constexpr int kCompactionNiceness = 6;
 constexpr size_t kMostWaitingSurveys = 64;
-constexpr size_t kMostWaitingReclaims = 1024;
+constexpr size_t kMostWaitingReclaims = 1 << 16;
+constexpr uint64_t kTablesBetweenJoins = 32;
 
 // Notes for the next start. They only say where to look, so an old one costs a little work and is never
 // wrong.
@@ -45,6 +47,7 @@ class Engine::Listener final : public rocksdb::EventListener {
   }
   void OnCompactionCompleted(rocksdb::DB* db, const rocksdb::CompactionJobInfo& compaction) override {
     engine_.compacted_bytes_ += compaction.stats.total_output_bytes;
+    engine_.tables_since_join_ += compaction.output_files.size();
     engine_.adjust_pace(*db);
   }
   // It runs on the compacting thread, which should yield to requests but never starve.
@@ -197,7 +200,11 @@ void Engine::adjust_pace(rocksdb::DB& db) {
   db.GetProperty(rocksdb::DB::Properties::kNumFilesAtLevelPrefix + "0", &files);
   db.GetIntProperty(rocksdb::DB::Properties::kEstimatePendingCompactionBytes, &backlog);
   level0_files_ = files.empty() ? 0 : std::stoull(files);
-  pace_.set_backlog(level0_files_, backlog);
+  // A large kill shrinks the last level, and with it every other level's target, so RocksDB counts a backlog
+  // in proportion to the store. No write caused that, and none is slowed by it.
+  uint64_t stored = 0;
+  db.GetIntProperty(rocksdb::DB::Properties::kLiveSstFilesSize, &stored);
+  pace_.set_backlog(level0_files_, backlog - std::min(backlog, stored));
 }
 
 // Of memtables that have been flushed, but that a view still reads.
@@ -277,6 +284,12 @@ void Engine::compact(const Span& span) {
   options.bottommost_level_compaction = rocksdb::BottommostLevelCompaction::kForceOptimized;
   const rocksdb::Status status = db_->CompactRange(options, &range.start, &range.limit);
   if (!closing_) check(status);
+}
+
+void Engine::join_small_tables_if_due() {
+  if (tables_since_join_ < kTablesBetweenJoins) return;
+  tables_since_join_ = 0;
+  reclaimer_->submit([this] { join_small_tables(*db_, table_bytes_, closing_); });
 }
 
 void Engine::note_deleted(const Span& span) {

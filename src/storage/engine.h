@@ -54,6 +54,7 @@ class Engine {
   // have been noted since the last time.
   void note_deleted(const Span& span);
   void tidy();
+  void join_small_tables_if_due();
   DiskSpace space() const;
   void wait_for_chores();
   bool closing() const { return closing_; }
@@ -83,6 +84,7 @@ class Engine {
   std::atomic<uint64_t> flushed_bytes_ = 0;
   std::atomic<uint64_t> compacted_bytes_ = 0;
   std::atomic<uint64_t> level0_files_ = 0;
+  std::atomic<uint64_t> tables_since_join_ = 0;
   std::mutex pace_mutex_;  // So that the last backlog to be read is the last to be set.
   WritePace pace_;
   GapCache gap_cache_;

@@ -102,6 +102,9 @@ rocksdb::Options rocks_options(uint64_t memory_bytes) {
   options.level0_slowdown_writes_trigger = 3 * WritePace::kLevel0FilesAtLeastRate;
   options.level0_stop_writes_trigger = 128;
   options.delayed_write_rate = 32 * kMiB;
+  // These are fixed sizes, which one kill in a large store can pass.
+  options.soft_pending_compaction_bytes_limit = 0;
+  options.hard_pending_compaction_bytes_limit = 0;
   compact_spent_tables(options);
   return options;
 }

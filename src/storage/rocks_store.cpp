@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "base/codec.h"
+#include "storage/clearing.h"
 #include "storage/engine.h"
 #include "storage/rocks_cursor.h"
 #include "storage/rocks_options.h"
@@ -12,22 +13,7 @@
 namespace larch::storage {
 namespace {
 
-// After each range delete, the next reader sorts all those in the memtable again.
-constexpr uint64_t kMostRangeDeletesInMemtable = 100;
-// Each switch makes a file. Sooner than this after the last, a middling span gets point deletes instead.
-constexpr Duration kSwitchInterval = 500ms;
-constexpr size_t kMiddlingFactor = 16;
-constexpr size_t kValueBytesPerKey = 1024;
 constexpr Duration kStall = 100ms;
-
-Span around(const std::vector<Span>& spans) {
-  Span all = spans.front();
-  for (const Span& span : spans) {
-    if (span.begin < all.begin) all.begin = span.begin;
-    if (span.end > all.end) all.end = span.end;
-  }
-  return all;
-}
 
 void note_deleted(const state::Changes& changes, Engine& engine) {
   const Span tree = Span::subtree({});
@@ -42,7 +28,9 @@ void note_deleted(const state::Changes& changes, Engine& engine) {
 }  // namespace
 
 RocksStore::RocksStore(const Path& folder, const StoreOptions& options)
-    : options_(options), engine_(std::make_shared<Engine>(folder, options)) {}
+    : options_(options),
+      engine_(std::make_shared<Engine>(folder, options)),
+      clearing_(std::make_unique<Clearing>(*engine_, options.most_point_deletes)) {}
 
 RocksStore::~RocksStore() = default;
 
@@ -73,13 +61,10 @@ void RocksStore::write(const state::Changes& changes) {
     to_survey.push_back(position);
   };
 
-  if (!changes.cleared.empty()) {
-    LiveCursor nodes(*engine_, around(changes.cleared));
-    for (const Span& span : changes.cleared) {
-      const uint32_t before = batch.Count();
-      if (clear(nodes, span, batch) == Clearing::range_delete) range_deleted.push_back(&span);
-      count_deletes(span.begin, batch.Count() - before);
-    }
+  for (const auto& [span, point_deletes, by_range] : clearing_->add(start, changes.cleared, batch)) {
+    if (by_range) range_deleted.push_back(span);
+    count_deletes(span->begin, point_deletes);
+    point_deletes_ += point_deletes;
   }
   for (const auto& [key, value] : changes.nodes) {
     engine_->check(value ? batch.Put(key, *value) : batch.Delete(key));
@@ -91,56 +76,16 @@ void RocksStore::write(const state::Changes& changes) {
   engine_->gap_cache().begin_write(changes);
   engine_->write(batch);
   engine_->gap_cache().end_write();
+  clearing_->after_write();
 
   for (const std::string_view position : to_survey) engine_->survey_later(position);
   for (const Span* span : range_deleted) engine_->reclaim_later(*span);
   if (short_of_space_) note_deleted(changes, *engine_);
+  engine_->join_small_tables_if_due();
 
   const Duration took = BootClock::now() - start;
   longest_write_ = std::max(longest_write_.load(), took);
   if (took > kStall) ++stalls_;
-}
-
-RocksStore::Clearing RocksStore::clear(LiveCursor& nodes, const Span& span, rocksdb::WriteBatch& batch) {
-  if (delete_each(nodes, span, options_.most_point_deletes, batch)) return Clearing::point_deletes;
-
-  // A seek crawls over killed keys that share a memtable with their range delete.
-  uint64_t in_memtables = 0;
-  uint64_t bytes = 0;
-  engine_->db().GetApproximateMemTableStats({span.begin, span.end}, &in_memtables, &bytes);
-  if (in_memtables > options_.most_point_deletes / 4) {
-    const size_t middling = options_.most_point_deletes * kMiddlingFactor;
-    const bool too_soon = BootClock::now() - last_switch_ < kSwitchInterval;
-    if (too_soon && delete_each(nodes, span, middling, batch)) return Clearing::point_deletes;
-    switch_memtable();
-  } else if (range_deletes_since_switch_ >= kMostRangeDeletesInMemtable) {
-    switch_memtable();
-  }
-  ++range_deletes_since_switch_;
-  engine_->delete_range(span, batch);
-  return Clearing::range_delete;
-}
-
-// Adds nothing to the batch if the span holds more than `most` keys, a long value counting as several.
-bool RocksStore::delete_each(LiveCursor& nodes, const Span& span, size_t most, rocksdb::WriteBatch& batch) {
-  batch.SetSavePoint();
-  size_t count = 0;
-  for (bool found = nodes.enter(span); found; found = nodes.next()) {
-    count += 1 + nodes.value().size() / kValueBytesPerKey;
-    if (count > most) {
-      engine_->check(batch.RollbackToSavePoint());
-      return false;
-    }
-    engine_->check(batch.Delete(nodes.key()));
-  }
-  engine_->check(batch.PopSavePoint());
-  return true;
-}
-
-void RocksStore::switch_memtable() {
-  engine_->start_flush();
-  last_switch_ = BootClock::now();
-  range_deletes_since_switch_ = 0;
 }
 
 state::Bookmark RocksStore::bookmark() { return engine_->bookmark(rocksdb::kReadAllTier); }
@@ -159,6 +104,7 @@ std::map<std::string, uint64_t> RocksStore::counters() {
   std::map<std::string, uint64_t> counters = engine_->counters();
   counters["longest_write_us"] = longest_write_.load() / 1us;
   counters["writes_over_100_ms"] = stalls_;
+  counters["keys_killed_one_by_one"] = point_deletes_;
   return counters;
 }
 

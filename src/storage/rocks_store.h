@@ -10,14 +10,10 @@
 #include "storage/disk_space.h"
 #include "storage/file.h"
 
-namespace rocksdb {
-class WriteBatch;
-}
-
 namespace larch::storage {
 
+class Clearing;
 class Engine;
-class LiveCursor;
 
 struct StoreOptions {
   uint64_t memory_bytes = uint64_t{1} << 30;  // For memtables, indexes, filters and cached blocks together.
@@ -67,21 +63,14 @@ class RocksStore final : public state::Store {
   const Path& folder() const;
 
  private:
-  enum class Clearing { point_deletes, range_delete };
-
-  Clearing clear(LiveCursor& nodes, const Span& span, rocksdb::WriteBatch& batch);
-  bool delete_each(LiveCursor& nodes, const Span& span, size_t most, rocksdb::WriteBatch& batch);
-  void switch_memtable();
-
   const StoreOptions options_;
   const std::shared_ptr<Engine> engine_;
+  const std::unique_ptr<Clearing> clearing_;
+  std::atomic<uint64_t> point_deletes_ = 0;
   std::atomic<Duration> longest_write_{};
   std::atomic<uint64_t> stalls_ = 0;
   std::atomic<bool> short_of_space_ = false;
-  // The writer's alone.
-  uint64_t deletes_since_survey_ = 0;
-  uint64_t range_deletes_since_switch_ = 0;
-  Instant last_switch_;
+  uint64_t deletes_since_survey_ = 0;  // The writer's alone.
 };
 
 }  // namespace larch::storage

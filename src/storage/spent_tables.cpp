@@ -3,6 +3,8 @@
 #include <rocksdb/sst_partitioner.h>
 #include <rocksdb/table_properties.h>
 
+#include <utility>
+
 namespace larch::storage {
 namespace {
 
@@ -10,6 +12,8 @@ using rocksdb::Slice;
 
 constexpr uint64_t kFewestDeletes = 60000;
 constexpr uint64_t kDeletesPerLiveKey = 10;
+constexpr uint64_t kSmallTablesInFullOne = 8;
+constexpr size_t kShortestRun = 4;
 
 class DeleteCount final : public rocksdb::TablePropertiesCollector {
  public:
@@ -69,6 +73,36 @@ struct KindBorders final : rocksdb::SstPartitionerFactory {
 void compact_spent_tables(rocksdb::Options& options) {
   options.table_properties_collector_factories.push_back(std::make_shared<DeleteCounts>());
   options.sst_partitioner_factory = std::make_shared<KindBorders>();
+}
+
+void join_small_tables(rocksdb::DB& db, uint64_t full_table_bytes, const std::atomic<bool>& closing) {
+  rocksdb::ColumnFamilyMetaData store;
+  db.GetColumnFamilyMetaData(&store);
+  rocksdb::CompactionOptions options;
+  options.compression = rocksdb::kDisableCompressionOption;  // Which means the store's own.
+  options.output_file_size_limit = full_table_bytes;
+  for (const rocksdb::LevelMetaData& level : store.levels) {
+    if (level.level == 0) continue;
+    std::vector<std::string> run;
+    uint64_t bytes = 0;
+    const auto end_run = [&] {
+      // It is refused if a compaction has taken one of them meanwhile. Real errors reach the listener.
+      if (run.size() >= kShortestRun && !closing)
+        db.CompactFiles(options, run, level.level).PermitUncheckedError();
+      run.clear();
+      bytes = 0;
+    };
+    std::string kind;
+    for (const rocksdb::SstFileMetaData& table : level.files) {
+      const bool is_small = table.size < full_table_bytes / kSmallTablesInFullOne;
+      const std::string its_kind = KindBorder::kind_of(table.smallestkey).ToString();
+      if (!is_small || std::exchange(kind, its_kind) != its_kind || bytes >= full_table_bytes) end_run();
+      if (!is_small) continue;
+      run.push_back(table.name);
+      bytes += table.size;
+    }
+    end_run();
+  }
 }
 
 }  // namespace larch::storage

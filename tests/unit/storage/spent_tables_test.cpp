@@ -94,5 +94,35 @@ TEST_F(SpentTables, AQueuesDeletesGoEarly) {
   EXPECT_EQ(tombstones(), 0);
 }
 
+TEST(SmallTables, ThatNoWriteReturnsToAreJoined) {
+  const Scratch scratch;
+  Engine engine(scratch / "store", {.create = true});
+  constexpr int kScraps = 40;
+  for (int scrap = 0; scrap < kScraps; ++scrap) {
+    rocksdb::WriteBatch batch;
+    engine.check(batch.Put(fmt::format("TMP{:03}", scrap), "left behind"));
+    engine.write(batch);
+    const std::string key = fmt::format("TMP{:03}", scrap);
+    const rocksdb::Slice only = key;
+    engine.check(engine.db().CompactRange({}, &only, &only));
+  }
+  std::vector<rocksdb::LiveFileMetaData> tables;
+  engine.db().GetLiveFilesMetaData(&tables);
+  ASSERT_EQ(tables.size(), kScraps);
+  engine.join_small_tables_if_due();
+  engine.wait_for_chores();
+  tables.clear();
+  engine.db().GetLiveFilesMetaData(&tables);
+  ASSERT_EQ(tables.size(), 1);
+  EXPECT_EQ(tables[0].num_entries, kScraps);
+}
+
+TEST(Backlog, OfCompactionNeverStopsWrites) {
+  const Scratch scratch;
+  const Engine engine(scratch / "store", {.create = true});
+  EXPECT_EQ(engine.db().GetOptions().hard_pending_compaction_bytes_limit, 0);
+  EXPECT_EQ(engine.db().GetOptions().soft_pending_compaction_bytes_limit, 0);
+}
+
 }  // namespace
 }  // namespace larch::storage

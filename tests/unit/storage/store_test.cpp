@@ -207,6 +207,32 @@ TEST(Store, GivesBackTheSpaceOfAKilledSubtree) {
   EXPECT_EQ(store.get(key_of(0)), "value");
 }
 
+TEST(Store, OneWriteDeletesABoundedNumberOfKeysHoweverManySubtreesItKills) {
+  const Scratch scratch;
+  RocksStore store(scratch / "store", {.create = true});
+  constexpr uint64_t kSubtrees = 400;
+  constexpr uint64_t kNodes = 900;
+  store.write(sets(0, kSubtrees * kNodes, ""));
+  Changes kills;
+  for (uint64_t first = 0; first < kSubtrees * kNodes; first += kNodes)
+    kills.cleared.push_back(span_of(first + 1, first + kNodes));
+  store.write(kills);
+  EXPECT_LT(store.counters().at("keys_killed_one_by_one"), 25'000);
+  uint64_t left = 0;
+  const auto cursor = store.cursor(span_of(0, kSubtrees * kNodes));
+  for (bool found = cursor->seek(""); found; found = cursor->next())
+    EXPECT_EQ(cursor->key(), key_of(left++ * kNodes));
+  EXPECT_EQ(left, kSubtrees);
+}
+
+TEST(Store, AScratchSubtreeComesAndGoesWithoutMakingATable) {
+  const Scratch scratch;
+  RocksStore store(scratch / "store", {.create = true});
+  store.write(sets(0, 3000, "scratch"));
+  store.write({.cleared = {span_of(0, 3000)}});
+  EXPECT_EQ(store.counters().at("keys_killed_one_by_one"), 3000);
+}
+
 TEST(Store, LearnsAQueuesHeadAgainAfterARestartWithoutBeingRead) {
   const Scratch scratch;
   {

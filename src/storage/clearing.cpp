@@ -1,0 +1,90 @@
+#include "storage/clearing.h"
+
+#include "storage/rocks_cursor.h"
+
+namespace larch::storage {
+namespace {
+
+// A key takes under half of this to read and delete, so kills leave the writing thread free most of the time.
+constexpr Duration kCostOfKey = 2us;
+constexpr Duration kBurst = 40ms;
+constexpr size_t kValueBytesPerKey = 1024;
+// With the ration spent, only spans as small as a queue's items are tried, and only while most are that
+// small.
+constexpr size_t kFewKeys = 8;
+constexpr size_t kMostFailedTries = 64;
+// A range delete of keys in the memtable needs a switch, which makes a file. Point deletes of this many times
+// the usual limit are cheaper.
+constexpr size_t kMiddlingFactor = 16;
+// After each range delete, the next reader sorts all those in the memtable again.
+constexpr size_t kMostRangeDeletesInMemtable = 100;
+
+Span around(const std::vector<Span>& spans) {
+  Span all = spans.front();
+  for (const Span& span : spans) {
+    if (span.begin < all.begin) all.begin = span.begin;
+    if (span.end > all.end) all.end = span.end;
+  }
+  return all;
+}
+
+}  // namespace
+
+std::vector<Clearing::Cleared> Clearing::add(Instant now, const std::vector<Span>& spans,
+                                             rocksdb::WriteBatch& batch) {
+  std::vector<Cleared> cleared;
+  if (spans.empty()) return cleared;
+  paid_until_ = std::clamp(paid_until_, now, now + 2 * kBurst);
+  LiveCursor nodes(engine_, around(spans));
+  size_t failed_tries = 0;
+  bool switched = false;
+  for (const Span& span : spans) {
+    const uint32_t before = batch.Count();
+    const auto has_ration = [&] { return paid_until_ < now + kBurst; };
+    bool done = has_ration() ? delete_each(nodes, span, most_point_deletes_, batch)
+                             : failed_tries < kMostFailedTries && delete_each(nodes, span, kFewKeys, batch);
+    // A seek crawls over killed keys that share a memtable with their range delete.
+    if (!done && !switched && has_many_in_memory(span)) {
+      done = has_ration() && delete_each(nodes, span, most_point_deletes_ * kMiddlingFactor, batch);
+      switched = !done;
+      if (switched) switch_memtable();
+    }
+    cleared.push_back({&span, batch.Count() - before, !done});
+    if (done) continue;
+    ++failed_tries;
+    ++range_deletes_in_memtable_;
+    engine_.delete_range(span, batch);
+  }
+  return cleared;
+}
+
+void Clearing::after_write() {
+  if (range_deletes_in_memtable_ >= kMostRangeDeletesInMemtable) switch_memtable();
+}
+
+bool Clearing::has_many_in_memory(const Span& span) const {
+  uint64_t keys = 0;
+  uint64_t bytes = 0;
+  engine_.db().GetApproximateMemTableStats({span.begin, span.end}, &keys, &bytes);
+  return keys > most_point_deletes_ / 4;
+}
+
+// Adds nothing to the batch if the span holds more than `most` keys, a long value counting as several.
+bool Clearing::delete_each(LiveCursor& nodes, const Span& span, size_t most, rocksdb::WriteBatch& batch) {
+  batch.SetSavePoint();
+  size_t count = 0;
+  for (bool found = nodes.enter(span); found && count <= most; found = nodes.next()) {
+    count += 1 + nodes.value().size() / kValueBytesPerKey;
+    engine_.check(batch.Delete(nodes.key()));
+  }
+  paid_until_ += static_cast<int64_t>(count) * kCostOfKey;
+  engine_.check(count <= most ? batch.PopSavePoint() : batch.RollbackToSavePoint());
+  return count <= most;
+}
+
+void Clearing::switch_memtable() {
+  engine_.start_flush();
+  range_deletes_in_memtable_ = 0;
+}
+
+}  // namespace larch::storage
