@@ -4,7 +4,6 @@
 
 #include "base/overloaded.h"
 #include "base/planted.h"
-#include "state/merged_reader.h"
 
 namespace larch::state {
 namespace {
@@ -141,45 +140,45 @@ std::optional<Result> Executor::execute(Session& session, Command&& command) {
 std::optional<Result> Executor::execute_checked(Session& session, Command&& command) {
   using Answer = std::optional<Result>;
   if (is_entry_too_full_for(command)) return Result::failure(Status::retry, "the server is busy writing");
-  if (!std::holds_alternative<Merge>(command) && tables_.merges.blocks(command)) return behind_merge();
-  return std::visit(
-      Overloaded{
-          [&](Update& update) -> Answer { return tables_.tree.apply(std::move(update)); },
-          [&](Merge& merge) -> Answer { return tables_.merges.merge(merge).value_or(behind_merge()); },
-          [&](Atomic& atomic) -> Answer {
-            MergedReader tree(tables_.tree.pending(), tables_.merges.in_effect());
-            return tables_.tree.apply(std::move(atomic), tree);
-          },
-          [&](Batch& batch) -> Answer { return apply(session, std::move(batch)); },
-          [&](Lock& lock) -> Answer { return tables_.locks.lock(session.id, std::move(lock), tables_.now); },
-          [&](Unlock& unlock) -> Answer {
-            tables_.locks.unlock(session.id, unlock);
-            return Result{};
-          },
-          [&](UnlockAll& /*command*/) -> Answer {
-            tables_.locks.unlock_all(session.id);
-            return Result{};
-          },
-          [&](PassOnWarning& /*command*/) -> Answer {
-            tables_.locks.pass_on_warning(session.id);
-            return Result{};
-          },
-          [&](OpenView& /*command*/) -> Answer {
-            return tables_.views.open(session.id, tables_.now, tables_.store, tables_.tree.pending(),
-                                      tables_.merges.in_effect());
-          },
-          [&](CloseView& close) -> Answer {
-            tables_.views.close(session.id, close.view);
-            return Result{};
-          },
-          [&](CloseSession& /*command*/) -> Answer {
-            end_session(session, Phase::closed);
-            return Result{};
-          }},
-      command);
+  const auto write = [this](auto&& what) -> Answer {
+    return tables_.merges.apply(std::forward<decltype(what)>(what), tables_.now).value_or(behind_merge());
+  };
+  return std::visit(Overloaded{[&](Update& update) { return write(std::move(update)); },
+                               [&](Merge& merge) { return write(merge); },
+                               [&](Atomic& atomic) { return write(std::move(atomic)); },
+                               [&](Batch& batch) -> Answer { return apply(session, std::move(batch)); },
+                               [&](Lock& lock) -> Answer {
+                                 return tables_.locks.lock(session.id, std::move(lock), tables_.now);
+                               },
+                               [&](Unlock& unlock) -> Answer {
+                                 tables_.locks.unlock(session.id, unlock);
+                                 return Result{};
+                               },
+                               [&](UnlockAll& /*command*/) -> Answer {
+                                 tables_.locks.unlock_all(session.id);
+                                 return Result{};
+                               },
+                               [&](PassOnWarning& /*command*/) -> Answer {
+                                 tables_.locks.pass_on_warning(session.id);
+                                 return Result{};
+                               },
+                               [&](OpenView& /*command*/) -> Answer {
+                                 return tables_.views.open(session.id, tables_.now, tables_.store,
+                                                           tables_.tree.pending(), tables_.merges.running());
+                               },
+                               [&](CloseView& close) -> Answer {
+                                 tables_.views.close(session.id, close.view);
+                                 return Result{};
+                               },
+                               [&](CloseSession& /*command*/) -> Answer {
+                                 end_session(session, Phase::closed);
+                                 return Result{};
+                               }},
+                    command);
 }
 
 Result Executor::apply(const Session& session, Batch&& batch) {
+  if (!tables_.merges.make_way(batch.updates, tables_.now)) return behind_merge();
   // The locks come first, since a failure frees them again but couldn't take back the updates.
   for (Lock& lock : batch.locks) {
     lock.timeout = 0ms;
@@ -187,7 +186,7 @@ Result Executor::apply(const Session& session, Batch&& batch) {
     if (grant.status == Status::retry && &lock != &batch.locks.front()) grant.status = Status::limit;
     if (!grant.ok()) return grant;
   }
-  Result result = tables_.tree.apply(Atomic{.updates = std::move(batch.updates)}, tables_.tree.pending());
+  Result result = tables_.merges.apply(Atomic{.updates = std::move(batch.updates)}, tables_.now).value();
   if (!result.ok()) return result;
   for (const Unlock& unlock : batch.unlocks) tables_.locks.unlock(session.id, unlock);
   if (batch.unlock_all) tables_.locks.unlock_all(session.id);

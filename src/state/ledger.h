@@ -25,6 +25,8 @@ enum class Table : char {
   identities = 'i',
   lock_counters = 'L',
   merges = 'm',
+  merge_detours = 'M',
+  copy_ration = 'N',
   progress = 'p',
   replies = 'r',
   session_counters = 'S',

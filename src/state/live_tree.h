@@ -1,36 +1,40 @@
 #pragma once
 
-#include <absl/functional/function_ref.h>
-
 #include <atomic>
 #include <memory>
 #include <mutex>
 #include <vector>
 
+#include "state/merged_reader.h"
 #include "state/store.h"
 
 namespace larch::state {
 
-// The committed tree, for other threads: the store, with the large merges in effect laid over it.
-// While there are none, a read takes no lock.
-class LiveTree {
+// The committed tree, for other threads: the store, with the running merges laid over it. Each get and each
+// cursor is of one instant. Only those in a merge's destination ever wait for a write.
+class LiveTree final : public Reader {
  public:
-  LiveTree(Store& store, std::vector<Merge> merges);
+  LiveTree(Store& store, std::vector<RunningMerge> merges);
 
-  // Writes changes in which a large merge took effect or ended. Readers see the new merges together with
-  // them.
-  void write(const Changes& changes, std::vector<Merge> merges);
-  // Runs `scan` until no such write came in between.
-  void read(absl::FunctionRef<void(Reader&)> scan) const;
+  // The applying thread's call. `merges` are those that run after these changes; none if they are as before.
+  void write(const Changes& changes, std::optional<std::vector<RunningMerge>> merges);
+
+  std::optional<std::string> get(std::string_view key) override;
+  std::unique_ptr<Cursor> cursor(Span span) override;
 
  private:
-  void publish(std::vector<Merge> merges);
+  bool is_watched(const Span& span) const;
+  void watch(const std::vector<RunningMerge>& some, const std::vector<RunningMerge>& more);
 
   Store& store_;
-  // Rises with each write(). Even: the store alone is the tree.
-  std::atomic<uint64_t> version_ = 0;
-  mutable std::mutex mutex_;
-  std::shared_ptr<const std::vector<Merge>> merges_;  // Guarded by mutex_.
+  // Keeps writes from between the openings of a destination's cursor, its source's and its marks'.
+  std::mutex write_mutex_;
+  std::vector<RunningMerge> merges_;  // Changed under that mutex.
+
+  // The destinations of those merges, and of any that the write in progress starts.
+  mutable std::mutex watched_mutex_;
+  std::vector<Key> watched_;
+  std::atomic<uint64_t> version_ = 0;  // Rises when they change. Even while there are none.
 };
 
 }  // namespace larch::state

@@ -48,21 +48,18 @@ Counts counts_of(const Tables& tables) {
 class Machine::Parts {
  public:
   Parts(Store& store, const Options& options)
-      : tables(store, options, Rows(store)), executor(tables), live(store, tables.merges.in_effect()) {}
+      : tables(store, options, Rows(store)), executor(tables), live(store, tables.merges.running()) {}
 
   void write_pending() {
     if (!unwritten) return;
     tables.sessions.save();
+    std::optional<std::vector<RunningMerge>> merges = tables.merges.save();
     tables.ledger.put(Table::clock, OnlyRow{}, tables.now);
     Changes changes = tables.tree.pending().take();
     tables.ledger.write_into(changes);
     changes.bookmark = std::move(*unwritten);
     unwritten.reset();
-    if (tables.merges.take_changed()) {
-      live.write(changes, tables.merges.in_effect());
-    } else {
-      tables.store.write(changes);
-    }
+    live.write(changes, std::move(merges));
   }
 
   Tables tables;
@@ -121,6 +118,7 @@ Outcome Machine::commit() {
   outcome.large_replies = parts_->tables.sessions.take_large_replies();
   add_deadlines(parts_->tables, outcome);
   outcome.merging = parts_->tables.merges.spans_needing_steps();
+  outcome.merges_hurried = parts_->tables.merges.is_hurried();
   outcome.has_large_merges = parts_->tables.merges.any();
   outcome.successions = take_successions(parts_->tables);
   outcome.last_fence = parts_->tables.locks.last_fence();
@@ -181,9 +179,7 @@ Result Machine::read(SessionId session, const Read& read) const {
         return Result::failure(Status::view_lost, "the view was closed, too old, or lost in a restart");
       return view->answer(*page);
     }
-    Result result;
-    parts_->live.read([&](Reader& tree) { result = evaluate(tree, read); });
-    return result;
+    return evaluate(parts_->live, read);
   } catch (const Error& error) {
     return Result::failure(error.status(), error.what());
   }
@@ -201,7 +197,7 @@ void Machine::read_ahead(SessionId session, ViewId view) const {
   if (const auto contents = parts_->tables.views.find(session, view)) contents->read_ahead();
 }
 
-void Machine::read_tree(const std::function<void(Reader&)>& scan) const { parts_->live.read(scan); }
+void Machine::read_tree(const std::function<void(Reader&)>& scan) const { scan(parts_->live); }
 
 void Machine::prefetch(const Entry& entry, Reader& store) const {
   for (const Input& input : entry.inputs) {

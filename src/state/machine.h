@@ -74,8 +74,11 @@ struct Outcome {
   std::vector<LargeReplies> large_replies;  // Those that changed; in a Machine's first Outcome, all.
   std::optional<Duration> next_timeout;  // Cluster time until an entry is needed, as for a lease or a wait.
   std::optional<Duration> next_lapse;    // The same, for leases alone.
-  std::vector<Span> merging;             // Sources and destinations of the merges that need more MergeSteps.
-  bool has_large_merges = false;         // At any stage.
+  // Sources and destinations of the merges that need more MergeSteps. A Kill, Atomic or Merge that overlaps
+  // them may get `retry`, but no other command.
+  std::vector<Span> merging;
+  bool merges_hurried = false;    // Somebody waits for those steps.
+  bool has_large_merges = false;  // At any stage.
   // Each replaces its holder's last. An heir also stops being one with any Reply to it.
   std::vector<Succession> successions;
   uint64_t last_fence = 0;
@@ -138,7 +141,7 @@ class Machine {
   Result read(SessionId session, const Read& read) const;
   // Prepares the page that this view's walker will ask for next.
   void read_ahead(SessionId session, ViewId view) const;
-  // Runs `scan` on the live tree, again if a large merge began or ended meanwhile.
+  // Runs `scan` on the live tree.
   void read_tree(const std::function<void(Reader&)>& scan) const;
   // Reads from `store` what applying the entry will read, to bring it into memory.
   void prefetch(const Entry& entry, Reader& store) const;

@@ -7,54 +7,70 @@
 namespace larch::state {
 namespace {
 
-// Over a merge's source, under the keys that it has in the destination.
+std::string in_source(const Merge& merge, std::string_view position) {
+  if (position.starts_with(merge.destination.bytes)) return moved(position, merge.destination, merge.source);
+  return position < merge.destination.bytes ? merge.source.bytes : Span::subtree(merge.source).end;
+}
+
+// Over what is left of a merge's source, under the keys that it has in the destination.
 class MovedCursor final : public Cursor {
  public:
-  MovedCursor(Reader& base, const Merge& merge, const Span& span)
-      : merge_(merge), source_(base.cursor({in_source(span.begin), in_source(span.end)})) {}
+  MovedCursor(Reader& base, const RunningMerge& running, Span in_source)
+      : merge_(running.merge), source_(base.cursor(std::move(in_source))), marks_(base, running.marks) {}
 
-  bool seek(std::string_view position) override { return arrive(source_->seek(in_source(position))); }
-  bool seek_before(std::string_view position) override {
-    return arrive(source_->seek_before(in_source(position)));
+  bool seek(std::string_view position) override {
+    return arrive(source_->seek(in_source(merge_, position)), true);
   }
-  bool next() override { return arrive(source_->next()); }
-  bool previous() override { return arrive(source_->previous()); }
+  bool seek_before(std::string_view position) override {
+    return arrive(source_->seek_before(in_source(merge_, position)), false);
+  }
+  bool next() override { return arrive(source_->next(), true); }
+  bool previous() override { return arrive(source_->previous(), false); }
   std::string_view key() const override { return key_; }
   std::string_view value() const override { return source_->value(); }
 
  private:
-  std::string in_source(std::string_view position) const {
-    if (position.starts_with(merge_.destination.bytes))
-      return moved(position, merge_.destination, merge_.source);
-    return position < merge_.destination.bytes ? merge_.source.bytes : Span::subtree(merge_.source).end;
-  }
-
-  bool arrive(bool found) {
+  bool arrive(bool found, bool forward) {
+    while (found) {
+      const Span* done = marks_.covering(source_->key());
+      if (done == nullptr) break;
+      found = forward ? source_->seek(done->end) : source_->seek_before(done->begin);
+    }
     if (found)
       key_.assign(merge_.destination.bytes).append(source_->key().substr(merge_.source.bytes.size()));
     return found;
   }
 
-  const Merge& merge_;
+  const Merge merge_;
   std::unique_ptr<Cursor> source_;
+  Marks marks_;
   std::string key_;
 };
 
 }  // namespace
 
+Span source_of(const Merge& merge, const Span& span) {
+  return {in_source(merge, span.begin), in_source(merge, span.end)};
+}
+
 std::optional<std::string> MergedReader::get(std::string_view key) {
-  for (const Merge& merge : merges_) {
+  for (const auto& [merge, position, marks] : merges_) {
     if (!key.starts_with(merge.destination.bytes)) continue;
-    if (auto value = base_.get(moved(key, merge.destination, merge.source))) return value;
+    const std::string source = moved(key, merge.destination, merge.source);
+    if (source < position || Marks(base_, marks).covering(source) != nullptr) continue;
+    if (auto value = base_.get(source)) return value;
   }
   return base_.get(key);
 }
 
 std::unique_ptr<Cursor> MergedReader::cursor(Span span) {
   std::unique_ptr<Cursor> cursor = base_.cursor(span);
-  for (const Merge& merge : merges_) {
-    if (!span.overlaps(Span::subtree(merge.destination))) continue;
-    cursor = union_of(std::make_unique<MovedCursor>(base_, merge, span), std::move(cursor));
+  for (const RunningMerge& running : merges_) {
+    if (!overlaps_subtree(span, running.merge.destination)) continue;
+    Span left = source_of(running.merge, span);
+    left.begin = std::max(left.begin, running.position);
+    if (left.empty()) continue;
+    cursor = union_of(std::make_unique<MovedCursor>(base_, running, std::move(left)), std::move(cursor));
   }
   return cursor;
 }

@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "state/merge_marks.h"
 #include "tree/reader.h"
 
 namespace larch::state {
@@ -13,18 +14,32 @@ inline std::string moved(std::string_view key, const Key& from, const Key& to) {
   return std::string(to.bytes).append(key.substr(from.bytes.size()));
 }
 
-// The tree as it will be once these merges have been copied, however much of them has been.
-// No destination overlaps another destination or a source.
+inline bool overlaps_subtree(const Span& span, const Key& root) {
+  return root.bytes < span.end && (span.begin < root.bytes || span.begin.starts_with(root.bytes));
+}
+
+// The part of a merge's source that goes to this span. It may be empty.
+Span source_of(const Merge& merge, const Span& span);
+
+// A merge that has taken effect, and is not fully copied. What is *left* of its source lies from `position`
+// on, under no mark. Nothing writes there, nor where that goes, and no other merge has either left to write.
+struct RunningMerge {
+  Merge merge;
+  std::string position;
+  MarksId marks;
+};
+
+// The tree as it will be once these merges have been copied. A cursor outlasts the reader and the list.
 class MergedReader final : public Reader {
  public:
-  MergedReader(Reader& base, const std::vector<Merge>& merges) : base_(base), merges_(merges) {}
+  MergedReader(Reader& base, const std::vector<RunningMerge>& merges) : base_(base), merges_(merges) {}
 
   std::optional<std::string> get(std::string_view key) override;
   std::unique_ptr<Cursor> cursor(Span span) override;
 
  private:
   Reader& base_;
-  const std::vector<Merge>& merges_;
+  const std::vector<RunningMerge>& merges_;
 };
 
 }  // namespace larch::state

@@ -5,69 +5,356 @@
 #include <algorithm>
 
 #include "base/check.h"
-#include "state/merged_reader.h"
 
 namespace larch::state {
 namespace {
 
-constexpr ClusterTime kVerdictLife = 5s;
+constexpr size_t kJobsThatHurry = 4;
+constexpr size_t kTurnsInHurriedStep = 8;
+constexpr size_t kBytesThatCostANode = 1024;
 
-Result too_long() {
-  return Result::failure(
-      Status::limit, fmt::format("the merge would make a key of over {} bytes or {} subscripts", kMaxKeyBytes,
-                                 kMaxSubscripts));
+Span common(const Span& one, const Span& other) {
+  return {std::max(one.begin, other.begin), std::min(one.end, other.end)};
+}
+
+bool is_one_node(const Span& span) {
+  return span.end.size() == span.begin.size() + 1 && span.end.back() == '\0' &&
+         span.end.starts_with(span.begin);
+}
+
+void spend(Budget& budget, Budget used) {
+  budget.nodes -= std::min(budget.nodes, used.nodes);
+  budget.bytes -= std::min(budget.bytes, used.bytes);
+}
+
+std::vector<Span> killed_by(std::span<const Update> updates) {
+  std::vector<Span> killed;
+  for (const Update& update : updates) {
+    if (std::holds_alternative<Kill>(update)) killed.push_back(span_of(update));
+  }
+  return killed;
 }
 
 }  // namespace
 
 Merges::Merges(const Options& options, Ledger& ledger, const Rows& rows, TreeWriter& writer)
-    : options_(options), ledger_(ledger), writer_(writer), jobs_(rows.only<std::vector<Job>>(Table::merges)) {
-  list_in_effect();
+    : options_(options),
+      ledger_(ledger),
+      writer_(writer),
+      jobs_(rows.only<Jobs>(Table::merges)),
+      paid_until_(rows.only<ClusterTime>(Table::copy_ration)) {
+  const auto detours = rows.only<std::vector<Detours>>(Table::merge_detours);
+  for (size_t job = 0; job < detours.size(); ++job) jobs_.at(job).detours = detours[job];
 }
 
-std::optional<Result> Merges::merge(const Merge& merge) {
+std::optional<Result> Merges::apply(const Merge& merge, ClusterTime now) {
   if (merge.source == merge.destination) return Result{};
-  const auto same = std::find_if(jobs_.begin(), jobs_.end(), [&](const Job& job) {
-    return job.merge.source == merge.source && job.merge.destination == merge.destination;
+  if (freezes()) return apply_freezing(merge);
+  if (const auto checked = find(merge, false); checked != jobs_.end()) return claim_verdict(checked, now);
+  return make_way(merge, now) ? start(merge, now) : std::nullopt;
+}
+
+std::optional<Result> Merges::apply(Update&& update, ClusterTime now) {
+  if (jobs_.empty()) return writer_.apply(std::move(update));
+  if (!make_way({&update, 1}, now)) return std::nullopt;
+  forget_killed(killed_by({&update, 1}));
+  return writer_.apply(std::move(update));
+}
+
+std::optional<Result> Merges::apply(Atomic&& atomic, ClusterTime now) {
+  if (jobs_.empty()) return writer_.apply(std::move(atomic), writer_.pending());
+  if (!make_way(atomic.updates, now)) return std::nullopt;
+  const std::vector<Span> killed = killed_by(atomic.updates);
+  const std::vector<RunningMerge> merges = running();
+  MergedReader tree(writer_.pending(), merges);
+  Result result = writer_.apply(std::move(atomic), tree);
+  if (result.ok()) forget_killed(killed);
+  return result;
+}
+
+Result Merges::too_long() {
+  return Result::failure(
+      Status::limit, fmt::format("the merge would make a key of over {} bytes or {} subscripts", kMaxKeyBytes,
+                                 kMaxSubscripts));
+}
+
+// Passes at least one node or mark, if there is one.
+Merges::Part Merges::read_part(Reader& tree, const Span& span, MarksId skipped, Budget budget) {
+  Part part;
+  const auto add = [&](std::string_view key, std::string_view value) {
+    part.nodes.emplace_back(key, value);
+    part.used.bytes += key.size() + value.size();
+  };
+  if (is_one_node(span) && !skipped) {
+    if (const auto value = tree.get(span.begin)) add(span.begin, *value);
+    part.used.nodes = 1;
+    return part;
+  }
+  Marks marks(tree, skipped);
+  const auto cursor = tree.cursor(span);
+  for (bool found = cursor->seek(span.begin); found; ++part.used.nodes) {
+    if (part.used.nodes > 0 && (part.used.nodes >= budget.nodes || part.used.bytes >= budget.bytes)) {
+      part.rest = cursor->key();
+      break;
+    }
+    const Span* done = marks.covering(cursor->key());
+    if (done == nullptr) add(cursor->key(), cursor->value());
+    found = done == nullptr ? cursor->next() : cursor->seek(done->end);
+  }
+  return part;
+}
+
+bool Merges::all_fit(const Merge& merge, const Part& part) {
+  return std::ranges::all_of(part.nodes, [&](const auto& node) { return fits_after(merge, node.first); });
+}
+
+void Merges::copy(const Merge& merge, Part& part) {
+  for (auto& [key, value] : part.nodes)
+    writer_.put(moved(key, merge.source, merge.destination), std::move(value));
+}
+
+Merges::Jobs::iterator Merges::find(const Merge& merge, bool with_copying) {
+  return std::ranges::find_if(jobs_, [&](const Job& job) {
+    return job.merge.source == merge.source && job.merge.destination == merge.destination &&
+           (with_copying || job.stage != Stage::copying);
   });
-  if (same != jobs_.end()) return claim_verdict(same);
-  if (collides(merge)) return std::nullopt;
+}
 
-  Part first = read_part(merge, merge.source.bytes, options_.small_merge);
+std::optional<Result> Merges::start(const Merge& merge, ClusterTime now) {
+  const Span source = Span::subtree(merge.source);
+  Part first = read_part(writer_.pending(), source, {}, allowance(now));
   if (!all_fit(merge, first)) return too_long();
-  if (!first.rest) {
+  charge(first.used, now);
+  if (first.rest && jobs_.size() >= options_.max_large_merges) return std::nullopt;
+  const bool fits = !first.rest || writer_.extents().surely_fits(merge);
+  if (fits) check_again(Span::subtree(merge.destination), false);
+  if (first.rest) {
+    jobs_.push_back({merge, fits ? Stage::copying : Stage::checking, source.begin});
+    jobs_changed_ = true;
+  } else {
     copy(merge, first);
-    return Result{};
   }
-  if (jobs_.size() >= options_.max_large_merges) return std::nullopt;
-  const bool fits = writer_.extents().surely_fits(merge);
-  jobs_.push_back({merge, fits ? Stage::fits : Stage::checking, *first.rest});
-  save();
-  return claim_verdict(std::prev(jobs_.end()));
+  return fits ? std::optional(Result{}) : std::nullopt;
 }
 
-bool Merges::blocks(const Command& command) const {
-  if (jobs_.empty()) return false;
-  const std::vector<Span> spans = spans_written(command);
-  return std::any_of(spans.begin(), spans.end(), [this](const Span& span) { return frozen(span); });
+std::optional<Result> Merges::claim_verdict(Jobs::iterator job, ClusterTime now) {
+  if (job->stage == Stage::checking) return std::nullopt;
+  jobs_changed_ = true;
+  const Merge merge = job->merge;
+  if (job->stage == Stage::too_long) {
+    const std::vector<RunningMerge> merges = running();
+    if (fits_after(merge, job->position) || !MergedReader(writer_.pending(), merges).get(job->position)) {
+      *job = {merge, Stage::checking, merge.source.bytes};
+      return std::nullopt;
+    }
+    jobs_.erase(job);
+    return too_long();
+  }
+  job->deadline = now + kVerdictLife;
+  if (!make_way(merge, now)) return std::nullopt;
+  *find(merge, false) = {merge, Stage::copying, merge.source.bytes};
+  check_again(Span::subtree(merge.destination), false);
+  return Result{};
 }
 
+void Merges::check_more(Job& job, ClusterTime now) {
+  const std::vector<RunningMerge> merges = running();
+  MergedReader tree(writer_.pending(), merges);
+  const std::string end = Span::subtree(job.merge.source).end;
+  const Part part = read_part(tree, {job.position, end}, {}, options_.merge_step);
+  const auto misfit =
+      std::ranges::find_if(part.nodes, [&](const auto& node) { return !fits_after(job.merge, node.first); });
+  const bool fits = misfit == part.nodes.end();
+  job.position = fits ? part.rest.value_or(end) : misfit->first;
+  if (fits && part.rest) return;
+  job.stage = fits ? Stage::fits : Stage::too_long;
+  job.deadline = now + kVerdictLife;
+}
+
+// A write may put a key that won't fit into a source that has been read.
+void Merges::check_again(const Span& written, bool is_node) {
+  for (Job& job : jobs_) {
+    if (job.stage == Stage::copying || job.stage == Stage::too_long ||
+        !overlaps_subtree(written, job.merge.source) || (is_node && fits_after(job.merge, written.begin)))
+      continue;
+    job.stage = Stage::checking;
+    job.position = std::min(job.position, std::max(written.begin, job.merge.source.bytes));
+    jobs_changed_ = true;
+  }
+}
+
+// What requests copy themselves holds up all that are behind them, so it is rationed by cluster time.
+Budget Merges::allowance(ClusterTime now) const {
+  if (paid_until_ < now + options_.copy_burst) return options_.small_merge;
+  return {options_.small_merge.nodes / options_.rationed_share,
+          options_.small_merge.bytes / options_.rationed_share};
+}
+
+void Merges::charge(Budget used, ClusterTime now) {
+  const auto nodes = static_cast<int64_t>(used.nodes + used.bytes / kBytesThatCostANode);
+  paid_until_ =
+      std::min(std::max(paid_until_, now) + nodes * options_.copy_cost, now + 2 * options_.copy_burst);
+  paid_changed_ = true;
+}
+
+bool Merges::make_way(std::span<const Update> updates, ClusterTime now) {
+  if (freezes()) return !is_frozen(updates);
+  Budget for_kills = allowance(now);
+  Budget for_nodes = options_.small_merge;
+  const auto kills_copy_of = [&](const Job& job) {
+    return std::ranges::any_of(updates, [&](const Update& update) {
+      return std::holds_alternative<Kill>(update) && key_of(update).contains(job.merge.destination);
+    });
+  };
+  bool clear = true;
+  for (Job& job : jobs_) {
+    if (job.stage != Stage::copying) continue;
+    const bool copy_is_killed = kills_copy_of(job);
+    for (const Update& update : updates) {
+      const Key& key = key_of(update);
+      if (std::holds_alternative<Kill>(update)) {
+        if (copy_is_killed || (!key.contains(job.merge.source) && !job.merge.source.contains(key))) continue;
+        clear = settle_or_want(job, common(span_of(update), Span::subtree(job.merge.source)), for_kills, now);
+      } else if (job.merge.source.contains(key) || job.merge.destination.contains(key)) {
+        if (updates.size() == 1) for_nodes = options_.small_merge;  // A lone update is never refused.
+        const Span node = Span::node(key);
+        clear = settle_or_want(job, job.merge.source.contains(key) ? node : source_of(job.merge, node),
+                               for_nodes, now);
+      }
+      if (!clear) break;
+    }
+    if (!clear) break;
+  }
+  drop_copied();
+  for (const Update& update : updates) {
+    if (clear && !std::holds_alternative<Kill>(update)) check_again(Span::node(key_of(update)), true);
+  }
+  return clear;
+}
+
+// Merges may share what they have left to read, and nothing else.
+bool Merges::make_way(const Merge& merge, ClusterTime now) {
+  const Span source = Span::subtree(merge.source);
+  const Span destination = Span::subtree(merge.destination);
+  Budget budget = allowance(now);
+  bool clear = true;
+  for (Job& job : jobs_) {
+    if (job.stage != Stage::copying) continue;
+    for (const Span& span : {source_of(job.merge, source), source_of(job.merge, destination),
+                             common(destination, Span::subtree(job.merge.source))}) {
+      clear = settle_or_want(job, span, budget, now) && clear;
+    }
+  }
+  drop_copied();
+  return clear;
+}
+
+bool Merges::settle_or_want(Job& job, Span span, Budget& budget, ClusterTime now) {
+  const Budget before = budget;
+  settle(job, span, budget);
+  if (budget.nodes != before.nodes) charge({before.nodes - budget.nodes, before.bytes - budget.bytes}, now);
+  if (span.empty()) return true;
+  if (job.detours.wanted.empty()) job.detours.wanted = std::move(span);
+  jobs_changed_ = true;
+  return false;
+}
+
+// Leaves in `span` the part that the budget didn't reach.
+void Merges::settle(Job& job, Span& span, Budget& budget) {
+  span.begin = std::max(span.begin, job.position);
+  if (span.empty()) return;
+  if (Marks marks(writer_.pending(), job.detours.marks); const Span* done = marks.covering(span.begin)) {
+    span.begin = done->end;
+    if (job.position >= done->begin) mark_done(job, {job.position, span.begin});
+  }
+  if (span.empty() || budget.nodes == 0 || budget.bytes == 0) return;
+  Part part = read_part(writer_.pending(), span, is_one_node(span) ? MarksId{} : job.detours.marks, budget);
+  spend(budget, {std::max<size_t>(part.used.nodes, 1), part.used.bytes});
+  copy(job.merge, part);
+  const std::string reached = part.rest.value_or(span.end);
+  mark_done(job, {std::exchange(span.begin, reached), reached});
+}
+
+void Merges::mark_done(Job& job, const Span& span) {
+  if (span.empty() || span.end <= job.position) return;
+  if (span.begin <= job.position) {
+    job.position = span.end;
+    jobs_changed_ = true;
+    return;
+  }
+  for (MarksId free{1}; !job.detours.marks; ++free) {
+    if (std::ranges::any_of(jobs_, [&](const Job& other) { return other.detours.marks == free; })) continue;
+    job.detours.marks = free;
+    jobs_changed_ = true;
+  }
+  add_mark(writer_.pending(), job.detours.marks, span);
+}
+
+void Merges::forget_killed(const std::vector<Span>& killed) {
+  for (Job& job : jobs_) {
+    for (const Span& span : killed) {
+      if (job.stage == Stage::copying && overlaps_subtree(span, job.merge.destination))
+        mark_done(job, source_of(job.merge, span));
+    }
+  }
+  drop_copied();
+}
+
+void Merges::drop_copied() {
+  std::erase_if(jobs_, [this](const Job& job) {
+    if (job.is_copied()) drop_marks(writer_.pending(), job.detours.marks);
+    return job.is_copied();
+  });
+}
+
+// Jobs take turns, and every other turn is kept for one that somebody waits for.
 void Merges::step(ClusterTime now) {
-  const auto busy = static_cast<size_t>(
-      std::count_if(jobs_.begin(), jobs_.end(), [](const Job& job) { return job.needs_steps(); }));
-  if (busy == 0) return;
-  const Budget share{options_.merge_step.nodes / busy, options_.merge_step.bytes / busy};
-  for (auto job = jobs_.begin(); job != jobs_.end();) {
-    const bool done = job->needs_steps() && advance(*job, share, now);
-    changed_ = changed_ || done;
-    job = done ? jobs_.erase(job) : std::next(job);
+  if (freezes()) return step_freezing(now);
+  for (size_t turns = is_hurried() ? kTurnsInHurriedStep : 1; turns > 0; --turns) {
+    auto job = turns % 2 == 0 ? std::ranges::find_if(jobs_, &Job::is_awaited) : jobs_.end();
+    if (job == jobs_.end()) job = std::ranges::find_if(jobs_, &Job::needs_steps);
+    if (job == jobs_.end()) return;
+    Budget budget = options_.merge_step;
+    if (job->stage == Stage::checking) {
+      check_more(*job, now);
+    } else if (job->is_awaited()) {
+      settle(*job, job->detours.wanted, budget);
+    } else {
+      Span left{job->position, Span::subtree(job->merge.source).end};
+      settle(*job, left, budget);
+    }
+    jobs_changed_ = true;
+    std::rotate(job, std::next(job), jobs_.end());
+    drop_copied();
   }
-  save();
 }
 
 void Merges::drop_unclaimed_verdicts(ClusterTime now) {
   if (std::erase_if(jobs_, [&](const Job& job) { return !job.needs_steps() && job.deadline <= now; }) > 0)
-    save();
+    jobs_changed_ = true;
+}
+
+std::vector<RunningMerge> Merges::running() const {
+  std::vector<RunningMerge> merges;
+  for (const Job& job : jobs_) {
+    if (job.stage == Stage::copying) merges.push_back({job.merge, job.position, job.detours.marks});
+  }
+  return merges;
+}
+
+std::optional<std::vector<RunningMerge>> Merges::save() {
+  if (std::exchange(paid_changed_, false)) ledger_.put(Table::copy_ration, OnlyRow{}, paid_until_);
+  if (!std::exchange(jobs_changed_, false)) return std::nullopt;
+  ledger_.put(Table::merges, OnlyRow{}, jobs_);
+  std::vector<Detours> detours;
+  for (const Job& job : jobs_) detours.push_back(job.detours);
+  // So that the rows don't depend on whether a commit came just before the format was raised.
+  if (std::ranges::any_of(detours, [](const Detours& each) { return each.marks || !each.wanted.empty(); })) {
+    ledger_.put(Table::merge_detours, OnlyRow{}, detours);
+  } else if (!freezes()) {
+    ledger_.erase(Table::merge_detours, OnlyRow{});
+  }
+  return running();
 }
 
 std::vector<Span> Merges::spans_needing_steps() const {
@@ -80,92 +367,19 @@ std::vector<Span> Merges::spans_needing_steps() const {
   return spans;
 }
 
+bool Merges::is_hurried() const {
+  return jobs_.size() >= std::min(kJobsThatHurry, options_.max_large_merges) ||
+         std::ranges::any_of(jobs_, &Job::is_awaited);
+}
+
 void Merges::check_invariants() const {
   LARCH_CHECK(jobs_.size() <= options_.max_large_merges);
   for (const Job& job : jobs_) {
-    LARCH_CHECK(!collides(job.merge, &job) && job.position.starts_with(job.merge.source.bytes));
-  }
-}
-
-// Reads at least one node, if there is one.
-Merges::Part Merges::read_part(const Merge& merge, const std::string& position, Budget budget) {
-  Part part;
-  size_t bytes = 0;
-  const auto cursor = writer_.pending().cursor({position, Span::subtree(merge.source).end});
-  for (bool found = cursor->seek(position); found; found = cursor->next()) {
-    if (!part.nodes.empty() && (part.nodes.size() >= budget.nodes || bytes >= budget.bytes)) {
-      part.rest = cursor->key();
-      break;
-    }
-    part.nodes.emplace_back(cursor->key(), cursor->value());
-    bytes += cursor->key().size() + cursor->value().size();
-  }
-  return part;
-}
-
-bool Merges::all_fit(const Merge& merge, const Part& part) {
-  return std::all_of(part.nodes.begin(), part.nodes.end(),
-                     [&](const auto& node) { return fits_after(merge, node.first); });
-}
-
-void Merges::copy(const Merge& merge, Part& part) {
-  for (auto& [key, value] : part.nodes)
-    writer_.put(moved(key, merge.source, merge.destination), std::move(value));
-}
-
-std::optional<Result> Merges::claim_verdict(std::vector<Job>::iterator job) {
-  if (job->needs_steps()) return std::nullopt;
-  const bool fits = job->stage == Stage::fits;
-  if (fits) {
-    *job = {job->merge, Stage::copying, job->merge.source.bytes};
-    changed_ = true;
-  } else {
-    jobs_.erase(job);
-  }
-  save();
-  return fits ? Result{} : too_long();
-}
-
-// Merges may share a source, and nothing else.
-bool Merges::collides(const Merge& merge, const Job* except) const {
-  const Span source = Span::subtree(merge.source);
-  return frozen(Span::subtree(merge.destination), except) ||
-         std::any_of(jobs_.begin(), jobs_.end(), [&](const Job& job) {
-           return &job != except && source.overlaps(Span::subtree(job.merge.destination));
-         });
-}
-
-bool Merges::frozen(const Span& span, const Job* except) const {
-  return std::any_of(jobs_.begin(), jobs_.end(), [&](const Job& job) {
-    return &job != except && (span.overlaps(Span::subtree(job.merge.source)) ||
-                              span.overlaps(Span::subtree(job.merge.destination)));
-  });
-}
-
-bool Merges::advance(Job& job, Budget budget, ClusterTime now) {
-  Part part = read_part(job.merge, job.position, budget);
-  if (part.rest) job.position = *part.rest;
-  if (job.stage == Stage::copying) {
-    copy(job.merge, part);
-    return !part.rest;
-  }
-  const bool fits = all_fit(job.merge, part);
-  if (!fits || !part.rest) {
-    job.stage = fits ? Stage::fits : Stage::too_long;
-    job.deadline = now + kVerdictLife;
-  }
-  return false;
-}
-
-void Merges::save() {
-  ledger_.put(Table::merges, OnlyRow{}, jobs_);
-  list_in_effect();
-}
-
-void Merges::list_in_effect() {
-  in_effect_.clear();
-  for (const Job& job : jobs_) {
-    if (job.stage == Stage::copying) in_effect_.push_back(job.merge);
+    LARCH_CHECK(!job.is_copied() && job.position >= job.merge.source.bytes);
+    LARCH_CHECK(job.stage == Stage::copying || (!job.detours.marks && job.detours.wanted.empty()));
+    LARCH_CHECK(!job.detours.marks || std::ranges::count(jobs_, job.detours.marks, [](const Job& other) {
+                                        return other.detours.marks;
+                                      }) == 1);
   }
 }
 

@@ -1,34 +1,41 @@
 #pragma once
 
 #include <optional>
+#include <span>
 #include <string>
 #include <utility>
 #include <vector>
 
 #include "state/ledger.h"
+#include "state/merged_reader.h"
 #include "state/tree_writer.h"
-#include "wire/commands.h"
 
 namespace larch::state {
 
-// Carries out merges. A small one is copied at once. A large one takes effect as a job, which readers lay
-// over the tree and steps then copy; meanwhile nothing may write to its source or its destination.
+// Carries out merges, and the writes that meet them. A small merge is copied at once. A large one takes
+// effect as a job, which readers lay over the tree and steps then copy. A write to what a job has left first
+// has that part *settled*: copied and marked as done, which no reader can notice. docs/state-format.md has
+// the rules.
 class Merges {
  public:
   Merges(const Options& options, Ledger& ledger, const Rows& rows, TreeWriter& writer);
 
-  // Takes a checked merge. None: it must be sent again later.
-  std::optional<Result> merge(const Merge& merge);
-  bool any() const { return !jobs_.empty(); }
-  bool blocks(const Command& command) const;
+  // Each takes a checked command. None: it must be sent again, once steps have copied what is in its way.
+  std::optional<Result> apply(const Merge& merge, ClusterTime now);
+  std::optional<Result> apply(Update&& update, ClusterTime now);
+  std::optional<Result> apply(Atomic&& atomic, ClusterTime now);
+  // If this is true, an Atomic of those updates that comes next is not refused.
+  bool make_way(std::span<const Update> updates, ClusterTime now);
   void step(ClusterTime now);
   void drop_unclaimed_verdicts(ClusterTime now);
 
-  // Those that have taken effect and are not fully copied.
-  const std::vector<Merge>& in_effect() const { return in_effect_; }
-  // Whether one has taken effect or been fully copied since the last call.
-  bool take_changed() { return std::exchange(changed_, false); }
+  bool any() const { return !jobs_.empty(); }
+  std::vector<RunningMerge> running() const;
+  // Writes the rows that have changed. Returns running(), if that may have changed since the last call.
+  std::optional<std::vector<RunningMerge>> save();
   std::vector<Span> spans_needing_steps() const;
+  // Whether somebody waits for the steps, or soon will.
+  bool is_hurried() const;
   void check_invariants() const;
 
  private:
@@ -37,37 +44,67 @@ class Merges {
   enum class Stage : uint8_t { checking, fits, too_long, copying };
   friend constexpr Stage last_value(Stage /*any*/) { return Stage::copying; }
 
+  // What format 4 adds to a job, in a row of its own.
+  struct Detours {
+    MarksId marks;
+    Span wanted;  // Of the source. A refused request needs it settled, so steps take it first.
+    LARCH_FIELDS(marks, wanted)
+  };
   struct Job {
     Merge merge;
     Stage stage = Stage::checking;
-    std::string position;    // In the source, of the next step.
+    std::string position;    // In the source, of the next step; or the key that is too long.
     ClusterTime deadline{};  // Of a verdict.
     LARCH_FIELDS(merge, stage, position, deadline)
+    Detours detours;
 
     bool needs_steps() const { return stage == Stage::checking || stage == Stage::copying; }
+    bool is_awaited() const { return stage == Stage::checking || !detours.wanted.empty(); }
+    bool is_copied() const { return stage == Stage::copying && !position.starts_with(merge.source.bytes); }
   };
   struct Part {
     std::vector<std::pair<std::string, std::string>> nodes;
     std::optional<std::string> rest;  // The first key that was left out.
+    Budget used;
   };
+  using Jobs = std::vector<Job>;
 
-  Part read_part(const Merge& merge, const std::string& position, Budget budget);
+  // merges.cpp
+  static Result too_long();
+  static Part read_part(Reader& tree, const Span& span, MarksId skipped, Budget budget);
   static bool all_fit(const Merge& merge, const Part& part);
   void copy(const Merge& merge, Part& part);
-  std::optional<Result> claim_verdict(std::vector<Job>::iterator job);
-  bool collides(const Merge& merge, const Job* except = nullptr) const;
-  bool frozen(const Span& span, const Job* except = nullptr) const;
-  // Returns whether the job is done.
-  bool advance(Job& job, Budget budget, ClusterTime now);
-  void save();
-  void list_in_effect();
+  Jobs::iterator find(const Merge& merge, bool with_copying);
+  std::optional<Result> start(const Merge& merge, ClusterTime now);
+  std::optional<Result> claim_verdict(Jobs::iterator job, ClusterTime now);
+  void check_more(Job& job, ClusterTime now);
+  void check_again(const Span& written, bool is_node);
+
+  Budget allowance(ClusterTime now) const;
+  void charge(Budget used, ClusterTime now);
+  bool make_way(const Merge& merge, ClusterTime now);
+  bool settle_or_want(Job& job, Span span, Budget& budget, ClusterTime now);
+  void settle(Job& job, Span& span, Budget& budget);
+  void mark_done(Job& job, const Span& span);
+  void forget_killed(const std::vector<Span>& killed);
+  void drop_copied();
+
+  // frozen_merges.cpp: the rules before format 4, by which old entries replay.
+  bool freezes() const;
+  bool is_frozen(const Span& span) const;
+  bool is_frozen(std::span<const Update> updates) const;
+  std::optional<Result> apply_freezing(const Merge& merge);
+  void step_freezing(ClusterTime now);
 
   const Options& options_;
   Ledger& ledger_;
   TreeWriter& writer_;
-  std::vector<Job> jobs_;
-  std::vector<Merge> in_effect_;
-  bool changed_ = false;
+  Jobs jobs_;
+  ClusterTime paid_until_;  // For what requests have copied themselves.
+  bool jobs_changed_ = false;
+  bool paid_changed_ = false;
 };
+
+inline constexpr ClusterTime kVerdictLife = 5s;
 
 }  // namespace larch::state

@@ -50,7 +50,12 @@ struct Options {
 
   Budget small_merge{1024, 1 << 20};
   Budget merge_step{512, 512 << 10};
-  size_t max_large_merges = 8;
+  size_t max_large_merges = 64;
+  // Each node that a request copies uses this much cluster time. Once `copy_burst` has been used in advance,
+  // requests get only a share of `small_merge`, and leave the rest to steps.
+  ClusterTime copy_cost = 4us;
+  ClusterTime copy_burst = 32ms;
+  size_t rationed_share = 32;
 
   // The rest decide only when the store is read or written.
   int pages_read_ahead = 32;

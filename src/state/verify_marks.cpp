@@ -8,6 +8,7 @@
 #include <algorithm>
 
 #include "state/ledger.h"
+#include "state/merge_marks.h"
 
 namespace larch::state {
 namespace {
@@ -28,10 +29,11 @@ std::string digest_of(Reader& store) {
   };
   const Rows rows(store);
   for (const auto& [key, value] : rows.all()) add(false, key, value);
-  const Span tree = Span::subtree({});
-  const auto cursor = store.cursor(tree);
-  for (bool found = cursor->seek(tree.begin); found; found = cursor->next()) {
-    add(true, cursor->key(), cursor->value());
+  for (const Span& span : {all_marks(), Span::subtree({})}) {
+    const auto cursor = store.cursor(span);
+    for (bool found = cursor->seek(span.begin); found; found = cursor->next()) {
+      add(true, cursor->key(), cursor->value());
+    }
   }
   const XXH128_hash_t sum = XXH3_128bits_digest(&hash);
   return fmt::format("{:016x}{:016x}", sum.high64, sum.low64);

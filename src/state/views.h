@@ -20,7 +20,7 @@ class Views {
 
   // The view shows the store with `pending` and then `merges` laid over it.
   Result open(SessionId session, ClusterTime now, Store& store, const Overlay& pending,
-              const std::vector<Merge>& merges);
+              const std::vector<RunningMerge>& merges);
   void close(SessionId session, ViewId view);
   void close_all(SessionId session);
   void close_old(ClusterTime now);

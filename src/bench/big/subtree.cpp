@@ -37,8 +37,9 @@ class Subtree {
     // Opened while the nodes are still being copied, and read only after they have been killed.
     old_walk_ = walker_.walk({.root = destination_});
     check_nodes(*old_walk_, 0, 1);
-    // A write to the source waits for the copying.
-    scene.add("copied, ms", milliseconds_in(acknowledged + time_of([&] { session_.zkill(source_); })));
+    // A merge into the source waits for the copying.
+    const Duration copying = time_of([&] { session_.merge(source_, Key::of("ZBNOTHING")); });
+    scene.add("copied, ms", milliseconds_in(acknowledged + copying));
     watch.finish();
   }
 

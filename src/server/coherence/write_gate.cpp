@@ -24,10 +24,7 @@ bool WriteGate::submit(Instant now, Submission&& submission) {
 bool WriteGate::may_pass(Instant now, const Submission& submission) {
   const std::vector<Span>& writes = submission.writes;
   if (writes.empty()) return true;
-  const auto overlaps_write = [&](const Span& merge) {
-    return std::ranges::any_of(writes, [&](const Span& span) { return span.overlaps(merge); });
-  };
-  if (!open_ || std::ranges::any_of(history_.merging(), overlaps_write)) {
+  if (!open_) {
     // Refused requests come here again and again, so the list is kept from growing.
     if (stopped_.size() > 2 * options_.max_held_requests) retry_stopped_ = true;
     stopped_.push_back(submission.session);

@@ -11,7 +11,7 @@
 
 namespace larch::server {
 
-// Keeps a write out of the log while any other agent's cache could hide it, or a large merge is in its way.
+// Keeps a write out of the log while any other agent's cache could hide it.
 // Only that session waits, and its later inputs stay in order behind it.
 class WriteGate {
  public:
@@ -32,7 +32,6 @@ class WriteGate {
   bool submit(Instant now, Submission&& submission);
   void open_early(Instant now) { opens_at_ = std::min(opens_at_, now); }
   bool is_open() const { return open_; }
-  void on_merges_changed() { retry_stopped_ = true; }
   Instant poll(Instant now);
   size_t held() const { return held_count_; }
 
@@ -54,7 +53,7 @@ class WriteGate {
 
   Instant opens_at_;
   bool open_ = false;
-  std::vector<SessionId> stopped_;  // By the closed gate or by a merge.
+  std::vector<SessionId> stopped_;  // By the closed gate.
   bool retry_stopped_ = false;
 
   absl::flat_hash_map<SessionId, std::list<Held>> held_;

@@ -96,8 +96,7 @@ void LeaderTerm::on_applied(Instant now, Applied&& applied) {
   applied_ = applied.index;
   // First, since all the rest ask it what has applied.
   proposer_.on_applied(now, applied.index, outcome.next_timeout, outcome.next_lapse);
-  merges_.on_applied(now, !outcome.merging.empty());
-  if (history_.set_merging(std::move(outcome.merging))) gate_.on_merges_changed();
+  merges_.on_applied(now, outcome);
   if (applied.index >= parts_.raft.term_start() && applied.inherited_clear_caches) gate_.open_early(now);
   reads_.on_applied(now, applied.index);
   // Replies before the rest of the outcome, which describes the state after them.

@@ -305,8 +305,7 @@ TEST_P(EscrowEdges, ToldWritesAreRecoveredHoweverFullTheyMakeTheEntry) {
   expect_value("second");
 }
 
-// The gate lets writes by once the merge needs no more steps, but the log still refuses them.
-TEST_P(EscrowEdges, NothingIsToldWhileALargeMergeWaitsForItsCallerToHearItsVerdict) {
+TEST_P(EscrowEdges, AWriteToASourceThatHasBeenCheckedTakesEffectAndIsMerged) {
   sim::Setup setup = quiet();
   setup.state.small_merge.nodes = 1;
   begin_with(3, setup);
@@ -319,7 +318,10 @@ TEST_P(EscrowEdges, NothingIsToldWhileALargeMergeWaitsForItsCallerToHearItsVerdi
   world().clients().back().pause();
   run(1s);
   ASSERT_FALSE(merge->has_value());
-  EXPECT_FALSE(is_told(*writer, set("in the source")));
+  ASSERT_TRUE(is_told(*writer, set("in the source")));
+  world().clients().back().resume();
+  ASSERT_TRUE(await(merge).ok());
+  EXPECT_EQ(call(*writer, Get{Key::of("F", subscript)}).value, "in the source");
 }
 
 // A keeper of the next one would throw away what it keeps for the last.

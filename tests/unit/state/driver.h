@@ -34,7 +34,10 @@ inline Options shrunken() {
   Options options;
   options.small_merge.nodes = 3;
   options.merge_step.nodes = 2;
-  options.max_large_merges = 3;
+  options.max_large_merges = 6;
+  options.copy_cost = 10ms;
+  options.copy_burst = 100ms;
+  options.rationed_share = 3;
   options.max_pending_bytes = 300;
   options.fold_after_records = 5;
   options.fold_step_rows = 2;

@@ -2,6 +2,7 @@
 #include <thread>
 
 #include "driver.h"
+#include "state/merge_marks.h"
 
 namespace larch::state {
 namespace {
@@ -16,7 +17,8 @@ size_t count_in(const Result& page) {
 
 class LargeMerge : public testing::Test {
  protected:
-  LargeMerge() {
+  explicit LargeMerge(uint32_t format = kNewestFormat) {
+    driver.apply({{kLink, RaiseFormat{format}}});
     for (int64_t n = 0; n < kNodes; ++n) driver.call(client, Set{merge.source.child(n), "copied"});
   }
   size_t merged_nodes(ViewId view = {}) {
@@ -48,7 +50,13 @@ TEST_F(LargeMerge, IsAcknowledgedAtOnceAndWholeAtEveryStepAndRestart) {
   EXPECT_EQ(count_in(evaluate(driver.memory(), Page{merge.destination})), kNodes);
 }
 
-TEST_F(LargeMerge, HoldsUpOnlyTheWritesThatOverlapIt) {
+// How the entries of earlier releases replay.
+class FreezingMerge : public LargeMerge {
+ protected:
+  FreezingMerge() : LargeMerge(kFormat4 - 1) {}
+};
+
+TEST_F(FreezingMerge, HoldsUpOnlyTheWritesThatOverlapIt) {
   driver.call(client, merge);
   const Key copy = merge.destination.child(kNodes - 1);
   const Set elsewhere{Key::of("TO", 1, 2), ""};
@@ -88,13 +96,131 @@ TEST_F(LargeMerge, NeedsNoCheckIfTheDeepestKeyJustFits) {
   EXPECT_EQ(driver.status(client, merge), Status::ok);
 }
 
-TEST_F(LargeMerge, ACheckThatNobodyComesBackForStopsHoldingUpWrites) {
+TEST_F(FreezingMerge, ACheckThatNobodyComesBackForStopsHoldingUpWrites) {
   add_deep_node(kMaxSubscripts);
   ASSERT_EQ(driver.status(client, merge), Status::retry);
   driver.finish_merges();
   EXPECT_EQ(driver.status(client, Kill{merge.source}), Status::retry);
   driver.pass(5s);
   EXPECT_EQ(driver.status(client, Kill{merge.source}), Status::ok);
+}
+
+TEST_F(FreezingMerge, ThawsWhenTheFormatIsRaised) {
+  driver.call(client, merge);
+  driver.apply({{kLink, MergeStep{}}, {kLink, RaiseFormat{kFormat4}}});
+  EXPECT_EQ(driver.status(client, Zkill{merge.source.child(9)}), Status::ok);
+  driver.finish_merges();
+  EXPECT_EQ(merged_nodes(), kNodes);
+}
+
+TEST_F(LargeMerge, HoldsUpNoWriteOfANode) {
+  driver.call(client, Set{merge.source.child(5), "41"});
+  driver.call(client, merge);
+  const ViewId view{driver.call(client, OpenView{}).number};
+  ASSERT_EQ(driver.status(client, Set{merge.source.child(9), "later"}), Status::ok);
+  ASSERT_EQ(driver.status(client, Set{merge.source.child(9, 1), "new"}), Status::ok);
+  ASSERT_EQ(driver.status(client, Kill{merge.source.child(8)}), Status::ok);
+  ASSERT_EQ(driver.status(client, Kill{merge.destination.child(7)}), Status::ok);
+  ASSERT_EQ(driver.call(client, Increment{merge.destination.child(5)}).value, "42");
+  EXPECT_EQ(merged_nodes(view), kNodes);
+  EXPECT_FALSE(driver.outcome().merges_hurried);
+  do {
+    driver.restart();
+    ASSERT_EQ(driver.get(merge.destination.child(9)), "copied");
+    ASSERT_EQ(driver.get(merge.destination.child(5)), "42");
+    ASSERT_EQ(merged_nodes(), kNodes - 1);
+  } while (!driver.apply({{kLink, MergeStep{}}}).merging.empty());
+  EXPECT_EQ(count_in(evaluate(driver.memory(), Page{merge.destination})), kNodes - 1);
+  EXPECT_FALSE(driver.memory().cursor(all_marks())->seek(""));
+}
+
+TEST_F(LargeMerge, EndsWhenItsCopyIsKilled) {
+  driver.call(client, merge);
+  ASSERT_EQ(driver.status(client, Atomic{{}, {Kill{merge.source}, Kill{Key::of("TO")}}}), Status::ok);
+  EXPECT_TRUE(driver.outcome().merging.empty());
+  EXPECT_EQ(merged_nodes(), 0U);
+}
+
+TEST_F(LargeMerge, AKillInItsSourceWaitsOnlyForItsOwnNodes) {
+  for (int64_t n = 0; n < 200; ++n) driver.call(client, Set{merge.source.child(0, n), ""});
+  for (int64_t n = 0; n < 10; ++n) driver.call(client, Set{merge.source.child(kNodes, n), ""});
+  driver.call(client, merge);
+  ASSERT_EQ(driver.status(client, Kill{merge.source.child(kNodes)}), Status::retry);
+  EXPECT_TRUE(driver.outcome().merges_hurried);
+  driver.apply({{kLink, MergeStep{}}});
+  EXPECT_EQ(driver.status(client, Kill{merge.source.child(kNodes)}), Status::ok);
+  EXPECT_LT(count_in(evaluate(driver.memory(), Page{merge.destination})), 30U);
+  EXPECT_EQ(merged_nodes(), kNodes + 210);
+}
+
+TEST_F(LargeMerge, ACheckHoldsUpNoWriteAndMissesNone) {
+  add_deep_node(kMaxSubscripts);
+  Client other = driver.open();
+  ASSERT_EQ(driver.status(client, merge), Status::retry);
+  driver.finish_merges();
+  ASSERT_EQ(driver.status(other, Kill{merge.source.child("last")}), Status::ok);
+  ASSERT_EQ(driver.status(client, merge), Status::retry);
+  driver.finish_merges();
+  Key deep = merge.source.child(0);
+  while (deep.depth() < kMaxSubscripts) deep.append(1);
+  ASSERT_EQ(driver.status(other, Set{deep, "behind the check"}), Status::ok);
+  ASSERT_EQ(driver.status(client, merge), Status::retry);
+  driver.finish_merges();
+  EXPECT_EQ(driver.status(client, merge), Status::limit);
+}
+
+// With the product's limits.
+TEST(ManyMerges, NoEntryCopiesMoreThanAFewThousandNodes) {
+  constexpr size_t kChartNodes = 1000;
+  Driver driver;
+  driver.apply({{kLink, RaiseFormat{kNewestFormat}}});
+  std::vector<Client> clients(60);
+  for (Client& client : clients) client = driver.open();
+  Atomic chart;
+  for (int64_t n = 0; n < int64_t{kChartNodes}; ++n) chart.updates.emplace_back(Set{Key::of("PAT", n), ""});
+  driver.call(clients[0], chart);
+  std::vector<Input> inputs;
+  for (const Client& client : clients) {
+    const Key scratch = Key::of("TMP", static_cast<int64_t>(client.id().value));
+    inputs.push_back({kLink, client.request(Merge{scratch, Key::of("PAT")})});
+  }
+  const auto copied = [&] {
+    size_t count = 0;
+    const auto cursor = driver.memory().cursor(Span::subtree(Key::of("TMP")));
+    for (bool found = cursor->seek(""); found; found = cursor->next()) ++count;
+    return count;
+  };
+  driver.apply(std::move(inputs));
+  for (Client& client : clients) EXPECT_EQ(driver.receive(client).value().status, Status::ok);
+  size_t steps = 0;
+  for (size_t before = 0; before < clients.size() * kChartNodes; ++steps) {
+    ASSERT_LE(copied() - std::exchange(before, copied()), steps == 0 ? 10'000U : 4096U);
+    ASSERT_LT(steps, 30U);
+    driver.apply({{kLink, MergeStep{}}});
+  }
+}
+
+TEST_F(LargeMerge, NoOtherThreadSeesPartOfAWriteIntoOne) {
+  std::atomic<size_t> torn = 0;
+  driver.call(client, Set{merge.destination.child(0), ""});
+  driver.call(client, merge);
+  std::jthread reader([&](const std::stop_token& stop) {
+    while (!stop.stop_requested()) torn += merged_nodes() == kNodes ? 0 : 1;
+  });
+  // Each group moves a node of the copy, and takes another out of the source for a while.
+  for (int64_t round = 0; round < 2000; ++round) {
+    const int64_t n = round * 7 % kNodes;
+    driver.call(client, Atomic{{},
+                               {Zkill{merge.destination.child(n)}, Set{merge.destination.child(n, 1), ""},
+                                Zkill{merge.source.child(kNodes - 1 - n)}}});
+    driver.apply({{kLink, MergeStep{}}});
+    driver.call(client, Atomic{{},
+                               {Kill{merge.destination.child(n)}, Set{merge.destination.child(n), ""},
+                                Set{merge.source.child(kNodes - 1 - n), ""}}});
+    if (driver.outcome().merging.empty()) driver.call(client, merge);
+  }
+  reader = {};
+  EXPECT_EQ(torn, 0U);
 }
 
 TEST_F(LargeMerge, NoOtherThreadSeesPartOfOne) {

@@ -2,6 +2,7 @@
 #include <filesystem>
 
 #include "driver.h"
+#include "state/merge_marks.h"
 #include "storage/rocks_store.h"
 #include "tree/map_reader.h"
 
@@ -73,6 +74,7 @@ Result run_whole_or_not_at_all(Tree& tree, const Command& command) {
 struct Seen {
   size_t steps_amid_merges = 0;
   size_t retries = 0;
+  size_t steps_with_marks = 0;
   size_t merges_over_limit = 0;
   size_t view_reads = 0;
 };
@@ -80,14 +82,14 @@ struct Seen {
 class Comparison {
  public:
   Comparison(uint64_t seed, Store& store, Seen& seen)
-      : dice_(seed), driver_(shrunken(), &store), seen_(seen) {
+      : dice_(seed), driver_(shrunken(), &store), store_(store), seen_(seen) {
     while (clients_.size() < 6) clients_.push_back({driver_.open()});
   }
 
   void step() {
     std::vector<Input> inputs;
     for (Writer& writer : clients_) {
-      if (dice_.one_in(4)) inputs.push_back({kLink, MergeStep{}});
+      if (dice_.one_in(step_odds_)) inputs.push_back({kLink, MergeStep{}});
       if (dice_.one_in(2)) continue;
       if (!writer.refused || dice_.one_in(30)) writer.command = next_command(writer);
       inputs.push_back({kLink, writer.client.request(writer.command)});
@@ -99,13 +101,16 @@ class Comparison {
     for (Writer& writer : clients_) {
       if (const auto result = driver_.receive(writer.client)) compare_reply(writer, *result);
     }
+    if (dice_.one_in(20)) driver_.apply({{kLink, RaiseFormat{kNewestFormat}}});
     if (dice_.one_in(40)) restart();
+    if (store_.cursor(all_marks())->seek("")) ++seen_.steps_with_marks;
     compare_reads();
   }
 
   void compare_store(Store& store) {
     driver_.finish_merges();
     EXPECT_EQ(evaluate(store, Page{}), expected(tree_, Page{}));
+    EXPECT_FALSE(store.cursor(all_marks())->seek(""));
   }
 
  private:
@@ -177,7 +182,9 @@ class Comparison {
   }
 
   Dice dice_;
+  const size_t step_odds_ = size_t{4} << 2 * dice_.below(3);
   Driver driver_;
+  Store& store_;
   Seen& seen_;
   std::vector<Writer> clients_;
   Tree tree_;
@@ -193,12 +200,14 @@ void compare(uint64_t seed, Store& store, Seen& seen) {
 }
 
 void expect_every_path_taken(const Seen& seen) {
-  EXPECT_GT(std::min({seen.steps_amid_merges, seen.retries, seen.merges_over_limit, seen.view_reads}), 5U);
+  EXPECT_GT(std::min({seen.steps_amid_merges, seen.steps_with_marks, seen.retries, seen.merges_over_limit,
+                      seen.view_reads}),
+            5U);
 }
 
 TEST(TreeModel, TheMachineAgreesWithItInMemory) {
   Seen seen;
-  for (uint64_t seed = 1; seed <= 40 && !HasFailure(); ++seed) {
+  for (uint64_t seed = 1; seed <= 120 && !HasFailure(); ++seed) {
     MemoryStore store;
     compare(seed, store, seen);
   }
