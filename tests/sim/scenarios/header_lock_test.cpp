@@ -15,6 +15,7 @@ class HeaderLock : public Scenario {
     size_t sessions = 3;
     // Also reads the header beforehand, locks the new record inside the header's lock, and fills it in after.
     bool as_fileman = false;
+    int deferred_sets = 0;  // If any, they take the place of the record's one, and nothing is awaited.
   };
 
   void start_adding(const Style& style) {
@@ -24,6 +25,7 @@ class HeaderLock : public Scenario {
     setup.checks_tables = false;
     begin(setup);
     as_fileman_ = style.as_fileman;
+    deferred_sets_ = style.deferred_sets;
     Caller& first = open(0);
     call(first, Update(Set{file.child("B", "index"), ""}));
     time_a_trip(first);
@@ -106,12 +108,22 @@ class HeaderLock : public Scenario {
     });
   }
   void store_record(Caller& caller, int64_t number) {
+    if (deferred_sets_ > 0) return defer_record(caller, number);
     write(caller, Update(Set{file.child(number, 0), "record"}), [this, &caller, number] {
       write(caller, Update(Set{header, std::to_string(number)}), [this, &caller, number] {
         added_ = number;
         write(caller, Unlock{{header}}, [this, &caller, number] { finish_record(caller, number); });
       });
     });
+  }
+  void defer_record(Caller& caller, int64_t number) {
+    const Callback accepted = [](const Result& result) { EXPECT_TRUE(result.ok()); };
+    for (int field = 0; field < deferred_sets_; ++field)
+      caller.defer(Update(Set{file.child(number, field), "field"}), accepted);
+    caller.defer(Update(Set{header, std::to_string(number)}), accepted);
+    added_ = number;
+    caller.defer(Unlock{{header}}, accepted);
+    caller.barrier([this, &caller](const Result& /*checked by the caller*/) { add(caller); });
   }
   void finish_record(Caller& caller, int64_t number) {
     if (!as_fileman_) return add(caller);
@@ -124,6 +136,7 @@ class HeaderLock : public Scenario {
   // NOLINTEND(misc-no-recursion)
 
   bool as_fileman_ = false;
+  int deferred_sets_ = 0;
   bool stopping_ = false;
   int64_t added_ = 0;
   Duration trip_{};
@@ -151,6 +164,18 @@ TEST_P(HeaderLock, NeitherUnlockedReadersNorAnInnerLockSlowItWith40Sessions) {
 TEST_P(HeaderLock, NorWith300) {
   start_adding({.agents = 100, .sessions = 300, .as_fileman = true});
   EXPECT_LT(trips_in_a_turn(), 5);
+}
+
+TEST_P(HeaderLock, WithDeferredWritesATurnCostsTwoTripsHoweverManyThereAre) {
+  start_adding({.agents = 4, .sessions = 4, .deferred_sets = 25});
+  EXPECT_LT(trips_in_a_turn(), 2.5);
+  EXPECT_EQ(misses_, 0);
+}
+
+TEST_P(HeaderLock, AndWith300Waiters) {
+  start_adding({.agents = 100, .sessions = 301, .deferred_sets = 2});
+  EXPECT_LT(trips_in_a_turn(), 2.5);
+  EXPECT_EQ(misses_, 0);
 }
 
 }  // namespace
