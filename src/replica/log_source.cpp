@@ -68,7 +68,7 @@ void LogSource::look_around() {
   try {
     leader_ = client_.find_leader(/*patience=*/0s);
   } catch (const admin::Unreachable& error) {
-    log::debug("{}", error.what());
+    log::warning("{}", error.what());
   }
   next_look_ = BootClock::now() + kLookPeriod;
 }

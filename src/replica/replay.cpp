@@ -4,6 +4,7 @@
 
 #include "base/random.h"
 #include "replica/secrets.h"
+#include "storage/stop.h"
 
 namespace larch::replica {
 namespace fs = std::filesystem;
@@ -59,6 +60,10 @@ ScratchStore::ScratchStore(const Archive& archive, const Backup& backup, const s
   storage::make_folder(folder_);
   lock_ = storage::lock_folder(folder_);
   net::raise_descriptor_limit();  // A store keeps every table open.
+  storage::set_damage_advice(
+      fmt::format("That is a table of backup {0}. `larch restore --check --backup {0}` names its file, and "
+                  "an earlier backup may serve.",
+                  backup.number));
   try {
     archive.lend(backup, folder_);
     store_.emplace(folder_, storage::StoreOptions{});

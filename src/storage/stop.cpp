@@ -10,6 +10,11 @@ namespace {
 
 constexpr const char* kMark = "DAMAGED";
 
+std::string& damage_advice() {
+  static std::string advice = "Start this server again to rebuild it.";
+  return advice;
+}
+
 }  // namespace
 
 void stop_on_disk_error(std::string_view why) {
@@ -18,7 +23,7 @@ void stop_on_disk_error(std::string_view why) {
 }
 
 void stop_on_damage(const Path& folder, std::string_view why) {
-  log::error("stopping because stored data is damaged: {}. Start this server again to rebuild it.", why);
+  log::error("stopping because stored data is damaged: {}. {}", why, damage_advice());
   try {
     replace_file(folder / kMark, why);
   } catch (const std::system_error& error) {
@@ -26,6 +31,8 @@ void stop_on_damage(const Path& folder, std::string_view why) {
   }
   std::_Exit(kDiskFailureExitCode);
 }
+
+void set_damage_advice(std::string advice) { damage_advice() = std::move(advice); }
 
 void check_not_marked_damaged(const Path& folder) {
   if (std::filesystem::exists(folder / kMark)) throw Damaged(read_file(folder / kMark));

@@ -14,6 +14,9 @@ inline constexpr int kDiskFailureExitCode = 74;  // EX_IOERR
 
 // Also leaves a mark in `folder`, so that the next start sets the data aside and is rebuilt by the others.
 [[noreturn]] void stop_on_damage(const Path& folder, std::string_view why);
+// For a program that is no server: what that message tells the operator to do. Call it before opening a
+// store.
+void set_damage_advice(std::string advice);
 // Throws Damaged if `folder` has that mark.
 void check_not_marked_damaged(const Path& folder);
 

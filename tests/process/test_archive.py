@@ -187,6 +187,22 @@ def test_a_damaged_or_missing_piece_is_named_and_what_is_before_it_still_serves(
         assert refusal.returncode != 0 and cause in refusal.stderr and not refusal.stdout
 
 
+def test_a_damaged_block_of_the_backup_never_shapes_what_is_recovered(cluster, folder):
+    cluster.admin("bench", "clinic", "--phase", "load", "--patients", 100)
+    with archiving(cluster, folder / "backups") as archiver:
+        table = max((archiver.backups / "files").iterdir(), key=lambda path: path.stat().st_size)
+    intact = table.read_bytes()
+    whole = nodes_of(archiver.recover("^ZBPAT", "--at", "latest").stdout)
+    middle = len(intact) // 2
+    table.write_bytes(intact[:middle] + bytes([intact[middle] ^ 1]) + intact[middle + 1:])
+    refusal = archiver.recover("^ZBPAT", "--at", "latest", check=False)
+    assert refusal.returncode != 0 and "a table of backup 1" in refusal.stderr
+    assert table.name in larch("restore", archiver.backups, "--check", "--backup", 1, check=False).stderr
+    table.write_bytes(intact)
+    assert nodes_of(archiver.recover("^ZBPAT", "--at", "latest").stdout) == whole
+    assert not list(archiver.backups.glob("larch-scratch-*"))
+
+
 def test_servers_keep_the_log_for_a_stopped_archive_and_show_its_age(cluster, archiver, folder):
     def figure(name):
         return [server["counters"][name] for server in cluster.status()["servers"]]
@@ -240,5 +256,5 @@ def test_operators_actions_are_recorded_with_their_certificates(cluster, archive
     for acts in (map(json.loads, live), archiver.history("--admin", "--since", since)):
         assert [(act["certificate"], act["what"]) for act in acts if "log" not in act["what"]] == [
             ("admin-night", what) for what in [
-                f"end session {session}", f"back up server {source}",
+                f"end session {session}", f"copy the store of server {source}",
                 f"add server 4 at 127.0.0.1:{cluster.port + 3}", "remove server 4", "revoke agent-app1"]]

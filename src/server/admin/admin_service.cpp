@@ -163,11 +163,10 @@ state::Input AdminService::input_for(wire::ConnectionId connection, const wire::
 
 void AdminService::pass_to_host(Instant now, wire::ConnectionId connection, wire::AdminCall& call,
                                 LeaderTerm* leader) {
-  if (gatekeeper_.server_of(connection)) {
-    if (!raft_.leader())
-      throw Error(Status::retry, "without a leader, this server can't tell who is a member");
-  } else if (call.verb == "files_open") {
-    scribe_.record(now, connection, fmt::format("back up server {}", raft_.self().value), leader);
+  if (gatekeeper_.server_of(connection) && !raft_.leader())
+    throw Error(Status::retry, "without a leader, this server can't tell who is a member");
+  if (call.verb == "files_open") {
+    scribe_.record(now, connection, fmt::format("copy the store of server {}", raft_.self().value), leader);
   } else if (call.verb == "log_read") {
     scribe_.record(now, connection, fmt::format("copy the log of server {}", raft_.self().value), leader);
     // Beyond its last sync, the disk may hold entries that were since replaced.

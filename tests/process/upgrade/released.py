@@ -1,6 +1,7 @@
 #!/usr/bin/env python3
 """What 0.5.0.tar.xz holds, and how to make it: LARCH_BINARY=path/to/that/release's/larch released.py"""
 
+import asyncio
 import contextlib
 import json
 import re
@@ -9,6 +10,7 @@ import subprocess
 import sys
 import tarfile
 import tempfile
+import threading
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
@@ -19,7 +21,7 @@ from load import lock_holder  # noqa: E402
 FIXTURE = Path(__file__).with_name("0.5.0.tar.xz")
 FIRST_PORT = 19401  # The log names the members' addresses.
 MERGED = 30_000  # Nodes, of which a step copies 512.
-JOBS, POPPED = 1500, 1200
+JOBS, POPPED = 500, 400
 LOGGED = """\
 set ^E(1)=$incr(^N),^E(2)=$incr(^N,2.5),^E(3)="a^b^c",$piece(^E(3),"^",2)="x",$extract(^E(3),1)="z"
 set ^E(4)=4,^E(4,1)=41,^E(5,1)=51 zkill ^E(4) kill ^E(5) merge ^E(6)=^E(4) lock +^E lock -^E
@@ -37,9 +39,37 @@ def tree():
             *nodes("K", [7]), '^N="3.5"', *nodes("Q", range(POPPED, JOBS))]
 
 
-def make(folder, cleanup):
-    harness.free_ports = lambda count: FIRST_PORT
+def configured(folder, listen_from=FIRST_PORT):
     cluster = harness.Cluster(folder / "cluster")
+    cluster.folder.mkdir(exist_ok=True)
+    cluster.config.write_text('certificates = "certs"\n' + "".join(
+        f'[[server]]\nid = {n + 1}\naddress = "127.0.0.1:{FIRST_PORT + n}"\n'
+        f'listen = "127.0.0.1:{listen_from + n}"\ndata = "server-{n + 1}"\n' for n in range(3)))
+    harness.larch("init", "--config", cluster.config)
+    return cluster
+
+
+async def relay_slowly():
+    """Servers use escrow, and so log deposits, only if they are far apart."""
+    async def pump(reader, writer):
+        while data := await reader.read(1 << 20):
+            await asyncio.sleep(0.005)
+            writer.write(data)
+        writer.close()
+
+    async def connect(reader, writer):
+        with contextlib.suppress(OSError), contextlib.closing(writer):
+            far = await asyncio.open_connection("127.0.0.1", writer.get_extra_info("sockname")[1] + 10)
+            await asyncio.gather(pump(reader, far[1]), pump(far[0], writer))
+
+    listeners = [await asyncio.start_server(connect, "127.0.0.1", FIRST_PORT + n) for n in range(3)]
+    await listeners[0].serve_forever()
+
+
+def make(folder, cleanup):
+    threading.Thread(target=asyncio.run, args=[relay_slowly()], daemon=True).start()
+    cluster = configured(folder, listen_from=FIRST_PORT + 10)
+    harness.larch("init", "--config", cluster.config, "--id", 1, 2, 3)
     cleanup.callback(cluster.stop)
     cluster.start()
     harness.wait_for(lambda: all(each["counters"]["format"] == 3 for each in cluster.status()["servers"]))
@@ -62,6 +92,7 @@ def make(folder, cleanup):
     for server in cluster.servers.values():
         server.kill()
     cluster.stop()
+    assert any("format 2" in (each.data / "identity").read_text() for each in cluster.servers.values())
 
     kept = folder / "kept"
     for server in cluster.servers.values():

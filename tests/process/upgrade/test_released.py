@@ -38,11 +38,7 @@ def start():
 
 def configure(folder):
     """Gives the unpacked cluster a configuration, and new keys under its own id."""
-    cluster = Cluster(folder / "cluster")
-    cluster.config.write_text('certificates = "certs"\n' + "".join(
-        f'[[server]]\nid = {n}\naddress = "127.0.0.1:{released.FIRST_PORT + n - 1}"\ndata = "server-{n}"\n'
-        for n in (1, 2, 3)))
-    larch("init", "--config", cluster.config)
+    cluster = released.configured(folder)
     shutil.copy(folder / "ca.pem", cluster.folder / "certs")
     larch("init", "--config", cluster.config, "--renew")
     return cluster
