@@ -11,7 +11,8 @@ from functools import cache
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[1]
-TIDY = ["clang-tidy", "-p", "build", "--quiet", "--extra-arg=-Wno-unknown-warning-option"]
+TIDY = ["clang-tidy", "-p", "build/tidy", "--quiet", "--extra-arg=-Wno-unknown-warning-option"]
+ONLY_FOR_GCC = " -fno-tree-dse"
 PASSED = Path(os.environ.get("XDG_CACHE_HOME", Path.home() / ".cache"), "larch-tidy")
 
 
@@ -34,7 +35,10 @@ def main() -> None:
     parser.add_argument("--jobs", type=int, default=1)
     parser.add_argument("files", nargs="+", type=Path)
     options = parser.parse_args()
-    database = json.loads((ROOT / "build" / "compile_commands.json").read_text())
+    text = (ROOT / "build" / "compile_commands.json").read_text().replace(ONLY_FOR_GCC, "")
+    (ROOT / "build" / "tidy").mkdir(exist_ok=True)
+    (ROOT / "build" / "tidy" / "compile_commands.json").write_text(text)
+    database = json.loads(text)
     commands = {Path(entry["file"]).resolve(): entry["command"] for entry in database}
     tool = subprocess.check_output([*TIDY, "--version"], text=True, cwd=ROOT)
     tool += " ".join(TIDY) + checksum(str(ROOT / ".clang-tidy"))
