@@ -119,6 +119,12 @@ class Experiments:
                 style,
                 lambda: self.clinic(LIGHT_RATE, "--style", style, seconds=4 * self.seconds, light=True))
 
+    def deferred(self) -> None:
+        ways = {"deferred": ["--defer-writes"], "passing": ["--defer-writes", "--passing-reads"]}
+        for name in ways if self.name == "larch" else ["deferred"] if self.name != "baseline" else []:
+            self.repeat(name,
+                        lambda: self.clinic(LIGHT_RATE, *ways[name], seconds=4 * self.seconds, light=True))
+
     def mixes(self) -> None:
         assert isinstance(self.system, Larch)
         for seed in self.mix_seeds:
@@ -133,11 +139,12 @@ class Experiments:
         self.repeat("each-write", lambda: self.trial("writes", light=True))
 
     def adds(self) -> None:
-        for sessions in ADDING_SESSIONS:
-            self.system.load("add")
-            self.repeat(f"add-{sessions}", lambda: self.trial(
-                "add", "--sessions", sessions, "--threads", min(THREADS, sessions), "--warm-up", 3,
-                light=True))
+        for name, options in {"add": [], "deferred-add": ["--defer-writes"]}.items():
+            for sessions in ADDING_SESSIONS:
+                self.system.load("add")
+                self.repeat(f"{name}-{sessions}", lambda: self.trial(
+                    "add", "--sessions", sessions, "--threads", min(THREADS, sessions), "--warm-up", 3,
+                    *options, light=True))
 
     def clinic_rate(self) -> None:
         self.most_within_limit("clinic", self.clinic, LIGHT_RATE, 100_000_000)
@@ -241,5 +248,6 @@ ROWS = {
     "each-write": Row(Experiments.each_write, None, (), delayed=True),
     "adds": Row(Experiments.adds, None, (), delayed=True),
     "waits": Row(Experiments.waits, Experiments.load_clinic, ("zookeeper", "postgres"), delayed=True),
+    "deferred": Row(Experiments.deferred, Experiments.load_clinic, ("zookeeper", "postgres"), delayed=True),
     "mixes": Row(Experiments.mixes, None, (), delayed=True),
 }

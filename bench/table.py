@@ -58,12 +58,18 @@ LINES = [
     Line("Open, 2 ms apart: p99 ms", "serial", wait("open"), False, 10, 10),
     Line("Serial save, 2 ms apart: p99 ms", "serial", wait("save"), False, 1, 1),
     Line("Pipelined save against their serial: p99 ms", "pipelined", wait("save"), False, 5, 5, "serial"),
+    Line("Deferred save against their serial: p99 ms", "deferred", wait("save"), False, 10, 10, "serial"),
+    Line("Deferred save against their pipelined: p99 ms", "deferred", wait("save"), False, 2),
+    Line("Deferred save: p99 trips", "deferred", wait("save", "p99_trips")),
+    Line("The same with passing reads: p99 trips", "passing", wait("save", "p99_trips")),
     Line("A trip, 2 ms apart: p50 ms", "serial", wait("trip", "p50_ms")),
     *lines_in_trips("The plain clinic", "serial"),
     *(Line(f"Lone {kind}, 2 ms apart: p50 trips", "each-write", wait(kind, "p50_trips"))
       for kind in ("set", "kill", "atomic", "increment", "lock", "unlock")),
-    *(Line(f"Adds/s to one file by {sessions} sessions, 2 ms apart", f"add-{sessions}",
-           field("hand_overs_per_s"), True) for sessions in ADDING_SESSIONS),
+    *(Line(f"{title} to one file by {sessions} sessions, 2 ms apart", f"{name}-{sessions}",
+           field("hand_overs_per_s"), True)
+      for name, title in (("add", "Adds/s"), ("deferred-add", "Deferred adds/s"))
+      for sessions in ADDING_SESSIONS),
     Line("Clinic, p99 within 5 ms: requests/s", "clinic", field("requests_per_s"), True, 5, 2),
     Line("Mix, p99 within 5 ms: requests/s", "mix", field("requests_per_s"), True, 2),
     Line("Durable writes/s", "writes", field("requests_per_s"), True, 2),

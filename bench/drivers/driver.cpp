@@ -20,6 +20,17 @@ class PeerSession : public AsyncSession {
   void execute(Command command, Callback done) override {
     enqueue(apply(std::move(command)), std::move(done));
   }
+  std::optional<Result> try_execute(Command& command, Deferral deferral) override {
+    auto* update = std::get_if<Update>(&command);
+    if (deferral == Deferral::no || update == nullptr || !std::holds_alternative<Set>(*update))
+      return std::nullopt;
+    deferred_.push_back(std::move(*update));
+    return Result{};
+  }
+  void barrier(Callback done) override { enqueue(flush(), std::move(done)); }
+  DeferredState deferred_state() const override {
+    return deferred_.empty() ? DeferredState::acknowledged : DeferredState::unfinished;
+  }
   void cancel_lock() override { throw std::logic_error("the peers' drivers can't cancel a lock"); }
   // Only after a wrong answer. The locks stay held, and the run fails in any case.
   void abandon() override { held_.clear(); }
@@ -54,7 +65,14 @@ class PeerSession : public AsyncSession {
     }
   }
 
+  Task<Result> flush() {
+    Result result;
+    if (!deferred_.empty()) result.value = co_await driver_.pipeline(std::exchange(deferred_, {}));
+    co_return result;
+  }
+
   Task<Result> answer(Read read) {
+    co_await flush();
     Result result;
     if (auto* get = std::get_if<Get>(&read)) {
       result.value = co_await driver_.get(std::move(get->key));
@@ -67,6 +85,12 @@ class PeerSession : public AsyncSession {
   }
 
   Task<Result> apply(Command command) {
+    const auto* last = std::get_if<Update>(&command);
+    if (!deferred_.empty() && last != nullptr && std::holds_alternative<Increment>(*last)) {
+      deferred_.push_back(*last);
+      co_return co_await flush();
+    }
+    co_await flush();
     Result result;
     if (auto* update = std::get_if<Update>(&command)) {
       if (auto* set = std::get_if<Set>(update)) {
@@ -93,6 +117,7 @@ class PeerSession : public AsyncSession {
 
   Driver& driver_;
   std::deque<Call> calls_;  // The first is under way.
+  std::vector<Update> deferred_;
   std::map<Key, Driver::Release> held_;
   Pending<bool> woken_;
   Task<> server_;
@@ -107,6 +132,29 @@ Instant Driver::poll(Instant /*now*/) {
     for (auto& [done, result] : std::exchange(answers_, {})) done(std::move(result));
   }
   return kNever;
+}
+
+Task<std::string> Driver::pipeline(std::vector<Update> updates) {
+  std::string sum;
+  size_t left = updates.size();
+  const Pending<bool> all_done;
+  // The last task is still running when it ends, so the loop tells of that.
+  const auto send = [&](Update update) -> Task<> {
+    try {
+      if (auto* write = std::get_if<Set>(&update)) {
+        co_await set(std::move(write->key), std::move(write->value));
+      } else {
+        sum = co_await increment(key_of(update));
+      }
+    } catch (...) {
+      loop_.post([error = std::current_exception()] { std::rethrow_exception(error); });
+    }
+    if (--left == 0) loop_.post([all_done] { all_done.fulfil(true); });
+  };
+  std::deque<Task<>> tasks;
+  for (Update& update : updates) tasks.emplace_back(send(std::move(update))).start();
+  co_await all_done;
+  co_return sum;
 }
 
 Task<bool> Driver::keep_trying(std::optional<Duration> timeout, std::function<Task<bool>()> attempt) {

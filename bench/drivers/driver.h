@@ -45,6 +45,9 @@ class Driver : public bench::Connection, private net::Loop::Poller {
   virtual Task<> kill(Key key) = 0;
   // Sets and increments of nodes that don't exist yet.
   virtual Task<> load(std::vector<Update> updates) = 0;
+  // Sends sets, and last perhaps an increment, without waiting in between. Returns the increment's sum. By
+  // default they take effect in any order, which flatters the peer.
+  virtual Task<std::string> pipeline(std::vector<Update> updates);
   // Empty if the time ran out.
   virtual Task<Release> lock(Key name, std::optional<Duration> timeout) = 0;
 

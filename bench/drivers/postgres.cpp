@@ -128,6 +128,19 @@ class PostgresDriver : public OrderedDriver {
   }
   Task<> kill(Key key) override { co_await run(kKill, key.bytes); }
 
+  // One transaction, in one round trip.
+  Task<std::string> pipeline(std::vector<Update> updates) override {
+    PostgresLink* link = co_await pool_.borrow();
+    for (const Update& update : updates) {
+      const auto* set = std::get_if<Set>(&update);
+      if (set != nullptr) link->execute(kSet, {set->key.bytes, set->value});
+      if (set == nullptr) link->execute(kIncrement, {key_of(update).bytes});
+    }
+    const Rows sums = co_await link->commit();
+    pool_.give_back(link);
+    co_return sums.empty() ? "" : sums.front();
+  }
+
   Task<> load(std::vector<Update> updates) override {
     PostgresLink* link = co_await pool_.borrow();
     for (const Update& update : updates) {

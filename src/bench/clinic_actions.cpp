@@ -179,7 +179,7 @@ Task<OrderNumber> ClinicActions::number_under_header_lock(Terminal& terminal) {
   expect(count > known, "stale read under a lock", header);
   if (style_ == Style::pipelined) co_return OrderNumber{data_.order_by_header(count), count};
   co_await terminal.set(header, std::to_string(count));
-  order_counts_.learn(kByHeader, count);
+  terminal.once_acknowledged([this, count] { order_counts_.learn(kByHeader, count); });
   co_await terminal.unlock(header);
   co_return OrderNumber{data_.order_by_header(count)};
 }
@@ -214,13 +214,14 @@ Task<int64_t> ClinicActions::write_serially(Terminal& terminal, std::vector<Upda
     }
   }
   if (tangled_saves_) co_await end_tangle(terminal, order);
-  entry_counts_.learn(order.patient, order.entry);
+  terminal.once_acknowledged([this, order] { entry_counts_.learn(order.patient, order.entry); });
   // FileMan reads a file's header back after adding to it.
   const int64_t entries = number_in(co_await terminal.get(data_.entry_count(order.patient)));
   if (entries != order.entry)
     wrong_answer("a session can't read its own write", data_.entry_count(order.patient));
   release(order.patient);
   co_await terminal.unlock(data_.chart(order.patient));
+  co_await terminal.barrier();
   co_return doses;
 }
 

@@ -113,7 +113,10 @@ class Ward {
   Task<> run(Schedule schedule) {
     meter_.follow(schedule);
     meter_.observer = clinic_.options.observer;
-    for (Terminal& terminal : worker_.terminals()) free_.push_back(&terminal);
+    for (Terminal& terminal : worker_.terminals()) {
+      terminal.defer_writes(clinic_.options.run.deferring);
+      free_.push_back(&terminal);
+    }
     // Lanes go to parts first, so that parts agree on them whatever their numbers of threads.
     for (int64_t lane = number_ + 1; lane <= clinic_.lanes; lane += wards_) {
       worker_.spawn(poll(worker_.add_terminal(), lane));
@@ -188,6 +191,7 @@ class Ward {
     if (clinic_.options.mix.audited_views) {
       const Key row = Key::of(keys::kAudit, clinic_.run, part_.number, number_, ++audit_rows_);
       co_await terminal.set(row, std::to_string(action.patient));
+      co_await terminal.barrier();
       ++meter_.report[Count::audit_rows];
     }
     meter_.action(Wait::view, due, terminal.last_end());
@@ -364,6 +368,7 @@ Report run_clinic(Target& target, const ClinicOptions& options) {
                      {"parts", std::to_string(run.part.count)},
                      {"run", std::to_string(clinic.run)}};
   if (own) report.settings["style"] = "m";
+  if (run.deferring != Deferring::no) report.settings["deferred"] = name_of(run.deferring);
   ClinicMix mix = options.mix;
   mix.layout = data.layout();
   report.settings.merge(mix.settings());

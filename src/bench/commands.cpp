@@ -184,6 +184,17 @@ void add_mix_options(CLI::App& command, ClinicMix& mix) {
   }
 }
 
+void add_deferring_flags(CLI::App& command, Deferring& deferring) {
+  CLI::Option* writes = command.add_flag_callback(
+      "--defer-writes", [&deferring] { deferring = std::max(deferring, Deferring::writes); },
+      "Await writes with no result only at the end of each action");
+  command
+      .add_flag_callback(
+          "--passing-reads", [&deferring] { deferring = Deferring::and_passing_reads; },
+          "Let cached reads pass those writes")
+      ->needs(writes);
+}
+
 void add_trip_server(CLI::App& parent) {
   CLI::App& command = *parent.add_subcommand("trip-server", "Answer the probes of --trip, until interrupted");
   const auto words = std::make_shared<std::array<std::string, 2>>();
@@ -215,6 +226,7 @@ void add_clinic(CLI::App& command, const std::shared_ptr<Choices>& choices) {
                   "To load; 0 for so many that 3% of opens meet another editor")
       ->check(CLI::Range(int64_t{0}, kMostPatients));
   add_mix_options(command, options->mix);
+  add_deferring_flags(command, options->run.deferring);
   add_lost_sessions_flag(command, options->allow_lost_sessions);
   command.callback([choices, options] { clinic_command(*choices, *options); });
 }
@@ -226,6 +238,7 @@ void add_micro(CLI::App& command, const std::shared_ptr<Choices>& choices, Micro
   add_run_options(command, *choices, options->run, {"all", "load", "run", "clear"});
   command.add_option("--patients", options->patients, "Of 100 values each")
       ->check(CLI::Range(int64_t{1}, kMostPatients));
+  if (kind == Micro::lock || kind == Micro::add) add_deferring_flags(command, options->run.deferring);
   command.callback([choices, options] { micro_command(*choices, *options); });
 }
 

@@ -16,7 +16,7 @@ Task<> HeaderFiles::add(Terminal& terminal, int64_t file, std::string record) {
   expect(next.number == 0, "a record is beyond its file's last", header);
   co_await terminal.set(root.child(newest + 1, 0), std::move(record));
   co_await terminal.set(header, std::to_string(newest + 1));
-  counts_.learn(file, newest + 1);
+  terminal.once_acknowledged([this, file, newest] { counts_.learn(file, newest + 1); });
   co_await terminal.unlock(header);
 }
 

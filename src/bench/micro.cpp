@@ -70,6 +70,7 @@ class MicroRun {
     Random random(
         hash_of(BootClock::now().time_since_epoch().count(), options_.run.part.number, ++sessions_));
     co_await worker.sleep_until(meter.schedule().start);
+    terminal.defer_writes(takes_turns(options_.kind) ? options_.run.deferring : Deferring::no);
     terminal.begin(BootClock::now());
     try {
       for (int step = 1; terminal.last_end() < meter.schedule().end; ++step) {
@@ -160,6 +161,7 @@ class MicroRun {
     Task<> turn =
         options_.kind == Micro::add ? files_.add(terminal, 0, "record") : count_under_lock(terminal);
     co_await turn;
+    co_await terminal.barrier();
     meter.action(Wait::hand_over, began, terminal.last_end());
     meter.count(Count::hand_overs, terminal.last_end());
   }
@@ -234,6 +236,8 @@ Report run_micro(Target& target, const MicroOptions& options) {
   report.settings = {{"sessions", std::to_string(run.sessions)},
                      {"patients", std::to_string(options.patients)},
                      {"parts", std::to_string(run.part.count)}};
+  if (takes_turns(options.kind) && run.deferring != Deferring::no)
+    report.settings["deferred"] = name_of(run.deferring);
   return report;
 }
 

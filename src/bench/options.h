@@ -16,7 +16,8 @@ struct RunOptions {
   int connections = 0;  // Zero for one to each entry point, or for each thread if that is more.
   uint64_t seed = 1;
   Part part;
-  double start_at = 0;                    // Unix time at which the warm-up starts. Zero for at once.
+  double start_at = 0;  // Unix time at which the warm-up starts. Zero for at once.
+  Deferring deferring = Deferring::no;
   std::vector<std::string> trip_servers;  // Two, or none.
 
   int64_t own_sessions() const { return share_of(sessions, part.number, part.count); }

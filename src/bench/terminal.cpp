@@ -67,8 +67,8 @@ void Terminal::ended(const Note& note, Instant began) {
   if (note.wait) meter_.wait(*note.wait, intended_, last_end_ - began);
   meter_.requests_ended(note.primitives, last_end_);
   if (note.is_read) meter_.count(Count::reads, last_end_);
-  if (!note.is_read) ++commands_;
-  if (note.local) meter_.count(Count::local_reads, last_end_);
+  if (!note.is_read && !note.is_barrier) ++commands_;
+  if (note.local && note.is_read) meter_.count(Count::local_reads, last_end_);
 }
 
 void Terminal::ran(size_t reads, size_t commands) {
@@ -77,7 +77,32 @@ void Terminal::ran(size_t reads, size_t commands) {
   commands_ += commands;
 }
 
+std::optional<Result> Terminal::try_at_once(const Read& read) {
+  return deferring_ == Deferring::and_passing_reads ? session_->try_pass(read) : session_->try_read(read);
+}
+
+std::optional<Result> Terminal::try_at_once(Command& command) {
+  return session_->try_execute(command, deferring_ == Deferring::no ? Deferral::no : Deferral::yes);
+}
+
+void Terminal::send(Read read, Callback done) {
+  if (deferring_ == Deferring::and_passing_reads)
+    return session_->read_passing(std::move(read), std::move(done));
+  session_->read(std::move(read), std::move(done));
+}
+
+Task<> Terminal::barrier() {
+  if (session_->has_deferred()) co_await Call<Barrier>(*this, {});
+  for (const auto& job : std::exchange(after_barrier_, {})) job();
+}
+
+void Terminal::once_acknowledged(std::function<void()> job) {
+  if (!session_->has_deferred()) return job();
+  after_barrier_.push_back(std::move(job));
+}
+
 void Terminal::replace_session() {
+  after_barrier_.clear();
   session_->abandon();
   session_ = connection_.open();
 }

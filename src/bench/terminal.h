@@ -7,6 +7,7 @@
 
 #include "bench/meter.h"
 #include "bench/target.h"
+#include "bench/task.h"
 
 namespace larch::bench {
 
@@ -27,6 +28,9 @@ inline void expect(bool holds, std::string_view what, const Key& key) {
 int64_t leading_number(std::string_view text);
 inline int64_t number_in(const Result& result) { return result.value ? leading_number(*result.value) : 0; }
 
+enum class Deferring : uint8_t { no, writes, and_passing_reads };
+constexpr std::string_view name_of(Deferring how) { return how == Deferring::writes ? "writes" : "passing"; }
+
 // A session whose calls are awaited and timed. Each request is timed from the end of the one before, and the
 // first from the intended start, so an action's waits add up. Only a lock's timeout is returned as a failure;
 // any other is thrown.
@@ -37,10 +41,12 @@ class Terminal {
     size_t primitives = 1;
     bool is_read = false;
     bool local = false;
+    bool is_barrier = false;
   };
 
  public:
   using Request = std::variant<Read, Command>;
+  struct Barrier {};
 
   template <class Message>
   class [[nodiscard]] Call {
@@ -49,7 +55,7 @@ class Terminal {
 
     bool await_ready() {
       note_ = terminal_.note_of(message_);
-      if constexpr (std::is_same_v<Message, Read>) result_ = terminal_.session_->try_read(message_);
+      result_ = terminal_.try_at_once(message_);
       return note_.local = result_.has_value();
     }
     void await_suspend(std::coroutine_handle<> caller) {
@@ -91,6 +97,7 @@ class Terminal {
   Terminal(Connection& connection, Meter& meter)
       : connection_(connection), meter_(meter), session_(connection.open()) {}
 
+  void defer_writes(Deferring how) { deferring_ = how; }
   void begin(Instant intended) { intended_ = last_end_ = intended; }
   Instant last_end() const { return last_end_; }
   uint64_t commands() const { return commands_; }  // Writes and lock calls so far.
@@ -116,6 +123,11 @@ class Terminal {
   }
   Call<Command> close() { return execute(CloseSession{}); }
 
+  // Waits for the deferred writes, if there are any.
+  Task<> barrier();
+  // Runs the job now, or if writes are deferred, after the next barrier.
+  void once_acknowledged(std::function<void()> job);
+
   Pipeline pipeline(std::vector<Request> requests) { return {*this, std::move(requests)}; }
 
   // For a session that runs whole programs, whose requests are counted but not timed.
@@ -128,7 +140,13 @@ class Terminal {
   static Note note_of(const Read& read);
   static Note note_of(const Command& command);
 
-  void send(Read read, Callback done) { session_->read(std::move(read), std::move(done)); }
+  static Note note_of(Barrier /*barrier*/) { return {.primitives = 0, .is_barrier = true}; }
+
+  std::optional<Result> try_at_once(const Read& read);
+  std::optional<Result> try_at_once(Command& command);
+  static std::optional<Result> try_at_once(Barrier /*barrier*/) { return std::nullopt; }
+  void send(Read read, Callback done);
+  void send(Barrier /*barrier*/, Callback done) { session_->barrier(std::move(done)); }
   void send(Command command, Callback done) { session_->execute(std::move(command), std::move(done)); }
   void ended(const Note& note, Instant began);
 
@@ -138,6 +156,8 @@ class Terminal {
   Instant intended_;
   Instant last_end_;
   uint64_t commands_ = 0;
+  Deferring deferring_ = Deferring::no;
+  std::vector<std::function<void()>> after_barrier_;
 };
 
 }  // namespace larch::bench

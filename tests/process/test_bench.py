@@ -5,12 +5,33 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from cluster import larch, wait_for
+from cluster import LARCH, Process, free_ports, larch, wait_for
 
 
 def clinic(cluster, *options, **choices):
     return cluster.admin("bench", "clinic", "--rate", 4000, "--patients", 300, "--think", 0.2, *options,
                          **choices)
+
+
+@pytest.mark.parametrize("way", [[], ["--defer-writes"], ["--defer-writes", "--passing-reads"]])
+def test_a_tangled_clinic_passes_and_gives_its_waits_in_trips(make_cluster, way):
+    cluster = make_cluster(agents=2)
+    first = free_ports(2)
+    addresses = [f"127.0.0.1:{port}" for port in (first, first + 1)]
+    servers = [Process([LARCH, "bench", "trip-server", "--listen", address, "--dir", cluster.folder],
+                       cluster.folder / "trip.log").start() for address in addresses]
+    try:
+        done = larch("bench", "clinic", "--dir", cluster.folder, "--rate", 5000, "--sessions", 50,
+                     "--think", 0.05, "--warm-up", 0, "--seconds", 2, "--record-depth", 2, "--indexed",
+                     "--tangled-saves", "--header-saves", "--audited-views", "--dictionary-edits", 20,
+                     "--trip", ",".join(addresses), "--json", *way)
+    finally:
+        for server in servers:
+            server.stop()
+    report = json.loads(done.stdout)
+    save, trip = report["waits"]["save"], report["waits"]["trip"]
+    assert report["final_check_done"] and save["count"] > 0 and trip["count"] > 0
+    assert save["p50_trips"] == pytest.approx(save["p50_ms"] / trip["p50_ms"])
 
 
 def test_6000_sessions_lose_nothing_when_the_leader_is_killed(make_cluster):
