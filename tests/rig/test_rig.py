@@ -27,6 +27,7 @@ PLANTS = {
     "expire_early": (["freeze_client"], "no-live-session-expires"),
     "lose_recall": ([], "linearizable"),
     "lose_lapsed_recall": ([], "linearizable"),
+    "lease_what_is_written": ([], "linearizable"),
     "stale_cache_lease": (["cut_agent"], "linearizable"),
     "trust_follower": (["hide_leader"], "linearizable"),
     "forget_deposits": (["strand_leader"], LOST_DEPOSIT),
