@@ -29,7 +29,7 @@ from testbed import BUILD, Node, Testbed, crowding, load_words  # noqa: E402
 
 PATIENCE = 20  # Seconds for a sound cluster to answer the last calls.
 RELAYS = Path(__file__).resolve().with_name("relays")
-CLIENTS = ["library", "gnp", "omi"]
+CLIENTS = ["library", "gtm", "gnp", "omi"]
 DISTANCE = 0.002  # Seconds between servers that are far apart, so that a commit is much slower than a sync.
 
 
@@ -62,6 +62,14 @@ class Recorder(Node):
             with contextlib.suppress(ProcessLookupError):
                 os.killpg(self.pid, number)
         super()._signal(number)
+
+
+def end_jobs_in(folder):
+    """A process that JOB started leaves its parent's group, and would wait for ever for a stopped cluster."""
+    for process in Path("/proc").glob("[0-9]*"):
+        with contextlib.suppress(OSError):
+            if (process / "cwd").readlink() == folder and (process / "comm").read_text() == "mumps\n":
+                os.kill(int(process.name), signal.SIGKILL)
 
 
 class Round:
@@ -103,6 +111,7 @@ class Round:
                               int(time.monotonic() - began) + 30)
                 self.counts["backups_checked"] += 1
             self._check_records()
+            self._check_jobs()
             assert not stuck, f"BROKEN calls-are-answered: {stuck} still waited after the faults had healed"
             if clinic:
                 assert clinic.wait(120) == 0, "the clinic workload's own checks failed"
@@ -116,6 +125,15 @@ class Round:
     def contents(self):
         references = [f"^{self.tag}{kind}" for kind in "HCBGPQI"]
         return larch("extract", "--agent", self.bed.agents[0].socket, *references).stdout.splitlines()[2:]
+
+    def _check_jobs(self):
+        def ask(*words):
+            return larch(*words, "--agent", self.bed.agents[0].socket).stdout.strip()
+
+        assert ask("data", "^RigClash") == "0", "BROKEN jobs-are-unique: see ^RigClash"
+        for name, node in [("gtm_jobs", "^RigJobs"), ("gtm_interrupts", "^RigInterrupts")]:
+            self.counts[name] = int(ask("get", node, "--default", "0"))
+            ask("kill", node)
 
     def _check_escrow(self):
         assert self.counts["receipts"] and self.counts["deposits"], "escrow was never used"
@@ -132,7 +150,7 @@ class Round:
         reaches = [*([agent] for agent in agents), agents[::-1]] if "library" in self.options.clients else []
         recorders = [self._start_recorder(f"client{number}", reach, *words)
                      for number, reach in enumerate(reaches, 1)]
-        for protocol, exposed in [("gnp", agents[1]), ("omi", agents[-1])]:
+        for protocol, exposed in [("gtm", agents[-1]), ("gnp", agents[1]), ("omi", agents[-1])]:
             for agent in [agents[0], exposed] if protocol in self.options.clients else []:
                 recorders.append(self._start_recorder(f"{agent}-{protocol}", [agent], *words, "--sessions", 4,
                                                       "--through", self._relay(protocol, agent)))
@@ -140,14 +158,16 @@ class Round:
 
     def _relay(self, protocol, agent):
         """Returns the command that starts one."""
-        port = agent.ports[protocol]
         if protocol == "omi":
-            return f"exec {shlex.join([sys.executable, '-S', str(RELAYS / 'omi_calls.py'), str(port)])}"
-        folder = self.folder / f"{agent}-gtm"
-        exports = larch("gtm-env", "--gnp", port, "--no-local", folder).stdout
+            words = [sys.executable, "-S", RELAYS / "omi_calls.py", agent.ports["omi"]]
+            return f"exec {shlex.join(map(str, words))}"
+        folder = self.folder / f"{agent}-{protocol}"
+        way = ["--agent", agent.socket] if protocol == "gtm" else ["--gnp", agent.ports["gnp"]]
+        exports = larch("gtm-env", *way, "--no-local", folder).stdout
+        self._cleanup.callback(end_jobs_in, folder)
         mumps = f'{exports}cd {shlex.quote(str(folder))} && exec "$gtm_dist/mumps"'
-        subprocess.run(f"{mumps} {shlex.quote(str(RELAYS / 'gnpcalls.m'))}", shell=True, check=True)
-        return f"{mumps} -run gnpcalls"
+        subprocess.run(f"{mumps} {shlex.quote(str(RELAYS / 'gtmcalls.m'))}", shell=True, check=True)
+        return f"{mumps} -run gtmcalls {protocol}"
 
     @contextlib.contextmanager
     def _beside(self, wanted, task, subjects):

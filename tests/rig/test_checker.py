@@ -122,8 +122,9 @@ def gateway_handover(answer):
             .call(3.1, 3.2, "get /", f"ok {answer}", cell="Q1")]
 
 
-def dropped(fault):
-    return [gateway().call(0, 1, "set /1 a").call(2, 3, "get /1", "outcome_unknown"), f"fault {fault}\n"]
+def dropped(fault, protocol="omi"):
+    return [gateway(protocol).call(0, 1, "set /1 a").call(2, 3, "get /1", "outcome_unknown"),
+            f"fault {fault}\n"]
 
 
 def confused_gtm(fault):
@@ -179,6 +180,8 @@ PAIRS = {
                               dropped("2 4 - crash")),
     "dropped in a partition": ("gateways-only-delay", dropped("2 4 socket stop_agent"),
                                dropped("2 4 socket cut_agent")),
+    "dropped in spite of the library": ("gateways-only-delay", dropped("2 4 socket crash_agent", "gnp"),
+                                        dropped("2 4 socket crash_agent", "gtm")),
     "grant at the timeout": ("gateways-only-delay", confused_gtm("2.5 5 - freeze_client"),
                              confused_gtm("2.5 2.8 - freeze_client")),
     "renewed while frozen": ("frozen-sessions-expire", waking_after(9), waking_after(15)),

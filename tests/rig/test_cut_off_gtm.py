@@ -32,11 +32,12 @@ def answers(programs):
 def start_programs(count, agent, folder, cleanup):
     exports = larch("gtm-env", "--gnp", agent.ports["gnp"], "--no-local", folder).stdout
     mumps = f'{exports}cd {folder} && LD_PRELOAD={BUILD}/librig_preempter.so exec "$gtm_dist/mumps"'
-    subprocess.run(f"{mumps} {RELAYS / 'gnpcalls.m'}", shell=True, check=True)
+    subprocess.run(f"{mumps} {RELAYS / 'gtmcalls.m'}", shell=True, check=True)
     programs = []
     for _ in range(count):
         programs.append(cleanup.enter_context(subprocess.Popen(
-            f"{mumps} -run gnpcalls", shell=True, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)))
+            f"{mumps} -run gtmcalls gnp", shell=True, stdin=subprocess.PIPE, stdout=subprocess.PIPE,
+            text=True)))
         cleanup.callback(programs[-1].kill)
     assert answers(programs) == {"gnp"}
     ask(programs, "set /1 x")

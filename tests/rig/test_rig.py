@@ -74,7 +74,7 @@ def test_random_faults_break_no_promise(folder, servers, seed):
     for names in LANES.values():
         assert any(counts[name] for name in names), names
     for name in ["grants", "lock_timeout", "condition_failed", "reads_of_copies", "gnp_ok", "gnp_grants",
-                 "omi_ok", "omi_grants", "deferred_calls", "covered_grants"]:
+                 "omi_ok", "omi_grants", "gtm_ok", "gtm_grants", "deferred_calls", "covered_grants"]:
         assert counts[name], name
 
 
@@ -82,6 +82,12 @@ def test_hot_locks_change_hands_soundly_among_every_kind_of_client(folder):
     counts = counts_of_a_good_run(folder, "--seed", 3, "--seconds", 15, "--clinic-rate", 0, "--hot-locks",
                                   "--faults", "crash", "transfer", "reset_connections", "crash_agent")
     assert counts["grants"] and counts["gnp_grants"] and counts["cancelled"] and counts["early_grants"]
+
+
+def test_m_programs_with_the_library_outlive_their_agents_and_bear_forks_and_interrupts(folder):
+    counts = counts_of_a_good_run(folder, "--seed", 12, "--seconds", 20, "--clinic-rate", 0, "--clients",
+                                  "gtm", "--faults", "crash_agent", "stop_agent", "freeze_client", "transfer")
+    assert counts["crash_agent"] + counts["stop_agent"] and counts["gtm_jobs"] and counts["gtm_interrupts"]
 
 
 def test_reads_that_followers_answer_break_no_promise(folder):
@@ -168,7 +174,7 @@ def test_a_planted_bug_is_caught(folder, bug):
 
 
 @pytest.mark.planted
-@pytest.mark.parametrize("protocol", ["gnp", "omi"])
+@pytest.mark.parametrize("protocol", ["gtm", "gnp", "omi"])
 @pytest.mark.parametrize("bug", ["forget_replies", "lose_recall", "lose_lapsed_recall"])
 def test_the_calls_of_one_gateway_are_enough_to_catch_a_bug(folder, protocol, bug):
     assert_caught(folder, bug, PLANTS[bug][0], "--clients", protocol)

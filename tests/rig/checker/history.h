@@ -56,7 +56,7 @@ struct Session {
   std::string name;
   std::vector<Call> calls;
   std::string
-      gateway;         // "gnp" or "omi", or empty for the client library. Its grants have no fencing numbers.
+      gateway;  // "gtm", "gnp" or "omi", or empty for the client library. Its grants have no fencing numbers.
   Time connected = 0;  // To a gateway, at the earliest.
   Time first_live = kForever;
   Time last_live = 0;  // By the library's word, or by a call that succeeded.

@@ -57,10 +57,13 @@ bool slept_through_timeout(const Call& call, const Fault& fault) {
   return timeout > 0 && fault.period.from <= call.answered && fault.period.to >= call.start + timeout;
 }
 
-// To a GNP or OMI program, every fault but the end of its agent is only a delay.
+bool uses_port(const Session& session) { return session.gateway == "gnp" || session.gateway == "omi"; }
+
+// Every fault is only a delay, but for the end of the agent whose port a program uses.
 void check_connection(const History& history, const Session& session, Verdict& verdict) {
   for (const Call& call : session.calls) {
     const auto explains = [&](const Fault& fault) {
+      if (!uses_port(session)) return false;
       const bool ends_agent = (fault.name == "crash_agent" || fault.name == "stop_agent") &&
                               fault.agent == session.process->agents.at(0);
       return slept_through_timeout(call, fault) ||
@@ -94,8 +97,7 @@ Time expiry_while_frozen(const History& history, const Session& session, const s
     if (pause.from < session.first_live || pause.from > session.closing ||
         pause.to - pause.from < kLongestLease)
       continue;
-    const Time end =
-        end_of_lease(history, pause.from + (session.gateway.empty() ? 0 : kGatewaysNotice), progress);
+    const Time end = end_of_lease(history, pause.from + (uses_port(session) ? kGatewaysNotice : 0), progress);
     if (end <= pause.to) return end;
   }
   return kForever;

@@ -13,24 +13,27 @@ namespace {
 using namespace std::chrono_literals;
 using larch::Status;
 
-// No wait can be cancelled. OMI never waits, and GT.M is safe only with timeouts of whole seconds.
-std::string nearest_timeout(bool gnp, const std::string& timeout, larch::Timeout cancel_after) {
-  if (!gnp || timeout == "0" || timeout == "5") return "0";
+// No wait can be cancelled. OMI never waits, and through the port GT.M is safe only with whole seconds.
+std::string nearest_timeout(const std::string& protocol, const std::string& timeout,
+                            larch::Timeout cancel_after) {
+  if (protocol == "gtm" && timeout != "ever") return timeout;
+  if (protocol == "omi" || timeout == "0" || timeout == "5") return "0";
   return timeout == "ever" && cancel_after > 1s ? "ever" : "1000";
 }
 
 // Empty if there is none.
-std::string nearest_call(bool gnp, const std::string& text, larch::Timeout cancel_after) {
+std::string nearest_call(const std::string& protocol, const std::string& text, larch::Timeout cancel_after) {
+  const bool mumps = protocol != "omi";
   static const std::set<std::string> in_both{"get",  "data", "order",      "set",
                                              "incr", "kill", "unlock_all", "close"};
   const Words words = split(text);
   const std::string& verb = words[0];
   if (verb == "lock" || verb == "unlock") {
-    const std::string call = fmt::format("{} exclusive {}", verb, gnp ? words[2] : split(words[2], ',')[0]);
-    return verb == "lock" ? call + " " + nearest_timeout(gnp, words[3], cancel_after) : call;
+    const std::string call = fmt::format("{} exclusive {}", verb, mumps ? words[2] : split(words[2], ',')[0]);
+    return verb == "lock" ? call + " " + nearest_timeout(protocol, words[3], cancel_after) : call;
   }
-  if (verb == "query") return fmt::format("next {} {}", words[1], gnp ? "on" : words[2]);
-  const bool its_own = gnp ? verb == "zkill" : verb == "piece" || verb == "extract";
+  if (verb == "query") return fmt::format("next {} {}", words[1], mumps ? "on" : words[2]);
+  const bool its_own = mumps ? verb == "zkill" : verb == "piece" || verb == "extract";
   return its_own || in_both.contains(verb) ? text : "";
 }
 
@@ -40,7 +43,7 @@ GatewaySession::GatewaySession(const std::string& command, Record& record, std::
     : RecordedSession(record, std::move(tag)),
       relay_(command),
       protocol_(relay_.read_line().value_or("")),
-      connected_(protocol_ == "gnp" || protocol_ == "omi") {
+      connected_(protocol_ == "gtm" || protocol_ == "gnp" || protocol_ == "omi") {
   if (connected_) {
     record_.add(began_, number_, "through " + protocol_);
   } else {
@@ -52,7 +55,7 @@ std::vector<Outcome> GatewaySession::run_together(const std::vector<Step>& steps
                                                   larch::Timeout cancel_after) {
   std::vector<Outcome> outcomes;
   for (const Step& step : steps) {
-    const std::string text = nearest_call(protocol_ == "gnp", step.text, cancel_after);
+    const std::string text = nearest_call(protocol_, step.text, cancel_after);
     if (!connected_) break;
     outcomes.push_back(text.empty() ? Outcome{} : call({step.cell, text}));
     if (!outcomes.back().ok() && text.starts_with("lock")) break;
@@ -64,8 +67,12 @@ std::vector<Outcome> GatewaySession::run_together(const std::vector<Step>& steps
 Outcome GatewaySession::call(const Step& step) {
   const int64_t number = record_call(step);
   record_.flush();
+  // Through the port an interrupt ends a wait, which is a fault of GT.M's client.
+  const bool interrupted = protocol_ == "gtm" && number % 8 == 0;
+  const auto interrupt_after = interrupted ? std::optional(number % 3 * 1ms) : std::nullopt;
   const std::string reply =
-      relay_.ask(fmt::format("{}{} {} {}", tag_, step.cell.kind, step.cell.number, step.text))
+      relay_
+          .ask(fmt::format("{}{} {} {}", tag_, step.cell.kind, step.cell.number, step.text), interrupt_after)
           .value_or("relay_died");
   record_answer(number, reply);
   const Words words = split(reply);

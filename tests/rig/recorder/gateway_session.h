@@ -5,8 +5,8 @@
 
 namespace rig {
 
-// One connection to an agent's GNP or OMI port, made by a program of tests/rig/relays. Each step becomes the
-// nearest call that the protocol has, or is left out. The record has only what was sent.
+// A program of tests/rig/relays: GT.M with the library inside, or on the GNP port, or OMI. Each step becomes
+// the nearest call that the protocol has, or is left out. The record has only what was sent.
 class GatewaySession final : public RecordedSession {
  public:
   // It has ended at once if the relay could not connect.

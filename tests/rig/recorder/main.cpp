@@ -142,7 +142,7 @@ int main(int argc, char** argv) {
                  "Starts the globals' names: the same in all of a run's recorders, and new")
       ->required();
   app.add_option("--through", options.through,
-                 "A shell command that starts a relay to that agent's GNP or OMI port");
+                 "A shell command that starts a GT.M or OMI program that uses that agent");
   app.add_option("--seconds", options.seconds);
   app.add_option("--sessions", options.sessions);
   app.add_flag("--hot-locks", options.hot_locks, "Every session works on the few hot locks and their nodes");

@@ -1,6 +1,7 @@
 #include "relay.h"
 
 #include <fcntl.h>
+#include <poll.h>
 #include <spawn.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -55,8 +56,12 @@ std::optional<std::string> Relay::read_line() {
   return line;
 }
 
-std::optional<std::string> Relay::ask(const std::string& line) {
+std::optional<std::string> Relay::ask(const std::string& line,
+                                      std::optional<std::chrono::milliseconds> interrupt_after) {
   if (std::fprintf(input_, "%s\n", line.c_str()) < 0 || std::fflush(input_) != 0) return std::nullopt;
+  pollfd answer{.fd = fileno(output_), .events = POLLIN};
+  if (interrupt_after && poll(&answer, 1, static_cast<int>(interrupt_after->count())) == 0)
+    ::kill(process_, SIGUSR1);
   return read_line();
 }
 

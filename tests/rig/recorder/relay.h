@@ -2,6 +2,7 @@
 
 #include <sys/types.h>
 
+#include <chrono>
 #include <cstdio>
 #include <optional>
 #include <string>
@@ -19,7 +20,9 @@ class Relay {
 
   // Nothing, if the process has ended.
   std::optional<std::string> read_line();
-  std::optional<std::string> ask(const std::string& line);
+  // If the answer takes that long, it signals the process as MUPIP INTRPT does.
+  std::optional<std::string> ask(const std::string& line,
+                                 std::optional<std::chrono::milliseconds> interrupt_after);
   void kill() const;
 
  private:

@@ -1,14 +1,27 @@
-gnpcalls ; Makes the rig's calls as a GT.M program. A line of input is a global, a cell's number and a call.
+gtmcalls ; Makes the rig's calls as a GT.M program. A line of input is a global, a cell's number and a call.
  use $principal:(nowrap:width=1048576)
  set $etrap="zhalt 1"
  if $data(^RigHello)
- write "gnp",!
+ set way=$zcmdline,$zinterrupt="do interrupted^gtmcalls"
+ write way,!
  for  read line quit:$zeof  do serve write reply,!
  quit
 serve new $etrap set $etrap="do failed"
  set global="^"_$$word(1),cell=$$word(2),reply="ok "
+ if way="gtm",$$word(3)="get",$random(100)=0 do fork
  do @$translate($$word(3),"_")
  quit
+interrupted ; The call that it interrupts is the one to report an expiry.
+ new $etrap set $etrap="set:$zstatus[""%LARCH-E-EXPIRED"" $ecode="""""
+ if $increment(^RigInterrupts)
+ quit
+fork ; No child may end or disturb its parent's session, whose locks the checker follows.
+ if $random(2) zsystem "true" quit
+ job child^gtmcalls($job):(output="/dev/null":error="/dev/null") if $increment(^RigJobs)
+ quit
+child(parent) if $job=parent set ^RigClash(parent)=""
+ lock +^RigJob($job):0 else  set ^RigClash($job)=""
+ halt
 failed ; Larch's errors are named for their status. GT.M's own say that the connection has failed.
  set error=$piece($zstatus,",",3),$ecode=""
  if error["%LARCH-E-" set reply=$zconvert($piece(error,"-",3),"L") quit
