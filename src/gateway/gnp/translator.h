@@ -4,7 +4,8 @@
 
 namespace larch::gnp {
 
-// Answers one connection from a GT.M or YottaDB process, as one session. docs/gtm.md says what it promises.
+// Answers one connection from a GT.M or YottaDB process, as one session. docs/gtm-port.md says what it
+// promises.
 std::unique_ptr<gateway::Translator> make_translator(gateway::Peer& peer);
 
 }  // namespace larch::gnp

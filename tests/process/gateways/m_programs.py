@@ -46,7 +46,7 @@ def data_line(random):
 
 
 def lock_line(random):
-    # A list keeps to one region. With short timeouts GT.M's client can fail on any other (docs/gtm.md).
+    # A list keeps to one region. With short timeouts GT.M's client can fail on any other (docs/gtm-port.md).
     region = random.choice([LOCKS, LOCKS, OTHER_LOCKS])
     names = f"({','.join(random.sample(region, random.randrange(1, 4)))})"
     name = random.choice(region)
