@@ -43,7 +43,7 @@ void run(const config::Config& config) {
   net::Loop loop({.spin = Spinner::kLong});
   const auto tls = std::make_shared<net::Tls>(config.agent_tls());
   net::Network network(loop, {.tls = tls});
-  const auto [table, descriptor] = cache::LeaseTable::shared();
+  const auto [table, descriptor] = cache::LeaseTable::shared(config.agent.cache_bytes);
   Core core(network, {config.addresses(), random_number(), config.agent.cache_bytes, table});
   wire::PauseGuard guard(core, [&](Instant now) { core.on_pause(now); });
   net::SpinGate gate(loop, guard, Spinner::kLong);

@@ -16,16 +16,19 @@ void require(bool succeeded) {
 
 }  // namespace
 
-LeaseTable LeaseTable::in_memory() {
-  LeaseTable table;
-  table.words_ = Words(new Word[kBytes / sizeof(Word)]());
-  return table;
+LeaseTable::LeaseTable(Words words, size_t bytes)
+    : words_(std::move(words)), room_(reinterpret_cast<char*>(words_.get()) + kBytes, bytes - kBytes) {}
+
+LeaseTable LeaseTable::in_memory(size_t room_bytes) {
+  const size_t words = (kBytes + room_bytes) / sizeof(Word);
+  return {Words(new Word[words]()), words * sizeof(Word)};
 }
 
-std::pair<LeaseTable, net::Descriptor> LeaseTable::shared() {
+std::pair<LeaseTable, net::Descriptor> LeaseTable::shared(size_t room_bytes) {
+  const size_t bytes = kBytes + room_bytes;
   net::Descriptor file(::memfd_create("larch-leases", MFD_CLOEXEC | MFD_ALLOW_SEALING));
-  require(file && ::ftruncate(file.get(), kBytes) == 0);
-  LeaseTable table = map(file, PROT_READ | PROT_WRITE);
+  require(file && ::ftruncate(file.get(), static_cast<off_t>(bytes)) == 0);
+  LeaseTable table = map(file, bytes, PROT_READ | PROT_WRITE);
   // The mapping above is the last that can write.
   constexpr int kSeals = F_SEAL_SHRINK | F_SEAL_GROW | F_SEAL_FUTURE_WRITE | F_SEAL_SEAL;
   require(static_cast<bool>(table));
@@ -38,16 +41,15 @@ std::pair<LeaseTable, net::Descriptor> LeaseTable::shared() {
 
 LeaseTable LeaseTable::mapped(const net::Descriptor& descriptor) {
   struct stat status {};
-  if (::fstat(descriptor.get(), &status) != 0 || status.st_size != kBytes) return {};
-  return map(descriptor, PROT_READ);
+  if (::fstat(descriptor.get(), &status) != 0 || std::cmp_less(status.st_size, kBytes)) return {};
+  return map(descriptor, static_cast<size_t>(status.st_size), PROT_READ);
 }
 
-LeaseTable LeaseTable::map(const net::Descriptor& descriptor, int protection) {
-  void* memory = ::mmap(nullptr, kBytes, protection, MAP_SHARED, descriptor.get(), 0);
-  LeaseTable table;
-  if (memory == MAP_FAILED) return table;  // NOLINT(performance-no-int-to-ptr)
-  table.words_ = Words(static_cast<Word*>(memory), [](Word* words) { ::munmap(words, kBytes); });
-  return table;
+LeaseTable LeaseTable::map(const net::Descriptor& descriptor, size_t bytes, int protection) {
+  void* memory = ::mmap(nullptr, bytes, protection, MAP_SHARED, descriptor.get(), 0);
+  if (memory == MAP_FAILED) return {};      // NOLINT(performance-no-int-to-ptr)
+  ::madvise(memory, bytes, MADV_DONTDUMP);  // One program's core must not hold everybody's charts.
+  return {Words(static_cast<Word*>(memory), [bytes](Word* words) { ::munmap(words, bytes); }), bytes};
 }
 
 }  // namespace larch::cache

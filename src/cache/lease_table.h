@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <memory>
+#include <span>
 #include <utility>
 
 #include "base/time.h"
@@ -10,17 +11,18 @@
 namespace larch::cache {
 
 // What an agent's clients must know to use their copies of its ranges without asking: when the lease ends,
-// and which copies still hold. Only the agent writes it. Copies of this object share the words.
+// and which copies still hold. After that comes room for the ranges themselves, so that all clients read the
+// same bytes. Only the agent writes it. Copies of this object share the memory.
 class LeaseTable {
  public:
   static constexpr uint32_t kSlots = 1 << 16;
   static constexpr uint32_t kLoanSlots = 1 << 14;  // These follow the others.
 
   // For cores that share an address space, as in the simulator.
-  static LeaseTable in_memory();
+  static LeaseTable in_memory(size_t room_bytes = 0);
   // For an agent, with the descriptor to hand to its clients, who can only read through it.
   // Throws std::system_error.
-  static std::pair<LeaseTable, net::Descriptor> shared();
+  static std::pair<LeaseTable, net::Descriptor> shared(size_t room_bytes = 0);
   // For a client. Empty if the descriptor is not that of a table.
   static LeaseTable mapped(const net::Descriptor& descriptor);
 
@@ -30,6 +32,8 @@ class LeaseTable {
   // A reader loads the lease before any generation, since recalls are carried out before a renewal is.
   Instant lease_end() const { return Instant(Duration(words_[0].load())); }
   uint64_t generation(uint32_t slot) const { return words_[kFirstSlot + slot].load(); }
+
+  std::span<char> room() const { return room_; }
 
   void set_lease_end(Instant end) { words_[0] = end.time_since_epoch().count(); }
   void set_generation(uint32_t slot, uint64_t generation) { words_[kFirstSlot + slot] = generation; }
@@ -41,9 +45,11 @@ class LeaseTable {
   static constexpr size_t kFirstSlot = 8;  // The lease has a cache line of its own.
   static constexpr size_t kBytes = (kFirstSlot + kSlots + kLoanSlots) * sizeof(Word);
 
-  static LeaseTable map(const net::Descriptor& descriptor, int protection);
+  LeaseTable(Words words, size_t bytes);
+  static LeaseTable map(const net::Descriptor& descriptor, size_t bytes, int protection);
 
   Words words_;
+  std::span<char> room_;
 };
 
 }  // namespace larch::cache

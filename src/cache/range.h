@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "tree/sorted_nodes.h"
+#include "wire/session_messages.h"
 
 namespace larch::cache {
 
@@ -14,10 +15,24 @@ class Range {
   // Null if the nodes can't be decoded.
   static std::shared_ptr<const Range> make(Span span, Nodes nodes);
 
+  // Of bytes that copy_to() wrote. Without a `keeper` they may change meanwhile: any call may then give
+  // nonsense or throw, but none strays outside them. Null if the extent doesn't lie in `memory`.
+  static std::shared_ptr<const Range> view(Span span, std::span<const char> memory,
+                                           const wire::Extent& extent,
+                                           std::shared_ptr<const void> keeper = {});
+
+  Range() = default;
+  Range(const Range&) = delete;
+  Range& operator=(const Range&) = delete;
+
   const Span& span() const { return span_; }
-  const Nodes& nodes() const { return nodes_; }
+  std::string_view packed() const { return packed_; }
+  const std::optional<wire::Extent>& extent() const { return extent_; }  // Of a view.
+  size_t content_bytes() const { return starts_.size_bytes() + packed_.size(); }
+  // Writes content_bytes() at that offset, which must be aligned.
+  wire::Extent copy_to(std::span<char> memory, size_t offset) const;
   size_t size() const { return starts_.size(); }
-  size_t bytes() const;  // Of memory, with an allowance for the entry that holds it.
+  size_t bytes() const;  // Of memory that it keeps, with an allowance for the entry that holds it.
 
   size_t bytes_in(const Span& part) const {
     return start_of(lower_bound(part.end)) - start_of(lower_bound(part.begin));
@@ -30,7 +45,7 @@ class Range {
   std::optional<std::string_view> get(std::string_view key) const { return sorted().get(key); }
 
   Nodes nodes_in(const Span& part) const {
-    return {nodes_.packed.substr(start_of(lower_bound(part.begin)), bytes_in(part))};
+    return {std::string(packed_.substr(start_of(lower_bound(part.begin)), bytes_in(part)))};
   }
 
   // The range after an update that overlaps it. Null if the update fails on this data.
@@ -39,14 +54,18 @@ class Range {
   std::shared_ptr<const Range> replaced(const Span& part, const Nodes& written) const;
 
  private:
-  SortedNodes sorted() const { return {nodes_.packed, starts_}; }
-  size_t start_of(size_t position) const {
-    return position < size() ? starts_[position] : nodes_.packed.size();
-  }
+  SortedNodes sorted() const { return {packed_, starts_}; }
+  size_t start_of(size_t position) const { return position < size() ? starts_[position] : packed_.size(); }
 
   Span span_;
-  Nodes nodes_;
-  std::vector<uint32_t> starts_;  // Of each node in the buffer.
+  std::string_view packed_;
+  std::span<const uint32_t> starts_;  // Of each node in the buffer.
+
+  // Either it has the bytes itself, or it is a view.
+  std::string own_packed_;
+  std::vector<uint32_t> own_starts_;
+  std::optional<wire::Extent> extent_;
+  std::shared_ptr<const void> keeper_;
 };
 
 }  // namespace larch::cache

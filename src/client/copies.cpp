@@ -1,5 +1,7 @@
 #include "client/copies.h"
 
+#include <absl/container/inlined_vector.h>
+
 #include "cache/lookup.h"
 
 namespace larch::client {
@@ -17,7 +19,8 @@ void Copies::add(Instant now, wire::Copy&& copy) {
   const auto held = ranges_.find({copy.span.begin});
   if (held != ranges_.end() && held->second.generation == copy.generation) return;
 
-  auto range = cache::Range::make(std::move(copy.span), std::move(copy.nodes));
+  auto range = copy.shared ? cache::Range::view(std::move(copy.span), table_.room(), *copy.shared)
+                           : cache::Range::make(std::move(copy.span), std::move(copy.nodes));
   if (!range) return;
   ranges_.for_overlapping(range->span(), [&](auto at) { ranges_.erase(at); });
   ranges_.insert(std::move(range), {copy.slot, copy.generation});
@@ -27,18 +30,28 @@ void Copies::add(Instant now, wire::Copy&& copy) {
 std::optional<Result> Copies::answer(Instant now, const Read& read) {
   if (empty() || now < trusted_from_ || now >= table_.lease_end() || !cache::is_cacheable(read))
     return std::nullopt;
+  absl::InlinedVector<Stamp, 2> used;
+  const auto holds = [this](const Stamp& stamp) { return table_.generation(stamp.slot) == stamp.generation; };
   const auto find = [&](cache::Position position) -> const cache::Range* {
     const auto at = ranges_.find(position);
     if (at == ranges_.end()) return nullptr;
     auto& entry = at->second;
-    entry.used = table_.generation(entry.slot) == entry.generation;
+    entry.used = holds(entry);
+    used.push_back(entry);
     return entry.used ? entry.range.get() : nullptr;
   };
-  auto outcome = cache::look_up(find, read);
-  auto* result = std::get_if<Result>(&outcome);
-  if (result == nullptr) return std::nullopt;
-  ++hits_;
-  return std::move(*result);
+  // The agent may revoke a range and use its memory again at any moment. So the answer counts only if each
+  // range still holds afterwards, and until then the bytes may be anything.
+  try {
+    auto outcome = cache::look_up(find, read);
+    std::atomic_thread_fence(std::memory_order_acquire);
+    auto* result = std::get_if<Result>(&outcome);
+    if (result == nullptr || !std::ranges::all_of(used, holds)) return std::nullopt;
+    ++hits_;
+    return std::move(*result);
+  } catch (const std::exception&) {
+    return std::nullopt;
+  }
 }
 
 }  // namespace larch::client

@@ -9,8 +9,8 @@
 
 namespace larch::client {
 
-// This process's copies of its agent's ranges. Nothing has to arrive for one to end: the agent revokes it in
-// the lease table, which is read at each use.
+// This process's copies of its agent's ranges. Most are views of memory that all the agent's clients share.
+// Nothing has to arrive for one to end: the agent revokes it in the lease table, which is read at each use.
 class Copies {
  public:
   explicit Copies(size_t max_bytes) : max_bytes_(max_bytes) {}

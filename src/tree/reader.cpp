@@ -19,7 +19,7 @@ std::unique_ptr<Cursor> enter(Reader& reader, Span span, bool reverse) {
 
 std::string end_of_subtree(std::string_view key) {
   std::string end(key);
-  end.back() = '\1';
+  if (!end.empty()) end.back() = '\1';  // A cache's key may be nonsense, if the answer is to be discarded.
   return end;
 }
 

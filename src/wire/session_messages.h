@@ -173,6 +173,13 @@ struct WantCopies {
   uint64_t largest = 0;  // Bytes of one range.
   LARCH_OPEN_FIELDS(largest)
 };
+// Where a range lies in the memory that an agent shares with its clients.
+struct Extent {
+  uint64_t offset = 0;
+  uint32_t count = 0;  // Of nodes.
+  uint32_t node_bytes = 0;
+  LARCH_FIELDS(offset, count, node_bytes)
+};
 // From agent to client, ahead of some Answers. The client may answer reads in `span` from `nodes` while the
 // table's lease lasts and that slot holds that generation.
 struct Copy {
@@ -181,7 +188,8 @@ struct Copy {
   Duration clock{};  // The agent's, which the client's must not be behind.
   Span span;
   Nodes nodes;
-  LARCH_OPEN_FIELDS(slot, generation, clock, span, nodes)
+  std::optional<Extent> shared;  // Instead of `nodes`.
+  LARCH_OPEN_FIELDS(slot, generation, clock, span, nodes, shared)
 };
 
 // From client to agent, with its pings. For metrics only.

@@ -22,7 +22,9 @@ class AgentProcess final : public Process {
   void on_start() override {
     options_.seed = random().next();
     if (random().one_in(2)) options_.piece_bytes = 20;
-    if (!random().one_in(4)) options_.table = cache::LeaseTable::in_memory();
+    // A small room is used again and again, and is often full.
+    const size_t room_bytes = random().one_in(2) ? 1 << 10 : 64 << 10;
+    if (!random().one_in(4)) options_.table = cache::LeaseTable::in_memory(room_bytes);
     core_ = std::make_unique<agent::Core>(*this, options_);
   }
   void on_death() override {

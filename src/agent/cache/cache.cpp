@@ -96,7 +96,7 @@ bool Cache::copy(Instant now, Holdings::Entry& entry, size_t largest_copy, std::
     return false;
   }
   ++counters_.copies;
-  counters_.copy_bytes += entry.range->bytes();
+  if (!entry.range->extent()) counters_.copy_bytes += entry.range->bytes();
   copies.push_back(holdings_.copy(now, entry));
   return true;
 }

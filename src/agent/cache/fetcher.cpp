@@ -141,7 +141,7 @@ void Fetcher::bound_by_stale(Holdings::Iterator stale, Fetch& fetch) {
   const auto joins = [&](Holdings::Iterator before, Holdings::Iterator added) {
     const Holdings::Entry& piece = added->second;
     const bool adjoin = before->second.range->span().end == std::next(before)->first;
-    const bool is_sound = piece.id && piece.range->nodes().packed.size() >= piece_bytes_;
+    const bool is_sound = piece.id && piece.range->packed().size() >= piece_bytes_;
     if (!adjoin || is_sound || !piece.wide || bytes > kMostRevalidatedBytes) return false;
     bytes += piece.range->bytes();
     return true;
@@ -155,7 +155,7 @@ void Fetcher::bound_by_stale(Holdings::Iterator stale, Fetch& fetch) {
   fetch.bounds = {first->first, std::prev(last)->second.range->span().end};
   fetch.plan = {.wide = wide, .budget = static_cast<uint32_t>(2 * bytes + kRoomToGrow)};
   fetch.stale.emplace();
-  for (; first != last; ++first) fetch.stale->packed += first->second.range->nodes().packed;
+  for (; first != last; ++first) fetch.stale->packed += first->second.range->packed();
 }
 
 // Keeps the bounds clear of what is held or on its way. Small neighbours are fetched again instead, so that a

@@ -72,8 +72,14 @@ wire::Copy Holdings::copy(Instant now, Entry& entry) {
     table_.set_generation(*entry.slot, ++last_generation_);
   }
   entry.hits = 0;
-  return {*entry.slot, table_.generation(*entry.slot), now.time_since_epoch(), entry.range->span(),
-          entry.range->nodes()};
+  entry.range = shared_.share(std::move(entry.range));
+  const cache::Range& range = *entry.range;
+  return {.slot = *entry.slot,
+          .generation = table_.generation(*entry.slot),
+          .clock = now.time_since_epoch(),
+          .span = range.span(),
+          .nodes = {std::string(range.extent() ? "" : range.packed())},
+          .shared = range.extent()};
 }
 
 void Holdings::revoke_copies(Entry& entry) {

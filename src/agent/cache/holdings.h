@@ -9,6 +9,7 @@
 #include "agent/cache/loans.h"
 #include "cache/lease_table.h"
 #include "cache/range_map.h"
+#include "cache/shared_ranges.h"
 #include "wire/session_messages.h"
 
 namespace larch::agent {
@@ -74,6 +75,7 @@ class Holdings {
 
   cache::LeaseTable table_;
   Loans loans_{table_};
+  cache::SharedRanges shared_{table_};
   uint64_t last_generation_ = 0;
   uint32_t slots_ever_used_ = 0;
   std::vector<uint32_t> free_slots_;
