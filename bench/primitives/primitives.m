@@ -1,4 +1,4 @@
-primitives ; Times each primitive through GNP. See run.py.
+primitives ; Times each primitive from GT.M. See run.py.
         set value=$translate($justify("",40)," ","v")
         if ^Chart(7,200,"note")'=value zhalt 1
         do time("get","set x=^Chart(7,n,""note"")")

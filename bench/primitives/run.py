@@ -22,7 +22,9 @@ def ways_in(build: Path) -> dict[str, list[str | Path]]:
         "C++": [build / "primitives_bench"],
         "Python": [sys.executable, HERE / "python_primitives.py"],
         "asyncio": [sys.executable, HERE / "python_primitives.py", "asyncio"],
-        "GNP": ["sh", HERE / "gnp_primitives.sh"],
+        "GT.M": ["sh", HERE / "gtm_primitives.sh", "library"],
+        "GT.M, file": ["sh", HERE / "gtm_primitives.sh", "file"],
+        "GNP": ["sh", HERE / "gtm_primitives.sh", "gnp"],
         "OMI": [sys.executable, HERE / "omi_primitives.py"],
     }
 

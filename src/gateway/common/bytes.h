@@ -19,7 +19,7 @@ class ByteReader {
   bool done() const { return rest_.empty(); }
 
   std::string_view take(size_t size) {
-    if (size > rest_.size()) throw codec::Malformed("a field runs past the end of the message");
+    if (size > rest_.size()) run_out();
     const std::string_view taken = rest_.substr(0, size);
     rest_.remove_prefix(size);
     return taken;
@@ -40,6 +40,11 @@ class ByteReader {
   }
 
  private:
+  // Apart, so that take() is small enough to be inlined.
+  [[noreturn, gnu::cold]] static void run_out() {
+    throw codec::Malformed("a field runs past the end of the message");
+  }
+
   std::string_view rest_;
 };
 

@@ -75,7 +75,8 @@ using Request = std::variant<Hello, OpenRegion, Goodbye, ReadRequest, UpdateRequ
 inline constexpr size_t kLengthBytes = 2;
 // The first frame without its length, once all of it has arrived.
 std::optional<std::string_view> first_frame(std::string_view input);
-// Accepts any bytes. Throws Error, `invalid` or `limit`, unless they are a request that Larch can carry out.
+// Accepts any bytes. Throws Error, `invalid` or `limit`, unless they are a request that Larch serves.
+// Its key is left for the session to check.
 Request parse(std::string_view frame);
 // The frame that means the same as an urgent byte.
 std::string cancel_frame(uint8_t serial);

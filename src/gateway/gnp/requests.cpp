@@ -88,7 +88,6 @@ ReadRequest parse_read(Type type, ByteReader& in) {
   } else {
     request.read = order_at(block.position, block.echo.prev, type == Type::previous);
   }
-  check(request.read);
   return request;
 }
 
