@@ -33,6 +33,7 @@ bool planted(Bug bug) {
       "outlive_failed_batch",
       "orphan_covered_lock",
       "keep_loan",
+      "unguarded_output",
   });
   static const char* const chosen = std::getenv("LARCH_PLANT");
   return chosen != nullptr && kNames.at(static_cast<size_t>(bug)) == chosen;

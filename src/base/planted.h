@@ -28,6 +28,7 @@ enum class Bug {
   outlive_failed_batch,
   orphan_covered_lock,
   keep_loan,
+  unguarded_output,
 };
 
 #ifdef LARCH_PLANTED_BUGS

@@ -1,3 +1,8 @@
+# GT.M runs on no other 64-bit processor under Linux.
+if(NOT CMAKE_SYSTEM_PROCESSOR STREQUAL x86_64)
+  return()
+endif()
+
 file(GLOB sources CONFIGURE_DEPENDS *.cpp *.h)
 add_library(larch_gtm MODULE ${sources})
 set_target_properties(larch_gtm PROPERTIES OUTPUT_NAME larch-gtm LIBRARY_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR})

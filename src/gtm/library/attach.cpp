@@ -7,6 +7,7 @@
 #include <system_error>
 
 #include "base/log.h"
+#include "gtm/library/barriers.h"
 #include "gtm/library/call_outs.h"
 #include "gtm/library/jobs.h"
 #include "gtm/library/signals.h"
@@ -18,6 +19,7 @@ namespace {
 Process* process = nullptr;
 
 void exit_process(int status) {
+  process->barrier();
   process->on_exit();
   std::exit(status);  // NOLINT(concurrency-mt-unsafe)
 }
@@ -43,12 +45,14 @@ void check_admitted(const std::filesystem::path& agent) {
 }  // namespace
 
 // From preload.c, before the engine starts.
-extern "C" void larch_attach() try {
+extern "C" void larch_attach(int is_mumps) try {
   log::set_level(log::Level::error);  // Standard error is a clerk's terminal.
   process = new Process(Settings::from_environment());
   check_admitted(process->settings().agent);
   ::pthread_atfork(nullptr, nullptr, [] { process->on_fork(); });
   if (std::atexit(close_session) != 0) throw std::bad_alloc();
+  if (is_mumps == 0) process->stop_deferring("a program that calls in to M does its own output");
+  if (process->is_deferring()) defer_behind_barriers(*process);
   process->engine().redirect("exit", exit_process);
   process->engine().redirect("_exit", exit_at_once);
   intercept_signal_handlers(process->engine());

@@ -24,9 +24,9 @@ class Engine {
   const std::vector<Import>& imports() const { return imports_; }
 
   // Has the engine, and nothing else in the process, call the replacement instead. Returns what it called.
-  template <class Function>
-  Function* redirect(std::string_view name, Function* replacement) const {
-    return reinterpret_cast<Function*>(redirect_address(name, reinterpret_cast<void*>(replacement)));
+  template <class Code>
+  Code* redirect(std::string_view name, Code* replacement) const {
+    return reinterpret_cast<Code*>(redirect_address(name, reinterpret_cast<void*>(replacement)));
   }
 
  private:

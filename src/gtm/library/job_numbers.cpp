@@ -35,7 +35,7 @@ pid_t JobNumbers::claim() {
   for (;;) {
     const auto number = static_cast<pid_t>(kFirst + random_number() % (kLast - kFirst + 1));
     // A neighbour whose lease has run out still has its scratch globals.
-    if (process_id(number)) continue;
+    if (is_held_here(number)) continue;
     Result result = process_.await(
         process_.session().start(Lock{.names = {lock_name(number)}, .timeout = 0ms}), explain_wait);
     if (result.status == Status::lock_timeout) continue;
@@ -47,12 +47,16 @@ pid_t JobNumbers::claim() {
   }
 }
 
-std::optional<pid_t> JobNumbers::process_id(pid_t number) const {
+std::optional<pid_t> JobNumbers::holder(pid_t number) const {
   if (number == own_) return ::getpid();
   struct flock byte = byte_of(number, F_WRLCK);
-  if (::fcntl(file_.get(), F_GETLK, &byte) != 0 || byte.l_type == F_UNLCK || byte.l_pid <= 0)
-    return std::nullopt;
-  return byte.l_pid;
+  if (::fcntl(file_.get(), F_GETLK, &byte) != 0) return 0;
+  return byte.l_type == F_UNLCK ? std::nullopt : std::optional(byte.l_pid);
+}
+
+std::optional<pid_t> JobNumbers::process_id(pid_t number) const {
+  const std::optional<pid_t> id = holder(number);
+  return id > 0 ? id : std::nullopt;
 }
 
 // The lock is shared, so that two who ask don't take each other for the owner.

@@ -22,11 +22,14 @@ class JobNumbers {
   pid_t claim();  // Waits for the cluster. Throws Error if the session fails.
   // Of the live process with that number, if it shares this one's folder and can be seen from here.
   std::optional<pid_t> process_id(pid_t number) const;
+  bool is_held_here(pid_t number) const { return holder(number).has_value(); }  // Seen or not.
   bool is_free(pid_t number);  // False if the cluster can't say.
 
  private:
   static constexpr pid_t kFirst = 10'000'000;
   static constexpr pid_t kLast = 99'999'999;
+
+  std::optional<pid_t> holder(pid_t number) const;  // 0 if it is in another namespace.
 
   Process& process_;
   net::Descriptor file_;

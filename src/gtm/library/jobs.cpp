@@ -10,6 +10,7 @@
 #include <cstring>
 
 #include "gtm/library/job_numbers.h"
+#include "gtm/library/private_scratch.h"
 #include "gtm/library/signals.h"
 
 namespace larch::gtm {
@@ -40,7 +41,10 @@ void close_if_open(int& descriptor) {
 void take_number() try {
   const SignalsPostponed postponed;
   numbers = new JobNumbers(*process);
+  const bool private_scratch = process->settings().defer_writes;
+  if (private_scratch) sweep_private_scratch(process->settings(), *numbers);
   const Birth birth{::getpid(), numbers->claim()};
+  if (private_scratch) process->use_private_scratch(birth.number);
   process->job().overwrite(std::to_string(birth.number));
   if (to_parent < 0) return;
   // A parent that has gone must not take this process with it. The engine is about to ignore SIGPIPE anyway.

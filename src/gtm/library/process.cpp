@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include <thread>
+#include <utility>
 
 #include "gateway/gnp/holds.h"
 #include "gtm/library/signals.h"
@@ -16,6 +17,8 @@ namespace {
 constexpr Duration kFirstWait = 10ms;
 constexpr Duration kLongestWait = 100ms;
 constexpr Duration kLongestGoodbye = 5s;
+// There may be hundreds of processes, and what they keep is mostly an index of the agent's shared ranges.
+constexpr size_t kCacheBytes = 4 << 20;
 
 // All the engine's timers share one alarm, and its signal doesn't end the client's wait.
 Duration time_to_next_look() {
@@ -42,8 +45,11 @@ std::optional<Result> Process::refusal_in_transaction() const {
 }
 
 Session& Process::session() {
-  if (!session_) session_ = Client({.agents = {settings_.agent}}).start_session();
-  return *session_;
+  if (!session_) {
+    session_ = Client({.agents = {settings_.agent}, .cache_bytes = kCacheBytes}).start_session();
+    if (deferring_) deferring_session_ = session_->deferring(settings_.passing_reads);
+  }
+  return deferring_ ? *deferring_session_ : *session_;
 }
 
 Result Process::read(const Read& read) {
@@ -51,12 +57,16 @@ Result Process::read(const Read& read) {
   return await(session().start(read));
 }
 
-Result Process::execute(Command command) { return await(session().start(std::move(command))); }
+Result Process::execute(Command command, const std::function<void()>& meanwhile) {
+  may_have_deferred_ = deferring_;
+  if (std::optional<Result> result = session().try_execute(command)) return std::move(*result);
+  return await(session().start(std::move(command)), meanwhile);
+}
 
 Result Process::lock(std::vector<Key> names, LockMode mode, const std::function<bool()>& has_timed_out) {
   for (std::optional<Instant> deadlocked_since;; run_postponed_handlers()) {
     bool late = has_timed_out();
-    Result result = await(session().start(Lock{names, mode, late ? Timeout(0ms) : Timeout()}), [&] {
+    Result result = execute(Lock{names, mode, late ? Timeout(0ms) : Timeout()}, [&] {
       if (!late && (late = has_timed_out())) session().cancel_lock();
     });
     if (result.status != Status::deadlock && result.status != Status::cancelled) return result;
@@ -69,7 +79,11 @@ Result Process::lock(std::vector<Key> names, LockMode mode, const std::function<
 
 Result Process::await(Ticket ticket, const std::function<void()>& meanwhile) {
   for (Duration patience = kFirstWait;;) {
-    if (std::optional<Result> result = ticket.take(patience)) return std::move(*result);
+    if (std::optional<Result> result = ticket.take(patience)) {
+      // A lost write must not surface as an M error at this later line.
+      if (!result->ok()) barrier();
+      return std::move(*result);
+    }
     if (is_told_to_stop()) {
       session().cancel_lock();
       return Result::failure(Status::outcome_unknown, "the process is being stopped");
@@ -82,8 +96,35 @@ Result Process::await(Ticket ticket, const std::function<void()>& meanwhile) {
   }
 }
 
+void Process::await_deferred() {
+  const SignalsPostponed postponed;
+  if (session_->has_deferred()) {
+    Ticket ticket = session_->start_barrier();
+    std::optional<Result> result;
+    for (Instant last = kNever; !result && BootClock::now() < last; result = ticket.take(kLongestWait)) {
+      if (is_told_to_stop()) last = std::min(last, BootClock::now() + kLongestGoodbye);
+    }
+    if (!result || !result->ok())
+      give_up("F-UNSAVED", "this program's last changes may not have been saved, so it has been ended");
+  }
+  may_have_deferred_ = false;
+}
+
+void Process::stop_deferring(std::string_view reason) {
+  barrier();
+  if (std::exchange(deferring_, false))
+    tell_user("I-NODEFER", fmt::format("each write is awaited, as {}", reason));
+}
+
+void Process::use_private_scratch(pid_t job) {
+  private_scratch_ = settings_.folder / kPrivateFolder / fmt::format("{}.dat", job);
+  ::setenv(kScratchVariable, private_scratch_.c_str(), 1);  // NOLINT(concurrency-mt-unsafe)
+}
+
 void Process::close() {
   if (!session_ || forked_) return;
+  barrier();
+  if (!private_scratch_.empty()) ::unlink(private_scratch_.c_str());
   session_->cancel_lock();
   session_->start(CloseSession{}).take(kLongestGoodbye);
 }

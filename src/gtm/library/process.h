@@ -32,15 +32,28 @@ class Process {
 
   Session& session();  // Opened at first use.
   Result read(const Read& read);
-  Result execute(Command command);
+  Result execute(Command command, const std::function<void()>& meanwhile = {});
   // Waits until the lock is granted or `has_timed_out`, and then ends as `lock_timeout`.
   Result lock(std::vector<Key> names, LockMode mode, const std::function<bool()>& has_timed_out);
   // Lets the engine's signal handlers run while it waits, and calls `meanwhile` after them.
   Result await(Ticket ticket, const std::function<void()>& meanwhile = {});
+
+  bool is_deferring() const { return deferring_; }
+  void stop_deferring(std::string_view reason);
+  // Returns once every deferred write is on two disks, and ends the process if one never will be. It may be
+  // called from anywhere in the engine.
+  void barrier() {
+    if (may_have_deferred_ && !forked_) await_deferred();
+  }
+  // The file of the local globals, if it is this process's alone.
+  const std::filesystem::path& private_scratch() const { return private_scratch_; }
+  void use_private_scratch(pid_t job);
+
   // Frees every lock, unless the cluster takes too long to answer.
   void close();
 
  private:
+  void await_deferred();
   uint8_t variable(size_t offset) const {
     return *static_cast<const volatile uint8_t*>(&engine_.variables()[offset]);
   }
@@ -48,6 +61,10 @@ class Process {
   const Engine engine_;
   const Settings settings_;
   std::optional<Session> session_;
+  std::optional<Session> deferring_session_;
+  std::filesystem::path private_scratch_;
+  bool deferring_ = settings_.defer_writes;
+  bool may_have_deferred_ = false;
   bool forked_ = false;
   bool exiting_ = false;
 };

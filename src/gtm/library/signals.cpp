@@ -21,6 +21,7 @@ std::array<Action, kSignals> engine_actions;
 std::array<siginfo_t, kSignals> details;
 std::atomic<uint32_t> postponed = 0;  // A bit for each signal.
 std::atomic<bool> postponing = false;
+std::atomic<bool> told_to_stop = false;
 
 // Returning from a fault's handler would only repeat the fault.
 bool can_postpone(int signal) {
@@ -29,6 +30,7 @@ bool can_postpone(int signal) {
 }
 
 void on_signal(int signal, siginfo_t* detail, void* context) {
+  if ((kStopping & (1U << signal)) != 0) told_to_stop = true;
   if (!postponing.load(std::memory_order_relaxed))
     return engine_actions[signal].sa_sigaction(signal, detail, context);
   details[signal] = *detail;
@@ -84,7 +86,7 @@ bool postpone_signals(bool on) {
   return before;
 }
 
-bool is_told_to_stop() { return (postponed & kStopping) != 0; }
+bool is_told_to_stop() { return told_to_stop; }
 
 void run_postponed_handlers() {
   const bool before = set_postponing(false);

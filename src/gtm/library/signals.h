@@ -29,6 +29,6 @@ bool postpone_signals(bool on);
 // Runs the postponed handlers now, from a place where the library may be entered again. That leaves out those
 // that end the process, which can't do so cleanly in the middle of a request.
 void run_postponed_handlers();
-bool is_told_to_stop();
+bool is_told_to_stop();  // Whether one of those has ever come.
 
 }  // namespace larch::gtm

@@ -28,10 +28,10 @@ __attribute__((constructor)) static void start(void) {
   void* engine = path != NULL && *path != 0 ? find_engine() : NULL;
   if (engine == NULL) return;
   void* library = dlopen(path, RTLD_NOW);
-  void (*attach)(void) = library != NULL ? (void (*)(void))dlsym(library, "larch_attach") : NULL;
+  void (*attach)(int) = library != NULL ? (void (*)(int))dlsym(library, "larch_attach") : NULL;
   if (attach == NULL) {
     (void)fprintf(stderr, "%%LARCH-F-SETUP, %s\n", dlerror());
     _exit(EXIT_FAILURE);
   }
-  attach();
+  attach(is_mumps());
 }

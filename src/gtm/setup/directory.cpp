@@ -1,6 +1,8 @@
 #include "gtm/setup/directory.h"
 
+#include <fcntl.h>
 #include <fmt/core.h>
+#include <sys/file.h>
 
 #include <algorithm>
 #include <fstream>
@@ -9,6 +11,7 @@
 #include "gateway/common/translator.h"
 #include "gtm/setup/call_out_table.h"
 #include "gtm/setup/probe.h"
+#include "net/descriptor.h"
 #include "tree/operations.h"
 
 namespace larch::gtm {
@@ -42,9 +45,13 @@ std::string gde_commands(const Settings& settings) {
       "change -region DEFAULT -key_size=1019 -record_size=32767 -stdnullcoll\n",
       gateway::kDefaultDatabase);
   if (settings.local_globals.empty()) return commands + "exit\n";
-  commands +=
-      "add -segment SCRATCH -block_size=4096 -extension_count=10000 -lock_space=1024 -file=$larch_scratch\n"
-      "add -region SCRATCH -dynamic=SCRATCH -key_size=1019 -record_size=1048576 -stdnullcoll\n";
+  // A private file is made when its process first needs it.
+  commands += fmt::format(
+      "add -segment SCRATCH -block_size=4096 {} -file=${}\n"
+      "add -region SCRATCH -dynamic=SCRATCH -key_size=1019 -record_size=1048576 -stdnullcoll{}\n",
+      settings.defer_writes ? "-access_method=MM -allocation=100 -extension_count=1000"
+                            : "-extension_count=10000 -lock_space=1024",
+      kScratchVariable, settings.defer_writes ? " -autodb -nostats" : "");
   for (const std::string& pattern : settings.local_globals)
     commands += fmt::format("add -name {} -region=SCRATCH\n", pattern);
   return commands + "exit\n";
@@ -70,6 +77,7 @@ Environment prepare_library(const Installation& gtm, Settings& settings) {
   settings.layout = probe_layout(gtm, library);
   const fs::path jobs = settings.folder / kJobsFile;
   if (!fs::exists(jobs) && !std::ofstream(jobs)) throw std::runtime_error("can't write " + jobs.string());
+  if (settings.defer_writes) fs::create_directory(settings.folder / kPrivateFolder);
   const fs::path call_outs = settings.folder / "larch.xc";
   replace_file(call_outs, kCallOutTable);
   Environment environment = settings.environment();
@@ -103,16 +111,26 @@ std::string shell_commands(const Environment& environment, const fs::path& routi
 std::string write_global_directory(DirectoryOptions options) {
   Settings& settings = options.settings;
   normalize("--local", settings.local_globals);
+  for (std::string& name : settings.passing_reads) {
+    if (name == "*") continue;
+    if (name.ends_with('*')) throw std::runtime_error("--passing-reads takes whole names, or * alone");
+    name = name_pattern("--passing-reads", name);
+  }
   const fs::path folder = settings.folder = fs::weakly_canonical(fs::absolute(settings.folder));
   const Installation gtm(options.gtm_dist, folder / "larch.setup");
+  fs::create_directories(folder);
+  // Many terminals may run this as they log in.
+  const net::Descriptor turn(::open(folder.c_str(), O_RDONLY | O_CLOEXEC));
+  if (::flock(turn.get(), LOCK_EX) != 0)
+    throw std::system_error(errno, std::generic_category(), "can't lock " + folder.string());
   fs::remove_all(gtm.workplace());
-  fs::create_directories(gtm.workplace());
+  fs::create_directory(gtm.workplace());
 
   const fs::path draft = gtm.workplace() / "draft.gld";
   const fs::path scratch = folder / "scratch.dat";
-  const Environment for_tools{{"gtmgbldir", draft}, {"larch_scratch", scratch}};
+  const Environment for_tools{{"gtmgbldir", draft}, {kScratchVariable, scratch}};
   gtm.run({"mumps", "-run", "GDE"}, for_tools, gde_commands(settings), draft);
-  if (!settings.local_globals.empty() && !fs::exists(scratch))
+  if (!settings.local_globals.empty() && !settings.defer_writes && !fs::exists(scratch))
     gtm.run({"mupip", "create", "-region=SCRATCH"}, for_tools, "", scratch);
 
   Environment environment =
@@ -120,7 +138,7 @@ std::string write_global_directory(DirectoryOptions options) {
           ? Environment{{"GTCM_0", fmt::format("[127.0.0.1]:{}", options.port)}, {"larch_gtm_library", ""}}
           : prepare_library(gtm, settings);
   const fs::path directory = folder / "larch.gld";
-  environment.insert({{"gtm_dist", gtm.folder()}, {"gtmgbldir", directory}, {"larch_scratch", scratch}});
+  environment.insert({{"gtm_dist", gtm.folder()}, {"gtmgbldir", directory}, {kScratchVariable, scratch}});
   std::string commands = shell_commands(environment, gtm.routines(is_utf8_mode()));
   fs::rename(draft, directory);
   fs::remove_all(gtm.workplace());

@@ -59,24 +59,28 @@ void Installation::run(std::vector<std::string> command, Environment environment
   replace_file(script, input);
   command.front() = home_ / command.front();
   environment.insert({{"gtm_dist", home_}, {"gtmroutines", ". " + routines(false).string()}});
+  if (!run_program(command, environment, workplace_, script, log) || !fs::exists(product))
+    throw std::runtime_error(fmt::format("{} failed; its output is in {}", command.front(), log.string()));
+}
+
+bool run_program(std::vector<std::string> command, const Environment& environment, const fs::path& folder,
+                 const fs::path& input, const fs::path& log) {
   std::vector<std::string> variables;
   for (const auto& [name, value] : environment) variables.push_back(fmt::format("{}={}", name, value));
 
   posix_spawn_file_actions_t files;
   posix_spawn_file_actions_init(&files);
-  posix_spawn_file_actions_addopen(&files, STDIN_FILENO, script.c_str(), O_RDONLY, 0);
+  posix_spawn_file_actions_addopen(&files, STDIN_FILENO, input.c_str(), O_RDONLY, 0);
   posix_spawn_file_actions_addopen(&files, STDOUT_FILENO, log.c_str(), O_WRONLY | O_CREAT | O_APPEND, 0666);
   posix_spawn_file_actions_adddup2(&files, STDOUT_FILENO, STDERR_FILENO);
-  posix_spawn_file_actions_addchdir_np(&files, workplace_.c_str());
+  posix_spawn_file_actions_addchdir_np(&files, folder.c_str());
   pid_t child = 0;
   const int error = posix_spawn(&child, command.front().c_str(), &files, nullptr, pointers_to(command).data(),
                                 pointers_to(variables).data());
   posix_spawn_file_actions_destroy(&files);
   if (error != 0) throw std::system_error(error, std::generic_category(), "can't run " + command.front());
   int status = 0;
-  if (::waitpid(child, &status, 0) != child || status != 0 || !fs::exists(product)) {
-    throw std::runtime_error(fmt::format("{} failed; its output is in {}", command.front(), log.string()));
-  }
+  return ::waitpid(child, &status, 0) == child && status == 0;
 }
 
 }  // namespace larch::gtm

@@ -29,4 +29,9 @@ class Installation {
   std::filesystem::path workplace_;
 };
 
+// With nothing but that environment. Returns whether it exited 0, and throws if it couldn't start.
+bool run_program(std::vector<std::string> command, const Environment& environment,
+                 const std::filesystem::path& folder, const std::filesystem::path& input,
+                 const std::filesystem::path& log);
+
 }  // namespace larch::gtm

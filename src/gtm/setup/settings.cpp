@@ -60,7 +60,9 @@ Environment Settings::environment() const {
           {"larch_gtm_layout", layout.text()},
           {"larch_gtm_databases", joined(databases)},
           {"larch_gtm_local", joined(local_globals)},
-          {"larch_gtm_transactions", ignore_transactions ? "ignore" : "refuse"}};
+          {"larch_gtm_transactions", ignore_transactions ? "ignore" : "refuse"},
+          {"larch_gtm_writes", defer_writes ? "defer" : "await"},
+          {"larch_gtm_passing", joined(passing_reads)}};
 }
 
 Settings Settings::from_environment() {
@@ -69,7 +71,9 @@ Settings Settings::from_environment() {
           .layout = Layout::parse(variable("larch_gtm_layout")),
           .databases = split(variable("larch_gtm_databases")),
           .local_globals = split(variable("larch_gtm_local")),
-          .ignore_transactions = variable("larch_gtm_transactions") == "ignore"};
+          .ignore_transactions = variable("larch_gtm_transactions") == "ignore",
+          .defer_writes = variable("larch_gtm_writes") == "defer",
+          .passing_reads = split(variable("larch_gtm_passing"))};
 }
 
 }  // namespace larch::gtm

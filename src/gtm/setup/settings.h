@@ -15,7 +15,11 @@ using Environment = std::map<std::string, std::string>;
 // As the value of a GTCM_ variable, it means the library. It is no address, so a process without the library
 // fails at its first reference.
 inline constexpr std::string_view kInProcessAddress = "[]";
-inline constexpr std::string_view kJobsFile = "jobs";  // In the settings' folder.
+// In the settings' folder.
+inline constexpr std::string_view kJobsFile = "jobs";
+inline constexpr std::string_view kPrivateFolder = "private";
+// The global directory finds the file of the local globals through this variable.
+inline constexpr const char* kScratchVariable = "larch_scratch";
 
 // Where one build of GT.M keeps what the library must see, as offsets into its variables.
 struct Layout {
@@ -35,6 +39,13 @@ struct Settings {
   std::vector<std::string> databases;      // The file names that mean Larch in a global directory.
   std::vector<std::string> local_globals;  // Names, each of which may end in `*`.
   bool ignore_transactions = false;
+  // Saves a round trip for each SET, KILL and unlock. It is off because the local globals are then private to
+  // each process, and a failed write ends the process. Turn it on if no program reads another's local
+  // globals, and the servers are over 0.5 ms away. See journal/gtm-deferred-writes.md.
+  bool defer_writes = false;
+  // Without these, each read still waits for the writes before it. None are listed by default, because such a
+  // read may take effect before those writes. List the globals that programs change only under locks.
+  std::vector<std::string> passing_reads;
 
   bool is_local(std::string_view global) const;
   Environment environment() const;
