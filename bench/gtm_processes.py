@@ -34,7 +34,7 @@ def kibibytes(pid: int, field: str) -> int:
 
 def metric(port: int, name: str) -> float:
     with urllib.request.urlopen(f"http://127.0.0.1:{port}/metrics") as page:
-        return float(re.findall(rf"^larch_(?:agent_)?{name}\S* (\S+)", page.read().decode(), re.M)[0])
+        return float(re.findall(rf"^larch_{name}\S* (\S+)", page.read().decode(), re.M)[0])
 
 
 def measure(folder: Path, count: int, readers: list[subprocess.Popen[str]]) -> str:
@@ -74,8 +74,8 @@ def measure(folder: Path, count: int, readers: list[subprocess.Popen[str]]) -> s
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--processes", type=int, nargs="+", default=[1, 20, 500])
-    print("| Processes | Fetched, KiB | Copied, KiB | Private, KiB each | PSS, KiB each | Start to first read, ms "
-          "| First walk, ms | Second walk, ms |\n|" + "---:|" * 8)
+    print("| Processes | Fetched, KiB | Copied, KiB | Private, KiB each | PSS, KiB each "
+          "| Start to first read, ms | First walk, ms | Second walk, ms |\n|" + "---:|" * 8)
     for count in parser.parse_args().processes:
         with tempfile.TemporaryDirectory(prefix="gtm-") as folder:
             print(measure(Path(folder).resolve(), count, []), flush=True)
