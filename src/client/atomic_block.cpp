@@ -19,7 +19,7 @@ Result AtomicBlock::write(Command command) {
     add(std::move(command));
     return {};
   } catch (const Error& error) {
-    const Result refusal = Result::failure(error.status(), error.what());
+    Result refusal = Result::failure(error.status(), error.what());
     if (!failure_) failure_ = refusal;
     return refusal;
   }

@@ -1,7 +1,6 @@
 #include "sim/history.h"
 
 #include <algorithm>
-#include <ranges>
 
 #include "server/applier.h"
 #include "sim/describe.h"
@@ -273,7 +272,8 @@ void History::end_passing_read(Diary& diary, const Start& start, size_t writes, 
   };
   const auto fits = [=, this, &diary](Version version) {
     Model tree = *versions_[version].tree;
-    for (const Diary::Write& write : diary.writes | std::views::take(writes)) {
+    for (size_t i = 0; i < writes; ++i) {
+      const Diary::Write& write = diary.writes[i];
       if (!write.refused && (!write.effect || write.version > version)) apply(tree, write.command);
     }
     MapReader reader(tree);
