@@ -271,7 +271,8 @@ std::vector<Finding> check_routine(std::string_view source, const CheckOptions& 
     return std::tie(each.line, each.column, each.concern, each.what);
   };
   std::ranges::sort(findings, {}, place);
-  findings.erase(std::ranges::unique(findings, {}, place).begin(), findings.end());
+  const auto same = [&](const Finding& one, const Finding& other) { return place(one) == place(other); };
+  findings.erase(std::unique(findings.begin(), findings.end(), same), findings.end());
   return findings;
 }
 
