@@ -21,7 +21,7 @@ from random import Random
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "process"))
 
 from backups import record_backup  # noqa: E402
-from cluster import LARCH, larch, wait_for  # noqa: E402
+from cluster import larch, wait_for  # noqa: E402
 from counters import watch  # noqa: E402
 from nemesis import CROWD_FAULTS, ESCROW_FAULTS, KEEPER_FAULTS, LANES, Nemesis, lanes_of  # noqa: E402
 from routes import send_through_followers  # noqa: E402
@@ -36,9 +36,9 @@ DISTANCE = 0.002  # Seconds between servers that are far apart, so that a commit
 class Recorder(Node):
     """Each start is a new client, with a record of its own."""
 
-    def __init__(self, name, folder, agents, words, build):
+    def __init__(self, name, folder, agents, words):
         super().__init__(name, [], folder)
-        self._words = [build / "rig_record", "--agent", ",".join(agent.socket for agent in agents), *words]
+        self._words = [BUILD / "rig_record", "--agent", ",".join(agent.socket for agent in agents), *words]
         self._starts = 0
 
     def start(self):
@@ -187,7 +187,7 @@ class Round:
     def _start_recorder(self, name, agents, *words):
         naps = self.options.crowded and agents[0] is not self.bed.agents[0]
         words = ["--tag", self.tag, "--seed", self.random.getrandbits(32), *words, *["--naps"] * naps]
-        recorder = Recorder(name, self.folder, agents, words, BUILD)
+        recorder = Recorder(name, self.folder, agents, words)
         self._cleanup.callback(recorder.discard)
         return recorder.start()
 
@@ -283,11 +283,11 @@ def make_parser(description):
     return parser
 
 
-def run(options, kinds, program=LARCH):
+def run(options, kinds):
     """Runs one round of each kind on a new cluster. Returns the exit code."""
     folder = Path(tempfile.mkdtemp(prefix="rig-", dir=options.dir)).resolve()
     print(f"seed {options.seed}, in {folder}", flush=True)
-    testbed = Testbed(folder, program)
+    testbed = Testbed(folder)
     try:
         testbed.start(options.servers, options.agents, options.crowded)
         run_rounds(options, testbed, kinds)

@@ -85,8 +85,8 @@ class Node(Process):
 
 
 class Server(Node):
-    def __init__(self, number, folder, program):
-        super().__init__(f"server-{number}", [program, "server", "--config", folder / f"server-{number}.toml",
+    def __init__(self, number, folder):
+        super().__init__(f"server-{number}", [LARCH, "server", "--config", folder / f"server-{number}.toml",
                                               "--id", number], folder, f"127.0.1.{number % 250 + 1}")
         self.id = number
         self.data, self.witness, self._undo, self._copy = (
@@ -146,10 +146,10 @@ class Server(Node):
 
 
 class Agent(Node):
-    def __init__(self, number, config, program, port):
+    def __init__(self, number, config, port):
         self.socket = str(config.with_name(f"agent-{number}.sock"))
         self.ports = {"gnp": port, "omi": port + 1}
-        argv = [program, "agent", "--config", config, "--socket", self.socket,
+        argv = [LARCH, "agent", "--config", config, "--socket", self.socket,
                 "--gnp", port, "--omi", port + 1]
         super().__init__(f"agent-{number}", argv, config.parent, f"127.0.2.{number}")
 
@@ -157,9 +157,9 @@ class Agent(Node):
 class Bystander(Node):
     """An agent of the crowd. The proxies could not carry its packets, so no partition touches it."""
 
-    def __init__(self, number, config, program, ports):
+    def __init__(self, number, config, ports):
         self.socket = str(config.with_name(f"crowd-{number}.sock"))
-        super().__init__(f"crowd-{number}", [program, "agent", "--config", config, "--socket", self.socket],
+        super().__init__(f"crowd-{number}", [LARCH, "agent", "--config", config, "--socket", self.socket],
                          config.parent, f"127.0.3.{number}")
         self.env.update(RIG_BYPASS=str(ports))
 
@@ -167,16 +167,14 @@ class Bystander(Node):
 class Testbed:
     __test__ = False
 
-    def __init__(self, folder, program=LARCH):
+    def __init__(self, folder):
         self.folder = folder
-        self.program = program  # Forms the cluster, and is what each new process runs.
         self.config = folder / "larch.toml"
         self.archive = folder / "backups"
         self.proxies = Proxies()
         self.servers = []
         self.agents = []
         self.crowd = []
-        self.old_format = None  # In an upgrade: of the cluster before it.
         self._entries = {}
         self._settings = ""
         self._port = free_ports(PORTS)
@@ -187,14 +185,13 @@ class Testbed:
         self._settings = f"packet_budget = {PACKET_BUDGET}\n" * crowded
         founders = [self._define_server() for _ in range(servers)]
         self._configure(founders)
-        larch("init", "--config", self.config, "--id", *[server.id for server in founders],
-              program=self.program)
+        larch("init", "--config", self.config, "--id", *[server.id for server in founders])
         self.servers = [server.start() for server in founders]
         port = free_ports(2 * agents)
         for number in range(agents):
-            self.agents.append(Agent(number + 1, self.config, self.program, port + 2 * number).start())
+            self.agents.append(Agent(number + 1, self.config, port + 2 * number).start())
         for number in range(CROWD if crowded else 0):
-            self.crowd.append(Bystander(number + 1, self.config, self.program, self._bypass).start())
+            self.crowd.append(Bystander(number + 1, self.config, self._bypass).start())
         self.await_sound()
 
     def stop(self):
@@ -236,10 +233,6 @@ class Testbed:
                                             for server in status["servers"] if server["voter"])
         wait_for(sound, timeout=120, what="every server to catch up")
 
-    def formats(self):
-        """Of the servers' states. Programs from before format 2 don't say, and one just started says 0."""
-        return {(server["counters"] or {}).get("format", 1) for server in self.status()["servers"]}
-
     def check_alive(self):
         for server in self.servers:
             server.check_alive()
@@ -249,7 +242,7 @@ class Testbed:
             assert not CRASH_REPORT.search(log.read_text(errors="replace")), f"{log} reports a crash"
 
     def _define_server(self):
-        server = Server(len(self._entries) + 1, self.folder, self.program)
+        server = Server(len(self._entries) + 1, self.folder)
         port = self._port + server.id % PORTS
         proxy = self.proxies.add(server.address, port)
         (self._bypass / str(proxy)).symlink_to(str(port))
@@ -265,4 +258,4 @@ class Testbed:
         for name, text in {**texts, self.config.name: rest}.items():
             (self.folder / "next.toml").write_text(text)
             (self.folder / "next.toml").replace(self.folder / name)
-        larch("init", "--config", self.config, program=self.program)
+        larch("init", "--config", self.config)

@@ -1,0 +1,61 @@
+# Going back to any moment
+
+**The problem.** Replication copies a mistaken kill everywhere, and the way back was the last backup. Followed to the letter, the old runbook
+brought back a drug that had been stopped since the backup, and overwrote a newer value, with no warning.
+
+## What to archive
+
+Only the first was built. The others were weighed on paper.
+
+| Option | For | Against |
+|---|---|---|
+| **The committed log, replayed through the servers' state machine** | Servers write nothing more. A command means in a replay what it meant live, however commands change. | `history` must replay everything, since only the state machine knows whether a request was a repeat or failed its condition. The log holds secrets. |
+| Each entry's effects, as redo records | `history` is a scan. No secrets, and no pings. | Every server must store the effects as well, to cover a stopped archiver. A large merge is one instant but thousands of steps, so its effects need a second model of merges. |
+| An archiver that is a non-voting replica | It could write effects without burdening the voters. | A whole further copy of 2 TB, and a member that a unanimous election would need. |
+
+Four other pieces of work were adding inputs and commands to the log at the time, which settled it. Even finding secrets and writes has no list of types: `base/parts.h` walks a record's
+fields for any `Credentials`, `Update` or `Merge`. `history` takes the state machine's own replies as the word on what took effect.
+
+**The cost** is speed: a replay runs at 16 to 24 times the peak's pace, so a search of a whole busy day takes over an hour. `--since` starts from the nearest backup.
+If that hurts, the next step is an index of first subscripts for each file, which would spare no replay between the backup and the last hit.
+
+## Decisions inside it
+
+**Times.** Entries carried only elapsed cluster time, which runs 1% slow and stands still without a leader. Dating by the archiver's clock would be wrong after any outage of the archiver.
+A stamp each second with interpolation needs rules for capped ticks and new terms. A stamp in every entry needs none, and costs 11 bytes. A term's first entry has no stamp, and takes the time before it,
+because writes recovered from escrow were acknowledged by the last leader.
+
+**Secrets.** Zeroing them would let a replay accept a request that the cluster refused for a wrong secret. A 64-bit hash of a 64-bit secret has about one preimage, which a search over many sessions could find.
+With 32 bits, four billion secrets fit each mask, and a wrong secret passes a replay once in four billion. The backup's sessions are masked the same way as a replay starts. The backup's own tables still hold real secrets.
+
+**No gap.** Servers kept 256 MiB of log behind the store. The archiver now logs how far it is, so every server holds the rest through restarts and failovers, and can show the archive's age
+even when the archiver is dead. The cap is 4 GiB rather than the 16 for a follower, since a server reads its whole log as it starts. A nearly full disk drops the hold: the clinic comes first.
+
+**The head file.** Checksums can't show that the last file is missing, or was cut at a frame's end. A sealed head, replaced after each append, can, and it also tells a torn write from damage. It costs two more syncs an append.
+
+**`recover` copies nothing.** It opens the backup through a scratch folder of symbolic links, so RocksDB can write new tables and drop links but never touches the archive.
+
+## Measured
+
+`bench/archive.py --seconds 12`, six runs on a quiet 32-core machine, at 80,000 requests/s. [The docs](../docs/backup.md#size-and-speed) have the ranges. A save's p99 in ms, in the order run:
+
+| Run | Before | Beside the archive | After |
+|---|---|---|---|
+| 1 | 22.5 | 25.2 | 22.5 |
+| 2 | 19.9 | 22.0 | 20.5 |
+| 3 | 19.4 | 20.5 | 18.9 |
+| 4 | 19.4 | 21.0 | 18.4 |
+| 5 | 18.9 | 18.9 | 19.4 |
+| 6 | 19.4 | 19.9 | 24.6 |
+
+The medians didn't move, but the p99 was 1 to 2 ms higher in four of six. The archive's 15 syncs a second shared the servers' one disk there, which is the likely cause. It was not run on a disk of its own.
+
+## Restores
+
+**Different backups converged silently,** because Raft took the founders' different stores for prefixes of one log. A restore now stores an origin, a hash of the old cluster, entry and term, and each Raft frame carries it.
+It lives in the state, so a rebuilt server gets it with its copy. A founder formed empty beside restored ones is the same mistake, and is refused too.
+
+**Fencing numbers fell.** A fixed skip passes the old cluster's numbers, but a second restore of the same backup would repeat the first's. Only time orders clusters that know nothing of each other, and founders
+formed on different machines must agree, so the floor comes from the date in the new authority's certificate.
+
+**A restore dropped locks without a word,** though their holders' edits may be half done. Sessions now expire through the state machine, so the next holder gets `after_expiry`.

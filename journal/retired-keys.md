@@ -1,0 +1,36 @@
+# Retiring a key
+
+**The problem.** A removed server's certificate, installed as `admin.pem`, copied the whole database. All application machines shared one key, and nothing could be revoked.
+
+## What a revocation names
+
+| Option | Why not, or why |
+|---|---|
+| The serial number, as a CRL does | `init --renew` leaves the older certificates valid, and nobody keeps their serials. The stolen one is likely the older. |
+| The name, and a time of issue | A machine could keep its name, but the answer would rest on the clocks of whoever issued and whoever revoked. |
+| **The name, for good** | It covers every renewal and needs no clock. The replacement needs a new name. |
+
+A misspelt name would report success and leave the key working, so the tool wants the certificate's file to exist, or `--unlisted`.
+
+## Which servers to hear
+
+"Only members" is right for copying files and relaying, and wrong for Raft. A new server knows no members, and one that was away may not know the present leader. Without any rule for Raft, though, a removed key could
+pose as a leader and write itself into the membership. So:
+
+- A certificate speaks only for its own id, and a dialled address must show the certificate of the member that lives there.
+- A server with a leader hears only members.
+- One without hears any server that it doesn't know to be removed. Removals are in the replicated state, and are flushed at once, since a restarted server can't replay its log before there is a leader.
+- An id may be added again. A server that saw the removal and missed the return would then refuse its own leader for ever, so it asks the members that it knows to vouch. Forbidding the reuse of ids, as etcd does, is simpler,
+  but would have broken `member remove` followed by `member add`.
+
+What is left: a server removed before format 4, or whose certificate was made but never added, can speak Raft to a leaderless server until it is revoked by name.
+
+## The operators' record
+
+The server that is asked makes the record, not the tool, which a thief would simply change. A follower, or a server with no leader, keeps sending it until it sees it applied. Requests are recorded rather than outcomes,
+since a change of members can finish after its tool has gone.
+
+## The last resort
+
+`force-verified ID` told the operator to choose by last index, which no command showed. The index alone is also the wrong test: Raft ranks logs by last term first. The command now ranks them itself, and forces the best first,
+so that no election can be held without it.
