@@ -6,6 +6,7 @@ import random
 import time
 from collections.abc import Iterable
 from pathlib import Path
+from typing import Any
 
 import larch
 import larch.aio
@@ -152,7 +153,7 @@ def scratch_tables(stage: Stage) -> None:
     stage.start("--memory", "96MiB")
     load(stage, (f"^{name}({node})" for node in range(300_000) for name in ("PAT", "VISIT")), "")
     session = larch.connect(stage.agents[0], timeout=None)
-    scratch = {node: VALUE for node in range(3000)}
+    scratch: dict[Any, Any] = {node: VALUE for node in range(3000)}
     at_first = len(tables_of(stage))
     with stage.watch("scratch subtrees come and go") as scene:
         end = time.monotonic() + stage.scaled(60)

@@ -32,7 +32,7 @@ struct Options {
   // refused.
   size_t max_unapplied_inputs = 1 << 16;
   size_t max_unapplied_bytes = 32 << 20;
-  size_t max_held_requests = 1 << 16;  // Writes that wait for caches, or for a large merge.
+  size_t max_held_requests = 1 << 16;  // Writes that wait for caches.
   size_t max_held_bytes = 64 << 20;
   size_t large_write = 8 << 10;
   size_t large_write_window = 2 << 20;  // With this much of them unapplied, the next waits outside the log.

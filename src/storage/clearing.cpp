@@ -9,6 +9,7 @@ namespace {
 constexpr Duration kCostOfKey = 2us;
 constexpr Duration kBurst = 40ms;
 constexpr size_t kValueBytesPerKey = 1024;
+constexpr size_t kSkipsPerKey = 8;
 // With the ration spent, only spans as small as a queue's items are tried, and only while most are that
 // small.
 constexpr size_t kFewKeys = 8;
@@ -35,7 +36,8 @@ std::vector<Clearing::Cleared> Clearing::add(Instant now, const std::vector<Span
   std::vector<Cleared> cleared;
   if (spans.empty()) return cleared;
   paid_until_ = std::clamp(paid_until_, now, now + 2 * kBurst);
-  LiveCursor nodes(engine_, around(spans));
+  LiveCursor cursor(engine_, around(spans));
+  Seeker& nodes = cursor.seeker();
   size_t failed_tries = 0;
   bool switched = false;
   for (const Span& span : spans) {
@@ -69,17 +71,21 @@ bool Clearing::has_many_in_memory(const Span& span) const {
   return keys > most_point_deletes_ / 4;
 }
 
-// Adds nothing to the batch if the span holds more than `most` keys, a long value counting as several.
-bool Clearing::delete_each(LiveCursor& nodes, const Span& span, size_t most, rocksdb::WriteBatch& batch) {
+// Adds nothing to the batch if the span holds more than `most` keys, a long value counting as several, or
+// if deleted keys lie thick among them.
+bool Clearing::delete_each(Seeker& nodes, const Span& span, size_t most, rocksdb::WriteBatch& batch) {
   batch.SetSavePoint();
   size_t count = 0;
+  const uint64_t most_skips = kSkipsPerKey * std::max(most, most_point_deletes_ / kSkipsPerKey);
+  nodes.limit_skips(most_skips);
   for (bool found = nodes.enter(span); found && count <= most; found = nodes.next()) {
     count += 1 + nodes.value().size() / kValueBytesPerKey;
     engine_.check(batch.Delete(nodes.key()));
   }
-  paid_until_ += static_cast<int64_t>(count) * kCostOfKey;
-  engine_.check(count <= most ? batch.PopSavePoint() : batch.RollbackToSavePoint());
-  return count <= most;
+  paid_until_ += static_cast<int64_t>(count + (most_skips - nodes.skips_left()) / kSkipsPerKey) * kCostOfKey;
+  const bool whole = count <= most && nodes.skips_left() > 0;
+  engine_.check(whole ? batch.PopSavePoint() : batch.RollbackToSavePoint());
+  return whole;
 }
 
 void Clearing::switch_memtable() {

@@ -7,7 +7,7 @@
 
 namespace larch::storage {
 
-class LiveCursor;
+class Seeker;
 
 // Chooses how each killed span leaves the store. Point deletes cost in proportion to the nodes, so they are
 // rationed. A range delete costs nothing at once, but slows reads until its memtable has been flushed.
@@ -29,7 +29,7 @@ class Clearing {
 
  private:
   bool has_many_in_memory(const Span& span) const;
-  bool delete_each(LiveCursor& nodes, const Span& span, size_t most, rocksdb::WriteBatch& batch);
+  bool delete_each(Seeker& nodes, const Span& span, size_t most, rocksdb::WriteBatch& batch);
   void switch_memtable();
 
   Engine& engine_;

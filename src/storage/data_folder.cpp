@@ -12,9 +12,8 @@ namespace larch::storage {
 namespace fs = std::filesystem;
 namespace {
 
-// A folder moves on with its first deposit, which a program that reads only format 1 would take for damage.
-constexpr int kFirstFormat = 1;
-constexpr int kFormatWithDeposits = 2;
+constexpr int kOldestFormat = 1;  // It differs only in that its log has no deposits.
+constexpr int kFormat = 2;
 constexpr const char* kIdentity = "identity";  // Written last and removed first: it vouches for the rest.
 constexpr const char* kLog = "log";
 constexpr const char* kSetAside = "damaged";
@@ -50,10 +49,10 @@ int check_identity(const Path& folder, const Identity& expected) {
   int format = 0;
   Identity found;
   text >> label >> format >> label >> found.server.value >> label >> found.cluster;
-  if (format < kFirstFormat || format > kFormatWithDeposits) {
+  if (format < kOldestFormat || format > kFormat) {
     throw std::runtime_error(
         fmt::format("{} is in disk format {}, and this version of Larch reads up to format {}",
-                    folder.string(), format, kFormatWithDeposits));
+                    folder.string(), format, kFormat));
   }
   if (found.cluster != expected.cluster || found.server != expected.server) {
     throw std::runtime_error(fmt::format("{} belongs to server {} of cluster {}, not server {} of cluster {}",
@@ -65,15 +64,15 @@ int check_identity(const Path& folder, const Identity& expected) {
 
 void create_empty_store(const Path& folder) { RocksStore(store_path(folder, 1), {.create = true}); }
 
-void write_identity(const Path& folder, const Identity& identity, int format) {
-  write_sealed(folder / kIdentity, fmt::format("format {}\nserver {}\ncluster {}\n", format,
+void write_identity(const Path& folder, const Identity& identity) {
+  write_sealed(folder / kIdentity, fmt::format("format {}\nserver {}\ncluster {}\n", kFormat,
                                                identity.server.value, identity.cluster));
 }
 
 // The store must be there already.
 void finish_creating(const Path& folder, const Identity& identity, const consensus::WriteBatch& first) {
   Log::create(folder / kLog, first);
-  write_identity(folder, identity, kFirstFormat);
+  write_identity(folder, identity);
 }
 
 File make_and_lock(const Path& folder) {
@@ -126,15 +125,14 @@ DataFolder::DataFolder(Path folder, const Identity& identity, FolderOptions opti
     : folder_(std::move(folder)), options_(std::move(options)), lock_(make_and_lock(folder_)) {
   witness_ = std::make_unique<WitnessFile>(
       options_.witness_folder / fmt::format("{}-{}.witness", identity.cluster, identity.server.value));
-  int format = kFirstFormat;
   if (server_data_in(folder_).empty()) {
     log::warning("{} is empty: this server will get its data from the others", folder_.string());
     start_empty(identity);
   } else {
     try {
-      const int found = check_identity(folder_, identity);
+      const int format = check_identity(folder_, identity);
       open_parts();
-      format = found;  // Only now, since a damaged folder starts afresh.
+      if (format < kFormat) write_identity(folder_, identity);
     } catch (const Damaged& damage) {
       log::error("{} is damaged: {}. Its files go to {}, and this server will get its data from the others",
                  folder_.string(), damage.what(), (folder_ / kSetAside).string());
@@ -143,8 +141,6 @@ DataFolder::DataFolder(Path folder, const Identity& identity, FolderOptions opti
   }
   fs::remove_all(checkpoints_folder());
   sync_folder(folder_);  // The last start may have died before its new identity was durable.
-  if (format < kFormatWithDeposits)
-    log_->before_deposits([this, identity] { write_identity(folder_, identity, kFormatWithDeposits); });
   recovered_.witness = witness_->found();
 }
 

@@ -33,6 +33,7 @@ class Engine {
   GapCache& gap_cache() { return gap_cache_; }
   WritePace& pace() { return pace_; }
   Pins& pins() { return pins_; }
+  uint64_t most_skips() const { return most_skips_; }
   // Stops the process unless the status is ok.
   void check(const rocksdb::Status& status) const;
 

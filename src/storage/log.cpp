@@ -173,7 +173,6 @@ void Log::write_frame() {
 // A segment's first frame has them all, since the segments before it may be retired.
 std::optional<DepositChange> Log::take_deposit_change() {
   if (!std::exchange(deposits_changed_, false) && deposited_ == deposits_.last) return std::nullopt;
-  if (before_deposits_) std::exchange(before_deposits_, {})();
   return DepositChange::between(std::exchange(deposited_, deposits_.last), deposits_);
 }
 

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <functional>
 #include <map>
 #include <memory>
 #include <mutex>
@@ -27,9 +26,6 @@ class Log {
   static void create(const Path& folder, const consensus::WriteBatch& first, const LogOptions& options = {});
   // Fills the log's part of `recovered`. Throws Damaged. `witness` may be null, and must outlive the log.
   Log(Path folder, const LogOptions& options, WitnessFile* witness, consensus::Recovered& recovered);
-
-  // Before any write. It is called once, ahead of the first frame with deposits that this start writes.
-  void before_deposits(std::function<void()> prepare) { before_deposits_ = std::move(prepare); }
 
   // One thread's call. Does every step of the batches, the witness too, with one sync for them all.
   void write(std::span<const consensus::WriteBatch> batches);
@@ -63,7 +59,6 @@ class Log {
   consensus::Deposits deposits_;
   bool deposits_changed_ = false;
   consensus::DepositMark deposited_;  // The last that this start has written to the current segment.
-  std::function<void()> before_deposits_;
 
   std::mutex mutex_;  // Never held across I/O. Guards the rest, which only the writer changes.
   LogIndex index_;

@@ -130,7 +130,7 @@ bool Seeker::seek_before(std::string_view position) {
 }
 
 bool Seeker::enter(Span span) {
-  span_ = std::move(span);
+  span_ = within_all_keys(std::move(span));
   if (at_first_from_origin_ && origin_ <= span_.begin && span_.begin <= key()) return key() < span_.end;
   return seek(span_.begin);
 }
@@ -208,7 +208,8 @@ std::optional<std::string> Seeker::where_it_gave_up() {
     survey_asked_ = true;
     engine_.survey_later(reached);
   }
-  return reached;
+  skips_left_ -= std::min(skips_left_, engine_.most_skips());
+  return skips_left_ > 0 ? std::optional(std::move(reached)) : std::nullopt;
 }
 
 LiveCursor::LiveCursor(Engine& engine, Span span)
@@ -217,8 +218,6 @@ LiveCursor::LiveCursor(Engine& engine, Span span)
       end_(span_.end),
       view_(engine.view(bounded())),
       seeker_(engine, view_, span_) {}
-
-bool LiveCursor::enter(const Span& part) { return seeker_.enter(within_all_keys(part)); }
 
 rocksdb::ReadOptions LiveCursor::bounded() const {
   rocksdb::ReadOptions options;

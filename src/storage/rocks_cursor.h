@@ -25,6 +25,9 @@ class Seeker final : public Cursor {
   // Takes another span, and moves to its first key. That needs no seek if the last move stopped there.
   bool enter(Span span);
   bool met_deleted_run() const { return met_deleted_run_; }
+  // From now on, moves find nothing once they have stepped over about this many deleted keys in all.
+  void limit_skips(uint64_t most) { skips_left_ = most; }
+  uint64_t skips_left() const { return skips_left_; }
 
  private:
   bool finish_forward();
@@ -42,6 +45,7 @@ class Seeker final : public Cursor {
   bool at_first_from_origin_ = false;
   bool met_deleted_run_ = false;
   bool survey_asked_ = false;
+  uint64_t skips_left_ = UINT64_MAX;
 };
 
 // A cursor on the database as it is now.
@@ -56,8 +60,8 @@ class LiveCursor final : public Cursor {
   std::string_view key() const override { return seeker_.key(); }
   std::string_view value() const override { return seeker_.value(); }
 
-  // Narrows the cursor to a part of the span that it was made with, and moves to that part's first key.
-  bool enter(const Span& part);
+  // Its spans must lie within the one that this was made with.
+  Seeker& seeker() { return seeker_; }
 
  private:
   rocksdb::ReadOptions bounded() const;

@@ -46,7 +46,8 @@ void vary_server(Random& random, server::Options& server) {
   server.escrow_period = random.one_of<Duration>({1ms, 20ms, 200ms});
   server.least_escrow_saving = random.one_of<Duration>({-10s, -10s, 150us});
   vary(random, server.most_escrowed_requests, {30, 300});
-  vary(random, server.merge_pause, {50ms});
+  server.merge_pause =
+      random.one_of<Duration>({2ms, 50ms, 1s});  // So that writes often meet a running merge.
   vary(random, server.apply_batch_bytes, {1, 500});
   server.flush_after_entries = random.one_of({1, 10, 100});
   server.batches_per_durable_check = random.one_of({1, 8});
@@ -56,6 +57,7 @@ void vary_state(Random& random, state::Options& state) {
   state.small_merge.nodes = random.one_of({1, 2, 1024});
   state.merge_step.nodes = random.one_of({1, 2, 512});
   vary(random, state.max_large_merges, {1, 2});
+  vary(random, state.copy_cost, {20ms});
   vary(random, state.max_views, {1, 2});
   vary(random, state.freeing_per_entry, {1, 2});
   vary(random, state.freeing_per_call, {0, 1});

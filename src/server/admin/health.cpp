@@ -48,7 +48,7 @@ std::vector<Health::Figure> Health::figures() const {
       {"agents", "Agents attached to this leader.", load.agents},
       {"relayed_agents", "Those of them that come through a follower.", load.relayed_agents},
       {"ranges", "Ranges that agents hold from this leader.", load.ranges},
-      {"held_requests", "Writes waiting for recalls or for a large merge.", load.held_requests},
+      {"held_requests", "Writes waiting for recalls.", load.held_requests},
       {"reads_in_progress", "Read messages not yet answered.", load.reads},
       {"is_leader", "1 on the leader.", raft.leader == id},
       {"term", "Rises with each election.", raft.term.value},

@@ -66,21 +66,10 @@ TEST_F(DataFolderTest, RefusesASecondUserAnotherServerAnotherClusterAndAnotherFo
   EXPECT_FALSE(fs::exists(path() / "damaged"));
 }
 
-TEST_F(DataFolderTest, MovesToFormatTwoWithItsFirstDeposit) {
+TEST_F(DataFolderTest, OneInFormatOneOpensWholeAndMovesOn) {
   form();
-  open().log().write(std::vector<consensus::WriteBatch>{{.hard_state = consensus::HardState{Term{2}}}});
-  EXPECT_THAT(read_sealed(path() / "identity"), HasSubstr("format 1"));
-  const consensus::Deposits deposits{{{Term{2}, 1}, 1}, {{{7}, {3}, consensus::Payload("a set"), 1}}};
-  open().log().write(std::vector<consensus::WriteBatch>{{.deposits = deposits}});
-  EXPECT_THAT(read_sealed(path() / "identity"), HasSubstr("format 2"));
-  EXPECT_EQ(open().take_recovered().deposits, deposits);
-
-  fs::create_hard_link(path() / "identity", scratch_ / "as-it-was");
-  open().log().write(std::vector<consensus::WriteBatch>{{.deposits = deposits}});
-  EXPECT_TRUE(fs::equivalent(path() / "identity", scratch_ / "as-it-was"));
-
-  fs::remove_all(path() / "log");
-  open().log().write(std::vector<consensus::WriteBatch>{{.deposits = deposits}});
+  write_sealed(path() / "identity", "format 1\nserver 1\ncluster cluster\n");
+  EXPECT_EQ(open().take_recovered().entries.size(), 1);
   EXPECT_THAT(read_sealed(path() / "identity"), HasSubstr("format 2"));
 }
 

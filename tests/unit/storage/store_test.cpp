@@ -225,6 +225,17 @@ TEST(Store, OneWriteDeletesABoundedNumberOfKeysHoweverManySubtreesItKills) {
   EXPECT_EQ(left, kSubtrees);
 }
 
+TEST(Store, AKillDoesNotCrawlOverTheDeletedKeysInItsSubtree) {
+  const Scratch scratch;
+  RocksStore store(scratch / "store", {.create = true, .most_gaps = 1});
+  Changes survivors = sets(0, 200'000, std::nullopt);
+  for (uint64_t number = 0; number < 200'000; number += 1000) survivors.nodes[key_of(number)] = "left behind";
+  store.write(survivors);
+  store.write({.cleared = {span_of(0, 200'000)}});
+  EXPECT_LT(store.counters().at("keys_killed_one_by_one"), 200);
+  EXPECT_FALSE(store.cursor(span_of(0, 200'000))->seek(""));
+}
+
 TEST(Store, AScratchSubtreeComesAndGoesWithoutMakingATable) {
   const Scratch scratch;
   RocksStore store(scratch / "store", {.create = true});
