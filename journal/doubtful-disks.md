@@ -50,3 +50,29 @@ We thought that a forgotten vote also broke verification by a leader, and made t
 could not be made to fail. Every voter that the old candidate still needs either voted before the vouching entry, and so refuses
 that entry, or holds it, and so refuses the candidate. The wait went in 0c81d8d, and a rebooted server counts again after a few
 round trips.
+
+## A clone, and a snapshot of memory
+
+**A copy of server 3 at another address lost 283 of 778 acknowledged orders.** It dialled the leader, which vouched for it. The real server 3 later came back with a valid witness, and helped to elect
+a leader without those orders. The old leader then cut them from its own log without a word.
+
+| Way to tell the member from its copy | Verdict |
+|---|---|
+| The connection's source address | NAT, proxies and several servers on one host make it meaningless. |
+| Each server dials its own address | A clone resolves its own name to itself, and a container may not reach its outside address. |
+| Receive only on dialled connections | Sound, but replies would no longer carry TCP's acknowledgements, which costs packets. |
+| Learn the start's nonce on the dialled connection | A clone of memory has the same nonce. |
+| **The dialled process names its newest call to us** | Chosen. Each accepted connection is proved by itself. |
+
+The price is that a link which can be dialled only one way no longer works. What is left is one address moved from machine A to B and back, without a reboot of A. To catch that, the log
+would have to record each member's vouchers, and every vote be checked against them.
+
+**Stopping at a contradiction.** Our first thought was to stop at any conflict at or below the commit index. But a store can be ahead of its server's term, and a deposed leader may then rightly
+lack those entries. So a server stops only if it heard of the commit in a term that the sender must respect, or the sender calls its own entry committed. A crash takes the store back
+to its last flush, which is why the old leader didn't know; the witness now carries the commit index.
+
+**A reverted snapshot of memory** brings back the witness with the disk. The VM generation id would be the exact sign, but Debian 12's kernel shows it to an unprivileged process nowhere that we know of. So we
+compare clocks, which can't tell a revert from a long pause, and treat both as a reboot. The server starts again rather than doubting itself in place, since its memory may be older than a data disk that was left out of
+the snapshot. This was tested with a mocked wall clock and with given readings, not on a hypervisor.
+
+**A wrong turn.** The witness's new `flock` first shared a descriptor with its mapping. A killed process's memory outlives its descriptors by some milliseconds, so a quick restart was refused.
