@@ -26,8 +26,12 @@ bool AbandonedLocks::any_against(LockMode mode, const std::string& name) const {
 
 bool AbandonedLocks::on_grant(SessionId session, LockMode mode, const std::vector<Key>& names) {
   if (by_sequence_.empty()) return false;
-  const bool warns =
-      std::ranges::any_of(names, [&](const Key& name) { return any_against(mode, name.bytes); });
+  const Key* cover = nullptr;
+  const bool warns = std::ranges::any_of(names, [&](const Key& name) {
+    if (cover != nullptr && cover->contains(name)) return false;
+    cover = &name;
+    return any_against(mode, name.bytes);
+  });
   if (mode == LockMode::shared) return warns;
   if (warns && ledger_.format() >= kFormat4) {
     ledger_.insert(Table::warned_grants, session, warned_[session] = names);

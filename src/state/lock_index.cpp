@@ -60,6 +60,7 @@ Wait& LockIndex::add_wait(Wait wait) {
     name_bytes_ += name.bytes.size();
   }
   if (holds_.contains(added.session)) waiting_holders_[ticket] = &added;
+  names_in_long_waits_ += added.names_beyond_short_list();
   waited_name_count_ += added.names.size();
   return added;
 }
@@ -71,6 +72,7 @@ void LockIndex::remove_wait(const Wait& wait) {
     if (wait.names.size() > 1) remove_member(lists_, name.bytes, ticket);
     name_bytes_ -= name.bytes.size();
   }
+  names_in_long_waits_ -= wait.names_beyond_short_list();
   waited_name_count_ -= wait.names.size();
   waiting_holders_.erase(ticket);
   wait_of_.erase(wait.session);

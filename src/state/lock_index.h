@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/functional/function_ref.h>
 
+#include <algorithm>
 #include <list>
 #include <map>
 #include <optional>
@@ -53,6 +54,9 @@ struct Wait {
   bool doubted = false;
   Watchers watchers;
   Watchers* watching = nullptr;
+
+  static constexpr size_t kShortList = 16;
+  size_t names_beyond_short_list() const { return std::max(names.size(), kShortList) - kShortList; }
 };
 
 // Who holds and who waits for each name, and who stands in whose way. A session has at most one wait, and its
@@ -79,6 +83,7 @@ class LockIndex {
   Wait& wait_with(Ticket ticket) { return waits_.at(ticket); }
   size_t hold_count() const { return by_age_.size(); }
   size_t waited_name_count() const { return waited_name_count_; }
+  size_t names_in_long_waits() const { return names_in_long_waits_; }
   size_t name_bytes() const { return name_bytes_; }  // Of both.
 
   // These call `test` until it returns true, and say whether it did. `wait` need not have been added.
@@ -114,6 +119,7 @@ class LockIndex {
   ByModeAndName<Queue>::Names lists_;  // The part of `queues_` that waits for several names.
   Queue waiting_holders_;
   size_t waited_name_count_ = 0;
+  size_t names_in_long_waits_ = 0;
   size_t name_bytes_ = 0;
   mutable uint64_t steps_ = 0;
 };

@@ -82,6 +82,11 @@ std::optional<Result> LockTable::lock(SessionId session, Lock request, ClusterTi
   Watchers* obstacle = anything_in_the_way(wait);
   if (obstacle == nullptr) return grant(wait, now);
   if (!may_wait) return timed_out();
+  if (ledger_.format() >= kFormat4 &&
+      index_.names_in_long_waits() + wait.names_beyond_short_list() > options_.max_names_in_long_waits) {
+    return Result::failure(Status::limit,
+                           fmt::format("too many calls with over {} names are waiting", Wait::kShortList));
+  }
 
   if (request.timeout && *request.timeout < kLongestTimeout) wait.deadline = now + *request.timeout;
   ++counters_.last_ticket;
@@ -133,7 +138,10 @@ void LockTable::remove_freed_holds(ClusterTime elapsed) {
 void LockTable::begin_term() {
   if (!planted(Bug::reuse_fence)) use_fences_through(counters_.last_fence + kFencesSkippedEachTerm);
   if (planted(Bug::time_out_heir)) return;
-  for (const auto& [name, queue] : index_.queues()[LockMode::exclusive]) {
+  for (const auto& [ticket, wait] : index_.waits()) {
+    const std::string& name = wait.names.front().bytes;
+    if (wait.mode != LockMode::exclusive || index_.queues()[wait.mode].at(name).begin()->first != ticket)
+      continue;
     Wait* heir = index_.heir_to(name);
     if (heir == nullptr || heir->doubted) continue;
     ledger_.insert(Table::doubted_waits, heir->session, true);

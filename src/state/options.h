@@ -23,10 +23,13 @@ struct Options {
   size_t max_ended_sessions = 250'000;  // Of expired ones, and as many again of closed ones.
   ClusterTime keep_expired = 1h;
   ClusterTime keep_closed = 1min;
+  size_t sessions_forgotten_at_once = 1024;
 
   size_t max_locks = 2'000'000;            // Names held or waited for, by all sessions together.
   size_t max_lock_name_bytes = 128 << 20;  // Of those names.
   size_t max_session_locks = 20'000;
+  // Of all waiting calls, beyond the first 16 of each. One entry may have to grant them all, or drop them.
+  size_t max_names_in_long_waits = 16'384;
   uint32_t max_lock_count = 65'535;
   size_t max_abandoned_locks = 100'000;
   size_t marks_erased_at_once = 64;  // Of those, under a name that is taken over. The rest are overruled.

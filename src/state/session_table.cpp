@@ -137,8 +137,11 @@ std::optional<ClusterTime> SessionTable::next_lapse() const {
 }
 
 void SessionTable::forget_ended(ClusterTime now) {
+  size_t left = ledger_.format() >= kFormat4 ? options_.sessions_forgotten_at_once : sessions_.size();
   for (EndedQueue* queue : {&expired_, &closed_}) {
-    while (!queue->empty() && (queue->begin()->first <= now || queue->size() > options_.max_ended_sessions)) {
+    for (; left > 0 && !queue->empty() &&
+           (queue->begin()->first <= now || queue->size() > options_.max_ended_sessions);
+         --left) {
       forget(*sessions_.at(queue->begin()->second));
       queue->erase(queue->begin());
     }

@@ -130,6 +130,32 @@ TEST_F(MassFreeing, AListingComesInBoundedPagesThatHoldEachLockOnce) {
   EXPECT_EQ(driver.machine().sessions(hoarder.id(), 1).at(0).id, a.id());
 }
 
+TEST(MassWaiting, OnlySoManyNamesOfLongListsMayWait) {
+  Driver driver({.max_names_in_long_waits = 10});
+  driver.apply({{kLink, RaiseFormat{kFormat4}}});
+  std::vector<Client> clients{driver.open(), driver.open(), driver.open()};
+  const auto list = [](size_t names) { return Lock{std::vector(names, hoarded(1))}; };
+  ASSERT_EQ(driver.status(clients[0], list(1000)), Status::ok);
+  ASSERT_FALSE(driver.send(clients[1], list(26)));
+  EXPECT_EQ(driver.status(clients[2], list(17)), Status::limit);
+  EXPECT_FALSE(driver.send(clients[2], list(16)));
+}
+
+TEST(MassForgetting, EachEntryForgetsOnlySoManySessions) {
+  const Options options{.sessions_forgotten_at_once = 1};
+  Driver driver(options);
+  driver.apply({{kLink, RaiseFormat{kFormat4}}});
+  std::vector<Client> clients{driver.open(), driver.open()};
+  for (Client& client : clients) driver.call(client, CloseSession{});
+  driver.pass(options.keep_closed - kMaxTick);
+  const auto status_after = [&](Duration elapsed) {
+    const Outcome& outcome = driver.apply({{kLink, clients[1].request(UnlockAll{})}}, elapsed);
+    return std::get<wire::Reply>(outcome.outgoing.at(0).message).result.status;
+  };
+  EXPECT_EQ(status_after(kMaxTick), Status::expired);
+  EXPECT_EQ(status_after(0s), Status::unknown_session);
+}
+
 // A replica that restarts has its waits watch other holds, which must not change the order of removal.
 TEST(MassFreeingReplicas, AgreeHoweverOftenOneRestarts) {
   const Options options{.marks_erased_at_once = 1, .freeing_per_entry = 2, .freeing_per_call = 1};
