@@ -38,6 +38,13 @@ std::vector<Span> WriteHistory::writes_over(const Span& span, InputNumber since)
   return writes;
 }
 
+bool WriteHistory::is_reserved(const std::string& key) const {
+  bool found = false;
+  reserved_.for_overlapping(Span::node({key}),
+                            [&](const Span& /*span*/, std::monostate /*none*/) { found = true; });
+  return found;
+}
+
 std::vector<Span> WriteHistory::unfit_to_lease(const Span& span, InputNumber since) const {
   std::vector<Span> unfit = writes_over(span, since);
   reserved_.for_overlapping(

@@ -23,6 +23,7 @@ class WriteHistory {
   // The holders of a contended lock write this span. Only their grants bring ranges that cover it.
   void reserve(const Span& span) { reserved_.insert(span, {}); }
   void unreserve(const Span& span) { reserved_.erase(span, {}); }
+  bool is_reserved(const std::string& key) const;
   // What large merges are still copying. True if that has changed.
   bool set_merging(std::vector<Span> spans);
   const std::vector<Span>& merging() const { return merging_; }

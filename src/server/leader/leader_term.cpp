@@ -121,7 +121,9 @@ void LeaderTerm::send_outcome(Instant now, const state::Outgoing& outgoing) {
 
 void LeaderTerm::on_read(ReadJob&& job) {
   if (!attachments_.issued(job.link)) return;
-  job.brought ? grant_fills_.on_read(std::move(job)) : reads_.on_read(std::move(job));
+  if (!job.brought) return reads_.on_read(std::move(job));
+  lock_prefetch_.on_brought(*job.brought);
+  grant_fills_.on_read(std::move(job));
 }
 
 void LeaderTerm::transfer_leadership(Instant now, ServerId target) {

@@ -68,6 +68,13 @@ void LockPrefetch::on_reply(const wire::Reply& reply) {
   if (!claim->has_begun) begin_turn(reply.session, *claim);
 }
 
+void LockPrefetch::on_brought(const wire::Brought& brought) {
+  Claim* claim = find(brought.session, brought.lock);
+  if (claim == nullptr) return;
+  claim->brought.clear();
+  for (const wire::Fill& fill : brought.fills) claim->brought.push_back(fill.span);
+}
+
 void LockPrefetch::on_report(const wire::TurnReport& report) {
   if (Claim* claim = find(report.session, report.lock)) claim->line->second.habits.learn(report.reads);
 }
@@ -102,8 +109,13 @@ LockPrefetch::NamedLine& LockPrefetch::join(const std::string& name) {
 void LockPrefetch::note_writes(Claim& claim, const Command& command) {
   if (claim.line->second.heat < kHot || claim.writes.size() == kMostWritesInTurn) return;
   for (Span& span : spans_written(command)) {
-    if (claim.writes.size() < kMostWritesInTurn && !span.empty() && span.begin.size() <= kMaxKeyBytes)
-      claim.writes.push_back(std::move(span));
+    if (claim.writes.size() == kMostWritesInTurn || span.empty() || span.begin.size() > kMaxKeyBytes)
+      continue;
+    // A new record goes into a gap that was brought, and the next one will go further into it.
+    const auto around =
+        std::ranges::find_if(claim.brought, [&](const Span& each) { return each.contains(span.begin); });
+    if (around != claim.brought.end()) span = {around->begin, std::max(span.end, around->end)};
+    if (std::ranges::find(claim.writes, span) == claim.writes.end()) claim.writes.push_back(std::move(span));
   }
 }
 

@@ -50,6 +50,7 @@ class LockPrefetch {
   // For each request that is going to get a Reply. True for a lock call that nobody is ahead of.
   bool on_request(state::LinkId link, const wire::Request& request);
   void on_reply(const wire::Reply& reply);  // Before it is sent.
+  void on_brought(const wire::Brought& brought);
   void on_report(const wire::TurnReport& report);
   void on_ended(SessionId session);
 
@@ -79,6 +80,7 @@ class LockPrefetch {
     bool has_begun = false;
     bool is_answered = false;
     std::optional<Fetch> fetch;
+    std::vector<Span> brought;
     std::vector<Span> writes;
   };
 

@@ -89,6 +89,8 @@ void ReadService::start_jobs() {
     }
 
     job.last_applied = parts_.proposer.last_applied();
+    // A fill would leave out the key that was missed, so each read of it would fetch all the rest again.
+    if (job.reads.fill && parts_.history.is_reserved(job.reads.fill->position)) job.reads.fill->bounds = {};
     if (job.reads.fill) parts_.history.pin(job.last_applied);
     parts_.counters.reads += job.reads.reads.size();
     jobs.push_back(std::move(job));

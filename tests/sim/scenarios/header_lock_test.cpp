@@ -15,6 +15,7 @@ class HeaderLock : public Scenario {
     size_t sessions = 3;
     // Also reads the header beforehand, locks the new record inside the header's lock, and fills it in after.
     bool as_fileman = false;
+    size_t viewers = 0;     // They read the header and the first records without the lock, again and again.
     int deferred_sets = 0;  // If any, they take the place of the record's one, and nothing is awaited.
   };
 
@@ -30,6 +31,7 @@ class HeaderLock : public Scenario {
     call(first, Update(Set{file.child("B", "index"), ""}));
     time_a_trip(first);
     for (size_t session = 0; session < style.sessions; ++session) add(open(session % style.agents));
+    for (size_t viewer = 0; viewer < style.viewers; ++viewer) view(world().add_client(viewer % style.agents));
     const auto warm = static_cast<int64_t>(2 * style.sessions + 20);
     ASSERT_TRUE(run_until([&] { return added_ >= warm; }, 1min));
   }
@@ -84,6 +86,16 @@ class HeaderLock : public Scenario {
       misses_ += now() - asked >= 2 * kOneWay ? 1 : 0;
       then(std::move(result));
     });
+  }
+
+  void view(ClientProcess& process, Caller* caller = nullptr, int64_t record = 0) {
+    if (stopping_) return;
+    if (caller == nullptr) caller = &process.open_caller();
+    caller->read(
+        Data{file.child(record)}, [this, &process, caller, record](const Result& /*checked by the caller*/) {
+          process.after(record == 19 ? 20ms : 10us,
+                        [this, &process, caller, record] { view(process, caller, (record + 1) % 20); });
+        });
   }
 
   void add(Caller& caller) {
@@ -164,6 +176,11 @@ TEST_P(HeaderLock, NeitherUnlockedReadersNorAnInnerLockSlowItWith40Sessions) {
 TEST_P(HeaderLock, NorWith300) {
   start_adding({.agents = 100, .sessions = 300, .as_fileman = true});
   EXPECT_LT(trips_in_a_turn(), 5);
+}
+
+TEST_P(HeaderLock, ViewersOfTheFileCostItsHoldersNoRecall) {
+  start_adding({.agents = 10, .sessions = 4, .viewers = 10});
+  EXPECT_LT(trips_in_a_turn(), 3.5);
 }
 
 TEST_P(HeaderLock, WithDeferredWritesATurnCostsTwoTripsHoweverManyThereAre) {
