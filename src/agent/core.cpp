@@ -136,16 +136,24 @@ void Core::on_server_message(Instant now, wire::Message&& message) {
 }
 
 void Core::on_receipt(const wire::Receipt& receipt) {
-  std::optional<wire::Message> reply = escrow_.on_receipt(receipt);
-  if (!reply) return;
-  ++counters_.early_replies;
-  on_reply(*reply);
+  escrow_.on_receipt(receipt);
+  pass_on_early_replies();
+}
+
+void Core::pass_on_early_replies() {
+  for (wire::Reply& reply : escrow_.take_replies()) {
+    ++counters_.early_replies;
+    wire::Message message = std::move(reply);
+    on_reply(message);
+  }
 }
 
 void Core::on_leaders_reply(Instant now, wire::Message& message) {
   const EscrowClient::Sequel sequel = escrow_.on_reply(std::get<wire::Reply>(message));
   if (sequel == EscrowClient::Sequel::pass_on) on_reply(message);
+  pass_on_early_replies();
   if (sequel != EscrowClient::Sequel::contradiction) return;
+  ++counters_.contradictions;
   log::warning("a request did not end as its receipts said: a client may have used a number twice");
   uplink_.leave(now);
 }
@@ -247,9 +255,10 @@ void Core::on_request(Instant now, Client& client, wire::Message& message) {
   }
   if (std::optional<wire::Escrowed> escrowed = escrow_.deposit(request)) {
     ++counters_.deposits;
-    return forward(client, std::move(*escrowed));
+    forward(client, std::move(*escrowed));
+  } else {
+    forward(client, message);
   }
-  forward(client, message);
   if (auto ahead = cache_ ? cache_->fetch_for(request) : std::nullopt) forward(client, std::move(*ahead));
 }
 

@@ -11,6 +11,7 @@ struct Counters {
   uint64_t requests = 0;
   uint64_t deposits = 0;
   uint64_t early_replies = 0;
+  uint64_t contradictions = 0;
   uint64_t reads_forwarded = 0;
   uint64_t reads_cached = 0;
   uint64_t reads_on_copies = 0;
@@ -51,6 +52,7 @@ inline constexpr std::array kTotals = {
     Metric{"requests", &Counters::requests, "Writes and lock calls sent to the leader."},
     Metric{"deposits", &Counters::deposits, "Those of them that also went into escrow."},
     Metric{"early_replies", &Counters::early_replies, "Those answered from receipts, ahead of their commit."},
+    Metric{"contradictions", &Counters::contradictions, "Those whose commit then gave another reply."},
     Metric{"reads_forwarded", &Counters::reads_forwarded, "Reads sent to the leader."},
     Metric{"reads_cached", &Counters::reads_cached, "Reads answered from the agent's cache."},
     Metric{"reads_on_copies", &Counters::reads_on_copies, "Reads that clients answered from their copies."},

@@ -13,6 +13,7 @@ namespace {
 constexpr double kSlowKeeperFactor = 1.5;
 constexpr Duration kSlowKeeperMargin = 1ms;
 constexpr Duration kShortestKeeping = 2s;
+constexpr Duration kWaitForNextEntry = 1ms;  // Under load it comes sooner, and tells of the commit for free.
 
 }  // namespace
 
@@ -61,14 +62,23 @@ void Node::close_escrow(Leader& leader) {
   if (std::exchange(leader.escrow, {}).id) leader.escrow_ended = log_.last().index;
 }
 
+// Until a keeper has applied a request, it refuses those that conflict with it.
+void Node::tell_keepers_of_commit(Leader& leader) const {
+  for (const ServerId id : leader.escrow.keepers) {
+    Instant& due = leader.followers.at(id).heartbeat_due;
+    due = std::min(due, now_ + kWaitForNextEntry);
+  }
+}
+
+// A server that has voted in a later term has already handed its deposits over.
+bool Node::takes_deposits(EscrowId escrow) const {
+  return verified() && std::holds_alternative<Follower>(role_) && escrow && escrow.term == term() &&
+         escrow >= writes_.deposits().last.escrow;
+}
+
 std::optional<uint64_t> Node::deposit(EscrowId escrow, Deposit deposit) {
+  if (!takes_deposits(escrow)) return std::nullopt;
   const Deposits& held = writes_.deposits();
-  const auto* follower = std::get_if<Follower>(&role_);
-  // A server that has voted in a later term has already handed its deposits over. A copy of a server, at
-  // another address, gets no entries from the leader.
-  if (!verified() || follower == nullptr || !follower->accepted || !escrow || escrow.term != term() ||
-      escrow < held.last.escrow)
-    return std::nullopt;
   const size_t bytes = deposit.input.size() + writes_.deposited_bytes() + held.kept.size() * kEntryOverhead;
   if (escrow == held.last.escrow && bytes > options_.deposit_bytes) return std::nullopt;
   return writes_.deposit(escrow, std::move(deposit));

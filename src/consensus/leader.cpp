@@ -116,6 +116,7 @@ void Node::advance_commit(Leader& leader) {
   if (agreed < leader.term_start || agreed <= commit_ || now_ < leader.commits_from) return;
   const bool settles_membership = commit_ < log_.membership_index() && agreed >= log_.membership_index();
   commit_ = agreed;
+  tell_keepers_of_commit(leader);
   writes_.note_committed(agreed);
   become_verified();  // If we were not, a quorum has just committed an entry of this start without us.
   if (settles_membership) track_members(leader);

@@ -123,6 +123,7 @@ class Node {
   // escrow.cpp
   void set_recovery(Recovery recovery) { recovery_ = std::move(recovery); }
   void want_escrow(bool wanted);
+  bool takes_deposits(EscrowId escrow) const;
   std::optional<uint64_t> deposit(EscrowId escrow, Deposit deposit);
 
   // report.cpp
@@ -211,6 +212,7 @@ class Node {
   bool has_better_keepers(const Leader& leader) const;
   bool can_keep(const Leader& leader, ServerId id) const;
   void close_escrow(Leader& leader);
+  void tell_keepers_of_commit(Leader& leader) const;
   Deposits deposits_for(Ballot ballot, EntryId candidates_last) const;
   Payload recover_deposits(const Candidate& candidate) const;
 

@@ -71,6 +71,10 @@ const Escrow& Raft::escrow() const {
   return is_leader() ? node_->leading()->escrow : kNone;
 }
 
+EscrowId Raft::escrow_of_deposits() const { return node_->writes().deposits().last.escrow; }
+
+bool Raft::takes_deposits(EscrowId escrow) const { return node_->takes_deposits(escrow); }
+
 std::optional<uint64_t> Raft::deposit(EscrowId escrow, Deposit deposit) {
   return node_->deposit(escrow, std::move(deposit));
 }

@@ -128,7 +128,10 @@ class Raft {
   // On the leader. An escrow opens at a later poll, and may close at any event.
   void want_escrow(bool wanted);
   const Escrow& escrow() const;
-  // On a follower. It is on disk once written() reaches the result. None: it is refused.
+  // On a follower: the escrow that the kept deposits belong to, and whether this one is that or a later one.
+  EscrowId escrow_of_deposits() const;
+  bool takes_deposits(EscrowId escrow) const;
+  // It is on disk once written() reaches the result. None: it is refused.
   std::optional<uint64_t> deposit(EscrowId escrow, Deposit deposit);
   uint64_t written() const;
   // Of those whose requests have committed, or can no longer take effect.

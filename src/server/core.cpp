@@ -36,6 +36,7 @@ Core::Core(consensus::Raft& raft, wire::Transport& transport, Host& host, const 
       admin_(raft, transport_, host, sessions_, gatekeeper_, scribe_,
              [this](Instant now) { return health(now); }),
       applied_(resumed.position.index) {
+  raft.set_recovery(recovery_of_deposits(options_.cache_grace));
   sessions_.reset(resumed.sessions);
   format_ = resumed.format;
 }
@@ -170,11 +171,15 @@ void Core::on_applied(Instant now, Applied&& applied) {
   counts_ = applied.outcome.counts;
   format_ = applied.outcome.format;
   sessions_.update(applied.outcome);
-  keeper_.on_applied();
+  keeper_.on_applied(applied.outcome);
   adopt(now, applied.outcome.standing);
   raft_.on_store_durable(applied.durable, gatekeeper_.standing().laggard().through);
   follow_raft(now);
   if (leader_) leader_->on_applied(now, std::move(applied));
+}
+
+void Core::on_preview(Preview&& preview) {
+  if (leader_ && leader_->term() == preview.term) leader_->on_preview(std::move(preview));
 }
 
 void Core::on_read(ReadJob&& job) {

@@ -30,6 +30,7 @@ class Core final : public wire::Endpoint {
     raft_.on_loaded(tag, std::move(entries));
   }
   void on_applied(Instant now, Applied&& applied);
+  void on_preview(Preview&& preview);
   void on_read(ReadJob&& job);
   void on_snapshot_installed(Instant now, const Resumed& resumed);
   void on_snapshot_failed(Instant now) { raft_.on_snapshot_failed(now); }
@@ -66,7 +67,7 @@ class Core final : public wire::Endpoint {
   Relay relay_;
   AdminService admin_;
   AppliedSessions sessions_;
-  EscrowKeeper keeper_{raft_, transport_, sessions_, counters_, options_.cache_grace};
+  EscrowKeeper keeper_{raft_, transport_, sessions_, counters_};
   std::unique_ptr<LeaderTerm> leader_;
   DiskWatch disk_watch_;
   DirectoryPublisher directory_{raft_, transport_};

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "consensus/raft.h"
+#include "server/escrow/preview.h"
 #include "server/reads/read_job.h"
 #include "wire/transport.h"
 
@@ -20,6 +21,8 @@ class Host {
   virtual void load_entries(const consensus::Load& load) = 0;
   // In order, through Applier::apply. Consecutive calls may be joined. Core::on_applied.
   virtual void apply(std::vector<consensus::Entry> entries) = 0;
+  // Through Preview::run, between two applies and after the earlier ones. Core::on_preview.
+  virtual void preview(Preview preview) = 0;
   // In any order, through run(). Core::on_read for each.
   virtual void read(std::vector<ReadJob> jobs) = 0;
   // Installs it after every earlier apply has been reported. Core::on_snapshot_installed or

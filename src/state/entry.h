@@ -17,8 +17,12 @@ inline constexpr uint32_t kFormatWithHandovers = 2;
 inline constexpr uint32_t kFormatWithEscrow = 3;
 inline constexpr uint32_t kFormat4 = 4;  // docs/state-format.md lists what it adds.
 inline constexpr uint32_t kNewestFormat = kFormat4;
-// So that no fencing number is given out twice, though its Handover was lost with its leader.
+// So that no fencing number is given out twice, though its Fenced input was lost with its leader.
 inline constexpr uint64_t kFencesSkippedEachTerm = 1 << 24;
+
+// A lock that Machine::preview calls sure has room behind this much of other calls, and all that keepers can
+// hold.
+inline constexpr size_t kBytesAheadOfSureLock = 256 << 10;
 
 // The leader's name for an agent's attachment. No two leaders use the same one.
 using LinkId = Id<struct LinkTag>;
@@ -43,11 +47,12 @@ struct RaiseFormat {
   uint32_t to = 0;
   LARCH_FIELDS(to)
 };
-// An unlock whose next holder has already been told, with this fencing number.
-struct Handover {
-  wire::Request unlock;
+// A lock call, or an unlock that hands its lock on, whose grant may be told before it applies. That grant has
+// this fencing number.
+struct Fenced {
+  wire::Request request;
   uint64_t fence = 0;
-  LARCH_FIELDS(unlock, fence)
+  LARCH_FIELDS(request, fence)
 };
 
 // In place of a request that would have made the database grow while the disks are nearly full. It fails, but
@@ -60,10 +65,15 @@ struct NoRoom {
 struct Input {
   LinkId link;  // Where the answer goes.
   std::variant<wire::Request, wire::Ping, wire::Open, wire::Cancel, EndSession, MarkForVerify, MergeStep,
-               RaiseFormat, Handover, NoRoom, Note>
+               RaiseFormat, Fenced, NoRoom, Note>
       what;
   LARCH_FIELDS(link, what)
 };
+
+inline const wire::Request* request_in(const Input& input) {
+  const auto* fenced = std::get_if<Fenced>(&input.what);
+  return fenced != nullptr ? &fenced->request : std::get_if<wire::Request>(&input.what);
+}
 
 // The payload of a log entry. Cluster time moves on by `elapsed`, the leases and waits that are then due end,
 // and the inputs apply in order.

@@ -4,9 +4,12 @@
 
 #include "base/overloaded.h"
 #include "base/planted.h"
+#include "wire/escrow.h"
 
 namespace larch::state {
 namespace {
+
+constexpr size_t kMaxEscrowedSetInFormat3 = 4096;
 
 Result ended(const Session& session) {
   return Result::failure(Status::expired, session.progress.phase == Phase::closed
@@ -53,6 +56,7 @@ void Executor::handle(LinkId link, wire::Request&& request, std::optional<Result
   if (request.number != progress.used + 1) {
     return refuse(Result::failure(Status::retry, "an earlier request comes first"));
   }
+  if (is_skipped(link, *session, request.command)) return;
   if (progress.waiting) {
     reply(*progress.waiting, session->id, request.number,
           Result::failure(Status::retry, "a later copy of the request is waiting"));
@@ -66,6 +70,7 @@ void Executor::handle(LinkId link, wire::Request&& request, std::optional<Result
   std::optional<Result> result = verdict ? std::move(verdict) : execute(*session, std::move(request.command));
   if (!result) {
     tables_.sessions.set_waiting(*session, caller);
+    outcome_.queued.emplace_back(session->id, request.number);
   } else if (result->status == Status::retry) {
     refuse(std::move(*result));
   } else {
@@ -83,11 +88,20 @@ void Executor::handle(LinkId link, NoRoom&& refused) {
              "the servers' disks are nearly full, so the database can't grow; the request did not apply"));
 }
 
-void Executor::handle(LinkId link, Handover&& handover) {
-  tables_.locks.use_fences_through(handover.fence - 1);
-  handle(link, std::move(handover.unlock));
-  // An earlier copy of the unlock may have made the grant, with a lower number.
-  tables_.locks.use_fences_through(handover.fence);
+void Executor::handle(LinkId link, Fenced&& fenced) {
+  tables_.locks.use_fences_through(fenced.fence - 1);
+  handle(link, std::move(fenced.request));
+  // An earlier copy of the request may have made the grant, with a lower number.
+  tables_.locks.use_fences_through(fenced.fence);
+}
+
+// A lock call that was recovered from escrow comes by no attachment. If it can't be granted at once then
+// nobody was told that it had been, and its client will send it again. Replayed, it might end an heir's
+// doubt, or fail on a lock whose unlock has since been told.
+bool Executor::is_skipped(LinkId link, const Session& session, const Command& command) const {
+  const auto* lock = std::get_if<Lock>(&command);
+  return !link && lock != nullptr && !planted(Bug::replay_waiting_lock) &&
+         (session.progress.waiting || tables_.locks.is_contended(session.id, *lock));
 }
 
 void Executor::handle(LinkId link, const wire::Ping& ping) {
@@ -198,7 +212,11 @@ bool Executor::is_entry_too_full_for(const Command& command) {
   if (std::holds_alternative<OpenView>(command)) return output > tables_.options.entry_output_for_views;
   if (output <= tables_.options.entry_output_for_writes || spans_written(command).empty()) return false;
   // Its caller may have been told already.
-  return tables_.ledger.format() < kFormatWithEscrow || !is_blind(command);
+  const uint32_t format = tables_.ledger.format();
+  if (format >= kFormat4) return !wire::fits_escrow(command);
+  const auto* set = std::get_if<Set>(std::get_if<Update>(&command));
+  return format < kFormatWithEscrow || set == nullptr ||
+         set->key.bytes.size() + set->value.size() > kMaxEscrowedSetInFormat3;
 }
 
 Status Executor::resume_or_open(const wire::Open& open, SessionId& id) {

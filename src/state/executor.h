@@ -18,7 +18,7 @@ class Executor {
   // With `verdict`, that is the answer, unless the request has had one already.
   void handle(LinkId link, wire::Request&& request, std::optional<Result> verdict = {});
   void handle(LinkId link, NoRoom&& refused);
-  void handle(LinkId link, Handover&& handover);
+  void handle(LinkId link, Fenced&& fenced);
   void handle(LinkId link, const wire::Ping& ping);
   void handle(LinkId link, const wire::Open& open);
   void handle(const wire::Cancel& cancel);
@@ -32,6 +32,7 @@ class Executor {
   std::optional<Result> execute(Session& session, Command&& command);
   std::optional<Result> execute_checked(Session& session, Command&& command);
   Result apply(const Session& session, Batch&& batch);
+  bool is_skipped(LinkId link, const Session& session, const Command& command) const;
   bool is_entry_too_full_for(const Command& command);
   Status resume_or_open(const wire::Open& open, SessionId& id);
 

@@ -37,6 +37,11 @@ LockIndex index_of_holds(const Rows& rows) {
 
 Result behind_freed_holds() { return Result::failure(Status::retry, "freed locks are being removed"); }
 
+Wait wait_for(SessionId session, Lock request) {
+  std::ranges::sort(request.names);
+  return {.session = session, .names = std::move(request.names), .mode = request.mode};
+}
+
 void watch(Wait& wait, Watchers& watchers) {
   watchers.insert(wait.ticket);
   wait.watching = &watchers;
@@ -160,6 +165,28 @@ void LockTable::confirm_wait(SessionId session) {
   if (!std::exchange(wait.doubted, false)) return;
   ledger_.erase(Table::doubted_waits, session);
   if (wait.deadline) deadlines_[{*wait.deadline, wait.ticket}] = session;
+}
+
+bool LockTable::is_contended(SessionId session, const Lock& request) const {
+  const auto is_awaited = [this](const Key& name) {
+    return std::ranges::any_of(kLockModes, [&](LockMode mode) {
+      return any_overlapping(index_.queues()[mode], name.bytes,
+                             [](const auto& /*name*/, const auto& /*queue*/) { return true; });
+    });
+  };
+  return std::ranges::any_of(request.names, is_awaited) ||
+         holder_in_the_way(wait_for(session, request)) != nullptr;
+}
+
+bool LockTable::is_sure(SessionId session, const Lock& request, bool after_unlock_all) const {
+  // Too many holds are freed in steps, and their session can't lock meanwhile.
+  if (freed_.contains(session) || (after_unlock_all && index_.holds_of(session).size() > kMostHoldsWithHeirs))
+    return false;
+  const bool half_full = index_.hold_count() + index_.waited_name_count() > options_.max_locks / 2 ||
+                         index_.name_bytes() > options_.max_lock_name_bytes / 2;
+  const auto warns = [&](const Key& name) { return abandoned_.any_against(request.mode, name.bytes); };
+  return !half_full && !is_contended(session, request) && !exceeded_limit(wait_for(session, request)) &&
+         std::ranges::none_of(request.names, warns);
 }
 
 bool LockTable::can_grant_early(const Wait& heir) const {

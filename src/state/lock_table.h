@@ -43,6 +43,11 @@ class LockTable {
   void begin_term();
   // Its client has asked again, so it was told nothing.
   void confirm_wait(SessionId session);
+  // Whether another session holds a conflicting lock, or any awaits an overlapping one.
+  bool is_contended(SessionId session, const Lock& request) const;
+  // Whether it will be granted at once and with no warning, whatever comes first, so long as that asks for no
+  // conflicting lock, and for none in this session. See kBytesAheadOfSureLock.
+  bool is_sure(SessionId session, const Lock& request, bool after_unlock_all) const;
   bool can_grant_early(const Wait& heir) const;
   void use_fences_through(uint64_t fence);
   uint64_t last_fence() const { return counters_.last_fence; }

@@ -9,6 +9,7 @@
 #include "state/listings.h"
 #include "state/live_tree.h"
 #include "state/prefetch.h"
+#include "state/preview.h"
 #include "state/successions.h"
 #include "state/tables.h"
 #include "state/verify_marks.h"
@@ -101,7 +102,7 @@ void Machine::apply(Entry&& entry, const Bookmark& bookmark) {
                             LARCH_CHECK(raise.to <= kNewestFormat);
                             tables.ledger.raise_format(raise.to);
                           },
-                          [&](Handover& handover) { executor.handle(input.link, std::move(handover)); }},
+                          [&](Fenced& fenced) { executor.handle(input.link, std::move(fenced)); }},
                input.what);
   }
   parts_->unwritten = bookmark;
@@ -126,6 +127,10 @@ Outcome Machine::commit() {
   outcome.standing = standing();
   outcome.counts = counts_of(parts_->tables);
   return outcome;
+}
+
+std::optional<Result> Machine::preview(const wire::Request& request, bool after_unlock_all) {
+  return state::preview(parts_->tables, request, after_unlock_all);
 }
 
 uint32_t Machine::format() const { return parts_->tables.ledger.format(); }

@@ -71,6 +71,7 @@ struct Outcome {
   std::vector<Outgoing> outgoing;  // In the order decided.
   std::vector<OpenSession> opened;
   std::vector<SessionId> ended;
+  std::vector<std::pair<SessionId, RequestNumber>> queued;  // Lock calls that began to wait.
   std::vector<LargeReplies> large_replies;  // Those that changed; in a Machine's first Outcome, all.
   std::optional<Duration> next_timeout;  // Cluster time until an entry is needed, as for a lease or a wait.
   std::optional<Duration> next_lapse;    // The same, for leases alone.
@@ -123,6 +124,11 @@ class Machine {
   // at commit() or earlier between two entries. How they are grouped changes no answer.
   void apply(Entry&& entry, const Bookmark& bookmark);
   Outcome commit();
+  // The successful result that an increment, a group or a lock call would have if it came next, without its
+  // fencing number. Nothing changes. None if it would fail, has applied, or is a lock that anything but a
+  // conflicting call could yet delay. `after_unlock_all`: an unapplied call of that session frees all its
+  // locks.
+  std::optional<Result> preview(const wire::Request& request, bool after_unlock_all);
   uint32_t format() const;
   std::vector<OpenSession> open_sessions() const;
   std::vector<SessionInfo> sessions(SessionId after = {}, size_t most = kRowsInListing) const;  // By id.

@@ -55,14 +55,12 @@ Result TreeWriter::apply(Update&& update) {
   return {Status::ok, apply_to(pending_, std::move(update), sums())};
 }
 
-Result TreeWriter::apply(Atomic&& atomic, Reader& tree) {
+Result TreeWriter::stage(Atomic&& atomic, Reader& tree, Overlay& staged) const {
   size_t bytes_read = 0;
   for (size_t position = 0; position < atomic.conditions.size(); ++position) {
     if (holds(atomic.conditions[position], tree, bytes_read)) continue;
     return {Status::condition_failed, fmt::format("condition {} does not hold", position), position};
   }
-  // Apart at first, since a later update may yet pass a limit.
-  Overlay staged(static_cast<Reader&>(pending_));
   Result result;
   for (Update& update : atomic.updates) {
     const std::string counter = std::holds_alternative<Increment>(update) ? key_of(update).bytes : "";
@@ -72,6 +70,19 @@ Result TreeWriter::apply(Atomic&& atomic, Reader& tree) {
           Status::limit, fmt::format("an atomic group writes at most {} bytes", options_.max_atomic_output));
     }
   }
+  return result;
+}
+
+Result TreeWriter::rehearse(Atomic atomic, Reader& tree) const {
+  Overlay staged(tree);
+  return stage(std::move(atomic), tree, staged);
+}
+
+Result TreeWriter::apply(Atomic&& atomic, Reader& tree) {
+  // Apart at first, since a later update may yet pass a limit.
+  Overlay staged(static_cast<Reader&>(pending_));
+  Result result = stage(std::move(atomic), tree, staged);
+  if (!result.ok()) return result;
   Changes changes = staged.take();
   for (Span& span : changes.cleared) pending_.clear(std::move(span));
   for (auto& [key, value] : changes.nodes) put(key, std::move(value));

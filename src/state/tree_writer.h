@@ -17,6 +17,8 @@ class TreeWriter {
   Result apply(Update&& update);
   // The conditions are tested on `tree`.
   Result apply(Atomic&& atomic, Reader& tree);
+  // The same, but it changes nothing, and increments read `tree` too.
+  Result rehearse(Atomic atomic, Reader& tree) const;
   void put(std::string key, std::optional<std::string> value);
 
   Overlay& pending() { return pending_; }
@@ -24,6 +26,7 @@ class TreeWriter {
 
  private:
   Sums sums() const;
+  Result stage(Atomic&& atomic, Reader& tree, Overlay& staged) const;
 
   const Options& options_;
   const Ledger& ledger_;

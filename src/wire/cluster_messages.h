@@ -84,7 +84,7 @@ struct Release {
   LARCH_OPEN_FIELDS(ranges)
 };
 
-// From the leader: a blind request is safe once this leader and all these followers give a Receipt for it.
+// From the leader: a request is safe once this leader and all these followers give a Receipt for it.
 struct Escrow {
   EscrowId id;  // None: there is no escrow until further notice.
   std::vector<ServerId> keepers;
@@ -107,7 +107,8 @@ struct Receipt {
   SessionId session;
   RequestNumber number;
   uint64_t tag = 0;
-  LARCH_OPEN_FIELDS(route, session, number, tag)
+  std::optional<Result> result;  // From the leader, unless the Reply will be a plain success.
+  LARCH_OPEN_FIELDS(route, session, number, tag, result)
 };
 inline Receipt receipt_for(const Escrowed& escrowed) {
   return {escrowed.request.route, escrowed.request.session.id, escrowed.request.number, escrowed.tag};

@@ -54,24 +54,6 @@ bool frees_locks(const Command& command) {
          std::holds_alternative<CloseSession>(command);
 }
 
-bool is_blind(const Command& command) {
-  size_t bytes = 0;
-  if (const auto* unlock = std::get_if<Unlock>(&command)) {
-    for (const Key& name : unlock->names) bytes += name.bytes.size();
-  } else if (const auto* set = std::get_if<Set>(std::get_if<Update>(&command))) {
-    bytes = set->key.bytes.size() + set->value.size();
-  } else if (!std::holds_alternative<UnlockAll>(command)) {
-    return false;
-  }
-  if (bytes > kMaxBlindBytes) return false;
-  try {
-    check(command);
-    return true;
-  } catch (const Error&) {
-    return false;
-  }
-}
-
 std::span<const Update> updates_of(const Command& command) {
   if (const auto* update = std::get_if<Update>(&command)) return {update, 1};
   if (const auto* atomic = std::get_if<Atomic>(&command)) return atomic->updates;

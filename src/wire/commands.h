@@ -71,10 +71,6 @@ void check(const Command& command);
 // Such commands go first under overload.
 bool frees_locks(const Command& command);
 
-inline constexpr size_t kMaxBlindBytes = 4096;
-// A valid Set, Unlock or UnlockAll, of at most that size. Its reply is the same whatever the database holds.
-bool is_blind(const Command& command);
-
 // Those of an Update, an Atomic or a Batch, in order.
 std::span<const Update> updates_of(const Command& command);
 

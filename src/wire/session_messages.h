@@ -71,10 +71,6 @@ struct Request {
 inline Request confirmation(const Credentials& session, RequestNumber confirmed) {
   return {.session = session, .confirmed = confirmed, .command = CloseView{}};
 }
-// Only one at a time: the order of a session's pipelined requests would bind a new leader's recovery.
-inline bool suits_escrow(const Request& request) {
-  return request.confirmed + 1 == request.number && is_blind(request.command);
-}
 inline bool is_large(const Result& reply) { return reply.nodes.packed.size() > kLargeReplyBytes; }
 
 struct Reply {

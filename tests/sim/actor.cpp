@@ -183,6 +183,8 @@ Command Actor::draw_write() {
     case 1:
       return Atomic{{{draw_key(), random_.one_of({Test::has_value, Test::exists, Test::absent})}},
                     {draw_update(), draw_update()}};
+    case 4:
+      return Atomic{{}, {draw_update(), random_.one_in(2) ? draw_update() : Increment{draw_key()}}};
     case 2:
     case 3:
       return Update(Increment{draw_key()});

@@ -27,6 +27,9 @@ class AgentProcess final : public Process {
     if (!random().one_in(4)) options_.table = cache::LeaseTable::in_memory(room_bytes);
     core_ = std::make_unique<agent::Core>(*this, options_);
   }
+  void after_event() override {
+    if (counters().contradictions > 0) timeline().fail("wrong reply: a commit contradicted its receipts");
+  }
   void on_death() override {
     for (const agent::Metric& metric : agent::kTotals) {
       timeline().tally(fmt::format("agents: {}", metric.name), core_->counters().*metric.value);

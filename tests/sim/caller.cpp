@@ -86,7 +86,11 @@ void Caller::send(const Command& command, Deferral deferral, const Callback& don
   if (writes_tree(command)) history_.begin_write(diary_, command);
   session_->execute(command, [this, command, earlier_writes, start, done](Result result) {
     check_status(result);
-    if (result.ok() || result.status == Status::condition_failed) acknowledge(earlier_writes);
+    // One that the log has failed also comes after them.
+    const bool failed_in_log =
+        result.status == Status::limit && writes_tree(command) && diary_.writes[earlier_writes].effect;
+    if (result.ok() || result.status == Status::condition_failed || failed_in_log)
+      acknowledge(earlier_writes);
     if (writes_tree(command)) history_.end_write(diary_, earlier_writes, result);
     if (frees_locks(command) && result.ok()) history_.end_unlock(diary_);
     if (const auto* asked = std::get_if<Lock>(&command)) on_lock_answered(start, *asked, result);

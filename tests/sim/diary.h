@@ -51,6 +51,7 @@ struct Diary {
   std::vector<Hold> kept;     // The same, once for each count, until it begins to unlock that one.
   std::set<uint64_t> fences;  // That the cluster has told it.
   RequestNumber last_sent;
+  RequestNumber last_lock_sent;
   size_t locks_sent = 0;
   size_t unlocks_sent = 0;
   bool doomed = false;          // It has deferred a write that must fail, and so end it at any moment.

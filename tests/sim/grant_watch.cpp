@@ -13,7 +13,10 @@ GrantWatch::Call* GrantWatch::next_call(const Diary& diary) {
   const auto next = diary.logged.find(session.used + 1);
   const auto* lock = next == diary.logged.end() ? nullptr : std::get_if<Lock>(&next->second);
   if (lock == nullptr || session.ended) return nullptr;
-  if (std::exchange(session.latest_lock, next->first) != next->first) session.call = {*lock};
+  if (std::exchange(session.latest_lock, next->first) != next->first) {
+    const auto told = session.told_from_escrow.extract(next->first);
+    session.call = {.lock = *lock, .told = told ? told.mapped().told : std::nullopt};
+  }
   return &session.call;
 }
 
@@ -63,8 +66,6 @@ void GrantWatch::on_lock_outcome(const Diary& diary, Call& call, const Result& r
   }
   if (!result.ok()) return;
 
-  if (result.number <= std::exchange(highest_logged_, result.number))
-    timeline_.fail("the log's fencing numbers did not rise at {}", result.number);
   if (left != Work::perhaps && result.flag != (left != Work::none)) {
     timeline_.fail("wrong word on the last holder: session #{} asked {} and the log gave {}", diary.number,
                    describe(Command(call.lock)), describe(result));
@@ -140,7 +141,10 @@ void GrantWatch::compare(const Diary& diary, const Call& call) {
 GrantWatch::Floor GrantWatch::on_told(Diary& diary, const Start& start, const Lock& lock,
                                       const Result& result) {
   next_call(diary);
-  Call& call = sessions_[diary.number].call;
+  Session& session = sessions_[diary.number];
+  const bool from_escrow = diary.last_lock_sent > session.latest_lock;
+  if (from_escrow) timeline_.tally("locks told from escrow");
+  Call& call = from_escrow ? session.told_from_escrow[diary.last_lock_sent] = {lock} : session.call;
   if (call.told || codec::encode(call.lock) != codec::encode(lock)) {
     timeline_.fail("session #{} was granted {}, which is not in the log", diary.number,
                    describe(Command(lock)));
@@ -159,7 +163,7 @@ GrantWatch::Floor GrantWatch::on_told(Diary& diary, const Start& start, const Lo
 
   // One that waited for its commit also comes after all that the log has before it.
   const bool early =
-      !call.outcome || call.outcome->result.number != result.number || handed_over_.contains(result.number);
+      !call.outcome || call.outcome->result.number != result.number || chosen_early_.contains(result.number);
   Floor floor{early ? 0 : call.outcome->version};
   for (const Key& name : lock.names) succeed(diary, {name, lock.mode}, result.number, floor);
   for (const Key& name : lock.names) {

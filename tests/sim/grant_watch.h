@@ -30,7 +30,7 @@ class GrantWatch {
 
   // From the log, in order.
   void on_new_term(const Diary& diary);
-  void on_handover(uint64_t fence) { handed_over_.insert(fence); }
+  void on_fenced(uint64_t fence) { chosen_early_.insert(fence); }
   void on_outcome(const Diary& diary, RequestNumber number, const Result& result, Version version);
   void on_expired(const Diary& diary);
 
@@ -60,8 +60,9 @@ class GrantWatch {
     RequestNumber used;
     bool ended = false;
     RequestNumber latest_lock;
-    Call call;                // The library sends nothing behind a lock call until it is answered.
-    std::vector<Hold> holds;  // As the log has it, once for each count.
+    Call call;  // The library sends nothing behind a lock call until it is answered.
+    std::map<RequestNumber, Call> told_from_escrow;  // And not yet in the log.
+    std::vector<Hold> holds;                         // As the log has it, once for each count.
   };
   // The latest grant of one name that a session was told.
   struct Tenure {
@@ -91,11 +92,10 @@ class GrantWatch {
   std::vector<Tenure> tenures_;
   std::vector<Remains> remains_;
   std::map<uint32_t, std::vector<Remains>> last_warned_of_;  // By Diary::number.
-  std::set<uint64_t> handed_over_;
+  std::set<uint64_t> chosen_early_;
   std::set<uint64_t> told_fences_;
   size_t unsettled_ = 0;
   uint64_t highest_told_ = 0;
-  uint64_t highest_logged_ = 0;
 };
 
 }  // namespace larch::sim

@@ -4,14 +4,11 @@
 
 #include "server/applier.h"
 #include "sim/describe.h"
+#include "tree/reach.h"
+#include "wire/escrow.h"
 
 namespace larch::sim {
 namespace {
-
-const wire::Request* request_in(const state::Input& input) {
-  const auto* handover = std::get_if<state::Handover>(&input.what);
-  return handover != nullptr ? &handover->unlock : std::get_if<wire::Request>(&input.what);
-}
 
 // A batch with nothing in it stands for an unlock that the library has counted itself.
 bool unlocks(const Command& command) {
@@ -24,11 +21,33 @@ bool is_live(const Diary& diary) {
   return diary.session != nullptr && diary.session->state() == SessionState::live;
 }
 
-bool overlap(const Command& one, const Command& other) {
-  const std::vector<Span> spans = spans_written(other);
-  return std::ranges::any_of(spans_written(one), [&](const Span& span) {
-    return std::ranges::any_of(spans, [&](const Span& each) { return each.overlaps(span); });
+bool any_overlap(const std::vector<Span>& some, const std::vector<Span>& others) {
+  return std::ranges::any_of(some, [&](const Span& span) {
+    return std::ranges::any_of(others, [&](const Span& other) { return other.overlaps(span); });
   });
+}
+
+std::vector<Span> spans_touched(const Command& command) {
+  std::vector<Span> spans = spans_written(command);
+  if (const auto* group = std::get_if<Atomic>(&command)) {
+    for (const Condition& condition : group->conditions) spans.push_back(span_of(condition));
+  }
+  return spans;
+}
+
+std::vector<Hold> holds_named_in(const Command& command) {
+  std::vector<Hold> holds;
+  if (const auto* lock = std::get_if<Lock>(&command)) {
+    for (const Key& name : lock->names) holds.push_back({name, lock->mode});
+  }
+  return holds;
+}
+
+bool order_matters(const Command& earlier, const Command& later) {
+  const std::vector<Hold> holds = holds_named_in(earlier);
+  return any_overlap(spans_written(earlier), spans_touched(later)) ||
+         any_overlap(spans_touched(earlier), spans_written(later)) ||
+         std::ranges::find_first_of(holds, holds_named_in(later), conflict) != holds.end();
 }
 
 }  // namespace
@@ -58,6 +77,7 @@ void History::on_committed(const consensus::Entry& entry, Time proposed) {
   note_inputs(decoded);
   machine_.apply(state::Entry(decoded), {entry.index});
   state::Outcome outcome = machine_.commit();
+  check_fences_rise(outcome);
   if (decoded.starts_term) put_in_order_of_receipts(term_before, outcome.outgoing);
   if (checks_tables_ && !outcome.outgoing.empty()) machine_.check_invariants();
 
@@ -74,6 +94,17 @@ void History::on_committed(const consensus::Entry& entry, Time proposed) {
   run_checks();
 }
 
+void History::check_fences_rise(const state::Outcome& outcome) {
+  for (const state::Outgoing& outgoing : outcome.outgoing) {
+    const auto* reply = std::get_if<wire::Reply>(&outgoing.message);
+    const Diary* diary =
+        reply != nullptr && state::uses_number(*reply) && reply->result.ok() ? find(reply->session) : nullptr;
+    if (diary == nullptr || !std::holds_alternative<Lock>(diary->logged.at(reply->number))) continue;
+    if (reply->result.number <= std::exchange(highest_fence_, reply->result.number))
+      timeline_.fail("the log's fencing numbers did not rise at {}", reply->result.number);
+  }
+}
+
 void History::on_receipt(Term term, const wire::Receipt& receipt) {
   receipts_.try_emplace({term, receipt.session, receipt.number}, receipts_.size());
 }
@@ -84,12 +115,15 @@ void History::on_sent(const wire::Request& request) {
   diary->confirmed = std::max(diary->confirmed, request.confirmed);
   if (request.number <= diary->last_sent) return;
   diary->last_sent = request.number;
-  if (std::holds_alternative<Lock>(request.command)) ++diary->locks_sent;
+  if (std::holds_alternative<Lock>(request.command)) {
+    ++diary->locks_sent;
+    diary->last_lock_sent = request.number;
+  }
   if (unlocks(request.command)) ++diary->unlocks_sent;
 }
 
-// They apply in one entry, so nobody sees the order that it lists them in. Replies of one session, and writes
-// that overlap, keep that order all the same, so the tree ends up as the servers have it.
+// They apply in one entry, so nobody sees the order that it lists them in. Replies of one session, and calls
+// that conflict, keep that order all the same, so the tree and the locks end up as the servers have them.
 void History::put_in_order_of_receipts(Term term, std::vector<state::Outgoing>& recovered) {
   std::vector<std::pair<size_t, wire::Reply>> ranked;
   for (const state::Outgoing& outgoing : recovered) {
@@ -106,8 +140,7 @@ void History::put_in_order_of_receipts(Term term, std::vector<state::Outgoing>& 
   for (auto later = ranked.rbegin(); later != ranked.rend(); ++later) {
     for (auto earlier = std::next(later); earlier != ranked.rend(); ++earlier) {
       const wire::Reply& reply = earlier->second;
-      if (reply.session == later->second.session || overlap(command(reply), command(later->second)) ||
-          (unlocks(command(reply)) && std::holds_alternative<Lock>(command(later->second))))
+      if (reply.session == later->second.session || order_matters(command(reply), command(later->second)))
         earlier->first = std::min(earlier->first, later->first);
     }
   }
@@ -119,8 +152,7 @@ void History::put_in_order_of_receipts(Term term, std::vector<state::Outgoing>& 
 void History::note_inputs(const state::Entry& entry) {
   asked_now_.clear();
   for (const state::Input& input : entry.inputs) {
-    if (const auto* handover = std::get_if<state::Handover>(&input.what))
-      grants_.on_handover(handover->fence);
+    if (const auto* fenced = std::get_if<state::Fenced>(&input.what)) grants_.on_fenced(fenced->fence);
     if (const auto* open = std::get_if<wire::Open>(&input.what)) {
       by_nonce_[open->nonce] = &diaries_.at(std::stoul(open->owner.user));
     } else if (const wire::Request* request = request_in(input)) {
@@ -254,7 +286,7 @@ void History::end_read(Diary& diary, const Start& start, const Read& read, const
       observe(diary, version);
       return true;
     }
-    if (version == versions_.size() && has_unapplied_blind_write(ended)) return false;
+    if (version == versions_.size() && has_unapplied_small_write(ended)) return false;
     timeline_.fail("{}", complaint());
     return true;
   };
@@ -286,19 +318,19 @@ void History::end_passing_read(Diary& diary, const Start& start, size_t writes, 
       floor_ = std::max(floor_, version);  // Not `seen`, which the writes that it passed must come after.
       return true;
     }
-    if (version == versions_.size() && has_unapplied_blind_write(ended)) return false;
+    if (version == versions_.size() && has_unapplied_small_write(ended)) return false;
     timeline_.fail("{}", complaint());
     return true;
   };
   add_check({settle, complaint});
 }
 
-bool History::has_unapplied_blind_write(Moment began_by) const {
+bool History::has_unapplied_small_write(Moment began_by) const {
   return std::ranges::any_of(diaries_, [&](const Diary& diary) {
     return diary.expired == Time::max() &&
            std::any_of(diary.writes.begin() + static_cast<ptrdiff_t>(diary.next_write), diary.writes.end(),
                        [&](const Diary::Write& write) {
-                         return !write.refused && write.began <= began_by && is_blind(write.command);
+                         return !write.refused && write.began <= began_by && wire::fits_escrow(write.command);
                        });
   });
 }
@@ -329,8 +361,10 @@ void History::end_write(Diary& diary, size_t write, const Result& result) {
                        describe(call.command), describe(result),
                        call.effect ? describe(*call.effect) : "that it never applied");
   };
-  if (!call.effect && !is_blind(call.command)) return timeline_.fail("{}", complaint());
+  if (!call.effect && !wire::fits_escrow(call.command)) return timeline_.fail("{}", complaint());
   if (!call.effect) timeline_.tally("writes told before their commit");
+  if (!call.effect && wire::needs_preview(call.command))
+    timeline_.tally("sums and conditions told before their commit");
   const auto settle = [=, this, &diary, &call, ended = moment()] {
     if (!call.effect) return false;
     if (call.effect->status != result.status || (result.ok() && *call.effect != result))

@@ -18,7 +18,7 @@ namespace larch::sim {
 // linearizable if the model, taking them in that order, gives every answer, at a version that no call which
 // had already ended was past.
 //
-// A Set may be answered from escrow, and read from its agent's cache, before the log has it. Such an answer
+// A write may be answered from escrow, and read from its agent's cache, before the log has it. Such an answer
 // waits to be checked, and all later ones wait behind it.
 class History {
  public:
@@ -77,7 +77,8 @@ class History {
   Moment moment() const { return floors_.size() - 1 + unchecked_.size(); }
   void add_check(Check check);
   void run_checks();
-  bool has_unapplied_blind_write(Moment began_by) const;
+  bool has_unapplied_small_write(Moment began_by) const;
+  void check_fences_rise(const state::Outcome& outcome);
   void put_in_order_of_receipts(Term term, std::vector<state::Outgoing>& recovered);
   void note_inputs(const state::Entry& entry);
   void note_renewals(const state::Entry& entry, Time proposed);
@@ -97,6 +98,7 @@ class History {
   state::MemoryStore store_;
   state::Machine machine_;
   Term term_;
+  uint64_t highest_fence_ = 0;
   GrantWatch grants_{timeline_};
   std::vector<Stage> versions_;
   Version floor_ = 0;               // Some caller has seen this.

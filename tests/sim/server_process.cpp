@@ -53,6 +53,7 @@ void ServerProcess::on_death() {
   timeline().tally("recalls ahead of writes", counters.recalls_ahead);
   timeline().tally("locks granted early", counters.early_grants);
   timeline().tally("receipts of leaders", counters.receipts);
+  timeline().tally("deposits refused", counters.deposits_refused);
   timeline().tally("reads behind receipts", counters.reads_behind_receipts);
   timeline().tally("drafts accepted", counters.drafts_accepted);
   timeline().tally("drafts rejected", counters.drafts_rejected);
@@ -165,6 +166,15 @@ void ServerProcess::start_apply() {
       if (!unapplied_.empty()) start_apply();
       core_->on_applied(now(), std::move(*applied));
     });
+  });
+}
+
+void ServerProcess::preview(server::Preview preview) {
+  auto job = std::make_shared<server::Preview>(std::move(preview));
+  after(work_time(setup_.store_time, store_stalled_until_), [this, job] {
+    job->run(*machine_);
+    timeline().tally(job->result ? "previews" : "previews without a result");
+    after(work_time(setup_.store_time), [this, job] { core_->on_preview(std::move(*job)); });
   });
 }
 

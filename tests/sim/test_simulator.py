@@ -29,13 +29,21 @@ SYMPTOMS = {
     "keep_returned_range": "stale or wrong read",
     "read_past_receipt": "stale or wrong read",
     "receipt_before_sync": "it never applied",
+    "keep_conflicts": "wrong reply|stale or wrong read|overtook|conflicting locks|never reached the log",
+    "preview_past_write": "wrong reply",
+    "preview_past_lock": "wrong reply|conflicting locks|a grant was undone|fencing number",
+    "fence_too_low": "wrong reply|fencing number",
     "skip_barrier": "it never applied|overtaken by a later call|stale or wrong read",
     "outlive_failed_batch": "applied after its session expired|renewal|wrong word on the last holder",
     "orphan_covered_lock": "hold conflicting locks",
     "keep_loan": "stale or wrong read",
 }
 # Those that random seeds reach too seldom, and the scripted story that catches each.
-STORIES = {"recover_at_once": "ADepositThatNoLeaderSawWaitsOutTheCachesThatHideIt"}
+STORIES = {
+    "recover_at_once": ("ADepositThatNoLeaderSawWaitsOutTheCachesThatHideIt", "stale or wrong read"),
+    "replay_waiting_lock": ("TheDepositOfAWaitDoesNotUndoItsEarlyGrant", "a grant was undone"),
+    "answer_out_of_turn": ("AnAgentAnswersASessionsCallsInOrder", "stale or wrong read"),
+}
 
 
 def simulate(*arguments, plant="none"):
@@ -57,6 +65,7 @@ def test_random_faults_break_no_promise_and_reach_the_rare_paths():
                  "grants after an expired holder", "recalls ahead of writes",
                  "told writes that committed after their lock had passed on",
                  "reads from a client's cache", "drafts accepted", "drafts rejected", "drafts given up",
+                 "locks told from escrow", "sums and conditions told before their commit", "deposits refused",
                  "writes told before their commit", "reads behind receipts",
                  "barriers", "batches of several writes", "batches that failed", "covered locks",
                  "covered locks that outlived their cover", "reads that passed deferred writes",
@@ -90,7 +99,8 @@ def test_a_planted_bug_is_caught_and_its_seed_replays(bug):
 @pytest.mark.planted
 @pytest.mark.parametrize("bug", STORIES)
 def test_a_planted_bug_is_caught_by_its_story(bug):
-    story = subprocess.run([SIMULATOR.with_name("test_sim"), f"--gtest_filter=*{STORIES[bug]}*"],
+    name, symptom = STORIES[bug]
+    story = subprocess.run([SIMULATOR.with_name("test_sim"), f"--gtest_filter=*{name}*"],
                            env={**os.environ, "LARCH_PLANT": bug}, capture_output=True, text=True,
                            check=False)
-    assert "stale or wrong read" in story.stdout, story.stdout
+    assert symptom in story.stdout, story.stdout

@@ -2,6 +2,9 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include "base/planted.h"
+#include "wire/escrow.h"
+
 namespace larch::agent {
 namespace {
 
@@ -15,13 +18,21 @@ void EscrowClient::on_detached() {
 }
 
 std::optional<wire::Escrowed> EscrowClient::deposit(const wire::Request& request) {
-  if (!escrow_.id || !wire::suits_escrow(request)) return std::nullopt;
+  if (!escrow_.id) return std::nullopt;
+  // Behind a call that waits for its commit, it would gain nothing.
+  const auto before = awaited_.find(Call{request.route, request.session.id, request.number - 1});
+  if ((!wire::is_serial(request) && before == awaited_.end()) || !wire::suits_escrow(request))
+    return std::nullopt;
   absl::InlinedVector<wire::ConnectionId, 4> keepers;
   for (const ServerId id : escrow_.keepers) {
     keepers.push_back(servers_.connection_to(id));
     if (!keepers.back() || transport_.backlog(keepers.back()) > kMaxKeeperBacklog) return std::nullopt;
   }
-  const Awaited awaited{++last_tag_, 1 + keepers.size(), !frees_locks(request.command)};
+  const Awaited awaited{.tag = ++last_tag_,
+                        .receipts = 1 + keepers.size(),
+                        .writes = !updates_of(request.command).empty(),
+                        .has_turn = wire::is_serial(request) || before->second.is_answered() ||
+                                    planted(Bug::answer_out_of_turn)};
   if (!awaited_.try_emplace({request.route, request.session.id, request.number}, awaited).second)
     return std::nullopt;
   wire::Message message = wire::Deposit{{escrow_.id, awaited.tag, request}};
@@ -29,18 +40,38 @@ std::optional<wire::Escrowed> EscrowClient::deposit(const wire::Request& request
   return std::move(std::get<wire::Deposit>(message).copy);
 }
 
-std::optional<wire::Reply> EscrowClient::on_receipt(const wire::Receipt& receipt) {
-  const auto found = awaited_.find(std::tuple(receipt.route, receipt.session, receipt.number));
-  if (found == awaited_.end() || found->second.tag != receipt.tag || --found->second.receipts > 0)
-    return std::nullopt;
-  return wire::Reply{receipt.route, receipt.session, receipt.number};
+void EscrowClient::on_receipt(const wire::Receipt& receipt) {
+  const Call call{receipt.route, receipt.session, receipt.number};
+  const auto found = awaited_.find(call);
+  if (found == awaited_.end() || found->second.tag != receipt.tag || found->second.receipts == 0) return;
+  Awaited& awaited = found->second;
+  --awaited.receipts;
+  if (receipt.result) awaited.result = *receipt.result;
+  if (!awaited.is_answered()) return;
+  replies_.push_back({receipt.route, receipt.session, receipt.number, false, awaited.result});
+  give_turn_after(call);
+}
+
+void EscrowClient::give_turn_after(Call call) {
+  for (auto& [route, session, number] = call;;) {
+    ++number;
+    const auto next = awaited_.find(call);
+    if (next == awaited_.end() || std::exchange(next->second.has_turn, true) || !next->second.is_answered())
+      return;
+    replies_.push_back({route, session, number, false, next->second.result});
+  }
 }
 
 EscrowClient::Sequel EscrowClient::on_reply(const wire::Reply& reply) {
-  const auto ended = awaited_.extract(std::tuple(reply.route, reply.session, reply.number));
-  if (!ended || ended.mapped().receipts > 0) return Sequel::pass_on;
-  const bool as_told = reply.result.ok() && !(reply.repeat && ended.mapped().writes);
-  return as_told ? Sequel::drop : Sequel::contradiction;
+  const Call call{reply.route, reply.session, reply.number};
+  const auto ended = awaited_.extract(call);
+  if (!ended) return Sequel::pass_on;
+  const Awaited& awaited = ended.mapped();
+  if (awaited.is_answered())
+    return reply.result == awaited.result && !(reply.repeat && awaited.writes) ? Sequel::drop
+                                                                               : Sequel::contradiction;
+  if (reply.result.ok()) give_turn_after(call);
+  return Sequel::pass_on;
 }
 
 }  // namespace larch::agent

@@ -4,13 +4,16 @@
 
 #include <optional>
 #include <tuple>
+#include <utility>
+#include <vector>
 
 #include "agent/uplink/servers.h"
 
 namespace larch::agent {
 
-// The agent's half of escrow. It sends a blind request to the keepers as well as the leader, and answers it
-// itself once all have it on disk. All that it knows ends with the attachment.
+// The agent's half of escrow. It sends a request to the keepers as well as the leader, and answers it itself
+// once all have it on disk and its session's earlier calls are answered. All that it knows ends with the
+// attachment.
 class EscrowClient {
  public:
   enum class Sequel {
@@ -26,23 +29,32 @@ class EscrowClient {
   void on_detached();
   // What the leader should get in its place, if it has been deposited.
   std::optional<wire::Escrowed> deposit(const wire::Request& request);
-  // The Reply, if that was the last one missing.
-  std::optional<wire::Reply> on_receipt(const wire::Receipt& receipt);
+  // After either of these, and after passing that Reply on, call take_replies().
+  void on_receipt(const wire::Receipt& receipt);
   Sequel on_reply(const wire::Reply& reply);
+  // Those that the receipts have made sure, in each session's order.
+  std::vector<wire::Reply> take_replies() { return std::exchange(replies_, {}); }
 
  private:
+  using Call = std::tuple<wire::Route, SessionId, RequestNumber>;
   struct Awaited {
     uint64_t tag = 0;
     size_t receipts = 0;  // Still missing. Each server gives one at most.
     bool writes = false;
+    bool has_turn = false;  // The call before it has been answered.
+    Result result;
+
+    bool is_answered() const { return has_turn && receipts == 0; }
   };
+
+  void give_turn_after(Call call);
 
   wire::Transport& transport_;
   const Servers& servers_;
   wire::Escrow escrow_;
   uint64_t last_tag_ = 0;
-  // Until the leader's Reply.
-  absl::flat_hash_map<std::tuple<wire::Route, SessionId, RequestNumber>, Awaited> awaited_;
+  absl::flat_hash_map<Call, Awaited> awaited_;  // Until the leader's Reply.
+  std::vector<wire::Reply> replies_;
 };
 
 }  // namespace larch::agent

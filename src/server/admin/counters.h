@@ -28,6 +28,7 @@ struct Counters {
   uint64_t early_grants = 0;
   uint64_t receipts = 0;
   uint64_t deposits = 0;
+  uint64_t deposits_refused = 0;
   uint64_t reads_behind_receipts = 0;
   uint64_t terms_led = 0;
   uint64_t snapshots = 0;

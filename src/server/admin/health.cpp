@@ -35,6 +35,8 @@ std::vector<Health::Figure> Health::figures() const {
       {"early_grants_total", "Locks granted as their unlocks arrived.", counters.early_grants},
       {"receipts_total", "Requests vouched for as leader, ahead of their commit.", counters.receipts},
       {"deposits_total", "Requests kept in escrow as a follower.", counters.deposits},
+      {"deposits_refused_total", "Requests that conflicted with those, or found no room.",
+       counters.deposits_refused},
       {"reads_behind_receipts_total", "Read messages that waited for such a commit.",
        counters.reads_behind_receipts},
       {"terms_led_total", "Elections won.", counters.terms_led},

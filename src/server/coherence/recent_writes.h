@@ -30,10 +30,14 @@ class RecentWrites {
   // Visits every write of a later input that overlaps the span, and a few that don't.
   template <class Visit>
   void for_each_after(InputNumber input, const Span& span, const Visit& visit) const {
+    for_each_input_after(input, span, [&](InputNumber /*later*/, const Span& write) { visit(write); });
+  }
+  template <class Visit>
+  void for_each_input_after(InputNumber input, const Span& span, const Visit& visit) const {
     const auto follow = [&](Serial serial, const auto& previous) {
       while (serial >= first_ && writes_[serial - first_].input > input) {
         const Write& write = writes_[serial - first_];
-        visit(write.span);
+        visit(write.input, write.span);
         serial = previous(write, serial);
       }
     };

@@ -8,13 +8,18 @@ namespace larch::server {
 
 bool WriteGate::submit(Instant now, Submission&& submission) {
   const SessionId session = submission.session;
-  if (!held_.contains(session) && may_pass(now, submission)) {
+  const bool is_behind_another = held_.contains(session);
+  if (!is_behind_another && may_pass(now, submission)) {
     on_pass_(now, std::move(submission));
     return true;
   }
   if (held_count_ >= options_.max_held_requests || held_bytes_ >= options_.max_held_bytes) return false;
   const size_t bytes = codec::size_of(submission.input);
-  for (const Span& span : submission.writes) history_.expect(span, session);
+  for (const Span& span : submission.writes) {
+    history_.expect(span, session);
+    // Else a pipeline would wait for its writes' recalls one after another.
+    if (is_behind_another) leases_.recall_ahead(now, submission.input.link, span);
+  }
   held_[session].push_back({std::move(submission), bytes});
   ++held_count_;
   held_bytes_ += bytes;

@@ -1,14 +1,13 @@
 #pragma once
 
-#include "wire/cluster_messages.h"
+#include "base/id.h"
 
 namespace larch::server {
 
-// An agent's wish for a Receipt, which came with a request.
+// An agent's wish for a Receipt, which came with a request. See wire::Escrowed.
 struct Claim {
   EscrowId escrow;
-  wire::Receipt receipt;
-  bool frees_locks = false;
+  uint64_t tag = 0;
 };
 
 }  // namespace larch::server

@@ -1,6 +1,9 @@
 #include "server/escrow/escrow_keeper.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include "base/planted.h"
+#include "wire/escrow.h"
 
 namespace larch::server {
 namespace {
@@ -14,26 +17,44 @@ consensus::Payload entry_of(const std::vector<consensus::Deposit>& deposits) {
 
 }  // namespace
 
-EscrowKeeper::EscrowKeeper(consensus::Raft& raft, wire::Transport& transport, const AppliedSessions& sessions,
-                           Counters& counters, Duration cache_grace)
-    : raft_(raft), transport_(transport), sessions_(sessions), counters_(counters) {
-  // The last leader may never have seen some of them, and so recalled nothing for them.
-  raft.set_recovery({entry_of, lengthened_for_drift(cache_grace)});
+// The last leader may never have seen some of them, and so recalled nothing for them.
+consensus::Recovery recovery_of_deposits(Duration cache_grace) {
+  return {entry_of, lengthened_for_drift(cache_grace)};
 }
 
 void EscrowKeeper::on_deposit(wire::ConnectionId agent, wire::Deposit&& deposit) {
+  const EscrowId escrow = deposit.copy.escrow;
   const wire::Receipt receipt = wire::receipt_for(deposit.copy);
   wire::Request& request = deposit.copy.request;
-  if (!sessions_.admits(request.session) || is_settled(receipt.session, receipt.number) ||
-      !wire::suits_escrow(request))
+  if (escrow <= before_start_ || !raft_.takes_deposits(escrow) || !sessions_.admits(request.session) ||
+      is_settled(receipt.session, receipt.number) || !wire::suits_escrow(request))
     return;
-  const consensus::Payload input(codec::encode(state::Input{{}, std::move(request)}));
+  if (escrow != raft_.escrow_of_deposits()) index_ = {};
+
+  std::vector<Access> accesses = accesses_of(request.command);
+  if (!has_turn(request) ||
+      (index_.conflicts_with(receipt.session, accesses) && !planted(Bug::keep_conflicts))) {
+    ++counters_.deposits_refused;
+    return;
+  }
+  const state::Input input{{}, std::move(request)};
   const std::optional<uint64_t> batch =
-      raft_.deposit(deposit.copy.escrow, {receipt.session, receipt.number, input});
-  if (!batch) return;
+      raft_.deposit(escrow, {receipt.session, receipt.number, consensus::Payload(codec::encode(input))});
+  if (!batch) {
+    ++counters_.deposits_refused;
+    return;
+  }
   ++counters_.deposits;
+  index_.add(std::get<wire::Request>(input.what), std::move(accesses));
   if (planted(Bug::receipt_before_sync)) return transport_.send(agent, receipt);
   unsynced_.push_back({*batch, agent, receipt});
+}
+
+// So a session's deposits are replayed in its own order, with no gap.
+bool EscrowKeeper::has_turn(const wire::Request& request) const {
+  const SessionId session = request.session.id;
+  return wire::is_serial(request) || is_settled(session, request.number - 1) ||
+         index_.contains(session, request.number - 1);
 }
 
 void EscrowKeeper::on_written() {
@@ -42,9 +63,16 @@ void EscrowKeeper::on_written() {
   }
 }
 
-void EscrowKeeper::on_applied() {
+void EscrowKeeper::on_applied(const state::Outcome& outcome) {
+  // A lock call that waits was never told, and might take up room for hours.
+  const absl::flat_hash_set<std::pair<SessionId, RequestNumber>> queued(outcome.queued.begin(),
+                                                                        outcome.queued.end());
+  const auto is_needless = [&](SessionId session, RequestNumber number) {
+    return is_settled(session, number) || queued.contains({session, number});
+  };
+  index_.drop(is_needless);
   raft_.drop_deposits(
-      [this](const consensus::Deposit& deposit) { return is_settled(deposit.session, deposit.number); });
+      [&](const consensus::Deposit& deposit) { return is_needless(deposit.session, deposit.number); });
 }
 
 bool EscrowKeeper::is_settled(SessionId session, RequestNumber number) const {

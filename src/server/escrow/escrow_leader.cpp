@@ -2,85 +2,166 @@
 
 #include <algorithm>
 
-namespace larch::server {
+#include "wire/escrow.h"
 
-RequestNumber EscrowLeader::last_sure(SessionId session) const {
-  const auto told = told_.find(session);
-  return told == told_.end() ? sessions_.used_by(session) : told->second.latest;
+namespace larch::server {
+namespace {
+
+constexpr size_t kMaxPending = 1024;  // With more, the log is stuck or receipts are too late to help.
+
+bool unlocks_all(const Command& command) {
+  const auto* batch = std::get_if<Batch>(&command);
+  return batch != nullptr ? batch->unlock_all : std::holds_alternative<UnlockAll>(command);
 }
+
+bool unlocks_any(const Command& command) {
+  const auto* batch = std::get_if<Batch>(&command);
+  return batch != nullptr ? batch->unlock_all || !batch->unlocks.empty() : frees_locks(command);
+}
+
+}  // namespace
 
 bool EscrowLeader::on_request(const wire::Request& request) {
   if (!wire::suits_escrow(request)) return false;
-  policy_.count_request();
+  policy_.count_request(wire::is_serial(request));
   return true;
 }
 
 void EscrowLeader::choose_escrow(Instant now) {
-  const bool pays = policy_.poll(now, {raft_.last_index(), raft_.synced_index(), raft_.commit_index()});
-  raft_.want_escrow(pays && proposer_.first_entry_applied());
+  consensus::Raft& raft = parts_.raft;
+  const bool pays = policy_.poll(now, {raft.last_index(), raft.synced_index(), raft.commit_index()});
+  raft.want_escrow(pays && parts_.proposer.first_entry_applied());
 }
 
-void EscrowLeader::on_added(LinkId link, const Claim& claim) {
-  if (has_large_merges_ || proposer_.has_unapplied_merge()) return;
-  const Logged logged{proposer_.last_added(), link, claim};
-  const RequestNumber next = last_sure(claim.receipt.session) + 1;
-  if (claim.receipt.number == next) unsynced_.push_back(logged);
-  if (claim.receipt.number == next + 1) early_.push_back(logged);
-}
+void EscrowLeader::on_logged(InputNumber input, const Submission& submission) {
+  if (std::holds_alternative<wire::Cancel>(submission.input.what)) return;
+  const wire::Request* request = state::request_in(submission.input);
+  if (request == nullptr || !parts_.raft.escrow().id) return unapplied_.add_barrier(input);
 
-void EscrowLeader::admit_those_no_longer_early() {
-  std::erase_if(early_, [this](const Logged& logged) {
-    if (logged.input <= proposer_.last_applied()) return true;
-    if (sessions_.used_by(logged.claim.receipt.session) + 1 != logged.claim.receipt.number) return false;
-    unsynced_.insert(std::ranges::upper_bound(unsynced_, logged.input, {}, &Logged::input), logged);
-    return true;
-  });
-}
-
-bool EscrowLeader::follows_told_sets(const wire::Request& request) const {
-  const auto told = told_.find(request.session.id);
-  return told != told_.end() && !told->second.frees_locks && told->second.latest + 1 == request.number &&
-         request.confirmed == told->second.latest;
-}
-
-bool EscrowLeader::on_reply(const wire::Reply& reply) {
-  const auto told = told_.find(reply.session);
-  if (told == told_.end() || !state::uses_number(reply)) return false;
-  if (reply.number >= told->second.latest) told_.erase(told);
-  return true;
-}
-
-void EscrowLeader::on_applied(const state::Outcome& outcome) {
-  has_large_merges_ = outcome.has_large_merges;
-  for (const SessionId session : outcome.ended) told_.erase(session);
-  admit_those_no_longer_early();
+  const bool wants_receipt = submission.claim && pending_.size() < kMaxPending;
+  const InputNumber awaited = unapplied_.add(input, *request, wants_receipt);
+  if (!wants_receipt) return;
+  Pending& pending = pending_[input] = {awaited, submission.input.link, *submission.claim, *request};
+  if (wire::needs_preview(request->command)) pending.stage = Pending::Stage::needs_preview;
+  if (const auto* fenced = std::get_if<state::Fenced>(&submission.input.what)) pending.fence = fenced->fence;
 }
 
 void EscrowLeader::poll(Instant now) {
-  const EscrowId open = raft_.escrow().id;
+  const EscrowId open = parts_.raft.escrow().id;
   if (std::exchange(announced_, open) != open) {
-    for (const LinkId link : attachments_.all()) announce_to(now, link);
+    for (const LinkId link : parts_.attachments.all()) announce_to(now, link);
   }
-  if (unsynced_.empty()) return;
-  const InputNumber synced = proposer_.last_through(raft_.synced_index());
-  for (; !unsynced_.empty() && unsynced_.front().input <= synced; unsynced_.pop_front()) {
-    const auto& [input, link, claim] = unsynced_.front();
-    const wire::Receipt& receipt = claim.receipt;
-    if (!open || claim.escrow != open || receipt.number <= sessions_.used_by(receipt.session) ||
-        !sessions_.contains(receipt.session) || proposer_.unapplied_expiry())
-      continue;
-    Told& told = told_[receipt.session];
-    told = {receipt.number, told.frees_locks || claim.frees_locks};
-    last_told_ = std::max(last_told_, input);
-    ++counters_.receipts;
-    attachments_.send(link, receipt);
+  if (pending_.empty()) return;
+  const InputNumber synced = parts_.proposer.last_through(parts_.raft.synced_index());
+  // In the log's order, so that a pipeline's Receipts leave together.
+  for (auto at = pending_.begin(); at != pending_.end();)
+    at = advance(at->first, at->second, synced) ? std::next(at) : pending_.erase(at);
+}
+
+bool EscrowLeader::advance(InputNumber input, Pending& pending, InputNumber synced) {
+  const Proposer& proposer = parts_.proposer;
+  if (proposer.has_applied(input) || pending.claim.escrow != announced_ || !announced_) return false;
+  if (input > synced && pending.stage != Pending::Stage::needs_preview) return true;
+  if (!proposer.has_applied(pending.awaited) || !follows_sure_call(input, pending.request)) return true;
+  if (pending.stage == Pending::Stage::needs_preview) start_preview(input, pending);
+  if (pending.stage != Pending::Stage::ready || proposer.unapplied_expiry()) return true;
+  if (!may_be_refused(pending.request.command)) give_receipt(input, pending);
+  return false;
+}
+
+// The call before it has applied, or has a Receipt and is earlier in the log.
+bool EscrowLeader::follows_sure_call(InputNumber input, const wire::Request& request) const {
+  const SessionId session = request.session.id;
+  if (const auto told = told_.find(session); told != told_.end())
+    return told->second.latest + 1 == request.number && told->second.latest_input < input;
+  return parts_.sessions.contains(session) && parts_.sessions.used_by(session) + 1 == request.number;
+}
+
+void EscrowLeader::start_preview(InputNumber input, Pending& pending) {
+  Preview preview{parts_.raft.term(), input};
+  const auto told = told_.find(pending.request.session.id);
+  if (told != told_.end() && std::holds_alternative<Lock>(pending.request.command)) {
+    // It counts towards the session's limits.
+    if (!parts_.proposer.has_applied(told->second.last_lock)) return;
+    preview.after_unlock_all = !parts_.proposer.has_applied(told->second.last_unlock_all);
   }
+  preview.request = pending.request;
+  pending.stage = Pending::Stage::in_preview;
+  parts_.host.preview(std::move(preview));
+}
+
+void EscrowLeader::on_preview(Preview&& preview) {
+  const auto found = pending_.find(preview.input);
+  if (found == pending_.end()) return;
+  // A large reply must count against its budget before its caller asks for the next.
+  if (!preview.result || wire::is_large(*preview.result)) {
+    pending_.erase(found);
+    return;
+  }
+  Pending& pending = found->second;
+  preview.result->number = pending.fence;
+  pending.result = std::move(preview.result);
+  pending.stage = Pending::Stage::ready;
+}
+
+bool EscrowLeader::may_be_refused(const Command& command) const {
+  // The preview left room in the lock table for this many bytes of other calls.
+  if (std::holds_alternative<Lock>(command))
+    return parts_.proposer.unapplied_bytes() > state::kBytesAheadOfSureLock;
+  if (merging_.empty() || changes_one_key(command)) return false;
+  return std::ranges::any_of(spans_written(command), [this](const Span& written) {
+    return std::ranges::any_of(merging_, [&](const Span& span) { return span.overlaps(written); });
+  });
+}
+
+void EscrowLeader::give_receipt(InputNumber input, Pending& pending) {
+  const wire::Request& request = pending.request;
+  const Command& command = request.command;
+  Told& told = told_[request.session.id];
+  told.latest = request.number;
+  told.latest_input = input;
+  if (unlocks_all(command)) told.last_unlock_all = input;
+  if (unlocks_any(command)) told.last_unlock = input;
+  if (std::holds_alternative<Lock>(command)) {
+    told.last_lock = input;
+  } else if (pending.result) {
+    told.reads_tree = true;
+  }
+  last_told_ = std::max(last_told_, input);
+  ++parts_.counters.receipts;
+  parts_.attachments.send(pending.link, wire::Receipt{request.route, request.session.id, request.number,
+                                                      pending.claim.tag, std::move(pending.result)});
+}
+
+bool EscrowLeader::follows_told_writes(const wire::Request& request) const {
+  const auto found = told_.find(request.session.id);
+  if (found == told_.end()) return false;
+  const Told& told = found->second;
+  // A lock that was told overlaps no name that anybody awaits, so it matters only to an unlock of everything.
+  return parts_.proposer.has_applied(told.last_unlock) &&
+         (parts_.proposer.has_applied(told.last_lock) || !unlocks_all(request.command)) &&
+         told.latest + 1 == request.number && request.confirmed == told.latest;
+}
+
+bool EscrowLeader::on_reply(const wire::Reply& reply) {
+  const auto found = told_.find(reply.session);
+  if (found == told_.end() || !state::uses_number(reply)) return false;
+  // Keepers often refuse a request that reads, such as the increment of a busy counter.
+  const bool is_answered = reply.number <= found->second.latest && !found->second.reads_tree;
+  if (reply.number >= found->second.latest) told_.erase(found);
+  return is_answered;
+}
+
+void EscrowLeader::on_applied(const state::Outcome& outcome) {
+  merging_ = outcome.merging;
+  unapplied_.forget_through(parts_.proposer.last_applied());
+  for (const SessionId session : outcome.ended) told_.erase(session);
 }
 
 // An agent that hasn't heard only takes the usual way.
 void EscrowLeader::announce_to(Instant now, LinkId link) {
-  attachments_.send(now, link, wire::Escrow{raft_.escrow().id, raft_.escrow().keepers},
-                    wire::Patience::notice);
+  const consensus::Escrow& escrow = parts_.raft.escrow();
+  parts_.attachments.send(now, link, wire::Escrow{escrow.id, escrow.keepers}, wire::Patience::notice);
 }
 
 }  // namespace larch::server

@@ -2,38 +2,43 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include <deque>
+#include <map>
 #include <vector>
 
 #include "server/applied_sessions.h"
-#include "server/escrow/claim.h"
 #include "server/escrow/escrow_policy.h"
+#include "server/escrow/unapplied_accesses.h"
+#include "server/host.h"
 #include "server/leader/attachments.h"
-#include "server/leader/proposer.h"
+#include "server/leader/submission.h"
 
 namespace larch::server {
 
-// The leader's half of escrow. Its Receipt says that a request is on its disk, and will succeed wherever in
-// the log a later leader has to put it. docs/escrow.md says why each condition is needed.
+// The leader's half of escrow. Its Receipt says that a request is on its disk, and what the reply will be,
+// wherever in the log a later leader has to put it. docs/escrow.md says why each condition is needed.
 class EscrowLeader {
  public:
-  EscrowLeader(consensus::Raft& raft, const AppliedSessions& sessions, const Proposer& proposer,
-               Attachments& attachments, const Options& options, Counters& counters, Instant now)
-      : raft_(raft),
-        sessions_(sessions),
-        proposer_(proposer),
-        attachments_(attachments),
-        counters_(counters),
-        policy_(options, now) {}
+  struct Parts {
+    consensus::Raft& raft;
+    Host& host;
+    const AppliedSessions& sessions;
+    const Options& options;
+    Counters& counters;
+    const Proposer& proposer;
+    Attachments& attachments;
+  };
+  EscrowLeader(const Parts& parts, Instant now) : parts_(parts), policy_(parts.options, now) {}
 
   void on_attached(Instant now, LinkId link) {
     if (announced_) announce_to(now, link);
   }
   // For every request, whether or not it came with a Claim. True if it may have a Receipt.
   bool on_request(const wire::Request& request);
-  // The request was the proposer's last input, and no unapplied write overlaps it.
-  void on_added(LinkId link, const Claim& claim);
-  // Each Reply of an Outcome, and then the rest of it. True if a Receipt went ahead of the Reply.
+  // For every input of a session.
+  void on_logged(InputNumber input, const Submission& submission);
+  void on_preview(Preview&& preview);
+  // Each Reply of an Outcome, and then the rest of it. True if its caller has most likely been answered
+  // already.
   bool on_reply(const wire::Reply& reply);
   void on_applied(const state::Outcome& outcome);
   void poll(Instant now);
@@ -42,35 +47,47 @@ class EscrowLeader {
 
   // Callers may know of every input up to this one, so a read must not miss any.
   InputNumber last_told() const { return last_told_; }
-  // Whether the calls before this one that are yet to apply are all sets, which its client knows to be done.
-  bool follows_told_sets(const wire::Request& request) const;
+  // Whether its client knows the calls before this one to be done, and those that are yet to apply can't
+  // change who gets what it unlocks.
+  bool follows_told_writes(const wire::Request& request) const;
 
  private:
-  struct Logged {
-    InputNumber input;
+  // A logged request that may yet get its Receipt.
+  struct Pending {
+    enum class Stage { needs_preview, in_preview, ready };
+
+    InputNumber awaited;  // The last earlier input that conflicts with it.
     LinkId link;
     Claim claim;
+    wire::Request request;
+    uint64_t fence = 0;
+    Stage stage = Stage::ready;
+    std::optional<Result> result;
   };
   // A session's Receipts, until the latest has applied.
   struct Told {
     RequestNumber latest;
-    bool frees_locks = false;
+    InputNumber latest_input;
+    InputNumber last_lock;
+    InputNumber last_unlock;  // Of any kind.
+    InputNumber last_unlock_all;
+    bool reads_tree = false;
   };
 
-  RequestNumber last_sure(SessionId session) const;
-  void admit_those_no_longer_early();
+  // False once it has had its Receipt, or never can.
+  bool advance(InputNumber input, Pending& pending, InputNumber synced);
+  bool follows_sure_call(InputNumber input, const wire::Request& request) const;
+  void start_preview(InputNumber input, Pending& pending);
+  bool may_be_refused(const Command& command) const;
+  void give_receipt(InputNumber input, Pending& pending);
   void announce_to(Instant now, LinkId link);
 
-  consensus::Raft& raft_;
-  const AppliedSessions& sessions_;
-  const Proposer& proposer_;
-  Attachments& attachments_;
-  Counters& counters_;
+  const Parts parts_;
   EscrowPolicy policy_;
   EscrowId announced_;
-  bool has_large_merges_ = true;
-  std::vector<Logged> early_;  // Behind an unapplied call with no Receipt, as a lock that was granted early.
-  std::deque<Logged> unsynced_;
+  UnappliedAccesses unapplied_;
+  std::vector<Span> merging_;
+  std::map<InputNumber, Pending> pending_;
   absl::flat_hash_map<SessionId, Told> told_;
   InputNumber last_told_;
 };

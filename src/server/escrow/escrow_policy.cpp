@@ -28,8 +28,7 @@ void EscrowPolicy::time_entries(Instant now, const Log& log) {
 bool EscrowPolicy::poll(Instant now, const Log& log) {
   time_entries(now, log);
   if (now < period_start_ + options_.escrow_period) return on_;
-  const double rate =
-      static_cast<double>(std::exchange(requests_, 0)) / seconds_in(now - std::exchange(period_start_, now));
+  const double rate = std::exchange(requests_, 0) / seconds_in(now - std::exchange(period_start_, now));
   const bool pays = on_ ? rate <= options_.most_escrowed_requests && votes_ >= 0
                         : rate <= options_.most_escrowed_requests * 3 / 4 && votes_ >= kVotesToOpen;
   periods_against_ = pays == on_ ? 0 : periods_against_ + 1;

@@ -19,11 +19,13 @@ class EscrowPolicy {
 
   EscrowPolicy(const Options& options, Instant now) : options_(options), period_start_(now) {}
 
-  // One that suits escrow, whether or not it came that way.
-  void count_request() { ++requests_; }
+  // One that suits escrow, whether or not it came that way. Pipelined ones share their packets.
+  void count_request(bool is_serial) { requests_ += is_serial ? 1 : kShareOfPipelined; }
   bool poll(Instant now, const Log& log);
 
  private:
+  static constexpr double kShareOfPipelined = 0.125;
+
   // One entry after another is timed, to this server's sync and to its commit.
   struct Timed {
     Index index;
@@ -39,7 +41,7 @@ class EscrowPolicy {
   Index last_seen_;
   int votes_ = 0;  // Recent entries that escrow would have quickened, less those that it would not.
   Instant period_start_;
-  uint64_t requests_ = 0;
+  double requests_ = 0;
   int periods_against_ = 0;
   bool on_ = false;
 };

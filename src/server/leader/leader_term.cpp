@@ -14,10 +14,12 @@ LeaderTerm::LeaderTerm(const Parts& parts, uint32_t format, Instant now)
       gate_(attachments_, leases_, history_, parts.options,
             parts.raft.earlier_leases_ended() + lengthened_for_drift(parts.options.cache_grace),
             [this](Instant at, Submission&& passed) { intake_.log(at, std::move(passed)); }),
-      escrow_(parts.raft, parts.sessions, proposer_, attachments_, parts.options, parts.counters, now),
+      escrow_(
+          {parts.raft, parts.host, parts.sessions, parts.options, parts.counters, proposer_, attachments_},
+          now),
       grant_fills_({parts.raft, parts.host, parts.counters, attachments_, leases_, proposer_, history_}),
       intake_({parts.raft, parts.sessions, parts.options, parts.counters, attachments_, proposer_, gate_,
-               history_, early_recalls_, escrow_, lock_prefetch_, early_grants_}),
+               history_, early_recalls_, escrow_, lock_prefetch_, early_grants_, fences_}),
       reads_({parts.raft, parts.host, parts.sessions, parts.options, parts.counters, attachments_, leases_,
               proposer_, history_, escrow_}),
       router_(parts.raft, parts.outbox, attachments_, parts.counters, now) {
@@ -31,28 +33,27 @@ void LeaderTerm::on_message(Instant now, Path path, wire::Message&& message) {
 }
 
 void LeaderTerm::dispatch(Instant now, LinkId link, wire::Message&& message) {
-  std::visit(Overloaded{
-                 [&](wire::Request& request) { intake_.on_request(now, link, std::move(request)); },
-                 [&](wire::Escrowed& escrowed) {
-                   const Claim claim{escrowed.escrow, wire::receipt_for(escrowed),
-                                     frees_locks(escrowed.request.command)};
-                   intake_.on_request(now, link, std::move(escrowed.request), claim);
-                 },
-                 [&](wire::Open& open) { intake_.on_open(now, link, std::move(open)); },
-                 [&](wire::Ping& ping) { intake_.on_ping(now, link, std::move(ping)); },
-                 [&](wire::Cancel& cancel) { intake_.on_cancel(now, link, cancel); },
-                 [&](wire::Reads& reads) { on_reads(link, std::move(reads)); },
-                 [&](wire::Draft& draft) { on_draft(now, link, std::move(draft)); },
-                 [&](wire::TurnReport& report) { lock_prefetch_.on_report(report); },
-                 [&](wire::Heartbeat& heartbeat) { lease_grants_.on_heartbeat(now, link, heartbeat); },
-                 [&](wire::Recalled& recalled) { leases_.on_recalled(link, recalled.tag); },
-                 [&](wire::Release& release) { leases_.release(link, release.ranges); },
-                 [&](wire::Detached& detached) {
-                   if (detached.epoch == attachments_.epoch(link)) detach(now, link, true);
-                 },
-                 [](auto& /*not_from_agents*/) {},
-             },
-             message);
+  std::visit(
+      Overloaded{
+          [&](wire::Request& request) { intake_.on_request(now, link, std::move(request)); },
+          [&](wire::Escrowed& escrowed) {
+            intake_.on_request(now, link, std::move(escrowed.request), Claim{escrowed.escrow, escrowed.tag});
+          },
+          [&](wire::Open& open) { intake_.on_open(now, link, std::move(open)); },
+          [&](wire::Ping& ping) { intake_.on_ping(now, link, std::move(ping)); },
+          [&](wire::Cancel& cancel) { intake_.on_cancel(now, link, cancel); },
+          [&](wire::Reads& reads) { on_reads(link, std::move(reads)); },
+          [&](wire::Draft& draft) { on_draft(now, link, std::move(draft)); },
+          [&](wire::TurnReport& report) { lock_prefetch_.on_report(report); },
+          [&](wire::Heartbeat& heartbeat) { lease_grants_.on_heartbeat(now, link, heartbeat); },
+          [&](wire::Recalled& recalled) { leases_.on_recalled(link, recalled.tag); },
+          [&](wire::Release& release) { leases_.release(link, release.ranges); },
+          [&](wire::Detached& detached) {
+            if (detached.epoch == attachments_.epoch(link)) detach(now, link, true);
+          },
+          [](auto& /*not_from_agents*/) {},
+      },
+      message);
 }
 
 void LeaderTerm::on_attach(Instant now, Path path, const wire::Attach& attach) {
@@ -102,6 +103,7 @@ void LeaderTerm::on_applied(Instant now, Applied&& applied) {
   // Replies before the rest of the outcome, which describes the state after them.
   for (const state::Outgoing& outgoing : outcome.outgoing) send_outcome(now, outgoing);
   escrow_.on_applied(outcome);
+  fences_.on_applied(proposer_.last_applied(), outcome);
   early_grants_.on_applied(outcome);
   for (const SessionId session : outcome.ended) lock_prefetch_.on_ended(session);
 }

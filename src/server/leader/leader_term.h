@@ -44,6 +44,7 @@ class LeaderTerm {
   void on_path_closed(Instant now, Path path);
   void on_connection_closed(Instant now, wire::ConnectionId connection);
   void on_applied(Instant now, Applied&& applied);
+  void on_preview(Preview&& preview) { escrow_.on_preview(std::move(preview)); }
   void on_read(ReadJob&& job);
   Instant poll(Instant now);
 
@@ -83,7 +84,8 @@ class LeaderTerm {
   EarlyRecalls early_recalls_{leases_};
   // Answers ahead of the commit.
   EscrowLeader escrow_;
-  EarlyGrants early_grants_{proposer_, escrow_};
+  Fences fences_;
+  EarlyGrants early_grants_{proposer_, escrow_, fences_};
   // What travels with a grant.
   GrantFills grant_fills_;
   LockPrefetch lock_prefetch_{grant_fills_};

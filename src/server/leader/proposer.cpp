@@ -22,7 +22,7 @@ Proposer::Proposer(consensus::Raft& raft, const Options& options, Counters& coun
 
 bool Proposer::has_room(size_t share) const {
   return added_.inputs - applied_.inputs < share * options_.max_unapplied_inputs &&
-         added_.bytes - applied_.bytes < share * options_.max_unapplied_bytes &&
+         unapplied_bytes() < share * options_.max_unapplied_bytes &&
          raft_.backlog_bytes() < share * options_.max_unapplied_bytes;
 }
 
@@ -33,8 +33,6 @@ InputNumber Proposer::add(Instant now, const state::Input& input, Haste haste) {
   added_.bytes += gathered_.encoded.size() - before;
   ++added_.inputs;
   if (std::holds_alternative<wire::Cancel>(input.what)) last_cancel_ = added_.inputs;
-  const auto* request = std::get_if<wire::Request>(&input.what);
-  if (request != nullptr && std::holds_alternative<Merge>(request->command)) last_merge_ = added_.inputs;
   entry_wanted_ |= haste == Haste::at_once;
   if (haste != Haste::with_tick)
     entry_wanted_at_ = std::min(entry_wanted_at_, now + options_.longest_wait_for_company);

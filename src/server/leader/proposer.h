@@ -43,7 +43,7 @@ class Proposer {
   InputNumber last_applied() const { return applied_.inputs; }
   bool has_applied(InputNumber input) const { return input <= applied_.inputs; }
   bool has_unapplied_cancel() const { return last_cancel_ > applied_.inputs; }
-  bool has_unapplied_merge() const { return last_merge_ > applied_.inputs; }
+  uint64_t unapplied_bytes() const { return added_.bytes - applied_.bytes; }
   // The last input in the entries up to that one, or that has applied.
   InputNumber last_through(Index index) const;
   // Cluster time since this term began.
@@ -84,7 +84,6 @@ class Proposer {
   Instant entry_wanted_at_ = kNever;
   bool caches_clear_ = false;
   InputNumber last_cancel_;
-  InputNumber last_merge_;
   Instant counted_until_;
   Totals added_;
   Totals proposed_;

@@ -64,7 +64,7 @@ bool RequestIntake::grant_early(Instant now, LinkId link, wire::Request& unlock,
   // Where escrow pays, the heir's first write is too far off to share a sync, and its Receipt awaits this
   // commit.
   log(now, {.session = unlock.session.id,
-            .input = {link, state::Handover{std::move(unlock), grant->reply.result.number}},
+            .input = {link, state::Fenced{std::move(unlock), grant->reply.result.number}},
             .haste = claim ? Haste::at_once : Haste::with_next,
             .claim = claim});
   parts_.lock_prefetch.on_reply(grant->reply);
@@ -87,11 +87,23 @@ void RequestIntake::on_cancel(Instant now, LinkId link, const wire::Cancel& canc
   if (parts_.proposer.has_room(kUrgentShare)) parts_.gate.submit(now, {cancel.session.id, {link, cancel}});
 }
 
+// A grant that is told early must have its number in the log.
+void RequestIntake::fence_if_lock(Submission& submission) {
+  auto* request = std::get_if<wire::Request>(&submission.input.what);
+  if (request == nullptr || !std::holds_alternative<Lock>(request->command)) return;
+  if (const std::optional<uint64_t> fence = parts_.fences.reserve()) {
+    submission.input.what = state::Fenced{std::move(*request), *fence};
+  } else {
+    submission.claim.reset();
+  }
+}
+
 void RequestIntake::log(Instant now, Submission&& submission) {
-  parts_.proposer.add(now, submission.input, submission.haste);
-  const auto follows_write = [this](const Span& span) { return parts_.history.has_unapplied_write(span); };
-  if (submission.claim && std::ranges::none_of(submission.writes, follows_write))
-    parts_.escrow.on_added(submission.input.link, *submission.claim);
+  if (submission.claim) fence_if_lock(submission);
+  const InputNumber input = parts_.proposer.add(now, submission.input, submission.haste);
+  if (const wire::Request* request = state::request_in(submission.input))
+    parts_.fences.on_logged(input, request->command);
+  parts_.escrow.on_logged(input, submission);
   for (Span& span : submission.writes)
     parts_.early_recalls.on_write(parts_.history.on_logged(std::move(span)));
 }

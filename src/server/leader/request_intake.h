@@ -24,6 +24,7 @@ class RequestIntake {
     EscrowLeader& escrow;
     LockPrefetch& lock_prefetch;
     EarlyGrants& early_grants;
+    Fences& fences;
   };
   explicit RequestIntake(const Parts& parts) : parts_(parts) {}
 
@@ -39,6 +40,7 @@ class RequestIntake {
                            const std::optional<Claim>& claim) const;
   bool has_room_for(Instant now, const wire::Request& request);
   bool grant_early(Instant now, LinkId link, wire::Request& unlock, const std::optional<Claim>& claim);
+  void fence_if_lock(Submission& submission);
   void refuse(LinkId link, const wire::Message& refusal);
 
   const Parts parts_;

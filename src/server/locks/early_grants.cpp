@@ -19,7 +19,7 @@ const state::Heir* EarlyGrants::heir_after(const wire::Request& request) const {
   if (found == by_holder_.end()) return nullptr;
   const auto& [succession, as_of] = found->second;
   // All that the holder did under the lock is safe, and nothing logged since can end the wait.
-  const bool is_safe = request.number == succession.next_request || escrow_.follows_told_sets(request);
+  const bool is_safe = request.number == succession.next_request || escrow_.follows_told_writes(request);
   if (!is_safe || proposer_.has_unapplied_cancel()) return nullptr;
   for (const state::Heir& heir : succession.heirs) {
     if (!frees_only(request.command, heir.name, succession.holds_nothing_else)) continue;
@@ -31,14 +31,11 @@ const state::Heir* EarlyGrants::heir_after(const wire::Request& request) const {
 std::optional<EarlyGrants::Grant> EarlyGrants::grant_for(const wire::Request& request) {
   const state::Heir* heir = heir_after(request);
   if (heir == nullptr) return std::nullopt;
-  // Each wait, and each input ahead of this one, may take a number first.
-  const uint64_t fence = std::max(applied_fence_, last_told_fence_) + applied_waits_ +
-                         (proposer_.last_added() - proposer_.last_applied());
-  if (fence > applied_fence_ + state::kFencesSkippedEachTerm) return std::nullopt;
-  last_told_fence_ = fence;
+  const std::optional<uint64_t> fence = fences_.reserve();
+  if (!fence) return std::nullopt;
 
   Grant grant{heir->link, {heir->route, heir->session, heir->request}};
-  grant.reply.result.number = fence;
+  grant.reply.result.number = *fence;
   by_holder_.erase(request.session.id);
   return told_[grant.reply.session] = grant;
 }
@@ -62,8 +59,6 @@ bool EarlyGrants::on_reply(state::LinkId link, const wire::Reply& reply) {
 
 void EarlyGrants::on_applied(const state::Outcome& outcome) {
   if (!proposer_.first_entry_applied()) return;
-  applied_fence_ = outcome.last_fence;
-  applied_waits_ = outcome.counts.waits;
   for (const state::Succession& succession : outcome.successions) {
     by_holder_.erase(succession.holder);
     if (succession.heirs.empty()) continue;

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "server/escrow/escrow_leader.h"
+#include "server/locks/fences.h"
 #include "state/machine.h"
 
 namespace larch::server {
@@ -19,10 +20,11 @@ class EarlyGrants {
     wire::Reply reply;
   };
 
-  EarlyGrants(const Proposer& proposer, const EscrowLeader& escrow) : proposer_(proposer), escrow_(escrow) {}
+  EarlyGrants(const Proposer& proposer, const EscrowLeader& escrow, Fences& fences)
+      : proposer_(proposer), escrow_(escrow), fences_(fences) {}
 
   // If this request of an open session hands a lock on for certain. The caller must hold the leader's lease,
-  // and add it at once as a Handover with the grant's fencing number.
+  // and add it at once as a state::Fenced with the grant's fencing number.
   std::optional<Grant> grant_for(const wire::Request& request);
 
   // Each Reply of an Outcome, and then the rest of it. True if an early grant has said the same.
@@ -39,12 +41,10 @@ class EarlyGrants {
 
   const Proposer& proposer_;
   const EscrowLeader& escrow_;
+  Fences& fences_;
   absl::flat_hash_map<SessionId, Known> by_holder_;
   absl::flat_hash_map<SessionId, SessionId> holder_before_;  // By heir.
   absl::flat_hash_map<SessionId, Grant> told_;
-  uint64_t applied_fence_ = 0;
-  uint64_t applied_waits_ = 0;
-  uint64_t last_told_fence_ = 0;
 };
 
 }  // namespace larch::server

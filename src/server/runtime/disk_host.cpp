@@ -122,6 +122,13 @@ void DiskHost::apply_jobs(std::vector<ApplyJob>& jobs) {
   apply_joined();
 }
 
+void DiskHost::preview(Preview preview) {
+  applier_.submit(Task([this, preview = std::move(preview)]() mutable {
+    preview.run(replica_->machine);
+    loop_.post([this, done = std::move(preview)]() mutable { core_->on_preview(std::move(done)); });
+  }));
+}
+
 void DiskHost::read(std::vector<ReadJob> jobs) {
   const auto walks =
       std::partition(jobs.begin(), jobs.end(), [](const ReadJob& job) { return !view_walked_by(job.reads); });

@@ -32,6 +32,7 @@ class DiskHost final : public Host, private net::Loop::Poller {
   void write_log(consensus::WriteBatch batch) override;
   void load_entries(const consensus::Load& load) override;
   void apply(std::vector<consensus::Entry> entries) override;
+  void preview(Preview preview) override;
   void read(std::vector<ReadJob> jobs) override;
   void fetch_snapshot(const consensus::FetchSnapshot& fetch) override;
   void run_admin(wire::ConnectionId connection, wire::AdminCall call) override;

@@ -51,8 +51,9 @@ TEST_P(DistantLock, ItPassesOnBehindAToldSetWhichTheHeirSeesThoughTheLeaderIsLos
 TEST_P(DistantLock, ItStaysBehindASetThatOnlyTheLeaderHas) {
   stop_commits();
   for (size_t i = 0; i < 2; ++i) world().network().cut(agent(0), follower(i));
+  const uint64_t receipts = leader().core().counters().receipts;
   ASSERT_FALSE(is_told(*holder, set("untold")));
-  ASSERT_EQ(leader().core().counters().receipts, 1);
+  ASSERT_EQ(leader().core().counters().receipts, receipts + 1);
   ASSERT_FALSE(is_told(*holder, Unlock{{name}}));
   EXPECT_EQ(early_grants(), 0);
 }
@@ -64,6 +65,16 @@ TEST_P(DistantLock, ItStaysBehindAToldUnlock) {
   ASSERT_TRUE(is_told(*holder, set("told")));
   ASSERT_TRUE(is_told(*holder, Unlock{{name}}));
   EXPECT_EQ(early_grants(), 0);
+}
+
+TEST_P(DistantLock, ItPassesOnBehindAToldLockOnAnotherName) {
+  stop_commits();
+  ASSERT_TRUE(is_told(*holder, Lock{{datum}}));
+  ASSERT_TRUE(is_told(*holder, Unlock{{name}}));
+  ASSERT_TRUE(await(grant, 20ms).ok());
+  world().clients().front().pause();
+  leader().cut_power();
+  EXPECT_EQ(call(*heir, lock_now(datum)).status, Status::lock_timeout);
 }
 
 TEST_P(DistantLock, TheHeirsSetIsToldOnlyOnceItsGrantHasCommitted) {

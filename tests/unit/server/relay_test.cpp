@@ -13,6 +13,7 @@ struct IdleHost final : Host {
   void apply(std::vector<consensus::Entry> /*entries*/) override {}
   void read(std::vector<ReadJob> /*jobs*/) override {}
   void fetch_snapshot(const consensus::FetchSnapshot& /*fetch*/) override {}
+  void preview(Preview /*preview*/) override {}
   void run_admin(wire::ConnectionId /*connection*/, wire::AdminCall /*call*/) override {}
   void stop(const std::string& /*why*/) override {}
 };

@@ -83,9 +83,9 @@ TEST_F(Heirs, AHandoverGrantsItsNumberAndARepeatedOneStillUsesIt) {
   raise_format();
   wait(heir, exclusive(name));
   const wire::Request unlock = holder.request(Unlock{{name}});
-  driver.apply({{kLink, Handover{unlock, 50}}});
+  driver.apply({{kLink, Fenced{unlock, 50}}});
   EXPECT_EQ(driver.receive(heir).value().number, 50U);
-  driver.apply({{kLink, Handover{unlock, 70}}});
+  driver.apply({{kLink, Fenced{unlock, 70}}});
   EXPECT_EQ(driver.call(other, exclusive(Key::of("Q"))).number, 71U);
 }
 

@@ -103,7 +103,7 @@ class Recording {
     request.route = ++last_route_;
     unanswered_.emplace(link, request.route);
     if (frees_locks(request.command) && dice_.one_in(2))
-      return {link, Handover{std::move(request), driver_.outcome().last_fence + 1 + dice_.below(5)}};
+      return {link, Fenced{std::move(request), driver_.outcome().last_fence + 1 + dice_.below(5)}};
     return {link, std::move(request)};
   }
 

@@ -1,0 +1,37 @@
+#include "server/escrow/deposit_index.h"
+
+#include "wire/escrow.h"
+
+namespace larch::server {
+
+bool DepositIndex::conflicts_with(SessionId session, const std::vector<Access>& accesses) const {
+  bool found = false;
+  for (const Access& access : accesses) {
+    spans_.for_overlapping(access.span, [&](const Span& /*span*/, const Place& place) {
+      const auto [held, kind] = place;
+      const bool overwrites = access.kind == Access::Kind::write && held->may_be_overwritten;
+      found = found || (held->session != session && conflict(kind, access.kind) && !overwrites);
+    });
+  }
+  return found;
+}
+
+void DepositIndex::add(const wire::Request& request, std::vector<Access> accesses) {
+  const Held& held = held_
+                         .emplace(std::pair(request.session.id, request.number),
+                                  Held{request.session.id, std::move(accesses),
+                                       changes_one_key(request.command) && wire::is_serial(request)})
+                         ->second;
+  for (const Access& access : held.accesses) spans_.insert(access.span, {&held, access.kind});
+}
+
+void DepositIndex::drop(absl::FunctionRef<bool(SessionId, RequestNumber)> is_settled) {
+  std::erase_if(held_, [&](const auto& each) {
+    const auto& [call, held] = each;
+    if (!is_settled(call.first, call.second)) return false;
+    for (const Access& access : held.accesses) spans_.erase(access.span, {&held, access.kind});
+    return true;
+  });
+}
+
+}  // namespace larch::server

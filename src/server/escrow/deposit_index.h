@@ -1,0 +1,36 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <map>
+
+#include "server/escrow/access.h"
+#include "tree/span_index.h"
+#include "wire/session_messages.h"
+
+namespace larch::server {
+
+// What a keeper's deposits read, write and lock. A new leader replays them in the keeper's order, which need
+// not be the old leader's, so a keeper takes none whose outcome could depend on that.
+class DepositIndex {
+ public:
+  bool contains(SessionId session, RequestNumber number) const { return held_.contains({session, number}); }
+  bool conflicts_with(SessionId session, const std::vector<Access>& accesses) const;
+  void add(const wire::Request& request, std::vector<Access> accesses);
+  void drop(absl::FunctionRef<bool(SessionId, RequestNumber)> is_settled);
+
+ private:
+  struct Held {
+    SessionId session;
+    std::vector<Access> accesses;
+    // It changes one key, and all its session's earlier calls are safe. If a later deposit overwrites that
+    // key, nobody can tell whether this one came just before it.
+    bool may_be_overwritten = false;
+  };
+  using Place = std::pair<const Held*, Access::Kind>;
+
+  std::multimap<std::pair<SessionId, RequestNumber>, Held> held_;
+  SpanIndex<Place> spans_;
+};
+
+}  // namespace larch::server

@@ -1,0 +1,21 @@
+#pragma once
+
+#include <optional>
+
+#include "server/leader/input_number.h"
+#include "state/machine.h"
+
+namespace larch::server {
+
+// Asks the applying thread what a logged request is going to answer.
+struct Preview {
+  Term term;
+  InputNumber input;
+  wire::Request request;
+  bool after_unlock_all = false;
+  std::optional<Result> result;
+
+  void run(state::Machine& machine) { result = machine.preview(request, after_unlock_all); }
+};
+
+}  // namespace larch::server

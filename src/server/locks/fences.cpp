@@ -1,0 +1,28 @@
+#include "server/locks/fences.h"
+
+#include <algorithm>
+
+#include "base/planted.h"
+
+namespace larch::server {
+
+std::optional<uint64_t> Fences::reserve() {
+  const uint64_t fence = std::max(last_applied_, last_reserved_) +
+                         (planted(Bug::fence_too_low) ? 0 : waits_ + unapplied_locks_.size()) + 1;
+  if (fence > last_applied_ + state::kFencesSkippedEachTerm) return std::nullopt;
+  return last_reserved_ = fence;
+}
+
+void Fences::on_logged(InputNumber input, const Command& command) {
+  if (std::holds_alternative<Lock>(command)) unapplied_locks_.push_back(input);
+  if (const auto* batch = std::get_if<Batch>(&command))
+    unapplied_locks_.insert(unapplied_locks_.end(), std::min(batch->locks.size(), 2 * kMaxLockNames), input);
+}
+
+void Fences::on_applied(InputNumber last_applied, const state::Outcome& outcome) {
+  while (!unapplied_locks_.empty() && unapplied_locks_.front() <= last_applied) unapplied_locks_.pop_front();
+  last_applied_ = outcome.last_fence;
+  waits_ = outcome.counts.waits;
+}
+
+}  // namespace larch::server

@@ -1,0 +1,30 @@
+#include "state/preview.h"
+
+#include "state/merged_reader.h"
+
+namespace larch::state {
+
+std::optional<Result> preview(Tables& tables, const wire::Request& request, bool after_unlock_all) {
+  const Session* session = tables.sessions.find(request.session);
+  if (session == nullptr || session->ended() || session->progress.waiting ||
+      request.number <= session->progress.used)
+    return std::nullopt;
+  if (const auto* lock = std::get_if<Lock>(&request.command))
+    return tables.locks.is_sure(session->id, *lock, after_unlock_all) ? std::optional(Result{})
+                                                                      : std::nullopt;
+
+  const auto* update = std::get_if<Update>(&request.command);
+  const std::vector<RunningMerge> merges = tables.merges.running();
+  MergedReader tree(tables.tree.pending(), merges);
+  try {
+    Result result = tables.tree.rehearse(
+        update != nullptr ? Atomic{.updates = {*update}} : std::get<Atomic>(request.command), tree);
+    if (!result.ok()) return std::nullopt;
+    if (update == nullptr) return result;
+    return Result{.value = std::string((*result.nodes.begin()).value)};
+  } catch (const Error&) {
+    return std::nullopt;
+  }
+}
+
+}  // namespace larch::state
