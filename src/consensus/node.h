@@ -129,6 +129,9 @@ class Node {
   // report.cpp
   Report report(Instant now) const;
 
+  // invariants.cpp
+  void check(Invariants& rules) const;
+
   ServerId self() const { return self_; }
   Nonce nonce() const { return nonce_; }
   Term term() const { return writes_.state().term; }
@@ -219,6 +222,9 @@ class Node {
   // delivery.cpp
   std::vector<Entry> read(Backfill& backfill, Index first, Index limit, size_t bytes);
   void load(Backfill& backfill, Index first, Index limit);
+
+  // invariants.cpp
+  void check(const Leader& leader, Invariants& rules) const;
 
   // report.cpp
   std::string role_name() const;

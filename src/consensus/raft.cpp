@@ -117,6 +117,8 @@ const Membership& Raft::membership() const { return node_->log().membership(); }
 
 const std::string& Raft::address_of(ServerId id) const { return node_->address_of(id); }
 
+void Raft::check(Invariants& rules) const { node_->check(rules); }
+
 Report Raft::report(Instant now) const { return node_->report(now); }
 
 }  // namespace larch::consensus

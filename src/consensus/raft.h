@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "base/invariants.h"
 #include "consensus/disk.h"
 #include "consensus/messages.h"
 #include "consensus/options.h"
@@ -161,6 +162,7 @@ class Raft {
   // Also knows servers that have only sent a message. Empty if unknown.
   const std::string& address_of(ServerId id) const;
   Report report(Instant now) const;
+  void check(Invariants& rules) const;
 
  private:
   std::unique_ptr<Node> node_;

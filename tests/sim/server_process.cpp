@@ -66,6 +66,7 @@ void ServerProcess::on_death() {
   machine_.reset();
   unapplied_.clear();
   applying_ = false;
+  invariants_ = {};
   early_grants_ = 0;
   folder_.store.crash();
 
@@ -99,6 +100,10 @@ void ServerProcess::watch_sent(const wire::Message& message) {
 }
 
 void ServerProcess::after_event() {
+  if (setup_.checks_tables) {
+    if (const std::string_view rule = invariants_.check(now(), *raft_, *core_); !rule.empty())
+      timeline().fail("{} broke an invariant: {}", name(), rule);
+  }
   if (!raft_->is_leader()) return;
   const Instant lease = raft_->lease_until();
   watch_.on_leading(id_, raft_->term(), raft_->last_index(),
@@ -123,6 +128,7 @@ void ServerProcess::write_to_disk(const consensus::WriteBatch& batch, size_t ste
 }
 
 void ServerProcess::write_log(consensus::WriteBatch batch) {
+  if (setup_.checks_tables) invariants_.on_logged(*raft_, batch.entries);
   unsynced_.push_back(std::move(batch));
   if (unsynced_.size() == 1) start_sync();
 }
@@ -164,6 +170,7 @@ void ServerProcess::start_apply() {
     after(work_time(setup_.store_time), [this, applied] {
       applying_ = false;
       if (!unapplied_.empty()) start_apply();
+      invariants_.on_applied(applied->index);
       core_->on_applied(now(), std::move(*applied));
     });
   });

@@ -5,6 +5,7 @@
 
 #include "server/applier.h"
 #include "server/core.h"
+#include "sim/invariant_watch.h"
 #include "sim/log_watch.h"
 #include "sim/memory_log.h"
 #include "sim/process.h"
@@ -98,6 +99,7 @@ class ServerProcess final : public Process, private server::Host {
   std::deque<consensus::WriteBatch> unsynced_;
   std::vector<consensus::Entry> unapplied_;
   bool applying_ = false;
+  InvariantWatch invariants_;
 };
 
 }  // namespace larch::sim

@@ -8,6 +8,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/invariants.h"
 #include "server/admin/counters.h"
 #include "server/coherence/subtree_index.h"
 #include "server/leader/attachments.h"
@@ -52,6 +53,11 @@ class RangeLeases {
   std::vector<SessionId> take_woken() { return std::exchange(woken_, {}); }
   size_t size() const { return size_; }
 
+  // For checks of invariants.
+  void check(Invariants& rules) const;
+  bool is_usable_elsewhere(Instant now, LinkId writer, const Span& span) const;
+  bool will_wake(SessionId session) const;
+
  private:
   struct Range {
     Span span;
@@ -86,6 +92,7 @@ class RangeLeases {
   void finish_recalls_through(LinkId link, uint64_t tag);
   void finish_first_recall(LinkId link, Holder& holder);
   void drop(LinkId link, Holder& holder, wire::RangeId range);
+  void check(LinkId link, const Holder& holder, Invariants& rules) const;
   void forget_if_detached(LinkId link, const Holder& holder);
 
   Attachments& attachments_;

@@ -34,6 +34,7 @@ class WriteGate {
   bool is_open() const { return open_; }
   Instant poll(Instant now);
   size_t held() const { return held_count_; }
+  void check(Invariants& rules) const;
 
  private:
   struct Held {

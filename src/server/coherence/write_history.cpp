@@ -12,6 +12,14 @@ bool WriteHistory::set_merging(std::vector<Span> spans) {
   return true;
 }
 
+bool WriteHistory::is_expected(const Span& span, SessionId session) const {
+  bool found = false;
+  expected_.for_overlapping(span, [&](const Span& write, SessionId writer) {
+    found = found || (write == span && writer == session);
+  });
+  return found;
+}
+
 void WriteHistory::unpin(InputNumber input) {
   if (--pins_.at(input) == 0) pins_.erase(input);
 }

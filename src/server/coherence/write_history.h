@@ -19,6 +19,7 @@ class WriteHistory {
   Home on_logged(Span span) { return written_.add(proposer_.last_added(), std::move(span)); }
   // A write waits at the gate. No new range will cover it, or readers could keep it waiting for ever.
   void expect(const Span& span, SessionId session) { expected_.insert(span, session); }
+  bool is_expected(const Span& span, SessionId session) const;
   void stop_expecting(const Span& span, SessionId session) { expected_.erase(span, session); }
   // The holders of a contended lock write this span. Only their grants bring ranges that cover it.
   void reserve(const Span& span) { reserved_.insert(span, {}); }

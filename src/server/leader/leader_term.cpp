@@ -136,6 +136,25 @@ void LeaderTerm::transfer_leadership(Instant now, ServerId target) {
   transfer_.emplace(now, target, parts_.raft, proposer_, leases_, gate_, parts_.options);
 }
 
+void LeaderTerm::check(Instant now, std::span<const state::Input> unapplied, Invariants& rules) const {
+  leases_.check(rules);
+  gate_.check(rules);
+  // A transfer takes back every cache lease before it gives up our own.
+  const Instant own_lease = parts_.raft.lease_until();
+  rules.require(
+      !leases_.any_lease(own_lease == Instant::min() ? now : own_lease + parts_.options.cache_grace),
+      "no cache lease outlasts the leader's own by more than the grace");
+  for (const state::Input& input : unapplied) {
+    const wire::Request* request = state::request_in(input);
+    for (const Span& span : request != nullptr ? spans_written(request->command) : std::vector<Span>()) {
+      rules.require(span.empty() || gate_.is_open(),
+                    "no write is logged while an earlier leader's leases may run");
+      rules.require(span.empty() || !leases_.is_usable_elsewhere(now, input.link, span),
+                    "no other agent's cache can hide a logged write");
+    }
+  }
+}
+
 Instant LeaderTerm::poll(Instant now) {
   // Receipts first: callers await them, and the reads below must know what has been told.
   escrow_.poll(now);

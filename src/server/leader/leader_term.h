@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <span>
 
 #include "server/applier.h"
 #include "server/coherence/lease_grants.h"
@@ -57,6 +58,8 @@ class LeaderTerm {
   void detach_all();
 
   bool ready() const { return proposer_.first_entry_applied(); }
+  // `unapplied` are the inputs of this term's entries that have not applied.
+  void check(Instant now, std::span<const state::Input> unapplied, Invariants& rules) const;
   Term term() const { return term_; }
   Load load() const {
     return {attachments_.size(), leases_.size(), gate_.held(), reads_.outstanding(),

@@ -75,6 +75,7 @@ TEST_P(DistantLock, ItPassesOnBehindAToldLockOnAnotherName) {
   world().clients().front().pause();
   leader().cut_power();
   EXPECT_EQ(call(*heir, lock_now(datum)).status, Status::lock_timeout);
+  EXPECT_TRUE(call(*heir, UnlockAll{}).ok());
 }
 
 TEST_P(DistantLock, TheHeirsSetIsToldOnlyOnceItsGrantHasCommitted) {

@@ -1,0 +1,84 @@
+#include <algorithm>
+
+#include "base/codec.h"
+#include "server/coherence/write_gate.h"
+
+// What must hold of the leases and the gate between any two calls.
+namespace larch::server {
+
+void RangeLeases::check(Invariants& rules) const {
+  size_t ranges = 0;
+  size_t recalls = 0;
+  for (const auto& [link, holder] : holders_) {
+    ranges += holder.ranges.size();
+    recalls += holder.recalls.size();
+    check(link, holder, rules);
+  }
+  rules.require(ranges == size_, "the count of ranges is right");
+  rules.require(recalls == deadlines_.size(), "only recalls in progress have deadlines");
+  for (const auto& [epoch, link] : by_epoch_)
+    rules.require(holders_.contains(link) && holders_.at(link).epoch == epoch, "each epoch names its holder");
+}
+
+void RangeLeases::check(LinkId link, const Holder& holder, Invariants& rules) const {
+  rules.require(attachments_.attached(link) || !holder.recalls.empty(),
+                "an attachment that has ended will be forgotten");
+  uint64_t tag = holder.last_recall - holder.recalls.size();
+  const uint64_t last_finished = tag;
+  for (const Recall& recall : holder.recalls) {
+    rules.require(recall.tag == ++tag, "recalls have consecutive tags");
+    rules.require(deadlines_.contains({recall.deadline, link, recall.tag}), "every recall ends by itself");
+  }
+  for (const auto& [id, range] : holder.ranges) {
+    rules.require(range.recall == 0 || range.recall > last_finished, "a range ends with its recall");
+    size_t found = 0;
+    index_.for_overlapping(range.span,
+                           [&, held = Holding{link, id}](const Span& /*span*/, const Holding& each) {
+                             found += each == held ? 1 : 0;
+                           });
+    rules.require(found == 1, "a write finds every range that it overlaps");
+  }
+}
+
+// It looks at every range, so that it shares nothing with the search that a write makes.
+bool RangeLeases::is_usable_elsewhere(Instant now, LinkId writer, const Span& span) const {
+  for (const auto& [link, holder] : holders_) {
+    if (link == writer || holder.lease_end <= now) continue;
+    for (const auto& [id, range] : holder.ranges) {
+      if (!range.span.overlaps(span)) continue;
+      const auto recall = std::ranges::find(holder.recalls, range.recall, &Recall::tag);
+      if (recall == holder.recalls.end() || recall->deadline > now) return true;
+    }
+  }
+  return false;
+}
+
+bool RangeLeases::will_wake(SessionId session) const {
+  const auto is_awaited = [session](const Recall& recall) {
+    return std::ranges::count(recall.waiters, session) > 0;
+  };
+  return std::ranges::count(woken_, session) > 0 || std::ranges::any_of(holders_, [&](const auto& holder) {
+           return std::ranges::any_of(holder.second.recalls, is_awaited);
+         });
+}
+
+void WriteGate::check(Invariants& rules) const {
+  size_t count = 0;
+  size_t bytes = 0;
+  for (const auto& [session, queue] : held_) {
+    rules.require(!queue.empty() && !queue.front().submission.writes.empty(),
+                  "only a write keeps a session at the gate");
+    rules.require(leases_.will_wake(session) || std::ranges::count(stopped_, session) > 0,
+                  "every held session will be woken");
+    for (const Held& held : queue) {
+      ++count;
+      bytes += codec::size_of(held.submission.input);
+      for (const Span& span : held.submission.writes)
+        rules.require(history_.is_expected(span, session), "no new range covers a held write");
+    }
+  }
+  rules.require(count == held_count_ && bytes == held_bytes_, "the gate's totals are right");
+  rules.require(count <= options_.max_held_requests, "the gate holds no more than its limit");
+}
+
+}  // namespace larch::server
