@@ -120,7 +120,6 @@ Outcome Machine::commit() {
   add_deadlines(parts_->tables, outcome);
   outcome.merging = parts_->tables.merges.spans_needing_steps();
   outcome.merges_hurried = parts_->tables.merges.is_hurried();
-  outcome.has_large_merges = parts_->tables.merges.any();
   outcome.successions = take_successions(parts_->tables);
   outcome.last_fence = parts_->tables.locks.last_fence();
   outcome.format = format();

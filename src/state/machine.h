@@ -78,8 +78,7 @@ struct Outcome {
   // Sources and destinations of the merges that need more MergeSteps. A Kill, Atomic or Merge that overlaps
   // them may get `retry`, but no other command.
   std::vector<Span> merging;
-  bool merges_hurried = false;    // Somebody waits for those steps.
-  bool has_large_merges = false;  // At any stage.
+  bool merges_hurried = false;  // Somebody waits for those steps.
   // Each replaces its holder's last. An heir also stops being one with any Reply to it.
   std::vector<Succession> successions;
   uint64_t last_fence = 0;

@@ -29,7 +29,6 @@ class Merges {
   void step(ClusterTime now);
   void drop_unclaimed_verdicts(ClusterTime now);
 
-  bool any() const { return !jobs_.empty(); }
   std::vector<RunningMerge> running() const;
   // Writes the rows that have changed. Returns running(), if that may have changed since the last call.
   std::optional<std::vector<RunningMerge>> save();

@@ -4,14 +4,6 @@
 
 namespace larch::server {
 
-bool WriteHistory::set_merging(std::vector<Span> spans) {
-  if (spans == merging_) return false;
-  // Fills that began while these merges ran are not trusted with their spans.
-  for (Span& span : merging_) on_logged(std::move(span));
-  merging_ = std::move(spans);
-  return true;
-}
-
 bool WriteHistory::is_expected(const Span& span, SessionId session) const {
   bool found = false;
   expected_.for_overlapping(span, [&](const Span& write, SessionId writer) {
@@ -41,7 +33,6 @@ std::vector<Span> WriteHistory::writes_over(const Span& span, InputNumber since)
     if (write.overlaps(span)) writes.push_back(write);
   };
   written_.for_each_after(since, span, note);
-  for (const Span& merge : merging_) note(merge);
   expected_.for_overlapping(span, [&](const Span& write, SessionId /*session*/) { note(write); });
   return writes;
 }

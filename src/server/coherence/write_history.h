@@ -25,9 +25,6 @@ class WriteHistory {
   void reserve(const Span& span) { reserved_.insert(span, {}); }
   void unreserve(const Span& span) { reserved_.erase(span, {}); }
   bool is_reserved(const std::string& key) const;
-  // What large merges are still copying. True if that has changed.
-  bool set_merging(std::vector<Span> spans);
-  const std::vector<Span>& merging() const { return merging_; }
 
   // Writes after a pinned input are remembered even when they have applied.
   void pin(InputNumber input) { ++pins_[input]; }
@@ -45,7 +42,6 @@ class WriteHistory {
   RecentWrites written_;
   SpanIndex<SessionId> expected_;
   SpanIndex<std::monostate> reserved_;
-  std::vector<Span> merging_;
   std::map<InputNumber, size_t> pins_;
 };
 
