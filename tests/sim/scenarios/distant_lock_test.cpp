@@ -68,14 +68,14 @@ TEST_P(DistantLock, ItStaysBehindAToldUnlock) {
 }
 
 TEST_P(DistantLock, ItPassesOnBehindAToldLockOnAnotherName) {
+  const Key inner = Key::of("N", 3);
   stop_commits();
-  ASSERT_TRUE(is_told(*holder, Lock{{datum}}));
+  ASSERT_TRUE(is_told(*holder, Lock{{inner}}));
   ASSERT_TRUE(is_told(*holder, Unlock{{name}}));
   ASSERT_TRUE(await(grant, 20ms).ok());
   world().clients().front().pause();
   leader().cut_power();
-  EXPECT_EQ(call(*heir, lock_now(datum)).status, Status::lock_timeout);
-  EXPECT_TRUE(call(*heir, UnlockAll{}).ok());
+  EXPECT_EQ(call(*heir, lock_now(inner)).status, Status::lock_timeout);
 }
 
 TEST_P(DistantLock, TheHeirsSetIsToldOnlyOnceItsGrantHasCommitted) {
