@@ -281,8 +281,8 @@ void Core::on_reads(Instant now, Client& client, wire::Message& message) {
 void Core::on_borrow(Instant now, const Client& client, const wire::Borrow& borrow) {
   const bool is_reading = transport_.backlog(connection_of(client.route)) <= kMaxUnreadBytes;
   if (!cache_ || !is_reading || client.resends_unechoed > 0) return;
-  wire::Lent lent{borrow.session, cache_->lend(now, borrow, client.largest_copy)};
-  if (!lent.loans.empty()) send_to(client.route, std::move(lent));
+  if (std::optional<wire::Lent> lent = cache_->lend(now, borrow, client.largest_copy))
+    send_to(client.route, std::move(*lent));
 }
 
 bool Core::answer_from_cache(Instant now, const Client& client, const wire::Reads& reads) {

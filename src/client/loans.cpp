@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "cache/lookup.h"
-
 namespace larch::client {
 namespace {
 
@@ -12,7 +10,7 @@ constexpr size_t kMaxBytes = 8 << 20;
 }  // namespace
 
 void Loans::add(wire::Copy&& loan, const std::vector<std::span<const Update>>& unanswered) {
-  if (loan.slot >= cache::LeaseTable::kSlots + cache::LeaseTable::kLoanSlots || loan.span.empty()) return;
+  if (loan.span.empty()) return;
   auto range = cache::Range::make(std::move(loan.span), std::move(loan.nodes));
   for (const std::span<const Update> updates : unanswered) {
     for (const Update& update : updates) {
@@ -39,9 +37,8 @@ void Loans::apply(std::span<const Update> updates) {
   }
 }
 
-std::optional<Result> Loans::answer(const cache::LeaseTable& table, const Read& read,
-                                    std::vector<Stamp>& used) {
-  if (empty() || !cache::is_cacheable(read)) return std::nullopt;
+std::variant<Result, cache::Miss> Loans::answer(const cache::LeaseTable& table, const Read& read,
+                                                std::vector<Stamp>& used) {
   const size_t used_before = used.size();
   const auto find = [&](cache::Position position) -> const cache::Range* {
     const auto at = ranges_.find(position);
@@ -53,9 +50,8 @@ std::optional<Result> Loans::answer(const cache::LeaseTable& table, const Read& 
     return entry.range.get();
   };
   auto outcome = cache::look_up(find, read);
-  if (auto* result = std::get_if<Result>(&outcome)) return std::move(*result);
-  used.resize(used_before);
-  return std::nullopt;
+  if (std::holds_alternative<cache::Miss>(outcome)) used.resize(used_before);
+  return outcome;
 }
 
 }  // namespace larch::client

@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "cache/lease_table.h"
-#include "cache/range_map.h"
+#include "cache/lookup.h"
 #include "wire/session_messages.h"
 
 namespace larch::client {
@@ -26,8 +26,10 @@ class Loans {
   void add(wire::Copy&& loan, const std::vector<std::span<const Update>>& unanswered);
   void apply(std::span<const Update> updates);
 
-  // The table's lease must have been checked since the call was made. Adds what it relied on to `used`.
-  std::optional<Result> answer(const cache::LeaseTable& table, const Read& read, std::vector<Stamp>& used);
+  // Takes a cacheable read. The table's lease must have been checked since the call was made. Adds what it
+  // relied on to `used`.
+  std::variant<Result, cache::Miss> answer(const cache::LeaseTable& table, const Read& read,
+                                           std::vector<Stamp>& used);
 
  private:
   cache::RangeMap<Stamp> ranges_;

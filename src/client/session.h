@@ -69,7 +69,6 @@ class Session {
     accepted,  // Deferred writes, whose caller has run ahead. These are at the front of the queue.
     awaited,
   };
-  enum class Passing : uint8_t { no, wanted, asked };  // The last: of the agent, for a loan.
   struct Call {
     Work work;
     Callback done;
@@ -82,7 +81,7 @@ class Session {
     InScope scope = InScope::no;
     Load load;  // If accepted.
     uint64_t serial = 0;
-    Passing passing = Passing::no;
+    bool may_pass = false;
     std::vector<Loans::Stamp> passed_on;  // What the reads that passed this batch relied on.
     bool outlived_attachment = false;
 
@@ -129,7 +128,7 @@ class Session {
   void answer_barriers();
 
   // In session_passing.cpp.
-  std::optional<Result> read_loans(const Read& read);
+  std::optional<Result> read_loans(const Read& read, std::optional<cache::Miss>* miss = nullptr);
   void pass_waiting_read();
   void count_passes(const Call& batch);
 
@@ -160,7 +159,8 @@ class Session {
 
   HeldLocks locks_;
   Loans loans_;
-  size_t batches_ = 0;  // Accepted calls.
+  std::optional<std::string> borrowed_at_;  // The last position asked for, for the read that waits to pass.
+  size_t batches_ = 0;                      // Accepted calls.
   Load unacknowledged_;
   Instant hold_until_;  // Of the last batch, if nothing is behind it.
   uint64_t last_serial_ = 0;

@@ -14,42 +14,55 @@ std::optional<Result> Session::try_pass(const Read& read) {
 void Session::add_passing(Read read, Callback done) {
   const bool may_pass = has_only_batches();
   add(std::move(read), std::move(done));
-  if (may_pass && !calls_.back().result) calls_.back().passing = Passing::wanted;
+  if (!may_pass || calls_.back().result) return;
+  calls_.back().may_pass = true;
+  borrowed_at_.reset();
 }
 
 // Every call ahead of the read is a batch, and none behind it has been accepted.
-std::optional<Result> Session::read_loans(const Read& read) {
+std::optional<Result> Session::read_loans(const Read& read, std::optional<cache::Miss>* miss) {
   if (batches_ == 0) {
-    if (std::optional<Result> shared = read_copy(read)) return shared;
+    if (std::optional<Result> shared = read_copy(read); shared || loans_.empty()) return shared;
   }
-  if (loans_.empty()) return std::nullopt;
   const Instant now = core_.now();
   const cache::LeaseTable* table = core_.copies_.leased_table(now);
-  if (table == nullptr || state_at(now) != SessionState::live) return std::nullopt;
+  if (table == nullptr || state_at(now) != SessionState::live || !cache::is_cacheable(read))
+    return std::nullopt;
   std::vector<Loans::Stamp> unwatched;
-  std::optional<Result> result =
-      loans_.answer(*table, read, batches_ > 0 ? calls_[batches_ - 1].passed_on : unwatched);
-  if (result && batches_ > 0) ++core_.passes_.reads;
-  return result;
+  auto outcome = loans_.answer(*table, read, batches_ > 0 ? calls_[batches_ - 1].passed_on : unwatched);
+  if (auto* result = std::get_if<Result>(&outcome)) {
+    if (batches_ > 0) ++core_.passes_.reads;
+    return std::move(*result);
+  }
+  if (miss != nullptr) *miss = std::get<cache::Miss>(std::move(outcome));
+  return std::nullopt;
 }
 
 void Session::pass_waiting_read() {
   if (orphans_ > 0 || batches_ == 0 || calls_.size() == batches_ || abandoning_) return;
   const auto waiting = calls_.begin() + static_cast<ptrdiff_t>(batches_);
-  if (waiting->passing == Passing::no) return;
+  if (!waiting->may_pass) return;
   const Read& read = std::get<Read>(waiting->work);
-  if (std::optional<Result> result = read_loans(read)) {
+  std::optional<cache::Miss> miss;
+  if (std::optional<Result> result = read_loans(read, &miss)) {
     const Callback done = std::move(waiting->done);
     calls_.erase(waiting);
     if (done && !silent_) done(std::move(*result));
-  } else if (waiting->passing == Passing::wanted && core_.copies_.largest_wanted() > 0 &&
-             core_.can_send(*this)) {
-    waiting->passing = Passing::asked;
-    core_.send(wire::Borrow{credentials_.id, read});
+  } else if (miss && borrowed_at_ != miss->key && core_.can_send(*this)) {
+    borrowed_at_ = miss->key;
+    core_.send(wire::Borrow{credentials_.id, read, miss->key, miss->reverse});
   }
 }
 
 void Session::on_lent(Instant now, wire::Lent&& lent) {
+  if (lent.loan.slot >= cache::LeaseTable::kSlots + cache::LeaseTable::kLoanSlots) return;
+  const auto is_replaced = [&](const Loans::Stamp& stamp) {
+    return std::ranges::count(lent.replaced, stamp.generation) > 0;
+  };
+  for (size_t i = 0; i < batches_; ++i)
+    std::ranges::replace_if(calls_[i].passed_on, is_replaced,
+                            Loans::Stamp{lent.loan.slot, lent.loan.generation});
+
   std::vector<std::span<const Update>> unanswered;
   for (size_t i = 0; i < batches_; ++i) {
     const Call& call = calls_[i];
@@ -59,9 +72,7 @@ void Session::on_lent(Instant now, wire::Lent&& lent) {
     if (call.resent || (call.number && !call.in_flight)) return;
     unanswered.push_back(updates_of(std::get<Command>(call.work)));
   }
-  for (wire::Copy& loan : lent.loans) {
-    if (now.time_since_epoch() >= loan.clock) loans_.add(std::move(loan), unanswered);
-  }
+  if (now.time_since_epoch() >= lent.loan.clock) loans_.add(std::move(lent.loan), unanswered);
   core_.schedule(*this);
 }
 

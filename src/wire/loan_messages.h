@@ -1,5 +1,6 @@
 #pragma once
 
+#include <string>
 #include <vector>
 
 #include "wire/session_messages.h"
@@ -7,17 +8,19 @@
 // Between a client and its agent, for reads that pass deferred writes. docs/deferred-writes.md has the rules.
 namespace larch::wire {
 
-// Asks for the ranges that would answer this read. It gets a Lent at once, or nothing.
+// Asks for the range in which this read ran off the session's loans. It gets a Lent at once, or nothing.
 struct Borrow {
   SessionId session;
   Read read;
-  LARCH_OPEN_FIELDS(session, read)
+  std::string position;  // The first key that it lacked; in reverse, the keys that it lacked end here.
+  bool reverse = false;
+  LARCH_OPEN_FIELDS(session, read, position, reverse)
 };
-// Copies for that session alone. They lack its unanswered Batches, and its Batches don't revoke them.
 struct Lent {
   SessionId session;
-  std::vector<Copy> loans;
-  LARCH_OPEN_FIELDS(session, loans)
+  Copy loan;  // For that session alone. It lacks the session's unanswered Batches, and those don't revoke it.
+  std::vector<uint64_t> replaced;  // The generations of the session's loans that ended only for this one.
+  LARCH_OPEN_FIELDS(session, loan, replaced)
 };
 
 // What became of passing reads since the last of these. It goes with the pings, for metrics only.

@@ -14,7 +14,6 @@ constexpr size_t kMaxServedBytes = 1 << 20;
 constexpr size_t kCopyBytesPerHit = 16 << 10;
 constexpr uint32_t kHitsBeforeCopy = 4;
 constexpr size_t kMaxCopiesInAnswer = 4;
-constexpr size_t kMaxLoansForRead = 16;
 constexpr uint32_t kMaxUnreadPatches = 64;
 constexpr size_t kMaxPatchedBytes = 512 << 10;
 
@@ -99,34 +98,6 @@ bool Cache::copy(Instant now, Holdings::Entry& entry, size_t largest_copy, std::
   if (!entry.range->extent()) counters_.copy_bytes += entry.range->bytes();
   copies.push_back(holdings_.copy(now, entry));
   return true;
-}
-
-std::vector<wire::Copy> Cache::lend(Instant now, const wire::Borrow& borrow, size_t largest_copy) {
-  if (!holdings_.can_copy() || now >= holdings_.lease_end() || !cache::is_cacheable(borrow.read)) return {};
-  absl::InlinedVector<Holdings::Entry*, 2> used;
-  const auto find = [&](cache::Position position) -> const cache::Range* {
-    const auto at = holdings_.ranges().find(position);
-    if (at == holdings_.ranges().end() || !at->second.id) return nullptr;
-    const cache::Range& range = *at->second.range;
-    bool suits = range.bytes() <= std::min(largest_copy, kMaxPatchedBytes);
-    being_written_.for_overlapping(range.span(), [&](const Span& /*span*/, const Exchange& by) {
-      suits = suits && std::get<SessionId>(by) == borrow.session &&
-              std::holds_alternative<Batch>(writes_.at(by).command);
-    });
-    if (std::ranges::find(used, &at->second) == used.end()) used.push_back(&at->second);
-    return suits && used.size() <= kMaxLoansForRead ? &range : nullptr;
-  };
-  if (std::holds_alternative<cache::Miss>(cache::look_up(find, borrow.read))) return {};
-
-  if (std::ranges::any_of(used, &Holding::borrowed)) turns_.on_read(borrow.session, borrow.read);
-  std::vector<wire::Copy> loans;
-  for (Holdings::Entry* entry : used) {
-    entry->used = entry->was_read = true;
-    entry->unread_refills = 0;
-    loans.push_back(holdings_.loans().lend(now, borrow.session, *entry->range));
-  }
-  counters_.loans += loans.size();
-  return loans;
 }
 
 bool Cache::is_being_written(const Span& span) const {

@@ -32,8 +32,8 @@ class Cache {
     return fetcher_.on_answers(now, answers);
   }
 
-  // None unless the ranges are here, and only the borrower's own batches are writing to them.
-  std::vector<wire::Copy> lend(Instant now, const wire::Borrow& borrow, size_t largest_copy);
+  // None unless the range is here, and only the borrower's own batches are writing to it.
+  std::optional<wire::Lent> lend(Instant now, const wire::Borrow& borrow, size_t largest_copy);
 
   bool is_in_flight(const wire::Request& request) const;
   // Before the request leaves this process.
@@ -70,6 +70,7 @@ class Cache {
   void on_hit(Instant now, Holdings::Entry& entry, uint32_t streak, size_t largest_copy,
               std::vector<wire::Copy>& copies);
   bool copy(Instant now, Holdings::Entry& entry, size_t largest_copy, std::vector<wire::Copy>& copies);
+  bool may_lend(const Holdings::Entry& entry, SessionId borrower) const;
   bool is_being_written(const Span& span) const;
   void patch(const Update& update);
 

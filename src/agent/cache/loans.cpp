@@ -2,10 +2,10 @@
 
 namespace larch::agent {
 
-wire::Copy Loans::lend(Instant now, SessionId borrower, const cache::Range& range) {
-  for (const Generation earlier : overlapping(range.span())) {
-    if (loans_.at(earlier).borrower == borrower) end(earlier);
-  }
+wire::Lent Loans::lend(Instant now, SessionId borrower, const Span& span, Nodes nodes) {
+  std::vector<Generation> replaced = overlapping(span);
+  std::erase_if(replaced, [&](Generation earlier) { return loans_.at(earlier).borrower != borrower; });
+  for (const Generation earlier : replaced) end(earlier);
   if (loans_.size() == cache::LeaseTable::kLoanSlots) end(loans_.begin()->first);
   if (free_slots_.empty())
     free_slots_.push_back(cache::LeaseTable::kSlots + static_cast<uint32_t>(loans_.size()));
@@ -13,10 +13,10 @@ wire::Copy Loans::lend(Instant now, SessionId borrower, const cache::Range& rang
   free_slots_.pop_back();
 
   const Generation generation = ++last_generation_;
-  loans_[generation] = {borrower, range.span(), slot};
-  by_span_.insert(range.span(), generation);
+  loans_[generation] = {borrower, span, slot};
+  by_span_.insert(span, generation);
   table_.set_generation(slot, generation);
-  return {slot, generation, now.time_since_epoch(), range.span(), range.nodes_in(range.span())};
+  return {borrower, {slot, generation, now.time_since_epoch(), span, std::move(nodes)}, std::move(replaced)};
 }
 
 void Loans::revoke(const Span& span, SessionId except) {

@@ -4,9 +4,8 @@
 #include <vector>
 
 #include "cache/lease_table.h"
-#include "cache/range.h"
 #include "tree/span_index.h"
-#include "wire/session_messages.h"
+#include "wire/loan_messages.h"
 
 namespace larch::agent {
 
@@ -16,7 +15,7 @@ class Loans {
   explicit Loans(cache::LeaseTable table) : table_(std::move(table)) {}
 
   // With no slot left, the oldest loan is revoked.
-  wire::Copy lend(Instant now, SessionId borrower, const cache::Range& range);
+  wire::Lent lend(Instant now, SessionId borrower, const Span& span, Nodes nodes);
   void revoke(const Span& span, SessionId except = {});
   bool any(const Span& span) const;
 

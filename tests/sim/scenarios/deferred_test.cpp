@@ -97,6 +97,25 @@ TEST_P(Deferred, AFailedWriteStopsAllThatFollowsAndTheNextHolderIsWarned) {
   EXPECT_EQ(call(*second, Get{chart}).value, std::nullopt);
 }
 
+TEST_P(Deferred, AConsumerTakesTheHeadOfAQueueManyTimesForEachReadOfTheLeaders) {
+  constexpr int kMessages = 300;
+  const std::string text(200, 'x');
+  const Key messages = Key::of("MESSAGES");
+  Atomic backlog;
+  for (int number = 1; number <= kMessages; ++number)
+    backlog.updates.emplace_back(Set{messages.child(number), text});
+  ASSERT_TRUE(call(*second, backlog).ok());
+  const uint64_t before = leader().core().counters().reads;
+  for (int number = 1; number <= kMessages; ++number) {
+    const Key head = await(start_passing(*first, Order{messages.child("")})).key;
+    ASSERT_EQ(head, messages.child(number));
+    ASSERT_EQ(await(start_passing(*first, Get{head})).value, text);
+    ASSERT_TRUE(is_accepted(*first, Update(Kill{head})));
+  }
+  EXPECT_TRUE(await(start_barrier(*first)).ok());
+  EXPECT_LT(leader().core().counters().reads - before, kMessages / 50);
+}
+
 // One queues work and looks for a worker, while the worker resigns and looks for work.
 TEST_P(Deferred, OnlyWithPassingReadsCanTwoSessionsEachMissTheOthersWrite) {
   const Read worker = Data{running};

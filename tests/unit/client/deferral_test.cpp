@@ -159,9 +159,10 @@ TEST_F(CoveredLocks, TheUnlockOfTheCoverAcquiresThoseThatOutliveIt) {
 TEST_F(PassingReads, OneSeesTheSessionsWritesOverALoanUntilThatIsRevoked) {
   start();
   defer_set("first");
+  table_.set_lease_end(now_ + 1s);
   session_->read_passing(Get{key_}, record());
   ASSERT_THAT(sent<wire::Borrow>(), SizeIs(1));
-  receive(wire::Lent{kSession, {loan(1)}});
+  receive(wire::Lent{kSession, loan(1)});
   EXPECT_EQ(results_.at(0).value, "first");
 
   defer_set("second");
@@ -175,7 +176,7 @@ TEST_F(PassingReads, OneSeesTheSessionsWritesOverALoanUntilThatIsRevoked) {
 
 TEST_F(PassingReads, NonePassesACallThatIsAwaited) {
   start();
-  receive(wire::Lent{kSession, {loan(1)}});
+  receive(wire::Lent{kSession, loan(1)});
   ASSERT_TRUE(session_->try_pass(Get{key_}));
   session_->execute(Increment{Key::of("B")}, nullptr);
   EXPECT_FALSE(session_->try_pass(Get{key_}));
@@ -186,7 +187,7 @@ TEST_F(PassingReads, AWriteThatWasSentAgainIsNotLaidOverALoan) {
   defer_set();
   run(1ms);
   receive(wire::Resend{});
-  receive(wire::Lent{kSession, {loan(1)}});
+  receive(wire::Lent{kSession, loan(1)});
   EXPECT_FALSE(session_->try_pass(Get{key_}));
 }
 
