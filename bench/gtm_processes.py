@@ -22,8 +22,9 @@ from cluster import Cluster, free_ports, larch  # noqa: E402
 FILES, FIELDS = 200, 100
 PROGRAM = """\
 reader set x=^DD(1,1,0) write $zut," ",$$walk," ",$$walk,! read x quit
-walk() set start=$zut,count=0,node="^DD"
- for  set node=$query(@node) quit:node=""  set count=count+(@node[($qsubscript(node,1)_"^"))
+walk() set start=$zut,(count,file,field)=""
+ for  set file=$order(^DD(file)) quit:file=""  do
+ . for  set field=$order(^DD(file,field)) quit:field=""  set count=count+($piece(^(field,0),"^")=file)
  zhalt:count'=$zcmdline 1 quit $zut-start
 """
 
