@@ -6,6 +6,7 @@
 #include <charconv>
 
 #include "gateway/gnp/protocol.h"
+#include "gtm/library/jobs.h"
 #include "gtm/library/package.h"
 #include "gtm/library/signals.h"
 
@@ -155,6 +156,8 @@ int larch_m_next(int count, long walk, Text* node, Text* value) {
 void larch_m_close(int count, long walk) {
   call(count, 1, [&] { package->close_walk(walk); });
 }
+
+long larch_m_pid(int count, long job) { return count == 1 ? process_id_of(job) : 0; }
 
 void larch_m_error(int count, Text* text) {
   if (count == 1)

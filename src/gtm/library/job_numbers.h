@@ -17,7 +17,7 @@ class JobNumbers {
   explicit JobNumbers(Process& process);  // Throws std::system_error.
 
   // All have eight digits, so none is a process id.
-  static bool includes(pid_t number) { return number >= kFirst && number <= kLast; }
+  static bool includes(long number) { return number >= kFirst && number <= kLast; }
 
   pid_t claim();  // Waits for the cluster. Throws Error if the session fails.
   // Of the live process with that number, if it shares this one's folder and can be seen from here.

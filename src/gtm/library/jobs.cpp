@@ -113,6 +113,12 @@ int send_signal(pid_t target, int signal) {
 
 }  // namespace
 
+pid_t process_id_of(long job) {
+  return numbers != nullptr && JobNumbers::includes(job)
+             ? numbers->process_id(static_cast<pid_t>(job)).value_or(0)
+             : 0;
+}
+
 void intercept_jobs(Process& this_process) {
   process = &this_process;
   // NOLINTBEGIN(concurrency-mt-unsafe): there is one thread so far.

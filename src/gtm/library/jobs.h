@@ -8,4 +8,7 @@ namespace larch::gtm {
 // speak of such numbers. The engine's own dealings with other processes go on using their true ids.
 void intercept_jobs(Process& process);
 
+// The true id of the process with that $JOB, or 0 if it isn't on this machine.
+pid_t process_id_of(long job);
+
 }  // namespace larch::gtm

@@ -2,6 +2,7 @@
 #include <fmt/core.h>
 #include <unistd.h>
 
+#include <csignal>
 #include <functional>
 #include <numeric>
 
@@ -17,7 +18,7 @@ using Offsets = std::vector<size_t>;
 struct Probe {
   Probe() {
     std::iota(level.begin(), level.end(), 0);
-    timeout = level;
+    event = timeout = level;
     const std::string process = std::to_string(::getpid());
     for (size_t offset = 0; offset + sizeof(Value) <= variables.size(); offset += alignof(Value)) {
       const Value& value = value_at(offset);
@@ -36,6 +37,8 @@ struct Probe {
   std::span<uint8_t> variables = engine.variables();
   Offsets level = Offsets(variables.size());
   Offsets timeout;
+  Offsets event;
+  uint8_t job_interrupt = 0;
   Offsets job;
 };
 
@@ -55,11 +58,24 @@ void take(const std::function<void(Probe&)>& step) noexcept try {
 }  // namespace
 
 extern "C" void larch_probe_level(int /*count*/, long level) {
-  take([&](Probe& probe) { probe.keep_equal(probe.level, level); });
+  take([&](Probe& probe) {
+    probe.keep_equal(probe.level, level);
+    probe.keep_equal(probe.event, 0);
+  });
 }
 
 extern "C" void larch_probe_timeout(int /*count*/, long passed) {
   take([&](Probe& probe) { probe.keep_equal(probe.timeout, passed); });
+}
+
+// Flags are set too, but an event has a small number above 1.
+extern "C" void larch_probe_interrupt(int /*count*/) {
+  take([](Probe& probe) {
+    (void)std::raise(SIGUSR1);
+    std::erase_if(probe.event,
+                  [&](size_t at) { return probe.variables[at] < 2 || probe.variables[at] > 15; });
+    if (!probe.event.empty()) probe.job_interrupt = probe.variables[probe.event.front()];
+  });
 }
 
 extern "C" void larch_probe_job(int /*count*/, long number) {
@@ -71,6 +87,8 @@ extern "C" void larch_probe_report(int /*count*/, const char* file) {
     const Layout layout{.build = probe.engine.build(),
                         .transaction_level = only(probe.level, "$TLEVEL"),
                         .out_of_time = only(probe.timeout, "the end of a timeout"),
+                        .event = only(probe.event, "an interrupt"),
+                        .job_interrupt = probe.job_interrupt,
                         .job = only(probe.job, "$JOB")};
     replace_file(file, layout.text());
   });

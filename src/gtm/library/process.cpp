@@ -33,7 +33,8 @@ Duration time_to_next_look() {
 
 Process::Process(Settings settings) : settings_(std::move(settings)) {
   const Layout& layout = settings_.layout;
-  const size_t last = std::max({layout.transaction_level, layout.out_of_time, layout.job + sizeof(Value)});
+  const size_t last =
+      std::max({layout.transaction_level, layout.out_of_time, layout.event, layout.job + sizeof(Value)});
   if (layout.build != engine_.build() || last >= engine_.variables().size())
     throw std::runtime_error("GT.M has changed since `larch gtm-env` ran: run that again");
 }
@@ -63,14 +64,24 @@ Result Process::execute(Command command, const std::function<void()>& meanwhile)
   return await(session().start(std::move(command)), meanwhile);
 }
 
+// A job interrupt can wait, as the program is to go on afterwards as if nothing had happened.
+bool Process::must_stop_waiting() const {
+  const uint8_t event = variable(settings_.layout.event);
+  return event != 0 && event != settings_.layout.job_interrupt;
+}
+
 Result Process::lock(std::vector<Key> names, LockMode mode, const std::function<bool()>& has_timed_out) {
+  const auto is_over = [&] { return has_timed_out() || must_stop_waiting(); };
   for (std::optional<Instant> deadlocked_since;; run_postponed_handlers()) {
-    bool late = has_timed_out();
-    Result result = execute(Lock{names, mode, late ? Timeout(0ms) : Timeout()}, [&] {
-      if (!late && (late = has_timed_out())) session().cancel_lock();
+    bool over = is_over();
+    Result result = execute(Lock{names, mode, over ? Timeout(0ms) : Timeout()}, [&] {
+      if (!over && (over = is_over())) session().cancel_lock();
     });
-    if (result.status != Status::deadlock && result.status != Status::cancelled) return result;
-    if (late) return Result::failure(Status::lock_timeout, "the time ran out");
+    const Status status = result.status;
+    if (status != Status::deadlock && status != Status::cancelled && status != Status::lock_timeout)
+      return result;
+    if (has_timed_out()) return Result::failure(Status::lock_timeout, "the time ran out");
+    if (over) return Result::failure(Status::cancelled, "the wait for the lock was interrupted");
     deadlocked_since = deadlocked_since.value_or(BootClock::now());
     if (BootClock::now() - *deadlocked_since >= gnp::kDeadlockPatience) return result;
     std::this_thread::sleep_for(gnp::kDeadlockRetry);

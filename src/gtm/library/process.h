@@ -33,7 +33,8 @@ class Process {
   Session& session();  // Opened at first use.
   Result read(const Read& read);
   Result execute(Command command, const std::function<void()>& meanwhile = {});
-  // Waits until the lock is granted or `has_timed_out`, and then ends as `lock_timeout`.
+  // Waits until the lock is granted or `has_timed_out`, and then ends as `lock_timeout`. Ctrl-C and
+  // $ZTIMEOUT end it as `cancelled`.
   Result lock(std::vector<Key> names, LockMode mode, const std::function<bool()>& has_timed_out);
   // Lets the engine's signal handlers run while it waits, and calls `meanwhile` after them.
   Result await(Ticket ticket, const std::function<void()>& meanwhile = {});
@@ -53,6 +54,7 @@ class Process {
   void close();
 
  private:
+  bool must_stop_waiting() const;
   void await_deferred();
   uint8_t variable(size_t offset) const {
     return *static_cast<const volatile uint8_t*>(&engine_.variables()[offset]);

@@ -21,6 +21,7 @@ unshare: gtm_status_t larch_m_unshare(I:gtm_string_t*) : SIGSAFE
 walk: gtm_status_t larch_m_walk(I:gtm_string_t*, O:gtm_long_t*) : SIGSAFE
 next: gtm_status_t larch_m_next(I:gtm_long_t, O:gtm_string_t*[1], O:gtm_string_t*[1]) : SIGSAFE
 close: void larch_m_close(I:gtm_long_t) : SIGSAFE
+pid: gtm_long_t larch_m_pid(I:gtm_long_t) : SIGSAFE
 error: void larch_m_error(O:gtm_string_t*[1]) : SIGSAFE
 )";
 

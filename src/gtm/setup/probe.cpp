@@ -10,12 +10,14 @@ namespace {
 constexpr std::string_view kCallOuts = R"(
 level: void larch_probe_level(I:gtm_long_t)
 timeout: void larch_probe_timeout(I:gtm_long_t)
+interrupt: void larch_probe_interrupt()
 job: void larch_probe_job(I:gtm_long_t)
 report: void larch_probe_report(I:gtm_char_t*)
 )";
 
 // $TEST and the way in which a transaction ends are varied, so that nothing else follows the same course.
 constexpr std::string_view kProgram = R"(probe
+ set $zinterrupt="set i=i"
  do level
  for round=1:1:2 do
  . for i=1:1:5 tstart  do level
@@ -27,6 +29,9 @@ constexpr std::string_view kProgram = R"(probe
  . lock +a do timeout(0)
  . lock +a:0 do timeout(1)
  . lock +a:60 do timeout(0)
+ for i=1:1:2 do
+ . do &probe.interrupt
+ . do level
  for number=12345678,98765432 do &probe.job(number) if $job'=number!($job+1-number'=1) zhalt 1
  do &probe.report("layout")
  quit

@@ -26,7 +26,9 @@ struct Layout {
   std::string build;
   size_t transaction_level = 0;  // The low byte of $TLEVEL.
   size_t out_of_time = 0;        // A byte that is set once the timeout of the present LOCK has passed.
-  size_t job = 0;                // The value of $JOB.
+  size_t event = 0;  // A byte that names what is about to interrupt the program, such as Ctrl-C, or is 0.
+  unsigned job_interrupt = 0;  // Its value for MUPIP INTRPT.
+  size_t job = 0;              // The value of $JOB.
 
   std::string text() const;
   static Layout parse(const std::string& text);  // Throws std::runtime_error.

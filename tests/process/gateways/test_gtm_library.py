@@ -99,6 +99,28 @@ def test_an_interrupt_never_lets_a_waiting_lock_through(cluster, gtm):
     assert holder.run("lock +^A:0 write $test") == "0"
 
 
+def test_ztimeout_ends_a_lock_wait_with_an_error(gtm):
+    holder, waiter = gtm.mumps(), gtm.mumps()
+    holder.run("lock +^A")
+    assert "%LARCH-E-CANCELLED" in waiter.run('set $ztimeout=".3:set rang=1" lock +^A set ^A=1')
+    assert waiter.run("write rang,$data(^A)") == "10"
+    holder.run("lock")
+    assert holder.run("lock +^A:0 write $test") == "1"
+
+
+def test_a_program_that_calls_in_to_m_is_served_too(cluster, gtm):
+    (gtm.folder / "host.c").write_text(
+        'int gtm_ci(const char*, ...), gtm_exit(void);\n'
+        'int main(void) { return gtm_ci("save") || gtm_exit(); }\n')
+    (gtm.folder / "host.ci").write_text("save: void ^save()\n")
+    (gtm.folder / "save.m").write_text("save lock +^A set ^A=$length($job) quit\n")
+    dist = gtm.environment["gtm_dist"]
+    subprocess.check_call(["cc", "host.c", f"-L{dist}", f"-Wl,-rpath,{dist}", "-lgtmshr"], cwd=gtm.folder)
+    subprocess.run(["./a.out"], cwd=gtm.folder, env={**gtm.environment, "GTMCI": "host.ci"}, check=True)
+    assert cluster.client("get", "^A") == "8"
+    assert not cluster.listing("locks")
+
+
 def test_a_storm_of_interrupts_changes_no_answer(gtm):
     m = gtm.mumps()
     m.run('set $zinterrupt="set interrupts=$increment(^I)",interrupts=0,^A=0')
@@ -165,6 +187,7 @@ def test_job_starts_a_process_whose_number_its_parent_knows(gtm):
     child = m.run("lock +^GATE job child^child($job) write $zjob")
     assert len(child) == 8 and m.run(ALIVE.format("$zjob")) == "1"
     wait_for(lambda: m.run("write $get(^CHILD($job))") == child + "1")
+    assert m.run("write $&larch.pid($job),\" \",$&larch.pid($zjob)>0") == f"{m.process.pid} 1"
     assert m.run("write $zsigproc($zjob,10) lock") == "0"
     wait_for(lambda: m.run(ALIVE.format("$zjob")) == "0")
     assert m.run("write ^POKED") == child
@@ -236,7 +259,7 @@ def test_utf8_mode(cluster, gtm, make_directory, subfolder):
 
 
 @pytest.mark.parametrize("variable, value, complaint", [
-    ("larch_gtm_layout", "0badc0de 1 2 8", "run that again"),
+    ("larch_gtm_layout", "0badc0de 1 2 3 4 8", "run that again"),
     ("larch_gtm_library", "/absent.so", "/absent.so"),
     ("LD_PRELOAD", "", "NETDBOPNERR")])
 def test_a_broken_environment_fails_clearly(gtm, variable, value, complaint):
