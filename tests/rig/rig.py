@@ -27,6 +27,7 @@ from nemesis import CROWD_FAULTS, ESCROW_FAULTS, KEEPER_FAULTS, LANES, Nemesis, 
 from routes import send_through_followers  # noqa: E402
 from testbed import BUILD, Node, Testbed, crowding, load_words  # noqa: E402
 
+MOST_EXTRA_ROUNDS = 8
 PATIENCE = 20  # Seconds for a sound cluster to answer the last calls.
 RELAYS = Path(__file__).resolve().with_name("relays")
 CLIENTS = ["library", "gtm", "gnp", "omi"]
@@ -112,7 +113,8 @@ class Round:
                 self.counts["backups_checked"] += 1
             self._check_records()
             self._check_jobs()
-            assert not stuck, f"BROKEN calls-are-answered: {stuck} still waited after the faults had healed"
+            assert not stuck or self.options.despite_stuck, \
+                f"BROKEN calls-are-answered: {stuck} still waited after the faults had healed"
             if clinic:
                 assert clinic.wait(120) == 0, "the clinic workload's own checks failed"
         self.bed.admin("verify", "--timeout", 60)
@@ -242,10 +244,19 @@ class FarRound(Round):
     far = True
 
 
+def with_extra_rounds(kinds, awaited, totals):
+    """Some events depend on chance. Each round that waits for one is checked like any other."""
+    yield from kinds
+    for _ in range(MOST_EXTRA_ROUNDS):
+        if all(totals[name] for name in awaited):
+            return
+        yield kinds[-1]
+
+
 def run_rounds(options, testbed, kinds):
     totals = collections.Counter()
     previous = contents = None
-    for number, kind in enumerate(kinds, 1):
+    for number, kind in enumerate(with_extra_rounds(kinds, options.until, totals), 1):
         this = kind(options, testbed, number)
         this.run(min(options.round, options.seconds))
         if previous:
@@ -279,6 +290,10 @@ def make_parser(description):
     parser.add_argument("--hot-locks", action="store_true", help="record nothing but work on a few hot locks")
     parser.add_argument("--far", choices=["also", "only", "never"], default="also",
                         help="rounds with the servers far apart; also: one more for every two of the others")
+    parser.add_argument("--until", nargs="+", default=[], metavar="COUNT",
+                        help=f"add up to {MOST_EXTRA_ROUNDS} rounds, until none of these counts is zero")
+    parser.add_argument("--despite-stuck", action="store_true",
+                        help="go on after calls that were never answered, to see what else a bug breaks")
     parser.add_argument("--dir", help="where to make the run's folder, which is kept if the run fails")
     return parser
 

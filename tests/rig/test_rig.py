@@ -6,7 +6,6 @@ import os
 import re
 import subprocess
 import sys
-import warnings
 from pathlib import Path
 
 import pytest
@@ -93,7 +92,7 @@ def test_m_programs_with_the_library_outlive_their_agents_and_bear_forks_and_int
 def test_reads_that_followers_answer_break_no_promise(folder):
     counts = counts_of_a_good_run(folder, "--seed", 4, "--seconds", 20, "--pause", 15, "--clinic-rate", 0,
                                   "--through-followers", "--faults", "crash", "slow_disk", "transfer",
-                                  "cut_links", "bounce")
+                                  "cut_links", "bounce", "--until", "drafts_accepted", "drafts_rejected")
     assert counts["drafts_accepted"] and counts["drafts_rejected"]
 
 
@@ -127,7 +126,7 @@ def test_hot_locks_pass_on_early_beside_escrow_and_outlive_their_leader(folder):
 
 def test_a_slow_keeper_is_replaced_and_no_told_write_is_lost(folder):
     counts = counts_of_a_good_run(folder, "--seed", 9, "--seconds", 20, "--pause", 15, "--clinic-rate", 1000,
-                                  "--far", "only", "--faults", "slow_keeper")
+                                  "--far", "only", "--faults", "slow_keeper", "--until", "keepers_replaced")
     assert counts["keepers_replaced"]
 
 
@@ -147,15 +146,9 @@ def assert_caught(folder, bug, faults, *words):
     words = ["--dir", folder, "--seed", 1, "--round", PLANTED_ROUND, "--clinic-rate", 0,
              "--far", "only" if bug in IN_ESCROW else "never", *["--crowded"] * (bug in IN_A_CROWD),
              *["--hot-locks"] * (bug in AT_HOT_LOCKS), *words, "--faults", *faults]
-    for _ in range(4 if PLANTS[bug][1] == LOST_DEPOSIT else 1):
-        rig = run("rig.py", "--seconds", 240, *words, plant=bug)
-        if "BROKEN calls-are-answered" not in rig.stdout:
-            break
-        # A lost deposit may only stop its session, which ends the rig's run. But so would any hang.
-        rounds = 1 + len(re.findall(r"^round \d+ passed", rig.stdout, re.MULTILINE))
-        control = run("rig.py", "--seconds", rounds * PLANTED_ROUND, *words)
-        assert control.returncode == 0, "the same rounds fail without the bug"
-        warnings.warn(f"{bug} only stopped a session: see {evidence_of(rig)}")
+    # A lost deposit may only stop its session. So would any hang, so that doesn't count as catching it.
+    rig = run("rig.py", "--seconds", 240, *["--despite-stuck"] * (PLANTS[bug][1] == LOST_DEPOSIT), *words,
+              plant=bug)
     verdicts = [verdict for verdict in evidence_of(rig).glob("round-*/verdict.txt")
                 if re.search(f"BROKEN ({PLANTS[bug][1]})", verdict.read_text())]
     assert len(verdicts) == 1
