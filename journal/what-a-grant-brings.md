@@ -1,0 +1,53 @@
+# A grant brings what its holders read
+
+**Problem.** A header lock with three reads and two sets inside turned about 30 times a second on 300 machines, where its writes allow 130. The
+agent guessed that a holder reads the node that it locked, and borrowed that ([hot-lock.md](hot-lock.md)). FileMan also asks for the file's last
+record and tests the next number. Each of those cost the whole queue a round trip, and a fill that they caused cost the next holder a recall.
+
+## Options
+
+| Option | Why not, or why |
+|---|---|
+| More guesses in the agent: the locked node's siblings, the file's tail | They fit FileMan and nothing else. |
+| Each agent learns from its own sessions | With 300 agents, what one last saw of "the next record" is 300 records old. |
+| Values without a lease, valid because of the lock | Locks are advisory, so a write without the lock would make a read stale. |
+| Lease a window of a few KiB around each earlier read | The last holder is still filling in its record just there, so each of its writes would recall the window. |
+| **The leader learns each lock's reads, and leases exactly the keys that they touch** | It sees every turn, and exact spans meet almost no other write. |
+
+None of the first four was built. Reads that hit are invisible to the leader, so the agent reports a turn's reads in the unlock's packet. For the
+same reason a brought range is never copied into the client.
+
+Only one rule predicts: a read that moved along one subscript goes on to the next sibling. Everything else is replayed as it was, through a reader that notes what
+it looked at. `$ORDER` backwards then finds the new last record by itself.
+
+## What it gains
+
+In the simulator, whose time is exact, a trip being one awaited set (`test_sim --gtest_filter='*HeaderLock*'`):
+
+| Trips in a turn | Nothing brought | Brought, nothing reserved | Brought |
+|---|---:|---:|---:|
+| Three reads and two sets, 3 waiters | 4.24 | 2.98 | 2.96 |
+| The same, 300 waiters on 100 agents | 3.59 | 2.93 | 2.93 |
+| The same with 3 waiters, beside 10 viewers of the file | 4.89 | 4.27 | 2.98 |
+| FileMan's way, with an inner lock that waits for its commit; 40 sessions | 5.77 | 4.71 | 4.66 |
+| The same, 300 sessions | 5.73 | 4.78 | 4.68 |
+| 26 deferred sets, 3 waiters | 3.20 | 1.85 | 1.88 |
+| 3 deferred sets, 300 waiters | 2.48 | 1.81 | 1.81 |
+
+The first two columns are from scratch switches, and the first has no borrowed value either. *Reserving* keeps the keys that holders write out of other agents' fetches while anybody
+waits. It looked useless until the scenario had viewers. Reserving only the keys last written then gave 3.76, since each new record has a new key. Reserving the whole gap that it went into gave 2.98.
+
+## What went wrong
+
+- The first version passed the order of arrival down a line for each name, with a session in one line at most. FileMan's inner lock on the new record took the holder
+  out of the header's line. The order turned out to be needless: reading at the grant costs one hop to a reading thread.
+- When the cache began to keep records at any depth, a turn went from 2.9 to 4.4 trips. The agent took a small file for one record and fetched all of it with the lock,
+  which replaced the brought ranges. The leader now declines that fetch for a waiter at a lock whose reads it knows.
+- An agent at first refused a brought range that overlapped any lasting one, to protect dictionaries. Pieces with holes overlap without answering, so it now refuses only what it holds whole.
+
+## What it costs
+
+The leader sends one more packet a turn, as the borrowed value did, and reads for about 0.1 ms before the grant can be used. A lock needs three or four turns
+before it brings anything, where the guess worked from the first. A program that locks a different node each time and reads only that node now pays one round trip, which the guess saved.
+
+The planted bugs `bring_past_writes` and `keep_returned_range` are each caught within ten seeds.
