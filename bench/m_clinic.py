@@ -99,16 +99,17 @@ class Databases:
 
 def measure(databases: Databases, way: str, options: list[str]) -> Report:
     """Loads and checks by the quickest way to the same data."""
-    def bench(*words: object, environment: Environment | None) -> str:
-        where = ["--mumps"] if environment else ["--agent", str(databases.socket)]
-        return run(pinned(databases.machines.cores.clients, [databases.larch, "bench", *words, *where]),
-                   env=environment)
+    def bench(*words: object, environment: Environment | None) -> None:
+        command = ([databases.larch, "bench", *words, "--mumps"] if environment else
+                   [databases.cluster.programs.larch, "bench", *words, "--agent", databases.socket])
+        run(pinned(databases.machines.cores.clients, command), env=environment)
 
     result = databases.folder / "result.json"
     bench("clinic", *options, "--phase", "load", environment=databases.files.get(way))
     bench("clinic", *options, "--phase", "run", "--json", result, *databases.cluster.trip_servers,
           environment=databases.environment(way, "ZBDD,ZBPAT,ZBOR"))
-    report: Report = json.loads(bench("merge", result, "--json", environment=databases.files.get(way)))
+    bench("merge", result, environment=databases.files.get(way))
+    report: Report = json.loads(result.read_text())
     return report
 
 
