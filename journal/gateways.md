@@ -126,3 +126,37 @@ search for deadlocks is needed in the translator.
 ## Fuzzing
 
 Seven minutes each under ASan and UBSan found nothing: 1.8 million inputs for GNP and 1.1 million for OMI.
+
+## Who is at the other end of a loopback port
+
+The ports admitted every user, while the socket beside them had a mode. TCP has no `SO_PEERCRED`, but `sock_diag` gives the user of the far socket in one
+question to the kernel. `/proc/net/tcp` has the same fact, at the cost of a scan of every socket for each connection. Two answers of the kernel's are traps.
+A socket that its program has closed loses its inode and can be reported as root's, so a refused user could have sent its writes and closed before the check.
+And for want of the connection, the kernel reports a listener on that port. Both are refused, and the first has a test.
+
+The kernel gives a user and no groups, so they come from the user database. A process's own groups would be more exact, but an agent that is not root can't tell which process it is.
+
+## Another user's frozen OMI program
+
+The agent learnt who had a socket from `/proc/PID/fd`, which it can't read for another user, as the package runs it. GT.M names its process id, but OMI doesn't.
+
+| Option | Why not, or why |
+|---|---|
+| Give the agent `CAP_SYS_PTRACE` and `CAP_DAC_READ_SEARCH` | It is exact, but the agent could then read every process and file of the machine. |
+| End the lease of any connection that is silent for 10 s | It breaks every program that holds a lock while its user thinks. |
+| Believe the client id, which the standard says is `$JOB` | It misses programs that number their clients otherwise, and those that act for many. |
+| Suspect every stopped process of the socket's user that can't be ruled out | Chosen, with the client id where it names a process of that user. |
+
+A wrong suspicion ends a lease, which fences the program and tells it so. A missed one is a stuck lock. So the rule errs on the first side.
+
+## An increment's fractions
+
+`$INCREMENT(^S,10/3)` failed at its fourth call, because sums had to be exact. There were two ways to relax that: cut the exact sum to 18 digits, or cut the smaller
+operand first, as GT.M does. The first changes no answer that used to succeed, which would have needed no care with caches or old logs. But it differs from GT.M as soon as signs are mixed:
+13.3333333333333333 less 3.33333333333333333 is 9.99999999999999997 in the first, and 10 in GT.M. An unmodified program should get what its own `+` gives, so Larch follows GT.M, and a test
+compares 1,500 random sums with it. Logs from before state format 4 replay with exact sums, and an agent drops a cached range instead of patching it wherever the two differ.
+
+## YottaDB
+
+Debian has no YottaDB, so I built its r2.07 development sources by hand, and ran the port's 43 tests on it. They passed unchanged. Its reverse `$QUERY` has one trap, which its source showed:
+an empty last subscript stands before its siblings, where in Larch's reverse query it stands after them.
