@@ -25,6 +25,7 @@ void add_big(CLI::App& larch) {
   CLI::Option* agent = command.add_option("--agent", options.agents, "An agent's socket; may be repeated")
                            ->envname("LARCH_AGENT");
   use_instead_of(dir, agent);
+  command.add_flag("--alone", options.alone, "Leave the clinic and its globals to other machines");
   command.add_flag("--json", arguments->json, "Print the result as JSON");
   command.option_defaults()->always_capture_default();
   command

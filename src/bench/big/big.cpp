@@ -35,8 +35,8 @@ Outcome run(const Options& options) {
   std::vector<std::string> clinic_agents = options.agents;
   if (clinic_agents.size() > 1) clinic_agents.pop_back();
   const std::unique_ptr<Target> target = larch_target(clinic_agents, /*local_cache=*/true);
-  load_clinic(*target, options.clinic);
-  Bystanders bystanders(*target, options.clinic);
+  if (!options.alone) load_clinic(*target, options.clinic);
+  Bystanders bystanders = options.alone ? Bystanders() : Bystanders(*target, options.clinic);
   Stage stage({.agents = {options.agents.back()}}, {.agents = {options.agents.front()}}, options.sizes,
               bystanders);
   stage.play("quiet",
@@ -51,6 +51,7 @@ Outcome run(const Options& options) {
     }
   }
   outcome.scenes = stage.scenes();
+  if (options.alone) return outcome;
   Report clinic = bystanders.finish();
   check_clinic(*target, clinic, /*allow_lost_sessions=*/false);
   for (const std::string& failure : clinic.failures) outcome.failures.push_back("clinic: " + failure);

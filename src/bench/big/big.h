@@ -14,6 +14,7 @@ struct Options {
   Sizes sizes;
   ClinicOptions clinic{.run = {.sessions = 1500, .warm_up = 3}, .rate = 20000};
   double quiet_seconds = 10;
+  bool alone = false;  // Without a clinic of its own.
 };
 
 struct Outcome {

@@ -20,6 +20,7 @@ class Bystanders final : private Observer {
  public:
   // Returns once the warm-up is over. The data must be loaded.
   Bystanders(Target& target, ClinicOptions options);
+  Bystanders() = default;  // None.
   ~Bystanders() override { finished_ = true; }
 
   // Returns the waits that have ended since the last call.
