@@ -3,6 +3,7 @@
 #include "base/log.h"
 #include "base/overloaded.h"
 #include "base/pause_watch.h"
+#include "base/planted.h"
 
 namespace larch::agent {
 namespace {
@@ -127,12 +128,17 @@ void Core::on_server_message(Instant now, wire::Message&& message) {
                         [&](const wire::Brought& brought) { on_brought(brought); },
                         [&](const wire::Opened& opened) { send_to(opened.route, message); },
                         [&](const wire::Pong& pong) { send_to(pong.route, message); },
-                        [&](const wire::Recall& recall) {
-                          if (cache_) cache_->on_recall(now, recall);
-                          if (recall.tag != 0) uplink_.send(wire::Recalled{recall.tag});
-                        },
+                        [&](const wire::Recall& recall) { on_recall(now, recall); },
                         [](const auto& /*not for agents*/) {}},
              message);
+}
+
+void Core::on_recall(Instant now, const wire::Recall& recall) {
+  if (cache_) cache_->on_recall(now, recall);
+  const bool ends_lease = uplink_.should_end_lease(now) && cache_ && !cache_->has_requests_in_flight();
+  if (recall.tag == 0) return;
+  if (ends_lease && !planted(Bug::use_ended_lease)) cache_->end_lease();
+  uplink_.answer_recall({recall.tag, ends_lease});
 }
 
 void Core::on_receipt(const wire::Receipt& receipt) {

@@ -28,6 +28,7 @@ enum class Bug {
   answer_out_of_turn,
   lose_lapsed_recall,
   lease_what_is_written,
+  use_ended_lease,
   bring_past_writes,
   keep_returned_range,
   skip_barrier,

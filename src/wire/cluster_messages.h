@@ -75,8 +75,9 @@ struct Recall {
   LARCH_OPEN_FIELDS(tag, all, ranges)
 };
 struct Recalled {
-  uint64_t tag = 0;  // Covers the earlier ones too.
-  LARCH_OPEN_FIELDS(tag)
+  uint64_t tag = 0;         // Covers the earlier ones too.
+  bool ends_lease = false;  // The agent has ended its lease, and awaits no renewal.
+  LARCH_OPEN_FIELDS(tag, ends_lease)
 };
 // The agent has dropped these ranges of its own accord.
 struct Release {

@@ -43,6 +43,7 @@ STORIES = {
     "recover_at_once": ("ADepositThatNoLeaderSawWaitsOutTheCachesThatHideIt", "stale or wrong read"),
     "replay_waiting_lock": ("TheDepositOfAWaitDoesNotUndoItsEarlyGrant", "a grant was undone"),
     "answer_out_of_turn": ("AnAgentAnswersASessionsCallsInOrder", "stale or wrong read"),
+    "use_ended_lease": ("AnAgentThatIsRecalledOftenEndsItsLease", "stale or wrong read"),
 }
 
 

@@ -35,6 +35,7 @@ class Cache {
   // None unless the range is here, and only the borrower's own batches are writing to it.
   std::optional<wire::Lent> lend(Instant now, const wire::Borrow& borrow, size_t largest_copy);
 
+  bool has_requests_in_flight() const { return !writes_.empty(); }
   bool is_in_flight(const wire::Request& request) const;
   // Before the request leaves this process.
   void on_request(const wire::Request& request);

@@ -42,6 +42,12 @@ std::optional<Instant> Pulse::on_reply(Instant now, const wire::HeartbeatReply& 
   return beat_at_ + reply.lease;
 }
 
+bool Pulse::is_pestered(Instant now) {
+  std::shift_left(recalled_at_.begin(), recalled_at_.end(), 1);
+  recalled_at_.back() = now;
+  return now < recalled_at_.front() + kPeriod;
+}
+
 // A failover attaches all agents at once, and their heartbeats would stay in step.
 Duration Pulse::jittered(Duration period) {
   return period - Duration(random_() % static_cast<uint64_t>(period.count() / 8));

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <optional>
 #include <random>
 
@@ -27,6 +28,11 @@ class Pulse {
   std::optional<wire::Heartbeat> poll(const Moment& moment);
   // The end of the lease that it gives, if any.
   std::optional<Instant> on_reply(Instant now, const wire::HeartbeatReply& reply);
+  // Call at each recall. True if they come so often that a lease costs more packets than it saves.
+  bool is_pestered(Instant now);
+  // False while a renewal may be on its way.
+  bool can_end_lease() const { return unanswered_since_ == kNever; }
+  void on_lease_ended() { lease_asked_ = false; }
   void on_heard() { answer_due_ = kNever; }
   Instant next_poll() const { return unanswered_since_ == kNever ? std::min(due_, answer_due_) : kNever; }
   Instant unanswered_since() const { return unanswered_since_; }
@@ -35,6 +41,7 @@ class Pulse {
   Duration jittered(Duration period);
 
   std::minstd_rand random_;
+  std::array<Instant, 4> recalled_at_{};  // Oldest first.
   uint64_t tag_ = 0;
   Instant beat_at_;
   bool lease_asked_ = false;  // These two by the last heartbeat.

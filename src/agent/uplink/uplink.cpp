@@ -157,6 +157,16 @@ void Uplink::send(const wire::Message& message) {
   outbox_.send(way_->connection, message);
 }
 
+// Without a lease, further recalls travel with the next renewal, and need no answer.
+bool Uplink::should_end_lease(Instant now) {
+  return pulse_->is_pestered(now) && saves_packets() && !listener_.needs_lease() && pulse_->can_end_lease();
+}
+
+void Uplink::answer_recall(const wire::Recalled& answer) {
+  if (answer.ends_lease) pulse_->on_lease_ended();
+  send(answer);
+}
+
 void Uplink::forward_ping(Instant now, wire::Ping ping) {
   if (saves_packets() && now >= attach_sent_ + kPromptPings)
     return outbox_.send(now, way_->connection, std::move(ping), wire::Patience::renewal);

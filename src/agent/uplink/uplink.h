@@ -50,6 +50,8 @@ class Uplink {
     send(message);
   }
   // A leader with a packet budget gets it with the next packet, or within half a second.
+  bool should_end_lease(Instant now);  // Call at each recall.
+  void answer_recall(const wire::Recalled& answer);
   void forward_ping(Instant now, wire::Ping ping);
   size_t backlog() const { return outbox_.backlog(way_->connection); }
 

@@ -159,13 +159,15 @@ bool RangeLeases::any_lease(Instant now) const {
                      [&](const auto& holder) { return holder.second.lease_end > now; });
 }
 
-void RangeLeases::on_detached(Instant now, LinkId link, bool gave_up) {
+void RangeLeases::on_lease_given_up(LinkId link) {
   Holder& holder = holders_[link];
-  if (gave_up) {
-    finish_recalls_through(link, holder.last_recall);
-    holder.lease_end = {};
-  }
-  start_recall(now, link, holder, true, {});
+  finish_recalls_through(link, holder.last_recall);
+  holder.lease_end = {};
+}
+
+void RangeLeases::on_detached(Instant now, LinkId link, bool gave_up) {
+  if (gave_up) on_lease_given_up(link);
+  start_recall(now, link, holders_[link], true, {});
 }
 
 void RangeLeases::forget_if_detached(LinkId link, const Holder& holder) {

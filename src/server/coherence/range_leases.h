@@ -40,6 +40,7 @@ class RangeLeases {
   // Starts the recalls that such a write would, and nobody waits for them.
   void recall_ahead(Instant now, LinkId writer, const Span& span);
   void on_recalled(LinkId link, uint64_t tag) { finish_recalls_through(link, tag); }
+  void on_lease_given_up(LinkId link);
   // Recalls everything, ahead of a transfer. No lease may be renewed afterwards.
   void recall_all(Instant now);
   bool any_lease(Instant now) const;

@@ -46,7 +46,10 @@ void LeaderTerm::dispatch(Instant now, LinkId link, wire::Message&& message) {
           [&](wire::Draft& draft) { on_draft(now, link, std::move(draft)); },
           [&](wire::TurnReport& report) { lock_prefetch_.on_report(report); },
           [&](wire::Heartbeat& heartbeat) { lease_grants_.on_heartbeat(now, link, heartbeat); },
-          [&](wire::Recalled& recalled) { leases_.on_recalled(link, recalled.tag); },
+          [&](wire::Recalled& recalled) {
+            leases_.on_recalled(link, recalled.tag);
+            if (recalled.ends_lease) leases_.on_lease_given_up(link);
+          },
           [&](wire::Release& release) { leases_.release(link, release.ranges); },
           [&](wire::Detached& detached) {
             if (detached.epoch == attachments_.epoch(link)) detach(now, link, true);

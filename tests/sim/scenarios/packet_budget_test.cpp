@@ -32,6 +32,21 @@ TEST_P(PacketBudget, AWriteDoesNotWaitForAnIdleAgentWhichStillSeesIt) {
   for (int read = 0; read < 3; ++read) EXPECT_EQ(call(*reader, Get{name}).value, "new");
 }
 
+TEST_P(PacketBudget, AnAgentThatIsRecalledOftenEndsItsLeaseAndStillSeesEveryWrite) {
+  constexpr int kCharts = 12;
+  const auto key = [](int chart) { return Key::of("C", chart, 1); };
+  for (int chart = 0; chart < kCharts; ++chart) {
+    call(*writer, Set{key(chart), "old"});
+    run(30ms);
+    call(*reader, Get{key(chart)});
+  }
+  run(10ms);
+  const uint64_t lapsed = leader().core().counters().recalls_lapsed;
+  for (int chart = 0; chart < kCharts; ++chart) ASSERT_TRUE(call(*writer, Set{key(chart), "new"}).ok());
+  EXPECT_GE(leader().core().counters().recalls_lapsed, lapsed + kCharts / 2);
+  for (int chart = kCharts; chart-- > 0;) EXPECT_EQ(call(*reader, Get{key(chart)}).value, "new");
+}
+
 TEST_P(PacketBudget, AnIdleAgentKeepsItsRanges) {
   const uint64_t fills = agent(0).counters().fills;
   run(5s);
