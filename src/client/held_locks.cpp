@@ -5,6 +5,12 @@
 #include "base/planted.h"
 
 namespace larch::client {
+namespace {
+
+constexpr size_t kMostNamesWhileCovering =
+    10'000;  // Far from the limit of a session, which the cluster applies.
+
+}  // namespace
 
 void HeldLocks::on_granted(const Lock& lock, const Result* grant) {
   for (const Key& name : lock.names) {
@@ -30,6 +36,7 @@ const HeldLocks::Hold* HeldLocks::cover_of(std::string_view name, LockMode mode)
 std::optional<Result> HeldLocks::take_covered(const Lock& lock) {
   // So that one call can always hand them all to the cluster.
   if (covered_ + lock.names.size() > kMaxLockNames) return std::nullopt;
+  if (exclusive_.size() + shared_.size() > kMostNamesWhileCovering) return std::nullopt;
   Result grant;
   for (const Key& name : lock.names) {
     const Hold* cover = cover_of(name.bytes, lock.mode);

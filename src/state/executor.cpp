@@ -196,7 +196,7 @@ Result Executor::apply(const Session& session, Batch&& batch) {
   // The locks come first, since a failure frees them again but couldn't take back the updates.
   for (Lock& lock : batch.locks) {
     lock.timeout = 0ms;
-    Result grant = tables_.locks.lock(session.id, std::move(lock), tables_.now).value();
+    Result grant = tables_.locks.lock(session.id, std::move(lock), tables_.now, Limits::stretched).value();
     if (grant.status == Status::retry && &lock != &batch.locks.front()) grant.status = Status::limit;
     if (!grant.ok()) return grant;
   }

@@ -65,7 +65,7 @@ LockTable::LockTable(const Options& options, Ledger& ledger, const Rows& rows)
   LARCH_CHECK(!next_grant({}));
 }
 
-std::optional<Result> LockTable::lock(SessionId session, Lock request, ClusterTime now) {
+std::optional<Result> LockTable::lock(SessionId session, Lock request, ClusterTime now, Limits limits) {
   Wait wait{counters_.last_ticket + 1, session, std::move(request.names), request.mode, now};
   std::sort(wait.names.begin(), wait.names.end());
   touched_.push_back(session);
@@ -74,7 +74,7 @@ std::optional<Result> LockTable::lock(SessionId session, Lock request, ClusterTi
   freed_.remove_of(session, work);
   if (freed_.contains(session)) return behind_freed_holds();
   freed_.remove_in_way_of(wait, work);
-  if (auto refusal = exceeded_limit(wait)) return refusal;
+  if (auto refusal = exceeded_limit(wait, limits)) return refusal;
   if (anything_in_the_way(wait) == nullptr) return grant(wait, now);
 
   const bool may_wait = request.timeout != 0ms;
@@ -279,7 +279,8 @@ void LockTable::check_invariants() const {
 }
 
 // A session's holds don't change while it waits, so what passes here still does when it is granted.
-std::optional<Result> LockTable::exceeded_limit(const Wait& wait) const {
+std::optional<Result> LockTable::exceeded_limit(const Wait& wait, Limits limits) const {
+  const auto most = [limits](size_t usual) { return limits == Limits::usual ? usual : usual + usual / 8; };
   const auto& held = index_.holds_of(wait.session);
   size_t new_names = 0;
   size_t new_bytes = 0;
@@ -297,12 +298,13 @@ std::optional<Result> LockTable::exceeded_limit(const Wait& wait) const {
     }
     name = after_repeats;
   }
-  if (held.size() + new_names > options_.max_session_locks) {
+  if (held.size() + new_names > most(options_.max_session_locks)) {
     return Result::failure(Status::limit,
                            fmt::format("a session holds at most {} locks", options_.max_session_locks));
   }
-  const bool too_many = index_.hold_count() + index_.waited_name_count() + new_names > options_.max_locks;
-  const bool too_long = index_.name_bytes() + new_bytes > options_.max_lock_name_bytes;
+  const bool too_many =
+      index_.hold_count() + index_.waited_name_count() + new_names > most(options_.max_locks);
+  const bool too_long = index_.name_bytes() + new_bytes > most(options_.max_lock_name_bytes);
   if (new_names == 0 || (!too_many && !too_long)) return std::nullopt;
   if (!freed_.empty()) return behind_freed_holds();
   if (too_many) {

@@ -16,6 +16,10 @@ namespace larch::state {
 // A session with more has no heirs, and with no more its unlock-all leaves nothing to be removed later.
 inline constexpr size_t kMostHoldsWithHeirs = 16;
 
+// A lock that a client has granted itself must not be refused for a full table, so it may go an eighth
+// beyond.
+enum class Limits { usual, stretched };
+
 struct Grant {
   SessionId session;
   Result result;
@@ -30,7 +34,7 @@ class LockTable {
 
   // After any of these, call next_grant() until it has no more.
   // Takes a checked request. None: it waits. `retry`: freed holds must be removed first.
-  std::optional<Result> lock(SessionId session, Lock request, ClusterTime now);
+  std::optional<Result> lock(SessionId session, Lock request, ClusterTime now, Limits limits = Limits::usual);
   void unlock(SessionId session, const Unlock& request);
   void unlock_all(SessionId session, Freeing why = Freeing::unlocked);  // And drops its wait.
   void drop_wait(SessionId session);
@@ -76,7 +80,7 @@ class LockTable {
     LARCH_FIELDS(last_ticket, last_fence)
   };
 
-  std::optional<Result> exceeded_limit(const Wait& wait) const;
+  std::optional<Result> exceeded_limit(const Wait& wait, Limits limits = Limits::usual) const;
   Watchers* holder_in_the_way(const Wait& wait) const;
   Watchers* anything_in_the_way(const Wait& wait) const;
   void untangle_queues(Wait& wait);

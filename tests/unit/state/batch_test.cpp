@@ -47,6 +47,15 @@ TEST_F(Batches, AChildOutlivesItsCoverThoughAnotherSessionWaitsForIt) {
   EXPECT_TRUE(driver_.receive(waiter_).value().ok());
 }
 
+TEST(CoveredLocks, OneOutlivesItsCoverThoughTheTableIsFull) {
+  Driver driver({.max_locks = 8});
+  Client holder = driver.open();
+  for (int name = 0; name < 8; ++name) ASSERT_TRUE(driver.call(holder, exclusive(Key::of("A", name))).ok());
+  const Lock child = exclusive(Key::of("A", 0, 1));
+  ASSERT_EQ(driver.status(holder, child), Status::limit);
+  EXPECT_TRUE(driver.call(holder, Batch{.locks = {child}, .unlocks = {{{Key::of("A", 0)}}}}).ok());
+}
+
 TEST_F(Batches, OneNeverWaitsForALock) {
   Client other = driver_.open();
   EXPECT_EQ(driver_.status(other, Batch{.locks = {exclusive(chart_)}}), Status::lock_timeout);
