@@ -66,7 +66,7 @@ void Multiplexer::send_next_piece(std::optional<Instant> now, std::string& out) 
   queue.sent += piece.size();
   waiting_bytes_ -= piece.size();
   const bool is_last = queue.sent == queue.frames.front().size();
-  const bool is_marked = now && window_.on_sent(*now, piece.size());
+  const bool is_marked = now && window_.on_sent(*now, piece.size(), waiting_bytes_);
   const int flags = (is_last ? kIsLast : 0) | (is_marked ? kWantsAcknowledgement : 0);
   append(out, {static_cast<uint16_t>(piece.size()), static_cast<uint8_t>(flags), kPiece, queue.number});
   out += piece;

@@ -21,7 +21,7 @@ size_t scaled(size_t bytes, Duration wanted, Duration found) {
 
 }  // namespace
 
-bool PieceWindow::on_sent(Instant now, size_t bytes) {
+bool PieceWindow::on_sent(Instant now, size_t bytes, size_t to_follow) {
   if (now > std::exchange(last_sent_, now) + kPause && marks_.empty()) {
     size_ = std::min(size_, kLargestAfterPause);
     on_the_way_ = unmarked_ = 0;
@@ -29,7 +29,8 @@ bool PieceWindow::on_sent(Instant now, size_t bytes) {
   }
   on_the_way_ += bytes;
   unmarked_ += bytes;
-  if (unmarked_ < size_ / kMarksInWindow) return false;
+  // An acknowledgement costs a packet, which a message that fits the window easily should not.
+  if (unmarked_ < size_ / kMarksInWindow || on_the_way_ + to_follow < size_ / 2) return false;
   marks_.push_back({now, std::exchange(unmarked_, 0), on_the_way_});
   return true;
 }

@@ -15,8 +15,8 @@ class PieceWindow {
   explicit PieceWindow(size_t least_bytes) : least_(least_bytes), size_(4 * least_bytes) {}
 
   bool is_open() const { return on_the_way_ < size_; }
-  // Returns whether the piece must ask for an acknowledgement.
-  bool on_sent(Instant now, size_t bytes);
+  // Returns whether the piece must ask for an acknowledgement. `to_follow` is all that still waits.
+  bool on_sent(Instant now, size_t bytes, size_t to_follow);
   // Of the oldest piece that asked. False if none has.
   bool on_acknowledged(Instant now);
 

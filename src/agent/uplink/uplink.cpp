@@ -89,6 +89,9 @@ Instant Uplink::poll(Instant now) {
     attach_at_ = now;
   }
   if (!way_ && now >= attach_at_) attach(now);
+  const uint64_t packets = outbox_.packets();
+  outbox_.poll(now);
+  if (outbox_.packets() != packets) company_ = std::max(company_, Pulse::Company::pings);
   if (pulse_) beat(now);
   company_ = Pulse::Company::none;
 

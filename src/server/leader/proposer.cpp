@@ -10,7 +10,7 @@ namespace {
 
 constexpr size_t kMaxInputsBesideStamp = codec::kMaxElements - 1;
 // Under a packet budget entries travel in batches, and receipts should not wait for those.
-constexpr size_t kEntriesPerBatch = 4;
+constexpr size_t kEntriesPerBatch = 16;
 
 // This clock may be 1% fast, and cluster time must not be.
 constexpr Duration cluster_time_in(Duration measured) { return measured - measured / 100; }

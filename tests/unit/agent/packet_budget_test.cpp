@@ -114,6 +114,13 @@ TEST_F(BudgetedLeader, GetsPingsTogetherWithinHalfASecondOrAheadOfACall) {
   EXPECT_TRUE(std::holds_alternative<wire::Ping>(transport_.sent[uplink_].at(0)));
 }
 
+TEST_F(BudgetedLeader, GetsAHeartbeatInThePacketOfAPingThatHasWaited) {
+  ping(client_);
+  run(500ms);
+  EXPECT_THAT(sent<wire::Ping>(uplink_), SizeIs(1));
+  EXPECT_THAT(sent<wire::Heartbeat>(uplink_), SizeIs(1));
+}
+
 TEST_F(BudgetedLeader, GetsPingsAtOnceInANewAttachment) {
   tell(2, 2, 2);
   accept_attach(2);

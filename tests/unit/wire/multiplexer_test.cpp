@@ -162,6 +162,19 @@ TEST_F(MultiplexerTest, TheWindowFollowsALinkThatThinsAndThenGrowsLonger) {
   EXPECT_LT(now - began, 2 * Duration(8s) * (4 << 20) / bits_per_second);
 }
 
+TEST_F(MultiplexerTest, AMessageThatFitsTheWindowCostsNoAcknowledgement) {
+  send(write_by(1, 1, 12'000));
+  run(1s);
+  EXPECT_EQ(arrivals.size(), 1);
+  EXPECT_EQ(sender.last_progress(), Instant{});
+}
+
+TEST_F(MultiplexerTest, ATrickleDoesNotWidenTheWindow) {
+  for (uint64_t number = 1; number <= 200; ++number, run(50ms)) send(write_by(1, number, 10'000));
+  send(write_by(1, 201, 1 << 20));
+  EXPECT_LT(longest_beside_large(), 100ms);
+}
+
 TEST_F(MultiplexerTest, BothEndsSeeALargeMessageMakeProgress) {
   send(write_by(1, 1, 1 << 20));
   run(1s);

@@ -1,0 +1,54 @@
+#include "sim/scenarios/scenario.h"
+
+namespace larch::sim {
+namespace {
+
+class Routing : public Scenario {
+ protected:
+  static constexpr size_t kAgents = 10;
+
+  void begin_with(uint32_t packet_budget) {
+    sim::Setup setup = quiet();
+    setup.agents = kAgents;
+    setup.server.packet_budget = packet_budget;
+    begin(setup);
+    for (size_t number = 0; number < kAgents; ++number) callers_.push_back(&open(number));
+  }
+
+  // Every agent always has a write under way.
+  void work(Duration span) {
+    for (const Time end = now() + span; now() < end && !failed();) {
+      std::vector<Pending> writes;
+      writes.reserve(kAgents);
+      for (Caller* caller : callers_) writes.push_back(start(*caller, Increment{Key::of("N")}));
+      for (const Pending& write : writes) EXPECT_TRUE(await(write).ok());
+    }
+  }
+  size_t away() {
+    return std::ranges::count_if(world().agents(),
+                                 [](AgentProcess& each) { return each.counters().relayed != 0; });
+  }
+
+ private:
+  std::vector<Caller*> callers_;
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, Routing, one_seed());
+
+TEST_P(Routing, WithoutABudgetNoAgentIsMoved) {
+  begin_with(0);
+  work(2s);
+  EXPECT_EQ(away(), 0);
+}
+
+TEST_P(Routing, ALeaderNearItsBudgetKeepsAFifthOfItsAgentsAndCallsTheRestBackOnceItIsQuiet) {
+  begin_with(1000);
+  work(500ms);
+  EXPECT_EQ(away(), 0);
+  work(3s);
+  EXPECT_EQ(away(), kAgents * 4 / 5);
+  run(2s);
+  EXPECT_EQ(away(), 0);
+}
+
+}  // namespace
+}  // namespace larch::sim
