@@ -21,7 +21,15 @@ Actor::Actor(Timeline& timeline, History& history, Process& process, client::Cor
 }
 
 void Actor::rest() {
-  process_.after(random_.between(0s, workload_.think), [this] { act(); });
+  process_.after(random_.between(0s, is_hurried() ? 2ms : workload_.think), [this, rest = ++rests_] {
+    if (rest == rests_) act();
+  });
+}
+
+void Actor::hurry(Duration span) {
+  if (workload_.write_odds == 0) return;
+  hurried_until_ = timeline_.now() + span;
+  if (busy_ == 0 && !retired_) rest();
 }
 
 // An action ends when the last of its steps does.
@@ -47,7 +55,7 @@ void Actor::act() {
     run_ahead();
   } else if (workload_.hot_locks > 0 && !random_.one_in(8)) {
     use_hot_node();
-  } else if (random_.one_in(workload_.lock_odds)) {
+  } else if (random_.one_in(is_hurried() ? 3 : workload_.lock_odds)) {
     edit();
   } else if (workload_.write_odds != 0 && random_.one_in(30)) {
     walk();
@@ -123,8 +131,8 @@ void Actor::serial(uint64_t calls, const Task& then) {
 
 void Actor::call(const Task& then) {
   const Callback done = counted([then](const Result& /*checked by the caller*/) { then(); });
-  random_.one_in(workload_.write_odds) ? caller_->execute(draw_write(), done)
-                                       : caller_->read(draw_read(), done);
+  is_hurried() || random_.one_in(workload_.write_odds) ? caller_->execute(draw_write(), done)
+                                                       : caller_->read(draw_read(), done);
 }
 // NOLINTEND(misc-no-recursion)
 

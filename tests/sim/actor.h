@@ -20,10 +20,13 @@ class Actor {
   // After the action in hand, it closes its session and does no more.
   void retire() { retiring_ = true; }
   bool retired() const { return retired_; }
+  // For this long it hardly rests, and mostly writes and locks.
+  void hurry(Duration span);
 
  private:
   void rest();
   void act();
+  bool is_hurried() const { return timeline_.now() < hurried_until_; }
   void edit();
   void use_hot_node();
   void queue_for(const Key& node, uint64_t turns);
@@ -61,7 +64,9 @@ class Actor {
   const Workload workload_;
   std::unique_ptr<Caller> caller_;
   uint64_t values_ = 0;
-  size_t busy_ = 0;  // Calls unanswered and pauses unfinished in this action.
+  size_t busy_ = 0;     // Calls unanswered and pauses unfinished in this action.
+  uint64_t rests_ = 0;  // Only the latest ends in an action.
+  Time hurried_until_{};
   bool retiring_ = false;
   bool retired_ = false;
 };

@@ -221,7 +221,8 @@ void Faults::ambush_escrow(ServerProcess& leader) {
   const Duration span = random_.between(400ms, 1500ms);
   ambush_ends_ = timeline_.now() + span;
   sever({&leader}, servers_but(leader), true, span);
-  if (!spares_sessions_ && random_.one_in(2)) {
+  if (random_.one_in(2)) scramble_deposits(leader, span);
+  if (!spares_sessions_ && random_.one_in(3)) {
     // One agent keeps its cache with the old leader, which hears nothing of what the others deposit.
     for (AgentProcess& agent : world_.agents()) {
       const bool stays = &agent == &world_.agents().front();
@@ -233,6 +234,19 @@ void Faults::ambush_escrow(ServerProcess& leader) {
   if (random_.one_in(3)) later(random_.spread(1ms, span), [this] { crash_server(); });
   if (random_.one_in(4)) later(random_.spread(1ms, span), [this] { swap_disk(); });
   if (random_.one_in(6)) leaders_to_topple_ = random_.between(1, 3);
+}
+
+// Every session makes calls at once. Some agents reach only the keepers or only the leader, and so their
+// orders differ.
+void Faults::scramble_deposits(ServerProcess& leader, Duration span) {
+  for (ClientProcess& client : world_.clients()) {
+    for (Actor& actor : client.actors()) actor.hurry(100ms);
+  }
+  if (spares_sessions_) return;
+  for (AgentProcess& agent : world_.agents()) {
+    if (random_.one_in(2))
+      sever({&agent}, random_.one_in(4) ? servers_but(leader) : std::vector<Process*>{&leader}, true, span);
+  }
 }
 
 // One follower is cut off and stands. The rest, whose logs are kept from outgrowing its log, restart during

@@ -50,6 +50,7 @@ class Faults {
   void topple();
   void ambush(ServerProcess& leader);
   void ambush_escrow(ServerProcess& leader);
+  void scramble_deposits(ServerProcess& leader, Duration span);
   void restart_followers();
   void cut_server_link();
   void spoil_links(Process& process, const Shape& shape);

@@ -19,7 +19,7 @@ SYMPTOMS = {
     "expire_early": "ms after its renewal",
     "lose_recall": "stale or wrong read",
     "lose_lapsed_recall": "stale or wrong read",
-    "lease_what_is_written": "stale or wrong read",
+    "lease_what_is_written": "can hide a logged write",
     "stale_cache_lease": "stale or wrong read",
     "trust_follower": "stale or wrong read",
     "time_out_heir": "a grant was undone|wrong word on the last holder",
@@ -29,9 +29,8 @@ SYMPTOMS = {
     "keep_returned_range": "stale or wrong read",
     "read_past_receipt": "stale or wrong read",
     "receipt_before_sync": "it never applied",
-    "keep_conflicts": "wrong reply|stale or wrong read|overtook|conflicting locks|never reached the log",
     "preview_past_write": "wrong reply",
-    "preview_past_lock": "wrong reply|conflicting locks|a grant was undone|fencing number",
+    "preview_past_lock": "wrong reply|conflicting locks|a grant was undone|fencing number|on the last holder",
     "fence_too_low": "wrong reply|fencing number",
     "skip_barrier": "it never applied|overtaken by a later call|stale or wrong read",
     "outlive_failed_batch": "applied after its session expired|renewal|wrong word on the last holder",
@@ -41,6 +40,7 @@ SYMPTOMS = {
 # Those that random seeds reach too seldom, and the scripted story that catches each.
 STORIES = {
     "recover_at_once": ("ADepositThatNoLeaderSawWaitsOutTheCachesThatHideIt", "stale or wrong read"),
+    "keep_conflicts": ("NoSumIsToldBehindAnIncrementThatOnlyTheKeeperHas", "wrong reply"),
     "replay_waiting_lock": ("TheDepositOfAWaitDoesNotUndoItsEarlyGrant", "a grant was undone"),
     "answer_out_of_turn": ("AnAgentAnswersASessionsCallsInOrder", "stale or wrong read"),
     "use_ended_lease": ("AnAgentThatIsRecalledOftenEndsItsLease", "stale or wrong read"),
