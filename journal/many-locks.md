@@ -47,8 +47,10 @@ wrote one row for every four changes, and so fell behind a flood of new rows. It
 
 A first view now waits for room, and the room is eight times larger. A session that has one already is never made to wait, since nested walks could then all wait for each other.
 
-## Left as it is
+## Sessions
 
-Sessions that expire in one entry are all ended in it, at about 3 µs each. 60,000 that one process renews together stall the others for about 160 ms. Real clients' renewals are spread over a second.
+60,000 sessions that lapsed in one entry stalled the others for 160 ms. A lease may always last longer than promised, so an entry now ends a bounded number, again paid for by cluster time.
+
+## Left as it is
 
 A leak's expiry can push older warnings out of the 100,000 that are remembered. Warning for their whole global instead would have gone on until somebody locked that global.

@@ -31,7 +31,7 @@ void Executor::begin_entry(ClusterTime elapsed) {
   tables_.now += elapsed;
   tables_.locks.begin_entry();
   const ClusterTime now = tables_.now;
-  for (Session* session : tables_.sessions.lapsed(now)) end_session(*session, Phase::expired);
+  for (Session* session : tables_.sessions.lapsed(now, elapsed)) end_session(*session, Phase::expired);
   while (const auto waiter = tables_.locks.overdue_waiter(now)) {
     fail_wait(*tables_.sessions.find(*waiter), LockTable::timed_out());
   }

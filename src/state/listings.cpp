@@ -47,7 +47,7 @@ std::vector<SessionInfo> list_sessions(const Tables& tables, SessionId after, si
     page.push_back({.id = session.id,
                     .owner = session.identity.owner,
                     .age = tables.now - session.identity.opened,
-                    .lease_left = session.progress.deadline - tables.now,
+                    .lease_left = std::max(session.progress.deadline, tables.now) - tables.now,
                     .ending = session.progress.phase == Phase::ending,
                     .locks = tables.locks.hold_count_of(session.id)});
   }

@@ -31,7 +31,7 @@ void add_deadlines(const Tables& tables, Outcome& outcome) {
   if (!lapse) return;
   outcome.next_lapse = *lapse - tables.now;
   const Duration due = std::min(*lapse, tables.locks.next_deadline().value_or(*lapse)) - tables.now;
-  outcome.next_timeout = std::min(due, outcome.next_timeout.value_or(due));
+  outcome.next_timeout = due > 0s ? std::min(due, outcome.next_timeout.value_or(due)) : kTickWhileFreeing;
 }
 
 Counts counts_of(const Tables& tables) {
@@ -165,7 +165,8 @@ void Machine::check_invariants() const {
   size_t holds = 0;
   size_t waits = 0;
   for (const auto& [id, session] : tables.sessions.live()) {
-    LARCH_CHECK(session->progress.deadline > tables.now);
+    LARCH_CHECK(session->progress.deadline > tables.now ||
+                tables.sessions.expiries() >= tables.options.expiries_per_entry);
     LARCH_CHECK(session->progress.waiting.has_value() == (locks.find_wait(session->id) != nullptr));
     holds += tables.locks.hold_count_of(id);
     if (session->progress.waiting) ++waits;

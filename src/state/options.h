@@ -23,6 +23,10 @@ struct Options {
   size_t max_ended_sessions = 250'000;  // Of expired ones, and as many again of closed ones.
   ClusterTime keep_expired = 1h;
   ClusterTime keep_closed = 1min;
+  // An entry ends this many lapsed sessions, and more the longer it took. The rest last a little longer.
+  size_t expiries_per_entry = 256;
+  size_t expiries_per_millisecond = 64;
+  size_t most_expiries_per_entry = 4096;
   size_t sessions_forgotten_at_once = 1024;
 
   size_t max_locks = 2'000'000;            // Names held or waited for, by all sessions together.

@@ -120,13 +120,20 @@ void SessionTable::end(Session& session, Phase how, ClusterTime now) {
   }
 }
 
-std::vector<Session*> SessionTable::lapsed(ClusterTime now) const {
+std::vector<Session*> SessionTable::lapsed(ClusterTime now, ClusterTime elapsed) const {
   std::vector<Session*> sessions;
   for (Session* session : leases_) {
     if (session->progress.deadline > now) break;
     sessions.push_back(session);
   }
   // The list's order among equal deadlines is not stored, so it must decide nothing.
+  const size_t earned = options_.expiries_per_millisecond * static_cast<size_t>(elapsed.count()) / 1000;
+  const size_t most = std::min(options_.expiries_per_entry + earned, options_.most_expiries_per_entry);
+  if (ledger_.format() >= kFormat4 && sessions.size() > most) {
+    std::nth_element(sessions.begin(), sessions.begin() + static_cast<ptrdiff_t>(most), sessions.end(),
+                     by_id);
+    sessions.resize(most);
+  }
   std::sort(sessions.begin(), sessions.end(), by_id);
   return sessions;
 }

@@ -77,7 +77,7 @@ class SessionTable {
   void renew(Session& session, ClusterTime now);
   void refuse_renewals(Session& session);
   void end(Session& session, Phase how, ClusterTime now);
-  std::vector<Session*> lapsed(ClusterTime now) const;  // By id.
+  std::vector<Session*> lapsed(ClusterTime now, ClusterTime elapsed) const;  // Those to end now, by id.
   std::optional<ClusterTime> next_lapse() const;
   void forget_ended(ClusterTime now);
 

@@ -141,6 +141,18 @@ TEST(MassWaiting, OnlySoManyNamesOfLongListsMayWait) {
   EXPECT_FALSE(driver.send(clients[2], list(16)));
 }
 
+TEST(MassExpiry, EachEntryEndsOnlySoManySessionsAndAsksForTheNext) {
+  Driver driver({.expiries_per_entry = 2, .expiries_per_millisecond = 1, .most_expiries_per_entry = 4});
+  driver.apply({{kLink, RaiseFormat{kFormat4}}});
+  for (int session = 0; session < 10; ++session) driver.open();
+  driver.pass(kSessionLease);
+  EXPECT_EQ(driver.outcome().ended.size(), 4U);
+  EXPECT_GT(driver.outcome().next_timeout.value(), 0s);
+  driver.restart();
+  EXPECT_EQ(driver.apply({}).ended, (std::vector<SessionId>{{5}, {6}}));
+  EXPECT_EQ(driver.apply({}, 1ms).ended.size(), 3U);
+}
+
 TEST(MassForgetting, EachEntryForgetsOnlySoManySessions) {
   const Options options{.sessions_forgotten_at_once = 1};
   Driver driver(options);
