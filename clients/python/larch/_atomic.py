@@ -4,7 +4,7 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 
 from . import _native
-from ._scopes import atomic_blocks
+from ._scopes import handle_in, using
 from ._types import ABSENT, EQUALS, EXISTS, NO_VALUE, Number, Ref, Value
 from .errors import Invalid
 
@@ -36,12 +36,12 @@ class Atomic:
 
 @contextmanager
 def gathering(session: _native.Session) -> Iterator[tuple[Atomic, _native.Session]]:
-    if atomic_blocks.handle_on(session):
+    if handle_in("atomic", session):
         raise Invalid("atomic blocks don't nest")
     handle = session.atomic_block()
     block = Atomic(handle)
     try:
-        with atomic_blocks.using(session, handle):
+        with using("atomic", session, handle):
             yield block, handle
     finally:
         block._handle = None

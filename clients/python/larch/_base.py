@@ -12,7 +12,7 @@ from typing import Any, Generic, Literal, Self, TypeVar
 
 from . import _native
 from ._atomic import PendingSum
-from ._scopes import atomic_blocks, deferred_scopes
+from ._scopes import handle_in, open_scopes, using
 from ._types import WALK_CHILDREN, WALK_NO_VALUES, WALK_REVERSE
 from ._types import Call, Ref, Subscript, Update, Value
 from .errors import Error, Invalid, Unavailable
@@ -74,11 +74,13 @@ class BaseSession:
     def _here(self) -> _native.Session:
         """The handle for a read or an update: that of this thread's or task's scope, if it has one."""
         plain = self._handle
-        return atomic_blocks.handle_on(plain) or deferred_scopes.handle_on(plain) or plain
+        if not open_scopes.get():
+            return plain
+        return handle_in("atomic", plain) or handle_in("deferred", plain) or plain
 
     def _deferring(self, passing_reads: Iterable[str]) -> AbstractContextManager[None]:
         names = passing_reads if isinstance(passing_reads, str) else ",".join(passing_reads)
-        return deferred_scopes.using(self._handle, self._handle.deferring(names.encode()))
+        return using("deferred", self._handle, self._handle.deferring(names.encode()))
 
     def _get(self, ref: Ref) -> Call[bytes | None]:
         return self._here().get(ref)
@@ -91,7 +93,7 @@ class BaseSession:
 
     def _outside_atomic(self) -> _native.Session:
         """The handle, for a request that would overtake the writes of an open block."""
-        if atomic_blocks.handle_on(self._handle):
+        if handle_in("atomic", self._handle):
             raise Invalid("merge, lock and unlock can't be part of an atomic block; lock around the block")
         return self._here()
 

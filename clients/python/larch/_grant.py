@@ -3,7 +3,7 @@
 import dis
 import functools
 from collections.abc import Awaitable, Callable, Coroutine, Generator
-from dataclasses import dataclass, field
+from dataclasses import InitVar, dataclass
 from types import CodeType, FrameType
 from typing import Any, Literal, Self
 
@@ -16,16 +16,18 @@ class Grant:
 
     fence: int  # Rises with each grant.
     after_expiry: bool  # The last holder's session expired, so its work may be half done.
-    _unlock: Callable[[], None] | None = field(default=None, compare=False, repr=False)
+    on_exit: InitVar[Callable[[], None] | None] = None
+
+    def __post_init__(self, on_exit: Callable[[], None] | None) -> None:
+        vars(self)["_unlock"] = on_exit  # Not a field, so that a grant compares and converts as its numbers.
 
     def __enter__(self) -> Self:
-        if self._unlock is None:
+        if vars(self)["_unlock"] is None:
             raise TypeError("an asyncio session's lock needs `async with db.lock(...)`")
         return self
 
     def __exit__(self, *exception: object) -> None:
-        assert self._unlock
-        self._unlock()
+        vars(self)["_unlock"]()
 
     def __reduce__(self) -> tuple[Any, ...]:
         """A copy, or a pickle for another process, is only the numbers."""

@@ -3,35 +3,31 @@
 from collections.abc import Iterator
 from contextlib import contextmanager
 from contextvars import ContextVar
+from typing import Literal
 
 from . import _native
 
-Scope = dict[_native.Session, _native.Session]
+Kind = Literal["atomic", "deferred"]
+# One entry, until the scope ends. A task that was started inside it still has it in its context then.
+Scope = dict[tuple[Kind, _native.Session], _native.Session]
+
+# Innermost first. Each thread and task has its own, so sharing a session doesn't mix their writes.
+open_scopes: ContextVar[tuple[Scope, ...]] = ContextVar("larch_scopes", default=())
 
 
-class Scopes:
-    """The open scopes of one kind. Each thread and task has its own, though they share a session."""
-
-    def __init__(self, name: str) -> None:
-        # Each maps its session to its handle, until it ends. A task that was started inside keeps the tuple.
-        self._open: ContextVar[tuple[Scope, ...]] = ContextVar(name, default=())
-
-    def handle_on(self, session: _native.Session) -> _native.Session | None:
-        for scope in self._open.get():
-            if session in scope:
-                return scope[session]
-        return None
-
-    @contextmanager
-    def using(self, session: _native.Session, handle: _native.Session) -> Iterator[None]:
-        scope = {session: handle}
-        token = self._open.set((*self._open.get(), scope))
-        try:
-            yield
-        finally:
-            scope.clear()
-            self._open.reset(token)
+def handle_in(kind: Kind, session: _native.Session) -> _native.Session | None:
+    for scope in open_scopes.get():
+        if handle := scope.get((kind, session)):
+            return handle
+    return None
 
 
-atomic_blocks = Scopes("larch_atomic")
-deferred_scopes = Scopes("larch_deferred")
+@contextmanager
+def using(kind: Kind, session: _native.Session, handle: _native.Session) -> Iterator[None]:
+    scope: Scope = {(kind, session): handle}
+    token = open_scopes.set((scope, *open_scopes.get()))
+    try:
+        yield
+    finally:
+        scope.clear()
+        open_scopes.reset(token)

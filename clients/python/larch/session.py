@@ -4,7 +4,7 @@ import sys
 import threading
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager, suppress
-from typing import Any, Literal, Self
+from typing import Any, Literal, Self, overload
 
 from ._atomic import Atomic, gathering
 from ._base import DEFAULT_TIMEOUT, BaseSession, Names, Socket, as_ref, as_sum, walk_flags
@@ -115,7 +115,9 @@ class Session(BaseSession):
         try:
             with self._deferring(passing_reads):
                 yield
-        except Exception:  # But Ctrl-C must not wait for a cluster that is away.
+        except KeyboardInterrupt:  # It must not wait for a cluster that is away.
+            raise
+        except BaseException:
             self.barrier()
             raise
         self.barrier()
@@ -123,6 +125,14 @@ class Session(BaseSession):
     def barrier(self) -> None:
         """Wait until every write deferred so far is on two disks."""
         self._handle.barrier().result()
+
+    @overload
+    def lock(self, ref: Names, timeout: None = None, *, shared: bool = False) -> Grant:
+        ...
+
+    @overload
+    def lock(self, ref: Names, timeout: float | None, *, shared: bool = False) -> Grant | Literal[False]:
+        ...
 
     def lock(
         self, ref: Names, timeout: float | None = None, *, shared: bool = False
