@@ -60,3 +60,11 @@ single pages (within 2% in three rounds), and shorter answers gained nothing, so
 are queued, three more runs of the whole script kept 106%, 95% and 92% at three times the peak, at a load of 40 to 48. Local connections had moved to
 shared memory meanwhile. The leader's core is the limit: in one more pair of runs it spent 481 µs on a page at 2,000 a second, and 550 µs in a flood, when it
 carried 1,800. Half of that is encryption and copying. We looked no further.
+
+## The runs behind the table of 0.5.0
+
+These are single runs on a 32-core AMD EPYC virtual machine whose cores and disk were shared with other work. The clinic
+and the writes ran at commit eae3e29, at a load near 30. Cached pages ran at 40e26f6, on eight cores
+of their own. Uncached pages are the worst of three later runs at a load over 40; the others kept 95% and 106%. The same offer could be carried 30% better or
+worse a minute later, which is how a row comes to pass 100%. The goal is 80%, and single earlier runs have missed it:
+uncached pages kept 61% and 68%, and cached ones 75%. Large writes once kept only 72% of a peak that came from 3 s trials.

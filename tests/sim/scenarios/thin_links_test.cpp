@@ -98,6 +98,13 @@ TEST_P(ThinLinks, ServersTenMegabitsAndFiftyMillisecondsApartKeepTheirLeader) {
   expect_no_upheaval();
 }
 
+TEST_P(ThinLinks, ServersOnTheWorstLinkThatIsAllowedKeepTheirLeader) {
+  for (ServerProcess& server : world().servers()) shape_from_servers(server, {10 * kMegabit, 75ms});
+  for (int round = 0; round < 3; ++round)
+    edit_until(start(*worker, Set{large, std::string(kMebibyte, 'x')}), 5s);
+  expect_no_upheaval();
+}
+
 TEST_P(ThinLinks, AClinicOnOneMegabitAndHalfASecondAwayKeepsItsAttachment) {
   shape_from_servers(agent(0), {kMegabit, 250ms});
   edit_until(start(*worker, Set{large, std::string(kMebibyte, 'x')}), 2 * on_the_wire(kMebibyte, kMegabit));
