@@ -9,8 +9,8 @@ namespace larch::server {
 namespace {
 
 constexpr size_t kMaxInputsBesideStamp = codec::kMaxElements - 1;
-// Under a packet budget entries travel in batches, and receipts should not wait for those.
-constexpr size_t kEntriesPerBatch = 16;
+// Times the usual number of uncommitted entries. Under a packet budget they travel in batches anyway.
+constexpr size_t kLongPipe = 16;
 
 // This clock may be 1% fast, and cluster time must not be.
 constexpr Duration cluster_time_in(Duration measured) { return measured - measured / 100; }
@@ -100,8 +100,10 @@ Instant Proposer::poll(Instant now) {
 }
 
 bool Proposer::pipe_has_room() const {
-  return raft_.last_index() - raft_.commit_index() <
-         options_.max_uncommitted_entries * (options_.packet_budget != 0 ? kEntriesPerBatch : 1);
+  // A receipt waits for this server's sync, so it need not also wait for the commit of other entries.
+  const bool disk_is_wanted = raft_.escrow().id && raft_.synced_index() == raft_.last_index();
+  const size_t stretch = options_.packet_budget != 0 || disk_is_wanted ? kLongPipe : 1;
+  return raft_.last_index() - raft_.commit_index() < options_.max_uncommitted_entries * stretch;
 }
 
 void Proposer::on_applied(Instant now, Index index, std::optional<Duration> next_timeout,
