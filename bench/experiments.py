@@ -139,7 +139,8 @@ class Experiments:
         self.repeat("each-write", lambda: self.trial("writes", light=True))
 
     def adds(self) -> None:
-        for name, options in {"add": [], "deferred-add": ["--defer-writes"]}.items():
+        ways: dict[str, list[str]] = {"add": [], "deferred-add": ["--defer-writes"]}
+        for name, options in ways.items():
             for sessions in ADDING_SESSIONS:
                 self.system.load("add")
                 self.repeat(f"{name}-{sessions}", lambda: self.trial(

@@ -110,7 +110,7 @@ TEST(Secrets, NoKindOfInputKeepsOne) {
                                 {{}, wire::Request{.session = session}},
                                 {{}, wire::Ping{.sessions = {session, session}}},
                                 {{}, wire::Cancel{session}},
-                                {{}, state::Handover{{.session = session}}}}};
+                                {{}, state::Fenced{{.session = session}}}}};
   EXPECT_THAT(codec::encode(entry), HasSubstr(codec::encode(session.secret)));
   mask_secrets(entry);
   EXPECT_THAT(codec::encode(entry), testing::Not(HasSubstr(codec::encode(session.secret))));

@@ -43,10 +43,15 @@ TEST(Wire, AFrameOfALaterKindIsSkipped) {
   EXPECT_EQ(encode(take_frame(rest).value_or(Resend{})), encode(sample()));
 }
 
+struct TagAlone {
+  uint64_t tag = 0;
+  LARCH_OPEN_FIELDS(tag)
+};
+
 TEST(Wire, AMessageMayHaveMoreOrFewerFieldsThanItsReaderKnows) {
   const std::string longer = codec::encode(AdminCall{7, std::string(300, 'v'), "{}"});
-  EXPECT_EQ(codec::decode<Recalled>(longer).tag, 7);
-  const auto shorter = codec::decode<AdminCall>(codec::encode(Recalled{7}));
+  EXPECT_EQ(codec::decode<TagAlone>(longer).tag, 7);
+  const auto shorter = codec::decode<AdminCall>(codec::encode(TagAlone{7}));
   EXPECT_EQ(shorter.tag, 7);
   EXPECT_EQ(shorter.verb, "");
 }
