@@ -63,7 +63,7 @@ def start_apart(stage: Stage) -> tuple[list[Link], str]:
     """Servers reach each other over a link in front of each. Returns those, and an agent that needs none."""
     links = [Link(stage, [server]) for server in SERVERS]
     config = write_config(stage, "larch.toml", lambda server: f"127.0.0.1:{far_port(stage, server)}")
-    for words in ([], ["--id", *map(str, SERVERS)]):
+    for words in ((), ("--id", *map(str, SERVERS))):
         subprocess.run([stage.build / "larch", "init", "--config", config, *words], check=True,
                        capture_output=True)
     stage.start()

@@ -1,5 +1,6 @@
 #include "net/names.h"
 
+#include <algorithm>
 #include <asio/local/stream_protocol.hpp>
 #include <asio/post.hpp>
 #include <asio/steady_timer.hpp>
@@ -63,7 +64,8 @@ void Names::look_up(const std::string& address, const HostPort& where) {
 }
 
 void Names::answer(Name& name, const std::string& trouble) {
-  std::ranges::stable_partition(name.known, [&](const SocketAddress& each) { return each != name.shunned; });
+  std::stable_partition(name.known.begin(), name.known.end(),
+                        [&](const SocketAddress& each) { return each != name.shunned; });
   for (const Found& found : std::exchange(name.waiting, {})) found(name.known, trouble);
 }
 

@@ -27,7 +27,7 @@ std::string explain_verdict(int verdict) {
 // Empties this thread's error queue.
 std::string explain_error() {
   const int code = ERR_GET_REASON(ERR_peek_error());
-  const std::string cause = "TLS: " + openssl::take_error();
+  std::string cause = "TLS: " + openssl::take_error();
   switch (code) {
     case SSL_R_SSLV3_ALERT_BAD_CERTIFICATE:
       return "the peer refused our certificate, which may be too new for its clock: check that clock (" +
