@@ -20,7 +20,9 @@ constexpr size_t kStepsToMoveAll = 10;
 }  // namespace
 
 void AgentRouter::poll(Instant now) {
-  if (!sent_away_.empty()) {
+  // What the outbox held when this server paused has only now left, however long ago Raft sent it.
+  if (now >= std::exchange(polled_at_, now) + kFollowerSilence) judges_from_ = now + kFollowerSilence;
+  if (!sent_away_.empty() && now >= judges_from_) {
     for (const ServerId follower : raft_.silent_followers(kFollowerSilence)) call_back_from(now, follower);
   }
   if (outbox_.budget() != 0 && now >= period_start_ + kPeriod) end_period(now);

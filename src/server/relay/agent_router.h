@@ -35,6 +35,8 @@ class AgentRouter {
   wire::Outbox& outbox_;
   Attachments& attachments_;
   Counters& counters_;
+  Instant polled_at_;
+  Instant judges_from_;
   Instant period_start_;
   uint64_t packets_;  // These two at that time.
   Index committed_;
