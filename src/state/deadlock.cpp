@@ -92,7 +92,6 @@ class Dependents {
 // and walks no queue: a wait yields only to waits for its names or their descendants, so whatever holds up
 // one of those overlaps its names too. Only a wait for a list of names can lead elsewhere.
 bool may_close_cycle(const LockIndex& index, const Wait& root) {
-  if (index.holds_of(root.session).size() == 0) return false;
   std::vector<const Key*> pending;
   absl::flat_hash_set<std::string_view> seen;
   const auto follow = [&](const Wait& wait) {
@@ -111,6 +110,22 @@ bool may_close_cycle(const LockIndex& index, const Wait& root) {
   return false;
 }
 
+// The commonest case, and the quickest to tell, unless the session has many locks.
+bool keeps_nobody_waiting(const LockIndex& index, SessionId session) {
+  constexpr size_t kMostHoldsLookedAt = 64;
+  const ByModeAndName<Hold>& holds = index.holds_of(session);
+  if (holds.size() > kMostHoldsLookedAt) return false;
+  const auto any = [](const std::string& /*name*/, const LockIndex::Queue& /*queue*/) { return true; };
+  for (const LockMode held : kLockModes) {
+    for (const auto& hold : holds[held]) {
+      for (const LockMode mode : modes_against(held)) {
+        if (any_overlapping(index.queues()[mode], hold.first, any)) return false;
+      }
+    }
+  }
+  return true;
+}
+
 // These two spare a session with many locks the search, when nobody in its way waits.
 bool has_waiting_holder_against(const LockIndex& index, const Wait& wait) {
   return index.any_waiting_holder_against(wait, [](const Wait& /*holders*/) { return true; });
@@ -122,6 +137,7 @@ bool has_wait_ahead(const LockIndex& index, const Wait& wait) {
 }  // namespace
 
 bool closes_cycle_of_holders(const LockIndex& index, const Wait& wait) {
+  if (keeps_nobody_waiting(index, wait.session)) return false;
   if (!has_waiting_holder_against(index, wait) || !may_close_cycle(index, wait)) return false;
   const Dependents dependents(index, wait.session, Follow::holds);
   return index.any_waiting_holder_against(
@@ -129,6 +145,7 @@ bool closes_cycle_of_holders(const LockIndex& index, const Wait& wait) {
 }
 
 Wait* yielder_on_cycle(const LockIndex& index, Wait& wait) {
+  if (keeps_nobody_waiting(index, wait.session)) return nullptr;
   if (!has_wait_ahead(index, wait) && !has_waiting_holder_against(index, wait)) return nullptr;
   if (!may_close_cycle(index, wait)) return nullptr;
   const Dependents dependents(index, wait.session, Follow::holds_and_queues);

@@ -219,8 +219,17 @@ TEST_F(DeadlockSearch, DoesNotVisitEveryHolderBelowAName) {
   ASSERT_FALSE(waits(3, exclusive(Key::of("OWN", 3))));
   ASSERT_FALSE(waits(4, exclusive(Key::of("OWN", 4))));
   ASSERT_TRUE(waits(2, exclusive(Key::of("OWN", 4))));
+  ASSERT_TRUE(waits(5, exclusive(Key::of("OWN", 3))));
   EXPECT_LT(steps_of_wait(3, shared(Key::of("H"))), 50U);
   EXPECT_EQ(table.lock({4}, shared(Key::of("H")), {}).value().status, Status::deadlock);
+}
+
+TEST_F(DeadlockSearch, IsSkippedForASessionThatNobodyWaitsFor) {
+  for (int64_t number = 0; number < 1000; ++number) ASSERT_FALSE(waits(1, exclusive(hoarded(number))));
+  for (int64_t number = 2; number < 1000; ++number) {
+    ASSERT_FALSE(waits(static_cast<uint64_t>(number), exclusive(Key::of("OWN", number))));
+    ASSERT_LT(steps_of_wait(static_cast<uint64_t>(number), shared(Key::of("H"))), 10U);
+  }
 }
 
 TEST_F(DeadlockSearch, WalksNoQueueForANestedWait) {
