@@ -105,8 +105,13 @@ void History::check_fences_rise(const state::Outcome& outcome) {
   }
 }
 
-void History::on_receipt(Term term, const wire::Receipt& receipt) {
-  receipts_.try_emplace({term, receipt.session, receipt.number}, receipts_.size());
+void History::on_receipt(Term term, const wire::Receipt& receipt, const std::vector<ServerId>& keepers) {
+  receipts_.try_emplace({term, receipt.session, receipt.number}, Receipt{receipts_.size(), keepers});
+}
+
+void History::on_deposits(ServerId keeper, const consensus::Deposits& deposits) {
+  for (const consensus::Deposit& deposit : deposits.kept)
+    deposits_.insert({{deposits.last.escrow.term, deposit.session, deposit.number}, keeper});
 }
 
 void History::on_sent(const wire::Request& request) {
@@ -130,9 +135,12 @@ void History::put_in_order_of_receipts(Term term, std::vector<state::Outgoing>& 
     const auto& reply = std::get<wire::Reply>(outgoing.message);
     if (!state::uses_number(reply)) continue;
     const auto receipt = receipts_.find({term, reply.session, reply.number});
-    const bool told = receipt != receipts_.end();
+    // One that any keeper refused was never told, and may follow a call that began after its leader's
+    // receipt.
+    const auto has_taken = [&](ServerId keeper) { return deposits_.contains({receipt->first, keeper}); };
+    const bool told = receipt != receipts_.end() && std::ranges::all_of(receipt->second.keepers, has_taken);
     timeline_.tally(told ? "requests recovered after a receipt" : "requests recovered without a receipt");
-    ranked.emplace_back(told ? receipt->second : receipts_.size(), reply);
+    ranked.emplace_back(told ? receipt->second.place : receipts_.size(), reply);
   }
   const auto command = [this](const wire::Reply& reply) {
     return by_id_.at(reply.session)->logged.at(reply.number);

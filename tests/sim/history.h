@@ -4,6 +4,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <set>
 
 #include "consensus/disk.h"
 #include "sim/grant_watch.h"
@@ -32,8 +33,9 @@ class History {
   // From the log, in order.
   void on_committed(const consensus::Entry& entry, Time proposed);
 
-  // From leaders. It too only suggests an order: of the writes that the next leader recovers.
-  void on_receipt(Term term, const wire::Receipt& receipt);
+  // From leaders and keepers. These too only suggest an order: of the writes that the next leader recovers.
+  void on_receipt(Term term, const wire::Receipt& receipt, const std::vector<ServerId>& keepers);
+  void on_deposits(ServerId keeper, const consensus::Deposits& deposits);
 
   // From client libraries.
   void on_sent(const wire::Request& request);
@@ -68,6 +70,11 @@ class History {
   struct Check {
     std::function<bool()> settle;  // False: the log may yet bear it out.
     std::function<std::string()> complaint;
+  };
+  using Escrowed = std::tuple<Term, SessionId, RequestNumber>;
+  struct Receipt {
+    size_t place = 0;  // In the order given.
+    std::vector<ServerId> keepers;
   };
   struct Stage {
     std::shared_ptr<const Model> tree;
@@ -104,7 +111,8 @@ class History {
   Version floor_ = 0;               // Some caller has seen this.
   std::vector<Version> floors_{0};  // The same, at each moment up to the first unchecked.
   std::deque<Check> unchecked_;
-  std::map<std::tuple<Term, SessionId, RequestNumber>, size_t> receipts_;  // In the order given.
+  std::map<Escrowed, Receipt> receipts_;
+  std::set<std::pair<Escrowed, ServerId>> deposits_;
   std::deque<Diary> diaries_;
   std::map<uint64_t, Diary*> by_nonce_;
   std::map<SessionId, Diary*> by_id_;

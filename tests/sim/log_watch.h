@@ -26,9 +26,14 @@ class LogWatch {
     if (on_early_grant_) on_early_grant_(leader);
   }
 
-  void on_receipt(ServerId leader, Term term, const wire::Receipt& receipt) {
-    history_.on_receipt(term, receipt);
+  void on_receipt(ServerId leader, Term term, const wire::Receipt& receipt,
+                  const std::vector<ServerId>& keepers) {
+    history_.on_receipt(term, receipt, keepers);
     if (on_receipt_) on_receipt_(leader);
+  }
+
+  void on_deposits(ServerId keeper, const consensus::Deposits& deposits) {
+    history_.on_deposits(keeper, deposits);
   }
 
   void after_receipts(std::function<void(ServerId)> task) { on_receipt_ = std::move(task); }

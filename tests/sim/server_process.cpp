@@ -96,7 +96,7 @@ void ServerProcess::watch_sent(const wire::Message& message) {
   const wire::Message inner =
       relayed != nullptr && !relayed->message.empty() ? wire::decode(relayed->message) : wire::Message();
   if (const auto* receipt = std::get_if<wire::Receipt>(relayed != nullptr ? &inner : &message))
-    watch_.on_receipt(id_, raft_->term(), *receipt);
+    watch_.on_receipt(id_, raft_->term(), *receipt, raft_->escrow().keepers);
 }
 
 void ServerProcess::after_event() {
@@ -129,6 +129,7 @@ void ServerProcess::write_to_disk(const consensus::WriteBatch& batch, size_t ste
 
 void ServerProcess::write_log(consensus::WriteBatch batch) {
   if (setup_.checks_tables) invariants_.on_logged(*raft_, batch.entries);
+  if (batch.deposits) watch_.on_deposits(id_, *batch.deposits);
   unsynced_.push_back(std::move(batch));
   if (unsynced_.size() == 1) start_sync();
 }
