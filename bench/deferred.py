@@ -44,7 +44,8 @@ class Cluster(Larch):
         self._metrics.append(next(port for port in free_ports() if port > 20000 + agent))
         options = ["--socket", self.socket(agent), "--metrics", f"127.0.0.1:{self._metrics[-1]}"]
         self.machines.start(f"agent-{agent}", self.machines.cores.clients, self._command("agent", *options))
-        wait_until("an agent", lambda: run([self.programs.larch, "data", "--agent", self.socket(agent), "^Z"]))
+        probe = [self.programs.larch, "data", "--agent", self.socket(agent), "^Z"]
+        wait_until("an agent", lambda: run(probe))
 
     def socket(self, program: int) -> Path:
         return self._socket(self.agents[program % len(self.agents)])
@@ -193,7 +194,8 @@ def main() -> None:
         trip_ms = report["waits"]["trip"]["p50_ms"]
         with larch.connect(cluster.socket(0)) as db:
             db["DD"] = dict.fromkeys(range(5), "field")
-        print(f"A trip is {trip_ms:.2f} ms.\n| Case | Writes | A second | Trips each | {' | '.join(COUNTS)} |")
+        print(f"A trip is {trip_ms:.2f} ms.")
+        print(f"| Case | Writes | A second | Trips each | {' | '.join(COUNTS)} |")
         before = cluster.counts()
         for number, (case, way) in enumerate((case, way) for case in options.cases for way in options.ways):
             rate = CASES[case](cluster, pool, f"F{number}", way, options.seconds)

@@ -45,7 +45,7 @@ IN_A_CROWD = ["lose_lapsed_recall"]  # With no fault, only there does a lease la
 LEFT_TO_THE_SIMULATOR = ["time_out_heir", "reuse_fence", "recover_at_once"]
 # The rig's agents are never idle between recalls.
 LEFT_TO_THE_SIMULATOR += ["use_ended_lease"]
-# The rig's deferred writes can't fail, and its model has no reads that pass them.
+# The rig's deferred writes can't fail, and its reads pass them only under a lock.
 LEFT_TO_THE_SIMULATOR += ["outlive_failed_batch", "keep_loan"]
 
 

@@ -60,21 +60,27 @@ std::vector<Outcome> NativeSession::run_deferred(const std::vector<Step>& steps,
                                                  std::chrono::microseconds gap) {
   struct Made {
     int64_t number = 0;
-    std::optional<Outcome> awaited;  // None if it was accepted.
+    Outcome outcome;
+    bool awaited = false;  // If not, its outcome stands only if the barrier succeeds.
   };
-  Session deferring = session_.deferring();
+  Session deferring = session_.deferring({"*"});
   std::vector<Made> calls;
   for (const Step& step : steps) {
     const Key root = step.cell.root(tag_);
-    const Call call = call_of(root, step.text);
+    Call call = call_of(root, step.text);
     Made& made = calls.emplace_back(Made{record_call(step)});
     record_.flush();
-    Command command = std::get<Command>(call);
-    if (deferring.try_execute(command)) {
+    const auto outcome_of = [&](const Result& result) {
+      return Outcome{result.status, result.ok() ? answer_of(root, call, result) : ""};
+    };
+    if (const auto* read = std::get_if<Read>(&call)) {
+      made.outcome = outcome_of(deferring.read(*read));
+      if (made.outcome.ok() && deferring.has_deferred()) note("passed");
+    } else if (deferring.try_execute(std::get<Command>(call))) {
       note("deferred");
     } else {
-      const Result result = session_.execute(command);
-      made.awaited = {result.status, result.ok() ? answer_of(root, call, result) : ""};
+      made.outcome = outcome_of(session_.execute(std::get<Command>(call)));
+      made.awaited = true;
     }
     std::this_thread::sleep_for(gap);
   }
@@ -82,8 +88,8 @@ std::vector<Outcome> NativeSession::run_deferred(const std::vector<Step>& steps,
   std::vector<Outcome> outcomes;
   outcomes.reserve(calls.size());
   for (const Made& made : calls) {
-    const Outcome accepted{acknowledged ? Status::ok : Status::outcome_unknown};
-    outcomes.push_back(record_outcome(made.number, made.awaited.value_or(accepted)));
+    const bool stands = acknowledged || made.awaited;
+    outcomes.push_back(record_outcome(made.number, stands ? made.outcome : Outcome{Status::outcome_unknown}));
   }
   return outcomes;
 }

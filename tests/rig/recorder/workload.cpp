@@ -208,6 +208,10 @@ void Workload::queue_for_hot_lock(RecordedSession& session) {
   if (one_in(8)) {
     const std::vector<Outcome> outcomes = session.run({lock, read, work, unlock}, cancel_after);
     freed = !outcomes.front().ok() || outcomes.back().ok();
+  } else if (!shared && node == "/" && hot.number % 3 != 1 && one_in(4)) {
+    // Nobody writes in this cell without the lock, so even a read that passes a write must keep its place.
+    if (!session.run({lock}, cancel_after).front().ok()) return;
+    freed = defer(session, {read, work, read, {hot, write_of(node)}, read, unlock}).back().ok();
   } else {
     if (!session.run({lock}, cancel_after).front().ok()) return;
     session.run_one(read);
