@@ -22,6 +22,9 @@ pose as a leader and write itself into the membership. So:
 - One without hears any server that it doesn't know to be removed. Removals are in the replicated state, and are flushed at once, since a restarted server can't replay its log before there is a leader.
 - An id may be added again. A server that saw the removal and missed the return would then refuse its own leader for ever, so it asks the members that it knows to vouch. Forbidding the reuse of ids, as etcd does, is simpler,
   but would have broken `member remove` followed by `member add`.
+- Waiting for a member to vouch was not enough. The simulator found a cluster that never came back: the only member that knew of the return had been removed since. One death can do the same.
+  So the refusal now stands only while a quorum of the server's own voters denies the return, since a return that had committed would be in one of their logs. After 2 s without one, it hears the caller.
+  The price is that a server cut off from a quorum hears a removed server's stolen key, which is why the runbook has such a key revoked as well.
 
 What is left: a server removed before format 4, or whose certificate was made but never added, can speak Raft to a leaderless server until it is revoked by name.
 

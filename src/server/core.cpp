@@ -121,7 +121,7 @@ void Core::from_server(Instant now, wire::ConnectionId connection, wire::Message
   } else if (const auto* relayed = std::get_if<wire::Relayed>(&message)) {
     on_relayed(now, connection, *relayed);
   } else if (const auto* reply = std::get_if<wire::AdminReply>(&message)) {
-    gatekeeper_.on_reply(now, *reply);
+    gatekeeper_.on_reply(now, connection, *reply);
   } else if (const auto& hello = std::get<wire::PeerHello>(message);
              hello.from == gatekeeper_.server_of(connection)) {
     peers_.on_hello(now, connection, hello);

@@ -181,9 +181,10 @@ void AdminService::pass_to_host(Instant now, wire::ConnectionId connection, wire
 // That a server is a member, to one that has applied its removal. So this log must reach further than that.
 void AdminService::vouch(const std::string& arguments) const {
   const auto question = nlohmann::json::parse(arguments);
-  if (raft_.commit_index() < Index{question.at("after")} ||
-      raft_.membership().find({id_in(question)}) == nullptr)
+  if (raft_.membership().find({id_in(question)}) == nullptr)
     throw Error(Status::invalid, "it is not known here to be a member");
+  if (raft_.commit_index() < Index{question.at("after")})
+    throw Error(Status::retry, "this server may not have heard of the removal");
 }
 
 // The caller asks again until the target itself answers. Without a target, it is told that the transfer

@@ -1,5 +1,7 @@
 #include "server/admin/gatekeeper.h"
 
+#include <algorithm>
+
 #include "base/log.h"
 
 namespace larch::server {
@@ -7,7 +9,8 @@ namespace {
 
 constexpr uint64_t kFormedEmpty = 1;
 constexpr Duration kInquiryPeriod = 200ms;
-constexpr Duration kMemory = 3s;  // Of a vouching, or of a foreign server.
+constexpr Duration kInquiryPatience = 2s;
+constexpr Duration kMemory = 3s;  // Of an inquiry, of an answer to it, or of a foreign server.
 
 bool lasts(const std::map<ServerId, Instant>& ends, ServerId id, Instant now) {
   const auto end = ends.find(id);
@@ -50,21 +53,40 @@ bool Gatekeeper::is_member(ServerId id) const {
 bool Gatekeeper::hears_raft_from(Instant now, ServerId id, Index applied) {
   if (is_member(id)) return true;
   if (raft_.leader()) return false;
-  if (!standing_->removed.contains(id) || lasts(vouched_until_, id, now)) return true;
+  if (!standing_->removed.contains(id)) return true;
   // It may have been added again while this server was away.
-  if (lasts(next_inquiry_, id, now)) return false;
-  next_inquiry_[id] = now + kInquiryPeriod;
-  const wire::AdminCall inquiry{id.value, "vouch",
-                                fmt::format(R"({{"id":{},"after":{}}})", id.value, applied.value)};
-  for (const consensus::Member& member : raft_.membership().members) {
-    if (member.id != raft_.self()) peers_.send(member.id, inquiry);
+  Inquiry& inquiry = inquiries_[id];
+  if (now < inquiry.vouched_until) return true;
+  if (now >= inquiry.next_question + kMemory) inquiry.began = now;
+  if (now >= inquiry.next_question) {
+    inquiry.next_question = now + kInquiryPeriod;
+    ask_members_about(id, applied);
   }
-  return false;
+  // All who know of its return may be gone, and then no quorum can form without it.
+  return now >= inquiry.began + kInquiryPatience && !quorum_denies(now, inquiry);
 }
 
-void Gatekeeper::on_reply(Instant now, const wire::AdminReply& reply) {
-  const ServerId id{reply.tag};
-  if (reply.status == Status::ok && next_inquiry_.contains(id)) vouched_until_[id] = now + kMemory;
+void Gatekeeper::ask_members_about(ServerId id, Index applied) {
+  const wire::AdminCall question{id.value, "vouch",
+                                 fmt::format(R"({{"id":{},"after":{}}})", id.value, applied.value)};
+  for (const consensus::Member& member : raft_.membership().members) {
+    if (member.id != raft_.self()) peers_.send(member.id, question);
+  }
+}
+
+bool Gatekeeper::quorum_denies(Instant now, const Inquiry& inquiry) const {
+  const consensus::Membership& membership = raft_.membership();
+  const auto denies = [&](const consensus::Member& member) {
+    return member.voter && (member.id == raft_.self() || lasts(inquiry.denied_until, member.id, now));
+  };
+  return static_cast<size_t>(std::ranges::count_if(membership.members, denies)) >= membership.quorum();
+}
+
+void Gatekeeper::on_reply(Instant now, wire::ConnectionId connection, const wire::AdminReply& reply) {
+  const auto inquiry = inquiries_.find({reply.tag});
+  if (inquiry == inquiries_.end()) return;
+  if (reply.status == Status::ok) inquiry->second.vouched_until = now + kMemory;
+  if (reply.status == Status::invalid) inquiry->second.denied_until[server_of(connection)] = now + kMemory;
 }
 
 uint64_t Gatekeeper::origin() const {

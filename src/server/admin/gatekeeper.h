@@ -33,7 +33,7 @@ class Gatekeeper {
   // A server that has fallen behind must also hear members that it doesn't know of yet.
   bool hears_raft_from(Instant now, ServerId id, Index applied);
   // Another member's answer to what that asked.
-  void on_reply(Instant now, const wire::AdminReply& reply);
+  void on_reply(Instant now, wire::ConnectionId connection, const wire::AdminReply& reply);
 
   // Servers whose logs don't begin with the same data must never exchange entries. Zero, on a server with no
   // data yet, goes with any.
@@ -46,14 +46,23 @@ class Gatekeeper {
     std::string certificate;
     ServerId server;
   };
+  // Into whether a removed server is a member again.
+  struct Inquiry {
+    Instant began;
+    Instant next_question;
+    Instant vouched_until;
+    std::map<ServerId, Instant> denied_until;
+  };
+
+  void ask_members_about(ServerId id, Index applied);
+  bool quorum_denies(Instant now, const Inquiry& inquiry) const;
 
   const consensus::Raft& raft_;
   const wire::Transport& transport_;
   Peers& peers_;
   std::shared_ptr<const state::Standing> standing_;
   std::map<wire::ConnectionId, Holder> holders_;
-  std::map<ServerId, Instant> next_inquiry_;
-  std::map<ServerId, Instant> vouched_until_;
+  std::map<ServerId, Inquiry> inquiries_;
   std::map<ServerId, Instant> foreign_until_;
 };
 

@@ -43,7 +43,7 @@ def test_a_servers_certificate_works_only_while_it_is_a_member(cluster, folder):
     assert not list(folder.glob("copy/files/*"))
 
 
-def test_a_server_that_missed_a_members_return_still_follows_it(cluster):
+def let_server_3_miss_the_return_of_4(cluster):
     cluster.start_newcomer(4)
     cluster.admin("member", "add", 4)
     cluster.admin("member", "transfer", 1)
@@ -51,11 +51,25 @@ def test_a_server_that_missed_a_members_return_still_follows_it(cluster):
     cluster.admin("backup", cluster.folder.parent / "flushed", "--server", 3)
     cluster.servers[3].stop()
     cluster.admin("member", "add", 4)
+
+
+def test_a_server_that_missed_a_members_return_still_follows_it(cluster):
+    let_server_3_miss_the_return_of_4(cluster)
     cluster.admin("member", "transfer", 4)
     cluster.client("set", "^A", "1")
     cluster.servers[3].start()
     cluster.admin("status", "--wait", 60)
     cluster.admin("verify")
+
+
+def test_it_elects_that_member_when_all_others_that_knew_of_the_return_are_gone(cluster):
+    let_server_3_miss_the_return_of_4(cluster)
+    cluster.admin("member", "remove", 2)
+    cluster.client("set", "^A", "1")
+    cluster.servers[2].stop()
+    cluster.servers[1].kill()
+    cluster.servers[3].start()
+    assert cluster.client("incr", "^A") == "2"
 
 
 def test_revoking_a_machine_closes_its_connections_and_spares_the_others(cluster):
