@@ -3,7 +3,7 @@
 #include <optional>
 
 #include "state/machine.h"
-#include "state/memory_store.h"
+#include "support/memory_store.h"
 
 // The machine stops at one, on purpose.
 static bool is_of_a_later_format(const larch::state::Input& input) {

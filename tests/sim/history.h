@@ -11,7 +11,7 @@
 #include "sim/model.h"
 #include "sim/timeline.h"
 #include "state/machine.h"
-#include "state/memory_store.h"
+#include "support/memory_store.h"
 
 namespace larch::sim {
 

@@ -1,1 +1,1 @@
-larch_test(server larch_server larch_cache)
+larch_test(server larch_server larch_cache test_support)

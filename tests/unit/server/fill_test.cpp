@@ -4,7 +4,7 @@
 
 #include "fill/packing.h"
 #include "server/reads/read_job.h"
-#include "state/memory_store.h"
+#include "support/memory_store.h"
 
 namespace larch::server {
 namespace {

@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <random>
 
-#include "state/memory_store.h"
+#include "support/memory_store.h"
 
 namespace larch::server {
 namespace {

@@ -1,1 +1,1 @@
-larch_test(state larch_state larch_storage)
+larch_test(state larch_state larch_storage test_support)

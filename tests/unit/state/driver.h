@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "state/machine.h"
-#include "state/memory_store.h"
+#include "support/memory_store.h"
 
 namespace larch::state {
 

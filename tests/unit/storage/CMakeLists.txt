@@ -1,1 +1,1 @@
-larch_test(storage larch_storage)
+larch_test(storage larch_storage test_support)

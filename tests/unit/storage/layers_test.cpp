@@ -3,11 +3,11 @@
 #include <random>
 #include <thread>
 
-#include "state/memory_store.h"
 #include "storage/foresight.h"
 #include "storage/hot_store.h"
 #include "storage/rocks_store.h"
 #include "storage/write_behind.h"
+#include "support/memory_store.h"
 #include "unit/storage/scratch.h"
 
 // The layers that a server puts over RocksDB must be invisible.

@@ -1,4 +1,4 @@
-#include "state/memory_store.h"
+#include "support/memory_store.h"
 
 #include <xxhash.h>
 
