@@ -171,7 +171,10 @@ void Core::on_reply(wire::Message& message) {
 }
 
 void Core::on_brought(const wire::Brought& brought) {
-  if (cache_) pass_on_grant(cache_->turns().on_brought(brought));
+  if (cache_) return pass_on_grant(cache_->turns().on_brought(brought));
+  wire::Release release;
+  for (const wire::Fill& fill : brought.fills) release.ranges.push_back(fill.id);
+  if (!release.ranges.empty()) uplink_.send(std::move(release));
 }
 
 // Both the agent's own fetch and what the leader brings may keep it back.

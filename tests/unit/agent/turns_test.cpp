@@ -93,5 +93,11 @@ TEST_F(AgentTurns, ARangeIsRecalledAsAnyOther) {
   EXPECT_EQ(get(header_), std::nullopt);
 }
 
+TEST_F(AgentTest, WithoutACacheItGivesBackWhatAGrantBrings) {
+  start(0);
+  receive(uplink_, wire::Brought{kSession.id, {1}, {wire::Fill{.id = kRange}}});
+  EXPECT_THAT(sent<wire::Release>(uplink_).at(0).ranges, ElementsAre(kRange));
+}
+
 }  // namespace
 }  // namespace larch::agent
