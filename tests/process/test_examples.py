@@ -7,7 +7,7 @@ on port $LARCH_GNP. Its fenced blocks run in order, by their language:
     console   each line after `$ ` runs, and the whole output must match; `...` matches anything
     python    a program; pycon is a doctest
     c, cpp    a whole program, which is compiled and run
-    mumps     a routine, which GT.M runs over GNP
+    mumps     a routine, which GT.M runs
 
 A block in another language is not an example. One that can't run here has `<!-- not run: reason -->`
 on the line above it, and then only the subcommands and options of its `larch` lines are checked.
@@ -132,7 +132,7 @@ class Sandbox:
     def mumps(self, text):
         self.save("example.m", text)
         self.sh(
-            """eval "$(larch gtm-env --gnp "$LARCH_GNP" example-gtm)"
+            """eval "$(larch gtm-env --agent "$LARCH_AGENT" example-gtm)"
             export gtmroutines=". $gtmroutines" gtm_etrap='write $zstatus,! zhalt 1'
             "$gtm_dist/mumps" -run example"""
         )
