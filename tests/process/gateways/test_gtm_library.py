@@ -244,6 +244,46 @@ def test_another_machines_write_is_seen_at_once_by_a_reader_with_a_copy(make_dir
         assert reader.run('for i=1:1:50 write ^DD(1,$order(^DD(1,""),-1))') == f"{value}" * 50
 
 
+READ_DICTIONARY = 'for n=1:1:{} for i=1:1:2000 set x=^DD(i,0),x=$order(^DD(i))'
+
+
+@pytest.fixture
+def dictionary(cluster):
+    nodes = "".join(f'^DD({n},0)="{"x" * 1500}"\n' for n in range(1, 2001))
+    cluster.client("load", "-", input=nodes, agent=1)
+    return len(nodes)
+
+
+def test_cached_reads_make_no_system_call(gtm, dictionary):
+    m = gtm.mumps(through=["strace", "-o", "calls"])
+    assert m.run(READ_DICTIONARY.format(100)) == ""
+    m.halt()
+    assert len((gtm.folder / "calls").read_text().splitlines()) < 400_000 / 10
+
+
+def test_no_process_keeps_a_dictionary_of_its_own(gtm, dictionary):
+    def private_bytes(m):
+        status = Path(f"/proc/{m.process.pid}/status").read_text()
+        return int(status.split("RssAnon:")[1].split()[0]) * 1024
+
+    for m in (gtm.mumps(), gtm.mumps()):
+        m.run('for i=1:1:2000 set x=^DD(1,0)')
+        before = private_bytes(m)
+        assert m.run(READ_DICTIONARY.format(10)) == ""
+        assert private_bytes(m) - before < dictionary / 2
+
+
+def test_a_region_on_a_real_connection_works_beside_the_library(make_cluster, gtm, gnp_port):
+    other = make_cluster(options=["--gnp", gnp_port])
+    gtm.tool("mumps", "-run", "GDE", commands=(
+        "add -segment FAR -file=0.0:/larch.dat\nadd -region FAR -dynamic=FAR -stdnullcoll\n"
+        "add -name Far -region=FAR\nexit\n"))
+    gtm.environment["GTCM_0.0"] = f"[127.0.0.1]:{gnp_port}"
+    m = gtm.mumps()
+    assert m.run("set ^A=0 for i=1:1:100 lock +^Far set ^A=^A+1,^Far=^A lock -^Far") == ""
+    assert other.client("get", "^Far") == "100"
+
+
 def test_another_database_is_refused(gtm):
     gtm.add_remote_region("Other", file="/second.dat")
     m = gtm.mumps()
