@@ -158,6 +158,21 @@ TEST_P(EscrowKinds, NoWriteIsToldOverTheConditionOfAToldGroup) {
   EXPECT_FALSE(is_told(*writer, set(counter, "0")));
 }
 
+TEST_P(EscrowKinds, ARunningMergeStopsOnlyTheKillsAndGroupsThatTouchIt) {
+  sim::Setup setup = quiet();
+  setup.state.small_merge.nodes = 1;
+  setup.state.merge_step.nodes = 1;
+  setup.server.merge_pause = 1s;
+  begin_with(setup);
+  for (int field = 2; field < 10; ++field) ASSERT_TRUE(call(*other, set(chart.child(field), "7")).ok());
+  ASSERT_TRUE(call(*other, Merge{Key::of("F"), chart}).ok());
+  run(20ms);
+  stop_commits();
+  EXPECT_TRUE(is_told(*writer, Update(Kill{counter})));
+  EXPECT_EQ(told(*writer, Update(Increment{Key::of("F", 9)})).value, "8");
+  EXPECT_FALSE(is_told(*writer, Update(Kill{chart})));
+}
+
 TEST_P(EscrowKinds, NoLockIsToldBehindAConflictingOneThatOnlyTheKeeperOrOnlyTheLeaderHas) {
   begin_with();
   Caller& reader = open(0);

@@ -45,6 +45,7 @@ TEST_P(FailedTransfer, AMarkThatAnOperatorAsksForMeanwhileIsMade) {
 TEST_P(FailedTransfer, WritesWaitNoLongerThanTheTransfer) {
   const std::string large(20'000, 'x');  // Each fills an entry.
   std::vector<Pending> writes;
+  writes.reserve(4);
   for (int i = 0; i < 3; ++i) writes.push_back(start(*writer, Update(Set{key.child(i), large})));
   writes.push_back(start(*victim, Update(Increment{key})));
   run(world().setup().raft.transfer_timeout + 50ms);

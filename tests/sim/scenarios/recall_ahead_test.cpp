@@ -63,6 +63,22 @@ TEST_P(RecallAhead, AChartThatIsViewedWhileLockedIsRecalledAgain) {
   EXPECT_EQ(call(*viewer, Get{chart(2).child(1)}).value, "saved");
 }
 
+TEST_P(RecallAhead, APipelinesRecallsAllStartAsItArrives) {
+  const std::vector<Key> records{Key::of("P", 1), Key::of("Q", 1), Key::of("R", 1)};
+  for (const Key& record : records) {
+    for (int field = 0; field < 8; ++field) ASSERT_TRUE(call(*viewer, Get{record.child(field)}).ok());
+  }
+  agent(1).pause();
+  const uint64_t before = counters().recalls;
+  Pending last;
+  for (const Key& record : records) last = start(*editor, Update(Set{record.child(1), "saved"}));
+  run(20ms);
+  EXPECT_EQ(counters().recalls - before, records.size());
+  agent(1).resume();
+  ASSERT_TRUE(await(last).ok());
+  EXPECT_EQ(call(*viewer, Get{records.back().child(1)}).value, "saved");
+}
+
 TEST_P(RecallAhead, LocksThatOnlyGuardReadsSoonRecallNothing) {
   view_and_lock(1);
   save(1);
