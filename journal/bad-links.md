@@ -43,7 +43,7 @@ A leader 300 ms from its followers heard them often enough to stay, and never so
 | Transfer the lead | A transfer needs a round trip within 300 ms. |
 | **Step down, and let the others stand first** | Chosen. It counts only while verified followers answer, since a leader that is rebuilding its quorum has no lease either and must stay. |
 
-If all servers are that far apart, each leader would fail alike. The patience doubles, so writes go on with ever rarer elections. Reads don't, and the status says why.
+If all servers are that far apart, each leader would fail alike. So the patience grows, and writes go on with ever rarer elections. Doubling gave 17 terms in the first minute, since each server counts for itself; it now grows fourfold. Reads don't, and the status says why.
 
 ## Names
 

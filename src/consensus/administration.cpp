@@ -6,7 +6,7 @@
 namespace larch::consensus {
 namespace {
 
-constexpr unsigned kMostDoublingsOfPatience = 6;
+constexpr unsigned kMostLeaselessTerms = 3;  // That lengthen the patience.
 
 Membership with_member(Membership membership, const Member& member) {
   std::erase_if(membership.members, [&](const Member& other) { return other.id == member.id; });
@@ -146,8 +146,8 @@ bool Node::is_too_far_to_lead(Leader& leader) {
     return false;
   }
   leader.lease_missed_since = std::min(leader.lease_missed_since, now_);
-  if (!due(leader.lease_missed_since + options_.lease_patience * (1U << leaseless_terms_))) return false;
-  leaseless_terms_ = std::min(leaseless_terms_ + 1, kMostDoublingsOfPatience);
+  if (!due(leader.lease_missed_since + options_.lease_patience * (1U << 2 * leaseless_terms_))) return false;
+  leaseless_terms_ = std::min(leaseless_terms_ + 1, kMostLeaselessTerms);
   gave_way_at_ = now_;
   return true;
 }

@@ -24,7 +24,7 @@ struct Options {
   // A server with a write outstanding for this long neither leads nor stands.
   Duration disk_stall = 1s;
   // A leader whose quorum answers too late for a lease steps down after this long, and lets the others stand
-  // first. It doubles each time, since every server may be as far.
+  // first. It grows fourfold each time, since every server may be as far.
   Duration lease_patience = 1s;
   // The longest that a transfer holds up proposals.
   Duration transfer_timeout = 300ms;

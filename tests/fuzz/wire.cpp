@@ -1,6 +1,6 @@
 #include "base/check.h"
 #include "base/codec.h"
-#include "wire/message.h"
+#include "wire/multiplexer.h"
 
 namespace larch::wire {
 namespace {
@@ -33,7 +33,9 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   } catch (const larch::Error&) {  // Well formed, and refused.
   } catch (const larch::codec::Malformed&) {
     try {
-      while (larch::wire::take_frame(bytes)) {
+      larch::wire::Multiplexer receiver;
+      std::string acknowledgements;
+      while (receiver.take({}, bytes, acknowledgements)) {
       }
     } catch (const larch::codec::Malformed&) {
     }

@@ -136,6 +136,16 @@ TEST_P(ThinLinks, ALeaderTooFarFromItsFollowersToHoldItsLeaseGivesWayForGood) {
   EXPECT_EQ(&leader(), &successor);
 }
 
+TEST_P(ThinLinks, ServersThatAreAllTooFarApartStillWriteAndChangeLeaderEverMoreRarely) {
+  for (ServerProcess& server : world().servers()) shape_from_servers(server, {.delay = 150ms});
+  for (const Time end = now() + 60s; now() < end && !failed();)
+    EXPECT_TRUE(await(start(*worker, Increment{large.child(1)}), 10s).ok());
+  uint64_t terms = 0;
+  for (size_t number = 0; number < world().setup().servers; ++number)
+    terms += world().servers().at(number).core().counters().terms_led;
+  EXPECT_LT(terms, 16);
+}
+
 TEST_P(ThinLinks, ALeaderThatCanHoldItsLeaseFromAfarStays) {
   shape_from_servers(leader(), {.delay = 75ms});
   for (int round = 0; round < 10; ++round) edit();

@@ -1,0 +1,65 @@
+# One outbox, and one setting for networks that run out of packets
+
+**Problem.** Eight mechanisms held messages back to save packets, and three signals decided when agents should go through followers. All were fitted to the tunnels of [the test machines](slow-hosts.md).
+They switched on at 8,000 packets a second, which is below the ordinary peak, so a leader with an ordinary card always paid their waits. The signals had [misfired three times](spreading.md).
+
+| Option | |
+|---|---|
+| Keep detecting | A machine can't see its own link's queue. Every signal that we tried also fired for a busy host or a slow disk. |
+| A configured share of agents for each server | It costs those agents a round trip at night too, and says nothing of how long to hold a message. Not built. |
+| **A configured packet budget, from which all else follows** | Chosen (4702991). The old code is at 162f0e4. |
+
+| Went | In its place |
+|---|---|
+| `Pacer`, `send_soon`, `send_notice`, the relay's batches, the agent's held pings, and the gaps of recalls and appends | `wire::Outbox`: a deadline for each message, and a line once the budget is spent |
+| The gap between entries | Nothing. It had [shown no gain](leader-packets.md#the-options). |
+| Followers taking turns | Each gets a batch every millisecond |
+| `Spreader`, with its loop lag, commit times, recall times, wariness and evening out | `AgentRouter`: packets sent against the budget |
+| `Lifelines`, which found an agent's connection from its epoch | The router remembers whom it sent where |
+| The `Crowded` message | A field of `Attached` |
+
+In `src` that removed 942 lines and added 551, the setting and the spin gate included. It removed 28 constants and 17 options, and added 18 and one.
+
+Two things were given up. A dead client's held ping is no longer dropped, so under a budget its locks may last half a second longer, as a frozen client's always could.
+And agents no longer move from a slow follower to a quick one, which had paid only with one link capped.
+
+## Measured
+
+`bench/packet_link/many_agents.py`, on 32 cores with nothing else running, old and new in turn, three runs of 6 to 8 s each at 80,000 requests/s. These are ranges, and waits are in ms.
+
+| 1,000 agents, 22 µs a packet | Leader's packets/s | View p99 | Open p99 | Save p50 | Save p99 |
+|---|---|---|---|---|---|
+| 0.5.0 | 26,500 to 27,500 | 23 to 26 | 29 to 30 | 90 to 99 | 107 to 130 |
+| The outbox at 20,000 (07b865e) | 29,500 to 30,200 | 27 to 30 | 31 to 33 | 97 to 103 | 122 to 130 |
+
+| 300 agents, no limit on packets | Leader's packets/s | View p99 | Open p99 | Save p50 | Save p99 |
+|---|---|---|---|---|---|
+| 0.5.0 | 23,500 to 24,700 | 9 | 12 to 14 | 71 to 82 | 84 to 126 |
+| No budget (07b865e) | 48,000 to 50,700 | 10 to 11 | 12 to 15 | 80 to 90 | 96 to 109 |
+
+So holding nothing doubles the packets, and on this model gains no time: one thread delivers all of a host's packets, so even its "ordinary card" is far from one. We have no run on real cards.
+
+The first table was a tenth worse than the old code. A held ping left in a packet of its own, where it used to take a heartbeat along, and every range over 8 KiB was acknowledged. Both were mended in 5a4a187.
+
+## What went wrong
+
+- **Servers starved agents.** At first messages to servers spent the budget without waiting for it. With a small budget Raft took all of it, and `LostFollower` saw a stall of 121 ms. They now stand outside it, though the router counts them.
+- **A leader's own pause looked like a follower's silence,** since what the outbox held through the pause counted as sent before it. The router now waits 60 ms after a pause (60e2aa3).
+
+## Idle agents
+
+Each ping made a log entry and a sync, and any message kept the loop spinning. Pings now ride the next entry, and routine messages start no spin. With 300 agents and 100 requests/s the leader took 0.21 to 0.22 of a core,
+and now 0.10 to 0.12, in the same runs. A whole core has been seen with such agents, but this model did not reproduce it.
+
+## Reads on followers
+
+A follower that carries agents answers their reads itself, and the leader only confirms. That had never been compared with plain relaying. We set `max_running_drafts` to 0 on one binary and not on another, with 60 agents at 80,000 requests/s,
+40 µs a packet and a budget of 8,000, so that 35 to 48 agents were away. The machine had a load average of 33 to 49.
+
+| Three runs each, in turn | View p99, ms | Save p99 |
+|---|---|---|
+| Followers read | 18, 23, 32 | 319, 352, 436 |
+| The leader reads | 65, 25, 20 | 940, 352, 319 |
+
+That is no difference. But this load has only about 700 such reads a second, and the model charges nothing for bytes, which are what the mechanism saves the leader. It was built for ten times the load, where it
+[once gave 31 ms against 49](leader-overload.md). So it stays until that run is repeated on separate machines; if it shows nothing there either, `server/follower_reads` can go.
