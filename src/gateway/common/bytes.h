@@ -50,6 +50,8 @@ class ByteReader {
 
 class ByteWriter {
  public:
+  explicit ByteWriter(size_t expected_bytes = 0) { bytes_.reserve(expected_bytes); }
+
   ByteWriter& raw(std::string_view bytes) {
     bytes_.append(bytes);
     return *this;

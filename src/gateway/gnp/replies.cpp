@@ -36,7 +36,7 @@ constexpr uint32_t kFirstErrorCode = 200'000'000 + kSeverity;
 class Frame : public ByteWriter {
  public:
   template <class Enum>
-  explicit Frame(Enum type) {
+  explicit Frame(Enum type, size_t expected_bytes = 0) : ByteWriter(expected_bytes) {
     number<uint16_t>(0).number<uint8_t>(static_cast<uint8_t>(type));
   }
 };
@@ -51,9 +51,16 @@ std::string sealed(ByteWriter& frame) {
 
 std::string sealed(Frame&& frame) { return sealed(frame); }
 
-Frame key_frame(Type type, const KeyEcho& echo, const Key& key) {
+// Enough for any reply to a read, so that its buffer grows only once.
+size_t room_for(const Result& result) {
+  constexpr size_t kFields = 15;
+  return kFields + result.key.bytes.size() + (result.value ? result.value->size() : 0);
+}
+
+Frame key_frame(Type type, const KeyEcho& echo, const Result& result) {
   constexpr size_t kFieldsAndLastZero = 8;
-  Frame frame(type);
+  const Key& key = result.key;
+  Frame frame(type, room_for(result));
   frame.number<uint16_t>(key.empty() ? 1 : key.bytes.size() + kFieldsAndLastZero)
       .number<uint8_t>(echo.region);
   if (key.empty()) return frame;
@@ -82,8 +89,7 @@ std::string region_reply(uint8_t region) {
 std::string read_reply(const ReadRequest& request, const Result& result) {
   if (!result.ok()) return error_reply(result);
   const auto* query = std::get_if<Query>(&request.read);
-  if (query != nullptr && query->reverse)
-    return sealed(key_frame(Type::reverse_query, request.echo, result.key));
+  if (query != nullptr && query->reverse) return sealed(key_frame(Type::reverse_query, request.echo, result));
   if (result.value && result.value->size() > kMaxValue) {
     return error_reply(Result::failure(
         Status::limit,
@@ -91,15 +97,15 @@ std::string read_reply(const ReadRequest& request, const Result& result) {
   }
   if (std::holds_alternative<Get>(request.read)) {
     if (!result.value) return sealed(Frame(Type::undefined));
-    return sealed(Frame(Type::value).counted<uint16_t>(*result.value));
+    return sealed(Frame(Type::value, room_for(result)).counted<uint16_t>(*result.value));
   }
   if (std::holds_alternative<Data>(request.read)) {
     return sealed(Frame(Type::data).number<uint16_t>(1).number<uint8_t>(result.number));
   }
   if (const auto* order = std::get_if<Order>(&request.read)) {
-    return sealed(key_frame(order->reverse ? Type::previous : Type::order, request.echo, result.key));
+    return sealed(key_frame(order->reverse ? Type::previous : Type::order, request.echo, result));
   }
-  Frame frame = key_frame(Type::query, request.echo, result.key);
+  Frame frame = key_frame(Type::query, request.echo, result);
   if (!result.key.empty()) frame.counted<uint16_t>(result.value.value_or(""));
   return sealed(frame);
 }
