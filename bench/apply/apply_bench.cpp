@@ -33,7 +33,7 @@ class Bench {
   }
   template <class Message>
   void add(Message message) {
-    entry_.inputs.push_back({LinkId{1}, std::move(message)});
+    entry_.inputs.push_back({AttachmentId{1}, std::move(message)});
   }
   void request(size_t session, Command command) {
     const RequestNumber confirmed = used_[session];

@@ -1,6 +1,6 @@
 #include <algorithm>
 
-#include "consensus/node.h"
+#include "consensus/raft_impl.h"
 
 // Membership changes, and the ways in which a leader leaves office.
 namespace larch::consensus {
@@ -17,7 +17,7 @@ Membership with_member(Membership membership, const Member& member) {
 
 }  // namespace
 
-void Node::track_members(Leader& leader) {
+void RaftImpl::track_members(Leader& leader) {
   for (const Member& member : log_.membership().everyone()) {
     if (member.id == self_) {
       own_address_ = member.address;
@@ -33,11 +33,11 @@ void Node::track_members(Leader& leader) {
 }
 
 // An uncommitted change from an earlier term may lurk on another server until this term has committed.
-bool Node::membership_settled(const Leader& leader) const {
+bool RaftImpl::membership_settled(const Leader& leader) const {
   return commit_ >= leader.term_start && commit_ >= log_.membership_index();
 }
 
-Change Node::add_member(ServerId id, const std::string& address) {
+Change RaftImpl::add_member(ServerId id, const std::string& address) {
   const Leader* leader = leading();
   if (leader == nullptr) return Change::not_leader;
   const Membership& current = log_.membership();
@@ -51,7 +51,7 @@ Change Node::add_member(ServerId id, const std::string& address) {
   return Change::pending;
 }
 
-Change Node::remove_member(ServerId id) {
+Change RaftImpl::remove_member(ServerId id) {
   const Leader* leader = leading();
   if (leader == nullptr) return Change::not_leader;
   Membership rest = log_.membership();
@@ -65,12 +65,12 @@ Change Node::remove_member(ServerId id) {
   return Change::pending;
 }
 
-bool Node::keeps_up(const Progress& progress, size_t lag_bytes) const {
+bool RaftImpl::keeps_up(const Progress& progress, size_t lag_bytes) const {
   return progress.verified && !progress.probing && progress.last_reply > now_ - options_.election_timeout &&
          progress.counted >= log_.start().index && log_.bytes_between(progress.counted, commit_) <= lag_bytes;
 }
 
-bool Node::has_room_to_grow() const {
+bool RaftImpl::has_room_to_grow() const {
   bool any_short = short_of_space_;
   size_t roomy = short_of_space_ ? 0 : 1;
   for (const auto& [id, progress] : leading()->followers) {
@@ -82,7 +82,7 @@ bool Node::has_room_to_grow() const {
 }
 
 // Drops the one that is leaving, or promotes a learner that has caught up.
-void Node::finish_changes(Leader& leader) {
+void RaftImpl::finish_changes(Leader& leader) {
   if (leader.transfer || !membership_settled(leader)) return;
   const Membership& current = log_.membership();
   const auto ready = std::ranges::find_if(current.members, [&](const Member& member) {
@@ -96,7 +96,7 @@ void Node::finish_changes(Leader& leader) {
   }
 }
 
-Change Node::transfer_leadership(Instant now, ServerId target) {
+Change RaftImpl::transfer_leadership(Instant now, ServerId target) {
   now_ = now;
   auto* office = std::get_if<Leader>(&role_);
   if (office == nullptr) {
@@ -109,7 +109,7 @@ Change Node::transfer_leadership(Instant now, ServerId target) {
   return Change::pending;
 }
 
-void Node::begin_transfer(Leader& leader, ServerId target) {
+void RaftImpl::begin_transfer(Leader& leader, ServerId target) {
   if (leader.transfer) return;
   Index best;
   for (const auto& [id, progress] : leader.followers) {
@@ -121,7 +121,7 @@ void Node::begin_transfer(Leader& leader, ServerId target) {
 }
 
 // False if this server must step down.
-bool Node::continue_transfer(Leader& leader) {
+bool RaftImpl::continue_transfer(Leader& leader) {
   if (!leader.transfer) return true;
   Transfer& transfer = *leader.transfer;
   if (due(transfer.deadline)) {
@@ -139,7 +139,7 @@ bool Node::continue_transfer(Leader& leader) {
 }
 
 // Without a lease it can answer no read, yet its heartbeats keep the others from standing.
-bool Node::is_too_far_to_lead(Leader& leader) {
+bool RaftImpl::is_too_far_to_lead(Leader& leader) {
   if (leader.lease > now_) leaseless_terms_ = 0;
   if (leader.lease > now_ || !hears_verified_quorum(leader)) {
     leader.lease_missed_since = kNever;
@@ -152,7 +152,7 @@ bool Node::is_too_far_to_lead(Leader& leader) {
   return true;
 }
 
-bool Node::stays_in_office(Leader& leader) {
+bool RaftImpl::stays_in_office(Leader& leader) {
   if (is_too_far_to_lead(leader)) return false;
   if (due(quorum_lost_at(leader, log_.membership()))) return false;
   return own_seat() != nullptr && !disk_stalled() && continue_transfer(leader);

@@ -1,12 +1,12 @@
 #include <algorithm>
 
 #include "base/check.h"
-#include "consensus/node.h"
+#include "consensus/raft_impl.h"
 
 // The way from the log to the store: committed entries, loads, compaction and snapshots.
 namespace larch::consensus {
 
-std::vector<Entry> Node::take_committed(size_t max_bytes) {
+std::vector<Entry> RaftImpl::take_committed(size_t max_bytes) {
   if (fetching_ || delivered_ >= commit_) return {};
   std::vector<Entry> entries = read(replay_, delivered_ + 1, commit_, max_bytes);
   delivered_ = delivered_ + entries.size();
@@ -14,7 +14,7 @@ std::vector<Entry> Node::take_committed(size_t max_bytes) {
 }
 
 // Entries from `first` on. If they are not at hand, returns none and has them loaded.
-std::vector<Entry> Node::read(Backfill& backfill, Index first, Index limit, size_t bytes) {
+std::vector<Entry> RaftImpl::read(Backfill& backfill, Index first, Index limit, size_t bytes) {
   std::vector<Entry> entries;
   std::vector<Entry>& loaded = backfill.entries;
   const Index last = log_.run_end(first, limit, bytes);
@@ -31,14 +31,14 @@ std::vector<Entry> Node::read(Backfill& backfill, Index first, Index limit, size
   return entries;
 }
 
-void Node::load(Backfill& backfill, Index first, Index limit) {
+void RaftImpl::load(Backfill& backfill, Index first, Index limit) {
   limit = std::min(limit, log_.first_in_memory() - 1);
   if (first > limit || backfill.tag != 0 || !backfill.entries.empty()) return;
   backfill.tag = ++last_load_tag_;
   effects_.loads.push_back({backfill.tag, first, log_.run_end(first, limit, options_.append_bytes)});
 }
 
-void Node::on_loaded(uint64_t tag, std::vector<Entry> entries) {
+void RaftImpl::on_loaded(uint64_t tag, std::vector<Entry> entries) {
   Backfill* backfill = replay_.tag == tag ? &replay_ : nullptr;
   if (auto* leader = std::get_if<Leader>(&role_)) {
     for (auto& [id, progress] : leader->followers) {
@@ -51,7 +51,7 @@ void Node::on_loaded(uint64_t tag, std::vector<Entry> entries) {
   *backfill = {.entries = std::move(entries)};
 }
 
-void Node::on_store_durable(Index index, Index wanted) {
+void RaftImpl::on_store_durable(Index index, Index wanted) {
   if (fetching_) return;
   index = std::min({index, delivered_, writes_.synced()});
   Index through = log_.keeping(short_of_space_ ? options_.append_bytes : options_.retained_bytes, index);
@@ -71,13 +71,13 @@ void Node::on_store_durable(Index index, Index wanted) {
   writes_.discard_through(log_.start());
 }
 
-void Node::on_snapshot_installed(const SnapshotPosition& position) {
+void RaftImpl::on_snapshot_installed(const SnapshotPosition& position) {
   LARCH_CHECK(fetching_ && position.index >= delivered_);
   fetching_ = false;
   adopt_store(position);
 }
 
-void Node::on_snapshot_failed(Instant now) {
+void RaftImpl::on_snapshot_failed(Instant now) {
   fetching_ = false;
   fetch_again_at_ = now + options_.election_timeout;
 }

@@ -1,6 +1,6 @@
 #include <algorithm>
 
-#include "consensus/node.h"
+#include "consensus/raft_impl.h"
 
 namespace larch::consensus {
 namespace {
@@ -9,23 +9,23 @@ constexpr unsigned kMaxDoublings = 8;
 
 }  // namespace
 
-void Node::postpone_standing() {
+void RaftImpl::postpone_standing() {
   stand_at_ = now_ + options_.election_timeout + up_to(options_.election_jitter);
 }
 
 // A learner, or a server whose removal may not be committed, can have the only log that all would vote for.
-const Member* Node::own_seat() const {
+const Member* RaftImpl::own_seat() const {
   const Member* own = log_.membership().find_any(self_);
   const Index changed = log_.membership_index();
   return own != nullptr || changed <= commit_ ? own : log_.membership_at(changed - 1).find_any(self_);
 }
 
-bool Node::may_stand() const {
+bool RaftImpl::may_stand() const {
   return own_seat() != nullptr && !fetching_ && !disk_stalled() && writes_.state_synced() &&
          (verified() || now_ >= forgotten_votes_end_);
 }
 
-void Node::run_election_timer() {
+void RaftImpl::run_election_timer() {
   if (!due(std::max(stand_at_, promised_until_))) return;
   stand_at_ = now_ + options_.election_retry + up_to(options_.election_retry);
   due(stand_at_);
@@ -33,12 +33,12 @@ void Node::run_election_timer() {
   if (may_stand() && now_ >= gave_way_at_ + options_.lease_patience) start_poll();
 }
 
-void Node::start_poll() {
+void RaftImpl::start_poll() {
   poll_.emplace().add({self_, nonce_, trust_});
   request_votes(Ballot::poll, term() + 1);
 }
 
-void Node::start_election(Ballot ballot) {
+void RaftImpl::start_election(Ballot ballot) {
   enter_term(term() + 1, self_);
   role_ = Candidate{.closes = now_ + options_.vote_window,
                     .leases_ended = std::min(leases_end_, now_),
@@ -46,14 +46,14 @@ void Node::start_election(Ballot ballot) {
   request_votes(ballot, term());
 }
 
-void Node::request_votes(Ballot ballot, Term term) {
+void RaftImpl::request_votes(Ballot ballot, Term term) {
   own_address_ = own_seat()->address;
   for (const Member& member : log_.membership().everyone()) {
     if (member.id != self_) send(member.id, VoteRequest{ballot, term, log_.last()});
   }
 }
 
-void Node::count_own_vote(Candidate& candidate) {
+void RaftImpl::count_own_vote(Candidate& candidate) {
   if (candidate.own_vote_synced || !writes_.state_synced()) return;
   candidate.own_vote_synced = true;
   candidate.tally.add({self_, nonce_, trust_});
@@ -65,13 +65,13 @@ void Node::count_own_vote(Candidate& candidate) {
   conclude(candidate);
 }
 
-void Node::conclude(const Candidate& candidate) {
+void RaftImpl::conclude(const Candidate& candidate) {
   if (candidate.own_vote_synced && now_ < candidate.closes && candidate.tally.wins(log_.membership())) {
     become_leader(candidate);
   }
 }
 
-void Node::on(const Message& message, const VoteRequest& request) {
+void RaftImpl::on(const Message& message, const VoteRequest& request) {
   const bool bound = request.ballot != Ballot::transfer && (leading() != nullptr || now_ < promised_until_);
   if (!bound && request.ballot != Ballot::poll && request.term > term()) enter_term(request.term);
 
@@ -100,7 +100,7 @@ void Node::on(const Message& message, const VoteRequest& request) {
   send(message.from, reply);
 }
 
-void Node::on(const Message& message, const VoteReply& reply) {
+void RaftImpl::on(const Message& message, const VoteReply& reply) {
   if (!reply.granted || reply.candidate != nonce_ || log_.membership().find_any(message.from) == nullptr)
     return;
   const Tally::Vote vote{message.from, message.nonce, message.trust};
@@ -116,7 +116,7 @@ void Node::on(const Message& message, const VoteReply& reply) {
   }
 }
 
-void Node::on(const Message& message, const TakeOver& /*request*/) {
+void RaftImpl::on(const Message& message, const TakeOver& /*request*/) {
   if (message.term == term() && message.from == leader() && verified() && may_stand()) {
     start_election(Ballot::transfer);
   }

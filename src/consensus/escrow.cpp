@@ -1,7 +1,7 @@
 #include <algorithm>
 
 #include "base/planted.h"
-#include "consensus/node.h"
+#include "consensus/raft_impl.h"
 
 // The leader and its keepers are a quorum. So any later election hears either from that leader, whose log the
 // winner's must match, or from a keeper, whose deposits go into the winner's first entry.
@@ -17,9 +17,9 @@ constexpr Duration kWaitForNextEntry = 1ms;  // Under load it comes sooner, and 
 
 }  // namespace
 
-void Node::want_escrow(bool wanted) { std::get<Leader>(role_).wants_escrow = wanted; }
+void RaftImpl::want_escrow(bool wanted) { std::get<Leader>(role_).wants_escrow = wanted; }
 
-void Node::tend_escrow(Leader& leader) {
+void RaftImpl::tend_escrow(Leader& leader) {
   if (leader.escrow.id) {
     const bool sound =
         std::ranges::all_of(leader.escrow.keepers, [&](ServerId id) { return can_keep(leader, id); });
@@ -43,11 +43,11 @@ void Node::tend_escrow(Leader& leader) {
   leader.escrow_opened = now_;
 }
 
-bool Node::can_keep(const Leader& leader, ServerId id) const {
+bool RaftImpl::can_keep(const Leader& leader, ServerId id) const {
   return log_.membership().is_voter(id) && keeps_up(leader.followers.at(id), options_.append_bytes);
 }
 
-bool Node::has_better_keepers(const Leader& leader) const {
+bool RaftImpl::has_better_keepers(const Leader& leader) const {
   if (now_ < leader.escrow_opened + kShortestKeeping) return false;
   Duration slowest{};
   for (const ServerId id : leader.escrow.keepers)
@@ -58,12 +58,12 @@ bool Node::has_better_keepers(const Leader& leader) const {
   });
 }
 
-void Node::close_escrow(Leader& leader) {
+void RaftImpl::close_escrow(Leader& leader) {
   if (std::exchange(leader.escrow, {}).id) leader.escrow_ended = log_.last().index;
 }
 
 // Until a keeper has applied a request, it refuses those that conflict with it.
-void Node::tell_keepers_of_commit(Leader& leader) const {
+void RaftImpl::tell_keepers_of_commit(Leader& leader) const {
   for (const ServerId id : leader.escrow.keepers) {
     Instant& due = leader.followers.at(id).heartbeat_due;
     due = std::min(due, now_ + kWaitForNextEntry);
@@ -71,12 +71,12 @@ void Node::tell_keepers_of_commit(Leader& leader) const {
 }
 
 // A server that has voted in a later term has already handed its deposits over.
-bool Node::takes_deposits(EscrowId escrow) const {
+bool RaftImpl::takes_deposits(EscrowId escrow) const {
   return verified() && std::holds_alternative<Follower>(role_) && escrow && escrow.term == term() &&
          escrow >= writes_.deposits().last.escrow;
 }
 
-std::optional<uint64_t> Node::deposit(EscrowId escrow, Deposit deposit) {
+std::optional<uint64_t> RaftImpl::deposit(EscrowId escrow, Deposit deposit) {
   if (!takes_deposits(escrow)) return std::nullopt;
   const Deposits& held = writes_.deposits();
   const size_t bytes = deposit.input.size() + writes_.deposited_bytes() + held.kept.size() * kEntryOverhead;
@@ -85,7 +85,7 @@ std::optional<uint64_t> Node::deposit(EscrowId escrow, Deposit deposit) {
 }
 
 // A transfer's target has the leader's whole log, and a log of a later term has that term's first entry.
-Deposits Node::deposits_for(Ballot ballot, EntryId candidates_last) const {
+Deposits RaftImpl::deposits_for(Ballot ballot, EntryId candidates_last) const {
   const Deposits& held = writes_.deposits();
   const bool needed = ballot == Ballot::election && held.last.escrow.term >= candidates_last.term;
   return needed && !planted(Bug::forget_deposits) ? held : Deposits();
@@ -93,7 +93,7 @@ Deposits Node::deposits_for(Ballot ballot, EntryId candidates_last) const {
 
 // Any one sound keeper's list has every request that was called safe, in an order that its callers could
 // have seen. The others are there in case that one came from an old disk.
-Payload Node::recover_deposits(const Candidate& candidate) const {
+Payload RaftImpl::recover_deposits(const Candidate& candidate) const {
   EscrowId newest;
   for (const auto& [keeper, deposits] : candidate.deposits) newest = std::max(newest, deposits.last.escrow);
   std::vector<Deposit> all;

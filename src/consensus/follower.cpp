@@ -1,6 +1,6 @@
 #include <algorithm>
 
-#include "consensus/node.h"
+#include "consensus/raft_impl.h"
 
 namespace larch::consensus {
 namespace {
@@ -18,7 +18,7 @@ bool well_formed(const Append& append, Term term) {
 }  // namespace
 
 // Makes the promise that the sender's lease rests on. Null if the sender doesn't lead.
-Follower* Node::follow(const Message& message, Duration sent) {
+Follower* RaftImpl::follow(const Message& message, Duration sent) {
   if (message.term < term()) send(message.from, VoteReply{});  // Only to tell it our term.
   if (message.term < term() || leading() != nullptr) return nullptr;
   if (std::holds_alternative<Candidate>(role_)) step_down();
@@ -34,11 +34,11 @@ Follower* Node::follow(const Message& message, Duration sent) {
   return &follower;
 }
 
-void Node::on(const Message& message, const Beat& beat) {
+void RaftImpl::on(const Message& message, const Beat& beat) {
   if (Follower* follower = follow(message, beat.sent)) follower->reply_due = now_;
 }
 
-void Node::on(const Message& message, const Append& append) {
+void RaftImpl::on(const Message& message, const Append& append) {
   Follower* const following = well_formed(append, term()) ? follow(message, append.sent) : nullptr;
   if (following == nullptr) return;
   Follower& follower = *following;
@@ -63,7 +63,7 @@ void Node::on(const Message& message, const Append& append) {
 
 // The store may be ahead of our term, and then the sender may be a deposed leader that lacks some of what it
 // holds. That is no contradiction until the sender calls its own entry committed.
-bool Node::contradicts_commit(EntryId theirs, Index their_commit) {
+bool RaftImpl::contradicts_commit(EntryId theirs, Index their_commit) {
   const Index sure = std::max(writes_.committed(), std::min(commit_, their_commit));
   if (theirs.index > std::min(sure, log_.last().index)) return false;
   if (theirs.index < log_.start().index ? theirs.term <= log_.start().term : log_.contains(theirs))
@@ -72,7 +72,7 @@ bool Node::contradicts_commit(EntryId theirs, Index their_commit) {
   return true;
 }
 
-bool Node::store_entries(const Append& append) {
+bool RaftImpl::store_entries(const Append& append) {
   for (const Entry& entry : append.entries) {
     if (log_.contains(entry.id())) continue;
     if (contradicts_commit(entry.id(), append.commit) || entry.index <= commit_) return false;
@@ -86,7 +86,7 @@ bool Node::store_entries(const Append& append) {
   return true;
 }
 
-void Node::refuse(const Message& message, const Append& append, Follower& follower) {
+void RaftImpl::refuse(const Message& message, const Append& append, Follower& follower) {
   follower.mismatch = Mismatch{append.previous.index, log_.last_within(append.previous)};
   follower.reply_due = now_;
   if (append.oldest && append.previous.index > commit_ && !fetching_ && now_ >= fetch_again_at_) {
@@ -95,7 +95,7 @@ void Node::refuse(const Message& message, const Append& append, Follower& follow
   }
 }
 
-void Node::answer_leader(Follower& follower) {
+void RaftImpl::answer_leader(Follower& follower) {
   if (follower.vote && writes_.state_synced()) {
     effects_.messages.push_back(std::move(*follower.vote));
     follower.vote.reset();

@@ -1,13 +1,13 @@
 #include <algorithm>
 #include <set>
 
-#include "consensus/node.h"
+#include "consensus/raft_impl.h"
 
 // What must hold of one server between any two calls. Rules that span servers or restarts are the
 // simulator's.
 namespace larch::consensus {
 
-void Node::check(Invariants& rules) const {
+void RaftImpl::check(Invariants& rules) const {
   const EntryId last = log_.last();
   rules.require(log_.start().index <= delivered_ && delivered_ <= commit_ && commit_ <= last.index,
                 "the log holds every entry from the last delivered to the last committed");
@@ -32,7 +32,7 @@ void Node::check(Invariants& rules) const {
   if (const Leader* leader = leading()) check(*leader, rules);
 }
 
-void Node::check(const Leader& leader, Invariants& rules) const {
+void RaftImpl::check(const Leader& leader, Invariants& rules) const {
   const EntryId last = log_.last();
   const Membership& membership = log_.membership();
   rules.require(last.term == term() && leader.term_start <= last.index,

@@ -2,7 +2,7 @@
 #include <array>
 
 #include "base/planted.h"
-#include "consensus/node.h"
+#include "consensus/raft_impl.h"
 
 namespace larch::consensus {
 namespace {
@@ -26,7 +26,7 @@ T reached_by_quorum(const Membership& membership, const Leader& leader, T none, 
 }  // namespace
 
 // NOLINTNEXTLINE(performance-unnecessary-value-param): the role that it came from ends here.
-void Node::become_leader(Candidate winner) {
+void RaftImpl::become_leader(Candidate winner) {
   const Tally& tally = winner.tally;
   Payload recovered = recover_deposits(winner);
   poll_.reset();
@@ -48,7 +48,7 @@ void Node::become_leader(Candidate winner) {
   }
 }
 
-Index Node::append(Payload payload, std::optional<Membership> membership) {
+Index RaftImpl::append(Payload payload, std::optional<Membership> membership) {
   const Entry entry{log_.last().index + 1, term(), std::move(payload), std::move(membership)};
   log_.append(entry);
   writes_.append(entry);
@@ -59,7 +59,7 @@ Index Node::append(Payload payload, std::optional<Membership> membership) {
   return entry.index;
 }
 
-void Node::on(const Message& message, const AppendReply& reply) {
+void RaftImpl::on(const Message& message, const AppendReply& reply) {
   auto* leader = std::get_if<Leader>(&role_);
   if (leader == nullptr || message.term != term() || !leader->followers.contains(message.from)) return;
   if (reply.synced > reply.accepted || reply.accepted > log_.last().index || Instant(reply.sent) > now_)
@@ -98,7 +98,7 @@ void Node::on(const Message& message, const AppendReply& reply) {
   }
 }
 
-void Node::rewind(Progress& progress, const Mismatch& mismatch) {
+void RaftImpl::rewind(Progress& progress, const Mismatch& mismatch) {
   const bool stale = progress.probing ? mismatch.refused + 1 != progress.next
                                       : progress.accepted && mismatch.refused <= progress.accepted;
   if (stale) return;
@@ -110,7 +110,7 @@ void Node::rewind(Progress& progress, const Mismatch& mismatch) {
   progress.window_start = progress.next - 1;
 }
 
-void Node::advance_commit(Leader& leader) {
+void RaftImpl::advance_commit(Leader& leader) {
   const Index agreed = reached_by_quorum(log_.membership(), leader, Index{}, verified() ? synced() : Index{},
                                          [](const Progress& progress) { return progress.counted; });
   if (agreed < leader.term_start || agreed <= commit_ || now_ < leader.commits_from) return;
@@ -122,7 +122,7 @@ void Node::advance_commit(Leader& leader) {
   if (settles_membership) track_members(leader);
 }
 
-void Node::extend_lease(Leader& leader) {
+void RaftImpl::extend_lease(Leader& leader) {
   const Instant from = reached_by_quorum(log_.membership(), leader, kLongAgo, verified() ? now_ : kLongAgo,
                                          [](const Progress& progress) { return progress.promised_from; });
   if (leader.lease_given_up || from == kLongAgo) return;
@@ -131,19 +131,19 @@ void Node::extend_lease(Leader& leader) {
   leases_end_ = std::max(leases_end_, leader.lease);
 }
 
-bool Node::hears_verified_quorum(const Leader& leader) const {
+bool RaftImpl::hears_verified_quorum(const Leader& leader) const {
   const Instant heard = reached_by_quorum(
       log_.membership(), leader, kLongAgo, verified() ? now_ : kLongAgo,
       [](const Progress& progress) { return progress.verified ? progress.last_reply : kLongAgo; });
   return heard > now_ - options_.election_timeout;
 }
 
-bool Node::has_voucher(const Progress& progress) const {
+bool RaftImpl::has_voucher(const Progress& progress) const {
   return progress.elected_us_unanimously || (progress.voucher_entry && progress.voucher_entry <= commit_);
 }
 
 // Followers that we can't vouch for don't count: they need an election that everybody takes part in.
-Instant Node::quorum_lost_at(const Leader& leader, const Membership& membership) const {
+Instant RaftImpl::quorum_lost_at(const Leader& leader, const Membership& membership) const {
   const Instant heard = reached_by_quorum(
       membership, leader, kLongAgo, verified() ? now_ : kLongAgo, [&](const Progress& progress) {
         return progress.verified || has_voucher(progress) ? progress.last_reply : kLongAgo;
@@ -151,7 +151,7 @@ Instant Node::quorum_lost_at(const Leader& leader, const Membership& membership)
   return std::max(heard, leader.elected) + options_.election_timeout + options_.election_jitter;
 }
 
-std::vector<ServerId> Node::silent_followers(Duration patience) const {
+std::vector<ServerId> RaftImpl::silent_followers(Duration patience) const {
   const auto& followers = std::get<Leader>(role_).followers;
   Instant answered = kLongAgo;
   for (const auto& [id, progress] : followers) answered = std::max(answered, progress.promised_from);
@@ -163,7 +163,7 @@ std::vector<ServerId> Node::silent_followers(Duration patience) const {
   return silent;
 }
 
-void Node::lead(Leader& leader) {
+void RaftImpl::lead(Leader& leader) {
   if (!stays_in_office(leader)) return step_down();
   if (commit_ < leader.term_start && due(leader.commits_from)) advance_commit(leader);
   finish_changes(leader);
@@ -171,7 +171,7 @@ void Node::lead(Leader& leader) {
   for (auto& [id, progress] : leader.followers) replicate(leader, id, progress);
 }
 
-void Node::replicate(const Leader& leader, ServerId id, Progress& progress) {
+void RaftImpl::replicate(const Leader& leader, ServerId id, Progress& progress) {
   if (progress.next <= log_.start().index) {
     progress.next = log_.start().index + 1;
     progress.probing = true;
@@ -192,7 +192,7 @@ void Node::replicate(const Leader& leader, ServerId id, Progress& progress) {
   }
 }
 
-void Node::send_append(ServerId id, Progress& progress, std::vector<Entry> entries) {
+void RaftImpl::send_append(ServerId id, Progress& progress, std::vector<Entry> entries) {
   Append append{.previous = log_.id_at(progress.next - 1),
                 .entries = std::move(entries),
                 .commit = commit_,

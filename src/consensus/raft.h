@@ -66,7 +66,7 @@ struct Recovery {
   Duration wait{};  // From earlier_leases_ended() until any such entry commits.
 };
 
-class Node;
+class RaftImpl;
 
 // One server's share of Raft. It touches no socket, disk, clock or thread: feed it events, then call poll()
 // and carry out the effects. `now` never goes back, and is read after the event happened.
@@ -165,7 +165,7 @@ class Raft {
   void check(Invariants& rules) const;
 
  private:
-  std::unique_ptr<Node> node_;
+  std::unique_ptr<RaftImpl> impl_;
   Duration lease_length_;
   Instant paused_at_ = Instant::min();
 };

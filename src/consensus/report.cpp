@@ -1,6 +1,6 @@
 #include <fmt/core.h>
 
-#include "consensus/node.h"
+#include "consensus/raft_impl.h"
 
 namespace larch::consensus {
 namespace {
@@ -16,7 +16,7 @@ std::string listed(const std::vector<ServerId>& servers) {
 
 }  // namespace
 
-Report Node::report(Instant now) const {
+Report RaftImpl::report(Instant now) const {
   Report report{.role = role_name(),
                 .term = term(),
                 .leader = leader(),
@@ -37,7 +37,7 @@ Report Node::report(Instant now) const {
   return report;
 }
 
-std::string Node::role_name() const {
+std::string RaftImpl::role_name() const {
   if (leading() != nullptr) return "leader";
   if (!verified()) return "unverified";
   const Member* own = log_.membership().find(self_);
@@ -46,7 +46,7 @@ std::string Node::role_name() const {
   return poll_ || std::holds_alternative<Candidate>(role_) ? "candidate" : "follower";
 }
 
-std::string Node::advice(Instant now) const {
+std::string RaftImpl::advice(Instant now) const {
   if (disk_stalled())
     return "A write to the log has stalled. This server won't lead until it ends: check its disk.";
   const bool misses_lease = leading() != nullptr && leading()->lease_missed_since < now - options_.lease;

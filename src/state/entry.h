@@ -25,7 +25,7 @@ inline constexpr uint64_t kFencesSkippedEachTerm = 1 << 24;
 inline constexpr size_t kBytesAheadOfSureLock = 256 << 10;
 
 // The leader's name for an agent's attachment. No two leaders use the same one.
-using LinkId = Id<struct LinkTag>;
+using AttachmentId = Id<struct AttachmentTag>;
 
 // An operator's order: the session is never renewed again.
 struct EndSession {
@@ -63,11 +63,11 @@ struct NoRoom {
 };
 
 struct Input {
-  LinkId link;  // Where the answer goes.
+  AttachmentId attachment;  // Where the answer goes.
   std::variant<wire::Request, wire::Ping, wire::Open, wire::Cancel, EndSession, MarkForVerify, MergeStep,
                RaiseFormat, Fenced, NoRoom, Note>
       what;
-  LARCH_FIELDS(link, what)
+  LARCH_FIELDS(attachment, what)
 };
 
 inline const wire::Request* request_in(const Input& input) {

@@ -43,8 +43,8 @@ void Executor::begin_entry(ClusterTime elapsed) {
   tables_.merges.drop_unclaimed_verdicts(now);
 }
 
-void Executor::handle(LinkId link, wire::Request&& request, std::optional<Result> verdict) {
-  const Caller caller{link, request.route};
+void Executor::handle(AttachmentId attachment, wire::Request&& request, std::optional<Result> verdict) {
+  const Caller caller{attachment, request.route};
   const auto refuse = [&](Result why) { reply(caller, request.session.id, request.number, std::move(why)); };
   Session* session = tables_.sessions.find(request.session);
   if (session == nullptr) return refuse(Result::failure(Status::unknown_session, "no such session"));
@@ -56,7 +56,7 @@ void Executor::handle(LinkId link, wire::Request&& request, std::optional<Result
   if (request.number != progress.used + 1) {
     return refuse(Result::failure(Status::retry, "an earlier request comes first"));
   }
-  if (is_skipped(link, *session, request.command)) return;
+  if (is_skipped(attachment, *session, request.command)) return;
   if (progress.waiting) {
     reply(*progress.waiting, session->id, request.number,
           Result::failure(Status::retry, "a later copy of the request is waiting"));
@@ -81,16 +81,16 @@ void Executor::handle(LinkId link, wire::Request&& request, std::optional<Result
   grant_waits();
 }
 
-void Executor::handle(LinkId link, NoRoom&& refused) {
-  handle(link, std::move(refused.emptied),
+void Executor::handle(AttachmentId attachment, NoRoom&& refused) {
+  handle(attachment, std::move(refused.emptied),
          Result::failure(
              Status::unavailable,
              "the servers' disks are nearly full, so the database can't grow; the request did not apply"));
 }
 
-void Executor::handle(LinkId link, Fenced&& fenced) {
+void Executor::handle(AttachmentId attachment, Fenced&& fenced) {
   tables_.locks.use_fences_through(fenced.fence - 1);
-  handle(link, std::move(fenced.request));
+  handle(attachment, std::move(fenced.request));
   // An earlier copy of the request may have made the grant, with a lower number.
   tables_.locks.use_fences_through(fenced.fence);
 }
@@ -98,13 +98,13 @@ void Executor::handle(LinkId link, Fenced&& fenced) {
 // A lock call that was recovered from escrow comes by no attachment. If it can't be granted at once then
 // nobody was told that it had been, and its client will send it again. Replayed, it might end an heir's
 // doubt, or fail on a lock whose unlock has since been told.
-bool Executor::is_skipped(LinkId link, const Session& session, const Command& command) const {
+bool Executor::is_skipped(AttachmentId attachment, const Session& session, const Command& command) const {
   const auto* lock = std::get_if<Lock>(&command);
-  return !link && lock != nullptr && !planted(Bug::replay_waiting_lock) &&
+  return !attachment && lock != nullptr && !planted(Bug::replay_waiting_lock) &&
          (session.progress.waiting || tables_.locks.is_contended(session.id, *lock));
 }
 
-void Executor::handle(LinkId link, const wire::Ping& ping) {
+void Executor::handle(AttachmentId attachment, const wire::Ping& ping) {
   wire::Pong pong{ping.route, ping.tag};
   for (const wire::Credentials& credentials : ping.sessions) {
     Session* session = tables_.sessions.find(credentials);
@@ -116,13 +116,13 @@ void Executor::handle(LinkId link, const wire::Ping& ping) {
       tables_.sessions.renew(*session, tables_.now);
     }
   }
-  outcome_.outgoing.push_back({link, std::move(pong)});
+  outcome_.outgoing.push_back({attachment, std::move(pong)});
 }
 
-void Executor::handle(LinkId link, const wire::Open& open) {
+void Executor::handle(AttachmentId attachment, const wire::Open& open) {
   wire::Opened opened{open.route, open.nonce};
   opened.status = resume_or_open(open, opened.session);
-  outcome_.outgoing.push_back({link, opened});
+  outcome_.outgoing.push_back({attachment, opened});
 }
 
 void Executor::handle(const wire::Cancel& cancel) {
@@ -264,7 +264,7 @@ void Executor::conclude(Caller caller, Session& session, Result result) {
 void Executor::reply(const Caller& caller, SessionId session, RequestNumber number, Result result,
                      bool repeat) {
   outcome_.outgoing.push_back(
-      {caller.link, wire::Reply{caller.route, session, number, repeat, std::move(result)}});
+      {caller.attachment, wire::Reply{caller.route, session, number, repeat, std::move(result)}});
 }
 
 }  // namespace larch::state

@@ -16,11 +16,11 @@ class Executor {
 
   void begin_entry(ClusterTime elapsed);
   // With `verdict`, that is the answer, unless the request has had one already.
-  void handle(LinkId link, wire::Request&& request, std::optional<Result> verdict = {});
-  void handle(LinkId link, NoRoom&& refused);
-  void handle(LinkId link, Fenced&& fenced);
-  void handle(LinkId link, const wire::Ping& ping);
-  void handle(LinkId link, const wire::Open& open);
+  void handle(AttachmentId attachment, wire::Request&& request, std::optional<Result> verdict = {});
+  void handle(AttachmentId attachment, NoRoom&& refused);
+  void handle(AttachmentId attachment, Fenced&& fenced);
+  void handle(AttachmentId attachment, const wire::Ping& ping);
+  void handle(AttachmentId attachment, const wire::Open& open);
   void handle(const wire::Cancel& cancel);
 
   // The answers, and the sessions opened and ended, since the last call.
@@ -32,7 +32,7 @@ class Executor {
   std::optional<Result> execute(Session& session, Command&& command);
   std::optional<Result> execute_checked(Session& session, Command&& command);
   Result apply(const Session& session, Batch&& batch);
-  bool is_skipped(LinkId link, const Session& session, const Command& command) const;
+  bool is_skipped(AttachmentId attachment, const Session& session, const Command& command) const;
   bool is_entry_too_full_for(const Command& command);
   Status resume_or_open(const wire::Open& open, SessionId& id);
 

@@ -86,24 +86,25 @@ void Machine::apply(Entry&& entry, const Bookmark& bookmark) {
   parts_->marks.drop_old(tables.now);
   std::vector<uint64_t> marks;
   for (Input& input : entry.inputs) {
-    std::visit(Overloaded{[&](wire::Request& request) { executor.handle(input.link, std::move(request)); },
-                          [&](wire::Ping& ping) { executor.handle(input.link, ping); },
-                          [&](wire::Open& open) { executor.handle(input.link, open); },
-                          [&](wire::Cancel& cancel) { executor.handle(cancel); },
-                          [&](EndSession& end) {
-                            Session* session = tables.sessions.find(end.session);
-                            if (session != nullptr) tables.sessions.refuse_renewals(*session);
-                          },
-                          [&](MarkForVerify& mark) { marks.push_back(mark.token); },
-                          [&](NoRoom& refused) { executor.handle(input.link, std::move(refused)); },
-                          [&](Note& note) { tables.notebook.apply(note); },
-                          [&](MergeStep& /*step*/) { tables.merges.step(tables.now); },
-                          [&](RaiseFormat& raise) {
-                            LARCH_CHECK(raise.to <= kNewestFormat);
-                            tables.ledger.raise_format(raise.to);
-                          },
-                          [&](Fenced& fenced) { executor.handle(input.link, std::move(fenced)); }},
-               input.what);
+    std::visit(
+        Overloaded{[&](wire::Request& request) { executor.handle(input.attachment, std::move(request)); },
+                   [&](wire::Ping& ping) { executor.handle(input.attachment, ping); },
+                   [&](wire::Open& open) { executor.handle(input.attachment, open); },
+                   [&](wire::Cancel& cancel) { executor.handle(cancel); },
+                   [&](EndSession& end) {
+                     Session* session = tables.sessions.find(end.session);
+                     if (session != nullptr) tables.sessions.refuse_renewals(*session);
+                   },
+                   [&](MarkForVerify& mark) { marks.push_back(mark.token); },
+                   [&](NoRoom& refused) { executor.handle(input.attachment, std::move(refused)); },
+                   [&](Note& note) { tables.notebook.apply(note); },
+                   [&](MergeStep& /*step*/) { tables.merges.step(tables.now); },
+                   [&](RaiseFormat& raise) {
+                     LARCH_CHECK(raise.to <= kNewestFormat);
+                     tables.ledger.raise_format(raise.to);
+                   },
+                   [&](Fenced& fenced) { executor.handle(input.attachment, std::move(fenced)); }},
+        input.what);
   }
   parts_->unwritten = bookmark;
 

@@ -13,7 +13,7 @@
 namespace larch::state {
 
 struct Outgoing {
-  LinkId link;
+  AttachmentId attachment;
   wire::Message message;  // A Reply, Pong or Opened.
 };
 
@@ -55,7 +55,7 @@ struct Heir {
   Key name;
   SessionId session;
   RequestNumber request;
-  LinkId link;
+  AttachmentId attachment;
   wire::Route route;
   Duration time_left{};  // Of cluster time, until its wait or either session's lease could end.
 };

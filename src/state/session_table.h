@@ -20,9 +20,9 @@ namespace larch::state {
 
 // Where a Reply goes.
 struct Caller {
-  LinkId link;
+  AttachmentId attachment;
   wire::Route route;
-  LARCH_FIELDS(link, route)
+  LARCH_FIELDS(attachment, route)
 };
 
 enum class Phase : uint8_t { open, ending, expired, closed };

@@ -19,7 +19,7 @@ Succession succession_of(const Tables& tables, SessionId id) {
     const Session::Progress& heir = tables.sessions.at(wait->session).progress;
     const ClusterTime until =
         std::min({holder.deadline, heir.deadline, wait->deadline.value_or(heir.deadline)});
-    succession.heirs.push_back({Key{name}, wait->session, heir.used + 1, heir.waiting->link,
+    succession.heirs.push_back({Key{name}, wait->session, heir.used + 1, heir.waiting->attachment,
                                 heir.waiting->route, until - tables.now});
   }
   return succession;

@@ -17,7 +17,7 @@ class EarlyRecalls {
   explicit EarlyRecalls(RangeLeases& leases) : leases_(leases) {}
 
   // The agent is about to be granted this lock. A lock on a whole global recalls nothing.
-  void on_locking(Instant now, LinkId link, const Lock& lock) {
+  void on_locking(Instant now, AttachmentId attachment, const Lock& lock) {
     if (lock.mode != LockMode::exclusive || lock.names.empty()) return;
     const Span span = Span::subtree(lock.names.front());
     const Home home = Home::of(span);
@@ -26,7 +26,7 @@ class EarlyRecalls {
     uint8_t& credit = credits_[slot(home.global, credits_)];
     if (credit == 0) return;
     --credit;
-    leases_.recall_ahead(now, link, span);
+    leases_.recall_ahead(now, attachment, span);
   }
 
   void on_write(const Home& home) {

@@ -9,31 +9,33 @@ namespace larch::server {
 void RangeLeases::check(Invariants& rules) const {
   size_t ranges = 0;
   size_t recalls = 0;
-  for (const auto& [link, holder] : holders_) {
+  for (const auto& [attachment, holder] : holders_) {
     ranges += holder.ranges.size();
     recalls += holder.recalls.size();
-    check(link, holder, rules);
+    check(attachment, holder, rules);
   }
   rules.require(ranges == size_, "the count of ranges is right");
   rules.require(recalls == deadlines_.size(), "only recalls in progress have deadlines");
-  for (const auto& [epoch, link] : by_epoch_)
-    rules.require(holders_.contains(link) && holders_.at(link).epoch == epoch, "each epoch names its holder");
+  for (const auto& [epoch, attachment] : by_epoch_)
+    rules.require(holders_.contains(attachment) && holders_.at(attachment).epoch == epoch,
+                  "each epoch names its holder");
 }
 
-void RangeLeases::check(LinkId link, const Holder& holder, Invariants& rules) const {
-  rules.require(attachments_.attached(link) || !holder.recalls.empty(),
+void RangeLeases::check(AttachmentId attachment, const Holder& holder, Invariants& rules) const {
+  rules.require(attachments_.attached(attachment) || !holder.recalls.empty(),
                 "an attachment that has ended will be forgotten");
   uint64_t tag = holder.last_recall - holder.recalls.size();
   const uint64_t last_finished = tag;
   for (const Recall& recall : holder.recalls) {
     rules.require(recall.tag == ++tag, "recalls have consecutive tags");
-    rules.require(deadlines_.contains({recall.deadline, link, recall.tag}), "every recall ends by itself");
+    rules.require(deadlines_.contains({recall.deadline, attachment, recall.tag}),
+                  "every recall ends by itself");
   }
   for (const auto& [id, range] : holder.ranges) {
     rules.require(range.recall == 0 || range.recall > last_finished, "a range ends with its recall");
     size_t found = 0;
     index_.for_overlapping(range.span,
-                           [&, held = Holding{link, id}](const Span& /*span*/, const Holding& each) {
+                           [&, held = Holding{attachment, id}](const Span& /*span*/, const Holding& each) {
                              found += each == held ? 1 : 0;
                            });
     rules.require(found == 1, "a write finds every range that it overlaps");
@@ -41,9 +43,9 @@ void RangeLeases::check(LinkId link, const Holder& holder, Invariants& rules) co
 }
 
 // It looks at every range, so that it shares nothing with the search that a write makes.
-bool RangeLeases::is_usable_elsewhere(Instant now, LinkId writer, const Span& span) const {
-  for (const auto& [link, holder] : holders_) {
-    if (link == writer || holder.lease_end <= now) continue;
+bool RangeLeases::is_usable_elsewhere(Instant now, AttachmentId writer, const Span& span) const {
+  for (const auto& [attachment, holder] : holders_) {
+    if (attachment == writer || holder.lease_end <= now) continue;
     for (const auto& [id, range] : holder.ranges) {
       if (!range.span.overlaps(span)) continue;
       const auto recall = std::ranges::find(holder.recalls, range.recall, &Recall::tag);

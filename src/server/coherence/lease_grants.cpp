@@ -4,15 +4,15 @@
 
 namespace larch::server {
 
-void LeaseGrants::on_heartbeat(Instant now, LinkId link, const wire::Heartbeat& heartbeat) {
+void LeaseGrants::on_heartbeat(Instant now, AttachmentId attachment, const wire::Heartbeat& heartbeat) {
   counters_.cache_hits += heartbeat.cache_hits;
   ++counters_.heartbeats;
   // An agent that is refused asks again at once. A thousand of those fill the network, and so keep our own
   // lease from coming back.
   if (heartbeat.wants_lease && !can_grant(now)) {
-    held_.push_back({link, heartbeat, now + options_.longest_wait_for_lease});
+    held_.push_back({attachment, heartbeat, now + options_.longest_wait_for_lease});
   } else {
-    answer(now, link, heartbeat);
+    answer(now, attachment, heartbeat);
   }
 }
 
@@ -20,13 +20,13 @@ bool LeaseGrants::can_grant(Instant now) const {
   return !stopped_ && proposer_.first_entry_applied() && raft_.lease_until() > now;
 }
 
-void LeaseGrants::answer(Instant now, LinkId link, const wire::Heartbeat& heartbeat) {
+void LeaseGrants::answer(Instant now, AttachmentId attachment, const wire::Heartbeat& heartbeat) {
   Duration lease{};
   if (heartbeat.wants_lease && can_grant(now)) {
     lease = std::min(options_.cache_lease, raft_.lease_until() - now + options_.cache_grace);
-    leases_.renew(link, now + lease);
+    leases_.renew(attachment, now + lease);
   }
-  attachments_.send(now, link, wire::HeartbeatReply{heartbeat.tag, shortened_for_drift(lease)},
+  attachments_.send(now, attachment, wire::HeartbeatReply{heartbeat.tag, shortened_for_drift(lease)},
                     wire::Patience::unawaited);
 }
 
@@ -34,7 +34,7 @@ Instant LeaseGrants::poll(Instant now) {
   for (; !held_.empty(); held_.pop_front()) {
     const Held& held = held_.front();
     if (now < held.until && !can_grant(now)) return held.until;
-    if (attachments_.attached(held.link)) answer(now, held.link, held.heartbeat);
+    if (attachments_.attached(held.attachment)) answer(now, held.attachment, held.heartbeat);
   }
   return kNever;
 }

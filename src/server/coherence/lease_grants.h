@@ -19,20 +19,20 @@ class LeaseGrants {
         options_(options),
         counters_(counters) {}
 
-  void on_heartbeat(Instant now, LinkId link, const wire::Heartbeat& heartbeat);
+  void on_heartbeat(Instant now, AttachmentId attachment, const wire::Heartbeat& heartbeat);
   // For the rest of the term.
   void stop() { stopped_ = true; }
   Instant poll(Instant now);
 
  private:
   struct Held {
-    LinkId link;
+    AttachmentId attachment;
     wire::Heartbeat heartbeat;
     Instant until;
   };
 
   bool can_grant(Instant now) const;
-  void answer(Instant now, LinkId link, const wire::Heartbeat& heartbeat);
+  void answer(Instant now, AttachmentId attachment, const wire::Heartbeat& heartbeat);
 
   const consensus::Raft& raft_;
   const Proposer& proposer_;

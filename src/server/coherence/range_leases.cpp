@@ -4,41 +4,41 @@
 
 namespace larch::server {
 
-void RangeLeases::on_attached(LinkId link) {
-  const uint64_t epoch = attachments_.epoch(link);
-  if (by_epoch_.emplace(epoch, link).second) holders_[link].epoch = epoch;
+void RangeLeases::on_attached(AttachmentId attachment) {
+  const uint64_t epoch = attachments_.epoch(attachment);
+  if (by_epoch_.emplace(epoch, attachment).second) holders_[attachment].epoch = epoch;
 }
 
-LinkId RangeLeases::attachment_of(uint64_t epoch) const {
+AttachmentId RangeLeases::attachment_of(uint64_t epoch) const {
   const auto found = by_epoch_.find(epoch);
-  return found == by_epoch_.end() ? LinkId{} : found->second;
+  return found == by_epoch_.end() ? AttachmentId{} : found->second;
 }
 
-bool RangeLeases::has_room(LinkId link) const {
-  const auto found = holders_.find(link);
+bool RangeLeases::has_room(AttachmentId attachment) const {
+  const auto found = holders_.find(attachment);
   return size_ < options_.max_ranges &&
          (found == holders_.end() || found->second.ranges.size() < options_.max_ranges_per_agent);
 }
 
-wire::RangeId RangeLeases::grant(LinkId link, const Span& span) {
-  Holder& holder = holders_[link];
+wire::RangeId RangeLeases::grant(AttachmentId attachment, const Span& span) {
+  Holder& holder = holders_[attachment];
   holder.ranges.emplace(++holder.last_range, Range{span});
-  index_.insert(span, {link, holder.last_range});
+  index_.insert(span, {attachment, holder.last_range});
   ++size_;
   return holder.last_range;
 }
 
-void RangeLeases::renew(LinkId link, Instant until) {
-  Holder& holder = holders_[link];
+void RangeLeases::renew(AttachmentId attachment, Instant until) {
+  Holder& holder = holders_[attachment];
   holder.lease_end = std::max(holder.lease_end, until);
 }
 
-void RangeLeases::release(LinkId link, const std::vector<wire::RangeId>& ranges) {
-  Holder& holder = holders_[link];
-  for (const wire::RangeId range : ranges) drop(link, holder, range);
+void RangeLeases::release(AttachmentId attachment, const std::vector<wire::RangeId>& ranges) {
+  Holder& holder = holders_[attachment];
+  for (const wire::RangeId range : ranges) drop(attachment, holder, range);
 }
 
-bool RangeLeases::clear_for_write(Instant now, LinkId writer, SessionId session,
+bool RangeLeases::clear_for_write(Instant now, AttachmentId writer, SessionId session,
                                   const std::vector<Span>& spans) {
   const auto [awaited, more] = recall_others(now, writer, spans);
   if (awaited != nullptr) {
@@ -49,13 +49,14 @@ bool RangeLeases::clear_for_write(Instant now, LinkId writer, SessionId session,
   return awaited == nullptr && !more;
 }
 
-void RangeLeases::recall_ahead(Instant now, LinkId writer, const Span& span) {
+void RangeLeases::recall_ahead(Instant now, AttachmentId writer, const Span& span) {
   const uint64_t before = counters_.recalls;
   recall_others(now, writer, {span});
   counters_.recalls_ahead += counters_.recalls - before;
 }
 
-RangeLeases::Round RangeLeases::recall_others(Instant now, LinkId writer, const std::vector<Span>& spans) {
+RangeLeases::Round RangeLeases::recall_others(Instant now, AttachmentId writer,
+                                              const std::vector<Span>& spans) {
   // A kill of a whole global may meet a million ranges. It recalls them in rounds, so that Raft has its
   // turns.
   std::vector<Holding> others;
@@ -76,11 +77,11 @@ RangeLeases::Round RangeLeases::recall_others(Instant now, LinkId writer, const 
   Recall* awaited = nullptr;
   size_t told = 0;
   for (auto at = others.begin(); at != others.end();) {
-    const LinkId link = at->first;
-    Holder& holder = holders_.at(link);
+    const AttachmentId attachment = at->first;
+    Holder& holder = holders_.at(attachment);
     uint64_t latest = 0;
     std::vector<wire::RangeId> fresh;
-    for (; at != others.end() && at->first == link; ++at) {
+    for (; at != others.end() && at->first == attachment; ++at) {
       Range& range = holder.ranges.at(at->second);
       if (range.recall == 0) {
         range.recall = holder.last_recall + 1;
@@ -90,11 +91,11 @@ RangeLeases::Round RangeLeases::recall_others(Instant now, LinkId writer, const 
     }
     if (!fresh.empty()) {
       if (holder.lease_end <= now) {
-        take_lapsed(now, link, holder, std::move(fresh));
+        take_lapsed(now, attachment, holder, std::move(fresh));
         continue;
       }
       const bool is_many = ++told > options_.agents_recalled_at_once;
-      start_recall(now, link, holder, false, std::move(fresh),
+      start_recall(now, attachment, holder, false, std::move(fresh),
                    is_many ? wire::Patience::spread : wire::Patience::none);
     }
     Recall& recall = holder.recalls.at(latest - holder.recalls.front().tag);
@@ -104,53 +105,55 @@ RangeLeases::Round RangeLeases::recall_others(Instant now, LinkId writer, const 
 }
 
 // The agent can't use them before its next renewal, which takes this along.
-void RangeLeases::take_lapsed(Instant now, LinkId link, Holder& holder, std::vector<wire::RangeId> ranges) {
-  for (const wire::RangeId range : ranges) drop(link, holder, range);
+void RangeLeases::take_lapsed(Instant now, AttachmentId attachment, Holder& holder,
+                              std::vector<wire::RangeId> ranges) {
+  for (const wire::RangeId range : ranges) drop(attachment, holder, range);
   ++counters_.recalls;
   ++counters_.recalls_lapsed;
   if (planted(Bug::lose_lapsed_recall)) return;
-  attachments_.send(now, link, wire::Recall{.ranges = std::move(ranges)}, wire::Patience::notice);
+  attachments_.send(now, attachment, wire::Recall{.ranges = std::move(ranges)}, wire::Patience::notice);
 }
 
-void RangeLeases::start_recall(Instant now, LinkId link, Holder& holder, bool all,
+void RangeLeases::start_recall(Instant now, AttachmentId attachment, Holder& holder, bool all,
                                std::vector<wire::RangeId> ranges, wire::Patience patience) {
   const uint64_t tag = ++holder.last_recall;
   ++counters_.recalls;
   if (!planted(Bug::lose_recall) || tag % 4 != 0)
-    attachments_.send(now, link, wire::Recall{tag, all, ranges}, patience);
+    attachments_.send(now, attachment, wire::Recall{tag, all, ranges}, patience);
   const Instant deadline = std::max(now, holder.lease_end);
   holder.recalls.push_back({tag, deadline, all, std::move(ranges)});
-  deadlines_.emplace(deadline, link, tag);
+  deadlines_.emplace(deadline, attachment, tag);
 }
 
-void RangeLeases::finish_recalls_through(LinkId link, uint64_t tag) {
-  Holder& holder = holders_[link];
-  while (!holder.recalls.empty() && holder.recalls.front().tag <= tag) finish_first_recall(link, holder);
+void RangeLeases::finish_recalls_through(AttachmentId attachment, uint64_t tag) {
+  Holder& holder = holders_[attachment];
+  while (!holder.recalls.empty() && holder.recalls.front().tag <= tag)
+    finish_first_recall(attachment, holder);
 }
 
-void RangeLeases::finish_first_recall(LinkId link, Holder& holder) {
+void RangeLeases::finish_first_recall(AttachmentId attachment, Holder& holder) {
   const Recall& recall = holder.recalls.front();
-  for (const wire::RangeId range : recall.ranges) drop(link, holder, range);
+  for (const wire::RangeId range : recall.ranges) drop(attachment, holder, range);
   if (recall.all) {
     // Dropping a million ranges would hold up the transfer, and without a lease they stop no write.
     holder.lease_end = {};
   }
   woken_.insert(woken_.end(), recall.waiters.begin(), recall.waiters.end());
-  deadlines_.erase({recall.deadline, link, recall.tag});
+  deadlines_.erase({recall.deadline, attachment, recall.tag});
   holder.recalls.pop_front();
 }
 
-void RangeLeases::drop(LinkId link, Holder& holder, wire::RangeId range) {
+void RangeLeases::drop(AttachmentId attachment, Holder& holder, wire::RangeId range) {
   const auto found = holder.ranges.find(range);
   if (found == holder.ranges.end()) return;
-  index_.erase(found->second.span, {link, range});
+  index_.erase(found->second.span, {attachment, range});
   holder.ranges.erase(found);
   --size_;
 }
 
 void RangeLeases::recall_all(Instant now) {
-  for (auto& [link, holder] : holders_) {
-    if (holder.lease_end > now) start_recall(now, link, holder, true, {});
+  for (auto& [attachment, holder] : holders_) {
+    if (holder.lease_end > now) start_recall(now, attachment, holder, true, {});
   }
 }
 
@@ -159,32 +162,32 @@ bool RangeLeases::any_lease(Instant now) const {
                      [&](const auto& holder) { return holder.second.lease_end > now; });
 }
 
-void RangeLeases::on_lease_given_up(LinkId link) {
-  Holder& holder = holders_[link];
-  finish_recalls_through(link, holder.last_recall);
+void RangeLeases::on_lease_given_up(AttachmentId attachment) {
+  Holder& holder = holders_[attachment];
+  finish_recalls_through(attachment, holder.last_recall);
   holder.lease_end = {};
 }
 
-void RangeLeases::on_detached(Instant now, LinkId link, bool gave_up) {
-  if (gave_up) on_lease_given_up(link);
-  start_recall(now, link, holders_[link], true, {});
+void RangeLeases::on_detached(Instant now, AttachmentId attachment, bool gave_up) {
+  if (gave_up) on_lease_given_up(attachment);
+  start_recall(now, attachment, holders_[attachment], true, {});
 }
 
-void RangeLeases::forget_if_detached(LinkId link, const Holder& holder) {
-  if (attachments_.attached(link) || !holder.recalls.empty()) return;
-  for (const auto& [id, range] : holder.ranges) index_.erase(range.span, {link, id});
+void RangeLeases::forget_if_detached(AttachmentId attachment, const Holder& holder) {
+  if (attachments_.attached(attachment) || !holder.recalls.empty()) return;
+  for (const auto& [id, range] : holder.ranges) index_.erase(range.span, {attachment, id});
   size_ -= holder.ranges.size();
   by_epoch_.erase(holder.epoch);
-  holders_.erase(link);
+  holders_.erase(attachment);
 }
 
 Instant RangeLeases::expire(Instant now) {
   while (!deadlines_.empty()) {
-    const auto [deadline, link, tag] = *deadlines_.begin();
+    const auto [deadline, attachment, tag] = *deadlines_.begin();
     if (deadline > now) return deadline;
-    Holder& holder = holders_.at(link);
-    finish_recalls_through(link, tag);
-    forget_if_detached(link, holder);
+    Holder& holder = holders_.at(attachment);
+    finish_recalls_through(attachment, tag);
+    forget_if_detached(attachment, holder);
   }
   return kNever;
 }

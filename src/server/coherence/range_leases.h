@@ -25,29 +25,29 @@ class RangeLeases {
   RangeLeases(Attachments& attachments, const Options& options, Counters& counters)
       : attachments_(attachments), options_(options), counters_(counters) {}
 
-  void on_attached(LinkId link);
-  // The link with that unique epoch, while it is attached or its lease may still run. Else none.
-  LinkId attachment_of(uint64_t epoch) const;
+  void on_attached(AttachmentId attachment);
+  // The attachment with that unique epoch, while it is attached or its lease may still run. Else none.
+  AttachmentId attachment_of(uint64_t epoch) const;
 
-  bool has_room(LinkId link) const;
-  wire::RangeId grant(LinkId link, const Span& span);
-  void renew(LinkId link, Instant until);
-  void release(LinkId link, const std::vector<wire::RangeId>& ranges);
+  bool has_room(AttachmentId attachment) const;
+  wire::RangeId grant(AttachmentId attachment, const Span& span);
+  void renew(AttachmentId attachment, Instant until);
+  void release(AttachmentId attachment, const std::vector<wire::RangeId>& ranges);
 
   // Recalls what other agents hold of these spans. If any may still be using it, returns false, and later
   // take_woken() names the session, which must then ask again.
-  bool clear_for_write(Instant now, LinkId writer, SessionId session, const std::vector<Span>& spans);
+  bool clear_for_write(Instant now, AttachmentId writer, SessionId session, const std::vector<Span>& spans);
   // Starts the recalls that such a write would, and nobody waits for them.
-  void recall_ahead(Instant now, LinkId writer, const Span& span);
-  void on_recalled(LinkId link, uint64_t tag) { finish_recalls_through(link, tag); }
-  void on_lease_given_up(LinkId link);
+  void recall_ahead(Instant now, AttachmentId writer, const Span& span);
+  void on_recalled(AttachmentId attachment, uint64_t tag) { finish_recalls_through(attachment, tag); }
+  void on_lease_given_up(AttachmentId attachment);
   // Recalls everything, ahead of a transfer. No lease may be renewed afterwards.
   void recall_all(Instant now);
   bool any_lease(Instant now) const;
 
-  // The link has ended. Its ranges last as long as its lease, unless the agent said that it `gave_up` them,
-  // which it may also do later.
-  void on_detached(Instant now, LinkId link, bool gave_up);
+  // The attachment has ended. Its ranges last as long as its lease, unless the agent said that it `gave_up`
+  // them, which it may also do later.
+  void on_detached(Instant now, AttachmentId attachment, bool gave_up);
 
   // Ends the recalls whose leases have run out, and returns when the next will.
   Instant expire(Instant now);
@@ -56,7 +56,7 @@ class RangeLeases {
 
   // For checks of invariants.
   void check(Invariants& rules) const;
-  bool is_usable_elsewhere(Instant now, LinkId writer, const Span& span) const;
+  bool is_usable_elsewhere(Instant now, AttachmentId writer, const Span& span) const;
   bool will_wake(SessionId session) const;
 
  private:
@@ -79,30 +79,30 @@ class RangeLeases {
     absl::btree_map<wire::RangeId, Range> ranges;
     std::deque<Recall> recalls;  // With consecutive tags.
   };
-  using Holding = std::pair<LinkId, wire::RangeId>;
+  using Holding = std::pair<AttachmentId, wire::RangeId>;
 
   struct Round {
     Recall* awaited = nullptr;  // Null if no agent can still be using what was recalled.
     bool more = false;          // There may be ranges that this round didn't reach.
   };
 
-  Round recall_others(Instant now, LinkId writer, const std::vector<Span>& spans);
-  void start_recall(Instant now, LinkId link, Holder& holder, bool all, std::vector<wire::RangeId> ranges,
-                    wire::Patience patience = wire::Patience::none);
-  void take_lapsed(Instant now, LinkId link, Holder& holder, std::vector<wire::RangeId> ranges);
-  void finish_recalls_through(LinkId link, uint64_t tag);
-  void finish_first_recall(LinkId link, Holder& holder);
-  void drop(LinkId link, Holder& holder, wire::RangeId range);
-  void check(LinkId link, const Holder& holder, Invariants& rules) const;
-  void forget_if_detached(LinkId link, const Holder& holder);
+  Round recall_others(Instant now, AttachmentId writer, const std::vector<Span>& spans);
+  void start_recall(Instant now, AttachmentId attachment, Holder& holder, bool all,
+                    std::vector<wire::RangeId> ranges, wire::Patience patience = wire::Patience::none);
+  void take_lapsed(Instant now, AttachmentId attachment, Holder& holder, std::vector<wire::RangeId> ranges);
+  void finish_recalls_through(AttachmentId attachment, uint64_t tag);
+  void finish_first_recall(AttachmentId attachment, Holder& holder);
+  void drop(AttachmentId attachment, Holder& holder, wire::RangeId range);
+  void check(AttachmentId attachment, const Holder& holder, Invariants& rules) const;
+  void forget_if_detached(AttachmentId attachment, const Holder& holder);
 
   Attachments& attachments_;
   const Options& options_;
   Counters& counters_;
-  std::map<LinkId, Holder> holders_;
-  std::map<uint64_t, LinkId> by_epoch_;
+  std::map<AttachmentId, Holder> holders_;
+  std::map<uint64_t, AttachmentId> by_epoch_;
   SubtreeIndex<Holding> index_;
-  std::set<std::tuple<Instant, LinkId, uint64_t>> deadlines_;
+  std::set<std::tuple<Instant, AttachmentId, uint64_t>> deadlines_;
   std::vector<SessionId> woken_;
   size_t size_ = 0;
 };

@@ -18,7 +18,7 @@ bool WriteGate::submit(Instant now, Submission&& submission) {
   for (const Span& span : submission.writes) {
     history_.expect(span, session);
     // Else a pipeline would wait for its writes' recalls one after another.
-    if (is_behind_another) leases_.recall_ahead(now, submission.input.link, span);
+    if (is_behind_another) leases_.recall_ahead(now, submission.input.attachment, span);
   }
   held_[session].push_back({std::move(submission), bytes});
   ++held_count_;
@@ -35,7 +35,7 @@ bool WriteGate::may_pass(Instant now, const Submission& submission) {
     stopped_.push_back(submission.session);
     return false;
   }
-  return leases_.clear_for_write(now, submission.input.link, submission.session, writes);
+  return leases_.clear_for_write(now, submission.input.attachment, submission.session, writes);
 }
 
 void WriteGate::resume(Instant now, SessionId session) {
@@ -45,7 +45,7 @@ void WriteGate::resume(Instant now, SessionId session) {
   for (; !queue.empty(); queue.pop_front()) {
     Submission& first = queue.front().submission;
     // What came by an attachment that has ended will be sent again.
-    const bool wanted = attachments_.attached(first.input.link);
+    const bool wanted = attachments_.attached(first.input.attachment);
     if (wanted && !may_pass(now, first)) return;
     for (const Span& span : first.writes) history_.stop_expecting(span, session);
     --held_count_;

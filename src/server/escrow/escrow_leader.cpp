@@ -41,7 +41,7 @@ void EscrowLeader::on_logged(InputNumber input, const Submission& submission) {
   const bool wants_receipt = submission.claim && pending_.size() < kMaxPending;
   const InputNumber awaited = unapplied_.add(input, *request, wants_receipt);
   if (!wants_receipt) return;
-  Pending& pending = pending_[input] = {awaited, submission.input.link, *submission.claim, *request};
+  Pending& pending = pending_[input] = {awaited, submission.input.attachment, *submission.claim, *request};
   if (wire::needs_preview(request->command)) pending.stage = Pending::Stage::needs_preview;
   if (const auto* fenced = std::get_if<state::Fenced>(&submission.input.what)) pending.fence = fenced->fence;
 }
@@ -49,7 +49,7 @@ void EscrowLeader::on_logged(InputNumber input, const Submission& submission) {
 void EscrowLeader::poll(Instant now) {
   const EscrowId open = parts_.raft.escrow().id;
   if (std::exchange(announced_, open) != open) {
-    for (const LinkId link : parts_.attachments.all()) announce_to(now, link);
+    for (const AttachmentId attachment : parts_.attachments.all()) announce_to(now, attachment);
   }
   if (pending_.empty()) return;
   const InputNumber synced = parts_.proposer.last_through(parts_.raft.synced_index());
@@ -129,8 +129,8 @@ void EscrowLeader::give_receipt(InputNumber input, Pending& pending) {
   }
   last_told_ = std::max(last_told_, input);
   ++parts_.counters.receipts;
-  parts_.attachments.send(pending.link, wire::Receipt{request.route, request.session.id, request.number,
-                                                      pending.claim.tag, std::move(pending.result)});
+  parts_.attachments.send(pending.attachment, wire::Receipt{request.route, request.session.id, request.number,
+                                                            pending.claim.tag, std::move(pending.result)});
 }
 
 bool EscrowLeader::follows_told_writes(const wire::Request& request) const {
@@ -159,9 +159,9 @@ void EscrowLeader::on_applied(const state::Outcome& outcome) {
 }
 
 // An agent that hasn't heard only takes the usual way.
-void EscrowLeader::announce_to(Instant now, LinkId link) {
+void EscrowLeader::announce_to(Instant now, AttachmentId attachment) {
   const consensus::Escrow& escrow = parts_.raft.escrow();
-  parts_.attachments.send(now, link, wire::Escrow{escrow.id, escrow.keepers}, wire::Patience::notice);
+  parts_.attachments.send(now, attachment, wire::Escrow{escrow.id, escrow.keepers}, wire::Patience::notice);
 }
 
 }  // namespace larch::server

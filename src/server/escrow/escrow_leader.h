@@ -29,8 +29,8 @@ class EscrowLeader {
   };
   EscrowLeader(const Parts& parts, Instant now) : parts_(parts), policy_(parts.options, now) {}
 
-  void on_attached(Instant now, LinkId link) {
-    if (announced_) announce_to(now, link);
+  void on_attached(Instant now, AttachmentId attachment) {
+    if (announced_) announce_to(now, attachment);
   }
   // For every request, whether or not it came with a Claim. True if it may have a Receipt.
   bool on_request(const wire::Request& request);
@@ -57,7 +57,7 @@ class EscrowLeader {
     enum class Stage { needs_preview, in_preview, ready };
 
     InputNumber awaited;  // The last earlier input that conflicts with it.
-    LinkId link;
+    AttachmentId attachment;
     Claim claim;
     wire::Request request;
     uint64_t fence = 0;
@@ -80,7 +80,7 @@ class EscrowLeader {
   void start_preview(InputNumber input, Pending& pending);
   bool may_be_refused(const Command& command) const;
   void give_receipt(InputNumber input, Pending& pending);
-  void announce_to(Instant now, LinkId link);
+  void announce_to(Instant now, AttachmentId attachment);
 
   const Parts parts_;
   EscrowPolicy policy_;

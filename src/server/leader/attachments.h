@@ -9,7 +9,7 @@
 
 namespace larch::server {
 
-using state::LinkId;
+using state::AttachmentId;
 
 // The agents that are attached to this leader in this term.
 class Attachments {
@@ -17,38 +17,40 @@ class Attachments {
   Attachments(wire::Outbox& outbox, Term term) : outbox_(outbox), last_{term.value << kCounterBits} {}
 
   // The path must not be attached already.
-  LinkId attach(Path path, uint64_t epoch);
+  AttachmentId attach(Path path, uint64_t epoch);
   // Tells the agent, if it can still be reached.
-  void detach(LinkId link);
+  void detach(AttachmentId attachment);
 
-  LinkId find(Path path) const;
-  std::vector<LinkId> on(wire::ConnectionId connection) const;
-  std::vector<LinkId> all() const;
-  uint64_t epoch(LinkId link) const { return attachments_.at(link).epoch; }
-  bool relayed(LinkId link) const { return attachments_.at(link).path.channel != 0; }
-  Path path(LinkId link) const { return attachments_.at(link).path; }
-  bool attached(LinkId link) const { return attachments_.contains(link); }
+  AttachmentId find(Path path) const;
+  std::vector<AttachmentId> on(wire::ConnectionId connection) const;
+  std::vector<AttachmentId> all() const;
+  uint64_t epoch(AttachmentId attachment) const { return attachments_.at(attachment).epoch; }
+  bool relayed(AttachmentId attachment) const { return attachments_.at(attachment).path.channel != 0; }
+  Path path(AttachmentId attachment) const { return attachments_.at(attachment).path; }
+  bool attached(AttachmentId attachment) const { return attachments_.contains(attachment); }
   // By this leader, whether or not it is still attached.
-  bool issued(LinkId link) const { return link.value >> kCounterBits == last_.value >> kCounterBits; }
+  bool issued(AttachmentId attachment) const {
+    return attachment.value >> kCounterBits == last_.value >> kCounterBits;
+  }
   size_t size() const { return attachments_.size(); }
   size_t relayed_count() const { return relayed_count_; }
 
-  // These do nothing for a link that is gone, or that belonged to another leader. They keep the order.
-  void send(LinkId link, const wire::Message& message);
-  void send(Instant now, LinkId link, const wire::Message& message, wire::Patience patience);
-  size_t backlog(LinkId link) const { return outbox_.backlog(path(link).connection); }
+  // These do nothing for one that has ended, or that belonged to another leader. They keep the order.
+  void send(AttachmentId attachment, const wire::Message& message);
+  void send(Instant now, AttachmentId attachment, const wire::Message& message, wire::Patience patience);
+  size_t backlog(AttachmentId attachment) const { return outbox_.backlog(path(attachment).connection); }
 
  private:
   static constexpr int kCounterBits = 32;
-  struct Link {
+  struct Attachment {
     Path path;
     uint64_t epoch = 0;
   };
 
   wire::Outbox& outbox_;
-  LinkId last_;
-  std::map<LinkId, Link> attachments_;
-  std::map<Path, LinkId> by_path_;
+  AttachmentId last_;
+  std::map<AttachmentId, Attachment> attachments_;
+  std::map<Path, AttachmentId> by_path_;
   size_t relayed_count_ = 0;
 };
 

@@ -12,26 +12,26 @@ const wire::Request* request_in(const wire::Message& message) {
 
 }  // namespace
 
-void LargeWrites::submit(Instant now, LinkId link, wire::Message&& message) {
+void LargeWrites::submit(Instant now, AttachmentId attachment, wire::Message&& message) {
   const wire::Request* const request = request_in(message);
-  if (request == nullptr) return on_turn_(now, link, std::move(message));
+  if (request == nullptr) return on_turn_(now, attachment, std::move(message));
   const SessionId session = request->session.id;
   const size_t bytes = codec::size_of(*request);
   const bool has_company = bytes > options_.large_write ? !turns_.empty() : held_.contains(session);
-  if (!has_company && !must_wait(bytes)) return pass(now, {link, std::move(message), bytes});
+  if (!has_company && !must_wait(bytes)) return pass(now, {attachment, std::move(message), bytes});
   if (held_bytes_ >= options_.max_held_bytes) {
     ++counters_.refusals;
-    return attachments_.send(link,
+    return attachments_.send(attachment,
                              wire::Reply{request->route, session, request->number, false, {Status::retry}});
   }
   std::list<Held>& queue = held_[session];
   if (queue.empty()) turns_.push_back(session);
-  queue.push_back({link, std::move(message), bytes});
+  queue.push_back({attachment, std::move(message), bytes});
   held_bytes_ += bytes + sizeof(Held);
 }
 
 void LargeWrites::pass(Instant now, Held&& held) {
-  on_turn_(now, held.link, std::move(held.message));
+  on_turn_(now, held.attachment, std::move(held.message));
   if (held.bytes <= options_.large_write) return;
   unapplied_.emplace_back(proposer_.last_added(), held.bytes);
   unapplied_bytes_ += held.bytes;
@@ -49,7 +49,7 @@ void LargeWrites::poll(Instant now) {
     do {
       held_bytes_ -= queue.front().bytes + sizeof(Held);
       // What came by an attachment that has ended will be sent again.
-      if (attachments_.attached(queue.front().link)) pass(now, std::move(queue.front()));
+      if (attachments_.attached(queue.front().attachment)) pass(now, std::move(queue.front()));
       queue.pop_front();
     } while (!queue.empty() && queue.front().bytes <= options_.large_write);
     if (queue.empty()) {

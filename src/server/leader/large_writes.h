@@ -16,7 +16,7 @@ namespace larch::server {
 // the rest of the leader that is only a slower network.
 class LargeWrites {
  public:
-  using OnTurn = std::function<void(Instant, LinkId, wire::Message&&)>;
+  using OnTurn = std::function<void(Instant, AttachmentId, wire::Message&&)>;
 
   LargeWrites(Attachments& attachments, const Proposer& proposer, const Options& options, Counters& counters,
               OnTurn on_turn)
@@ -27,12 +27,12 @@ class LargeWrites {
         on_turn_(std::move(on_turn)) {}
 
   // Any message of an agent's has its turn now or later, unless it is a request that finds no room.
-  void submit(Instant now, LinkId link, wire::Message&& message);
+  void submit(Instant now, AttachmentId attachment, wire::Message&& message);
   void poll(Instant now);
 
  private:
   struct Held {
-    LinkId link;
+    AttachmentId attachment;
     wire::Message message;
     size_t bytes = 0;
   };

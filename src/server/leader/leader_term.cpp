@@ -29,70 +29,72 @@ LeaderTerm::LeaderTerm(const Parts& parts, uint32_t format, Instant now)
 
 void LeaderTerm::on_message(Instant now, Path path, wire::Message&& message) {
   if (const auto* attach = std::get_if<wire::Attach>(&message)) return on_attach(now, path, *attach);
-  if (const LinkId link = attachments_.find(path)) large_writes_.submit(now, link, std::move(message));
+  if (const AttachmentId attachment = attachments_.find(path))
+    large_writes_.submit(now, attachment, std::move(message));
 }
 
-void LeaderTerm::dispatch(Instant now, LinkId link, wire::Message&& message) {
-  std::visit(
-      Overloaded{
-          [&](wire::Request& request) { intake_.on_request(now, link, std::move(request)); },
-          [&](wire::Escrowed& escrowed) {
-            intake_.on_request(now, link, std::move(escrowed.request), Claim{escrowed.escrow, escrowed.tag});
-          },
-          [&](wire::Open& open) { intake_.on_open(now, link, std::move(open)); },
-          [&](wire::Ping& ping) { intake_.on_ping(now, link, std::move(ping)); },
-          [&](wire::Cancel& cancel) { intake_.on_cancel(now, link, cancel); },
-          [&](wire::Reads& reads) { on_reads(link, std::move(reads)); },
-          [&](wire::Draft& draft) { on_draft(now, link, std::move(draft)); },
-          [&](wire::TurnReport& report) { lock_prefetch_.on_report(report); },
-          [&](wire::Heartbeat& heartbeat) { lease_grants_.on_heartbeat(now, link, heartbeat); },
-          [&](wire::Recalled& recalled) {
-            leases_.on_recalled(link, recalled.tag);
-            if (recalled.ends_lease) leases_.on_lease_given_up(link);
-          },
-          [&](wire::Release& release) { leases_.release(link, release.ranges); },
-          [&](wire::Detached& detached) {
-            if (detached.epoch == attachments_.epoch(link)) detach(now, link, true);
-          },
-          [](auto& /*not_from_agents*/) {},
-      },
-      message);
+void LeaderTerm::dispatch(Instant now, AttachmentId attachment, wire::Message&& message) {
+  std::visit(Overloaded{
+                 [&](wire::Request& request) { intake_.on_request(now, attachment, std::move(request)); },
+                 [&](wire::Escrowed& escrowed) {
+                   intake_.on_request(now, attachment, std::move(escrowed.request),
+                                      Claim{escrowed.escrow, escrowed.tag});
+                 },
+                 [&](wire::Open& open) { intake_.on_open(now, attachment, std::move(open)); },
+                 [&](wire::Ping& ping) { intake_.on_ping(now, attachment, std::move(ping)); },
+                 [&](wire::Cancel& cancel) { intake_.on_cancel(now, attachment, cancel); },
+                 [&](wire::Reads& reads) { on_reads(attachment, std::move(reads)); },
+                 [&](wire::Draft& draft) { on_draft(now, attachment, std::move(draft)); },
+                 [&](wire::TurnReport& report) { lock_prefetch_.on_report(report); },
+                 [&](wire::Heartbeat& heartbeat) { lease_grants_.on_heartbeat(now, attachment, heartbeat); },
+                 [&](wire::Recalled& recalled) {
+                   leases_.on_recalled(attachment, recalled.tag);
+                   if (recalled.ends_lease) leases_.on_lease_given_up(attachment);
+                 },
+                 [&](wire::Release& release) { leases_.release(attachment, release.ranges); },
+                 [&](wire::Detached& detached) {
+                   if (detached.epoch == attachments_.epoch(attachment)) detach(now, attachment, true);
+                 },
+                 [](auto& /*not_from_agents*/) {},
+             },
+             message);
 }
 
 void LeaderTerm::on_attach(Instant now, Path path, const wire::Attach& attach) {
   on_path_closed(now, path);
-  const LinkId fresh = attachments_.attach(path, attach.epoch);
+  const AttachmentId fresh = attachments_.attach(path, attach.epoch);
   leases_.on_attached(fresh);
   escrow_.on_attached(now, fresh);
-  if (const LinkId old = leases_.attachment_of(attach.gives_up); old && old != fresh) detach(now, old, true);
+  if (const AttachmentId old = leases_.attachment_of(attach.gives_up); old && old != fresh)
+    detach(now, old, true);
 }
 
-void LeaderTerm::on_reads(LinkId link, wire::Reads&& reads) {
-  if (lock_prefetch_.keeps(reads)) return lock_prefetch_.keep({link, std::move(reads)});
-  reads_.submit(link, std::move(reads));
+void LeaderTerm::on_reads(AttachmentId attachment, wire::Reads&& reads) {
+  if (lock_prefetch_.keeps(reads)) return lock_prefetch_.keep({attachment, std::move(reads)});
+  reads_.submit(attachment, std::move(reads));
 }
 
-void LeaderTerm::on_draft(Instant now, LinkId link, wire::Draft&& draft) {
-  if (!lock_prefetch_.keeps(draft.reads)) return reads_.on_draft(now, link, std::move(draft));
-  attachments_.send(link, wire::Verdict{draft.number});
-  lock_prefetch_.keep({link, std::move(draft.reads)});
+void LeaderTerm::on_draft(Instant now, AttachmentId attachment, wire::Draft&& draft) {
+  if (!lock_prefetch_.keeps(draft.reads)) return reads_.on_draft(now, attachment, std::move(draft));
+  attachments_.send(attachment, wire::Verdict{draft.number});
+  lock_prefetch_.keep({attachment, std::move(draft.reads)});
 }
 
-void LeaderTerm::detach(Instant now, LinkId link, bool gave_up_ranges) {
-  if (attachments_.attached(link)) attachments_.detach(link);
-  leases_.on_detached(now, link, gave_up_ranges);
+void LeaderTerm::detach(Instant now, AttachmentId attachment, bool gave_up_ranges) {
+  if (attachments_.attached(attachment)) attachments_.detach(attachment);
+  leases_.on_detached(now, attachment, gave_up_ranges);
 }
 
 void LeaderTerm::on_path_closed(Instant now, Path path) {
-  if (const LinkId link = attachments_.find(path)) detach(now, link, false);
+  if (const AttachmentId attachment = attachments_.find(path)) detach(now, attachment, false);
 }
 
 void LeaderTerm::on_connection_closed(Instant now, wire::ConnectionId connection) {
-  for (const LinkId link : attachments_.on(connection)) detach(now, link, false);
+  for (const AttachmentId attachment : attachments_.on(connection)) detach(now, attachment, false);
 }
 
 void LeaderTerm::detach_all() {
-  for (const LinkId link : attachments_.all()) attachments_.detach(link);
+  for (const AttachmentId attachment : attachments_.all()) attachments_.detach(attachment);
 }
 
 void LeaderTerm::on_applied(Instant now, Applied&& applied) {
@@ -113,19 +115,19 @@ void LeaderTerm::on_applied(Instant now, Applied&& applied) {
 
 void LeaderTerm::send_outcome(Instant now, const state::Outgoing& outgoing) {
   if (const auto* reply = std::get_if<wire::Reply>(&outgoing.message)) {
-    if (early_grants_.on_reply(outgoing.link, *reply)) return;
+    if (early_grants_.on_reply(outgoing.attachment, *reply)) return;
     lock_prefetch_.on_reply(*reply);
     // Most likely its caller has moved on, and it can share a packet with the next Receipt.
     if (escrow_.on_reply(*reply))
-      return attachments_.send(now, outgoing.link, outgoing.message, wire::Patience::unawaited);
+      return attachments_.send(now, outgoing.attachment, outgoing.message, wire::Patience::unawaited);
   } else if (std::holds_alternative<wire::Pong>(outgoing.message)) {
-    return attachments_.send(now, outgoing.link, outgoing.message, wire::Patience::unawaited);
+    return attachments_.send(now, outgoing.attachment, outgoing.message, wire::Patience::unawaited);
   }
-  attachments_.send(outgoing.link, outgoing.message);
+  attachments_.send(outgoing.attachment, outgoing.message);
 }
 
 void LeaderTerm::on_read(ReadJob&& job) {
-  if (!attachments_.issued(job.link)) return;
+  if (!attachments_.issued(job.attachment)) return;
   if (!job.brought) return reads_.on_read(std::move(job));
   lock_prefetch_.on_brought(*job.brought);
   grant_fills_.on_read(std::move(job));
@@ -152,7 +154,7 @@ void LeaderTerm::check(Instant now, std::span<const state::Input> unapplied, Inv
     for (const Span& span : request != nullptr ? spans_written(request->command) : std::vector<Span>()) {
       rules.require(span.empty() || gate_.is_open(),
                     "no write is logged while an earlier leader's leases may run");
-      rules.require(span.empty() || !leases_.is_usable_elsewhere(now, input.link, span),
+      rules.require(span.empty() || !leases_.is_usable_elsewhere(now, input.attachment, span),
                     "no other agent's cache can hide a logged write");
     }
   }
@@ -168,9 +170,10 @@ Instant LeaderTerm::poll(Instant now) {
   for (LockPrefetch::Fetch& fetch : lock_prefetch_.take_due()) {
     const wire::Reads& reads = fetch.reads;
     if (fetch.is_declined) {
-      attachments_.send(fetch.link, wire::Answers{reads.route, reads.session.id, reads.tag, Status::retry});
-    } else if (attachments_.attached(fetch.link)) {
-      reads_.submit(fetch.link, std::move(fetch.reads));
+      attachments_.send(fetch.attachment,
+                        wire::Answers{reads.route, reads.session.id, reads.tag, Status::retry});
+    } else if (attachments_.attached(fetch.attachment)) {
+      reads_.submit(fetch.attachment, std::move(fetch.reads));
     }
   }
   grant_fills_.poll(now);

@@ -67,11 +67,11 @@ class LeaderTerm {
   }
 
  private:
-  void dispatch(Instant now, LinkId link, wire::Message&& message);
+  void dispatch(Instant now, AttachmentId attachment, wire::Message&& message);
   void on_attach(Instant now, Path path, const wire::Attach& attach);
-  void detach(Instant now, LinkId link, bool gave_up_ranges);
-  void on_reads(LinkId link, wire::Reads&& reads);
-  void on_draft(Instant now, LinkId link, wire::Draft&& draft);
+  void detach(Instant now, AttachmentId attachment, bool gave_up_ranges);
+  void on_reads(AttachmentId attachment, wire::Reads&& reads);
+  void on_draft(Instant now, AttachmentId attachment, wire::Draft&& draft);
   void send_outcome(Instant now, const state::Outgoing& outgoing);
 
   const Parts parts_;

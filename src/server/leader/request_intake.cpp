@@ -10,7 +10,7 @@ constexpr size_t kUrgentShare = 8;
 
 }  // namespace
 
-void RequestIntake::on_request(Instant now, LinkId link, wire::Request&& request,
+void RequestIntake::on_request(Instant now, AttachmentId attachment, wire::Request&& request,
                                std::optional<Claim> claim) {
   ++parts_.counters.requests;
   const bool is_open = parts_.sessions.admits(request.session);
@@ -20,24 +20,24 @@ void RequestIntake::on_request(Instant now, LinkId link, wire::Request&& request
     const Haste haste = parts_.lock_prefetch.would_wait(request) ? Haste::with_next : Haste::at_once;
     // Nothing would take an ended session out of its line.
     if (is_open) {
-      if (parts_.lock_prefetch.on_request(link, request))
-        parts_.early_recalls.on_locking(now, link, std::get<Lock>(request.command));
-      if (grant_early(now, link, request, claim)) return;
+      if (parts_.lock_prefetch.on_request(attachment, request))
+        parts_.early_recalls.on_locking(now, attachment, std::get<Lock>(request.command));
+      if (grant_early(now, attachment, request, claim)) return;
     }
-    if (parts_.gate.submit(now, submission_of(link, std::move(request), haste, claim))) return;
+    if (parts_.gate.submit(now, submission_of(attachment, std::move(request), haste, claim))) return;
   }
   parts_.lock_prefetch.on_reply(refusal);
-  refuse(link, refusal);
+  refuse(attachment, refusal);
 }
 
-Submission RequestIntake::submission_of(LinkId link, wire::Request&& request, Haste haste,
+Submission RequestIntake::submission_of(AttachmentId attachment, wire::Request&& request, Haste haste,
                                         const std::optional<Claim>& claim) const {
   const SessionId session = request.session.id;
   if (!parts_.raft.has_room_to_grow() && may_grow(request.command))
-    return {session, {link, refuse_growth(std::move(request))}};
+    return {session, {attachment, refuse_growth(std::move(request))}};
   std::vector<Span> writes = spans_written(request.command);
   std::erase_if(writes, [](const Span& span) { return span.empty(); });
-  return {session, {link, std::move(request)}, std::move(writes), haste, claim};
+  return {session, {attachment, std::move(request)}, std::move(writes), haste, claim};
 }
 
 bool RequestIntake::has_room_for(Instant now, const wire::Request& request) {
@@ -54,7 +54,7 @@ bool RequestIntake::has_room_for(Instant now, const wire::Request& request) {
 }
 
 // It passes the gate by: an unlock recalls nothing, and all that its session has there are repeats.
-bool RequestIntake::grant_early(Instant now, LinkId link, wire::Request& unlock,
+bool RequestIntake::grant_early(Instant now, AttachmentId attachment, wire::Request& unlock,
                                 const std::optional<Claim>& claim) {
   if (!frees_locks(unlock.command) || now >= parts_.raft.lease_until() || !parts_.proposer.is_flowing())
     return false;
@@ -64,27 +64,29 @@ bool RequestIntake::grant_early(Instant now, LinkId link, wire::Request& unlock,
   // Where escrow pays, the heir's first write is too far off to share a sync, and its Receipt awaits this
   // commit.
   log(now, {.session = unlock.session.id,
-            .input = {link, state::Fenced{std::move(unlock), grant->reply.result.number}},
+            .input = {attachment, state::Fenced{std::move(unlock), grant->reply.result.number}},
             .haste = claim ? Haste::at_once : Haste::with_next,
             .claim = claim});
   parts_.lock_prefetch.on_reply(grant->reply);
-  parts_.attachments.send(grant->link, grant->reply);
+  parts_.attachments.send(grant->attachment, grant->reply);
   return true;
 }
 
-void RequestIntake::on_open(Instant now, LinkId link, wire::Open&& open) {
-  if (!parts_.proposer.has_room()) return refuse(link, wire::Opened{open.route, open.nonce, Status::retry});
-  parts_.proposer.add(now, {link, std::move(open)});
+void RequestIntake::on_open(Instant now, AttachmentId attachment, wire::Open&& open) {
+  if (!parts_.proposer.has_room())
+    return refuse(attachment, wire::Opened{open.route, open.nonce, Status::retry});
+  parts_.proposer.add(now, {attachment, std::move(open)});
 }
 
 // Without room these two are dropped, since the client repeats them.
-void RequestIntake::on_ping(Instant now, LinkId link, wire::Ping&& ping) {
+void RequestIntake::on_ping(Instant now, AttachmentId attachment, wire::Ping&& ping) {
   if (parts_.proposer.has_room(kUrgentShare))
-    parts_.proposer.add(now, {link, std::move(ping)}, Haste::with_tick);
+    parts_.proposer.add(now, {attachment, std::move(ping)}, Haste::with_tick);
 }
 
-void RequestIntake::on_cancel(Instant now, LinkId link, const wire::Cancel& cancel) {
-  if (parts_.proposer.has_room(kUrgentShare)) parts_.gate.submit(now, {cancel.session.id, {link, cancel}});
+void RequestIntake::on_cancel(Instant now, AttachmentId attachment, const wire::Cancel& cancel) {
+  if (parts_.proposer.has_room(kUrgentShare))
+    parts_.gate.submit(now, {cancel.session.id, {attachment, cancel}});
 }
 
 // A grant that is told early must have its number in the log.
@@ -108,9 +110,9 @@ void RequestIntake::log(Instant now, Submission&& submission) {
     parts_.early_recalls.on_write(parts_.history.on_logged(std::move(span)));
 }
 
-void RequestIntake::refuse(LinkId link, const wire::Message& refusal) {
+void RequestIntake::refuse(AttachmentId attachment, const wire::Message& refusal) {
   ++parts_.counters.refusals;
-  parts_.attachments.send(link, refusal);
+  parts_.attachments.send(attachment, refusal);
 }
 
 }  // namespace larch::server

@@ -28,20 +28,22 @@ class RequestIntake {
   };
   explicit RequestIntake(const Parts& parts) : parts_(parts) {}
 
-  void on_request(Instant now, LinkId link, wire::Request&& request, std::optional<Claim> claim = {});
-  void on_open(Instant now, LinkId link, wire::Open&& open);
-  void on_ping(Instant now, LinkId link, wire::Ping&& ping);
-  void on_cancel(Instant now, LinkId link, const wire::Cancel& cancel);
+  void on_request(Instant now, AttachmentId attachment, wire::Request&& request,
+                  std::optional<Claim> claim = {});
+  void on_open(Instant now, AttachmentId attachment, wire::Open&& open);
+  void on_ping(Instant now, AttachmentId attachment, wire::Ping&& ping);
+  void on_cancel(Instant now, AttachmentId attachment, const wire::Cancel& cancel);
   // For what the gate lets pass.
   void log(Instant now, Submission&& submission);
 
  private:
-  Submission submission_of(LinkId link, wire::Request&& request, Haste haste,
+  Submission submission_of(AttachmentId attachment, wire::Request&& request, Haste haste,
                            const std::optional<Claim>& claim) const;
   bool has_room_for(Instant now, const wire::Request& request);
-  bool grant_early(Instant now, LinkId link, wire::Request& unlock, const std::optional<Claim>& claim);
+  bool grant_early(Instant now, AttachmentId attachment, wire::Request& unlock,
+                   const std::optional<Claim>& claim);
   void fence_if_lock(Submission& submission);
-  void refuse(LinkId link, const wire::Message& refusal);
+  void refuse(AttachmentId attachment, const wire::Message& refusal);
 
   const Parts parts_;
 };

@@ -34,13 +34,13 @@ std::optional<EarlyGrants::Grant> EarlyGrants::grant_for(const wire::Request& re
   const std::optional<uint64_t> fence = fences_.reserve();
   if (!fence) return std::nullopt;
 
-  Grant grant{heir->link, {heir->route, heir->session, heir->request}};
+  Grant grant{heir->attachment, {heir->route, heir->session, heir->request}};
   grant.reply.result.number = *fence;
   by_holder_.erase(request.session.id);
   return told_[grant.reply.session] = grant;
 }
 
-bool EarlyGrants::on_reply(state::LinkId link, const wire::Reply& reply) {
+bool EarlyGrants::on_reply(state::AttachmentId attachment, const wire::Reply& reply) {
   if (const auto holder = holder_before_.extract(reply.session)) by_holder_.erase(holder.mapped());
   if (const auto known = by_holder_.find(reply.session); known != by_holder_.end()) {
     // A lock call or unlock also brings a new Succession, in the same Outcome.
@@ -52,7 +52,7 @@ bool EarlyGrants::on_reply(state::LinkId link, const wire::Reply& reply) {
   }
   const auto told = told_.find(reply.session);
   if (told == told_.end() || told->second.reply.number != reply.number) return false;
-  const bool same_way = told->second.link == link && told->second.reply.route == reply.route;
+  const bool same_way = told->second.attachment == attachment && told->second.reply.route == reply.route;
   told_.erase(told);
   return same_way && !reply.repeat;
 }

@@ -16,7 +16,7 @@ namespace larch::server {
 class EarlyGrants {
  public:
   struct Grant {
-    state::LinkId link;
+    state::AttachmentId attachment;
     wire::Reply reply;
   };
 
@@ -28,7 +28,7 @@ class EarlyGrants {
   std::optional<Grant> grant_for(const wire::Request& request);
 
   // Each Reply of an Outcome, and then the rest of it. True if an early grant has said the same.
-  bool on_reply(state::LinkId link, const wire::Reply& reply);
+  bool on_reply(state::AttachmentId attachment, const wire::Reply& reply);
   void on_applied(const state::Outcome& outcome);
 
  private:

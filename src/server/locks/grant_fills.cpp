@@ -14,8 +14,8 @@ constexpr size_t kMostOrders = 256;  // Further grants bring nothing.
 void GrantFills::bring(LockPrefetch::Order order) {
   if (order.habits.empty() || waiting_.size() + running_ >= kMostOrders ||
       !parts_.proposer.first_entry_applied())
-    return parts_.attachments.send(order.link, wire::Brought{order.session, order.lock});
-  parts_.attachments.send(order.link, wire::Bringing{order.session, order.lock});
+    return parts_.attachments.send(order.attachment, wire::Brought{order.session, order.lock});
+  parts_.attachments.send(order.attachment, wire::Bringing{order.session, order.lock});
   waiting_.push_back({std::move(order), parts_.proposer.last_added()});
 }
 
@@ -26,7 +26,7 @@ void GrantFills::poll(Instant now) {
   std::erase_if(waiting_, [&](const Waiting& waiting) {
     if (!is_ready(waiting)) return false;
     const LockPrefetch::Order& order = waiting.order;
-    jobs.push_back({.link = order.link,
+    jobs.push_back({.attachment = order.attachment,
                     .last_applied = parts_.proposer.last_applied(),
                     .habits = order.habits,
                     .brought = wire::Brought{order.session, order.lock}});
@@ -47,20 +47,20 @@ bool GrantFills::is_ready(const Waiting& waiting) const {
 void GrantFills::answer(Instant now, ReadJob& job) {
   wire::Brought& brought = job.brought.value();
   const bool may_lease =
-      !stopped_ && now < parts_.raft.lease_until() && parts_.attachments.attached(job.link);
+      !stopped_ && now < parts_.raft.lease_until() && parts_.attachments.attached(job.attachment);
   for (wire::Fill& fill : brought.fills) {
     const bool is_current =
         planted(Bug::bring_past_writes) || parts_.history.writes_over(fill.span, job.last_applied).empty();
-    if (!may_lease || !is_current || !parts_.leases.has_room(job.link)) {
+    if (!may_lease || !is_current || !parts_.leases.has_room(job.attachment)) {
       ++parts_.counters.fills_declined;
       continue;
     }
-    fill.id = parts_.leases.grant(job.link, fill.span);
+    fill.id = parts_.leases.grant(job.attachment, fill.span);
     ++parts_.counters.fills;
     parts_.counters.fill_bytes += fill.packed.size();
   }
   std::erase_if(brought.fills, [](const wire::Fill& fill) { return !fill.id; });
-  parts_.attachments.send(job.link, std::move(brought));
+  parts_.attachments.send(job.attachment, std::move(brought));
   parts_.history.unpin(job.last_applied);
   --running_;
 }

@@ -26,8 +26,8 @@ bool LockPrefetch::would_wait(const wire::Request& request) const {
   return own == claims_.end() || std::ranges::find(own->second, &*line, &Claim::line) == own->second.end();
 }
 
-bool LockPrefetch::on_request(state::LinkId link, const wire::Request& request) {
-  if (const Key* name = wire::name_of_turn(request.command)) return on_lock(link, request, *name);
+bool LockPrefetch::on_request(state::AttachmentId attachment, const wire::Request& request) {
+  if (const Key* name = wire::name_of_turn(request.command)) return on_lock(attachment, request, *name);
   const auto own = claims_.find(request.session.id);
   if (own == claims_.end()) return false;
   for (Claim& claim : own->second) note_writes(claim, request.command);
@@ -37,14 +37,14 @@ bool LockPrefetch::on_request(state::LinkId link, const wire::Request& request) 
   return false;
 }
 
-bool LockPrefetch::on_lock(state::LinkId link, const wire::Request& request, const Key& name) {
+bool LockPrefetch::on_lock(state::AttachmentId attachment, const wire::Request& request, const Key& name) {
   const SessionId session = request.session.id;
   std::vector<Claim>& claims = claims_[session];
   const auto earlier =
       std::ranges::find_if(claims, [&](const Claim& claim) { return claim.line->first == name.bytes; });
   if (earlier != claims.end()) {
     // The call is sent again, and the attachment that it first came by is gone.
-    if (earlier->lock == request.number && std::exchange(earlier->link, link) != link) {
+    if (earlier->lock == request.number && std::exchange(earlier->attachment, attachment) != attachment) {
       earlier->has_begun = earlier->is_answered = false;
       let_go(*earlier);
     }
@@ -54,7 +54,7 @@ bool LockPrefetch::on_lock(state::LinkId link, const wire::Request& request, con
     leave(claims.front());
     claims.erase(claims.begin());
   }
-  Claim& claim = claims.emplace_back(Claim{&join(name.bytes), link, request.number});
+  Claim& claim = claims.emplace_back(Claim{&join(name.bytes), attachment, request.number});
   if (claim.line->second.claims > 1) return false;
   begin_turn(session, claim);
   return true;
@@ -122,10 +122,10 @@ void LockPrefetch::note_writes(Claim& claim, const Command& command) {
 void LockPrefetch::begin_turn(SessionId session, Claim& claim) {
   claim.has_begun = true;
   Line& line = claim.line->second;
-  const state::LinkId before = std::exchange(line.last_holders_agent, claim.link);
-  line.heat = std::clamp(line.heat + (before && before != claim.link ? kHeatOfMove : -1), 0, kMostHeat);
+  const state::AttachmentId before = std::exchange(line.last_holders_agent, claim.attachment);
+  line.heat = std::clamp(line.heat + (before && before != claim.attachment ? kHeatOfMove : -1), 0, kMostHeat);
   if (line.heat >= kHot) {
-    listener_.bring({claim.link, session, claim.lock, line.habits.all(), line.last_writes});
+    listener_.bring({claim.attachment, session, claim.lock, line.habits.all(), line.last_writes});
     // The record around a header may be its whole file, which the next holder would have to recall.
     if (claim.fetch) claim.fetch->is_declined = !line.habits.all().empty();
   }

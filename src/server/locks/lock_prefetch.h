@@ -21,13 +21,13 @@ class LockPrefetch {
  public:
   // An agent's own reads, for the record that it locks.
   struct Fetch {
-    state::LinkId link;
+    state::AttachmentId attachment;
     wire::Reads reads;
     bool is_declined = false;
   };
   // For a lock that passes between agents.
   struct Order {
-    state::LinkId link;
+    state::AttachmentId attachment;
     SessionId session;
     RequestNumber lock;
     std::vector<Habit> habits;
@@ -48,7 +48,7 @@ class LockPrefetch {
   // Whether it is a lock call that will probably wait.
   bool would_wait(const wire::Request& request) const;
   // For each request that is going to get a Reply. True for a lock call that nobody is ahead of.
-  bool on_request(state::LinkId link, const wire::Request& request);
+  bool on_request(state::AttachmentId attachment, const wire::Request& request);
   void on_reply(const wire::Reply& reply);  // Before it is sent.
   void on_brought(const wire::Brought& brought);
   void on_report(const wire::TurnReport& report);
@@ -66,7 +66,7 @@ class LockPrefetch {
   struct Line {
     size_t claims = 0;
     std::list<NamedLine*>::iterator place_while_idle;
-    state::LinkId last_holders_agent;
+    state::AttachmentId last_holders_agent;
     int heat = 0;  // Rises while it changes agents.
     Habits habits;
     std::vector<Span> last_writes;
@@ -75,7 +75,7 @@ class LockPrefetch {
   // A session holds or awaits a name.
   struct Claim {
     NamedLine* line = nullptr;
-    state::LinkId link;
+    state::AttachmentId attachment;
     RequestNumber lock;
     bool has_begun = false;
     bool is_answered = false;
@@ -84,7 +84,7 @@ class LockPrefetch {
     std::vector<Span> writes;
   };
 
-  bool on_lock(state::LinkId link, const wire::Request& request, const Key& name);
+  bool on_lock(state::AttachmentId attachment, const wire::Request& request, const Key& name);
   Claim* find(SessionId session, RequestNumber lock);
   NamedLine& join(const std::string& name);
   static void note_writes(Claim& claim, const Command& command);

@@ -24,15 +24,15 @@ ReadJob PageQueue::Lane::take_next() {
   return job;
 }
 
-bool PageQueue::is_clear(LinkId link) const {
-  const auto lane = lanes_.find(link);
+bool PageQueue::is_clear(AttachmentId attachment) const {
+  const auto lane = lanes_.find(attachment);
   return (lane == lanes_.end() || lane->second.waiting.empty()) &&
-         attachments_.backlog(link) < options_.page_backlog;
+         attachments_.backlog(attachment) < options_.page_backlog;
 }
 
 void PageQueue::add(ReadJob&& job) {
-  Lane& lane = lanes_[job.link];
-  if (lane.waiting.empty()) turns_.push_back(job.link);
+  Lane& lane = lanes_[job.attachment];
+  if (lane.waiting.empty()) turns_.push_back(job.attachment);
   std::list<ReadJob>& of_client = lane.waiting[job.reads.route];
   if (of_client.empty()) lane.turns.push_back(job.reads.route);
   job.queued = true;
@@ -40,18 +40,18 @@ void PageQueue::add(ReadJob&& job) {
   ++waiting_;
 }
 
-bool PageQueue::may_run(LinkId link, const Lane& lane) const {
-  if (!attachments_.attached(link)) return true;  // Only to be dropped.
+bool PageQueue::may_run(AttachmentId attachment, const Lane& lane) const {
+  if (!attachments_.attached(attachment)) return true;  // Only to be dropped.
   return lane.running < options_.max_running_pages_per_agent &&
-         attachments_.backlog(link) < options_.page_backlog;
+         attachments_.backlog(attachment) < options_.page_backlog;
 }
 
 void PageQueue::release_into(std::deque<ReadJob>& jobs) {
   for (size_t passed = 0; passed < turns_.size() && running_ < options_.max_running_pages;
        turns_.pop_front()) {
-    const LinkId link = turns_.front();
-    Lane& lane = lanes_.at(link);
-    if (may_run(link, lane)) {
+    const AttachmentId attachment = turns_.front();
+    Lane& lane = lanes_.at(attachment);
+    if (may_run(attachment, lane)) {
       jobs.push_back(lane.take_next());
       --waiting_;
       ++lane.running;
@@ -60,14 +60,14 @@ void PageQueue::release_into(std::deque<ReadJob>& jobs) {
     } else {
       ++passed;
     }
-    if (!lane.waiting.empty()) turns_.push_back(link);
+    if (!lane.waiting.empty()) turns_.push_back(attachment);
   }
 }
 
-void PageQueue::on_answered(LinkId link) {
-  Lane& lane = lanes_.at(link);
+void PageQueue::on_answered(AttachmentId attachment) {
+  Lane& lane = lanes_.at(attachment);
   --running_;
-  if (--lane.running == 0 && lane.waiting.empty()) lanes_.erase(link);
+  if (--lane.running == 0 && lane.waiting.empty()) lanes_.erase(attachment);
 }
 
 }  // namespace larch::server

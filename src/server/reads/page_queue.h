@@ -21,11 +21,11 @@ class PageQueue {
   static bool is_for(const wire::Reads& reads);
 
   // Whether a large answer may leave for that agent without waiting for a turn.
-  bool is_clear(LinkId link) const;
+  bool is_clear(AttachmentId attachment) const;
   void add(ReadJob&& job);
   // Moves the jobs that may run now. on_answered() must follow for each.
   void release_into(std::deque<ReadJob>& jobs);
-  void on_answered(LinkId link);
+  void on_answered(AttachmentId attachment);
   size_t waiting() const { return waiting_; }
 
  private:
@@ -37,12 +37,12 @@ class PageQueue {
     size_t running = 0;
   };
 
-  bool may_run(LinkId link, const Lane& lane) const;
+  bool may_run(AttachmentId attachment, const Lane& lane) const;
 
   const Attachments& attachments_;
   const Options& options_;
-  std::map<LinkId, Lane> lanes_;
-  std::deque<LinkId> turns_;  // Of the lanes with jobs waiting.
+  std::map<AttachmentId, Lane> lanes_;
+  std::deque<AttachmentId> turns_;  // Of the lanes with jobs waiting.
   size_t waiting_ = 0;
   size_t running_ = 0;
 };

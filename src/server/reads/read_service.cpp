@@ -14,16 +14,16 @@ constexpr size_t kMostLeftOut = 16;
 
 }  // namespace
 
-void ReadService::submit(LinkId link, wire::Reads&& reads) {
+void ReadService::submit(AttachmentId attachment, wire::Reads&& reads) {
   if (outstanding_ >= parts_.options.max_reads || outstanding_bytes_ >= parts_.options.max_read_bytes ||
-      parts_.attachments.backlog(link) > parts_.options.max_read_backlog) {
+      parts_.attachments.backlog(attachment) > parts_.options.max_read_backlog) {
     ++parts_.counters.refusals;
-    return refuse(link, reads, Status::retry);
+    return refuse(attachment, reads, Status::retry);
   }
   ++outstanding_;
   const size_t bytes = weight_of(reads);
   outstanding_bytes_ += bytes;
-  ReadJob job{.link = link, .bytes = bytes, .reads = std::move(reads)};
+  ReadJob job{.attachment = attachment, .bytes = bytes, .reads = std::move(reads)};
   if (!could_miss_told_write(job.reads)) return line_up(std::move(job));
   ++parts_.counters.reads_behind_receipts;
   parked_.push_back({std::move(job), parts_.escrow.last_told()});
@@ -48,30 +48,30 @@ void ReadService::line_up(ReadJob&& job) {
 
 // An accepted draft takes effect now, as of the last applied entry, as `sessions` is.
 // An expiry that is logged but not applied is missing from those, and only our own reads can wait for it.
-void ReadService::on_draft(Instant now, LinkId link, wire::Draft&& draft) {
+void ReadService::on_draft(Instant now, AttachmentId attachment, wire::Draft&& draft) {
   if (now >= parts_.raft.lease_until() || !parts_.sessions.admits(draft.reads.session) ||
       parts_.proposer.unapplied_expiry() || !drafts_.is_current(draft)) {
     ++parts_.counters.drafts_rejected;
-    parts_.attachments.send(link, wire::Verdict{draft.number});
-    return submit(link, std::move(draft.reads));
+    parts_.attachments.send(attachment, wire::Verdict{draft.number});
+    return submit(attachment, std::move(draft.reads));
   }
   ++parts_.counters.drafts_accepted;
   parts_.counters.reads += draft.reads.reads.size();
   wire::Verdict verdict{draft.number, true};
-  if (draft.fill && may_lease(link, *draft.fill)) {
-    verdict.range = lease(link, *draft.fill);
+  if (draft.fill && may_lease(attachment, *draft.fill)) {
+    verdict.range = lease(attachment, *draft.fill);
   } else if (draft.fill) {
     ++parts_.counters.fills_declined;
   }
-  parts_.attachments.send(link, verdict);
+  parts_.attachments.send(attachment, verdict);
 }
 
 void ReadService::on_applied(Instant now, Index index) {
   if (parts_.proposer.first_entry_applied()) drafts_.on_applied(now, index, parts_.proposer.last_applied());
 }
 
-void ReadService::refuse(LinkId link, const wire::Reads& reads, Status status) {
-  parts_.attachments.send(link, wire::Answers{reads.route, reads.session.id, reads.tag, status});
+void ReadService::refuse(AttachmentId attachment, const wire::Reads& reads, Status status) {
+  parts_.attachments.send(attachment, wire::Answers{reads.route, reads.session.id, reads.tag, status});
 }
 
 void ReadService::start_jobs() {
@@ -79,7 +79,7 @@ void ReadService::start_jobs() {
   const auto running = [this] { return outstanding_ - parked_.size() - pages_.waiting() - arrived_.size(); };
   for (; !arrived_.empty() && running() < parts_.options.max_running_reads; arrived_.pop_front()) {
     ReadJob& job = arrived_.front();
-    if (!parts_.attachments.attached(job.link) || !parts_.sessions.admits(job.reads.session)) {
+    if (!parts_.attachments.attached(job.attachment) || !parts_.sessions.admits(job.reads.session)) {
       // Even the refusal waits for the lease, since the session may have been opened by a later leader.
       job.reads.fill.reset();
       job.answers = {job.reads.route, job.reads.session.id, job.reads.tag, Status::retry};
@@ -125,18 +125,18 @@ void ReadService::answer_finished(Instant now, Index applied) {
   for (; !finished_.empty() && finished_.front().awaited <= applied; finished_.pop_front()) {
     const bool window_full = window_bytes_ + sent >= parts_.options.answer_window;
     ReadJob& job = finished_.front().job;
-    if (is_large_and_out_of_turn(job) && (window_full || !pages_.is_clear(job.link))) {
+    if (is_large_and_out_of_turn(job) && (window_full || !pages_.is_clear(job.attachment))) {
       read_again_in_turn(std::move(job));
       continue;
     }
     if (window_full) break;
-    if (parts_.attachments.attached(job.link)) {
-      const size_t before = parts_.attachments.backlog(job.link);
+    if (parts_.attachments.attached(job.attachment)) {
+      const size_t before = parts_.attachments.backlog(job.attachment);
       answer(now, job);
-      sent += std::max(parts_.attachments.backlog(job.link), before) - before;
+      sent += std::max(parts_.attachments.backlog(job.attachment), before) - before;
     }
     if (job.reads.fill) parts_.history.unpin(job.last_applied);
-    if (job.queued) pages_.on_answered(job.link);
+    if (job.queued) pages_.on_answered(job.attachment);
     --outstanding_;
     outstanding_bytes_ -= job.bytes;
   }
@@ -149,22 +149,22 @@ void ReadService::answer_finished(Instant now, Index applied) {
 
 bool ReadService::is_large_and_out_of_turn(const ReadJob& job) const {
   return job.answer_bytes > parts_.options.large_answer && !job.queued &&
-         parts_.attachments.attached(job.link);
+         parts_.attachments.attached(job.attachment);
 }
 
 // To keep the answer meanwhile would let every session hold a megabyte here.
 void ReadService::read_again_in_turn(ReadJob&& job) {
   if (job.reads.fill) parts_.history.unpin(job.last_applied);
-  pages_.add({.link = job.link, .bytes = job.bytes, .reads = std::move(job.reads)});
+  pages_.add({.attachment = job.attachment, .bytes = job.bytes, .reads = std::move(job.reads)});
 }
 
 void ReadService::answer(Instant now, ReadJob& job) {
-  if (!parts_.sessions.admits(job.reads.session)) return refuse(job.link, job.reads, Status::expired);
+  if (!parts_.sessions.admits(job.reads.session)) return refuse(job.attachment, job.reads, Status::expired);
   // Reads that were admitted together may have answers enough to overflow a connection that many clients
   // share.
-  if (parts_.attachments.backlog(job.link) > parts_.options.max_answer_backlog) {
+  if (parts_.attachments.backlog(job.attachment) > parts_.options.max_answer_backlog) {
     ++parts_.counters.refusals;
-    return refuse(job.link, job.reads, Status::retry);
+    return refuse(job.attachment, job.reads, Status::retry);
   }
   if (job.answers.fill && !grant_fill(job)) {
     job.answers.fill.reset();
@@ -172,32 +172,32 @@ void ReadService::answer(Instant now, ReadJob& job) {
   }
   const bool is_refresh = !job.reads.route && !wire::is_for_lock(job.reads);
   if (is_refresh)
-    return parts_.attachments.send(now, job.link, std::move(job.answers), wire::Patience::unawaited);
-  parts_.attachments.send(job.link, std::move(job.answers));
+    return parts_.attachments.send(now, job.attachment, std::move(job.answers), wire::Patience::unawaited);
+  parts_.attachments.send(job.attachment, std::move(job.answers));
 }
 
 // The range is registered after it was read, so it leaves out what writes have touched since.
 // From here on the Answers are ahead of any Recall, on the same ordered stream.
 bool ReadService::grant_fill(ReadJob& job) {
-  if (!job.answers.fill || !job.reads.fill || !may_lease(job.link, *job.answers.fill)) return false;
+  if (!job.answers.fill || !job.reads.fill || !may_lease(job.attachment, *job.answers.fill)) return false;
   wire::Fill& fill = *job.answers.fill;
   if (!planted(Bug::lease_what_is_written))
     fill::leave_out(fill, parts_.history.unfit_to_lease(fill.span, job.last_applied));
   if (fill.left_out.size() > kMostLeftOut || fill.left_out == std::vector{fill.span}) return false;
-  fill.id = lease(job.link, fill);
+  fill.id = lease(job.attachment, fill);
   parts_.counters.fill_bytes += fill.packed.size();
   return true;
 }
 
-bool ReadService::may_lease(LinkId link, const wire::Fill& fill) const {
-  return fills_allowed_ && parts_.leases.has_room(link) && !fill.span.empty();
+bool ReadService::may_lease(AttachmentId attachment, const wire::Fill& fill) const {
+  return fills_allowed_ && parts_.leases.has_room(attachment) && !fill.span.empty();
 }
 
-wire::RangeId ReadService::lease(LinkId link, const wire::Fill& fill) {
+wire::RangeId ReadService::lease(AttachmentId attachment, const wire::Fill& fill) {
   ++parts_.counters.fills;
   wire::RangeId first;
   for (const Span& piece : fill::pieces_of(fill)) {
-    const wire::RangeId id = parts_.leases.grant(link, piece);
+    const wire::RangeId id = parts_.leases.grant(attachment, piece);
     if (!first) first = id;
   }
   return first;

@@ -31,8 +31,8 @@ class ReadService {
   explicit ReadService(const Parts& parts)
       : parts_(parts), drafts_(parts.history, parts.attachments, parts.options) {}
 
-  void submit(LinkId link, wire::Reads&& reads);
-  void on_draft(Instant now, LinkId link, wire::Draft&& draft);
+  void submit(AttachmentId attachment, wire::Reads&& reads);
+  void on_draft(Instant now, AttachmentId attachment, wire::Draft&& draft);
   void on_applied(Instant now, Index index);
   void on_read(ReadJob&& job);
   void stop_fills() { fills_allowed_ = false; }
@@ -63,9 +63,9 @@ class ReadService {
   void read_again_in_turn(ReadJob&& job);
   void answer(Instant now, ReadJob& job);
   bool grant_fill(ReadJob& job);
-  bool may_lease(LinkId link, const wire::Fill& fill) const;
-  wire::RangeId lease(LinkId link, const wire::Fill& fill);
-  void refuse(LinkId link, const wire::Reads& reads, Status status);
+  bool may_lease(AttachmentId attachment, const wire::Fill& fill) const;
+  wire::RangeId lease(AttachmentId attachment, const wire::Fill& fill);
+  void refuse(AttachmentId attachment, const wire::Reads& reads, Status status);
 
   const Parts parts_;
   DraftValidator drafts_;

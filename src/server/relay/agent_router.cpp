@@ -67,11 +67,11 @@ std::vector<ServerId> AgentRouter::followers_that_keep_up(Instant now) {
 
 // An agent that can't reach that server stays where it is.
 void AgentRouter::move(bool relayed, size_t count, const std::vector<ServerId>& through) {
-  std::vector<LinkId> agents = attachments_.all();
-  std::erase_if(agents, [&](LinkId agent) { return attachments_.relayed(agent) != relayed; });
+  std::vector<AttachmentId> agents = attachments_.all();
+  std::erase_if(agents, [&](AttachmentId agent) { return attachments_.relayed(agent) != relayed; });
   for (count = std::min(count, agents.size()); count > 0; --count) {
     ++turn_;
-    const LinkId agent = agents[turn_ % agents.size()];
+    const AttachmentId agent = agents[turn_ % agents.size()];
     const ServerId server = through[turn_ % through.size()];
     attachments_.send(agent, wire::Reroute{server});
     if (!relayed) sent_away_[attachments_.path(agent).connection] = server;

@@ -12,15 +12,15 @@ using testing::IsEmpty;
 
 class PageQueueTest : public testing::Test {
  protected:
-  void add(LinkId link, int count) {
-    for (int i = 0; i < count; ++i) queue_.add({.link = link});
+  void add(AttachmentId attachment, int count) {
+    for (int i = 0; i < count; ++i) queue_.add({.attachment = attachment});
   }
-  std::vector<LinkId> released() {
+  std::vector<AttachmentId> released() {
     std::deque<ReadJob> jobs;
     queue_.release_into(jobs);
-    std::vector<LinkId> attachments;
+    std::vector<AttachmentId> attachments;
     attachments.reserve(jobs.size());
-    for (const ReadJob& job : jobs) attachments.push_back(job.link);
+    for (const ReadJob& job : jobs) attachments.push_back(job.attachment);
     return attachments;
   }
 
@@ -30,8 +30,8 @@ class PageQueueTest : public testing::Test {
   Attachments attachments_{outbox_, Term{1}};
   PageQueue queue_{attachments_, options_};
   const wire::ConnectionId busy_connection_ = transport_.accept();
-  const LinkId busy_ = attachments_.attach({busy_connection_}, 1);
-  const LinkId quiet_ = attachments_.attach({transport_.accept()}, 1);
+  const AttachmentId busy_ = attachments_.attach({busy_connection_}, 1);
+  const AttachmentId quiet_ = attachments_.attach({transport_.accept()}, 1);
 };
 
 TEST_F(PageQueueTest, AgentsTakeTurnsAndFewPagesRunAtOnce) {
@@ -49,7 +49,7 @@ TEST_F(PageQueueTest, AgentsTakeTurnsAndFewPagesRunAtOnce) {
 
 TEST_F(PageQueueTest, TheClientsOfOneAgentTakeTurns) {
   add(busy_, 100);
-  queue_.add({.link = busy_, .reads = {.route = {7}}});
+  queue_.add({.attachment = busy_, .reads = {.route = {7}}});
   std::deque<ReadJob> jobs;
   queue_.release_into(jobs);
   ASSERT_EQ(jobs.size(), 2);

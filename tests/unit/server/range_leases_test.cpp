@@ -12,8 +12,9 @@ class Recalls : public testing::Test, wire::Transport {
     leases.grant(reader, Span::subtree(Key::of("PAT", 7)));
   }
 
-  bool may_write(Duration at, LinkId link, int patient) {
-    return leases.clear_for_write(start + at, link, session, {Span::node(Key::of("PAT", patient, "name"))});
+  bool may_write(Duration at, AttachmentId attachment, int patient) {
+    return leases.clear_for_write(start + at, attachment, session,
+                                  {Span::node(Key::of("PAT", patient, "name"))});
   }
   bool woken_by(Duration at) {
     leases.expire(start + at);
@@ -28,8 +29,8 @@ class Recalls : public testing::Test, wire::Transport {
   wire::Outbox outbox{*this};
   Attachments attachments{outbox, {1}};
   RangeLeases leases{attachments, options, counters};
-  const LinkId reader = attachments.attach({{1}}, 1);
-  const LinkId writer = attachments.attach({{2}}, 1);
+  const AttachmentId reader = attachments.attach({{1}}, 1);
+  const AttachmentId writer = attachments.attach({{2}}, 1);
 
  private:
   wire::ConnectionId dial(const std::string& /*address*/) override { return {}; }
@@ -101,9 +102,9 @@ TEST_F(Recalls, OfAWholeGlobalGoInRoundsAndMissNoRange) {
 TEST_F(Recalls, FromManyAgentsAreSpacedOutAndHoldUpNoOthers) {
   outbox.set_budget(20'000);
   for (uint64_t agent = 10; agent < 310; ++agent) {
-    const LinkId link = attachments.attach({{agent}}, 1);
-    leases.renew(link, start + 500ms);
-    leases.grant(link, Span::subtree(Key::of("PAT", 8)));
+    const AttachmentId attachment = attachments.attach({{agent}}, 1);
+    leases.renew(attachment, start + 500ms);
+    leases.grant(attachment, Span::subtree(Key::of("PAT", 8)));
   }
   outbox.poll(start);
   EXPECT_FALSE(may_write(0ms, writer, 8));
@@ -141,15 +142,15 @@ TEST_F(Recalls, AreNotNeededOnceTheAgentHasGivenUpItsRanges) {
 
 TEST_F(Recalls, EndWhenTheAgentOfABrokenConnectionGivesUpItsRangesLater) {
   constexpr uint64_t kEpoch = 1ULL << 62;
-  const LinkId link = attachments.attach({{3}}, kEpoch);
-  leases.on_attached(link);
-  leases.renew(link, start + 500ms);
-  leases.grant(link, Span::subtree(Key::of("PAT", 8)));
-  attachments.detach(link);
-  leases.on_detached(start, link, false);
+  const AttachmentId attachment = attachments.attach({{3}}, kEpoch);
+  leases.on_attached(attachment);
+  leases.renew(attachment, start + 500ms);
+  leases.grant(attachment, Span::subtree(Key::of("PAT", 8)));
+  attachments.detach(attachment);
+  leases.on_detached(start, attachment, false);
   EXPECT_FALSE(may_write(1ms, writer, 8));
-  ASSERT_EQ(leases.attachment_of(kEpoch), link);
-  leases.on_detached(start + 2ms, link, true);
+  ASSERT_EQ(leases.attachment_of(kEpoch), attachment);
+  leases.on_detached(start + 2ms, attachment, true);
   EXPECT_TRUE(woken_by(2ms));
   EXPECT_TRUE(may_write(2ms, writer, 8));
   EXPECT_FALSE(leases.attachment_of(kEpoch));

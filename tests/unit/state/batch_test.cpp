@@ -27,8 +27,8 @@ TEST_F(Batches, WritesAndTheirUnlockTakeOneEntry) {
 TEST_F(Batches, OneThatFailsLeavesNoTraceEndsItsSessionAndWarnsTheNextHolder) {
   const Batch failing{.updates = {Set{chart_, "a"}, SetExtract{chart_, "x", 1 << 21, 1 << 21}},
                       .unlocks = {unlock_}};
-  const Outcome& outcome = driver_.apply(
-      {{kLink, holder_.request(failing)}, {kLink, holder_.request(Update(Set{chart_, "later"}), 2)}});
+  const Outcome& outcome = driver_.apply({{kAttachment, holder_.request(failing)},
+                                          {kAttachment, holder_.request(Update(Set{chart_, "later"}), 2)}});
   EXPECT_EQ(std::get<wire::Reply>(outcome.outgoing.back().message).result.status, Status::expired);
   EXPECT_EQ(driver_.get(chart_), std::nullopt);
   EXPECT_TRUE(driver_.receive(waiter_).value().flag);

@@ -13,7 +13,7 @@
 
 namespace larch::state {
 
-inline constexpr LinkId kLink{1};
+inline constexpr AttachmentId kAttachment{1};
 
 class Dice {
  public:
@@ -86,7 +86,7 @@ class Driver {
   template <class Answer, class Message>
   Answer ask(Message message) {
     inboxes_.clear();
-    return std::get<Answer>(apply({{kLink, std::move(message)}}).outgoing.at(0).message);
+    return std::get<Answer>(apply({{kAttachment, std::move(message)}}).outgoing.at(0).message);
   }
 
   Client open() {
@@ -97,7 +97,7 @@ class Driver {
   // None while it waits.
   std::optional<Result> send(Client& client, Command command) {
     inboxes_.erase(client.id());
-    apply({{kLink, client.request(std::move(command))}});
+    apply({{kAttachment, client.request(std::move(command))}});
     return receive(client);
   }
   Result call(Client& client, Command command) { return send(client, std::move(command)).value(); }
@@ -116,11 +116,11 @@ class Driver {
   void pass(Duration time, const std::vector<Client>& renewed = {}) {
     wire::Ping ping;
     for (const Client& client : renewed) ping.sessions.push_back(client.credentials);
-    for (; time > 0s; time -= kMaxTick) apply({{kLink, ping}}, std::min(time, kMaxTick));
+    for (; time > 0s; time -= kMaxTick) apply({{kAttachment, ping}}, std::min(time, kMaxTick));
   }
   void finish_merges() {
     do {
-      apply({{kLink, MergeStep{}}});
+      apply({{kAttachment, MergeStep{}}});
     } while (!outcome_.merging.empty());
   }
   std::optional<std::string> get(const Key& key) { return machine_->read({}, Get{key}).value; }

@@ -7,7 +7,7 @@ class Heirs : public testing::Test {
  protected:
   Heirs() { driver.call(holder, exclusive(name)); }
 
-  void raise_format() { driver.apply({{kLink, RaiseFormat{kFormatWithHandovers}}}); }
+  void raise_format() { driver.apply({{kAttachment, RaiseFormat{kFormatWithHandovers}}}); }
   void wait(Client& client, const Lock& lock) { ASSERT_FALSE(driver.send(client, lock)); }
   // According to the last entry.
   std::vector<SessionId> heirs() const {
@@ -37,7 +37,7 @@ TEST_F(Heirs, InFormatOneThereAreNoneAndANewTermChangesNothing) {
 TEST_F(Heirs, TheFormatIsStoredAndNeverFalls) {
   raise_format();
   driver.restart();
-  EXPECT_EQ(driver.apply({{kLink, RaiseFormat{1}}}).format, kFormatWithHandovers);
+  EXPECT_EQ(driver.apply({{kAttachment, RaiseFormat{1}}}).format, kFormatWithHandovers);
 }
 
 TEST_F(Heirs, TheFirstWaiterIsOneUntilTheEarliestOfThreeDeadlines) {
@@ -83,9 +83,9 @@ TEST_F(Heirs, AHandoverGrantsItsNumberAndARepeatedOneStillUsesIt) {
   raise_format();
   wait(heir, exclusive(name));
   const wire::Request unlock = holder.request(Unlock{{name}});
-  driver.apply({{kLink, Fenced{unlock, 50}}});
+  driver.apply({{kAttachment, Fenced{unlock, 50}}});
   EXPECT_EQ(driver.receive(heir).value().number, 50U);
-  driver.apply({{kLink, Fenced{unlock, 70}}});
+  driver.apply({{kAttachment, Fenced{unlock, 70}}});
   EXPECT_EQ(driver.call(other, exclusive(Key::of("Q"))).number, 71U);
 }
 

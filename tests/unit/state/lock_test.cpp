@@ -102,10 +102,10 @@ TEST_F(Locks, WhicheverOfCancelAndGrantIsLoggedFirstStands) {
   driver.call(a, exclusive(patient(1)));
   ASSERT_TRUE(waits(b, exclusive(patient(1))));
   ASSERT_TRUE(waits(c, exclusive(patient(1))));
-  driver.apply({{kLink, wire::Cancel{c.credentials, {2}}},
-                {kLink, wire::Cancel{b.credentials, {1}}},
-                {kLink, a.request(UnlockAll{})},
-                {kLink, wire::Cancel{c.credentials, {1}}}});
+  driver.apply({{kAttachment, wire::Cancel{c.credentials, {2}}},
+                {kAttachment, wire::Cancel{b.credentials, {1}}},
+                {kAttachment, a.request(UnlockAll{})},
+                {kAttachment, wire::Cancel{c.credentials, {1}}}});
   EXPECT_EQ(driver.receive(b).value().status, Status::cancelled);
   EXPECT_TRUE(granted_since(c));
 }
@@ -116,12 +116,12 @@ TEST_F(Locks, ARepeatOfAWaitKeepsItsPlaceAndTakesOverItsReply) {
   ASSERT_TRUE(waits(c, exclusive(patient(1))));
   wire::Request again = b.request(exclusive(patient(1)));
   again.route = {9};
-  EXPECT_EQ(driver.apply({{LinkId{2}, again}}).outgoing.at(0).link, kLink);
+  EXPECT_EQ(driver.apply({{AttachmentId{2}, again}}).outgoing.at(0).attachment, kAttachment);
   EXPECT_EQ(driver.receive(b).value().status, Status::retry);
   driver.restart();
   driver.call(a, UnlockAll{});
   const Outgoing& grant = driver.outcome().outgoing.at(1);
-  EXPECT_EQ(grant.link, LinkId{2});
+  EXPECT_EQ(grant.attachment, AttachmentId{2});
   EXPECT_EQ(std::get<wire::Reply>(grant.message).route, again.route);
   EXPECT_TRUE(granted_since(b));
 }
@@ -144,7 +144,7 @@ TEST_F(Locks, OnlyTheNextHolderOfEachPartHearsThatTheLastOneExpired) {
 }
 
 TEST_F(Locks, AWarningThatNobodyHeardPassesToTheNextHolderOfThatPartAlone) {
-  driver.apply({{kLink, RaiseFormat{kFormat4}}});
+  driver.apply({{kAttachment, RaiseFormat{kFormat4}}});
   driver.call(a, exclusive(patient(1)));
   driver.pass(kSessionLease, {b, c});
   ASSERT_TRUE(driver.call(b, exclusive(patient())).flag);
@@ -228,7 +228,7 @@ TEST_F(Locks, ASessionThatLeaksThemMeetsAClearLimitAndCanBeFoundAndEnded) {
   EXPECT_TRUE(granted_now(b, exclusive(patient(-1))));
   EXPECT_EQ(driver.machine().sessions().at(0).locks, 20'000U);
   EXPECT_EQ(driver.machine().locks(patient(7, 1)).locks.at(0).owner.program, "chart");
-  driver.apply({{kLink, EndSession{a.id()}}});
+  driver.apply({{kAttachment, EndSession{a.id()}}});
   driver.pass(kSessionLease, {a, b});
   EXPECT_TRUE(granted_now(b, exclusive(patient())));
 }

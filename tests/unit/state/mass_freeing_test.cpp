@@ -20,7 +20,7 @@ class MassFreeing : public testing::Test {
   }
 
   MassFreeing() {
-    driver.apply({{kLink, RaiseFormat{kFormat4}}});
+    driver.apply({{kAttachment, RaiseFormat{kFormat4}}});
     Lock all;
     for (int64_t number = 0; number < kHoard; ++number) all.names.push_back(hoarded(number));
     driver.call(hoarder, all);
@@ -132,7 +132,7 @@ TEST_F(MassFreeing, AListingComesInBoundedPagesThatHoldEachLockOnce) {
 
 TEST(MassWaiting, OnlySoManyNamesOfLongListsMayWait) {
   Driver driver({.max_names_in_long_waits = 10});
-  driver.apply({{kLink, RaiseFormat{kFormat4}}});
+  driver.apply({{kAttachment, RaiseFormat{kFormat4}}});
   std::vector<Client> clients{driver.open(), driver.open(), driver.open()};
   const auto list = [](size_t names) { return Lock{std::vector(names, hoarded(1))}; };
   ASSERT_EQ(driver.status(clients[0], list(1000)), Status::ok);
@@ -143,7 +143,7 @@ TEST(MassWaiting, OnlySoManyNamesOfLongListsMayWait) {
 
 TEST(MassExpiry, EachEntryEndsOnlySoManySessionsAndAsksForTheNext) {
   Driver driver({.expiries_per_entry = 2, .expiries_per_millisecond = 1, .most_expiries_per_entry = 4});
-  driver.apply({{kLink, RaiseFormat{kFormat4}}});
+  driver.apply({{kAttachment, RaiseFormat{kFormat4}}});
   for (int session = 0; session < 10; ++session) driver.open();
   driver.pass(kSessionLease);
   EXPECT_EQ(driver.outcome().ended.size(), 4U);
@@ -156,12 +156,12 @@ TEST(MassExpiry, EachEntryEndsOnlySoManySessionsAndAsksForTheNext) {
 TEST(MassForgetting, EachEntryForgetsOnlySoManySessions) {
   const Options options{.sessions_forgotten_at_once = 1};
   Driver driver(options);
-  driver.apply({{kLink, RaiseFormat{kFormat4}}});
+  driver.apply({{kAttachment, RaiseFormat{kFormat4}}});
   std::vector<Client> clients{driver.open(), driver.open()};
   for (Client& client : clients) driver.call(client, CloseSession{});
   driver.pass(options.keep_closed - kMaxTick);
   const auto status_after = [&](Duration elapsed) {
-    const Outcome& outcome = driver.apply({{kLink, clients[1].request(UnlockAll{})}}, elapsed);
+    const Outcome& outcome = driver.apply({{kAttachment, clients[1].request(UnlockAll{})}}, elapsed);
     return std::get<wire::Reply>(outcome.outgoing.at(0).message).result.status;
   };
   EXPECT_EQ(status_after(kMaxTick), Status::expired);
@@ -176,7 +176,7 @@ TEST(MassFreeingReplicas, AgreeHoweverOftenOneRestarts) {
     const auto digest_of_run = [&](bool restarts) {
       Dice dice(seed);
       Driver driver(options);
-      driver.apply({{kLink, RaiseFormat{kFormat4}}});
+      driver.apply({{kAttachment, RaiseFormat{kFormat4}}});
       std::vector<Client> clients;
       for (int step = 0; step < 150; ++step) {
         if (step % 5 == 0) clients.push_back(driver.open());
@@ -186,7 +186,7 @@ TEST(MassFreeingReplicas, AgreeHoweverOftenOneRestarts) {
           if (open.id == client.id()) client.answered = open.used;
         }
         const Command command = dice.one_in(8) ? Command(CloseSession{}) : random_lock(dice);
-        driver.apply({{kLink, client.request(command)}}, dice.one_in(2) ? kMaxTick : 0ms);
+        driver.apply({{kAttachment, client.request(command)}}, dice.one_in(2) ? kMaxTick : 0ms);
         entries_with_freed_locks += driver.outcome().counts.freed_locks > 0 ? 1 : 0;
         if (restarts) driver.restart();
       }

@@ -18,7 +18,7 @@ size_t count_in(const Result& page) {
 class LargeMerge : public testing::Test {
  protected:
   explicit LargeMerge(uint32_t format = kNewestFormat) {
-    driver.apply({{kLink, RaiseFormat{format}}});
+    driver.apply({{kAttachment, RaiseFormat{format}}});
     for (int64_t n = 0; n < kNodes; ++n) driver.call(client, Set{merge.source.child(n), "copied"});
   }
   size_t merged_nodes(ViewId view = {}) {
@@ -41,12 +41,12 @@ TEST_F(LargeMerge, IsAcknowledgedAtOnceAndWholeAtEveryStepAndRestart) {
   ASSERT_EQ(driver.status(client, merge), Status::ok);
   EXPECT_EQ(count_in(evaluate(driver.memory(), Page{merge.destination})), 0U);
   const ViewId view{driver.call(client, OpenView{}).number};
-  driver.apply({{kLink, MergeStep{}}});
+  driver.apply({{kAttachment, MergeStep{}}});
   EXPECT_EQ(merged_nodes(view), kNodes);
   do {
     driver.restart();
     ASSERT_EQ(merged_nodes(), kNodes);
-  } while (!driver.apply({{kLink, MergeStep{}}}).merging.empty());
+  } while (!driver.apply({{kAttachment, MergeStep{}}}).merging.empty());
   EXPECT_EQ(count_in(evaluate(driver.memory(), Page{merge.destination})), kNodes);
 }
 
@@ -107,7 +107,7 @@ TEST_F(FreezingMerge, ACheckThatNobodyComesBackForStopsHoldingUpWrites) {
 
 TEST_F(FreezingMerge, ThawsWhenTheFormatIsRaised) {
   driver.call(client, merge);
-  driver.apply({{kLink, MergeStep{}}, {kLink, RaiseFormat{kFormat4}}});
+  driver.apply({{kAttachment, MergeStep{}}, {kAttachment, RaiseFormat{kFormat4}}});
   EXPECT_EQ(driver.status(client, Zkill{merge.source.child(9)}), Status::ok);
   driver.finish_merges();
   EXPECT_EQ(merged_nodes(), kNodes);
@@ -129,7 +129,7 @@ TEST_F(LargeMerge, HoldsUpNoWriteOfANode) {
     ASSERT_EQ(driver.get(merge.destination.child(9)), "copied");
     ASSERT_EQ(driver.get(merge.destination.child(5)), "42");
     ASSERT_EQ(merged_nodes(), kNodes - 1);
-  } while (!driver.apply({{kLink, MergeStep{}}}).merging.empty());
+  } while (!driver.apply({{kAttachment, MergeStep{}}}).merging.empty());
   EXPECT_EQ(count_in(evaluate(driver.memory(), Page{merge.destination})), kNodes - 1);
   EXPECT_FALSE(driver.memory().cursor(all_marks())->seek(""));
 }
@@ -147,7 +147,7 @@ TEST_F(LargeMerge, AKillInItsSourceWaitsOnlyForItsOwnNodes) {
   driver.call(client, merge);
   ASSERT_EQ(driver.status(client, Kill{merge.source.child(kNodes)}), Status::retry);
   EXPECT_TRUE(driver.outcome().merges_hurried);
-  driver.apply({{kLink, MergeStep{}}});
+  driver.apply({{kAttachment, MergeStep{}}});
   EXPECT_EQ(driver.status(client, Kill{merge.source.child(kNodes)}), Status::ok);
   EXPECT_LT(count_in(evaluate(driver.memory(), Page{merge.destination})), 30U);
   EXPECT_EQ(merged_nodes(), kNodes + 210);
@@ -173,7 +173,7 @@ TEST_F(LargeMerge, ACheckHoldsUpNoWriteAndMissesNone) {
 TEST(ManyMerges, NoEntryCopiesMoreThanAFewThousandNodes) {
   constexpr size_t kChartNodes = 1000;
   Driver driver;
-  driver.apply({{kLink, RaiseFormat{kNewestFormat}}});
+  driver.apply({{kAttachment, RaiseFormat{kNewestFormat}}});
   std::vector<Client> clients(60);
   for (Client& client : clients) client = driver.open();
   Atomic chart;
@@ -182,7 +182,7 @@ TEST(ManyMerges, NoEntryCopiesMoreThanAFewThousandNodes) {
   std::vector<Input> inputs;
   for (const Client& client : clients) {
     const Key scratch = Key::of("TMP", static_cast<int64_t>(client.id().value));
-    inputs.push_back({kLink, client.request(Merge{scratch, Key::of("PAT")})});
+    inputs.push_back({kAttachment, client.request(Merge{scratch, Key::of("PAT")})});
   }
   const auto copied = [&] {
     size_t count = 0;
@@ -196,7 +196,7 @@ TEST(ManyMerges, NoEntryCopiesMoreThanAFewThousandNodes) {
   for (size_t before = 0; before < clients.size() * kChartNodes; ++steps) {
     ASSERT_LE(copied() - std::exchange(before, copied()), steps == 0 ? 10'000U : 4096U);
     ASSERT_LT(steps, 30U);
-    driver.apply({{kLink, MergeStep{}}});
+    driver.apply({{kAttachment, MergeStep{}}});
   }
 }
 
@@ -213,7 +213,7 @@ TEST_F(LargeMerge, NoOtherThreadSeesPartOfAWriteIntoOne) {
     driver.call(client, Atomic{{},
                                {Zkill{merge.destination.child(n)}, Set{merge.destination.child(n, 1), ""},
                                 Zkill{merge.source.child(kNodes - 1 - n)}}});
-    driver.apply({{kLink, MergeStep{}}});
+    driver.apply({{kAttachment, MergeStep{}}});
     driver.call(client, Atomic{{},
                                {Kill{merge.destination.child(n)}, Set{merge.destination.child(n), ""},
                                 Set{merge.source.child(kNodes - 1 - n), ""}}});

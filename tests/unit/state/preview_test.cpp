@@ -9,7 +9,7 @@ namespace {
 class Previews : public testing::Test {
  protected:
   explicit Previews(const Options& options = {}) : driver(options) {
-    driver.apply({{kLink, RaiseFormat{kNewestFormat}}});
+    driver.apply({{kAttachment, RaiseFormat{kNewestFormat}}});
   }
   std::optional<Result> preview(const Client& client, Command command, bool after_unlock_all = false) {
     return driver.machine().preview(client.request(std::move(command)), after_unlock_all);
@@ -30,14 +30,14 @@ class Previews : public testing::Test {
 TEST(RandomPreviews, ChangeNothingAndGiveTheReplyThatFollows) {
   Dice dice(1);
   Driver driver(shrunken());
-  driver.apply({{kLink, RaiseFormat{kNewestFormat}}});
+  driver.apply({{kAttachment, RaiseFormat{kNewestFormat}}});
   std::vector<Client> clients{driver.open(), driver.open(), driver.open()};
   size_t borne_out = 0;
   for (int turn = 0; turn < 5000; ++turn) {
     Client& client = dice.pick(clients);
     Command command = dice.one_in(4) ? within(0ms, random_lock(dice)) : random_write(dice);
     if (dice.one_in(10)) command = UnlockAll{};
-    if (dice.one_in(10)) driver.apply({{kLink, MergeStep{}}});
+    if (dice.one_in(10)) driver.apply({{kAttachment, MergeStep{}}});
     const bool is_previewed = wire::fits_escrow(command) && wire::needs_preview(command);
     const auto foreseen =
         is_previewed ? driver.machine().preview(client.request(command), false) : std::nullopt;
@@ -53,7 +53,7 @@ TEST(RandomPreviews, ChangeNothingAndGiveTheReplyThatFollows) {
 TEST_F(Previews, ThereIsNoneOfARequestThatHasApplied) {
   const wire::Request request = first.request(Update(Increment{chart}));
   EXPECT_EQ(driver.machine().preview(request, false).value().value, "1");
-  driver.apply({{kLink, request}});
+  driver.apply({{kAttachment, request}});
   EXPECT_FALSE(driver.machine().preview(request, false));
 }
 

@@ -22,7 +22,7 @@ Options with_small_tables(Options options) {
 std::string answers_in(const Outcome& outcome) {
   std::string bytes;
   for (const Outgoing& outgoing : outcome.outgoing) {
-    bytes += codec::encode(outgoing.link) + wire::encode(outgoing.message);
+    bytes += codec::encode(outgoing.attachment) + wire::encode(outgoing.message);
   }
   return bytes;
 }
@@ -66,10 +66,10 @@ class Recording {
   void add_entry() {
     Entry entry{ClusterTime(dice_.below(3) * 125'000)};
     entry.starts_term = dice_.one_in(15);
-    if (dice_.one_in(100)) entry.inputs.push_back({kLink, RaiseFormat{kNewestFormat}});
+    if (dice_.one_in(100)) entry.inputs.push_back({kAttachment, RaiseFormat{kNewestFormat}});
     while (!dice_.one_in(5)) entry.inputs.push_back(random_input());
     const bool marked = dice_.one_in(10);
-    if (marked) entry.inputs.push_back({kLink, MarkForVerify{log.size()}});
+    if (marked) entry.inputs.push_back({kAttachment, MarkForVerify{log.size()}});
     const Outcome& outcome = driver_.apply_entry(entry);
     count_replies(outcome);
     for (const wire::Credentials& opened : outcome.opened) clients_[opened.id] = {opened};
@@ -82,7 +82,7 @@ class Recording {
     for (const Outgoing& outgoing : outcome.outgoing) {
       const auto* reply = std::get_if<wire::Reply>(&outgoing.message);
       if (reply == nullptr) continue;
-      EXPECT_EQ(unanswered_.erase({outgoing.link, reply->route}), 1U);
+      EXPECT_EQ(unanswered_.erase({outgoing.attachment, reply->route}), 1U);
       const auto client = clients_.find(reply->session);
       if (client != clients_.end() && reply->result.status != Status::retry) {
         client->second.answered = std::max(client->second.answered, reply->number);
@@ -91,20 +91,20 @@ class Recording {
   }
 
   Input random_input() {
-    const LinkId link{1 + dice_.below(3)};
-    if (clients_.empty() || dice_.one_in(50)) return {link, wire::Open{{}, dice_.below(100), 1, {}}};
+    const AttachmentId attachment{1 + dice_.below(3)};
+    if (clients_.empty() || dice_.one_in(50)) return {attachment, wire::Open{{}, dice_.below(100), 1, {}}};
     const Client& client = dice_.pick(clients_).second;
-    if (dice_.one_in(300)) return {link, EndSession{client.id()}};
-    if (dice_.one_in(10)) return {link, wire::Ping{{}, 1, {client.credentials}}};
-    if (dice_.one_in(20)) return {link, wire::Cancel{client.credentials, client.answered + 1}};
-    if (dice_.one_in(10)) return {link, MergeStep{}};
+    if (dice_.one_in(300)) return {attachment, EndSession{client.id()}};
+    if (dice_.one_in(10)) return {attachment, wire::Ping{{}, 1, {client.credentials}}};
+    if (dice_.one_in(20)) return {attachment, wire::Cancel{client.credentials, client.answered + 1}};
+    if (dice_.one_in(10)) return {attachment, MergeStep{}};
     wire::Request request = client.request(random_command(), dice_.one_in(5) ? dice_.below(3) : 1);
     request.confirmed = {dice_.below(client.answered.value + 1)};
     request.route = ++last_route_;
-    unanswered_.emplace(link, request.route);
+    unanswered_.emplace(attachment, request.route);
     if (frees_locks(request.command) && dice_.one_in(2))
-      return {link, Fenced{std::move(request), driver_.outcome().last_fence + 1 + dice_.below(5)}};
-    return {link, std::move(request)};
+      return {attachment, Fenced{std::move(request), driver_.outcome().last_fence + 1 + dice_.below(5)}};
+    return {attachment, std::move(request)};
   }
 
   Command random_command() {
@@ -121,7 +121,7 @@ class Recording {
   Driver driver_;
   std::map<SessionId, Client> clients_;
   wire::Route last_route_;
-  std::set<std::pair<LinkId, wire::Route>> unanswered_;
+  std::set<std::pair<AttachmentId, wire::Route>> unanswered_;
 };
 
 void replay(const std::vector<Logged>& log, Dice& dice) {

@@ -43,7 +43,7 @@ TEST(Sessions, TheWrongSecretCanNeitherWriteNorRenewNorCancel) {
   ++stranger.credentials.secret;
   EXPECT_EQ(driver.status(stranger, Set{counter(), "1"}), Status::unknown_session);
   EXPECT_EQ(driver.ask<Pong>(wire::Ping{{}, 1, {stranger.credentials}}).ended.size(), 1U);
-  EXPECT_EQ(driver.apply({{kLink, wire::Cancel{stranger.credentials, {1}}}}).counts.waits, 1U);
+  EXPECT_EQ(driver.apply({{kAttachment, wire::Cancel{stranger.credentials, {1}}}}).counts.waits, 1U);
   EXPECT_EQ(driver.get(counter()), std::nullopt);
 }
 
@@ -112,7 +112,7 @@ TEST(Sessions, ShortRequestsThatWriteMuchCannotExhaustMemory) {
   for (uint64_t n = 1; n <= wire::kRequestWindow; ++n) {
     const SetExtract padded{counter().child(static_cast<int64_t>(n)), "x", kMaxValueBytes, kMaxValueBytes};
     group.updates.emplace_back(padded);
-    inputs.push_back({kLink, client.request(padded, n + 1)});
+    inputs.push_back({kAttachment, client.request(padded, n + 1)});
   }
   EXPECT_EQ(driver.status(client, group), Status::limit);
   EXPECT_EQ(driver.get(counter().child(1)), std::nullopt);
@@ -147,7 +147,7 @@ TEST(Leases, AnOperatorEndsASessionOnlyByRefusingItsRenewals) {
   Driver driver;
   Client client = driver.open();
   driver.call(client, exclusive(counter()));
-  driver.apply({{kLink, EndSession{client.id()}}});
+  driver.apply({{kAttachment, EndSession{client.id()}}});
   driver.restart();
   EXPECT_EQ(driver.ask<Pong>(wire::Ping{{}, 1, {client.credentials}}).ending, std::vector{client.id()});
   driver.pass(kSessionLease - 1ms, {client});

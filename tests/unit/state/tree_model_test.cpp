@@ -89,19 +89,19 @@ class Comparison {
   void step() {
     std::vector<Input> inputs;
     for (Writer& writer : clients_) {
-      if (dice_.one_in(step_odds_)) inputs.push_back({kLink, MergeStep{}});
+      if (dice_.one_in(step_odds_)) inputs.push_back({kAttachment, MergeStep{}});
       if (dice_.one_in(2)) continue;
       if (!writer.refused || dice_.one_in(30)) writer.command = next_command(writer);
-      inputs.push_back({kLink, writer.client.request(writer.command)});
+      inputs.push_back({kAttachment, writer.client.request(writer.command)});
     }
     wire::Ping ping;
     for (const Writer& writer : clients_) ping.sessions.push_back(writer.client.credentials);
-    inputs.push_back({kLink, ping});
+    inputs.push_back({kAttachment, ping});
     if (!driver_.apply(std::move(inputs), kMaxTick).merging.empty()) ++seen_.steps_amid_merges;
     for (Writer& writer : clients_) {
       if (const auto result = driver_.receive(writer.client)) compare_reply(writer, *result);
     }
-    if (dice_.one_in(20)) driver_.apply({{kLink, RaiseFormat{kNewestFormat}}});
+    if (dice_.one_in(20)) driver_.apply({{kAttachment, RaiseFormat{kNewestFormat}}});
     if (dice_.one_in(40)) restart();
     if (store_.cursor(all_marks())->seek("")) ++seen_.steps_with_marks;
     compare_reads();

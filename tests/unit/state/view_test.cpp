@@ -11,9 +11,9 @@ TEST(Views, OneShowsItsOwnPlaceInAPipeline) {
   Driver driver;
   const Client client = driver.open();
   const Key key = Key::of("A");
-  const Outcome& outcome = driver.apply({{kLink, client.request(Set{key, "before"}, 1)},
-                                         {kLink, client.request(OpenView{}, 2)},
-                                         {kLink, client.request(Set{key, "after"}, 3)}});
+  const Outcome& outcome = driver.apply({{kAttachment, client.request(Set{key, "before"}, 1)},
+                                         {kAttachment, client.request(OpenView{}, 2)},
+                                         {kAttachment, client.request(Set{key, "after"}, 3)}});
   const Result page = read_view(driver, client, std::get<wire::Reply>(outcome.outgoing.at(1).message).result);
   EXPECT_EQ((*page.nodes.begin()).value, "before");
 }
@@ -73,7 +73,7 @@ TEST(Views, TheyAreBoundedInNumberAndAge) {
 
 TEST(ViewRoom, AFirstViewWaitsForItAndASecondNeedNot) {
   Driver driver({.max_views = 1});
-  driver.apply({{kLink, RaiseFormat{kFormat4}}});
+  driver.apply({{kAttachment, RaiseFormat{kFormat4}}});
   Client walker = driver.open();
   Client next = driver.open();
   ASSERT_EQ(driver.status(walker, OpenView{}), Status::ok);

@@ -90,10 +90,10 @@ struct Candidate {
   std::map<ServerId, Deposits> deposits;  // By voter.
 };
 
-class Node {
+class RaftImpl {
  public:
-  // node.cpp
-  Node(ServerId self, const Options& options, const Recovered& disk, uint64_t seed, Instant now);
+  // raft_impl.cpp
+  RaftImpl(ServerId self, const Options& options, const Recovered& disk, uint64_t seed, Instant now);
   void on_message(Instant now, Message&& message);
   void on_written(Instant now, uint64_t sequence);
   Effects poll(Instant now);
@@ -151,7 +151,7 @@ class Node {
     Instant heard = kLongAgo;
   };
 
-  // node.cpp
+  // raft_impl.cpp
   bool keeps_promises(const Witness& witness, Index store) const;
   void adopt_store(const SnapshotPosition& position);
   Contact& contact_of(ServerId id);

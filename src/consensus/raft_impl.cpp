@@ -1,4 +1,4 @@
-#include "consensus/node.h"
+#include "consensus/raft_impl.h"
 
 #include <algorithm>
 
@@ -12,7 +12,7 @@ constexpr size_t kMaxContacts = 4 * kMaxMembers;
 
 }  // namespace
 
-Node::Node(ServerId self, const Options& options, const Recovered& disk, uint64_t seed, Instant now)
+RaftImpl::RaftImpl(ServerId self, const Options& options, const Recovered& disk, uint64_t seed, Instant now)
     : self_(self),
       options_(options),
       random_(seed),
@@ -37,7 +37,7 @@ Node::Node(ServerId self, const Options& options, const Recovered& disk, uint64_
   adopt_store(disk.store);
 }
 
-bool Node::keeps_promises(const Witness& witness, Index store) const {
+bool RaftImpl::keeps_promises(const Witness& witness, Index store) const {
   const HardState& state = writes_.state();
   const bool has_vote = state.term > witness.term ||
                         (state.term == witness.term && (!witness.vote || witness.vote == state.vote));
@@ -45,14 +45,14 @@ bool Node::keeps_promises(const Witness& witness, Index store) const {
          (witness.last.index <= store || log_.contains(witness.last));
 }
 
-void Node::become_verified() {
+void RaftImpl::become_verified() {
   if (verified()) return;
   trust_ = Trust::verified;
   writes_.set_state({term(), writes_.state().vote});
   writes_.start_witnessing();
 }
 
-void Node::adopt_store(const SnapshotPosition& position) {
+void RaftImpl::adopt_store(const SnapshotPosition& position) {
   const EntryId id{position.index, position.term};
   if (position.term > term()) enter_term(position.term);
   if (!log_.contains(id)) {
@@ -65,7 +65,7 @@ void Node::adopt_store(const SnapshotPosition& position) {
   replay_ = {};
 }
 
-void Node::on_message(Instant now, Message&& message) {
+void RaftImpl::on_message(Instant now, Message&& message) {
   now_ = now;
   if (message.to != self_ || message.from == self_ || !message.from) return;
   learn_address(message);
@@ -77,7 +77,7 @@ void Node::on_message(Instant now, Message&& message) {
   std::visit([&](const auto& body) { on(message, body); }, message.body);
 }
 
-Node::Contact& Node::contact_of(ServerId id) {
+RaftImpl::Contact& RaftImpl::contact_of(ServerId id) {
   if (contacts_.size() >= kMaxContacts && !contacts_.contains(id)) {
     contacts_.erase(
         std::ranges::min_element(contacts_, {}, [](const auto& pair) { return pair.second.heard; }));
@@ -85,7 +85,7 @@ Node::Contact& Node::contact_of(ServerId id) {
   return contacts_[id];
 }
 
-void Node::learn_address(const Message& message) {
+void RaftImpl::learn_address(const Message& message) {
   if (message.address.empty()) return;
   const auto* request = std::get_if<VoteRequest>(&message.body);
   Contact told{message.address, request != nullptr ? Term{} : message.term,
@@ -98,18 +98,18 @@ void Node::learn_address(const Message& message) {
   contact.last = told.last;
 }
 
-bool Node::knows_better(const Contact& contact) const {
+bool RaftImpl::knows_better(const Contact& contact) const {
   return (contact.led && contact.led >= term()) || freshness(contact.last) > freshness(log_.last());
 }
 
-void Node::on_written(Instant now, uint64_t sequence) {
+void RaftImpl::on_written(Instant now, uint64_t sequence) {
   now_ = now;
   writes_.on_written(sequence);
   if (auto* leader = std::get_if<Leader>(&role_)) advance_commit(*leader);
   if (auto* candidate = std::get_if<Candidate>(&role_)) count_own_vote(*candidate);
 }
 
-Effects Node::poll(Instant now) {
+Effects RaftImpl::poll(Instant now) {
   now_ = now;
   if (auto* leader = std::get_if<Leader>(&role_)) lead(*leader);
   if (auto* follower = std::get_if<Follower>(&role_)) answer_leader(*follower);
@@ -120,27 +120,29 @@ Effects Node::poll(Instant now) {
   return std::exchange(effects_, {});
 }
 
-void Node::enter_term(Term term, ServerId vote) {
+void RaftImpl::enter_term(Term term, ServerId vote) {
   step_down();
   writes_.set_state({term, vote, trust_ == Trust::known_bad});
 }
 
-void Node::step_down() {
+void RaftImpl::step_down() {
   if (leading() != nullptr) postpone_standing();
   role_ = Follower{};
   poll_.reset();
 }
 
-Index Node::synced() const { return planted(Bug::ack_before_sync) ? log_.last().index : writes_.synced(); }
+Index RaftImpl::synced() const {
+  return planted(Bug::ack_before_sync) ? log_.last().index : writes_.synced();
+}
 
-bool Node::disk_stalled() const { return writes_.busy_since() <= now_ - options_.disk_stall; }
+bool RaftImpl::disk_stalled() const { return writes_.busy_since() <= now_ - options_.disk_stall; }
 
-ServerId Node::leader() const {
+ServerId RaftImpl::leader() const {
   if (const auto* follower = std::get_if<Follower>(&role_)) return follower->leader;
   return leading() != nullptr ? self_ : ServerId{};
 }
 
-const std::string& Node::address_of(ServerId id) const {
+const std::string& RaftImpl::address_of(ServerId id) const {
   static const std::string kUnknown;
   const Member* member = log_.membership().find_any(id);
   const auto contact = contacts_.find(id);
@@ -149,22 +151,22 @@ const std::string& Node::address_of(ServerId id) const {
   return member != nullptr ? member->address : kUnknown;
 }
 
-Message Node::envelope(ServerId to, decltype(Message::body) body) const {
+Message RaftImpl::envelope(ServerId to, decltype(Message::body) body) const {
   const bool request = std::holds_alternative<Append>(body) || std::holds_alternative<VoteRequest>(body);
   return {self_, to, term(), nonce_, trust_, request ? own_address_ : std::string(), std::move(body)};
 }
 
-void Node::send(ServerId to, decltype(Message::body) body) {
+void RaftImpl::send(ServerId to, decltype(Message::body) body) {
   effects_.messages.push_back(envelope(to, std::move(body)));
 }
 
 // Only during a poll. If the time has not come, asks to be polled then.
-bool Node::due(Instant when) {
+bool RaftImpl::due(Instant when) {
   if (when <= now_) return true;
   effects_.wake = std::min(effects_.wake, when);
   return false;
 }
 
-Duration Node::up_to(Duration most) { return Duration(random_() % (most.count() + 1)); }
+Duration RaftImpl::up_to(Duration most) { return Duration(random_() % (most.count() + 1)); }
 
 }  // namespace larch::consensus
