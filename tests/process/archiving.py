@@ -13,13 +13,10 @@ def as_text(seconds):
     return datetime.fromtimestamp(seconds, timezone.utc).isoformat()
 
 
-class Archiver(Process):
-    """`larch backup --follow`."""
+class Archive:
+    """The folder `backups`."""
 
-    def __init__(self, cluster, backups):
-        super().__init__([LARCH, "backup", "--follow", backups, "--dir", cluster.folder],
-                         cluster.folder / "archiver.log")
-        self.backups = backups
+    backups = None
 
     def reach(self):
         listing = larch("restore", self.backups, "--list", check=False).stdout
@@ -41,6 +38,15 @@ class Archiver(Process):
 
     def recover(self, reference, *words, **options):
         return larch("recover", reference, "--from", self.backups, *words, **options)
+
+
+class Archiver(Process, Archive):
+    """`larch backup --follow`."""
+
+    def __init__(self, cluster, backups):
+        super().__init__([LARCH, "backup", "--follow", backups, "--dir", cluster.folder],
+                         cluster.folder / "archiver.log")
+        self.backups = backups
 
 
 @contextlib.contextmanager

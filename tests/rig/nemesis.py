@@ -24,12 +24,12 @@ LANES = {
 ESCROW_FAULTS = ["strand_leader", "strand_in_blackout", "strand_with_agent"]
 KEEPER_FAULTS = ["slow_keeper"]  # Of that lane and those rounds too.
 CROWD_FAULTS = ["cut_agent_5s", "cut_agent_15s"]  # Of the network's lane, beside a crowd.
-BACKUPS_KEPT = 3
+LINK_FAULTS = ["thin_agent_link", "thin_server_links"]  # Of that lane too. The rig draws them only by name.
 
 
 def lanes_of(far, crowded):
     return {**LANES, "servers": LANES["servers"] + far * (3 * ESCROW_FAULTS + KEEPER_FAULTS),
-            "network": LANES["network"] + crowded * CROWD_FAULTS}
+            "network": LANES["network"] + crowded * CROWD_FAULTS + LINK_FAULTS}
 
 
 def between(ones, others):
@@ -42,6 +42,8 @@ def both_ways(ones, others):
 
 class Nemesis:
     """Runs one lane. The first agent is spared, so that its clients have no excuse."""
+
+    backups_kept = 3
 
     def __init__(self, testbed, recorders, random, journal):
         self.bed = testbed
@@ -349,6 +351,19 @@ class Nemesis:
         with self._noted(agent=agent), self.bed.proxies.cut(both_ways([agent], self.bed.servers)):
             time.sleep(seconds)
 
+    def thin_agent_link(self):
+        """Small messages then pass the pieces of large ones."""
+        agent = self._agent()
+        self._thin(both_ways([agent], self.bed.servers), self.random.choice([1, 5]), agent)
+
+    def thin_server_links(self):
+        server = self._server()
+        self._thin(both_ways([server], self._others(server)), 10)
+
+    def _thin(self, pairs, megabits, agent=None):
+        with self._noted(pairs, megabits, "Mbit/s", agent=agent), self.bed.proxies.thin(pairs, megabits):
+            self._sleep(2, 6)
+
     def reset_connections(self):
         with self._noted():
             for _ in range(self.random.randint(1, 5)):
@@ -403,7 +418,7 @@ class Nemesis:
         """The other faults may make it fail, but one that succeeds must be whole and fresh."""
         began = record_time()
         with self._noted():
-            done = self.bed.admin("backup", self.bed.archive, "--keep", BACKUPS_KEPT, check=False)
+            done = self.bed.admin("backup", self.bed.archive, "--keep", self.backups_kept, check=False)
         if done.returncode == 0:
             self.backups.append(Backup(re.search(r"backup (\d+):", done.stdout)[1], began))
-            del self.backups[:-BACKUPS_KEPT]
+            del self.backups[:-self.backups_kept]

@@ -14,6 +14,7 @@ class Proxies:
         self._servers = set()
         self._cuts = {}
         self._damage = None
+        self._seconds_a_byte = {}
         self._changed = asyncio.Event()
         self._loop = asyncio.new_event_loop()
         self._listeners = []
@@ -39,6 +40,15 @@ class Proxies:
         finally:
             del self._cuts[key]
             self._loop.call_soon_threadsafe(self._wake)
+
+    @contextlib.contextmanager
+    def thin(self, pairs, megabits):
+        """Each connection of those pairs carries only so many a second."""
+        self._seconds_a_byte = dict.fromkeys(pairs, 8e-6 / megabits)
+        try:
+            yield
+        finally:
+            self._seconds_a_byte = {}
 
     @contextlib.contextmanager
     def damage(self, random, odds):
@@ -87,7 +97,9 @@ class Proxies:
 
     async def _pump(self, pair, reader, writer):
         with contextlib.suppress(OSError):
-            while data := await reader.read(1 << 18):
+            while data := await reader.read(1 << 13 if pair in self._seconds_a_byte else 1 << 18):
+                if pair in self._seconds_a_byte:
+                    await asyncio.sleep(len(data) * self._seconds_a_byte.get(pair, 0))
                 if self.distance and self._servers.issuperset(pair):
                     await asyncio.sleep(self.distance)
                 await self._passable(pair)

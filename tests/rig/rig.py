@@ -21,9 +21,10 @@ from random import Random
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "process"))
 
 from backups import record_backup  # noqa: E402
-from cluster import larch, wait_for  # noqa: E402
+from cluster import LARCH, larch, wait_for  # noqa: E402
 from counters import watch  # noqa: E402
-from nemesis import CROWD_FAULTS, ESCROW_FAULTS, KEEPER_FAULTS, LANES, Nemesis, lanes_of  # noqa: E402
+from nemesis import CROWD_FAULTS, ESCROW_FAULTS, KEEPER_FAULTS, LANES, LINK_FAULTS  # noqa: E402
+from nemesis import Nemesis, lanes_of  # noqa: E402
 from routes import send_through_followers  # noqa: E402
 from testbed import BUILD, Node, Testbed, crowding, load_words  # noqa: E402
 
@@ -37,15 +38,16 @@ DISTANCE = 0.002  # Seconds between servers that are far apart, so that a commit
 class Recorder(Node):
     """Each start is a new client, with a record of its own."""
 
-    def __init__(self, name, folder, agents, words):
+    def __init__(self, name, folder, agents, words, build=BUILD):
         super().__init__(name, [], folder)
-        self._words = [BUILD / "rig_record", "--agent", ",".join(agent.socket for agent in agents), *words]
+        self.build = build
+        self._words = ["--agent", ",".join(agent.socket for agent in agents), *words]
         self._starts = 0
 
     def start(self):
         self._starts += 1
         record = self.log.with_name(f"{self.name}-{self._starts}.record")
-        self.argv = [str(word) for word in (*self._words, "--out", record)]
+        self.argv = [str(word) for word in (self.build / "rig_record", *self._words, "--out", record)]
         return super().start()
 
     def ask_to_finish(self):
@@ -186,10 +188,10 @@ class Round:
                 done.set()
             self.counts.update(counts.result())
 
-    def _start_recorder(self, name, agents, *words):
+    def _start_recorder(self, name, agents, *words, build=BUILD):
         naps = self.options.crowded and agents[0] is not self.bed.agents[0]
         words = ["--tag", self.tag, "--seed", self.random.getrandbits(32), *words, *["--naps"] * naps]
-        recorder = Recorder(name, self.folder, agents, words)
+        recorder = Recorder(name, self.folder, agents, words, build)
         self._cleanup.callback(recorder.discard)
         return recorder.start()
 
@@ -278,8 +280,8 @@ def make_parser(description):
     parser.add_argument("--round", type=int, default=60, help="seconds of faults between checks")
     parser.add_argument("--servers", type=int, choices=[3, 5], default=3)
     parser.add_argument("--agents", type=int, choices=range(2, 9), default=3)
-    parser.add_argument("--faults", nargs="*", choices=every_fault, default=every_fault, metavar="NAME",
-                        help="to choose from")
+    parser.add_argument("--faults", nargs="*", choices=every_fault + LINK_FAULTS, default=every_fault,
+                        metavar="NAME", help="to choose from")
     parser.add_argument("--clinic-rate", type=int, default=3000, help="requests/s, or 0 for no clinic load")
     parser.add_argument("--pause", type=int, default=6, help="mean milliseconds between a session's actions")
     parser.add_argument("--clients", nargs="+", choices=CLIENTS, default=CLIENTS, help="the kinds to record")
@@ -287,6 +289,7 @@ def make_parser(description):
                         help="keep all agents but the first from the leader, in place of hide_leader")
     parser.add_argument("--crowded", action="store_true",
                         help="add 32 busy agents, and let the recorders of all but the first agent nap")
+    parser.add_argument("--packet-budget", type=int, default=0, help="of the servers; --crowded sets one too")
     parser.add_argument("--hot-locks", action="store_true", help="record nothing but work on a few hot locks")
     parser.add_argument("--far", choices=["also", "only", "never"], default="also",
                         help="rounds with the servers far apart; also: one more for every two of the others")
@@ -298,13 +301,13 @@ def make_parser(description):
     return parser
 
 
-def run(options, kinds):
+def run(options, kinds, program=LARCH):
     """Runs one round of each kind on a new cluster. Returns the exit code."""
     folder = Path(tempfile.mkdtemp(prefix="rig-", dir=options.dir)).resolve()
     print(f"seed {options.seed}, in {folder}", flush=True)
-    testbed = Testbed(folder)
+    testbed = Testbed(folder, program)
     try:
-        testbed.start(options.servers, options.agents, options.crowded)
+        testbed.start(options.servers, options.agents, options.crowded, options.packet_budget)
         run_rounds(options, testbed, kinds)
     except Exception:
         (folder / "failure.txt").write_text(f"{sys.argv}\nseed {options.seed}\n{traceback.format_exc()}")

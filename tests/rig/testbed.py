@@ -84,15 +84,15 @@ class Node(Process):
         return self.name
 
 
-class Server(Node):
-    def __init__(self, number, folder):
-        super().__init__(f"server-{number}", [LARCH, "server", "--config", folder / f"server-{number}.toml",
-                                              "--id", number], folder, f"127.0.1.{number % 250 + 1}")
-        self.id = number
-        self.data, self.witness, self._undo, self._copy = (
-            folder / self.name / part for part in ("data", "witness", "undo", "copy"))
+class NodeWithDisk(Node):
+    """Its folder `data` can lose what was not synced."""
+
+    def __init__(self, name, argv, folder, address, data):
+        super().__init__(name, argv, folder, address)
+        self.data = data
+        self._undo = folder / name / "undo"
         self._undo.mkdir(parents=True)
-        self.env.update(RIG_DATA=str(self.data), RIG_UNDO=str(self._undo))
+        self.env.update(RIG_DATA=str(data), RIG_UNDO=str(self._undo))
         self.set_sync_time(0.0005)
 
     def set_sync_time(self, seconds):
@@ -104,9 +104,6 @@ class Server(Node):
     def _tell_shim(self, name, number):
         (self._undo / "next").symlink_to(str(number))
         (self._undo / "next").replace(self._undo / name)
-
-    def forget_boot(self):
-        shutil.rmtree(self.witness, ignore_errors=True)
 
     def lose_unsynced(self, random):
         """Takes back each unsynced write, or in a torn one some of its sectors. Returns how many."""
@@ -128,6 +125,22 @@ class Server(Node):
         self._clear_undo()
         return writes
 
+    def _clear_undo(self):
+        for path in self._undo.glob("[0-9]*"):
+            path.unlink()
+
+
+class Server(NodeWithDisk):
+    def __init__(self, program, number, folder):
+        name = f"server-{number}"
+        super().__init__(name, [program, "server", "--config", folder / f"{name}.toml", "--id", number],
+                         folder, f"127.0.1.{number % 250 + 1}", folder / name / "data")
+        self.id = number
+        self.witness, self._copy = folder / name / "witness", folder / name / "copy"
+
+    def forget_boot(self):
+        shutil.rmtree(self.witness, ignore_errors=True)
+
     def copy_disk(self):
         """While it is not running."""
         shutil.rmtree(self._copy, ignore_errors=True)
@@ -140,16 +153,12 @@ class Server(Node):
         if old:
             self._copy.rename(self.data)
 
-    def _clear_undo(self):
-        for path in self._undo.glob("[0-9]*"):
-            path.unlink()
-
 
 class Agent(Node):
-    def __init__(self, number, config, port):
+    def __init__(self, program, number, config, port):
         self.socket = str(config.with_name(f"agent-{number}.sock"))
         self.ports = {"gnp": port, "omi": port + 1}
-        argv = [LARCH, "agent", "--config", config, "--socket", self.socket,
+        argv = [program, "agent", "--config", config, "--socket", self.socket,
                 "--gnp", port, "--omi", port + 1]
         super().__init__(f"agent-{number}", argv, config.parent, f"127.0.2.{number}")
 
@@ -167,8 +176,9 @@ class Bystander(Node):
 class Testbed:
     __test__ = False
 
-    def __init__(self, folder):
+    def __init__(self, folder, program=LARCH):
         self.folder = folder
+        self.program = program
         self.config = folder / "larch.toml"
         self.archive = folder / "backups"
         self.proxies = Proxies()
@@ -181,15 +191,16 @@ class Testbed:
         self._bypass = folder / "ports"
         self._bypass.mkdir()
 
-    def start(self, servers, agents, crowded=False):
-        self._settings = f"packet_budget = {PACKET_BUDGET}\n" * crowded
+    def start(self, servers, agents, crowded=False, packet_budget=0):
+        budget = packet_budget or crowded * PACKET_BUDGET
+        self._settings = f"packet_budget = {budget}\n" if budget else ""
         founders = [self._define_server() for _ in range(servers)]
         self._configure(founders)
-        larch("init", "--config", self.config, "--id", *[server.id for server in founders])
+        self.admin("init", "--id", *[server.id for server in founders])
         self.servers = [server.start() for server in founders]
         port = free_ports(2 * agents)
         for number in range(agents):
-            self.agents.append(Agent(number + 1, self.config, port + 2 * number).start())
+            self.agents.append(Agent(self.program, number + 1, self.config, port + 2 * number).start())
         for number in range(CROWD if crowded else 0):
             self.crowd.append(Bystander(number + 1, self.config, self._bypass).start())
         self.await_sound()
@@ -213,7 +224,7 @@ class Testbed:
         shutil.rmtree(server.data.parent)
 
     def admin(self, *arguments, **options):
-        return larch(*arguments, "--config", self.config, **options)
+        return larch(*arguments, "--config", self.config, program=self.program, **options)
 
     def status(self):
         return json.loads(self.admin("status", "--json", check=False).stdout)
@@ -242,7 +253,7 @@ class Testbed:
             assert not CRASH_REPORT.search(log.read_text(errors="replace")), f"{log} reports a crash"
 
     def _define_server(self):
-        server = Server(len(self._entries) + 1, self.folder)
+        server = Server(self.program, len(self._entries) + 1, self.folder)
         port = self._port + server.id % PORTS
         proxy = self.proxies.add(server.address, port)
         (self._bypass / str(proxy)).symlink_to(str(port))
@@ -258,4 +269,4 @@ class Testbed:
         for name, text in {**texts, self.config.name: rest}.items():
             (self.folder / "next.toml").write_text(text)
             (self.folder / "next.toml").replace(self.folder / name)
-        larch("init", "--config", self.config)
+        self.admin("init")
