@@ -9,6 +9,7 @@
 #include <fstream>
 #include <thread>
 
+#include "base/c_strings.h"
 #include "net/descriptor.h"
 
 namespace larch::launch {
@@ -35,8 +36,7 @@ Child::Child(std::string name, std::vector<std::string> argv, std::filesystem::p
     : name_(std::move(name)), argv_(std::move(argv)), log_(std::move(log)) {
   const net::Descriptor output(open(log_.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0644));
   if (!output) throw std::system_error(errno, std::generic_category(), "can't write " + log_.string());
-  std::vector<char*> words(argv_.size() + 1);
-  for (size_t at = 0; at < argv_.size(); ++at) words[at] = const_cast<char*>(argv_[at].c_str());
+  const std::vector<char*> words = pointers_to(argv_);
   pid_ = fork();
   if (pid_ < 0) throw std::system_error(errno, std::generic_category(), "can't start " + name_);
   if (pid_ == 0) become(words.data(), output.get());

@@ -12,16 +12,11 @@
 #include <thread>
 #include <utility>
 
+#include "base/c_strings.h"
 #include "net/descriptor.h"
 
 namespace larch::bench::mumps {
 namespace {
-
-std::vector<char*> pointers_to(const std::vector<std::string>& texts) {
-  std::vector<char*> pointers(texts.size() + 1);
-  for (size_t at = 0; at < texts.size(); ++at) pointers[at] = const_cast<char*>(texts[at].c_str());
-  return pointers;
-}
 
 struct Pipe {
   Pipe() {

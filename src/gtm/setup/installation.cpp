@@ -7,6 +7,7 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include "base/c_strings.h"
 #include "base/file.h"
 
 namespace larch::gtm {
@@ -26,14 +27,6 @@ fs::path find_gtm(fs::path folder) {
     throw std::runtime_error("can't find GT.M: install fis-gtm, or give the folder of `mumps` as --gtm-dist");
   }
   return fs::absolute(folder);
-}
-
-std::vector<char*> pointers_to(std::vector<std::string>& texts) {
-  std::vector<char*> pointers;
-  pointers.reserve(texts.size() + 1);
-  for (std::string& text : texts) pointers.push_back(text.data());
-  pointers.push_back(nullptr);
-  return pointers;
 }
 
 }  // namespace
