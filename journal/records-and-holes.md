@@ -51,3 +51,21 @@ The allowance is needed. Without it, on paper, the mix of hot patients feeds its
 | Holes, 25 edits alone, two runs | 2.8 and 3.9 | 17 and 21 | 5,100 | 4,140 |
 
 Holes alone made the reads cheap and the leader's link dear: a set went from 1.3 trips to 1.8 and 2.4. No thread was busy (the core's took 0.6 of a core, much of it spinning). The link was full of recalls and their answers.
+
+## Ending the lease
+
+| Option | Verdict |
+|---|---|
+| Push the new value with the recall, and keep the lease | Not built. It would save the refills' bytes, but every agent would then be recalled at every edit: 7,500 times a second against 4,100. Packets were the limit. |
+| Let the writer wait for each agent's next packet | Not built. A key would be unleasable for up to 500 ms, and about 12 at a time at this rate. On paper that is 1.3 more trips in the mean view. |
+| **An idle agent ends its lease at the fourth recall in 400 ms** | Its later recalls travel free with the next renewal. The price is a trip at its next action, which would mostly have gone to the leader anyway. |
+
+It applies only under a packet budget. With it, on three eight-core servers and 3,500,000 patients, one run each:
+
+| A view, in trips | p50 | p99 | Recalls/s that cost packets | A set, p50 |
+|---|---|---|---|---|
+| Quiet, bursts | 1.15 | 3.9 | 370 | 0.79 |
+| 25 edits and bursts | 1.83 | 10.9 | 1,490, against 3,960 before | 0.85 |
+
+These servers were larger than those above, so only the count of recalls compares directly. The p99 still misses. A view after a lapse takes two trips, since it learns of its holes only
+with the first answer, and a third if an edit falls between. On these hosts even one bare trip has a p99 of three times its median.
