@@ -104,6 +104,8 @@ class Round:
                     self._beside(counters, watch, counters):
                 self._make_faults(recorders, time.monotonic() + seconds)
             self.bed.await_sound()
+            for agent in agents:  # Or its clients' verdicts would hide the cause.
+                agent.check_alive()
             for recorder in recorders:
                 recorder.ask_to_finish()
             stuck = self._unfinished(recorders, PATIENCE)

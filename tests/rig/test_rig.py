@@ -45,8 +45,11 @@ IN_A_CROWD = ["lose_lapsed_recall"]  # With no fault, only there does a lease la
 LEFT_TO_THE_SIMULATOR = ["time_out_heir", "reuse_fence", "recover_at_once"]
 # The rig's agents are never idle between recalls.
 LEFT_TO_THE_SIMULATOR += ["use_ended_lease"]
-# The rig's deferred writes can't fail, and its reads pass them only under a lock.
-LEFT_TO_THE_SIMULATOR += ["outlive_failed_batch", "keep_loan"]
+# These need a race between the leader's and a keeper's view of the same calls, which it can aim at too.
+LEFT_TO_THE_SIMULATOR += ["keep_conflicts", "preview_past_lock", "fence_too_low", "replay_waiting_lock",
+                          "answer_out_of_turn"]
+LEFT_TO_THE_LEDGER = ["preview_past_write", "outlive_failed_batch", "keep_loan"]
+LEFT_TO_THE_OBSERVER = ["unguarded_output"]
 
 
 @pytest.fixture
@@ -141,7 +144,8 @@ def test_agents_that_nap_beside_a_crowded_leader_break_no_promise(folder):
 
 def test_every_planted_bug_has_its_faults_here():
     header = (ROOT / "src" / "base" / "planted.h").read_text()
-    assert set(re.findall(r"^  (\w+),$", header, re.MULTILINE)) == {"none", *PLANTS, *LEFT_TO_THE_SIMULATOR}
+    assert set(re.findall(r"^  (\w+),$", header, re.MULTILINE)) == {
+        "none", *PLANTS, *LEFT_TO_THE_SIMULATOR, *LEFT_TO_THE_LEDGER, *LEFT_TO_THE_OBSERVER}
 
 
 def assert_caught(folder, bug, faults, *words):

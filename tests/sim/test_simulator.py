@@ -45,6 +45,7 @@ STORIES = {
     "answer_out_of_turn": ("AnAgentAnswersASessionsCallsInOrder", "stale or wrong read"),
     "use_ended_lease": ("AnAgentThatIsRecalledOftenEndsItsLease", "stale or wrong read"),
 }
+NOT_SIMULATED = ["unguarded_output"]  # It is in the library inside GT.M.
 
 
 def simulate(*arguments, plant="none"):
@@ -83,7 +84,8 @@ def test_seeds_replay_exactly_in_another_process():
 
 def test_every_planted_bug_has_a_symptom_here():
     header = (ROOT / "src" / "base" / "planted.h").read_text()
-    assert set(re.findall(r"^  (\w+),$", header, re.MULTILINE)) == {"none", *SYMPTOMS, *STORIES}
+    assert set(re.findall(r"^  (\w+),$", header, re.MULTILINE)) == {
+        "none", *SYMPTOMS, *STORIES, *NOT_SIMULATED}
 
 
 @pytest.mark.planted
