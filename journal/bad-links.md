@@ -48,3 +48,17 @@ If all servers are that far apart, each leader would fail alike. So the patience
 ## Names
 
 Asio has one thread for all lookups, and gave the first address the whole time limit. Each name now has its own thread and keeps its last result, and addresses race.
+
+## Before and after
+
+`bench/stalls/run_stalls.py`, single runs on a machine with a load average of 25 to 70. The waits are the bystander's longest.
+
+| Case | 0.5.0 | Now |
+|---|---|---|
+| 16 writers of 1 MiB | 266 and 278 ms, at 82 to 88 MiB/s | 56 and 81 ms, at 107 to 121 MiB/s |
+| A clinic on 5 Mbit/s | 22 s, and a call gave up after 30 s | 79 to 96 ms; a call takes 1.03 to 1.07 times its time on the wire |
+| Servers on 40 Mbit/s | An election at the first group | None in 20 groups |
+| A leader 300 ms away | The bystander never returned | 0.7 to 0.9 s, and one election |
+| Odd names | No server within 40 s | 0.28 s |
+
+With pieces but no turns for large writes, the first case carried 170 MiB/s in a quieter minute, and the bystander waited 166 to 193 ms. So the turns may cost large writes a third of their rate.
