@@ -262,9 +262,8 @@ void Core::on_request(Instant now, Client& client, wire::Message& message) {
     cache_->on_request(request);
     for (wire::TurnReport& report : cache_->turns().on_request(request)) uplink_.send(std::move(report));
   }
-  if (std::optional<wire::Escrowed> escrowed = escrow_.deposit(request)) {
+  if (escrow_.deposit(request, [&](const wire::Message& escrowed) { forward(client, escrowed); })) {
     ++counters_.deposits;
-    forward(client, std::move(*escrowed));
   } else {
     forward(client, message);
   }

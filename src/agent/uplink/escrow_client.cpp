@@ -17,16 +17,16 @@ void EscrowClient::on_detached() {
   awaited_.clear();
 }
 
-std::optional<wire::Escrowed> EscrowClient::deposit(const wire::Request& request) {
-  if (!escrow_.id) return std::nullopt;
+bool EscrowClient::deposit(const wire::Request& request,
+                           absl::FunctionRef<void(const wire::Message&)> forward) {
+  if (!escrow_.id) return false;
   // Behind a call that waits for its commit, it would gain nothing.
   const auto before = awaited_.find(Call{request.route, request.session.id, request.number - 1});
-  if ((!wire::is_serial(request) && before == awaited_.end()) || !wire::suits_escrow(request))
-    return std::nullopt;
+  if ((!wire::is_serial(request) && before == awaited_.end()) || !wire::suits_escrow(request)) return false;
   absl::InlinedVector<wire::ConnectionId, 4> keepers;
   for (const ServerId id : escrow_.keepers) {
     keepers.push_back(servers_.connection_to(id));
-    if (!keepers.back() || transport_.backlog(keepers.back()) > kMaxKeeperBacklog) return std::nullopt;
+    if (!keepers.back() || transport_.backlog(keepers.back()) > kMaxKeeperBacklog) return false;
   }
   const Awaited awaited{.tag = ++last_tag_,
                         .receipts = 1 + keepers.size(),
@@ -34,10 +34,13 @@ std::optional<wire::Escrowed> EscrowClient::deposit(const wire::Request& request
                         .has_turn = wire::is_serial(request) || before->second.is_answered() ||
                                     planted(Bug::answer_out_of_turn)};
   if (!awaited_.try_emplace({request.route, request.session.id, request.number}, awaited).second)
-    return std::nullopt;
-  wire::Message message = wire::Deposit{{escrow_.id, awaited.tag, request}};
+    return false;
+  // The leader's copy first. On a thin link its Reply may then come before the keepers have had theirs.
+  wire::Message message = wire::Escrowed{escrow_.id, awaited.tag, request};
+  forward(message);
+  message = wire::Deposit{std::get<wire::Escrowed>(std::move(message))};
   for (const wire::ConnectionId keeper : keepers) transport_.send(keeper, message);
-  return std::move(std::get<wire::Deposit>(message).copy);
+  return true;
 }
 
 void EscrowClient::on_receipt(const wire::Receipt& receipt) {

@@ -1,8 +1,8 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/functional/function_ref.h>
 
-#include <optional>
 #include <tuple>
 #include <utility>
 #include <vector>
@@ -27,8 +27,9 @@ class EscrowClient {
 
   void on_escrow(wire::Escrow escrow) { escrow_ = std::move(escrow); }
   void on_detached();
-  // What the leader should get in its place, if it has been deposited.
-  std::optional<wire::Escrowed> deposit(const wire::Request& request);
+  // Sends it to the leader through `forward`, and to the keepers. False, and nothing is sent, if it can't go
+  // into escrow.
+  bool deposit(const wire::Request& request, absl::FunctionRef<void(const wire::Message&)> forward);
   // After either of these, and after passing that Reply on, call take_replies().
   void on_receipt(const wire::Receipt& receipt);
   Sequel on_reply(const wire::Reply& reply);
