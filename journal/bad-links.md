@@ -28,6 +28,7 @@ Asking for acknowledgements only when the window is full looked like a free savi
 
 **What may pass.** Only large messages are passed, and a new kind of message is in the ordered lane unless it is listed. Letting replies pass a range would need the agent to remember what had overtaken each fetch.
 Ranges are at most 256 KiB and mostly under 10, so they keep their place. The simulator draws pieces of 15 to 100 bytes, so that its small messages pass each other.
+With ranges moved out of the ordered lane, it finds a stale read by seed 24.
 
 **Raft.** A heartbeat that passed entries would be refused, and the leader would send them all again. A new message that says nothing of the log keeps the lease instead (2f6f389).
 
