@@ -175,7 +175,8 @@ def huge_kill(stage: Stage) -> None:
     nodes = stage.scaled(100_000)
     load(stage, (f"^BIG({part},{node})" for node in range(nodes) for part in range(10)), "")
     session = larch.connect(stage.agents[0], timeout=None)
-    for what, root in ("a tenth", ("BIG", 5)), ("the rest", ("BIG",)):
+    roots: dict[str, tuple[str | int, ...]] = {"a tenth": ("BIG", 5), "the rest": ("BIG",)}
+    for what, root in roots.items():
         with stage.watch(f"{what} of the store is killed") as scene:
             session.kill(root)
             time.sleep(stage.scaled(3, 10))

@@ -19,6 +19,8 @@ constexpr size_t kMostFailedTries = 64;
 constexpr size_t kMiddlingFactor = 16;
 // After each range delete, the next reader sorts all those in the memtable again.
 constexpr size_t kMostRangeDeletesInMemtable = 100;
+// Then a switch is put off, since RocksDB stops all writes when too many are waiting.
+constexpr uint64_t kMostUnflushedMemtables = 4;
 
 Span around(const std::vector<Span>& spans) {
   Span all = spans.front();
@@ -61,7 +63,7 @@ std::vector<Clearing::Cleared> Clearing::add(Instant now, const std::vector<Span
 }
 
 void Clearing::after_write() {
-  if (range_deletes_in_memtable_ >= kMostRangeDeletesInMemtable) switch_memtable();
+  if (switch_wanted_ || range_deletes_in_memtable_ >= kMostRangeDeletesInMemtable) switch_memtable();
 }
 
 bool Clearing::has_many_in_memory(const Span& span) const {
@@ -89,6 +91,8 @@ bool Clearing::delete_each(Seeker& nodes, const Span& span, size_t most, rocksdb
 }
 
 void Clearing::switch_memtable() {
+  switch_wanted_ = engine_.unflushed_memtables() >= kMostUnflushedMemtables;
+  if (switch_wanted_) return;
   engine_.start_flush();
   range_deletes_in_memtable_ = 0;
 }

@@ -36,6 +36,7 @@ class Clearing {
   const size_t most_point_deletes_;
   Instant paid_until_;  // For the keys that have been read for point deletes.
   size_t range_deletes_in_memtable_ = 0;
+  bool switch_wanted_ = false;
 };
 
 }  // namespace larch::storage

@@ -43,6 +43,7 @@ class Engine {
   state::Bookmark bookmark(rocksdb::ReadTier tier) const;
   Index durable_index() const { return {durable_index_.load()}; }
   void start_flush() const;
+  uint64_t unflushed_memtables() const { return property(rocksdb::DB::Properties::kNumImmutableMemTable); }
   void write(rocksdb::WriteBatch& batch) const;
   std::map<std::string, uint64_t> counters();
 

@@ -55,12 +55,10 @@ class Summaries {
 
 void Log::create(const Path& folder, const WriteBatch& first, const LogOptions& options) {
   make_folder(folder);
-  SyncWriter writer;
   Segment::begin(Spare(folder, options.segment_bytes).make_first(), {.number = 1, .salt = random_number()})
       ->append_and_sync({.hard_state = first.hard_state.value_or(consensus::HardState{}),
                          .start = first.restart_after.value_or(consensus::EntryId{}),
-                         .entries = first.entries},
-                        writer);
+                         .entries = first.entries});
 }
 
 Log::Log(Path folder, const LogOptions& options, WitnessFile* witness, Recovered& recovered)
@@ -158,7 +156,7 @@ void Log::gather(const WriteBatch& batch) {
 void Log::write_frame() {
   roll_if_full();
   frame_.deposits = take_deposit_change();
-  const Extent extent = current_->append_and_sync(frame_, writer_);
+  const Extent extent = current_->append_and_sync(frame_);
   {
     const std::lock_guard lock(mutex_);
     index_.add(frame_, current_->header().number, extent);

@@ -49,7 +49,6 @@ class Log {
   const LogOptions options_;
   WitnessFile* const witness_;
   Spare spare_;
-  SyncWriter writer_{Spinner::kLong};
 
   // The writer's alone.
   std::shared_ptr<Segment> current_;

@@ -19,6 +19,8 @@ constexpr size_t kReadsAtATime = 16;
 constexpr Duration kReadPatience = 500us;
 constexpr size_t kWalkerThreads = 8;
 constexpr size_t kPrefetchThreads = 4;
+// While the store is read from memory alone, reading ahead of the applier would only add wake-ups.
+constexpr Duration kPrefetchAfterDiskRead = 10s;
 constexpr size_t kMaxQueuedPrefetches = 256;
 constexpr size_t kPrefetchJobBytes = 8 << 10;
 constexpr size_t kChoreThreads = 3;
@@ -30,15 +32,14 @@ constexpr size_t kMaxBodyBytes = wire::kMaxFrameBytes - 64;
 }  // namespace
 
 DiskHost::DiskHost(net::Loop& loop, wire::Transport& transport, storage::DataFolder& folder,
-                   const Options& options, net::TlsFiles tls, uint64_t hot_bytes)
+                   const Options& options, net::TlsFiles tls)
     : loop_(loop),
       transport_(transport),
       folder_(folder),
       options_(options),
       tls_(std::move(tls)),
-      hot_bytes_(hot_bytes),
       files_(folder),
-      replica_(std::make_shared<Replica>(folder.store(), options, hot_bytes)),
+      replica_(std::make_shared<Replica>(folder.store(), options)),
       chores_({.name = "chores", .threads = kChoreThreads, .niceness = 10}),
       file_senders_({.name = "file-sender", .threads = kFileSenderThreads, .niceness = 10}),
       log_reader_({.name = "log-reader"}),
@@ -100,9 +101,7 @@ void DiskHost::apply_jobs(std::vector<ApplyJob>& jobs) {
     loop_.post([this, applied = replica_->applier.apply(joined)]() mutable {
       core_->on_applied(BootClock::now(), std::move(applied));
     });
-    const Duration took = BootClock::now() - began;
-    commit_size_.learn(bytes, took);
-    prefetching_.on_applied(began, took, replica_->foresight.take_time_unforeseen());
+    commit_size_.learn(bytes, BootClock::now() - began);
     note_disk_reads();
     joined.clear();
     bytes = 0;
@@ -153,7 +152,7 @@ void DiskHost::read_jobs(std::vector<ReadJob>& jobs) {
 }
 
 void DiskHost::prefetch(std::span<const consensus::Entry> entries) {
-  if (!prefetching_.is_on(BootClock::now())) return;
+  if (BootClock::now() >= prefetch_until_.load()) return;
   while (!entries.empty() && prefetchers_.queued() < kMaxQueuedPrefetches) {
     Entries job;
     for (size_t bytes = 0; !entries.empty() && bytes < kPrefetchJobBytes; entries = entries.subspan(1)) {
@@ -167,8 +166,7 @@ void DiskHost::prefetch_all(const Entries& entries) {
   const std::shared_ptr<Replica> current = replica();
   for (const consensus::Entry& entry : entries) {
     if (entry.payload.empty()) continue;
-    storage::Foresight::Scout scout(current->foresight, entry.index);
-    current->machine.prefetch(codec::decode<state::Entry>(entry.payload.view()), scout);
+    current->machine.prefetch(codec::decode<state::Entry>(entry.payload.view()), *current->store);
   }
   note_disk_reads();
 }
@@ -178,7 +176,7 @@ void DiskHost::note_disk_reads() {
   rusage usage{};
   getrusage(RUSAGE_THREAD, &usage);
   if (std::exchange(blocks_read, usage.ru_inblock) != usage.ru_inblock)
-    prefetching_.on_disk_read(BootClock::now());
+    prefetch_until_ = BootClock::now() + kPrefetchAfterDiskRead;
 }
 
 void DiskHost::fetch_snapshot(const consensus::FetchSnapshot& fetch) {
@@ -198,7 +196,7 @@ void DiskHost::fetch_snapshot(const consensus::FetchSnapshot& fetch) {
 
 void DiskHost::install_snapshot() {
   storage::or_stop(folder_.store()->folder(), [this] { folder_.install_incoming(); });
-  auto other = std::make_shared<Replica>(folder_.store(), options_, hot_bytes_);
+  auto other = std::make_shared<Replica>(folder_.store(), options_);
   {
     const std::lock_guard lock(mutex_);
     replica_.swap(other);

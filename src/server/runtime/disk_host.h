@@ -10,10 +10,7 @@
 #include "replica/file_service.h"
 #include "server/core.h"
 #include "server/runtime/commit_size.h"
-#include "server/runtime/prefetch_switch.h"
 #include "storage/data_folder.h"
-#include "storage/foresight.h"
-#include "storage/hot_store.h"
 #include "storage/write_behind.h"
 
 namespace larch::server {
@@ -22,7 +19,7 @@ namespace larch::server {
 class DiskHost final : public Host, private net::Loop::Poller {
  public:
   DiskHost(net::Loop& loop, wire::Transport& transport, storage::DataFolder& folder, const Options& options,
-           net::TlsFiles tls, uint64_t hot_bytes);
+           net::TlsFiles tls);
   ~DiskHost() override;
 
   // Both come before the loop runs.
@@ -44,17 +41,10 @@ class DiskHost final : public Host, private net::Loop::Poller {
  private:
   // A store and what runs on it. A rebuild replaces it whole.
   struct Replica {
-    Replica(std::shared_ptr<storage::RocksStore> opened, const Options& options, uint64_t hot_bytes)
-        : store(std::move(opened)),
-          behind(*store),
-          foresight(behind),
-          hot(foresight, {hot_bytes}),
-          machine(hot),
-          applier(hot, machine, options) {}
+    Replica(std::shared_ptr<storage::RocksStore> opened, const Options& options)
+        : store(std::move(opened)), behind(*store), machine(behind), applier(behind, machine, options) {}
     std::shared_ptr<storage::RocksStore> store;
     storage::WriteBehind behind;
-    storage::Foresight foresight;
-    storage::HotStore hot;
     state::Machine machine;
     Applier applier;
   };
@@ -79,14 +69,13 @@ class DiskHost final : public Host, private net::Loop::Poller {
   storage::DataFolder& folder_;
   const Options options_;
   const net::TlsFiles tls_;
-  const uint64_t hot_bytes_;
   Core* core_ = nullptr;
   replica::FileService files_;
 
   std::mutex mutex_;  // Guards replica_, which only the applying thread changes.
   std::shared_ptr<Replica> replica_;
   std::atomic<size_t> admin_calls_ = 0;
-  PrefetchSwitch prefetching_;
+  std::atomic<Instant> prefetch_until_{};
   std::optional<Index> first_written_;  // Earlier entries are replayed from the log of the last start.
   CommitSize commit_size_;              // The applying thread's.
 

@@ -57,18 +57,17 @@ void run_server(const config::Config& config, ServerId id) {
   const auto tls = std::make_shared<net::Tls>(config.server_tls(id));
   config::prepare_witness_folder(config.witness);
   net::raise_descriptor_limit();
-  const uint64_t hot_bytes = config.memory_bytes / 4;
   storage::DataFolder folder(
       self.data, {config.cluster_id(), id},
       {.witness_folder = config.witness,
-       .store = {.memory_bytes = config.memory_bytes - hot_bytes, .page_cache = config.page_cache}});
+       .store = {.memory_bytes = config.memory_bytes, .page_cache = config.page_cache}});
 
   const Options options{.wall_clock = admin::wall_time, .packet_budget = config.packet_budget};
   net::Loop loop({.spin = Spinner::kLong});
   net::Network network(
       loop, {.tls = tls,
              .sending_threads = std::min(usable_cores() / kCoresPerSendingThread, kMostSendingThreads)});
-  DiskHost host(loop, network, folder, options, config.server_tls(id), hot_bytes);
+  DiskHost host(loop, network, folder, options, config.server_tls(id));
   consensus::Raft raft(id, {}, folder.take_recovered(), random_number(), folder.locked_at());
   Core core(raft, network, host, options, host.resumed());
   host.serve(core);
