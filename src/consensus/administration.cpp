@@ -81,6 +81,16 @@ bool RaftImpl::has_room_to_grow() const {
   return !any_short || roomy >= log_.membership().quorum();
 }
 
+std::optional<Successor> RaftImpl::readiest_successor() const {
+  std::optional<Successor> best;
+  for (const auto& [id, progress] : leading()->followers) {
+    if (log_.membership().is_voter(id) && keeps_up(progress, options_.in_flight_bytes) &&
+        (!best || progress.applied > best->applied))
+      best = {id, progress.applied};
+  }
+  return best;
+}
+
 // Drops the one that is leaving, or promotes a learner that has caught up.
 void RaftImpl::finish_changes(Leader& leader) {
   if (leader.transfer || !membership_settled(leader)) return;

@@ -107,7 +107,8 @@ void RaftImpl::answer_leader(Follower& follower) {
                                     .synced = on_disk,
                                     .sent = follower.latest_sent,
                                     .mismatch = std::exchange(follower.mismatch, std::nullopt),
-                                    .short_of_space = short_of_space_});
+                                    .short_of_space = short_of_space_,
+                                    .applied = applied_});
   follower.reported_synced = on_disk;
   follower.reply_due = kNever;
 }

@@ -75,6 +75,7 @@ void RaftImpl::on(const Message& message, const AppendReply& reply) {
   progress.last_reply = now_;
   progress.beat_due = std::max(progress.beat_due, Instant(reply.sent) + 2 * options_.heartbeat);
   progress.short_of_space = reply.short_of_space;
+  progress.applied = reply.applied;
   progress.unanswered_since = kNever;
   progress.accepted = std::max(progress.accepted, reply.accepted);
   progress.synced = std::max(progress.synced, reply.synced);

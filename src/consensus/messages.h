@@ -71,7 +71,8 @@ struct AppendReply {
   Duration sent{};  // The latest `sent` heard. The follower votes for nobody for a while after it.
   std::optional<Mismatch> mismatch;
   bool short_of_space = false;
-  LARCH_OPEN_FIELDS(accepted, synced, sent, mismatch, short_of_space)
+  Index applied;
+  LARCH_OPEN_FIELDS(accepted, synced, sent, mismatch, short_of_space, applied)
 };
 
 // The leader asks the receiver to take over.

@@ -30,6 +30,10 @@ void Raft::set_short_of_space(bool is_short) { impl_->set_short_of_space(is_shor
 
 bool Raft::has_room_to_grow() const { return impl_->has_room_to_grow(); }
 
+void Raft::set_applied(Index index) { impl_->set_applied(index); }
+
+std::optional<Successor> Raft::readiest_successor() const { return impl_->readiest_successor(); }
+
 Effects Raft::poll(Instant now) { return impl_->poll(now); }
 
 bool Raft::can_propose() const { return is_leader() && !impl_->leading()->transfer; }

@@ -66,6 +66,12 @@ struct Recovery {
   Duration wait{};  // From earlier_leases_ended() until any such entry commits.
 };
 
+// A follower that could take over, and how far it has applied the log.
+struct Successor {
+  ServerId id;
+  Index applied;
+};
+
 class RaftImpl;
 
 // One server's share of Raft. It touches no socket, disk, clock or thread: feed it events, then call poll()
@@ -95,6 +101,10 @@ class Raft {
   void set_short_of_space(bool is_short);
   // On the leader: false if a quorum needs a disk that is short of space.
   bool has_room_to_grow() const;
+  // How far the state machine is. A follower tells the leader.
+  void set_applied(Index index);
+  // On the leader: the live voter that has applied the most, if there is one.
+  std::optional<Successor> readiest_successor() const;
   // Call after every burst of events and calls, take_committed and propose included.
   Effects poll(Instant now);
 

@@ -46,6 +46,7 @@ struct Progress {
   Index voucher_entry;               // Proposed after we heard that it is unverified.
   bool elected_us_unanimously = false;
   bool short_of_space = false;
+  Index applied;
 };
 
 struct Transfer {
@@ -101,6 +102,7 @@ class RaftImpl {
   ServerId leader() const;
   void learn_address(const Message& message);
   const std::string& address_of(ServerId id) const;
+  void set_applied(Index index) { applied_ = index; }
   void set_short_of_space(bool is_short) { short_of_space_ = is_short; }
 
   // delivery.cpp
@@ -119,6 +121,7 @@ class RaftImpl {
   Change remove_member(ServerId id);
   Change transfer_leadership(Instant now, ServerId target);
   bool has_room_to_grow() const;
+  std::optional<Successor> readiest_successor() const;
 
   // escrow.cpp
   void set_recovery(Recovery recovery) { recovery_ = std::move(recovery); }
@@ -260,6 +263,7 @@ class RaftImpl {
   uint64_t last_load_tag_ = 0;
   bool fetching_ = false;
   bool short_of_space_ = false;
+  Index applied_;
   Instant fetch_again_at_ = kLongAgo;
 };
 

@@ -166,6 +166,7 @@ void Core::on_written(Instant now, uint64_t sequence) {
 
 void Core::on_applied(Instant now, Applied&& applied) {
   applied_ = applied.index;
+  raft_.set_applied(applied_);
   applying_bytes_ -= applied.bytes;
   apply_progress_ = now;
   counts_ = applied.outcome.counts;
@@ -237,6 +238,17 @@ void Core::feed_applier(Instant now) {
     apply_progress_ = now;
     transfer_leadership(now);
   }
+  give_way_if_behind(now);
+}
+
+// An election goes by the log alone, so its winner's store may be minutes behind another's.
+void Core::give_way_if_behind(Instant now) {
+  const auto ready = leader_ && applied_ < raft_.term_start() ? raft_.readiest_successor() : std::nullopt;
+  behind_since_ = ready && ready->applied >= raft_.term_start() ? std::min(behind_since_, now) : kNever;
+  if (!ready || behind_since_ > now - options_.longest_catching_up) return;
+  log::warning("this server's store is far behind its log: handing over to server {}", ready->id.value);
+  behind_since_ = kNever;
+  transfer_leadership(now, ready->id);
 }
 
 void Core::watch_disk(Instant now) {

@@ -53,6 +53,7 @@ class Core final : public wire::Endpoint {
   void follow_raft(Instant now);
   void publish_directory(Instant now);
   void feed_applier(Instant now);
+  void give_way_if_behind(Instant now);
   void watch_disk(Instant now);
   Instant carry_out(Instant now, consensus::Effects effects);
 
@@ -78,6 +79,7 @@ class Core final : public wire::Endpoint {
   uint32_t format_ = 0;
   size_t applying_bytes_ = 0;
   Instant next_complaint_;
+  Instant behind_since_ = kNever;
   Instant apply_progress_;  // When the applier last finished something, or was last idle.
 };
 

@@ -69,7 +69,8 @@ struct Options {
   Duration peer_silence = 2s;  // A connection that brings no answers for this long is replaced.
 
   size_t apply_batch_bytes = 1 << 20;
-  Duration apply_stall = 2s;  // A leader that applies nothing for this long hands over.
+  Duration longest_catching_up = 700ms;  // Of a new leader, once a follower has applied its first entry.
+  Duration apply_stall = 2s;             // A leader that applies nothing for this long hands over.
 
   // The store is flushed, so that the log can be cut, after this much log.
   size_t flush_after_bytes = 256 << 20;

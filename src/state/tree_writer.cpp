@@ -10,6 +10,26 @@
 namespace larch::state {
 namespace {
 
+// Fails the group once its gets have read too much, since a short request can name a long value many times.
+class MeteredReader final : public Reader {
+ public:
+  MeteredReader(Reader& base, size_t most_bytes) : base_(base), most_bytes_(most_bytes) {}
+
+  std::optional<std::string> get(std::string_view key) override {
+    std::optional<std::string> value = base_.get(key);
+    if (value && (bytes_read_ += value->size()) > most_bytes_)
+      throw Error(Status::limit,
+                  fmt::format("an atomic group's conditions read at most {} bytes", most_bytes_));
+    return value;
+  }
+  std::unique_ptr<Cursor> cursor(Span span) override { return base_.cursor(std::move(span)); }
+
+ private:
+  Reader& base_;
+  const size_t most_bytes_;
+  size_t bytes_read_ = 0;
+};
+
 bool holds(const Condition& condition, Reader& tree, size_t& bytes_read) {
   const std::string& key = condition.key.bytes;
   switch (condition.test) {
@@ -56,9 +76,10 @@ Result TreeWriter::apply(Update&& update) {
 }
 
 Result TreeWriter::stage(Atomic&& atomic, Reader& tree, Overlay& staged) const {
+  MeteredReader metered(tree, ledger_.format() >= kFormat4 ? options_.max_atomic_output : SIZE_MAX);
   size_t bytes_read = 0;
   for (size_t position = 0; position < atomic.conditions.size(); ++position) {
-    if (holds(atomic.conditions[position], tree, bytes_read)) continue;
+    if (holds(atomic.conditions[position], metered, bytes_read)) continue;
     return {Status::condition_failed, fmt::format("condition {} does not hold", position), position};
   }
   Result result;

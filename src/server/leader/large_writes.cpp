@@ -5,6 +5,9 @@
 namespace larch::server {
 namespace {
 
+// A quarter of the least pace of a store (storage/write_pace.h).
+constexpr Duration kTrickleTimePerByte = 1us;
+
 const wire::Request* request_in(const wire::Message& message) {
   const auto* escrowed = std::get_if<wire::Escrowed>(&message);
   return escrowed != nullptr ? &escrowed->request : std::get_if<wire::Request>(&message);
@@ -18,7 +21,8 @@ void LargeWrites::submit(Instant now, AttachmentId attachment, wire::Message&& m
   const SessionId session = request->session.id;
   const size_t bytes = codec::size_of(*request);
   const bool has_company = bytes > options_.large_write ? !turns_.empty() : held_.contains(session);
-  if (!has_company && !must_wait(bytes)) return pass(now, {attachment, std::move(message), bytes});
+  if (!has_company && (bytes <= options_.large_write || !is_shut(now)))
+    return pass(now, {attachment, std::move(message), bytes});
   if (held_bytes_ >= options_.max_held_bytes) {
     ++counters_.refusals;
     return attachments_.send(attachment,
@@ -35,13 +39,15 @@ void LargeWrites::pass(Instant now, Held&& held) {
   if (held.bytes <= options_.large_write) return;
   unapplied_.emplace_back(proposer_.last_added(), held.bytes);
   unapplied_bytes_ += held.bytes;
+  next_trickle_ = now + static_cast<int64_t>(held.bytes) * kTrickleTimePerByte;
 }
 
-void LargeWrites::poll(Instant now) {
+void LargeWrites::poll(Instant now, bool followers_lag) {
+  followers_lag_ = followers_lag;
   for (;;) {
     for (; !unapplied_.empty() && proposer_.has_applied(unapplied_.front().first); unapplied_.pop_front())
       unapplied_bytes_ -= unapplied_.front().second;
-    if (turns_.empty() || unapplied_bytes_ >= options_.large_write_window) return;
+    if (turns_.empty() || is_shut(now)) return;
 
     const SessionId session = turns_.front();
     turns_.pop_front();

@@ -28,7 +28,8 @@ class LargeWrites {
 
   // Any message of an agent's has its turn now or later, unless it is a request that finds no room.
   void submit(Instant now, AttachmentId attachment, wire::Message&& message);
-  void poll(Instant now);
+  // While followers lag, large writes only trickle.
+  void poll(Instant now, bool followers_lag);
 
  private:
   struct Held {
@@ -37,8 +38,8 @@ class LargeWrites {
     size_t bytes = 0;
   };
 
-  bool must_wait(size_t bytes) const {
-    return bytes > options_.large_write && unapplied_bytes_ >= options_.large_write_window;
+  bool is_shut(Instant now) const {
+    return unapplied_bytes_ >= options_.large_write_window || (followers_lag_ && now < next_trickle_);
   }
   void pass(Instant now, Held&& held);
 
@@ -52,6 +53,8 @@ class LargeWrites {
   size_t held_bytes_ = 0;
   std::deque<std::pair<InputNumber, size_t>> unapplied_;
   size_t unapplied_bytes_ = 0;
+  bool followers_lag_ = false;
+  Instant next_trickle_;
 };
 
 }  // namespace larch::server

@@ -164,9 +164,10 @@ Instant LeaderTerm::poll(Instant now) {
   // Receipts first: callers await them, and the reads below must know what has been told.
   escrow_.poll(now);
   // Then all that may add inputs, or want an entry.
-  large_writes_.poll(now);
-  Instant wake =
-      std::min({lease_grants_.poll(now), gate_.poll(now), merges_.poll(now, parts_.raft.has_room_to_grow())});
+  const bool followers_lag = follower_lag_.poll(now, parts_.raft);
+  large_writes_.poll(now, followers_lag);
+  Instant wake = std::min({lease_grants_.poll(now), gate_.poll(now),
+                           merges_.poll(now, parts_.raft.has_room_to_grow() && !followers_lag)});
   for (LockPrefetch::Fetch& fetch : lock_prefetch_.take_due()) {
     const wire::Reads& reads = fetch.reads;
     if (fetch.is_declined) {

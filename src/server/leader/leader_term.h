@@ -5,6 +5,7 @@
 
 #include "server/applier.h"
 #include "server/coherence/lease_grants.h"
+#include "server/leader/follower_lag.h"
 #include "server/leader/large_writes.h"
 #include "server/leader/leadership_transfer.h"
 #include "server/leader/merge_driver.h"
@@ -78,6 +79,7 @@ class LeaderTerm {
   const Term term_;
   Attachments attachments_;
   Proposer proposer_;
+  FollowerLag follower_lag_;
   MergeDriver merges_{proposer_, parts_.options};
   // Coherence of agents' caches.
   RangeLeases leases_;

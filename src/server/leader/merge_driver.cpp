@@ -19,8 +19,8 @@ void MergeDriver::on_applied(Instant now, const state::Outcome& outcome) {
     next_step_ = now + pause_;
 }
 
-Instant MergeDriver::poll(Instant now, bool has_room_to_grow) {
-  if (!needs_steps_ || !has_room_to_grow || !proposer_.first_entry_applied() ||
+Instant MergeDriver::poll(Instant now, bool may_step) {
+  if (!needs_steps_ || !may_step || !proposer_.first_entry_applied() ||
       unapplied_.size() >= (hurried_ ? kHurriedStepsInFlight : 1))
     return kNever;
   if (!hurried_ && now < next_step_) return next_step_;

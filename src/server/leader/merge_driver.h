@@ -14,7 +14,7 @@ class MergeDriver {
   MergeDriver(Proposer& proposer, const Options& options) : proposer_(proposer), options_(options) {}
 
   void on_applied(Instant now, const state::Outcome& outcome);
-  Instant poll(Instant now, bool has_room_to_grow);
+  Instant poll(Instant now, bool may_step);
 
  private:
   Proposer& proposer_;

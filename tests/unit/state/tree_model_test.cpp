@@ -228,5 +228,15 @@ TEST(TreeModel, TheMachineAgreesWithItOnRocksDb) {
   expect_every_path_taken(seen);
 }
 
+TEST(Groups, TheirConditionsReadABoundedAmount) {
+  Driver driver;
+  driver.apply({{kAttachment, RaiseFormat{kNewestFormat}}});
+  Client client = driver.open();
+  driver.call(client, Set{Key::of("SCAN"), std::string(kMaxValueBytes, 'x')});
+  const Condition exists{Key::of("SCAN"), larch::Test::has_value};
+  EXPECT_EQ(driver.status(client, Atomic{std::vector(16, exists)}), Status::ok);
+  EXPECT_EQ(driver.status(client, Atomic{std::vector(17, exists)}), Status::limit);
+}
+
 }  // namespace
 }  // namespace larch::state
