@@ -72,10 +72,11 @@ We built passing without the withholding, and counted the batches before whose a
 |---|---:|---:|---:|
 | Real FileMan, 40 processes on 4 agents adding to one file for 13 s | 10,757 | 4,670 | 0 |
 | The same, 300 processes | 23,376 | 9,767 | 0 |
-| `bench/deferred.py`, 16 programs adding for 3 s | 885 | 6 | 0 |
-| The same, with the leader killed once | 747 | 5 | 11 |
+| `bench/deferred.py`, 16 programs adding for 3 s, three runs | 2,475 to 2,536 | 6 to 15 | 0 |
+| The same, with the leader killed once | 2,002 to 2,068 | 8 to 12 | 1 to 3 |
+| The same, on a busy machine, one run | 747 | 5 | 11 |
 
-- **Lapses are not rare where it matters.** One failover lapsed 11 batches among 16 programs. As failed writes they would end those sessions in the middle of an edit, and a failover must lose none.
+- **Lapses are not rare where it matters.** Every failover lapsed some batches: from 1 to 11 among 16 programs. As failed writes they would end those sessions in the middle of an edit, and a failover must lose none.
 - **Overtaking is common on real code.** FileMan's processes all probe the same next record and index. These counts are by range, and we did not separate true cycles from the rest, since the lapses already decide.
 
 So passing can't keep the promise of order whole, and is a stated departure in the listed globals. Given that, withholding would buy no promise. It would make the anomaly rarer, and so harder to find in testing, and it would cost
@@ -92,3 +93,19 @@ A write that was sent twice is never laid over a new loan. It may have applied l
 
 **A wrong guess.** The first `Borrow` named only the read, and the agent lent every range that it crossed, up to 16. A consumer that asks for the head of its queue crosses every piece that it has emptied, so it stopped passing after
 about 1,600 messages and took 954 a second. Lending the range at which the client missed, joined to the small ones before it, gave 35,000. Both were on a busy machine.
+
+## What each part gains
+
+At 4fc1898, 2 ms apart, on a quiet machine of 32 cores; three runs each. A trip was 2.6 to 2.7 ms.
+
+| | Awaited | Deferred | And passing reads |
+|---|---:|---:|---:|
+| The clinic's serial save, median, trips | | 4.1, 4.4, 4.4 | 3.3, 3.4, 3.4 |
+| Its p99, trips | | 5.7, 6.2, 6.4 | 4.8, 4.9, 5.0 |
+| A turn at a header lock with 25 writes, trips | 21.9 to 22.3 | 1.97 to 2.02 | 1.98 to 2.02 |
+| One program's add in FileMan's manner, trips | 15.7 to 16.1 | 13.3 to 13.5 | 4.1 to 4.2 |
+| A queue's consumer, messages a second | 379 to 391 | 368 to 370 | 31,140 to 35,207 |
+
+The goal for the save's p99 was 6 trips. Deferral alone missed it in two runs of three, and with passing reads met it in all. The save awaits two increments and its barrier, and reads a header back between its writes. So its floor is 4 trips, or 3 if that read passes.
+
+The deferred consumer without passing is 3% slower than the awaited one. It gains nothing, since each read waits for the kill before it. We did not look for the cause of the loss.
