@@ -123,3 +123,85 @@ On `7182c2f`, seed 9713 failed `gateways-only-delay`: GT.M, frozen past its leas
 a script showed that it then reconnected and wrote without its locks, in 8 of 8 tries. `80eca01` holds the answer back and remembers the expiry
 (0 of 8 wrote), but took doubt for expiry: a process that woke within a window of 0.4 s and opened a second region was refused, yet kept its
 locks, in 10 of 30 stops of 9.0 to 10.2 s. `246d231` renews no session of a refused process, and none of the 30 was then both refused and a holder.
+
+## The runs of 0.5.0
+
+These passed on commit `3a333d3`, each on three or four cores of a busy 32-core virtual machine, with the folders in memory. `rig.py` had `--seconds 120`.
+Receipts are counted only in far rounds.
+
+| Seed | Servers | Run | Calls | Faults | Leaders' receipts | Lapsed recalls |
+|---|---|---|---:|---:|---:|---:|
+| 10901 | 3 | The defaults | 1,182,438 | 153 | 3,226 | |
+| 10902 | 5 | The defaults | 1,296,469 | 160 | 5,004 | |
+| 10903 | 3 | `--far only` | 715,207 | 98 | 28,740 | |
+| 10904 | 5 | `--far only` | 794,737 | 110 | 19,626 | |
+| 10923 | 3 | `--far only --hot-locks --pause 2 --clinic-rate 0` | 200,643 | 95 | 6,187 | |
+| 10933 | 3 | The same, with only escrow's faults, `transfer`, `reset_connections` and `crash_agent` | 222,183 | 126 | 5,625 | |
+| 10925 | 5 | `--far only --hot-locks --pause 2 --clinic-rate 0` | 193,060 | 104 | 5,008 | |
+| 10935 | 5 | The same, with only escrow's faults, `transfer`, `reset_connections` and `crash_agent` | 182,749 | 131 | 4,200 | |
+| 10906 | 3 | `--far only --through-followers --clinic-rate 0` | 518,613 | 97 | 6,488 | |
+| 10913 | 3 | `--crowded` | 714,855 | 147 | 32,471 | 107 |
+| 10914 | 5 | `--crowded` | 643,209 | 143 | 21,729 | 170 |
+| 10915 | 3 | `--crowded --far only` | 423,741 | 93 | 56,371 | 134 |
+| 10916 | 3 | `--crowded`, with only cut-offs and killed or frozen clients | 806,873 | 25 | | 140 |
+| | 3 | `crowd.py --seconds 60` | 746,189 | 10 | | |
+| | 5 | `crowd.py --seconds 60` | 705,321 | 10 | | |
+
+GT.M programs made 1.4 million successful calls, and OMI programs 1.4 million. In all, 836 sessions expired and 106 backups were restored.
+
+### On separate machines
+
+Two such runs passed on commit `3a333d3`, with `--skew 3`, which alignment widened to 6.8 and 6.9 ms. Each server had a 2-core virtual machine, about 3 ms
+from the others, so escrow was open. A 6-core machine ran 36 agents, the clinic load at 30,000 requests/s with 2,400 sessions, and `larch bench mix` with 48 sessions.
+That kept the leader crowded and its cores nearly full, and it sent agents through followers.
+That machine and two 2-core ones ran 17 recorders: seven with mixed work, two for hot locks, and four each for GT.M and OMI. Six of them napped.
+The clinic lost no session, and its check of the database and `larch verify` passed too. Sessions expired only where a recorder abandoned them, or their client or agent was stopped or cut off for 7 s or more.
+
+| Servers | Seconds of clinic load | Recorded calls | Leaders' receipts | Early grants | Drafts accepted | Lapsed recalls | Agents called back |
+|---|---:|---:|---:|---:|---:|---:|---:|
+| 3 | 220 | 2,125,818 | 545,000 | 5,900 | 381,000 | 800 | 40 |
+| 5 | 190 | 1,854,580 | 482,000 | 5,100 | 504,000 | 600 | 45 |
+
+A fault's figure is the longest call of the four mixed recorders whose agents were spared, leaving out lock calls and those behind one.
+Between faults it reached 0.3 s. These machines' speeds vary from run to run, and their network costs them CPU.
+
+| Fault | 3 servers, s | 5 servers, s |
+|---|---|---|
+| The leader loses power; of five, a follower does 0.4 s later | 0.7 | 0.7 |
+| A keeper loses power, or a follower is frozen for 3 s | 0.3 or less | 0.3 or less |
+| The leader is cut off from its followers but not its agents, and then loses power; of five, a follower is cut off with it | 0.6 | 0.6 |
+| The leader is cut off so, every server loses power for 3 s, and the leader its disk | 6.7 | 7.1 |
+| The followers don't hear the leader for 4 s | 0.6 | |
+| The leader is frozen for 4 s | 0.7 | 0.9 |
+| Another machine's agents are killed, frozen for 14 s or cut off for 15 s, or its recorders are killed or frozen for 17 s | 0.5 | 0.5 |
+| The leader is hidden from every agent for 24 s | 1.2 | 1.0 |
+| Meanwhile a follower loses power | 1.6 | 1.2 |
+| Meanwhile a follower is frozen for 3 s | 1.2 | 1.1 |
+
+A hidden leader can't call agents back, so in the last two rows they have to notice the loss themselves.
+
+The clinic's longest requests, 8.1 s and 8.8 s, were lock calls. No disk was slowed, and no machine replaced. A power cut on these machines keeps direct writes, such as the
+log's. So it tests recovery, but only the rig's own power loss would show a missing sync.
+
+With `--hot-locks` and faults of the leader, the rig caught `reuse_fence` in three of five runs of 2 to 4 minutes, and `time_out_heir` in neither of two.
+In one run, `strand_with_agent` took three minutes to bring out `recover_at_once`. So those three were left to the simulator.
+
+## A second checker, for what the first can't search
+
+Atomic blocks, passing reads, a deferred write that fails, and restores to a moment had no history under faults. The first checker splits the tree into cells and searches each,
+so it can't see whether a copy is one instant across cells, and it has no call whose reads are spread over time.
+
+| Option | Outcome |
+|---|---|
+| Teach the search blocks and copies | It would need one order across all cells, which is what cells avoid. Not tried. |
+| Infer dependencies from the values read, as Elle does | It doesn't cover `order`, `query` or partial walks, where a block's conditions are subtlest. Not tried. |
+| Have each step increment a counter, and replay in that order | Chosen. It is exact and linear, and the counters name the instant of any copy. |
+
+The counter serializes a book's commits, but not its reads, so a missing condition still shows. It does hide any order across books except through copies.
+The planted `forget_deposits`, `preview_past_write`, `keep_loan` and `outlive_failed_batch` were each caught within 30 s. The last was missed until the write after the failing one waited 1.2 ms, and so went in another batch.
+
+- **A restore can have writes from after its moment.** Two and four steps did, in the first two runs of a minute. Recovered deposits have no date of their own, and take that of the last entry before the failover.
+  Dating them with the next entry would instead leave out writes that had been acknowledged. The promise now says so.
+- **Full disks broke the first checker's model, in 25 cells.** It held that a write of unknown outcome has applied once a later call succeeds. The docs never said so, and a write that is refused for want of room
+  uses up its number. The search may now leave such a write out, only if it overlaps `nearly_full`. The same record then passed.
+- **An agent died while frozen,** with seed 72004. It was the `SIGHUP` above: the shell had just exited, and a frozen `sleep` died in the same way. The rig now names a dead agent before its clients' verdicts.

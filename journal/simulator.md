@@ -39,3 +39,17 @@ So a clean run of random seeds is weak evidence for rules that matter only in a 
 - A session could read through a follower between the commit of its expiry and the leader's applying it (e0ee9d4; 2 of 100,000 seeds).
   We had reasoned that a draft takes effect as of the last applied entry, but by then another server may have applied the expiry. The leader now
   reads for itself while a timeout is unapplied. The rig had not shown it.
+
+## The run of 0.5.0
+
+`larch_sim --seed 200001 --seeds 20000` takes 12 minutes of CPU, or 37 ms for each seed, on a busy 32-core AMD EPYC virtual
+machine. Those seeds, and seeds 1 to 50,000, all pass on commit `3a333d3`.
+The 20,000 cover 65 simulated hours, 340,000 faults and 19 million checked reads and writes.
+They make 55,000 early grants, and 1,900 times a new leader's log lacks one that has been told.
+They tell 366,000 writes before their commit, and a new leader recovers 10,000 requests that had a receipt.
+A leader calls 4,400 agents back from a silent follower.
+The test suite runs the first 1,500.
+
+## A cluster that never came back
+
+One of 12,000 new seeds (7102554 at `f96e7bd`) ended with two live voters that elected nobody. See `retired-keys.md`. It was reported as a told write that never applied, since that check fails before the one for progress.

@@ -6,7 +6,7 @@ target_link_libraries(rig_record PRIVATE larch_client)
 file(GLOB checker CONFIGURE_DEPENDS checker/*.cpp)
 add_executable(rig_check ${checker})
 
-add_library(rig_shim MODULE shim.cpp)
+add_library(rig_shim MODULE shim.cpp shim_space.cpp)
 target_include_directories(rig_shim PRIVATE ${PROJECT_SOURCE_DIR}/tests)
 add_library(rig_preempter MODULE preempter.cpp)
 add_library(rig_stopped_clocks MODULE stopped_clocks.cpp)

@@ -26,7 +26,7 @@ from backups import record_time  # noqa: E402
 from cluster import LARCH, larch, wait_for  # noqa: E402
 from counters import Rise  # noqa: E402
 from nemesis import ESCROW_FAULTS, KEEPER_FAULTS, LANES, LINK_FAULTS  # noqa: E402
-from nemesis import Nemesis, both_ways, lanes_of  # noqa: E402
+from nemesis import SPACE_FAULTS, Nemesis, both_ways, lanes_of  # noqa: E402
 from rig import DISTANCE, PATIENCE, RELAYS  # noqa: E402
 from testbed import BUILD, Node, NodeWithDisk, Testbed  # noqa: E402
 
@@ -212,7 +212,7 @@ def main():
     parser.add_argument("--seed", type=int, default=Random().randrange(10 ** 6), help="of faults and calls")
     parser.add_argument("--seconds", type=int, default=60)
     parser.add_argument("--servers", type=int, choices=[3, 5], default=3)
-    parser.add_argument("--faults", nargs="*", choices=FAULTS, default=FAULTS, metavar="NAME")
+    parser.add_argument("--faults", nargs="*", choices=FAULTS + SPACE_FAULTS, default=FAULTS, metavar="NAME")
     parser.add_argument("--jobs", nargs="+", choices=JOBS, default=JOBS, help="of the programs")
     parser.add_argument("--moments", type=int, default=12, help="to restore")
     parser.add_argument("--near", action="store_true", help="don't put the servers far apart")

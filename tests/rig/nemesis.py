@@ -25,11 +25,12 @@ ESCROW_FAULTS = ["strand_leader", "strand_in_blackout", "strand_with_agent"]
 KEEPER_FAULTS = ["slow_keeper"]  # Of that lane and those rounds too.
 CROWD_FAULTS = ["cut_agent_5s", "cut_agent_15s"]  # Of the network's lane, beside a crowd.
 LINK_FAULTS = ["thin_agent_link", "thin_server_links"]  # Of that lane too. The rig draws them only by name.
+SPACE_FAULTS = ["nearly_full"]  # A lane of its own, drawn only by name, since the loads can't bear refusals.
 
 
 def lanes_of(far, crowded):
     return {**LANES, "servers": LANES["servers"] + far * (3 * ESCROW_FAULTS + KEEPER_FAULTS),
-            "network": LANES["network"] + crowded * CROWD_FAULTS + LINK_FAULTS}
+            "network": LANES["network"] + crowded * CROWD_FAULTS + LINK_FAULTS, "space": SPACE_FAULTS}
 
 
 def between(ones, others):
@@ -199,6 +200,15 @@ class Nemesis:
             server.set_sync_time(self.random.choice([0.02, 0.3, 3]))
             self._a_while()
             server.set_sync_time(0.0005)
+
+    def nearly_full(self):
+        servers = self.random.sample(self.bed.servers, len(self.bed.servers) - self.random.randrange(2))
+        with self._noted(servers):
+            for server in servers:
+                server.set_nearly_full(True)
+            self._sleep(0.5, 3)
+            for server in servers:
+                server.set_nearly_full(False)
 
     def old_disk(self):
         server = self._server()

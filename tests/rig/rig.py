@@ -24,7 +24,7 @@ from backups import record_backup  # noqa: E402
 from cluster import LARCH, larch, wait_for  # noqa: E402
 from counters import watch  # noqa: E402
 from nemesis import CROWD_FAULTS, ESCROW_FAULTS, KEEPER_FAULTS, LANES, LINK_FAULTS  # noqa: E402
-from nemesis import Nemesis, lanes_of  # noqa: E402
+from nemesis import SPACE_FAULTS, Nemesis, lanes_of  # noqa: E402
 from routes import send_through_followers  # noqa: E402
 from testbed import BUILD, Node, Testbed, crowding, load_words  # noqa: E402
 
@@ -282,8 +282,8 @@ def make_parser(description):
     parser.add_argument("--round", type=int, default=60, help="seconds of faults between checks")
     parser.add_argument("--servers", type=int, choices=[3, 5], default=3)
     parser.add_argument("--agents", type=int, choices=range(2, 9), default=3)
-    parser.add_argument("--faults", nargs="*", choices=every_fault + LINK_FAULTS, default=every_fault,
-                        metavar="NAME", help="to choose from")
+    parser.add_argument("--faults", nargs="*", choices=every_fault + LINK_FAULTS + SPACE_FAULTS,
+                        default=every_fault, metavar="NAME", help="to choose from")
     parser.add_argument("--clinic-rate", type=int, default=3000, help="requests/s, or 0 for no clinic load")
     parser.add_argument("--pause", type=int, default=6, help="mean milliseconds between a session's actions")
     parser.add_argument("--clients", nargs="+", choices=CLIENTS, default=CLIENTS, help="the kinds to record")

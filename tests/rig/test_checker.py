@@ -127,6 +127,10 @@ def dropped(fault, protocol="omi"):
             f"fault {fault}\n"]
 
 
+def lost_write(fault, outcome="outcome_unknown"):
+    return [setter(outcome).call(3, 4, "set /2 b"), getter(9, ""), f"fault {fault}\n"]
+
+
 def confused_gtm(fault):
     return [gateway("gnp").call(0, 1, "set /1 a")
             .call(2, 5, "lock exclusive /1 1000", "outcome_unknown %GTM-E-BADSRVRNETMSG"), f"fault {fault}\n"]
@@ -146,6 +150,11 @@ PAIRS = {
                                   [setter(), getter(1.2, "=a"), getter(1.5, "")]),
     "trace of a refusal": ("linearizable", [setter("outcome_unknown"), getter(3, ""), getter(9, "=a")],
                            [setter("unavailable"), getter(9, "=a")]),
+    "unknown write skipped": ("linearizable", lost_write("1 2 - nearly_full"), lost_write("1 2 - crash")),
+    "skipped before the disks filled": ("linearizable", lost_write("3 5 - nearly_full"),
+                                        lost_write("5 6 - nearly_full")),
+    "acknowledged on full disks": ("linearizable", lost_write("1 2 - nearly_full", "unavailable"),
+                                   lost_write("1 2 - nearly_full", "ok")),
     "unknown write after its successor": (
         "linearizable", [setter(end=None), getter(9, "")],
         [setter("outcome_unknown").call(3, 4, "set /1 b"), getter(9, "=a")]),

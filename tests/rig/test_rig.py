@@ -108,6 +108,13 @@ def test_damaged_bytes_and_wrong_clocks_cost_only_connections(folder):
     assert counts["bits_flipped"] and counts["wrong_clock"]
 
 
+def test_a_write_that_is_refused_for_want_of_room_leaves_no_trace_through_failovers(folder):
+    counts = counts_of_a_good_run(folder, "--seed", 13, "--seconds", 15, "--pause", 15, "--clinic-rate", 0,
+                                  "--clients", "library", "--far", "only", "--faults", "nearly_full",
+                                  "strand_leader", "transfer", "reset_connections")
+    assert counts["nearly_full"] and counts["unavailable"]
+
+
 def test_a_backup_taken_amid_faults_is_whole_and_fresh(folder):
     counts = counts_of_a_good_run(folder, "--seed", 5, "--seconds", 12, "--pause", 15, "--clinic-rate", 0,
                                   "--clients", "library", "--faults", "backup", "transfer", "cut_links")

@@ -101,6 +101,9 @@ class NodeWithDisk(Node):
     def set_wall_clock(self, days_ahead):
         self._tell_shim("clock", days_ahead * 86400)
 
+    def set_nearly_full(self, is_full):
+        (self._undo / "full").touch() if is_full else (self._undo / "full").unlink(missing_ok=True)
+
     def _tell_shim(self, name, number):
         (self._undo / "next").symlink_to(str(number))
         (self._undo / "next").replace(self._undo / name)

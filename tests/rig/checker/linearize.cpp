@@ -13,6 +13,7 @@ namespace {
 
 constexpr size_t kMaxPositions = 20'000'000;
 constexpr size_t kCallsShown = 12;
+constexpr Time kNoticeOfRoom = 2 * kSecond;
 
 // Calls, each with those of other sessions that must come before it.
 using Precedence = std::unordered_map<const Call*, std::vector<const Call*>>;
@@ -45,9 +46,9 @@ class Search {
         frames_.pop_back();
         continue;
       }
-      Chain* chain = frame.choices.back();
+      const Move move = frame.choices.back();
       frame.choices.pop_back();
-      if (take(*chain)) enter();
+      if (take(move)) enter();
     }
     return Result::found;
   }
@@ -57,8 +58,8 @@ class Search {
     retreat_to(0);
     std::string text;
     for (size_t i = 0; i < longest_.size(); ++i) {
-      if (i + kCallsShown >= longest_.size()) text += "\n    " + longest_[i]->head()->describe();
-      take(*longest_[i]);
+      if (i + kCallsShown >= longest_.size()) text += "\n    " + longest_[i].chain->head()->describe();
+      take(longest_[i]);
     }
     text += "\n  leaves " + model_.run("walk / on subtree").substr(3) + "\n  and none of these leads on:";
     for (const Chain* chain : ready()) {
@@ -76,12 +77,25 @@ class Search {
 
     const Call* head() const { return taken < calls.size() ? calls[taken] : nullptr; }
   };
+  struct Move {
+    Chain* chain;
+    bool refused = false;
+  };
   struct Frame {
     size_t depth;
-    std::vector<Chain*> choices;
+    std::vector<Move> choices;
   };
 
   static bool changes_nothing(const Call& call) { return call.reads() || !(call.ok() || call.unknown()); }
+
+  // A full disk is the one cause for which the cluster refuses a write and goes on to the session's next.
+  bool may_have_been_refused(const Call& call) const {
+    return call.unknown() && !call.is("kill") && !call.is("zkill") &&
+           std::any_of(history_.faults.begin(), history_.faults.end(), [&](const Fault& fault) {
+             return fault.name == "nearly_full" && fault.period.from <= call.end &&
+                    call.start <= fault.period.to + kNoticeOfRoom;
+           });
+  }
 
   bool awaits_a_holder(const Call& call) const {
     const auto earlier = precedence_.find(&call);
@@ -116,16 +130,17 @@ class Search {
     return chains;
   }
 
-  bool take(Chain& chain) {
+  bool take(Move move) {
+    Chain& chain = *move.chain;
     const Call& call = *chain.head();
     const size_t mark = model_.mark();
-    if (model_.run(call.text) != call.status + " " + call.answer && !call.unknown()) {
+    if (!move.refused && model_.run(call.text) != call.status + " " + call.answer && !call.unknown()) {
       model_.undo_to(mark);
       return false;
     }
     ++chain.taken;
     if (call.end != kForever) --owed_;
-    order_.push_back(&chain);
+    order_.push_back(move);
     marks_.push_back(mark);
     return true;
   }
@@ -138,8 +153,8 @@ class Search {
     }
     shared_with_longest_ = std::min(shared_with_longest_, depth);
     for (; order_.size() > depth; order_.pop_back(), marks_.pop_back()) {
-      --order_.back()->taken;
-      if (order_.back()->head()->end != kForever) ++owed_;
+      --order_.back().chain->taken;
+      if (order_.back().chain->head()->end != kForever) ++owed_;
       model_.undo_to(marks_.back());
     }
   }
@@ -151,7 +166,7 @@ class Search {
       depth = order_.size();
       choices = ready();
       for (Chain* chain : choices) {
-        if (changes_nothing(*chain->head())) take(*chain);
+        if (changes_nothing(*chain->head())) take({chain});
       }
     }
     uint64_t position = model_.hash();
@@ -161,7 +176,11 @@ class Search {
     std::erase_if(choices, [](const Chain* chain) { return changes_nothing(*chain->head()); });
     std::sort(choices.begin(), choices.end(),
               [](const Chain* one, const Chain* other) { return one->head()->end > other->head()->end; });
-    frames_.push_back({order_.size(), std::move(choices)});
+    Frame& frame = frames_.emplace_back(Frame{order_.size(), {}});
+    for (Chain* chain : choices) {
+      if (may_have_been_refused(*chain->head())) frame.choices.push_back({chain, true});
+      frame.choices.push_back({chain});
+    }
   }
 
   const History& history_;
@@ -170,11 +189,11 @@ class Search {
   std::unordered_map<const Session*, size_t> chain_of_;
   size_t owed_ = 0;  // Calls that are known to have taken effect, and are not yet in the order.
   Model model_;
-  std::vector<Chain*> order_;
+  std::vector<Move> order_;
   std::vector<size_t> marks_;
   std::vector<Frame> frames_;
   std::unordered_set<uint64_t> tried_;
-  std::vector<Chain*> longest_;
+  std::vector<Move> longest_;
   size_t shared_with_longest_ = 0;
 };
 

@@ -32,6 +32,15 @@ def digest(nodes):
     return zlib.crc32(repr(nodes).encode())
 
 
+def with_room(call):
+    """While the disks are nearly full a write is refused, which must leave no trace."""
+    while True:
+        try:
+            return call()
+        except larch.Unavailable:
+            time.sleep(0.05)
+
+
 class Step:
     def __init__(self, record, kind, book):
         self.id = next(numbers)
@@ -47,9 +56,12 @@ class Step:
         self.is_placed = True
         self.note("place", number)
 
+    def take_place(self, db):
+        self.place(with_room(lambda: db.increment(self.root)))
+
     def do(self, db, verb, path, *words):
         self.note("call", verb, path, *words)
-        self.note("answer", self._call(db, verb, (*self.root, *path), *words))
+        self.note("answer", with_room(lambda: self._call(db, verb, (*self.root, *path), *words)))
 
     def _call(self, db, verb, ref, word=None, limit=None):
         match verb:
@@ -110,7 +122,7 @@ class Clerk:
         try:
             yield step
             step.note("end", "ok")
-        except (larch.ConditionFailed, larch.Expired, larch.LimitExceeded) as error:
+        except (larch.ConditionFailed, larch.Expired, larch.LimitExceeded, larch.Unavailable) as error:
             step.note("end", "unknown" if step.is_placed else "refused", repr(error))
             if isinstance(error, larch.Expired):
                 raise
@@ -155,7 +167,7 @@ class Clerk:
     def tickets(self, db):
         for book in self._favourites(TICKET_BOOKS):
             with self._step("ticket", book) as step:
-                step.place(db.increment(step.root))
+                step.take_place(db)
 
     def turns(self, db):
         for book in self._favourites(TURN_BOOKS):
@@ -163,7 +175,7 @@ class Clerk:
             with self._step("turn", book) as step, db.deferred(passing_reads=passing):
                 grant = db.lock(step.root)
                 step.note("grant", grant.fence, grant.after_expiry)
-                step.place(db.increment(step.root))
+                step.take_place(db)
                 self._edit(step, db)
                 if self._random.random() < 0.03:
                     step.do(db, "fail", [8])
@@ -182,7 +194,7 @@ class Clerk:
         with self._connect(1) as other:
             while not stopping.is_set():
                 with self._step("merge", book) as step:
-                    step.place(db.increment(step.root))
+                    step.take_place(db)
                     source, destination = random.sample([1, 2, 3], 2)
                     for row in range(1, ROWS + 1):
                         if random.random() < 0.1 or not db.data((*step.root, source, row)):
