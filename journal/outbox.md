@@ -39,7 +39,7 @@ And agents no longer move from a slow follower to a quick one, which had paid on
 
 So holding nothing doubles the packets, and on this model gains no time: one thread delivers all of a host's packets, so even its "ordinary card" is far from one. We have no run on real cards.
 
-The first table was a tenth worse than the old code. A held ping left in a packet of its own, where it used to take a heartbeat along, and every range over 8 KiB was acknowledged. Both were mended in 5a4a187.
+The first table was a tenth worse than the old code. A held ping left in a packet of its own, where it used to take a heartbeat along, and every range over 8 KiB was acknowledged. Both were mended in 5a4a187, which has not been timed again.
 
 ## What went wrong
 
