@@ -63,6 +63,12 @@ Without the first check, and with shared ranges, they took 0.61 and 0.77 at a li
 
 A table from request bytes to reply bytes would about halve a repeated read. It was not built: FileMan's look-ups and lists were already within 1.3 to 1.7 times a local file's, and it would cost memory in each process.
 
+Four later runs on the busy machine gave a get 0.59, 0.67, 0.90 and 0.95 µs, and an `$ORDER` 0.77, 0.78, 1.14 and 1.19, against 0.17 to 0.23 and 0.11 to 0.22 on a local file. No quiet machine was free.
+
+**A miss.** The goal was a warm chart view within 3 times a local file's. In a tight loop, the clinic's view of 71 reads takes 56 µs at best against 13, and 70 against 22 when cores are shared: 3.2 to 4.2 times.
+The port takes 3,033. Sizing each reply's buffer once gained 5%. Compiling the read path again with `-O3` and link-time optimisation gained nothing (56.4 against 55.9), and was dropped.
+GT.M's own work is as much as the local file's whole time, so our part would have to fall from 600 to 375 ns a read. The table of replies might do that here, but only because this loop reads the same charts again.
+
 ## Shared ranges
 
 **Problem.** Each process kept its own copies, up to 32 MiB, so 500 terminals could hold 16 GiB, with the dictionary in each.
@@ -70,6 +76,15 @@ A table from request bytes to reply bytes would about halve a repeated read. It 
 [An earlier entry](shared-memory.md) turned down a shared cache, because readers would race with the agent's allocator, and a frozen reader must hold up nobody. The answer is to let them race.
 The agent moves a range into the shared memory when it is first copied, and uses the place again as soon as the range is revoked. A reader checks the generation *after* reading, and everything it does before that is bounded and safe on any bytes.
 Without that second check, `SharedCopies.NeverAnswerFromMemoryThatTheAgentIsUsingAgain` fails in 20 ms.
+
+`bench/gtm_processes.py`, with a dictionary of 2 MiB. The first row is the same build with no room in the table, so that each process takes private copies.
+
+| | Copied, 20 processes | Copied, 500 | Private memory, each | First and second pass, ms |
+|---|---:|---:|---:|---:|
+| Private copies | 81 MiB | 2,032 MiB | 3,420 KiB | 55 to 71, and 45 to 48 |
+| Shared | 2.0 MiB | 2.2 MiB | 1,396 KiB | 52 to 57, and 44 to 46 |
+
+So it saves memory and no time.
 
 - *A ring that overwrites the oldest* needs no allocator, but one hot range that is patched again and again would flush the dictionary from every process. So it is best fit.
 - *A shared index* would spare a new process its one exchange for each 3 KiB piece. But the fill policy learns from those first reads, and the index would need a lock-free structure. Not built.

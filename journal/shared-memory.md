@@ -27,7 +27,7 @@ The get is `larch bench get --sessions 1 --patients 100`, and the clinic is 80,0
 **Chosen: 2.** It also keeps the logic free of I/O: the table is an array of words, which the simulator shares
 between its cores.
 
-**Its cost.** Each process holds its own copies, up to 32 MiB. And the agent no longer sees most hits, so its
+**Its cost.** Each process held its own copies, up to 32 MiB, until [the ranges were shared too](inside-gtm.md#shared-ranges). And the agent no longer sees most hits, so its
 eviction and its choice of what to fetch work from samples: see [read-ahead](read-ahead.md).
 
 **Waiting without a second thread.** A blocking caller that is alone runs the client's event loop itself, so its

@@ -108,6 +108,21 @@ def test_ztimeout_ends_a_lock_wait_with_an_error(gtm):
     assert holder.run("lock +^A:0 write $test") == "1"
 
 
+def test_ctrl_c_ends_a_lock_wait_and_does_not_let_it_through(cluster, gtm):
+    gtm.mumps().run("lock +^A")
+    (gtm.folder / "wait.m").write_text('wait set $etrap="write $zstatus,! halt" lock +^A set ^A=1\n')
+    keyboard, terminal = os.openpty()
+    with subprocess.Popen([gtm.environment["gtm_dist"] + "/mumps", "-run", "wait"], cwd=gtm.folder,
+                          env={**gtm.environment, "TERM": "dumb"}, stdin=terminal, stdout=terminal) as waiter:
+        await_waiter(cluster, "^A")
+        waiter.send_signal(signal.SIGINT)
+        wait_for(lambda: len(cluster.listing("locks", "^A")) == 1)
+        waiter.terminate()
+    os.close(keyboard)
+    os.close(terminal)
+    assert cluster.client("data", "^A") == "0"
+
+
 def test_a_program_that_calls_in_to_m_is_served_too(cluster, gtm):
     (gtm.folder / "host.c").write_text(
         'int gtm_ci(const char*, ...), gtm_exit(void);\n'
