@@ -37,6 +37,9 @@ nested wait walked the whole queue of the outer lock. A forward pass over names 
 names lead back to the caller's locks. The exact search is unchanged behind it, so old logs replay to the same answers. The `nested_waits` case showed no stall at 1,000
 sessions in 0.5.0 either; the gain there is in counted steps, from a thousand to under 50.
 
+A thousand sessions that retried together still looked at each other, for a p99 of 64 ms. A session whose locks nobody waits for now skips the search: 3 to 12 ms. Two of six runs still had one wait over 100 ms,
+at loads of 40 to 75, and I did not find its cause.
+
 ## Restart
 
 With 2,000,000 locks a restart took 17 to 20 s, and 60% of it went into inserting journaled rows into two trees in random order. The journal was that long because a fold

@@ -37,6 +37,20 @@ In the simulator, whose time is exact, a trip being one awaited set (`test_sim -
 The first two columns are from scratch switches, and the first has no borrowed value either. *Reserving* keeps the keys that holders write out of other agents' fetches while anybody
 waits. It looked useless until the scenario had viewers. Reserving only the keys last written then gave 3.76, since each new record has a new key. Reserving the whole gap that it went into gave 2.98.
 
+Once uncontended locks were answered from escrow, FileMan's way fell to 4.13 and 4.15.
+
+On real processes, `larch bench add` ran through eight agents 2 ms from the servers, before and after in turn, six times. The machine was busy (load 26 to 65), and the trip that was
+measured in the same run ranged from 2.8 to 10.7 ms, so these are rough. "After" also has the later work on escrow.
+
+| Trips in a turn | Before | After | After, deferred |
+|---|---|---|---|
+| 3 waiters | 2.9, 3.8, 4.4, 4.7, 5.0, 3.3 | 2.9, 2.6, 3.0, 2.8, 3.4, 2.6 | 1.8, 1.6, 2.0, 1.9, 1.8, 1.0 |
+| 300 waiters | 2.9, 3.3, 2.6, 2.7, 3.1, 2.7 | 2.8, 2.4, 3.0, 2.7, 3.1, 2.3 | 1.6, 1.1, 2.0, 1.8, 1.7, 1.3 |
+
+The calmest pair was 78 against 126 turns a second with 3 waiters. With 300 waiters on only eight agents there was no gain. I suspect that the lock then mostly stays on one agent, whose own cache answers.
+
+From GT.M, `bench/gtm_adds.py` made 25, 54, 66, 70, 36 and 33 adds a second with 40 processes, and 22, 77, 85, 62, 30 and 21 with 300, in the same rounds. That noise is too great to say whether the rate falls.
+
 ## What went wrong
 
 - The first version passed the order of arrival down a line for each name, with a session in one line at most. FileMan's inner lock on the new record took the holder
