@@ -37,6 +37,9 @@ Holes are filled with the next read or lock call, not the next packet. The answe
 
 The allowance is needed. Without it, on paper, the mix of hot patients feeds itself: a hit on a wide piece earns credit, refills are free, and each write then recalls from every agent.
 
+It must not apply to scans, as it first did. A scan by `$ORDER` then fell back to 32 KiB a fetch: 2,415 fills for 2 million siblings, against 431 in 0.5.0.
+A walk of 50 million on real machines showed that, by not ending.
+
 ## Measurements
 
 300 agents on 30 one-core machines, three four-core servers, 60,000 patients, 80,000 requests/s. One run of 10 s each. A trip took 2.9 to 4.1 ms.

@@ -87,7 +87,10 @@ bool FillPolicy::is_worth_a_fill(const Miss& miss) {
 
 FillPolicy::Plan FillPolicy::plan(Instant now, const Miss& miss) {
   Account& file = account(miss.place.file);
-  if (is_scattering(now, miss)) file.wide_fills_left = kWideFillsEarned;
+  if (is_scattering(now, miss)) {
+    if (!miss.in_record) return {.wide = true, .budget = kWideBudget};  // A scan will read it all.
+    file.wide_fills_left = kWideFillsEarned;
+  }
   if (file.credit > 0 && file.wide_fills_left > 0 && may_fetch_ahead(now, miss.place, kPiecesInWideFill)) {
     --account(miss.place.file).wide_fills_left;
     return {.wide = true, .budget = kWideBudget};

@@ -330,6 +330,15 @@ TEST_F(AgentDictionary, APieceThatNobodyReadsOrThatIsRecalledAtOnceIsNoLongerRef
   EXPECT_EQ(refills_in_rounds(1ms), 0);
 }
 
+TEST_F(AgentCache, ALongScanKeepsItsWideFills) {
+  constexpr int kEntries = 4000;
+  for (int entry = 1; entry <= kEntries; ++entry) tree_[Key::of("LOG", entry).bytes] = std::string(2000, 'x');
+  Key at = Key::of("LOG", "");
+  for (int entry = 1; entry <= kEntries; ++entry) at = read(Order{at}).key;
+  EXPECT_EQ(at, Key::of("LOG", kEntries));
+  EXPECT_LE(round_trips_, kEntries / 60 + 3);
+}
+
 TEST_F(AgentCache, RecordsCostTheSameAtAnyDepth) {
   for (const Key& file : {Key::of("PS", 55), Key::of("TIU", 8925, "TEXT")}) {
     for (int record = 1; record <= 400; ++record) {
