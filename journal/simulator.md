@@ -53,3 +53,8 @@ The test suite runs the first 1,500.
 ## A cluster that never came back
 
 One of 12,000 new seeds (7102554 at `f96e7bd`) ended with two live voters that elected nobody. See `retired-keys.md`. It was reported as a told write that never applied, since that check fails before the one for progress.
+
+## A warning that the model brought back
+
+Seed 7501346 at `99045cf` wanted a warning that the log didn't give. The log was right. One session had passed on the warning of a shared grant, and the model then restored
+the dead holder's whole subtree, although another session had meanwhile been warned of a sibling and taken it over. It now restores only what that grant took over.

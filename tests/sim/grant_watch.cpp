@@ -71,14 +71,16 @@ void GrantWatch::on_lock_outcome(const Diary& diary, Call& call, const Result& r
                    describe(Command(call.lock)), describe(result));
   }
   if (result.flag) timeline_.tally("grants after an expired holder");
-  std::vector<Remains>& warned_of = last_warned_of_[diary.number] = remains_;
-  std::erase_if(warned_of, [&](const Remains& each) {
-    return std::ranges::none_of(call.lock.names,
-                                [&](const Key& name) { return conflict(each.hold, {name}); });
-  });
+  std::vector<Remains>& warned_of = last_warned_of_[diary.number] = {};
   for (const Key& name : call.lock.names) {
     sessions_[diary.number].holds.push_back({name, call.lock.mode});
     if (call.lock.mode != LockMode::exclusive) continue;
+    // Passing the warning on brings back just what this grant takes over. Others may take over the rest.
+    for (const Remains& each : remains_) {
+      if (!conflict(each.hold, {name})) continue;
+      Remains& part = warned_of.emplace_back(each);
+      if (each.hold.name.contains(name)) part.hold.name = name;
+    }
     std::erase_if(remains_, [&](const Remains& each) { return name.contains(each.hold.name); });
     for (Remains& each : remains_) {
       if (each.hold.name.contains(name)) each.taken_over.push_back(name);
