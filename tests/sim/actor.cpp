@@ -184,10 +184,19 @@ Update Actor::draw_update() {
   }
 }
 
+// In both directions and of whole globals too, so that merges overlap each other as well as writes.
+Merge Actor::draw_merge() {
+  Merge merge{Key::of("B"), Key::of("A")};
+  if (random_.one_in(4)) std::swap(merge.destination, merge.source);
+  if (random_.one_in(3)) return merge;
+  return {merge.destination.child(random_.between(1, kFanOut)),
+          merge.source.child(random_.between(1, kFanOut))};
+}
+
 Command Actor::draw_write() {
   switch (random_.below(10)) {
     case 0:
-      return Merge{Key::of("B", random_.between(1, kFanOut)), Key::of("A", random_.between(1, kFanOut))};
+      return draw_merge();
     case 1:
       return Atomic{{{draw_key(), random_.one_of({Test::has_value, Test::exists, Test::absent})}},
                     {draw_update(), draw_update()}};

@@ -49,6 +49,7 @@ class Actor {
   Key draw_key();
   Read draw_read();
   Update draw_update();
+  Merge draw_merge();
   Command draw_write();
   Lock draw_lock();
   Read draw_hot_read(const Key& node);

@@ -21,6 +21,7 @@ Faults::Faults(World& world)
                                    {"reset connections", &Faults::reset_connections},
                                    {"stalled logs", &Faults::stall_log},
                                    {"stalled stores", &Faults::stall_store},
+                                   {"full disks", &Faults::fill_disks},
                                    {"old, empty or damaged disks", &Faults::swap_disk},
                                    {"transfers", &Faults::transfer},
                                    {"transfers that time out", &Faults::spoil_transfer},
@@ -315,6 +316,14 @@ void Faults::partition() {
 
 void Faults::reset_connections() {
   for (int64_t count = random_.between(1, 8); count > 0; --count) world_.network().reset_one();
+}
+
+void Faults::fill_disks() {
+  for (ServerProcess& server : world_.servers()) {
+    if (random_.one_in(4)) continue;
+    server.set_short_of_space(true);
+    later(outage(), [&server] { server.set_short_of_space(false); });
+  }
 }
 
 void Faults::swap_disk() {

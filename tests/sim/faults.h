@@ -61,6 +61,7 @@ class Faults {
   void reset_connections();
   void stall_log() { some_server().stall_log(outage()); }
   void stall_store() { some_server().stall_store(outage()); }
+  void fill_disks();
   void swap_disk();
   void transfer();
   void spoil_transfer();

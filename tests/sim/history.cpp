@@ -193,6 +193,7 @@ void History::note_expiries(const state::Outcome& outcome) {
     const auto closes = [&](const state::Outgoing& outgoing) {
       const auto* reply = std::get_if<wire::Reply>(&outgoing.message);
       if (reply == nullptr || reply->session != id || !state::uses_number(*reply)) return false;
+      if (reply->result.status == Status::unavailable) return false;
       const Command& command = diary.logged.at(reply->number);
       return std::holds_alternative<CloseSession>(command) ||
              (std::holds_alternative<Batch>(command) && !reply->result.ok());
@@ -205,6 +206,7 @@ void History::on_reply(const wire::Reply& reply) {
   Diary* diary = find(reply.session);
   if (reply.repeat) timeline_.tally("repeats answered from stored replies");
   if (diary == nullptr || !state::uses_number(reply)) return;
+  if (reply.result.status == Status::unavailable) return on_no_room(*diary, reply);
   const Command& command = diary->logged.at(reply.number);
   if (diary->expired != Time::max())
     timeline_.fail("{} applied after its session expired", describe(command));
@@ -216,6 +218,15 @@ void History::on_reply(const wire::Reply& reply) {
       std::ranges::count(asked_now_, diary) == 0)
     timeline_.tally("locks handed over");
   if (std::holds_alternative<OpenView>(command)) views_[{reply.result.number}] = versions_.size() - 1;
+}
+
+// If its caller is told anything else, end_write() finds that it never applied.
+void History::on_no_room(Diary& diary, const wire::Reply& reply) {
+  diary.logged[reply.number] = Atomic{};
+  grants_.on_outcome(diary, reply.number, reply.result, versions_.size() - 1);
+  timeline_.tally("writes refused for want of disk space");
+  while (diary.writes.at(diary.next_write).refused) ++diary.next_write;
+  diary.writes[diary.next_write++].refused = true;
 }
 
 void History::on_batch(Diary& diary, const wire::Reply& reply, const Batch& batch) {

@@ -43,6 +43,10 @@ class ServerProcess final : public Process, private server::Host {
   void stall_store(Duration span) { store_stalled_until_ = timeline().now() + span; }
   // Each sync, and each turn of the applier, takes this much longer.
   void slow_disk(Duration delay) { disk_delay_ = delay; }
+  // Until its next start.
+  void set_short_of_space(bool is_short) {
+    if (running()) post([this, is_short] { raft_->set_short_of_space(is_short); });
+  }
   uint64_t snapshots() const { return snapshots_; }
 
   bool leads() const { return running() && raft_->is_leader(); }

@@ -80,6 +80,7 @@ void World::heal() {
     each.stall_log({});
     each.stall_store({});
     each.slow_disk({});
+    each.set_short_of_space(false);
     if (each.in_service()) revive(each);
   }
   std::ranges::for_each(agents_, revive);
