@@ -29,3 +29,10 @@ We expected the pace to cure it. It cut the replay to about 20 s, and the run fa
 one that is sent again after a failover would not renew its session. Instead the client repeats an unanswered `Open` every 3 s (`c62d286`). From the same
 files the clinic then waited out the replay, and lost no session. Its check of doses did fail 30 times. We had made the log by loading some patients a second time,
 which increments their doses again, and the 20 failures that it listed were all among those.
+
+## Followers that fall behind (7a5ee36)
+
+On real machines, a load of 470 million nodes left both followers over two minutes behind in applying, because a commit needs only their logs. A failover would have stalled the clinic for that long.
+
+Holding large writes for the *slowest* follower would let one stalled disk slow every large write. Holding them for the *readiest* costs nothing while any follower keeps up, but the other may win the election. So we do the second, and
+a new leader that is behind hands over. Large writes trickle rather than stop, or a save of over 8 KiB could starve. Only the simulator has shown this (`LaggingStore`); the large load was not run again.

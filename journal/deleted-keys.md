@@ -49,3 +49,16 @@ ran at 25,000 pops/s on a busy machine before, and at 60,000 to 94,000 on an idl
 
 **What views hold** was bounded only by their number, and each could keep other memtables alive. An iterator can't be moved onto the flushed
 file, and refusing new views would make a replicated answer depend on one replica's memory. So a replica drops its oldest view, as a restart would.
+
+## Many kills at once (c802506)
+
+**One group that killed 4,000 subtrees of 900 nodes** made 3.6 million point deletes in one write. The bystander waited 4.3 s, and the leader changed twice. Point deletes are now rationed by time, which a
+store may do, since replicas need not choose alike. Past the ration a span is tried only for 8 keys, so that queues still get point deletes, and after 64 failures not at all. The wait is 32 to 51 ms.
+A pipeline of those kills once took 97 ms. We suspected a pile of memtable switches, each of which waits for a flush, and now put a switch off while four are waiting; that cause is not proved.
+
+**Scratch subtrees left small tables behind,** 21 more in a minute. Seven variants of the workload didn't show it. It needs a node that survives between the scratch subtrees, and a global that sorts after them, so that the tombstones
+outlive their first compaction. Such a table is then compacted early as spent, lands in the last level, and no later write overlaps it. Now runs of small tables are joined, and the count stayed between 29 and 35 where it had gone from 36 to 51.
+A scratch subtree in the memtable also gets point deletes, where it had forced a flush twice a second. We did not measure the two apart.
+
+**A huge kill and RocksDB's backlog.** Its estimate is each level's excess over a target that follows the last level's size, times about eleven. So killing a tenth of 2 TB would show about 200 GB, near the fixed 256 GiB at which all writes stop.
+That is reasoning, not a run. Both fixed limits are off, and our own pace ignores a backlog of up to the store's size. Level 0's count still guards against a real flood.

@@ -32,3 +32,7 @@ during a write, a reader now goes to RocksDB only if the write touches what it r
 |---|---|---|
 | Copy on each write | 178,000, 164,000 | 171,000, 172,000 |
 | In place | 257,000, 243,000 | 190,000, 173,000 |
+
+## Removed
+
+It showed no gain under the clinic, and [was deleted](storage-cuts.md).

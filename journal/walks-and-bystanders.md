@@ -43,3 +43,36 @@ followers for all but half a millisecond at a time. With sets taking 12 ms, the 
 while no set took over 110 ms. So slow commits alone give such waits, though that can't prove what happened in that run.
 
 Bulk loads that outran compaction are in [bulk-load-pace.md](bulk-load-pace.md).
+
+## The runs behind the manual's figures
+
+In `docs/big-trees.md`, the `merge` rows are from af25548 and the others from 612bce4. The aims were a clinic p99 within twice its quiet value, no request over 100 ms,
+and `order` across a kill within 1 ms.
+
+### `order` across a kill
+
+These come from a later run of `merge`, with the store of `16bdbcc`, on 20 cores of the same machine while the others were in use. The
+older walk is open. The four kinds of call take turns, 5 ms apart.
+
+| From the client, median / p99 / longest in ms | The first 200 of each, with a reader beside them | The next 1,000 |
+|---|---|---|
+| Across the killed nodes, forward | 0.45 / 2.03 / 3.8 | 0.62 / 1.15 / 3.0 |
+| Crossing nothing, forward | 0.39 / 0.95 / 2.8 | 0.61 / 1.11 / 2.2 |
+| Across them, backward | 0.44 / 0.98 / 2.7 | 0.61 / 1.08 / 10.1 |
+| Crossing nothing, backward | 0.40 / 1.34 / 3.6 | 0.61 / 1.18 / 3.6 |
+
+**The aim of 1 ms is met at the median but not at p99, where calls that cross nothing miss it too.** Crossing adds up to 0.07 ms
+at the median, and no tail that can be told apart: 64 of the 2,400 calls across took over 1 ms, and 66 of the others. A p99 of 200 calls rests on
+two or three of them. Most of the time goes to waking the threads on a call's way. On a global of two nodes, beside the clinic, 1,000 calls
+from Python had a median of 0.64 ms and a p99 of 1.16 when 5 ms apart, but 0.06 and 0.23 with no pause.
+
+In the store alone, on a RAM disk (`ninja -C build storage_bench`, then `build/storage_bench kill FOLDER`), a seek across 10 million
+killed nodes with an older view open took 15 µs forward and 29 µs backward at the median, and at most 0.18 ms.
+
+### Other runs
+
+| Run | What differed |
+|---|---|
+| `merge` at `612bce4`, with steps 8 ms apart | The clinic's p99 beside the merge was 2.04 times its quiet value, and its action p99 beside the older walk 2.2 times. `order` across the kill had a p99 of 0.85 ms forward and 0.67 ms backward. |
+| `merge` at `af25548`, the run in the first table | Over 200 calls, `order` across the kill had a median of 0.32 ms and a p99 of 1.57, and one that crossed nothing 0.26 and 0.52. |
+| All three at `9670dd7`, where the quiet p99 was 1.3 ms | Walks did not yet give way: they ran at up to 1,950,000 keys/s, and the clinic's p99 was 1.6 to 4 times its quiet value. `order` across the kill took 0.63 ms at the median. |
