@@ -23,6 +23,7 @@ constexpr int kCompactionNiceness = 6;
 constexpr size_t kMostWaitingSurveys = 64;
 constexpr size_t kMostWaitingReclaims = 1 << 16;
 constexpr uint64_t kTablesBetweenJoins = 32;
+constexpr uint64_t kMostTablesTidied = 48;
 
 // Notes for the next start. They only say where to look, so an old one costs a little work and is never
 // wrong.
@@ -271,10 +272,14 @@ void Engine::reclaim_later(const Span& cleared) {
 
 // Version 7.8 doesn't count the keys under a range delete when it chooses what to compact.
 void Engine::reclaim(const Span& cleared) {
-  const rocksdb::Range range(cleared.begin, cleared.end);
+  if (bytes_in(cleared) >= bytes_worth_reclaiming_) compact(cleared);
+}
+
+uint64_t Engine::bytes_in(const Span& span) const {
+  const rocksdb::Range range(span.begin, span.end);
   uint64_t bytes = 0;
   check(db_->GetApproximateSizes({.include_memtables = true}, db_->DefaultColumnFamily(), &range, 1, &bytes));
-  if (bytes >= bytes_worth_reclaiming_) compact(cleared);
+  return bytes;
 }
 
 void Engine::compact(const Span& span) {
@@ -294,18 +299,20 @@ void Engine::join_small_tables_if_due() {
 
 void Engine::note_deleted(const Span& span) {
   const std::lock_guard lock(deleted_mutex_);
-  deleted_ = deleted_ ? Span{std::min(span.begin, deleted_->begin), std::max(span.end, deleted_->end)} : span;
+  Span& around = deleted_.try_emplace(std::string(ancestor_of(span.begin, 0)), span).first->second;
+  around = {std::min(span.begin, around.begin), std::max(span.end, around.end)};
 }
 
 void Engine::tidy() {
   start_flush();
   if (reclaimer_->queued() > 0) return;
-  reclaimer_->submit([this] {
-    std::unique_lock lock(deleted_mutex_);
-    const std::optional<Span> deleted = std::exchange(deleted_, std::nullopt);
-    lock.unlock();
-    if (deleted) compact(*deleted);
-  });
+  const std::lock_guard lock(deleted_mutex_);
+  for (auto& [global, span] : std::exchange(deleted_, {})) {
+    // Small kills all over a huge global would keep a large kill's space waiting for hours.
+    reclaimer_->submit([this, around = std::move(span)] {
+      if (bytes_in(around) <= kMostTablesTidied * table_bytes_) compact(around);
+    });
+  }
 }
 
 DiskSpace Engine::space() const {

@@ -73,6 +73,7 @@ class Engine {
   uint64_t pinned_memtable_bytes() const;
   void reclaim(const Span& cleared);
   void compact(const Span& span);
+  uint64_t bytes_in(const Span& span) const;
 
   const Path folder_;
   DamageWatch damage_watch_{folder_};
@@ -95,7 +96,8 @@ class Engine {
   Instant next_note_ = kNever;  // Not before the last run's gaps have been found again.
   Pins pins_;
   std::mutex deleted_mutex_;
-  std::optional<Span> deleted_;  // Around what has been deleted since the last tidy(). Guarded by that mutex.
+  // By global, around what has been deleted since the last tidy(). Guarded by that mutex.
+  std::map<std::string, Span> deleted_;
   std::unique_ptr<rocksdb::DB> db_;
   std::optional<Chores> surveyor_;
   std::optional<Chores> reclaimer_;

@@ -236,6 +236,24 @@ TEST(Store, AKillDoesNotCrawlOverTheDeletedKeysInItsSubtree) {
   EXPECT_FALSE(store.cursor(span_of(0, 200'000))->seek(""));
 }
 
+TEST(Store, GivesBackTheSpaceOfSmallKillsWhileTheDiskIsShort) {
+  const Scratch scratch;
+  RocksStore store(scratch / "store", {.create = true});
+  const auto write_all = [&](const std::optional<std::string>& value) {
+    Changes changes;
+    for (int64_t node = 0; node < 20'000; ++node) changes.nodes[Key::of("OLD", node).bytes] = value;
+    store.write(changes);
+  };
+  write_all("value");
+  store.checkpoint(scratch / "waits-for-a-flush");
+  const uint64_t before = store.space().stored;
+  store.set_short_of_space(true);
+  write_all(std::nullopt);
+  store.free_space();
+  store.wait_for_chores();
+  EXPECT_LT(store.space().stored, before / 10);
+}
+
 TEST(Store, AScratchSubtreeComesAndGoesWithoutMakingATable) {
   const Scratch scratch;
   RocksStore store(scratch / "store", {.create = true});
