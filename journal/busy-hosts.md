@@ -1,5 +1,7 @@
 # When a server's host starves it
 
+The hand-over on steal that this entry describes was [later cut](cutting-mechanisms.md).
+
 **Problem.** With the leader's packets [cut by a third](idle-agents.md), 1,000 machines still missed the save's goal, by far more than before: p99s of 822, 319 and 5,235 ms in three runs.
 
 **How we knew.** We sampled each server's steal every second. The p99 of each 2 or 3 s followed the leader's, and little else:

@@ -75,5 +75,5 @@ So a queue that grew past half a second moved at little more than half the speed
 - **A queue's lane.** I had taken every recall for a chart's. With 6 ms trips, four in five of those that saves still waited for were of a lane, which its poller caches while it drains it.
   Not caching it would spare a save half a trip at most, and by my count add 3% to the leader's packets, which are what 1,000 machines run short of. That needs those machines to settle.
 - **The two increments** are 2.2 of a serial save's 31 trips. Escrow could take one that no other deposit overlaps, if keepers checked that and the leader read the sum ahead. The order counter is
-  incremented 250 times a second and would nearly always overlap. So that is a new kind of receipt for 4%, and I didn't build it.
+  incremented 250 times a second and would nearly always overlap. So that is a new kind of receipt for 4%, and I didn't build it. (It was [built later](escrow-for-more.md).)
 - **A deposit with both followers,** of which the first counts, would hide one follower's pauses. A new leader would then have to merge two orders. It does nothing with a server down. Not built.
