@@ -18,6 +18,7 @@ PEAK_RATE = 80_000
 CACHED_PATIENTS = 100
 LOCK_SESSIONS = 8
 ADDING_SESSIONS = (3, 40, 300)
+RECORD_DEPTHS = (1, 2)
 BISECTIONS = 3
 STEP_BACK = 0.85
 
@@ -125,14 +126,27 @@ class Experiments:
             self.repeat(name,
                         lambda: self.clinic(LIGHT_RATE, *ways[name], seconds=4 * self.seconds, light=True))
 
-    def mixes(self) -> None:
+    def shaped_clinic(self, name: str, *shape: object) -> None:
         assert isinstance(self.system, Larch)
+        larch: Larch = self.system
+
+        def counting_fills() -> Report:
+            before = larch.fill_bytes()
+            report = self.clinic(LIGHT_RATE, *shape, seconds=4 * self.seconds, light=True)
+            return {**report, "fill_bytes": larch.fill_bytes() - before}
+
+        larch.load("clinic", "--patients", self.patients, *shape)
+        self.clinic(2 * LIGHT_RATE, *shape, seconds=2)
+        self.repeat(name, counting_fills)
+        larch.check()
+
+    def mixes(self) -> None:
         for seed in self.mix_seeds:
-            self.system.load("clinic", "--patients", self.patients, "--mix", seed)
-            self.clinic(2 * LIGHT_RATE, "--mix", seed, seconds=2)
-            self.repeat(f"mix-{seed}",
-                        lambda: self.clinic(LIGHT_RATE, "--mix", seed, seconds=4 * self.seconds, light=True))
-            self.system.check()
+            self.shaped_clinic(f"mix-{seed}", "--mix", seed)
+
+    def depths(self) -> None:
+        for depth in RECORD_DEPTHS:
+            self.shaped_clinic(f"depth-{depth}", "--record-depth", depth)
 
     def each_write(self) -> None:
         self.system.load("writes")
@@ -251,4 +265,5 @@ ROWS = {
     "waits": Row(Experiments.waits, Experiments.load_clinic, ("zookeeper", "postgres"), delayed=True),
     "deferred": Row(Experiments.deferred, Experiments.load_clinic, ("zookeeper", "postgres"), delayed=True),
     "mixes": Row(Experiments.mixes, None, (), delayed=True),
+    "depths": Row(Experiments.depths, None, (), delayed=True),
 }

@@ -101,6 +101,11 @@ class Larch(System):
     def leader(self) -> int:
         return int(json.loads(run(self._command("status", "--json")))["leader"]) - 1
 
+    def fill_bytes(self) -> int:
+        """Of all the ranges that the servers have sent to caches."""
+        servers = json.loads(run(self._command("status", "--json")))["servers"]
+        return sum(int(server["counters"]["fill_bytes_total"]) for server in servers)
+
     def generator(self, workload: str, light: bool) -> Argv:
         return [
             self.programs.larch, "bench", workload,

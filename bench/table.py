@@ -4,7 +4,7 @@ import statistics
 from dataclasses import dataclass
 from typing import Callable
 
-from experiments import ADDING_SESSIONS
+from experiments import ADDING_SESSIONS, RECORD_DEPTHS
 from systems import Report
 
 Results = dict[str, dict[str, list[Report]]]  # By system, then by the name of the runs.
@@ -64,6 +64,10 @@ LINES = [
     Line("The same with passing reads: p99 trips", "passing", wait("save", "p99_trips")),
     Line("A trip, 2 ms apart: p50 ms", "serial", wait("trip", "p50_ms")),
     *lines_in_trips("The plain clinic", "serial"),
+    *(Line(f"Records at subscript {depth}, {title}", f"depth-{depth}", figure)
+      for title, figure in (("view: p50 ms", wait("view", "p50_ms")), ("view: p99 ms", wait("view")),
+                            ("MB sent to caches in a run", field("fill_bytes", 1e-6)))
+      for depth in RECORD_DEPTHS),
     *(Line(f"Lone {kind}, 2 ms apart: p50 trips", "each-write", wait(kind, "p50_trips"))
       for kind in ("set", "kill", "atomic", "increment", "lock", "unlock")),
     *(Line(f"{title} to one file by {sessions} sessions, 2 ms apart", f"{name}-{sessions}",
