@@ -189,7 +189,7 @@ void Core::on_answers(Instant now, wire::Message& message) {
     if (const auto done = client->second.reading.extract(answers.session))
       client->second.reading_bytes -= done.mapped();
   }
-  const std::optional<wire::Reply> grant = cache_ ? cache_->on_answers(now, answers) : std::nullopt;
+  std::optional<wire::Reply> grant = cache_ ? cache_->on_answers(now, answers) : std::nullopt;
   if (transport_.backlog(connection_of(answers.route)) > 2 * kMaxUnreadBytes) {
     answers.status = Status::retry;
     answers.results.clear();

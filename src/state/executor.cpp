@@ -195,9 +195,10 @@ Result Executor::apply(const Session& session, Batch&& batch) {
   if (!tables_.merges.make_way(batch.updates, tables_.now)) return behind_merge();
   // The locks come first, since a failure frees them again but couldn't take back the updates.
   for (Lock& lock : batch.locks) {
+    const bool is_first = &lock == &batch.locks.front();
     lock.timeout = 0ms;
     Result grant = tables_.locks.lock(session.id, std::move(lock), tables_.now, Limits::stretched).value();
-    if (grant.status == Status::retry && &lock != &batch.locks.front()) grant.status = Status::limit;
+    if (grant.status == Status::retry && !is_first) grant.status = Status::limit;
     if (!grant.ok()) return grant;
   }
   Result result = tables_.merges.apply(Atomic{.updates = std::move(batch.updates)}, tables_.now).value();
