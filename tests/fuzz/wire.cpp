@@ -5,7 +5,7 @@
 namespace larch::wire {
 namespace {
 
-// Whatever decodes must survive a relay unchanged, and be safe to check.
+// Whatever decodes must be safe to check, and survive a relay unchanged unless its kind is unknown.
 void try_message(std::string_view bytes) {
   const Message message = decode(bytes);
   std::string frame;
@@ -13,7 +13,9 @@ void try_message(std::string_view bytes) {
   std::string_view cut_short = std::string_view(frame).substr(0, frame.size() - 1);
   LARCH_CHECK(!take_frame(cut_short));
   std::string_view whole = frame;
-  LARCH_CHECK(encode(take_frame(whole).value()) == encode(message) && whole.empty());
+  const std::optional<Message> relayed = take_frame(whole);
+  LARCH_CHECK(whole.empty() && relayed.has_value() != std::holds_alternative<Unknown>(message));
+  if (relayed) LARCH_CHECK(encode(*relayed) == encode(message));
 
   if (const auto* request = std::get_if<Request>(&message)) {
     spans_written(request->command);

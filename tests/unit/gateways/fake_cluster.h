@@ -72,7 +72,11 @@ class FakeCluster {
     }
     std::optional<Result> try_read(const Read& read) override {
       if (!cluster_.cached || !record_.calls.empty() || record_.state != SessionState::live) return {};
-      return cluster_.answer(read);
+      try {
+        return cluster_.answer(read);
+      } catch (const Error&) {
+        return {};  // As in the real session, only read() refuses.
+      }
     }
     void execute(Command command, Callback done) override {
       record_.calls.push_back({std::move(command), std::move(done)});
