@@ -40,6 +40,8 @@ PLANTS = {
 IN_ESCROW = ["forget_deposits", "receipt_before_sync", "read_past_receipt"]
 AT_HOT_LOCKS = ["bring_past_writes", "keep_returned_range"]
 IN_A_CROWD = ["lose_lapsed_recall"]  # With no fault, only there does a lease lapse.
+# A server that knows the lost writes to be committed stops, which ends the run before its history is checked.
+STOP_A_SERVER = ["vote_from_old_disk"]
 # These need the leader lost within a commit of an early grant, or a read in the last moments of a cache's
 # lease. Only the simulator can aim that well.
 LEFT_TO_THE_SIMULATOR = ["time_out_heir", "reuse_fence", "recover_at_once"]
@@ -162,10 +164,17 @@ def assert_caught(folder, bug, faults, *words):
     # A lost deposit may only stop its session. So would any hang, so that doesn't count as catching it.
     rig = run("rig.py", "--seconds", 240, *["--despite-stuck"] * (PLANTS[bug][1] == LOST_DEPOSIT), *words,
               plant=bug)
+    if bug in STOP_A_SERVER and stopped_for_lost_writes(rig):
+        return
     verdicts = [verdict for verdict in evidence_of(rig).glob("round-*/verdict.txt")
                 if re.search(f"BROKEN ({PLANTS[bug][1]})", verdict.read_text())]
     assert len(verdicts) == 1
     assert list(verdicts[0].parent.glob("*-1.record"))
+
+
+def stopped_for_lost_writes(rig):
+    stopped = re.search(r"(server-\d+) ended by itself", rig.stdout)
+    return stopped and "lost acknowledged writes" in (evidence_of(rig) / f"{stopped[1]}.log").read_text()
 
 
 def evidence_of(rig):
