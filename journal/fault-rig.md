@@ -202,6 +202,8 @@ The planted `forget_deposits`, `preview_past_write`, `keep_loan` and `outlive_fa
 
 - **A restore can have writes from after its moment.** Two and four steps did, in the first two runs of a minute. Recovered deposits have no date of their own, and take that of the last entry before the failover.
   Dating them with the next entry would instead leave out writes that had been acknowledged. The promise now says so.
+  The checker first excused that only with the servers far apart, and seed 81013 failed with `--near`: the proxies alone can open escrow. The write was in the new leader's undated first entry, and had begun 9 ms before that
+  leader's election and 250 ms after the moment. The excuse now depends on whether the run had receipts.
 - **Full disks broke the first checker's model, in 25 cells.** It held that a write of unknown outcome has applied once a later call succeeds. The docs never said so, and a write that is refused for want of room
   uses up its number. The search may now leave such a write out, only if it overlaps `nearly_full`. The same record then passed.
 - **An agent died while frozen,** with seed 72004. It was the `SIGHUP` above: the shell had just exited, and a frozen `sleep` died in the same way. The rig now names a dead agent before its clients' verdicts.

@@ -193,7 +193,7 @@ class Run:
             return cluster.client("extract", "^Ledger")
 
     def _check(self, copies):
-        failovers = [] if self.options.near else self._failovers()
+        failovers = self._failovers() if self.counts["receipts"] else []
 
         def recovered_from_escrow(moment, began):
             """Such a write is dated with the last entry before the failover."""
