@@ -207,3 +207,5 @@ The planted `forget_deposits`, `preview_past_write`, `keep_loan` and `outlive_fa
 - **Full disks broke the first checker's model, in 25 cells.** It held that a write of unknown outcome has applied once a later call succeeds. The docs never said so, and a write that is refused for want of room
   uses up its number. The search may now leave such a write out, only if it overlaps `nearly_full`. The same record then passed.
 - **An agent died while frozen,** with seed 72004. It was the `SIGHUP` above: the shell had just exited, and a frozen `sleep` died in the same way. The rig now names a dead agent before its clients' verdicts.
+
+The results in `docs/fault-rig.md` and `docs/simulator.md` are of `108ea48`. The row for seed 81013 is its second run, with the mended checker. The restore that had failed was also checked again from the first run's record, and passed.
