@@ -44,3 +44,25 @@ This machine could not carry 800,000 requests/s.
   took about 9% of the thread. Values now go with their entries.
 
 Not built: letting a follower gather some milliseconds of entries. It would save wake-ups, but more of its drafts would be stale.
+
+## The state machine alone
+
+These are from `build/apply_bench`, as recorded in 7a3edc6, and have not been repeated since state format 4.
+
+Each figure is the median of three runs on a 32-core AMD EPYC virtual machine that was busy with other work (load
+19 to 29). Runs differed by up to 1.8 times. Each starts from an empty store with 1 GiB of memory and lasts 5 seconds,
+but for the merge, so none includes a disk read or steady compaction. Values are 70 bytes. In the first three rows the files were in memory.
+
+| Case | Work | Result |
+|---|---|---|
+| `scattered-1000` | Sets from 1,000 sessions, uniform over 200,000 charts, 1,000 a commit | 582,000/s |
+| `scattered-100` | The same, 100 a commit | 419,000/s |
+| `saves` | Atomic groups of 19 sets and an increment, 100 a commit | 46,000 groups/s |
+| `merge` | Sets in key order | 1,340,000/s |
+| `merge` | Committing a merge of 10 million nodes | 0.6 ms |
+| `merge` | Copying it | 910,000 nodes/s; the longest step took 4.2 ms |
+| `renewals` | Renewals of 60,000 sessions, 120 a commit | 1,800,000/s |
+| `renewals` | Loading those sessions at a restart | 0.5 s |
+| `ticks` | Commits of an empty entry | 169,000/s |
+| `locks` | Locks and unlocks that meet no other | 540,000/s |
+| `hot-10`, `hot-5000` | Handovers of one lock among 10 sessions, and among 5,000 | 364,000/s and 182,000/s |

@@ -28,7 +28,7 @@ Only the chosen ones were built (41e9205). The others were dropped on paper, for
 
 ## What it gained
 
-Three servers and 8 agents on an idle 32-core virtual machine, 2 ms apart through `delay-relay`. The release with the wider benchmark (2ba2dc6) ran in turn with 55e204e,
+Three servers and 8 agents on an idle 32-core virtual machine, 2 ms apart through `delay-relay`. The release, 2476b9e, with just the wider benchmark of 1d4d0b9 added, ran in turn with 55e204e,
 three times. Each cell gives the range of those three.
 
 **The trip of these runs was 2.7 to 3.15 ms, which is slower than a set.** So the probe overstates the floor, by about a sixth if a sync is 0.3 ms, and every figure in trips is that much too kind.

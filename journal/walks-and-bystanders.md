@@ -44,9 +44,43 @@ while no set took over 110 ms. So slow commits alone give such waits, though tha
 
 Bulk loads that outran compaction are in [bulk-load-pace.md](bulk-load-pace.md).
 
-## The runs behind the manual's figures
+## The full cases on an idle machine
 
-In `docs/big-trees.md`, the `merge` rows are from af25548 and the others from 612bce4. The aims were a clinic p99 within twice its quiet value, no request over 100 ms,
+These are from `bench/storage/big_cases.py`, with `--order-steps 20000` for `walk`. They were taken before merges became [copy-on-write](copy-on-write-merges.md), and have not been repeated.
+
+Three servers of 1 GiB each shared one otherwise idle 32-core AMD EPYC virtual machine and one disk. The clinic had 1,500
+serial sessions at 20,000 requests/s. The big cases' agent had no cache, so each of its calls went to the leader. Each command
+ran once. Every answer was right, and no lease lapsed. An action is a whole view, open or save.
+
+| Case | Result | Clinic's request p99 | Its action p99 | Its longest request or lock |
+|---|---|---|---|---|
+| The clinic alone, in the three runs | | 0.67-0.72 ms | 15-16 ms | 4 ms |
+| Load 50 million siblings | 419,000 sets/s | 3.15 ms | 66 ms | 20 ms |
+| Walk them forward | 1,680,000 keys/s | 0.85 ms | 19 ms | 32 ms |
+| Walk them backward | 1,270,000 keys/s | 0.84 ms | 18 ms | 6 ms |
+| All of them by `order`, through the clinic's agent and its cache | 656,000 keys/s | 0.90 ms | 21 ms | 11 ms |
+| 20,000 of them by `order`, with no cache | 8,700 keys/s | 0.75 ms | 18 ms | 9 ms |
+| Merge 10 million, with nobody waiting for the copy | Acknowledged in 2.1 ms, copied in 201 s | 0.88 ms | 20 ms | 14 ms |
+| Walk the copy | 1,910,000 keys/s | 0.74 ms | 16 ms | 3 ms |
+| Kill it | Acknowledged in 2.0 ms | 0.67 ms | 18 ms | 9 ms |
+| Finish a walk that began before the kill | 1,560,000 keys/s | 0.85 ms | 30 ms | 16 ms |
+| Pop 10 million, 250 at a time | 94,000 pops/s | 2.0 ms | 43 ms | 11 ms |
+
+The `merge` case itself waits for the copy, which hurries the steps. It then finishes about ten times sooner, and the clinic's p99 is higher meanwhile.
+
+| One `order` call from the client | Median | p99 | Longest |
+|---|---|---|---|
+| For a queue's head, after 1,000 pops | 0.076 ms | 0.30 ms | 1.4 ms |
+| After 10 million pops | 0.068 ms | 0.30 ms | 0.6 ms |
+| On the next leader, after `kill -9` | 0.139 ms | 0.38 ms | 0.7 ms |
+| After `kill -9` of all three | 0.156 ms | 0.46 ms | 0.8 ms |
+| Across 10 million killed nodes, with an older walk open | 0.62 ms | 1.15 ms | 10.1 ms |
+| Crossing nothing, in the same run | 0.61 ms | 1.18 ms | 3.6 ms |
+
+The last two rows are 1,000 calls in each direction, 5 ms apart, on a machine that was partly in use. Most of their time goes to waking the threads on a call's way.
+In the store alone, on a RAM disk (`ninja -C build storage_bench`, then `build/storage_bench kill FOLDER`), that seek takes 15 µs forward and 29 µs backward at the median, and at most 0.18 ms.
+
+In the first table, the `merge` rows are from af25548 and the others from 612bce4. The aims were a clinic p99 within twice its quiet value, no request over 100 ms,
 and `order` across a kill within 1 ms.
 
 ### `order` across a kill
