@@ -1,0 +1,60 @@
+# How large a database has been run
+
+**Problem.** Nothing over 7.6 GB had been run, and only on one machine. `docs/sizing.md` has the runs of about 20 GB on separate machines. This is what they taught.
+
+| What happened | What came of it |
+|---|---|
+| During the load, at about 800,000 nodes/s, both followers fell over 80,000 entries behind in applying. A leader's loss would have stalled the clinic for minutes. | The leader now holds back large writes while no follower is within about a second. That was checked in the simulator, and the load was not repeated. |
+| The followers' unapplied log and the compaction backlog filled the 24 GB disks, at 17 GiB of tables. | The new reserve refused growth, no server stopped, and the load was finished once they had caught up. It was the first test of that on real disks. |
+| A pass over 50 million siblings by `$ORDER` had not ended after six minutes, and was stopped. | Scans had lost their wide fills: see [records and holes](records-and-holes.md). The pass was not repeated at this size. |
+| A rebuild ran at 63 MB/s on an idle cluster and about 70 under the peak, against 150 to 170 on one machine. | Not looked into. A round trip of 2 to 3 ms for each chunk is the first suspect. Neither rebuild was left to finish. |
+
+The walks ran on 81e96fe, and the merge, kill and rebuild on 383b767.
+
+## Earlier runs, on one machine
+
+These were made at af25548, and the bulk loads with the store of 16bdbcc.
+
+<!-- not run: takes eighteen minutes -->
+```sh
+big="bench/storage/big_database.py --dir D --patients 1100000"
+$big --phase load
+$big --phase rebuild --rebuild-seconds 75
+$big --phase run --seconds 486 --rate 80000 --sessions 6000
+```
+
+Three servers with `memory = "128MiB"` and `page_cache = false` shared one otherwise idle 32-core AMD EPYC virtual machine and
+one virtual disk, which its host may cache. The clinic was serial. Each figure is one run. The
+load's backlog of compaction had gone before the other two commands.
+
+| | 110,000 patients | 1,100,000 patients | The same |
+|---|---|---|---|
+| Tables on each server | 0.61 GB | 6.5 GB | 6.6 GB |
+| The clinic's requests/s, and sessions | 20,000; 1,500 | 20,000; 1,500 | 80,000; 6,000 |
+| Time under the clinic | 20 s | 75 s | 486 s |
+| Meanwhile | A restart and a rebuild | A restart and a rebuild | Steady compaction |
+| Most memory resident in any server | 279 MB | 235 MB | 407 MB |
+| View, p50 / p99 | 0.3 / 3.9 ms | 1.0 / 7.7 ms | 0.8 / 5.4 ms |
+| Open, p50 / p99 | 1.0 / 6.6 ms | 1.5 / 8.9 ms | 1.4 / 7.1 ms |
+| Save, p50 / p99 | 12 / 35 ms | 17 / 48 ms | 16 / 29 ms |
+| Longest request | 22 ms | 138 ms | 26 ms |
+| Longest write to any store | 4 ms | 5 ms | 10 ms |
+| A follower's restart after `kill -9`, until it has caught up | 1.0 s | 1.3 s | |
+| A wiped follower's rebuild | 3.5 s, 172 MB/s | 44 s, 150 MB/s | |
+
+In each fifth of the last run, a server flushed 36 to 39 MB, compacted 255 to 362 MB, and ended with no backlog. Left alone for
+60 s, the smaller database had a p99 of 2.5 ms for a view, 3.4 for an open and 17 for a save.
+
+With 1,400,000 patients on a RAM disk of a busy machine (189 million nodes, 7.6 GB), no server passed 370 MB, a restart took 0.9 s,
+and a rebuild ran at 174 MB/s.
+
+On a busy machine, `larch verify` read 4 GB in 57 s. Of 0.4 GB under the clinic, three full backups took
+3.7 to 6.9 s, a further one that copied 0.7 MB took 0.6 s, and a restore of three servers took 9 s.
+
+| `big_database.py --phase load` | Tables | Time | Longest write to any store | Backlog left |
+|---|---|---|---|---|
+| `--patients 1100000` | 6.2 GB | 265 s | 21 ms | 0.5 to 1.2 GB |
+| `--patients 450000 --memory 48MiB` | 2.6 GB | 116 s | 36 ms | 0.4 to 0.9 GB |
+
+Each ran once, on 20 cores of the machine above while the others were in use. After the first, the
+cluster was restarted at once, and 30 s of the clinic passed every check with a longest request of 11 ms.
