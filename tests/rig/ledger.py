@@ -26,13 +26,14 @@ from backups import record_time  # noqa: E402
 from cluster import LARCH, larch, wait_for  # noqa: E402
 from counters import Rise  # noqa: E402
 from nemesis import ESCROW_FAULTS, KEEPER_FAULTS, LANES, LINK_FAULTS  # noqa: E402
-from nemesis import SPACE_FAULTS, Nemesis, both_ways, lanes_of  # noqa: E402
+from nemesis import MACHINE_FAULTS, SPACE_FAULTS, Nemesis, both_ways, lanes_of  # noqa: E402
 from rig import DISTANCE, PATIENCE, RELAYS  # noqa: E402
 from testbed import BUILD, Node, NodeWithDisk, Testbed  # noqa: E402
 
 ARCHIVE_FAULTS = ["crash_archive", "freeze_archive", "cut_archive", "archive_power_loss"]
 FAULTS = [*sum(LANES.values(), []), *ESCROW_FAULTS, *KEEPER_FAULTS, *LINK_FAULTS, *ARCHIVE_FAULTS]
-FAILOVERS = {*LANES["servers"], *LANES["network"], *ESCROW_FAULTS, *KEEPER_FAULTS, *LINK_FAULTS, "bounce"}
+FAILOVERS = {*LANES["servers"], *LANES["network"], *ESCROW_FAULTS, *KEEPER_FAULTS, *LINK_FAULTS, "bounce",
+             *MACHINE_FAULTS}
 JOBS = ["blocks", "tickets", "turns", "merges"]
 LEASE = 10
 
@@ -43,7 +44,6 @@ class Clerk(Node):
     def __init__(self, name, folder, words):
         super().__init__(name, [], folder)
         self.env = {"PYTHONPATH": str(BUILD / "python"), "LARCH_PLANT": self.env.get("LARCH_PLANT", "none")}
-        self.address = name
         self._words = words
         self._starts = itertools.count(1)
 
@@ -212,7 +212,8 @@ def main():
     parser.add_argument("--seed", type=int, default=Random().randrange(10 ** 6), help="of faults and calls")
     parser.add_argument("--seconds", type=int, default=60)
     parser.add_argument("--servers", type=int, choices=[3, 5], default=3)
-    parser.add_argument("--faults", nargs="*", choices=FAULTS + SPACE_FAULTS, default=FAULTS, metavar="NAME")
+    parser.add_argument("--faults", nargs="*", choices=FAULTS + MACHINE_FAULTS + SPACE_FAULTS, default=FAULTS,
+                        metavar="NAME")
     parser.add_argument("--jobs", nargs="+", choices=JOBS, default=JOBS, help="of the programs")
     parser.add_argument("--moments", type=int, default=12, help="to restore")
     parser.add_argument("--near", action="store_true", help="don't put the servers far apart")

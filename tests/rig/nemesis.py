@@ -9,6 +9,8 @@ import time
 from backups import Backup, record_time
 from cluster import larch, wait_for
 from counters import Rise
+from damage import damage_a_file
+from testbed import Node
 
 LANES = {
     "servers": ["crash", "stop", "freeze", "crash_all", "power_loss", "power_loss_all", "slow_disk",
@@ -25,11 +27,14 @@ ESCROW_FAULTS = ["strand_leader", "strand_in_blackout", "strand_with_agent"]
 KEEPER_FAULTS = ["slow_keeper"]  # Of that lane and those rounds too.
 CROWD_FAULTS = ["cut_agent_5s", "cut_agent_15s"]  # Of the network's lane, beside a crowd.
 LINK_FAULTS = ["thin_agent_link", "thin_server_links"]  # Of that lane too. The rig draws them only by name.
+MACHINE_FAULTS = ["disk_errors", "damage", "clone", "revoke"]  # Of the servers' lane, and only by name.
+PAUSES = ["pause_server", "pause_agent"]  # Only by name too, since every reading of a clock then costs more.
 SPACE_FAULTS = ["nearly_full"]  # A lane of its own, drawn only by name, since the loads can't bear refusals.
 
 
 def lanes_of(far, crowded):
-    return {**LANES, "servers": LANES["servers"] + far * (3 * ESCROW_FAULTS + KEEPER_FAULTS),
+    servers = LANES["servers"] + far * (3 * ESCROW_FAULTS + KEEPER_FAULTS) + MACHINE_FAULTS + ["pause_server"]
+    return {**LANES, "servers": servers, "clients": LANES["clients"] + ["pause_agent"],
             "network": LANES["network"] + crowded * CROWD_FAULTS + LINK_FAULTS, "space": SPACE_FAULTS}
 
 
@@ -117,6 +122,14 @@ class Nemesis:
                 process.pause()
             time.sleep(seconds) if seconds else self._a_while()
             for process in processes:
+                process.resume()
+
+    def _pause_guest(self, processes, agent=None):
+        """Only its wall clock shows the pause."""
+        with self._noted(processes, agent=agent):
+            with processes[0].guest.paused(processes, wall_clock_stops=False):
+                self._a_while()
+            for process in self.random.sample(processes, len(processes)):
                 process.resume()
 
     def _cut(self, pairs, agent=None):
@@ -209,6 +222,66 @@ class Nemesis:
             self._sleep(0.5, 3)
             for server in servers:
                 server.set_nearly_full(False)
+
+    def disk_errors(self):
+        """After a restart the store's cache is cold, so that answers need reads."""
+        server, call = self._server(), self.random.choice(["read", "write", "sync"])
+        with self._noted(server, call), self._nursing(server):
+            if call == "read":
+                server.bounce()
+                self._sleep(0, 1)
+                self.bed.admin("member", "transfer", server.id, "--timeout", 1, check=False)
+            with server.failing(call, self.random.choice([1, 10, 100])):
+                self._keep_restarting(server)
+
+    def damage(self):
+        """To a running server's files. The restart and the `verify` leave none of it to be found later."""
+        server = self._server()
+        with self._nursing(server):
+            with self._noted(server, damage_a_file(server.data, self.random)):
+                self._keep_restarting(server)
+                with self._down([server], clean=self.random.random() < 0.5):
+                    pass
+                self._keep_restarting(server)
+            wait_for(lambda: self.bed.await_sound() or self.bed.admin("verify", check=False).returncode == 0,
+                     180, "the replicas to agree")
+
+    @contextlib.contextmanager
+    def _nursing(self, server):
+        before = server.disk_stops
+        with server.with_bad_disk():
+            yield
+            time.sleep(0.5)  # For a server that has just met an error to exit.
+            self.bed.await_sound()
+        self.counts[f"stops_for_{self._name}"] += server.disk_stops - before
+
+    def _keep_restarting(self, server):
+        for _ in range(self.random.randint(1, 8)):
+            time.sleep(0.25)
+            server.check_alive()
+
+    def clone(self):
+        """It starts first, and so is for a while the only process with that id."""
+        server = self._server()
+        with self._noted(server), contextlib.ExitStack() as cleanup:
+            with self._down([server]):
+                cleanup.callback(self.bed.clone(server).start().discard)
+                self._sleep(0, 3)
+            self._a_while()
+
+    def revoke(self):
+        """Its client goes on trying to write until the run ends, through all the later faults."""
+        agent = self.bed.add_outcast()
+        with self._noted(agent):
+            wait_for(lambda: larch("get", "^RigRevoked", "--default", "", "--agent", agent.socket,
+                                   check=False).returncode == 0, 120, f"{agent} to serve")
+            wait_for(lambda: self.bed.admin("revoke", agent, check=False).returncode == 0, 120, "to revoke")
+        words = [self.bed.program, "set", "^RigRevoked", agent, "--agent", agent.socket, "--timeout", 86400]
+        self.bed.outcasts.append(Node(f"{agent}-client", words, self.bed.folder).start())
+
+    def pause_server(self):
+        self._pause_guest([self._server()])
+        self.bed.await_sound()
 
     def old_disk(self):
         server = self._server()
@@ -396,6 +469,10 @@ class Nemesis:
     def freeze_agent(self):
         agent = self._agent()
         self._freeze([agent], agent)
+
+    def pause_agent(self):
+        agent = self._agent()
+        self._pause_guest([agent, *(each for each in self.recorders if each.guest is agent.guest)], agent)
 
     def crash_client(self):
         recorder = self.random.choice(self.recorders)

@@ -24,7 +24,7 @@ from backups import record_backup  # noqa: E402
 from cluster import LARCH, larch, wait_for  # noqa: E402
 from counters import watch  # noqa: E402
 from nemesis import CROWD_FAULTS, ESCROW_FAULTS, KEEPER_FAULTS, LANES, LINK_FAULTS  # noqa: E402
-from nemesis import SPACE_FAULTS, Nemesis, lanes_of  # noqa: E402
+from nemesis import MACHINE_FAULTS, PAUSES, SPACE_FAULTS, Nemesis, lanes_of  # noqa: E402
 from routes import send_through_followers  # noqa: E402
 from testbed import BUILD, Node, Testbed, crowding, load_words  # noqa: E402
 
@@ -43,6 +43,7 @@ class Recorder(Node):
         self.build = build
         self._words = ["--agent", ",".join(agent.socket for agent in agents), *words]
         self._starts = 0
+        self.move_into(agents[0].guest)
 
     def start(self):
         self._starts += 1
@@ -116,7 +117,7 @@ class Round:
                               int(time.monotonic() - began) + 30)
                 self.counts["backups_checked"] += 1
             self._check_records()
-            self._check_jobs()
+            self._check_marks()
             assert not stuck or self.options.despite_stuck, \
                 f"BROKEN calls-are-answered: {stuck} still waited after the faults had healed"
             if clinic:
@@ -132,11 +133,12 @@ class Round:
         references = [f"^{self.tag}{kind}" for kind in "HCBGPQI"]
         return larch("extract", "--agent", self.bed.agents[0].socket, *references).stdout.splitlines()[2:]
 
-    def _check_jobs(self):
+    def _check_marks(self):
         def ask(*words):
             return larch(*words, "--agent", self.bed.agents[0].socket).stdout.strip()
 
         assert ask("data", "^RigClash") == "0", "BROKEN jobs-are-unique: see ^RigClash"
+        assert ask("data", "^RigRevoked") == "0", "BROKEN revoked-stays-out: see ^RigRevoked"
         for name, node in [("gtm_jobs", "^RigJobs"), ("gtm_interrupts", "^RigInterrupts")]:
             self.counts[name] = int(ask("get", node, "--default", "0"))
             ask("kill", node)
@@ -152,10 +154,10 @@ class Round:
     def _start_recorders(self):
         agents = self.bed.agents
         words = ("--seconds", 86400, "--pause", self.options.pause, *["--hot-locks"] * self.options.hot_locks)
-        # The last can move from agent to agent.
-        reaches = [*([agent] for agent in agents), agents[::-1]] if "library" in self.options.clients else []
+        # The last can move from agent to agent, unless those have different clocks.
+        reaches = [[agent] for agent in agents] + [agents[::-1]] * (not self.bed.in_guests)
         recorders = [self._start_recorder(f"client{number}", reach, *words)
-                     for number, reach in enumerate(reaches, 1)]
+                     for number, reach in enumerate(reaches, 1) if "library" in self.options.clients]
         for protocol, exposed in [("gtm", agents[-1]), ("gnp", agents[1]), ("omi", agents[-1])]:
             for agent in [agents[0], exposed] if protocol in self.options.clients else []:
                 recorders.append(self._start_recorder(f"{agent}-{protocol}", [agent], *words, "--sessions", 4,
@@ -282,8 +284,11 @@ def make_parser(description):
     parser.add_argument("--round", type=int, default=60, help="seconds of faults between checks")
     parser.add_argument("--servers", type=int, choices=[3, 5], default=3)
     parser.add_argument("--agents", type=int, choices=range(2, 9), default=3)
-    parser.add_argument("--faults", nargs="*", choices=every_fault + LINK_FAULTS + SPACE_FAULTS,
-                        default=every_fault, metavar="NAME", help="to choose from")
+    by_name = [*LINK_FAULTS, *MACHINE_FAULTS, *PAUSES, *SPACE_FAULTS]
+    parser.add_argument("--faults", nargs="*", choices=every_fault + by_name, default=every_fault,
+                        metavar="NAME", help="to choose from")
+    parser.add_argument("--also", nargs="+", choices=by_name, default=[], metavar="NAME",
+                        help="faults to choose from beside those")
     parser.add_argument("--clinic-rate", type=int, default=3000, help="requests/s, or 0 for no clinic load")
     parser.add_argument("--pause", type=int, default=6, help="mean milliseconds between a session's actions")
     parser.add_argument("--clients", nargs="+", choices=CLIENTS, default=CLIENTS, help="the kinds to record")
@@ -307,7 +312,8 @@ def run(options, kinds, program=LARCH):
     """Runs one round of each kind on a new cluster. Returns the exit code."""
     folder = Path(tempfile.mkdtemp(prefix="rig-", dir=options.dir)).resolve()
     print(f"seed {options.seed}, in {folder}", flush=True)
-    testbed = Testbed(folder, program)
+    options.faults = [*options.faults, *options.also]
+    testbed = Testbed(folder, program, in_guests=any(name in options.faults for name in PAUSES))
     try:
         testbed.start(options.servers, options.agents, options.crowded, options.packet_budget)
         run_rounds(options, testbed, kinds)

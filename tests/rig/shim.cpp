@@ -6,7 +6,8 @@
 //   for each
 //               write, its offset, the file's size and the count of the bytes it replaces, and then those
 //               bytes. The link `delay` there names the microseconds that a sync takes, and `clock` the
-//               seconds by which time(), which dates certificates, is ahead.
+//               seconds by which time(), which dates certificates, is ahead. While there is a link
+//               `fail-read`, `fail-write` or `fail-sync`, one such call fails in as many as it names.
 #include <arpa/inet.h>
 #include <fcntl.h>
 #include <sys/stat.h>
@@ -15,10 +16,12 @@
 
 #include <algorithm>
 #include <array>
+#include <cerrno>
 #include <cstdlib>
 #include <cstring>
 #include <filesystem>
 #include <mutex>
+#include <random>
 #include <string>
 
 namespace {
@@ -28,15 +31,25 @@ std::string target_of(const std::string& link) {
   return std::filesystem::read_symlink(link, no_link);
 }
 
+bool holds_data(int descriptor) {
+  const char* data = std::getenv("RIG_DATA");
+  return data != nullptr && target_of("/proc/self/fd/" + std::to_string(descriptor)).starts_with(data);
+}
+
+bool fails(const std::string& call, int descriptor) {
+  const char* folder = std::getenv("RIG_UNDO");
+  const std::string one_in = folder == nullptr ? "" : target_of(folder + ("/fail-" + call));
+  if (one_in.empty() || !holds_data(descriptor) || std::random_device()() % std::stoul(one_in) != 0)
+    return false;
+  errno = call == "write" ? ENOSPC : EIO;
+  return true;
+}
+
 // Makes the writes and syncs of one file take turns.
 class TrackedFile {
  public:
   explicit TrackedFile(int descriptor) : path_("/proc/self/fd/" + std::to_string(descriptor)) {
-    const char* data = std::getenv("RIG_DATA");
-    if (data == nullptr || fstat(descriptor, &status_) != 0 || !S_ISREG(status_.st_mode) ||
-        !target_of(path_).starts_with(data)) {
-      return;
-    }
+    if (fstat(descriptor, &status_) != 0 || !S_ISREG(status_.st_mode) || !holds_data(descriptor)) return;
     static std::array<std::mutex, 1021> turns;
     turn_ = std::unique_lock(turns[status_.st_ino % turns.size()]);
     fstat(descriptor, &status_);
@@ -53,7 +66,7 @@ class TrackedFile {
     std::memcpy(entry.data(), header.data(), sizeof header);
     const int file = open(path_.c_str(), O_RDONLY | O_CLOEXEC);
     const int undo = open((link_ + ".undo").c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0600);
-    if (pread(file, entry.data() + sizeof header, replaced, offset) != replaced ||
+    if (syscall(SYS_pread64, file, entry.data() + sizeof header, replaced, offset) != replaced ||
         syscall(SYS_write, undo, entry.data(), entry.size()) != std::ssize(entry)) {
       std::abort();
     }
@@ -85,9 +98,14 @@ class TrackedFile {
 // NOLINTBEGIN(readability-inconsistent-declaration-parameter-name)
 extern "C" {
 
+ssize_t pread(int descriptor, void* bytes, size_t size, off_t offset) {
+  return fails("read", descriptor) ? -1 : syscall(SYS_pread64, descriptor, bytes, size, offset);
+}
+
 ssize_t write(int descriptor, const void* bytes, size_t size) {
   const TrackedFile file(descriptor);
   if (file) {
+    if (fails("write", descriptor)) return -1;
     const bool appends = (fcntl(descriptor, F_GETFL) & O_APPEND) != 0;
     file.before_write(appends ? file.size() : lseek(descriptor, 0, SEEK_CUR), size);
   }
@@ -96,11 +114,13 @@ ssize_t write(int descriptor, const void* bytes, size_t size) {
 
 ssize_t pwrite(int descriptor, const void* bytes, size_t size, off_t offset) {
   const TrackedFile file(descriptor);
+  if (file && fails("write", descriptor)) return -1;
   if (file) file.before_write(offset, size);
   return syscall(SYS_pwrite64, descriptor, bytes, size, offset);
 }
 
 int fdatasync(int descriptor) {
+  if (fails("sync", descriptor)) return -1;
   const TrackedFile file(descriptor);
   return file ? file.sync() : 0;
 }

@@ -2,16 +2,15 @@
 
 import contextlib
 import os
-import struct
 import subprocess
 import sys
 import time
-from pathlib import Path
 from signal import SIGCONT, SIGSTOP
 
 import pytest
 
 from cluster import Cluster, wait_for
+from guests import Guest
 from testbed import BUILD
 
 # Evaluates each line of its input, and prints the result or the name of the error.
@@ -55,37 +54,13 @@ class Program:
         return self.process.pid
 
 
-class Guest:
-    """The clocks of one machine."""
-
-    def __init__(self, folder):
-        self._file = folder / "clocks"
-        self._file.write_bytes(bytes(16))
-        self.environment = {"LD_PRELOAD": str(BUILD / "librig_stopped_clocks.so"),
-                            "RIG_CLOCKS": str(self._file),
-                            "ASAN_OPTIONS": os.environ.get("ASAN_OPTIONS", "") + ":verify_asan_link_order=0"}
-
-    @contextlib.contextmanager
-    def paused(self, processes, wall_clock_stops):
-        """The caller resumes the processes."""
-        for process in processes:
-            process.pause()
-        threads = [thread for process in processes for thread in Path(f"/proc/{process.pid}/task").iterdir()]
-        wait_for(lambda: all(") T " in (thread / "stat").read_text() for thread in threads))
-        began = time.monotonic_ns()
-        yield
-        missed = time.monotonic_ns() - began
-        with self._file.open("r+b") as file:
-            file.write(struct.pack("qq", missed, missed if wall_clock_stops else 0))
-
-
 @pytest.fixture
 def scene(tmp_path_factory):
     folder = tmp_path_factory.mktemp("rig")
     cluster = Cluster(folder / "cluster", agents=2)
     with contextlib.ExitStack() as cleanup:
         cleanup.callback(cluster.stop)
-        yield cluster.start(), Guest(folder), cleanup
+        yield cluster.start(), Guest(folder / "clocks"), cleanup
     cluster.check_logs()
 
 

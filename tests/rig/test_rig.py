@@ -80,7 +80,8 @@ def test_random_faults_break_no_promise(folder, servers, seed):
     for names in LANES.values():
         assert any(counts[name] for name in names), names
     for name in ["grants", "lock_timeout", "condition_failed", "reads_of_copies", "gnp_ok", "gnp_grants",
-                 "omi_ok", "omi_grants", "gtm_ok", "gtm_grants", "deferred_calls", "covered_grants"]:
+                 "omi_ok", "omi_grants", "gtm_ok", "gtm_grants", "gtm_condition_failed", "deferred_calls",
+                 "covered_grants"]:
         assert counts[name], name
 
 
@@ -115,6 +116,25 @@ def test_a_write_that_is_refused_for_want_of_room_leaves_no_trace_through_failov
                                   "--clients", "library", "--far", "only", "--faults", "nearly_full",
                                   "strand_leader", "transfer", "reset_connections")
     assert counts["nearly_full"] and counts["unavailable"]
+
+
+def test_bad_disks_and_clones_shape_no_answer(folder):
+    counts = counts_of_a_good_run(folder, "--seed", 14, "--seconds", 20, "--pause", 15, "--clinic-rate", 0,
+                                  "--clients", "library", "--far", "never", "--faults", "disk_errors",
+                                  "damage", "clone", "--until", "stops_for_disk_errors", "damage", "clone")
+    assert counts["stops_for_disk_errors"] and counts["damage"] and counts["clone"]
+
+
+def test_machines_whose_boot_clock_misses_a_pause_serve_nothing_stale(folder):
+    counts = counts_of_a_good_run(folder, "--seed", 15, "--seconds", 15, "--pause", 15, "--clinic-rate", 0,
+                                  "--far", "never", "--faults", "pause_server", "pause_agent")
+    assert counts["pause_server"] and counts["pause_agent"] and counts["reads_of_copies"]
+
+
+def test_asyncio_waiters_keep_their_order_and_rings_fail_through_faults(folder):
+    queues = run("queues.py", "--dir", folder, "--seed", 1, "--seconds", 15,
+                 "--faults", "crash", "strand_leader", "transfer", "reset_connections", "crash_agent")
+    assert queues.returncode == 0 and "lines=" in queues.stdout and "rings=" in queues.stdout
 
 
 def test_a_backup_taken_amid_faults_is_whole_and_fresh(folder):

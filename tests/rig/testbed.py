@@ -3,6 +3,7 @@
 import contextlib
 import json
 import os
+import re
 import shutil
 import signal
 import struct
@@ -11,6 +12,7 @@ import threading
 from pathlib import Path
 
 from cluster import CRASH_REPORT, LARCH, Process, free_ports, larch, wait_for
+from guests import Guest
 from proxies import Proxies
 
 BUILD = Path(LARCH).parent
@@ -18,6 +20,7 @@ PORTS = 32
 CROWD = 32
 PACKET_BUDGET = 10000  # Of the servers, beside that crowd.
 BUSY = 6  # Of its agents.
+DISK_FAILURE = 74  # A server's exit code.
 
 
 def load_words(name, agents, *words):
@@ -48,13 +51,23 @@ class Node(Process):
         super().__init__(argv, folder / f"{name}.log")
         self.name = name
         self.address = address
-        self.env = {**os.environ, "LD_PRELOAD": str(BUILD / "librig_shim.so"), "RIG_SOURCE": address or ""}
+        shim = {"LD_PRELOAD": str(BUILD / "librig_shim.so"), "RIG_SOURCE": address} if address else {}
+        self.env = {**os.environ, **shim}
+        self.guest = None
         self._turn = threading.RLock()  # Two lanes of faults may pick the same process.
         self._paused = False
 
     def start(self):
         with self._turn:
-            return super().start(self.env if self.address else None)
+            return super().start(self.env)
+
+    def move_into(self, guest):
+        """Before it starts."""
+        if guest:
+            preloads = f"{self.env.get('LD_PRELOAD', '')} {guest.environment['LD_PRELOAD']}".strip()
+            self.env.update(guest.environment, LD_PRELOAD=preloads)
+        self.guest = guest
+        return self
 
     def check_alive(self):
         with self._turn:
@@ -104,6 +117,12 @@ class NodeWithDisk(Node):
     def set_nearly_full(self, is_full):
         (self._undo / "full").touch() if is_full else (self._undo / "full").unlink(missing_ok=True)
 
+    @contextlib.contextmanager
+    def failing(self, call, one_in):
+        self._tell_shim(f"fail-{call}", one_in)
+        yield
+        (self._undo / f"fail-{call}").unlink()
+
     def _tell_shim(self, name, number):
         (self._undo / "next").symlink_to(str(number))
         (self._undo / "next").replace(self._undo / name)
@@ -140,6 +159,26 @@ class Server(NodeWithDisk):
                          folder, f"127.0.1.{number % 250 + 1}", folder / name / "data")
         self.id = number
         self.witness, self._copy = folder / name / "witness", folder / name / "copy"
+        self.disk_stops = 0
+        self._is_disk_bad = False
+
+    @contextlib.contextmanager
+    def with_bad_disk(self):
+        """Meanwhile it may stop for its disk, and the next look at it starts it again."""
+        self._is_disk_bad = True
+        yield
+        self.check_alive()
+        self._is_disk_bad = False
+
+    def check_alive(self):
+        with self._turn:
+            if not self._is_disk_bad:
+                super().check_alive()
+            elif self._handle is not None and not self.running:
+                assert self._child.wait() == DISK_FAILURE, f"{self} ended by itself: {self._child.wait()}"
+                self.disk_stops += 1
+                self.discard()
+                self.start()
 
     def forget_boot(self):
         shutil.rmtree(self.witness, ignore_errors=True)
@@ -179,8 +218,9 @@ class Bystander(Node):
 class Testbed:
     __test__ = False
 
-    def __init__(self, folder, program=LARCH):
+    def __init__(self, folder, program=LARCH, in_guests=False):
         self.folder = folder
+        self.in_guests = in_guests
         self.program = program
         self.config = folder / "larch.toml"
         self.archive = folder / "backups"
@@ -188,6 +228,7 @@ class Testbed:
         self.servers = []
         self.agents = []
         self.crowd = []
+        self.outcasts = []  # Agents whose certificates are revoked, and their clients.
         self._entries = {}
         self._settings = ""
         self._port = free_ports(PORTS)
@@ -203,13 +244,14 @@ class Testbed:
         self.servers = [server.start() for server in founders]
         port = free_ports(2 * agents)
         for number in range(agents):
-            self.agents.append(Agent(self.program, number + 1, self.config, port + 2 * number).start())
+            agent = Agent(self.program, number + 1, self.config, port + 2 * number)
+            self.agents.append(agent.move_into(self._guest_for(agent) if number else None).start())
         for number in range(CROWD if crowded else 0):
             self.crowd.append(Bystander(number + 1, self.config, self._bypass).start())
         self.await_sound()
 
     def stop(self):
-        for process in self.crowd + self.agents + self.servers:
+        for process in self.outcasts + self.crowd + self.agents + self.servers:
             process.discard()
         self.proxies.close()
 
@@ -225,6 +267,29 @@ class Testbed:
         server.kill()
         self._configure(self.servers)
         shutil.rmtree(server.data.parent)
+
+    def clone(self, server):
+        """Of its disk and its witness, at an address that no partition touches. It must not be running."""
+        folder = self.folder / "clone"
+        shutil.rmtree(folder, ignore_errors=True)
+        subprocess.run(["cp", "-a", "--sparse=always", server.data.parent, folder], check=True)
+        text = (self.folder / f"{server}.toml").read_text().replace(f"{server.data.parent}/", f"{folder}/")
+        config = self.folder / "clone.toml"
+        config.write_text(re.sub(r'listen = ".*"', f'listen = "127.0.0.1:{free_ports(1)}"', text))
+        return Node("clone", [self.program, "server", "--config", config, "--id", server.id], self.folder,
+                    "127.0.5.1")
+
+    def add_outcast(self):
+        """Starts an agent that has a certificate of its own."""
+        number = 100 + len(self.outcasts)
+        self.admin("init", "--agent", number)
+        folder = self.folder / f"outcast-{number}"
+        (folder / "certs").mkdir(parents=True)
+        for name, installed_as in [("ca", "ca"), (f"agent-{number}", "agent")]:
+            shutil.copy(self.folder / "certs" / f"{name}.pem", folder / "certs" / f"{installed_as}.pem")
+        config = Path(shutil.copy(self.config, folder))
+        self.outcasts.append(Agent(self.program, number, config, free_ports(2)).start())
+        return self.outcasts[-1]
 
     def admin(self, *arguments, **options):
         return larch(*arguments, "--config", self.config, program=self.program, **options)
@@ -263,7 +328,10 @@ class Testbed:
         self._entries[server.id] = (
             f'[[server]]\nid = {server.id}\naddress = "127.0.0.1:{proxy}"\n'
             f'listen = "127.0.0.1:{port}"\ndata = "{server.data}"\n')
-        return server
+        return server.move_into(self._guest_for(server))
+
+    def _guest_for(self, node):
+        return Guest(self.folder / f"{node}.clocks") if self.in_guests else None
 
     def _configure(self, servers):
         rest = f'certificates = "certs"\nmemory = "64MiB"\n{self._settings}' + "".join(

@@ -21,8 +21,22 @@ std::string nearest_timeout(const std::string& protocol, const std::string& time
   return timeout == "ever" && cancel_after > 1s ? "ever" : "1000";
 }
 
+// Only the library has these.
+std::string nearest_call_out(const std::string& text, larch::Timeout cancel_after) {
+  const Words words = split(text);
+  const std::string& verb = words[0];
+  if (text.starts_with("atomic"))
+    return text.find(";piece") == std::string::npos && text.find(";extract") == std::string::npos ? text : "";
+  if (verb == "walk") return fmt::format("walk {} on subtree 1", words[1]);
+  if ((verb != "lock" && verb != "unlock") || words[1] != "shared") return verb == "merge" ? text : "";
+  const std::string call = fmt::format("{} shared {}", verb, split(words[2], ',')[0]);
+  return verb == "lock" ? call + " " + nearest_timeout("gtm", words[3], cancel_after) : call;
+}
+
 // Empty if there is none.
 std::string nearest_call(const std::string& protocol, const std::string& text, larch::Timeout cancel_after) {
+  if (std::string call = nearest_call_out(text, cancel_after); protocol == "gtm" && !call.empty())
+    return call;
   const bool mumps = protocol != "omi";
   static const std::set<std::string> in_both{"get",  "data", "order",      "set",
                                              "incr", "kill", "unlock_all", "close"};
@@ -70,16 +84,19 @@ Outcome GatewaySession::call(const Step& step) {
   // Through the port an interrupt ends a wait, which is a fault of GT.M's client.
   const bool interrupted = protocol_ == "gtm" && number % 8 == 0;
   const auto interrupt_after = interrupted ? std::optional(number % 3 * 1ms) : std::nullopt;
-  const std::string reply =
+  std::string reply =
       relay_
           .ask(fmt::format("{}{} {} {}", tag_, step.cell.kind, step.cell.number, step.text), interrupt_after)
           .value_or("relay_died");
+  if (reply.starts_with("ok ")) reply = "ok " + abridged(reply.substr(3));
   record_answer(number, reply);
   const Words words = split(reply);
   const std::string& status = words.at(0);
+  static const std::set<std::string> harmless{"ok",    "lock_timeout", "deadlock", "condition_failed",
+                                              "limit", "view_lost"};
   if (status == "expired") {
     expired_ = true;
-  } else if (step.text == "close" || (status != "ok" && status != "lock_timeout" && status != "deadlock")) {
+  } else if (step.text == "close" || !harmless.contains(status)) {
     abandon();
   }
   return {status == "ok" ? Status::ok : Status::aborted, words.size() > 1 ? words[1] : ""};

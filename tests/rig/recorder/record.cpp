@@ -1,14 +1,18 @@
 #include "record.h"
 
+#include <sys/syscall.h>
+#include <unistd.h>
+
 #include <ctime>
 #include <stdexcept>
 
 namespace rig {
 namespace {
 
+// Asks the kernel itself, since the rig may show this process the clocks of a paused guest.
 int64_t microseconds(clockid_t clock) {
   timespec time{};
-  clock_gettime(clock, &time);
+  syscall(SYS_clock_gettime, clock, &time);
   return time.tv_sec * 1'000'000 + time.tv_nsec / 1000;
 }
 

@@ -9,7 +9,7 @@ gtmcalls ; Makes the rig's calls as a GT.M program. A line of input is a global,
 serve new $etrap set $etrap="do failed"
  set global="^"_$$word(1),cell=$$word(2),reply="ok "
  if way="gtm",$$word(3)="get",$random(100)=0 do fork
- do @$translate($$word(3),"_")
+ do @$translate($piece($$word(3),";"),"_")
  quit
 interrupted ; The call that it interrupts is the one to report an expiry.
  new $etrap set $etrap="set:$zstatus[""%LARCH-E-EXPIRED"" $ecode="""""
@@ -24,6 +24,7 @@ child(parent) if $job=parent set ^RigClash(parent)=""
  halt
 failed ; Larch's errors are named for their status. GT.M's own say that the connection has failed.
  set error=$piece($zstatus,",",3),$ecode=""
+ if error["ZCSTATUSRET" do &larch.error(.error) set error=$piece(error,",")
  if error["%LARCH-E-" set reply=$zconvert($piece(error,"-",3),"L") quit
  set reply="outcome_unknown "_error
  quit
@@ -56,12 +57,47 @@ kill kill @$$here
  quit
 zkill zkill @$$here
  quit
-lock if $$word(6)="ever" lock @("+"_$$names) quit
+lock if $$word(4)="shared" do share quit
+ if $$word(6)="ever" lock @("+"_$$names) quit
  lock @("+"_$$names_":"_($$word(6)/1000)) else  set reply="lock_timeout"
  quit
-unlock lock @("-"_$$names)
+unlock if $$word(4)="shared" do unshare($$node($$word(5))) quit
+ lock @("-"_$$names)
  quit
 unlockall lock
+ for  set name=$order(shares("")) quit:name=""  do unshare(name)
  quit
-close lock
+close do unlockall
+ quit
+share set name=$$node($$word(5)),x=$&larch.share(name,$select($$word(6)="ever":"",1:$$word(6)/1000),.granted)
+ if granted,$increment(shares(name)) quit
+ set reply="lock_timeout"
+ quit
+unshare(name) set x=$&larch.unshare(name)
+ if $increment(shares(name),-1)<1 kill shares(name)
+ quit
+merge set x=$&larch.merge($$here,$$node($$word(5)))
+ quit
+walk new i set x=$&larch.walk($$here,.walk)
+ for  set x=$&larch.next(walk,.node,.value) quit:node=""  do
+ . for i=2:1:$qlength(node) set reply=reply_"/"_$qsubscript(node,i)
+ . set reply=reply_$select($qlength(node)=1:"/",1:"")_"="_$translate(value," ","_")_","
+ quit
+atomic new i,sums set sums=0
+ do &larch.begin()
+ for i=2:1:$length(line,";") do step("  "_$piece(line,";",i))
+ set x=$&larch.commit(.applied)
+ if 'applied set reply="condition_failed" quit
+ for i=1:1:sums set x=$&larch.sum(i,.value),reply=reply_value_","
+ quit
+step(line) new n,verb set verb=$$word(3),node=$$here,value=$$word(5)
+ if verb="set" do &larch.set(node,value)
+ if verb="incr" do &larch.increment(node,value) set sums=sums+1
+ if verb="kill" do &larch.kill(node)
+ if verb="zkill" do &larch.zkill(node)
+ if verb="fill" for n=1:1:$$word(6) do &larch.set($name(@node@(n)),value)
+ if verb="overflow" do &larch.increment(node,"1E30"),&larch.increment(node,".001")
+ if verb'="if" quit
+ if value="equals" do &larch.equals(node,$translate($$word(6),"_"," ")) quit
+ do &larch.has(node,$select(value="has_value":"value",value="no_value":"novalue",value="exists":"data",1:"nodata"))
  quit
