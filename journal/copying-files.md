@@ -14,6 +14,22 @@
 XXH3-128 is taken as RocksDB writes it. On a mismatch the receiver asks the source to check its own file, and a damaged
 source stops to be rebuilt itself. The checksum is also the file's name in a backup, which makes backups incremental.
 
+**Distance.** A rebuild that ran at 150 to 170 MB/s on loopback made only 63 to 70 MB/s between machines 2 ms apart. The receiver asked
+for one chunk of 512 KiB at a time, so the source's read, the round trip and the receiver's write took turns. It now keeps eight requests on their
+way, on the same connection. The window of [pieces](../docs/network.md#large-messages) was the other suspect, and needed no change. Larger chunks
+would have left the same turns, and run into the timeout on a thin link.
+
+These are MB/s of `larch backup --rate 200MiB`, which copies as a rebuild does, for 800 MB through `bench/relay`. Each is the range of three alternating
+runs on a busy 32-core machine, and the limit is 210.
+
+| Round trip | One chunk at a time | Eight |
+|---|---|---|
+| None added | 190 to 196 | 207 to 208 |
+| 2 ms | 108 to 116 | 203 to 206 |
+| 10 ms | 39 to 41 | 196 to 197 |
+
+The relay loses no packets and has no limit of its own on them, so it explains the fall to 110 MB/s, but not the rest of the way to 65.
+
 **A copy that outlasts the log.** Working out the sizing page showed that a 2 TB copy takes about seven hours, and the
 leader holds only 16 GiB of log. The replica would have needed a second full copy, and so on for ever. Now a pass that took
 over a minute is followed by one from a newer checkpoint, which fetches only the new files.

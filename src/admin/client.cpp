@@ -49,54 +49,76 @@ std::string persist(Duration patience, Attempt attempt) {
 
 }  // namespace
 
-// Runs a Loop for the length of one round of calls.
+// Runs a Loop while answers are awaited.
 class Client::Caller final : public wire::Endpoint {
  public:
   using Enough = bool (*)(const Answer&);
+
+  struct Call {
+    wire::AdminCall message;
+    wire::ConnectionId connection;
+    Answer answer;
+    bool settled = false;
+  };
+  using Calls = std::vector<std::shared_ptr<Call>>;
 
   explicit Caller(const net::TlsFiles& files) : network_(loop_, {.tls = std::make_shared<net::Tls>(files)}) {
     network_.serve(*this);
   }
 
+  std::shared_ptr<Call> start(const wire::ServerAddress& server, const std::string& verb,
+                              const std::string& arguments) {
+    wire::ConnectionId& connection = connections_[server.address];
+    if (!connection) connection = network_.dial(server.address);
+    auto call = std::make_shared<Call>(Call{{++last_tag_, verb, arguments}, connection, {.server = server}});
+    network_.send(connection, call->message);  // If it isn't open yet, on_open sends.
+    return unsettled_[last_tag_] = call;
+  }
+
   // Returns early on an answer that is `enough`.
-  std::vector<Answer> ask(const std::vector<wire::ServerAddress>& servers, const std::string& verb,
-                          const std::string& arguments, Duration timeout, Enough enough = nullptr) {
-    call_ = {.tag = call_.tag + 1, .verb = verb, .arguments = arguments};
+  std::vector<Answer> await(Calls calls, Duration timeout, Enough enough = nullptr) {
+    awaited_ = std::move(calls);
     deadline_ = BootClock::now() + timeout;
     enough_ = enough;
-    answers_.clear();
-    for (const auto& server : servers) {
-      wire::ConnectionId& connection = connections_[server.address];
-      if (!connection) connection = network_.dial(server.address);
-      network_.send(connection, call_);  // If it isn't open yet, on_open sends.
-      awaited_[connection] = answers_.size();
-      answers_.push_back({.server = server, .body = "no answer in time"});
-    }
     loop_.run();
-    for (const auto& [connection, position] : std::exchange(awaited_, {})) forget(connection);
-    return std::move(answers_);
+    std::vector<Answer> answers;
+    for (const auto& call : std::exchange(awaited_, {})) {
+      if (!call->settled) hang_up(call->connection, "no answer in time");
+      answers.push_back(std::move(call->answer));
+    }
+    return answers;
+  }
+
+  std::vector<Answer> ask(const std::vector<wire::ServerAddress>& servers, const std::string& verb,
+                          const std::string& arguments, Duration timeout, Enough enough = nullptr) {
+    Calls calls;
+    for (const auto& server : servers) calls.push_back(start(server, verb, arguments));
+    return await(std::move(calls), timeout, enough);
   }
 
   void on_open(Instant /*now*/, wire::ConnectionId connection, wire::Role /*peer*/) override {
-    network_.send(connection, call_);
+    for (const auto& [tag, call] : unsettled_) {
+      if (call->connection == connection) network_.send(connection, call->message);
+    }
   }
 
   void on_message(Instant now, wire::ConnectionId connection, wire::Message&& message) override {
     auto* reply = std::get_if<wire::AdminReply>(&message);
-    if (reply == nullptr || reply->tag != call_.tag) return;
-    if (Answer* answer = settle(connection)) {
-      *answer = {answer->server, /*reached=*/true, reply->status, std::move(reply->body)};
-      if (enough_ != nullptr && enough_(*answer)) deadline_ = now;
-    }
+    const auto found = reply == nullptr ? unsettled_.end() : unsettled_.find(reply->tag);
+    if (found == unsettled_.end() || found->second->connection != connection) return;
+    Call& call = *found->second;
+    call.answer = {call.answer.server, /*reached=*/true, reply->status, std::move(reply->body)};
+    call.settled = true;
+    if (enough_ != nullptr && enough_(call.answer)) deadline_ = now;
+    unsettled_.erase(found);
   }
 
   void on_close(Instant /*now*/, wire::ConnectionId connection, const std::string& reason) override {
-    if (Answer* answer = settle(connection)) answer->body = reason;
-    forget(connection);
+    hang_up(connection, reason);
   }
 
   Instant poll(Instant now) override {
-    if (deadline_ != kNever && (awaited_.empty() || now >= deadline_)) {
+    if (deadline_ != kNever && (std::ranges::all_of(awaited_, &Call::settled) || now >= deadline_)) {
       deadline_ = kNever;
       loop_.stop();
     }
@@ -104,12 +126,13 @@ class Client::Caller final : public wire::Endpoint {
   }
 
  private:
-  Answer* settle(wire::ConnectionId connection) {
-    const auto entry = awaited_.extract(connection);
-    return entry ? &answers_[entry.mapped()] : nullptr;
-  }
-
-  void forget(wire::ConnectionId connection) {
+  void hang_up(wire::ConnectionId connection, const std::string& reason) {
+    for (const auto& [tag, call] : unsettled_) {
+      if (call->connection != connection) continue;
+      call->answer.body = reason;
+      call->settled = true;
+    }
+    std::erase_if(unsettled_, [](const auto& entry) { return entry.second->settled; });
     network_.close(connection);
     std::erase_if(connections_, [&](const auto& entry) { return entry.second == connection; });
   }
@@ -117,12 +140,12 @@ class Client::Caller final : public wire::Endpoint {
   net::Loop loop_;
   net::Network network_;
   std::map<std::string, wire::ConnectionId> connections_;  // By address.
+  uint64_t last_tag_ = 0;
+  std::map<uint64_t, std::shared_ptr<Call>> unsettled_;  // By tag.
 
-  wire::AdminCall call_;
+  Calls awaited_;
   Instant deadline_ = kNever;
   Enough enough_ = nullptr;
-  std::vector<Answer> answers_;
-  std::map<wire::ConnectionId, size_t> awaited_;  // Positions in answers_.
 };
 
 Client::Client(std::vector<wire::ServerAddress> servers, const net::TlsFiles& files)
@@ -134,10 +157,17 @@ Client::~Client() = default;
 
 const std::vector<wire::ServerAddress>& Client::servers() const { return servers_; }
 
-Answer Client::ask(ServerId server, const std::string& verb, const std::string& arguments, Duration timeout) {
+Pending Client::start(ServerId server, const std::string& verb, const std::string& arguments,
+                      Duration timeout) {
   const auto found = std::ranges::find(servers_, server, &wire::ServerAddress::id);
   if (found == servers_.end()) throw Error(Status::invalid, fmt::format("no server has id {}", server.value));
-  return ask(*found, verb, arguments, timeout);
+  return [this, timeout, call = caller_->start(*found, verb, arguments)] {
+    return std::move(caller_->await({call}, timeout).front());
+  };
+}
+
+Answer Client::ask(ServerId server, const std::string& verb, const std::string& arguments, Duration timeout) {
+  return start(server, verb, arguments, timeout)();
 }
 
 Answer Client::ask(const wire::ServerAddress& server, const std::string& verb, const std::string& arguments,

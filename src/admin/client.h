@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <stdexcept>
 #include <string>
@@ -20,6 +21,9 @@ struct Answer {
   Status status = Status::retry;
   std::string body;  // If not reached, why.
 };
+
+// Waits for the answer to a call that is on its way. It must not outlive its Client.
+using Pending = std::function<Answer()>;
 
 // Makes admin calls and waits for their answers, keeping its connections between calls. For one thread at a
 // time. Arguments are JSON objects. Members that the list lacks are learnt from the servers' `status`.
@@ -44,6 +48,8 @@ class Client {
              Duration timeout = 2s);
   std::vector<Answer> ask_all(const std::string& verb, const std::string& arguments = "{}",
                               Duration timeout = 2s);
+  // One try that others may follow before it is answered. The timeout runs only once it is awaited.
+  Pending start(ServerId server, const std::string& verb, const std::string& arguments, Duration timeout);
 
   // The `status` of every server that the list or any server names.
   std::vector<Answer> survey();

@@ -20,25 +20,32 @@ using storage::Path;
 constexpr Duration kTimeoutOfOneTry = 5s;
 constexpr Duration kRetryPause = 50ms;
 constexpr Duration kKeepOpenInterval = 5s;
+// Enough for 200 MiB/s over a round trip of 20 ms.
+constexpr size_t kChunksOnTheWay = 8;
+// Time that went unused, as in a sync, is made up for only this far back.
+constexpr Duration kLongestCatchingUp = 50ms;
 
 }  // namespace
 
 Ask ask_of(admin::Client& client, ServerId server) {
   return [&client, server](const std::string& verb, const std::string& arguments) {
-    return client.ask(server, verb, arguments, kTimeoutOfOneTry);
+    return client.start(server, verb, arguments, kTimeoutOfOneTry);
   };
 }
 
 Download::Download(Ask ask, Index at_least, FetchOptions options)
     : ask_(std::move(ask)), options_(std::move(options)), number_(random_number()) {
-  listing_ = nlohmann::json::parse(call("files_open", {{"at_least", at_least.value}})).get<Listing>();
+  listing_ =
+      nlohmann::json::parse(call("files_open", {{"checkpoint", number_}, {"at_least", at_least.value}}))
+          .get<Listing>();
+  next_read_ = BootClock::now();
 }
 
 Download::~Download() {
   try {
     // A server that has gone quiet is not waited for again: it drops the checkpoint by itself.
     if (BootClock::now() - last_answer_ < kTimeoutOfOneTry) {
-      ask_("files_close", nlohmann::json{{"checkpoint", number_}}.dump());
+      ask_("files_close", nlohmann::json{{"checkpoint", number_}}.dump())();
     }
   } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch)
   }
@@ -49,7 +56,7 @@ void Download::copy(const CheckpointFile& file, const Path& path) {
   if (fs::exists(path) && fs::file_size(path) <= file.size && complete(file, path)) return;
   fs::remove(path);
   if (complete(file, path)) return;
-  ask_("files_doubt", nlohmann::json{{"checkpoint", number_}, {"name", file.name}}.dump());
+  ask_("files_doubt", nlohmann::json{{"checkpoint", number_}, {"name", file.name}}.dump())();
   throw storage::Damaged(fmt::format("the server's file {} arrived with the wrong checksum", file.name));
 }
 
@@ -71,13 +78,10 @@ bool Download::complete(const CheckpointFile& file, const Path& path) {
   const storage::File local(path, O_RDWR | O_CREAT);
   storage::Checksum checksum;
   checksum.add(local);
-  // At a low rate, smaller chunks keep the checkpoint from going idle.
-  const uint64_t chunk_bytes = std::clamp<uint64_t>(options_.bytes_per_second, 1, kMaxChunkBytes);
+  ReadAhead ahead;
   for (uint64_t offset = local.size(); offset < file.size;) {
-    pause_until(next_read_);
-    const uint64_t size = std::min(chunk_bytes, file.size - offset);
-    next_read_ = BootClock::now() + Duration(1s) * size / std::max<uint64_t>(options_.bytes_per_second, 1);
-    const std::string chunk = call("files_read", {{"name", file.name}, {"offset", offset}, {"size", size}});
+    const uint64_t size = std::min(chunk_bytes(), file.size - offset);
+    const std::string chunk = next_chunk(file, offset, ahead);
     if (chunk.size() != size) return false;
     checksum.add(chunk);
     local.write(offset, chunk);
@@ -89,11 +93,45 @@ bool Download::complete(const CheckpointFile& file, const Path& path) {
   return checksum.text() == file.checksum;
 }
 
-std::string Download::call(const std::string& verb, nlohmann::json arguments) {
-  arguments["checkpoint"] = number_;
+// At a low rate, smaller chunks keep the checkpoint from going idle.
+uint64_t Download::chunk_bytes() const {
+  return std::clamp<uint64_t>(options_.bytes_per_second, 1, kMaxChunkBytes);
+}
+
+nlohmann::json Download::chunk_at(const CheckpointFile& file, uint64_t offset) const {
+  return {{"checkpoint", number_},
+          {"name", file.name},
+          {"offset", offset},
+          {"size", std::min(chunk_bytes(), file.size - offset)}};
+}
+
+// Also asks for those after it that the rate allows, so that the server, the link and this disk all work at
+// once.
+std::string Download::next_chunk(const CheckpointFile& file, uint64_t offset, ReadAhead& ahead) {
+  pause_until(ahead.empty() ? next_read_ : Instant{});
+  const Instant now = BootClock::now();
+  next_read_ = std::max(next_read_, now - kLongestCatchingUp);
+  for (uint64_t at = offset + ahead.size() * chunk_bytes();
+       at < file.size && ahead.size() < kChunksOnTheWay && next_read_ <= now; at += chunk_bytes()) {
+    const nlohmann::json chunk = chunk_at(file, at);
+    ahead.push_back(ask_("files_read", chunk.dump()));
+    next_read_ +=
+        Duration(1s) * chunk.at("size").get<int64_t>() / std::max<uint64_t>(options_.bytes_per_second, 1);
+  }
+  admin::Answer answer = ahead.front()();
+  ahead.pop_front();
+  if (answer.reached && answer.status == Status::ok) {
+    last_answer_ = BootClock::now();
+    return std::move(answer.body);
+  }
+  ahead.clear();  // They have most likely failed too, and new ones would hold up the next try.
+  return call("files_read", chunk_at(file, offset));
+}
+
+std::string Download::call(const std::string& verb, const nlohmann::json& arguments) {
   const Instant deadline = BootClock::now() + options_.patience;
   while (true) {
-    admin::Answer answer = ask_(verb, arguments.dump());
+    admin::Answer answer = ask_(verb, arguments.dump())();
     if (answer.reached) last_answer_ = BootClock::now();
     if (answer.reached && answer.status == Status::ok) return std::move(answer.body);
     if ((answer.reached && answer.status != Status::retry) || BootClock::now() >= deadline) {
@@ -108,7 +146,7 @@ std::string Download::call(const std::string& verb, nlohmann::json arguments) {
 void Download::keep_open() {
   pause_until({});
   if (BootClock::now() - last_answer_ < kKeepOpenInterval) return;
-  call("files_read", {{"name", listing_.files.at(0).name}, {"offset", 0}, {"size", 0}});
+  call("files_read", chunk_at(listing_.files.at(0), listing_.files.at(0).size));
 }
 
 void Download::pause_until(Instant until) const {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <functional>
 
 #include "admin/client.h"
@@ -9,8 +10,8 @@
 
 namespace larch::replica {
 
-// One try of one admin call on the server that is being copied.
-using Ask = std::function<admin::Answer(const std::string& verb, const std::string& arguments)>;
+// Starts one try of one admin call on the server that is being copied.
+using Ask = std::function<admin::Pending(const std::string& verb, const std::string& arguments)>;
 Ask ask_of(admin::Client& client, ServerId server);
 
 // The receiving side of FileService: holds a checkpoint open on a server, and copies its files.
@@ -31,8 +32,14 @@ class Download {
   void copy_all(const storage::Path& folder, const Listing& checked = {});
 
  private:
+  // The chunks of one file that have been asked for, in order.
+  using ReadAhead = std::deque<admin::Pending>;
+
+  uint64_t chunk_bytes() const;
+  nlohmann::json chunk_at(const storage::CheckpointFile& file, uint64_t offset) const;
+  std::string next_chunk(const storage::CheckpointFile& file, uint64_t offset, ReadAhead& ahead);
   bool complete(const storage::CheckpointFile& file, const storage::Path& path);
-  std::string call(const std::string& verb, nlohmann::json arguments);
+  std::string call(const std::string& verb, const nlohmann::json& arguments);
   void keep_open();
   void pause_until(Instant until) const;
 

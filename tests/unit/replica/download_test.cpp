@@ -30,16 +30,22 @@ struct Source {
 
   Ask ask() {
     return [this](const std::string& verb, const std::string& arguments) {
-      wire::AdminReply reply = service.handle({1, verb, arguments});
-      admin::Answer answer{.reached = true, .status = reply.status, .body = std::move(reply.body)};
-      if (verb == "files_read" && meddle) meddle(answer);
-      return answer;
+      most_unanswered = std::max(most_unanswered, ++unanswered);
+      return [this, verb, arguments] {
+        --unanswered;
+        wire::AdminReply reply = service.handle({1, verb, arguments});
+        admin::Answer answer{.reached = true, .status = reply.status, .body = std::move(reply.body)};
+        if (verb == "files_read" && meddle) meddle(answer);
+        return answer;
+      };
     };
   }
 
   storage::DataFolder folder;
   FileService service;
   std::function<void(admin::Answer&)> meddle;
+  int unanswered = 0;
+  int most_unanswered = 0;
 };
 
 class DownloadTest : public testing::Test {
@@ -59,6 +65,12 @@ TEST_F(DownloadTest, RidesOutLostAnswersAndDropsStrayFiles) {
   EXPECT_FALSE(fs::exists(copy() / "000001.log"));
   EXPECT_EQ(storage::describe_checkpoint(copy()).bookmark.index, Index{5});
   EXPECT_TRUE(fs::is_empty(source_.folder.checkpoints_folder()));
+}
+
+TEST_F(DownloadTest, AsksForMoreBeforeAChunkHasArrived) {
+  Download(source_.ask(), {}, {.bytes_per_second = uint64_t{1} << 60}).copy_all(copy());
+  EXPECT_GT(source_.most_unanswered, 4);
+  EXPECT_EQ(storage::describe_checkpoint(copy()).bookmark.index, Index{5});
 }
 
 TEST_F(DownloadTest, AStoppedCopyResumesWhereItWas) {
@@ -106,7 +118,7 @@ TEST_F(DownloadTest, ASourceThatIsBehindOffersNothing) {
 
 TEST_F(DownloadTest, TheServiceRefusesBadCallsAndTooManyCheckpoints) {
   const auto status = [&](const char* verb, const std::string& arguments) {
-    return source_.ask()(verb, arguments).status;
+    return source_.ask()(verb, arguments)().status;
   };
   for (size_t number = 0; number <= FileService::kMaxCheckpoints; ++number) {
     EXPECT_EQ(status("files_open", R"({"at_least":0,"checkpoint":)" + std::to_string(number) + "}"),
