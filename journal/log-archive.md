@@ -22,8 +22,24 @@ If that hurts, the next step is an index of first subscripts for each file, whic
 ## Decisions inside it
 
 **Times.** Entries carried only elapsed cluster time, which runs 1% slow and stands still without a leader. Dating by the archiver's clock would be wrong after any outage of the archiver.
-A stamp each second with interpolation needs rules for capped ticks and new terms. A stamp in every entry needs none, and costs 11 bytes. A term's first entry has no stamp, and takes the time before it,
-because writes recovered from escrow were acknowledged by the last leader.
+A stamp each second with interpolation needs rules for capped ticks and new terms. A stamp in every entry needs none, and costs 11 bytes.
+
+**Writes recovered from escrow** were at first given the time of the entry before them, since the last leader had acknowledged them. That was wrong: a leader that is cut off from its followers
+goes on giving receipts, and the rig found a restore with a write that began 250 ms after its moment. The new leader's time would drop acknowledged writes instead. So a keeper stamps each deposit, and a moment may end
+inside the entry that recovers them. It keeps a first part of that entry and never sorts by time, so no clock can break a session's order or separate a write from one that it depends on.
+An entry for each deposit would have spared the cut, but an election relies on all of them being in the term's first entry.
+
+**A wrong clock.** With the leader's own clock in the stamp, one that was ahead made `--at` stop early without a word.
+
+| Option | Verdict |
+|---|---|
+| Look for dates that go backwards | It finds nothing until another server leads, and can't say which side is wrong. Kept only for clocks that are wrong together. |
+| Compare with the archiver's clock | Two clocks can't outvote each other, and the archiver may be down. |
+| The middle of the voters' clocks, as last heard | A slow link makes both followers look behind, and they would outvote a right clock. |
+| **The same, with each reading bounded by its round trip** | Right clocks give exactly the leader's time on any link. It costs about 22 bytes in each Raft frame. |
+
+If only two clocks are known and they differ, the stamp holds the span between them. The log's order then narrows it: whatever precedes a sure stamp is no later, so the doubt ends when the clocks agree again.
+A first version also looked for jumps ahead, by comparing stamps with cluster time. It was removed, since a server restarts when its clock leaps 10 s, and cluster time doesn't span an election.
 
 **Secrets.** Zeroing them would let a replay accept a request that the cluster refused for a wrong secret. A 64-bit hash of a 64-bit secret has about one preimage, which a search over many sessions could find.
 With 32 bits, four billion secrets fit each mask, and a wrong secret passes a replay once in four billion. The backup's sessions are masked the same way as a replay starts. The backup's own tables still hold real secrets.

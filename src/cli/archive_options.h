@@ -31,9 +31,9 @@ inline std::string describe(const replica::Backup& backup) {
 
 inline std::string describe(const replica::Point& point) {
   if (!point.time) return describe(point.backup);
-  return fmt::format("backup {} (entry {}, began {}) and the log through entry {}, made at {}",
+  return fmt::format("backup {} (entry {}, began {}) and the log through {}entry {}, made at {}",
                      point.backup.number, point.backup.listing.index.value, point.backup.began,
-                     point.last.value, admin::format_time(*point.time));
+                     point.inputs ? "part of " : "", point.last.value, admin::format_time(*point.time));
 }
 
 // How a command finds a backup, and a moment after it.
@@ -77,8 +77,11 @@ struct ArchiveOptions {
   }
 
   replica::Point point() const {
-    return moment ? replica::find_point(replica::Archive(folder), backups(), *moment)
-                  : replica::Point::of(backups().back());
+    if (!moment) return replica::Point::of(backups().back());
+    const replica::Archive archive(folder);
+    replica::Point point = replica::find_point(archive, backups(), *moment);
+    if (std::holds_alternative<state::WallTime>(*moment)) replica::warn_of_setbacks(archive, point.backup);
+    return point;
   }
 };
 

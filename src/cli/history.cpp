@@ -78,13 +78,16 @@ void show_changes(const Arguments& arguments) {
   const replica::Archive archive(arguments.folder);
   const replica::Point point = replica::find_point(archive, {first_backup(arguments, archive)},
                                                    arguments.moment.value_or(replica::Latest{}));
+  replica::warn_of_setbacks(archive, point.backup);
   std::cerr << "replaying " << describe(point) << '\n';
   replica::list_changes(archive, point, root, arguments.scratch_folder(), [&](const replica::Change& change) {
-    if (!arguments.covers(change.time)) return;
-    const std::string time = admin::format_time(change.time);
+    if (arguments.since && change.when.latest() < *arguments.since) return;
+    const std::string time = admin::format_time(change.when.time);
+    const std::string latest = admin::format_time(change.when.latest());
     const wire::Owner& owner = change.owner;
     arguments.print(
         {{"time", time},
+         {"latest", latest},
          {"entry", change.entry.value},
          {"session", change.session.value},
          {"machine", owner.machine},
@@ -92,7 +95,8 @@ void show_changes(const Arguments& arguments) {
          {"user", owner.user},
          {"program", owner.program},
          {"what", change.what}},
-        {time, fmt::format("entry {}", change.entry.value), fmt::format("{}@{}", owner.user, owner.machine),
+        {latest == time ? time : fmt::format("{}..{}", time, latest),
+         fmt::format("entry {}", change.entry.value), fmt::format("{}@{}", owner.user, owner.machine),
          fmt::format("{}[{}]", owner.program, owner.process), change.what});
   });
 }

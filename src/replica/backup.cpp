@@ -104,8 +104,8 @@ void restore_server(const Archive& archive, const Point& point, const config::Co
         consensus::SnapshotPosition position = storage::position_of(store.bookmark());
         position.membership = founders;
         const uint64_t fence = fence_after_every_earlier_cluster(config);
-        const std::string origin = fmt::format("{} {} {} {}", point.backup.cluster, position.index.value,
-                                               position.term.value, fence);
+        const std::string origin = fmt::format("{} {} {} {} {}", point.backup.cluster, position.index.value,
+                                               point.inputs.value_or(0), position.term.value, fence);
         state::begin_anew(store, {position.index, codec::encode(position)},
                           {.origin = XXH3_64bits(origin.data(), origin.size()), .least_fence = fence});
       });

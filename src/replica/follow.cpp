@@ -6,10 +6,10 @@
 
 #include "admin/times.h"
 #include "base/log.h"
-#include "base/parts.h"
 #include "replica/log_archive.h"
 #include "replica/log_source.h"
 #include "replica/secrets.h"
+#include "server/applier.h"
 
 namespace larch::replica {
 namespace {
@@ -23,19 +23,22 @@ constexpr Duration kBackupRetryPause = 5s;
 // For a silent server, which may still have entries that the others have dropped.
 constexpr Duration kPatienceBeforeGap = 60s;
 
-// An entry without a stamp, such as a term's first, gets the time of the one before it. That is right for
-// writes recovered from escrow, which the last leader acknowledged.
-DatedEntry for_archive(consensus::Entry entry, state::WallTime previous) {
+// An entry without a stamp of its leader's, such as a term's first, is no older than the one before it.
+DatedEntry for_archive(consensus::Entry entry, state::WallTime previous, Setbacks& setbacks) {
   DatedEntry dated{previous, std::move(entry)};
   if (dated.entry.payload.empty()) return dated;
   auto decoded = codec::decode<state::Entry>(dated.entry.payload.view());
-  for_each_part<state::Stamp>(decoded, [&](const state::Stamp& stamp) { dated.time = stamp.time; });
+  const DatedRun last = runs_of(decoded, previous).back();
+  dated.time = last.recovered ? std::max(previous, last.stamp.time) : last.stamp.time;
+  setbacks.add(dated.entry.index, last);
   mask_secrets(decoded);
   dated.entry.payload = consensus::Payload(codec::encode(decoded));
   return dated;
 }
 
-bool is_dated(const consensus::Entry& entry) { return for_archive(entry, {}).time != state::WallTime{}; }
+bool is_dated(const consensus::Entry& entry) {
+  return runs_of(server::contents_of(entry), {}).back().stamp.time != state::WallTime{};
+}
 
 class Follower {
  public:
@@ -109,9 +112,10 @@ class Follower {
 
   void append(std::span<const consensus::Entry> entries) {
     std::vector<DatedEntry> dated;
+    Setbacks setbacks = writer_.head().setbacks;
     for (const consensus::Entry& entry : entries)
-      dated.push_back(for_archive(entry, dated.empty() ? writer_.head().time : dated.back().time));
-    writer_.append(dated);
+      dated.push_back(for_archive(entry, dated.empty() ? writer_.head().time : dated.back().time, setbacks));
+    writer_.append(dated, std::move(setbacks));
     const std::lock_guard lock(mutex_);
     reported_ = writer_.head();
   }

@@ -78,7 +78,8 @@ void list_changes(const Archive& archive, const Point& point, const Key& root, c
   Replay replay(store.store());
   LogReader log(archive.log_folder(point.backup.cluster), point.backup.listing.index + 1);
   for (Index index = point.backup.listing.index + 1; index <= point.last; ++index) {
-    const DatedEntry dated = log.next().value();
+    DatedEntry dated = log.next().value();
+    dated.entry = point.cut(std::move(dated.entry));
     const state::Entry contents = server::contents_of(dated.entry);
     bool is_of_interest = false;
     for_each_part<wire::Request>(contents, [&](const wire::Request& request) {
@@ -89,13 +90,17 @@ void list_changes(const Archive& archive, const Point& point, const Key& root, c
     if (!is_of_interest) continue;
 
     std::set<RequestName> done = carried_out(replay.finish());
-    for_each_part<wire::Request>(contents, [&](const wire::Request& request) {
-      const SessionId session = request.session.id;
-      if (done.erase({session, request.number}) == 0) return;
-      for_each_related_write(request.command, root, [&](const auto& words) {
-        visit({dated.time, index, session, replay.machine().owner_of(session), words()});
+    const std::vector<DatedRun> runs = runs_of(contents, dated.time);
+    for (size_t position = 0; position < contents.inputs.size(); ++position) {
+      const state::Stamp& when = std::ranges::upper_bound(runs, position, {}, &DatedRun::end)->stamp;
+      for_each_part<wire::Request>(contents.inputs[position], [&](const wire::Request& request) {
+        const SessionId session = request.session.id;
+        if (done.erase({session, request.number}) == 0) return;
+        for_each_related_write(request.command, root, [&](const auto& words) {
+          visit({when, index, session, replay.machine().owner_of(session), words()});
+        });
       });
-    });
+    }
   }
 }
 

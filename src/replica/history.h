@@ -13,7 +13,7 @@
 namespace larch::replica {
 
 struct Change {
-  state::WallTime time{};
+  state::Stamp when;
   Index entry;
   SessionId session;
   wire::Owner owner;

@@ -101,7 +101,7 @@ LogWriter::LogWriter(Path folder, uint64_t segment_bytes)
   }
 }
 
-void LogWriter::append(const std::vector<DatedEntry>& entries) {
+void LogWriter::append(const std::vector<DatedEntry>& entries, Setbacks setbacks) {
   const Index first = entries.at(0).entry.index;
   LARCH_CHECK(first > head_.last.index);
   LogHead head = head_;
@@ -120,6 +120,7 @@ void LogWriter::append(const std::vector<DatedEntry>& entries) {
   head.bytes += kHeaderBytes + body.size();
   head.last = entries.back().entry.id();
   head.time = entries.back().time;
+  head.setbacks = std::move(setbacks);
   write_head(folder_, head);
   head_ = head;
 }

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "consensus/disk.h"
-#include "state/notes.h"
+#include "replica/dating.h"
 #include "storage/file.h"
 
 // One cluster's committed log, in a folder of its own beside the backups. docs/disk-format.md specifies it.
@@ -29,7 +29,8 @@ struct LogHead {
   state::WallTime time{};  // Of the last.
   Index segment;           // The first entry of the last file,
   uint64_t bytes = 0;      // and how much of that file counts.
-  LARCH_FIELDS(format, archive, began, unbroken_from, last, time, segment, bytes)
+  Setbacks setbacks;
+  LARCH_FIELDS(format, archive, began, unbroken_from, last, time, segment, bytes, setbacks)
 };
 
 // Throws storage::Damaged, or std::runtime_error if there is no archive.
@@ -45,8 +46,8 @@ class LogWriter {
 
   const LogHead& head() const { return head_; }
   // Durable when it returns. They are consecutive, and later than the last; if not right after it, a gap
-  // remains.
-  void append(const std::vector<DatedEntry>& entries);
+  // remains. `setbacks` has seen them.
+  void append(const std::vector<DatedEntry>& entries, Setbacks setbacks = {});
 
  private:
   const storage::Path folder_;

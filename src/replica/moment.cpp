@@ -3,45 +3,191 @@
 #include <fmt/core.h>
 
 #include "admin/times.h"
+#include "base/log.h"
 #include "replica/log_archive.h"
+#include "server/applier.h"
 
 namespace larch::replica {
 namespace {
 
-bool is_after(const Moment& moment, Index index, state::WallTime time) {
-  if (const auto* entry = std::get_if<Index>(&moment)) return index > *entry;
-  const auto* limit = std::get_if<state::WallTime>(&moment);
-  return limit != nullptr && time > *limit;
-}
+// A leader makes ten entries a second, and a failover takes at most two seconds.
+constexpr state::WallTime kLongSilence = 3s;
+constexpr const char* kGoByEntries = "Find the entry with `larch history`, and use --at-entry";
 
-// None if the backup is later than the moment.
-std::optional<Point> search_from(const Archive& archive, const Backup& backup, const Moment& moment) {
-  if (is_after(moment, backup.listing.index, admin::parse_time(backup.began))) return std::nullopt;
-  const auto* wanted = std::get_if<Index>(&moment);
-  if (wanted != nullptr && *wanted == backup.listing.index) return Point::of(backup);
-
-  const storage::Path folder = archive.log_folder(backup.cluster);
-  LogReader log(folder, backup.listing.index);
-  std::optional<Point> point;
-  while (const std::optional<DatedEntry> dated = log.next()) {
-    if (is_after(moment, dated->entry.index, dated->time)) return point;
-    if (!point) point = Point::of(backup);
-    point->last = dated->entry.index;
-    point->time = dated->time;
-    if (wanted != nullptr && *wanted == point->last) return point;
-  }
-  if (std::holds_alternative<Latest>(moment)) return point.value_or(Point::of(backup));
-  if (!point) return std::nullopt;  // The log has yet to reach this backup, but may reach the moment.
+[[noreturn]] void fail_at_end(const Point& end) {
   throw std::runtime_error(fmt::format(
       "the archived log ends before that, at {} with entry {}; `--at latest` takes all that there is",
-      admin::format_time(*point->time), point->last.value));
+      admin::format_time(end.time.value()), end.last.value));
+}
+
+std::string describe(const Setback& setback) {
+  return fmt::format("the servers' clocks went back from {} to {} at entry {}",
+                     admin::format_time(setback.from), admin::format_time(setback.to), setback.entry.value);
+}
+
+// A bad head must not keep anyone from the log before it.
+std::vector<Setback> setbacks_since(const Archive& archive, const Backup& backup) {
+  try {
+    std::vector<Setback> setbacks = read_log_head(archive.log_folder(backup.cluster)).setbacks.all;
+    std::erase_if(setbacks, [&](const Setback& setback) { return setback.entry <= backup.listing.index; });
+    return setbacks;
+  } catch (const storage::Damaged& damage) {
+    log::warning("can't tell whether the servers' clocks went back: {}", damage.what());
+    return {};
+  }
+}
+
+// A silence is an outage, or clocks that jumped ahead. If they later went back, it was most likely the
+// latter.
+void check_silence(state::WallTime before, const DatedEntry& after, const std::vector<Setback>& setbacks) {
+  if (after.time - before <= kLongSilence) return;
+  const std::string silence = fmt::format("nothing is dated between {} and {}", admin::format_time(before),
+                                          admin::format_time(after.time));
+  for (const Setback& setback : setbacks) {
+    if (setback.entry > after.entry.index) {
+      throw std::runtime_error(fmt::format("{}, and {}, so they may have been ahead since entry {}. {}",
+                                           silence, describe(setback), after.entry.index.value,
+                                           kGoByEntries));
+    }
+  }
+  log::warning(
+      "{}. Unless the cluster was down then, its clocks jumped, and later entries may have been made by that "
+      "time",
+      silence);
+}
+
+// Each search gives none if the backup is later than the moment, or if the log has yet to reach the backup.
+
+std::optional<Point> search_from(const Archive& archive, const Backup& backup, Latest /*moment*/) {
+  LogReader log(archive.log_folder(backup.cluster), backup.listing.index);
+  Point point = Point::of(backup);
+  while (const std::optional<DatedEntry> dated = log.next()) {
+    point.last = dated->entry.index;
+    point.time = dated->time;
+  }
+  return point;
+}
+
+std::optional<Point> search_from(const Archive& archive, const Backup& backup, Index wanted) {
+  if (backup.listing.index > wanted) return std::nullopt;
+  Point point = Point::of(backup);
+  if (point.last == wanted) return point;
+  LogReader log(archive.log_folder(backup.cluster), backup.listing.index);
+  while (const std::optional<DatedEntry> dated = log.next()) {
+    point.last = dated->entry.index;
+    point.time = dated->time;
+    if (point.last == wanted) return point;
+  }
+  if (point.time) fail_at_end(point);
+  return std::nullopt;
+}
+
+// Finds the last inputs that are surely no later than a time, and the first that are surely later. Everything
+// before the former is then in, whatever its own stamp, so a result is always a state that the cluster had.
+class TimeSearch {
+ public:
+  TimeSearch(const Backup& backup, state::WallTime time) : time_(time), point_(Point::of(backup)) {}
+
+  // False once the time has passed.
+  bool add(const DatedEntry& dated) {
+    const Index index = dated.entry.index;
+    const std::vector<DatedRun> runs = runs_of(server::contents_of(dated.entry), dated.time);
+    for (const DatedRun& run : runs) {
+      if (run.stamp.time > time_) return false;
+      // A deposit may be older than what comes before it, and an entry without a stamp has no date of its
+      // own.
+      const bool vouches = !is_doubtful_ || (!run.recovered && !dated.entry.payload.empty());
+      if (run.stamp.latest() <= time_ && vouches) {
+        accept(index, run, &run == &runs.back());
+      } else {
+        doubt(index, run);
+      }
+    }
+    return true;
+  }
+
+  // None if the backup itself is later.
+  std::optional<Point> result() const {
+    if (first_open_) {
+      throw std::runtime_error(
+          fmt::format("the servers' clocks differed by {:.1f} s then, so it is not known which writes of "
+                      "entries {} to {} "
+                      "were made by that time. {}",
+                      seconds_in(doubt_), first_open_.value, last_open_.value, kGoByEntries));
+    }
+    if (!point_.time || (point_.inputs && point_.last == point_.backup.listing.index)) return std::nullopt;
+    return point_;
+  }
+
+ private:
+  void accept(Index index, const DatedRun& run, bool ends_entry) {
+    point_.last = index;
+    point_.time =
+        run.recovered ? std::max(point_.time.value_or(run.stamp.time), run.stamp.time) : run.stamp.time;
+    point_.inputs = ends_entry ? std::nullopt : std::optional(run.end);
+    is_doubtful_ = false;
+    doubt_ = {};
+    first_open_ = {};
+  }
+
+  void doubt(Index index, const DatedRun& run) {
+    is_doubtful_ = true;
+    doubt_ = std::max(doubt_, run.stamp.doubt);
+    if (!run.writes && point_.time) return;  // The backup's own entry stands for all the writes in it.
+    if (!first_open_) first_open_ = index;
+    last_open_ = index;
+  }
+
+  const state::WallTime time_;
+  Point point_;
+  // These are about what has come since the point.
+  bool is_doubtful_ = false;
+  state::WallTime doubt_{};
+  Index first_open_;  // The entries whose writes may be on either side of the time.
+  Index last_open_;
+};
+
+std::optional<Point> search_from(const Archive& archive, const Backup& backup, state::WallTime time) {
+  if (admin::parse_time(backup.began) > time) return std::nullopt;
+  LogReader log(archive.log_folder(backup.cluster), backup.listing.index);
+  const std::vector<Setback> setbacks = setbacks_since(archive, backup);
+  for (const Setback& setback : setbacks) {
+    if (setback.repeats(time))
+      throw std::runtime_error(
+          fmt::format("{}, so that time names no one point in the log. {}", describe(setback), kGoByEntries));
+  }
+  TimeSearch search(backup, time);
+  while (const std::optional<DatedEntry> dated = log.next()) {
+    if (search.add(*dated)) continue;
+    std::optional<Point> point = search.result();
+    if (point) check_silence(*point->time, *dated, setbacks);
+    return point;
+  }
+  if (const std::optional<Point> end = search.result()) fail_at_end(*end);
+  return std::nullopt;
 }
 
 }  // namespace
 
+consensus::Entry Point::cut(consensus::Entry entry) const {
+  if (entry.index != last || !inputs) return entry;
+  auto contents = codec::decode<state::Entry>(entry.payload.view());
+  contents.inputs.resize(*inputs);
+  entry.payload = consensus::Payload(codec::encode(contents));
+  return entry;
+}
+
+void warn_of_setbacks(const Archive& archive, const Backup& backup) {
+  for (const Setback& setback : setbacks_since(archive, backup))
+    log::warning("{}, so the dates on one side of that are wrong. If in doubt, go by entries",
+                 describe(setback));
+}
+
 Point find_point(const Archive& archive, const std::vector<Backup>& backups, const Moment& moment) {
   for (auto backup = backups.rbegin(); backup != backups.rend(); ++backup) {
-    if (std::optional<Point> point = search_from(archive, *backup, moment)) return std::move(*point);
+    std::optional<Point> point =
+        std::visit([&](auto wanted) { return search_from(archive, *backup, wanted); }, moment);
+    if (point) return std::move(*point);
   }
   throw std::runtime_error(fmt::format(
       "no backup that the archived log carries on from is that old; the oldest began at {}, and has entry {}",

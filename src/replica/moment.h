@@ -14,16 +14,25 @@ struct Point {
   Backup backup;
   Index last;
   std::optional<state::WallTime> time;  // Of that entry. None if the backup is taken as it is.
+  // How many inputs of the last entry count, if the moment lies among the requests that it recovered from
+  // escrow.
+  std::optional<size_t> inputs;
 
   static Point of(const Backup& backup) { return {backup, backup.listing.index}; }
+  // As much of an entry as is up to this point.
+  consensus::Entry cut(consensus::Entry entry) const;
 };
 
 struct Latest {};
 using Moment = std::variant<Latest, state::WallTime, Index>;
 
 // Finds the last entry up to the moment, and the newest of `backups` that is no later. They are one
-// cluster's, oldest first. Throws std::runtime_error unless the archive has the log between the two, whole.
+// cluster's, oldest first. Throws std::runtime_error unless the archive has the log between the two, whole,
+// or if the servers' clocks leave it open which writes were made by then.
 Point find_point(const Archive& archive, const std::vector<Backup>& backups, const Moment& moment);
+
+// Tells the operator of each time since that backup that the servers' clocks were set back.
+void warn_of_setbacks(const Archive& archive, const Backup& backup);
 
 // The oldest backup that the archived log carries on from.
 Backup oldest_followed(const Archive& archive, const std::vector<Backup>& backups);

@@ -50,7 +50,7 @@ void Replay::run_to(const Archive& archive, const Point& point) {
   const Index first = point.backup.listing.index + 1;
   if (point.last < first) return;
   LogReader log(archive.log_folder(point.backup.cluster), first);
-  for (Index index = first; index <= point.last; ++index) add(log.next().value().entry);
+  for (Index index = first; index <= point.last; ++index) add(point.cut(log.next().value().entry));
   finish();
 }
 

@@ -140,6 +140,7 @@ void Core::on_raft_frame(Instant now, wire::ConnectionId connection, const wire:
     return;
   if (!peers_.leads_to(connection, from)) return raft_.on_unproven(message);
   peers_.heard_from(from);
+  if (frame.clock) clocks_.on_reading(from, *frame.clock);
   raft_.on_message(now, std::move(message));
   follow_raft(now);
 }
@@ -214,7 +215,7 @@ void Core::follow_raft(Instant now) {
     ++counters_.terms_led;
     disk_watch_.on_new_term();
     leader_ = std::make_unique<LeaderTerm>(
-        LeaderTerm::Parts{raft_, transport_, host_, sessions_, options_, counters_}, format_, now);
+        LeaderTerm::Parts{raft_, transport_, host_, sessions_, options_, counters_, clocks_}, format_, now);
   }
   publish_directory(now);
 }
@@ -272,7 +273,8 @@ Instant Core::carry_out(Instant now, consensus::Effects effects) {
     return kNever;
   }
   if (effects.write) host_.write_log(std::move(*effects.write));
-  for (const consensus::Message& message : effects.messages) peers_.send(now, message, gatekeeper_.origin());
+  for (const consensus::Message& message : effects.messages)
+    peers_.send(now, message, gatekeeper_.origin(), clocks_.reading_for(message.to));
   for (const consensus::Load& load : effects.loads) host_.load_entries(load);
   if (effects.fetch) host_.fetch_snapshot(*effects.fetch);
   return effects.wake;

@@ -62,6 +62,7 @@ class Core final : public wire::Endpoint {
   Host& host_;
   const Options options_;
   Counters counters_;
+  WallClocks clocks_{raft_.self(), options_};
   std::map<wire::ConnectionId, wire::Role> guests_;  // Every open connection but those with servers.
   Peers peers_;
   Gatekeeper gatekeeper_;
@@ -69,7 +70,7 @@ class Core final : public wire::Endpoint {
   Relay relay_;
   AdminService admin_;
   AppliedSessions sessions_;
-  EscrowKeeper keeper_{raft_, transport_, sessions_, counters_};
+  EscrowKeeper keeper_{raft_, transport_, sessions_, counters_, clocks_};
   std::unique_ptr<LeaderTerm> leader_;
   DiskWatch disk_watch_;
   DirectoryPublisher directory_{raft_, transport_};

@@ -11,6 +11,9 @@ namespace larch::server {
 struct Options {
   // Microseconds since 1970. It only dates log entries, for the archive; without it they have no dates.
   std::chrono::microseconds (*wall_clock)() = nullptr;
+  // Read only beside it, to compare it with other servers'. The time at which a turn began is too old for
+  // that.
+  Instant (*steady_clock)() = BootClock::now;
 
   Duration tick = 100ms;  // The longest time without a log entry.
 

@@ -108,7 +108,8 @@ void Peers::dial(Instant now, ServerId id, Peer& peer) {
     peer.dialled = transport_.dial(peer.address);
 }
 
-void Peers::send(Instant now, const consensus::Message& message, uint64_t origin) {
+void Peers::send(Instant now, const consensus::Message& message, uint64_t origin,
+                 std::optional<wire::ClockReading> clock) {
   Peer& peer = peers_[message.to];
   // After a partition, TCP's own retries can be many seconds apart. A new connection is quicker.
   if (peer.unanswered_since < now - options_.peer_silence * (1 << peer.silences)) {
@@ -118,7 +119,7 @@ void Peers::send(Instant now, const consensus::Message& message, uint64_t origin
   dial(now, message.to, peer);
 
   const bool appends = std::holds_alternative<consensus::Append>(message.body);
-  if (!send(message.to, wire::RaftFrame{codec::encode(message), appends, origin})) return;
+  if (!send(message.to, wire::RaftFrame{codec::encode(message), appends, origin, clock})) return;
   const bool expects_reply = appends || std::holds_alternative<consensus::VoteRequest>(message.body);
   if (expects_reply) peer.unanswered_since = std::min(peer.unanswered_since, now);
 }

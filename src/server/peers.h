@@ -25,7 +25,8 @@ class Peers {
   void on_close(Instant now, wire::ConnectionId connection);
   void heard_from(ServerId id);
   // Dropped if there is no connection yet.
-  void send(Instant now, const consensus::Message& message, uint64_t origin);
+  void send(Instant now, const consensus::Message& message, uint64_t origin,
+            std::optional<wire::ClockReading> clock);
   bool send(ServerId to, const wire::Message& message);
   Instant poll(Instant now);
 

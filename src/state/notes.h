@@ -15,10 +15,13 @@ namespace larch::state {
 // Since 1970, in UTC. It only dates things: no lease or timeout depends on it.
 using WallTime = std::chrono::microseconds;
 
-// When the leader made this entry.
+// When the inputs since the last stamp were logged, or were deposited with a keeper.
 struct Stamp {
   WallTime time{};
-  LARCH_FIELDS(time)
+  WallTime doubt{};  // If the servers' clocks disagreed, it may have been this much later.
+  LARCH_FIELDS(time, doubt)
+
+  WallTime latest() const { return time + doubt; }
 };
 
 // Something that an operator asked for. It may be logged more than once.

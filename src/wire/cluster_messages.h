@@ -122,11 +122,19 @@ struct PeerHello {
   uint64_t call = 0;  // Names the newest connection that the sender has dialled to the receiver.
   LARCH_OPEN_FIELDS(from, call)
 };
+// The sender's wall clock, as it was after the receiver's steady clock had shown `echo`.
+struct ClockReading {
+  std::chrono::microseconds wall{};
+  std::chrono::microseconds steady{};  // For the receiver to echo.
+  std::chrono::microseconds echo{};    // Zero if the sender has had no reading yet.
+  LARCH_FIELDS(wall, steady, echo)
+};
 struct RaftFrame {
   std::string message;        // An encoded consensus message.
   bool in_log_order = false;  // It must not pass the entries that were sent before it.
   uint64_t origin = 0;        // Stands for the data that the log began with. Zero if the sender has none yet.
-  LARCH_FIELDS(message, in_log_order, origin)
+  std::optional<ClockReading> clock;
+  LARCH_FIELDS(message, in_log_order, origin, clock)
 };
 // One message of an attachment, on a follower's relay connection to the leader.
 struct Relayed {

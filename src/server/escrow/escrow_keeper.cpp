@@ -11,8 +11,12 @@ namespace {
 // No time passes in it, so no session expires ahead of a write that it was told is done.
 consensus::Payload entry_of(const std::vector<consensus::Deposit>& deposits) {
   std::string inputs;
-  for (const consensus::Deposit& deposit : deposits) inputs += deposit.input.view();
-  return consensus::Payload(state::Entry::encode({}, false, deposits.size(), inputs));
+  size_t count = 0;
+  for (const consensus::Deposit& deposit : deposits) {
+    inputs += deposit.input.view();
+    for (codec::Decoder decoder(deposit.input.view()); !decoder.done(); ++count) decoder.next<state::Input>();
+  }
+  return consensus::Payload(state::Entry::encode({}, false, count, inputs));
 }
 
 }  // namespace
@@ -38,8 +42,12 @@ void EscrowKeeper::on_deposit(wire::ConnectionId agent, wire::Deposit&& deposit)
     return;
   }
   const state::Input input{{}, std::move(request)};
+  std::string inputs = codec::encode(input);
+  // If the leader's entry is lost, only this says when the request was made.
+  if (const auto stamp = clocks_.stamp_as_follower(raft_.leader()))
+    codec::Encoder(inputs).put(state::Input{{}, state::Note{*stamp}});
   const std::optional<uint64_t> batch =
-      raft_.deposit(escrow, {receipt.session, receipt.number, consensus::Payload(codec::encode(input))});
+      raft_.deposit(escrow, {receipt.session, receipt.number, consensus::Payload(std::move(inputs))});
   if (!batch) {
     ++counters_.deposits_refused;
     return;

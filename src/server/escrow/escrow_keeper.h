@@ -6,6 +6,7 @@
 #include "server/admin/counters.h"
 #include "server/applied_sessions.h"
 #include "server/escrow/deposit_index.h"
+#include "server/wall_clocks.h"
 #include "wire/transport.h"
 
 namespace larch::server {
@@ -17,11 +18,12 @@ consensus::Recovery recovery_of_deposits(Duration cache_grace);
 class EscrowKeeper {
  public:
   EscrowKeeper(consensus::Raft& raft, wire::Transport& transport, const AppliedSessions& sessions,
-               Counters& counters)
+               Counters& counters, WallClocks& clocks)
       : raft_(raft),
         transport_(transport),
         sessions_(sessions),
         counters_(counters),
+        clocks_(clocks),
         before_start_(raft.escrow_of_deposits()) {}
 
   void on_deposit(wire::ConnectionId agent, wire::Deposit&& deposit);
@@ -43,6 +45,7 @@ class EscrowKeeper {
   wire::Transport& transport_;
   const AppliedSessions& sessions_;
   Counters& counters_;
+  WallClocks& clocks_;
   // The index lacks the deposits that the disk had. But our restart ends their escrow, so it takes no more.
   const EscrowId before_start_;
   DepositIndex index_;

@@ -8,7 +8,7 @@ LeaderTerm::LeaderTerm(const Parts& parts, uint32_t format, Instant now)
     : parts_(parts),
       term_(parts.raft.term()),
       attachments_(parts.outbox, term_),
-      proposer_(parts.raft, parts.options, parts.counters, now),
+      proposer_(parts.raft, parts.options, parts.counters, parts.clocks, now),
       leases_(attachments_, parts.options, parts.counters),
       lease_grants_(parts.raft, proposer_, attachments_, leases_, parts.options, parts.counters),
       gate_(attachments_, leases_, history_, parts.options,

@@ -27,6 +27,7 @@ class LeaderTerm {
     const AppliedSessions& sessions;
     const Options& options;
     Counters& counters;
+    WallClocks& clocks;
   };
   struct Load {
     size_t agents = 0;

@@ -17,8 +17,9 @@ constexpr Duration cluster_time_in(Duration measured) { return measured - measur
 
 }  // namespace
 
-Proposer::Proposer(consensus::Raft& raft, const Options& options, Counters& counters, Instant now)
-    : raft_(raft), options_(options), counters_(counters), counted_until_(now) {}
+Proposer::Proposer(consensus::Raft& raft, const Options& options, Counters& counters, WallClocks& clocks,
+                   Instant now)
+    : raft_(raft), options_(options), counters_(counters), clocks_(clocks), counted_until_(now) {}
 
 bool Proposer::has_room(size_t share) const {
   return added_.inputs - applied_.inputs < share * options_.max_unapplied_inputs &&
@@ -70,11 +71,10 @@ void Proposer::propose(Instant now, const Batch& batch) {
   counted_until_ = now;
 
   // The stamp is no input of anyone's, so it takes no number.
-  const bool stamped = options_.wall_clock != nullptr;
+  const std::optional<state::Stamp> stamp = clocks_.stamp_as_leader(raft_.membership());
   std::string payload =
-      state::Entry::encode(elapsed, caches_clear_, batch.inputs + (stamped ? 1 : 0), batch.encoded);
-  if (stamped)
-    codec::Encoder(payload).put(state::Input{{}, state::Note{state::Stamp{options_.wall_clock()}}});
+      state::Entry::encode(elapsed, caches_clear_, batch.inputs + (stamp ? 1 : 0), batch.encoded);
+  if (stamp) codec::Encoder(payload).put(state::Input{{}, state::Note{*stamp}});
   proposed_.index = raft_.propose(consensus::Payload(std::move(payload)));
   proposed_.inputs = proposed_.inputs + batch.inputs;
   proposed_.bytes += batch.encoded.size();

@@ -7,6 +7,7 @@
 #include "server/admin/counters.h"
 #include "server/leader/input_number.h"
 #include "server/options.h"
+#include "server/wall_clocks.h"
 #include "state/entry.h"
 
 namespace larch::server {
@@ -21,7 +22,8 @@ enum class Haste {
 // Gathers a leader's inputs into log entries, and moves cluster time on with each.
 class Proposer {
  public:
-  Proposer(consensus::Raft& raft, const Options& options, Counters& counters, Instant now);
+  Proposer(consensus::Raft& raft, const Options& options, Counters& counters, WallClocks& clocks,
+           Instant now);
 
   // `share` multiplies the usual limits.
   bool has_room(size_t share = 1) const;
@@ -78,6 +80,7 @@ class Proposer {
   consensus::Raft& raft_;
   const Options& options_;
   Counters& counters_;
+  WallClocks& clocks_;
   std::deque<Batch> full_batches_;  // Only during a transfer, and until the poll after it.
   Batch gathered_;
   bool entry_wanted_ = false;

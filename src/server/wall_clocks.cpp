@@ -1,0 +1,98 @@
+#include "server/wall_clocks.h"
+
+#include <absl/container/inlined_vector.h>
+
+#include <algorithm>
+#include <array>
+
+#include "base/log.h"
+
+namespace larch::server {
+namespace {
+
+// The closest bounds are kept for this long, in which real clocks drift by under a millisecond.
+constexpr auto kRemeasureAfter = 5s;
+// A server that has failed still has its say for this long, which covers the failover and most restarts.
+constexpr auto kForgetAfter = 5min;
+constexpr auto kComplaintPeriod = 1min;
+
+template <class T>
+using OneForEachVoter = absl::InlinedVector<T, 5>;
+
+}  // namespace
+
+WallClocks::Time WallClocks::steady() const {
+  return std::chrono::floor<Time>(options_.steady_clock().time_since_epoch());
+}
+
+std::optional<wire::ClockReading> WallClocks::reading_for(ServerId peer) {
+  if (options_.wall_clock == nullptr) return std::nullopt;
+  return wire::ClockReading{options_.wall_clock(), steady(), peers_[peer].last_steady};
+}
+
+void WallClocks::on_reading(ServerId peer, const wire::ClockReading& reading) {
+  if (options_.wall_clock == nullptr) return;
+  auto& [last_steady, held] = peers_[peer];
+  last_steady = reading.steady;
+  const Time now = steady();
+  // An echo from the future is of this machine's last boot.
+  if (reading.echo <= Time{} || reading.echo > now || reading.wall < Time{}) return;
+  const Offset found{reading.wall - now, reading.wall - reading.echo, now};
+  if (!held || now > held->measured + kRemeasureAfter || found.least > held->most ||
+      found.most < held->least || found.most - found.least <= held->most - held->least)
+    held = found;
+}
+
+std::optional<state::Stamp> WallClocks::stamp_as_leader(const consensus::Membership& membership) {
+  OneForEachVoter<ServerId> voters;
+  for (const consensus::Member& member : membership.members) {
+    if (membership.is_voter(member.id)) voters.push_back(member.id);
+  }
+  return stamp(voters, membership.quorum());
+}
+
+std::optional<state::Stamp> WallClocks::stamp_as_follower(ServerId leader) {
+  return stamp(std::array{self_, leader}, 2);
+}
+
+std::optional<state::Stamp> WallClocks::stamp(std::span<const ServerId> voters, size_t quorum) {
+  if (options_.wall_clock == nullptr) return std::nullopt;
+  const Time before = steady();
+  const Time own = options_.wall_clock();
+  const Time after = steady();
+
+  // Each is taken to be as near to ours as its bounds allow, so right clocks give exactly our time.
+  OneForEachVoter<Time> clocks{own};
+  for (const ServerId id : voters) {
+    const auto peer = peers_.find(id);
+    if (id == self_ || peer == peers_.end()) continue;
+    if (const auto& offset = peer->second.offset; offset && after < offset->measured + kForgetAfter)
+      clocks.push_back(std::clamp(own, before + offset->least, after + offset->most));
+  }
+  std::ranges::sort(clocks);
+  // A quorum says that it is no earlier than the one, and a quorum that it is no later than the other.
+  quorum = std::min(quorum, clocks.size());
+  const auto [earliest, latest] = std::minmax(clocks[clocks.size() - quorum], clocks[quorum - 1]);
+  const state::Stamp stamp = latest - earliest <= kTolerance ? state::Stamp{std::clamp(own, earliest, latest)}
+                                                             : state::Stamp{earliest, latest - earliest};
+  complain(after, own, stamp);
+  return stamp;
+}
+
+void WallClocks::complain(Time steady, Time own, const state::Stamp& stamp) {
+  if (steady < next_complaint_) return;
+  if (stamp.doubt > Time{}) {
+    log::warning(
+        "the servers' wall clocks differ by {:.1f} s, and this server can't tell which is right. Set them",
+        seconds_in(stamp.doubt));
+  } else if (std::chrono::abs(own - stamp.time) > kTolerance) {
+    log::warning(
+        "this machine's wall clock is {:+.1f} s off the other servers', so theirs date the log. Set it",
+        seconds_in(own - stamp.time));
+  } else {
+    return;
+  }
+  next_complaint_ = steady + kComplaintPeriod;
+}
+
+}  // namespace larch::server

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <span>
+
+#include "consensus/disk.h"
+#include "server/options.h"
+#include "state/notes.h"
+#include "wire/cluster_messages.h"
+
+namespace larch::server {
+
+// Dates what this server logs or keeps. Each Raft frame carries its sender's wall clock, so one that is wrong
+// can be outvoted. Without Options::wall_clock, there are no readings and no stamps.
+class WallClocks {
+ public:
+  // Clocks that are this close agree.
+  static constexpr state::WallTime kTolerance = 100ms;
+
+  WallClocks(ServerId self, const Options& options) : self_(self), options_(options) {}
+
+  std::optional<wire::ClockReading> reading_for(ServerId peer);
+  void on_reading(ServerId peer, const wire::ClockReading& reading);
+
+  // The middle clock of the voters. If some are unknown and the rest disagree, the span in which it must lie.
+  std::optional<state::Stamp> stamp_as_leader(const consensus::Membership& membership);
+  // A follower hears only its leader, so if the two disagree it can't tell which is right.
+  std::optional<state::Stamp> stamp_as_follower(ServerId leader);
+
+ private:
+  using Time = std::chrono::microseconds;
+
+  // Bounds on a wall clock less our steady clock. A slow link widens them, but never makes them wrong.
+  struct Offset {
+    Time least{};
+    Time most{};
+    Time measured{};
+  };
+  struct Peer {
+    Time last_steady{};
+    std::optional<Offset> offset;
+  };
+
+  Time steady() const;
+  std::optional<state::Stamp> stamp(std::span<const ServerId> voters, size_t quorum);
+  void complain(Time steady, Time own, const state::Stamp& stamp);
+
+  const ServerId self_;
+  const Options& options_;
+  std::map<ServerId, Peer> peers_;
+  Time next_complaint_{};
+};
+
+}  // namespace larch::server

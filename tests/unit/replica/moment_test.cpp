@@ -1,0 +1,131 @@
+#include "replica/moment.h"
+
+#include <gmock/gmock.h>
+
+#include "admin/times.h"
+#include "replica/log_archive.h"
+#include "server/applier.h"
+#include "unit/storage/scratch.h"
+
+namespace larch::replica {
+namespace {
+
+using state::Stamp;
+using state::WallTime;
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+
+// The first entry is made at 10 s, and there is a backup as of it.
+class Moments : public testing::Test {
+ protected:
+  Moments() {
+    storage::make_folder(archive_.folder());
+    tick({10s});
+    back_up(1);
+  }
+
+  void tick(Stamp stamp) { log_.push_back({.inputs = {{{}, state::Note{stamp}}}}); }
+  void write(Stamp stamp) {
+    tick(stamp);
+    log_.back().inputs.insert(log_.back().inputs.begin(), {state::AttachmentId{1}, kWrite});
+  }
+  void recover(std::initializer_list<Stamp> deposits) {
+    state::Entry& entry = log_.emplace_back();
+    for (const Stamp& stamp : deposits)
+      entry.inputs.insert(entry.inputs.end(), {{{}, kWrite}, {{}, state::Note{stamp}}});
+  }
+  void back_up(uint64_t entry) {
+    backups_.push_back({backups_.size() + 1, admin::format_time(10s), "c", {}, {.index = {entry}}});
+  }
+
+  Point at(WallTime time) {
+    LogWriter writer(archive_.log_folder("c"));
+    for (Index index = writer.head().last.index + 1; index.value <= log_.size(); ++index) {
+      const state::Entry& contents = log_[index.value - 1];
+      Setbacks setbacks = writer.head().setbacks;
+      const DatedRun last = runs_of(contents, {}).back();
+      setbacks.add(index, last);
+      writer.append({{last.stamp.time, {index, Term{1}, consensus::Payload(codec::encode(contents))}}},
+                    setbacks);
+    }
+    return find_point(archive_, backups_, time);
+  }
+  void expect_refusal(WallTime time, const std::string& words) {
+    EXPECT_THAT([&] { at(time); }, ThrowsMessage<std::runtime_error>(HasSubstr(words)));
+  }
+
+  static inline const wire::Request kWrite{.command = Update{Set{}}};
+  const storage::Scratch scratch_;
+  const Archive archive_{scratch_ / "backups"};
+  std::vector<state::Entry> log_;
+  std::vector<Backup> backups_;
+};
+
+TEST_F(Moments, RecoveredRequestsCountUpToTheFirstThatIsLater) {
+  write({12s});
+  recover({{11s}, {14s}, {16s}, {13s}});  // The first is a repeat, and the last is a second keeper's.
+  tick({20s});
+  back_up(3);
+  EXPECT_EQ(at(11s).last, Index{1});
+  EXPECT_EQ(at(13s).inputs, 2);
+  const Point among = at(15s);
+  EXPECT_EQ(among.backup.number, 1);
+  EXPECT_EQ(
+      server::contents_of(among.cut({{3}, {1}, consensus::Payload(codec::encode(log_[2]))})).inputs.size(),
+      4);
+  EXPECT_EQ(at(17s).backup.number, 2);
+  EXPECT_FALSE(at(17s).inputs);
+}
+
+TEST_F(Moments, DoubtEndsAtTheNextSureStamp) {
+  write({12s, 1h});
+  write({14s, 1h});
+  write({16s});
+  tick({18s});
+  EXPECT_EQ(at(11s).last, Index{1});
+  expect_refusal(15s, "entries 2 to 3");
+  EXPECT_EQ(at(17s).last, Index{4});
+}
+
+TEST_F(Moments, DoubtWithoutWritesIsHarmless) {
+  tick({12s, 1h});
+  write({16s});
+  EXPECT_EQ(at(14s).last, Index{1});
+}
+
+TEST_F(Moments, ASureDepositDoesNotVouchForAnotherKeepers) {
+  recover({{12s, 1h}, {14s, 1h}, {12s}, {14s}});
+  tick({20s});
+  expect_refusal(13s, "not known");
+}
+
+TEST_F(Moments, ABackupThatEndsInDoubtIsNotTakenForAnEarlierOne) {
+  write({12s, 1h});
+  back_up(2);
+  tick({20s});
+  expect_refusal(13s, "not known");
+}
+
+TEST_F(Moments, ASilenceIsAnOutageUnlessTheClocksLaterWentBack) {
+  write({100s});
+  write({101s});
+  write({102s});
+  EXPECT_EQ(at(50s).last, Index{1});
+  write({101s});
+  write({103s});
+  expect_refusal(50s, "ahead since entry 2");
+  EXPECT_EQ(at(100500ms).last, Index{2});
+  expect_refusal(101500ms, "went back");
+  EXPECT_EQ(at(102500ms).last, Index{5});
+}
+
+TEST(Setbacks, ForgetNoTimeThatWasRepeated) {
+  Setbacks setbacks;
+  for (uint64_t index = 1; index <= 200; ++index) setbacks.add({index}, {.stamp = {201min - 1min * index}});
+  EXPECT_EQ(setbacks.all.size(), Setbacks::kMost);
+  for (WallTime time = 90s; time < 200min; time += 1min)
+    EXPECT_TRUE(std::ranges::any_of(setbacks.all, [&](const Setback& one) { return one.repeats(time); }));
+}
+
+}  // namespace
+}  // namespace larch::replica
