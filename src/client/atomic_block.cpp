@@ -28,10 +28,10 @@ Result AtomicBlock::write(Command command) {
 void AtomicBlock::add(Command command) {
   check(command);
   if (auto* update = std::get_if<Update>(&command)) {
-    draft_.add(std::move(*update));
+    unsent_.add(std::move(*update));
   } else if (auto* group = std::get_if<Atomic>(&command)) {
     for (Condition& condition : group->conditions) expected_.push_back(std::move(condition));
-    for (Update& step : group->updates) draft_.add(std::move(step));
+    for (Update& step : group->updates) unsent_.add(std::move(step));
   } else {
     throw Error(Status::invalid,
                 "merge, lock and unlock can't be part of an atomic block; lock around the block");
@@ -75,7 +75,7 @@ std::variant<Result, AtomicBlock::Unasked> AtomicBlock::evaluate(size_t writes, 
     check(read);
     if (const auto* page = std::get_if<Page>(&read); page != nullptr && page->view)
       throw Error(Status::invalid, "an atomic block can't read a view");
-    Result result = draft_.evaluate(read, writes, base);
+    Result result = unsent_.evaluate(read, writes, base);
     if (nodes_observed_ <= kMaxConditionNodes) return result;
     return Result::failure(Status::limit,
                            fmt::format("an atomic block reads at most {} nodes", kMaxConditionNodes));
@@ -103,7 +103,7 @@ void AtomicBlock::commit_if_due() {
   if (!committed_ || unanswered_ > 0) return;
   Callback done = std::exchange(committed_, nullptr);
   if (failure_) return done(*failure_);
-  Atomic group{std::move(expected_), draft_.updates()};
+  Atomic group{std::move(expected_), unsent_.updates()};
   group.conditions.insert(group.conditions.end(), observed_.begin(), observed_.end());
   session_.execute(std::move(group), std::move(done));
 }

@@ -4,7 +4,7 @@
 #include <memory>
 
 #include "client/async_client.h"
-#include "client/draft.h"
+#include "client/unsent_updates.h"
 
 namespace larch {
 
@@ -19,7 +19,7 @@ class AtomicBlock : public std::enable_shared_from_this<AtomicBlock> {
   // Takes an Update, or an Atomic, whose conditions are about the database before the block.
   // One that is refused also fails the commit, so that the others never apply without it.
   Result write(Command command);
-  size_t writes() const { return draft_.updates().size(); }
+  size_t writes() const { return unsent_.updates().size(); }
 
   void read(Read read, Callback done) { read_after(writes(), std::move(read), std::move(done)); }
   // Sees only the block's first `writes` updates, as each page of one walk must.
@@ -40,7 +40,7 @@ class AtomicBlock : public std::enable_shared_from_this<AtomicBlock> {
   void commit_if_due();
 
   AsyncSession& session_;
-  client::Draft draft_;
+  client::UnsentUpdates unsent_;
   std::vector<Condition> expected_;
   std::vector<Condition> observed_;
   std::map<std::string, Result> answers_;  // The database's, by the encoded read.

@@ -10,7 +10,7 @@
 namespace larch::client {
 
 // Updates that have yet to be sent, and what reads would answer after them.
-class Draft {
+class UnsentUpdates {
  public:
   // The database's answer to a read. It may throw, to give up.
   using Base = absl::FunctionRef<const Result&(const Read&)>;

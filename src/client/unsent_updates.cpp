@@ -1,12 +1,12 @@
-#include "client/draft.h"
+#include "client/unsent_updates.h"
 
 #include <algorithm>
 
 namespace larch::client {
 
-class Draft::View {
+class UnsentUpdates::View {
  public:
-  View(const Draft& draft, size_t count, Base base) : draft_(draft), count_(count), base_(base) {}
+  View(const UnsentUpdates& unsent, size_t count, Base base) : unsent_(unsent), count_(count), base_(base) {}
 
   Result answer(const Get& get) const {
     return {.value = value_of(get.key.bytes, [&] { return base_(get).value; })};
@@ -63,7 +63,7 @@ class Draft::View {
 
   // Whether `is_it` holds for any updated key in the subtree.
   bool any_updated_key(std::string_view root, absl::FunctionRef<bool(std::string_view)> is_it) const {
-    const auto& positions = draft_.positions_;
+    const auto& positions = unsent_.positions_;
     for (auto at = positions.lower_bound(root); at != positions.end() && at->first.starts_with(root); ++at) {
       if (at->second.front() < count_ && is_it(at->first)) return true;
     }
@@ -78,10 +78,10 @@ class Draft::View {
   std::optional<size_t> last_kill(std::string_view key) const {
     std::optional<size_t> last;
     for (size_t end = key.find('\0'); end != std::string_view::npos; end = key.find('\0', end + 1)) {
-      const auto found = draft_.positions_.find(key.substr(0, end + 1));
-      if (found == draft_.positions_.end()) continue;
+      const auto found = unsent_.positions_.find(key.substr(0, end + 1));
+      if (found == unsent_.positions_.end()) continue;
       for (const size_t position : found->second) {
-        if (position < count_ && std::holds_alternative<Kill>(draft_.updates_[position]))
+        if (position < count_ && std::holds_alternative<Kill>(unsent_.updates_[position]))
           last = std::max(last.value_or(0), position);
       }
     }
@@ -92,10 +92,10 @@ class Draft::View {
     const std::optional<size_t> killed = last_kill(key);
     std::vector<const Update*> changes;  // Since the last that settles the value whatever it was.
     bool settled = killed.has_value();
-    if (const auto found = draft_.positions_.find(key); found != draft_.positions_.end()) {
+    if (const auto found = unsent_.positions_.find(key); found != unsent_.positions_.end()) {
       for (const size_t position : found->second) {
         if (position >= count_ || (killed && position <= *killed)) continue;
-        const Update& update = draft_.updates_[position];
+        const Update& update = unsent_.updates_[position];
         if (!needs_old_value(update)) {
           settled = true;
           changes.clear();
@@ -158,17 +158,17 @@ class Draft::View {
     }
   }
 
-  const Draft& draft_;
+  const UnsentUpdates& unsent_;
   const size_t count_;
   const Base base_;
 };
 
-void Draft::add(Update update) {
+void UnsentUpdates::add(Update update) {
   positions_[key_of(update).bytes].push_back(updates_.size());
   updates_.push_back(std::move(update));
 }
 
-Result Draft::evaluate(const Read& read, size_t count, Base base) const {
+Result UnsentUpdates::evaluate(const Read& read, size_t count, Base base) const {
   return std::visit([view = View(*this, count, base)](const auto& held) { return view.answer(held); }, read);
 }
 
