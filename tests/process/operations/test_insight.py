@@ -56,6 +56,16 @@ def test_top_shows_rates_and_the_oldest_lock(cluster):
     assert re.search(r"^LOCK .*\n\^OLDEST ", screens, re.MULTILINE)
 
 
+def test_the_alert_for_no_leader_fires_within_half_a_minute():
+    """Without an interval of their own, Prometheus evaluates rules once a minute."""
+    rules = (ROOT / "packaging" / "alerts.yml").read_text()
+    example = (ROOT / "docs" / "monitoring.md").read_text()
+    [scraping] = re.findall(r"^  scrape_interval: (\d+)s", example, re.MULTILINE)
+    [evaluation] = re.findall(r"^    interval: (\d+)s", rules, re.MULTILINE)
+    [patience] = re.findall(r"alert: LarchNoLeader\n.*\n +for: (\d+)s", rules)
+    assert int(scraping) + 2 * int(evaluation) + int(patience) <= 30
+
+
 @pytest.mark.sanitized
 def test_metrics_and_health_follow_the_cluster(make_cluster):
     port = free_ports(4)
