@@ -5,8 +5,8 @@
 namespace larch::storage {
 namespace {
 
-// A key takes under half of this to read and delete, so kills leave the writing thread free most of the time.
-constexpr Duration kCostOfKey = 2us;
+// A key takes about a quarter of this to read and delete, so kills leave the writing thread mostly free.
+constexpr Duration kCostOfKey = 8us;
 constexpr Duration kBurst = 40ms;
 constexpr size_t kValueBytesPerKey = 1024;
 constexpr size_t kSkipsPerKey = 8;
@@ -16,7 +16,10 @@ constexpr size_t kFewKeys = 8;
 constexpr size_t kMostFailedTries = 64;
 // A range delete of keys in the memtable needs a switch, which makes a file. Point deletes of this many times
 // the usual limit are cheaper.
-constexpr size_t kMiddlingFactor = 16;
+constexpr size_t kMiddlingFactor = 4;
+// So that a stream of such kills shares its files. Meanwhile a seek may crawl over up to so many killed keys.
+constexpr Duration kBetweenSwitches = 250ms;
+constexpr uint64_t kMostKilledInMemtable = 128 << 10;
 // After each range delete, the next reader sorts all those in the memtable again.
 constexpr size_t kMostRangeDeletesInMemtable = 100;
 // Then a switch is put off, since RocksDB stops all writes when too many are waiting.
@@ -48,10 +51,10 @@ std::vector<Clearing::Cleared> Clearing::add(Instant now, const std::vector<Span
     bool done = has_ration() ? delete_each(nodes, span, most_point_deletes_, batch)
                              : failed_tries < kMostFailedTries && delete_each(nodes, span, kFewKeys, batch);
     // A seek crawls over killed keys that share a memtable with their range delete.
-    if (!done && !switched && has_many_in_memory(span)) {
+    if (const uint64_t fresh = done || switched ? 0 : keys_in_memory(span); fresh > most_point_deletes_ / 4) {
       done = has_ration() && delete_each(nodes, span, most_point_deletes_ * kMiddlingFactor, batch);
-      switched = !done;
-      if (switched) switch_memtable();
+      if (!done) killed_in_memtable_ += fresh;
+      switched = !done && switch_memtable_if_due(now);
     }
     cleared.push_back({&span, batch.Count() - before, !done});
     if (done) continue;
@@ -62,15 +65,11 @@ std::vector<Clearing::Cleared> Clearing::add(Instant now, const std::vector<Span
   return cleared;
 }
 
-void Clearing::after_write() {
-  if (switch_wanted_ || range_deletes_in_memtable_ >= kMostRangeDeletesInMemtable) switch_memtable();
-}
-
-bool Clearing::has_many_in_memory(const Span& span) const {
+uint64_t Clearing::keys_in_memory(const Span& span) const {
   uint64_t keys = 0;
   uint64_t bytes = 0;
   engine_.db().GetApproximateMemTableStats({span.begin, span.end}, &keys, &bytes);
-  return keys > most_point_deletes_ / 4;
+  return keys;
 }
 
 // Adds nothing to the batch if the span holds more than `most` keys, a long value counting as several, or
@@ -90,11 +89,15 @@ bool Clearing::delete_each(Seeker& nodes, const Span& span, size_t most, rocksdb
   return whole;
 }
 
-void Clearing::switch_memtable() {
-  switch_wanted_ = engine_.unflushed_memtables() >= kMostUnflushedMemtables;
-  if (switch_wanted_) return;
+bool Clearing::switch_memtable_if_due(Instant now) {
+  const bool due = range_deletes_in_memtable_ >= kMostRangeDeletesInMemtable ||
+                   killed_in_memtable_ > (now < next_switch_ ? kMostKilledInMemtable : 0);
+  if (!due || engine_.unflushed_memtables() >= kMostUnflushedMemtables) return false;
   engine_.start_flush();
   range_deletes_in_memtable_ = 0;
+  killed_in_memtable_ = 0;
+  next_switch_ = now + kBetweenSwitches;
+  return true;
 }
 
 }  // namespace larch::storage

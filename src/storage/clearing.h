@@ -25,18 +25,19 @@ class Clearing {
 
   // The spans are those of one write, which must be followed by after_write().
   std::vector<Cleared> add(Instant now, const std::vector<Span>& spans, rocksdb::WriteBatch& batch);
-  void after_write();
+  void after_write(Instant now) { switch_memtable_if_due(now); }
 
  private:
-  bool has_many_in_memory(const Span& span) const;
+  uint64_t keys_in_memory(const Span& span) const;
   bool delete_each(Seeker& nodes, const Span& span, size_t most, rocksdb::WriteBatch& batch);
-  void switch_memtable();
+  bool switch_memtable_if_due(Instant now);
 
   Engine& engine_;
   const size_t most_point_deletes_;
   Instant paid_until_;  // For the keys that have been read for point deletes.
   size_t range_deletes_in_memtable_ = 0;
-  bool switch_wanted_ = false;
+  uint64_t killed_in_memtable_ = 0;  // Keys, by those range deletes.
+  Instant next_switch_;
 };
 
 }  // namespace larch::storage

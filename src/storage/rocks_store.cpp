@@ -76,7 +76,7 @@ void RocksStore::write(const state::Changes& changes) {
   engine_->gap_cache().begin_write(changes);
   engine_->write(batch);
   engine_->gap_cache().end_write();
-  clearing_->after_write();
+  clearing_->after_write(start);
 
   for (const std::string_view position : to_survey) engine_->survey_later(position);
   for (const Span* span : range_deleted) engine_->reclaim_later(*span);
