@@ -26,6 +26,8 @@ inline constexpr size_t kBytesAheadOfSureLock = 256 << 10;
 
 // The leader's name for an agent's attachment. No two leaders use the same one.
 using AttachmentId = Id<struct AttachmentTag>;
+// The operator's name for one comparison of the replicas.
+using VerifyToken = Id<struct VerifyTag>;
 
 // An operator's order: the session is never renewed again.
 struct EndSession {
@@ -34,7 +36,7 @@ struct EndSession {
 };
 // Has every replica keep a view for a digest of its contents, which the operator then asks for by `token`.
 struct MarkForVerify {
-  uint64_t token = 0;
+  VerifyToken token;
   LARCH_FIELDS(token)
 };
 // Copies one bounded part of the large merges in progress.

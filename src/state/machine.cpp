@@ -84,7 +84,7 @@ void Machine::apply(Entry&& entry, const Bookmark& bookmark) {
   if (entry.starts_term && tables.ledger.format() >= kFormatWithHandovers) tables.locks.begin_term();
   executor.begin_entry(entry.elapsed);
   parts_->marks.drop_old(tables.now);
-  std::vector<uint64_t> marks;
+  std::vector<VerifyToken> marks;
   for (Input& input : entry.inputs) {
     std::visit(
         Overloaded{[&](wire::Request& request) { executor.handle(input.attachment, std::move(request)); },
@@ -111,7 +111,7 @@ void Machine::apply(Entry&& entry, const Bookmark& bookmark) {
   if (!marks.empty() || tables.tree.pending().bytes() >= tables.options.max_pending_bytes) {
     parts_->write_pending();
   }
-  for (const uint64_t token : marks) parts_->marks.add(token, tables.store, tables.now);
+  for (const VerifyToken token : marks) parts_->marks.add(token, tables.store, tables.now);
 }
 
 Outcome Machine::commit() {
@@ -153,7 +153,7 @@ std::vector<LockInfo> Machine::oldest_locks(size_t most) const {
   return list_oldest_locks(parts_->tables, most);
 }
 
-std::function<std::string()> Machine::take_digest_job(uint64_t token) {
+std::function<std::string()> Machine::take_digest_job(VerifyToken token) {
   return parts_->marks.take_digest_job(token);
 }
 

@@ -135,7 +135,7 @@ class Machine {
   LockPage locks(const Key& root, const Key& after = {}, size_t most = kRowsInListing) const;
   std::vector<LockInfo> oldest_locks(size_t most) const;  // That many holds, and that many waits.
   // Computes the digest, on any thread, of the tree, sessions and locks at that mark. Empty without the mark.
-  std::function<std::string()> take_digest_job(uint64_t token);
+  std::function<std::string()> take_digest_job(VerifyToken token);
   void check_invariants() const;
   std::shared_ptr<const Standing> standing() const;
   std::vector<Act> acts() const;

@@ -39,7 +39,7 @@ std::string digest_of(Reader& store) {
   return fmt::format("{:016x}{:016x}", sum.high64, sum.low64);
 }
 
-void VerifyMarks::add(uint64_t token, Store& store, ClusterTime now) {
+void VerifyMarks::add(VerifyToken token, Store& store, ClusterTime now) {
   if (find(token) != marks_.end()) return;
   if (marks_.size() == kMaxMarks) marks_.pop_front();
   marks_.push_back({token, now, store.pin(Grip::whole_scan)});
@@ -49,7 +49,7 @@ void VerifyMarks::drop_old(ClusterTime now) {
   while (!marks_.empty() && now - marks_.front().made >= kMarkLife) marks_.pop_front();
 }
 
-std::function<std::string()> VerifyMarks::take_digest_job(uint64_t token) {
+std::function<std::string()> VerifyMarks::take_digest_job(VerifyToken token) {
   const auto mark = find(token);
   if (mark == marks_.end()) return {};
   auto job = [pinned = mark->pinned] { return digest_of(*pinned); };
@@ -57,7 +57,7 @@ std::function<std::string()> VerifyMarks::take_digest_job(uint64_t token) {
   return job;
 }
 
-std::deque<VerifyMarks::Mark>::iterator VerifyMarks::find(uint64_t token) {
+std::deque<VerifyMarks::Mark>::iterator VerifyMarks::find(VerifyToken token) {
   return std::find_if(marks_.begin(), marks_.end(), [&](const Mark& mark) { return mark.token == token; });
 }
 

@@ -5,6 +5,7 @@
 #include <memory>
 #include <string>
 
+#include "state/entry.h"
 #include "state/options.h"
 #include "state/store.h"
 
@@ -17,19 +18,19 @@ std::string digest_of(Reader& store);
 // The store as it was at the last few MarkForVerify entries. Not stored: a restart loses them.
 class VerifyMarks {
  public:
-  void add(uint64_t token, Store& store, ClusterTime now);
+  void add(VerifyToken token, Store& store, ClusterTime now);
   void drop_old(ClusterTime now);
   // Empty without the mark.
-  std::function<std::string()> take_digest_job(uint64_t token);
+  std::function<std::string()> take_digest_job(VerifyToken token);
 
  private:
   struct Mark {
-    uint64_t token = 0;
+    VerifyToken token;
     ClusterTime made{};
     std::shared_ptr<Reader> pinned;
   };
 
-  std::deque<Mark>::iterator find(uint64_t token);
+  std::deque<Mark>::iterator find(VerifyToken token);
 
   std::deque<Mark> marks_;
 };

@@ -8,6 +8,11 @@
 // Between agents, servers and operators' tools.
 namespace larch::wire {
 
+// An agent's name for one of its attachments.
+using Epoch = Id<struct EpochTag>;
+// A follower's name for an attachment that it relays.
+using ChannelId = Id<struct ChannelTag>;
+
 struct ServerAddress {
   ServerId id;
   std::string address;  // host:port
@@ -31,18 +36,18 @@ struct Directory {
 struct Attach {
   // Rises with each Attach of this agent process. The first has 63 random bits, so an epoch names one
   // attachment among all agents'.
-  uint64_t epoch = 0;
-  uint64_t gives_up = 0;  // An earlier epoch with this leader, whose Detached may have been lost.
+  Epoch epoch;
+  Epoch gives_up;  // An earlier epoch with this leader, whose Detached may have been lost.
   LARCH_OPEN_FIELDS(epoch, gives_up)
 };
 struct Attached {
-  uint64_t epoch = 0;
+  Epoch epoch;
   uint32_t packet_budget = 0;  // The leader's. With one, the agent too trades short waits for fewer packets.
   LARCH_OPEN_FIELDS(epoch, packet_budget)
 };
 // From a server: it refuses or ends the attachment. From an agent: it has stopped using its ranges.
 struct Detached {
-  uint64_t epoch = 0;
+  Epoch epoch;
   LARCH_OPEN_FIELDS(epoch)
 };
 
@@ -138,7 +143,7 @@ struct RaftFrame {
 };
 // One message of an attachment, on a follower's relay connection to the leader.
 struct Relayed {
-  uint64_t channel = 0;
+  ChannelId channel;
   std::string message;  // An encoded Message. Empty: the agent's connection has closed.
   LARCH_OPEN_FIELDS(channel, message)
 };

@@ -20,7 +20,7 @@ std::optional<Lane> lane_of(const Message& message) {
           [](const Pong& /*pong*/) -> Found { return Lane{Kind::renewals}; },
           [](const RaftFrame& frame) -> Found { return Lane{frame.in_log_order ? Kind::log : Kind::common}; },
           [](const Relayed& relayed) -> Found {
-            return Lane{Kind::channel, relayed.channel};
+            return Lane{Kind::channel, relayed.channel.value};
           },
           [](const Attach& /*attach*/) { return Found(); },
           [](const Attached& /*attached*/) { return Found(); },

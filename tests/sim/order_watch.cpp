@@ -54,7 +54,8 @@ void OrderWatch::on_committed(const consensus::Entry& entry) {
       note_effect("session_end",
                   [&](const Watched& each) { return each.order.subject == end->session.value; });
     if (const auto* mark = std::get_if<state::MarkForVerify>(&input.what))
-      note_effect("verify_mark", [&](const Watched& each) { return each.order.subject == mark->token; });
+      note_effect("verify_mark",
+                  [&](const Watched& each) { return each.order.subject == mark->token.value; });
   }
 }
 

@@ -177,8 +177,8 @@ void World::audit_replicas() {
   };
   demand("a member never caught up", kRecovery, [&] { return all_reach(goal); });
 
-  const uint64_t token = goal.value;
-  admin_.give({"verify_mark", token});
+  const state::VerifyToken token{goal.value};
+  admin_.give({"verify_mark", token.value});
   demand("the mark was never made", kRecovery, [this] { return admin_.idle(); });
   const Index marked = watch_.committed();
   demand("a member never reached the mark", kRecovery, [&] { return all_reach(marked); });

@@ -121,7 +121,7 @@ void Uplink::attach(Instant now) {
   way_ = servers_.best_way();
   if (way_) {
     // Else writes would wait out a lease that is no longer used.
-    send(wire::Attach{++epoch_, way_->term == attached_term_ ? attached_epoch_ : 0});
+    send(wire::Attach{++epoch_, way_->term == attached_term_ ? attached_epoch_ : wire::Epoch{}});
     attach_sent_ = now;
     lost_since_ = kNever;
     return;

@@ -71,11 +71,11 @@ class Uplink {
   Servers servers_;
 
   std::optional<Way> way_;  // Of the attachment, or of the Attach that awaits its answer.
-  uint64_t epoch_ = random_() / 2;
+  wire::Epoch epoch_{random_() / 2};
   Instant attach_at_;
   Instant attach_sent_;
   Term attached_term_;  // These two of the last attachment.
-  uint64_t attached_epoch_ = 0;
+  wire::Epoch attached_epoch_;
   Backoff attach_backoff_{4ms, 100ms};
   Instant lost_since_ = kNever;  // Since when no server has named a leader.
 

@@ -137,7 +137,7 @@ std::optional<std::string> AdminService::serve_as_leader(Instant now, wire::Conn
 
 state::Input AdminService::input_for(wire::ConnectionId connection, const wire::AdminCall& call) const {
   const auto arguments = nlohmann::json::parse(call.arguments);
-  if (call.verb == "verify_mark") return {{}, state::MarkForVerify{arguments.at("token").get<uint64_t>()}};
+  if (call.verb == "verify_mark") return {{}, state::MarkForVerify{{arguments.at("token").get<uint64_t>()}}};
   if (call.verb == "log_forget") return {{}, state::Note{state::ForgetArchives{}}};
   if (call.verb == "log_archived") {
     const state::WallTime time(arguments.at("time").get<int64_t>());

@@ -5,11 +5,11 @@
 namespace larch::server {
 
 void RangeLeases::on_attached(AttachmentId attachment) {
-  const uint64_t epoch = attachments_.epoch(attachment);
+  const wire::Epoch epoch = attachments_.epoch(attachment);
   if (by_epoch_.emplace(epoch, attachment).second) holders_[attachment].epoch = epoch;
 }
 
-AttachmentId RangeLeases::attachment_of(uint64_t epoch) const {
+AttachmentId RangeLeases::attachment_of(wire::Epoch epoch) const {
   const auto found = by_epoch_.find(epoch);
   return found == by_epoch_.end() ? AttachmentId{} : found->second;
 }

@@ -27,7 +27,7 @@ class RangeLeases {
 
   void on_attached(AttachmentId attachment);
   // The attachment with that unique epoch, while it is attached or its lease may still run. Else none.
-  AttachmentId attachment_of(uint64_t epoch) const;
+  AttachmentId attachment_of(wire::Epoch epoch) const;
 
   bool has_room(AttachmentId attachment) const;
   wire::RangeId grant(AttachmentId attachment, const Span& span);
@@ -72,7 +72,7 @@ class RangeLeases {
     std::vector<SessionId> waiters;
   };
   struct Holder {
-    uint64_t epoch = 0;
+    wire::Epoch epoch;
     Instant lease_end;
     wire::RangeId last_range;
     uint64_t last_recall = 0;
@@ -100,7 +100,7 @@ class RangeLeases {
   const Options& options_;
   Counters& counters_;
   std::map<AttachmentId, Holder> holders_;
-  std::map<uint64_t, AttachmentId> by_epoch_;
+  std::map<wire::Epoch, AttachmentId> by_epoch_;
   SubtreeIndex<Holding> index_;
   std::set<std::tuple<Instant, AttachmentId, uint64_t>> deadlines_;
   std::vector<SessionId> woken_;

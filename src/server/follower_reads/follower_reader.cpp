@@ -23,7 +23,7 @@ std::optional<wire::Fill> without_nodes(std::optional<wire::Fill>& fill) {
 
 }  // namespace
 
-bool FollowerReader::submit(Instant now, uint64_t channel, const wire::Reads& reads) {
+bool FollowerReader::submit(Instant now, wire::ChannelId channel, const wire::Reads& reads) {
   if (!applied_ || jobs_ >= options_.max_running_drafts || kept_.size() >= options_.max_reads ||
       bytes_ >= options_.max_read_bytes || std::any_of(reads.reads.begin(), reads.reads.end(), reads_view)) {
     return false;
@@ -40,7 +40,7 @@ void FollowerReader::on_read(ReadJob&& job) {
   bytes_ -= job.bytes;
   const auto running = running_.extract(job.draft);
   if (!running) return;
-  const uint64_t channel = running.mapped().channel;
+  const wire::ChannelId channel = running.mapped().channel;
   if (bytes_ >= options_.max_read_bytes) return for_leader_.push_back({channel, std::move(job.reads)});
 
   ++counters_.drafts;
@@ -67,7 +67,7 @@ std::optional<wire::Answers> FollowerReader::on_verdict(const wire::Verdict& ver
   return std::move(answers);
 }
 
-void FollowerReader::end_channel(uint64_t channel) {
+void FollowerReader::end_channel(wire::ChannelId channel) {
   std::erase_if(running_, [&](const auto& each) { return each.second.channel == channel; });
   std::erase_if(kept_, [&](const auto& each) {
     if (each.second.channel == channel) bytes_ -= each.second.bytes;

@@ -15,7 +15,7 @@ namespace larch::server {
 class FollowerReader {
  public:
   struct Outgoing {
-    uint64_t channel = 0;
+    wire::ChannelId channel;
     wire::Message message;
   };
 
@@ -25,24 +25,24 @@ class FollowerReader {
   // The store holds at least the log up to `applied`. None: it is not fit to be read.
   void set_applied(Index applied) { applied_ = applied; }
   // False if the reads are for the leader to run.
-  bool submit(Instant now, uint64_t channel, const wire::Reads& reads);
+  bool submit(Instant now, wire::ChannelId channel, const wire::Reads& reads);
   void on_read(ReadJob&& job);
   // What to send to the agent, if the draft was accepted.
   std::optional<wire::Answers> on_verdict(const wire::Verdict& verdict);
-  void end_channel(uint64_t channel);
+  void end_channel(wire::ChannelId channel);
   Instant poll(Instant now);
   // Drafts, and the Reads that were given up.
   std::vector<Outgoing> take_for_leader() { return std::exchange(for_leader_, {}); }
 
  private:
   struct Running {
-    uint64_t channel = 0;
+    wire::ChannelId channel;
     Index applied;
     Instant deadline;
     wire::Reads reads;
   };
   struct Kept {
-    uint64_t channel = 0;
+    wire::ChannelId channel;
     size_t bytes = 0;
     wire::Answers answers;
   };

@@ -4,7 +4,7 @@
 
 namespace larch::server {
 
-AttachmentId Attachments::attach(Path path, uint64_t epoch) {
+AttachmentId Attachments::attach(Path path, wire::Epoch epoch) {
   LARCH_CHECK(by_path_.emplace(path, ++last_).second);
   attachments_.emplace(last_, Attachment{path, epoch});
   if (relayed(last_)) ++relayed_count_;

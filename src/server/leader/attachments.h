@@ -17,15 +17,17 @@ class Attachments {
   Attachments(wire::Outbox& outbox, Term term) : outbox_(outbox), last_{term.value << kCounterBits} {}
 
   // The path must not be attached already.
-  AttachmentId attach(Path path, uint64_t epoch);
+  AttachmentId attach(Path path, wire::Epoch epoch);
   // Tells the agent, if it can still be reached.
   void detach(AttachmentId attachment);
 
   AttachmentId find(Path path) const;
   std::vector<AttachmentId> on(wire::ConnectionId connection) const;
   std::vector<AttachmentId> all() const;
-  uint64_t epoch(AttachmentId attachment) const { return attachments_.at(attachment).epoch; }
-  bool relayed(AttachmentId attachment) const { return attachments_.at(attachment).path.channel != 0; }
+  wire::Epoch epoch(AttachmentId attachment) const { return attachments_.at(attachment).epoch; }
+  bool relayed(AttachmentId attachment) const {
+    return static_cast<bool>(attachments_.at(attachment).path.channel);
+  }
   Path path(AttachmentId attachment) const { return attachments_.at(attachment).path; }
   bool attached(AttachmentId attachment) const { return attachments_.contains(attachment); }
   // By this leader, whether or not it is still attached.
@@ -44,7 +46,7 @@ class Attachments {
   static constexpr int kCounterBits = 32;
   struct Attachment {
     Path path;
-    uint64_t epoch = 0;
+    wire::Epoch epoch;
   };
 
   wire::Outbox& outbox_;

@@ -7,13 +7,13 @@ namespace larch::server {
 // The way to one attached agent: its own connection, or a channel of a follower's relay connection.
 struct Path {
   wire::ConnectionId connection;
-  uint64_t channel = 0;
+  wire::ChannelId channel;
   auto operator<=>(const Path&) const = default;
 };
 
 inline void send(wire::Outbox& outbox, Instant now, Path path, const wire::Message& message,
                  wire::Patience patience = wire::Patience::none) {
-  if (path.channel == 0) {
+  if (!path.channel) {
     outbox.send(now, path.connection, message, patience);
   } else {
     outbox.send(now, path.connection, wire::Relayed{path.channel, wire::encode(message)}, patience);

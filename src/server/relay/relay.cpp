@@ -79,7 +79,7 @@ void Relay::on_open(wire::ConnectionId connection) {
   for (const auto& [id, channel] : channels_) pass_on(id, wire::encode(wire::Attach{channel.epoch}));
 }
 
-void Relay::pass_on(uint64_t channel, std::string message) {
+void Relay::pass_on(wire::ChannelId channel, std::string message) {
   if (upstream_open_) outbox_.send_in_batch(upstream_, wire::Relayed{channel, std::move(message)});
 }
 

@@ -29,14 +29,14 @@ class Relay {
  private:
   struct Channel {
     wire::ConnectionId agent;
-    uint64_t epoch = 0;
+    wire::Epoch epoch;
   };
 
   void attach(wire::ConnectionId agent, const wire::Attach& request);
   void end_channel_of(wire::ConnectionId agent);
   void end_all();
   void hand_down(wire::ConnectionId agent, wire::Answers&& answers);
-  void pass_on(uint64_t channel, std::string message);
+  void pass_on(wire::ChannelId channel, std::string message);
 
   wire::Outbox& outbox_;
   const Options& options_;
@@ -45,9 +45,9 @@ class Relay {
   std::string address_;
   wire::ConnectionId upstream_;
   bool upstream_open_ = false;
-  uint64_t last_channel_ = 0;
-  std::map<uint64_t, Channel> channels_;
-  std::map<wire::ConnectionId, uint64_t> channel_of_;
+  wire::ChannelId last_channel_;
+  std::map<wire::ChannelId, Channel> channels_;
+  std::map<wire::ConnectionId, wire::ChannelId> channel_of_;
 };
 
 }  // namespace larch::server

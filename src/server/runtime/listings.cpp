@@ -61,7 +61,7 @@ std::function<std::string()> list_locks(const state::Machine& machine, const jso
 }
 
 std::function<std::string()> digest(state::Machine& machine, const std::string& arguments) {
-  auto compute = machine.take_digest_job(json::parse(arguments).at("token").get<uint64_t>());
+  auto compute = machine.take_digest_job({json::parse(arguments).at("token").get<uint64_t>()});
   if (!compute) throw Error(Status::view_lost, "this server has not reached that mark, or has lost its view");
   return [compute = std::move(compute)] { return text_of({{"digest", compute()}}); };
 }

@@ -39,7 +39,7 @@ TEST_P(FailedTransfer, ASessionThatAnOperatorEndsMeanwhileLosesItsLock) {
 
 TEST_P(FailedTransfer, AMarkThatAnOperatorAsksForMeanwhileIsMade) {
   expect_yes("verify_mark", 7);
-  EXPECT_TRUE(world().history().reference().take_digest_job(7));
+  EXPECT_TRUE(world().history().reference().take_digest_job({7}));
 }
 
 TEST_P(FailedTransfer, WritesWaitNoLongerThanTheTransfer) {

@@ -60,7 +60,7 @@ class AgentTest : public testing::Test {
   std::optional<Core> core_;
   wire::ConnectionId client_;
   wire::ConnectionId uplink_;
-  uint64_t epoch_ = 0;
+  wire::Epoch epoch_;
   uint32_t packet_budget_ = 0;
   RequestNumber number_;
 };

@@ -30,8 +30,8 @@ class PageQueueTest : public testing::Test {
   Attachments attachments_{outbox_, Term{1}};
   PageQueue queue_{attachments_, options_};
   const wire::ConnectionId busy_connection_ = transport_.accept();
-  const AttachmentId busy_ = attachments_.attach({busy_connection_}, 1);
-  const AttachmentId quiet_ = attachments_.attach({transport_.accept()}, 1);
+  const AttachmentId busy_ = attachments_.attach({busy_connection_}, wire::Epoch{1});
+  const AttachmentId quiet_ = attachments_.attach({transport_.accept()}, wire::Epoch{1});
 };
 
 TEST_F(PageQueueTest, AgentsTakeTurnsAndFewPagesRunAtOnce) {

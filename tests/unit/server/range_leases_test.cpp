@@ -29,8 +29,8 @@ class Recalls : public testing::Test, wire::Transport {
   wire::Outbox outbox{*this};
   Attachments attachments{outbox, {1}};
   RangeLeases leases{attachments, options, counters};
-  const AttachmentId reader = attachments.attach({{1}}, 1);
-  const AttachmentId writer = attachments.attach({{2}}, 1);
+  const AttachmentId reader = attachments.attach({{1}}, wire::Epoch{1});
+  const AttachmentId writer = attachments.attach({{2}}, wire::Epoch{1});
 
  private:
   wire::ConnectionId dial(const std::string& /*address*/) override { return {}; }
@@ -102,7 +102,7 @@ TEST_F(Recalls, OfAWholeGlobalGoInRoundsAndMissNoRange) {
 TEST_F(Recalls, FromManyAgentsAreSpacedOutAndHoldUpNoOthers) {
   outbox.set_budget(20'000);
   for (uint64_t agent = 10; agent < 310; ++agent) {
-    const AttachmentId attachment = attachments.attach({{agent}}, 1);
+    const AttachmentId attachment = attachments.attach({{agent}}, wire::Epoch{1});
     leases.renew(attachment, start + 500ms);
     leases.grant(attachment, Span::subtree(Key::of("PAT", 8)));
   }
@@ -141,7 +141,7 @@ TEST_F(Recalls, AreNotNeededOnceTheAgentHasGivenUpItsRanges) {
 }
 
 TEST_F(Recalls, EndWhenTheAgentOfABrokenConnectionGivesUpItsRangesLater) {
-  constexpr uint64_t kEpoch = 1ULL << 62;
+  constexpr wire::Epoch kEpoch{1ULL << 62};
   const AttachmentId attachment = attachments.attach({{3}}, kEpoch);
   leases.on_attached(attachment);
   leases.renew(attachment, start + 500ms);

@@ -27,7 +27,7 @@ TEST(Relays, AnswersDoNotPileUpForASlowAgent) {
   Relay relay(outbox, host, options, counters);
   const wire::ConnectionId agent = transport.accept();
   relay.set_leader({1}, "leader:1");
-  relay.from_agent({}, agent, wire::Attach{1});
+  relay.from_agent({}, agent, wire::Attach{wire::Epoch{1}});
   transport.clogged[agent] = 0;
 
   const wire::Relayed large{1,

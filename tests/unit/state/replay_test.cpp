@@ -69,13 +69,13 @@ class Recording {
     if (dice_.one_in(100)) entry.inputs.push_back({kAttachment, RaiseFormat{kNewestFormat}});
     while (!dice_.one_in(5)) entry.inputs.push_back(random_input());
     const bool marked = dice_.one_in(10);
-    if (marked) entry.inputs.push_back({kAttachment, MarkForVerify{log.size()}});
+    if (marked) entry.inputs.push_back({kAttachment, MarkForVerify{{log.size()}}});
     const Outcome& outcome = driver_.apply_entry(entry);
     count_replies(outcome);
     for (const wire::Credentials& opened : outcome.opened) clients_[opened.id] = {opened};
     while (clients_.size() > 10) clients_.erase(clients_.begin());
     log.push_back({entry, answers_in(outcome), summary_of(outcome),
-                   marked ? driver_.machine().take_digest_job(log.size())() : ""});
+                   marked ? driver_.machine().take_digest_job({log.size()})() : ""});
   }
 
   void count_replies(const Outcome& outcome) {
@@ -135,7 +135,7 @@ void replay(const std::vector<Logged>& log, Dice& dice) {
       machine->apply(Entry(log[next].entry), {Index{next + 1}});
       machine->check_invariants();
       expected += log[next].answers;
-      if (const auto job = machine->take_digest_job(next); job || !log[next].digest.empty()) {
+      if (const auto job = machine->take_digest_job({next}); job || !log[next].digest.empty()) {
         ASSERT_EQ(job(), log[next].digest) << "entry " << next;
       }
       if (dice.one_in(8)) store.start_flush();

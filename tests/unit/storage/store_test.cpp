@@ -324,7 +324,7 @@ TEST(Store, AVerifyOutlastsTheWalksThatBeginAfterIt) {
   for (int round = 0; round < 40; ++round) {
     store.write(sets(0, 500, std::string(1000, static_cast<char>('0' + round))));
     if (round < 3) {
-      marks.add(round, store, {});
+      marks.add({digests.size()}, store, {});
       digests.push_back(state::digest_of(store));
     }
     walks.push_back(store.pin(state::Grip::walk));
@@ -332,9 +332,9 @@ TEST(Store, AVerifyOutlastsTheWalksThatBeginAfterIt) {
   }
   EXPECT_LT(store.counters().at("memtable_bytes"), kTiny.memory_bytes);
   EXPECT_THROW(walks[3]->get(key_of(0)), Error);
-  EXPECT_EQ(marks.take_digest_job(0)(), digests[0]);
-  EXPECT_THROW(marks.take_digest_job(1)(), Error) << "verifies can't hold any amount of memory either";
-  EXPECT_EQ(marks.take_digest_job(2)(), digests[2]);
+  EXPECT_EQ(marks.take_digest_job({0})(), digests[0]);
+  EXPECT_THROW(marks.take_digest_job({1})(), Error) << "verifies can't hold any amount of memory either";
+  EXPECT_EQ(marks.take_digest_job({2})(), digests[2]);
 }
 
 TEST(Store, CountsAWriteAsDurableOnlyOnceItIsFlushed) {
