@@ -222,7 +222,7 @@ def check_replay(book, steps, copies):
             yield f"copies-are-states: book {book} was never as {copy.name} has it"
 
 
-def check_instant(books, copy, is_excused):
+def check_instant(books, copy):
     inside = [step for book, steps in books.items() for step in steps if 0 < step.place <= copy.places[book]]
     floor = max([copy.floor, *(step.began for step in inside)])
     for book, steps in books.items():
@@ -232,18 +232,18 @@ def check_instant(books, copy, is_excused):
                     step.outcome == "ok" and step.ended < floor and not is_whole):
                 yield f"copies-are-instants: {copy.name} lacks {step}, by {floor - step.placed:.3f} s"
     for step in inside:
-        if step.began > copy.ceiling and not is_excused(copy.ceiling, step.began):
+        if step.began > copy.ceiling:
             yield f"copies-are-instants: {copy.name} has {step}, {step.began - copy.ceiling:.3f} s later"
 
 
-def check(books, copies, is_excused=lambda moment, began: False):
-    """Yields each broken promise. `is_excused` says whether a copy of a moment may have a later step."""
+def check(books, copies):
+    """Yields each broken promise."""
     for book in {*books, *(book for copy in copies for book in [*copy.places, *copy.trees])}:
         steps = books.get(book, [])
         yield from itertools.chain(check_places(steps), check_warnings(steps),
                                    check_replay(book, steps, copies))
     for copy in copies:
-        yield from check_instant(books, copy, is_excused)
+        yield from check_instant(books, copy)
 
 
 def count(books):

@@ -163,13 +163,13 @@ class Run:
         self._ended = time.time()
         return books.Copy("the database", math.inf).load(larch("extract", "--agent", agent, "^Ledger").stdout)
 
-    def _failovers(self):
+    def _starts_of_failovers(self):
         lines = map(str.split, self._journal.read_text().splitlines())
-        return [(float(began), float(ended)) for _, began, ended, _, name, *_ in lines if name in FAILOVERS]
+        return [float(began) for _, began, _, _, name, *_ in lines if name in FAILOVERS]
 
     def _moments_amid_faults(self, first):
         """Half of them are just after the start of a fault of the servers."""
-        starts = [began + self.random.uniform(0, 0.4) for began, _ in self._failovers()]
+        starts = [began + self.random.uniform(0, 0.4) for began in self._starts_of_failovers()]
         chosen = self.random.sample(starts, min(len(starts), self.options.moments // 2))
         return [min(moment, self._ended) for moment in chosen] + [
             self.random.uniform(first, self._ended) for _ in range(self.options.moments - len(chosen))]
@@ -193,16 +193,8 @@ class Run:
             return cluster.client("extract", "^Ledger")
 
     def _check(self, copies):
-        failovers = self._failovers() if self.counts["receipts"] else []
-
-        def recovered_from_escrow(moment, began):
-            """Such a write is dated with the last entry before the failover."""
-            could = any(start < began and moment < end + 1 for start, end in failovers)
-            self.counts["steps_dated_early"] += could
-            return could
-
         ledger = books.read_books(sorted(self.bed.folder.glob("*.steps")))
-        complaints = [*self._complaints, *books.check(ledger, copies, recovered_from_escrow)]
+        complaints = [*self._complaints, *books.check(ledger, copies)]
         assert not complaints, "".join(f"\nBROKEN {complaint}" for complaint in complaints[:50])
         self.counts.update(books.count(ledger), copies_checked=len(copies))
 
