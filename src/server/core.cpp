@@ -77,8 +77,13 @@ void Core::turn_away_revoked(Instant now, wire::ConnectionId connection) {
 }
 
 void Core::adopt(Instant now, std::shared_ptr<const state::Standing> standing) {
-  for (const wire::ConnectionId revoked : gatekeeper_.update(std::move(standing)))
-    turn_away_revoked(now, revoked);
+  for (const Path revoked : gatekeeper_.update(std::move(standing))) {
+    if (revoked == Path{revoked.connection}) {
+      turn_away_revoked(now, revoked.connection);
+    } else if (leader_) {
+      leader_->on_path_closed(now, revoked);
+    }
+  }
 }
 
 void Core::on_message(Instant now, wire::ConnectionId connection, wire::Message&& message) {
@@ -148,14 +153,17 @@ void Core::on_raft_frame(Instant now, wire::ConnectionId connection, const wire:
 void Core::on_relayed(Instant now, wire::ConnectionId connection, const wire::Relayed& relayed) {
   if (relay_.is_upstream(connection)) return relay_.from_leader(relayed);
   const Path path{connection, relayed.channel};
+  if (path == Path{connection}) throw codec::Malformed("a relayed message without a channel");
   if (relayed.message.empty()) {
+    gatekeeper_.on_channel_closed(path);
     if (leader_) leader_->on_path_closed(now, path);
     return;
   }
   wire::Message message = wire::decode(relayed.message);
-  if (leader_) {
+  const auto* attach = std::get_if<wire::Attach>(&message);
+  if (leader_ && (attach == nullptr || gatekeeper_.on_channel_opened(path, relayed.certificate))) {
     leader_->on_message(now, path, std::move(message));
-  } else if (const auto* attach = std::get_if<wire::Attach>(&message)) {
+  } else if (attach != nullptr) {
     send(transport_, now, path, wire::Detached{attach->epoch});
   }
 }

@@ -144,8 +144,9 @@ struct RaftFrame {
 // One message of an attachment, on a follower's relay connection to the leader.
 struct Relayed {
   ChannelId channel;
-  std::string message;  // An encoded Message. Empty: the agent's connection has closed.
-  LARCH_OPEN_FIELDS(channel, message)
+  std::string message;      // An encoded Message. Empty: the agent's connection has closed.
+  std::string certificate;  // With an Attach: the name in the agent's.
+  LARCH_OPEN_FIELDS(channel, message, certificate)
 };
 
 // From a follower, in place of an agent's Reads that it has run on its own store. It keeps the answers.

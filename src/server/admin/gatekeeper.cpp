@@ -19,30 +19,40 @@ bool lasts(const std::map<ServerId, Instant>& ends, ServerId id, Instant now) {
 
 }  // namespace
 
-std::vector<wire::ConnectionId> Gatekeeper::update(std::shared_ptr<const state::Standing> standing) {
+std::vector<Path> Gatekeeper::update(std::shared_ptr<const state::Standing> standing) {
   const bool revokes = standing->revoked.size() != standing_->revoked.size();
   standing_ = std::move(standing);
-  std::vector<wire::ConnectionId> revoked;
+  std::vector<Path> revoked;
   if (!revokes) return revoked;
-  for (const auto& [connection, holder] : holders_) {
-    if (standing_->revoked.contains(holder.certificate)) revoked.push_back(connection);
+  for (const auto& [path, holder] : holders_) {
+    if (standing_->revoked.contains(holder.certificate)) revoked.push_back(path);
   }
   return revoked;
 }
 
 bool Gatekeeper::on_open(wire::ConnectionId connection) {
   const wire::Peer& peer = *transport_.peer(connection);
-  holders_[connection] = {peer.name, peer.role == wire::Role::server ? server_named(peer.name) : ServerId{}};
+  holders_[{connection}] = {peer.name,
+                            peer.role == wire::Role::server ? server_named(peer.name) : ServerId{}};
   return !standing_->revoked.contains(peer.name);
 }
 
+void Gatekeeper::on_close(wire::ConnectionId connection) {
+  holders_.erase(holders_.lower_bound({connection}), holders_.lower_bound({connection + 1}));
+}
+
+bool Gatekeeper::on_channel_opened(Path path, const std::string& certificate) {
+  holders_[path] = {certificate};
+  return !standing_->revoked.contains(certificate);
+}
+
 std::string Gatekeeper::certificate_of(wire::ConnectionId connection) const {
-  const auto holder = holders_.find(connection);
+  const auto holder = holders_.find({connection});
   return holder == holders_.end() ? "" : holder->second.certificate;
 }
 
 ServerId Gatekeeper::server_of(wire::ConnectionId connection) const {
-  const auto holder = holders_.find(connection);
+  const auto holder = holders_.find({connection});
   return holder == holders_.end() ? ServerId{} : holder->second.server;
 }
 

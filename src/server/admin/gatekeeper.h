@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "consensus/raft.h"
+#include "server/leader/path.h"
 #include "server/peers.h"
 #include "state/notes.h"
 
@@ -19,12 +20,15 @@ class Gatekeeper {
       : raft_(raft), transport_(transport), peers_(peers), standing_(std::move(standing)) {}
 
   const state::Standing& standing() const { return *standing_; }
-  // Returns the open connections whose certificates this revokes.
-  std::vector<wire::ConnectionId> update(std::shared_ptr<const state::Standing> standing);
+  // Returns the open connections and relayed channels whose certificates this revokes.
+  std::vector<Path> update(std::shared_ptr<const state::Standing> standing);
 
   // False if its certificate is revoked.
   bool on_open(wire::ConnectionId connection);
-  void on_close(wire::ConnectionId connection) { holders_.erase(connection); }
+  void on_close(wire::ConnectionId connection);
+  // The same for an agent behind a follower, which may not have heard of a revocation yet.
+  bool on_channel_opened(Path path, const std::string& certificate);
+  void on_channel_closed(Path path) { holders_.erase(path); }
   std::string certificate_of(wire::ConnectionId connection) const;
   ServerId server_of(wire::ConnectionId connection) const;  // None, unless the certificate is a server's.
 
@@ -61,7 +65,7 @@ class Gatekeeper {
   const wire::Transport& transport_;
   Peers& peers_;
   std::shared_ptr<const state::Standing> standing_;
-  std::map<wire::ConnectionId, Holder> holders_;
+  std::map<Path, Holder> holders_;
   std::map<ServerId, Inquiry> inquiries_;
   std::map<ServerId, Instant> foreign_until_;
 };

@@ -27,7 +27,7 @@ void Relay::attach(wire::ConnectionId agent, const wire::Attach& request) {
   channels_[++last_channel_] = {agent, request.epoch};
   channel_of_[agent] = last_channel_;
   if (!upstream_) upstream_ = outbox_.dial(address_);
-  pass_on(last_channel_, wire::encode(request));
+  pass_on_attach(last_channel_, request);
 }
 
 void Relay::end_channel_of(wire::ConnectionId agent) {
@@ -76,7 +76,14 @@ void Relay::hand_down(wire::ConnectionId agent, wire::Answers&& answers) {
 void Relay::on_open(wire::ConnectionId connection) {
   if (!is_upstream(connection)) return;
   upstream_open_ = true;
-  for (const auto& [id, channel] : channels_) pass_on(id, wire::encode(wire::Attach{channel.epoch}));
+  for (const auto& [id, channel] : channels_) pass_on_attach(id, wire::Attach{channel.epoch});
+}
+
+// This server may not know yet that the certificate is revoked.
+void Relay::pass_on_attach(wire::ChannelId channel, const wire::Attach& request) {
+  const wire::Peer* agent = outbox_.peer(channels_.at(channel).agent);
+  if (upstream_open_ && agent != nullptr)
+    outbox_.send_in_batch(upstream_, wire::Relayed{channel, wire::encode(request), agent->name});
 }
 
 void Relay::pass_on(wire::ChannelId channel, std::string message) {

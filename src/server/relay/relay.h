@@ -36,6 +36,7 @@ class Relay {
   void end_channel_of(wire::ConnectionId agent);
   void end_all();
   void hand_down(wire::ConnectionId agent, wire::Answers&& answers);
+  void pass_on_attach(wire::ChannelId channel, const wire::Attach& request);
   void pass_on(wire::ChannelId channel, std::string message);
 
   wire::Outbox& outbox_;
