@@ -125,6 +125,13 @@ def test_bad_disks_and_clones_shape_no_answer(folder):
     assert counts["stops_for_disk_errors"] and counts["damage"] and counts["clone"]
 
 
+def test_a_revoked_agent_stays_out_while_servers_are_rebuilt(folder):
+    counts = counts_of_a_good_run(folder, "--seed", 16, "--seconds", 15, "--pause", 15, "--clinic-rate", 0,
+                                  "--clients", "library", "--far", "never",
+                                  "--faults", "revoke", "empty_disk")
+    assert counts["revoke"] and counts["empty_disk"]
+
+
 def test_machines_whose_boot_clock_misses_a_pause_serve_nothing_stale(folder):
     counts = counts_of_a_good_run(folder, "--seed", 15, "--seconds", 15, "--pause", 15, "--clinic-rate", 0,
                                   "--far", "never", "--faults", "pause_server", "pause_agent")
