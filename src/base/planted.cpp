@@ -34,6 +34,7 @@ bool planted(Bug bug) {
       "lose_lapsed_recall",
       "lease_what_is_written",
       "use_ended_lease",
+      "refill_past_writes",
       "bring_past_writes",
       "keep_returned_range",
       "skip_barrier",

@@ -29,6 +29,7 @@ enum class Bug {
   lose_lapsed_recall,
   lease_what_is_written,
   use_ended_lease,
+  refill_past_writes,
   bring_past_writes,
   keep_returned_range,
   skip_barrier,

@@ -211,7 +211,7 @@ std::optional<wire::Reply> Fetcher::on_answers(Instant now, wire::Answers& answe
   const std::optional<wire::Fill> fill = std::exchange(answers.fill, {});
   std::optional<Fetch> fetch = take({answers.route, answers.session, answers.tag});
   if (!fetch) {
-    if (fill) release(*fill);
+    if (fill) on_unasked(now, *fill);
     return {};
   }
   if (fill) {
@@ -221,6 +221,14 @@ std::optional<wire::Reply> Fetcher::on_answers(Instant now, wire::Answers& answe
     if (!fetch->stale) policy_.on_loss(fetch->place, 0);
   }
   return std::move(fetch->grant);
+}
+
+// The leader fills the holes that it made while the lease had lapsed. Once one is released, it stops.
+void Fetcher::on_unasked(Instant now, const wire::Fill& fill) {
+  std::optional<Fetch> fetch = plan_refill(now, fill.span.begin);
+  if (!fetch || fetch->bounds != fill.span || fill.unchanged) return release(fill);
+  ++counters_.refills_unasked;
+  install(now, *fetch, fill);
 }
 
 void Fetcher::install(Instant now, Fetch& fetch, const wire::Fill& fill) {
@@ -270,20 +278,28 @@ void Fetcher::note_hole(const std::string& begin) {
   if (holes_.size() < kMaxHoles) holes_.push_back(begin);
 }
 
+std::optional<Fetcher::Fetch> Fetcher::plan_refill(Instant now, const std::string& begin) {
+  const auto found = holdings_.ranges().find({begin});
+  if (found == holdings_.ranges().end()) return std::nullopt;
+  const Holdings::Entry& hole = found->second;
+  if (hole.id || hole.unread_refills >= kMostUnreadRefills || !policy_.may_fetch_ahead(now, hole.place))
+    return std::nullopt;
+  return Fetch{.bounds = hole.range->span(),
+               .miss = {begin},
+               .place = hole.place,
+               .plan = {.wide = hole.wide},
+               .stale = Nodes{},
+               .unread_refills = hole.unread_refills + 1};
+}
+
 std::vector<wire::Reads> Fetcher::fill_holes(Instant now, const wire::Credentials& session) {
   std::vector<wire::Reads> refills;
   for (const std::string& begin : std::exchange(holes_, {})) {
-    const auto hole = holdings_.ranges().find({begin});
-    if (hole == holdings_.ranges().end() || hole->second.id ||
-        hole->second.unread_refills >= kMostUnreadRefills || !can_fetch({begin}) ||
-        !policy_.may_fetch_ahead(now, hole->second.place)) {
-      continue;
-    }
-    Fetch fetch{
-        .miss = {begin}, .place = hole->second.place, .unread_refills = hole->second.unread_refills + 1};
-    bound_by_stale(hole, fetch);
+    std::optional<Fetch> fetch = can_fetch({begin}) ? plan_refill(now, begin) : std::nullopt;
+    if (!fetch) continue;
+    bound_by_stale(holdings_.ranges().find({begin}), *fetch);
     fetches_.push_back(
-        ask(std::move(fetch), refills.emplace_back(own_reads(session, ++last_tag_, Key{begin}))));
+        ask(std::move(*fetch), refills.emplace_back(own_reads(session, ++last_tag_, Key{begin}))));
     ++counters_.refills;
   }
   return refills;

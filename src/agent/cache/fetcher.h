@@ -65,6 +65,8 @@ class Fetcher {
   void narrow(Fetch& fetch);
   Fetch ask(Fetch fetch, wire::Reads& reads) const;
   std::optional<Fetch> take(const Exchange& exchange);
+  std::optional<Fetch> plan_refill(Instant now, const std::string& begin);
+  void on_unasked(Instant now, const wire::Fill& fill);
   void install(Instant now, Fetch& fetch, const wire::Fill& fill);
   void note_hole(const std::string& begin);
   void release(const wire::Fill& fill);

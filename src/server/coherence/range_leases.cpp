@@ -3,6 +3,11 @@
 #include "base/planted.h"
 
 namespace larch::server {
+namespace {
+
+constexpr size_t kMaxHoles = 64;  // Of one agent. It asks for any others itself.
+
+}  // namespace
 
 void RangeLeases::on_attached(AttachmentId attachment) {
   const wire::Epoch epoch = attachments_.epoch(attachment);
@@ -20,9 +25,9 @@ bool RangeLeases::has_room(AttachmentId attachment) const {
          (found == holders_.end() || found->second.ranges.size() < options_.max_ranges_per_agent);
 }
 
-wire::RangeId RangeLeases::grant(AttachmentId attachment, const Span& span) {
+wire::RangeId RangeLeases::grant(AttachmentId attachment, const Span& span, bool leaves_hole) {
   Holder& holder = holders_[attachment];
-  holder.ranges.emplace(++holder.last_range, Range{span});
+  holder.ranges.emplace(++holder.last_range, Range{span, leaves_hole});
   index_.insert(span, {attachment, holder.last_range});
   ++size_;
   return holder.last_range;
@@ -36,6 +41,16 @@ void RangeLeases::renew(AttachmentId attachment, Instant until) {
 void RangeLeases::release(AttachmentId attachment, const std::vector<wire::RangeId>& ranges) {
   Holder& holder = holders_[attachment];
   for (const wire::RangeId range : ranges) drop(attachment, holder, range);
+}
+
+std::vector<Span> RangeLeases::take_holes(AttachmentId attachment) {
+  const auto found = holders_.find(attachment);
+  return found == holders_.end() ? std::vector<Span>{} : std::exchange(found->second.holes, {});
+}
+
+void RangeLeases::forget_holes(AttachmentId attachment, const Span& asked_for) {
+  if (const auto found = holders_.find(attachment); found != holders_.end())
+    std::erase_if(found->second.holes, [&](const Span& hole) { return hole.overlaps(asked_for); });
 }
 
 bool RangeLeases::clear_for_write(Instant now, AttachmentId writer, SessionId session,
@@ -107,7 +122,11 @@ RangeLeases::Round RangeLeases::recall_others(Instant now, AttachmentId writer,
 // The agent can't use them before its next renewal, which takes this along.
 void RangeLeases::take_lapsed(Instant now, AttachmentId attachment, Holder& holder,
                               std::vector<wire::RangeId> ranges) {
-  for (const wire::RangeId range : ranges) drop(attachment, holder, range);
+  for (const wire::RangeId id : ranges) {
+    const Range& range = holder.ranges.at(id);
+    if (range.leaves_hole && holder.holes.size() < kMaxHoles) holder.holes.push_back(range.span);
+    drop(attachment, holder, id);
+  }
   ++counters_.recalls;
   ++counters_.recalls_lapsed;
   if (planted(Bug::lose_lapsed_recall)) return;

@@ -30,9 +30,14 @@ class RangeLeases {
   AttachmentId attachment_of(wire::Epoch epoch) const;
 
   bool has_room(AttachmentId attachment) const;
-  wire::RangeId grant(AttachmentId attachment, const Span& span);
+  // If it `leaves_hole`, the agent will want it again after a recall.
+  wire::RangeId grant(AttachmentId attachment, const Span& span, bool leaves_hole = false);
   void renew(AttachmentId attachment, Instant until);
   void release(AttachmentId attachment, const std::vector<wire::RangeId>& ranges);
+
+  // The holes that were made while the agent's lease had lapsed, which it may not have heard of yet.
+  std::vector<Span> take_holes(AttachmentId attachment);
+  void forget_holes(AttachmentId attachment, const Span& asked_for);
 
   // Recalls what other agents hold of these spans. If any may still be using it, returns false, and later
   // take_woken() names the session, which must then ask again.
@@ -62,6 +67,7 @@ class RangeLeases {
  private:
   struct Range {
     Span span;
+    bool leaves_hole = false;
     uint64_t recall = 0;  // The tag, once recalled.
   };
   struct Recall {
@@ -78,6 +84,7 @@ class RangeLeases {
     uint64_t last_recall = 0;
     absl::btree_map<wire::RangeId, Range> ranges;
     std::deque<Recall> recalls;  // With consecutive tags.
+    std::vector<Span> holes;
   };
   using Holding = std::pair<AttachmentId, wire::RangeId>;
 

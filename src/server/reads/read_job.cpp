@@ -9,6 +9,8 @@
 namespace larch::server {
 namespace {
 
+constexpr uint32_t kRefillBudget = 16 << 10;  // Several times a piece.
+
 bool well_formed(const wire::FillRequest& request) {
   const Span& bounds = request.bounds;
   const Span globals = Span::subtree({});
@@ -124,6 +126,12 @@ void run(const state::Machine& machine, ReadJob& job) {
   };
   if (reads.fill && std::ranges::none_of(job.answers.results, outgrows_fill))
     machine.read_tree([&](Reader& tree) { job.answers.fill = read_fill(tree, *reads.fill); });
+  for (const Span& hole : job.holes) {
+    machine.read_tree([&](Reader& tree) {
+      wire::Fill refill = read_fill(tree, {.bounds = hole, .position = hole.begin, .budget = kRefillBudget});
+      if (refill.span == hole) job.refills.push_back(std::move(refill));
+    });
+  }
   if (job.draft != 0) job.seen = read_set(reads, job.answers);
 }
 

@@ -22,6 +22,9 @@ struct ReadJob {
   wire::Reads reads;
   wire::Answers answers;
   std::vector<Span> seen;  // For a draft.
+  // Of the agent's cache. Their fills go ahead of the answers.
+  std::vector<Span> holes;
+  std::vector<wire::Fill> refills;
   // For a grant, in place of `reads`.
   std::vector<Habit> habits;
   std::optional<wire::Brought> brought;
@@ -30,7 +33,7 @@ struct ReadJob {
 // The view of the last page among these reads that has one.
 ViewId view_walked_by(const wire::Reads& reads);
 
-// Sets job.answers. Its fill, if any, has no id yet, and may already be out of date.
+// Sets job.answers and job.refills. Fills have no ids yet, and may already be out of date.
 void run(const state::Machine& machine, ReadJob& job);
 
 // The nodes of one global around the request's position. Its span is empty if the request is malformed, or if

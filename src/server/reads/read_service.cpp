@@ -12,6 +12,8 @@ namespace {
 // A range with more writes under way would be recalled at once.
 constexpr size_t kMostLeftOut = 16;
 
+bool has_fills(const ReadJob& job) { return job.reads.fill || !job.holes.empty(); }
+
 }  // namespace
 
 void ReadService::submit(AttachmentId attachment, wire::Reads&& reads) {
@@ -20,6 +22,7 @@ void ReadService::submit(AttachmentId attachment, wire::Reads&& reads) {
     ++parts_.counters.refusals;
     return refuse(attachment, reads, Status::retry);
   }
+  if (reads.fill) parts_.leases.forget_holes(attachment, reads.fill->bounds);
   ++outstanding_;
   const size_t bytes = weight_of(reads);
   outstanding_bytes_ += bytes;
@@ -91,7 +94,9 @@ void ReadService::start_jobs() {
     job.last_applied = parts_.proposer.last_applied();
     // A fill would leave out the key that was missed, so each read of it would fetch all the rest again.
     if (job.reads.fill && parts_.history.is_reserved(job.reads.fill->position)) job.reads.fill->bounds = {};
-    if (job.reads.fill) parts_.history.pin(job.last_applied);
+    if (job.reads.allow_cached || wire::is_for_lock(job.reads))
+      job.holes = parts_.leases.take_holes(job.attachment);
+    if (has_fills(job)) parts_.history.pin(job.last_applied);
     parts_.counters.reads += job.reads.reads.size();
     jobs.push_back(std::move(job));
   }
@@ -135,7 +140,7 @@ void ReadService::answer_finished(Instant now, Index applied) {
       answer(now, job);
       sent += std::max(parts_.attachments.backlog(job.attachment), before) - before;
     }
-    if (job.reads.fill) parts_.history.unpin(job.last_applied);
+    if (has_fills(job)) parts_.history.unpin(job.last_applied);
     if (job.queued) pages_.on_answered(job.attachment);
     --outstanding_;
     outstanding_bytes_ -= job.bytes;
@@ -154,7 +159,7 @@ bool ReadService::is_large_and_out_of_turn(const ReadJob& job) const {
 
 // To keep the answer meanwhile would let every session hold a megabyte here.
 void ReadService::read_again_in_turn(ReadJob&& job) {
-  if (job.reads.fill) parts_.history.unpin(job.last_applied);
+  if (has_fills(job)) parts_.history.unpin(job.last_applied);
   pages_.add({.attachment = job.attachment, .bytes = job.bytes, .reads = std::move(job.reads)});
 }
 
@@ -166,7 +171,8 @@ void ReadService::answer(Instant now, ReadJob& job) {
     ++parts_.counters.refusals;
     return refuse(job.attachment, job.reads, Status::retry);
   }
-  if (job.answers.fill && !grant_fill(job)) {
+  send_refills(now, job);
+  if (job.answers.fill && !(job.reads.fill && grant(job, *job.answers.fill, job.reads.fill->in_pieces))) {
     job.answers.fill.reset();
     ++parts_.counters.fills_declined;
   }
@@ -176,15 +182,28 @@ void ReadService::answer(Instant now, ReadJob& job) {
   parts_.attachments.send(job.attachment, std::move(job.answers));
 }
 
+// The agent hears of these holes only with this answer, and would need another round trip to ask for them.
+void ReadService::send_refills(Instant now, ReadJob& job) {
+  for (wire::Fill& refill : job.refills) {
+    if (planted(Bug::refill_past_writes)) {
+      refill.id = lease(job.attachment, refill, true);
+    } else if (!grant(job, refill, true)) {
+      continue;
+    }
+    parts_.attachments.send(now, job.attachment, wire::Answers{.fill = std::move(refill)},
+                            wire::Patience::unawaited);
+  }
+}
+
 // The range is registered after it was read, so it leaves out what writes have touched since.
 // From here on the Answers are ahead of any Recall, on the same ordered stream.
-bool ReadService::grant_fill(ReadJob& job) {
-  if (!job.answers.fill || !job.reads.fill || !may_lease(job.attachment, *job.answers.fill)) return false;
-  wire::Fill& fill = *job.answers.fill;
+bool ReadService::grant(const ReadJob& job, wire::Fill& fill, bool in_pieces) {
+  if (!may_lease(job.attachment, fill)) return false;
   if (!planted(Bug::lease_what_is_written))
     fill::leave_out(fill, parts_.history.unfit_to_lease(fill.span, job.last_applied));
   if (fill.left_out.size() > kMostLeftOut || fill.left_out == std::vector{fill.span}) return false;
-  fill.id = lease(job.attachment, fill);
+  // An agent behind a follower has its holes filled there, which spares this server.
+  fill.id = lease(job.attachment, fill, in_pieces && !parts_.attachments.relayed(job.attachment));
   parts_.counters.fill_bytes += fill.packed.size();
   return true;
 }
@@ -193,11 +212,11 @@ bool ReadService::may_lease(AttachmentId attachment, const wire::Fill& fill) con
   return fills_allowed_ && parts_.leases.has_room(attachment) && !fill.span.empty();
 }
 
-wire::RangeId ReadService::lease(AttachmentId attachment, const wire::Fill& fill) {
+wire::RangeId ReadService::lease(AttachmentId attachment, const wire::Fill& fill, bool leaves_holes) {
   ++parts_.counters.fills;
   wire::RangeId first;
   for (const Span& piece : fill::pieces_of(fill)) {
-    const wire::RangeId id = parts_.leases.grant(attachment, piece);
+    const wire::RangeId id = parts_.leases.grant(attachment, piece, leaves_holes);
     if (!first) first = id;
   }
   return first;

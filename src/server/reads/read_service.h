@@ -62,9 +62,10 @@ class ReadService {
   bool is_large_and_out_of_turn(const ReadJob& job) const;
   void read_again_in_turn(ReadJob&& job);
   void answer(Instant now, ReadJob& job);
-  bool grant_fill(ReadJob& job);
+  void send_refills(Instant now, ReadJob& job);
+  bool grant(const ReadJob& job, wire::Fill& fill, bool in_pieces);
   bool may_lease(AttachmentId attachment, const wire::Fill& fill) const;
-  wire::RangeId lease(AttachmentId attachment, const wire::Fill& fill);
+  wire::RangeId lease(AttachmentId attachment, const wire::Fill& fill, bool leaves_holes = false);
   void refuse(AttachmentId attachment, const wire::Reads& reads, Status status);
 
   const Parts parts_;
