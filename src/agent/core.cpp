@@ -1,5 +1,7 @@
 #include "agent/core.h"
 
+#include <algorithm>
+
 #include "base/log.h"
 #include "base/overloaded.h"
 #include "base/pause_watch.h"
@@ -135,10 +137,16 @@ void Core::on_server_message(Instant now, wire::Message&& message) {
 
 void Core::on_recall(Instant now, const wire::Recall& recall) {
   if (cache_) cache_->on_recall(now, recall);
-  const bool ends_lease = uplink_.should_end_lease(now) && cache_ && !cache_->has_requests_in_flight();
+  const bool ends_lease = uplink_.should_end_lease(now) && cache_ && is_idle();
   if (recall.tag == 0) return;
   if (ends_lease && !planted(Bug::use_ended_lease)) cache_->end_lease();
   uplink_.answer_recall({recall.tag, ends_lease});
+}
+
+// To end the lease within an action would cost it another round trip, in which the next recall may come.
+bool Core::is_idle() const {
+  const auto is_reading = [](const auto& client) { return !client.second.reading.empty(); };
+  return !cache_->has_requests_in_flight() && std::ranges::none_of(clients_, is_reading);
 }
 
 void Core::on_receipt(const wire::Receipt& receipt) {

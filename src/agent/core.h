@@ -60,6 +60,7 @@ class Core final : public wire::Endpoint, private Uplink::Listener {
   void send_releases();
   void fill_holes(Instant now, const wire::Credentials& session);
   void on_recall(Instant now, const wire::Recall& recall);
+  bool is_idle() const;
   void on_receipt(const wire::Receipt& receipt);
   void pass_on_early_replies();
   void on_leaders_reply(Instant now, wire::Message& message);
