@@ -11,9 +11,10 @@ namespace {
 
 constexpr size_t kMaxFetches = 256;
 constexpr size_t kMaxHoles = 128;
-// A hole then waits for a miss: nobody reads it, or its next lease too would only hold up a writer.
-constexpr int kMostUnreadRefills = 16;
+constexpr int kMostUnreadRefills = 16;  // A hole then waits for a miss.
+// A shorter one has only held up a writer. One may be chance, but two in a row are a counter.
 constexpr Duration kShortestUsefulLease = 20ms;
+constexpr int kRefillsPerShortLease = kMostUnreadRefills / 2;
 constexpr size_t kMostRevalidatedBytes = 128 << 10;
 constexpr size_t kRoomToGrow = 4 << 10;
 
@@ -266,12 +267,13 @@ void Fetcher::release(const wire::Fill& fill) {
 }
 
 void Fetcher::on_recall(Instant now, Holdings::Iterator range) {
-  const Holdings::Entry& entry = range->second;
+  Holdings::Entry& entry = range->second;
   const bool is_churning = now < entry.since + kShortestUsefulLease;
   if (!entry.wide || !entry.refilled || is_churning) policy_.on_loss(entry.place, entry.range->bytes());
   if (!entry.wide) return holdings_.forget(range);
+  if (is_churning) entry.unread_refills += kRefillsPerShortLease;
   holdings_.make_stale(range);
-  if (!is_churning) note_hole(range->first);
+  note_hole(range->first);
 }
 
 void Fetcher::note_hole(const std::string& begin) {

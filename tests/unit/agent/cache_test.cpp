@@ -311,7 +311,7 @@ TEST_F(AgentDictionary, AKeyThatIsBeingWrittenCostsOnlyItsOwnReadsAndLeavesNoFra
   EXPECT_LE(core_->counters().cache_ranges, ranges + 1);
 }
 
-TEST_F(AgentDictionary, APieceThatNobodyReadsOrThatIsRecalledAtOnceIsNoLongerRefilled) {
+TEST_F(AgentDictionary, APieceThatNobodyReadsOrThatIsTwiceRecalledAtOnceIsNoLongerRefilled) {
   const auto refills_in_rounds = [&](Duration lease) {
     const uint64_t before = core_->counters().refills;
     for (int round = 0; round < 50; ++round) {
@@ -327,7 +327,7 @@ TEST_F(AgentDictionary, APieceThatNobodyReadsOrThatIsRecalledAtOnceIsNoLongerRef
   };
   EXPECT_EQ(refills_in_rounds(30ms), 16);
   read_all();
-  EXPECT_EQ(refills_in_rounds(1ms), 0);
+  EXPECT_EQ(refills_in_rounds(1ms), 1);
 }
 
 TEST_F(AgentCache, ALongScanKeepsItsWideFills) {
