@@ -47,6 +47,54 @@ TEST_P(PacketBudget, AnAgentThatIsRecalledOftenEndsItsLeaseAndStillSeesEveryWrit
   for (int chart = kCharts; chart-- > 0;) EXPECT_EQ(call(*reader, Get{key(chart)}).value, "new");
 }
 
+// The reader's agent holds a dictionary in pieces, and its lease has lapsed.
+class IdleDictionary : public PacketBudget {
+ protected:
+  static constexpr int kEntries = 100;
+
+  void SetUp() override {
+    PacketBudget::SetUp();
+    for (int number = 0; number < kEntries; ++number)
+      call(*writer, Set{entry(number), std::string(100, 'o')});
+    run(50ms);
+    for (int number = 0; number < 2 * kEntries; ++number) call(*reader, Get{entry(number % kEntries)});
+    run(600ms);
+    // Else the reply to an idle heartbeat might tell of the holes first.
+    world().network().cut(leader(), agent(0));
+  }
+  void begin_action() {
+    const Pending read = start(*reader, Get{name});
+    run(1ms);
+    world().network().mend(leader(), agent(0));
+    ASSERT_TRUE(await(read).ok());
+  }
+  static Key entry(int number) { return Key::of("D", number); }
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, IdleDictionary, some_seeds());
+
+TEST_P(IdleDictionary, TheAnswerThatTellsOfHolesFillsThem) {
+  for (const int number : {10, 50, 90}) ASSERT_TRUE(call(*writer, Set{entry(number), "new"}).ok());
+  run(30ms);
+  begin_action();
+  const uint64_t forwarded = agent(0).counters().reads_forwarded;
+  for (const int number : {10, 50, 90}) EXPECT_EQ(call(*reader, Get{entry(number)}).value, "new");
+  EXPECT_EQ(agent(0).counters().reads_forwarded, forwarded);
+  // They are leased like any other.
+  ASSERT_TRUE(call(*writer, Set{entry(50), "newer"}).ok());
+  EXPECT_EQ(call(*reader, Get{entry(50)}).value, "newer");
+}
+
+TEST_P(IdleDictionary, AHoleIsNotFilledOverAWriteThatHasYetToApply) {
+  stop_commits();
+  ASSERT_TRUE(is_told(*writer, Set{entry(50), "new"}));
+  begin_action();
+  EXPECT_EQ(agent(0).counters().refills_unasked, 1);
+  const Pending read = start(*reader, Get{entry(50)});
+  run(5ms);
+  world().heal();
+  EXPECT_EQ(await(read).value, "new");
+}
+
 TEST_P(PacketBudget, AnIdleAgentKeepsItsRanges) {
   const uint64_t fills = agent(0).counters().fills;
   run(5s);

@@ -330,6 +330,34 @@ TEST_F(AgentDictionary, APieceThatNobodyReadsOrThatIsTwiceRecalledAtOnceIsNoLong
   EXPECT_EQ(refills_in_rounds(1ms), 1);
 }
 
+TEST_F(AgentDictionary, AFillThatNobodyAskedForIsKeptOnlyForAHoleThatIsStillWanted) {
+  const auto offer = [&](const Span& span) {
+    MapReader reader(tree_);
+    wire::Fill fill = server::read_fill(reader, {span, span.begin, false, 1 << 20});
+    fill.id = ++last_range_;
+    const uint64_t before = core_->counters().refills_unasked;
+    receive(uplink_, wire::Answers{.fill = fill});
+    return core_->counters().refills_unasked > before;
+  };
+  receive(client_, wire::WantCopies{1 << 20});
+  read(Get{key(500)});
+  const Span piece = sent<wire::Copy>(client_).at(0).span;
+  EXPECT_FALSE(offer(piece));
+  receive(uplink_, wire::Recall{.tag = ++tag_, .all = true});
+  EXPECT_FALSE(offer(Span::node(key(500))));
+  int kept = 0;
+  for (; kept < 50 && offer(piece); ++kept) {
+    run(30ms);
+    renew();
+    recall_latest();
+  }
+  EXPECT_EQ(kept, 16);
+  sent<wire::Release>(uplink_);
+  EXPECT_FALSE(offer(piece));
+  is_cached(field(1, 1));
+  EXPECT_THAT(sent<wire::Release>(uplink_).at(0).ranges, testing::Contains(last_range_ - 1));
+}
+
 TEST_F(AgentCache, ALongScanKeepsItsWideFills) {
   constexpr int kEntries = 4000;
   for (int entry = 1; entry <= kEntries; ++entry) tree_[Key::of("LOG", entry).bytes] = std::string(2000, 'x');
