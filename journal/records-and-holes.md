@@ -70,5 +70,51 @@ It applies only under a packet budget. With it, on three eight-core servers and 
 | Quiet, bursts | 1.15 | 3.9 | 370 | 0.79 |
 | 25 edits and bursts | 1.83 | 10.9 | 1,490, against 3,960 before | 0.85 |
 
-These servers were larger than those above, so only the count of recalls compares directly. The p99 still misses. A view after a lapse takes two trips, since it learns of its holes only
-with the first answer, and a third if an edit falls between. On these hosts even one bare trip has a p99 of three times its median.
+These servers were larger than those above, so only the count of recalls compares directly. On these hosts even one bare trip has a p99 of three times its median.
+
+## The slowest views
+
+The p99 still missed, so we counted each view's round trips to the leader, and why each was made. Times on one shared machine were noise, so this is the simulator, with a story that we didn't keep:
+300 agents, a budget of 20,000, the clinic's arrivals, bursts and dictionary, 25 hot edits a second, shorter saves, and a leader's link that takes 22 µs a packet. A round trip is about 2.5 ms.
+
+| Why a view went to the leader, in 100 that went at all | Before | After |
+|---|---|---|
+| Its chart: not held, or held under a lapsed lease | 102 | 100 |
+| A hole | 20 | 1.6 |
+| A key that was being written | 2.4 | 2.4 |
+| The dictionary, because the agent had ended its lease in the middle of the view | 1.1 | 0.1 |
+| A part of the dictionary that it had never held | 0.5 | 0.4 |
+
+So our guess was mostly right: an agent heard of its holes only with the first answer. Two causes were new. An agent that awaited a read counted as idle, and the recalls that came with a renewal
+already made it pestered, so the next recall ended its lease. That feeds on itself: on the modelled link, overloaded, it caused two in five of the worst views' round trips.
+And about one refill in ten of the hottest piece is recalled within 20 ms by chance, which we took for a counter.
+
+| Each row adds to the one above | Views with 2 or more round trips | 3 or more | p90 | p99 | The leader's packets/s |
+|---|---|---|---|---|---|
+| Before | 24% | 2.2% | 5.8 ms | 10.8 ms | 13,570 |
+| The leader fills the holes that it tells of | 8.8% | 1.0% | 4.8 | 9.2 | 13,300 |
+| No lease ends while a read is awaited | 6.5% | 0.7% | 4.1 | 8.4 | 13,270 |
+| A piece is given up at its second short lease, not its first | 3.9% | 0.4% | 3.7 | 8.0 | 13,350 |
+| All three, with one edit a second | 1.4% | 0.2% | 3.2 | 5.3 | 11,650 |
+
+Each is the mean of two or three seeds of 16 s, and the last is one. Fills went from 11.2 to 11.6 MB/s. The leader keeps only the spans of the lapsed recalls, and reads them in the job of the agent's next read,
+so they can't arrive after its answer. They are leased by the same code as any fill, and the policy stays with the agent, which releases what it doesn't want. Agents behind a follower get none, since their reads are there to spare the leader.
+
+On real machines, with 297 agents on 33 of them, in two alternating runs of 20 s each:
+
+| A view, in trips | p50 | p99 | Fills/s | The leader's packets/s, outgoing |
+|---|---|---|---|---|
+| Before | 2.5 and 2.3 | 13.9 and 9.8 | 4,950 | 16,400 to 16,700 |
+| After | 2.2 and 1.8 | 8.6 and 7.1 | 5,730 | The same |
+| After, quiet, with bursts; one run | 1.5 | 4.8 | | |
+
+The first run's hosts were disturbed. Fills went from 21 to 22.4 MB/s. A burst is far over the budget there, so each round trip in one also queues at the leader.
+
+| Option | Why not |
+|---|---|
+| Keep the lease for 10 ms after each answer too | 17% more recalls cost packets. Writes then waited longer at the gate, and twice as many views met one. |
+| Recall from 16 agents at once, not 64 | The p99 stayed, and an edit took twice as long. |
+| Recall from all at once | The p99 rose to 10.5 ms, since every call waits behind the recalls. |
+| Send the written value and not the piece | Not built. It would save most of the bytes, but the leader would have to track each write to a piece that it has already recalled. |
+
+What remains is mostly a read of the very key that is being written. No lease may cover that, so with over one view in a hundred meeting one, the p99 stays at two round trips.
