@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Runs Larch, its baseline and the peers in turn on the same cores, and prints the comparison.
+"""Runs Larch, two older versions and the peers in turn on the same cores, and prints the comparison.
 
 docs/benchmarks.md describes the method.
 """
@@ -16,11 +16,12 @@ from typing import Any, Iterator
 
 import install
 import table
-from experiments import ROWS, Experiments
+from experiments import OLD_BUILDS, ROWS, Experiments, Row
 from machines import BenchError, Cores, Machines, relay_round_trip_ms
 from systems import PEERS, Larch, Programs
 
 FIRST_VERSION = "09bc493"  # The first that worked. It has no cache.
+LAST_RELEASE = "2476b9e"  # 0.5.0
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -29,6 +30,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--rows", nargs="+", choices=list(ROWS), default=list(ROWS), help="what to measure")
     parser.add_argument("--peers", nargs="*", choices=list(PEERS), help="by default, the best at each row")
     parser.add_argument("--larch", help="a binary or git ref, or `none`; by default this tree is built")
+    parser.add_argument("--release", default=LAST_RELEASE, help="a binary or git ref, or `none`")
     parser.add_argument("--baseline", default=FIRST_VERSION, help="a binary or git ref, or `none`")
     parser.add_argument("--repeats", type=int, choices=range(1, 10), default=3,
                         help="runs behind each figure")
@@ -42,12 +44,12 @@ def parse_arguments() -> argparse.Namespace:
 
 
 def rows_for(name: str, arguments: argparse.Namespace) -> list[str]:
-    def wanted(peers: tuple[str, ...]) -> bool:
-        if name == "larch" or not peers:
-            return name == "larch"
-        return name == "baseline" or name in (peers if arguments.peers is None else arguments.peers)
+    def wanted(row: Row) -> bool:
+        if name not in PEERS:
+            return name in row.builds
+        return bool(row.peers) and name in (row.peers if arguments.peers is None else arguments.peers)
 
-    return [row for row in ROWS if row in arguments.rows and wanted(ROWS[row].peers)]
+    return [row for row in ROWS if row in arguments.rows and wanted(ROWS[row])]
 
 
 def without_histograms(value: Any) -> Any:
@@ -65,7 +67,11 @@ class Comparison:
         self.tools = arguments.tools.resolve()
         self.tools.mkdir(parents=True, exist_ok=True)
         self.build = install.build(install.REPOSITORY, "larch", "peer-bench", "delay-relay")
-        chosen = {"larch": arguments.larch or str(self.build / "larch"), "baseline": arguments.baseline}
+        chosen = {
+            "larch": arguments.larch or str(self.build / "larch"),
+            "release": arguments.release,
+            "baseline": arguments.baseline
+        }
         self.builds = {
             name: install.larch_of(self.tools, ref)
             for name, ref in chosen.items() if ref != "none"
@@ -91,7 +97,7 @@ class Comparison:
     def measure(self, name: str, rows: list[str], machines: Machines) -> None:
         programs = Programs(self.tools, self.builds.get(name, Path()), self.build / "peer-bench")
         with contextlib.closing(PEERS.get(name, Larch)(machines, programs)) as system:
-            if name != "baseline":
+            if name not in OLD_BUILDS:
                 system.start_trip_servers()
             system.start()
             experiments = Experiments(name, system, self.results.setdefault(name, {}), self.arguments.repeats,

@@ -19,7 +19,6 @@ from collections import Counter
 from collections.abc import Callable, Iterator
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
-from typing import Any
 
 from machines import BenchError, Machines, free_ports, run, wait_until
 from systems import Larch, Programs
@@ -46,9 +45,6 @@ class Cluster(Larch):
         self.machines.start(f"agent-{agent}", self.machines.cores.clients, self._command("agent", *options))
         probe = [self.programs.larch, "data", "--agent", self.socket(agent), "^Z"]
         wait_until("an agent", lambda: run(probe))
-
-    def socket(self, program: int) -> Path:
-        return self._socket(self.agents[program % len(self.agents)])
 
     def counts(self) -> Counter[str]:
         time.sleep(1.5)  # Clients report with their pings.
@@ -190,8 +186,7 @@ def main() -> None:
         os.sched_setaffinity(0, machines.cores.clients)
         pool = stack.enter_context(ProcessPoolExecutor(16, multiprocessing.get_context("spawn")))
         list(pool.map(time.sleep, [0.5] * 16))  # Starts them all.
-        report: dict[str, Any] = cluster.measure("writes", "--seconds", 2)
-        trip_ms = report["waits"]["trip"]["p50_ms"]
+        trip_ms = cluster.trip_ms()
         with larch.connect(cluster.socket(0)) as db:
             db["DD"] = dict.fromkeys(range(5), "field")
         print(f"A trip is {trip_ms:.2f} ms.")

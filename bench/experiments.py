@@ -21,6 +21,8 @@ ADDING_SESSIONS = (3, 40, 300)
 RECORD_DEPTHS = (1, 2)
 BISECTIONS = 3
 STEP_BACK = 0.85
+OLD_BUILDS = ("release", "baseline")  # Their `larch bench` has fewer workloads, and can't measure trips.
+WITH_CACHES = ("larch", "release")
 
 
 def p99(report: Report, wait: str = "request") -> float:
@@ -115,14 +117,14 @@ class Experiments:
                           *options, **choices)
 
     def waits(self) -> None:
-        for style in ("serial", "pipelined") if self.name == "larch" else ("serial", ):
+        for style in ("serial", "pipelined") if self.name in WITH_CACHES else ("serial", ):
             self.repeat(
                 style,
                 lambda: self.clinic(LIGHT_RATE, "--style", style, seconds=4 * self.seconds, light=True))
 
     def deferred(self) -> None:
         ways = {"deferred": ["--defer-writes"], "passing": ["--defer-writes", "--passing-reads"]}
-        for name in ways if self.name == "larch" else ["deferred"] if self.name != "baseline" else []:
+        for name in ways if self.name == "larch" else ["deferred"]:
             self.repeat(name,
                         lambda: self.clinic(LIGHT_RATE, *ways[name], seconds=4 * self.seconds, light=True))
 
@@ -182,7 +184,7 @@ class Experiments:
 
     def lone_get(self) -> None:
         options = ["--patients", CACHED_PATIENTS, "--warm-up", 0.5]
-        if self.name == "larch":
+        if self.name in WITH_CACHES:
             self.repeat("local-get", lambda: self.trial("get", *options))
         if isinstance(self.system, Larch):
             options.append("--no-local-cache")
@@ -246,24 +248,26 @@ class Row:
     load: Callable[[Experiments], None] | None
     peers: tuple[str, ...]  # The best when last measured. Empty for a row about Larch alone.
     delayed: bool = False
+    builds: tuple[str, ...] = ("larch", *OLD_BUILDS)
 
 
 # In the order in which they run.
 ROWS = {
-    "idle": Row(Experiments.idle, None, ()),
+    "idle": Row(Experiments.idle, None, (), builds=WITH_CACHES),
     "get": Row(Experiments.lone_get, Experiments.load_mix, ("valkey", )),
     "set": Row(Experiments.lone_set, Experiments.load_mix, ("zookeeper", "postgres", "etcd")),
     "lock": Row(Experiments.lock, Experiments.load_mix, ("zookeeper", "postgres")),
     "mix": Row(Experiments.mix, Experiments.load_mix, ("zookeeper", )),
     "writes": Row(Experiments.writes, Experiments.load_mix, ("zookeeper", )),
-    "agent-loss": Row(Experiments.agent_loss, Experiments.load_mix, ()),
+    "agent-loss": Row(Experiments.agent_loss, Experiments.load_mix, (), builds=WITH_CACHES),
     "clinic": Row(Experiments.clinic_rate, Experiments.load_clinic, ("zookeeper", )),
-    "failover": Row(Experiments.failover, Experiments.load_clinic, ()),
+    "failover": Row(Experiments.failover, Experiments.load_clinic, (), builds=WITH_CACHES),
     "far-lock": Row(Experiments.lock, Experiments.load_mix, ("zookeeper", "postgres"), delayed=True),
-    "each-write": Row(Experiments.each_write, None, (), delayed=True),
-    "adds": Row(Experiments.adds, None, (), delayed=True),
+    "each-write": Row(Experiments.each_write, None, (), delayed=True, builds=("larch", )),
+    "adds": Row(Experiments.adds, None, (), delayed=True, builds=("larch", )),
     "waits": Row(Experiments.waits, Experiments.load_clinic, ("zookeeper", "postgres"), delayed=True),
-    "deferred": Row(Experiments.deferred, Experiments.load_clinic, ("zookeeper", "postgres"), delayed=True),
-    "mixes": Row(Experiments.mixes, None, (), delayed=True),
-    "depths": Row(Experiments.depths, None, (), delayed=True),
+    "deferred": Row(Experiments.deferred, Experiments.load_clinic, ("zookeeper", "postgres"), delayed=True,
+                    builds=("larch", )),
+    "mixes": Row(Experiments.mixes, None, (), delayed=True, builds=("larch", )),
+    "depths": Row(Experiments.depths, None, (), delayed=True, builds=("larch", )),
 }

@@ -51,6 +51,8 @@ def measure(cluster: Larch, processes: int, seconds: float, gtm_options: list[st
         ask("set", "^ZBSTOP", "1")
         if any(adder.wait(120) != 0 for adder in adders):
             raise BenchError("an M process failed")
+    if ask("extract", "^ZBFILE").count('="field"') != added():
+        raise BenchError("a record is missing")
     return rate
 
 
@@ -64,10 +66,13 @@ def main() -> None:
     with tempfile.TemporaryDirectory() as folder, \
             contextlib.closing(Machines(Path(folder), build / "delay-relay")) as machines:
         cluster = Larch(machines, Programs(build, build / "larch", build / "peer-bench"))
+        cluster.start_trip_servers()
         cluster.start()
+        trip_ms = cluster.trip_ms()
         for processes in options.processes:
             rate = measure(cluster, processes, options.seconds, gtm_options)
-            print(f"{processes} processes: {rate:.0f} adds/s", flush=True)
+            trips = 1000 / rate / trip_ms
+            print(f"{processes} processes: {rate:.0f} adds/s, {trips:.2f} trips each", flush=True)
 
 
 if __name__ == "__main__":

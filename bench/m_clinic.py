@@ -20,6 +20,7 @@ from pathlib import Path
 
 from machines import BenchError, Machines, pinned, run, wait_until
 from systems import Larch, Programs, Report
+from table import trips_a_call
 
 GNP_PORT = 6330
 WAYS = ["local", "gtcm", "gnp", "library", "deferred", "passing"]
@@ -118,7 +119,7 @@ def row(way: str, report: Report) -> str:
     cells = [f"{waits[name]['p50_ms']:.3g} / {waits[name]['p99_ms']:.3g}"
              for name in ["chart_in_m", "view", "open", "save"]]
     trips = f"{waits['save']['p50_trips']:.1f} / {waits['save']['p99_trips']:.1f}"
-    return f"| {way} | {' | '.join(cells)} | {trips} |"
+    return f"| {way} | {' | '.join(cells)} | {trips} | {trips_a_call(report):.2f} |"
 
 
 def main() -> None:
@@ -136,7 +137,8 @@ def main() -> None:
     with contextlib.ExitStack() as stack:
         servers = (options.servers or build / "larch").resolve()
         databases = Databases(build, servers, not options.loopback, stack)
-        print("| p50 / p99, ms | Chart, in M | View | Open | Save | Save, trips |\n|---|" + "---:|" * 5)
+        print("| p50 / p99, ms | Chart, in M | View | Open | Save | Save, trips | p50 trips a call |\n|---|" +
+              "---:|" * 6)
         for _ in range(options.runs):
             for way in options.ways:
                 print(row(way, measure(databases, way, clinic)), flush=True)

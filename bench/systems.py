@@ -93,10 +93,10 @@ class Larch(System):
 
     def start_agent(self, agent: int) -> None:
         self.machines.start(f"agent-{agent}", self.machines.cores.clients,
-                            self._command("agent", "--socket", self._socket(agent)))
+                            self._command("agent", "--socket", self.socket(agent)))
         wait_until("an agent",
                    lambda: run([self.programs.larch, "data", "--agent",
-                                self._socket(agent), "^Z"]))
+                                self.socket(agent), "^Z"]))
 
     def leader(self) -> int:
         return int(json.loads(run(self._command("status", "--json")))["leader"]) - 1
@@ -109,8 +109,12 @@ class Larch(System):
     def generator(self, workload: str, light: bool) -> Argv:
         return [
             self.programs.larch, "bench", workload,
-            *(f"--agent={self._socket(agent)}" for agent in self.agents)
+            *(f"--agent={self.socket(agent)}" for agent in self.agents)
         ]
+
+    def trip_ms(self) -> float:
+        """The median, beside one session's writes. Needs start_trip_servers()."""
+        return float(self.measure("writes", "--seconds", 2)["waits"]["trip"]["p50_ms"])
 
     def check(self) -> None:
         self._generate("clinic", False, ["--phase", "check"])
@@ -118,8 +122,9 @@ class Larch(System):
     def _command(self, name: str, *options: object) -> Argv:
         return [self.programs.larch, name, "--config", self.config, *options]
 
-    def _socket(self, agent: int) -> Path:
-        return self.folder / f"agent-{agent}.sock"
+    def socket(self, agent: int) -> Path:
+        """Numbers beyond the last agent go round."""
+        return self.folder / f"agent-{agent % AGENTS}.sock"
 
 
 def leader_first(ports: list[int], leader: int) -> list[int]:

@@ -4,14 +4,14 @@ import statistics
 from dataclasses import dataclass
 from typing import Callable
 
-from experiments import ADDING_SESSIONS, RECORD_DEPTHS
-from systems import Report
+from experiments import ADDING_SESSIONS, OLD_BUILDS, RECORD_DEPTHS, WITH_CACHES
+from systems import PEERS, Report
 
 Results = dict[str, dict[str, list[Report]]]  # By system, then by the name of the runs.
 
 
 def run_has(run: Report, title: str) -> bool:
-    """The baseline can't measure trips."""
+    """The old builds can't measure trips."""
     return "trip" not in title or "trip" in run["waits"]
 
 
@@ -27,7 +27,8 @@ class Line:
 
     def figures(self, results: Results, system: str) -> list[float]:
         """From best to worst."""
-        name = self.runs if system == "larch" else self.others_runs or self.runs
+        own = system in WITH_CACHES and self.runs in results.get(system, {})
+        name = self.runs if own or system == "larch" else self.others_runs or self.runs
         runs = [run for run in results.get(system, {}).get(name, []) if run_has(run, self.title)]
         return sorted(map(self.figure, runs), reverse=self.more_is_better)
 
@@ -56,7 +57,7 @@ def lines_in_trips(title: str, runs: str) -> list[Line]:
 LINES = [
     Line("View, 2 ms apart: p99 ms", "serial", wait("view"), False, 10, 10),
     Line("Open, 2 ms apart: p99 ms", "serial", wait("open"), False, 10, 10),
-    Line("Serial save, 2 ms apart: p99 ms", "serial", wait("save"), False, 1, 1),
+    Line("Serial save, 2 ms apart: p99 ms", "serial", wait("save"), False, 2.2, 1),
     Line("Pipelined save against their serial: p99 ms", "pipelined", wait("save"), False, 5, 5, "serial"),
     Line("Deferred save against their serial: p99 ms", "deferred", wait("save"), False, 10, 10, "serial"),
     Line("Deferred save against their pipelined: p99 ms", "deferred", wait("save"), False, 2),
@@ -115,8 +116,9 @@ def ratio(line: Line, ours: list[float], rivals: list[list[float]], target: floa
 
 
 def markdown(results: Results) -> str:
-    peers = [system for system in results if system not in ("larch", "baseline")]
-    rows = [["Median (worst run)", *results, "against the best peer", "against baseline"]]
+    peers = [system for system in results if system in PEERS]
+    rivals = ["the best peer", *OLD_BUILDS]
+    rows = [["Median (worst run)", *results, *(f"against {rival}" for rival in rivals)]]
     rows.append(["---"] * len(rows[0]))
     mixes = [runs for runs in results.get("larch", {}) if runs.removeprefix("mix-").isdigit()]
     for line in [*LINES, *(line for runs in mixes for line in lines_in_trips(runs.capitalize(), runs))]:
@@ -126,6 +128,7 @@ def markdown(results: Results) -> str:
             rows.append([
                 line.title, *map(cell, figures.values()),
                 ratio(line, ours, [figures[peer] for peer in peers], line.peer_target),
+                ratio(line, ours, [figures.get("release", [])], None),
                 ratio(line, ours, [figures.get("baseline", [])], line.baseline_target)
             ])
     return "\n".join(f"| {' | '.join(row)} |" for row in rows)

@@ -7,14 +7,20 @@ $LARCH_OMI, and prints lines of a primitive's name, a tab, and its time: the med
 """
 
 import argparse
+import contextlib
 import json
 import os
 import subprocess
 import sys
 import tempfile
+from collections.abc import Iterator
 from pathlib import Path
 
 HERE = Path(__file__).resolve().parent
+sys.path.insert(0, str(HERE.parent))
+
+from machines import Machines  # noqa: E402
+from systems import Larch, Programs  # noqa: E402
 
 
 def ways_in(build: Path) -> dict[str, list[str | Path]]:
@@ -29,10 +35,36 @@ def ways_in(build: Path) -> dict[str, list[str | Path]]:
     }
 
 
-def measure(build: Path, folder: str, port: int, chosen: list[str]) -> dict[str, dict[str, float]]:
+@contextlib.contextmanager
+def on_loopback(build: Path, folder: str, port: int, cached: bool) -> Iterator[str]:
+    """Gives the agent's socket."""
+    up = f"up --dir {folder} --port {port} --gnp {port + 3} --omi {port + 4}".split()
+    up += [] if cached else ["--cache", "0"]
+    with subprocess.Popen([build / "larch", *up], stdout=subprocess.PIPE) as cluster:
+        try:
+            assert cluster.stdout and cluster.stdout.readline() == b"ready\n"
+            yield json.loads(Path(folder, "cluster.json").read_text())["agents"][0]["socket"]
+        finally:
+            cluster.terminate()
+
+
+@contextlib.contextmanager
+def apart(build: Path, folder: str) -> Iterator[str]:
+    """The same, with 2 ms between machines."""
+    with contextlib.closing(Machines(Path(folder), build / "delay-relay")) as machines:
+        cluster = Larch(machines, Programs(build, build / "larch", build / "peer-bench"))
+        cluster.start_trip_servers()
+        cluster.start()
+        os.sched_setaffinity(0, machines.cores.clients)
+        print(f"A trip is {1000 * cluster.trip_ms():,.0f} µs.")
+        yield str(cluster.socket(0))
+
+
+def measure(build: Path, folder: str, agent: str, port: int,
+            chosen: list[str]) -> dict[str, dict[str, float]]:
     environment = {
         **os.environ,
-        "LARCH_AGENT": json.loads(Path(folder, "cluster.json").read_text())["agents"][0]["socket"],
+        "LARCH_AGENT": agent,
         "LARCH_GNP": str(port + 3),
         "LARCH_OMI": str(port + 4),
         "PYTHONPATH": str(build / "python"),
@@ -63,18 +95,16 @@ def main() -> None:
     parser.add_argument("ways", nargs="*", help="the columns to measure; by default, all")
     parser.add_argument("--build", type=Path, default=HERE.parents[1] / "build")
     parser.add_argument("--port", type=int, default=7500, help="the first of five")
-    parser.add_argument("--no-cache", action="store_true", help="so that every read goes to a server")
+    where = parser.add_mutually_exclusive_group()
+    where.add_argument("--no-cache", action="store_true", help="so that every read goes to a server")
+    where.add_argument("--apart", action="store_true", help="2 ms from the servers; not for GNP or OMI")
     options = parser.parse_args()
     build, port = options.build.resolve(), options.port
     with tempfile.TemporaryDirectory() as folder:
-        up = f"up --dir {folder} --port {port} --gnp {port + 3} --omi {port + 4}".split()
-        up += ["--cache", "0"] if options.no_cache else []
-        with subprocess.Popen([build / "larch", *up], stdout=subprocess.PIPE) as cluster:
-            try:
-                assert cluster.stdout and cluster.stdout.readline() == b"ready\n"
-                print_table(measure(build, folder, port, options.ways))
-            finally:
-                cluster.terminate()
+        cluster = (apart(build, folder) if options.apart else
+                   on_loopback(build, folder, port, not options.no_cache))
+        with cluster as agent:
+            print_table(measure(build, folder, agent, port, options.ways))
 
 
 if __name__ == "__main__":
