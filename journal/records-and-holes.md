@@ -37,7 +37,17 @@ Holes are filled with the next read or lock call, not the next packet. The answe
 
 The allowance is needed. Without it, on paper, the mix of hot patients feeds itself: a hit on a wide piece earns credit, refills are free, and each write then recalls from every agent.
 
-It must not apply to scans, as it first did. A scan by `$ORDER` then fell back to 32 KiB a fetch: 2,415 fills for 2 million siblings, against 431 in 0.5.0.
+It was not enough. The first timing of that mix beside 0.5.0 carried 31,000 requests/s within 5 ms, against 280,000. Its sessions scatter as a dictionary's readers do,
+so hot patients were leased in wide pieces, and the copy that a first hit earns paid for the next fill. An agent's own writes now spend the allowance, since they are a sample of everybody's.
+
+| The mix with 512 sessions, 2 s, one run each on a busy machine | Fills | Recalls | Requests/s | p99, ms |
+|---|---|---|---|---|
+| 0.5.0 | 233 | 256 | 141,000 | 10 |
+| The allowance alone | 12,104 | 15,261 | 37,000 | 56 |
+| No wide fills or early copies for a session that has written the file | 7,114 | 7,511 | 119,000 | 18 |
+| **Own writes spend the allowance** | 301 | 1,230 | 132,000 | 12 |
+
+The allowance must not apply to scans, as it first did. A scan by `$ORDER` then fell back to 32 KiB a fetch: 2,415 fills for 2 million siblings, against 431 in 0.5.0.
 A walk of 50 million on real machines showed that, by not ending.
 
 ## Measurements

@@ -267,7 +267,7 @@ void Core::on_request(Instant now, Client& client, wire::Message& message) {
   ++counters_.requests;
   if (std::holds_alternative<Lock>(request.command)) fill_holes(now, request.session);
   if (cache_) {
-    cache_->on_request(request);
+    cache_->on_request(now, request);
     for (wire::TurnReport& report : cache_->turns().on_request(request)) uplink_.send(std::move(report));
   }
   if (escrow_.deposit(request, [&](const wire::Message& escrowed) { forward(client, escrowed); })) {

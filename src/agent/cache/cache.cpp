@@ -114,7 +114,7 @@ bool Cache::is_in_flight(const wire::Request& request) const {
   return writes_.contains(Exchange{request.route, request.session.id, request.number.value});
 }
 
-void Cache::on_request(const wire::Request& request) {
+void Cache::on_request(Instant now, const wire::Request& request) {
   const Exchange exchange{request.route, request.session.id, request.number.value};
   Write& write = writes_[exchange];
   write.spans = spans_written(request.command);
@@ -128,7 +128,7 @@ void Cache::on_request(const wire::Request& request) {
     if (!planted(Bug::keep_loan)) holdings_.loans().revoke(span, spared);
     holdings_.ranges().for_overlapping(span,
                                        [&](Holdings::Iterator at) { holdings_.revoke_copies(at->second); });
-    policy_.on_write(request.session.id, policy_.place_of(span.begin));
+    policy_.on_write(now, request.session.id, policy_.place_of(span.begin));
   }
 }
 

@@ -38,7 +38,7 @@ class Cache {
   bool has_requests_in_flight() const { return !writes_.empty(); }
   bool is_in_flight(const wire::Request& request) const;
   // Before the request leaves this process.
-  void on_request(const wire::Request& request);
+  void on_request(Instant now, const wire::Request& request);
   // What to send along with it, if anything.
   std::optional<wire::Reads> fetch_for(const wire::Request& request);
   void on_reply(const wire::Reply& reply);

@@ -78,7 +78,11 @@ uint32_t FillPolicy::on_read(SessionId session, Place place, const Key& key) {
   return run.length;
 }
 
-void FillPolicy::on_write(SessionId session, Place place) { streak(session, place) = {}; }
+void FillPolicy::on_write(Instant now, SessionId session, Place place) {
+  streak(session, place) = {};
+  // Other agents probably write it as often, and each of their writes would recall a guess.
+  may_fetch_ahead(now, place);
+}
 
 bool FillPolicy::is_worth_a_fill(const Miss& miss) {
   Account& file = account(miss.place.file);

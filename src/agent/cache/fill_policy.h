@@ -44,7 +44,7 @@ class FillPolicy {
 
   // Returns how many different keys of this record the session has now read in a row.
   uint32_t on_read(SessionId session, Place place, const Key& key);
-  void on_write(SessionId session, Place place);
+  void on_write(Instant now, SessionId session, Place place);
 
   bool is_worth_a_fill(const Miss& miss);
   Plan plan(Instant now, const Miss& miss);

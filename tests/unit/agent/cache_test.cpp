@@ -287,6 +287,16 @@ TEST_F(AgentDictionary, HolesAreFilledWithTheNextCallThatGoesToTheLeaderAndNotBe
   EXPECT_EQ(read_all(), 0);
 }
 
+TEST_F(AgentDictionary, AFileThatThisAgentKeepsWritingIsNotFetchedAhead) {
+  for (int write = 0; write < 2000; ++write) {
+    request(client_, Set{key(0), tree_[key(0).bytes]});
+    reply();
+  }
+  recall_every_third_piece();
+  round_trips_of_view(1);
+  EXPECT_EQ(core_->counters().refills, 0);
+}
+
 TEST_F(AgentDictionary, AMissInOneHoleFillsThemAll) {
   recall_every_third_piece();
   EXPECT_EQ(read_all(), 1);
