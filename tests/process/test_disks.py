@@ -7,18 +7,22 @@ from pathlib import Path
 
 import pytest
 
-from cluster import LARCH, wait_for
+from cluster import LARCH, larch, wait_for
 from loads import clinic
 
 DISK_FAILURE = "stopping after a disk error"
+
+
+def faulty_disk(control):
+    return {**os.environ, "LD_PRELOAD": str(Path(LARCH).with_name("libdisk_faults.so")),
+            "LARCH_DISK_FAULT": str(control)}
 
 
 def restart_on_faulty_disk(cluster, server):
     """Returns a link; pointing it at a fault starts that fault (see tools/disk_faults.cpp)."""
     control = cluster.folder / f"fault-{server.id}"
     server.stop()
-    server.start({**os.environ, "LD_PRELOAD": str(Path(LARCH).with_name("libdisk_faults.so")),
-                  "LARCH_DISK_FAULT": str(control)})
+    server.start(faulty_disk(control))
     cluster.await_sound()
     return control
 
@@ -115,6 +119,18 @@ def test_a_disk_error_takes_out_that_server_alone_and_loses_nothing(cluster, fol
         server.restart()
         cluster.await_sound()
         cluster.servers[2].kill()
+
+
+@pytest.mark.parametrize("fault", ["lose:/log", "lose:/store-", "full:/store-"])
+def test_a_disk_error_at_the_start_is_reported_like_any_other(cluster, fault):
+    server = cluster.servers[1]
+    server.stop()
+    control = cluster.folder / "fault"
+    control.symlink_to(fault)
+    start = larch(*server.argv[1:], check=False, env=faulty_disk(control))
+    assert start.returncode == 74 and DISK_FAILURE in start.stderr.splitlines()[-1]
+    server.start()
+    cluster.await_sound()
 
 
 def test_a_leader_on_a_stalled_disk_is_replaced_and_no_session_lapses(cluster):

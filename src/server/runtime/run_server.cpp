@@ -11,6 +11,7 @@
 #include "net/spin_gate.h"
 #include "server/runtime/disk_host.h"
 #include "server/runtime/machine_watch.h"
+#include "storage/stop.h"
 #include "wire/pause_guard.h"
 
 namespace larch::server {
@@ -50,6 +51,21 @@ std::string trouble_in(const Health& health) {
   return health.raft.leader ? "" : "there is no leader";
 }
 
+// A disk that fails now stops the server as it would later. Other errors, such as of permissions, are not
+// its.
+storage::DataFolder open_data_folder(const config::Config& config, ServerId id) {
+  try {
+    return {config.server(id).data,
+            {config.cluster_id(), id},
+            {.witness_folder = config.witness,
+             .store = {.memory_bytes = config.memory_bytes, .page_cache = config.page_cache}}};
+  } catch (const std::system_error& error) {
+    const int code = error.code().value();
+    if (code == EIO || code == ENOSPC || code == EDQUOT) storage::stop_on_disk_error(error.what());
+    throw;
+  }
+}
+
 }  // namespace
 
 void run_server(const config::Config& config, ServerId id) {
@@ -57,10 +73,7 @@ void run_server(const config::Config& config, ServerId id) {
   const auto tls = std::make_shared<net::Tls>(config.server_tls(id));
   config::prepare_witness_folder(config.witness);
   net::raise_descriptor_limit();
-  storage::DataFolder folder(
-      self.data, {config.cluster_id(), id},
-      {.witness_folder = config.witness,
-       .store = {.memory_bytes = config.memory_bytes, .page_cache = config.page_cache}});
+  storage::DataFolder folder = open_data_folder(config, id);
 
   const Options options{.wall_clock = admin::wall_time, .packet_budget = config.packet_budget};
   net::Loop loop({.spin = Spinner::kLong});
