@@ -97,7 +97,7 @@ class Comparison:
     def measure(self, name: str, rows: list[str], machines: Machines) -> None:
         programs = Programs(self.tools, self.builds.get(name, Path()), self.build / "peer-bench")
         with contextlib.closing(PEERS.get(name, Larch)(machines, programs)) as system:
-            if name not in OLD_BUILDS:
+            if machines.delayed and name not in OLD_BUILDS:  # Elsewhere all must have the same load.
                 system.start_trip_servers()
             system.start()
             experiments = Experiments(name, system, self.results.setdefault(name, {}), self.arguments.repeats,
