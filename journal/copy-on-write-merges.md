@@ -42,4 +42,4 @@ A lone merge that nobody awaits keeps the gentle pace, since hurrying raises a b
 
 A large kill of the source still waits for its own nodes. Avoiding that needs generations in keys, or killed nodes that stay hidden in place and belong to the job.
 
-At ten times the charts' size, on a busy machine, a bystander waited up to 279 and 209 ms in two runs. It was worst where each copy is also killed, and we have not profiled that.
+At ten times the charts' size, on a busy machine, a bystander waited up to 279 and 209 ms in two runs. It was worst where each copy is also killed, and [the kills were the cause](deleted-keys.md#kills-of-fresh-copies-8d0e7e8).

@@ -62,3 +62,28 @@ A scratch subtree in the memtable also gets point deletes, where it had forced a
 
 **A huge kill and RocksDB's backlog.** Its estimate is each level's excess over a target that follows the last level's size, times about eleven. So killing a tenth of 2 TB would show about 200 GB, near the fixed 256 GiB at which all writes stop.
 That is reasoning, not a run. Both fixed limits are off, and our own pace ignores a backlog of up to the store's size. Level 0's count still guards against a real flood.
+
+## Kills of fresh copies (8d0e7e8)
+
+**Problem.** Forty terminals each merged 20,000 nodes to scratch once a second, and killed the last copy. A bystander waited up to 279 ms. We had blamed the copying. Timers on the leader showed writes to the store of 45 to 90 ms,
+nearly all of it CPU for about 20,000 point deletes. A key was charged the 2 µs that it really takes, so the ration let kills have the whole thread. And each kill past the ration made a file, until level 0 slowed the writes.
+
+| Charge for a key | Most point deletes of a fresh subtree | Least time between flushes | Longest wait with 10,000 nodes, ms | With 20,000 |
+|---|---|---|---:|---:|
+| 2 µs, as before | 16,384 | None | 202 | 100 |
+| 8 µs | 16,384 | None | 44 | 78 |
+| 8 µs | 16,384 | 250 ms | 75 | 42 |
+| 4 µs | 4,096 | 250 ms | 32 | 33 |
+| **8 µs** | **4,096** | **250 ms** | 17 and 26 | 20 and 28 |
+| 8 µs | 4,096 | 1 s | 24 | 55 |
+
+These are single runs of 8 s, at a load of 24 to 38. While a flush is put off, a seek may crawl over the killed keys, which is probably why a whole second is worse. So over 128,000 of them are flushed at once.
+
+Then the old and new code ran the whole case in turn, three times, at a load of 20 to 40:
+
+| Once a second | p99 before, ms | After | Longest before | After |
+|---|---|---|---|---|
+| 10,000 nodes | 25, 44, 26 | 15, 28, 10 | 56, 110, 75 | 24, 43, 19 |
+| 20,000 nodes | 65, 99, 20 | 27, 31, 28 | 114, 129, 53 | 53, 46, 103 |
+
+The rows with no pause kill nothing, and each build passed 100 ms once in six of those. We did not find the cause of that, nor of the 103.

@@ -42,6 +42,21 @@ So an add is five round trips, and its reads cost none. The four are the locks o
 so none is covered. A lock's answer decides what the program does next, so it can't be deferred. The add could gain more only if an agent could grant an uncontended lock by itself.
 I expected five waits against about 30 to give six times. At 2 ms each of the five took 4 to 5 ms, where a trip was about 3, and I have not found why.
 
+## A second set of runs
+
+These ran cc28a88 and 0.5.0 in turn, five times, 2 ms apart, on a machine with a load of 31 to 40. A trip took 2.8 to 4.7 ms. The file and its driver were written anew, to the same shape.
+A figure is the median of 40 actions, or of 3 for a re-index, and each write action ends with a line of output.
+
+| ms | Look up | List | Add | Delete | Re-index |
+|---|---:|---:|---:|---:|---:|
+| A local file | 0.05–0.09 | 0.48–0.78 | 0.53–0.73 | 0.07–0.11 | 3.8–5.8 |
+| 0.5.0 | 1.1–2.1 | 13–19 | 88–130 | 41–53 | 2,400–3,000 |
+| The library | 0.10–0.12 | 0.67–1.14 | 68–89 | 20–31 | 1,700–2,500 |
+| With passing reads | 0.11–0.14 | 0.89–1.23 | 13–26 | 3.1–5.3 | 22–36 |
+
+With passing reads an add was 9.1, 6.1, 4.2, 9.0 and 5.9 times quicker than in 0.5.0, so **four runs of five met the aim.** A re-index was 67 to 115 times quicker.
+At best an add took 13 ms, which is its five round trips. So the longer waits above were probably the busy machine's.
+
 ## Many processes adding to one file
 
 Four agents, 2 ms apart, for 10 s. Each cell has two single runs: one before locks went into escrow, and one after it, when the disk was much busier.
@@ -54,3 +69,6 @@ Four agents, 2 ms apart, for 10 s. Each cell has two single runs: one before loc
 
 This is not solved, and the second runs are too noisy to say whether escrow made it worse. FileMan locks the record that it hopes to add before it locks the header (`DICA3`). So processes probably queue on
 one name, find that record taken, and move on to queue for the next. In 42 to 69% of the batches that reads had passed, another session's write overtook a range that had been read, and no lease lapsed. No index or header was ever wrong.
+
+In the second set of runs, one run each, 40 and 300 processes made 53 and 48 adds a second on 0.5.0, 35 and 32 with the library, and 55 and 48 with passing reads. Two more runs with 40 gave 62 and 32 on 0.5.0,
+and 70 and 68 with the library. So the rate still falls by about a tenth, and the releases can't be told apart.
