@@ -58,14 +58,14 @@ been sent. So a barrier also waits for the writes of a scope that were queued in
 
 ## Covered locks
 
-The design acquires the children that outlive a cover before it is unlocked. Nothing may be sent behind a lock call, so that costs a trip. Putting them in the batch of the unlock costs none, and
+The first plan acquires the children that outlive a cover before it is unlocked. Nothing may be sent behind a lock call, so that costs a trip. Putting them in the batch of the unlock costs none, and
 they can't meet a rival there. They could meet a full lock table, which would let one leaking program end the sessions of others, so they may pass its limits by an eighth.
 
 The simulator found one bug: a repeat that was granted after its caller had given up changed the number that later covered grants reported, to one that the caller had never seen.
 
 ## Passing reads: why they are a stated departure
 
-The design withholds the answer to a recall until the reader's earlier writes are acknowledged. Order can then break only by a cycle or a lapse, and if both are rare they count as a failed write.
+The first plan withholds the answer to a recall until the reader's earlier writes are acknowledged. Order can then break only by a cycle or a lapse, and if both are rare they count as a failed write.
 We built passing without the withholding, and counted the batches before whose answer a passed range was revoked (an upper bound on cycles) or the lease ended (a lapse).
 
 | Load, 2 ms apart | Batches that a read passed | Overtaken | Lapsed |

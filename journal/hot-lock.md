@@ -50,7 +50,7 @@ a client, but before registering it, could pass an old copy to a later leader (4
 told grants. In 100,000 seeds a new leader's log lacked a told grant 13,363 times, and every one stood.
 
 **A failure that was the test's.** Five seeds in 10,000 failed at first, since the checker took a grant to see every write before it in the log,
-even a stranger's unacknowledged one. The reviewer replaced that rule, for early grants only, with what the promises say.
+even a stranger's unacknowledged one. A review replaced that rule, for early grants only, with what the promises say.
 
 ## Waking
 
