@@ -27,9 +27,10 @@ bool EscrowLeader::on_request(const wire::Request& request) {
   return true;
 }
 
-void EscrowLeader::choose_escrow(Instant now) {
+void EscrowLeader::choose_escrow(Instant now, bool is_short_of_packets) {
   consensus::Raft& raft = parts_.raft;
-  const bool pays = policy_.poll(now, {raft.last_index(), raft.synced_index(), raft.commit_index()});
+  const bool pays =
+      policy_.poll(now, {raft.last_index(), raft.synced_index(), raft.commit_index()}, is_short_of_packets);
   raft.want_escrow(pays && parts_.proposer.first_entry_applied());
 }
 

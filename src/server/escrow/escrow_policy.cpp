@@ -25,12 +25,13 @@ void EscrowPolicy::time_entries(Instant now, const Log& log) {
   if (!timed_.index && grew && log.last > std::max(log.synced, log.committed)) timed_ = {log.last, now};
 }
 
-bool EscrowPolicy::poll(Instant now, const Log& log) {
+bool EscrowPolicy::poll(Instant now, const Log& log, bool is_short_of_packets) {
   time_entries(now, log);
   if (now < period_start_ + options_.escrow_period) return on_;
   const double rate = std::exchange(requests_, 0) / seconds_in(now - std::exchange(period_start_, now));
-  const bool pays = on_ ? rate <= options_.most_escrowed_requests && votes_ >= 0
-                        : rate <= options_.most_escrowed_requests * 3 / 4 && votes_ >= kVotesToOpen;
+  const bool saves_time = on_ ? rate <= options_.most_escrowed_requests && votes_ >= 0
+                              : rate <= options_.most_escrowed_requests * 3 / 4 && votes_ >= kVotesToOpen;
+  const bool pays = saves_time && !is_short_of_packets;
   periods_against_ = pays == on_ ? 0 : periods_against_ + 1;
   if (periods_against_ == kPeriodsToTurn) {
     on_ = pays;

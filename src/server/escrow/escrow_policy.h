@@ -21,7 +21,7 @@ class EscrowPolicy {
 
   // One that suits escrow, whether or not it came that way. Pipelined ones share their packets.
   void count_request(bool is_serial) { requests_ += is_serial ? 1 : kShareOfPipelined; }
-  bool poll(Instant now, const Log& log);
+  bool poll(Instant now, const Log& log, bool is_short_of_packets);
 
  private:
   static constexpr double kShareOfPipelined = 0.125;

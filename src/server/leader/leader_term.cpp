@@ -183,7 +183,7 @@ Instant LeaderTerm::poll(Instant now) {
   // Then the entry that holds them.
   wake = std::min(wake, proposer_.poll(now));
   // Then those that time that entry.
-  escrow_.choose_escrow(now);
+  escrow_.choose_escrow(now, router_.is_short_of_packets());
   router_.poll(now);
   // After the proposer, so that what waited for a failed transfer is logged before the next try stops the
   // log.

@@ -9,15 +9,27 @@ namespace larch::server {
 namespace {
 
 constexpr Duration kPeriod = 200ms;
-constexpr int kBusyPeriods = 4;              // The burst after a failover is shorter.
+constexpr int kPeriodsToMove = 4;            // The burst after a failover is shorter.
 constexpr Duration kFollowerSilence = 60ms;  // One with a slow disk still answers within a heartbeat.
 // Shares of the budget.
-constexpr double kBusy = 0.75;
-constexpr double kRoomy = 0.4;
+constexpr double kBusy = 0.9;
+constexpr double kRoomy = 0.75;
 // Each agent that moves has to check its cache again, so only one in so many moves in a period.
 constexpr size_t kStepsToMoveAll = 10;
 
+// It charges all the packets to the agents that are here, so those that return should not make it busy again.
+size_t how_many_fit(double used, size_t direct, size_t most) {
+  const double room = (kRoomy + kBusy) / 2 - used;
+  const double each = used / static_cast<double>(direct + 1);
+  return room >= each * static_cast<double>(most) ? most : static_cast<size_t>(room / each);
+}
+
 }  // namespace
+
+bool AgentRouter::is_short_of_packets() const {
+  return outbox_.budget() != 0 &&
+         2 * attachments_.relayed_count() >= std::max<size_t>(attachments_.size(), 1);
+}
 
 void AgentRouter::poll(Instant now) {
   // What the outbox held when this server paused has only now left, however long ago Raft sent it.
@@ -43,12 +55,14 @@ void AgentRouter::end_period(Instant now) {
   const std::vector<ServerId> followers = followers_that_keep_up(now);
   const size_t step = attachments_.size() / kStepsToMoveAll + 1;
   busy_periods_ = used > kBusy ? busy_periods_ + 1 : 0;
-  if (used < kRoomy) move(/*relayed=*/true, step, {raft_.self()});
-  if (busy_periods_ < kBusyPeriods || followers.empty()) return;
+  roomy_periods_ = used < kRoomy ? roomy_periods_ + 1 : 0;
+  const size_t direct = attachments_.size() - attachments_.relayed_count();
+  if (roomy_periods_ >= kPeriodsToMove)
+    move(/*relayed=*/true, how_many_fit(used, direct, step), {raft_.self()});
+  if (busy_periods_ < kPeriodsToMove || followers.empty()) return;
 
   // Under an even share, since it also carries the log. But the followers' links are no wider.
   const size_t fewest = std::max<size_t>(attachments_.size() / (1 + followers.size() * followers.size()), 1);
-  const size_t direct = attachments_.size() - attachments_.relayed_count();
   if (direct <= fewest) return;
   if (direct == attachments_.size()) log::info("near the packet budget: sending agents through followers");
   move(/*relayed=*/false, std::min(step, direct - fewest), followers);

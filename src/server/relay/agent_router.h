@@ -24,6 +24,8 @@ class AgentRouter {
         packets_(outbox.packets()) {}
 
   void poll(Instant now);
+  // Half the agents or more are away, so the followers' links are filling too.
+  bool is_short_of_packets() const;
 
  private:
   void call_back_from(Instant now, ServerId follower);
@@ -40,7 +42,8 @@ class AgentRouter {
   Instant period_start_;
   uint64_t packets_;  // These two at that time.
   Index committed_;
-  int busy_periods_ = 0;  // In a row.
+  int busy_periods_ = 0;  // These two in a row.
+  int roomy_periods_ = 0;
   size_t turn_ = 0;
   std::map<wire::ConnectionId, ServerId> sent_away_;  // By the agent's own connection, which stays open.
 };

@@ -11,17 +11,19 @@ class Routing : public Scenario {
     sim::Setup setup = quiet();
     setup.agents = kAgents;
     setup.server.packet_budget = packet_budget;
+    setup.server.least_escrow_saving = -10s;
     begin(setup);
     for (size_t number = 0; number < kAgents; ++number) callers_.push_back(&open(number));
   }
 
-  // Every agent always has a write under way.
-  void work(Duration span) {
+  // Every agent makes one write after another.
+  void work(Duration span, Duration pause = {}) {
     for (const Time end = now() + span; now() < end && !failed();) {
       std::vector<Pending> writes;
       writes.reserve(kAgents);
       for (Caller* caller : callers_) writes.push_back(start(*caller, Increment{Key::of("N")}));
       for (const Pending& write : writes) EXPECT_TRUE(await(write).ok());
+      run(pause);
     }
   }
   size_t away() {
@@ -48,6 +50,27 @@ TEST_P(Routing, ALeaderNearItsBudgetKeepsAFifthOfItsAgentsAndCallsTheRestBackOnc
   EXPECT_EQ(away(), kAgents * 4 / 5);
   run(2s);
   EXPECT_EQ(away(), 0);
+}
+
+TEST_P(Routing, AgentsReturnAfterABurstIfTheSteadyLoadFitsTheBudget) {
+  begin_with(1000);
+  const Duration pause = 25ms;  // That uses over half of it.
+  work(3s, pause);
+  ASSERT_EQ(away(), 0);
+  work(3s);
+  ASSERT_EQ(away(), kAgents * 4 / 5);
+  work(4s, pause);
+  EXPECT_EQ(away(), 0);
+}
+
+TEST_P(Routing, EscrowIsClosedWhileMostAgentsAreAway) {
+  begin_with(1000);
+  run(2s);
+  ASSERT_TRUE(leader().raft().escrow().id);
+  work(4s);
+  EXPECT_FALSE(leader().raft().escrow().id);
+  run(4s);
+  EXPECT_TRUE(leader().raft().escrow().id);
 }
 
 }  // namespace
