@@ -61,5 +61,5 @@ A follower that carries agents answers their reads itself, and the leader only c
 | Followers read | 18, 23, 32 | 319, 352, 436 |
 | The leader reads | 65, 25, 20 | 940, 352, 319 |
 
-That is no difference. But this load has only about 700 such reads a second, and the model charges nothing for bytes, which are what the mechanism saves the leader. It was built for ten times the load, where it
-[once gave 31 ms against 49](leader-overload.md). So it stays until that run is repeated on separate machines; if it shows nothing there either, `server/follower_reads` can go.
+That is no difference. But this load has only about 700 such reads a second, and the model charges nothing for bytes, which are what the mechanism saves the leader.
+It was built for ten times the load, so we repeated the trial there, on separate machines. [It pays, and stays](many-machines.md#reads-on-followers).
