@@ -9,20 +9,9 @@ namespace larch::server {
 namespace {
 
 constexpr Duration kPeriod = 200ms;
-constexpr int kPeriodsToMove = 4;            // The burst after a failover is shorter.
 constexpr Duration kFollowerSilence = 60ms;  // One with a slow disk still answers within a heartbeat.
-// Shares of the budget.
-constexpr double kBusy = 0.9;
-constexpr double kRoomy = 0.75;
 // Each agent that moves has to check its cache again, so only one in so many moves in a period.
 constexpr size_t kStepsToMoveAll = 10;
-
-// It charges all the packets to the agents that are here, so those that return should not make it busy again.
-size_t how_many_fit(double used, size_t direct, size_t most) {
-  const double room = (kRoomy + kBusy) / 2 - used;
-  const double each = used / static_cast<double>(direct + 1);
-  return room >= each * static_cast<double>(most) ? most : static_cast<size_t>(room / each);
-}
 
 }  // namespace
 
@@ -32,6 +21,7 @@ bool AgentRouter::is_short_of_packets() const {
 }
 
 void AgentRouter::poll(Instant now) {
+  ++turns_;
   // What the outbox held when this server paused has only now left, however long ago Raft sent it.
   if (now >= std::exchange(polled_at_, now) + kFollowerSilence) judges_from_ = now + kFollowerSilence;
   if (!sent_away_.empty() && now >= judges_from_) {
@@ -51,15 +41,13 @@ void AgentRouter::call_back_from(Instant now, ServerId follower) {
 
 void AgentRouter::end_period(Instant now) {
   const auto packets = static_cast<double>(outbox_.packets() - std::exchange(packets_, outbox_.packets()));
-  const double used = packets / seconds_in(now - std::exchange(period_start_, now)) / outbox_.budget();
+  const double seconds = seconds_in(now - std::exchange(period_start_, now));
+  gauge_.add({packets / seconds / outbox_.budget(), packets / std::exchange(turns_, 0)});
   const std::vector<ServerId> followers = followers_that_keep_up(now);
   const size_t step = attachments_.size() / kStepsToMoveAll + 1;
-  busy_periods_ = used > kBusy ? busy_periods_ + 1 : 0;
-  roomy_periods_ = used < kRoomy ? roomy_periods_ + 1 : 0;
   const size_t direct = attachments_.size() - attachments_.relayed_count();
-  if (roomy_periods_ >= kPeriodsToMove)
-    move(/*relayed=*/true, how_many_fit(used, direct, step), {raft_.self()});
-  if (busy_periods_ < kPeriodsToMove || followers.empty()) return;
+  move(/*relayed=*/true, gauge_.room_for(direct, step), {raft_.self()});
+  if (!gauge_.is_busy() || followers.empty()) return;
 
   // Under an even share, since it also carries the log. But the followers' links are no wider.
   const size_t fewest = std::max<size_t>(attachments_.size() / (1 + followers.size() * followers.size()), 1);
@@ -84,9 +72,9 @@ void AgentRouter::move(bool relayed, size_t count, const std::vector<ServerId>& 
   std::vector<AttachmentId> agents = attachments_.all();
   std::erase_if(agents, [&](AttachmentId agent) { return attachments_.relayed(agent) != relayed; });
   for (count = std::min(count, agents.size()); count > 0; --count) {
-    ++turn_;
-    const AttachmentId agent = agents[turn_ % agents.size()];
-    const ServerId server = through[turn_ % through.size()];
+    ++moves_;
+    const AttachmentId agent = agents[moves_ % agents.size()];
+    const ServerId server = through[moves_ % through.size()];
     attachments_.send(agent, wire::Reroute{server});
     if (!relayed) sent_away_[attachments_.path(agent).connection] = server;
   }

@@ -6,6 +6,7 @@
 #include "consensus/raft.h"
 #include "server/admin/counters.h"
 #include "server/leader/attachments.h"
+#include "server/relay/packet_gauge.h"
 
 namespace larch::server {
 
@@ -42,9 +43,9 @@ class AgentRouter {
   Instant period_start_;
   uint64_t packets_;  // These two at that time.
   Index committed_;
-  int busy_periods_ = 0;  // These two in a row.
-  int roomy_periods_ = 0;
-  size_t turn_ = 0;
+  double turns_ = 0;  // Of the event loop, since then.
+  PacketGauge gauge_;
+  size_t moves_ = 0;
   std::map<wire::ConnectionId, ServerId> sent_away_;  // By the agent's own connection, which stays open.
 };
 
