@@ -21,7 +21,6 @@ CROWD = 32
 PACKET_BUDGET = 10000  # Of the servers, beside that crowd.
 BUSY = 6  # Of its agents.
 DISK_FAILURE = 74  # A server's exit code.
-FAILED_START = re.compile("larch: .*(Input/output error|No space left on device)")
 
 
 def load_words(name, agents, *words):
@@ -176,9 +175,7 @@ class Server(NodeWithDisk):
             if not self._is_disk_bad:
                 super().check_alive()
             elif self._handle is not None and not self.running:
-                code, last_words = self._child.wait(), self.log.read_text().splitlines()[-1]
-                assert code == DISK_FAILURE or (code == 1 and FAILED_START.match(last_words)), \
-                    f"{self} ended by itself: {code}"
+                assert self._child.wait() == DISK_FAILURE, f"{self} ended by itself: {self._child.wait()}"
                 self.disk_stops += 1
                 self.discard()
                 self.start()
