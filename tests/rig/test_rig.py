@@ -171,7 +171,7 @@ def test_a_slow_keeper_is_replaced_and_no_told_write_is_lost(folder):
     assert counts["keepers_replaced"]
 
 
-def test_agents_that_nap_beside_a_crowded_leader_break_no_promise(folder):
+def test_agents_that_nap_beside_a_busy_leader_break_no_promise(folder):
     counts = counts_of_a_good_run(folder, "--seed", 8, "--seconds", 20, "--pause", 15, "--clinic-rate", 0,
                                   "--crowded", "--faults", "crash", "freeze", "transfer", "cut_agent_5s",
                                   "crash_client")
