@@ -3,12 +3,14 @@
 import os
 import re
 import subprocess
+from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
 
 ROOT = Path(__file__).resolve().parents[2]
 SIMULATOR = Path(os.environ.get("LARCH_BINARY", ROOT / "build" / "larch")).with_name("larch_sim")
+SEARCHED_SEEDS = 20000
 
 # What each bug of src/base/planted.h must be caught as.
 SYMPTOMS = {
@@ -91,15 +93,31 @@ def test_every_planted_bug_has_a_symptom_here():
         "none", *SYMPTOMS, *STORIES, *NOT_SIMULATED}
 
 
+def failures(bug: str) -> Iterator[tuple[int, str]]:
+    """Each seed that fails with the bug planted, in order, and its verdict."""
+    seed = 0
+    while seed < SEARCHED_SEEDS:
+        search = simulate("--seed", seed + 1, "--seeds", SEARCHED_SEEDS - seed, "--max-failures", 1,
+                          "--jobs", 1, plant=bug)
+        failure = re.search(r"seed (\d+) FAILED at .*", search.stdout)
+        if not failure:
+            assert search.returncode == 0, search.stdout
+            return
+        seed = int(failure[1])
+        yield seed, failure[0]
+
+
 @pytest.mark.planted
 @pytest.mark.parametrize("bug", SYMPTOMS)
 def test_a_planted_bug_is_caught_and_its_seed_replays(bug):
-    search = simulate("--seeds", 20000, "--max-failures", 1, "--jobs", 1, plant=bug)
-    failure = re.search(rf"seed (\d+) FAILED .*({SYMPTOMS[bug]}).*", search.stdout)
-    assert failure, search.stdout
-    print(failure[0])
-    assert failure[0] in simulate("--seed", failure[1], plant=bug).stdout
-    assert simulate("--seed", failure[1]).returncode == 0
+    # One bug can break several promises, and any change to the code shifts which of them breaks first.
+    for seed, verdict in failures(bug):
+        print(verdict)
+        assert verdict in simulate("--seed", seed, plant=bug).stdout
+        assert simulate("--seed", seed).returncode == 0
+        if re.search(SYMPTOMS[bug], verdict):
+            return
+    pytest.fail(f"no seed was caught as: {SYMPTOMS[bug]}")
 
 
 @pytest.mark.planted
