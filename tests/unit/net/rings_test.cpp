@@ -139,9 +139,12 @@ TEST_F(RingConnectionTest, MessagesOfAnySizeKeepTheirOrderBothWaysThroughTheMove
 TEST_F(RingConnectionTest, AFullRingPushesBackUntilReadingResumes) {
   const auto connection = connect_and_move(client_);
   server_.network.pause_reading(server_.latest, true);
-  client_.say(connection, std::string(2 * kRingBytes, 'x'));
+  const wire::Message message = wire::RaftFrame{std::string(2 * kRingBytes, 'x')};
+  std::string frame;
+  wire::append_frame(frame, message);
+  client_.network.send(connection, message);
   EXPECT_FALSE(run_until([&] { return !server_.texts.empty(); }, 100ms));
-  EXPECT_NEAR(client_.network.backlog(connection), kRingBytes, 10);
+  EXPECT_EQ(client_.network.backlog(connection), frame.size() - kRingBytes);
   server_.network.pause_reading(server_.latest, false);
   EXPECT_TRUE(run_until([&] { return !server_.texts.empty(); }));
 }
