@@ -16,3 +16,22 @@ in each reply, and growth stops when a quorum of live voters can't be made of se
 **No ballast.** A file that is deleted in need would also guard against other programs, but it would take up to 4 GiB on every laptop and test server. We ask for a file system of its own instead.
 
 **What the test showed.** On a disk of 256 MiB the log is the largest user. Cutting it when the reserve is first reached makes room, so the first refusals come and go before they last.
+
+**The first reserve was no bound.** It kept 48 tables for compactions. In a bulk load from 16 ranges onto disks of 25 GB, growth was refused at 3.7 GB free, and 40 s later a compaction
+filled one disk all the same: 25 GB of files for 17 GB of live tables. There were two causes.
+
+- A compaction from level 0 takes all of it and of the base level, whatever `max_compaction_bytes` says, and both swell under a backlog.
+- A running compaction holds the tables that were live when it began, and RocksDB deletes no newer file either. So all that the other two discard stays until it ends.
+
+We scaled it down by 64: the store alone, tables of 1 MiB, an allowance of 400 MiB, and 64 ascending ranges written for 40 s on one core, pausing whenever space was short. Four runs of each, in MiB:
+
+| Option | Least free | Most in files beyond the live tables | Live tables at the first refusal |
+|---|---|---|---|
+| As it was | 0 in all four | 149-244 | 210-239 |
+| One compaction at a time, below twice the reserve | 0-16 | 128-152 | 211-230 |
+| Level 0 and the base level added to the reserve | 8-33 | 136-168 | 140-189 |
+| **Both** (chosen) | 58-61 | 88-99 | 208-236 |
+
+With both, refusals begin no sooner than before, since less of the disk holds dead files. The load on 25 GB disks has not been repeated.
+We did not try having RocksDB postpone a compaction that doesn't fit: the one from level 0 only grows while it waits, and kills free space through it.
+The limit is a task limiter, because `SetDBOptions` writes a file and waits behind stalled writes.

@@ -11,11 +11,16 @@ struct DiskSpace {
   uint64_t stored = 0;  // In the store's tables.
   uint64_t unflushed = 0;
   uint64_t table_bytes = 0;  // The size of a full table.
+  // In level 0 and the level that it is merged into, which one compaction can take whole.
+  uint64_t top_levels = 0;
 
   // What a server needs to keep running while nothing grows: room for its log, flushes and compactions.
   uint64_t reserve() const;
   // A disk that is short stays so until it has an eighth more than the reserve.
   bool is_short(bool was_short) const;
+  // Whether compactions must run one at a time. RocksDB deletes no table until every compaction that was
+  // running during its life has ended, so what others discard beside a long one has no bound.
+  bool is_tight() const { return free < 2 * reserve(); }
 };
 
 }  // namespace larch::storage

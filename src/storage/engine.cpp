@@ -33,6 +33,18 @@ constexpr Duration kNoteInterval = 1s;
 
 std::string reclaim_key(const Span& span) { return std::string(kReclaimPrefix) + span.begin; }
 
+uint64_t bytes_in_top_levels(rocksdb::DB& db) {
+  uint64_t base_level = 0;
+  std::map<std::string, std::string> figures;
+  db.GetIntProperty(rocksdb::DB::Properties::kBaseLevel, &base_level);
+  db.GetMapProperty(rocksdb::DB::Properties::kCFStats, &figures);
+  const auto bytes_in = [&](uint64_t level) -> uint64_t {
+    const auto size = figures.find(fmt::format("compaction.L{}.SizeBytes", level));
+    return size == figures.end() ? 0 : std::stoull(size->second);
+  };
+  return bytes_in(0) + bytes_in(base_level);
+}
+
 }  // namespace
 
 class Engine::Listener final : public rocksdb::EventListener {
@@ -42,14 +54,14 @@ class Engine::Listener final : public rocksdb::EventListener {
   void OnFlushCompleted(rocksdb::DB* db, const rocksdb::FlushJobInfo& flush) override {
     engine_.durable_index_ = engine_.bookmark(rocksdb::kPersistedTier).index.value;
     engine_.flushed_bytes_ += flush.table_properties.data_size;
-    engine_.adjust_pace(*db);
+    engine_.measure_backlog(*db);
     engine_.pins_.revoke_oldest_while(
         [&] { return engine_.pinned_memtable_bytes() > engine_.most_pinned_bytes_; });
   }
   void OnCompactionCompleted(rocksdb::DB* db, const rocksdb::CompactionJobInfo& compaction) override {
     engine_.compacted_bytes_ += compaction.stats.total_output_bytes;
     engine_.tables_since_join_ += compaction.output_files.size();
-    engine_.adjust_pace(*db);
+    engine_.measure_backlog(*db);
   }
   // It runs on the compacting thread, which should yield to requests but never starve.
   void OnCompactionBegin(rocksdb::DB* /*db*/, const rocksdb::CompactionJobInfo& /*compaction*/) override {
@@ -79,12 +91,13 @@ Engine::Engine(Path folder, const StoreOptions& options)
   settings.create_if_missing = options.create;
   settings.use_direct_reads = !options.page_cache;
   settings.use_direct_io_for_flush_and_compaction = !options.page_cache;
+  settings.compaction_thread_limiter = compaction_limit_;
   settings.listeners.push_back(std::make_shared<Listener>(*this));
   rocksdb::DB* opened = nullptr;
   throw_if_failed(rocksdb::DB::Open(settings, folder_, &opened));
   db_.reset(opened);
   damage_watch_.arm();
-  adjust_pace(*db_);
+  measure_backlog(*db_);
   durable_index_ = bookmark(rocksdb::kReadAllTier).index.value;
   surveyor_.emplace(WorkerOptions{.name = "larch-survey", .most_waiting = kMostWaitingSurveys});
   reclaimer_.emplace(WorkerOptions{.name = "larch-reclaim", .most_waiting = kMostWaitingReclaims});
@@ -194,13 +207,14 @@ uint64_t Engine::property(const std::string& name) const {
 }
 
 // It is handed the database, since a compaction can end before `db_` is set.
-void Engine::adjust_pace(rocksdb::DB& db) {
+void Engine::measure_backlog(rocksdb::DB& db) {
   const std::lock_guard lock(pace_mutex_);
   std::string files;
   uint64_t backlog = 0;
   db.GetProperty(rocksdb::DB::Properties::kNumFilesAtLevelPrefix + "0", &files);
   db.GetIntProperty(rocksdb::DB::Properties::kEstimatePendingCompactionBytes, &backlog);
   level0_files_ = files.empty() ? 0 : std::stoull(files);
+  top_levels_bytes_ = bytes_in_top_levels(db);
   // A large kill shrinks the last level, and with it every other level's target, so RocksDB counts a backlog
   // in proportion to the store. No write caused that, and none is slowed by it.
   uint64_t stored = 0;
@@ -323,7 +337,8 @@ DiskSpace Engine::space() const {
           .free = disk.available,
           .stored = property(rocksdb::DB::Properties::kLiveSstFilesSize),
           .unflushed = property(rocksdb::DB::Properties::kCurSizeAllMemTables),
-          .table_bytes = table_bytes_};
+          .table_bytes = table_bytes_,
+          .top_levels = top_levels_bytes_};
 }
 
 void Engine::wait_for_chores() {

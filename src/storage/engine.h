@@ -1,5 +1,6 @@
 #pragma once
 
+#include <rocksdb/concurrent_task_limiter.h>
 #include <rocksdb/db.h>
 
 #include <atomic>
@@ -58,6 +59,7 @@ class Engine {
   void tidy();
   void join_small_tables_if_due();
   DiskSpace space() const;
+  void compact_one_at_a_time(bool singly) { compaction_limit_->SetMaxOutstandingTask(singly ? 1 : -1); }
   void wait_for_chores();
   bool closing() const { return closing_; }
   void delete_when_closed() { doomed_ = true; }
@@ -69,7 +71,7 @@ class Engine {
   void survey(const std::string& position);
   void note_gaps();
   uint64_t property(const std::string& name) const;
-  void adjust_pace(rocksdb::DB& db);
+  void measure_backlog(rocksdb::DB& db);
   uint64_t pinned_memtable_bytes() const;
   void reclaim(const Span& cleared);
   void compact(const Span& span);
@@ -81,12 +83,15 @@ class Engine {
   const uint64_t bytes_worth_reclaiming_;
   const uint64_t most_pinned_bytes_;
   const uint64_t table_bytes_;
+  const std::shared_ptr<rocksdb::ConcurrentTaskLimiter> compaction_limit_{
+      rocksdb::NewConcurrentTaskLimiter("compactions", -1)};
   std::atomic<bool> closing_ = false;
   std::atomic<bool> doomed_ = false;
   std::atomic<uint64_t> durable_index_ = 0;
   std::atomic<uint64_t> flushed_bytes_ = 0;
   std::atomic<uint64_t> compacted_bytes_ = 0;
   std::atomic<uint64_t> level0_files_ = 0;
+  std::atomic<uint64_t> top_levels_bytes_ = 0;
   std::atomic<uint64_t> tables_since_join_ = 0;
   std::mutex pace_mutex_;  // So that the last backlog to be read is the last to be set.
   WritePace pace_;

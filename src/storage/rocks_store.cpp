@@ -112,6 +112,8 @@ void RocksStore::wait_for_chores() { engine_->wait_for_chores(); }
 
 DiskSpace RocksStore::space() const { return engine_->space(); }
 
+void RocksStore::compact_one_at_a_time(bool singly) { engine_->compact_one_at_a_time(singly); }
+
 void RocksStore::free_space() { engine_->tidy(); }
 
 const Path& RocksStore::folder() const { return engine_->folder(); }

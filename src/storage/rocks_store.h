@@ -55,6 +55,8 @@ class RocksStore final : public state::Store {
   // Waits for the surveys of gaps and the reclaiming of space that have been asked for so far.
   void wait_for_chores();
   DiskSpace space() const;
+  // For a disk that is tight. Those that have begun go on, and kills are still compacted away at once.
+  void compact_one_at_a_time(bool singly);
   // While the disk is short of space, every kill is remembered until free_space(), which flushes the store
   // and has what was killed compacted away.
   void set_short_of_space(bool is_short) { short_of_space_ = is_short; }

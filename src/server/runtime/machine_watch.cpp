@@ -50,6 +50,7 @@ void MachineWatch::check_space() {
   const std::shared_ptr<storage::RocksStore> store = folder_.store();
   const storage::DiskSpace space = store->space();
   const bool is_short = space.is_short(short_of_space_);
+  store->compact_one_at_a_time(space.is_tight());
   store->set_short_of_space(is_short);
   if (std::exchange(short_of_space_, is_short) != is_short) {
     loop_.post([&raft = raft_, is_short] { raft.set_short_of_space(is_short); });
