@@ -32,6 +32,8 @@ We scaled it down by 64: the store alone, tables of 1 MiB, an allowance of 400 M
 | Level 0 and the base level added to the reserve | 8-33 | 136-168 | 140-189 |
 | **Both** (chosen) | 58-61 | 88-99 | 208-236 |
 
-With both, refusals begin no sooner than before, since less of the disk holds dead files. The load on 25 GB disks has not been repeated.
+With both, refusals begin no sooner than before, since less of the disk holds dead files.
+Three real servers, each with one core, `memory = "32MiB"` and a file system of 1,200 MiB, were filled for 90 s, once before and once after. None stopped. The least free was 73, 311 and 364 MiB before,
+and 342, 392 and 401 after; a kill then freed the space. The load on 25 GB disks has not been repeated.
 We did not try having RocksDB postpone a compaction that doesn't fit: the one from level 0 only grows while it waits, and kills free space through it.
 The limit is a task limiter, because `SetDBOptions` writes a file and waits behind stalled writes.
