@@ -252,6 +252,7 @@ def test_grants_align_the_clocks_and_a_stale_read_still_shows(tmp_path):
         for turn in range(4):
             client, start = (ahead, 0.5 + turn / 100) if turn % 2 else (here, turn / 100)
             client.call(start, start + 0.005, "lock shared /1 0", f"ok {turn + 1}")
+        ahead.call(1.2, 1.2, "lock shared /1 0", "ok 2")  # Covered, so it says nothing of the clocks.
         return [here.call(1, 2, "set /1 a"), ahead.call(read_at, read_at, "get /1")]
 
     assert "linearizable" in broken(tmp_path, records(2.45))

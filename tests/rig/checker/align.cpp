@@ -8,14 +8,13 @@
 namespace rig {
 
 Alignment align_clocks(const History& history) {
-  std::vector<std::pair<int64_t, const Call*>> grants;
+  std::map<int64_t, const Call*> grants;  // The first with each number: a covered lock repeats its cover's.
   for (const Session& session : history.sessions) {
     for (const Call& call : session.calls) {
       if (call.is("lock") && call.ok() && session.gateway.empty())
-        grants.emplace_back(std::stoll(call.answer), &call);
+        grants.emplace(std::stoll(call.answer), &call);
     }
   }
-  std::sort(grants.begin(), grants.end());
 
   // The first clock is ahead of the second by at least this much.
   const size_t clocks = history.clock_count();

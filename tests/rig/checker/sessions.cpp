@@ -61,13 +61,16 @@ bool uses_port(const Session& session) { return session.gateway == "gnp" || sess
 
 // Every fault is only a delay, but for the end of the agent whose port a program uses.
 void check_connection(const History& history, const Session& session, Verdict& verdict) {
+  // An agent's end is noted by its own machine's clock.
+  const Time ahead = history.ahead.empty() ? 0 : history.ahead.at(session.process->clock);
   for (const Call& call : session.calls) {
     const auto explains = [&](const Fault& fault) {
       if (!uses_port(session)) return false;
       const bool ends_agent = (fault.name == "crash_agent" || fault.name == "stop_agent") &&
                               fault.agent == session.process->agents.at(0);
       return slept_through_timeout(call, fault) ||
-             (ends_agent && fault.period.from <= call.answered && fault.period.to >= session.connected);
+             (ends_agent && fault.period.from <= call.answered + ahead &&
+              fault.period.to >= session.connected + ahead);
     };
     if (call.status == "outcome_unknown" &&
         std::none_of(history.faults.begin(), history.faults.end(), explains)) {
