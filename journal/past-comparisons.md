@@ -2,6 +2,31 @@
 
 [The manual](../docs/benchmarks.md) has only today's figures. This file says which commits those are of, and keeps the tables that they replaced.
 
+## For 0.6.0
+
+| Figures | Of |
+|---|---|
+| The two tables against the peers, and the plots | 14ce3aa, beside 2476b9e and 09bc493. After it changed only the routing of agents under a packet budget, which those runs don't set, and compactions on a disk that fills. |
+| Trips, mixes, 1,000 agents, M, deferred writes, the clients and overload | The source at 64e298f. For workloads that 2476b9e lacks, it was built with the benchmark of 1d4d0b9. |
+| Real FileMan | cc28a88, from [its second set of runs](fileman.md#a-second-set-of-runs) |
+
+**The mix had regressed ninefold, and no test had shown it,** since it had not been timed since the cache's policy was rewritten. [One rule](records-and-holes.md#what-went) brought it from 31,000 requests/s to 147,000.
+0.5.0 does 308,000. With 512 sessions the leader still makes five times its recalls. 0.5.0 kept strikes for each record, which we cut, so that is the first thing to try.
+
+That first sitting also ran the trip probe beside today's code alone, since old builds have none. It now runs only in the rows that are 2 ms apart.
+
+| The first sitting, before that rule; two or three runs | Today's code | 2476b9e | Best peer |
+|---|---|---|---|
+| Serial save, p99 ms | 73 to 76 | 75 to 76 | ZooKeeper 147 to 155 |
+| View, p99 ms | 3.9 to 4.1 | 3.5 to 3.7 | |
+| Deferred save, p99 in trips | 6.1 to 6.4 | | |
+| Save in mix 103, p99 ms | 99 to 101 | | |
+| 1,000 agents: view, p99 ms | 24 to 29 | 24 to 25 | |
+| 1,000 agents: open | 28 to 31 | 27 to 30 | |
+| 1,000 agents: save | 115 to 130 | 115 to 132 | |
+
+So the view's lead over 0.5.0 in the manual's table is noise, and with 1,000 agents the loss is smaller than the manual's three pairs suggest: over both sittings, 6 to 10% at the median.
+
 ## Up to 0.5.0
 
 On 32-core AMD EPYC virtual machines with one virtual disk, which ran nothing else but shared their hosts. Each figure is the
