@@ -208,4 +208,32 @@ The planted `forget_deposits`, `preview_past_write`, `keep_loan` and `outlive_fa
   uses up its number. The search may now leave such a write out, only if it overlaps `nearly_full`. The same record then passed.
 - **An agent died while frozen,** with seed 72004. It was the `SIGHUP` above: the shell had just exited, and a frozen `sleep` died in the same way. The rig now names a dead agent before its clients' verdicts.
 
-The results in `docs/fault-rig.md` and `docs/simulator.md` are of `108ea48`. The row for seed 81013 is its second run, with the mended checker. The restore that had failed was also checked again from the first run's record, and passed.
+That check was of `108ea48`, and seed 81013 passed with the mended checker. `d29df6e` later gave deposits dates of their own, and the excuse was removed.
+
+## Checking 0.6.0
+
+A model that wrote none of `src/` made this check. It first turned the faults that had only fixed tests into random ones: disk errors, damaged files, clones, revocation and paused guests.
+It also added the call-outs to the GT.M recorder, and `queues.py`.
+
+| Found | Outcome |
+|---|---|
+| A revoked agent wrote again, in the first run that revoked one (seed 90001). A server whose disk had been set aside knew of no revocation, and relayed the agent to a leader that never saw its certificate. The window was the whole rebuild. | `04a64d0`: the relay names the certificate, and the leader decides. Refusing to relay while unverified would have left lagging followers open. |
+| A read error during a start gave exit code 1, not 74. | `f7145df` |
+
+The pause has teeth: with the wall clock stopped too, which is the documented gap, a 30 s run failed `linearizable`.
+Two one-off runs stepped one server's wall clock by 0.05 s to an hour amid failovers. Of 240 restores, 234 were right to within 0.12 s and 6 were refused.
+
+### The checker was wrong on separate machines
+
+Both first records failed, on hundreds of cells. `--align` had not been used since covered locks came, and took their repeated fencing numbers for grants. Three things showed that
+the fault was the checker's. Two clusters on the same machines gave offsets 31 and 66 ms apart. A separate script, which kept only the first use of each number, found bounds that agreed in
+every 20 s of both records. With that one change the two clusters' offsets agreed within 1.6 ms. What still failed was `gateways-only-delay`, since a killed agent's line was in its machine's time and the calls in aligned time.
+With both mended (`56b0b9c`), the same records passed, and so did those of a second run.
+
+In the first run a slip in the set-up left one server of the three unstarted, so that cluster had no leader for its first 55 s. The second run repeats the faults that it missed.
+
+### Which code each figure is of
+
+The tables of runs on one machine are of `56b0b9c`. The same runs, with seeds lower by 1,000, had passed on `64e298f`. The stalls and the runs on separate machines are of `64e298f`.
+Between the two, `6c3b12a` changed the reserve of a disk that fills, and nothing else in `src/`. At a load average of 38 to 83, an earlier measurement of the stalls
+had missed the 100 ms targets in 3 of 10 clean stops and 1 of 10 losses of a relaying follower.

@@ -50,6 +50,11 @@ They tell 366,000 writes before their commit, and a new leader recovers 10,000 r
 A leader calls 4,400 agents back from a silent follower.
 The test suite runs the first 1,500.
 
+## The run of 0.6.0
+
+Seeds 10,000,001 to 10,100,000 pass on `64e298f`, and are the ones in the docs. `6c3b12a` then changed only the real store. The first 1,000 of those seeds have the same fingerprint
+before and after it, and 10,000 more, from 11,000,001, pass after it.
+
 ## A cluster that never came back
 
 One of 12,000 new seeds (7102554 at `f96e7bd`) ended with two live voters that elected nobody. See `retired-keys.md`. It was reported as a told write that never applied, since that check fails before the one for progress.
