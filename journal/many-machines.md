@@ -43,6 +43,40 @@ But the second row shows the trap. A backlog had sent 120 agents away, and they 
 
 The threshold rose from 0.75 because the leader was keeping too few. With escrow closed, a fifth of the agents on the leader gave a save's p99 of 109 ms, and two fifths 82, at 21,800 packets a second. That is one run each, so we didn't go above the budget for it.
 
+## A leader that couldn't reach its budget
+
+**That higher threshold made the next run collapse.** The leader's host stole half a core. At 800,000 requests/s it sent 14,000 to 16,000 packets a second however far behind it fell, since its packets only grew fuller.
+So it moved no agent, and a view's median was 3.1 s and then 1.4. The old threshold of 15,000 would have been marginal too. We had [met this before](leader-overload.md#all-agents-on-the-leader-against-every-server), and lost the lesson when we cut the other signals.
+
+| Option | Verdict |
+|---|---|
+| Go back to 0.75 | It only moves the trap to a slightly slower host. |
+| Count agents' messages too | One pipelined load would send the whole clinic away. |
+| **Long turns mean behind, and the rate at that time is the capacity** | Chosen. A turn of the loop sent 1 to 2 packets at the peak, 4 to 10 at ten times the peak, and 18 to 37 when behind. |
+
+With that, and a steal of 42, a view's p99 was 37 ms and a save's 124. With the budget overstated as 40,000 they were 130 and 461, and agents came and went every few seconds, but nothing collapsed.
+That trial lowered the capacity after one long period. The final code waits for four, so that a failover's burst can't do it.
+
+## On 300 machines, before and after
+
+The first sitting ran 108ea48, and the second 64e298f, on other hosts. One run each.
+
+| p99, ms | First | Second |
+|---|---|---|
+| View, open and awaited save at the peak | 11, 13, 206 | 8, 16, 235 |
+| Deferred save, with passing reads | 19 | 24 |
+| The same at 800,000 requests/s | 403 | 248 and 155 |
+| A view there | 147 | 57 and 39 |
+| A view beside 25 hot edits a second, with bursts | 31 | 36 |
+| The longest action when the leader is cut off | 2,010 | 1,230 |
+
+So [filling holes with the answer](records-and-holes.md) gained nothing at the p99 here, though the median fell from 2.1 trips to 1.8. That run's trip had a p99 of 11 ms.
+At ten times the peak the leader kept half its agents and sent its whole budget. We think that its followers, with up to 87% of a core stolen, often failed the test of keeping up, which a follower must pass to be given agents. We didn't check.
+
+Only the first sitting measured these. A lone set, increment, kill, group or lock took 1.00 to 1.02 trips. A header lock with three reads and two sets turned 128 times a second from 40 machines and 127 from 300, and 199 with deferred writes.
+
+One run of mix 22 failed its checks, through our own script: it cleared the database while the load was under way. We ran it again.
+
 ## Reads on followers
 
 A follower that carries agents answers their reads, and the leader only confirms. [On a modelled link](outbox.md#reads-on-followers) that gained nothing, so it was to go unless it paid here. Escrow was closed.
