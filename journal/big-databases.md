@@ -2,6 +2,8 @@
 
 **Problem.** Nothing over 7.6 GB had been run, and only on one machine. `docs/sizing.md` has the runs of about 20 GB on separate machines. This is what they taught.
 
+## The first sitting
+
 | What happened | What came of it |
 |---|---|
 | During the load, at about 800,000 nodes/s, both followers fell over 80,000 entries behind in applying. A leader's loss would have stalled the clinic for minutes. | The leader now holds back large writes while no follower is within about a second. That was checked in the simulator, and the load was not repeated. |
@@ -10,6 +12,27 @@
 | A rebuild ran at 63 MB/s on an idle cluster and about 70 under the peak, against 150 to 170 on one machine. | Not looked into. A round trip of 2 to 3 ms for each chunk is the first suspect. Neither rebuild was left to finish. |
 
 The walks ran on 81e96fe, and the merge, kill and rebuild on 383b767.
+
+| 3,500,000 patients; p50 and p99 in ms | View | Open | Save |
+|---|---|---|---|
+| While the siblings were loaded and walked, at 19.4 GB | 3.2, 11 | 4.0, 12 | 64, 172 |
+| During a rebuild, a merge and a kill, at 20.8 GB | 3.5, 12 | 4.8, 32 | 84, 256 |
+
+## The second sitting
+
+It ran 64e298f, and the manual has its figures.
+
+| What happened | What came of it |
+|---|---|
+| The load kept a follower within a second of the leader, as it now should. | |
+| Growth was refused at 17 GB of tables on a 25 GB disk, and the slowest server then ran out of space in a compaction and exited. It did so again after a restart. | The reserve was no bound. [That is fixed](full-disks.md), but the load was not repeated at this size. We wiped that server, and used it for the rebuild. |
+| The pass by `$ORDER` took 186 s. | The fix of the first sitting holds. |
+| The rebuild ran at 63 MB/s again, beside the peak and a bulk load. | [Keeping chunks in flight](copying-files.md) took an idle rebuild from 63 to 182 MB/s. What limits it under load we didn't find. |
+| The first three runs of the clinic failed a check: "doses and entries disagree". | It was our mistake. To finish the load we had loaded about 53,000 patients twice, and the loader *increments* a dose counter. See below. |
+| The benchmark's kill came after the third run had ended. | We killed another global, of 19 million nodes, during a fourth. |
+
+A doubled dose counter is just what Larch must never cause, so we didn't take that explanation on trust. All 1,200 failures that the runs had kept lay in the 32 slices that we had loaded again.
+In those slices the counter was 2 for an unbroken count of patients, up to where the first load had stopped. We set those back to 1. The fourth run then passed, and CHECKJ
 
 ## Earlier runs, on one machine
 
