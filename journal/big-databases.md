@@ -32,7 +32,7 @@ It ran 64e298f, and the manual has its figures.
 | The benchmark's kill came after the third run had ended. | We killed another global, of 19 million nodes, during a fourth. |
 
 A doubled dose counter is just what Larch must never cause, so we didn't take that explanation on trust. All 1,200 failures that the runs had kept lay in the 32 slices that we had loaded again.
-In those slices the counter was 2 for an unbroken count of patients, up to where the first load had stopped. We set those back to 1. The fourth run then passed, and CHECKJ
+In those slices the counter was 2 for an unbroken count of patients, up to where the first load had stopped. We set those back to 1. The fourth run then passed, and so did the final check of all 3,600,000 charts, which took 626 s.
 
 ## Earlier runs, on one machine
 

@@ -75,6 +75,8 @@ At ten times the peak the leader kept half its agents and sent its whole budget.
 
 Only the first sitting measured these. A lone set, increment, kill, group or lock took 1.00 to 1.02 trips. A header lock with three reads and two sets turned 128 times a second from 40 machines and 127 from 300, and 199 with deferred writes.
 
+The 1,000 machines ran 6c3b12a, which differs only in the disks' reserve. We had one sitting there, and so could not repeat the leader's loss with a calmer follower.
+
 One run of mix 22 failed its checks, through our own script: it cleared the database while the load was under way. We ran it again.
 
 ## Reads on followers
