@@ -9,7 +9,7 @@ This was the manual's page at 2476b9e. Its goals were set in idle round trips, a
 - The database starts with 260,000 patients: 35 million nodes and 1.4 GB on disk, against 256 MiB in an agent's cache. Every save adds to it.
 - The idle round trip is the median of UDP echoes from 20 client machines to the servers, just before the run. Packets pass through tunnels
   that use the machines' own cores, so a real network would do better.
-- Each figure is from one run, on shared hosts. [Steal](replication.md#a-busy-host) is in percent of one core, and came in bursts of up to four cores.
+- Each figure is from one run, on shared hosts. Steal is in percent of one core, and came in bursts of up to four cores.
 - The code is that of commit 661ccb1. Rows marked † are of release 0.4.0 or shortly before, on quicker hosts. Rows marked ‡ are of fa9e3e1, whose leader
   neither left a busy host nor replaced a slow keeper; in the slowest of those the servers ran 2724ca4.
 
