@@ -46,3 +46,16 @@ On three or four cores the medians were 84 to 107 ms, and the longest 163.
 | None | 20 | 22 | 38 | 98 | |
 | It is killed | 20 | 66 | 87 | 121 | 18 |
 | It is frozen | 20 | 43 | 81 | 125 | 18 |
+
+## Which misses were the machine's
+
+On a machine with a load of 20 to 40, four cases had missed at ten times. We ran them three times more on an idle one, at a5fa36b.
+
+| The bystander's longest wait, ms | Busy | Idle |
+|---|---|---|
+| `listings` | 109 | 9 to 11 |
+| `thin_servers`, whose link needs 797 | 800 to 912 | 806 to 812 |
+| `chart_merges` | 19 to 106 | 27 to 45 |
+| `large_values` | 75 to 119 | 67 to 108 |
+
+So only the last is ours. It passed 100 ms in two rows of six, both at 130 MiB a second or less, and we haven't found why. The 15 minutes of `scratch_tables` were not run again.
