@@ -5,7 +5,6 @@ Whatever a program tells must be in the database at that moment and at the end, 
 be a prefix of those that it made, and no write that anybody saw may be lost.
 """
 
-import argparse
 import collections
 import contextlib
 import itertools
@@ -13,15 +12,12 @@ import os
 import re
 import selectors
 import shlex
-import shutil
 import signal
 import socket
 import subprocess
 import sys
-import tempfile
 import threading
 import time
-import traceback
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from random import Random
@@ -31,8 +27,8 @@ sys.path[:0] = [str(Path(__file__).resolve().parents[1] / path) for path in ["pr
 from cluster import larch  # noqa: E402
 from nemesis import ESCROW_FAULTS, LANES, Nemesis, lanes_of  # noqa: E402
 from omi_client import Agent  # noqa: E402
-from rig import DISTANCE, RELAYS  # noqa: E402
-from testbed import Testbed  # noqa: E402
+from rig import RELAYS  # noqa: E402
+from small_run import run_on_three_servers  # noqa: E402
 
 FAULTS = [*LANES["servers"], *LANES["network"], *LANES["clients"], *ESCROW_FAULTS]
 # The options of the programs on each agent.
@@ -286,25 +282,8 @@ def observe(options, bed):
 
 
 def main():
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--seed", type=int, default=Random().randrange(10 ** 6), help="of the faults")
-    parser.add_argument("--seconds", type=int, default=60)
-    parser.add_argument("--faults", nargs="*", choices=FAULTS, default=FAULTS, metavar="NAME")
-    parser.add_argument("--dir", help="where to make the run's folder, which is kept if the run fails")
-    options = parser.parse_args()
     sys.setswitchinterval(0.0002)  # The proxies share this interpreter.
-    bed = Testbed(Path(tempfile.mkdtemp(prefix="rig-", dir=options.dir)).resolve())
-    try:
-        bed.start(servers=3, agents=3)
-        bed.proxies.distance = DISTANCE
-        observe(options, bed)
-    except Exception:
-        print(f"{traceback.format_exc()}FAILED with seed {options.seed}. The evidence is in {bed.folder}")
-        return 1
-    finally:
-        bed.stop()
-    shutil.rmtree(bed.folder)
-    return 0
+    return run_on_three_servers(__doc__, FAULTS, observe)
 
 
 if __name__ == "__main__":

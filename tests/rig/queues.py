@@ -1,25 +1,22 @@
 #!/usr/bin/env python3
 """Lines asyncio sessions up for locks under random faults, and checks who goes first and who meets a ring."""
 
-import argparse
 import asyncio
 import collections
 import contextlib
 import itertools
 import json
-import shutil
 import sys
-import tempfile
 import time
-import traceback
 from pathlib import Path
 from random import Random
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "process"))
 
 from nemesis import ESCROW_FAULTS, LANES, Nemesis, lanes_of  # noqa: E402
-from rig import DISTANCE, PATIENCE  # noqa: E402
-from testbed import BUILD, Testbed  # noqa: E402
+from rig import PATIENCE  # noqa: E402
+from small_run import run_on_three_servers  # noqa: E402
+from testbed import BUILD  # noqa: E402
 
 sys.path.insert(0, str(BUILD / "python"))
 
@@ -139,24 +136,9 @@ async def check(options, bed):
 
 
 def main():
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--seed", type=int, default=Random().randrange(10 ** 6), help="of faults and trials")
-    parser.add_argument("--seconds", type=int, default=60)
-    parser.add_argument("--faults", nargs="*", choices=FAULTS, default=FAULTS, metavar="NAME")
-    parser.add_argument("--dir", help="where to make the run's folder, which is kept if the run fails")
-    options = parser.parse_args()
-    bed = Testbed(Path(tempfile.mkdtemp(prefix="rig-", dir=options.dir)).resolve())
-    try:
-        bed.start(servers=3, agents=3)
-        bed.proxies.distance = DISTANCE
-        asyncio.new_event_loop().run_until_complete(check(options, bed))
-    except Exception:
-        print(f"{traceback.format_exc()}FAILED with seed {options.seed}. The evidence is in {bed.folder}")
-        return 1
-    finally:
-        bed.stop()
-    shutil.rmtree(bed.folder)
-    return 0
+    loop = asyncio.new_event_loop()
+    return run_on_three_servers(__doc__, FAULTS,
+                                lambda options, bed: loop.run_until_complete(check(options, bed)))
 
 
 if __name__ == "__main__":
