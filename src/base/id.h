@@ -36,6 +36,7 @@ using Index = Id<struct IndexTag>;
 using SessionId = Id<struct SessionTag>;
 using RequestNumber = Id<struct RequestTag>;
 using ViewId = Id<struct ViewTag>;
+using Fence = Id<struct FenceTag>;  // A fencing number. A grant carries it in Result::number.
 
 // One choice, by one leader, of the followers that keep writes for it. Later ones compare greater.
 struct EscrowId {

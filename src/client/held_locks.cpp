@@ -17,7 +17,7 @@ void HeldLocks::on_granted(const Lock& lock, const Result* grant) {
     Hold& hold = holds(lock.mode)[name.bytes];
     ++hold.in_cluster;
     if (grant == nullptr) continue;
-    hold.fence = grant->number;
+    hold.fence = {grant->number};
     hold.after_expiry = grant->flag && lock.mode == LockMode::shared;
   }
 }
@@ -38,20 +38,21 @@ std::optional<Result> HeldLocks::take_covered(const Lock& lock) {
   if (covered_ + lock.names.size() > kMaxLockNames) return std::nullopt;
   if (exclusive_.size() + shared_.size() > kMostNamesWhileCovering) return std::nullopt;
   Result grant;
+  Fence fence;
   for (const Key& name : lock.names) {
     const Hold* cover = cover_of(name.bytes, lock.mode);
     if (cover == nullptr) return std::nullopt;
     const auto own = holds(lock.mode).find(name.bytes);
-    grant.number =
-        std::max({grant.number, cover->fence, own == holds(lock.mode).end() ? 0 : own->second.fence});
+    fence = std::max({fence, cover->fence, own == holds(lock.mode).end() ? Fence{} : own->second.fence});
     grant.flag = grant.flag || cover->after_expiry;
   }
   for (const Key& name : lock.names) {
     Hold& hold = holds(lock.mode)[name.bytes];
     ++hold.covered;
-    hold.fence = grant.number;
+    hold.fence = fence;
   }
   covered_ += lock.names.size();
+  grant.number = fence.value;
   return grant;
 }
 

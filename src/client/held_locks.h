@@ -26,7 +26,7 @@ class HeldLocks {
   struct Hold {
     size_t in_cluster = 0;
     size_t covered = 0;
-    uint64_t fence = 0;
+    Fence fence;
     bool after_expiry = false;  // An exclusive grant settles that, so it lasts only for a shared one.
   };
   using Holds = std::map<std::string, Hold, std::less<>>;

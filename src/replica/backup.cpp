@@ -52,10 +52,10 @@ ServerId choose_source(const admin::ClusterStatus& cluster, const Archive& archi
 // The old cluster, or another restore, may have given out any number of fences since the point, and only time
 // bounds that. The new authority's date is a time on which all founders agree. A second is worth four
 // elections.
-uint64_t fence_after_every_earlier_cluster(const config::Config& config) {
+Fence fence_after_every_earlier_cluster(const config::Config& config) {
   constexpr std::chrono::sys_days kEpoch = std::chrono::year(2020) / 1 / 1;
   const int64_t seconds = (net::issue_time_of(config.admin_tls().authority) - kEpoch) / 1s;
-  return static_cast<uint64_t>(std::max<int64_t>(seconds, 0)) * 4 * state::kFencesSkippedEachTerm;
+  return {static_cast<uint64_t>(std::max<int64_t>(seconds, 0)) * 4 * state::kFencesSkippedEachTerm};
 }
 
 }  // namespace
@@ -103,9 +103,9 @@ void restore_server(const Archive& archive, const Point& point, const config::Co
         Replay(store).run_to(archive, point);
         consensus::SnapshotPosition position = storage::position_of(store.bookmark());
         position.membership = founders;
-        const uint64_t fence = fence_after_every_earlier_cluster(config);
+        const Fence fence = fence_after_every_earlier_cluster(config);
         const std::string origin = fmt::format("{} {} {} {} {}", point.backup.cluster, position.index.value,
-                                               point.inputs.value_or(0), position.term.value, fence);
+                                               point.inputs.value_or(0), position.term.value, fence.value);
         state::begin_anew(store, {position.index, codec::encode(position)},
                           {.origin = XXH3_64bits(origin.data(), origin.size()), .least_fence = fence});
       });

@@ -53,7 +53,7 @@ struct RaiseFormat {
 // this fencing number.
 struct Fenced {
   wire::Request request;
-  uint64_t fence = 0;
+  Fence fence;
   LARCH_FIELDS(request, fence)
 };
 

@@ -193,7 +193,7 @@ bool LockTable::can_grant_early(const Wait& heir) const {
   return !heir.doubted && !abandoned_.any_against(heir.mode, heir.names.front().bytes);
 }
 
-void LockTable::use_fences_through(uint64_t fence) {
+void LockTable::use_fences_through(Fence fence) {
   if (fence <= counters_.last_fence) return;
   counters_.last_fence = fence;
   ledger_.put(Table::lock_counters, OnlyRow{}, counters_);
@@ -345,7 +345,7 @@ void LockTable::untangle_queues(Wait& wait) {
 
 Result LockTable::grant(const Wait& wait, ClusterTime now) {
   Result result;
-  result.number = ++counters_.last_fence;
+  result.number = (++counters_.last_fence).value;
   ledger_.put(Table::lock_counters, OnlyRow{}, counters_);
   result.flag = abandoned_.on_grant(wait.session, wait.mode, wait.names);
   for (const Key& name : wait.names) {

@@ -53,8 +53,8 @@ class LockTable {
   // conflicting lock, and for none in this session. See kBytesAheadOfSureLock.
   bool is_sure(SessionId session, const Lock& request, bool after_unlock_all) const;
   bool can_grant_early(const Wait& heir) const;
-  void use_fences_through(uint64_t fence);
-  uint64_t last_fence() const { return counters_.last_fence; }
+  void use_fences_through(Fence fence);
+  Fence last_fence() const { return counters_.last_fence; }
   // The sessions whose locks' heirs may have changed since the last call.
   std::vector<SessionId> take_touched();
 
@@ -76,7 +76,7 @@ class LockTable {
  private:
   struct Counters {
     Ticket last_ticket;
-    uint64_t last_fence = 0;
+    Fence last_fence;
     LARCH_FIELDS(last_ticket, last_fence)
   };
 

@@ -81,7 +81,7 @@ struct Outcome {
   bool merges_hurried = false;  // Somebody waits for those steps.
   // Each replaces its holder's last. An heir also stops being one with any Reply to it.
   std::vector<Succession> successions;
-  uint64_t last_fence = 0;
+  Fence last_fence;
   uint32_t format = 0;
   Counts counts;
   std::shared_ptr<const Standing> standing;

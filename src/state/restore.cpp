@@ -29,7 +29,7 @@ void begin_anew(Store& store, const Bookmark& bookmark, const Beginning& beginni
   for (const auto& [key, value] : rows.all()) {
     if (!outlives_sessions(static_cast<Table>(key[0]))) tables.ledger.erase_row(key);
   }
-  const uint64_t last = tables.locks.last_fence();
+  const Fence last = tables.locks.last_fence();
   tables.locks.use_fences_through(beginning.least_fence > last ? beginning.least_fence
                                                                : last + kFencesSkippedWithoutAClock);
   tables.ledger.put(Table::origin, OnlyRow{}, beginning.origin);

@@ -6,8 +6,7 @@ namespace larch::state {
 
 struct Beginning {
   uint64_t origin = 0;  // See Standing.
-  uint64_t least_fence =
-      0;  // Fencing numbers go on from here, or if that is no rise, from far beyond the last.
+  Fence least_fence;    // Fencing numbers go on from here, or if that is no rise, from far beyond the last.
 };
 
 // Readies a restored store for a new cluster. Its sessions expire, so the next holders of their locks are

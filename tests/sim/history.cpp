@@ -160,7 +160,7 @@ void History::put_in_order_of_receipts(Term term, std::vector<state::Outgoing>& 
 void History::note_inputs(const state::Entry& entry) {
   asked_now_.clear();
   for (const state::Input& input : entry.inputs) {
-    if (const auto* fenced = std::get_if<state::Fenced>(&input.what)) grants_.on_fenced(fenced->fence);
+    if (const auto* fenced = std::get_if<state::Fenced>(&input.what)) grants_.on_fenced(fenced->fence.value);
     if (const auto* open = std::get_if<wire::Open>(&input.what)) {
       by_nonce_[open->nonce] = &diaries_.at(std::stoul(open->owner.user));
     } else if (const wire::Request* request = request_in(input)) {

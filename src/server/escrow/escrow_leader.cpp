@@ -100,7 +100,7 @@ void EscrowLeader::on_preview(Preview&& preview) {
     return;
   }
   Pending& pending = found->second;
-  preview.result->number = pending.fence;
+  preview.result->number = pending.fence.value;
   pending.result = std::move(preview.result);
   pending.stage = Pending::Stage::ready;
 }

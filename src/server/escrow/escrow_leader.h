@@ -60,7 +60,7 @@ class EscrowLeader {
     AttachmentId attachment;
     Claim claim;
     wire::Request request;
-    uint64_t fence = 0;
+    Fence fence;
     Stage stage = Stage::ready;
     std::optional<Result> result;
   };

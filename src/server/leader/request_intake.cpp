@@ -64,7 +64,7 @@ bool RequestIntake::grant_early(Instant now, AttachmentId attachment, wire::Requ
   // Where escrow pays, the heir's first write is too far off to share a sync, and its Receipt awaits this
   // commit.
   log(now, {.session = unlock.session.id,
-            .input = {attachment, state::Fenced{std::move(unlock), grant->reply.result.number}},
+            .input = {attachment, state::Fenced{std::move(unlock), Fence{grant->reply.result.number}}},
             .haste = claim ? Haste::at_once : Haste::with_next,
             .claim = claim});
   parts_.lock_prefetch.on_reply(grant->reply);
@@ -93,7 +93,7 @@ void RequestIntake::on_cancel(Instant now, AttachmentId attachment, const wire::
 void RequestIntake::fence_if_lock(Submission& submission) {
   auto* request = std::get_if<wire::Request>(&submission.input.what);
   if (request == nullptr || !std::holds_alternative<Lock>(request->command)) return;
-  if (const std::optional<uint64_t> fence = parts_.fences.reserve()) {
+  if (const std::optional<Fence> fence = parts_.fences.reserve()) {
     submission.input.what = state::Fenced{std::move(*request), *fence};
   } else {
     submission.claim.reset();

@@ -31,11 +31,11 @@ const state::Heir* EarlyGrants::heir_after(const wire::Request& request) const {
 std::optional<EarlyGrants::Grant> EarlyGrants::grant_for(const wire::Request& request) {
   const state::Heir* heir = heir_after(request);
   if (heir == nullptr) return std::nullopt;
-  const std::optional<uint64_t> fence = fences_.reserve();
+  const std::optional<Fence> fence = fences_.reserve();
   if (!fence) return std::nullopt;
 
   Grant grant{heir->attachment, {heir->route, heir->session, heir->request}};
-  grant.reply.result.number = *fence;
+  grant.reply.result.number = fence->value;
   by_holder_.erase(request.session.id);
   return told_[grant.reply.session] = grant;
 }

@@ -6,9 +6,9 @@
 
 namespace larch::server {
 
-std::optional<uint64_t> Fences::reserve() {
-  const uint64_t fence = std::max(last_applied_, last_reserved_) +
-                         (planted(Bug::fence_too_low) ? 0 : waits_ + unapplied_locks_.size()) + 1;
+std::optional<Fence> Fences::reserve() {
+  const Fence fence = std::max(last_applied_, last_reserved_) +
+                      (planted(Bug::fence_too_low) ? 0 : waits_ + unapplied_locks_.size()) + 1;
   if (fence > last_applied_ + state::kFencesSkippedEachTerm) return std::nullopt;
   return last_reserved_ = fence;
 }

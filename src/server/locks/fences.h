@@ -13,15 +13,15 @@ namespace larch::server {
 class Fences {
  public:
   // For the very next input, which must be a state::Fenced. None, if the log is too far ahead of the state.
-  std::optional<uint64_t> reserve();
+  std::optional<Fence> reserve();
   void on_logged(InputNumber input, const Command& command);
   void on_applied(InputNumber last_applied, const state::Outcome& outcome);
 
  private:
   std::deque<InputNumber> unapplied_locks_;  // Once for each number that the input may take.
-  uint64_t last_applied_ = 0;
+  Fence last_applied_;
   uint64_t waits_ = 0;
-  uint64_t last_reserved_ = 0;
+  Fence last_reserved_;
 };
 
 }  // namespace larch::server

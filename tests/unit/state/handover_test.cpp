@@ -83,9 +83,9 @@ TEST_F(Heirs, AHandoverGrantsItsNumberAndARepeatedOneStillUsesIt) {
   raise_format();
   wait(heir, exclusive(name));
   const wire::Request unlock = holder.request(Unlock{{name}});
-  driver.apply({{kAttachment, Fenced{unlock, 50}}});
+  driver.apply({{kAttachment, Fenced{unlock, Fence{50}}}});
   EXPECT_EQ(driver.receive(heir).value().number, 50U);
-  driver.apply({{kAttachment, Fenced{unlock, 70}}});
+  driver.apply({{kAttachment, Fenced{unlock, Fence{70}}}});
   EXPECT_EQ(driver.call(other, exclusive(Key::of("Q"))).number, 71U);
 }
 

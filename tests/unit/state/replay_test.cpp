@@ -32,7 +32,7 @@ std::string summary_of(const Outcome& outcome) {
   return codec::encode(outcome.next_timeout) + codec::encode(outcome.merging) +
          codec::encode(counts.oldest_lock) +
          codec::encode(std::vector{counts.sessions, counts.locks, counts.waits, counts.views, counts.expiries,
-                                   outcome.last_fence, uint64_t{outcome.format}});
+                                   outcome.last_fence.value, uint64_t{outcome.format}});
 }
 
 struct Logged {
