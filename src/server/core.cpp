@@ -193,7 +193,7 @@ void Core::on_preview(Preview&& preview) {
 }
 
 void Core::on_read(ReadJob&& job) {
-  if (job.draft != 0) return relay_.on_read(std::move(job));
+  if (job.draft) return relay_.on_read(std::move(job));
   if (leader_) leader_->on_read(std::move(job));
 }
 

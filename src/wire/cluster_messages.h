@@ -12,6 +12,8 @@ namespace larch::wire {
 using Epoch = Id<struct EpochTag>;
 // A follower's name for an attachment that it relays.
 using ChannelId = Id<struct ChannelTag>;
+// A follower's name for one of its drafts.
+using DraftNumber = Id<struct DraftTag>;
 
 struct ServerAddress {
   ServerId id;
@@ -151,7 +153,7 @@ struct Relayed {
 
 // From a follower, in place of an agent's Reads that it has run on its own store. It keeps the answers.
 struct Draft {
-  uint64_t number = 0;
+  DraftNumber number;
   Index applied;  // The store was at least this far when the reads began.
   Reads reads;
   std::vector<Span> seen;    // With the fill's span, every key that the answers depend on.
@@ -160,7 +162,7 @@ struct Draft {
 };
 // To that follower. If accepted, it sends its Answers in this message's place. If not, the leader answers.
 struct Verdict {
-  uint64_t draft = 0;
+  DraftNumber draft;
   bool accepted = false;
   RangeId range;  // The fill's id. None: leave the fill out.
   LARCH_OPEN_FIELDS(draft, accepted, range)

@@ -51,12 +51,12 @@ class FollowerReader {
   const Options& options_;
   Counters& counters_;
   Index applied_;
-  uint64_t last_number_ = 0;
+  wire::DraftNumber last_number_;
   std::vector<ReadJob> arrived_;
   size_t jobs_ = 0;   // Not yet back from the host, even if given up.
   size_t bytes_ = 0;  // Of those jobs and of the kept answers.
-  std::map<uint64_t, Running> running_;
-  std::map<uint64_t, Kept> kept_;
+  std::map<wire::DraftNumber, Running> running_;
+  std::map<wire::DraftNumber, Kept> kept_;
   std::vector<Outgoing> for_leader_;
 };
 

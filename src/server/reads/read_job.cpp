@@ -132,7 +132,7 @@ void run(const state::Machine& machine, ReadJob& job) {
       if (refill.span == hole) job.refills.push_back(std::move(refill));
     });
   }
-  if (job.draft != 0) job.seen = read_set(reads, job.answers);
+  if (job.draft) job.seen = read_set(reads, job.answers);
 }
 
 }  // namespace larch::server

@@ -13,7 +13,7 @@ inline constexpr size_t kMaxFillBytes = 1 << 20;
 // One Reads message on its way through the reading threads.
 struct ReadJob {
   state::AttachmentId attachment;
-  uint64_t draft = 0;        // Its number, on a follower.
+  wire::DraftNumber draft;   // On a follower.
   size_t bytes = 0;          // Of memory that `reads` takes, roughly.
   InputNumber last_applied;  // Of this leader, when the job began.
   bool queued = false;       // It has been through the PageQueue.
