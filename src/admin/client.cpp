@@ -140,8 +140,8 @@ class Client::Caller final : public wire::Endpoint {
   net::Loop loop_;
   net::Network network_;
   std::map<std::string, wire::ConnectionId> connections_;  // By address.
-  uint64_t last_tag_ = 0;
-  std::map<uint64_t, std::shared_ptr<Call>> unsettled_;  // By tag.
+  wire::CallId last_tag_;
+  std::map<wire::CallId, std::shared_ptr<Call>> unsettled_;
 
   Calls awaited_;
   Instant deadline_ = kNever;

@@ -138,7 +138,7 @@ void Core::on_server_message(Instant now, wire::Message&& message) {
 void Core::on_recall(Instant now, const wire::Recall& recall) {
   if (cache_) cache_->on_recall(now, recall);
   const bool ends_lease = uplink_.should_end_lease(now) && cache_ && is_idle();
-  if (recall.tag == 0) return;
+  if (!recall.tag) return;
   if (ends_lease && !planted(Bug::use_ended_lease)) cache_->end_lease();
   uplink_.answer_recall({recall.tag, ends_lease});
 }

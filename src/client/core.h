@@ -107,8 +107,8 @@ class Core final : public wire::Endpoint {
 
   bool pings_in_step_ = false;
   Instant ping_at_;
-  uint64_t last_ping_ = 0;
-  std::map<uint64_t, SentPing> pings_;  // By tag.
+  wire::PingId last_ping_;
+  std::map<wire::PingId, SentPing> pings_;
 };
 
 }  // namespace larch::client

@@ -173,7 +173,7 @@ class Session {
   Instant repeat_open_at_;
   bool open_in_flight_ = false;
   bool open_repeated_ = false;
-  uint64_t reads_tag_ = 0;
+  wire::ReadsId reads_tag_;
   size_t reads_in_flight_ = 0;
   Backoff backoff_{2ms, 200ms};
   // How many requests may be unanswered. Those behind a refused one are wasted, so refusals narrow it.

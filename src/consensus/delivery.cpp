@@ -33,12 +33,12 @@ std::vector<Entry> RaftImpl::read(Backfill& backfill, Index first, Index limit, 
 
 void RaftImpl::load(Backfill& backfill, Index first, Index limit) {
   limit = std::min(limit, log_.first_in_memory() - 1);
-  if (first > limit || backfill.tag != 0 || !backfill.entries.empty()) return;
+  if (first > limit || backfill.tag || !backfill.entries.empty()) return;
   backfill.tag = ++last_load_tag_;
   effects_.loads.push_back({backfill.tag, first, log_.run_end(first, limit, options_.append_bytes)});
 }
 
-void RaftImpl::on_loaded(uint64_t tag, std::vector<Entry> entries) {
+void RaftImpl::on_loaded(LoadId tag, std::vector<Entry> entries) {
   Backfill* backfill = replay_.tag == tag ? &replay_ : nullptr;
   if (auto* leader = std::get_if<Leader>(&role_)) {
     for (auto& [id, progress] : leader->followers) {

@@ -151,10 +151,12 @@ struct WriteBatch {
 // The first write to each founding server's empty folder. A cluster has at least two voters.
 WriteBatch formation(const Membership& founders);
 
+using LoadId = Id<struct LoadTag>;
+
 // Read these entries, all of which are in completed writes. If some have been dropped or replaced since,
 // any prefix of what is there now will do, even an empty one.
 struct Load {
-  uint64_t tag = 0;
+  LoadId tag;
   Index first;
   Index last;  // Inclusive.
 };

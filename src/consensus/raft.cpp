@@ -18,7 +18,7 @@ void Raft::on_unproven(const Message& message) { impl_->learn_address(message); 
 
 void Raft::on_written(Instant now, uint64_t sequence) { impl_->on_written(now, sequence); }
 
-void Raft::on_loaded(uint64_t tag, std::vector<Entry> entries) { impl_->on_loaded(tag, std::move(entries)); }
+void Raft::on_loaded(LoadId tag, std::vector<Entry> entries) { impl_->on_loaded(tag, std::move(entries)); }
 
 void Raft::on_snapshot_installed(const SnapshotPosition& position) { impl_->on_snapshot_installed(position); }
 

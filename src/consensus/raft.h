@@ -90,7 +90,7 @@ class Raft {
   // Covers the earlier batches too.
   void on_written(Instant now, uint64_t sequence);
   // Every Load must be answered.
-  void on_loaded(uint64_t tag, std::vector<Entry> entries);
+  void on_loaded(LoadId tag, std::vector<Entry> entries);
   // take_committed carries on after `position`.
   void on_snapshot_installed(const SnapshotPosition& position);
   void on_snapshot_failed(Instant now);

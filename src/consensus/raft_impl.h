@@ -21,7 +21,7 @@ inline auto freshness(EntryId last) { return std::tuple(last.term, last.index); 
 
 // Entries that are read back from the disk for one consumer.
 struct Backfill {
-  uint64_t tag = 0;  // Of the Load in progress, if any.
+  LoadId tag;  // Of the Load in progress, if any.
   std::vector<Entry> entries;
 };
 
@@ -107,7 +107,7 @@ class RaftImpl {
 
   // delivery.cpp
   std::vector<Entry> take_committed(size_t max_bytes);
-  void on_loaded(uint64_t tag, std::vector<Entry> entries);
+  void on_loaded(LoadId tag, std::vector<Entry> entries);
   void on_store_durable(Index index, Index wanted);
   void on_snapshot_installed(const SnapshotPosition& position);
   void on_snapshot_failed(Instant now);
@@ -260,7 +260,7 @@ class RaftImpl {
   Index commit_;
   Index delivered_;
   Backfill replay_;
-  uint64_t last_load_tag_ = 0;
+  LoadId last_load_tag_;
   bool fetching_ = false;
   bool short_of_space_ = false;
   Index applied_;

@@ -26,7 +26,7 @@ class Core final : public wire::Endpoint {
   Instant poll(Instant now) override;
 
   void on_written(Instant now, uint64_t sequence);
-  void on_loaded(uint64_t tag, std::vector<consensus::Entry> entries) {
+  void on_loaded(consensus::LoadId tag, std::vector<consensus::Entry> entries) {
     raft_.on_loaded(tag, std::move(entries));
   }
   void on_applied(Instant now, Applied&& applied);

@@ -14,6 +14,11 @@ using Epoch = Id<struct EpochTag>;
 using ChannelId = Id<struct ChannelTag>;
 // A follower's name for one of its drafts.
 using DraftNumber = Id<struct DraftTag>;
+// The tags that pair a message with its answer.
+using HeartbeatId = Id<struct HeartbeatTag>;
+using RecallId = Id<struct RecallTag>;
+using ReceiptId = Id<struct ReceiptTag>;
+using CallId = Id<struct CallTag>;
 
 struct ServerAddress {
   ServerId id;
@@ -63,26 +68,26 @@ struct Reroute {
 // Shows that the attachment is alive and, with `wants_lease`, renews the one lease on all its ranges.
 // A lapse loses no range: the stream is ordered, so every earlier Recall arrives before the next renewal.
 struct Heartbeat {
-  uint64_t tag = 0;
+  HeartbeatId tag;
   bool wants_lease = false;
   uint64_t cache_hits = 0;  // Since the last Heartbeat, for `larch top`.
   LARCH_OPEN_FIELDS(tag, wants_lease, cache_hits)
 };
 struct HeartbeatReply {
-  uint64_t tag = 0;
+  HeartbeatId tag;
   Duration lease{};  // From the sending of the Heartbeat, already shortened for drift. May be zero.
   LARCH_OPEN_FIELDS(tag, lease)
 };
 
 // The agent must stop answering from these ranges and then send Recalled, even if it knows none of them.
 struct Recall {
-  uint64_t tag = 0;  // Rising. Zero wants no answer, since the lease has lapsed.
+  RecallId tag;  // Rising. Zero wants no answer, since the lease has lapsed.
   bool all = false;
   std::vector<RangeId> ranges;
   LARCH_OPEN_FIELDS(tag, all, ranges)
 };
 struct Recalled {
-  uint64_t tag = 0;         // Covers the earlier ones too.
+  RecallId tag;             // Covers the earlier ones too.
   bool ends_lease = false;  // The agent has ended its lease, and awaits no renewal.
   LARCH_OPEN_FIELDS(tag, ends_lease)
 };
@@ -101,7 +106,7 @@ struct Escrow {
 // In place of the Request, on the attachment. It gets a Reply in any case, and perhaps a Receipt before that.
 struct Escrowed {
   EscrowId escrow;
-  uint64_t tag = 0;  // Never used twice by one agent process.
+  ReceiptId tag;  // Never used twice by one agent process.
   Request request;
   LARCH_OPEN_FIELDS(escrow, tag, request)
 };
@@ -114,7 +119,7 @@ struct Receipt {
   Route route;
   SessionId session;
   RequestNumber number;
-  uint64_t tag = 0;
+  ReceiptId tag;
   std::optional<Result> result;  // From the leader, unless the Reply will be a plain success.
   LARCH_OPEN_FIELDS(route, session, number, tag, result)
 };
@@ -170,13 +175,13 @@ struct Verdict {
 
 // A call by an operator's tool, or by a server that copies files. docs/wire-format.md lists the verbs.
 struct AdminCall {
-  uint64_t tag = 0;
+  CallId tag;
   std::string verb;
   std::string arguments;  // A JSON object.
   LARCH_OPEN_FIELDS(tag, verb, arguments)
 };
 struct AdminReply {
-  uint64_t tag = 0;
+  CallId tag;
   Status status = Status::ok;  // `retry`: ask the leader, or ask again later.
   std::string body;            // JSON, a file's bytes, or on failure a message.
   LARCH_OPEN_FIELDS(tag, status, body)

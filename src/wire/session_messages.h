@@ -24,6 +24,9 @@ inline constexpr size_t kLargeReplyBytes = 256;
 
 using Route = Id<struct RouteTag>;
 using RangeId = Id<struct RangeTag>;
+// The tags that pair a message with its answer.
+using ReadsId = Id<struct ReadsTag>;
+using PingId = Id<struct PingTag>;
 
 struct Credentials {
   SessionId id;
@@ -119,7 +122,7 @@ uint64_t checksum_of(const Nodes& nodes);
 struct Reads {
   Route route;
   Credentials session;
-  uint64_t tag = 0;  // Echoed.
+  ReadsId tag;  // Echoed.
   bool allow_cached = false;
   std::vector<Read> reads;
   std::optional<FillRequest> fill;  // From agents only.
@@ -135,7 +138,7 @@ inline bool is_for_lock(const Reads& reads) { return reads.fill && reads.for_loc
 struct Answers {
   Route route;
   SessionId session;
-  uint64_t tag = 0;
+  ReadsId tag;
   Status status = Status::ok;  // Or `retry`, or `expired` for any session that is not open.
   bool cached = false;
   std::vector<Result> results;
@@ -146,13 +149,13 @@ struct Answers {
 // Permits one renewal of each session. The Pong says that it has been committed.
 struct Ping {
   Route route;
-  uint64_t tag = 0;
+  PingId tag;
   std::vector<Credentials> sessions;
   LARCH_FIELDS(route, tag, sessions)
 };
 struct Pong {
   Route route;
-  uint64_t tag = 0;
+  PingId tag;
   std::vector<SessionId> ending;  // Not renewed, by an operator's order. They live until their leases end.
   std::vector<SessionId> ended;
   LARCH_OPEN_FIELDS(route, tag, ending, ended)

@@ -30,7 +30,7 @@ void OperatorProcess::give(OperatorOrder order) {
 
 void OperatorProcess::on_open(Instant /*now*/, wire::ConnectionId connection, wire::Role /*peer*/) {
   if (!std::exchange(first_is_sent_, true)) watch_.on_first_sent(orders_.front());
-  send(connection, wire::AdminCall{1, orders_.front().verb, arguments_of(orders_.front())});
+  send(connection, wire::AdminCall{{1}, orders_.front().verb, arguments_of(orders_.front())});
 }
 
 void OperatorProcess::on_message(Instant now, wire::ConnectionId connection, wire::Message&& message) {

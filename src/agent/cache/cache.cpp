@@ -111,11 +111,11 @@ void Cache::before_forwarding(Instant now, wire::Reads& reads) {
 }
 
 bool Cache::is_in_flight(const wire::Request& request) const {
-  return writes_.contains(Exchange{request.route, request.session.id, request.number.value});
+  return writes_.contains(Exchange{request.route, request.session.id, request.number});
 }
 
 void Cache::on_request(Instant now, const wire::Request& request) {
-  const Exchange exchange{request.route, request.session.id, request.number.value};
+  const Exchange exchange{request.route, request.session.id, request.number};
   Write& write = writes_[exchange];
   write.spans = spans_written(request.command);
   std::erase_if(write.spans, [](const Span& span) { return span.empty(); });
@@ -140,7 +140,7 @@ std::optional<wire::Reads> Cache::fetch_for(const wire::Request& request) {
 
 void Cache::on_reply(const wire::Reply& reply) {
   turns_.on_reply(reply);
-  const auto found = writes_.find(Exchange{reply.route, reply.session, reply.number.value});
+  const auto found = writes_.find(Exchange{reply.route, reply.session, reply.number});
   if (found == writes_.end()) return;
   const Write& write = found->second;
   for (const Span& span : write.spans) being_written_.erase(span, found->first);

@@ -61,6 +61,7 @@ class Cache {
   std::vector<wire::RangeId> take_released();
 
  private:
+  using Exchange = std::tuple<wire::Route, SessionId, RequestNumber>;  // Names a Request and its Reply.
   struct Write {
     Command command;
     std::vector<Span> spans;

@@ -37,10 +37,10 @@ uint32_t records_named(const FillPolicy& policy, const std::vector<Read>& reads,
 }
 
 // Apart from the tags of refills, which count up from one.
-uint64_t tag_for_lock(RequestNumber lock) { return ~lock.value; }
+wire::ReadsId tag_for_lock(RequestNumber lock) { return {~lock.value}; }
 
 // Only a carrier for a fill: its answer goes to no client.
-wire::Reads own_reads(const wire::Credentials& session, uint64_t tag, const Key& near) {
+wire::Reads own_reads(const wire::Credentials& session, wire::ReadsId tag, const Key& near) {
   return {.session = session, .tag = tag, .reads = {Get{Key::of(near.name())}}};
 }
 
@@ -97,7 +97,7 @@ void Fetcher::follow(const FillPolicy::Plan& plan, Fetch& fetch) const {
 }
 
 std::optional<wire::Reads> Fetcher::fetch_for_lock(const wire::Request& request, const Key& name) {
-  const uint64_t tag = tag_for_lock(request.number);
+  const wire::ReadsId tag = tag_for_lock(request.number);
   if (name.bytes.size() > kMaxKeyBytes || ancestor_of(name.bytes, 0).empty() ||
       !Span::subtree({}).contains(name.bytes) || for_locks_.size() == kMaxFetches ||
       for_locks_.contains(Exchange{{}, request.session.id, tag})) {

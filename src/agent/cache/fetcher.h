@@ -12,9 +12,6 @@
 
 namespace larch::agent {
 
-// Names a message and its answer, by a Request's number or a Reads' tag.
-using Exchange = std::tuple<wire::Route, SessionId, uint64_t>;
-
 // Asks the leader for ranges, and hands them to the holdings.
 class Fetcher {
  public:
@@ -47,6 +44,7 @@ class Fetcher {
   void clear();
 
  private:
+  using Exchange = std::tuple<wire::Route, SessionId, wire::ReadsId>;  // Names a Reads and its Answers.
   struct Fetch {
     Exchange exchange;
     Span bounds;
@@ -79,7 +77,7 @@ class Fetcher {
   // These may last as long as a lock is waited for, so they stand in the way of no other.
   absl::flat_hash_map<Exchange, Fetch> for_locks_;
   std::vector<std::string> holes_;  // Where those begin that are to be filled before they are missed.
-  uint64_t last_tag_ = 0;
+  wire::ReadsId last_tag_;
 };
 
 // The key that a read is about.

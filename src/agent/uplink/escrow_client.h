@@ -39,7 +39,7 @@ class EscrowClient {
  private:
   using Call = std::tuple<wire::Route, SessionId, RequestNumber>;
   struct Awaited {
-    uint64_t tag = 0;
+    wire::ReceiptId tag;
     size_t receipts = 0;  // Still missing. Each server gives one at most.
     bool writes = false;
     bool has_turn = false;  // The call before it has been answered.
@@ -53,7 +53,7 @@ class EscrowClient {
   wire::Transport& transport_;
   const Servers& servers_;
   wire::Escrow escrow_;
-  uint64_t last_tag_ = 0;
+  wire::ReceiptId last_tag_;
   absl::flat_hash_map<Call, Awaited> awaited_;  // Until the leader's Reply.
   std::vector<wire::Reply> replies_;
 };

@@ -42,7 +42,7 @@ class Pulse {
 
   std::minstd_rand random_;
   std::array<Instant, 4> recalled_at_{};  // Oldest first.
-  uint64_t tag_ = 0;
+  wire::HeartbeatId tag_;
   Instant beat_at_;
   bool lease_asked_ = false;  // These two by the last heartbeat.
   bool keeps_lease_ = false;

@@ -29,7 +29,7 @@ class AdminService {
  private:
   struct Awaited {
     wire::ConnectionId connection;
-    uint64_t tag = 0;
+    wire::CallId tag;
     Term term;
     InputNumber input;
   };

@@ -77,7 +77,7 @@ bool Gatekeeper::hears_raft_from(Instant now, ServerId id, Index applied) {
 }
 
 void Gatekeeper::ask_members_about(ServerId id, Index applied) {
-  const wire::AdminCall question{id.value, "vouch",
+  const wire::AdminCall question{wire::CallId{id.value}, "vouch",
                                  fmt::format(R"({{"id":{},"after":{}}})", id.value, applied.value)};
   for (const consensus::Member& member : raft_.membership().members) {
     if (member.id != raft_.self()) peers_.send(member.id, question);
@@ -93,7 +93,7 @@ bool Gatekeeper::quorum_denies(Instant now, const Inquiry& inquiry) const {
 }
 
 void Gatekeeper::on_reply(Instant now, wire::ConnectionId connection, const wire::AdminReply& reply) {
-  const auto inquiry = inquiries_.find({reply.tag});
+  const auto inquiry = inquiries_.find(ServerId{reply.tag.value});
   if (inquiry == inquiries_.end()) return;
   if (reply.status == Status::ok) inquiry->second.vouched_until = now + kMemory;
   if (reply.status == Status::invalid) inquiry->second.denied_until[server_of(connection)] = now + kMemory;

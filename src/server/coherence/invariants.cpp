@@ -24,15 +24,15 @@ void RangeLeases::check(Invariants& rules) const {
 void RangeLeases::check(AttachmentId attachment, const Holder& holder, Invariants& rules) const {
   rules.require(attachments_.attached(attachment) || !holder.recalls.empty(),
                 "an attachment that has ended will be forgotten");
-  uint64_t tag = holder.last_recall - holder.recalls.size();
-  const uint64_t last_finished = tag;
+  wire::RecallId tag = holder.last_recall - holder.recalls.size();
+  const wire::RecallId last_finished = tag;
   for (const Recall& recall : holder.recalls) {
     rules.require(recall.tag == ++tag, "recalls have consecutive tags");
     rules.require(deadlines_.contains({recall.deadline, attachment, recall.tag}),
                   "every recall ends by itself");
   }
   for (const auto& [id, range] : holder.ranges) {
-    rules.require(range.recall == 0 || range.recall > last_finished, "a range ends with its recall");
+    rules.require(!range.recall || range.recall > last_finished, "a range ends with its recall");
     size_t found = 0;
     index_.for_overlapping(range.span,
                            [&, held = Holding{attachment, id}](const Span& /*span*/, const Holding& each) {

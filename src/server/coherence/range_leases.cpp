@@ -94,11 +94,11 @@ RangeLeases::Round RangeLeases::recall_others(Instant now, AttachmentId writer,
   for (auto at = others.begin(); at != others.end();) {
     const AttachmentId attachment = at->first;
     Holder& holder = holders_.at(attachment);
-    uint64_t latest = 0;
+    wire::RecallId latest;
     std::vector<wire::RangeId> fresh;
     for (; at != others.end() && at->first == attachment; ++at) {
       Range& range = holder.ranges.at(at->second);
-      if (range.recall == 0) {
+      if (!range.recall) {
         range.recall = holder.last_recall + 1;
         fresh.push_back(at->second);
       }
@@ -135,16 +135,16 @@ void RangeLeases::take_lapsed(Instant now, AttachmentId attachment, Holder& hold
 
 void RangeLeases::start_recall(Instant now, AttachmentId attachment, Holder& holder, bool all,
                                std::vector<wire::RangeId> ranges, wire::Patience patience) {
-  const uint64_t tag = ++holder.last_recall;
+  const wire::RecallId tag = ++holder.last_recall;
   ++counters_.recalls;
-  if (!planted(Bug::lose_recall) || tag % 4 != 0)
+  if (!planted(Bug::lose_recall) || tag.value % 4 != 0)
     attachments_.send(now, attachment, wire::Recall{tag, all, ranges}, patience);
   const Instant deadline = std::max(now, holder.lease_end);
   holder.recalls.push_back({tag, deadline, all, std::move(ranges)});
   deadlines_.emplace(deadline, attachment, tag);
 }
 
-void RangeLeases::finish_recalls_through(AttachmentId attachment, uint64_t tag) {
+void RangeLeases::finish_recalls_through(AttachmentId attachment, wire::RecallId tag) {
   Holder& holder = holders_[attachment];
   while (!holder.recalls.empty() && holder.recalls.front().tag <= tag)
     finish_first_recall(attachment, holder);

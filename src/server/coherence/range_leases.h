@@ -44,7 +44,7 @@ class RangeLeases {
   bool clear_for_write(Instant now, AttachmentId writer, SessionId session, const std::vector<Span>& spans);
   // Starts the recalls that such a write would, and nobody waits for them.
   void recall_ahead(Instant now, AttachmentId writer, const Span& span);
-  void on_recalled(AttachmentId attachment, uint64_t tag) { finish_recalls_through(attachment, tag); }
+  void on_recalled(AttachmentId attachment, wire::RecallId tag) { finish_recalls_through(attachment, tag); }
   void on_lease_given_up(AttachmentId attachment);
   // Recalls everything, ahead of a transfer. No lease may be renewed afterwards.
   void recall_all(Instant now);
@@ -68,10 +68,10 @@ class RangeLeases {
   struct Range {
     Span span;
     bool leaves_hole = false;
-    uint64_t recall = 0;  // The tag, once recalled.
+    wire::RecallId recall;  // The tag, once recalled.
   };
   struct Recall {
-    uint64_t tag = 0;
+    wire::RecallId tag;
     Instant deadline;
     bool all = false;
     std::vector<wire::RangeId> ranges;
@@ -81,7 +81,7 @@ class RangeLeases {
     wire::Epoch epoch;
     Instant lease_end;
     wire::RangeId last_range;
-    uint64_t last_recall = 0;
+    wire::RecallId last_recall;
     absl::btree_map<wire::RangeId, Range> ranges;
     std::deque<Recall> recalls;  // With consecutive tags.
     std::vector<Span> holes;
@@ -97,7 +97,7 @@ class RangeLeases {
   void start_recall(Instant now, AttachmentId attachment, Holder& holder, bool all,
                     std::vector<wire::RangeId> ranges, wire::Patience patience = wire::Patience::none);
   void take_lapsed(Instant now, AttachmentId attachment, Holder& holder, std::vector<wire::RangeId> ranges);
-  void finish_recalls_through(AttachmentId attachment, uint64_t tag);
+  void finish_recalls_through(AttachmentId attachment, wire::RecallId tag);
   void finish_first_recall(AttachmentId attachment, Holder& holder);
   void drop(AttachmentId attachment, Holder& holder, wire::RangeId range);
   void check(AttachmentId attachment, const Holder& holder, Invariants& rules) const;
@@ -109,7 +109,7 @@ class RangeLeases {
   std::map<AttachmentId, Holder> holders_;
   std::map<wire::Epoch, AttachmentId> by_epoch_;
   SubtreeIndex<Holding> index_;
-  std::set<std::tuple<Instant, AttachmentId, uint64_t>> deadlines_;
+  std::set<std::tuple<Instant, AttachmentId, wire::RecallId>> deadlines_;
   std::vector<SessionId> woken_;
   size_t size_ = 0;
 };

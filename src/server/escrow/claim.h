@@ -1,13 +1,13 @@
 #pragma once
 
-#include "base/id.h"
+#include "wire/cluster_messages.h"
 
 namespace larch::server {
 
 // An agent's wish for a Receipt, which came with a request. See wire::Escrowed.
 struct Claim {
   EscrowId escrow;
-  uint64_t tag = 0;
+  wire::ReceiptId tag;
 };
 
 }  // namespace larch::server

@@ -210,7 +210,8 @@ void DiskHost::stop(const std::string& why) {
   std::_Exit(kContradictionExitCode);
 }
 
-void DiskHost::reply(wire::ConnectionId connection, uint64_t tag, const std::function<std::string()>& body) {
+void DiskHost::reply(wire::ConnectionId connection, wire::CallId tag,
+                     const std::function<std::string()>& body) {
   wire::AdminReply reply{tag};
   try {
     reply.body = body();
@@ -231,7 +232,7 @@ void DiskHost::send_reply(wire::ConnectionId connection, wire::AdminReply reply)
 }
 
 void DiskHost::run_admin(wire::ConnectionId connection, wire::AdminCall call) {
-  const uint64_t tag = call.tag;
+  const wire::CallId tag = call.tag;
   if (++admin_calls_ > kMaxAdminCalls) {
     return reply(connection, tag,
                  []() -> std::string { throw Error(Status::retry, "too many admin calls"); });

@@ -62,7 +62,7 @@ class DiskHost final : public Host, private net::Loop::Poller {
   void note_disk_reads();
   void install_snapshot();
   void send_reply(wire::ConnectionId connection, wire::AdminReply reply);
-  void reply(wire::ConnectionId connection, uint64_t tag, const std::function<std::string()>& body);
+  void reply(wire::ConnectionId connection, wire::CallId tag, const std::function<std::string()>& body);
 
   net::Loop& loop_;
   wire::Transport& transport_;

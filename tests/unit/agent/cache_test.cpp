@@ -23,7 +23,8 @@ class AgentCache : public AgentTest {
 
   // Plays the leader for whatever the agent forwards.
   Result read(const Read& read) {
-    receive(client_, wire::Reads{.session = kSession, .tag = ++tag_, .allow_cached = true, .reads = {read}});
+    receive(client_,
+            wire::Reads{.session = kSession, .tag = ++last_reads_, .allow_cached = true, .reads = {read}});
     answer_forwarded();
     renew();
     return sent<wire::Answers>(client_).at(0).results.at(0);
@@ -73,7 +74,7 @@ class AgentCache : public AgentTest {
     EXPECT_THAT(sent<wire::Answers>(client_), IsEmpty());
     return round_trips_ > before;
   }
-  void recall_latest() { receive(uplink_, wire::Recall{.tag = ++tag_, .ranges = {last_range_}}); }
+  void recall_latest() { receive(uplink_, wire::Recall{.tag = ++last_recall_, .ranges = {last_range_}}); }
   wire::Copy take_copy(int patient) {
     receive(client_, wire::WantCopies{1 << 20});
     round_trips_of_view(patient);
@@ -83,7 +84,8 @@ class AgentCache : public AgentTest {
 
   MapReader::Map tree_;
   std::vector<Span> being_written_;
-  uint64_t tag_ = 0;
+  wire::ReadsId last_reads_;
+  wire::RecallId last_recall_;
   wire::RangeId last_range_;
   int round_trips_ = 0;
 };
@@ -135,7 +137,7 @@ TEST_F(AgentCache, ARecallRevokesCopiesAndIsAnswered) {
   EXPECT_TRUE(holds(copy));
   recall_latest();
   EXPECT_FALSE(holds(copy));
-  EXPECT_EQ(sent<wire::Recalled>(uplink_).at(0).tag, tag_);
+  EXPECT_EQ(sent<wire::Recalled>(uplink_).at(0).tag, last_recall_);
   EXPECT_FALSE(is_cached(field(1, 1)));
 }
 
@@ -273,7 +275,7 @@ class AgentDictionary : public AgentCache {
     return round_trips_ - before;
   }
   void recall_every_third_piece() {
-    wire::Recall recall{.tag = ++tag_};
+    wire::Recall recall{.tag = ++last_recall_};
     for (wire::RangeId id{1}; id <= last_range_; id = id + 3) recall.ranges.push_back(id);
     receive(uplink_, recall);
   }
@@ -306,7 +308,7 @@ TEST_F(AgentDictionary, AKeyThatIsBeingWrittenCostsOnlyItsOwnReadsAndLeavesNoFra
   run(400ms);
   const uint64_t ranges = core_->counters().cache_ranges;
   being_written_ = {Span::node(key(500))};
-  receive(uplink_, wire::Recall{.tag = ++tag_, .all = true});
+  receive(uplink_, wire::Recall{.tag = ++last_recall_, .all = true});
   run(200ms);
   renew();
   EXPECT_FALSE(is_cached(key(499)));
@@ -328,7 +330,7 @@ TEST_F(AgentDictionary, APieceThatNobodyReadsOrThatIsTwiceRecalledAtOnceIsNoLong
       run(lease);
       recall_latest();
       receive(client_,
-              wire::Reads{.session = kSession, .tag = ++tag_, .allow_cached = true, .reads = {Get{}}});
+              wire::Reads{.session = kSession, .tag = ++last_reads_, .allow_cached = true, .reads = {Get{}}});
       answer_forwarded();
       renew();
     }
@@ -353,7 +355,7 @@ TEST_F(AgentDictionary, AFillThatNobodyAskedForIsKeptOnlyForAHoleThatIsStillWant
   read(Get{key(500)});
   const Span piece = sent<wire::Copy>(client_).at(0).span;
   EXPECT_FALSE(offer(piece));
-  receive(uplink_, wire::Recall{.tag = ++tag_, .all = true});
+  receive(uplink_, wire::Recall{.tag = ++last_recall_, .all = true});
   EXPECT_FALSE(offer(Span::node(key(500))));
   int kept = 0;
   for (; kept < 50 && offer(piece); ++kept) {
@@ -407,12 +409,12 @@ TEST_F(AgentCache, AChangeToADictionaryCostsOneSmallPieceAndAFailoverOneRoundTri
   for (int entry = 0; entry < 1000; ++entry) tree_[Key::of("DIC", entry).bytes] = std::string(80, 'd');
   read_all();
   const uint64_t warm_bytes = core_->counters().fill_bytes;
-  receive(uplink_, wire::Recall{.tag = 1, .ranges = {last_range_}});
+  receive(uplink_, wire::Recall{.tag = {1}, .ranges = {last_range_}});
   tree_[Key::of("DIC", 999).bytes] = "changed";
   EXPECT_EQ(read_all(), 1);
   EXPECT_LT(core_->counters().fill_bytes - warm_bytes, 4096);
 
-  receive(uplink_, wire::Recall{.tag = 2, .all = true});
+  receive(uplink_, wire::Recall{.tag = {2}, .all = true});
   run(200ms);
   renew();
   EXPECT_EQ(read_all(), 1);
@@ -424,7 +426,7 @@ TEST_F(AgentCache, WastedFillsStopButAViewStillGetsOne) {
     const wire::RangeId first = last_range_ + 1;
     read(Get{field(1 + step % 200, 1)});
     for (wire::RangeId id = first; id <= last_range_; ++id)
-      receive(uplink_, wire::Recall{++tag_, false, {id}});
+      receive(uplink_, wire::Recall{++last_recall_, false, {id}});
   }
   EXPECT_LT(core_->counters().fills, 100);
   EXPECT_LE(round_trips_of_view(77), 4);

@@ -94,10 +94,10 @@ TEST_F(BudgetedLeader, IsNotToldThatALeaseHasEndedWhileAReadAwaitsItsAnswer) {
   read();
   const wire::Reads forwarded = sent<wire::Reads>(uplink_).at(0);
   answer_heartbeats();
-  for (uint64_t tag = 1; tag <= 8; ++tag) receive(uplink_, wire::Recall{.tag = tag});
+  for (uint64_t tag = 1; tag <= 8; ++tag) receive(uplink_, wire::Recall{.tag = {tag}});
   EXPECT_TRUE(has_lease());
   receive(uplink_, wire::Answers{forwarded.route, kSession.id, forwarded.tag, Status::ok, false, {Result{}}});
-  receive(uplink_, wire::Recall{.tag = 9});
+  receive(uplink_, wire::Recall{.tag = {9}});
   EXPECT_FALSE(has_lease());
   EXPECT_TRUE(sent<wire::Recalled>(uplink_).back().ends_lease);
 }

@@ -89,7 +89,7 @@ TEST_F(AgentTurns, HitsAndMissesAreReportedOnceThoughAnInnerLockIsHeld) {
 
 TEST_F(AgentTurns, ARangeIsRecalledAsAnyOther) {
   begin_turn();
-  receive(uplink_, wire::Recall{.tag = 1, .ranges = {kRange}});
+  receive(uplink_, wire::Recall{.tag = {1}, .ranges = {kRange}});
   EXPECT_EQ(get(header_), std::nullopt);
 }
 

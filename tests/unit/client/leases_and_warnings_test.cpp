@@ -78,7 +78,7 @@ TEST_F(Paused, AShortPauseLeavesTheSessionLiveAndALongOnePutsItInDoubt) {
 TEST_F(Paused, OnlyAPingFromAfterThePauseEndsTheDoubt) {
   start();
   run(1s);
-  const uint64_t before = sent<wire::Ping>().back().tag;
+  const wire::PingId before = sent<wire::Ping>().back().tag;
   pause_ = 1min;
   receive(wire::Pong{.tag = before});
   EXPECT_EQ(session_->state(), SessionState::in_doubt);

@@ -81,7 +81,7 @@ TEST_F(Recalls, OfALapsedLeaseHoldUpNoWriteAndGoAheadOfTheRenewal) {
   EXPECT_TRUE(sent.empty());
   attachments.send(reader, wire::HeartbeatReply{});
   ASSERT_EQ(sent.size(), 1);
-  EXPECT_EQ(sent[0].tag, 0);
+  EXPECT_FALSE(sent[0].tag);
   EXPECT_EQ(sent[0].ranges.size(), 1);
 }
 

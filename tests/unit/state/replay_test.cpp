@@ -95,7 +95,7 @@ class Recording {
     if (clients_.empty() || dice_.one_in(50)) return {attachment, wire::Open{{}, dice_.below(100), 1, {}}};
     const Client& client = dice_.pick(clients_).second;
     if (dice_.one_in(300)) return {attachment, EndSession{client.id()}};
-    if (dice_.one_in(10)) return {attachment, wire::Ping{{}, 1, {client.credentials}}};
+    if (dice_.one_in(10)) return {attachment, wire::Ping{{}, {1}, {client.credentials}}};
     if (dice_.one_in(20)) return {attachment, wire::Cancel{client.credentials, client.answered + 1}};
     if (dice_.one_in(10)) return {attachment, MergeStep{}};
     wire::Request request = client.request(random_command(), dice_.one_in(5) ? dice_.below(3) : 1);

@@ -42,7 +42,7 @@ TEST(Sessions, TheWrongSecretCanNeitherWriteNorRenewNorCancel) {
   Client stranger = waiter;
   ++stranger.credentials.secret;
   EXPECT_EQ(driver.status(stranger, Set{counter(), "1"}), Status::unknown_session);
-  EXPECT_EQ(driver.ask<Pong>(wire::Ping{{}, 1, {stranger.credentials}}).ended.size(), 1U);
+  EXPECT_EQ(driver.ask<Pong>(wire::Ping{{}, {1}, {stranger.credentials}}).ended.size(), 1U);
   EXPECT_EQ(driver.apply({{kAttachment, wire::Cancel{stranger.credentials, {1}}}}).counts.waits, 1U);
   EXPECT_EQ(driver.get(counter()), std::nullopt);
 }
@@ -131,7 +131,7 @@ TEST(Leases, OneEndsExactlyTenSecondsAfterItsRenewal) {
   EXPECT_EQ(driver.status(client, Set{counter(), "in time"}), Status::ok);
   EXPECT_EQ(driver.apply({}, 1us).ended, std::vector{client.id()});
   EXPECT_EQ(driver.outcome().counts.expiries, 1U);
-  EXPECT_EQ(driver.ask<Pong>(wire::Ping{{}, 1, {client.credentials}}).ended, std::vector{client.id()});
+  EXPECT_EQ(driver.ask<Pong>(wire::Ping{{}, {1}, {client.credentials}}).ended, std::vector{client.id()});
   EXPECT_EQ(driver.status(client, Set{counter(), "late"}), Status::expired);
   EXPECT_EQ(driver.get(counter()), "in time");
 }
@@ -149,7 +149,7 @@ TEST(Leases, AnOperatorEndsASessionOnlyByRefusingItsRenewals) {
   driver.call(client, exclusive(counter()));
   driver.apply({{kAttachment, EndSession{client.id()}}});
   driver.restart();
-  EXPECT_EQ(driver.ask<Pong>(wire::Ping{{}, 1, {client.credentials}}).ending, std::vector{client.id()});
+  EXPECT_EQ(driver.ask<Pong>(wire::Ping{{}, {1}, {client.credentials}}).ending, std::vector{client.id()});
   driver.pass(kSessionLease - 1ms, {client});
   EXPECT_EQ(driver.outcome().counts.locks, 1U);
   driver.pass(1ms, {client});

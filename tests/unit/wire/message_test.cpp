@@ -49,10 +49,10 @@ struct TagAlone {
 };
 
 TEST(Wire, AMessageMayHaveMoreOrFewerFieldsThanItsReaderKnows) {
-  const std::string longer = codec::encode(AdminCall{7, std::string(300, 'v'), "{}"});
+  const std::string longer = codec::encode(AdminCall{{7}, std::string(300, 'v'), "{}"});
   EXPECT_EQ(codec::decode<TagAlone>(longer).tag, 7);
   const auto shorter = codec::decode<AdminCall>(codec::encode(TagAlone{7}));
-  EXPECT_EQ(shorter.tag, 7);
+  EXPECT_EQ(shorter.tag.value, 7);
   EXPECT_EQ(shorter.verb, "");
 }
 

@@ -58,12 +58,13 @@ class MultiplexerTest : public testing::Test {
   Duration longest_beside_large() {
     Duration longest{};
     while (sender.waiting_bytes() > 0 || !forth_.empty()) {
-      if (sender.waiting_bytes() > 0) send(Heartbeat{static_cast<uint64_t>(now.time_since_epoch().count())});
+      if (sender.waiting_bytes() > 0)
+        send(Heartbeat{{static_cast<uint64_t>(now.time_since_epoch().count())}});
       run(10ms);
     }
     for (const auto& [at, message] : std::exchange(arrivals, {})) {
       if (const auto* beat = std::get_if<Heartbeat>(&message))
-        longest = std::max(longest, at - Instant(Duration(beat->tag)));
+        longest = std::max(longest, at - Instant(Duration(beat->tag.value)));
     }
     return longest;
   }
