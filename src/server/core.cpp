@@ -78,7 +78,7 @@ void Core::turn_away_revoked(Instant now, wire::ConnectionId connection) {
 
 void Core::adopt(Instant now, std::shared_ptr<const state::Standing> standing) {
   for (const Path revoked : gatekeeper_.update(std::move(standing))) {
-    if (revoked == Path{revoked.connection}) {
+    if (!revoked.channel) {
       turn_away_revoked(now, revoked.connection);
     } else if (leader_) {
       leader_->on_path_closed(now, revoked);
@@ -153,7 +153,7 @@ void Core::on_raft_frame(Instant now, wire::ConnectionId connection, const wire:
 void Core::on_relayed(Instant now, wire::ConnectionId connection, const wire::Relayed& relayed) {
   if (relay_.is_upstream(connection)) return relay_.from_leader(relayed);
   const Path path{connection, relayed.channel};
-  if (path == Path{connection}) throw codec::Malformed("a relayed message without a channel");
+  if (!path.channel) throw codec::Malformed("a relayed message without a channel");
   if (relayed.message.empty()) {
     gatekeeper_.on_channel_closed(path);
     if (leader_) leader_->on_path_closed(now, path);

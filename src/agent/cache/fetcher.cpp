@@ -226,7 +226,7 @@ std::optional<wire::Reply> Fetcher::on_answers(Instant now, wire::Answers& answe
 
 // The leader fills the holes that it made while the lease had lapsed. Once one is released, it stops.
 void Fetcher::on_unasked(Instant now, const wire::Fill& fill) {
-  std::optional<Fetch> fetch = plan_refill(now, fill.span.begin);
+  std::optional<Fetch> fetch = plan_refill(now, fill.span.begin, holdings_.ranges().find({fill.span.begin}));
   if (!fetch || fetch->bounds != fill.span || fill.unchanged) return release(fill);
   ++counters_.refills_unasked;
   install(now, *fetch, fill);
@@ -280,8 +280,8 @@ void Fetcher::note_hole(const std::string& begin) {
   if (holes_.size() < kMaxHoles) holes_.push_back(begin);
 }
 
-std::optional<Fetcher::Fetch> Fetcher::plan_refill(Instant now, const std::string& begin) {
-  const auto found = holdings_.ranges().find({begin});
+std::optional<Fetcher::Fetch> Fetcher::plan_refill(Instant now, const std::string& begin,
+                                                   Holdings::Iterator found) {
   if (found == holdings_.ranges().end()) return std::nullopt;
   const Holdings::Entry& hole = found->second;
   if (hole.id || hole.unread_refills >= kMostUnreadRefills || !policy_.may_fetch_ahead(now, hole.place))
@@ -297,9 +297,10 @@ std::optional<Fetcher::Fetch> Fetcher::plan_refill(Instant now, const std::strin
 std::vector<wire::Reads> Fetcher::fill_holes(Instant now, const wire::Credentials& session) {
   std::vector<wire::Reads> refills;
   for (const std::string& begin : std::exchange(holes_, {})) {
-    std::optional<Fetch> fetch = can_fetch({begin}) ? plan_refill(now, begin) : std::nullopt;
+    const auto hole = holdings_.ranges().find({begin});
+    std::optional<Fetch> fetch = can_fetch({begin}) ? plan_refill(now, begin, hole) : std::nullopt;
     if (!fetch) continue;
-    bound_by_stale(holdings_.ranges().find({begin}), *fetch);
+    bound_by_stale(hole, *fetch);
     fetches_.push_back(
         ask(std::move(*fetch), refills.emplace_back(own_reads(session, ++last_tag_, Key{begin}))));
     ++counters_.refills;

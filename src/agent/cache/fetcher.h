@@ -63,7 +63,7 @@ class Fetcher {
   void narrow(Fetch& fetch);
   Fetch ask(Fetch fetch, wire::Reads& reads) const;
   std::optional<Fetch> take(const Exchange& exchange);
-  std::optional<Fetch> plan_refill(Instant now, const std::string& begin);
+  std::optional<Fetch> plan_refill(Instant now, const std::string& begin, Holdings::Iterator found);
   void on_unasked(Instant now, const wire::Fill& fill);
   void install(Instant now, Fetch& fetch, const wire::Fill& fill);
   void note_hole(const std::string& begin);

@@ -79,15 +79,15 @@ void Relay::on_open(wire::ConnectionId connection) {
   for (const auto& [id, channel] : channels_) pass_on_attach(id, wire::Attach{channel.epoch});
 }
 
-// This server may not know yet that the certificate is revoked.
+// The certificate goes with an Attach, since this server may not know yet that it is revoked.
 void Relay::pass_on_attach(wire::ChannelId channel, const wire::Attach& request) {
-  const wire::Peer* agent = outbox_.peer(channels_.at(channel).agent);
-  if (upstream_open_ && agent != nullptr)
-    outbox_.send_in_batch(upstream_, wire::Relayed{channel, wire::encode(request), agent->name});
+  if (const wire::Peer* agent = outbox_.peer(channels_.at(channel).agent))
+    pass_on(channel, wire::encode(request), agent->name);
 }
 
-void Relay::pass_on(wire::ChannelId channel, std::string message) {
-  if (upstream_open_) outbox_.send_in_batch(upstream_, wire::Relayed{channel, std::move(message)});
+void Relay::pass_on(wire::ChannelId channel, std::string message, std::string certificate) {
+  if (upstream_open_)
+    outbox_.send_in_batch(upstream_, wire::Relayed{channel, std::move(message), std::move(certificate)});
 }
 
 Instant Relay::poll(Instant now) {

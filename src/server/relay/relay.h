@@ -37,7 +37,7 @@ class Relay {
   void end_all();
   void hand_down(wire::ConnectionId agent, wire::Answers&& answers);
   void pass_on_attach(wire::ChannelId channel, const wire::Attach& request);
-  void pass_on(wire::ChannelId channel, std::string message);
+  void pass_on(wire::ChannelId channel, std::string message, std::string certificate = "");
 
   wire::Outbox& outbox_;
   const Options& options_;
