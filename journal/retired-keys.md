@@ -28,6 +28,24 @@ pose as a leader and write itself into the membership. So:
 
 What is left: a server removed before format 4, or whose certificate was made but never added, can speak Raft to a leaderless server until it is revoked by name.
 
+## A store that lags
+
+A server first knew only the revocations that its own store had applied. Reading the code for where that is too late gave two ways to write after `larch revoke` had returned, and a scenario confirmed each.
+An election goes by the log alone, so a new leader with a lagging store logged the revoked agent's requests. And a lagging keeper took its deposits, which the next leader replayed.
+A lagging follower also went on serving a revoked operator, who can copy the store.
+
+| Option | Why not, or why |
+|---|---|
+| A new leader attaches nobody until its store has caught up | No renewal would be logged meanwhile, so a slow store could cost every session its locks. It does nothing for keepers or operators. |
+| Look for revocations in entries as they are logged | Every follower would decode every entry on its core thread, and one whose log lags would still not know. |
+| Refuse at apply | The log would have to name each attachment's certificate, and a deposit has no attachment. |
+| **Each hello between servers lists the revoked names** | A revocation is for good, so the lists only need joining. The hello goes ahead of any vote, and passes queued entries. |
+
+We first had a server tell only what its own store listed, so that a lie could not spread. A scenario broke that: a leader that knew by hearsay handed over to a follower that had been cut off. Now a server passes on all that it knows,
+and heeds a list only once its sender is a member or its leader. The relay still names the certificate to the leader, since a follower may pass on a request before it reads the hello.
+
+What is left: a server that reaches no member that knows, and a power cut of all servers between a revocation and the flush that it starts. After that cut, they don't know until they have replayed their logs.
+
 ## The operators' record
 
 The server that is asked makes the record, not the tool, which a thief would simply change. A follower, or a server with no leader, keeps sending it until it sees it applied. Requests are recorded rather than outcomes,

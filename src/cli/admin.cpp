@@ -161,7 +161,8 @@ void revoke(Invocation& run) {
   }
   const std::vector<ServerId> behind = admin::revoke(run.client, run.config, name);
   fmt::print("{} is revoked, and its connections are closed\n", name);
-  for (const ServerId id : behind) fmt::print("server {} will learn of that when it catches up\n", id.value);
+  for (const ServerId id : behind)
+    fmt::print("server {} is away or behind, and learns of that from any member that it reaches\n", id.value);
 }
 
 void add_views(CLI::App& larch) {

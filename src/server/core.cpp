@@ -76,8 +76,8 @@ void Core::turn_away_revoked(Instant now, wire::ConnectionId connection) {
   turn_away(now, connection, "the certificate " + gatekeeper_.certificate_of(connection) + " is revoked");
 }
 
-void Core::adopt(Instant now, std::shared_ptr<const state::Standing> standing) {
-  for (const Path revoked : gatekeeper_.update(std::move(standing))) {
+void Core::expel(Instant now, const std::vector<Path>& revoked_paths) {
+  for (const Path revoked : revoked_paths) {
     if (!revoked.channel) {
       turn_away_revoked(now, revoked.connection);
     } else if (leader_) {
@@ -130,6 +130,8 @@ void Core::from_server(Instant now, wire::ConnectionId connection, wire::Message
   } else if (const auto& hello = std::get<wire::PeerHello>(message);
              hello.from == gatekeeper_.server_of(connection)) {
     peers_.on_hello(now, connection, hello);
+    gatekeeper_.on_hello(hello);
+    expel(now, gatekeeper_.heed(hello.from));
   } else {
     turn_away(now, connection, kImpostor);
   }
@@ -147,6 +149,7 @@ void Core::on_raft_frame(Instant now, wire::ConnectionId connection, const wire:
   peers_.heard_from(from);
   if (frame.clock) clocks_.on_reading(from, *frame.clock);
   raft_.on_message(now, std::move(message));
+  expel(now, gatekeeper_.heed(from));
   follow_raft(now);
 }
 
@@ -182,7 +185,7 @@ void Core::on_applied(Instant now, Applied&& applied) {
   format_ = applied.outcome.format;
   sessions_.update(applied.outcome);
   keeper_.on_applied(applied.outcome);
-  adopt(now, applied.outcome.standing);
+  expel(now, gatekeeper_.update(applied.outcome.standing));
   raft_.on_store_durable(applied.durable, gatekeeper_.standing().laggard().through);
   follow_raft(now);
   if (leader_) leader_->on_applied(now, std::move(applied));
@@ -201,7 +204,7 @@ void Core::on_snapshot_installed(Instant now, const Resumed& resumed) {
   LARCH_CHECK(applying_bytes_ == 0);
   applied_ = resumed.position.index;
   sessions_.reset(resumed.sessions);
-  adopt(now, resumed.standing);
+  expel(now, gatekeeper_.update(resumed.standing));
   ++counters_.snapshots;
   raft_.on_snapshot_installed(resumed.position);
 }

@@ -49,7 +49,7 @@ class Core final : public wire::Endpoint {
   void on_relayed(Instant now, wire::ConnectionId connection, const wire::Relayed& relayed);
   void turn_away(Instant now, wire::ConnectionId connection, const std::string& reason);
   void turn_away_revoked(Instant now, wire::ConnectionId connection);
-  void adopt(Instant now, std::shared_ptr<const state::Standing> standing);
+  void expel(Instant now, const std::vector<Path>& revoked_paths);
   void follow_raft(Instant now);
   void publish_directory(Instant now);
   void feed_applier(Instant now);

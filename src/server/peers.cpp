@@ -32,13 +32,23 @@ void Peers::on_open(wire::ConnectionId connection) {
     }
     peer.dialled_open = true;
     peer.own_call = ++last_call_;
-    for (const wire::ConnectionId each : {peer.dialled, peer.accepted, peer.caller.connection})
-      greet(peer, each);
+    greet_everywhere(peer);
   }
 }
 
+void Peers::set_revoked(const std::set<std::string>& certificates) {
+  revoked_.assign(certificates.begin(), certificates.end());
+  for (const auto& [id, peer] : peers_) greet_everywhere(peer);
+}
+
+void Peers::greet_everywhere(const Peer& peer) {
+  if (peer.dialled_open) greet(peer, peer.dialled);
+  greet(peer, peer.accepted);
+  greet(peer, peer.caller.connection);
+}
+
 void Peers::greet(const Peer& peer, wire::ConnectionId connection) {
-  if (connection) transport_.send(connection, wire::PeerHello{raft_.self(), peer.own_call});
+  if (connection) transport_.send(connection, wire::PeerHello{raft_.self(), peer.own_call, revoked_});
 }
 
 void Peers::on_hello(Instant now, wire::ConnectionId connection, const wire::PeerHello& hello) {

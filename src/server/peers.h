@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "consensus/raft.h"
 #include "server/options.h"
@@ -24,6 +25,8 @@ class Peers {
   bool leads_to(wire::ConnectionId connection, ServerId id) const;
   void on_close(Instant now, wire::ConnectionId connection);
   void heard_from(ServerId id);
+  // Every hello names these, so a peer has them before any vote or entry of ours.
+  void set_revoked(const std::set<std::string>& certificates);
   // Dropped if there is no connection yet.
   void send(Instant now, const consensus::Message& message, uint64_t origin,
             std::optional<wire::ClockReading> clock);
@@ -55,12 +58,14 @@ class Peers {
   void dial(Instant now, ServerId id, Peer& peer);
   void hang_up(Peer& peer);
   void greet(const Peer& peer, wire::ConnectionId connection);
+  void greet_everywhere(const Peer& peer);
   void on_call(Instant now, wire::ConnectionId connection, Peer& peer, uint64_t call);
 
   wire::Outbox& transport_;
   const consensus::Raft& raft_;
   const Options& options_;
   std::map<ServerId, Peer> peers_;
+  std::vector<std::string> revoked_;
   uint64_t last_call_ = raft_.nonce().value;
 };
 

@@ -128,11 +128,12 @@ inline Receipt receipt_for(const Escrowed& escrowed) {
 }
 
 // The first message each way on a connection that one server opens to another for Raft. It is repeated
-// whenever `call` changes.
+// whenever it changes.
 struct PeerHello {
   ServerId from;
   uint64_t call = 0;  // Names the newest connection that the sender has dialled to the receiver.
-  LARCH_OPEN_FIELDS(from, call)
+  std::vector<std::string> revoked;  // Every revoked certificate that the sender knows of.
+  LARCH_OPEN_FIELDS(from, call, revoked)
 };
 // The sender's wall clock, as it was after the receiver's steady clock had shown `echo`.
 struct ClockReading {

@@ -1,4 +1,4 @@
-"""A revoked agent gains nothing from a follower that has not heard of it."""
+"""A revoked agent gains nothing from a follower whose log lags behind the revocation."""
 
 import base64
 import contextlib
@@ -12,6 +12,10 @@ from testbed import Testbed
 def write(agent, value, timeout=60):
     done = larch("set", "^A", value, "--agent", agent.socket, "--timeout", timeout, check=False)
     return done.returncode == 0
+
+
+def statuses(bed):
+    return {server["id"]: server for server in bed.status()["servers"]}
 
 
 def test_a_follower_that_lags_relays_nothing_for_a_revoked_agent(tmp_path_factory):
@@ -31,11 +35,13 @@ def test_a_follower_that_lags_relays_nothing_for_a_revoked_agent(tmp_path_factor
         larch("load", "-", "--agent", direct.socket, input=f"label\n05-JAN-2027 12:00:00 ZWR\n{nodes}")
 
         assert write(outcast, "before")
+        before_revoking = statuses(bed)[leader.id]["applied_index"]
         bed.admin("revoke", outcast)
         assert not write(outcast, "while attached", timeout=3)
         outcast.restart()
         assert not write(outcast, "attached anew", timeout=5)
         assert larch("get", "^A", "--agent", direct.socket).stdout == "before\n"
         assert write(relayed, "by another")
-        assert "is revoked" not in laggard.log.read_text(), "the follower caught up"
+        assert "is revoked" in laggard.log.read_text()
+        assert statuses(bed)[laggard.id]["applied_index"] < before_revoking, "the follower caught up"
         bed.check_logs()

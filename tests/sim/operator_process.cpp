@@ -10,6 +10,7 @@ constexpr Duration kPause = 30ms;
 
 std::string arguments_of(const OperatorOrder& order) {
   if (order.verb == "verify_mark") return fmt::format(R"({{"token":{}}})", order.subject);
+  if (order.verb == "revoke") return fmt::format(R"({{"name":"agent{}"}})", order.subject);
   return fmt::format(R"({{"id":{0},"address":"server{0}"}})", order.subject);
 }
 

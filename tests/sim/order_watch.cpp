@@ -30,7 +30,8 @@ void OrderWatch::on_yes() {
   const Watched watched = std::exchange(current_, {}).value();
   if (watched.took_effect) return;
   // A yes to these says that the log has applied them.
-  if (watched.order.verb == "session_end" || watched.order.verb == "verify_mark")
+  if (watched.order.verb == "session_end" || watched.order.verb == "verify_mark" ||
+      watched.order.verb == "revoke")
     timeline_.fail("{}", complaint_about(watched.order));
   promised_.push_back(watched);
 }
@@ -56,6 +57,11 @@ void OrderWatch::on_committed(const consensus::Entry& entry) {
     if (const auto* mark = std::get_if<state::MarkForVerify>(&input.what))
       note_effect("verify_mark",
                   [&](const Watched& each) { return each.order.subject == mark->token.value; });
+    const auto* note = std::get_if<state::Note>(&input.what);
+    if (const auto* revoke = std::get_if<state::Revoke>(note))
+      note_effect("revoke", [&](const Watched& each) {
+        return revoke->certificate == fmt::format("agent{}", each.order.subject);
+      });
   }
 }
 

@@ -8,10 +8,11 @@
 
 namespace larch::sim {
 
-// What an operator asks for: `transfer`, `member_add`, `member_remove`, `session_end` or `verify_mark`.
+// What an operator asks for: `transfer`, `member_add`, `member_remove`, `session_end`, `verify_mark` or
+// `revoke`.
 struct OperatorOrder {
   std::string verb;
-  uint64_t subject = 0;  // A server, a session or a mark's token.
+  uint64_t subject = 0;  // A server, a session, a mark's token or an agent.
   Time give_up_at = Time::max();
   Task on_done;  // Only after a yes.
 };

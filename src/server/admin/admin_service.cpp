@@ -115,7 +115,7 @@ std::optional<std::string> AdminService::serve_as_leader(Instant now, wire::Conn
   }
   if (call.verb == "member_add") {
     const ServerId id{id_in(arguments)};
-    if (gatekeeper_.standing().revoked.contains(fmt::format("server-{}", id.value)))
+    if (gatekeeper_.is_revoked(fmt::format("server-{}", id.value)))
       throw Error(Status::invalid, "that server's certificate is revoked, so it needs another id");
     record();
     return outcome_of(raft_.add_member(id, arguments.at("address").get<std::string>()));

@@ -19,22 +19,36 @@ bool lasts(const std::map<ServerId, Instant>& ends, ServerId id, Instant now) {
 
 }  // namespace
 
-std::vector<Path> Gatekeeper::update(std::shared_ptr<const state::Standing> standing) {
-  const bool revokes = standing->revoked.size() != standing_->revoked.size();
-  standing_ = std::move(standing);
-  std::vector<Path> revoked;
-  if (!revokes) return revoked;
+template <class Names>
+std::vector<Path> Gatekeeper::revoke(const Names& certificates) {
+  const size_t before = revoked_.size();
+  revoked_.insert(certificates.begin(), certificates.end());
+  std::vector<Path> ended;
+  if (revoked_.size() == before) return ended;
+  peers_.set_revoked(revoked_);
   for (const auto& [path, holder] : holders_) {
-    if (standing_->revoked.contains(holder.certificate)) revoked.push_back(path);
+    if (is_revoked(holder.certificate)) ended.push_back(path);
   }
-  return revoked;
+  return ended;
+}
+
+std::vector<Path> Gatekeeper::update(std::shared_ptr<const state::Standing> standing) {
+  if (standing == standing_) return {};
+  standing_ = std::move(standing);
+  return revoke(standing_->revoked);
+}
+
+std::vector<Path> Gatekeeper::heed(ServerId id) {
+  const auto told = unheeded_.find(id);
+  if (told == unheeded_.end() || !is_member(id)) return {};
+  return revoke(unheeded_.extract(told).mapped());
 }
 
 bool Gatekeeper::on_open(wire::ConnectionId connection) {
   const wire::Peer& peer = *transport_.peer(connection);
   holders_[{connection}] = {peer.name,
                             peer.role == wire::Role::server ? server_named(peer.name) : ServerId{}};
-  return !standing_->revoked.contains(peer.name);
+  return !is_revoked(peer.name);
 }
 
 void Gatekeeper::on_close(wire::ConnectionId connection) {
@@ -43,7 +57,7 @@ void Gatekeeper::on_close(wire::ConnectionId connection) {
 
 bool Gatekeeper::on_channel_opened(Path path, const std::string& certificate) {
   holders_[path] = {certificate};
-  return !standing_->revoked.contains(certificate);
+  return !is_revoked(certificate);
 }
 
 std::string Gatekeeper::certificate_of(wire::ConnectionId connection) const {

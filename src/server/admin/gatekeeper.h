@@ -2,6 +2,7 @@
 
 #include <map>
 #include <memory>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -17,11 +18,18 @@ class Gatekeeper {
  public:
   Gatekeeper(const consensus::Raft& raft, const wire::Transport& transport, Peers& peers,
              std::shared_ptr<const state::Standing> standing)
-      : raft_(raft), transport_(transport), peers_(peers), standing_(std::move(standing)) {}
+      : raft_(raft), transport_(transport), peers_(peers) {
+    update(std::move(standing));
+  }
 
   const state::Standing& standing() const { return *standing_; }
   // Returns the open connections and relayed channels whose certificates this revokes.
   std::vector<Path> update(std::shared_ptr<const state::Standing> standing);
+  // This server's store may be hours behind, and it may even lead meanwhile. So servers tell each other.
+  void on_hello(const wire::PeerHello& hello) { unheeded_[hello.from] = hello.revoked; }
+  // Like update(), for what that server has told, once it is known to be a member.
+  std::vector<Path> heed(ServerId id);
+  bool is_revoked(const std::string& certificate) const { return revoked_.contains(certificate); }
 
   // False if its certificate is revoked.
   bool on_open(wire::ConnectionId connection);
@@ -58,6 +66,8 @@ class Gatekeeper {
     std::map<ServerId, Instant> denied_until;
   };
 
+  template <class Names>
+  std::vector<Path> revoke(const Names& certificates);
   void ask_members_about(ServerId id, Index applied);
   bool quorum_denies(Instant now, const Inquiry& inquiry) const;
 
@@ -65,6 +75,8 @@ class Gatekeeper {
   const wire::Transport& transport_;
   Peers& peers_;
   std::shared_ptr<const state::Standing> standing_;
+  std::set<std::string> revoked_;  // By the standing, or on a member's word.
+  std::map<ServerId, std::vector<std::string>> unheeded_;
   std::map<Path, Holder> holders_;
   std::map<ServerId, Inquiry> inquiries_;
   std::map<ServerId, Instant> foreign_until_;
