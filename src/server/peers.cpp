@@ -113,6 +113,8 @@ void Peers::dial(Instant now, ServerId id, Peer& peer) {
     hang_up(peer);
     peer.address = address;
     peer.next_dial = now;
+    // An empty server learns its callers' addresses only from the store that it copies.
+    if (peer.caller.warn_at != kNever) peer.caller.warn_at = now + kCallerPatience;
   }
   if (!peer.dialled && now >= peer.next_dial && !peer.address.empty())
     peer.dialled = transport_.dial(peer.address);
