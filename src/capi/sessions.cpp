@@ -20,7 +20,7 @@ std::vector<std::string> items_of(const char* list) {
 
 larch_client* larch_client_open(const char* agents) {
   try {
-    return new larch_client{larch::Client({.agents = items_of(agents)})};
+    return new larch_client{larch::Client({.agents = larch::sockets_in(agents == nullptr ? "" : agents)})};
   } catch (const std::exception& error) {
     open_error = error.what();
     return nullptr;

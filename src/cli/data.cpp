@@ -22,7 +22,7 @@ namespace {
 constexpr int kOutcomeUnknown = 3;
 
 struct Arguments {
-  std::vector<std::string> agents;
+  std::vector<std::string> agent_lists;
   double timeout_seconds = 15;
   std::string reference;
   std::string source;
@@ -39,6 +39,7 @@ struct Arguments {
   Key key() const { return parse_reference(reference); }
 
   Session open() const {
+    const std::vector<std::string> agents = sockets_in(fmt::format("{}", fmt::join(agent_lists, ",")));
     const auto exists = [](const std::string& path) { return access(path.c_str(), F_OK) == 0; };
     if (!agents.empty() && std::none_of(agents.begin(), agents.end(), exists)) {
       throw std::system_error(errno, std::generic_category(), "can't reach the agent at " + agents.front());
@@ -196,11 +197,10 @@ void add_data_subcommands(CLI::App& larch) {
   const auto arguments = std::make_shared<Arguments>();  // Only one subcommand runs.
   const auto add = [&](const char* name, const char* description, void (*run)(const Arguments&)) {
     CLI::App* command = larch.add_subcommand(name, description)->group("Data");
-    command->add_option("--agent", arguments->agents, "The agent's socket, or several to try in turn")
+    command->add_option("--agent", arguments->agent_lists, "The agent's socket, or several to try in turn")
         ->envname("LARCH_AGENT")
         ->type_name("SOCKET")
-        ->delimiter(',')
-        ->check([](const std::string& path) { return path.empty() ? "is empty" : ""; })
+        ->check([](const std::string& list) { return sockets_in(list).empty() ? "is empty" : ""; })
         ->allow_extra_args(false);
     command->add_option("--timeout", arguments->timeout_seconds, "Seconds to wait for each answer")
         ->check(CLI::Range(0.001, 1e6).description(""))

@@ -86,6 +86,9 @@ struct ClientOptions {
   size_t cache_bytes = 32 << 20;  // Of copies of the agent's ranges.
 };
 
+// The paths in a list with commas between them. A comma that is part of an existing name separates nothing.
+std::vector<std::string> sockets_in(std::string_view list);
+
 // Any number of sessions over one connection to an agent. It reconnects, retries and renews by itself.
 // It and its sessions are used only on the loop's thread, and it must outlive them.
 class AsyncClient {

@@ -6,7 +6,6 @@
 #include <array>
 #include <cerrno>
 #include <cstdlib>
-#include <sstream>
 
 #include "base/random.h"
 
@@ -30,10 +29,7 @@ wire::Owner this_process() {
 ClientOptions with_default_agents(ClientOptions options) {
   const char* named = std::getenv("LARCH_AGENT");  // NOLINT(concurrency-mt-unsafe)
   if (!options.agents.empty() || named == nullptr) return options;
-  std::istringstream paths(named);
-  for (std::string path; std::getline(paths, path, ',');) {
-    if (!path.empty()) options.agents.push_back(path);
-  }
+  options.agents = sockets_in(named);
   return options;
 }
 
