@@ -43,7 +43,7 @@ class Driver : public bench::Connection, private net::Loop::Poller {
   virtual Task<> set(Key key, std::string value) = 0;
   virtual Task<std::string> increment(Key key) = 0;
   virtual Task<> kill(Key key) = 0;
-  // Sets and increments of nodes that don't exist yet.
+  // Only sets. A node that is set to 1 may be a counter.
   virtual Task<> load(std::vector<Update> updates) = 0;
   // Sends sets, and last perhaps an increment, without waiting in between. Returns the increment's sum. By
   // default they take effect in any order, which flatters the peer.

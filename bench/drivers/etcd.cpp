@@ -56,8 +56,7 @@ class EtcdDriver : public OrderedDriver {
   Task<> load(std::vector<Update> updates) override {
     ProtoWriter transaction;
     for (const Update& update : updates) {
-      const auto* set = std::get_if<Set>(&update);
-      const ProtoWriter put = put_of(key_of(update).bytes, set != nullptr ? set->value : kCounterMark);
+      const ProtoWriter put = put_of(key_of(update).bytes, std::get<Set>(update).value);
       transaction.message(kOnSuccess, ProtoWriter().message(kPutStep, put));
     }
     return command(kTransaction, transaction);

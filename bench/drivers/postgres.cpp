@@ -143,10 +143,8 @@ class PostgresDriver : public OrderedDriver {
 
   Task<> load(std::vector<Update> updates) override {
     PostgresLink* link = co_await pool_.borrow();
-    for (const Update& update : updates) {
-      const auto* set = std::get_if<Set>(&update);
-      link->execute(kSet, {key_of(update).bytes, set != nullptr ? std::string_view(set->value) : "1"});
-    }
+    for (const Update& update : updates)
+      link->execute(kSet, {key_of(update).bytes, std::get<Set>(update).value});
     co_await link->commit();
     pool_.give_back(link);
   }

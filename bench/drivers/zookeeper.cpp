@@ -101,16 +101,14 @@ class ZookeeperDriver : public Driver {
     std::set<std::string> made;
     Link::Nodes nodes;
     for (const Update& update : updates) {
-      const auto* set = std::get_if<Set>(&update);
-      nodes.emplace_back(path_of(key_of(update)),
-                         set != nullptr ? std::string_view(set->value) : kCounterMark);
+      nodes.emplace_back(path_of(key_of(update)), std::get<Set>(update).value);
       for (const std::string& ancestor : ancestors_of(nodes.back().first)) {
         if (made.insert(ancestor).second) link.create(ancestor, "");
       }
     }
     Pending<Reply> last = link.create_all(nodes);
     for (const auto& [path, value] : nodes) {
-      if (value == kCounterMark) last = link.set_data(path, value);
+      if (value == "1") last = link.set_data(path, value);  // Versions start at 0.
     }
     co_await last;
   }

@@ -84,7 +84,7 @@ void ClinicData::add_patient(int64_t patient, std::vector<Update>& updates) cons
   const OrderRecord newest{patient, patient, loaded_entries(patient)};
   updates.emplace_back(Set{identity_key(patient), std::string(identity(patient))});
   if (layout_.indexed) updates.emplace_back(Set{name(patient).append(patient), ""});
-  updates.emplace_back(Increment{doses(patient)});
+  updates.emplace_back(Set{doses(patient), "1"});
   updates.emplace_back(Set{entry_count(patient), std::to_string(newest.entry)});
   for (int64_t entry = 1; entry < newest.entry; ++entry) add_entry({0, patient, entry}, updates);
   add_entry(newest, updates);

@@ -205,7 +205,7 @@ uint64_t load_micro(Target& target, const MicroOptions& options) {
   const Values values(options.run.seed);
   return load_items(target, options.run, options.patients,
                     [&](int64_t patient, std::vector<Update>& updates) {
-                      updates.emplace_back(Increment{counter_of(patient)});
+                      updates.emplace_back(Set{counter_of(patient), "1"});
                       for (int64_t slot = 0; slot < kOrders * kFields; ++slot) {
                         const Field field{patient, 1 + slot / kFields, 1 + slot % kFields};
                         updates.emplace_back(Set{field.key(), values.make(field, hash_of(patient, slot))});

@@ -82,6 +82,13 @@ TEST(ClinicMixTest, BurstsHaveFourTimesTheMeanAndKeepIt) {
   EXPECT_NEAR(seconds_in(mix.arrival(2s - 1us)), 2, 1e-5);
 }
 
+TEST_F(ClinicTest, APartMayBeLoadedTwice) {
+  ClinicOptions half = options;
+  half.run.part = {.number = 1, .count = 2};
+  load_clinic(target, half);
+  EXPECT_THAT(failures_of_check(), IsEmpty());
+}
+
 TEST_F(ClinicTest, ADoubledDoseIsCaught) {
   plant(2, [](const Key& key) { return key.last_subscript() == "DOSE"; });
   EXPECT_THAT(run_and_check().failures, Contains(HasSubstr("dose")));
