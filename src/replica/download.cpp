@@ -118,28 +118,28 @@ std::string Download::next_chunk(const CheckpointFile& file, uint64_t offset, Re
     next_read_ +=
         Duration(1s) * chunk.at("size").get<int64_t>() / std::max<uint64_t>(options_.bytes_per_second, 1);
   }
-  admin::Answer answer = ahead.front()();
+  std::optional<std::string> bytes = body_of(ahead.front()(), kNever);
   ahead.pop_front();
-  if (answer.reached && answer.status == Status::ok) {
-    last_answer_ = BootClock::now();
-    return std::move(answer.body);
-  }
+  if (bytes) return std::move(*bytes);
   ahead.clear();  // They have most likely failed too, and new ones would hold up the next try.
   return call("files_read", chunk_at(file, offset));
 }
 
 std::string Download::call(const std::string& verb, const nlohmann::json& arguments) {
-  const Instant deadline = BootClock::now() + options_.patience;
-  while (true) {
-    admin::Answer answer = ask_(verb, arguments.dump())();
-    if (answer.reached) last_answer_ = BootClock::now();
-    if (answer.reached && answer.status == Status::ok) return std::move(answer.body);
-    if ((answer.reached && answer.status != Status::retry) || BootClock::now() >= deadline) {
-      throw std::runtime_error(
-          fmt::format("cannot copy from server {}: {}", answer.server.id.value, answer.body));
-    }
+  for (const Instant deadline = BootClock::now() + options_.patience;;) {
+    if (auto body = body_of(ask_(verb, arguments.dump())(), deadline)) return std::move(*body);
     pause_until(BootClock::now() + kRetryPause);
   }
+}
+
+// None if the call is worth another try.
+std::optional<std::string> Download::body_of(admin::Answer answer, Instant deadline) {
+  if (answer.reached) last_answer_ = BootClock::now();
+  const Status status = answer.reached ? answer.status : Status::retry;
+  if (status == Status::ok) return std::move(answer.body);
+  if (status == Status::retry && BootClock::now() < deadline) return std::nullopt;
+  throw std::runtime_error(
+      fmt::format("cannot copy from server {}: {}", answer.server.id.value, answer.body));
 }
 
 // Checking the files that are here already can take longer than the server waits.

@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <functional>
+#include <optional>
 
 #include "admin/client.h"
 #include "replica/fetch.h"
@@ -40,6 +41,7 @@ class Download {
   std::string next_chunk(const storage::CheckpointFile& file, uint64_t offset, ReadAhead& ahead);
   bool complete(const storage::CheckpointFile& file, const storage::Path& path);
   std::string call(const std::string& verb, const nlohmann::json& arguments);
+  std::optional<std::string> body_of(admin::Answer answer, Instant deadline);
   void keep_open();
   void pause_until(Instant until) const;
 

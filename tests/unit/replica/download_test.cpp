@@ -104,6 +104,16 @@ TEST_F(DownloadTest, BytesChangedOnTheWayAreNeverAccepted) {
   EXPECT_EQ(storage::describe_checkpoint(copy()).bookmark.index, Index{5});
 }
 
+TEST_F(DownloadTest, AChunkThatIsRefusedIsNotAskedForAgain) {
+  int reads = 0;
+  source_.meddle = [&](admin::Answer& answer) {
+    ++reads;
+    answer.status = Status::view_lost;
+  };
+  EXPECT_THROW(Download(source_.ask(), {}, {}).copy_all(copy()), std::runtime_error);
+  EXPECT_EQ(reads, 1);
+}
+
 TEST_F(DownloadTest, NeverGoesFasterThanItsRate) {
   constexpr uint64_t kRate = 8 << 20;
   Download download(source_.ask(), {}, {.bytes_per_second = kRate});
