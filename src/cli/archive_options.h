@@ -78,9 +78,8 @@ struct ArchiveOptions {
 
   replica::Point point() const {
     if (!moment) return replica::Point::of(backups().back());
-    const replica::Archive archive(folder);
-    replica::Point point = replica::find_point(archive, backups(), *moment);
-    if (std::holds_alternative<state::WallTime>(*moment)) replica::warn_of_setbacks(archive, point.backup);
+    replica::Point point = replica::find_point(replica::Archive(folder), backups(), *moment);
+    if (std::holds_alternative<state::WallTime>(*moment)) replica::warn_of_setbacks(point);
     return point;
   }
 };

@@ -78,7 +78,7 @@ void show_changes(const Arguments& arguments) {
   const replica::Archive archive(arguments.folder);
   const replica::Point point = replica::find_point(archive, {first_backup(arguments, archive)},
                                                    arguments.moment.value_or(replica::Latest{}));
-  replica::warn_of_setbacks(archive, point.backup);
+  replica::warn_of_setbacks(point);
   std::cerr << "replaying " << describe(point) << '\n';
   replica::list_changes(archive, point, root, arguments.scratch_folder(), [&](const replica::Change& change) {
     if (arguments.since && change.when.latest() < *arguments.since) return;

@@ -127,15 +127,20 @@ void LogWriter::append(const std::vector<DatedEntry>& entries, Setbacks setbacks
 
 LogReader::LogReader(Path folder, Index first) : folder_(std::move(folder)), next_(first) {
   try {
-    last_ = read_log_head(folder_).last.index;
+    head_ = read_log_head(folder_);
   } catch (const Damaged& damage) {
     head_trouble_ = damage.what();
   }
   segments_ = segments_in(folder_);
 }
 
+const LogHead& LogReader::head() const {
+  if (!head_) throw Damaged(head_trouble_);
+  return *head_;
+}
+
 std::optional<DatedEntry> LogReader::next() {
-  if (last_ && next_ > *last_) return std::nullopt;
+  if (head_ && next_ > head_->last.index) return std::nullopt;
   while (ready_.empty()) read_frame();
   DatedEntry dated = std::move(ready_.front());
   ready_.pop_front();
@@ -161,8 +166,7 @@ void LogReader::read_frame() {
 void LogReader::open_segment() {
   const auto later = segments_.upper_bound(next_);
   if (later == segments_.begin()) {
-    if (later == segments_.end() && !last_) throw Damaged(head_trouble_);
-    const Index through = later == segments_.end() ? *last_ : later->first - 1;
+    const Index through = later == segments_.end() ? head().last.index : later->first - 1;
     fail(fmt::format("entries {} to {} are missing, which would be {}{}", next_.value, through.value,
                      file_ ? "at the end of " + file_->path().string() + " or in " : "in ",
                      file_ ? segment_path(folder_, next_).string() : folder_.string()));

@@ -64,6 +64,8 @@ class LogReader {
   // None at the end of the archive. Throws storage::Damaged, which names the piece, rather than pass over
   // one.
   std::optional<DatedEntry> next();
+  // As it was when the reader was made. Throws storage::Damaged.
+  const LogHead& head() const;
 
  private:
   void read_frame();
@@ -73,7 +75,7 @@ class LogReader {
   const storage::Path folder_;
   Index next_;
   // A bad head matters only to whoever needs to know where the log ends.
-  std::optional<Index> last_;
+  std::optional<LogHead> head_;
   std::string head_trouble_;
   std::map<Index, storage::Path> segments_;  // Those not yet opened, by their first entries.
   std::optional<storage::File> file_;

@@ -26,15 +26,15 @@ std::string describe(const Setback& setback) {
 }
 
 // A bad head must not keep anyone from the log before it.
-std::vector<Setback> setbacks_since(const Archive& archive, const Backup& backup) {
+Point start_of(const LogReader& log, const Backup& backup) {
+  Point point = Point::of(backup);
   try {
-    std::vector<Setback> setbacks = read_log_head(archive.log_folder(backup.cluster)).setbacks.all;
-    std::erase_if(setbacks, [&](const Setback& setback) { return setback.entry <= backup.listing.index; });
-    return setbacks;
+    point.setbacks = log.head().setbacks.all;
+    std::erase_if(point.setbacks, [&](const Setback& setback) { return setback.entry <= point.last; });
   } catch (const storage::Damaged& damage) {
     log::warning("can't tell whether the servers' clocks went back: {}", damage.what());
-    return {};
   }
+  return point;
 }
 
 // A silence is an outage, or clocks that jumped ahead. If they later went back, it was most likely the
@@ -60,7 +60,7 @@ void check_silence(state::WallTime before, const DatedEntry& after, const std::v
 
 std::optional<Point> search_from(const Archive& archive, const Backup& backup, Latest /*moment*/) {
   LogReader log(archive.log_folder(backup.cluster), backup.listing.index);
-  Point point = Point::of(backup);
+  Point point = start_of(log, backup);
   while (const std::optional<DatedEntry> dated = log.next()) {
     point.last = dated->entry.index;
     point.time = dated->time;
@@ -70,9 +70,9 @@ std::optional<Point> search_from(const Archive& archive, const Backup& backup, L
 
 std::optional<Point> search_from(const Archive& archive, const Backup& backup, Index wanted) {
   if (backup.listing.index > wanted) return std::nullopt;
-  Point point = Point::of(backup);
-  if (point.last == wanted) return point;
+  if (backup.listing.index == wanted) return Point::of(backup);
   LogReader log(archive.log_folder(backup.cluster), backup.listing.index);
+  Point point = start_of(log, backup);
   while (const std::optional<DatedEntry> dated = log.next()) {
     point.last = dated->entry.index;
     point.time = dated->time;
@@ -86,7 +86,7 @@ std::optional<Point> search_from(const Archive& archive, const Backup& backup, I
 // before the former is then in, whatever its own stamp, so a result is always a state that the cluster had.
 class TimeSearch {
  public:
-  TimeSearch(const Backup& backup, state::WallTime time) : time_(time), point_(Point::of(backup)) {}
+  TimeSearch(Point start, state::WallTime time) : time_(time), point_(std::move(start)) {}
 
   // False once the time has passed.
   bool add(const DatedEntry& dated) {
@@ -150,17 +150,17 @@ class TimeSearch {
 std::optional<Point> search_from(const Archive& archive, const Backup& backup, state::WallTime time) {
   if (admin::parse_time(backup.began) > time) return std::nullopt;
   LogReader log(archive.log_folder(backup.cluster), backup.listing.index);
-  const std::vector<Setback> setbacks = setbacks_since(archive, backup);
-  for (const Setback& setback : setbacks) {
+  Point start = start_of(log, backup);
+  for (const Setback& setback : start.setbacks) {
     if (setback.repeats(time))
       throw std::runtime_error(
           fmt::format("{}, so that time names no one point in the log. {}", describe(setback), kGoByEntries));
   }
-  TimeSearch search(backup, time);
+  TimeSearch search(std::move(start), time);
   while (const std::optional<DatedEntry> dated = log.next()) {
     if (search.add(*dated)) continue;
     std::optional<Point> point = search.result();
-    if (point) check_silence(*point->time, *dated, setbacks);
+    if (point) check_silence(*point->time, *dated, point->setbacks);
     return point;
   }
   if (const std::optional<Point> end = search.result()) fail_at_end(*end);
@@ -177,8 +177,8 @@ consensus::Entry Point::cut(consensus::Entry entry) const {
   return entry;
 }
 
-void warn_of_setbacks(const Archive& archive, const Backup& backup) {
-  for (const Setback& setback : setbacks_since(archive, backup))
+void warn_of_setbacks(const Point& point) {
+  for (const Setback& setback : point.setbacks)
     log::warning("{}, so the dates on one side of that are wrong. If in doubt, go by entries",
                  describe(setback));
 }

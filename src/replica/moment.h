@@ -5,7 +5,7 @@
 #include <variant>
 
 #include "replica/archive.h"
-#include "state/notes.h"
+#include "replica/dating.h"
 
 namespace larch::replica {
 
@@ -17,6 +17,7 @@ struct Point {
   // How many inputs of the last entry count, if the moment lies among the requests that it recovered from
   // escrow.
   std::optional<size_t> inputs;
+  std::vector<Setback> setbacks;  // Of the servers' clocks, anywhere in the log after the backup.
 
   static Point of(const Backup& backup) { return {backup, backup.listing.index}; }
   // As much of an entry as is up to this point.
@@ -31,8 +32,8 @@ using Moment = std::variant<Latest, state::WallTime, Index>;
 // or if the servers' clocks leave it open which writes were made by then.
 Point find_point(const Archive& archive, const std::vector<Backup>& backups, const Moment& moment);
 
-// Tells the operator of each time since that backup that the servers' clocks were set back.
-void warn_of_setbacks(const Archive& archive, const Backup& backup);
+// Tells the operator of each time that the servers' clocks were set back.
+void warn_of_setbacks(const Point& point);
 
 // The oldest backup that the archived log carries on from.
 Backup oldest_followed(const Archive& archive, const std::vector<Backup>& backups);

@@ -119,6 +119,20 @@ TEST_F(Moments, ASilenceIsAnOutageUnlessTheClocksLaterWentBack) {
   EXPECT_EQ(at(102500ms).last, Index{5});
 }
 
+TEST_F(Moments, ABadHeadIsMentionedOnceAndBarsNoEarlierTime) {
+  write({11s});
+  write({13s});
+  ASSERT_EQ(at(12s).last, Index{2});
+  storage::flip_byte(archive_.log_folder("c") / "head", 1);
+  testing::internal::CaptureStderr();
+  const Point point = find_point(archive_, backups_, WallTime(12s));
+  warn_of_setbacks(point);
+  const std::string warnings = testing::internal::GetCapturedStderr();
+  EXPECT_EQ(point.last, Index{2});
+  EXPECT_THAT(warnings, HasSubstr("can't tell"));
+  EXPECT_EQ(std::ranges::count(warnings, '\n'), 1);
+}
+
 TEST(Setbacks, ForgetNoTimeThatWasRepeated) {
   Setbacks setbacks;
   for (uint64_t index = 1; index <= 200; ++index) setbacks.add({index}, {.stamp = {201min - 1min * index}});
