@@ -44,7 +44,10 @@ A lagging follower also went on serving a revoked operator, who can copy the sto
 We first had a server tell only what its own store listed, so that a lie could not spread. A scenario broke that: a leader that knew by hearsay handed over to a follower that had been cut off. Now a server passes on all that it knows,
 and heeds a list only once its sender is a member or its leader. The relay still names the certificate to the leader, since a follower may pass on a request before it reads the hello.
 
-What is left: a server that reaches no member that knows, and a power cut of all servers between a revocation and the flush that it starts. After that cut, they don't know until they have replayed their logs.
+Tools and rebuilds also believed any server's certificate at any address. They now want that of the server that they dialled.
+Agents don't, because a replacement may have a new id at an address that they were given.
+
+What is left: an agent that dials a revoked server's key, a server that reaches no member that knows, and a power cut of all servers between a revocation and the flush that it starts. After that cut, they don't know until they have replayed their logs.
 
 ## The operators' record
 

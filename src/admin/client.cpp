@@ -71,8 +71,8 @@ class Client::Caller final : public wire::Endpoint {
     wire::ConnectionId& connection = connections_[server.address];
     if (!connection) connection = network_.dial(server.address);
     auto call = std::make_shared<Call>(Call{{++last_tag_, verb, arguments}, connection, {.server = server}});
-    network_.send(connection, call->message);  // If it isn't open yet, on_open sends.
-    return unsettled_[last_tag_] = call;
+    if (send(*call)) unsettled_[last_tag_] = call;
+    return call;
   }
 
   // Returns early on an answer that is `enough`.
@@ -97,9 +97,9 @@ class Client::Caller final : public wire::Endpoint {
   }
 
   void on_open(Instant /*now*/, wire::ConnectionId connection, wire::Role /*peer*/) override {
-    for (const auto& [tag, call] : unsettled_) {
-      if (call->connection == connection) network_.send(connection, call->message);
-    }
+    std::erase_if(unsettled_, [&](const auto& entry) {
+      return entry.second->connection == connection && !send(*entry.second);
+    });
   }
 
   void on_message(Instant now, wire::ConnectionId connection, wire::Message&& message) override {
@@ -126,6 +126,19 @@ class Client::Caller final : public wire::Endpoint {
   }
 
  private:
+  // False if that settles it. Any other certificate might be a revoked one, which a tool can't know.
+  bool send(Call& call) {
+    const wire::Peer* peer = network_.peer(call.connection);
+    if (peer == nullptr) return true;  // on_open sends it.
+    call.settled = peer->name != config::certificate_name(call.answer.server.id);
+    if (call.settled) {
+      call.answer.body = peer->name + " answers at this address";
+    } else {
+      network_.send(call.connection, call.message);
+    }
+    return !call.settled;
+  }
+
   void hang_up(wire::ConnectionId connection, const std::string& reason) {
     for (const auto& [tag, call] : unsettled_) {
       if (call->connection != connection) continue;

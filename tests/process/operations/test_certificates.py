@@ -113,3 +113,13 @@ def test_an_operator_can_be_revoked_and_mistakes_are_refused(cluster, folder):
     cluster.admin("revoke", "admin-night")
     assert larch("status", "--config", config, check=False).stdout.count("admin-night is revoked") == 3
     cluster.admin("status")
+
+
+def test_a_revoked_server_cannot_answer_a_tool_in_a_members_place(cluster):
+    cluster.start_newcomer(4)
+    config = outpost(cluster, "misled", "admin", "admin")
+    cluster.admin("revoke", "server-4")
+    third, fourth = (f":{cluster.port + offset}" for offset in (2, 3))
+    text = config.read_text().replace(third, ":swap").replace(fourth, third)
+    config.write_text(text.replace(":swap", fourth))
+    assert "server-4 answers at this address" in larch("status", "--config", config, check=False).stdout
