@@ -12,7 +12,6 @@
 namespace larch::admin {
 namespace {
 
-constexpr Duration kRetryPause = 50ms;
 constexpr Duration kSearchTimeout = 1s;
 constexpr Duration kLeaderTimeout = 3s;
 
@@ -186,10 +185,6 @@ Answer Client::ask(ServerId server, const std::string& verb, const std::string& 
 Answer Client::ask(const wire::ServerAddress& server, const std::string& verb, const std::string& arguments,
                    Duration timeout) {
   return std::move(caller_->ask({server}, verb, arguments, timeout).front());
-}
-
-std::vector<Answer> Client::ask_all(const std::string& verb, const std::string& arguments, Duration timeout) {
-  return caller_->ask(servers_, verb, arguments, timeout);
 }
 
 std::string Client::call(ServerId server, const std::string& verb, const std::string& arguments,

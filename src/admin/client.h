@@ -10,6 +10,9 @@
 
 namespace larch::admin {
 
+// Between the tries of a call.
+inline constexpr Duration kRetryPause = 50ms;
+
 // A server could not be reached, or didn't answer in time. The call may have taken effect.
 struct Unreachable : std::runtime_error {
   using std::runtime_error::runtime_error;
@@ -41,13 +44,11 @@ class Client {
   std::string call_leader(const std::string& verb, const std::string& arguments = "{}",
                           Duration patience = 10s);
 
-  // One try of one server, or of all at once.
+  // One try.
   Answer ask(ServerId server, const std::string& verb, const std::string& arguments = "{}",
              Duration timeout = 2s);
   Answer ask(const wire::ServerAddress& server, const std::string& verb, const std::string& arguments = "{}",
              Duration timeout = 2s);
-  std::vector<Answer> ask_all(const std::string& verb, const std::string& arguments = "{}",
-                              Duration timeout = 2s);
   // One try that others may follow before it is answered. The timeout runs only once it is awaited.
   Pending start(ServerId server, const std::string& verb, const std::string& arguments, Duration timeout);
 

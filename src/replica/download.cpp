@@ -18,7 +18,6 @@ using storage::CheckpointFile;
 using storage::Path;
 
 constexpr Duration kTimeoutOfOneTry = 5s;
-constexpr Duration kRetryPause = 50ms;
 constexpr Duration kKeepOpenInterval = 5s;
 // Enough for 200 MiB/s over a round trip of 20 ms.
 constexpr size_t kChunksOnTheWay = 8;
@@ -128,7 +127,7 @@ std::string Download::next_chunk(const CheckpointFile& file, uint64_t offset, Re
 std::string Download::call(const std::string& verb, const nlohmann::json& arguments) {
   for (const Instant deadline = BootClock::now() + options_.patience;;) {
     if (auto body = body_of(ask_(verb, arguments.dump())(), deadline)) return std::move(*body);
-    pause_until(BootClock::now() + kRetryPause);
+    pause_until(BootClock::now() + admin::kRetryPause);
   }
 }
 
@@ -153,7 +152,7 @@ void Download::pause_until(Instant until) const {
   while (!options_.stop.stop_requested()) {
     const Duration left = until - BootClock::now();
     if (left <= 0s) return;
-    std::this_thread::sleep_for(std::min(left, kRetryPause));
+    std::this_thread::sleep_for(std::min(left, admin::kRetryPause));
   }
   throw std::runtime_error("the copy was stopped");
 }

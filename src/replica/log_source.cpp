@@ -16,7 +16,6 @@ constexpr Duration kMostTimeout = 60s;
 // Even an idle log grows ten times a second, so a server with nothing new for this long is cut off.
 constexpr Duration kStale = 600ms;
 constexpr Duration kShunned = 5s;
-constexpr Duration kRetryPause = 50ms;
 constexpr Duration kLookPeriod = 5s;
 
 }  // namespace
@@ -41,7 +40,7 @@ std::vector<consensus::Entry> LogSource::read(Index first, Duration patience) {
     const size_t servers = client_.servers().size();
     if (lacking.size() >= servers || (!lacking.empty() && tries >= servers && now - began >= patience))
       return {};
-    std::this_thread::sleep_for(kRetryPause);
+    std::this_thread::sleep_for(admin::kRetryPause);
   }
 }
 

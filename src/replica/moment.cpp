@@ -56,28 +56,28 @@ void check_silence(state::WallTime before, const DatedEntry& after, const std::v
       silence);
 }
 
-// Each search gives none if the backup is later than the moment, or if the log has yet to reach the backup.
-
-std::optional<Point> search_from(const Archive& archive, const Backup& backup, Latest /*moment*/) {
+// Stops at the end of the log, if that comes first.
+Point read_through(const Archive& archive, const Backup& backup, std::optional<Index> wanted) {
   LogReader log(archive.log_folder(backup.cluster), backup.listing.index);
   Point point = start_of(log, backup);
-  while (const std::optional<DatedEntry> dated = log.next()) {
+  for (std::optional<DatedEntry> dated; point.last != wanted && (dated = log.next());) {
     point.last = dated->entry.index;
     point.time = dated->time;
   }
   return point;
 }
 
+// Each search gives none if the backup is later than the moment, or if the log has yet to reach the backup.
+
+std::optional<Point> search_from(const Archive& archive, const Backup& backup, Latest /*moment*/) {
+  return read_through(archive, backup, std::nullopt);
+}
+
 std::optional<Point> search_from(const Archive& archive, const Backup& backup, Index wanted) {
   if (backup.listing.index > wanted) return std::nullopt;
   if (backup.listing.index == wanted) return Point::of(backup);
-  LogReader log(archive.log_folder(backup.cluster), backup.listing.index);
-  Point point = start_of(log, backup);
-  while (const std::optional<DatedEntry> dated = log.next()) {
-    point.last = dated->entry.index;
-    point.time = dated->time;
-    if (point.last == wanted) return point;
-  }
+  Point point = read_through(archive, backup, wanted);
+  if (point.last == wanted) return point;
   if (point.time) fail_at_end(point);
   return std::nullopt;
 }

@@ -72,8 +72,4 @@ void read_soonest(AsyncSession& session, Read read, Done done) {
   }
 }
 
-inline bool ends_session(Status status) {
-  return status == Status::expired || status == Status::unknown_session;
-}
-
 }  // namespace larch::gateway
