@@ -143,6 +143,36 @@ def many_kills(stage: Stage) -> None:
             assert count_nodes(session, ("OLD",)) == 0
 
 
+def purge(stage: Stage, name: str, charts: int, notes: int) -> None:
+    """Leaves one node in each chart, and after it so many notes that have been deleted one by one."""
+    load(stage, (f"^{name}({chart},{note and 1},{note})"
+                 for chart in range(charts) for note in range(notes + 1)), "x")
+    with larch.connect(stage.agents[0], timeout=None) as session:
+        for first in range(0, charts * notes, 4000):
+            with session.atomic():
+                for note in range(first, min(first + 4000, charts * notes)):
+                    session.zkill((name, note // notes, 1, note % notes + 1))
+
+
+@case
+def deleted_keys(stage: Stage) -> None:
+    """Conditions and merges step through charts from which a million nodes have been deleted."""
+    stage.start()
+    session = larch.connect(stage.agents[0], timeout=None)
+    for name, charts in ("FEW", 2000), ("MANY", 20_000):
+        purge(stage, name, charts, stage.scaled(1_000_000, 3_000_000) // charts)
+        with stage.watch(f"conditions on {charts} purged"), session.atomic() as group:
+            for chart in range(min(charts, 4000)):
+                group.expect_exists((name, chart, 1), False)
+            session.set(("CHECKED",), name)
+        with stage.watch(f"a merge of {charts} purged") as scene:
+            began = time.monotonic()
+            session.merge(("MOVED", name), (name,))
+            session.kill((name,))
+            scene.figures["the merge and a kill of its source, ms"] = (time.monotonic() - began) * 1000
+        assert count_nodes(session, ("MOVED", name)) == charts
+
+
 def tables_of(stage: Stage) -> list[Path]:
     return list(Path(stage.manifest["servers"][0]["data"]).glob("store-*/*.sst"))
 

@@ -195,6 +195,10 @@ void Core::on_preview(Preview&& preview) {
   if (leader_ && leader_->term() == preview.term) leader_->on_preview(std::move(preview));
 }
 
+void Core::on_scouted(Instant now, Scouting&& scouting) {
+  if (leader_ && leader_->term() == scouting.term) leader_->on_scouted(now, std::move(scouting));
+}
+
 void Core::on_read(ReadJob&& job) {
   if (job.draft) return relay_.on_read(std::move(job));
   if (leader_) leader_->on_read(std::move(job));

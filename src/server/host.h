@@ -5,6 +5,7 @@
 
 #include "consensus/raft.h"
 #include "server/escrow/preview.h"
+#include "server/leader/scouting.h"
 #include "server/reads/read_job.h"
 #include "wire/transport.h"
 
@@ -23,6 +24,8 @@ class Host {
   virtual void apply(std::vector<consensus::Entry> entries) = 0;
   // Through Preview::run, between two applies and after the earlier ones. Core::on_preview.
   virtual void preview(Preview preview) = 0;
+  // In any order, through Scouting::run. Core::on_scouted.
+  virtual void scout(Scouting scouting) = 0;
   // In any order, through run(). Core::on_read for each.
   virtual void read(std::vector<ReadJob> jobs) = 0;
   // Installs it after every earlier apply has been reported. Core::on_snapshot_installed or

@@ -33,6 +33,12 @@ void LiveTree::watch(const std::vector<RunningMerge>& some, const std::vector<Ru
   version_ = (version_ | 1) + (watched_.empty() ? 1 : 2);
 }
 
+std::vector<RunningMerge> LiveTree::merges() {
+  if (version_ % 2 == 0) return {};
+  const std::lock_guard lock(write_mutex_);
+  return merges_;
+}
+
 bool LiveTree::is_watched(const Span& span) const {
   const std::lock_guard lock(watched_mutex_);
   return std::ranges::any_of(watched_, [&](const Key& root) { return overlaps_subtree(span, root); });

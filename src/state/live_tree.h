@@ -21,6 +21,7 @@ class LiveTree final : public Reader {
 
   std::optional<std::string> get(std::string_view key) override;
   std::unique_ptr<Cursor> cursor(Span span) override;
+  std::vector<RunningMerge> merges();
 
  private:
   bool is_watched(const Span& span) const;

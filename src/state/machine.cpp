@@ -19,6 +19,16 @@ namespace {
 
 constexpr Duration kTickWhileFreeing = 4ms;
 
+class ScoutingReader final : public Reader {
+ public:
+  explicit ScoutingReader(Store& store) : store_(store) {}
+  std::optional<std::string> get(std::string_view key) override { return store_.get(key); }
+  std::unique_ptr<Cursor> cursor(Span span) override { return store_.scout(std::move(span)); }
+
+ private:
+  Store& store_;
+};
+
 bool opens_view(const Input& input) {
   const auto* request = std::get_if<wire::Request>(&input.what);
   return request != nullptr && std::holds_alternative<OpenView>(request->command);
@@ -120,6 +130,7 @@ Outcome Machine::commit() {
   outcome.large_replies = parts_->tables.sessions.take_large_replies();
   add_deadlines(parts_->tables, outcome);
   outcome.merging = parts_->tables.merges.spans_needing_steps();
+  outcome.fronts = parts_->tables.merges.fronts();
   outcome.merges_hurried = parts_->tables.merges.is_hurried();
   outcome.successions = take_successions(parts_->tables);
   outcome.last_fence = parts_->tables.locks.last_fence();
@@ -204,6 +215,18 @@ void Machine::read_ahead(SessionId session, ViewId view) const {
 }
 
 void Machine::read_tree(const std::function<void(Reader&)>& scan) const { scan(parts_->live); }
+
+void Machine::scout(const Command& command, size_t steps) const {
+  ScoutingReader store(parts_->tables.store);
+  state::scout(store, parts_->live.merges(), command, parts_->tables.merges.reach_of(steps));
+}
+
+std::string Machine::scout(const Span& span, size_t steps) const {
+  ScoutingReader store(parts_->tables.store);
+  const std::vector<RunningMerge> merges = parts_->live.merges();
+  MergedReader tree(store, merges);
+  return state::scout(tree, span, parts_->tables.merges.reach_of(steps));
+}
 
 void Machine::prefetch(const Entry& entry, Reader& store) const {
   for (const Input& input : entry.inputs) {

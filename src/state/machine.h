@@ -66,6 +66,12 @@ struct Succession {
   std::vector<Heir> heirs;
 };
 
+// What the steps of one merge will read, in order.
+struct Front {
+  std::string name;  // The same for as long as they go on from where they were.
+  Span unread;
+};
+
 // What a batch of entries did.
 struct Outcome {
   std::vector<Outgoing> outgoing;  // In the order decided.
@@ -78,6 +84,7 @@ struct Outcome {
   // Sources and destinations of the merges that need more MergeSteps. A Kill, Atomic or Merge that overlaps
   // them may get `retry`, but no other command.
   std::vector<Span> merging;
+  std::vector<Front> fronts;    // Of those merges.
   bool merges_hurried = false;  // Somebody waits for those steps.
   // Each replaces its holder's last. An heir also stops being one with any Reply to it.
   std::vector<Succession> successions;
@@ -150,6 +157,10 @@ class Machine {
   void read_tree(const std::function<void(Reader&)>& scan) const;
   // Reads from `store` what applying the entry will read, to bring it into memory.
   void prefetch(const Entry& entry, Reader& store) const;
+  // Each goes through the ranges that the applying thread is going to read, by Store::scout, and as far as so
+  // many hurried steps of a merge can. The second returns where it stopped.
+  void scout(const Command& command, size_t steps) const;
+  std::string scout(const Span& span, size_t steps) const;
 
  private:
   class Parts;

@@ -53,6 +53,12 @@ Span source_of(const Merge& merge, const Span& span) {
   return {in_source(merge, span.begin), in_source(merge, span.end)};
 }
 
+std::array<Span, 3> in_way_of(const Merge& merge, const Merge& running) {
+  const Span destination = Span::subtree(merge.destination);
+  return {source_of(running, Span::subtree(merge.source)), source_of(running, destination),
+          common(destination, Span::subtree(running.source))};
+}
+
 std::optional<std::string> MergedReader::get(std::string_view key) {
   for (const auto& [merge, position, marks] : merges_) {
     if (!key.starts_with(merge.destination.bytes)) continue;

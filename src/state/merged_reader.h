@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+#include <array>
 #include <memory>
 #include <string>
 #include <vector>
@@ -18,8 +20,15 @@ inline bool overlaps_subtree(const Span& span, const Key& root) {
   return root.bytes < span.end && (span.begin < root.bytes || span.begin.starts_with(root.bytes));
 }
 
+inline Span common(const Span& one, const Span& other) {
+  return {std::max(one.begin, other.begin), std::min(one.end, other.end)};
+}
+
 // The part of a merge's source that goes to this span. It may be empty.
 Span source_of(const Merge& merge, const Span& span);
+// The parts of a running merge's source that must be copied before another merge starts. Merges may share
+// what they have left to read, and nothing else.
+std::array<Span, 3> in_way_of(const Merge& merge, const Merge& running);
 
 // A merge that has taken effect, and is not fully copied. What is *left* of its source lies from `position`
 // on, under no mark. Nothing writes there, nor where that goes, and no other merge has either left to write.

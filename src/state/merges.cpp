@@ -13,10 +13,6 @@ constexpr size_t kJobsThatHurry = 4;
 constexpr size_t kTurnsInHurriedStep = 8;
 constexpr size_t kBytesThatCostANode = 1024;
 
-Span common(const Span& one, const Span& other) {
-  return {std::max(one.begin, other.begin), std::min(one.end, other.end)};
-}
-
 bool is_one_node(const Span& span) {
   return span.end.size() == span.begin.size() + 1 && span.end.back() == '\0' &&
          span.end.starts_with(span.begin);
@@ -232,18 +228,13 @@ bool Merges::make_way(std::span<const Update> updates, ClusterTime now) {
   return clear;
 }
 
-// Merges may share what they have left to read, and nothing else.
 bool Merges::make_way(const Merge& merge, ClusterTime now) {
-  const Span source = Span::subtree(merge.source);
-  const Span destination = Span::subtree(merge.destination);
   Budget budget = allowance(now);
   bool clear = true;
   for (Job& job : jobs_) {
     if (job.stage != Stage::copying) continue;
-    for (const Span& span : {source_of(job.merge, source), source_of(job.merge, destination),
-                             common(destination, Span::subtree(job.merge.source))}) {
+    for (const Span& span : in_way_of(merge, job.merge))
       clear = settle_or_want(job, span, budget, now) && clear;
-    }
   }
   drop_copied();
   return clear;
@@ -365,6 +356,22 @@ std::vector<Span> Merges::spans_needing_steps() const {
     spans.push_back(Span::subtree(job.merge.destination));
   }
   return spans;
+}
+
+std::vector<Front> Merges::fronts() const {
+  std::vector<Front> fronts;
+  for (const Job& job : jobs_) {
+    if (!job.needs_steps()) continue;
+    const std::string name = codec::encode(job.merge) + codec::encode(job.stage);
+    fronts.push_back({name, {job.position, Span::subtree(job.merge.source).end}});
+    if (!job.detours.wanted.empty()) fronts.push_back({name + "wanted", job.detours.wanted});
+  }
+  return fronts;
+}
+
+Budget Merges::reach_of(size_t hurried_steps) const {
+  const size_t turns = hurried_steps * kTurnsInHurriedStep;
+  return {turns * options_.merge_step.nodes, turns * options_.merge_step.bytes};
 }
 
 bool Merges::is_hurried() const {

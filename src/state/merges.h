@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "state/ledger.h"
+#include "state/machine.h"
 #include "state/merged_reader.h"
 #include "state/tree_writer.h"
 
@@ -33,6 +34,8 @@ class Merges {
   // Writes the rows that have changed. Returns running(), if that may have changed since the last call.
   std::optional<std::vector<RunningMerge>> save();
   std::vector<Span> spans_needing_steps() const;
+  std::vector<Front> fronts() const;
+  Budget reach_of(size_t hurried_steps) const;  // Any thread's call.
   // Whether somebody waits for the steps, or soon will.
   bool is_hurried() const;
   void check_invariants() const;

@@ -1,6 +1,7 @@
 #include "state/prefetch.h"
 
-#include "base/overloaded.h"
+#include <algorithm>
+
 #include "tree/range_condition.h"
 
 namespace larch::state {
@@ -9,56 +10,105 @@ namespace {
 // About as far as the store reads to choose between point deletes and a range delete.
 constexpr Budget kKillBudget{1024, 1 << 20};
 
-void touch_subtree(Reader& store, const Key& root, Budget budget) {
-  const auto cursor = store.cursor(Span::subtree(root));
-  Budget used;
-  for (bool found = cursor->seek(root.bytes); found; found = cursor->next()) {
-    used.bytes += cursor->value().size();
-    if (++used.nodes >= budget.nodes || used.bytes >= budget.bytes) return;
-  }
+bool is_on_range(const Condition& condition) {
+  return condition.test == Test::same_answer || condition.test == Test::exists ||
+         condition.test == Test::absent;
 }
 
 void touch(Reader& store, const Update& update) {
   if (std::holds_alternative<Kill>(update)) {
-    touch_subtree(store, key_of(update), kKillBudget);
+    scout(store, span_of(update), kKillBudget);
   } else if (needs_old_value(update)) {
     store.get(key_of(update).bytes);
   }
 }
 
-void touch(Reader& store, const Condition& condition, size_t& bytes_read) {
+// Returns about how many bytes it read.
+size_t touch(Reader& store, const Condition& condition) {
   if (condition.test == Test::same_answer) {
-    if (!RangeCondition::of(condition).holds(store, bytes_read)) throw Error(Status::condition_failed, {});
-  } else if (condition.test == Test::exists || condition.test == Test::absent) {
-    touch_subtree(store, condition.key, {});
-  } else {
-    store.get(condition.key.bytes);
+    const Result answer = evaluate(store, RangeCondition::of(condition).read);
+    return answer.nodes.packed.size() + (answer.value ? answer.value->size() : 0);
+  }
+  if (!is_on_range(condition)) return store.get(condition.key.bytes).value_or("").size();
+  scout(store, Span::subtree(condition.key), {});
+  return 0;
+}
+
+// It goes on past a condition that fails, since a write that is ahead in the log may yet make it hold.
+void touch_conditions(Reader& store, const Atomic& atomic) {
+  size_t bytes = 0;
+  for (const Condition& condition : atomic.conditions) {
+    if ((bytes += touch(store, condition)) > kMaxConditionBytes) return;
   }
 }
 
-void touch(Reader& store, const Atomic& atomic) {
+// The applier refuses the others without reading anything.
+bool is_valid(const Command& command) {
   try {
-    check(atomic);
-    size_t bytes_read = 0;
-    for (const Condition& condition : atomic.conditions) touch(store, condition, bytes_read);
-    for (const Update& update : atomic.updates) touch(store, update);
+    check(command);
+    return true;
   } catch (const Error&) {
-    // The applier will most likely stop there too.
+    return false;
   }
+}
+
+// The parts of running merges' sources that the command will have copied first.
+std::vector<Span> settled_by(const Command& command, const std::vector<RunningMerge>& merges) {
+  std::vector<Span> spans;
+  for (const RunningMerge& running : merges) {
+    const auto add = [&](const Span& span) {
+      if (Span left = common(span, {running.position, span.end}); !left.empty())
+        spans.push_back(std::move(left));
+    };
+    if (const auto* merge = std::get_if<Merge>(&command))
+      std::ranges::for_each(in_way_of(*merge, running.merge), add);
+    for (const Update& update : updates_of(command)) {
+      if (std::holds_alternative<Kill>(update) && overlaps_subtree(span_of(update), running.merge.source))
+        add(common(span_of(update), Span::subtree(running.merge.source)));
+    }
+  }
+  return spans;
 }
 
 }  // namespace
 
 void prefetch(Reader& store, const Command& command, const Options& options) {
-  std::visit(Overloaded{[&](const Update& update) { touch(store, update); },
-                        [&](const Merge& merge) { touch_subtree(store, merge.source, options.small_merge); },
-                        [&](const Atomic& atomic) { touch(store, atomic); },
-                        [&](const Batch& batch) {
-                          if (batch.updates.size() > kMaxAtomicSteps) return;
-                          for (const Update& update : batch.updates) touch(store, update);
-                        },
-                        [](const auto& /*reads_nothing*/) {}},
-             command);
+  if (!is_valid(command)) return;
+  if (const auto* merge = std::get_if<Merge>(&command))
+    scout(store, Span::subtree(merge->source), options.small_merge);
+  if (const auto* atomic = std::get_if<Atomic>(&command)) touch_conditions(store, *atomic);
+  for (const Update& update : updates_of(command)) touch(store, update);
+}
+
+bool reads_ranges(const Command& command, const std::vector<Span>& merging) {
+  if (std::holds_alternative<Merge>(command)) return true;
+  const auto* atomic = std::get_if<Atomic>(&command);
+  if (atomic != nullptr && std::ranges::any_of(atomic->conditions, is_on_range)) return true;
+  return !merging.empty() && std::ranges::any_of(updates_of(command), [&](const Update& update) {
+    if (!std::holds_alternative<Kill>(update)) return false;
+    const Span killed = span_of(update);
+    return std::ranges::any_of(merging, [&](const Span& span) { return span.overlaps(killed); });
+  });
+}
+
+void scout(Reader& store, const std::vector<RunningMerge>& merges, const Command& command, Budget reach) {
+  if (!is_valid(command)) return;
+  MergedReader tree(store, merges);
+  if (const auto* merge = std::get_if<Merge>(&command)) scout(tree, Span::subtree(merge->source), reach);
+  if (const auto* atomic = std::get_if<Atomic>(&command)) touch_conditions(tree, *atomic);
+  const std::vector<Span> settled = settled_by(command, merges);
+  for (const Span& span : settled)
+    scout(store, span, {reach.nodes / settled.size(), reach.bytes / settled.size()});
+}
+
+std::string scout(Reader& tree, const Span& span, Budget reach) {
+  const auto cursor = tree.cursor(span);
+  Budget used;
+  for (bool found = cursor->seek(span.begin); found; found = cursor->next(), ++used.nodes) {
+    if (used.nodes >= reach.nodes || used.bytes >= reach.bytes) return std::string(cursor->key());
+    used.bytes += cursor->key().size() + cursor->value().size();
+  }
+  return span.end;
 }
 
 }  // namespace larch::state

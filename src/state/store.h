@@ -50,6 +50,9 @@ class Store : public Reader {
   virtual void start_flush() = 0;
   // The store as it is now, for as long as the result is kept. Any thread may read it.
   virtual std::shared_ptr<Reader> pin(Grip grip) = 0;
+  // A cursor that leaves the way clear for those that follow within seconds: they need not step over the
+  // deleted keys that it did. Any thread's call.
+  virtual std::unique_ptr<Cursor> scout(Span span) { return cursor(std::move(span)); }
 };
 
 }  // namespace larch::state

@@ -17,8 +17,6 @@
 namespace larch::storage {
 namespace {
 
-// With fewer, a seek could give up among the versions of a single key, again and again.
-constexpr uint64_t kSkipsToPassOneKey = 32;
 constexpr int kCompactionNiceness = 6;
 constexpr size_t kMostWaitingSurveys = 64;
 constexpr size_t kMostWaitingReclaims = 1 << 16;
@@ -82,7 +80,8 @@ Engine::Engine(Path folder, const StoreOptions& options)
       most_pinned_bytes_(options.memory_bytes / 2),
       table_bytes_(memtable_bytes(options.memory_bytes)),
       pace_(memtable_bytes(options.memory_bytes)),
-      gap_cache_(options.most_gaps) {
+      gap_cache_(options.most_gaps),
+      trails_(options.least_runs_on_trails) {
   check_not_marked_damaged(folder_);
   if (!options.create && !std::filesystem::exists(folder_ / "CURRENT")) {
     throw Damaged((folder_ / "CURRENT").string() + " is missing");
@@ -150,8 +149,8 @@ void Engine::check(const rocksdb::Status& status) const {
 }
 
 View Engine::view(rocksdb::ReadOptions options) {
-  options.max_skippable_internal_keys = most_skips_;
-  View view;
+  if (options.max_skippable_internal_keys == 0) options.max_skippable_internal_keys = most_skips_;
+  View view{.trails_edition = trails_.edition()};
   view.gaps = gap_cache_.gaps_for([&] { view.iterator.reset(db_->NewIterator(options)); });
   return view;
 }
@@ -254,7 +253,7 @@ void Engine::survey(const std::string& position) {
   Span empty = all_keys();
   if (seeker.seek(position)) empty.end = seeker.key();
   if (seeker.seek_before(position)) empty.begin = std::string(seeker.key()) + '\0';
-  const bool worth_keeping = seeker.met_deleted_run() && !closing_;
+  const bool worth_keeping = seeker.deleted_runs_met() > 0 && !closing_;
   gap_cache_.end_survey(worth_keeping ? std::optional(empty) : std::nullopt);
   if (BootClock::now() >= next_note_) note_gaps();
 }

@@ -13,15 +13,20 @@
 #include "storage/gap_cache.h"
 #include "storage/pins.h"
 #include "storage/rocks_store.h"
+#include "storage/trails.h"
 #include "storage/write_pace.h"
 
 namespace larch::storage {
 
-// One instant of the database, with the gaps that hold in it.
+// One instant of the database, with the gaps and trails that hold in it.
 struct View {
   std::unique_ptr<rocksdb::Iterator> iterator;
   std::shared_ptr<const Gaps> gaps;
+  uint64_t trails_edition = 0;
 };
+
+// With fewer, a seek could give up among the versions of a single key, again and again.
+inline constexpr uint64_t kSkipsToPassOneKey = 32;
 
 // The open database and its background work, shared by a RocksStore and the views pinned from it.
 class Engine {
@@ -32,12 +37,14 @@ class Engine {
   rocksdb::DB& db() const { return *db_; }
   const Path& folder() const { return folder_; }
   GapCache& gap_cache() { return gap_cache_; }
+  Trails& trails() { return trails_; }
   WritePace& pace() { return pace_; }
   Pins& pins() { return pins_; }
   uint64_t most_skips() const { return most_skips_; }
   // Stops the process unless the status is ok.
   void check(const rocksdb::Status& status) const;
 
+  // Unless the options say otherwise, its iterator gives up after most_skips().
   View view(rocksdb::ReadOptions options);
   // For long scans: they leave the cache as it is.
   std::vector<View> views_of_one_instant(size_t count);
@@ -96,6 +103,7 @@ class Engine {
   std::mutex pace_mutex_;  // So that the last backlog to be read is the last to be set.
   WritePace pace_;
   GapCache gap_cache_;
+  Trails trails_;
   // The surveying thread's.
   std::string noted_gaps_;
   Instant next_note_ = kNever;  // Not before the last run's gaps have been found again.

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <mutex>
+#include <utility>
 
 #include "storage/give_way.h"
 
@@ -112,6 +113,54 @@ class PinnedReader final : public Reader,
   std::atomic<size_t> cursors_made_ = 0;
 };
 
+class ScoutingCursor final : public Cursor {
+ public:
+  // It gives up early, so as to notice short runs too.
+  ScoutingCursor(Engine& engine, Span span)
+      : span_(within_all_keys(std::move(span))),
+        watch_(engine.trails(), span_),
+        cursor_(engine, span_, kSkipsToPassOneKey) {}
+
+  bool seek(std::string_view position) override {
+    from_ = std::max<std::string_view>(position, span_.begin);
+    return went_forward(cursor_.seek(from_));
+  }
+  bool seek_before(std::string_view position) override {
+    from_ = std::min<std::string_view>(position, span_.end);
+    return went_backward(cursor_.seek_before(from_));
+  }
+  bool next() override {
+    from_.assign(key()).push_back('\0');
+    return went_forward(cursor_.next());
+  }
+  bool previous() override {
+    from_ = key();
+    return went_backward(cursor_.previous());
+  }
+  std::string_view key() const override { return cursor_.key(); }
+  std::string_view value() const override { return cursor_.value(); }
+
+ private:
+  bool crossed_a_run() {
+    const uint64_t met = cursor_.seeker().deleted_runs_met();
+    return std::exchange(runs_met_, met) != met;
+  }
+  bool went_forward(bool found) {
+    if (crossed_a_run()) watch_.found_empty({from_, found ? std::string(key()) : span_.end});
+    return found;
+  }
+  bool went_backward(bool found) {
+    if (crossed_a_run()) watch_.found_empty({found ? std::string(key()) + '\0' : span_.begin, from_});
+    return found;
+  }
+
+  const Span span_;
+  Trails::Watch watch_;  // From before the cursor's view.
+  LiveCursor cursor_;
+  std::string from_;
+  uint64_t runs_met_ = 0;
+};
+
 }  // namespace
 
 Seeker::Seeker(Engine& engine, const View& view, Span span, Purpose purpose)
@@ -119,7 +168,8 @@ Seeker::Seeker(Engine& engine, const View& view, Span span, Purpose purpose)
       iterator_(*view.iterator),
       gaps_(*view.gaps),
       span_(std::move(span)),
-      purpose_(purpose) {}
+      purpose_(purpose),
+      trails_edition_(engine.trails().overlap(span_) ? view.trails_edition : 0) {}
 
 bool Seeker::seek(std::string_view position) {
   return start_forward(std::max<std::string_view>(position, span_.begin)) && finish_forward();
@@ -137,23 +187,49 @@ bool Seeker::enter(Span span) {
 
 bool Seeker::next() {
   origin_.assign(key()).push_back('\0');
+  if (trails_edition_ != 0 && jump_forward()) return start_forward(origin_) && finish_forward();
   iterator_.Next();
   return finish_forward();
 }
 
 bool Seeker::previous() {
   origin_.assign(key());
+  if (trails_edition_ != 0 && jump_backward()) return start_backward(origin_) && finish_backward();
   iterator_.Prev();
   return finish_backward();
+}
+
+// Each moves the origin across the run of deleted keys in front of it, if one is known.
+bool Seeker::jump_forward() {
+  std::optional<std::string> end;
+  if (const Span* gap = gaps_.at(origin_)) {
+    end = gap->end;
+  } else if (trails_edition_ != 0) {
+    end = engine_.trails().end_of_run_at(origin_, trails_edition_);
+  }
+  if (!end) return false;
+  origin_ = *std::move(end);
+  ++deleted_runs_met_;
+  return true;
+}
+
+bool Seeker::jump_backward() {
+  std::optional<std::string> begin;
+  if (const Span* gap = gaps_.before(origin_)) {
+    begin = gap->begin;
+  } else if (trails_edition_ != 0) {
+    begin = engine_.trails().start_of_run_before(origin_, trails_edition_);
+  }
+  if (!begin) return false;
+  origin_ = *std::move(begin);
+  ++deleted_runs_met_;
+  return true;
 }
 
 bool Seeker::start_forward(std::string_view position) {
   at_first_from_origin_ = false;
   origin_.assign(position);
-  while (const Span* gap = gaps_.at(origin_)) {
-    origin_ = gap->end;
-    met_deleted_run_ = true;
-  }
+  while (jump_forward()) continue;
   if (origin_ >= span_.end) return false;
   iterator_.Seek(origin_);
   return true;
@@ -162,10 +238,7 @@ bool Seeker::start_forward(std::string_view position) {
 bool Seeker::start_backward(std::string_view position) {
   at_first_from_origin_ = false;
   origin_.assign(position);
-  while (const Span* gap = gaps_.before(origin_)) {
-    origin_ = gap->begin;
-    met_deleted_run_ = true;
-  }
+  while (jump_backward()) continue;
   if (origin_ <= span_.begin) return false;
   // A gap begins just after a live key. Asking for that key itself steps over no deleted one.
   const bool follows_a_key = origin_.back() == '\0';
@@ -203,7 +276,7 @@ std::optional<std::string> Seeker::where_it_gave_up() {
   if (purpose_ == Purpose::survey && engine_.closing()) return std::nullopt;
   std::string reached;
   engine_.check(iterator_.GetProperty("rocksdb.iterator.internal-key", &reached));
-  met_deleted_run_ = true;
+  ++deleted_runs_met_;
   if (purpose_ == Purpose::read && !survey_asked_ && gaps_.at(reached) == nullptr) {
     survey_asked_ = true;
     engine_.survey_later(reached);
@@ -212,18 +285,23 @@ std::optional<std::string> Seeker::where_it_gave_up() {
   return skips_left_ > 0 ? std::optional(std::move(reached)) : std::nullopt;
 }
 
-LiveCursor::LiveCursor(Engine& engine, Span span)
+LiveCursor::LiveCursor(Engine& engine, Span span, uint64_t most_skips)
     : span_(within_all_keys(std::move(span))),
       begin_(span_.begin),
       end_(span_.end),
-      view_(engine.view(bounded())),
+      view_(engine.view(bounded(most_skips))),
       seeker_(engine, view_, span_) {}
 
-rocksdb::ReadOptions LiveCursor::bounded() const {
+rocksdb::ReadOptions LiveCursor::bounded(uint64_t most_skips) const {
   rocksdb::ReadOptions options;
+  options.max_skippable_internal_keys = most_skips;
   options.iterate_lower_bound = &begin_;
   options.iterate_upper_bound = &end_;
   return options;
+}
+
+std::unique_ptr<Cursor> scouting_cursor(Engine& engine, Span span) {
+  return std::make_unique<ScoutingCursor>(engine, std::move(span));
 }
 
 std::shared_ptr<Reader> pinned_reader(std::shared_ptr<Engine> engine, state::Grip grip) {

@@ -48,6 +48,8 @@ std::unique_ptr<Cursor> RocksStore::cursor(Span span) {
 
 std::shared_ptr<Reader> RocksStore::pin(state::Grip grip) { return pinned_reader(engine_, grip); }
 
+std::unique_ptr<Cursor> RocksStore::scout(Span span) { return scouting_cursor(*engine_, std::move(span)); }
+
 void RocksStore::write(const state::Changes& changes) {
   const Instant start = BootClock::now();
   rocksdb::WriteBatch batch;
@@ -74,7 +76,9 @@ void RocksStore::write(const state::Changes& changes) {
 
   std::this_thread::sleep_for(engine_->pace().pause_before(start, batch.GetDataSize()));
   engine_->gap_cache().begin_write(changes);
+  engine_->trails().begin_write(start, changes);
   engine_->write(batch);
+  engine_->trails().end_write();
   engine_->gap_cache().end_write();
   clearing_->after_write(start);
 

@@ -23,6 +23,7 @@ struct StoreOptions {
   // Tests shrink these, to reach the rare paths.
   size_t most_point_deletes = 1000;  // A larger span is cleared by one range delete.
   size_t most_gaps = 512;
+  size_t least_runs_on_trails = 1 << 16;
   uint64_t most_skips = 128;  // Deleted keys that a seek steps over before it looks for a known gap.
   uint64_t bytes_worth_reclaiming = 8 << 20;
 };
@@ -45,6 +46,7 @@ class RocksStore final : public state::Store {
   // While views keep flushed memtables of over half the memory, old ones are revoked (see Pins), and
   // throw `view_lost`.
   std::shared_ptr<Reader> pin(state::Grip grip) override;
+  std::unique_ptr<Cursor> scout(Span span) override;
 
   // Any thread's calls.
   // Makes `folder` a store of its own that has every write so far, mostly of hard links. Waits for a flush.

@@ -186,6 +186,14 @@ void ServerProcess::preview(server::Preview preview) {
   });
 }
 
+void ServerProcess::scout(server::Scouting scouting) {
+  auto job = std::make_shared<server::Scouting>(std::move(scouting));
+  after(work_time(setup_.store_time), [this, job] {
+    job->run(*machine_);
+    after(work_time(setup_.store_time), [this, job] { core_->on_scouted(now(), std::move(*job)); });
+  });
+}
+
 void ServerProcess::read(std::vector<server::ReadJob> jobs) {
   for (server::ReadJob& each : jobs) {
     auto job = std::make_shared<server::ReadJob>(std::move(each));

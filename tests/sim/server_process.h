@@ -67,6 +67,7 @@ class ServerProcess final : public Process, private server::Host {
   void load_entries(const consensus::Load& load) override;
   void apply(std::vector<consensus::Entry> entries) override;
   void preview(server::Preview preview) override;
+  void scout(server::Scouting scouting) override;
   void read(std::vector<server::ReadJob> jobs) override;
   void fetch_snapshot(const consensus::FetchSnapshot& fetch) override;
   void stop(const std::string& why) override { timeline().fail("{} stops: {}", name(), why); }

@@ -1,6 +1,7 @@
 #include "server/leader/large_writes.h"
 
 #include "base/codec.h"
+#include "state/prefetch.h"
 
 namespace larch::server {
 namespace {
@@ -20,8 +21,8 @@ void LargeWrites::submit(Instant now, AttachmentId attachment, wire::Message&& m
   if (request == nullptr) return on_turn_(now, attachment, std::move(message));
   const SessionId session = request->session.id;
   const size_t bytes = codec::size_of(*request);
-  const bool has_company = bytes > options_.large_write ? !turns_.empty() : held_.contains(session);
-  if (!has_company && (bytes <= options_.large_write || !is_shut(now)))
+  if (!held_.contains(session) && !state::reads_ranges(request->command, merging_) &&
+      (bytes <= options_.large_write || (turns_.empty() && !is_shut(now))))
     return pass(now, {attachment, std::move(message), bytes});
   if (held_bytes_ >= options_.max_held_bytes) {
     ++counters_.refusals;
@@ -29,9 +30,32 @@ void LargeWrites::submit(Instant now, AttachmentId attachment, wire::Message&& m
                              wire::Reply{request->route, session, request->number, false, {Status::retry}});
   }
   std::list<Held>& queue = held_[session];
-  if (queue.empty()) turns_.push_back(session);
   queue.push_back({attachment, std::move(message), bytes});
   held_bytes_ += bytes + sizeof(Held);
+  if (queue.size() == 1) advance(now, session);
+}
+
+void LargeWrites::on_scouted(Instant now, SessionId session) {
+  held_.at(session).front().is_scouted = true;
+  advance(now, session);
+}
+
+// Passes a session's requests until one has to wait, for a scout or for its turn.
+void LargeWrites::advance(Instant now, SessionId session) {
+  for (std::list<Held>& queue = held_.at(session); !queue.empty(); pass_first(now, queue)) {
+    const Held& first = queue.front();
+    const Command& command = request_in(first.message)->command;
+    if (!first.is_scouted && state::reads_ranges(command, merging_)) return scout_({session, command});
+    if (first.bytes > options_.large_write) return turns_.push_back(session);
+  }
+  held_.erase(session);
+}
+
+void LargeWrites::pass_first(Instant now, std::list<Held>& queue) {
+  held_bytes_ -= queue.front().bytes + sizeof(Held);
+  // What came by an attachment that has ended will be sent again.
+  if (attachments_.attached(queue.front().attachment)) pass(now, std::move(queue.front()));
+  queue.pop_front();
 }
 
 void LargeWrites::pass(Instant now, Held&& held) {
@@ -51,18 +75,8 @@ void LargeWrites::poll(Instant now, bool followers_lag) {
 
     const SessionId session = turns_.front();
     turns_.pop_front();
-    std::list<Held>& queue = held_.at(session);
-    do {
-      held_bytes_ -= queue.front().bytes + sizeof(Held);
-      // What came by an attachment that has ended will be sent again.
-      if (attachments_.attached(queue.front().attachment)) pass(now, std::move(queue.front()));
-      queue.pop_front();
-    } while (!queue.empty() && queue.front().bytes <= options_.large_write);
-    if (queue.empty()) {
-      held_.erase(session);
-    } else {
-      turns_.push_back(session);
-    }
+    pass_first(now, held_.at(session));
+    advance(now, session);
   }
 }
 

@@ -103,6 +103,7 @@ void LeaderTerm::on_applied(Instant now, Applied&& applied) {
   // First, since all the rest ask it what has applied.
   proposer_.on_applied(now, applied.index, outcome.next_timeout, outcome.next_lapse);
   merges_.on_applied(now, outcome);
+  large_writes_.on_applied(outcome);
   if (applied.index >= parts_.raft.term_start() && applied.inherited_clear_caches) gate_.open_early(now);
   reads_.on_applied(now, applied.index);
   // Replies before the rest of the outcome, which describes the state after them.
@@ -124,6 +125,12 @@ void LeaderTerm::send_outcome(Instant now, const state::Outgoing& outgoing) {
     return attachments_.send(now, outgoing.attachment, outgoing.message, wire::Patience::unawaited);
   }
   attachments_.send(outgoing.attachment, outgoing.message);
+}
+
+void LeaderTerm::on_scouted(Instant now, Scouting&& scouting) {
+  if (auto* steps = std::get_if<Scouting::OfSteps>(&scouting.what))
+    return merges_.on_scouted(std::move(*steps));
+  large_writes_.on_scouted(now, std::get<Scouting::OfRequest>(scouting.what).session);
 }
 
 void LeaderTerm::on_read(ReadJob&& job) {

@@ -48,6 +48,7 @@ class LeaderTerm {
   void on_connection_closed(Instant now, wire::ConnectionId connection);
   void on_applied(Instant now, Applied&& applied);
   void on_preview(Preview&& preview) { escrow_.on_preview(std::move(preview)); }
+  void on_scouted(Instant now, Scouting&& scouting);
   void on_read(ReadJob&& job);
   Instant poll(Instant now);
 
@@ -69,6 +70,7 @@ class LeaderTerm {
   }
 
  private:
+  void scout(Scouting::What what) { parts_.host.scout({term_, std::move(what)}); }
   void dispatch(Instant now, AttachmentId attachment, wire::Message&& message);
   void on_attach(Instant now, Path path, const wire::Attach& attach);
   void detach(Instant now, AttachmentId attachment, bool gave_up_ranges);
@@ -81,7 +83,7 @@ class LeaderTerm {
   Attachments attachments_;
   Proposer proposer_;
   FollowerLag follower_lag_;
-  MergeDriver merges_{proposer_, parts_.options};
+  MergeDriver merges_{proposer_, parts_.options, std::bind_front(&LeaderTerm::scout, this)};
   // Coherence of agents' caches.
   RangeLeases leases_;
   LeaseGrants lease_grants_;
@@ -99,7 +101,11 @@ class LeaderTerm {
   RequestIntake intake_;
   ReadService reads_;
   AgentRouter router_;
-  LargeWrites large_writes_{attachments_, proposer_, parts_.options, parts_.counters,
+  LargeWrites large_writes_{attachments_,
+                            proposer_,
+                            parts_.options,
+                            parts_.counters,
+                            std::bind_front(&LeaderTerm::scout, this),
                             std::bind_front(&LeaderTerm::dispatch, this)};
 
   Index applied_;

@@ -1,5 +1,6 @@
 #include "server/leader/merge_driver.h"
 
+#include <algorithm>
 #include <utility>
 
 namespace larch::server {
@@ -7,21 +8,49 @@ namespace {
 
 // A write that meets a step of a merge waits for it, so few should.
 constexpr int kPauseFactorBesideWrites = 5;
-// So that one applies while the next commits. Each more would lengthen every other session's wait by a step.
-constexpr size_t kHurriedStepsInFlight = 3;
+// The steps may be at the very end of the first.
+constexpr size_t kStretchesNeeded = 2;
 
 }  // namespace
 
 void MergeDriver::on_applied(Instant now, const state::Outcome& outcome) {
-  needs_steps_ = !outcome.merging.empty();
+  std::map<std::string, Way> before = std::exchange(ways_, {});
+  for (const auto& [name, unread] : outcome.fronts) {
+    const auto known = before.find(name);
+    const bool goes_on = known != before.end() && known->second.unread.end == unread.end &&
+                         known->second.unread.begin <= unread.begin;
+    Way& way = ways_[name] = goes_on ? std::move(known->second) : Way{};
+    if (goes_on && way.unread != unread) way.is_new = false;
+    way.unread = unread;
+    while (!way.ends.empty() && way.ends.front() <= unread.begin) way.ends.pop_front();
+    send_scout(name, way);
+  }
   hurried_ = outcome.merges_hurried;
   for (; !unapplied_.empty() && proposer_.has_applied(unapplied_.front()); unapplied_.pop_front())
     next_step_ = now + pause_;
 }
 
+void MergeDriver::on_scouted(Scouting::OfSteps&& scouted) {
+  const auto found = ways_.find(scouted.front.name);
+  if (found == ways_.end()) return;
+  Way& way = found->second;
+  way.scout_is_out = false;
+  if (scouted.front.unread == Span{way.frontier(), way.unread.end})
+    way.ends.push_back(std::move(scouted.reached));
+  send_scout(found->first, way);
+}
+
+void MergeDriver::send_scout(const std::string& name, Way& way) {
+  if (way.scout_is_out || way.has(kStretchesNeeded + 1)) return;
+  way.scout_is_out = true;
+  scout_({{name, {way.frontier(), way.unread.end}}});
+}
+
 Instant MergeDriver::poll(Instant now, bool may_step) {
-  if (!needs_steps_ || !may_step || !proposer_.first_entry_applied() ||
-      unapplied_.size() >= (hurried_ ? kHurriedStepsInFlight : 1))
+  if (ways_.empty() || !may_step || !proposer_.first_entry_applied() ||
+      unapplied_.size() >= (hurried_ ? Scouting::kSteps : 1) ||
+      !std::ranges::all_of(
+          ways_, [](const auto& way) { return way.second.is_new || way.second.has(kStretchesNeeded); }))
     return kNever;
   if (!hurried_ && now < next_step_) return next_step_;
   const InputNumber previous = std::exchange(last_step_, proposer_.add(now, {{}, state::MergeStep{}}));

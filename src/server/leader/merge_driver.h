@@ -1,25 +1,48 @@
 #pragma once
 
 #include <deque>
+#include <functional>
+#include <map>
 
 #include "server/leader/proposer.h"
-#include "state/machine.h"
+#include "server/leader/scouting.h"
 
 namespace larch::server {
 
-// Logs the steps that copy large merges. Unless they are hurried, it logs one at a time, with pauses for the
-// sake of other sessions.
+// Logs the steps that copy large merges, and keeps a scout ahead of them. Unless they are hurried, it logs
+// one at a time, with pauses for the sake of other sessions.
 class MergeDriver {
  public:
-  MergeDriver(Proposer& proposer, const Options& options) : proposer_(proposer), options_(options) {}
+  using Scout = std::function<void(Scouting::OfSteps)>;
+
+  MergeDriver(Proposer& proposer, const Options& options, Scout scout)
+      : proposer_(proposer), options_(options), scout_(std::move(scout)) {}
 
   void on_applied(Instant now, const state::Outcome& outcome);
+  void on_scouted(Scouting::OfSteps&& scouted);
   Instant poll(Instant now, bool may_step);
 
  private:
+  struct Way {
+    Span unread;
+    // Of the stretches that have been scouted, from the one that the steps are in. Each is as long as all the
+    // steps in flight.
+    std::deque<std::string> ends;
+    bool scout_is_out = false;
+    // The request that began it was scouted a stretch ahead. Else a stream of new merges could stop all
+    // steps.
+    bool is_new = true;
+
+    const std::string& frontier() const { return ends.empty() ? unread.begin : ends.back(); }
+    bool has(size_t stretches) const { return ends.size() >= stretches || frontier() == unread.end; }
+  };
+
+  void send_scout(const std::string& name, Way& way);
+
   Proposer& proposer_;
   const Options& options_;
-  bool needs_steps_ = false;
+  const Scout scout_;
+  std::map<std::string, Way> ways_;  // By Front::name.
   bool hurried_ = false;
   std::deque<InputNumber> unapplied_;
   InputNumber last_step_;

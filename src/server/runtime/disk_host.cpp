@@ -18,6 +18,7 @@ constexpr size_t kReaderThreads = 16;
 constexpr size_t kReadsAtATime = 16;
 constexpr Duration kReadPatience = 500us;
 constexpr size_t kWalkerThreads = 8;
+constexpr size_t kScoutThreads = 8;
 constexpr size_t kPrefetchThreads = 4;
 // While the store is read from memory alone, reading ahead of the applier would only add wake-ups.
 constexpr Duration kPrefetchAfterDiskRead = 10s;
@@ -56,7 +57,8 @@ DiskHost::DiskHost(net::Loop& loop, wire::Transport& transport, storage::DataFol
       walkers_({.name = "walker", .threads = kWalkerThreads, .batch = 1, .niceness = 5},
                [this](auto& jobs) { walk(jobs); }),
       prefetchers_({.name = "prefetcher", .threads = kPrefetchThreads, .batch = 1, .niceness = 3},
-                   [this](auto& jobs) { prefetch_all(jobs.front()); }) {
+                   [this](auto& jobs) { prefetch_all(jobs.front()); }),
+      scouts_({.name = "scout", .threads = kScoutThreads, .niceness = 3}) {
   loop_.add(*this);
 }
 
@@ -126,6 +128,15 @@ void DiskHost::preview(Preview preview) {
     preview.run(replica_->machine);
     loop_.post([this, done = std::move(preview)]() mutable { core_->on_preview(std::move(done)); });
   }));
+}
+
+void DiskHost::scout(Scouting scouting) {
+  scouts_.submit([this, scouting = std::move(scouting)]() mutable {
+    scouting.run(replica()->machine);
+    loop_.post([this, done = std::move(scouting)]() mutable {
+      core_->on_scouted(BootClock::now(), std::move(done));
+    });
+  });
 }
 
 void DiskHost::read(std::vector<ReadJob> jobs) {

@@ -30,6 +30,7 @@ class DiskHost final : public Host, private net::Loop::Poller {
   void load_entries(const consensus::Load& load) override;
   void apply(std::vector<consensus::Entry> entries) override;
   void preview(Preview preview) override;
+  void scout(Scouting scouting) override;
   void read(std::vector<ReadJob> jobs) override;
   void fetch_snapshot(const consensus::FetchSnapshot& fetch) override;
   void run_admin(wire::ConnectionId connection, wire::AdminCall call) override;
@@ -89,6 +90,7 @@ class DiskHost final : public Host, private net::Loop::Poller {
   // For the pages of views, which take milliseconds that no small read should wait.
   Workers<ReadJob> walkers_;
   Workers<Entries> prefetchers_;
+  Chores scouts_;
   std::jthread fetcher_;
 };
 

@@ -11,6 +11,7 @@ struct IdleHost final : Host {
   void write_log(consensus::WriteBatch /*batch*/) override {}
   void load_entries(const consensus::Load& /*load*/) override {}
   void apply(std::vector<consensus::Entry> /*entries*/) override {}
+  void scout(Scouting /*scouting*/) override {}
   void read(std::vector<ReadJob> /*jobs*/) override {}
   void fetch_snapshot(const consensus::FetchSnapshot& /*fetch*/) override {}
   void preview(Preview /*preview*/) override {}

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <variant>
+
+#include "state/machine.h"
+
+namespace larch::server {
+
+// A store steps over deleted keys one by one, and each replica has different ones, so the state machine can't
+// limit that work. Instead the leader logs nothing that steps through a range until another thread has gone
+// that way, and shown its store where to jump. No answer depends on it.
+struct Scouting {
+  struct OfRequest {
+    SessionId session;
+    Command command;
+  };
+  struct OfSteps {
+    state::Front front;
+    std::string reached;
+  };
+  using What = std::variant<OfRequest, OfSteps>;
+
+  // The most hurried steps of merges that are unapplied at once: one applies while the next commits. Each
+  // more would lengthen every other session's wait by a step.
+  static constexpr size_t kSteps = 3;
+
+  Term term;
+  What what;
+
+  void run(const state::Machine& machine) {
+    if (auto* steps = std::get_if<OfSteps>(&what)) {
+      steps->reached = machine.scout(steps->front.unread, kSteps);
+    } else {
+      machine.scout(std::get<OfRequest>(what).command, kSteps);
+    }
+  }
+};
+
+}  // namespace larch::server
