@@ -177,13 +177,14 @@ std::optional<DepositChange> Log::take_deposit_change() {
 // Without a spare the segment just grows, which makes each sync slower but holds nothing up.
 void Log::roll_if_full() {
   if (current_->end() + frame_bytes_ + kBlockBytes <= current_->size()) return;
+  if (current_->end() >= options_.segment_bytes) spare_.hurry();
   const std::optional<Path> spare = spare_.take();
   if (!spare) return;
   const uint64_t number = current_->header().number + 1;
   current_ =
       Segment::begin(*spare, {.number = number, .salt = random_number(), .previous_end = current_->end()});
   deposited_ = {};
-  spare_.prepare(current_->size());
+  spare_.prepare(std::max(current_->size(), current_->header().previous_end));
   const std::lock_guard lock(mutex_);
   segments_[number] = current_;
 }

@@ -92,7 +92,9 @@ rocksdb::Options rocks_options(uint64_t memory_bytes) {
   options.max_background_flushes = 1;  // Version 7.8 can reorder updates with more.
   options.max_background_compactions = 3;
   options.avoid_unnecessary_blocking_io = true;
+  // A sync of the log waits for all that is queued at the disk, so each table has only this much there.
   options.bytes_per_sync = kMiB;
+  options.strict_bytes_per_sync = true;
   options.compaction_readahead_size = 2 * kMiB;
   options.compression = rocksdb::kLZ4Compression;
   options.level_compaction_dynamic_level_bytes = true;

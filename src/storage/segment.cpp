@@ -6,6 +6,7 @@
 
 #include <charconv>
 #include <cstring>
+#include <thread>
 
 #include "storage/stop.h"
 
@@ -15,6 +16,7 @@ namespace {
 
 constexpr uint64_t kFirstSegmentBytes = 1 << 20;
 constexpr uint64_t kFillStepBytes = 256 << 10;  // Short enough that a sync never waits long behind one.
+constexpr Duration kBetweenFillSteps = 8ms;
 
 uint64_t round_down(uint64_t offset) { return offset / kBlockBytes * kBlockBytes; }
 uint64_t round_up(uint64_t offset) { return round_down(offset + kBlockBytes - 1); }
@@ -109,17 +111,18 @@ Spare::Spare(const Path& folder, uint64_t full_size)
       chores_({.name = "larch-log-spare"}) {}
 
 Path Spare::make_first() {
-  fill(std::min(kFirstSegmentBytes, full_size_));
+  fill(std::min(kFirstSegmentBytes, full_size_), {});
   return path_;
 }
 
 std::optional<Path> Spare::take() { return ready_.exchange(false) ? std::optional(path_) : std::nullopt; }
 
 void Spare::prepare(uint64_t current_size) {
+  hurried_ = false;
   chores_.submit([this, size = std::min(2 * round_up(current_size), full_size_)] {
     or_stop(path_.parent_path(), [&] {
       if (!fs::exists(path_) && fs::exists(retired_path_)) fs::rename(retired_path_, path_);
-      fill(size);
+      fill(size, kBetweenFillSteps);
     });
     ready_ = true;
   });
@@ -131,12 +134,14 @@ void Spare::retire(const Path& segment) {
       [this, segment] { or_stop(path_.parent_path(), [&] { rename_durably(segment, retired_path_); }); });
 }
 
-void Spare::fill(uint64_t size) {
+void Spare::fill(uint64_t size, Duration pause) {
   const File file = open_uncached(path_, O_WRONLY | O_CREAT);
   std::string storage;
   const Blocks zeros(kFillStepBytes, storage);
   for (uint64_t offset = round_down(file.size()); offset < size; offset += kFillStepBytes) {
     file.write(offset, zeros.view().substr(0, size - offset));
+    if (hurried_ || offset + kFillStepBytes >= size) break;
+    std::this_thread::sleep_for(pause);
   }
   file.sync();
 }

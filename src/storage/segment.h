@@ -41,27 +41,32 @@ class Segment {
 };
 
 // Keeps one file ready to be the next segment, with all its blocks written already: a sync after
-// overwriting them has no metadata to wait for. It reuses a retired segment if it can.
+// overwriting them has no metadata to wait for. It reuses a retired segment if it can. Else it writes zeros,
+// but slowly: a log that outruns them has large frames, which gain little, and needs all of its disk.
 class Spare {
  public:
   Spare(const Path& folder, uint64_t full_size);
+  ~Spare() { hurry(); }
 
   // A small file, made on the spot, for a new log.
   Path make_first();
   // Empty if none is ready. prepare() must follow, once the file has been moved away.
   std::optional<Path> take();
+  // Has the one that is being filled made ready as it is.
+  void hurry() { hurried_ = true; }
   // Segments double in size up to the full size, so that a small log stays small.
   void prepare(uint64_t current_size);
   void retire(const Path& segment);
   void wait_until_idle() { chores_.wait_until_idle(); }
 
  private:
-  void fill(uint64_t size);
+  void fill(uint64_t size, Duration pause);
 
   const Path path_;
   const Path retired_path_;
   const uint64_t full_size_;
   std::atomic<bool> ready_ = false;
+  std::atomic<bool> hurried_ = false;
   Chores chores_;
 };
 
