@@ -41,6 +41,8 @@ class ServerProcess final : public Process, private server::Host {
   bool owes_data() const { return owed_.has_value(); }
   void stall_log(Duration span) { log_stalled_until_ = timeline().now() + span; }
   void stall_store(Duration span) { store_stalled_until_ = timeline().now() + span; }
+  // As if their ranges held millions of deleted keys.
+  void stall_scouts(Duration span) { scouts_stalled_until_ = timeline().now() + span; }
   // Each sync, and each turn of the applier, takes this much longer.
   void slow_disk(Duration delay) { disk_delay_ = delay; }
   // Until its next start.
@@ -93,6 +95,7 @@ class ServerProcess final : public Process, private server::Host {
   Term owed_term_;  // It may have lost a vote in this term, which no witness covers if it was unverified.
   Time log_stalled_until_{};
   Time store_stalled_until_{};
+  Time scouts_stalled_until_{};
   Duration disk_delay_{};
   uint64_t snapshots_ = 0;
   uint64_t early_grants_ = 0;

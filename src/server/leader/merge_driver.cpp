@@ -10,6 +10,7 @@ namespace {
 constexpr int kPauseFactorBesideWrites = 5;
 // The steps may be at the very end of the first.
 constexpr size_t kStretchesNeeded = 2;
+constexpr Duration kLongScouting = 20ms;
 
 }  // namespace
 
@@ -22,7 +23,7 @@ void MergeDriver::on_applied(Instant now, const state::Outcome& outcome) {
     Way& way = ways_[name] = goes_on ? std::move(known->second) : Way{};
     if (goes_on && way.unread != unread) way.is_new = false;
     way.unread = unread;
-    while (!way.ends.empty() && way.ends.front() <= unread.begin) way.ends.pop_front();
+    while (!way.scouted.empty() && way.scouted.front().end <= unread.begin) way.scouted.pop_front();
     send_scout(name, way);
   }
   hurried_ = outcome.merges_hurried;
@@ -30,13 +31,13 @@ void MergeDriver::on_applied(Instant now, const state::Outcome& outcome) {
     next_step_ = now + pause_;
 }
 
-void MergeDriver::on_scouted(Scouting::OfSteps&& scouted) {
+void MergeDriver::on_scouted(Scouting::OfSteps&& scouted, Duration took) {
   const auto found = ways_.find(scouted.front.name);
   if (found == ways_.end()) return;
   Way& way = found->second;
   way.scout_is_out = false;
   if (scouted.front.unread == Span{way.frontier(), way.unread.end})
-    way.ends.push_back(std::move(scouted.reached));
+    way.scouted.push_back({std::move(scouted.reached), took > kLongScouting});
   send_scout(found->first, way);
 }
 
@@ -46,11 +47,17 @@ void MergeDriver::send_scout(const std::string& name, Way& way) {
   scout_({{name, {way.frontier(), way.unread.end}}});
 }
 
+size_t MergeDriver::most_in_flight() const {
+  size_t most = hurried_ ? Scouting::kSteps : 1;
+  for (const auto& [name, way] : ways_) {
+    if (!way.is_new && !way.has(kStretchesNeeded)) return 0;
+    if (std::ranges::any_of(way.scouted, &Stretch::is_rough)) most = 1;
+  }
+  return most;
+}
+
 Instant MergeDriver::poll(Instant now, bool may_step) {
-  if (ways_.empty() || !may_step || !proposer_.first_entry_applied() ||
-      unapplied_.size() >= (hurried_ ? Scouting::kSteps : 1) ||
-      !std::ranges::all_of(
-          ways_, [](const auto& way) { return way.second.is_new || way.second.has(kStretchesNeeded); }))
+  if (ways_.empty() || !may_step || !proposer_.first_entry_applied() || unapplied_.size() >= most_in_flight())
     return kNever;
   if (!hurried_ && now < next_step_) return next_step_;
   const InputNumber previous = std::exchange(last_step_, proposer_.add(now, {{}, state::MergeStep{}}));

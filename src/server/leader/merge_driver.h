@@ -19,24 +19,28 @@ class MergeDriver {
       : proposer_(proposer), options_(options), scout_(std::move(scout)) {}
 
   void on_applied(Instant now, const state::Outcome& outcome);
-  void on_scouted(Scouting::OfSteps&& scouted);
+  void on_scouted(Scouting::OfSteps&& scouted, Duration took);
   Instant poll(Instant now, bool may_step);
 
  private:
+  // As much of a source as all the steps in flight can copy.
+  struct Stretch {
+    std::string end;
+    bool is_rough = false;  // It took long to read, and will take long to copy.
+  };
   struct Way {
     Span unread;
-    // Of the stretches that have been scouted, from the one that the steps are in. Each is as long as all the
-    // steps in flight.
-    std::deque<std::string> ends;
+    std::deque<Stretch> scouted;  // From the one that the steps are in.
     bool scout_is_out = false;
     // The request that began it was scouted a stretch ahead. Else a stream of new merges could stop all
     // steps.
     bool is_new = true;
 
-    const std::string& frontier() const { return ends.empty() ? unread.begin : ends.back(); }
-    bool has(size_t stretches) const { return ends.size() >= stretches || frontier() == unread.end; }
+    const std::string& frontier() const { return scouted.empty() ? unread.begin : scouted.back().end; }
+    bool has(size_t stretches) const { return scouted.size() >= stretches || frontier() == unread.end; }
   };
 
+  size_t most_in_flight() const;
   void send_scout(const std::string& name, Way& way);
 
   Proposer& proposer_;

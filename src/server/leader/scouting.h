@@ -26,6 +26,7 @@ struct Scouting {
 
   Term term;
   What what;
+  Duration took{};  // Of run(), as the host timed it.
 
   void run(const state::Machine& machine) {
     if (auto* steps = std::get_if<OfSteps>(&what)) {

@@ -132,7 +132,9 @@ void DiskHost::preview(Preview preview) {
 
 void DiskHost::scout(Scouting scouting) {
   scouts_.submit([this, scouting = std::move(scouting)]() mutable {
+    const Instant began = BootClock::now();
     scouting.run(replica()->machine);
+    scouting.took = BootClock::now() - began;
     loop_.post([this, done = std::move(scouting)]() mutable {
       core_->on_scouted(BootClock::now(), std::move(done));
     });

@@ -61,6 +61,32 @@ TEST_P(RunningMerge, ANewLeaderKnowsWhatWasWrittenIntoIt) {
   EXPECT_EQ(call(*clerk, Data{Key::of("COPY", 299)}).number, 0);
 }
 
+TEST_P(RunningMerge, OnlyItsOwnSessionWaitsWhileARequestIsScouted) {
+  const Duration usual = time_of_saves("PAT", 0);
+  for (const Command& command :
+       {Command(Atomic{{{Key::of("PAT"), larch::Test::exists}}}),
+        Command(Merge{Key::of("COPY"), Key::of("PAT")}), Command(Update(Kill{Key::of("PAT", 299)}))}) {
+    leader().stall_scouts(2s);
+    const Pending scouted = start(*clerk, command);
+    const Pending later = start(*clerk, Update(Increment{Key::of("DONE")}));
+    EXPECT_LT(time_of_saves("OTHER", 0), usual * 3 / 2);
+    EXPECT_FALSE(*scouted || *later);
+    EXPECT_TRUE(await(scouted).ok() && await(later).ok());
+  }
+}
+
+TEST_P(RunningMerge, ItsStepsNeverOvertakeTheirScout) {
+  merge();
+  leader().stall_scouts(3s);
+  run(3s);
+  // With 24 nodes in a stretch, they have copied no more than the few that had been scouted.
+  const auto is_copied = [&](int64_t chart) {
+    return leader().folder().store.get(Key::of("COPY", chart).bytes).has_value();
+  };
+  EXPECT_FALSE(is_copied(80));
+  EXPECT_TRUE(run_until([&] { return is_copied(kCharts - 1); }, 20s));
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, RunningMerge, some_seeds());
 
 }  // namespace

@@ -128,6 +128,25 @@ TEST_F(LogTest, DiscardedSegmentsLeaveTheDisk) {
   EXPECT_LE(log_->bytes_on_disk(), kSmall.segment_bytes);
 }
 
+TEST_F(LogTest, ALogThatOutrunsItsZerosDoesNotWriteEverythingTwice) {
+  constexpr uint64_t kHugeSegment = 1 << 30;
+  make_folder(scratch_ / "other");
+  Spare spare(scratch_ / "other", kHugeSegment);
+  spare.prepare(kHugeSegment);
+  spare.hurry();
+  spare.wait_until_idle();
+  EXPECT_LT(std::filesystem::file_size(spare.take().value()), kHugeSegment / 2);
+}
+
+TEST_F(LogTest, SegmentsThatWereTakenPartlyFilledReadBackWhole) {
+  log_.reset();
+  log_ = std::make_unique<Log>(folder(), LogOptions{.segment_bytes = 4 << 20}, nullptr, recovered_);
+  append(40, 1 << 20);
+  reopen();
+  EXPECT_EQ(recovered_.entries.size(), 40);
+  EXPECT_EQ(log_->read(Index{40}, Index{40}), std::vector{entry_of(40, 1 << 20)});
+}
+
 TEST_F(LogTest, ALongReadReturnsAPrefix) {
   append(20, 1000);
   const std::vector<Entry> entries = log_->read(Index{3}, Index{20}, 3000);

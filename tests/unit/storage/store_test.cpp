@@ -23,6 +23,7 @@ constexpr StoreOptions kTiny{.memory_bytes = 8 << 20,
                              .create = true,
                              .most_point_deletes = 20,
                              .most_gaps = 6,
+                             .least_runs_on_trails = 8,
                              .most_skips = 32,
                              .bytes_worth_reclaiming = 1000};
 
@@ -61,6 +62,12 @@ class RandomUse {
       }
     }
     return changes;
+  }
+
+  void scout(RocksStore& store, const Model& model) {
+    const Span span{position(), position()};
+    Walker scout{span, store.scout(span)};
+    for (int moves = 0; moves < 20; ++moves) move(scout, model);
   }
 
   // Cursors take turns, as they do under a merge.
@@ -122,6 +129,7 @@ TEST(Store, AgreesWithAMapThroughKillsFlushesPinsAndRestarts) {
         if (use.below(3) == 0) store.wait_for_chores();
         if (use.below(60) == 0) store.start_flush();
         if (use.below(30) == 0) pinned = {store.pin(state::Grip::walk), model};
+        if (use.below(2) == 0) use.scout(store, model);
         use.compare(store, model);
         use.compare(*pinned.first, pinned.second);
       }
@@ -140,7 +148,8 @@ TEST(Store, AKeySetInAGapIsNeverSkippedByARacingReader) {
   const auto read = [&](const std::stop_token& stop) {
     for (; !stop.stop_requested(); ++reads) {
       const std::shared_ptr<Reader> pinned = store.pin(state::Grip::walk);
-      const auto cursor = (reads % 2 == 0 ? *pinned : store).cursor(span_of(0, kKeys));
+      const auto cursor = reads % 3 == 0 ? store.scout(span_of(0, kKeys))
+                                         : (reads % 2 == 0 ? *pinned : store).cursor(span_of(0, kKeys));
       EXPECT_TRUE(cursor->seek("") && !cursor->next());
       EXPECT_TRUE(cursor->seek_before("L") && !cursor->previous());
     }
