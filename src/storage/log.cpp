@@ -16,6 +16,7 @@ using consensus::WriteBatch;
 
 // About what an entry adds to its payload. It also keeps a frame under the codec's limit on elements.
 constexpr uint64_t kEntryOverhead = 64;
+constexpr size_t kMostRetired = 8;
 
 // What Raft wants to know of the entries, kept up as the frames are read back.
 class Summaries {
@@ -195,7 +196,7 @@ void Log::retire_unneeded_segments() {
   while (segments_.begin()->first < needed) {
     const Path path = segments_.begin()->second->path();
     segments_.erase(segments_.begin());
-    spare_.retire(path);
+    spare_.retire(path, std::min(segments_.size(), kMostRetired));  // A short disk keeps a short log.
   }
 }
 

@@ -16,6 +16,7 @@ namespace {
 
 constexpr uint64_t kFirstSegmentBytes = 1 << 20;
 constexpr uint64_t kFillStepBytes = 256 << 10;  // Short enough that a sync never waits long behind one.
+constexpr std::string_view kRetired = "retired";
 constexpr Duration kBetweenFillSteps = 8ms;
 
 uint64_t round_down(uint64_t offset) { return offset / kBlockBytes * kBlockBytes; }
@@ -105,10 +106,12 @@ Extent Segment::append_and_sync(const Frame& frame) {
 }
 
 Spare::Spare(const Path& folder, uint64_t full_size)
-    : path_(folder / "spare"),
-      retired_path_(folder / "retired"),
-      full_size_(round_up(full_size)),
-      chores_({.name = "larch-log-spare"}) {}
+    : path_(folder / "spare"), full_size_(round_up(full_size)), chores_({.name = "larch-log-spare"}) {
+  std::error_code reported_by_the_log;
+  for (const auto& file : fs::directory_iterator(folder, reported_by_the_log)) {
+    if (file.path().filename().string().starts_with(kRetired)) retired_.push_back(file);
+  }
+}
 
 Path Spare::make_first() {
   fill(std::min(kFirstSegmentBytes, full_size_), {});
@@ -121,7 +124,9 @@ void Spare::prepare(uint64_t current_size) {
   hurried_ = false;
   chores_.submit([this, size = std::min(2 * round_up(current_size), full_size_)] {
     or_stop(path_.parent_path(), [&] {
-      if (!fs::exists(path_) && fs::exists(retired_path_)) fs::rename(retired_path_, path_);
+      for (; !retired_.empty() && !fs::exists(path_); retired_.pop_back()) {
+        if (fs::exists(retired_.back())) fs::rename(retired_.back(), path_);
+      }
       fill(size, kBetweenFillSteps);
     });
     ready_ = true;
@@ -129,9 +134,14 @@ void Spare::prepare(uint64_t current_size) {
 }
 
 // Segments leave in order and durably, since a hole among them would look like damage.
-void Spare::retire(const Path& segment) {
-  chores_.submit(
-      [this, segment] { or_stop(path_.parent_path(), [&] { rename_durably(segment, retired_path_); }); });
+void Spare::retire(const Path& segment, size_t most_kept) {
+  chores_.submit([this, segment, most_kept] {
+    or_stop(path_.parent_path(), [&] {
+      retired_.push_back(path_.parent_path() / fmt::format("{}-{}", kRetired, segment.stem().string()));
+      rename_durably(segment, retired_.back());
+      for (; retired_.size() > most_kept; retired_.erase(retired_.begin())) fs::remove(retired_.front());
+    });
+  });
 }
 
 void Spare::fill(uint64_t size, Duration pause) {

@@ -3,6 +3,7 @@
 #include <atomic>
 #include <memory>
 #include <optional>
+#include <vector>
 
 #include "base/workers.h"
 #include "storage/file.h"
@@ -56,15 +57,17 @@ class Spare {
   void hurry() { hurried_ = true; }
   // Segments double in size up to the full size, so that a small log stays small.
   void prepare(uint64_t current_size);
-  void retire(const Path& segment);
+  // Segments retire in bursts, and freeing their blocks would hold up the disk. So up to `most_kept` wait to
+  // be reused.
+  void retire(const Path& segment, size_t most_kept);
   void wait_until_idle() { chores_.wait_until_idle(); }
 
  private:
   void fill(uint64_t size, Duration pause);
 
   const Path path_;
-  const Path retired_path_;
   const uint64_t full_size_;
+  std::vector<Path> retired_;  // The chores' alone.
   std::atomic<bool> ready_ = false;
   std::atomic<bool> hurried_ = false;
   Chores chores_;

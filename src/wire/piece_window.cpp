@@ -11,6 +11,9 @@ constexpr Duration kBearableQueue = 20ms;
 constexpr Duration kLateFor = 200ms;
 constexpr size_t kMarksInWindow = 4;
 constexpr size_t kLargest = 16 << 20;
+// On a fast link the receiver sets the pace, and that varies so much that a queue which is bearable now may
+// take several times as long a moment later. So beyond this, the window grows only to fill the link itself.
+constexpr size_t kLargestQueue = 1 << 20;
 // The path may have changed during a pause.
 constexpr Duration kPause = 1s;
 constexpr size_t kLargestAfterPause = 256 << 10;
@@ -51,7 +54,8 @@ void PieceWindow::adjust(Instant now, Duration trip, size_t on_the_way) {
   const Duration bearable = least_trip_ + std::max(kBearableQueue, least_trip_ / 2);
   if (trip <= bearable) {
     late_since_ = kNever;
-    size_ = std::max(size_, std::min({2 * on_the_way, scaled(on_the_way, bearable, trip), kLargest}));
+    const size_t useful = std::clamp(2 * scaled(on_the_way, least_trip_, trip), kLargestQueue, kLargest);
+    size_ = std::max(size_, std::min({2 * on_the_way, scaled(on_the_way, bearable, trip), useful}));
     return;
   }
   least_late_trip_ = late_since_ == kNever ? trip : std::min(least_late_trip_, trip);
