@@ -22,8 +22,9 @@ void RangeLeases::check(Invariants& rules) const {
 }
 
 void RangeLeases::check(AttachmentId attachment, const Holder& holder, Invariants& rules) const {
-  rules.require(attachments_.attached(attachment) || !holder.recalls.empty(),
-                "an attachment that has ended will be forgotten");
+  rules.require(
+      attachments_.attached(attachment) || !holder.recalls.empty() || detached_.contains(attachment),
+      "an attachment that has ended will be forgotten");
   wire::RecallId tag = holder.last_recall - holder.recalls.size();
   const wire::RecallId last_finished = tag;
   for (const Recall& recall : holder.recalls) {

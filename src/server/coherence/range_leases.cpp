@@ -192,23 +192,33 @@ void RangeLeases::on_detached(Instant now, AttachmentId attachment, bool gave_up
   start_recall(now, attachment, holders_[attachment], true, {});
 }
 
-void RangeLeases::forget_if_detached(AttachmentId attachment, const Holder& holder) {
-  if (attachments_.attached(attachment) || !holder.recalls.empty()) return;
-  for (const auto& [id, range] : holder.ranges) index_.erase(range.span, {attachment, id});
-  size_ -= holder.ranges.size();
-  by_epoch_.erase(holder.epoch);
-  holders_.erase(attachment);
+// Many agents may be lost together, so their ranges go in rounds. Without a lease they hold up no write.
+void RangeLeases::forget_detached() {
+  for (size_t budget = options_.ranges_recalled_at_once; !detached_.empty();
+       detached_.erase(detached_.begin())) {
+    const AttachmentId attachment = *detached_.begin();
+    Holder& holder = holders_.at(attachment);
+    if (!holder.recalls.empty()) continue;  // It comes here again when they end.
+    for (; !holder.ranges.empty(); --budget) {
+      if (budget == 0) return;
+      drop(attachment, holder, holder.ranges.rbegin()->first);
+    }
+    by_epoch_.erase(holder.epoch);
+    holders_.erase(attachment);
+  }
 }
 
 Instant RangeLeases::expire(Instant now) {
-  while (!deadlines_.empty()) {
+  const auto next_deadline = [&] {
+    return deadlines_.empty() ? kNever : std::get<Instant>(*deadlines_.begin());
+  };
+  while (next_deadline() <= now) {
     const auto [deadline, attachment, tag] = *deadlines_.begin();
-    if (deadline > now) return deadline;
-    Holder& holder = holders_.at(attachment);
     finish_recalls_through(attachment, tag);
-    forget_if_detached(attachment, holder);
+    if (!attachments_.attached(attachment)) detached_.insert(attachment);
   }
-  return kNever;
+  forget_detached();
+  return detached_.empty() ? next_deadline() : now;
 }
 
 }  // namespace larch::server

@@ -101,7 +101,7 @@ class RangeLeases {
   void finish_first_recall(AttachmentId attachment, Holder& holder);
   void drop(AttachmentId attachment, Holder& holder, wire::RangeId range);
   void check(AttachmentId attachment, const Holder& holder, Invariants& rules) const;
-  void forget_if_detached(AttachmentId attachment, const Holder& holder);
+  void forget_detached();
 
   Attachments& attachments_;
   const Options& options_;
@@ -110,6 +110,7 @@ class RangeLeases {
   std::map<wire::Epoch, AttachmentId> by_epoch_;
   SubtreeIndex<Holding> index_;
   std::set<std::tuple<Instant, AttachmentId, wire::RecallId>> deadlines_;
+  std::set<AttachmentId> detached_;  // Whose ranges are still to be dropped.
   std::vector<SessionId> woken_;
   size_t size_ = 0;
 };

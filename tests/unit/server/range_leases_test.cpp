@@ -59,6 +59,20 @@ TEST_F(Recalls, HoldAWriteUntilTheAgentAnswers) {
   EXPECT_EQ(leases.size(), 0);
 }
 
+TEST_F(Recalls, OfALostAgentDropItsRangesInRoundsAndHoldUpNoWriteMeanwhile) {
+  options.ranges_recalled_at_once = 10;
+  for (int patient = 100; patient < 124; ++patient)
+    leases.grant(reader, Span::subtree(Key::of("PAT", patient)));
+  attachments.detach(reader);
+  leases.on_detached(start, reader, false);
+  EXPECT_EQ(leases.expire(start + 500ms), start + 500ms);
+  EXPECT_EQ(leases.size(), 15);
+  EXPECT_TRUE(may_write(500ms, writer, 7));
+  leases.expire(start + 500ms);
+  EXPECT_EQ(leases.expire(start + 500ms), kNever);
+  EXPECT_EQ(leases.size(), 0);
+}
+
 TEST_F(Recalls, HoldASecondWriteTooWithoutAskingTwice) {
   EXPECT_FALSE(may_write(0ms, writer, 7));
   EXPECT_FALSE(may_write(1ms, writer, 7));
