@@ -147,6 +147,29 @@ TEST_F(LogTest, SegmentsThatWereTakenPartlyFilledReadBackWhole) {
   EXPECT_EQ(log_->read(Index{40}, Index{40}), std::vector{entry_of(40, 1 << 20)});
 }
 
+TEST_F(LogTest, SegmentsThatRetireTogetherAreAllReusedAlsoAfterARestart) {
+  make_folder(scratch_ / "other");
+  {
+    Spare spare(scratch_ / "other", 4096);
+    for (const std::string name : {"1.log", "2.log", "3.log", "4.log"}) {
+      File(scratch_ / "other" / name, O_WRONLY | O_CREAT).write(0, std::string(4096, name[0]));
+      spare.retire(scratch_ / "other" / name, 3);
+    }
+    spare.wait_until_idle();
+  }
+  Spare spare(scratch_ / "other", 4096);
+  std::string reused;
+  for (int segment = 0; segment < 4; ++segment) {
+    spare.prepare(4096);
+    spare.wait_until_idle();
+    const Path taken = spare.take().value();
+    reused += read_file(taken).front();
+    std::filesystem::remove(taken);
+  }
+  std::ranges::sort(reused);
+  EXPECT_EQ(reused, std::string(1, '\0') + "234");
+}
+
 TEST_F(LogTest, ALongReadReturnsAPrefix) {
   append(20, 1000);
   const std::vector<Entry> entries = log_->read(Index{3}, Index{20}, 3000);

@@ -163,6 +163,15 @@ TEST_F(MultiplexerTest, TheWindowFollowsALinkThatThinsAndThenGrowsLonger) {
   EXPECT_LT(now - began, 2 * Duration(8s) * (4 << 20) / bits_per_second);
 }
 
+TEST_F(MultiplexerTest, AReceiverThatWasVeryQuickAndThenIsBusyHasLittleQueuedForIt) {
+  round_trip = 200us;
+  bits_per_second = 8'000'000'000;
+  for (uint64_t session = 1; session <= 64; ++session) send(write_by(session, 1, 1 << 20));
+  run(30ms);
+  bits_per_second = 1'000'000'000;
+  EXPECT_LT(longest_beside_large(), 20ms);
+}
+
 TEST_F(MultiplexerTest, AMessageThatFitsTheWindowCostsNoAcknowledgement) {
   send(write_by(1, 1, 12'000));
   run(1s);
