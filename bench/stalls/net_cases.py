@@ -109,6 +109,31 @@ def large_values(stage: Stage) -> None:
 
 
 @case
+def large_edits(stage: Stage) -> None:
+    """16 sessions each change one byte of a 1 MiB value and merge it elsewhere, again and again."""
+    stage.start()
+    editors = stage.scaled(16)
+    value = os.urandom(MEBIBYTE)
+    with larch.connect(stage.agents[0], timeout=None) as session:
+        for number in range(editors):
+            session.set(("LARGE", number), value)
+
+    def edit(number: int, until: float) -> int:
+        session, count = larch.connect(stage.agents[0], timeout=None), 0
+        while count == 0 or time.monotonic() < until:
+            count += 1
+            session.set_extract(("LARGE", number), str(count % 10), 1)
+            session.merge(("COPY", number), ("LARGE", number))
+        expect(session.get(("COPY", number)), b"%d" % (count % 10) + value[1:])
+        return 2 * count
+
+    with stage.watch("short edits of large values") as scene, ThreadPoolExecutor(editors) as pool:
+        began = time.monotonic()
+        written = sum(pool.map(edit, range(editors), [began + 4] * editors))
+        scene.figures["MiB a second"] = written / (time.monotonic() - began)
+
+
+@case
 def thin_clinic(stage: Stage) -> None:
     """An agent on 5 Mbit/s writes and reads 1 MiB values, beside a bystander of its own."""
     stage.start()

@@ -216,9 +216,10 @@ void Machine::read_ahead(SessionId session, ViewId view) const {
 
 void Machine::read_tree(const std::function<void(Reader&)>& scan) const { scan(parts_->live); }
 
-void Machine::scout(const Command& command, size_t steps) const {
+size_t Machine::scout(const Command& command, size_t steps) const {
   ScoutingReader store(parts_->tables.store);
-  state::scout(store, parts_->live.merges(), command, parts_->tables.merges.reach_of(steps));
+  return state::scout(store, parts_->live.merges(), command, parts_->tables.options,
+                      parts_->tables.merges.reach_of(steps));
 }
 
 std::string Machine::scout(const Span& span, size_t steps) const {

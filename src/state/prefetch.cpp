@@ -9,10 +9,26 @@ namespace {
 
 // About as far as the store reads to choose between point deletes and a range delete.
 constexpr Budget kKillBudget{1024, 1 << 20};
+// In bytes of plain writes.
+constexpr size_t kWeightOfSeek = 1024;
+constexpr size_t kWeightOfNode = 256;
 
 bool is_on_range(const Condition& condition) {
   return condition.test == Test::same_answer || condition.test == Test::exists ||
          condition.test == Test::absent;
+}
+
+bool changes_part(const Update& update) {
+  return std::holds_alternative<SetPiece>(update) || std::holds_alternative<SetExtract>(update);
+}
+
+std::string pass_through(Reader& tree, const Span& span, Budget reach, Budget& used) {
+  const auto cursor = tree.cursor(span);
+  for (bool found = cursor->seek(span.begin); found; found = cursor->next(), ++used.nodes) {
+    if (used.nodes >= reach.nodes || used.bytes >= reach.bytes) return std::string(cursor->key());
+    used.bytes += cursor->key().size() + cursor->value().size();
+  }
+  return span.end;
 }
 
 void touch(Reader& store, const Update& update) {
@@ -35,11 +51,16 @@ size_t touch(Reader& store, const Condition& condition) {
 }
 
 // It goes on past a condition that fails, since a write that is ahead in the log may yet make it hold.
-void touch_conditions(Reader& store, const Atomic& atomic) {
+// Returns their weight.
+size_t touch_conditions(Reader& store, const Atomic& atomic) {
   size_t bytes = 0;
+  size_t weight = 0;
   for (const Condition& condition : atomic.conditions) {
-    if ((bytes += touch(store, condition)) > kMaxConditionBytes) return;
+    weight += kWeightOfSeek;
+    if (condition.test == Test::same_answer) weight += RangeCondition::of(condition).nodes() * kWeightOfNode;
+    if ((bytes += touch(store, condition)) > kMaxConditionBytes) break;
   }
+  return weight + bytes;
 }
 
 // The applier refuses the others without reading anything.
@@ -80,8 +101,9 @@ void prefetch(Reader& store, const Command& command, const Options& options) {
   for (const Update& update : updates_of(command)) touch(store, update);
 }
 
-bool reads_ranges(const Command& command, const std::vector<Span>& merging) {
-  if (std::holds_alternative<Merge>(command)) return true;
+bool needs_scout(const Command& command, const std::vector<Span>& merging) {
+  if (std::holds_alternative<Merge>(command) || std::ranges::any_of(updates_of(command), changes_part))
+    return true;
   const auto* atomic = std::get_if<Atomic>(&command);
   if (atomic != nullptr && std::ranges::any_of(atomic->conditions, is_on_range)) return true;
   return !merging.empty() && std::ranges::any_of(updates_of(command), [&](const Update& update) {
@@ -91,24 +113,31 @@ bool reads_ranges(const Command& command, const std::vector<Span>& merging) {
   });
 }
 
-void scout(Reader& store, const std::vector<RunningMerge>& merges, const Command& command, Budget reach) {
-  if (!is_valid(command)) return;
+size_t scout(Reader& store, const std::vector<RunningMerge>& merges, const Command& command,
+             const Options& options, Budget reach) {
+  if (!is_valid(command)) return 0;
   MergedReader tree(store, merges);
-  if (const auto* merge = std::get_if<Merge>(&command)) scout(tree, Span::subtree(merge->source), reach);
-  if (const auto* atomic = std::get_if<Atomic>(&command)) touch_conditions(tree, *atomic);
+  size_t weight = 0;
+  if (const auto* merge = std::get_if<Merge>(&command)) {
+    // The many nodes of a larger one are copied by steps, which have their own pace.
+    Budget used;
+    pass_through(tree, Span::subtree(merge->source), reach, used);
+    if (used.nodes <= options.small_merge.nodes) weight = used.bytes;
+  }
+  if (const auto* atomic = std::get_if<Atomic>(&command)) weight = touch_conditions(tree, *atomic);
+  for (const Update& update : updates_of(command)) {
+    if (changes_part(update) && weight <= options.max_atomic_output)
+      weight += tree.get(key_of(update).bytes).value_or("").size();
+  }
   const std::vector<Span> settled = settled_by(command, merges);
   for (const Span& span : settled)
     scout(store, span, {reach.nodes / settled.size(), reach.bytes / settled.size()});
+  return weight;
 }
 
 std::string scout(Reader& tree, const Span& span, Budget reach) {
-  const auto cursor = tree.cursor(span);
   Budget used;
-  for (bool found = cursor->seek(span.begin); found; found = cursor->next(), ++used.nodes) {
-    if (used.nodes >= reach.nodes || used.bytes >= reach.bytes) return std::string(cursor->key());
-    used.bytes += cursor->key().size() + cursor->value().size();
-  }
-  return span.end;
+  return pass_through(tree, span, reach, used);
 }
 
 }  // namespace larch::state

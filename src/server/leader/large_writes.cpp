@@ -1,5 +1,7 @@
 #include "server/leader/large_writes.h"
 
+#include <algorithm>
+
 #include "base/codec.h"
 #include "state/prefetch.h"
 
@@ -8,6 +10,8 @@ namespace {
 
 // A quarter of the least pace of a store (storage/write_pace.h).
 constexpr Duration kTrickleTimePerByte = 1us;
+// About a millisecond to apply. An ordinary save must not have to take turns with large writes.
+constexpr size_t kHeavy = 256 << 10;
 
 const wire::Request* request_in(const wire::Message& message) {
   const auto* escrowed = std::get_if<wire::Escrowed>(&message);
@@ -21,7 +25,7 @@ void LargeWrites::submit(Instant now, AttachmentId attachment, wire::Message&& m
   if (request == nullptr) return on_turn_(now, attachment, std::move(message));
   const SessionId session = request->session.id;
   const size_t bytes = codec::size_of(*request);
-  if (!held_.contains(session) && !state::reads_ranges(request->command, merging_) &&
+  if (!held_.contains(session) && !state::needs_scout(request->command, merging_) &&
       (bytes <= options_.large_write || (turns_.empty() && !is_shut(now))))
     return pass(now, {attachment, std::move(message), bytes});
   if (held_bytes_ >= options_.max_held_bytes) {
@@ -35,9 +39,11 @@ void LargeWrites::submit(Instant now, AttachmentId attachment, wire::Message&& m
   if (queue.size() == 1) advance(now, session);
 }
 
-void LargeWrites::on_scouted(Instant now, SessionId session) {
-  held_.at(session).front().is_scouted = true;
-  advance(now, session);
+void LargeWrites::on_scouted(Instant now, const Scouting::OfRequest& scouted) {
+  Held& first = held_.at(scouted.session).front();
+  first.is_scouted = true;
+  if (scouted.weight > kHeavy) first.weight += std::min(scouted.weight, options_.large_write_window);
+  advance(now, scouted.session);
 }
 
 // Passes a session's requests until one has to wait, for a scout or for its turn.
@@ -45,8 +51,8 @@ void LargeWrites::advance(Instant now, SessionId session) {
   for (std::list<Held>& queue = held_.at(session); !queue.empty(); pass_first(now, queue)) {
     const Held& first = queue.front();
     const Command& command = request_in(first.message)->command;
-    if (!first.is_scouted && state::reads_ranges(command, merging_)) return scout_({session, command});
-    if (first.bytes > options_.large_write) return turns_.push_back(session);
+    if (!first.is_scouted && state::needs_scout(command, merging_)) return scout_({session, command});
+    if (first.weight > options_.large_write) return turns_.push_back(session);
   }
   held_.erase(session);
 }
@@ -60,10 +66,10 @@ void LargeWrites::pass_first(Instant now, std::list<Held>& queue) {
 
 void LargeWrites::pass(Instant now, Held&& held) {
   on_turn_(now, held.attachment, std::move(held.message));
-  if (held.bytes <= options_.large_write) return;
-  unapplied_.emplace_back(proposer_.last_added(), held.bytes);
-  unapplied_bytes_ += held.bytes;
-  next_trickle_ = now + static_cast<int64_t>(held.bytes) * kTrickleTimePerByte;
+  if (held.weight <= options_.large_write) return;
+  unapplied_.emplace_back(proposer_.last_added(), held.weight);
+  unapplied_bytes_ += held.weight;
+  next_trickle_ = now + static_cast<int64_t>(held.weight) * kTrickleTimePerByte;
 }
 
 void LargeWrites::poll(Instant now, bool followers_lag) {

@@ -14,8 +14,8 @@ namespace larch::server {
 
 // The log is one queue, so a small call waits for every large write that is ahead of it. Large writes
 // therefore wait here instead, taking turns by session, with their sessions' later requests behind them. So
-// does a request that reads ranges, until it has been scouted. To the rest of the leader that is only a
-// slower network.
+// does a request whose size says nothing of its work, until it has been scouted. To the rest of the leader
+// that is only a slower network.
 class LargeWrites {
  public:
   using Scout = std::function<void(Scouting::OfRequest)>;
@@ -33,7 +33,7 @@ class LargeWrites {
   // Any message of an agent's has its turn now or later, unless it is a request that finds no room.
   void submit(Instant now, AttachmentId attachment, wire::Message&& message);
   void on_applied(const state::Outcome& outcome) { merging_ = outcome.merging; }
-  void on_scouted(Instant now, SessionId session);
+  void on_scouted(Instant now, const Scouting::OfRequest& scouted);
   // While followers lag, large writes only trickle.
   void poll(Instant now, bool followers_lag);
 
@@ -42,6 +42,7 @@ class LargeWrites {
     AttachmentId attachment;
     wire::Message message;
     size_t bytes = 0;
+    size_t weight = bytes;  // More, if a scout finds that it is heavy.
     bool is_scouted = false;
   };
 

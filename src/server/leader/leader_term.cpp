@@ -130,7 +130,7 @@ void LeaderTerm::send_outcome(Instant now, const state::Outgoing& outgoing) {
 void LeaderTerm::on_scouted(Instant now, Scouting&& scouting) {
   if (auto* steps = std::get_if<Scouting::OfSteps>(&scouting.what))
     return merges_.on_scouted(std::move(*steps), scouting.took);
-  large_writes_.on_scouted(now, std::get<Scouting::OfRequest>(scouting.what).session);
+  large_writes_.on_scouted(now, std::get<Scouting::OfRequest>(scouting.what));
 }
 
 void LeaderTerm::on_read(ReadJob&& job) {

@@ -8,11 +8,13 @@ namespace larch::server {
 
 // A store steps over deleted keys one by one, and each replica has different ones, so the state machine can't
 // limit that work. Instead the leader logs nothing that steps through a range until another thread has gone
-// that way, and shown its store where to jump. No answer depends on it.
+// that way, and shown its store where to jump. That also tells how heavy a short request is. No answer
+// depends on it.
 struct Scouting {
   struct OfRequest {
     SessionId session;
     Command command;
+    size_t weight = 0;  // As bytes of plain writes.
   };
   struct OfSteps {
     state::Front front;
@@ -32,7 +34,8 @@ struct Scouting {
     if (auto* steps = std::get_if<OfSteps>(&what)) {
       steps->reached = machine.scout(steps->front.unread, kSteps);
     } else {
-      machine.scout(std::get<OfRequest>(what).command, kSteps);
+      auto& request = std::get<OfRequest>(what);
+      request.weight = machine.scout(request.command, kSteps);
     }
   }
 };

@@ -126,6 +126,22 @@ TEST_P(ThinLinks, AnEditPassesTheLargeWritesThatWaitForTheLog) {
   for (const Pending& write : writes) EXPECT_TRUE(await(write).ok());
 }
 
+TEST_P(ThinLinks, ShortRequestsThatRewriteLargeValuesEnterTheLogAFewAtATime) {
+  ASSERT_TRUE(call(*worker, Set{large, std::string(kMebibyte, 'x')}).ok());
+  std::vector<Caller*> writers(16);
+  for (Caller*& writer : writers) writer = &open(1);
+  run(1s);
+  leader().stall_store(300ms);
+  const uint64_t before = leader().core().counters().requests;
+  std::vector<Pending> writes;
+  writes.reserve(writers.size());
+  for (Caller* writer : writers)
+    writes.push_back(start(*writer, SetExtract{.key = large, .value = "y", .first = 1, .last = 1}));
+  run(200ms);
+  EXPECT_EQ(leader().core().counters().requests - before, 2);
+  for (const Pending& write : writes) EXPECT_TRUE(await(write).ok());
+}
+
 TEST_P(ThinLinks, ALeaderTooFarFromItsFollowersToHoldItsLeaseGivesWayForGood) {
   ServerProcess& distant = leader();
   shape_from_servers(distant, {.delay = 150ms});
