@@ -43,11 +43,13 @@ void Outbox::send(Instant now, ConnectionId connection, const Message& message, 
 
 void Outbox::send_in_batch(ConnectionId connection, const Message& message) {
   if (budget_ == 0) return send(connection, message);
-  send_by(next_batches_[connection], connection, message);
+  Box& box = boxes_[connection];
+  if (box.is_open) return network_.send(connection, message);
+  if (std::ranges::count(batches_, connection) == 0) batches_.push_back(connection);
+  hold(connection, box, message);
 }
 
 void Outbox::send_by(Instant due, ConnectionId connection, const Message& message) {
-  if (due == Instant{}) return send(connection, message);
   Box& box = boxes_[connection];
   if (box.is_open) return network_.send(connection, message);
   if (due < box.due) {
@@ -102,6 +104,18 @@ void Outbox::open(ConnectionId connection, Box& box) {
   opened_.push_back(connection);
   ++packets_;
   if (is_rationed(connection)) credit_ = std::max(credit_ - 1, -double{kBurst});
+  std::erase(batches_, connection);
+}
+
+// A commit needs only some of the followers, so it is as prompt if they take turns. After a pause two batches
+// may leave together.
+Instant Outbox::send_batches(Instant now) {
+  while (!batches_.empty() && next_batch_ <= now) {
+    const Duration gap = kBetweenBatches.under(budget_);
+    next_batch_ = std::max(next_batch_, now - gap) + gap;
+    open(batches_.front(), boxes_.at(batches_.front()));
+  }
+  return batches_.empty() ? kNever : next_batch_;
 }
 
 Instant Outbox::poll(Instant now) {
@@ -116,15 +130,11 @@ Instant Outbox::poll(Instant now) {
     const auto box = boxes_.find(line_.front());
     if (box != boxes_.end() && box->second.is_in_line) open(box->first, box->second);
   }
-  for (const ConnectionId connection : opened_) {
-    boxes_.erase(connection);
-    const auto batch = next_batches_.find(connection);
-    if (batch != next_batches_.end() && budget_ != 0) batch->second = now + kBetweenBatches.under(budget_);
-  }
+  const Instant batch = send_batches(now);
+  for (const ConnectionId connection : opened_) boxes_.erase(connection);
   opened_.clear();
-  std::erase_if(next_batches_, [&](const auto& batch) { return batch.second < now; });
 
-  const Instant alarm = alarms_.empty() ? kNever : alarms_.begin()->first;
+  const Instant alarm = alarms_.empty() ? batch : std::min(batch, alarms_.begin()->first);
   return line_.empty() ? alarm : std::min(alarm, now + kBetweenSpread.under(budget_));
 }
 

@@ -3,7 +3,6 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <deque>
-#include <map>
 #include <set>
 #include <vector>
 
@@ -35,7 +34,7 @@ class Outbox final : public Transport {
 
   void send(ConnectionId connection, const Message& message) override;
   void send(Instant now, ConnectionId connection, const Message& message, Patience patience);
-  // One of a steady stream to a server, which leaves a little after the packet before it.
+  // One of a steady stream to a server, which leaves in that server's next turn.
   void send_in_batch(ConnectionId connection, const Message& message);
   // Last in each turn.
   Instant poll(Instant now);
@@ -62,6 +61,7 @@ class Outbox final : public Transport {
   void hold(ConnectionId connection, Box& box, const Message& message);
   void join_line(ConnectionId connection, Box& box);
   void open(ConnectionId connection, Box& box);
+  Instant send_batches(Instant now);
 
   Transport& network_;
   uint32_t budget_;
@@ -69,7 +69,8 @@ class Outbox final : public Transport {
   std::set<std::pair<Instant, ConnectionId>> alarms_;
   std::deque<ConnectionId> line_;
   std::vector<ConnectionId> opened_;
-  std::map<ConnectionId, Instant> next_batches_;  // Those that are still ahead.
+  std::vector<ConnectionId> batches_;  // The servers that await a turn, in order.
+  Instant next_batch_;
   Instant last_spread_;
   double credit_ = 0;  // Packets.
   Instant credited_at_;

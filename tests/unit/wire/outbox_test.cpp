@@ -94,6 +94,7 @@ TEST_F(OutboxTest, ServersThatTakeTheWholeBudgetStarveNoAgent) {
 
 TEST_F(OutboxTest, ALoneMessageOfABatchLeavesAtOnceAndAStreamOnceAMillisecond) {
   outbox.send_in_batch(kServer, RaftFrame{});
+  outbox.poll(now);
   EXPECT_EQ(sent_to(kServer), 1);
   for (int step = 0; step < 100; ++step) {
     run(100us);
@@ -101,7 +102,23 @@ TEST_F(OutboxTest, ALoneMessageOfABatchLeavesAtOnceAndAStreamOnceAMillisecond) {
   }
   run(1ms);
   EXPECT_EQ(sent_to(kServer), 101);
-  EXPECT_EQ(outbox.packets(), 12);
+  EXPECT_EQ(outbox.packets(), 13);  // The first two together.
+}
+
+TEST_F(OutboxTest, TwoServersGetALoneBatchTogetherAndStreamsInTurn) {
+  constexpr ConnectionId kOther{5001};
+  const auto send_to_both = [&] {
+    for (const ConnectionId server : {kServer, kOther}) outbox.send_in_batch(server, RaftFrame{});
+    run(100us);
+  };
+  send_to_both();
+  EXPECT_EQ(outbox.packets(), 2);
+  for (size_t sent = 2; sent <= 200; ++sent) {
+    send_to_both();
+    EXPECT_GE(std::max(sent_to(kServer), sent_to(kOther)) + 10, sent);
+    EXPECT_GE(std::min(sent_to(kServer), sent_to(kOther)) + 20, sent);
+  }
+  EXPECT_EQ(outbox.packets(), 22);
 }
 
 TEST_F(OutboxTest, SpreadMessagesTakeAFifthOfTheBudget) {
