@@ -40,9 +40,9 @@ void EscrowLeader::on_logged(InputNumber input, const Submission& submission) {
   if (request == nullptr || !parts_.raft.escrow().id) return unapplied_.add_barrier(input);
 
   const bool wants_receipt = submission.claim && pending_.size() < kMaxPending;
-  const InputNumber awaited = unapplied_.add(input, *request, wants_receipt);
+  const UnappliedAccesses::Conflicts conflicts = unapplied_.add(input, *request, wants_receipt);
   if (!wants_receipt) return;
-  Pending& pending = pending_[input] = {awaited, submission.input.attachment, *submission.claim, *request};
+  Pending& pending = pending_[input] = {conflicts, submission.input.attachment, *submission.claim, *request};
   if (wire::needs_preview(request->command)) pending.stage = Pending::Stage::needs_preview;
   if (const auto* fenced = std::get_if<state::Fenced>(&submission.input.what)) pending.fence = fenced->fence;
 }
@@ -63,7 +63,8 @@ bool EscrowLeader::advance(InputNumber input, Pending& pending, InputNumber sync
   const Proposer& proposer = parts_.proposer;
   if (proposer.has_applied(input) || pending.claim.escrow != announced_ || !announced_) return false;
   if (input > synced && pending.stage != Pending::Stage::needs_preview) return true;
-  if (!proposer.has_applied(pending.awaited) || !follows_sure_call(input, pending.request)) return true;
+  if (!proposer.has_applied(pending.conflicts.awaited) || !follows_sure_call(input, pending.request))
+    return true;
   if (pending.stage == Pending::Stage::needs_preview) start_preview(input, pending);
   if (pending.stage != Pending::Stage::ready || proposer.unapplied_expiry()) return true;
   if (!may_be_refused(pending.request.command)) give_receipt(input, pending);
@@ -123,11 +124,9 @@ void EscrowLeader::give_receipt(InputNumber input, Pending& pending) {
   told.latest_input = input;
   if (unlocks_all(command)) told.last_unlock_all = input;
   if (unlocks_any(command)) told.last_unlock = input;
-  if (std::holds_alternative<Lock>(command)) {
-    told.last_lock = input;
-  } else if (pending.result) {
-    told.reads_tree = true;
-  }
+  if (std::holds_alternative<Lock>(command)) told.last_lock = input;
+  // A keeper that refuses one call of a pipeline refuses the rest.
+  told.is_contested = pending.conflicts.is_contested || (told.is_contested && !wire::is_serial(request));
   last_told_ = std::max(last_told_, input);
   ++parts_.counters.receipts;
   parts_.attachments.send(pending.attachment, wire::Receipt{request.route, request.session.id, request.number,
@@ -147,15 +146,14 @@ bool EscrowLeader::follows_told_writes(const wire::Request& request) const {
 bool EscrowLeader::on_reply(const wire::Reply& reply) {
   const auto found = told_.find(reply.session);
   if (found == told_.end() || !state::uses_number(reply)) return false;
-  // Keepers often refuse a request that reads, such as the increment of a busy counter.
-  const bool is_answered = reply.number <= found->second.latest && !found->second.reads_tree;
+  const bool is_answered = reply.number <= found->second.latest && !found->second.is_contested;
   if (reply.number >= found->second.latest) told_.erase(found);
   return is_answered;
 }
 
 void EscrowLeader::on_applied(const state::Outcome& outcome) {
   merging_ = outcome.merging;
-  unapplied_.forget_through(parts_.proposer.last_applied());
+  unapplied_.on_applied(parts_.proposer.last_applied());
   for (const SessionId session : outcome.ended) told_.erase(session);
 }
 

@@ -56,7 +56,7 @@ class EscrowLeader {
   struct Pending {
     enum class Stage { needs_preview, in_preview, ready };
 
-    InputNumber awaited;  // The last earlier input that conflicts with it.
+    UnappliedAccesses::Conflicts conflicts;
     AttachmentId attachment;
     Claim claim;
     wire::Request request;
@@ -71,7 +71,7 @@ class EscrowLeader {
     InputNumber last_lock;
     InputNumber last_unlock;  // Of any kind.
     InputNumber last_unlock_all;
-    bool reads_tree = false;
+    bool is_contested = false;  // A keeper may have refused the latest.
   };
 
   // False once it has had its Receipt, or never can.

@@ -13,23 +13,31 @@ namespace larch::server {
 // after it.
 class UnappliedAccesses {
  public:
-  // Returns the last earlier input that must apply first, if there is one. Inputs' numbers must rise.
-  InputNumber add(InputNumber input, const wire::Request& request, bool wants_receipt);
+  struct Conflicts {
+    InputNumber awaited;  // The last earlier input that must apply first, if there is one.
+    // With another session's call that a keeper may still hold, so it may well refuse this one.
+    bool is_contested = false;
+  };
+
+  // Inputs' numbers must rise.
+  Conflicts add(InputNumber input, const wire::Request& request, bool wants_receipt);
   // For an input that all later ones must wait for, as its accesses are not known here.
   void add_barrier(InputNumber input) { barrier_ = input; }
-  void forget_through(InputNumber applied);
+  void on_applied(InputNumber applied);
 
  private:
   struct Call {
     InputNumber input;
     SessionId session;
     RequestNumber number;
+    InputNumber applied_before;
   };
 
-  InputNumber last_in_the_way(const wire::Request& request, const Access& access) const;
+  void find_conflicts(const wire::Request& request, const Access& access, Conflicts& found) const;
   RecentWrites& index_of(Access::Kind kind);
 
   InputNumber applied_;
+  InputNumber forgotten_;
   InputNumber barrier_;
   std::deque<Call> calls_;
   RecentWrites writes_;
