@@ -20,6 +20,8 @@ constexpr uint8_t kAcknowledgement = 0x81;
 constexpr uint8_t kIsLast = 1;
 constexpr uint8_t kWantsAcknowledgement = 2;
 
+constexpr size_t kPiecesInRange = 64;  // At most.
+
 // No sender queues more.
 constexpr size_t kMostUnfinishedBytes = 256 << 20;
 constexpr size_t kMostUnfinishedFrames = 1 << 18;
@@ -52,24 +54,35 @@ void Multiplexer::send(const Message& message, std::string& out) {
 }
 
 void Multiplexer::pump(Instant now, std::string& out) {
-  while (!turns_.empty() && window_.is_open()) send_next_piece(now, out);
+  while (!turns_.empty() && window_.is_open()) take_turn(now, out);
 }
 
 void Multiplexer::drain(std::string& out) {
-  while (!turns_.empty()) send_next_piece(std::nullopt, out);
+  while (!turns_.empty()) take_turn(std::nullopt, out);
 }
 
-void Multiplexer::send_next_piece(std::optional<Instant> now, std::string& out) {
+// Nearly all that is for an agent waits for a range in any case, so the window would only add round trips.
+size_t Multiplexer::bytes_in_turn() const {
+  const size_t size = queues_.at(turns_.front()).frames.front().size();
+  return turns_.front() == Lane{} && size <= kPiecesInRange * piece_bytes_ ? size : piece_bytes_;
+}
+
+void Multiplexer::take_turn(std::optional<Instant> now, std::string& out) {
   Queue& queue = queues_.at(turns_.front());
   if (queue.sent == 0) queue.number = ++last_number_;
-  const std::string_view piece = std::string_view(queue.frames.front()).substr(queue.sent, piece_bytes_);
-  queue.sent += piece.size();
-  waiting_bytes_ -= piece.size();
+  std::string_view bytes = std::string_view(queue.frames.front()).substr(queue.sent, bytes_in_turn());
+  queue.sent += bytes.size();
+  waiting_bytes_ -= bytes.size();
   const bool is_last = queue.sent == queue.frames.front().size();
-  const bool is_marked = now && window_.on_sent(*now, piece.size(), waiting_bytes_);
+  const bool is_marked = now && window_.on_sent(*now, bytes.size(), waiting_bytes_);
   const int flags = (is_last ? kIsLast : 0) | (is_marked ? kWantsAcknowledgement : 0);
-  append(out, {static_cast<uint16_t>(piece.size()), static_cast<uint8_t>(flags), kPiece, queue.number});
-  out += piece;
+  while (!bytes.empty()) {
+    const std::string_view piece = bytes.substr(0, piece_bytes_);
+    bytes.remove_prefix(piece.size());
+    append(out, {static_cast<uint16_t>(piece.size()), static_cast<uint8_t>(bytes.empty() ? flags : 0), kPiece,
+                 queue.number});
+    out += piece;
+  }
 
   if (is_last) {
     queue.sent = 0;

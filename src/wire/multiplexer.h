@@ -41,8 +41,9 @@ class Multiplexer {
   };
 
   bool is_large(std::string_view frame) const { return frame.size() > 2 * piece_bytes_; }
-  // Without a time, the piece is outside the window.
-  void send_next_piece(std::optional<Instant> now, std::string& out);
+  size_t bytes_in_turn() const;
+  // Sends the next piece, or a whole range. Without a time, that is outside the window.
+  void take_turn(std::optional<Instant> now, std::string& out);
   std::optional<Message> take_piece(Instant now, std::string_view& in, std::string& out);
   std::optional<Message> add_piece(uint32_t number, std::string_view bytes, bool is_last);
 

@@ -179,6 +179,17 @@ TEST_F(MultiplexerTest, AMessageThatFitsTheWindowCostsNoAcknowledgement) {
   EXPECT_EQ(sender.last_progress(), Instant{});
 }
 
+TEST_F(MultiplexerTest, ARangeWaitsForNoAcknowledgementButTheNextDoes) {
+  round_trip = 100ms;
+  bits_per_second = 1'000'000'000;
+  send(answers_with(200'000, true));
+  send(answers_with(200'000, true));
+  run(60ms);
+  EXPECT_EQ(arrivals.size(), 1);
+  run(100ms);
+  EXPECT_EQ(arrivals.size(), 2);
+}
+
 TEST_F(MultiplexerTest, ATrickleDoesNotWidenTheWindow) {
   for (uint64_t number = 1; number <= 200; ++number, run(50ms)) send(write_by(1, number, 10'000));
   send(write_by(1, 201, 1 << 20));
