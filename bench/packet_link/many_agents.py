@@ -94,7 +94,7 @@ class Model:
         sockets = [word for path in self.sockets[:agents] for word in ("--agent", path)]
         return self.spawn(self.options.larch, "bench", "clinic", *sockets, "--phase", phase,
                           "--rate", self.options.rate, "--sessions", self.options.sessions, *words,
-                          stdout=self.log)
+                          *self.options.clinic, stdout=self.log)
 
     def watch_leader(self, seconds: float) -> str:
         leader = json.loads(self.admin("status", "--json"))["leader"]
@@ -118,7 +118,7 @@ def measure(model: Model, options: argparse.Namespace) -> None:
     if load.wait() != 0 or model.clinic("check", 4).wait() != 0:
         raise SystemExit((model.folder / "all.log").read_text()[-2000:])
     report = json.loads(result.read_text())
-    waits = ", ".join(f"{name} {wait['p50_ms']:.1f} {wait['p99_ms']:.0f}"
+    waits = ", ".join(f"{name} {wait['p50_ms']:.1f} {wait['p99_ms']:.1f}"
                       for name in ("view", "open", "save") if (wait := report["waits"][name]))
     print(f"{report['requests_per_s']:,.0f} requests/s; p50 and p99 ms: {waits}; {leader}")
 
@@ -134,10 +134,11 @@ def main() -> None:
     parser.add_argument("--sessions", type=int, default=6000)
     parser.add_argument("--seconds", type=float, default=10)
     parser.add_argument("--larch", type=Path, default=BUILD / "larch")
+    parser.add_argument("clinic", nargs="*", help="after --, more options for `larch bench clinic`")
     parser.add_argument("--inside", action="store_true", help=argparse.SUPPRESS)
     options = parser.parse_args()
     if not options.inside:
-        os.execvp("unshare", ["unshare", "--net", sys.executable, *sys.argv, "--inside"])
+        os.execvp("unshare", ["unshare", "--net", sys.executable, sys.argv[0], "--inside", *sys.argv[1:]])
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
     with ExitStack() as cleanup:
         measure(Model(options, cleanup), options)
