@@ -199,8 +199,8 @@ void Core::on_scouted(Instant now, Scouting&& scouting) {
   if (leader_ && leader_->term() == scouting.term) leader_->on_scouted(now, std::move(scouting));
 }
 
-void Core::on_read(ReadJob&& job) {
-  if (job.draft) return relay_.on_read(std::move(job));
+void Core::on_read(ReadJobPtr job) {
+  if (job->draft) return relay_.on_read(std::move(job));
   if (leader_) leader_->on_read(std::move(job));
 }
 

@@ -32,7 +32,7 @@ class Core final : public wire::Endpoint {
   void on_applied(Instant now, Applied&& applied);
   void on_preview(Preview&& preview);
   void on_scouted(Instant now, Scouting&& scouting);
-  void on_read(ReadJob&& job);
+  void on_read(ReadJobPtr job);
   void on_snapshot_installed(Instant now, const Resumed& resumed);
   void on_snapshot_failed(Instant now) { raft_.on_snapshot_failed(now); }
 

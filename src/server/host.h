@@ -27,7 +27,7 @@ class Host {
   // In any order, through Scouting::run. Core::on_scouted.
   virtual void scout(Scouting scouting) = 0;
   // In any order, through run(). Core::on_read for each.
-  virtual void read(std::vector<ReadJob> jobs) = 0;
+  virtual void read(std::vector<ReadJobPtr> jobs) = 0;
   // Installs it after every earlier apply has been reported. Core::on_snapshot_installed or
   // on_snapshot_failed.
   virtual void fetch_snapshot(const consensus::FetchSnapshot& fetch) = 0;

@@ -195,13 +195,13 @@ void ServerProcess::scout(server::Scouting scouting) {
   });
 }
 
-void ServerProcess::read(std::vector<server::ReadJob> jobs) {
-  for (server::ReadJob& each : jobs) {
-    auto job = std::make_shared<server::ReadJob>(std::move(each));
+void ServerProcess::read(std::vector<server::ReadJobPtr> jobs) {
+  for (const server::ReadJobPtr& each : jobs) {
+    auto job = std::make_shared<server::ReadJob>(std::move(*each));
     after(work_time(setup_.store_time), [this, job] {
       server::run(*machine_, *job);
       machine_->read_ahead(job->reads.session.id, server::view_walked_by(job->reads));
-      after(work_time(setup_.store_time), [this, job] { core_->on_read(std::move(*job)); });
+      after(work_time(setup_.store_time), [this, job] { core_->on_read(server::make_job(std::move(*job))); });
     });
   }
 }

@@ -70,7 +70,7 @@ class ServerProcess final : public Process, private server::Host {
   void apply(std::vector<consensus::Entry> entries) override;
   void preview(server::Preview preview) override;
   void scout(server::Scouting scouting) override;
-  void read(std::vector<server::ReadJob> jobs) override;
+  void read(std::vector<server::ReadJobPtr> jobs) override;
   void fetch_snapshot(const consensus::FetchSnapshot& fetch) override;
   void stop(const std::string& why) override { timeline().fail("{} stops: {}", name(), why); }
   void run_admin(wire::ConnectionId connection, wire::AdminCall call) override;

@@ -29,26 +29,26 @@ bool FollowerReader::submit(Instant now, wire::ChannelId channel, const wire::Re
     return false;
   }
   running_[++last_number_] = {channel, applied_, now + options_.draft_patience, reads};
-  arrived_.push_back({.draft = last_number_, .bytes = weight_of(reads), .reads = reads});
+  arrived_.push_back(make_job({.draft = last_number_, .bytes = weight_of(reads), .reads = reads}));
   ++jobs_;
-  bytes_ += arrived_.back().bytes;
+  bytes_ += arrived_.back()->bytes;
   return true;
 }
 
-void FollowerReader::on_read(ReadJob&& job) {
+void FollowerReader::on_read(ReadJobPtr job) {
   --jobs_;
-  bytes_ -= job.bytes;
-  const auto running = running_.extract(job.draft);
+  bytes_ -= job->bytes;
+  const auto running = running_.extract(job->draft);
   if (!running) return;
   const wire::ChannelId channel = running.mapped().channel;
-  if (bytes_ >= options_.max_read_bytes) return for_leader_.push_back({channel, std::move(job.reads)});
+  if (bytes_ >= options_.max_read_bytes) return for_leader_.push_back({channel, std::move(job->reads)});
 
   ++counters_.drafts;
-  for_leader_.push_back({channel, wire::Draft{job.draft, running.mapped().applied, std::move(job.reads),
-                                              std::move(job.seen), without_nodes(job.answers.fill)}});
-  const size_t bytes = codec::size_of(job.answers);
+  for_leader_.push_back({channel, wire::Draft{job->draft, running.mapped().applied, std::move(job->reads),
+                                              std::move(job->seen), without_nodes(job->answers.fill)}});
+  const size_t bytes = codec::size_of(job->answers);
   bytes_ += bytes;
-  kept_[job.draft] = {channel, bytes, std::move(job.answers)};
+  kept_[job->draft] = {channel, bytes, std::move(job->answers)};
 }
 
 std::optional<wire::Answers> FollowerReader::on_verdict(const wire::Verdict& verdict) {

@@ -26,7 +26,7 @@ class FollowerReader {
   void set_applied(Index applied) { applied_ = applied; }
   // False if the reads are for the leader to run.
   bool submit(Instant now, wire::ChannelId channel, const wire::Reads& reads);
-  void on_read(ReadJob&& job);
+  void on_read(ReadJobPtr job);
   // What to send to the agent, if the draft was accepted.
   std::optional<wire::Answers> on_verdict(const wire::Verdict& verdict);
   void end_channel(wire::ChannelId channel);
@@ -52,7 +52,7 @@ class FollowerReader {
   Counters& counters_;
   Index applied_;
   wire::DraftNumber last_number_;
-  std::vector<ReadJob> arrived_;
+  std::vector<ReadJobPtr> arrived_;
   size_t jobs_ = 0;   // Not yet back from the host, even if given up.
   size_t bytes_ = 0;  // Of those jobs and of the kept answers.
   std::map<wire::DraftNumber, Running> running_;

@@ -133,10 +133,10 @@ void LeaderTerm::on_scouted(Instant now, Scouting&& scouting) {
   large_writes_.on_scouted(now, std::get<Scouting::OfRequest>(scouting.what));
 }
 
-void LeaderTerm::on_read(ReadJob&& job) {
-  if (!attachments_.issued(job.attachment)) return;
-  if (!job.brought) return reads_.on_read(std::move(job));
-  lock_prefetch_.on_brought(*job.brought);
+void LeaderTerm::on_read(ReadJobPtr job) {
+  if (!attachments_.issued(job->attachment)) return;
+  if (!job->brought) return reads_.on_read(std::move(job));
+  lock_prefetch_.on_brought(*job->brought);
   grant_fills_.on_read(std::move(job));
 }
 

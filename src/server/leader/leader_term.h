@@ -49,7 +49,7 @@ class LeaderTerm {
   void on_applied(Instant now, Applied&& applied);
   void on_preview(Preview&& preview) { escrow_.on_preview(std::move(preview)); }
   void on_scouted(Instant now, Scouting&& scouting);
-  void on_read(ReadJob&& job);
+  void on_read(ReadJobPtr job);
   Instant poll(Instant now);
 
   // Logs an operator's input. It has been applied once has_applied(the result).

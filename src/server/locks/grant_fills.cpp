@@ -20,17 +20,17 @@ void GrantFills::bring(LockPrefetch::Order order) {
 }
 
 void GrantFills::poll(Instant now) {
-  for (ReadJob& job : std::exchange(finished_, {})) answer(now, job);
+  for (const ReadJobPtr& job : std::exchange(finished_, {})) answer(now, *job);
 
-  std::vector<ReadJob> jobs;
+  std::vector<ReadJobPtr> jobs;
   std::erase_if(waiting_, [&](const Waiting& waiting) {
     if (!is_ready(waiting)) return false;
     const LockPrefetch::Order& order = waiting.order;
-    jobs.push_back({.attachment = order.attachment,
-                    .last_applied = parts_.proposer.last_applied(),
-                    .habits = order.habits,
-                    .brought = wire::Brought{order.session, order.lock}});
-    parts_.history.pin(jobs.back().last_applied);
+    jobs.push_back(make_job({.attachment = order.attachment,
+                             .last_applied = parts_.proposer.last_applied(),
+                             .habits = order.habits,
+                             .brought = wire::Brought{order.session, order.lock}}));
+    parts_.history.pin(jobs.back()->last_applied);
     return true;
   });
   running_ += jobs.size();

@@ -29,7 +29,7 @@ class GrantFills final : public LockPrefetch::Listener {
   void reserve(const Span& span) override { parts_.history.reserve(span); }
   void unreserve(const Span& span) override { parts_.history.unreserve(span); }
 
-  void on_read(ReadJob&& job) { finished_.push_back(std::move(job)); }
+  void on_read(ReadJobPtr job) { finished_.push_back(std::move(job)); }
   void stop() { stopped_ = true; }
   void poll(Instant now);
 
@@ -44,7 +44,7 @@ class GrantFills final : public LockPrefetch::Listener {
 
   const Parts parts_;
   std::vector<Waiting> waiting_;
-  std::vector<ReadJob> finished_;
+  std::vector<ReadJobPtr> finished_;
   size_t running_ = 0;
   bool stopped_ = false;
 };

@@ -9,10 +9,10 @@ bool PageQueue::is_for(const wire::Reads& reads) {
                      [](const Read& read) { return std::holds_alternative<Page>(read); });
 }
 
-ReadJob PageQueue::Lane::take_next() {
+ReadJobPtr PageQueue::Lane::take_next() {
   const auto client = waiting.find(turns.front());
   turns.pop_front();
-  ReadJob job = std::move(client->second.front());
+  ReadJobPtr job = std::move(client->second.front());
   client->second.pop_front();
   if (client->second.empty()) {
     waiting.erase(client);
@@ -20,7 +20,7 @@ ReadJob PageQueue::Lane::take_next() {
     turns.push_back(client->first);
   }
   // Else a session that batches its pages would get several times the share of one that doesn't.
-  if (!waiting.empty()) job.most_bytes = kPageBytes;
+  if (!waiting.empty()) job->most_bytes = kPageBytes;
   return job;
 }
 
@@ -30,12 +30,12 @@ bool PageQueue::is_clear(AttachmentId attachment) const {
          attachments_.backlog(attachment) < options_.page_backlog;
 }
 
-void PageQueue::add(ReadJob&& job) {
-  Lane& lane = lanes_[job.attachment];
-  if (lane.waiting.empty()) turns_.push_back(job.attachment);
-  std::list<ReadJob>& of_client = lane.waiting[job.reads.route];
-  if (of_client.empty()) lane.turns.push_back(job.reads.route);
-  job.queued = true;
+void PageQueue::add(ReadJobPtr job) {
+  Lane& lane = lanes_[job->attachment];
+  if (lane.waiting.empty()) turns_.push_back(job->attachment);
+  std::list<ReadJobPtr>& of_client = lane.waiting[job->reads.route];
+  if (of_client.empty()) lane.turns.push_back(job->reads.route);
+  job->queued = true;
   of_client.push_back(std::move(job));
   ++waiting_;
 }
@@ -46,7 +46,7 @@ bool PageQueue::may_run(AttachmentId attachment, const Lane& lane) const {
          attachments_.backlog(attachment) < options_.page_backlog;
 }
 
-void PageQueue::release_into(std::deque<ReadJob>& jobs) {
+void PageQueue::release_into(std::deque<ReadJobPtr>& jobs) {
   for (size_t passed = 0; passed < turns_.size() && running_ < options_.max_running_pages;
        turns_.pop_front()) {
     const AttachmentId attachment = turns_.front();

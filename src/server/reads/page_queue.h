@@ -22,17 +22,17 @@ class PageQueue {
 
   // Whether a large answer may leave for that agent without waiting for a turn.
   bool is_clear(AttachmentId attachment) const;
-  void add(ReadJob&& job);
+  void add(ReadJobPtr job);
   // Moves the jobs that may run now. on_answered() must follow for each.
-  void release_into(std::deque<ReadJob>& jobs);
+  void release_into(std::deque<ReadJobPtr>& jobs);
   void on_answered(AttachmentId attachment);
   size_t waiting() const { return waiting_; }
 
  private:
   struct Lane {
-    ReadJob take_next();
+    ReadJobPtr take_next();
 
-    std::map<wire::Route, std::list<ReadJob>> waiting;
+    std::map<wire::Route, std::list<ReadJobPtr>> waiting;
     std::deque<wire::Route> turns;
     size_t running = 0;
   };

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <memory>
+
 #include "base/codec.h"
 #include "server/leader/input_number.h"
 #include "server/locks/habits.h"
@@ -29,6 +31,10 @@ struct ReadJob {
   std::vector<Habit> habits;
   std::optional<wire::Brought> brought;
 };
+
+// A job is large, and passes through many queues and two threads, so only its address moves.
+using ReadJobPtr = std::unique_ptr<ReadJob>;
+inline ReadJobPtr make_job(ReadJob&& job) { return std::make_unique<ReadJob>(std::move(job)); }
 
 // The view of the last page among these reads that has one.
 ViewId view_walked_by(const wire::Reads& reads);

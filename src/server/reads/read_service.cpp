@@ -26,8 +26,8 @@ void ReadService::submit(AttachmentId attachment, wire::Reads&& reads) {
   ++outstanding_;
   const size_t bytes = weight_of(reads);
   outstanding_bytes_ += bytes;
-  ReadJob job{.attachment = attachment, .bytes = bytes, .reads = std::move(reads)};
-  if (!could_miss_told_write(job.reads)) return line_up(std::move(job));
+  ReadJobPtr job = make_job({.attachment = attachment, .bytes = bytes, .reads = std::move(reads)});
+  if (!could_miss_told_write(job->reads)) return line_up(std::move(job));
   ++parts_.counters.reads_behind_receipts;
   parked_.push_back({std::move(job), parts_.escrow.last_told()});
 }
@@ -44,8 +44,8 @@ bool ReadService::could_miss_told_write(const wire::Reads& reads) const {
   });
 }
 
-void ReadService::line_up(ReadJob&& job) {
-  if (PageQueue::is_for(job.reads)) return pages_.add(std::move(job));
+void ReadService::line_up(ReadJobPtr job) {
+  if (PageQueue::is_for(job->reads)) return pages_.add(std::move(job));
   arrived_.push_back(std::move(job));
 }
 
@@ -78,15 +78,15 @@ void ReadService::refuse(AttachmentId attachment, const wire::Reads& reads, Stat
 }
 
 void ReadService::start_jobs() {
-  std::vector<ReadJob> jobs;
+  std::vector<ReadJobPtr> jobs;
   const auto running = [this] { return outstanding_ - parked_.size() - pages_.waiting() - arrived_.size(); };
   for (; !arrived_.empty() && running() < parts_.options.max_running_reads; arrived_.pop_front()) {
-    ReadJob& job = arrived_.front();
+    ReadJob& job = *arrived_.front();
     if (!parts_.attachments.attached(job.attachment) || !parts_.sessions.admits(job.reads.session)) {
       // Even the refusal waits for the lease, since the session may have been opened by a later leader.
       job.reads.fill.reset();
       job.answers = {job.reads.route, job.reads.session.id, job.reads.tag, Status::retry};
-      finished_.push_back({std::move(job), {}});
+      finished_.push_back({std::move(arrived_.front()), {}});
       parts_.proposer.want_entry();  // Brings the next poll.
       continue;
     }
@@ -98,12 +98,12 @@ void ReadService::start_jobs() {
       job.holes = parts_.leases.take_holes(job.attachment);
     if (has_fills(job)) parts_.history.pin(job.last_applied);
     parts_.counters.reads += job.reads.reads.size();
-    jobs.push_back(std::move(job));
+    jobs.push_back(std::move(arrived_.front()));
   }
   if (!jobs.empty()) parts_.host.read(std::move(jobs));
 }
 
-void ReadService::on_read(ReadJob&& job) {
+void ReadService::on_read(ReadJobPtr job) {
   // The store runs ahead of `sessions`, so the read may have seen what followed its session's expiry.
   finished_.push_back({std::move(job), parts_.proposer.unapplied_expiry()});
 }
@@ -129,9 +129,9 @@ void ReadService::answer_finished(Instant now, Index applied) {
   size_t sent = 0;
   for (; !finished_.empty() && finished_.front().awaited <= applied; finished_.pop_front()) {
     const bool window_full = window_bytes_ + sent >= parts_.options.answer_window;
-    ReadJob& job = finished_.front().job;
+    ReadJob& job = *finished_.front().job;
     if (is_large_and_out_of_turn(job) && (window_full || !pages_.is_clear(job.attachment))) {
-      read_again_in_turn(std::move(job));
+      read_again_in_turn(job);
       continue;
     }
     if (window_full) break;
@@ -158,9 +158,9 @@ bool ReadService::is_large_and_out_of_turn(const ReadJob& job) const {
 }
 
 // To keep the answer meanwhile would let every session hold a megabyte here.
-void ReadService::read_again_in_turn(ReadJob&& job) {
+void ReadService::read_again_in_turn(ReadJob& job) {
   if (has_fills(job)) parts_.history.unpin(job.last_applied);
-  pages_.add({.attachment = job.attachment, .bytes = job.bytes, .reads = std::move(job.reads)});
+  pages_.add(make_job({.attachment = job.attachment, .bytes = job.bytes, .reads = std::move(job.reads)}));
 }
 
 void ReadService::answer(Instant now, ReadJob& job) {

@@ -34,19 +34,19 @@ class ReadService {
   void submit(AttachmentId attachment, wire::Reads&& reads);
   void on_draft(Instant now, AttachmentId attachment, wire::Draft&& draft);
   void on_applied(Instant now, Index index);
-  void on_read(ReadJob&& job);
+  void on_read(ReadJobPtr job);
   void stop_fills() { fills_allowed_ = false; }
   void poll(Instant now, Index applied);
   size_t outstanding() const { return outstanding_; }
 
  private:
   struct Finished {
-    ReadJob job;
+    ReadJobPtr job;
     Index awaited;
   };
 
   struct Parked {
-    ReadJob job;
+    ReadJobPtr job;
     InputNumber awaited_input;
   };
 
@@ -56,11 +56,11 @@ class ReadService {
   };
 
   bool could_miss_told_write(const wire::Reads& reads) const;
-  void line_up(ReadJob&& job);
+  void line_up(ReadJobPtr job);
   void answer_finished(Instant now, Index applied);
   void start_jobs();
   bool is_large_and_out_of_turn(const ReadJob& job) const;
-  void read_again_in_turn(ReadJob&& job);
+  void read_again_in_turn(ReadJob& job);
   void answer(Instant now, ReadJob& job);
   void send_refills(Instant now, ReadJob& job);
   bool grant(const ReadJob& job, wire::Fill& fill, bool in_pieces);
@@ -72,7 +72,7 @@ class ReadService {
   DraftValidator drafts_;
   PageQueue pages_{parts_.attachments, parts_.options};
   std::deque<Parked> parked_;
-  std::deque<ReadJob> arrived_;
+  std::deque<ReadJobPtr> arrived_;
   std::deque<Finished> finished_;
   std::deque<Sent> window_;
   size_t window_bytes_ = 0;

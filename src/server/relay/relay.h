@@ -18,7 +18,7 @@ class Relay {
   // Ends every attachment if the leader or the term has changed. The address is empty while there is none.
   void set_leader(Term term, const std::string& address);
   void set_applied(Index applied) { reader_.set_applied(applied); }
-  void on_read(ReadJob&& job) { reader_.on_read(std::move(job)); }
+  void on_read(ReadJobPtr job) { reader_.on_read(std::move(job)); }
   void from_agent(Instant now, wire::ConnectionId agent, const wire::Message& message);
   void from_leader(const wire::Relayed& relayed);
   void on_open(wire::ConnectionId connection);

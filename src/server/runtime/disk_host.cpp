@@ -141,26 +141,26 @@ void DiskHost::scout(Scouting scouting) {
   });
 }
 
-void DiskHost::read(std::vector<ReadJob> jobs) {
-  const auto walks =
-      std::partition(jobs.begin(), jobs.end(), [](const ReadJob& job) { return !view_walked_by(job.reads); });
+void DiskHost::read(std::vector<ReadJobPtr> jobs) {
+  const auto walks = std::partition(jobs.begin(), jobs.end(),
+                                    [](const ReadJobPtr& job) { return !view_walked_by(job->reads); });
   for (auto job = walks; job != jobs.end(); ++job) walkers_.submit(std::move(*job));
   jobs.erase(walks, jobs.end());
   readers_.submit_all(std::move(jobs));
 }
 
-void DiskHost::walk(std::vector<ReadJob>& jobs) {
-  const SessionId session = jobs.front().reads.session.id;
-  const ViewId view = view_walked_by(jobs.front().reads);
+void DiskHost::walk(std::vector<ReadJobPtr>& jobs) {
+  const SessionId session = jobs.front()->reads.session.id;
+  const ViewId view = view_walked_by(jobs.front()->reads);
   read_jobs(jobs);
   replica()->machine.read_ahead(session, view);
 }
 
-void DiskHost::read_jobs(std::vector<ReadJob>& jobs) {
+void DiskHost::read_jobs(std::vector<ReadJobPtr>& jobs) {
   const std::shared_ptr<Replica> current = replica();
-  for (ReadJob& job : jobs) run(current->machine, job);
-  loop_.post([this, done = std::move(jobs)]() mutable {
-    for (ReadJob& job : done) core_->on_read(std::move(job));
+  for (const ReadJobPtr& job : jobs) run(current->machine, *job);
+  loop_.post([this, done = std::make_shared<std::vector<ReadJobPtr>>(std::move(jobs))] {
+    for (ReadJobPtr& job : *done) core_->on_read(std::move(job));
   });
 }
 

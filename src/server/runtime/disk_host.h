@@ -31,7 +31,7 @@ class DiskHost final : public Host, private net::Loop::Poller {
   void apply(std::vector<consensus::Entry> entries) override;
   void preview(Preview preview) override;
   void scout(Scouting scouting) override;
-  void read(std::vector<ReadJob> jobs) override;
+  void read(std::vector<ReadJobPtr> jobs) override;
   void fetch_snapshot(const consensus::FetchSnapshot& fetch) override;
   void run_admin(wire::ConnectionId connection, wire::AdminCall call) override;
   void stop(const std::string& why) override;
@@ -56,8 +56,8 @@ class DiskHost final : public Host, private net::Loop::Poller {
   std::shared_ptr<Replica> replica();
   void write_batches(std::vector<consensus::WriteBatch>& batches);
   void apply_jobs(std::vector<ApplyJob>& jobs);
-  void read_jobs(std::vector<ReadJob>& jobs);
-  void walk(std::vector<ReadJob>& jobs);
+  void read_jobs(std::vector<ReadJobPtr>& jobs);
+  void walk(std::vector<ReadJobPtr>& jobs);
   void prefetch(std::span<const consensus::Entry> entries);
   void prefetch_all(const Entries& entries);
   void note_disk_reads();
@@ -86,9 +86,9 @@ class DiskHost final : public Host, private net::Loop::Poller {
   Chores log_reader_;
   Workers<consensus::WriteBatch> log_writer_;
   Workers<ApplyJob> applier_;
-  Workers<ReadJob> readers_;
+  Workers<ReadJobPtr> readers_;
   // For the pages of views, which take milliseconds that no small read should wait.
-  Workers<ReadJob> walkers_;
+  Workers<ReadJobPtr> walkers_;
   Workers<Entries> prefetchers_;
   Chores scouts_;
   std::jthread fetcher_;

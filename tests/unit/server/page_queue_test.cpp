@@ -13,14 +13,14 @@ using testing::IsEmpty;
 class PageQueueTest : public testing::Test {
  protected:
   void add(AttachmentId attachment, int count) {
-    for (int i = 0; i < count; ++i) queue_.add({.attachment = attachment});
+    for (int i = 0; i < count; ++i) queue_.add(make_job({.attachment = attachment}));
   }
   std::vector<AttachmentId> released() {
-    std::deque<ReadJob> jobs;
+    std::deque<ReadJobPtr> jobs;
     queue_.release_into(jobs);
     std::vector<AttachmentId> attachments;
     attachments.reserve(jobs.size());
-    for (const ReadJob& job : jobs) attachments.push_back(job.attachment);
+    for (const ReadJobPtr& job : jobs) attachments.push_back(job->attachment);
     return attachments;
   }
 
@@ -49,19 +49,19 @@ TEST_F(PageQueueTest, AgentsTakeTurnsAndFewPagesRunAtOnce) {
 
 TEST_F(PageQueueTest, TheClientsOfOneAgentTakeTurns) {
   add(busy_, 100);
-  queue_.add({.attachment = busy_, .reads = {.route = {7}}});
-  std::deque<ReadJob> jobs;
+  queue_.add(make_job({.attachment = busy_, .reads = {.route = {7}}}));
+  std::deque<ReadJobPtr> jobs;
   queue_.release_into(jobs);
   ASSERT_EQ(jobs.size(), 2);
-  EXPECT_EQ(jobs[1].reads.route, wire::Route{7});
+  EXPECT_EQ(jobs[1]->reads.route, wire::Route{7});
 }
 
 TEST_F(PageQueueTest, ATurnIsOnePageOnlyWhileOthersWait) {
   add(busy_, 2);
-  std::deque<ReadJob> jobs;
+  std::deque<ReadJobPtr> jobs;
   queue_.release_into(jobs);
-  EXPECT_EQ(jobs.at(0).most_bytes, kPageBytes);
-  EXPECT_EQ(jobs.at(1).most_bytes, kMaxAnswerBytes);
+  EXPECT_EQ(jobs.at(0)->most_bytes, kPageBytes);
+  EXPECT_EQ(jobs.at(1)->most_bytes, kMaxAnswerBytes);
 }
 
 TEST_F(PageQueueTest, AnAgentThatTakesNoAnswersHoldsUpOnlyItself) {

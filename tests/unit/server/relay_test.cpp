@@ -12,7 +12,7 @@ struct IdleHost final : Host {
   void load_entries(const consensus::Load& /*load*/) override {}
   void apply(std::vector<consensus::Entry> /*entries*/) override {}
   void scout(Scouting /*scouting*/) override {}
-  void read(std::vector<ReadJob> /*jobs*/) override {}
+  void read(std::vector<ReadJobPtr> /*jobs*/) override {}
   void fetch_snapshot(const consensus::FetchSnapshot& /*fetch*/) override {}
   void preview(Preview /*preview*/) override {}
   void run_admin(wire::ConnectionId /*connection*/, wire::AdminCall /*call*/) override {}
