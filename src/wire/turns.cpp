@@ -5,8 +5,9 @@
 namespace larch::wire {
 namespace {
 
-bool frees(const Unlock& unlock, const Key& name) {
-  return unlock.mode == LockMode::exclusive && std::ranges::find(unlock.names, name) != unlock.names.end();
+bool frees(const Unlock& unlock, const std::string& name) {
+  return unlock.mode == LockMode::exclusive &&
+         std::ranges::find(unlock.names, name, &Key::bytes) != unlock.names.end();
 }
 
 }  // namespace
@@ -17,7 +18,7 @@ const Key* name_of_turn(const Command& command) {
   return lock->names.front().bytes.size() <= kMaxKeyBytes ? &lock->names.front() : nullptr;
 }
 
-bool ends_turn(const Command& command, const Key& name) {
+bool ends_turn(const Command& command, const std::string& name) {
   if (const auto* unlock = std::get_if<Unlock>(&command)) return frees(*unlock, name);
   if (const auto* batch = std::get_if<Batch>(&command)) {
     return batch->unlock_all ||

@@ -9,6 +9,6 @@ inline constexpr size_t kMaxNestedTurns = 8;  // Of one session. Its older ones 
 
 // The first name of an exclusive lock call, or null. These accept unchecked commands.
 const Key* name_of_turn(const Command& command);
-bool ends_turn(const Command& command, const Key& name);
+bool ends_turn(const Command& command, const std::string& name);
 
 }  // namespace larch::wire

@@ -25,7 +25,7 @@ std::vector<wire::TurnReport> Turns::on_request(const wire::Request& request) {
     end_turns(session, [&](Turn& /*oldest first*/) { return std::exchange(too_many, 0) > 0; });
   } else {
     end_turns(session, [&](Turn& turn) {
-      if (turn.lock > request.number || !wire::ends_turn(request.command, turn.name)) return false;
+      if (turn.lock > request.number || !wire::ends_turn(request.command, turn.name.bytes)) return false;
       if (turn.is_reported) reports.push_back({session, turn.lock, std::move(turn.reads)});
       return true;
     });

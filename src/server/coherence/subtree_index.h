@@ -1,6 +1,6 @@
 #pragma once
 
-#include <unordered_map>
+#include <absl/container/flat_hash_map.h>
 
 #include "tree/span_index.h"
 
@@ -70,7 +70,7 @@ class SubtreeIndex {
     }
   }
 
-  std::unordered_map<size_t, std::unordered_map<size_t, SpanIndex<Value>>> globals_;
+  absl::flat_hash_map<size_t, absl::flat_hash_map<size_t, SpanIndex<Value>>> globals_;
 };
 
 }  // namespace larch::server

@@ -32,15 +32,15 @@ bool LockPrefetch::on_request(state::AttachmentId attachment, const wire::Reques
   if (own == claims_.end()) return false;
   for (Claim& claim : own->second) note_writes(claim, request.command);
   drop_claims(request.session.id, [&](const Claim& claim) {
-    return claim.lock < request.number && wire::ends_turn(request.command, Key{claim.line->first});
+    return claim.lock < request.number && wire::ends_turn(request.command, claim.line->first);
   });
   return false;
 }
 
 bool LockPrefetch::on_lock(state::AttachmentId attachment, const wire::Request& request, const Key& name) {
   const SessionId session = request.session.id;
-  std::vector<Claim>& claims = claims_[session];
-  const auto earlier =
+  Claims& claims = claims_[session];
+  auto* const earlier =
       std::ranges::find_if(claims, [&](const Claim& claim) { return claim.line->first == name.bytes; });
   if (earlier != claims.end()) {
     // The call is sent again, and the attachment that it first came by is gone.
@@ -90,14 +90,14 @@ bool LockPrefetch::keeps(const wire::Reads& reads) {
 
 void LockPrefetch::keep(Fetch fetch) {
   Claim& claim = *find(fetch.reads.session.id, fetch.reads.for_lock);
-  claim.fetch = std::move(fetch);
+  claim.fetch = std::make_unique<Fetch>(std::move(fetch));
 }
 
 LockPrefetch::Claim* LockPrefetch::find(SessionId session, RequestNumber lock) {
   const auto own = claims_.find(session);
   if (own == claims_.end()) return nullptr;
-  const auto claim = std::ranges::find(own->second, lock, &Claim::lock);
-  return claim == own->second.end() ? nullptr : &*claim;
+  auto* const claim = std::ranges::find(own->second, lock, &Claim::lock);
+  return claim == own->second.end() ? nullptr : claim;
 }
 
 LockPrefetch::NamedLine& LockPrefetch::join(const std::string& name) {
@@ -107,7 +107,7 @@ LockPrefetch::NamedLine& LockPrefetch::join(const std::string& name) {
 }
 
 void LockPrefetch::note_writes(Claim& claim, const Command& command) {
-  if (claim.line->second.heat < kHot || claim.writes.size() == kMostWritesInTurn) return;
+  if (claim.began_cold || claim.line->second.heat < kHot || claim.writes.size() == kMostWritesInTurn) return;
   for (Span& span : spans_written(command)) {
     if (claim.writes.size() == kMostWritesInTurn || span.empty() || span.begin.size() > kMaxKeyBytes)
       continue;
@@ -124,7 +124,8 @@ void LockPrefetch::begin_turn(SessionId session, Claim& claim) {
   Line& line = claim.line->second;
   const state::AttachmentId before = std::exchange(line.last_holders_agent, claim.attachment);
   line.heat = std::clamp(line.heat + (before && before != claim.attachment ? kHeatOfMove : -1), 0, kMostHeat);
-  if (line.heat >= kHot) {
+  claim.began_cold = line.heat < kHot;
+  if (!claim.began_cold) {
     listener_.bring({claim.attachment, session, claim.lock, line.habits.all(), line.last_writes});
     // The record around a header may be its whole file, which the next holder would have to recall.
     if (claim.fetch) claim.fetch->is_declined = !line.habits.all().empty();
@@ -135,8 +136,8 @@ void LockPrefetch::begin_turn(SessionId session, Claim& claim) {
 void LockPrefetch::drop_claims(SessionId session, absl::FunctionRef<bool(const Claim&)> is_over) {
   const auto own = claims_.find(session);
   if (own == claims_.end()) return;
-  std::vector<Claim>& claims = own->second;
-  for (auto claim = claims.begin(); claim != claims.end();) {
+  Claims& claims = own->second;
+  for (auto* claim = claims.begin(); claim != claims.end();) {
     if (!is_over(*claim)) {
       ++claim;
       continue;

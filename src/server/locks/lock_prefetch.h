@@ -1,11 +1,12 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
 #include <absl/container/node_hash_map.h>
 #include <absl/functional/function_ref.h>
 
 #include <list>
-#include <optional>
+#include <memory>
 #include <string>
 #include <vector>
 
@@ -79,10 +80,13 @@ class LockPrefetch {
     RequestNumber lock;
     bool has_begun = false;
     bool is_answered = false;
-    std::optional<Fetch> fetch;
+    bool began_cold = false;
+    std::unique_ptr<Fetch> fetch;
     std::vector<Span> brought;
     std::vector<Span> writes;
   };
+  // Every request and reply of a holder looks here, so one cache miss finds all that most of them need.
+  using Claims = absl::InlinedVector<Claim, 1>;
 
   bool on_lock(state::AttachmentId attachment, const wire::Request& request, const Key& name);
   Claim* find(SessionId session, RequestNumber lock);
@@ -97,7 +101,7 @@ class LockPrefetch {
   Listener& listener_;
   absl::node_hash_map<std::string, Line> lines_;
   std::list<NamedLine*> idle_;  // Remembered for their next holders. The oldest first.
-  absl::flat_hash_map<SessionId, std::vector<Claim>> claims_;
+  absl::flat_hash_map<SessionId, Claims> claims_;
   std::vector<Fetch> due_;
 };
 
