@@ -11,7 +11,6 @@
 #include <utility>
 #include <vector>
 
-#include "base/knob.h"
 #include "base/spinner.h"
 
 namespace larch {
@@ -81,8 +80,7 @@ class Workers {
 
   // Unlocks, and wakes a thread unless one is on its way to the queue already.
   void announce(std::unique_lock<std::mutex>& lock, bool overdue = false) {
-    const bool can_wait = !overdue && jobs_are_quick_ && sleeping_ < options_.threads &&
-                          queue_.size() < KNOB("BACK", 1000000) * (options_.threads - sleeping_);
+    const bool can_wait = !overdue && jobs_are_quick_ && sleeping_ < options_.threads;
     const bool wake = !queue_.empty() && !looking_ && sleeping_ > 0 && !can_wait;
     if (queue_.empty()) help_due_ = kNever;
     if (wake) looking_ = true;

@@ -8,7 +8,6 @@
 
 #include <algorithm>
 #include <system_error>
-#include "base/knob.h"
 
 #include "storage/checksum.h"
 #include "storage/memtable.h"
@@ -60,8 +59,6 @@ rocksdb::BlockBasedTableOptions table_options(std::shared_ptr<rocksdb::Cache> ca
   table.pin_l0_filter_and_index_blocks_in_cache = true;
   table.cache_usage_options.options_overrides[rocksdb::CacheEntryRole::kBlockBasedTableReader] = {
       rocksdb::CacheEntryRoleOptions::Decision::kEnabled};
-  if (KNOB("HASH", 0)) table.data_block_index_type = rocksdb::BlockBasedTableOptions::kDataBlockBinaryAndHash;
-  if (KNOB("PIN", 0)) table.metadata_cache_options.partition_pinning = rocksdb::PinningTier::kAll;
   return table;
 }
 

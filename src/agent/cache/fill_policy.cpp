@@ -3,7 +3,6 @@
 #include <xxhash.h>
 
 #include <algorithm>
-#include "base/knob.h"
 
 namespace larch::agent {
 namespace {
@@ -87,8 +86,7 @@ void FillPolicy::on_write(Instant now, SessionId session, Place place) {
 
 bool FillPolicy::is_worth_a_fill(const Miss& miss) {
   Account& file = account(miss.place.file);
-  return file.credit > 0 || miss.streak >= kStreakInDebt - file.credit / KNOB("DEBT", 1000) ||
-         ++file.misses % kProbePeriod == 0;
+  return file.credit > 0 || miss.streak >= kStreakInDebt || ++file.misses % kProbePeriod == 0;
 }
 
 FillPolicy::Plan FillPolicy::plan(Instant now, const Miss& miss) {
@@ -125,7 +123,7 @@ bool FillPolicy::is_scattering(Instant now, const Miss& miss) {
   if (now - std::exchange(run.missed_at, now) > kScatterGap) run.scattered = 0;
   if (miss.streak > 1) return false;
   run.scattered += miss.records;
-  return run.scattered >= KNOB("SCAT", 3);
+  return run.scattered >= kScatteredMisses;
 }
 
 void FillPolicy::on_hit(Place place, size_t bytes) { earn(place, 1 + units(bytes)); }

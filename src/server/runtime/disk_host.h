@@ -11,7 +11,6 @@
 #include "server/core.h"
 #include "server/runtime/commit_size.h"
 #include "storage/data_folder.h"
-#include "storage/hot_store.h"
 #include "storage/write_behind.h"
 
 namespace larch::server {
@@ -44,16 +43,9 @@ class DiskHost final : public Host, private net::Loop::Poller {
   // A store and what runs on it. A rebuild replaces it whole.
   struct Replica {
     Replica(std::shared_ptr<storage::RocksStore> opened, const Options& options)
-        : store(std::move(opened)),
-          behind(*store),
-          hot(behind, {}),
-          top(KNOB("HOT", 0) ? static_cast<state::Store&>(hot) : behind),
-          machine(top),
-          applier(top, machine, options) {}
+        : store(std::move(opened)), behind(*store), machine(behind), applier(behind, machine, options) {}
     std::shared_ptr<storage::RocksStore> store;
     storage::WriteBehind behind;
-    storage::HotStore hot;
-    state::Store& top;
     state::Machine machine;
     Applier applier;
   };
