@@ -86,7 +86,12 @@ void FillPolicy::on_write(Instant now, SessionId session, Place place) {
 
 bool FillPolicy::is_worth_a_fill(const Miss& miss) {
   Account& file = account(miss.place.file);
-  return file.credit > 0 || miss.streak >= kStreakInDebt || ++file.misses % kProbePeriod == 0;
+  if (file.credit > 0) return true;
+  // Scattered reads make a short streak by chance, and nearly always in the record that is written most.
+  const bool again = miss.place.record == file.last_filled_in_debt;
+  if (miss.streak < (again ? 2 : 1) * kStreakInDebt) return ++file.misses % kProbePeriod == 0;
+  file.last_filled_in_debt = miss.place.record;
+  return true;
 }
 
 FillPolicy::Plan FillPolicy::plan(Instant now, const Miss& miss) {

@@ -65,6 +65,7 @@ class FillPolicy {
 
     int64_t credit;
     uint32_t misses = 0;
+    uint64_t last_filled_in_debt = 0;  // A record.
     uint32_t wide_fills_left = 0;
     Instant allowance_spent_until;
     uint32_t locks_read = 0;  // Falls with each lock, and rises faster if its session reads on under it.

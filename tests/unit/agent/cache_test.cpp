@@ -75,6 +75,12 @@ class AgentCache : public AgentTest {
     return round_trips_ > before;
   }
   void recall_latest() { receive(uplink_, wire::Recall{.tag = ++last_recall_, .ranges = {last_range_}}); }
+  void read_and_recall(const Key& key) {
+    const wire::RangeId first = last_range_ + 1;
+    read(Get{key});
+    for (wire::RangeId id = first; id <= last_range_; ++id)
+      receive(uplink_, wire::Recall{++last_recall_, false, {id}});
+  }
   wire::Copy take_copy(int patient) {
     receive(client_, wire::WantCopies{1 << 20});
     round_trips_of_view(patient);
@@ -422,14 +428,20 @@ TEST_F(AgentCache, AChangeToADictionaryCostsOneSmallPieceAndAFailoverOneRoundTri
 }
 
 TEST_F(AgentCache, WastedFillsStopButAViewStillGetsOne) {
-  for (int step = 0; step < 5000; ++step) {
-    const wire::RangeId first = last_range_ + 1;
-    read(Get{field(1 + step % 200, 1)});
-    for (wire::RangeId id = first; id <= last_range_; ++id)
-      receive(uplink_, wire::Recall{++last_recall_, false, {id}});
-  }
+  for (int step = 0; step < 5000; ++step) read_and_recall(field(1 + step % 200, 1));
   EXPECT_LT(core_->counters().fills, 100);
   EXPECT_LE(round_trips_of_view(77), 4);
+}
+
+TEST_F(AgentCache, ChanceStreaksInTheHottestRecordAreNotFilledAgainAndAgain) {
+  for (int step = 0; step < 1000; ++step) read_and_recall(field(1 + step % 200, 1));
+  const uint64_t before = core_->counters().fills;
+  for (int streak = 0; streak < 100; ++streak) {
+    for (int number = 1; number <= 3; ++number) read_and_recall(field(7, number));
+    read_and_recall(field(8, 1));
+  }
+  EXPECT_LE(core_->counters().fills - before, 2);
+  EXPECT_LE(round_trips_of_view(7), 6);
 }
 
 TEST_F(AgentCache, AChartThatIsRecalledAfterEveryViewStillCostsOneRoundTrip) {
