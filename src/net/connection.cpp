@@ -103,7 +103,6 @@ void Connection::set_deadline(Duration delay, const char* reason) {
 void Connection::start(int descriptor_to_pass) {
   socket_.non_blocking(true);
   peer_ = describe_peer(socket_);
-  peer_.dialled = dialled_;
   set_deadline(options_.handshake_timeout, "the handshake timed out");
   if (!local_) {
     if (!options_.tls) throw std::runtime_error("TCP needs a certificate; a socket's path needs a slash");

@@ -143,9 +143,7 @@ Peer describe_peer(Socket& socket) {
   if (getsockopt(socket.native_handle(), SOL_SOCKET, SO_PEERCRED, &credentials, &size) != 0) {
     throw std::system_error(errno, std::generic_category(), "SO_PEERCRED");
   }
-  return {.address = fmt::format("process {}", credentials.pid),
-          .process = static_cast<uint32_t>(credentials.pid),
-          .user = credentials.uid};
+  return {.address = fmt::format("process {}", credentials.pid)};
 }
 
 void send_with_descriptor(Socket& socket, std::string_view bytes, int descriptor) {

@@ -78,10 +78,6 @@ void TlsSession::identify(Peer& peer) const {
   if (certificate == nullptr) throw std::runtime_error("the peer has no certificate");
   peer.role = openssl::role_of(*certificate);
   peer.name = openssl::subject_field(*certificate, NID_commonName);
-  uint64_t serial = 0;
-  openssl::require(ASN1_INTEGER_get_uint64(&serial, X509_get0_serialNumber(certificate)) == 1,
-                   "the peer's certificate was not made by Larch");
-  peer.serial = fmt::format("{:016x}", serial);
 }
 
 size_t TlsSession::decrypt(std::span<char> space) {

@@ -17,12 +17,8 @@ enum class Role { server, agent, admin, local };
 // Who is at the other end of a connection.
 struct Peer {
   Role role = Role::local;
-  std::string name;      // From the certificate, such as server-2.
-  std::string serial;    // The certificate's, as 16 lower-case hex digits.
-  std::string address;   // For logs. An accepted connection's says little, since routers rewrite it.
-  bool dialled = false;  // By this side. Only then is the peer known to listen at an address.
-  uint32_t process = 0;  // This and `user` are the kernel's word, for Unix sockets only.
-  uint32_t user = 0;
+  std::string name;     // From the certificate, such as server-2.
+  std::string address;  // For logs. An accepted connection's says little, since routers rewrite it.
 };
 
 // A connection delivers each message once, or closes. They arrive in order, except that between machines a

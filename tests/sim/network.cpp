@@ -190,8 +190,7 @@ void Network::accept(wire::ConnectionId connection) {
   const Process& other = *end(self.peer).owner;
   self.other = {.role = self.local ? wire::Role::local : other.role(),
                 .name = other.certificate(),
-                .address = other.name(),
-                .dialled = connection < self.peer};
+                .address = other.name()};
   self.owner->endpoint().on_open(self.owner->now(), connection, self.other.role);
 }
 

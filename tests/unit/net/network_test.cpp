@@ -59,7 +59,7 @@ TEST_F(NetworkTest, MessagesOfAnySizeArriveInOrderOverAUnixSocket) {
   Recorder client(loop_);
   server.network.listen_unix({.path = socket_path()});
   expect_ordered_delivery(client, server, socket_path());
-  EXPECT_EQ(server.network.peer(server.latest)->process, getpid());
+  EXPECT_EQ(server.network.peer(server.latest)->address, "process " + std::to_string(getpid()));
 }
 
 TEST_F(NetworkTest, SendingThreadsKeepEachConnectionsOrderThroughFullSocketsAndACloseInMidSend) {
