@@ -57,6 +57,12 @@ class RangeMap {
     std::string key = range->span().begin;
     return entries_.emplace(std::move(key), Entry{std::move(record), std::move(range)}).first;
   }
+  // In place of those that it overlaps. Then it evicts, perhaps even this one, until all fit.
+  void put(std::shared_ptr<const Range> range, Record record, size_t max_bytes) {
+    for_overlapping(range->span(), [&](Iterator at) { erase(at); });
+    insert(std::move(range), std::move(record));
+    while (bytes_ > max_bytes) erase(coldest());
+  }
   // With a range of the same span.
   void replace(Iterator at, std::shared_ptr<const Range> range) {
     bytes_ += range->bytes() - at->second.range->bytes();

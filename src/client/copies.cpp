@@ -21,10 +21,7 @@ void Copies::add(Instant now, wire::Copy&& copy) {
 
   auto range = copy.shared ? cache::Range::view(std::move(copy.span), table_.room(), *copy.shared)
                            : cache::Range::make(std::move(copy.span), std::move(copy.nodes));
-  if (!range) return;
-  ranges_.for_overlapping(range->span(), [&](auto at) { ranges_.erase(at); });
-  ranges_.insert(std::move(range), {copy.slot, copy.generation});
-  while (ranges_.bytes() > max_bytes_) ranges_.erase(ranges_.coldest());
+  if (range) ranges_.put(std::move(range), {copy.slot, copy.generation}, max_bytes_);
 }
 
 std::optional<Result> Copies::answer(Instant now, const Read& read) {

@@ -19,10 +19,7 @@ void Loans::add(wire::Copy&& loan, const std::vector<std::span<const Update>>& u
       range = needs_old_value(update) ? nullptr : range->updated(update);
     }
   }
-  if (!range) return;
-  ranges_.for_overlapping(range->span(), [&](auto at) { ranges_.erase(at); });
-  ranges_.insert(std::move(range), {loan.slot, loan.generation});
-  while (ranges_.bytes() > kMaxBytes) ranges_.erase(ranges_.coldest());
+  if (range) ranges_.put(std::move(range), {loan.slot, loan.generation}, kMaxBytes);
 }
 
 void Loans::apply(std::span<const Update> updates) {

@@ -9,10 +9,11 @@
 #include <atomic>
 #include <stdexcept>
 
+#include "base/prefetch.h"
+
 namespace larch::net {
 namespace {
 
-constexpr size_t kCacheLineBytes = 64;
 constexpr size_t kPageBytes = 4096;
 
 using Word = std::atomic<uint64_t>;
