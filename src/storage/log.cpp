@@ -56,10 +56,12 @@ class Summaries {
 
 void Log::create(const Path& folder, const WriteBatch& first, const LogOptions& options) {
   make_folder(folder);
+  SyncWriter writer;
   Segment::begin(Spare(folder, options.segment_bytes).make_first(), {.number = 1, .salt = random_number()})
       ->append_and_sync({.hard_state = first.hard_state.value_or(consensus::HardState{}),
                          .start = first.restart_after.value_or(consensus::EntryId{}),
-                         .entries = first.entries});
+                         .entries = first.entries},
+                        writer);
 }
 
 Log::Log(Path folder, const LogOptions& options, WitnessFile* witness, Recovered& recovered)
@@ -111,6 +113,7 @@ void Log::replay(Recovered& recovered) {
 }
 
 void Log::write(std::span<const WriteBatch> batches) {
+  is_busy_ = batches.size() > 1;
   const consensus::Witness* witness = nullptr;
   or_stop(folder_, [&] {
     for (const WriteBatch& batch : batches) {
@@ -157,7 +160,7 @@ void Log::gather(const WriteBatch& batch) {
 void Log::write_frame() {
   roll_if_full();
   frame_.deposits = take_deposit_change();
-  const Extent extent = current_->append_and_sync(frame_);
+  const Extent extent = current_->append_and_sync(frame_, is_busy_ ? sleeping_ : polling_);
   {
     const std::lock_guard lock(mutex_);
     index_.add(frame_, current_->header().number, extent);

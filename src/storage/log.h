@@ -49,6 +49,9 @@ class Log {
   const LogOptions options_;
   WitnessFile* const witness_;
   Spare spare_;
+  SyncWriter polling_{Spinner::kLong};
+  SyncWriter sleeping_;
+  bool is_busy_ = false;  // Batches have queued up, so cores are worth more than a wake-up.
 
   // The writer's alone.
   std::shared_ptr<Segment> current_;

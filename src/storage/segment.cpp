@@ -45,12 +45,12 @@ File open_uncached(const Path& path, int flags) {
   return file;
 }
 
-void write_and_sync(const File& file, uint64_t offset, std::string_view head, std::string_view rest) {
+void write_blocks(SyncWriter& writer, const File& file, uint64_t offset, std::string_view head,
+                  std::string_view rest) {
   std::string storage;
   Blocks blocks(head.size() + rest.size(), storage);
   std::copy(rest.begin(), rest.end(), std::copy(head.begin(), head.end(), blocks.data()));
-  file.write(offset, blocks.view());
-  file.sync();
+  writer.write_and_sync(file, offset, blocks.view());
 }
 
 }  // namespace
@@ -62,7 +62,8 @@ Segment::Segment(const Path& path)
 
 std::shared_ptr<Segment> Segment::begin(const Path& spare, const SegmentHeader& header) {
   const File file = open_uncached(spare, O_WRONLY);
-  write_and_sync(file, 0, encode_header(header), {});
+  SyncWriter blocking;
+  write_blocks(blocking, file, 0, encode_header(header), {});
   const Path path = spare.parent_path() / fmt::format("{:012}.log", header.number);
   rename_durably(spare, path);
   return std::make_shared<Segment>(path);
@@ -94,9 +95,9 @@ void Segment::resume(uint64_t end) {
   file_.sync();
 }
 
-Extent Segment::append_and_sync(const Frame& frame) {
+Extent Segment::append_and_sync(const Frame& frame, SyncWriter& writer) {
   const std::string bytes = encode_frame(frame, header_.salt, end_);
-  write_and_sync(file_, round_down(end_), last_block_, bytes);
+  write_blocks(writer, file_, round_down(end_), last_block_, bytes);
   const Extent extent{end_, bytes.size()};
   end_ = extent.end();
   const size_t in_last_block = end_ - round_down(end_);

@@ -8,6 +8,7 @@
 #include "base/workers.h"
 #include "storage/file.h"
 #include "storage/log_format.h"
+#include "storage/sync_writer.h"
 
 namespace larch::storage {
 
@@ -31,7 +32,7 @@ class Segment {
   std::string_view read(Extent extent, std::string& buffer) const;
   // Syncs what is there, and lets the next frame go at `end`.
   void resume(uint64_t end);
-  Extent append_and_sync(const Frame& frame);
+  Extent append_and_sync(const Frame& frame, SyncWriter& writer);
 
  private:
   File file_;

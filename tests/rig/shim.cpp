@@ -24,6 +24,8 @@
 #include <random>
 #include <string>
 
+#include "aio_hook.h"
+
 namespace {
 
 std::string target_of(const std::string& link) {
@@ -94,6 +96,14 @@ class TrackedFile {
 };
 
 }  // namespace
+
+int before_aio_write(iocb& call) {
+  const TrackedFile file(static_cast<int>(call.aio_fildes));
+  if (file) file.before_write(call.aio_offset, call.aio_nbytes);
+  return 0;
+}
+
+int finish_aio_sync(int descriptor) { return fdatasync(descriptor); }
 
 // NOLINTBEGIN(readability-inconsistent-declaration-parameter-name)
 extern "C" {

@@ -20,6 +20,8 @@
 #include <optional>
 #include <string>
 
+#include "aio_hook.h"
+
 namespace {
 
 const char* control() { return std::getenv("LARCH_DISK_FAULT"); }
@@ -88,6 +90,16 @@ int faulty_sync(const char* name, int descriptor) {
 }
 
 }  // namespace
+
+int before_aio_write(iocb& call) {
+  const int descriptor = static_cast<int>(call.aio_fildes);
+  const bool full = is_full(descriptor);
+  static const int nowhere = open("/dev/null", O_WRONLY | O_CLOEXEC);
+  if (full || shows("lose:", descriptor)) call.aio_fildes = nowhere;
+  return full ? ENOSPC : 0;
+}
+
+int finish_aio_sync(int descriptor) { return faulty_sync("fdatasync", descriptor) == 0 ? 0 : errno; }
 
 // NOLINTBEGIN(readability-inconsistent-declaration-parameter-name)
 extern "C" {
