@@ -45,7 +45,9 @@ std::optional<std::string> fault_in(const wire::Message& message) {
 }  // namespace
 
 Core::Core(wire::Transport& transport, const Options& options)
-    : transport_(transport), uplink_(transport, *this, counters_, options.servers, options.seed) {
+    : transport_(transport),
+      clients_spin_(options.clients_spin),
+      uplink_(transport, *this, counters_, options.servers, options.seed) {
   if (options.cache_bytes > 0)
     cache_.emplace(options.cache_bytes, options.piece_bytes, options.table, counters_);
 }
@@ -129,6 +131,7 @@ void Core::on_server_message(Instant now, wire::Message&& message) {
                         },
                         [&](const wire::Brought& brought) { on_brought(brought); },
                         [&](const wire::Opened& opened) { send_to(opened.route, message); },
+                        [&](const wire::Soon& soon) { wake_ahead(soon.route); },
                         [&](const wire::Pong& pong) { send_to(pong.route, message); },
                         [&](const wire::Recall& recall) { on_recall(now, recall); },
                         [](const auto& /*not for agents*/) {}},
@@ -150,8 +153,14 @@ bool Core::is_idle() const {
 }
 
 void Core::on_receipt(const wire::Receipt& receipt) {
-  escrow_.on_receipt(receipt);
+  if (escrow_.on_receipt(receipt)) wake_ahead(receipt.route);
   pass_on_early_replies();
+}
+
+void Core::wake_ahead(wire::Route client) {
+  if (!clients_spin_) return;
+  ++counters_.wakings_ahead;
+  send_to(client, wire::Soon{});
 }
 
 void Core::pass_on_early_replies() {
@@ -175,7 +184,9 @@ void Core::on_leaders_reply(Instant now, wire::Message& message) {
 void Core::on_reply(wire::Message& message) {
   auto& reply = std::get<wire::Reply>(message);
   if (cache_) cache_->on_reply(reply);
-  if (!cache_ || !cache_->keep_grant(reply)) send_to(reply.route, message);
+  const wire::Route route = reply.route;
+  if (cache_ && cache_->keep_grant(reply)) return wake_ahead(route);
+  send_to(route, message);
 }
 
 void Core::on_brought(const wire::Brought& brought) {

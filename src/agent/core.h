@@ -17,6 +17,7 @@ struct Options {
   size_t cache_bytes = 256 << 20;  // Zero turns the cache off.
   cache::LeaseTable table;         // Without one, clients get no copies.
   uint32_t piece_bytes = 3 << 10;  // About how much of a dictionary one write recalls.
+  bool clients_spin = false;       // Else one that is woken ahead of its reply would only sleep again.
 };
 
 // The logic of an agent: it carries all its clients on one attachment to the leader. It queues nothing of its
@@ -63,6 +64,7 @@ class Core final : public wire::Endpoint, private Uplink::Listener {
   bool is_idle() const;
   void on_receipt(const wire::Receipt& receipt);
   void pass_on_early_replies();
+  void wake_ahead(wire::Route client);
   void on_leaders_reply(Instant now, wire::Message& message);
   void on_reply(wire::Message& message);
   void on_brought(const wire::Brought& brought);
@@ -80,6 +82,7 @@ class Core final : public wire::Endpoint, private Uplink::Listener {
   void dismiss(const Client& client, const std::string& reason);
 
   wire::Transport& transport_;
+  const bool clients_spin_;
   Counters counters_;
   Uplink uplink_;
   EscrowClient escrow_{transport_, uplink_.servers()};

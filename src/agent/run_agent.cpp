@@ -44,7 +44,11 @@ void run(const config::Config& config) {
   const auto tls = std::make_shared<net::Tls>(config.agent_tls());
   net::Network network(loop, {.tls = tls});
   const auto [table, descriptor] = cache::LeaseTable::shared(config.agent.cache_bytes);
-  Core core(network, {config.addresses(), random_number(), config.agent.cache_bytes, table});
+  Core core(network, {.servers = config.addresses(),
+                      .seed = random_number(),
+                      .cache_bytes = config.agent.cache_bytes,
+                      .table = table,
+                      .clients_spin = loop.may_spin()});
   wire::PauseGuard guard(core, [&](Instant now) { core.on_pause(now); });
   net::SpinGate gate(loop, guard, Spinner::kLong);
   network.serve(gate);

@@ -1,6 +1,8 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
+#include <cstdint>
 
 #include "base/crowding.h"
 #include "base/time.h"
@@ -20,13 +22,19 @@ class Spinner {
   // A machine with few cores never spins, since the sender may need this one.
   explicit Spinner(Duration limit);
 
+  // Each occasion learns by itself whether the waits after it are short.
+  void note_occasion(uint8_t occasion) { occasion_ = occasion; }
+
+  bool expects_short_wait() const { return short_waits_[occasion_] >= kShortWaitsNeeded; }
+
   // Begins a wait. True as soon as ready() is, or `due` has come. After false the caller sleeps, then calls
   // woke().
   template <class Ready>
   bool spin(Instant due, const Ready& ready) {
     Instant now = began_ = BootClock::now();
+    waiting_after_ = occasion_;
     if (limit_ == 0s || crowding_.is_resting(now)) return now >= due;
-    const Instant until = now + (short_waits_ < kShortWaitsNeeded ? std::min(limit_, kBrief) : limit_);
+    const Instant until = now + (expects_short_wait() ? limit_ : std::min(limit_, kBrief));
     while (!ready()) {
       if (now >= due) return true;
       if (now >= until || !yield_quickly(now)) return false;
@@ -45,12 +53,15 @@ class Spinner {
 
   bool yield_quickly(Instant& now);
   void count_wait(bool was_short) {
-    short_waits_ = std::clamp(short_waits_ + (was_short ? 1 : -kCostOfLongWait), 0, 2 * kShortWaitsNeeded);
+    uint8_t& score = short_waits_[waiting_after_];
+    score = std::clamp(score + (was_short ? 1 : -kCostOfLongWait), 0, 2 * kShortWaitsNeeded);
   }
 
   const Duration limit_;
   Instant began_;
-  int short_waits_ = 0;
+  uint8_t occasion_ = 0;
+  uint8_t waiting_after_ = 0;
+  std::array<uint8_t, 256> short_waits_{};
   Crowding crowding_;
 };
 

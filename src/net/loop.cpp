@@ -163,6 +163,8 @@ bool Loop::may_spin() const { return state_->spinner.may_spin(); }
 
 void Loop::spin_until(Instant time) { state_->last_spin = time; }
 
+void Loop::note_occasion(uint8_t occasion) { state_->spinner.note_occasion(occasion); }
+
 asio::io_context& Loop::context() { return state_->context; }
 
 }  // namespace larch::net

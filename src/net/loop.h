@@ -65,6 +65,9 @@ class Loop {
   // No spin begins after this time. At first it is kNever.
   void spin_until(Instant time);
 
+  // Says what the thread has just done. How long it spins is learnt for each such occasion.
+  void note_occasion(uint8_t occasion);
+
   // For other protocols' sockets. Include <asio.hpp> to use it. Their handlers are events like any other.
   asio::io_context& context();
 

@@ -24,6 +24,18 @@ constexpr Duration kWatchTime = 1ms;
 constexpr Duration kReloadPeriod = 1s;
 constexpr Duration kComplaintPeriod = 1s;
 
+enum class Way : uint8_t { in, out };
+
+// The last message tells best how soon the next will come. After a reply a program's next call is due at
+// once, and after a lock call nothing may be.
+uint8_t occasion_of(const wire::Message& message, Way way) {
+  constexpr size_t kKinds = std::variant_size_v<wire::Message>;
+  static_assert(2 * (kKinds + std::variant_size_v<Command>) <= UINT8_MAX);
+  const auto* request = std::get_if<wire::Request>(&message);
+  const size_t kind = request != nullptr ? kKinds + request->command.index() : message.index();
+  return 2 * kind + static_cast<size_t>(way);
+}
+
 }  // namespace
 
 class Network::Hub final : public Loop::Poller, public Connection::Owner {
@@ -67,6 +79,11 @@ class Network::Hub final : public Loop::Poller, public Connection::Owner {
   Connection* find_open(wire::ConnectionId id) const {
     const auto found = connections_.find(id);
     return found != connections_.end() && found->second->is_open() ? found->second.get() : nullptr;
+  }
+
+  void send(wire::ConnectionId id, const wire::Message& message) {
+    loop_.note_occasion(occasion_of(message, Way::out));
+    if (Connection* open = find_open(id)) open->send(message);
   }
 
   void close(wire::ConnectionId id) {
@@ -114,6 +131,7 @@ class Network::Hub final : public Loop::Poller, public Connection::Owner {
   }
 
   void received(Instant now, Connection& connection, wire::Message&& message) override {
+    loop_.note_occasion(occasion_of(message, Way::in));
     endpoint_->on_message(now, connection.id(), std::move(message));
   }
 
@@ -223,7 +241,7 @@ wire::ConnectionId Network::dial(const std::string& address) {
 }
 
 void Network::send(wire::ConnectionId connection, const wire::Message& message) {
-  if (Connection* open = hub_->find_open(connection)) open->send(message);
+  hub_->send(connection, message);
 }
 
 size_t Network::backlog(wire::ConnectionId connection) const {

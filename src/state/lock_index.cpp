@@ -181,6 +181,12 @@ Wait* LockIndex::heir_to(const std::string& name) const {
   return first;
 }
 
+const Wait* LockIndex::behind(const Wait& heir) const {
+  const Queue& queue = queues_[heir.mode].find(heir.names.front().bytes)->second;
+  const auto next = queue.upper_bound(heir.ticket);
+  return next == queue.end() ? nullptr : next->second;
+}
+
 bool LockIndex::waits_for_holds_of(const Wait& wait, SessionId session) const {
   ++steps_;
   return std::any_of(wait.names.begin(), wait.names.end(),

@@ -101,6 +101,7 @@ class LockIndex {
   // The wait for just this name that one unlock by its exclusive holder must grant. Later calls can't pass
   // it.
   Wait* heir_to(const std::string& name) const;
+  const Wait* behind(const Wait& heir) const;  // In its queue.
 
   bool waits_for_holds_of(const Wait& wait, SessionId session) const;
   // Counts the holds and waits that searches have looked at, so that tests can bound the work.

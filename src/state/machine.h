@@ -50,6 +50,10 @@ struct LargeReplies {
   ClientHash client = 0;
 };
 
+struct Waiter {
+  AttachmentId attachment;
+  wire::Route route;
+};
 // A waiter that will be granted a lock when its holder unlocks it, whatever other sessions do meanwhile.
 struct Heir {
   Key name;
@@ -57,7 +61,8 @@ struct Heir {
   RequestNumber request;
   AttachmentId attachment;
   wire::Route route;
-  Duration time_left{};  // Of cluster time, until its wait or either session's lease could end.
+  Duration time_left{};          // Of cluster time, until its wait or either session's lease could end.
+  std::optional<Waiter> behind;  // Next in the name's queue.
 };
 struct Succession {
   SessionId holder;

@@ -5,6 +5,13 @@
 namespace larch::state {
 namespace {
 
+std::optional<Waiter> waiter_behind(const Tables& tables, const Wait& heir) {
+  const Wait* next = tables.locks.index().behind(heir);
+  if (next == nullptr) return std::nullopt;
+  const auto& waiting = tables.sessions.at(next->session).progress.waiting;
+  return Waiter{waiting->attachment, waiting->route};
+}
+
 Succession succession_of(const Tables& tables, SessionId id) {
   const ByModeAndName<Hold>& holds = tables.locks.index().holds_of(id);
   if (holds[LockMode::exclusive].empty() || holds.size() > kMostHoldsWithHeirs) return {id};
@@ -20,7 +27,7 @@ Succession succession_of(const Tables& tables, SessionId id) {
     const ClusterTime until =
         std::min({holder.deadline, heir.deadline, wait->deadline.value_or(heir.deadline)});
     succession.heirs.push_back({Key{name}, wait->session, heir.used + 1, heir.waiting->attachment,
-                                heir.waiting->route, until - tables.now});
+                                heir.waiting->route, until - tables.now, waiter_behind(tables, *wait)});
   }
   return succession;
 }

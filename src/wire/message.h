@@ -23,7 +23,7 @@ using Message = std::variant<Goodbye, Open, Opened, Request, Reply, Cancel, Read
                              Resend, Directory, Attach, Attached, Detached, Heartbeat, HeartbeatReply, Recall,
                              Recalled, Release, PeerHello, RaftFrame, Relayed, AdminCall, AdminReply,
                              WantCopies, Copy, CopyHits, Reroute, Draft, Verdict, Escrow, Escrowed, Deposit,
-                             Receipt, Bringing, Brought, TurnReport, Borrow, Lent, Passes, Unknown>;
+                             Receipt, Bringing, Brought, TurnReport, Borrow, Lent, Passes, Soon, Unknown>;
 
 // The memory that it takes, roughly.
 size_t weight_of(const Reads& reads);

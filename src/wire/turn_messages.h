@@ -9,6 +9,12 @@ namespace larch::wire {
 
 inline constexpr size_t kMaxReadsInTurn = 16;
 
+// To an agent, or from it to a client: a reply may be near. It wakes meanwhile, and spins when the reply
+// comes.
+struct Soon {
+  Route route;
+  LARCH_OPEN_FIELDS(route)
+};
 // Ahead of the grant of that lock call, which the agent keeps back until the Brought that always follows.
 struct Bringing {
   SessionId session;

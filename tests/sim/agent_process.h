@@ -21,6 +21,7 @@ class AgentProcess final : public Process {
  private:
   void on_start() override {
     options_.seed = random().next();
+    options_.clients_spin = true;
     if (random().one_in(2)) options_.piece_bytes = 20;
     // A small room is used again and again, and is often full.
     const size_t room_bytes = random().one_in(2) ? 1 << 10 : 64 << 10;

@@ -43,16 +43,18 @@ bool EscrowClient::deposit(const wire::Request& request,
   return true;
 }
 
-void EscrowClient::on_receipt(const wire::Receipt& receipt) {
+bool EscrowClient::on_receipt(const wire::Receipt& receipt) {
   const Call call{receipt.route, receipt.session, receipt.number};
   const auto found = awaited_.find(call);
-  if (found == awaited_.end() || found->second.tag != receipt.tag || found->second.receipts == 0) return;
+  if (found == awaited_.end() || found->second.tag != receipt.tag || found->second.receipts == 0)
+    return false;
   Awaited& awaited = found->second;
   --awaited.receipts;
   if (receipt.result) awaited.result = *receipt.result;
-  if (!awaited.is_answered()) return;
+  if (!awaited.is_answered()) return awaited.has_turn && awaited.receipts == 1;
   replies_.push_back({receipt.route, receipt.session, receipt.number, false, awaited.result});
   give_turn_after(call);
+  return false;
 }
 
 void EscrowClient::give_turn_after(Call call) {

@@ -31,7 +31,7 @@ class EscrowClient {
   // into escrow.
   bool deposit(const wire::Request& request, absl::FunctionRef<void(const wire::Message&)> forward);
   // After either of these, and after passing that Reply on, call take_replies().
-  void on_receipt(const wire::Receipt& receipt);
+  bool on_receipt(const wire::Receipt& receipt);  // True if just one more will answer the call.
   Sequel on_reply(const wire::Reply& reply);
   // Those that the receipts have made sure, in each session's order.
   std::vector<wire::Reply> take_replies() { return std::exchange(replies_, {}); }

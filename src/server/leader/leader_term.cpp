@@ -184,6 +184,9 @@ Instant LeaderTerm::poll(Instant now) {
       reads_.submit(fetch.attachment, std::move(fetch.reads));
     }
   }
+  for (const state::Waiter& waiter : early_grants_.take_waiters_to_wake()) {
+    if (parts_.options.packet_budget == 0) attachments_.send(waiter.attachment, wire::Soon{waiter.route});
+  }
   grant_fills_.poll(now);
   reads_.poll(now, applied_);
   history_.forget_unpinned();

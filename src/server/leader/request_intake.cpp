@@ -20,6 +20,7 @@ void RequestIntake::on_request(Instant now, AttachmentId attachment, wire::Reque
     const Haste haste = parts_.lock_prefetch.would_wait(request) ? Haste::with_next : Haste::at_once;
     // Nothing would take an ended session out of its line.
     if (is_open) {
+      parts_.early_grants.on_request(request);
       if (parts_.lock_prefetch.on_request(attachment, request))
         parts_.early_recalls.on_locking(now, attachment, std::get<Lock>(request.command));
       if (grant_early(now, attachment, request, claim)) return;

@@ -53,6 +53,22 @@ class EarlyGrant : public Scenario {
 };
 INSTANTIATE_TEST_SUITE_P(Seeds, EarlyGrant, some_seeds());
 
+TEST_P(EarlyGrant, TheHoldersFirstWritesWakeItsHeirAndNoLaterOnes) {
+  begin_with();
+  const Pending grant = queue(*heir);
+  const uint64_t& wakings = agent(1).counters().wakings_ahead;
+  const auto wakings_by_writes = [&](int count) {
+    const uint64_t before = wakings;
+    for (int write = 0; write < count; ++write) EXPECT_TRUE(call(*holder, Update(Set{name, "1"})).ok());
+    run(50ms);
+    return wakings - before;
+  };
+  EXPECT_EQ(wakings_by_writes(1), 1);
+  EXPECT_EQ(wakings_by_writes(10), 3);
+  ASSERT_TRUE(call(*holder, Unlock{{name}}).ok());
+  EXPECT_TRUE(await(grant).ok());
+}
+
 TEST_P(EarlyGrant, ItOutlastsItsTimeoutAndTwoLeaders) {
   begin_with();
   const Pending grant = queue(*heir, 600ms);

@@ -13,8 +13,11 @@ class AgentTest : public testing::Test {
   static constexpr wire::Credentials kSession{{7}};
 
   void start(size_t cache_bytes = 1 << 20) {
-    core_.emplace(transport_,
-                  Options{.servers = members_, .seed = 1, .cache_bytes = cache_bytes, .table = table_});
+    core_.emplace(transport_, Options{.servers = members_,
+                                      .seed = 1,
+                                      .cache_bytes = cache_bytes,
+                                      .table = table_,
+                                      .clients_spin = true});
     run();
     for (const uint64_t id : {1, 2, 3}) tell(id, 1, 1);
     accept_attach(1);

@@ -53,6 +53,12 @@ TEST_F(AgentTurns, AGrantWaitsForWhatItBrings) {
   EXPECT_THAT(sent<wire::Reply>(client_), SizeIs(1));
 }
 
+TEST_F(AgentTurns, ItsClientWakesMeanwhile) {
+  EXPECT_THAT(sent<wire::Soon>(client_), IsEmpty());
+  reply();
+  EXPECT_THAT(sent<wire::Soon>(client_), SizeIs(1));
+}
+
 TEST_F(AgentTurns, ATimeoutDoesNotWaitAndItsRangesGoBack) {
   reply({Status::lock_timeout});
   EXPECT_THAT(sent<wire::Reply>(client_), SizeIs(1));
