@@ -25,7 +25,7 @@ when the grant came.
 | 2 ms, 8 sessions | 797, 803, 811 | 786, 805, 809 |
 
 It gained 12 to 26% in the one row of the comparison, and nothing beside it. **So the cut costs that row about a seventh.** No clinic runs
-on loopback, and it was the last message that the leader sent in disguise.
+on loopback, and it was the last message that the leader sent in disguise. [It came back](hot-lock.md#two-cuts-that-i-took-back) as a message of its own.
 
 ## Handing over on steal: cut (cbaa245)
 

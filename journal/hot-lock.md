@@ -82,3 +82,19 @@ those tests, whose libraries stood in for `pwrite` and `fdatasync`. They now sta
 so both sides are in `storage/sync_writer.cpp`.
 
 A program that needs numbers faster still should use `increment`, which has no queue.
+
+## Two cuts that I took back
+
+[Rousing](cutting-mechanisms.md#rousing-the-next-waiter-cut-b766610) and [polling for the disk](storage-cuts.md) were both cut for 0.6.0, each as too small to keep. Together they cost a quarter of the hand-overs, and the row fell from twice PostgreSQL to 1.6 times.
+The trial that condemned polling had three noisy runs of a lone set, which showed no gain. [Interleaved trials](hot-records.md) show a fifth. A trace of one hand-over also had up to four wake-ups in a row between the grant and the holder's first write.
+
+| Loopback, 8 sessions; three sets of trials | Hand-overs/s | Lone sets/s | The clinic at 600,000/s: p99 ms | Its leader's CPU, as a share of 0.5.0's |
+|---|---|---|---|---|
+| 0.5.0 | 1,800, 1,830, 1,710 | 3,120, 2,980, 2,540 | 2.4, 2.4, 2.8 | 1 |
+| Neither | 1,400, 1,310, 1,360 | 2,410, 2,400, 2,230 | 2.8, 2.6, 3.0 | 0.87 to 0.92 |
+| Polling alone (ca25a49) | 1,540, 1,410, 1,460 | 2,980, 2,960, 2,550 | 3.3, 2.2, 3.4 | 0.96 to 1.01 |
+| Waking alone (a40b8b8) | 1,650, 1,580, 1,520 | 2,190, 2,500, 2,210 | | |
+| **Both** | 1,820, 1,710, 1,770 | 2,990, 2,770, 2,640 | 2.6, 2.2, 3.6 | 0.96 to 1.00 |
+
+Both came back in other forms. The log polls only while no batches queue up, since a busy server needs the core more. The waking is a message of its own, `Soon`, and no longer a false refusal.
+It is never sent under a packet budget. An agent also wakes a client whose reply lacks only one receipt, or only what its grant brings, and a loop learns how long to spin for each kind of message. Those parts were not timed apart.

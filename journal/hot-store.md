@@ -35,4 +35,4 @@ during a write, a reader now goes to RocksDB only if the write touches what it r
 
 ## Removed
 
-It showed no gain under the clinic, and [was deleted](storage-cuts.md).
+It showed no gain under the clinic, and [was deleted](storage-cuts.md). [A later trial](hot-records.md) confirmed what that costs the mix.

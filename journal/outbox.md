@@ -63,3 +63,16 @@ A follower that carries agents answers their reads itself, and the leader only c
 
 That is no difference. But this load has only about 700 such reads a second, and the model charges nothing for bytes, which are what the mechanism saves the leader.
 It was built for ten times the load, so we repeated the trial there, on separate machines. [It pays, and stays](many-machines.md#reads-on-followers).
+
+## Where the extra packets went
+
+With 1,000 agents the leader still handled 31,300 packets a second against 0.5.0's 26,100 to 27,100, and waits were 8 to 22% longer. We had suspected recalls. Counting packets by their first message showed those to be equal.
+
+| Cause | Cost | Change |
+|---|---|---|
+| Each follower got a batch every millisecond, though a commit needs only one of two | 1,900 packets a second | They take turns again (30b8a3a). Raft's packets fell from 3,800 a second to 2,100. So that cut had been a mistake. |
+| Every increment's reply left at once, in case a keeper had refused it, and drew an acknowledgement | 1,500 packets a second | Only a contested request's does (07fc1aa). |
+| An agent's first wide fetch waited for the window of pieces to open | Two round trips | A range leaves whole (83e59df). |
+
+The p99 of views and opens there is that of cold agents, which take five or six trips to warm up: with 1,000 agents, each does under one action a second.
+Fetching a dictionary widely at its second miss and not its third might save one more. That was not tried.

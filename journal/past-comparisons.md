@@ -11,7 +11,7 @@
 | Real FileMan | cc28a88, from [its second set of runs](fileman.md#a-second-set-of-runs) |
 
 **The mix had regressed ninefold, and no test had shown it,** since it had not been timed since the cache's policy was rewritten. [One rule](records-and-holes.md#what-went) brought it from 31,000 requests/s to 147,000.
-0.5.0 does 308,000. With 512 sessions the leader still makes five times its recalls. 0.5.0 kept strikes for each record, which we cut, so that is the first thing to try.
+0.5.0 does 308,000. With 512 sessions the leader still makes five times its recalls. 0.5.0 kept strikes for each record, which we cut, so that seemed the first thing to try. [It wasn't the cause](hot-records.md).
 
 That first sitting also ran the trip probe beside today's code alone, since old builds have none. It now runs only in the rows that are 2 ms apart.
 

@@ -13,7 +13,7 @@ The untuned traffic was the clinic with `--indexed --tangled-saves --audited-vie
 
 | Mechanism | Verdict |
 |---|---|
-| Polled AIO | Deleted. It gained nothing, and cost a fifth of the servers' CPU. |
+| Polled AIO | Deleted. It gained nothing, and cost a fifth of the servers' CPU. These runs were too noisy, and [it came back](hot-lock.md#two-cuts-that-i-took-back) for a log that isn't busy. |
 | Prefetching by time, and `Foresight` | Deleted. With it off nothing was prefetched at all, and nothing was slower. Prefetching after a real disk read stays, as it is for a database larger than memory. `Foresight` kept the values that it read; that was not measured alone. |
 | [`HotStore`](hot-store.md) | Deleted, and **the mix that it was built for loses 17%**, with a p99 of 9 to 11 ms for 6. The clinic gained nothing from it, since agents answer those reads. Its quarter of `memory` goes to RocksDB, which these runs didn't give it. |
 | `WriteBehind` | Kept. Without it, saves and views at 400,000 requests/s were slower in every run: views' p99 was 11.3 to 12.3 ms, against 8.4 to 10.7. |
