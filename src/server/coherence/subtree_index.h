@@ -1,6 +1,6 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
+#include <unordered_map>
 
 #include "tree/span_index.h"
 
@@ -70,7 +70,8 @@ class SubtreeIndex {
     }
   }
 
-  absl::flat_hash_map<size_t, absl::flat_hash_map<size_t, SpanIndex<Value>>> globals_;
+  // Not Abseil's tables, whose order depends on their addresses. Theirs would decide where a search stops.
+  std::unordered_map<size_t, std::unordered_map<size_t, SpanIndex<Value>>> globals_;
 };
 
 }  // namespace larch::server

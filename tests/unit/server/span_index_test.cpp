@@ -51,5 +51,20 @@ TYPED_TEST(SpanIndexes, FindExactlyWhatAScanFinds) {
   }
 }
 
+// Else a seed of the simulator would not replay.
+TEST(SubtreeIndex, StopsAtTheSameSpansWhereverItIsInMemory) {
+  std::vector<SubtreeIndex<int>> twins(8);
+  std::set<std::vector<int>> answers;
+  for (SubtreeIndex<int>& index : twins) {
+    for (int record = 0; record < 1000; ++record) index.insert(Span::subtree(Key::of("a", record)), record);
+    std::vector<int> found;
+    index.for_overlapping(
+        Span::subtree(Key::of("a")), [&](const Span& /*span*/, int value) { found.push_back(value); },
+        [&] { return found.size() >= 10; });
+    answers.insert(found);
+  }
+  EXPECT_EQ(answers.size(), 1);
+}
+
 }  // namespace
 }  // namespace larch::server
