@@ -17,25 +17,19 @@ SyncWriter::~SyncWriter() {
 }
 
 void SyncWriter::write_and_sync(const File& file, uint64_t offset, std::string_view bytes) {
-  if (context_ == 0) {
-    file.write(offset, bytes);
-    file.sync();
-    return;
-  }
-  const size_t written = run(file,
-                             {.aio_lio_opcode = IOCB_CMD_PWRITE,
-                              .aio_buf = reinterpret_cast<uint64_t>(bytes.data()),
-                              .aio_nbytes = bytes.size(),
-                              .aio_offset = static_cast<int64_t>(offset)},
-                             "write");
+  const iocb write{.aio_lio_opcode = IOCB_CMD_PWRITE,
+                   .aio_buf = reinterpret_cast<uint64_t>(bytes.data()),
+                   .aio_nbytes = bytes.size(),
+                   .aio_offset = static_cast<int64_t>(offset)};
+  const size_t written = run(file, write, "write").value_or(0);
   file.write(offset + written, bytes.substr(written));
-  run(file, {.aio_lio_opcode = IOCB_CMD_FDSYNC}, "sync");
+  if (!run(file, {.aio_lio_opcode = IOCB_CMD_FDSYNC}, "sync")) file.sync();
 }
 
-size_t SyncWriter::run(const File& file, iocb call, std::string_view action) {
+std::optional<size_t> SyncWriter::run(const File& file, iocb call, std::string_view action) {
   call.aio_fildes = file.descriptor();
   iocb* calls = &call;
-  file.check(syscall(SYS_io_submit, context_, 1L, &calls) == 1, action);
+  if (context_ == 0 || syscall(SYS_io_submit, context_, 1L, &calls) != 1) return std::nullopt;
 
   io_event done{};
   const auto reap = [&](const timespec* patience) {

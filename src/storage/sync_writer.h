@@ -2,6 +2,8 @@
 
 #include <linux/aio_abi.h>
 
+#include <optional>
+
 #include "base/spinner.h"
 #include "storage/file.h"
 
@@ -20,7 +22,8 @@ class SyncWriter {
   void write_and_sync(const File& file, uint64_t offset, std::string_view bytes);
 
  private:
-  size_t run(const File& file, iocb call, std::string_view action);
+  // None if the kernel didn't take the call, as when it is short of memory. The disk has then seen nothing.
+  std::optional<size_t> run(const File& file, iocb call, std::string_view action);
 
   Spinner spinner_;
   aio_context_t context_ = 0;  // None if it doesn't spin, or the kernel has none to give.
