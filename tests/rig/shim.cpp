@@ -98,12 +98,17 @@ class TrackedFile {
 }  // namespace
 
 int before_aio_write(iocb& call) {
-  const TrackedFile file(static_cast<int>(call.aio_fildes));
+  const int descriptor = static_cast<int>(call.aio_fildes);
+  const TrackedFile file(descriptor);
+  if (file && fails("write", descriptor)) {
+    call.aio_nbytes = 0;
+    return errno;
+  }
   if (file) file.before_write(call.aio_offset, call.aio_nbytes);
   return 0;
 }
 
-int finish_aio_sync(int descriptor) { return fdatasync(descriptor); }
+int finish_aio_sync(int descriptor) { return fdatasync(descriptor) == 0 ? 0 : errno; }
 
 // NOLINTBEGIN(readability-inconsistent-declaration-parameter-name)
 extern "C" {
