@@ -17,7 +17,9 @@ UnappliedAccesses::Conflicts UnappliedAccesses::add(InputNumber input, const wir
   const auto* unlock = std::get_if<Unlock>(&request.command);
   if (unlock != nullptr) add_accesses(unlock->names, unlock->mode, accesses);
 
-  calls_.push_back({input, request.session.id, request.number, applied_});
+  const auto* lock = std::get_if<Lock>(&request.command);
+  calls_.push_back(
+      {input, request.session.id, request.number, applied_, lock != nullptr && lock->timeout != 0ms});
   for (Access& access : accesses) {
     // An earlier call that only reads what this one writes may come after it instead, unless it has been
     // told. Then the keepers hold it, and refuse this one.
@@ -37,9 +39,10 @@ void UnappliedAccesses::find_conflicts(const wire::Request& request, const Acces
       const bool is_in_the_way = call.session == request.session.id
                                      ? access.kind == Access::Kind::read || call.number >= request.number
                                      : conflict(kind, access.kind);
-      if (!is_in_the_way) return;
-      found.awaited = std::max(found.awaited, input);
-      found.is_contested |= call.session != request.session.id;
+      const bool is_anothers = call.session != request.session.id;
+      // A replay skips a lock that overlaps a wait, even if both are shared.
+      if (is_in_the_way || (is_anothers && call.may_wait)) found.awaited = std::max(found.awaited, input);
+      found.is_contested |= is_in_the_way && is_anothers;
     });
   };
   if (!access.is_lock()) {

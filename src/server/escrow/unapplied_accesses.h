@@ -31,6 +31,7 @@ class UnappliedAccesses {
     SessionId session;
     RequestNumber number;
     InputNumber applied_before;
+    bool may_wait = false;  // For a lock.
   };
 
   void find_conflicts(const wire::Request& request, const Access& access, Conflicts& found) const;

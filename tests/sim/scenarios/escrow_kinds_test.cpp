@@ -195,6 +195,25 @@ TEST_P(EscrowKinds, NoLockIsToldBelowAWaiter) {
   EXPECT_FALSE(is_told(*writer, Lock{{chart}}));
 }
 
+// The followers have the call that will wait, and not the one behind it. Their replay skips a lock below a
+// waiter, though both are shared.
+TEST_P(EscrowKinds, NoSharedLockIsToldBelowASharedCallThatMayYetWait) {
+  begin_with();
+  Caller& third = open(1);
+  ASSERT_TRUE(call(third, Lock{{Key::of("E", 2)}}).ok());
+  run(50ms);
+  for (const size_t which : {0, 1}) world().network().cut(follower(which), *old);
+  const Pending wait = start(*other, Lock{{chart.parent()}, LockMode::shared, 2s});
+  run(20ms);
+  stop_commits();
+  const Pending grant = start(*writer, Lock{{chart}, LockMode::shared});
+  run(40ms);
+  lose_leader();
+  ASSERT_TRUE(await(grant).ok());
+  ASSERT_EQ(await(wait).status, Status::lock_timeout);
+  EXPECT_EQ(call(third, lock_now(chart)).status, Status::lock_timeout);
+}
+
 TEST_P(EscrowKinds, AGrantAfterAnExpiryWaitsForItsCommit) {
   begin_with();
   ASSERT_TRUE(call(*other, Lock{{chart}}).ok());
