@@ -87,6 +87,8 @@ void ServerProcess::on_power_loss() {
 }
 
 void ServerProcess::send(wire::ConnectionId connection, const wire::Message& message) {
+  const auto* hello = std::get_if<wire::PeerHello>(&message);
+  if (withholds_revocations_ && hello != nullptr && !hello->revoked.empty()) return;
   if (leads()) watch_sent(message);
   Process::send(connection, message);
 }

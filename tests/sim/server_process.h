@@ -43,6 +43,8 @@ class ServerProcess final : public Process, private server::Host {
   void stall_store(Duration span) { store_stalled_until_ = timeline().now() + span; }
   // As if their ranges held millions of deleted keys.
   void stall_scouts(Duration span) { scouts_stalled_until_ = timeline().now() + span; }
+  // As if those that name a revocation were stuck behind other bytes on their connections.
+  void withhold_revocations() { withholds_revocations_ = true; }
   // Each sync, and each turn of the applier, takes this much longer.
   void slow_disk(Duration delay) { disk_delay_ = delay; }
   // Until its next start.
@@ -97,6 +99,7 @@ class ServerProcess final : public Process, private server::Host {
   Time store_stalled_until_{};
   Time scouts_stalled_until_{};
   Duration disk_delay_{};
+  bool withholds_revocations_ = false;
   uint64_t snapshots_ = 0;
   uint64_t early_grants_ = 0;
 

@@ -72,5 +72,15 @@ TEST_P(Revocation, AFollowerThatHasYetToLearnItRelaysInVain) {
   expect_no_write();
 }
 
+TEST_P(Revocation, NorCanItAttachAnewThroughThatFollower) {
+  leader().withhold_revocations();
+  for (ServerProcess* server : {&leader(), &follower(1)}) cut_both_ways(*server, agent(1));
+  ASSERT_TRUE(call(*outcast, set("before")).ok());
+  revoke();
+  agent(1).kill();
+  agent(1).start();
+  expect_no_write();
+}
+
 }  // namespace
 }  // namespace larch::sim
