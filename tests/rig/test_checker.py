@@ -293,3 +293,18 @@ def test_locks_in_a_cell_of_data_conflict_only_within_it(tmp_path, other, promis
     holder = Client().call(1, 1.1, "lock exclusive / 0", "ok 1", "P1").call(1.2, 1.3, "get /1", cell="P1")
     rival = Client().call(2, 2.1, "lock exclusive / 0", "ok 2", other)
     assert broken(tmp_path, [holder.beats(0, 3), rival.beats(0, 3)]) == promises
+
+
+def test_a_killed_clients_write_may_pass_only_one_that_was_refused(tmp_path):
+    def killed(*events):
+        client = Client().call(1, None, "set /1 a")
+        for event in events:
+            client.event(1.5, event)
+        return client.call(2, None, "set /2 b")
+
+    def reader(first):
+        return Client().call(3, 3.1, "get /2", "ok =b").call(4, 4.1, "get /1", f"ok {first}")
+
+    assert broken(tmp_path, [killed(), reader("")]) == {"linearizable"}
+    assert broken(tmp_path, [killed("refused 0"), reader("")]) == set()
+    assert broken(tmp_path, [killed("refused 0"), reader("=a")]) == {"linearizable"}

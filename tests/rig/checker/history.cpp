@@ -36,6 +36,8 @@ void add_event(Session& session, Time time, const Words& words) {
     if (call.status == "expired" && call.start < std::min(session.abandoned, session.closing)) {
       session.told_expired = std::min(session.told_expired, time);
     }
+  } else if (event == "refused") {
+    session.calls.at(std::stoul(words.at(3))).status = "unavailable";
   } else if (event == "live") {
     session.last_live = std::max(session.last_live, time);
   } else if (event == "expired") {

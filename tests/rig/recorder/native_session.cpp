@@ -81,6 +81,10 @@ std::vector<Outcome> NativeSession::run_deferred(const std::vector<Step>& steps,
     } else {
       made.outcome = outcome_of(session_.execute(std::get<Command>(call)));
       made.awaited = true;
+      // Its answer waits for the barrier. Were we killed before that, a later write would seem to have passed
+      // it.
+      if (made.outcome.status == Status::unavailable && !spans_written(std::get<Command>(call)).empty())
+        note(fmt::format("refused {}", made.number));
     }
     std::this_thread::sleep_for(gap);
   }
