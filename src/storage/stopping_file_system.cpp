@@ -2,6 +2,7 @@
 
 #include <rocksdb/file_system.h>
 
+#include "storage/damage_watch.h"
 #include "storage/stop.h"
 
 namespace larch::storage {
@@ -27,16 +28,28 @@ struct SequentialFile final : rocksdb::FSSequentialFileOwnerWrapper {
   }
 };
 
+// A table, whose size never changes.
 struct RandomAccessFile final : rocksdb::FSRandomAccessFileOwnerWrapper {
-  using FSRandomAccessFileOwnerWrapper::FSRandomAccessFileOwnerWrapper;
+  RandomAccessFile(std::unique_ptr<FSRandomAccessFile> opened, std::string name, uint64_t size)
+      : FSRandomAccessFileOwnerWrapper(std::move(opened)), name_(std::move(name)), size_(size) {}
+
   IOStatus Read(uint64_t offset, size_t size, const IOOptions& io, Slice* result, char* scratch,
                 Debug* debug) const override {
-    return checked(target()->Read(offset, size, io, result, scratch, debug));
+    IOStatus status = checked(target()->Read(offset, size, io, result, scratch, debug));
+    if (!status.ok() || result->size() == size || offset + result->size() >= size_) return status;
+    // A compaction's read-ahead doesn't notice that it got too little, and later aborts.
+    const std::string damage = name_ + " has been cut short";
+    DamageWatch::report(damage);
+    return IOStatus::Corruption(damage);
   }
   IOStatus MultiRead(rocksdb::FSReadRequest* reads, size_t count, const IOOptions& io,
                      Debug* debug) override {
     return FSRandomAccessFile::MultiRead(reads, count, io, debug);  // NOLINT: one checked Read for each.
   }
+
+ private:
+  const std::string name_;
+  const uint64_t size_;
 };
 
 struct WritableFile final : rocksdb::FSWritableFileOwnerWrapper {
@@ -78,9 +91,9 @@ struct Directory final : rocksdb::FSDirectoryWrapper {
   }
 };
 
-template <class Wrapper, class Opened>
-IOStatus wrap(const IOStatus& status, std::unique_ptr<Opened>* opened) {
-  if (checked(status).ok()) *opened = std::make_unique<Wrapper>(std::move(*opened));
+template <class Wrapper, class Opened, class... More>
+IOStatus wrap(const IOStatus& status, std::unique_ptr<Opened>* opened, const More&... more) {
+  if (checked(status).ok()) *opened = std::make_unique<Wrapper>(std::move(*opened), more...);
   return status;
 }
 
@@ -94,7 +107,10 @@ struct StoppingFileSystem final : rocksdb::FileSystemWrapper {
   }
   IOStatus NewRandomAccessFile(const std::string& name, const FileOptions& options,
                                std::unique_ptr<rocksdb::FSRandomAccessFile>* file, Debug* debug) override {
-    return wrap<RandomAccessFile>(target()->NewRandomAccessFile(name, options, file, debug), file);
+    std::error_code reported_by_the_open;
+    const uint64_t size = std::filesystem::file_size(name, reported_by_the_open);
+    return wrap<RandomAccessFile>(target()->NewRandomAccessFile(name, options, file, debug), file, name,
+                                  reported_by_the_open ? 0 : size);
   }
   IOStatus NewWritableFile(const std::string& name, const FileOptions& options,
                            std::unique_ptr<rocksdb::FSWritableFile>* file, Debug* debug) override {

@@ -99,6 +99,24 @@ INSTANTIATE_TEST_SUITE_P(AnyBlock, DamageDeathTest,
                              {Harm::cut_short, Use::forward},
                              {Harm::cut_short, Use::backward}}));
 
+// It ends within a block that RocksDB reads ahead, which would fail an assertion there.
+TEST(CompactionDeathTest, ATableThatWasCutShortIsDamage) {
+  const DeathScratch scratch;
+  const auto compact_damage = [&] {
+    const Path table = fill(scratch / "store");
+    Engine engine(scratch / "store", {});
+    std::string value;
+    for (uint64_t number = 0; number < kKeys; number += 200)  // So that the index is in memory.
+      engine.check(engine.db().Get({}, key_of(number), &value));
+    std::filesystem::resize_file(table, 9576);
+    rocksdb::CompactRangeOptions whole;
+    whole.bottommost_level_compaction = rocksdb::BottommostLevelCompaction::kForce;
+    engine.check(engine.db().CompactRange(whole, nullptr, nullptr));
+  };
+  EXPECT_EXIT(compact_damage(), testing::ExitedWithCode(kDiskFailureExitCode), "stored data is damaged");
+  EXPECT_THROW(RocksStore(scratch / "store", {}), Damaged);
+}
+
 TEST(Damage, ThatIsMetWhileOpeningLetsTheServerSetTheStoreAside) {
   const Scratch scratch;
   const Path table = fill(scratch / "store");
