@@ -19,6 +19,7 @@ struct Process {
   // Set for good once any of its sessions has expired, or it has lost a connection that held locks.
   // It may believe that it still has them, so it must not go on through another region or a new connection.
   bool expired = false;
+  bool may_have_stray_timer = false;          // Of a LOCK that raised an error.
   std::vector<const AsyncSession*> sessions;  // One for each connection.
 };
 

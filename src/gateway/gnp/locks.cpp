@@ -31,6 +31,11 @@ Instant clear_of_timer(Instant started, Instant now) {
   return near ? started + second + kTimerMargin : now;
 }
 
+Result ended_by_stray_timer() {
+  return Result::failure(Status::cancelled,
+                         "the wait may have been ended by the timer of an earlier LOCK that failed");
+}
+
 }  // namespace
 
 Locks::Locks(gateway::Peer& peer, AsyncSession& session, Finish finish)
@@ -175,10 +180,16 @@ void Locks::drop_wait() {
 void Locks::handle(CancelLock request) {
   const bool latest = attempt_ && attempt_->request.serial == request.serial;
   const Answer crossed = latest ? attempt_->answer_to_wait : Answer::none;
+  // A cancel means that the one timer for locks has rung. If that was an earlier LOCK's, only an error keeps
+  // this one from going on as if it were granted.
+  const bool may_be_stray = latest && attempt_->request.kind == LockRequest::Kind::may_wait &&
+                            std::exchange(peer_.process().may_have_stray_timer, false);
   std::vector<Key> names = latest ? undo_grant() : std::vector<Key>();
   settle();
   if (crossed == Answer::error && request.urgent) return unlock(std::move(names), "", finish_);
-  std::string reply = peer_.process().expired ? error_reply(expiry()) : lock_reply(LockReply::released);
+  std::string reply = lock_reply(LockReply::released);
+  if (may_be_stray) reply = error_reply(ended_by_stray_timer());
+  if (peer_.process().expired) reply = error_reply(expiry());
   if (crossed == Answer::none || (crossed == Answer::suspended && !request.urgent))
     return unlock(std::move(names), std::move(reply), finish_);
   unlock(std::move(names), std::move(reply),

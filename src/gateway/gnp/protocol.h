@@ -78,6 +78,9 @@ std::optional<std::string_view> first_frame(std::string_view input);
 // Accepts any bytes. Throws Error, `invalid` or `limit`, unless they are a request that Larch serves.
 // Its key is left for the session to check.
 Request parse(std::string_view frame);
+// Whether GT.M may have a LOCK's timer running as it sends this frame. An error in reply leaves that running.
+// When it rings, it ends whatever READ or LOCK is waiting, and a LOCK with no timeout takes that for a grant.
+bool may_be_timed(std::string_view frame);
 // The frame that means the same as an urgent byte.
 std::string cancel_frame(uint8_t serial);
 
@@ -97,6 +100,7 @@ std::string update_reply(UpdateKind kind, const Result& result);
 std::string lock_reply(LockReply reply);
 std::string error_reply(const Result& failure);
 
+bool is_error(std::string_view reply);
 // As it appears in $ZSTATUS.
 std::string error_text(const Result& failure);
 // What every request of an expired process gets.

@@ -136,6 +136,10 @@ std::string error_text(const Result& failure) {
   return fmt::format("%LARCH-E-{}, {}", name, failure.value.value_or("no detail")).substr(0, kMaxErrorText);
 }
 
+bool is_error(std::string_view reply) {
+  return reply.size() > kLengthBytes && static_cast<Type>(reply[kLengthBytes]) == Type::error;
+}
+
 std::string error_reply(const Result& failure) {
   const std::string text = error_text(failure);
   constexpr uint8_t kNoMoreParts = 0;

@@ -122,9 +122,11 @@ LockName parse_lock_name(ByteReader entry) {
 
 LockRequest parse_lock_list(LockRequest::Kind kind, ByteReader& in) {
   LockRequest request{.kind = kind, .claim = parse_claim(in), .serial = in.number<uint8_t>()};
-  for (auto count = in.number<uint8_t>(); count > 0; --count) {
-    request.names.push_back(parse_lock_name(ByteReader(in.counted<uint16_t>())));
-  }
+  // A frame can hold more names than this byte can count, and GT.M lets it wrap.
+  const auto count = in.number<uint8_t>();
+  while (!in.done()) request.names.push_back(parse_lock_name(ByteReader(in.counted<uint16_t>())));
+  if (static_cast<uint8_t>(request.names.size()) != count)
+    throw codec::Malformed("a list of locks has the wrong count");
   return request;
 }
 
@@ -190,6 +192,12 @@ Request parse(std::string_view frame) {
   } catch (const codec::Malformed& malformed) {
     throw Error(Status::invalid, fmt::format("malformed GNP message: {}", malformed.what()));
   }
+}
+
+bool may_be_timed(std::string_view frame) {
+  if (frame.empty()) return false;
+  const auto type = static_cast<Type>(frame.front());
+  return type == Type::lock || type == Type::await || type == Type::suspend || type == Type::resume;
 }
 
 std::string cancel_frame(uint8_t serial) {

@@ -70,6 +70,7 @@ class Translator final : public gateway::Translator {
       }
       // The close that follows a goodbye won't wait for the request in progress.
       if (busy_ && !(request && std::holds_alternative<Goodbye>(*request))) break;
+      may_be_timed_ = may_be_timed(*frame);
       input_.take(kLengthBytes + frame->size());
       busy_ = true;
       request ? dispatch(std::move(*request)) : finish(error_reply(refusal));
@@ -78,6 +79,7 @@ class Translator final : public gateway::Translator {
   }
 
   void finish(std::string_view reply) {
+    if (may_be_timed_ && is_error(reply)) peer_.process().may_have_stray_timer = true;
     if (!reply.empty()) peer_.send(reply);
     busy_ = false;
     serve();
@@ -150,8 +152,9 @@ class Translator final : public gateway::Translator {
   net::ByteQueue input_;
   ReadRequest reading_;
   uint8_t next_region_ = 0;
-  bool busy_ = false;     // A request has been started and not finished.
-  bool serving_ = false;  // serve() is on the stack.
+  bool may_be_timed_ = false;  // The request in progress.
+  bool busy_ = false;          // A request has been started and not finished.
+  bool serving_ = false;       // serve() is on the stack.
   bool said_goodbye_ = false;
 };
 

@@ -8,7 +8,13 @@ namespace larch::gtm {
 using gnp::lock_reply;
 using gnp::LockReply;
 
-std::string Conversation::answer(std::string_view frame) try {
+std::string Conversation::answer(std::string_view frame) {
+  std::string reply = reply_to(frame);
+  if (gnp::is_error(reply)) process_.cancel_lock_timer();  // See gnp::may_be_timed.
+  return reply;
+}
+
+std::string Conversation::reply_to(std::string_view frame) try {
   gnp::Request request = gnp::parse(frame);
   return std::visit([this](auto& held) { return this->handle(held); }, request);
 } catch (const Error& error) {

@@ -23,6 +23,7 @@ class Conversation {
     std::optional<gnp::Holds::Before> grant;
   };
 
+  std::string reply_to(std::string_view frame);
   static std::string handle(const gnp::Hello& hello);
   static std::string handle(gnp::Goodbye goodbye);
   static std::string handle(gnp::AwaitLock request);

@@ -1,5 +1,6 @@
 #include "gtm/library/engine.h"
 
+#include <dlfcn.h>
 #include <fmt/format.h>
 #include <link.h>
 #include <sys/mman.h>
@@ -67,6 +68,8 @@ void protect(std::span<uint8_t> memory, int protection) {
 
 Engine::Engine() {
   const dl_phdr_info image = find_image();
+  handle_ = ::dlopen(image.dlpi_name, RTLD_NOW | RTLD_NOLOAD);
+  base_ = image.dlpi_addr;
   const auto page = static_cast<uintptr_t>(::getpagesize());
   for (const Elf64_Phdr& part : std::span(image.dlpi_phdr, image.dlpi_phnum)) {
     const uintptr_t start = image.dlpi_addr + part.p_vaddr;
@@ -78,6 +81,19 @@ Engine::Engine() {
       sealed_ = {at<uint8_t>(start / page * page), at<uint8_t>((start + part.p_memsz) / page * page)};
   }
   if (build_.empty()) throw std::runtime_error("libgtmshr.so has no build id");
+}
+
+void Engine::cancel_timer(size_t name) const { function<void(uintptr_t)>("gtm_cancel_timer")(base_ + name); }
+
+std::optional<size_t> Engine::timer_named(uintptr_t address) const {
+  if (address < base_ || at<uint8_t>(address) > &variables_.back()) return std::nullopt;
+  return address - base_;
+}
+
+void* Engine::address_of(const char* function) const {
+  void* address = ::dlsym(handle_, function);
+  if (address == nullptr) throw std::runtime_error(fmt::format("this GT.M has no {}", function));
+  return address;
 }
 
 void* Engine::redirect_address(std::string_view name, void* replacement) const {

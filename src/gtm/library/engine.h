@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -23,6 +24,15 @@ class Engine {
   std::span<uint8_t> variables() const { return variables_; }
   const std::vector<Import>& imports() const { return imports_; }
 
+  // The engine names each of its timers by an address of its own. These give it as an offset into its image.
+  void cancel_timer(size_t name) const;
+  std::optional<size_t> timer_named(uintptr_t address) const;
+  // One of the few functions that it exports.
+  template <class Code>
+  Code* function(const char* name) const {
+    return reinterpret_cast<Code*>(address_of(name));
+  }
+
   // Has the engine, and nothing else in the process, call the replacement instead. Returns what it called.
   template <class Code>
   Code* redirect(std::string_view name, Code* replacement) const {
@@ -30,8 +40,11 @@ class Engine {
   }
 
  private:
+  void* address_of(const char* function) const;
   void* redirect_address(std::string_view name, void* replacement) const;
 
+  void* handle_ = nullptr;
+  uintptr_t base_ = 0;
   std::string build_;
   std::span<uint8_t> variables_;
   std::span<uint8_t> sealed_;  // Read-only since it was relocated.

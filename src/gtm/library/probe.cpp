@@ -2,9 +2,12 @@
 #include <fmt/core.h>
 #include <unistd.h>
 
+#include <algorithm>
+#include <atomic>
 #include <csignal>
 #include <functional>
 #include <numeric>
+#include <set>
 
 #include "base/file.h"
 #include "gtm/library/engine.h"
@@ -40,6 +43,8 @@ struct Probe {
   Offsets event;
   uint8_t job_interrupt = 0;
   Offsets job;
+  const uintptr_t* timers_name = nullptr;  // In the record that the engine will use for its next timer.
+  std::set<size_t> lock_timer;
 };
 
 size_t only(const Offsets& candidates, std::string_view what) {
@@ -78,18 +83,44 @@ extern "C" void larch_probe_interrupt(int /*count*/) {
   });
 }
 
+// A timer's data follows its name in one record, which is the first to be used again once it has rung.
+extern "C" void larch_probe_timer(int /*count*/) {
+  take([](Probe& probe) {
+    constexpr uintptr_t kName = 0x4c41'5243'5449'4d45;
+    constexpr int kWordsToSearch = 4;
+    static std::atomic<const uintptr_t*> data;
+    data = nullptr;
+    using Handler = void(uintptr_t, int, const uintptr_t*);
+    Handler* const on_ring = [](uintptr_t /*name*/, int /*size*/, const uintptr_t* held) { data = held; };
+    probe.engine.function<void(uintptr_t, int, Handler*, int, const void*)>("gtm_start_timer")(
+        kName, 1, on_ring, 0, nullptr);
+    while (data == nullptr) ::usleep(1000);
+    probe.timers_name = std::find(data - kWordsToSearch, data.load(), kName);
+  });
+}
+
+extern "C" void larch_probe_locked(int /*count*/) {
+  take([](Probe& probe) {
+    const std::optional<size_t> name = probe.engine.timer_named(*probe.timers_name);
+    if (!name) throw std::runtime_error("the timer of LOCK has no fixed name");
+    probe.lock_timer.insert(*name);
+  });
+}
+
 extern "C" void larch_probe_job(int /*count*/, long number) {
   take([&](Probe& probe) { probe.value_at(only(probe.job, "$JOB")).overwrite(std::to_string(number)); });
 }
 
 extern "C" void larch_probe_report(int /*count*/, const char* file) {
   take([&](Probe& probe) {
-    const Layout layout{.build = probe.engine.build(),
-                        .transaction_level = only(probe.level, "$TLEVEL"),
-                        .out_of_time = only(probe.timeout, "the end of a timeout"),
-                        .event = only(probe.event, "an interrupt"),
-                        .job_interrupt = probe.job_interrupt,
-                        .job = only(probe.job, "$JOB")};
+    const Layout layout{
+        .build = probe.engine.build(),
+        .transaction_level = only(probe.level, "$TLEVEL"),
+        .out_of_time = only(probe.timeout, "the end of a timeout"),
+        .event = only(probe.event, "an interrupt"),
+        .job_interrupt = probe.job_interrupt,
+        .job = only(probe.job, "$JOB"),
+        .lock_timer = only({probe.lock_timer.begin(), probe.lock_timer.end()}, "the name of a timer")};
     replace_file(file, layout.text());
   });
 }

@@ -21,6 +21,7 @@ class Process {
   const Settings& settings() const { return settings_; }
   Value& job() const { return *reinterpret_cast<Value*>(&engine_.variables()[settings_.layout.job]); }
   bool lock_has_timed_out() const { return variable(settings_.layout.out_of_time) != 0; }
+  void cancel_lock_timer() const { engine_.cancel_timer(settings_.layout.lock_timer); }
   // A failure if an update or a lock must be refused now.
   std::optional<Result> refusal_in_transaction() const;
 

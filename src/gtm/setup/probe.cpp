@@ -12,6 +12,8 @@ level: void larch_probe_level(I:gtm_long_t)
 timeout: void larch_probe_timeout(I:gtm_long_t)
 interrupt: void larch_probe_interrupt()
 job: void larch_probe_job(I:gtm_long_t)
+timer: void larch_probe_timer()
+locked: void larch_probe_locked()
 report: void larch_probe_report(I:gtm_char_t*)
 )";
 
@@ -29,6 +31,7 @@ constexpr std::string_view kProgram = R"(probe
  . lock +a do timeout(0)
  . lock +a:0 do timeout(1)
  . lock +a:60 do timeout(0)
+ for i=1:1:3 do &probe.timer lock +a:60 do &probe.locked
  for i=1:1:2 do
  . do &probe.interrupt
  . do level

@@ -30,13 +30,14 @@ std::vector<std::string> split(const std::string& list) {
 }  // namespace
 
 std::string Layout::text() const {
-  return fmt::format("{} {} {} {} {} {}", build, transaction_level, out_of_time, event, job_interrupt, job);
+  return fmt::format("{} {} {} {} {} {} {}", build, transaction_level, out_of_time, event, job_interrupt, job,
+                     lock_timer);
 }
 
 Layout Layout::parse(const std::string& text) {
   Layout layout;
   if (!(std::istringstream(text) >> layout.build >> layout.transaction_level >> layout.out_of_time >>
-        layout.event >> layout.job_interrupt >> layout.job))
+        layout.event >> layout.job_interrupt >> layout.job >> layout.lock_timer))
     throw std::runtime_error("GT.M's layout is not known: run `larch gtm-env` again");
   return layout;
 }

@@ -29,6 +29,7 @@ struct Layout {
   size_t event = 0;  // A byte that names what is about to interrupt the program, such as Ctrl-C, or is 0.
   unsigned job_interrupt = 0;  // Its value for MUPIP INTRPT.
   size_t job = 0;              // The value of $JOB.
+  size_t lock_timer = 0;       // The name of the timer of LOCK, for Engine::cancel_timer.
 
   std::string text() const;
   static Layout parse(const std::string& text);  // Throws std::runtime_error.

@@ -15,6 +15,10 @@ from gtm import Relay
 SEEDS = range(int(os.environ.get("LARCH_M_SEEDS", 2)))
 
 
+def many_names(count):
+    return ",".join(f"^N{number}" for number in range(count))
+
+
 @pytest.fixture(params=SEEDS)
 def twins(request, gtm, make_directory):
     """A generator, and a function that runs a line in a process on Larch and in its twin on a local file."""
@@ -124,6 +128,15 @@ def test_a_list_too_long_for_one_frame_is_locked_and_unlocked_whole(gtm):
     assert rival.run("lock +^A:0 write $test") == "1"
 
 
+@pytest.mark.parametrize("count", [255, 257, 1000])
+def test_a_list_of_more_names_than_gtm_can_count_is_locked_and_unlocked_whole(cluster, gtm, count):
+    holder = gtm.mumps()
+    assert holder.run(f"lock +({many_names(count)}):5 write $test") == "1"
+    assert sum(str(lock).count("^N") for lock in cluster.listing("locks")) == count
+    assert holder.run(f"lock -({many_names(count)})") == ""
+    assert gtm.mumps().run(f"lock +({many_names(count)}):0 write $test") == "1"
+
+
 def test_releases_that_race_with_timeouts_leave_no_lock_behind(gtm):
     pairs = [(gtm.mumps(), gtm.mumps()) for _ in range(12)]
     for number, (holder, waiter) in enumerate(pairs):
@@ -161,6 +174,16 @@ def test_an_untimed_lock_in_a_cycle_raises_a_deadlock_after_10_seconds(gtm):
     assert not winner.finished(0.2)
     loser.run("lock")
     assert winner.result() == "granted"
+
+
+def test_the_timer_of_a_lock_that_failed_cannot_let_a_later_one_through(gtm):
+    holder, waiter = gtm.mumps(), gtm.mumps()
+    holder.run("lock +^A")
+    assert "%LARCH-E-LIMIT" in waiter.run(f"lock +({many_names(1025)}):1")
+    assert "%LARCH-E-CANCELLED" in waiter.run("lock +^A set ^A=1")
+    assert waiter.run("lock +^A:.1 write $test,$data(^A)") == "00"
+    holder.run("lock")
+    assert waiter.run("lock +^A:5 write $test") == "1"
 
 
 def test_a_counter_and_its_lock_survive_a_leader_kill(cluster, gtm):

@@ -41,6 +41,7 @@ twins = test_gnp.twins
 for name in ["random_programs_see_the_same_data_as_on_a_local_file",
              "random_programs_get_the_same_locks_as_on_a_local_file",
              "a_list_too_long_for_one_frame_is_locked_and_unlocked_whole",
+             "a_list_of_more_names_than_gtm_can_count_is_locked_and_unlocked_whole",
              "a_lock_that_times_out_in_one_region_keeps_nothing_in_the_others",
              "a_lock_in_two_regions_ends_cleanly_if_an_outage_outlasts_its_timeout",
              "releases_that_race_with_timeouts_leave_no_lock_behind",
@@ -106,6 +107,20 @@ def test_ztimeout_ends_a_lock_wait_with_an_error(gtm):
     assert waiter.run("write rang,$data(^A)") == "10"
     holder.run("lock")
     assert holder.run("lock +^A:0 write $test") == "1"
+
+
+@pytest.mark.parametrize("failing", ['set $ztimeout=".1:quit" lock +^A:1', "tstart  lock +^B:1",
+                                     f"lock +({test_gnp.many_names(1025)}):1"],
+                         ids=["cancelled", "invalid", "limit"])
+def test_a_timed_lock_that_fails_leaves_no_timer_to_end_a_later_wait(gtm, failing):
+    holder, locker, reader = gtm.mumps(), gtm.mumps(), gtm.mumps()
+    holder.run("lock +^A")
+    for process, wait in (locker, 'lock +^A write "granted"'), (reader, "read word write word"):
+        assert "%LARCH-E-" in process.run(failing)
+        process.start(f'trollback:$tlevel  {wait}')
+    assert not locker.finished(2) and not reader.finished(0)
+    holder.run("lock")
+    assert (locker.result(), reader.run("typed")) == ("granted", "typed")
 
 
 def test_ctrl_c_ends_a_lock_wait_and_does_not_let_it_through(cluster, gtm):
@@ -314,7 +329,7 @@ def test_utf8_mode(cluster, gtm, make_directory, subfolder):
 
 
 @pytest.mark.parametrize("variable, value, complaint", [
-    ("larch_gtm_layout", "0badc0de 1 2 3 4 8", "run that again"),
+    ("larch_gtm_layout", "0badc0de 1 2 3 4 8 16", "run that again"),
     ("larch_gtm_library", "/absent.so", "/absent.so"),
     ("LD_PRELOAD", "", "NETDBOPNERR")])
 def test_a_broken_environment_fails_clearly(gtm, variable, value, complaint):
