@@ -90,6 +90,9 @@ It found two faults in its own checker. It ordered recovered requests by the lea
 
 One old story showed a real effect: a group with a large reply was answered before that reply counted against its budget. Such a reply now waits for its commit.
 
+**It did find a fault in the rules later,** in 2 of a further 100,000 seeds. Two shared locks don't conflict, so the leader gave its receipt past another session's unapplied shared call. If that call then began to wait and the leader was lost,
+the replay skipped the told lock, as it skips any that overlaps a wait. A third session could then take the name exclusively. The receipt now waits for such a call (9ff3255). Several hundred thousand earlier seeds had passed, so each check should use fresh ones.
+
 ## What is left
 
 - **A busy counter.** At 80,000 requests/s the p99 of an increment is still 1.9 trips. A keeper could park a conflicting deposit until the one ahead applies, but by then the usual reply is nearly there.

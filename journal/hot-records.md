@@ -29,6 +29,8 @@ b9ebab2 has the last five behind switches.
 | That, and pinned index partitions with a hash index in each block | 178, 196, 219 | | |
 | That, and huge pages | 192, 199, 195 | | 4.1, 3.5, 3.3 |
 
+Flat hash tables in the index of leases were part of 0502345, and had to go again (1859182): their order depends on addresses, so the simulator's seeds no longer replayed.
+
 On a busier machine the pointer alone took the mix from 120,000 to 138,000, against 0.5.0's 172,000.
 
 - **`HotStore` is the only one that closes the gap, and it stays out.** It knows only records at the first subscript, takes a quarter of `memory`, scans on the applying thread, and is 400 lines.
@@ -45,3 +47,9 @@ A real view moves on to another chart, and a chance streak comes back to the sam
 | 0.5.0 | 330, 252, 230 | 2.6, 3.3, 3.8 | 670, 560, 470 |
 | Without it | 195, 200, 236 | 5.0, 4.7, 4.7 | 2,020, 1,350, 1,280 |
 | **With it** | 219, 219, 215 | 4.2, 4.0, 4.3 | 690, 770, 730 |
+
+## Left: plain sets cost the leader more
+
+With 1,024 sessions of `larch bench set`, interleaved trials gave 216,000 to 231,000 a second against 0.5.0's 310,000 to 332,000. Longer runs on another machine gave 188,000 against 217,000.
+I first blamed compaction, which only today's code ran in a profile of 4 s. Over 16 s both did. The leader's thread is the limit, and taking in a request costs it about a third more.
+That is spread thin: the request is encoded twice more just to learn its size, for `LargeWrites` and for escrow, and frames now have open records and lanes. Passing the frame's size along would save about a tenth. It was not built.
