@@ -125,7 +125,8 @@ LockRequest parse_lock_list(LockRequest::Kind kind, ByteReader& in) {
   // A frame can hold more names than this byte can count, and GT.M lets it wrap.
   const auto count = in.number<uint8_t>();
   while (!in.done()) request.names.push_back(parse_lock_name(ByteReader(in.counted<uint16_t>())));
-  if (static_cast<uint8_t>(request.names.size()) != count)
+  // If it wraps to 0, GT.M sends a stale count and length, which can look like an empty list.
+  if (request.names.empty() || static_cast<uint8_t>(request.names.size()) != count)
     throw codec::Malformed("a list of locks has the wrong count");
   return request;
 }

@@ -137,6 +137,12 @@ def test_a_list_of_more_names_than_gtm_can_count_is_locked_and_unlocked_whole(cl
     assert gtm.mumps().run(f"lock +({many_names(count)}):0 write $test") == "1"
 
 
+@pytest.mark.parametrize("command", ["lock +", "zallocate "])
+def test_a_list_that_gtm_sends_as_empty_is_refused(gtm, command):
+    # It sends 256 names with the length and the count that the last reply left behind.
+    assert "%LARCH-E-INVALID" in gtm.mumps().run(f"if '$data(^A) {command}({many_names(256)})")
+
+
 def test_releases_that_race_with_timeouts_leave_no_lock_behind(gtm):
     pairs = [(gtm.mumps(), gtm.mumps()) for _ in range(12)]
     for number, (holder, waiter) in enumerate(pairs):
