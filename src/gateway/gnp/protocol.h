@@ -20,7 +20,7 @@ enum class Claim : uint8_t { replace_count, add_count, mark };
 
 struct LockName {
   Key key;
-  uint8_t times = 1;
+  unsigned times = 1;
 };
 
 struct Hello {

@@ -111,10 +111,11 @@ Claim parse_claim(ByteReader& in) {
 }
 
 LockName parse_lock_name(ByteReader entry) {
-  entry.take(1);  // The region. Every region is the same tree.
-  LockName name{.times = entry.number<uint8_t>()};
+  entry.take(1);                               // The region. Every region is the same tree.
+  const auto times = entry.number<uint8_t>();  // This wraps too.
+  LockName name{.times = times == 0 ? 256U : times};
   const auto parts = entry.number<uint8_t>();
-  if (parts == 0 || name.times == 0) throw codec::Malformed("a lock's name is empty");
+  if (parts == 0) throw codec::Malformed("a lock's name is empty");
   name.key = gateway::key_of_name(entry.counted<uint8_t>());
   for (unsigned part = 1; part < parts; ++part) name.key.append(entry.counted<uint8_t>());
   return name;

@@ -143,6 +143,12 @@ def test_a_list_that_gtm_sends_as_empty_is_refused(gtm, command):
     assert "%LARCH-E-INVALID" in gtm.mumps().run(f"if '$data(^A) {command}({many_names(256)})")
 
 
+def test_a_name_that_a_long_list_repeats_256_times_costs_it_no_other(cluster, gtm):
+    names = ",".join(f"^N{number}(long)" for number in range(400)) + ",^Again" * 256
+    assert gtm.mumps().run(f'set long=$justify("",100) lock +({names}):5 write $test') == "1"
+    assert sum(lock["name"].startswith("^N") for lock in cluster.listing("locks")) == 400
+
+
 def test_releases_that_race_with_timeouts_leave_no_lock_behind(gtm):
     pairs = [(gtm.mumps(), gtm.mumps()) for _ in range(12)]
     for number, (holder, waiter) in enumerate(pairs):
