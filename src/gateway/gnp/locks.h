@@ -27,6 +27,8 @@ class Locks {
   void interrupt();
   // The client has moved on to other work, so it has seen the outcome of its last LOCK.
   void settle();
+  // The frame that would have ended a long list was malformed.
+  void drop_parts() { parts_.clear(); }
 
   // True while an urgent cancel could still come.
   bool unsettled() const { return attempt_.has_value(); }

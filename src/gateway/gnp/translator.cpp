@@ -73,6 +73,7 @@ class Translator final : public gateway::Translator {
       may_be_timed_ = may_be_timed(*frame);
       input_.take(kLengthBytes + frame->size());
       busy_ = true;
+      if (!request && locks_) locks_->drop_parts();
       request ? dispatch(std::move(*request)) : finish(error_reply(refusal));
     }
     serving_ = false;

@@ -18,6 +18,7 @@ std::string Conversation::reply_to(std::string_view frame) try {
   gnp::Request request = gnp::parse(frame);
   return std::visit([this](auto& held) { return this->handle(held); }, request);
 } catch (const Error& error) {
+  parts_.clear();
   return gnp::error_reply(Result::failure(error.status(), error.what()));
 }
 

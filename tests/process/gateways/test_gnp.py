@@ -149,6 +149,14 @@ def test_a_name_that_a_long_list_repeats_256_times_costs_it_no_other(cluster, gt
     assert sum(lock["name"].startswith("^N") for lock in cluster.listing("locks")) == 400
 
 
+def test_a_long_list_that_is_refused_adds_nothing_to_the_next(cluster, gtm):
+    names = ",".join(f"^N{number}(long)" for number in range(292 + 256))  # A full frame, and a garbled one.
+    m = gtm.mumps()
+    assert "%LARCH-E-INVALID" in m.run(f'set long=$justify("",100) lock +({names})')
+    assert m.run("lock +^A") == ""
+    assert not any(lock["name"].startswith("^N") for lock in cluster.listing("locks"))
+
+
 def test_releases_that_race_with_timeouts_leave_no_lock_behind(gtm):
     pairs = [(gtm.mumps(), gtm.mumps()) for _ in range(12)]
     for number, (holder, waiter) in enumerate(pairs):
