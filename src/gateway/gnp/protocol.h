@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 #include <variant>
@@ -14,6 +15,8 @@ namespace larch::gnp {
 
 // GT.M reads a value's length as a signed 16-bit number.
 inline constexpr size_t kMaxValue = 32767;
+// The size of its buffer for a frame.
+inline constexpr size_t kMaxFrame = kMaxValue + 20;
 
 // Which of a name's two holds a request is about: LOCK's count or ZALLOCATE's mark.
 enum class Claim : uint8_t { replace_count, add_count, mark };
@@ -78,6 +81,11 @@ std::optional<std::string_view> first_frame(std::string_view input);
 // Accepts any bytes. Throws Error, `invalid` or `limit`, unless they are a request that Larch serves.
 // Its key is left for the session to check.
 Request parse(std::string_view frame);
+// For one who can see GT.M's whole buffer, of kMaxFrame bytes. The frame at its start, or just its header if
+// it has a stale length that cuts a list of locks short, so that parse() refuses it. Wipes such a list from
+// the buffer, lest a later frame seem to go on there.
+std::string take_lock_list(std::span<char> buffer, size_t size);
+bool is_lock_list(std::string_view frame);
 // Whether GT.M may have a LOCK's timer running as it sends this frame. An error in reply leaves that running.
 // When it rings, it ends whatever READ or LOCK is waiting, and a LOCK with no timeout takes that for a grant.
 bool may_be_timed(std::string_view frame);

@@ -1,5 +1,7 @@
 #include <fmt/core.h>
 
+#include <algorithm>
+
 #include "gateway/common/bytes.h"
 #include "gateway/common/names.h"
 #include "gateway/gnp/positions.h"
@@ -132,6 +134,22 @@ LockRequest parse_lock_list(LockRequest::Kind kind, ByteReader& in) {
   return request;
 }
 
+// How many well-formed names of locks these bytes begin with.
+size_t count_lock_names(std::string_view bytes) {
+  constexpr size_t kFirstPart = 5;  // After the entry's length, region, times and number of parts.
+  const auto byte = [&](size_t place) -> size_t { return static_cast<uint8_t>(bytes[place]); };
+  size_t count = 0;
+  for (; bytes.size() > kFirstPart; ++count) {
+    const size_t size = sizeof(uint16_t) + byte(0) + 256 * byte(1);
+    size_t parts = byte(kFirstPart - 1);
+    size_t end = kFirstPart;
+    for (; parts > 0 && end < bytes.size(); --parts) end += 1 + byte(end);
+    if (end == kFirstPart || end != size || size > bytes.size()) break;
+    bytes.remove_prefix(size);
+  }
+  return count;
+}
+
 Request parse_fields(ByteReader in) {
   const auto type = static_cast<Type>(in.number<uint8_t>());
   switch (type) {
@@ -194,6 +212,24 @@ Request parse(std::string_view frame) {
   } catch (const codec::Malformed& malformed) {
     throw Error(Status::invalid, fmt::format("malformed GNP message: {}", malformed.what()));
   }
+}
+
+bool is_lock_list(std::string_view frame) {
+  if (frame.empty()) return false;
+  const auto type = static_cast<Type>(frame.front());
+  return type == Type::lock || type == Type::lock_immediate || type == Type::lock_part ||
+         type == Type::release;
+}
+
+std::string take_lock_list(std::span<char> buffer, size_t size) {
+  constexpr size_t kHeader = 4;
+  size = std::clamp(size, kHeader, buffer.size());
+  const std::string_view names(&buffer[kHeader], buffer.size() - kHeader);
+  const bool is_cut_short =
+      count_lock_names(names) / 256 > count_lock_names(names.substr(0, size - kHeader)) / 256;
+  std::string frame(buffer.data(), is_cut_short ? kHeader : size);
+  std::ranges::fill(buffer.first(is_cut_short ? buffer.size() : size).subspan(kHeader), 0);
+  return frame;
 }
 
 bool may_be_timed(std::string_view frame) {

@@ -66,7 +66,11 @@ ssize_t send_request(int socket, const msghdr* message, int flags) {
   const iovec& body = message->msg_iov[1];
   if (!process->is_forked()) {
     const SignalsPostponed postponed;
-    link->reply = link->conversation.answer({static_cast<const char*>(body.iov_base), body.iov_len});
+    auto* const buffer = static_cast<char*>(body.iov_base);
+    const std::string_view frame(buffer, body.iov_len);
+    link->reply = gnp::is_lock_list(frame)
+                      ? link->conversation.answer(gnp::take_lock_list({buffer, gnp::kMaxFrame}, frame.size()))
+                      : link->conversation.answer(frame);
     link->taken = 0;
   }
   return static_cast<ssize_t>(gnp::kLengthBytes + body.iov_len);

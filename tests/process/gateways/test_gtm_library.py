@@ -126,6 +126,16 @@ def test_a_timed_lock_that_fails_leaves_no_timer_to_end_a_later_wait(gtm, failin
     assert (locker.result(), reader.run("typed")) == ("granted", "typed")
 
 
+def test_a_list_of_256_names_is_never_taken_for_its_first_few(gtm):
+    # GT.M sends it with the last reply's length, and whatever byte lay in its pool of strings as the count.
+    names = ",".join(f"^N{number:03}" for number in range(256))
+    m = gtm.mumps()
+    for count in 2, 9, 49:
+        m.run(f'set ^V=$justify("",{1 + 11 * count}),^Litter=$translate($justify("",9000)," ",$c({count}))')
+        assert "%LARCH-E-INVALID" in m.run(f"set ^Litter=^Litter,x=^V lock +({names}):1 write $test")
+        assert m.run("lock +^N255:0 write $test") == "1"
+
+
 def test_ctrl_c_ends_a_lock_wait_and_does_not_let_it_through(cluster, gtm):
     gtm.mumps().run("lock +^A")
     (gtm.folder / "wait.m").write_text('wait set $etrap="write $zstatus,! halt" lock +^A set ^A=1\n')
