@@ -56,6 +56,17 @@ int connect_socket(int socket, const sockaddr* address, socklen_t size) {
   return 0;
 }
 
+// With its key and its value, the reply to $QUERY can be longer than the engine will receive. But it leaves
+// room for a value beyond that, and goes by the lengths inside. So the excess is put straight into its place.
+void deliver_excess(std::string& reply, char* buffer) {
+  constexpr size_t kMost = gnp::kLengthBytes + gnp::kMaxFrame;
+  if (reply.size() <= kMost) return;
+  reply.copy(buffer + gnp::kMaxFrame, reply.size() - kMost, kMost);
+  reply.resize(kMost);
+  reply[0] = static_cast<char>(gnp::kMaxFrame >> 8);
+  reply[1] = static_cast<char>(gnp::kMaxFrame);
+}
+
 // The engine sends a frame's length and its body as two parts.
 ssize_t send_request(int socket, const msghdr* message, int flags) {
   Link* link = link_of(socket);
@@ -71,6 +82,7 @@ ssize_t send_request(int socket, const msghdr* message, int flags) {
     link->reply = gnp::is_lock_list(frame)
                       ? link->conversation.answer(gnp::take_lock_list({buffer, gnp::kMaxFrame}, frame.size()))
                       : link->conversation.answer(frame);
+    deliver_excess(link->reply, buffer);
     link->taken = 0;
   }
   return static_cast<ssize_t>(gnp::kLengthBytes + body.iov_len);

@@ -136,6 +136,12 @@ def test_a_list_of_256_names_is_never_taken_for_its_first_few(gtm):
         assert m.run("lock +^N255:0 write $test") == "1"
 
 
+def test_a_query_reaches_the_longest_value_under_a_long_key(gtm):
+    m = gtm.mumps()
+    assert m.run('set key=$justify("",1000),value=$justify("end",32767),^A(key)=value') == ""
+    assert m.run("merge copy=^A write copy(key)=value,$query(^A)=$name(^A(key))") == "11"
+
+
 def test_ctrl_c_ends_a_lock_wait_and_does_not_let_it_through(cluster, gtm):
     gtm.mumps().run("lock +^A")
     (gtm.folder / "wait.m").write_text('wait set $etrap="write $zstatus,! halt" lock +^A set ^A=1\n')
