@@ -6,8 +6,9 @@
 
 | Figures | Of |
 |---|---|
-| The two tables against the peers, and the plots | 14ce3aa, beside 2476b9e and 09bc493. After it changed only the routing of agents under a packet budget, which those runs don't set, and compactions on a disk that fills. |
-| Trips, mixes, 1,000 agents, M, deferred writes, the clients and overload | The source at 64e298f. For workloads that 2476b9e lacks, it was built with the benchmark of 1d4d0b9. |
+| The clinic, mix, writes, sets and locks against the peers, and 1,000 agents | ac3bf85, beside 2476b9e. Before that, at 14ce3aa, the mix carried 147,000 requests/s and the hot lock 1,352. The save with passing reads is its trips times the trip of the same run. |
+| The rest of those tables, and the plots | 14ce3aa, beside 2476b9e and 09bc493. After it changed only the routing of agents under a packet budget, which those runs don't set, and compactions on a disk that fills. |
+| Trips, mixes, M, deferred writes, the clients and overload | The source at 64e298f. For workloads that 2476b9e lacks, it was built with the benchmark of 1d4d0b9. |
 | Real FileMan | cc28a88, from [its second set of runs](fileman.md#a-second-set-of-runs) |
 
 **The mix had regressed ninefold, and no test had shown it,** since it had not been timed since the cache's policy was rewritten. [One rule](records-and-holes.md#what-went) brought it from 31,000 requests/s to 147,000.

@@ -13,4 +13,4 @@ Our tests had checked each error, but never the next wait after it.
 | **The port answers the next cancel with an error** | Chosen there, as nothing can reach the timer. It costs one false error if that wait's own time ran out. Telling the two apart by whole seconds would be a guess, and a wrong guess breaks a lock. |
 
 **A count that wraps.** The test for that needed a `LOCK` that fails, so I gave it 1,025 names, and it succeeded. GT.M counts a frame's names in one byte and lets it wrap, and we read only that many. So a `LOCK` of 300 short names held 44.
-Our test of long lists had used long names, which fill a frame before the count wraps. The parser now reads to the frame's end, and checks the count's low byte. At exact multiples of 256 GT.M sends a stale length, which we can only refuse.
+Our test of long lists had used long names, which fill a frame before the count wraps. The parser now reads to the frame's end, and checks the count's low byte. At exact multiples of 256 GT.M sends a stale length, and I thought that this always failed. A second check showed it succeeding with none or few of the names. The library now looks in GT.M's buffer and refuses (9da6504). The port can't tell such a frame from a short list.
