@@ -15,8 +15,9 @@ inline constexpr Duration kMaxTick = 250ms;
 // A state starts in format 1, and RaiseFormat moves it on.
 inline constexpr uint32_t kFormatWithHandovers = 2;
 inline constexpr uint32_t kFormatWithEscrow = 3;
-inline constexpr uint32_t kFormat4 = 4;  // docs/state-format.md lists what it adds.
-inline constexpr uint32_t kNewestFormat = kFormat4;
+inline constexpr uint32_t kFormat4 = 4;  // docs/state-format.md lists what these add.
+inline constexpr uint32_t kFormat5 = 5;
+inline constexpr uint32_t kNewestFormat = kFormat5;
 // So that no fencing number is given out twice, though its Fenced input was lost with its leader.
 inline constexpr uint64_t kFencesSkippedEachTerm = 1 << 24;
 
