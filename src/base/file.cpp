@@ -1,22 +1,26 @@
 #include "base/file.h"
 
+#include <fcntl.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
-#include <fstream>
-#include <sstream>
+#include <array>
 #include <system_error>
 
 namespace larch {
 
+// Not through a stream, which would take a failed read for the end of the file.
 std::string read_file(const std::filesystem::path& file) {
-  const std::ifstream input(file, std::ios::binary);
-  if (!input || std::filesystem::is_directory(file)) {
-    throw std::system_error(input ? EISDIR : errno, std::generic_category(), "can't read " + file.string());
-  }
-  std::ostringstream text;
-  text << input.rdbuf();
-  return text.str();
+  const int descriptor = open(file.c_str(), O_RDONLY | O_CLOEXEC);
+  std::string text;
+  std::array<char, 4096> piece{};
+  ssize_t count = -1;
+  while (descriptor >= 0 && (count = TEMP_FAILURE_RETRY(read(descriptor, piece.data(), piece.size()))) > 0)
+    text.append(piece.data(), count);
+  const int error = errno;
+  if (descriptor >= 0) close(descriptor);
+  if (count < 0) throw std::system_error(error, std::generic_category(), "can't read " + file.string());
+  return text;
 }
 
 void replace_file(const std::filesystem::path& file, std::string_view contents,

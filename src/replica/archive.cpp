@@ -101,6 +101,7 @@ void Archive::check(const Backup& backup, const storage::CheckpointFile& file, c
   };
   if (!fs::exists(place_of(file))) throw damaged("is missing");
   const File stored(place_of(file), O_RDONLY);
+  if (copy_into.empty()) stored.forget_cached();
   const std::string checksum =
       copy_into.empty() ? storage::Checksum::of(stored) : copy_and_checksum(stored, copy_into / file.name);
   if (checksum != file.checksum) throw damaged("fails its checksum");

@@ -37,6 +37,10 @@ Download::Download(Ask ask, Index at_least, FetchOptions options)
   listing_ =
       nlohmann::json::parse(call("files_open", {{"checkpoint", number_}, {"at_least", at_least.value}}))
           .get<Listing>();
+  if (listing_.index < at_least) {
+    throw std::runtime_error(fmt::format("the server offered a copy as of entry {}, and entry {} is needed",
+                                         listing_.index.value, at_least.value));
+  }
   next_read_ = BootClock::now();
 }
 
@@ -75,6 +79,7 @@ void Download::copy_all(const Path& folder, const Listing& checked) {
 // Appends what the file at `path` lacks, and says whether the whole is then right.
 bool Download::complete(const CheckpointFile& file, const Path& path) {
   const storage::File local(path, O_RDWR | O_CREAT);
+  local.forget_cached();
   storage::Checksum checksum;
   checksum.add(local);
   ReadAhead ahead;

@@ -1,6 +1,7 @@
 #include "replica/file_service.h"
 
 #include <fcntl.h>
+#include <fmt/core.h>
 
 #include <nlohmann/json.hpp>
 
@@ -12,6 +13,20 @@
 namespace larch::replica {
 
 using storage::Path;
+
+namespace {
+
+// A running store never reads its MANIFEST back, and RocksDB takes some damage there for a torn tail.
+storage::Checkpoint describe(const Path& folder, Index applied) {
+  storage::Checkpoint checkpoint = storage::describe_checkpoint(folder);
+  if (checkpoint.bookmark.index < applied) {
+    throw storage::Damaged(fmt::format("the store has entry {}, but its MANIFEST on disk ends at entry {}",
+                                       applied.value, checkpoint.bookmark.index.value));
+  }
+  return checkpoint;
+}
+
+}  // namespace
 
 // A checkpoint on disk, which goes when its last reader does.
 struct FileService::Offer {
@@ -98,16 +113,15 @@ std::string FileService::open(uint64_t number, Index at_least) {
     throw Error(Status::retry, "too many copies of this server are in progress");
   }
   const std::shared_ptr<storage::RocksStore> store = folder_.store();
-  if (store->bookmark().index < std::max(at_least, Index{1})) {
-    throw Error(Status::retry, "this server has not caught up yet");
-  }
+  const Index applied = store->bookmark().index;
+  if (applied < std::max(at_least, Index{1})) throw Error(Status::retry, "this server has not caught up yet");
 
   storage::make_folder(folder_.checkpoints_folder());
   const auto offer = std::make_shared<Offer>(folder_.checkpoints_folder() / std::to_string(++made_));
   store->checkpoint(offer->folder);
   offer->store_folder = store->folder();
   storage::Checkpoint checkpoint =
-      storage::or_stop(store->folder(), [&] { return storage::describe_checkpoint(offer->folder); });
+      storage::or_stop(store->folder(), [&] { return describe(offer->folder, applied); });
   offer->listing = {checkpoint.bookmark.index, std::move(checkpoint.files)};
   offer->last_use = BootClock::now();
   const std::lock_guard lock(mutex_);

@@ -1,7 +1,9 @@
 #include "storage/data_folder.h"
 
+#include <fcntl.h>
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <set>
 #include <sstream>
 
@@ -17,6 +19,8 @@ constexpr int kFormat = 2;
 constexpr const char* kIdentity = "identity";  // Written last and removed first: it vouches for the rest.
 constexpr const char* kLog = "log";
 constexpr const char* kSetAside = "damaged";
+constexpr const char* kReplaced =
+    "REPLACED";  // Among those files, once the server has caught up without them.
 constexpr std::string_view kStorePrefix = "store-";
 
 Path store_path(const Path& folder, uint64_t generation) {
@@ -62,7 +66,20 @@ int check_identity(const Path& folder, const Identity& expected) {
   return format;
 }
 
-void create_empty_store(const Path& folder) { RocksStore(store_path(folder, 1), {.create = true}); }
+void create_empty_store(const Path& folder) {
+  make_folder(store_path(folder, 1));
+  const RocksStore store(store_path(folder, 1), {.create = true});
+}
+
+// RocksDB's files are open to all, and the data folder may be too, as when it is a mount point. Earlier
+// releases left the first store's folder open.
+void make_private(const std::set<Path>& stores) {
+  for (const Path& store : stores) {
+    constexpr fs::perms kOthers = fs::perms::group_all | fs::perms::others_all;
+    if ((fs::status(store).permissions() & kOthers) != fs::perms::none)
+      fs::permissions(store, kOthers, fs::perm_options::remove);
+  }
+}
 
 void write_identity(const Path& folder, const Identity& identity) {
   write_sealed(folder / kIdentity, fmt::format("format {}\nserver {}\ncluster {}\n", kFormat,
@@ -88,15 +105,18 @@ File claim_for_forming(const Path& folder) {
   return lock;
 }
 
-// Keeps one set of damaged files. Without an identity, this is the rest of an attempt that a crash cut short.
+// What was set aside earlier may be the last copy, unless a whole one has replaced it.
 void set_aside(const Path& folder) {
-  if (fs::exists(folder / kIdentity)) fs::remove_all(folder / kSetAside);
-  for (const Path& part : server_data_in(folder)) {
-    make_folder(folder / kSetAside);
-    Path place = folder / kSetAside / part.filename();
-    while (fs::exists(place)) place += "+";
-    rename_durably(part, place);
-  }
+  const Path aside = folder / kSetAside;
+  const std::vector<Path> parts = server_data_in(folder);
+  if (parts.empty()) return;
+  if (fs::exists(aside / kReplaced)) fs::remove_all(aside);
+  make_folder(aside);
+  std::string suffix;
+  const auto place_of = [&](const Path& part) { return aside / (part.filename().string() + suffix); };
+  while (std::ranges::any_of(parts, [&](const Path& part) { return fs::exists(place_of(part)); }))
+    suffix += '+';
+  for (const Path& part : parts) rename_durably(part, place_of(part));
 }
 
 }  // namespace
@@ -142,11 +162,27 @@ DataFolder::DataFolder(Path folder, const Identity& identity, FolderOptions opti
   fs::remove_all(checkpoints_folder());
   sync_folder(folder_);  // The last start may have died before its new identity was durable.
   recovered_.witness = witness_->found();
+  note_state(recovered_.hard_state);
+}
+
+void DataFolder::write_log(std::span<const consensus::WriteBatch> batches) {
+  log_->write(batches);
+  for (const consensus::WriteBatch& batch : batches) {
+    if (batch.hard_state) note_state(*batch.hard_state);
+  }
+}
+
+// The mark may fail or be lost, since without it more is kept. Usually nothing is set aside to be marked.
+void DataFolder::note_state(const consensus::HardState& durable) {
+  if (durable.known_bad || std::exchange(has_been_whole_, true)) return;
+  const Path mark = folder_ / kSetAside / kReplaced;
+  const net::Descriptor made(::open(mark.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR));
 }
 
 void DataFolder::open_parts() {
   std::set<Path> stores = stores_in(folder_);
   if (stores.empty()) throw Damaged("it has no store");
+  make_private(stores);
   store_ = std::make_shared<RocksStore>(stores.extract(std::prev(stores.end())).value(), options_.store);
   log_ = std::make_unique<Log>(folder_ / kLog, options_.log, witness_.get(), recovered_);
   recovered_.store = position_of(store_->bookmark());

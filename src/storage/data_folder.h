@@ -42,6 +42,9 @@ class DataFolder {
   // No earlier start of this server ran after this.
   Instant locked_at() const { return locked_at_; }
   Log& log() { return *log_; }
+  // Log::write. It also notes when the server has caught up, after which the next damage may delete the files
+  // that were set aside at the last.
+  void write_log(std::span<const consensus::WriteBatch> batches);
   WitnessFile& witness() { return *witness_; }
 
   // Any thread's calls.
@@ -58,6 +61,7 @@ class DataFolder {
   static constexpr const char* kIncoming = "incoming";
 
   void open_parts();
+  void note_state(const consensus::HardState& durable);
   void start_empty(const Identity& identity);
 
   const Path folder_;
@@ -67,6 +71,7 @@ class DataFolder {
   std::unique_ptr<WitnessFile> witness_;
   std::unique_ptr<Log> log_;
   consensus::Recovered recovered_;
+  bool has_been_whole_ = false;
   std::mutex mutex_;  // Guards store_.
   std::shared_ptr<RocksStore> store_;
 };

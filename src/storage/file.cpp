@@ -37,12 +37,16 @@ std::string File::read(uint64_t offset, size_t most) const {
   return bytes;
 }
 
-// One call is enough for a regular file, and O_DIRECT would refuse a second from the middle of a block.
+// A read that fails partway gives a short count, and only the next call gives the error. None is made at the
+// end of the file, where O_DIRECT could refuse the offset.
 size_t File::read_into(uint64_t offset, std::span<char> buffer) const {
-  const ssize_t count =
-      TEMP_FAILURE_RETRY(::pread(descriptor(), buffer.data(), buffer.size(), static_cast<off_t>(offset)));
-  check(count >= 0, "read");
-  return count;
+  for (size_t filled = 0;;) {
+    const ssize_t count = TEMP_FAILURE_RETRY(::pread(
+        descriptor(), buffer.data() + filled, buffer.size() - filled, static_cast<off_t>(offset + filled)));
+    check(count >= 0, "read");
+    filled += count;
+    if (count == 0 || filled == buffer.size() || offset + filled >= size()) return filled;
+  }
 }
 
 void File::write(uint64_t offset, std::string_view bytes) const {
@@ -56,6 +60,11 @@ void File::write(uint64_t offset, std::string_view bytes) const {
 }
 
 void File::sync() const { check(::fdatasync(descriptor()) == 0, "sync"); }
+
+void File::forget_cached() const {
+  errno = ::posix_fadvise(descriptor(), 0, 0, POSIX_FADV_DONTNEED);
+  check(errno == 0, "drop the cached pages of");
+}
 
 void File::start_writeback(uint64_t offset, uint64_t length) const {
   const int result = ::sync_file_range(descriptor(), static_cast<off_t>(offset), static_cast<off_t>(length),

@@ -31,6 +31,9 @@ class File {
   size_t read_into(uint64_t offset, std::span<char> buffer) const;
   void write(uint64_t offset, std::string_view bytes) const;
   void sync() const;
+  // Pages whose write-back failed stay in the cache as if they were on disk, and no later sync writes them.
+  // After this call, what is read is on the disk, or will be once sync() succeeds.
+  void forget_cached() const;
   // Starts writing a stretch to disk, so that a long copy never piles up in front of the log's syncs.
   void start_writeback(uint64_t offset, uint64_t length) const;
 

@@ -41,7 +41,8 @@ class Blocks {
 
 File open_uncached(const Path& path, int flags) {
   File file(path, flags);
-  ::fcntl(file.descriptor(), F_SETFL, O_DIRECT);  // Where this is refused, the page cache will do.
+  ::fcntl(file.descriptor(), F_SETFL, O_DIRECT);  // Where this is refused or ignored, the page cache will do,
+  file.forget_cached();                           // but not what an earlier start left there.
   return file;
 }
 

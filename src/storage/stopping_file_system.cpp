@@ -107,10 +107,10 @@ struct StoppingFileSystem final : rocksdb::FileSystemWrapper {
   }
   IOStatus NewRandomAccessFile(const std::string& name, const FileOptions& options,
                                std::unique_ptr<rocksdb::FSRandomAccessFile>* file, Debug* debug) override {
-    std::error_code reported_by_the_open;
-    const uint64_t size = std::filesystem::file_size(name, reported_by_the_open);
+    uint64_t size = 0;
+    if (IOStatus status = GetFileSize(name, {}, &size, debug); !status.ok()) return status;
     return wrap<RandomAccessFile>(target()->NewRandomAccessFile(name, options, file, debug), file, name,
-                                  reported_by_the_open ? 0 : size);
+                                  size);
   }
   IOStatus NewWritableFile(const std::string& name, const FileOptions& options,
                            std::unique_ptr<rocksdb::FSWritableFile>* file, Debug* debug) override {
@@ -123,6 +123,17 @@ struct StoppingFileSystem final : rocksdb::FileSystemWrapper {
   IOStatus RenameFile(const std::string& from, const std::string& to, const IOOptions& io,
                       Debug* debug) override {
     return checked(target()->RenameFile(from, to, io, debug));
+  }
+  // RocksDB would report a failure of these as corruption, or as a missing file.
+  IOStatus GetFileSize(const std::string& name, const IOOptions& io, uint64_t* size, Debug* debug) override {
+    return checked(target()->GetFileSize(name, io, size, debug));
+  }
+  IOStatus FileExists(const std::string& name, const IOOptions& io, Debug* debug) override {
+    return checked(target()->FileExists(name, io, debug));
+  }
+  IOStatus GetChildren(const std::string& folder, const IOOptions& io, std::vector<std::string>* names,
+                       Debug* debug) override {
+    return checked(target()->GetChildren(folder, io, names, debug));
   }
 };
 

@@ -76,7 +76,7 @@ void DiskHost::write_log(consensus::WriteBatch batch) {
 }
 
 void DiskHost::write_batches(std::vector<consensus::WriteBatch>& batches) {
-  folder_.log().write(batches);
+  folder_.write_log(batches);
   loop_.post([this, sequence = batches.back().sequence] { core_->on_written(BootClock::now(), sequence); });
 }
 

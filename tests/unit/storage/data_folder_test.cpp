@@ -4,6 +4,9 @@
 #include <gtest/gtest.h>
 
 #include "base/codec.h"
+#include "storage/stop.h"
+#include "storage/stopping_file_system.h"
+#include "unit/storage/failed_write_back.h"
 #include "unit/storage/scratch.h"
 
 namespace larch::storage {
@@ -91,6 +94,68 @@ TEST_F(DataFolderTest, AnyMissingOrGarbledPartSetsTheRestAside) {
     expect_empty_and_bad();
     EXPECT_TRUE(fs::exists(path() / "damaged/log"));
   }
+}
+
+TEST_F(DataFolderTest, AFailedReadIsNotDamage) {
+  form();
+  fs::rename(path() / "identity", scratch_ / "identity");
+  fs::create_symlink("/proc/self/mem", path() / "identity");  // It opens, and its first byte gives EIO.
+  EXPECT_THROW(open(), std::system_error);
+  fs::rename(scratch_ / "identity", path() / "identity");
+  EXPECT_EQ(open().take_recovered().entries.size(), 1);
+}
+
+TEST(StoreDeathTest, AFailedStatIsNotDamage) {
+  const DeathScratch scratch;
+  const auto examine = [&] {
+    fs::create_symlink(scratch / "loop.sst", scratch / "loop.sst");
+    uint64_t size = 0;
+    stopping_environment().GetFileSize(scratch / "loop.sst", &size).PermitUncheckedError();
+  };
+  EXPECT_EXIT(examine(), testing::ExitedWithCode(kDiskFailureExitCode), "after a disk error");
+}
+
+TEST_F(DataFolderTest, WhatWasSetAsideStaysUntilTheServerHasCaughtUp) {
+  const auto damage = [&] {
+    flip_byte(path() / "identity", 0);
+    expect_empty_and_bad();
+    return files_ending(path() / "damaged", ".sst").size();
+  };
+  form();
+  open().store()->write(changes_at(1));
+  const size_t tables = damage();
+  EXPECT_GT(tables, 0);
+  EXPECT_EQ(damage(), tables);
+  EXPECT_TRUE(fs::exists(path() / "damaged/log+"));
+
+  open().write_log(std::vector<consensus::WriteBatch>{{.hard_state = {{.term = Term{1}}}}});
+  EXPECT_EQ(damage(), 0);
+  EXPECT_FALSE(fs::exists(path() / "damaged/log+"));
+}
+
+TEST_F(DataFolderTest, AnEntryThatOnlyTheCacheHoldsIsNotRecovered) {
+  form();
+  const Path segment = files_ending(path() / "log", ".log").at(0);
+  const std::string synced = read_file(segment);
+  open().log().write(std::vector<consensus::WriteBatch>{{.entries = {{Index{2}, Term{1}}}}});
+  const FailedWriteBack failure(segment, synced);
+  EXPECT_EQ(open().take_recovered().entries.size(), 1);
+}
+
+TEST_F(DataFolderTest, InAFolderThatIsOpenToAllNothingIs) {
+  const auto expect_private = [&] {
+    for (const auto& part : fs::directory_iterator(path()))
+      EXPECT_EQ(part.status().permissions() & ~fs::perms::owner_all, fs::perms::none) << part;
+  };
+  fs::create_directory(path());
+  form();
+  expect_private();
+  fs::permissions(path() / "store-00000001", fs::perms::all);  // As earlier releases left it.
+  open();
+  expect_private();
+  flip_byte(path() / "identity", 0);
+  open();
+  expect_private();
 }
 
 TEST_F(DataFolderTest, AStoreOlderThanItsLogIsDamage) {
