@@ -56,9 +56,15 @@ Download::~Download() {
 
 void Download::copy(const CheckpointFile& file, const Path& path) {
   keep_open();
-  if (fs::exists(path) && fs::file_size(path) <= file.size && complete(file, path)) return;
-  fs::remove(path);
-  if (complete(file, path)) return;
+  const bool is_there = fs::exists(path);
+  if (is_there && fs::file_size(path) <= file.size && complete(file, path)) return;
+  // Earlier backups may need that file, and a read that has failed may yet succeed.
+  const Path draft = path.parent_path() / "draft";
+  fs::remove(draft);
+  if (complete(file, is_there ? draft : path)) {
+    if (is_there) fs::rename(draft, path);
+    return;
+  }
   ask_("files_doubt", nlohmann::json{{"checkpoint", number_}, {"name", file.name}}.dump())();
   throw storage::Damaged(fmt::format("the server's file {} arrived with the wrong checksum", file.name));
 }
@@ -81,7 +87,25 @@ bool Download::complete(const CheckpointFile& file, const Path& path) {
   const storage::File local(path, O_RDWR | O_CREAT);
   local.forget_cached();
   storage::Checksum checksum;
-  checksum.add(local);
+  try {
+    checksum.add(local);
+  } catch (const std::system_error& error) {
+    log::warning("{}, so it is copied again", error.what());  // Blocks whose write failed may do this.
+    return false;
+  }
+  const uint64_t found = local.size();
+  try {
+    return append_rest(file, local, checksum) && checksum.text() == file.checksum;
+  } catch (const std::system_error&) {
+    // The cache may now hold bytes that the disk never will, and not every file system lets them be dropped.
+    std::error_code ignored;
+    if (found < file.size) fs::remove(path, ignored);
+    throw;
+  }
+}
+
+bool Download::append_rest(const CheckpointFile& file, const storage::File& local,
+                           storage::Checksum& checksum) {
   ReadAhead ahead;
   for (uint64_t offset = local.size(); offset < file.size;) {
     const uint64_t size = std::min(chunk_bytes(), file.size - offset);
@@ -94,7 +118,7 @@ bool Download::complete(const CheckpointFile& file, const Path& path) {
     bytes_received_ += size;
   }
   local.sync();
-  return checksum.text() == file.checksum;
+  return true;
 }
 
 // At a low rate, smaller chunks keep the checkpoint from going idle.

@@ -27,7 +27,8 @@ class Download {
   const Listing& listing() const { return listing_; }
   uint64_t bytes_received() const { return bytes_received_; }
 
-  // Leaves the file whole, checked and synced at `path`. Right bytes that are there already aren't fetched.
+  // Leaves the file whole, checked and synced at `path`. Right bytes that are on disk already aren't fetched,
+  // and wrong ones stay until the whole has arrived. The caller syncs the folder.
   void copy(const storage::CheckpointFile& file, const storage::Path& path);
   // Makes `folder` hold this checkpoint and nothing else. The files of `checked` are known to be there.
   void copy_all(const storage::Path& folder, const Listing& checked = {});
@@ -40,6 +41,8 @@ class Download {
   nlohmann::json chunk_at(const storage::CheckpointFile& file, uint64_t offset) const;
   std::string next_chunk(const storage::CheckpointFile& file, uint64_t offset, ReadAhead& ahead);
   bool complete(const storage::CheckpointFile& file, const storage::Path& path);
+  bool append_rest(const storage::CheckpointFile& file, const storage::File& local,
+                   storage::Checksum& checksum);
   std::string call(const std::string& verb, const nlohmann::json& arguments);
   std::optional<std::string> body_of(admin::Answer answer, Instant deadline);
   void keep_open();

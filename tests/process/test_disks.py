@@ -146,3 +146,23 @@ def test_a_leader_on_a_stalled_disk_is_replaced_and_no_session_lapses(cluster):
     assert "check its disk" in status and "check its disk" in server.log.read_text()
     cluster.await_sound()
     cluster.admin("verify")
+
+
+def test_a_backup_keeps_no_file_whose_sync_failed(cluster, folder):
+    control, backups = folder / "fault", folder / "backups"
+    control.symlink_to("lose:/files/")
+    assert "cannot sync" in cluster.admin("backup", backups, env=faulty_disk(control), check=False).stderr
+    assert not list((backups / "files").iterdir())
+    cluster.admin("backup", backups)
+    larch("restore", backups, "--check")
+
+
+def test_files_that_were_set_aside_go_at_the_next_damage_once_the_server_has_caught_up(cluster):
+    server = cluster.followers()[0]
+    for _ in range(2):
+        server.stop()
+        flip_byte(server.data / "identity", 0)
+        server.start()
+        cluster.await_sound()
+        wait_for((server.data / "damaged" / "REPLACED").exists, what="the mark")
+    assert [path.name for path in server.data.glob("damaged/log*")] == ["log"]
