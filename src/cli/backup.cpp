@@ -120,10 +120,14 @@ void check(const replica::Archive& archive, const RestoreArguments& arguments) {
   const replica::Point point = arguments.point();
   archive.check(point.backup);
   fmt::print("{}, all intact\n", describe(point));
-  if (arguments.moment || arguments.number != 0 || !exists(archive.log_folder(point.backup.cluster))) return;
+  const storage::Path log = archive.log_folder(point.backup.cluster);
+  if (arguments.moment || !exists(log)) return;
+  if (arguments.number != 0 && point.last < replica::read_log_head(log).began)
+    return fmt::print("the archived log begins after that backup\n");
   const replica::Backup oldest = replica::oldest_followed(archive, arguments.backups());
-  fmt::print("the log from entry {} through entry {}, all intact\n", oldest.listing.index.value,
-             replica::find_point(archive, {oldest}, replica::Latest{}).last.value);
+  const Index last = replica::find_point(archive, {oldest}, replica::Latest{}).last;
+  replica::log_from(archive, point.backup);
+  fmt::print("the log from entry {} through entry {}, all intact\n", oldest.listing.index.value, last.value);
 }
 
 void restore(const RestoreArguments& arguments) {

@@ -19,7 +19,8 @@ using storage::Damaged;
 using storage::File;
 using storage::Path;
 
-constexpr int kFormat = 1;
+constexpr int kOldestFormat = 1;  // It has no "fingerprint" or "may_be_stale".
+constexpr int kFormat = 2;
 constexpr uint64_t kCopyStepBytes = 1 << 20;
 
 std::string copy_and_checksum(const File& from, const Path& path) {
@@ -33,6 +34,29 @@ std::string copy_and_checksum(const File& from, const Path& path) {
   }
   to.sync();
   return checksum.text();
+}
+
+nlohmann::json json_of(const Fingerprint& print) {
+  return {{"term", print.term.value},
+          {"timed", print.timed.value},
+          {"time", print.time.count()},
+          {"elapsed", print.elapsed.count()}};
+}
+
+Fingerprint fingerprint_in(const nlohmann::json& json) {
+  return {.term = {json.at("term")},
+          .timed = {json.at("timed")},
+          .time = state::WallTime(json.at("time").get<int64_t>()),
+          .elapsed = std::chrono::microseconds(json.at("elapsed").get<int64_t>())};
+}
+
+// Entries alone can't order them: after a cluster has lost writes, a backup of all that it has may have a
+// lower entry than an earlier one.
+bool is_behind(const Backup& backup, const Backup& earlier) {
+  if (!backup.may_be_stale) return false;
+  if (backup.fingerprint && earlier.fingerprint && backup.fingerprint->term != earlier.fingerprint->term)
+    return backup.fingerprint->term < earlier.fingerprint->term;
+  return backup.listing.index < earlier.listing.index;
 }
 
 }  // namespace
@@ -56,20 +80,33 @@ Backup Archive::read(uint64_t number) const {
     throw std::runtime_error(fmt::format("{} holds no backup {}", folder_.string(), number));
   }
   const nlohmann::json manifest = nlohmann::json::parse(storage::read_sealed(manifest_path(number)));
-  if (manifest.at("format") != kFormat) {
+  if (const nlohmann::json& format = manifest.at("format"); format < kOldestFormat || format > kFormat) {
     throw std::runtime_error(
-        fmt::format("backup {} is in format {}, and this version of Larch reads format {}", number,
-                    manifest.at("format").dump(), kFormat));
+        fmt::format("backup {} is in format {}, and this version of Larch reads up to format {}", number,
+                    format.dump(), kFormat));
   }
-  return {
-      number, manifest.at("began"), manifest.at("cluster"), {manifest.at("source")}, manifest.get<Listing>()};
+  Backup backup{.number = number,
+                .began = manifest.at("began"),
+                .cluster = manifest.at("cluster"),
+                .source = {manifest.at("source")},
+                .listing = manifest.get<Listing>(),
+                .may_be_stale = manifest.value("may_be_stale", true)};
+  if (manifest.contains("fingerprint")) backup.fingerprint = fingerprint_in(manifest.at("fingerprint"));
+  return backup;
 }
 
 std::vector<Backup> Archive::backups_of(const std::string& cluster) const {
   std::vector<Backup> backups;
   for (const uint64_t number : numbers()) {
-    if (Backup backup = read(number); cluster.empty() || backup.cluster == cluster)
-      backups.push_back(std::move(backup));
+    Backup backup = read(number);
+    if (!cluster.empty() && backup.cluster != cluster) continue;
+    auto place = backups.end();
+    for (auto other = backups.rbegin(); other != backups.rend(); ++other) {
+      if (other->cluster != backup.cluster) continue;
+      if (!is_behind(backup, *other)) break;
+      place = std::prev(other.base());
+    }
+    backups.insert(place, std::move(backup));
   }
   return backups;
 }
@@ -125,20 +162,26 @@ void Archive::add(Backup& backup) const {
   manifest.update({{"format", kFormat},
                    {"began", backup.began},
                    {"cluster", backup.cluster},
-                   {"source", backup.source.value}});
+                   {"source", backup.source.value},
+                   {"may_be_stale", backup.may_be_stale}});
+  if (backup.fingerprint) manifest["fingerprint"] = json_of(*backup.fingerprint);
   storage::sync_folder(files_folder());
   storage::write_sealed(manifest_path(backup.number), manifest.dump(1) + '\n');
 }
 
 void Archive::keep_newest(const std::string& cluster, size_t count) const {
   const std::vector<Backup> own = backups_of(cluster);
-  const size_t dropped = own.size() - std::min(count, own.size());
-  for (size_t i = 0; i < dropped; ++i) fs::remove(manifest_path(own[i].number));
+  const uint64_t last_taken = std::ranges::max(own, {}, &Backup::number).number;
+  Index oldest = own.back().listing.index;
+  for (size_t i = 0; i < own.size(); ++i) {
+    const Backup& backup = own[i];
+    if (i + count < own.size() && backup.number != last_taken) {
+      fs::remove(manifest_path(backup.number));
+    } else {
+      oldest = std::min(oldest, backup.fingerprint ? backup.fingerprint->timed : backup.listing.index);
+    }
+  }
   storage::sync_folder(folder_);
-
-  // A backup from a server that lagged can stand before an earlier one.
-  Index oldest = own.at(dropped).listing.index;
-  for (size_t i = dropped; i < own.size(); ++i) oldest = std::min(oldest, own[i].listing.index);
   drop_log_before(log_folder(cluster), oldest);
 
   std::set<Path> unneeded(fs::directory_iterator(files_folder()), fs::directory_iterator{});

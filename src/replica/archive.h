@@ -1,8 +1,10 @@
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
+#include "replica/fingerprint.h"
 #include "replica/listing.h"
 #include "storage/file.h"
 
@@ -14,6 +16,10 @@ struct Backup {
   std::string cluster;
   ServerId source;
   Listing listing;
+  // As of its entry. None in format 1, or if its server had just been rebuilt and so had no log.
+  std::optional<Fingerprint> fingerprint;
+  bool may_be_stale =
+      false;  // It was allowed to lack acknowledged writes, or is in format 1, which doesn't say.
 };
 
 // A folder of backups. Each is one small manifest; the files that they name are stored once, by checksum.
@@ -30,7 +36,9 @@ class Archive {
   std::vector<uint64_t> numbers() const;  // Rising.
   // Throws storage::Damaged, or std::runtime_error if there is no such backup.
   Backup read(uint64_t number) const;
-  std::vector<Backup> backups_of(const std::string& cluster) const;  // Oldest first. Without a name, all.
+  // Oldest first, by what they hold: a stale one comes before those that are further along. Without a name,
+  // all.
+  std::vector<Backup> backups_of(const std::string& cluster) const;
   // The same, but never empty. Without a name, the folder must hold only one cluster's.
   std::vector<Backup> backups_of_one(const std::string& cluster) const;
   // Checks every byte, and copies the files into `folder` unless that is empty. Throws storage::Damaged.
@@ -41,8 +49,8 @@ class Archive {
   // The rest is for whoever holds the lock on the folder.
   // Gives the backup its number. Its files must be in place and synced.
   void add(Backup& backup) const;
-  // Deletes all but that cluster's newest `count` backups, its log before them, and every file that no backup
-  // needs.
+  // Deletes all but that cluster's newest `count` backups and the last taken, its log before them, and every
+  // file that no backup needs.
   void keep_newest(const std::string& cluster, size_t count) const;
 
  private:

@@ -4,34 +4,43 @@
 
 #include <xxhash.h>
 
+#include <nlohmann/json.hpp>
+
 #include "admin/status.h"
 #include "base/codec.h"
 #include "launch/setup.h"
 #include "net/authority.h"
 #include "net/descriptor.h"
 #include "replica/download.h"
+#include "replica/log_source.h"
 #include "replica/replay.h"
 #include "state/restore.h"
 
 namespace larch::replica {
 namespace {
 
-// The newest leader's log has every acknowledged write, even one that is still in escrow. Its word alone
-// would not do, since it may have been deposed, and then some server of any majority has a later term.
-Index end_of_acknowledged_writes(const std::vector<admin::Answer>& answers) {
-  const admin::ClusterStatus cluster = admin::summarize(answers);
-  const Term newest = std::ranges::max(cluster.servers, {}, &admin::ServerStatus::term).term;
-  if (!cluster.leader || cluster.find(cluster.leader)->term < newest ||
-      cluster.sound_voters() <= cluster.voters() / 2) {
-    throw std::runtime_error(
-        "the cluster has no working majority, so a backup could lack recent writes; "
-        "--allow-stale takes one all the same");
-  }
-  Index last;
-  for (const admin::ServerStatus& server : cluster.servers) {
-    if (server.verified) last = std::max(last, server.last_index);
-  }
-  return last;
+// A server that has only just been rebuilt has no log up to its checkpoint, but will have for the next.
+constexpr int kTriesForAFingerprint = 3;
+constexpr Duration kLeastPatience = 5s;
+
+Index least_entry_of_a_backup(const std::vector<admin::Answer>& answers) {
+  if (const std::optional<Index> end = end_of_acknowledged_writes(answers)) return *end;
+  throw std::runtime_error(
+      "the cluster has no working majority, so a backup could lack recent writes; "
+      "--allow-stale takes one all the same");
+}
+
+std::optional<Fingerprint> fingerprint_on(admin::Client& client, ServerId server, Index index,
+                                          Duration patience) {
+  return fingerprint_at(index, [&](Index wanted) -> std::optional<consensus::Entry> {
+    try {
+      const std::string arguments = nlohmann::json{{"first", wanted.value}}.dump();
+      return codec::decode<LogPiece>(client.call(server, "log_read", arguments, patience)).entries.at(0);
+    } catch (const Error& refusal) {
+      if (refusal.status() != Status::view_lost) throw;
+      return std::nullopt;
+    }
+  });
 }
 
 // Each server has files of its own, so only a backup from the same one as before is incremental.
@@ -62,7 +71,8 @@ Fence fence_after_every_earlier_cluster(const config::Config& config) {
 
 BackupReport take_backup(const config::Config& config, const Archive& archive, const BackupOptions& options) {
   Backup backup{.began = fmt::format("{:%FT%TZ}", fmt::gmtime(std::time(nullptr))),
-                .cluster = config.cluster_id()};
+                .cluster = config.cluster_id(),
+                .may_be_stale = options.allow_stale};
   storage::make_folder(archive.folder());
   storage::make_folder(archive.files_folder());
   const storage::File lock = storage::lock_folder(archive.folder());
@@ -73,19 +83,25 @@ BackupReport take_backup(const config::Config& config, const Archive& archive, c
     client.find_leader();
     answers = client.survey();
   }
-  const Index at_least = options.allow_stale ? Index{} : end_of_acknowledged_writes(answers);
+  Index at_least = options.allow_stale ? Index{} : least_entry_of_a_backup(answers);
   backup.source =
       options.source ? options.source : choose_source(admin::summarize(answers), archive, backup.cluster);
 
-  Download download(
-      ask_of(client, backup.source), at_least,
-      {.bytes_per_second = options.bytes_per_second, .patience = options.patience, .stop = options.stop});
-  backup.listing = download.listing();
+  const FetchOptions fetch{
+      .bytes_per_second = options.bytes_per_second, .patience = options.patience, .stop = options.stop};
+  std::optional<Download> download;
+  for (int tries = options.allow_stale ? 1 : kTriesForAFingerprint; tries > 0 && !backup.fingerprint;
+       --tries) {
+    backup.listing = download.emplace(ask_of(client, backup.source), at_least, fetch).listing();
+    backup.fingerprint = fingerprint_on(client, backup.source, backup.listing.index,
+                                        std::max<Duration>(options.patience, kLeastPatience));
+    at_least = backup.listing.index + 1;
+  }
   for (const storage::CheckpointFile& file : backup.listing.files)
-    download.copy(file, archive.place_of(file));
+    download->copy(file, archive.place_of(file));
   archive.add(backup);
   if (options.keep) archive.keep_newest(backup.cluster, *options.keep);
-  return {backup, download.bytes_received()};
+  return {backup, download->bytes_received()};
 }
 
 void restore_server(const Archive& archive, const Point& point, const config::Config& config, ServerId id) {

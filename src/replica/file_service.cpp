@@ -7,6 +7,7 @@
 
 #include "base/codec.h"
 #include "replica/listing.h"
+#include "replica/log_piece.h"
 #include "storage/checksum.h"
 #include "storage/stop.h"
 
@@ -97,13 +98,18 @@ std::string FileService::answer(const wire::AdminCall& call) {
 }
 
 std::string FileService::read_log(Index first, Index last) {
-  last = std::min(last, first + (codec::kMaxElements - 1));
-  std::vector<consensus::Entry> entries = folder_.log().read(first, last, kMaxChunkBytes);
+  std::vector<consensus::Entry> entries =
+      folder_.log().read(first, std::min(last, first + (codec::kMaxElements - 1)), kMaxChunkBytes);
   if (entries.empty()) throw Error(Status::view_lost, "this server has dropped that part of its log");
-  // The caller asks again from the last that it has, so one alone would get it nowhere.
-  if (entries.size() == 1 && first < last)
-    std::ranges::move(folder_.log().read(first + 1, first + 1), std::back_inserter(entries));
-  return codec::encode(entries);
+  // The caller asks again from the last that has a payload, so it must get a later one.
+  while (entries.back().index < last && (entries.size() == 1 || entries.back().payload.empty())) {
+    std::vector<consensus::Entry> next =
+        folder_.log().read(entries.back().index + 1, entries.back().index + 1);
+    if (next.empty()) break;
+    entries.push_back(std::move(next.front()));
+  }
+  const bool has_more = entries.back().index < last;
+  return codec::encode(LogPiece{std::move(entries), has_more});
 }
 
 std::string FileService::open(uint64_t number, Index at_least) {

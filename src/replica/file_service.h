@@ -19,7 +19,7 @@ inline constexpr uint64_t kMaxChunkBytes = 512 << 10;
 //   files_read  {checkpoint, name, offset, size} -> the bytes, or `view_lost` once the checkpoint is gone
 //   files_doubt {checkpoint, name}               -> checks that file here, and stops if it is damaged
 //   files_close {checkpoint}
-//   log_read    {first, last}                    -> some of those entries, encoded, or `view_lost`
+//   log_read    {first, last}                    -> a LogPiece, encoded, or `view_lost`
 class FileService {
  public:
   static constexpr size_t kMaxCheckpoints = 4;

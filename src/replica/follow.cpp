@@ -16,12 +16,12 @@ namespace {
 
 // Each append costs three syncs here, and larger ones compress better.
 constexpr Duration kAppendPeriod = 200ms;
-constexpr size_t kBytesThatShowABacklog = 256 << 10;
 constexpr Duration kReportPeriod = 500ms;
 constexpr Duration kReportPatience = 2s;
 constexpr Duration kBackupRetryPause = 5s;
 // For a silent server, which may still have entries that the others have dropped.
 constexpr Duration kPatienceBeforeGap = 60s;
+constexpr const char* kReady = "the log carries on from a backup, so restores can begin";
 
 // An entry without a stamp of its leader's, such as a term's first, is no older than the one before it.
 DatedEntry for_archive(consensus::Entry entry, state::WallTime previous, Setbacks& setbacks) {
@@ -40,74 +40,110 @@ bool is_dated(const consensus::Entry& entry) {
   return runs_of(server::contents_of(entry), {}).back().stamp.time != state::WallTime{};
 }
 
+std::optional<Fingerprint> fingerprint_among(std::span<const consensus::Entry> entries, Index index) {
+  return fingerprint_at(index, [&](Index wanted) -> std::optional<consensus::Entry> {
+    if (entries.empty() || wanted < entries.front().index || wanted > entries.back().index)
+      return std::nullopt;
+    return entries[wanted - entries.front().index];
+  });
+}
+
 class Follower {
  public:
   Follower(const config::Config& config, const Archive& archive, BackupOptions options)
       : config_(config),
         archive_(archive),
         options_(std::move(options)),
-        writer_(archive.log_folder(config.cluster_id())),
-        source_(config),
+        cluster_(config.cluster_id()),
+        writer_(archive.log_folder(cluster_)),
+        source_(config, cluster_),
         reported_(writer_.head()) {}
 
   [[noreturn]] void run() {
     if (!writer_.head().began) begin();
     log::info("archiving the log after entry {}", writer_.head().last.index.value);
     const std::jthread reporter([this](const std::stop_token& stop) { keep_reporting(stop); });
-    see_to_a_backup();
+    catch_up();  // No backup is added beside a log of another history.
+    if (!backer_.joinable()) see_to_a_backup();
     for (;;) {
       const Instant start = BootClock::now();
-      if (catch_up() < kBytesThatShowABacklog)
-        std::this_thread::sleep_for(start + kAppendPeriod - BootClock::now());
+      if (!catch_up()) std::this_thread::sleep_for(start + kAppendPeriod - BootClock::now());
     }
   }
 
  private:
-  Index newest_backup() const {
-    const std::vector<Backup> backups = archive_.backups_of(config_.cluster_id());
-    return backups.empty() ? Index{} : backups.back().listing.index;
+  std::optional<Backup> newest_backup() const {
+    const std::vector<Backup> backups = archive_.backups_of(cluster_);
+    return backups.empty() ? std::nullopt : std::optional(backups.back());
+  }
+
+  // The cluster's entries from the backup's last timed one on. None unless they carry on from the backup.
+  std::vector<consensus::Entry> log_after(const Backup& backup) {
+    if (!backup.fingerprint) return {};
+    try {
+      std::vector<consensus::Entry> entries =
+          source_.read(backup.fingerprint->timed, /*patience=*/0s).entries;
+      if (fingerprint_among(entries, backup.listing.index) == backup.fingerprint) return entries;
+    } catch (const LogEndsEarlier& loss) {
+      log::warning("backup {} holds writes that are lost: {}", backup.number, loss.what());
+    }
+    return {};
   }
 
   // From the newest backup, if the servers still have that much log.
   void begin() {
-    if (const Index backup = newest_backup()) {
-      const std::vector<consensus::Entry> entries = source_.read(backup, /*patience=*/0s);
+    if (const std::optional<Backup> backup = newest_backup()) {
+      const std::vector<consensus::Entry> entries = log_after(*backup);
       if (!entries.empty() && is_dated(entries.front())) return append(entries);
     }
     begin_now();
   }
 
+  // Never right after the last entry, so that what is not known to follow on is not taken to.
   void begin_now() {
     for (;; std::this_thread::sleep_for(kAppendPeriod)) {
-      const std::vector<consensus::Entry> newest = source_.read({}, 0s);
-      if (!newest.empty() && newest.front().index > writer_.head().last.index && is_dated(newest.front()))
+      const std::vector<consensus::Entry> newest = source_.read({}, 0s).entries;
+      if (!newest.empty() && newest.front().index > writer_.head().last.index + 1 && is_dated(newest.front()))
         return append(newest);
     }
   }
 
-  // Returns the bytes that it added.
-  size_t catch_up() {
-    const consensus::EntryId last = writer_.head().last;
-    const std::vector<consensus::Entry> entries = source_.read(last.index, kPatienceBeforeGap);
-    if (entries.empty()) {
-      log::error(
-          "no server still has the log after entry {}, so the archive has a gap from {} until a new backup",
-          last.index.value, admin::format_time(writer_.head().time));
-      begin_now();
-      see_to_a_backup();
-      return 0;
+  // Returns whether there is more to fetch already.
+  bool catch_up() {
+    const LogHead& head = writer_.head();
+    LogPiece piece;
+    try {
+      piece = source_.read(head.fingerprint.timed, kPatienceBeforeGap);
+    } catch (const LogEndsEarlier& loss) {
+      stop_at_loss(fmt::format("{}, and the archive's at entry {}", loss.what(), head.last.index.value));
     }
-    if (entries.front().id() != last) {
-      throw std::runtime_error(
-          fmt::format("the cluster's entry {} is not the archive's, so the cluster has lost writes that the "
-                      "archive holds. "
-                      "Keep this folder, and follow into a new one",
-                      last.index.value));
+    if (piece.entries.empty()) {
+      cross_gap();
+      return false;
     }
-    if (entries.size() > 1) append(std::span(entries).subspan(1));
-    size_t bytes = 0;
-    for (const consensus::Entry& entry : entries) bytes += entry.payload.size();
-    return entries.size() > 1 ? bytes : 0;
+    if (piece.entries.back().index < head.last.index && !piece.has_more) return false;
+    if (fingerprint_among(piece.entries, head.last.index) != head.fingerprint)
+      stop_at_loss(fmt::format("the cluster's entry {} is not the archive's", head.last.index.value));
+    const auto news = std::span(piece.entries).subspan(head.last.index - piece.entries.front().index + 1);
+    if (!news.empty()) append(news);
+    return piece.has_more;
+  }
+
+  [[noreturn]] void stop_at_loss(const std::string& sign) const {
+    writer_.note_parting();
+    throw std::runtime_error(sign +
+                             ", so the cluster has lost writes that the archive holds. Keep this folder, and "
+                             "follow into a new one");
+  }
+
+  void cross_gap() {
+    // Else a service that is restarted again and again would in the end carry on.
+    if (writer_.has_parted()) stop_at_loss("the cluster's log was found to differ from the archive's");
+    log::error(
+        "no server still has the log after entry {}, so the archive has a gap from {} until a new backup",
+        writer_.head().last.index.value, admin::format_time(writer_.head().time));
+    begin_now();
+    see_to_a_backup();
   }
 
   void append(std::span<const consensus::Entry> entries) {
@@ -115,22 +151,41 @@ class Follower {
     Setbacks setbacks = writer_.head().setbacks;
     for (const consensus::Entry& entry : entries)
       dated.push_back(for_archive(entry, dated.empty() ? writer_.head().time : dated.back().time, setbacks));
-    writer_.append(dated, std::move(setbacks));
+    Fingerprint fingerprint =
+        fingerprint_among(entries, entries.back().index).value_or(writer_.head().fingerprint);
+    fingerprint.term = entries.back().term;
+    writer_.append(dated, std::move(setbacks), fingerprint);
     const std::lock_guard lock(mutex_);
     reported_ = writer_.head();
+  }
+
+  // One without a fingerprint is not known to be of this history.
+  bool carries_on_from_a_backup() {
+    std::optional<Backup> backup;
+    try {
+      backup = newest_backup();
+      if (!backup || !backup->fingerprint || backup->listing.index < writer_.head().unbroken_from)
+        return false;
+      if (const auto archived = archived_fingerprint(archive_.log_folder(cluster_), backup->listing.index))
+        return archived == backup->fingerprint;
+    } catch (const std::runtime_error& error) {
+      log::warning("{}", error.what());
+      return false;
+    }
+    return !log_after(*backup).empty();
   }
 
   // Beside the log, since a backup can take hours.
   void see_to_a_backup() {
     backer_ = {};
-    backer_ = std::jthread([this, from = writer_.head().unbroken_from](const std::stop_token& stop) {
+    if (carries_on_from_a_backup()) return log::info(kReady);
+    backer_ = std::jthread([this](const std::stop_token& stop) {
       BackupOptions options = options_;
       options.stop = stop;
       for (; !stop.stop_requested(); std::this_thread::sleep_for(kBackupRetryPause)) {
         try {
-          if (newest_backup() < from) take_backup(config_, archive_, options);
-          if (newest_backup() >= from)
-            return log::info("the log carries on from a backup, so restores can begin");
+          take_backup(config_, archive_, options);
+          return log::info(kReady);
         } catch (const std::exception& error) {
           log::warning("the archived log still needs a backup to start from: {}", error.what());
         }
@@ -143,7 +198,7 @@ class Follower {
     for (; !stop.stop_requested(); std::this_thread::sleep_for(kReportPeriod)) {
       std::unique_lock lock(mutex_);
       const nlohmann::json report{{"archive", reported_.archive},
-                                  {"through", reported_.last.index.value},
+                                  {"through", reported_.fingerprint.timed.value},
                                   {"time", reported_.time.count()}};
       lock.unlock();
       try {
@@ -157,6 +212,7 @@ class Follower {
   const config::Config& config_;
   const Archive& archive_;
   const BackupOptions options_;
+  const std::string cluster_;
   LogWriter writer_;
   LogSource source_;
   admin::Client reports_{config_};

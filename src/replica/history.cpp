@@ -76,7 +76,7 @@ void list_changes(const Archive& archive, const Point& point, const Key& root, c
                   const std::function<void(const Change&)>& visit) {
   ScratchStore store(archive, point.backup, scratch);
   Replay replay(store.store());
-  LogReader log(archive.log_folder(point.backup.cluster), point.backup.listing.index + 1);
+  LogReader log = replay.log_after(archive, point.backup);
   for (Index index = point.backup.listing.index + 1; index <= point.last; ++index) {
     DatedEntry dated = log.next().value();
     dated.entry = point.cut(std::move(dated.entry));

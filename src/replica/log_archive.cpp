@@ -21,6 +21,8 @@ using storage::File;
 using storage::Path;
 
 constexpr const char* kHead = "head";
+constexpr const char* kParted = "parted";
+constexpr uint32_t kFormatWithoutFingerprint = 1;
 constexpr size_t kSizeDigits = 8;
 constexpr size_t kHeaderBytes = kSizeDigits + Checksum::kDigits;
 
@@ -65,12 +67,23 @@ LogHead read_log_head(const Path& folder) {
         fmt::format("there is no {}; `larch backup --follow` archives the log there", folder.string()));
   }
   if (!fs::exists(folder / kHead)) throw Damaged((folder / kHead).string() + " is missing");
-  const std::string bytes = storage::read_sealed(folder / kHead);
-  if (const auto format = codec::Decoder(bytes).next<uint32_t>(); format != LogHead().format) {
-    throw std::runtime_error(fmt::format("{} is in format {}, and this version of Larch reads format {}",
-                                         folder.string(), format, LogHead().format));
+  std::string bytes = storage::read_sealed(folder / kHead);
+  const auto format = codec::Decoder(bytes).next<uint32_t>();
+  if (format == kFormatWithoutFingerprint) {
+    bytes += codec::encode(Fingerprint{});
+  } else if (format != LogHead().format) {
+    throw std::runtime_error(
+        fmt::format("{} is in format {}, and this version of Larch reads up to format {}", folder.string(),
+                    format, LogHead().format));
   }
   return codec::decode<LogHead>(bytes);
+}
+
+std::optional<Fingerprint> archived_fingerprint(const Path& folder, Index index) {
+  return fingerprint_at(index, [&](Index wanted) -> std::optional<consensus::Entry> {
+    std::optional<DatedEntry> dated = LogReader(folder, wanted).next();
+    return dated ? std::optional(std::move(dated->entry)) : std::nullopt;
+  });
 }
 
 void drop_log_before(const Path& folder, Index index) {
@@ -92,6 +105,7 @@ LogWriter::LogWriter(Path folder, uint64_t segment_bytes)
   for (const auto& [first, path] : segments) {
     if (first > head_.segment) fs::remove(path);
   }
+  const bool lacks_fingerprint = std::exchange(head_.format, LogHead().format) == kFormatWithoutFingerprint;
   if (!head_.segment) return;
   const Path last = segment_path(folder_, head_.segment);
   if (fs::exists(last) && fs::file_size(last) >= head_.bytes) {
@@ -99,9 +113,14 @@ LogWriter::LogWriter(Path folder, uint64_t segment_bytes)
   } else {
     throw Damaged(last.string() + " is missing, or has been cut short");
   }
+  if (lacks_fingerprint) head_.fingerprint = archived_fingerprint(folder_, head_.last.index).value();
 }
 
-void LogWriter::append(const std::vector<DatedEntry>& entries, Setbacks setbacks) {
+bool LogWriter::has_parted() const { return fs::exists(folder_ / kParted); }
+
+void LogWriter::note_parting() const { storage::write_sealed(folder_ / kParted, {}); }
+
+void LogWriter::append(const std::vector<DatedEntry>& entries, Setbacks setbacks, Fingerprint fingerprint) {
   const Index first = entries.at(0).entry.index;
   LARCH_CHECK(first > head_.last.index);
   LogHead head = head_;
@@ -121,6 +140,8 @@ void LogWriter::append(const std::vector<DatedEntry>& entries, Setbacks setbacks
   head.last = entries.back().entry.id();
   head.time = entries.back().time;
   head.setbacks = std::move(setbacks);
+  head.fingerprint = fingerprint;
+  fs::remove(folder_ / kParted);
   write_head(folder_, head);
   head_ = head;
 }
@@ -139,13 +160,19 @@ const LogHead& LogReader::head() const {
   return *head_;
 }
 
-std::optional<DatedEntry> LogReader::next() {
-  if (head_ && next_ > head_->last.index) return std::nullopt;
+const consensus::Entry* LogReader::peek() {
+  if (head_ && next_ > head_->last.index) return nullptr;
   while (ready_.empty()) read_frame();
+  const consensus::Entry& entry = ready_.front().entry;
+  if (entry.index != next_)
+    fail(fmt::format("{} holds entry {} in its place", file_->path().string(), entry.index.value));
+  return &entry;
+}
+
+std::optional<DatedEntry> LogReader::next() {
+  if (peek() == nullptr) return std::nullopt;
   DatedEntry dated = std::move(ready_.front());
   ready_.pop_front();
-  if (dated.entry.index != next_)
-    fail(fmt::format("{} holds entry {} in its place", file_->path().string(), dated.entry.index.value));
   ++next_;
   return dated;
 }

@@ -7,6 +7,7 @@
 
 #include "consensus/disk.h"
 #include "replica/dating.h"
+#include "replica/fingerprint.h"
 #include "storage/file.h"
 
 // One cluster's committed log, in a folder of its own beside the backups. docs/disk-format.md specifies it.
@@ -21,7 +22,7 @@ struct DatedEntry {
 // How far the archive reaches. It is replaced after each append, so a file that was lost or cut short can be
 // told from the end of the log.
 struct LogHead {
-  uint32_t format = 1;
+  uint32_t format = 2;
   uint64_t archive = 0;  // Random.
   Index began;           // The first entry ever archived. None, while there is none.
   Index unbroken_from;   // The first after the last gap.
@@ -30,11 +31,15 @@ struct LogHead {
   Index segment;           // The first entry of the last file,
   uint64_t bytes = 0;      // and how much of that file counts.
   Setbacks setbacks;
-  LARCH_FIELDS(format, archive, began, unbroken_from, last, time, segment, bytes, setbacks)
+  Fingerprint fingerprint;  // As of the last. A head in format 1 has none until a writer opens it.
+  LARCH_FIELDS(format, archive, began, unbroken_from, last, time, segment, bytes, setbacks, fingerprint)
 };
 
 // Throws storage::Damaged, or std::runtime_error if there is no archive.
 LogHead read_log_head(const storage::Path& folder);
+
+// None if the archive ends before that entry. Throws storage::Damaged.
+std::optional<Fingerprint> archived_fingerprint(const storage::Path& folder, Index index);
 
 // Deletes the files that hold only entries before this one. It may run beside a writer.
 void drop_log_before(const storage::Path& folder, Index index);
@@ -46,8 +51,12 @@ class LogWriter {
 
   const LogHead& head() const { return head_; }
   // Durable when it returns. They are consecutive, and later than the last; if not right after it, a gap
-  // remains. `setbacks` has seen them.
-  void append(const std::vector<DatedEntry>& entries, Setbacks setbacks = {});
+  // remains. `setbacks` and `fingerprint` have seen them.
+  void append(const std::vector<DatedEntry>& entries, Setbacks setbacks = {}, Fingerprint fingerprint = {});
+
+  // Whether the cluster was found to have another history, and nothing has been appended since.
+  bool has_parted() const;
+  void note_parting() const;
 
  private:
   const storage::Path folder_;
@@ -64,6 +73,8 @@ class LogReader {
   // None at the end of the archive. Throws storage::Damaged, which names the piece, rather than pass over
   // one.
   std::optional<DatedEntry> next();
+  // The entry that next() will give, or null.
+  const consensus::Entry* peek();
   // As it was when the reader was made. Throws storage::Damaged.
   const LogHead& head() const;
 

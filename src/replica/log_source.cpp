@@ -1,10 +1,13 @@
 #include "replica/log_source.h"
 
+#include <fmt/core.h>
+
 #include <algorithm>
 #include <nlohmann/json.hpp>
 #include <set>
 #include <thread>
 
+#include "admin/status.h"
 #include "base/codec.h"
 #include "base/log.h"
 
@@ -20,28 +23,69 @@ constexpr Duration kLookPeriod = 5s;
 
 }  // namespace
 
-std::vector<consensus::Entry> LogSource::read(Index first, Duration patience) {
+// The newest leader's log has every acknowledged write, even one that is still in escrow. Its word alone
+// would not do, since it may have been deposed, and then some server of any majority has a later term.
+std::optional<Index> end_of_acknowledged_writes(const std::vector<admin::Answer>& answers) {
+  const admin::ClusterStatus cluster = admin::summarize(answers);
+  const Term newest = std::ranges::max(cluster.servers, {}, &admin::ServerStatus::term).term;
+  if (!cluster.leader || cluster.find(cluster.leader)->term < newest ||
+      cluster.sound_voters() <= cluster.voters() / 2) {
+    return std::nullopt;
+  }
+  Index last;
+  for (const admin::ServerStatus& server : cluster.servers) {
+    if (server.verified) last = std::max(last, server.last_index);
+  }
+  return last;
+}
+
+LogPiece LogSource::read(Index first, Duration patience) {
   std::set<ServerId> lacking;
   const Instant began = BootClock::now();
   for (size_t tries = 1;; ++tries) {
     look_around();
     const wire::ServerAddress server = choose();
     const admin::Answer answer = ask(server, first);
+    check_cluster();
     const Instant now = BootClock::now();
     if (std::exchange(current_, server.id) != server.id) progress_ = now;
     if (answer.status == Status::ok) {
-      auto entries = codec::decode<std::vector<consensus::Entry>>(answer.body);
-      if (std::exchange(newest_, entries.at(0).index + entries.size()) != newest_) progress_ = now;
+      auto piece = codec::decode<LogPiece>(answer.body);
+      if (std::exchange(newest_, piece.entries.at(0).index + piece.entries.size()) != newest_)
+        progress_ = now;
       if (now - progress_ > kStale) shunned_until_[server.id] = now + kShunned;
-      return entries;
+      return piece;
     }
     shunned_until_[server.id] = now + kShunned;
     if (answer.status == Status::view_lost) lacking.insert(server.id);
     const size_t servers = client_.servers().size();
     if (lacking.size() >= servers || (!lacking.empty() && tries >= servers && now - began >= patience))
       return {};
+    if (answer.reached && tries >= servers) check_log_reaches(first);
     std::this_thread::sleep_for(admin::kRetryPause);
   }
+}
+
+// A restore makes a new cluster, which takes the old one's addresses and the places of its certificates.
+void LogSource::check_cluster() const {
+  std::string now;
+  try {
+    now = config_.cluster_id();
+  } catch (const std::runtime_error&) {
+    return;  // They are being replaced.
+  }
+  if (now == cluster_) return;
+  throw std::runtime_error(fmt::format(
+      "the certificates are now those of cluster {}, and this archive follows cluster {}. Start it again to "
+      "follow the new one",
+      now, cluster_));
+}
+
+void LogSource::check_log_reaches(Index index) {
+  const std::optional<Index> end = end_of_acknowledged_writes(client_.survey());
+  check_cluster();
+  if (end && *end < index)
+    throw LogEndsEarlier(fmt::format("the cluster's log ends at entry {}", end->value));
 }
 
 wire::ServerAddress LogSource::choose() const {

@@ -1,27 +1,42 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <vector>
 
 #include "admin/client.h"
-#include "consensus/disk.h"
+#include "replica/log_piece.h"
 
 namespace larch::replica {
 
-// Reads committed entries from whichever server has them, and from a follower if it can.
+// From a survey: an entry that no acknowledged write lies beyond. None without a working majority.
+std::optional<Index> end_of_acknowledged_writes(const std::vector<admin::Answer>& answers);
+
+// The cluster's log ends before an entry that is known to have been committed.
+struct LogEndsEarlier : std::runtime_error {
+  using std::runtime_error::runtime_error;
+};
+
+// Reads one cluster's committed entries from whichever server has them, and from a follower if it can.
 class LogSource {
  public:
-  explicit LogSource(const config::Config& config) : client_(config) {}
+  LogSource(const config::Config& config, std::string cluster)
+      : config_(config), cluster_(std::move(cluster)), client_(config) {}
 
-  // Some entries from `first` on, or with no `first` a recent one. It waits until a server has any. Empty if
-  // they have been dropped: by every member, or by all that answer within `patience`.
-  std::vector<consensus::Entry> read(Index first, Duration patience);
+  // Some entries from `first` on, which was once committed, or with no `first` a recent one. It waits until a
+  // server has any. Empty if they have been dropped: by every member, or by all that answer within
+  // `patience`. Throws LogEndsEarlier, or std::runtime_error once the certificates are another cluster's.
+  LogPiece read(Index first, Duration patience);
 
  private:
+  void check_cluster() const;
+  void check_log_reaches(Index index);
   wire::ServerAddress choose() const;
   admin::Answer ask(const wire::ServerAddress& server, Index first);
   void look_around();
 
+  const config::Config& config_;
+  const std::string cluster_;
   admin::Client client_;
   ServerId leader_;
   ServerId current_;

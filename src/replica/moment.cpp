@@ -58,7 +58,7 @@ void check_silence(state::WallTime before, const DatedEntry& after, const std::v
 
 // Stops at the end of the log, if that comes first.
 Point read_through(const Archive& archive, const Backup& backup, std::optional<Index> wanted) {
-  LogReader log(archive.log_folder(backup.cluster), backup.listing.index);
+  LogReader log = log_from(archive, backup);
   Point point = start_of(log, backup);
   for (std::optional<DatedEntry> dated; point.last != wanted && (dated = log.next());) {
     point.last = dated->entry.index;
@@ -149,7 +149,7 @@ class TimeSearch {
 
 std::optional<Point> search_from(const Archive& archive, const Backup& backup, state::WallTime time) {
   if (admin::parse_time(backup.began) > time) return std::nullopt;
-  LogReader log(archive.log_folder(backup.cluster), backup.listing.index);
+  LogReader log = log_from(archive, backup);
   Point start = start_of(log, backup);
   for (const Setback& setback : start.setbacks) {
     if (setback.repeats(time))
@@ -168,6 +168,27 @@ std::optional<Point> search_from(const Archive& archive, const Backup& backup, s
 }
 
 }  // namespace
+
+LogReader log_from(const Archive& archive, const Backup& backup, std::optional<Term> term) {
+  const storage::Path folder = archive.log_folder(backup.cluster);
+  LogReader log(folder, backup.listing.index);
+  const consensus::Entry* own = log.peek();
+  if (own == nullptr) return log;
+  const auto entry_at = [&](Index index) {
+    return index == own->index ? *own : LogReader(folder, index).next().value().entry;
+  };
+  if (own->term != term.value_or(own->term) ||
+      (backup.fingerprint && fingerprint_at(own->index, entry_at) != backup.fingerprint)) {
+    throw std::runtime_error(
+        fmt::format("backup {0} and the archived log are of different histories at entry {1}, so the cluster "
+                    "has lost writes "
+                    "that one of them holds. `--backup {0}` with no moment gives that backup alone. For the "
+                    "log, name a backup "
+                    "from before the two parted",
+                    backup.number, own->index.value));
+  }
+  return log;
+}
 
 consensus::Entry Point::cut(consensus::Entry entry) const {
   if (entry.index != last || !inputs) return entry;

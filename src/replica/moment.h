@@ -5,7 +5,7 @@
 #include <variant>
 
 #include "replica/archive.h"
-#include "replica/dating.h"
+#include "replica/log_archive.h"
 
 namespace larch::replica {
 
@@ -23,6 +23,10 @@ struct Point {
   // As much of an entry as is up to this point.
   consensus::Entry cut(consensus::Entry entry) const;
 };
+
+// The archived log, from the backup's own entry on. Throws std::runtime_error if that entry is of another
+// history, by the backup's fingerprint or by `term`, which is its store's.
+LogReader log_from(const Archive& archive, const Backup& backup, std::optional<Term> term = {});
 
 struct Latest {};
 using Moment = std::variant<Latest, state::WallTime, Index>;

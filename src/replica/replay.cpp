@@ -46,10 +46,16 @@ state::Outcome Replay::finish() {
   return applier_.apply(std::exchange(batch_, {})).outcome;
 }
 
+LogReader Replay::log_after(const Archive& archive, const Backup& backup) const {
+  LogReader log = log_from(archive, backup, applier_.resumed().position.term);
+  log.next();
+  return log;
+}
+
 void Replay::run_to(const Archive& archive, const Point& point) {
   const Index first = point.backup.listing.index + 1;
   if (point.last < first) return;
-  LogReader log(archive.log_folder(point.backup.cluster), first);
+  LogReader log = log_after(archive, point.backup);
   for (Index index = first; index <= point.last; ++index) add(point.cut(log.next().value().entry));
   finish();
 }

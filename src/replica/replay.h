@@ -14,6 +14,8 @@ class Replay {
  public:
   explicit Replay(state::Store& store);
 
+  // The entries to add first, if the store is this backup's. Throws if they are of another history.
+  LogReader log_after(const Archive& archive, const Backup& backup) const;
   // The entry after the last. It applies no later than the next finish().
   void add(consensus::Entry entry);
   // What the entries did that had not yet applied.

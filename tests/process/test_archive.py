@@ -227,6 +227,10 @@ def test_servers_keep_the_log_for_a_stopped_archive_and_show_its_age(cluster, ar
     cluster.client("set", "^A", "in the gap")
     lost = as_text(time.time())
     write_more_than_servers_keep()
+    parted = archiver.segments()[0].with_name("parted")  # As if it had stopped because writes were lost.
+    parted.touch()
+    assert "has lost writes" in larch(*archiver.argv[1:], check=False).stderr
+    parted.unlink()
     archiver.start()
     wait_for(lambda: "backup 2" in larch("restore", archiver.backups, "--list").stdout, what="a new backup")
     assert "has a gap" in archiver.log.read_text()

@@ -2,11 +2,14 @@
 
 #include <gtest/gtest.h>
 
+#include <nlohmann/json.hpp>
 #include <random>
 
 #include "base/codec.h"
 #include "replica/file_service.h"
+#include "replica/log_piece.h"
 #include "storage/stop.h"
+#include "unit/storage/failed_write_back.h"
 #include "unit/storage/scratch.h"
 
 namespace larch::replica {
@@ -83,6 +86,58 @@ TEST_F(DownloadTest, AStoppedCopyResumesWhereItWas) {
   Download second(source_.ask(), {}, {});
   second.copy_all(copy());
   EXPECT_EQ(second.bytes_received(), second.listing().bytes() - 3 * kMaxChunkBytes);
+}
+
+TEST_F(DownloadTest, BytesThatOnlyTheCacheHoldsAreFetchedAgain) {
+  Download(source_.ask(), {}, {}).copy_all(copy());
+  const Path table = storage::files_ending(copy(), ".sst").at(0);
+  const std::string whole = read_file(table);
+  storage::FailedWriteBack failure(table, std::string(whole.size(), '\0'));
+  Download(source_.ask(), {}, {}).copy_all(copy());
+  failure.evict();
+  EXPECT_TRUE(read_file(table) == whole);
+}
+
+TEST_F(DownloadTest, ADamagedFileStaysUntilItHasBeenFetchedAgain) {
+  Download download(source_.ask(), {}, {});
+  download.copy_all(copy());
+  const Path table = storage::files_ending(copy(), ".sst").at(0);
+  const std::string whole = read_file(table);
+  storage::flip_byte(table, 0);
+  source_.meddle = [](admin::Answer& answer) { answer.status = Status::view_lost; };
+  EXPECT_THROW(download.copy_all(copy()), std::runtime_error);
+  EXPECT_EQ(fs::file_size(table), whole.size());
+  source_.meddle = nullptr;
+  download.copy_all(copy());
+  EXPECT_TRUE(read_file(table) == whole);
+}
+
+TEST_F(DownloadTest, AnOfferOlderThanWasAskedForIsRefused) {
+  const Ask careless = [&](const std::string& verb, const std::string& arguments) {
+    nlohmann::json changed = nlohmann::json::parse(arguments);
+    changed["at_least"] = 0;
+    return source_.ask()(verb, changed.dump());
+  };
+  EXPECT_THROW(Download(careless, Index{6}, {}), std::runtime_error);
+}
+
+TEST_F(DownloadTest, APieceOfTheLogSaysWhetherThereIsMoreAndEndsWithANewPayload) {
+  const consensus::Payload small("small");
+  const std::string deposit(kMaxChunkBytes, 'd');
+  for (uint64_t index = 1; index <= 5; ++index) {
+    const bool is_rafts_own = index == 2 || index == 3;
+    source_.folder.log().write(std::vector<consensus::WriteBatch>{
+        {.deposits = {{{{}, index}, {{{}, {}, consensus::Payload(deposit), index}}}},
+         .entries = {{{index}, {1}, is_rafts_own ? consensus::Payload() : small}}}});
+  }
+  const auto read = [&](int first) {
+    const std::string arguments = nlohmann::json{{"first", first}, {"last", 5}}.dump();
+    return codec::decode<LogPiece>(source_.ask()("log_read", arguments)().body);
+  };
+  EXPECT_EQ(read(1).entries.back().index, Index{4});
+  EXPECT_TRUE(read(1).has_more);
+  EXPECT_EQ(read(4).entries.back().index, Index{5});
+  EXPECT_FALSE(read(4).has_more);
 }
 
 TEST_F(DownloadTest, ALongCopyIsBroughtUpToDateWithoutFetchingItsFilesAgain) {
@@ -163,6 +218,24 @@ TEST(DownloadDeathTest, ASourceWhoseOwnTableHasRottedStopsToBeRebuilt) {
     download.copy_all(scratch / "copy");
   };
   EXPECT_EXIT(copy_rot(), testing::ExitedWithCode(storage::kDiskFailureExitCode), "damaged");
+}
+
+TEST(DownloadDeathTest, ASourceWhoseManifestHasLostItsTailStopsRatherThanOfferAnOldState) {
+  const storage::DeathScratch scratch;
+  const auto copy_old_state = [&] {
+    Source source(scratch / "");
+    const Path store = source.folder.store()->folder();
+    const std::string current = read_file(store / "CURRENT");
+    const Path manifest = store / current.substr(0, current.size() - 1);
+    const Download first(source.ask(), {}, {});
+    const uint64_t next_record = fs::file_size(manifest);
+    source.folder.store()->write({.bookmark = {Index{6}}});
+    const Download second(source.ask(), {}, {});
+    constexpr uint64_t kHighByteOfLength = 5;
+    storage::flip_byte(manifest, next_record + kHighByteOfLength);
+    const Download third(source.ask(), {}, {});
+  };
+  EXPECT_EXIT(copy_old_state(), testing::ExitedWithCode(storage::kDiskFailureExitCode), "ends at entry 5");
 }
 
 }  // namespace

@@ -1,0 +1,74 @@
+"""An archive whose cluster loses writes, or is replaced by another."""
+
+import re
+import shutil
+
+import pytest
+
+from archiving import archiving
+from cluster import larch, wait_for
+
+
+def archived_through(backups):
+    return int(re.search(r"through entry (\d+)", larch("restore", backups, "--list").stdout)[1])
+
+
+def committed(cluster):
+    return max(server["commit_index"] for server in cluster.status()["servers"])
+
+
+def grow_log_past(cluster, entry):
+    while committed(cluster) <= entry:
+        cluster.client("shell", input="set ^FILLER=1\n" * 100)
+
+
+def words_at_end(archiver):
+    wait_for(lambda: not archiver.running, what="the archive to stop")
+    return archiver.log.read_text().splitlines()[-1]
+
+
+@pytest.mark.parametrize("new_log", ["shorter", "longer"])
+def test_a_cluster_that_was_put_back_to_a_cold_copy_is_not_joined_to_its_archive(cluster, folder, new_log):
+    backups, cold = folder / "backups", folder / "cold"
+
+    def boot():
+        shutil.rmtree(cluster.folder / "witness")
+        cluster.start()
+
+    with archiving(cluster, backups):
+        cluster.stop()
+        shutil.copytree(cluster.folder, cold, ignore=shutil.ignore_patterns("*.sock"))
+    boot()
+    with archiving(cluster, backups) as archiver:
+        cluster.client("set", "^A", "lost")
+        grow_log_past(cluster, committed(cluster) + 1000)  # An idle cluster takes over a minute for as many.
+        archiver.catch_up()
+    end = archived_through(backups)
+    cluster.stop()
+    shutil.rmtree(cluster.folder)
+    shutil.copytree(cold, cluster.folder)
+    boot()
+    cluster.client("set", "^A", "new")
+    cluster.admin("backup", backups)
+    if new_log == "longer":
+        grow_log_past(cluster, end)
+
+    try:
+        words = words_at_end(archiver.start())
+    finally:
+        archiver.stop()
+    assert "has lost writes" in words and ("log ends at" in words) == (new_log == "shorter")
+    assert archived_through(backups) == end
+    for command in (["restore", "--check"], ["restore", "--check", "--backup", 2],
+                    ["recover", "^A", "--at", "latest"]):
+        refusal = larch(*command, "--from", backups, check=False)
+        assert refusal.returncode == 1 and "different histories" in refusal.stderr
+    assert '^A="lost"' in archiver.recover("^A", "--at", "latest", "--backup", 1).stdout
+
+
+def test_an_archive_stops_when_it_is_given_another_clusters_certificates(cluster, make_cluster, folder):
+    other = make_cluster()
+    with archiving(cluster, folder / "backups") as archiver:
+        for name in ("ca.pem", "admin.pem"):
+            shutil.copy(other.folder / "certs" / name, cluster.folder / "certs")
+        assert "this archive follows cluster" in words_at_end(archiver)

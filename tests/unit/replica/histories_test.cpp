@@ -1,0 +1,127 @@
+// Folders that hold more than one history of a cluster, or backups out of order.
+
+#include <gmock/gmock.h>
+
+#include "admin/times.h"
+#include "base/codec.h"
+#include "replica/replay.h"
+#include "unit/storage/scratch.h"
+
+namespace larch::replica {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+
+struct History {
+  History& timed(uint64_t term, state::WallTime time) {
+    const state::Entry contents{.inputs = {{{}, state::Note{state::Stamp{time}}}}};
+    log.push_back({time, {{log.size() + 1}, {term}, consensus::Payload(codec::encode(contents))}});
+    return *this;
+  }
+  History& elected(uint64_t term) {
+    log.push_back({log.back().time, {{log.size() + 1}, {term}}});
+    return *this;
+  }
+  std::optional<Fingerprint> at(uint64_t index) const {
+    return fingerprint_at({index}, [&](Index wanted) { return log.at(wanted.value - 1).entry; });
+  }
+
+  std::vector<DatedEntry> log;
+};
+
+class Histories : public testing::Test {
+ protected:
+  Histories() {
+    storage::make_folder(archive_.files_folder());
+    LogWriter(log_folder()).append(archived_.log, {}, *archived_.at(archived_.log.size()));
+  }
+
+  storage::Path log_folder() const { return archive_.log_folder("c"); }
+  Backup back_up(const History& history, uint64_t index, bool may_be_stale = false) {
+    Backup backup{.began = admin::format_time(1s),
+                  .cluster = "c",
+                  .listing = {.index = {index}},
+                  .fingerprint = history.at(index),
+                  .may_be_stale = may_be_stale};
+    archive_.add(backup);
+    return archive_.read(backup.number);
+  }
+  std::vector<uint64_t> order() const {
+    std::vector<uint64_t> numbers;
+    for (const Backup& backup : archive_.backups_of("c")) numbers.push_back(backup.number);
+    return numbers;
+  }
+  void expect_refusal(const Backup& backup) {
+    for (const Moment& moment : {Moment(Latest{}), Moment(Index{5}), Moment(state::WallTime(5500ms))}) {
+      EXPECT_THAT([&] { find_point(archive_, {backup}, moment); },
+                  ThrowsMessage<std::runtime_error>(HasSubstr("different histories")));
+    }
+  }
+
+  const storage::Scratch scratch_;
+  const Archive archive_{scratch_ / "backups"};
+  const History archived_ =
+      History().timed(1, 1s).timed(1, 2s).elected(2).elected(3).timed(3, 5s).timed(3, 6s);
+};
+
+TEST_F(Histories, EveryBackupOfTheArchivedHistoryJoinsItsLog) {
+  for (uint64_t index = 1; index <= 6; ++index)
+    EXPECT_EQ(find_point(archive_, {back_up(archived_, index)}, Latest{}).last, Index{6});
+}
+
+TEST_F(Histories, TheSameIndexAndTermAreNotEnough) {
+  const History other = History().timed(1, 1s).timed(1, 2s + 1us).elected(2).elected(3);
+  for (uint64_t index = 2; index <= 4; ++index) expect_refusal(back_up(other, index));
+}
+
+TEST_F(Histories, AnEntryOfRaftsOwnIsNotTakenForAnother) {
+  expect_refusal(back_up(History().timed(1, 1s).elected(2), 2));
+  expect_refusal(back_up(History().timed(1, 1s).timed(1, 2s).elected(7), 3));
+}
+
+TEST_F(Histories, ABackupWithoutAFingerprintMustHaveTheLogsTerm) {
+  const Backup old{.cluster = "c", .listing = {.index = {2}}};
+  const auto replay_on = [&](uint64_t term) {
+    storage::RocksStore store(scratch_ / std::to_string(term), {.create = true});
+    store.write({.bookmark = {{2}, codec::encode(consensus::SnapshotPosition{{2}, {term}})}});
+    Replay(store).run_to(archive_, find_point(archive_, {old}, Latest{}));
+    return store.bookmark().index;
+  };
+  EXPECT_EQ(replay_on(1), Index{6});
+  EXPECT_THAT([&] { replay_on(2); }, ThrowsMessage<std::runtime_error>(HasSubstr("different histories")));
+}
+
+TEST_F(Histories, AHeadInFormatOneGetsItsFingerprintFromTheLog) {
+  LogHead head = read_log_head(log_folder());
+  head.format = 1;
+  const std::string bytes = codec::encode(head);
+  storage::write_sealed(log_folder() / "head",
+                        bytes.substr(0, bytes.size() - codec::size_of(head.fingerprint)));
+  EXPECT_EQ(read_log_head(log_folder()).last, head.last);
+  EXPECT_EQ(LogWriter(log_folder()).head().fingerprint, archived_.at(6));
+}
+
+TEST_F(Histories, AStaleBackupNeitherHidesNorDeletesOneThatIsFurtherAlong) {
+  back_up(archived_, 1);
+  back_up(archived_, 6);
+  back_up(archived_, 5, /*may_be_stale=*/true);
+  EXPECT_THAT(order(), ElementsAre(1, 3, 2));
+  archive_.keep_newest("c", 1);
+  EXPECT_THAT(order(), ElementsAre(3, 2));
+  back_up(archived_, 6);
+  archive_.keep_newest("c", 1);
+  EXPECT_THAT(order(), ElementsAre(4));
+}
+
+TEST_F(Histories, ABackupAfterALossIsTheNewestThoughItsEntryIsLower) {
+  back_up(archived_, 6);
+  back_up(History().timed(1, 1s).timed(9, 8s), 2, /*may_be_stale=*/true);
+  EXPECT_THAT(order(), ElementsAre(1, 2));
+  back_up(History().timed(1, 9s), 1);
+  EXPECT_THAT(order(), ElementsAre(1, 2, 3));
+}
+
+}  // namespace
+}  // namespace larch::replica
