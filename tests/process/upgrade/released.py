@@ -93,19 +93,24 @@ def make(folder, cleanup):
         server.kill()
     cluster.stop()
     assert any("format 2" in (each.data / "identity").read_text() for each in cluster.servers.values())
+    pack(FIXTURE, cluster, {"holder": holder.pid})
 
+
+def pack(fixture, cluster, facts):
+    """A stopped cluster's data folders, and the backups beside it."""
+    folder = cluster.folder.parent
     kept = folder / "kept"
     for server in cluster.servers.values():
         shutil.copytree(server.data, kept / "cluster" / server.data.name,
                         ignore=shutil.ignore_patterns("spare", "retired", "LOG*", "OPTIONS-*"))
     shutil.copy(cluster.folder / "certs" / "ca.pem", kept)  # For the cluster's id. No key is kept.
     shutil.move(folder / "backups", kept)
-    (kept / "facts.json").write_text(json.dumps({"holder": holder.pid}))
-    subprocess.run(["tar", "-cJf", FIXTURE, "-C", kept, "--numeric-owner", "."], check=True)
+    (kept / "facts.json").write_text(json.dumps(facts))
+    subprocess.run(["tar", "-cJf", fixture, "-C", kept, "--numeric-owner", "."], check=True)
 
 
-def unpack(folder):
-    with tarfile.open(FIXTURE) as archive:
+def unpack(fixture, folder):
+    with tarfile.open(fixture) as archive:
         archive.extractall(folder)
     return json.loads((folder / "facts.json").read_text())
 

@@ -1,4 +1,4 @@
-"""The data folders and the backup that release 0.5.0 wrote open whole."""
+"""The data folders, backups and archive that releases 0.5.0 and 0.6.0 wrote open whole."""
 
 import shutil
 import socket
@@ -6,6 +6,8 @@ import socket
 import pytest
 
 import released
+import released_archive
+from archiving import Archiver
 from cluster import Cluster, larch, wait_for
 
 pytestmark = pytest.mark.sanitized
@@ -55,19 +57,63 @@ def check_tree(cluster):
     cluster.admin("verify")
 
 
+def check_none_was_rebuilt(cluster):
+    for server in cluster.servers.values():
+        assert not (server.data / "damaged").exists() and "rebuilding" not in server.log.read_text()
+
+
+def restore(folder, *moment):
+    cluster = Cluster(folder / "restored")
+    larch("restore", folder / "backups", "--dir", cluster.folder, "--port", cluster.port, *moment)
+    return cluster
+
+
 def test_crashed_servers_resume_with_their_sessions_locks_and_merge(folder, start):
-    facts = released.unpack(folder)
+    facts = released.unpack(released.FIXTURE, folder)
     cluster = start(configure(folder))
     locks = wait_for(lambda: cluster.listing("locks"), what="the log's replay")
     assert [(lock["name"], lock["count"]) for lock in locks] == [("^L", 0), ("^L(1)", 2)]
     assert locks[1]["process"] == facts["holder"]
     check_tree(cluster)
-    for server in cluster.servers.values():
-        assert not (server.data / "damaged").exists() and "rebuilding" not in server.log.read_text()
+    check_none_was_rebuilt(cluster)
 
 
 def test_a_backup_from_the_middle_of_a_merge_restores(folder, start):
-    released.unpack(folder)
-    cluster = Cluster(folder / "restored")
-    larch("restore", folder / "backups", "--dir", cluster.folder, "--port", cluster.port)
-    check_tree(start(cluster))
+    released.unpack(released.FIXTURE, folder)
+    check_tree(start(restore(folder)))
+
+
+def test_a_log_with_batches_and_a_mass_expiry_replays_by_its_own_rules(folder, start):
+    facts = released.unpack(released_archive.FIXTURE, folder)
+    cluster = start(configure(folder))
+    holders = [("^F", facts["heir"]), ("^X", facts["holder"])]
+    wait_for(lambda: [(lock["name"], lock["process"]) for lock in cluster.listing("locks")] == holders,
+             what="the log's replay")
+    assert cluster.client("extract").splitlines()[2:] == released_archive.tree("crash")
+    cluster.admin("verify")
+    check_none_was_rebuilt(cluster)
+
+
+@pytest.mark.parametrize("moment, option", [("backup", None), ("expired", "--at"), ("merging", "--at-entry")])
+def test_a_released_archive_restores_to_a_moment(folder, start, moment, option):
+    facts = released.unpack(released_archive.FIXTURE, folder)
+    larch("restore", folder / "backups", "--check")
+    cluster = start(restore(folder, *([option, facts[moment]] if option else [])))
+    assert cluster.client("extract").splitlines()[2:] == released_archive.tree(moment)
+
+
+def test_a_released_archive_carries_on_after_the_upgrade(folder, start):
+    facts = released.unpack(released_archive.FIXTURE, folder)
+    cluster = start(configure(folder))
+    cluster.client("set", "^Z(1)", "v")
+    archive = Archiver(cluster, folder / "backups").start()
+    try:
+        archive.catch_up()
+    finally:
+        archive.stop()
+    assert " gap" not in archive.log.read_text()
+    larch("restore", archive.backups, "--check")
+    assert len(archive.history("^D")) == len(released_archive.DEFERRED) + 1
+    assert archive.recover("^N", "--at", facts["expired"]).stdout.splitlines()[2:] == ['^N="401"']
+    restored = start(restore(folder, "--at", "latest"))
+    assert restored.client("extract").splitlines()[2:] == [*released_archive.tree("crash"), '^Z(1)="v"']
