@@ -1,7 +1,9 @@
 """The packages run the main job, away from the checkout."""
 
+import os
 import shutil
 import subprocess
+import tarfile
 from pathlib import Path
 
 import pytest
@@ -13,14 +15,22 @@ from load import SMALL_CLINIC
 @pytest.mark.parametrize("generator", ["DEB", "TGZ"])
 def test_a_package_runs_the_clinic(generator, folder, make_cluster, monkeypatch):
     recipe = Path(harness.LARCH).parent / "CPackConfig.cmake"
-    subprocess.run(["cpack", "--config", recipe, "-G", generator, "-B", folder], check=True)
+    if os.geteuid() == 0:  # What is packed here then has another group, as an ordinary builder's files have.
+        os.chown(folder, 0, 1000)
+        folder.chmod(0o2700)
+    subprocess.run(["cpack", "--config", recipe, "-G", generator, "-B", folder], check=True, umask=0)
     prefix = folder / "usr"
     prefix.mkdir()
     if generator == "DEB":
+        tarball = folder / "data.tar"
+        tarball.write_bytes(subprocess.check_output(["dpkg-deb", "--fsys-tarfile", *folder.glob("*.deb")]))
         subprocess.run(["dpkg-deb", "--extract", *folder.glob("*.deb"), folder], check=True)
     else:
-        subprocess.run(["tar", "-xf", *folder.glob("*.tar.gz"), "--strip-components=1"], cwd=prefix,
-                       check=True)
+        [tarball] = folder.glob("*.tar.gz")
+        subprocess.run(["tar", "-xf", tarball, "--strip-components=1"], cwd=prefix, check=True)
+    with tarfile.open(tarball) as members:
+        assert not [member.name for member in members
+                    if member.uid or member.gid or (member.mode & 0o022 and not member.issym())]
     for shipped in ("lib/systemd/system/larch-server@.service", "lib/systemd/system/larch-agent.service",
                     "include/larch.h", "share/larch/alerts.yml"):
         assert (prefix / shipped).is_file()
