@@ -28,6 +28,25 @@ std::string contents_of(const TlsFiles& files) {
   return read_file(files.authority) + read_file(files.identity);
 }
 
+// An agent or operator may take a new name, as after a revocation. A server's name is its id.
+std::string holder_of(const X509& certificate) {
+  const bool is_server = openssl::role_of(certificate) == wire::Role::server;
+  return openssl::subject_field(certificate, is_server ? NID_commonName : NID_organizationalUnitName);
+}
+
+// A renewed authority keeps its key and its subject, which has the cluster's id.
+void check_renewal(const TlsFiles& files, X509& in_use, const X509& authority, const X509& certificate) {
+  if (X509_NAME_cmp(X509_get_issuer_name(&in_use), X509_get_subject_name(&authority)) != 0 ||
+      X509_verify(&in_use, X509_get0_pubkey(&authority)) != 1) {
+    ERR_clear_error();
+    throw std::runtime_error(files.authority.string() + " is another cluster's authority");
+  }
+  if (holder_of(certificate) != holder_of(in_use)) {
+    throw std::runtime_error(fmt::format("{} was made for {}, and this is {}", files.identity.string(),
+                                         holder_of(certificate), holder_of(in_use)));
+  }
+}
+
 }  // namespace
 
 Tls::Tls(TlsFiles files) : files_(std::move(files)), seen_(contents_of(files_)) { load(); }
@@ -40,6 +59,7 @@ void Tls::load() {
     ERR_clear_error();
     throw std::runtime_error(identity + " was not signed by " + files_.authority.string());
   }
+  if (context_) check_renewal(files_, *SSL_CTX_get0_certificate(context_.get()), *authority, *certificate);
   const auto expiry = std::min(openssl::expiry_of(*authority), openssl::expiry_of(*certificate));
   if (expiry < std::chrono::system_clock::now()) {
     throw std::runtime_error(

@@ -21,8 +21,9 @@ class Tls {
   // Throws std::runtime_error, naming the file and the cause.
   explicit Tls(TlsFiles files);
 
-  // Uses the files for new connections if they have changed; open ones stay. Bad files are logged and the
-  // last good ones kept. A Network calls this before a handshake, at most once a second.
+  // Uses the files for new connections if they have changed; open ones stay. Bad files, and those of another
+  // cluster, role or server, are logged and the last good ones kept. A Network calls this before a handshake,
+  // at most once a second.
   void reload();
   // The earlier end of this certificate and the authority's.
   std::chrono::system_clock::time_point expiry() const;

@@ -151,6 +151,40 @@ TEST_F(NetworkTest, ABadCertificateFileLeavesTheGoodOneInUse) {
   EXPECT_EQ(tls->context(), context);
 }
 
+TEST_F(NetworkTest, AnotherClustersFilesAreNoRenewal) {
+  const auto tls = as(Role::server, "server-1").tls;
+  const auto context = tls->context();
+  const AuthorityFiles authority{folder_ / "ours.pem", folder_ / "ours.key"};
+  const auto own_key = folder_ / "own.key";
+
+  rename(authority.key, own_key);
+  certify(Role::server, "server-1");  // The same id, under another key.
+  tls->reload();
+  EXPECT_EQ(tls->context(), context);
+
+  rename(own_key, authority.key);
+  remove(authority.certificate);
+  make_authority(authority, std::chrono::days(3650));  // The same key, under another id.
+  certify(Role::server, "server-1");
+  tls->reload();
+  EXPECT_EQ(tls->context(), context);
+}
+
+TEST_F(NetworkTest, ARenewalKeepsTheRoleAndAServersName) {
+  const auto is_taken = [&](Role role, const std::string& name, Role new_role, const std::string& new_name) {
+    const TlsFiles files = certify(role, name);
+    Tls tls(files);
+    const auto context = tls.context();
+    rename(certify(new_role, new_name).identity, files.identity);
+    tls.reload();
+    return tls.context() != context;
+  };
+  EXPECT_FALSE(is_taken(Role::server, "server-1", Role::server, "server-2"));
+  EXPECT_FALSE(is_taken(Role::server, "server-1", Role::agent, "agent"));
+  EXPECT_FALSE(is_taken(Role::agent, "agent", Role::admin, "admin"));
+  EXPECT_TRUE(is_taken(Role::agent, "agent", Role::agent, "agent-app1"));
+}
+
 TEST_F(NetworkTest, EveryFailedDialEndsInAClose) {
   Recorder client(loop_, as(Role::agent, "agent"));
   for (const std::string& address :
