@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -10,6 +11,17 @@ namespace larch::admin {
 // Where the operator's folder keeps a certificate, and the mark that is left there when it is revoked.
 std::filesystem::path certificate_file(const config::Config& config, const std::string& name);
 std::filesystem::path revocation_mark(const config::Config& config, const std::string& name);
+std::filesystem::path authority_key_file(const config::Config& config);
+
+// Whether `larch init` could have given a certificate that name.
+bool is_certificate_name(const std::string& name);
+
+// The name in the file for `name`, which differs if the file was installed under another. None if unreadable.
+std::optional<std::string> name_filed_as(const config::Config& config, const std::string& name);
+
+// Throws if `name` may be a slip, which would leave the real certificate working. `unlisted` is the
+// operator's word that the folder need not have it.
+void check_revocable(const config::Config& config, const std::string& name, bool unlisted);
 
 // Has the cluster refuse every certificate with that name, and close its connections. Returns the members
 // that have yet to learn of it.

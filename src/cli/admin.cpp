@@ -153,14 +153,13 @@ void force_verified(Invocation& run) {
 
 void revoke(Invocation& run) {
   const std::string& name = run.arguments.certificate;
-  // A misspelt name would leave the real certificate working.
-  if (!run.arguments.yes && !exists(admin::certificate_file(run.config, name)) &&
-      !exists(admin::revocation_mark(run.config, name))) {
-    throw std::runtime_error(fmt::format("there is no {}; if the name is right all the same, add --unlisted",
-                                         admin::certificate_file(run.config, name).string()));
-  }
+  admin::check_revocable(run.config, name, run.arguments.yes);
   const std::vector<ServerId> behind = admin::revoke(run.client, run.config, name);
   fmt::print("{} is revoked, and its connections are closed\n", name);
+  if (const auto other = admin::name_filed_as(run.config, name)) {
+    fmt::print("{} holds {}, and is left as it is\n", admin::certificate_file(run.config, name).string(),
+               *other);
+  }
   for (const ServerId id : behind)
     fmt::print("server {} is away or behind, and learns of that from any member that it reaches\n", id.value);
 }
@@ -213,7 +212,8 @@ void add_revoke(CLI::App& larch) {
   const Command command =
       add_command(larch, "revoke", "Refuse a certificate from now on, and close its connections", revoke);
   command.app
-      .add_option("NAME", command.arguments.certificate, "Its file's name less .pem, such as agent-app1")
+      .add_option("NAME", command.arguments.certificate,
+                  "The name that `larch init` gave it, such as agent-app1")
       ->required();
   command.app.add_flag("--unlisted", command.arguments.yes,
                        "Even if the folder of certificates has no such file");

@@ -1,7 +1,6 @@
 #include "launch/setup.h"
 
 #include <map>
-#include <regex>
 
 #include "admin/certificates.h"
 #include "net/authority.h"
@@ -21,7 +20,7 @@ std::map<std::string, wire::Role> certificates_for(const config::Config& config,
     wanted[config::certificate_name(server.id)] = wire::Role::server;
   const auto add = [&](const std::string& prefix, wire::Role role, const std::vector<std::string>& names) {
     for (const std::string& name : names) {
-      if (!std::regex_match(name, std::regex("[A-Za-z0-9_.@-]{1,58}")))
+      if (!admin::is_certificate_name(prefix + name))
         throw std::runtime_error("a certificate's name is 1 to 58 letters, digits, and any of _ . @ -");
       if (exists(admin::revocation_mark(config, prefix + name)))
         throw std::runtime_error(prefix + name + " was revoked, for good; choose another name");
@@ -43,7 +42,7 @@ std::map<std::string, wire::Role> certificates_for(const config::Config& config,
 std::vector<fs::path> make_certificates(const config::Config& config, const CertificateOrder& order) {
   const std::map<std::string, wire::Role> wanted = certificates_for(config, order);
   const bool renew = order.renew;
-  const net::AuthorityFiles authority{config.admin_tls().authority, config.certificates / "ca.key"};
+  const net::AuthorityFiles authority{config.admin_tls().authority, admin::authority_key_file(config)};
   if (!exists(authority.key) && (renew || exists(authority.certificate))) {
     throw std::runtime_error("certificates can be made only where the authority's key is; there is no " +
                              authority.key.string());

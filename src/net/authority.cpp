@@ -96,6 +96,10 @@ std::string cluster_id_of(const fs::path& authority_certificate) {
   return id;
 }
 
+std::string name_in(const fs::path& certificate) {
+  return openssl::subject_field(*openssl::read_certificate(certificate), NID_commonName);
+}
+
 std::chrono::system_clock::time_point issue_time_of(const fs::path& certificate) {
   std::tm start{};
   require(ASN1_TIME_to_tm(X509_get0_notBefore(openssl::read_certificate(certificate).get()), &start) == 1,

@@ -20,6 +20,9 @@ void make_authority(const AuthorityFiles& files, std::chrono::days life);
 // Drawn at random with the first authority, and kept by each that replaces it.
 std::string cluster_id_of(const std::filesystem::path& authority_certificate);
 
+// The name in the certificate, whatever its file is called.
+std::string name_in(const std::filesystem::path& certificate);
+
 std::chrono::system_clock::time_point issue_time_of(const std::filesystem::path& certificate);
 
 void issue_certificate(const AuthorityFiles& authority, wire::Role role, const std::string& name,

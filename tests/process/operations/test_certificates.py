@@ -115,6 +115,28 @@ def test_an_operator_can_be_revoked_and_mistakes_are_refused(cluster, folder):
     cluster.admin("status")
 
 
+def test_revoke_goes_by_the_name_in_a_certificate_and_not_by_its_file(cluster):
+    larch("init", "--config", cluster.config, "--operator", "night", "--agent", "app1")
+    certs = cluster.folder / "certs"
+    shutil.copy(certs / "agent-app1.pem", certs / "agent-lost.pem")
+    files = sorted(certs.iterdir())
+    for slip in (["./agent-app1"], ["ca"], ["ca", "--unlisted"], ["agent-app1.pem", "--unlisted"]):
+        refusal = cluster.admin("revoke", *slip, check=False)
+        assert refusal.returncode == 1 and "no certificate is named" in refusal.stderr
+    assert "holds agent-app1" in cluster.admin("revoke", "agent-lost", check=False).stderr
+    assert sorted(certs.iterdir()) == files
+
+    config = outpost(cluster, "night", "admin-night", "admin")
+    assert "holds admin-night" in larch("revoke", "admin", "--config", config).stdout
+    larch("status", "--config", config)
+    assert "admin is revoked" in cluster.admin("status", check=False).stdout
+
+
+def test_a_name_that_was_revoked_unlisted_is_not_given_out_again(cluster):
+    cluster.admin("revoke", "agent-app2", "--unlisted")
+    assert "was revoked" in larch("init", "--config", cluster.config, "--agent", "app2", check=False).stderr
+
+
 def test_a_revoked_server_cannot_answer_a_tool_in_a_members_place(cluster):
     cluster.start_newcomer(4)
     config = outpost(cluster, "misled", "admin", "admin")
