@@ -9,4 +9,4 @@
 **Fix.** See [the spliced archive](bug-spliced-archive.md). The restore is refused, not steered to one history, since only the operator knows which is wanted.
 `restore --check --backup N` also left the log unread, against the manual, and now reads it.
 
-**Tests.** The case `shorter` of the process test there, and `ABackupWithoutAFingerprintMustHaveTheLogsTerm`.
+**Tests.** The case `shorter` of `test_a_cluster_that_was_put_back_to_a_cold_copy_is_not_joined_to_its_archive`, and `ABackupWithoutAFingerprintMustHaveTheLogsTerm`.

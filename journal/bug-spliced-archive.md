@@ -12,6 +12,7 @@
 - If a working majority's log ends before the archive's, it stops at once. It used to wait in silence.
 - It leaves the file `parted`, since a service that is restarted each second would otherwise take the loss for a gap, once the servers had dropped that log.
 - `log_from` is the one place where a backup meets the log, and refuses a mismatch. `--follow` counts only a backup that matches.
+- Founders of a restored cluster had the same fault: one entry of two histories gave them one origin. It now includes cluster time, which every store has.
 
 | Other ways | Why not |
 |---|---|
@@ -19,7 +20,7 @@
 | A running hash in the state | It costs the applying thread a hash of every entry, and a replay of masked entries would get another. |
 | Refuse a backup into a folder with a lost log | The cluster would go without backups just after a disaster. |
 
-**Tests.** `tests/unit/replica/histories_test.cpp`, and `test_a_cluster_that_was_put_back_to_a_cold_copy_is_not_joined_to_its_archive`.
+**Tests.** `tests/unit/replica/histories_test.cpp`, and `tests/process/test_histories.py`.
 
 **Cost.** Manifests and heads are in format 2. A backup reads one piece of its server's log, which shows in the operators' record. The first `--follow` after the upgrade takes a backup.
 

@@ -14,6 +14,7 @@
 #include "replica/download.h"
 #include "replica/log_source.h"
 #include "replica/replay.h"
+#include "state/ledger.h"
 #include "state/restore.h"
 
 namespace larch::replica {
@@ -120,8 +121,11 @@ void restore_server(const Archive& archive, const Point& point, const config::Co
         consensus::SnapshotPosition position = storage::position_of(store.bookmark());
         position.membership = founders;
         const Fence fence = fence_after_every_earlier_cluster(config);
-        const std::string origin = fmt::format("{} {} {} {} {}", point.backup.cluster, position.index.value,
-                                               point.inputs.value_or(0), position.term.value, fence.value);
+        // Cluster time is the sum of every entry's microseconds, so two histories differ in it.
+        const auto clock = state::Rows(store).only<state::ClusterTime>(state::Table::clock);
+        const std::string origin =
+            fmt::format("{} {} {} {} {} {}", point.backup.cluster, position.index.value,
+                        point.inputs.value_or(0), position.term.value, clock.count(), fence.value);
         state::begin_anew(store, {position.index, codec::encode(position)},
                           {.origin = XXH3_64bits(origin.data(), origin.size()), .least_fence = fence});
       });

@@ -1,12 +1,13 @@
 """An archive whose cluster loses writes, or is replaced by another."""
 
+import contextlib
 import re
 import shutil
 
 import pytest
 
 from archiving import archiving
-from cluster import larch, wait_for
+from cluster import LARCH, Cluster, Process, larch, wait_for
 
 
 def archived_through(backups):
@@ -27,8 +28,8 @@ def words_at_end(archiver):
     return archiver.log.read_text().splitlines()[-1]
 
 
-@pytest.mark.parametrize("new_log", ["shorter", "longer"])
-def test_a_cluster_that_was_put_back_to_a_cold_copy_is_not_joined_to_its_archive(cluster, folder, new_log):
+def lose_archived_writes(cluster, folder):
+    """Puts the cluster back to a cold copy, and takes backup 2 of its new history. Returns the archiver."""
     backups, cold = folder / "backups", folder / "cold"
 
     def boot():
@@ -43,13 +44,20 @@ def test_a_cluster_that_was_put_back_to_a_cold_copy_is_not_joined_to_its_archive
         cluster.client("set", "^A", "lost")
         grow_log_past(cluster, committed(cluster) + 1000)  # An idle cluster takes over a minute for as many.
         archiver.catch_up()
-    end = archived_through(backups)
     cluster.stop()
     shutil.rmtree(cluster.folder)
     shutil.copytree(cold, cluster.folder)
     boot()
     cluster.client("set", "^A", "new")
     cluster.admin("backup", backups)
+    return archiver
+
+
+@pytest.mark.parametrize("new_log", ["shorter", "longer"])
+def test_a_cluster_that_was_put_back_to_a_cold_copy_is_not_joined_to_its_archive(cluster, folder, new_log):
+    archiver = lose_archived_writes(cluster, folder)
+    backups = archiver.backups
+    end = archived_through(backups)
     if new_log == "longer":
         grow_log_past(cluster, end)
 
@@ -64,6 +72,21 @@ def test_a_cluster_that_was_put_back_to_a_cold_copy_is_not_joined_to_its_archive
         refusal = larch(*command, "--from", backups, check=False)
         assert refusal.returncode == 1 and "different histories" in refusal.stderr
     assert '^A="lost"' in archiver.recover("^A", "--at", "latest", "--backup", 1).stdout
+
+
+def test_founders_from_one_entry_of_two_histories_refuse_each_other(cluster, folder):
+    backups = lose_archived_writes(cluster, folder).backups
+    new = Cluster(folder / "new")
+    report = larch("restore", backups, "--backup", 2, "--dir", new.folder, "--port", new.port).stdout
+    shutil.rmtree(new.folder / "server-3")
+    entry = re.search(r"entry (\d+)", report)[1]
+    larch("restore", backups, "--backup", 1, "--at-entry", entry, "--config", new.config, "--id", 3)
+    with contextlib.ExitStack() as servers:
+        for n in (1, 3):
+            argv = [LARCH, "server", "--config", new.config, "--id", n]
+            servers.callback(Process(argv, new.folder / f"server-{n}.log").start().stop)
+        wait_for(lambda: sum("the same backup" in each["advice"] for each in new.status()["servers"]) == 2,
+                 what="both servers' complaints")
 
 
 def test_an_archive_stops_when_it_is_given_another_clusters_certificates(cluster, make_cluster, folder):
