@@ -1,6 +1,7 @@
 """The packages run the main job, away from the checkout."""
 
 import os
+import re
 import shutil
 import subprocess
 import tarfile
@@ -40,3 +41,19 @@ def test_a_package_runs_the_clinic(generator, folder, make_cluster, monkeypatch)
     shutil.copy(prefix / "share" / "larch" / "larch.toml", "example.toml")
     assert "server-3.pem" in harness.larch("init", "--config", "example.toml").stdout
     assert "checks passed" in make_cluster().client("bench", "clinic", *SMALL_CLINIC, "--seconds", 2)
+
+
+def test_preparing_a_machine_gives_larch_a_disk_that_is_mounted_already(folder):
+    (folder / "var/lib/larch").mkdir(parents=True)
+    for stand_in in ("getent", "install", "ldconfig", "systemctl"):
+        (folder / stand_in).symlink_to("/bin/echo")
+    done = subprocess.run(["/bin/sh", harness.ROOT / "packaging/debian/postinst"], check=True, text=True,
+                          env={"PATH": str(folder), "DPKG_ROOT": str(folder)}, capture_output=True)
+    assert f"-o larch -g larch -m 700 {folder}/var/lib/larch" in done.stdout
+
+
+def test_the_nightly_backup_finds_the_program_of_either_package():
+    table = re.search(r"/etc/cron.d/larch.*?```text\n(.*?)```", (harness.ROOT / "docs/install.md").read_text(),
+                      re.DOTALL)[1]
+    path = re.findall(r"^PATH=(.*)", table, re.MULTILINE) or ["/usr/bin:/bin"]  # That is cron's own.
+    assert {"/usr/bin", "/usr/local/bin"} <= set(path[0].split(":"))
