@@ -53,7 +53,7 @@ def test_preparing_a_machine_gives_larch_a_disk_that_is_mounted_already(folder):
 
 
 def test_the_nightly_backup_finds_the_program_of_either_package():
-    table = re.search(r"/etc/cron.d/larch.*?```text\n(.*?)```", (harness.ROOT / "docs/install.md").read_text(),
-                      re.DOTALL)[1]
+    manual = (harness.ROOT / "docs/install.md").read_text()
+    table = re.search(r"/etc/cron.d/larch.*?```text\n(.*?)```", manual, re.DOTALL)[1]
     path = re.findall(r"^PATH=(.*)", table, re.MULTILINE) or ["/usr/bin:/bin"]  # That is cron's own.
     assert {"/usr/bin", "/usr/local/bin"} <= set(path[0].split(":"))
