@@ -13,7 +13,7 @@
 namespace larch::wire {
 
 // Each side of a connection starts with these bytes. The last is the format's version.
-inline constexpr std::string_view kPreamble{"LARCH\r\n\x02", 8};
+inline constexpr std::string_view kPreamble{"LARCH\r\n\x03", 8};
 inline constexpr size_t kMaxFrameBytes = 16 << 20;
 // What a client may send in one frame, so that a relayed or logged copy always fits in one too.
 inline constexpr size_t kMaxClientFrameBytes = 3 << 20;

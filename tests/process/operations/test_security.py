@@ -10,7 +10,7 @@ from cluster import wait_for
 
 pytestmark = pytest.mark.sanitized
 
-PREAMBLE = b"LARCH\r\n\x02"
+PREAMBLE = b"LARCH\r\n\x03"
 
 
 def frame(body):
