@@ -11,6 +11,10 @@ namespace {
 constexpr size_t kMaxInputsBesideStamp = codec::kMaxElements - 1;
 // Times the usual number of uncommitted entries. Under a packet budget they travel in batches anyway.
 constexpr size_t kLongPipe = 16;
+// A client pings each second, and its agent may hold that for half a second.
+constexpr Duration kTimeToPingAgain = 2s;
+// A session can't be renewed until its Open has applied, so time must not run far ahead of that.
+constexpr Duration kMostUnappliedTime = 3s;
 
 // This clock may be 1% fast, and cluster time must not be.
 constexpr Duration cluster_time_in(Duration measured) { return measured - measured / 100; }
@@ -52,6 +56,13 @@ void Proposer::declare_caches_clear(Instant now) {
   if (raft_.can_propose()) propose_gathered(now);
 }
 
+void Proposer::on_renewal_dropped(Instant now) { renewals_due_ = now + kTimeToPingAgain; }
+
+// No time may count against a lease while its renewals can't be logged.
+bool Proposer::time_stands_still(Instant now) const {
+  return now < renewals_due_ || proposed_.time - applied_.time >= kMostUnappliedTime;
+}
+
 void Proposer::propose_full_batches(Instant now) {
   for (; raft_.can_propose() && !full_batches_.empty(); full_batches_.pop_front())
     propose(now, full_batches_.front());
@@ -66,6 +77,7 @@ void Proposer::propose_gathered(Instant now) {
 }
 
 void Proposer::propose(Instant now, const Batch& batch) {
+  if (time_stands_still(now)) counted_until_ = now;
   const auto elapsed = std::chrono::floor<std::chrono::microseconds>(
       std::min(cluster_time_in(now - counted_until_), state::kMaxTick));
   counted_until_ = now;
@@ -89,7 +101,7 @@ Instant Proposer::poll(Instant now) {
   propose_full_batches(now);
   const auto next_tick = [&] {
     Duration wait = options_.tick;
-    if (next_timeout_ && *next_timeout_ > proposed_.time) {
+    if (next_timeout_ && *next_timeout_ > proposed_.time && !time_stands_still(now)) {
       wait = std::min(wait, lengthened_for_drift(*next_timeout_ - proposed_.time) + 1ms);
     }
     return counted_until_ + wait;

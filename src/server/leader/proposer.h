@@ -36,6 +36,8 @@ class Proposer {
   void declare_caches_clear(Instant now);
   // Makes sure that the next poll proposes an entry, if the pipe has room for it.
   void want_entry() { entry_wanted_ = true; }
+  // Cluster time stands still until that client has had the time to ping again.
+  void on_renewal_dropped(Instant now);
   // Proposes what is due, and returns when more will be.
   Instant poll(Instant now);
   void on_applied(Instant now, Index index, std::optional<Duration> next_timeout,
@@ -76,6 +78,7 @@ class Proposer {
   void propose_gathered(Instant now);
   void propose(Instant now, const Batch& batch);
   bool pipe_has_room() const;
+  bool time_stands_still(Instant now) const;
 
   consensus::Raft& raft_;
   const Options& options_;
@@ -88,6 +91,7 @@ class Proposer {
   bool caches_clear_ = false;
   InputNumber last_cancel_;
   Instant counted_until_;
+  Instant renewals_due_ = Instant::min();
   Totals added_;
   Totals proposed_;
   Totals applied_;

@@ -81,8 +81,8 @@ void RequestIntake::on_open(Instant now, AttachmentId attachment, wire::Open&& o
 
 // Without room these two are dropped, since the client repeats them.
 void RequestIntake::on_ping(Instant now, AttachmentId attachment, wire::Ping&& ping) {
-  if (parts_.proposer.has_room(kUrgentShare))
-    parts_.proposer.add(now, {attachment, std::move(ping)}, Haste::with_tick);
+  if (!parts_.proposer.has_room(kUrgentShare)) return parts_.proposer.on_renewal_dropped(now);
+  parts_.proposer.add(now, {attachment, std::move(ping)}, Haste::with_tick);
 }
 
 void RequestIntake::on_cancel(Instant now, AttachmentId attachment, const wire::Cancel& cancel) {
