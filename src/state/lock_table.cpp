@@ -74,6 +74,7 @@ std::optional<Result> LockTable::lock(SessionId session, Lock request, ClusterTi
   freed_.remove_of(session, work);
   if (freed_.contains(session)) return behind_freed_holds();
   freed_.remove_in_way_of(wait, work);
+  if (ledger_.format() >= kFormat5 && would_pass_freed_waiter(wait)) return behind_freed_holds();
   if (auto refusal = exceeded_limit(wait, limits)) return refusal;
   if (anything_in_the_way(wait) == nullptr) return grant(wait, now);
 
@@ -187,6 +188,11 @@ bool LockTable::is_sure(SessionId session, const Lock& request, bool after_unloc
   const auto warns = [&](const Key& name) { return abandoned_.any_against(request.mode, name.bytes); };
   return !half_full && !is_contended(session, request) && !exceeded_limit(wait_for(session, request)) &&
          std::ranges::none_of(request.names, warns);
+}
+
+bool LockTable::is_full_with_freed_holds() const {
+  return !freed_.empty() && (index_.hold_count() + index_.waited_name_count() >= options_.max_locks ||
+                             index_.name_bytes() >= options_.max_lock_name_bytes);
 }
 
 bool LockTable::can_grant_early(const Wait& heir) const {
@@ -313,6 +319,22 @@ std::optional<Result> LockTable::exceeded_limit(const Wait& wait, Limits limits)
   }
   return Result::failure(Status::limit, fmt::format("the lock table is full at {} bytes of names",
                                                     options_.max_lock_name_bytes));
+}
+
+// Had the freed holds gone at once, their waiters would be holders now, and an heir may have been told that
+// it is. A call yields to no waiter on an ancestor, so it must not be judged until those have had their turn.
+bool LockTable::would_pass_freed_waiter(const Wait& wait) const {
+  if (!woken_.empty()) return true;
+  if (freed_.empty()) return false;
+  const auto is_held_up = [&](const std::string& /*name*/, const LockIndex::Queue& queue) {
+    const Wait& first = *queue.begin()->second;
+    return freed_.first_in_way_of(first) != nullptr && !index_.waits_for_holds_of(first, wait.session);
+  };
+  return std::ranges::any_of(wait.names, [&](const Key& name) {
+    return std::ranges::any_of(modes_against(wait.mode), [&](LockMode mode) {
+      return any_above(index_.queues()[mode], name.bytes, is_held_up);
+    });
+  });
 }
 
 Watchers* LockTable::holder_in_the_way(const Wait& wait) const {

@@ -52,6 +52,7 @@ class LockTable {
   // Whether it will be granted at once and with no warning, whatever comes first, so long as that asks for no
   // conflicting lock, and for none in this session. See kBytesAheadOfSureLock.
   bool is_sure(SessionId session, const Lock& request, bool after_unlock_all) const;
+  bool is_full_with_freed_holds() const;  // So it will have more room soon.
   bool can_grant_early(const Wait& heir) const;
   void use_fences_through(Fence fence);
   Fence last_fence() const { return counters_.last_fence; }
@@ -81,6 +82,7 @@ class LockTable {
   };
 
   std::optional<Result> exceeded_limit(const Wait& wait, Limits limits = Limits::usual) const;
+  bool would_pass_freed_waiter(const Wait& wait) const;
   Watchers* holder_in_the_way(const Wait& wait) const;
   Watchers* anything_in_the_way(const Wait& wait) const;
   void untangle_queues(Wait& wait);
