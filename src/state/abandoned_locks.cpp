@@ -8,10 +8,8 @@ namespace larch::state {
 
 AbandonedLocks::AbandonedLocks(const Options& options, Ledger& ledger, const Rows& rows)
     : options_(options), ledger_(ledger) {
-  rows.for_each<Name, Mark>(Table::abandoned_locks, [this](const Name& name, Mark mark) {
-    marks_[name.mode][name.bytes] = mark;
-    by_sequence_[mark.sequence] = name;
-  });
+  rows.for_each<Name, Mark>(Table::abandoned_locks,
+                            [this](const Name& name, Mark mark) { remember(name, mark); });
   rows.for_each<SessionId, std::vector<Key>>(
       Table::warned_grants,
       [this](SessionId session, std::vector<Key> names) { warned_[session] = std::move(names); });
@@ -59,7 +57,8 @@ void AbandonedLocks::take_over(const std::vector<Key>& names) {
 }
 
 const AbandonedLocks::Mark* AbandonedLocks::ruling_mark(LockMode mode, const std::string& name) const {
-  const Mark* newest = nullptr;
+  const auto on_everything = marks_[mode].find("");
+  const Mark* newest = on_everything == marks_[mode].end() ? nullptr : &on_everything->second;
   any_above(marks_[mode], name, [&](const std::string& /*name*/, const Mark& mark) {
     if (newest == nullptr || mark.sequence > newest->sequence) newest = &mark;
     return false;
@@ -92,17 +91,63 @@ void AbandonedLocks::mark_subtree(const Name& name, bool abandoned) {
     const Mark* above = ruling_mark(name.mode, name.bytes);
     if (above == nullptr || !above->abandoned) return;
   }
-  const Mark mark{by_sequence_.empty() ? 0 : by_sequence_.rbegin()->first + 1, abandoned};
-  marks[name.bytes] = mark;
+  insert(name, {by_sequence_.empty() ? 0 : by_sequence_.rbegin()->first + 1, abandoned});
+  while (by_sequence_.size() > options_.max_abandoned_locks) make_room();
+}
+
+// The largest family pays, so a program that leaves very many names blurs only the warnings of its own
+// global. The mark keeps its sequence as it moves up, and so overrules none of its family.
+void AbandonedLocks::make_room() {
+  if (ledger_.format() < kFormat5) return erase(by_sequence_.begin()->first);
+  const Family family = families_by_size_.rbegin()->second;
+  const uint64_t oldest = *families_.at(family).begin();
+  const Name head{family.first, family.second};
+  const Mark ruler = *ruling_mark(head.mode, by_sequence_.at(oldest).bytes);
+  erase(oldest);
+  if (ruler.sequence != oldest || !ruler.abandoned) return;
+  if (const auto older = marks_[head.mode].find(head.bytes); older != marks_[head.mode].end())
+    erase(older->second.sequence);
+  insert(head, ruler);
+}
+
+AbandonedLocks::Family AbandonedLocks::family_of(const Name& name) {
+  const size_t global = name.bytes.find('\0') + 1;
+  return {name.mode, name.bytes.substr(0, global < name.bytes.size() ? global : 0)};
+}
+
+void AbandonedLocks::remember(const Name& name, Mark mark) {
+  marks_[name.mode][name.bytes] = mark;
   by_sequence_[mark.sequence] = name;
+  set_member(name, mark.sequence, true);
+}
+
+void AbandonedLocks::insert(const Name& name, Mark mark) {
+  remember(name, mark);
   ledger_.insert(Table::abandoned_locks, name, mark);
-  if (by_sequence_.size() > options_.max_abandoned_locks) erase(by_sequence_.begin()->first);
 }
 
 void AbandonedLocks::erase(uint64_t sequence) {
   const Name name = std::move(by_sequence_.extract(sequence).mapped());
   marks_[name.mode].erase(name.bytes);
+  set_member(name, sequence, false);
   ledger_.erase(Table::abandoned_locks, name);
+}
+
+void AbandonedLocks::set_member(const Name& name, uint64_t sequence, bool is_member) {
+  if (name.bytes.empty()) return;
+  const Family family = family_of(name);
+  std::set<uint64_t>& members = families_[family];
+  families_by_size_.erase({members.size(), family});
+  if (is_member) {
+    members.insert(sequence);
+  } else {
+    members.erase(sequence);
+  }
+  if (members.empty()) {
+    families_.erase(family);
+  } else {
+    families_by_size_.emplace(members.size(), family);
+  }
 }
 
 }  // namespace larch::state

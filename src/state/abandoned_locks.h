@@ -1,7 +1,9 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "state/ledger.h"
@@ -10,7 +12,7 @@
 namespace larch::state {
 
 // The names whose last holder ended by expiry, so that the next holder can be told to look for half-done
-// work. Past a bound the oldest are forgotten.
+// work. Past a bound, old ones are remembered only by their global, so more is warned of but never less.
 class AbandonedLocks {
  public:
   AbandonedLocks(const Options& options, Ledger& ledger, const Rows& rows);
@@ -38,17 +40,26 @@ class AbandonedLocks {
     bool abandoned = false;
     LARCH_FIELDS(sequence, abandoned)
   };
+  // The marks of one mode below one global. Those on globals themselves are below the empty name.
+  using Family = std::pair<LockMode, std::string>;
 
+  static Family family_of(const Name& name);
   const Mark* ruling_mark(LockMode mode, const std::string& name) const;
   bool is_any_abandoned(LockMode mode, const std::string& name) const;
   void take_over(const std::vector<Key>& names);
   void mark_subtree(const Name& name, bool abandoned);
+  void make_room();
+  void remember(const Name& name, Mark mark);
+  void insert(const Name& name, Mark mark);
   void erase(uint64_t sequence);
+  void set_member(const Name& name, uint64_t sequence, bool is_member);
 
   const Options& options_;
   Ledger& ledger_;
   ByModeAndName<Mark> marks_;
   std::map<uint64_t, Name> by_sequence_;
+  std::map<Family, std::set<uint64_t>> families_;  // The sequences of each.
+  std::set<std::pair<size_t, Family>> families_by_size_;
   std::map<SessionId, std::vector<Key>> warned_;
 };
 
