@@ -23,6 +23,7 @@ class AppliedSessions {
       if (const auto found = open_.find(reply->session); found != open_.end())
         found->second.used = reply->number;
     }
+    for (const SessionId session : outcome.doomed) open_.erase(session);
     for (const SessionId session : outcome.ended) open_.erase(session);
   }
   bool admits(const wire::Credentials& session) const {

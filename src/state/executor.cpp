@@ -12,6 +12,7 @@ namespace {
 constexpr size_t kMaxEscrowedSetInFormat3 = 4096;
 
 Result ended(const Session& session) {
+  if (session.doomed()) return Result::failure(Status::expired, "a deferred write or unlock failed");
   return Result::failure(Status::expired, session.progress.phase == Phase::closed
                                               ? "the session was closed"
                                               : "the session's lease ran out");
@@ -52,7 +53,14 @@ void Executor::handle(AttachmentId attachment, wire::Request&& request, std::opt
 
   const Session::Progress& progress = session->progress;
   if (request.number <= progress.used) return answer_repeat(caller, *session, std::move(request));
-  if (session->ended()) return refuse(ended(*session));
+  if (!session->is_served()) {
+    refuse(ended(*session));
+    // It may come behind refused requests, so any unused number will do. The work is half done, as at an
+    // expiry.
+    if (session->doomed() && std::holds_alternative<CloseSession>(request.command))
+      end_session(*session, Phase::expired);
+    return grant_waits();
+  }
   if (request.number != progress.used + 1) {
     return refuse(Result::failure(Status::retry, "an earlier request comes first"));
   }
@@ -76,7 +84,7 @@ void Executor::handle(AttachmentId attachment, wire::Request&& request, std::opt
   } else {
     const bool is_fatal = is_batch && !result->ok() && !planted(Bug::outlive_failed_batch);
     conclude(caller, *session, std::move(*result));
-    if (is_fatal) end_session(*session, Phase::expired);
+    if (is_fatal) doom(*session);
   }
   grant_waits();
 }
@@ -108,7 +116,7 @@ void Executor::handle(AttachmentId attachment, const wire::Ping& ping) {
   wire::Pong pong{ping.route, ping.tag};
   for (const wire::Credentials& credentials : ping.sessions) {
     Session* session = tables_.sessions.find(credentials);
-    if (session == nullptr || session->ended()) {
+    if (session == nullptr || !session->is_served()) {
       pong.ended.push_back(credentials.id);
     } else if (session->progress.phase == Phase::ending) {
       pong.ending.push_back(credentials.id);
@@ -136,7 +144,7 @@ void Executor::answer_repeat(const Caller& caller, Session& session, wire::Reque
   Result result = request.number > session.progress.confirmed
                       ? SessionTable::stored_reply(session, request.number)
                       : Result::failure(Status::invalid, "the reply to this request was already confirmed");
-  if (planted(Bug::forget_replies) && !session.ended() && !spans_written(request.command).empty()) {
+  if (planted(Bug::forget_replies) && session.is_served() && !spans_written(request.command).empty()) {
     result = execute(session, std::move(request.command)).value_or(result);
   }
   reply(caller, session.id, request.number, std::move(result), true);
@@ -193,7 +201,11 @@ std::optional<Result> Executor::execute_checked(Session& session, Command&& comm
 
 Result Executor::apply(const Session& session, Batch&& batch) {
   if (!tables_.merges.make_way(batch.updates, tables_.now)) return behind_merge();
-  // The locks come first, since a failure frees them again but couldn't take back the updates.
+  // Once it has its first lock it can't be tried again, so it waits now for the room that is being made.
+  if (!batch.locks.empty() && tables_.ledger.format() >= kFormat5 && tables_.locks.is_full_with_freed_holds())
+    return Result::failure(Status::retry, "the lock table is full of freed locks");
+  // The locks come first, since after a failure they end with their cover, but updates couldn't be taken
+  // back.
   for (Lock& lock : batch.locks) {
     const bool is_first = &lock == &batch.locks.front();
     lock.timeout = 0ms;
@@ -223,7 +235,7 @@ bool Executor::is_entry_too_full_for(const Command& command) {
 Status Executor::resume_or_open(const wire::Open& open, SessionId& id) {
   if (Session* session = tables_.sessions.find(open)) {
     id = session->id;
-    if (session->ended()) return Status::expired;
+    if (!session->is_served()) return Status::expired;
     // `ok` would tell the client that its lease was renewed.
     if (session->progress.phase == Phase::ending) return Status::retry;
     tables_.sessions.renew(*session, tables_.now);
@@ -234,6 +246,12 @@ Status Executor::resume_or_open(const wire::Open& open, SessionId& id) {
   }
   id = outcome_.opened.emplace_back(tables_.sessions.open(open, tables_.now).summary()).id;
   return Status::ok;
+}
+
+void Executor::doom(Session& session) {
+  if (tables_.ledger.format() < kFormat5) return end_session(session, Phase::expired);
+  tables_.sessions.doom(session);
+  outcome_.doomed.push_back(session.id);
 }
 
 void Executor::end_session(Session& session, Phase how) {

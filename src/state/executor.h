@@ -36,6 +36,7 @@ class Executor {
   bool is_entry_too_full_for(const Command& command);
   Status resume_or_open(const wire::Open& open, SessionId& id);
 
+  void doom(Session& session);
   void end_session(Session& session, Phase how);
   void fail_wait(Session& session, Result why);
   void grant_waits();

@@ -48,7 +48,7 @@ std::vector<SessionInfo> list_sessions(const Tables& tables, SessionId after, si
                     .owner = session.identity.owner,
                     .age = tables.now - session.identity.opened,
                     .lease_left = std::max(session.progress.deadline, tables.now) - tables.now,
-                    .ending = session.progress.phase == Phase::ending,
+                    .ending = session.progress.phase != Phase::open,
                     .locks = tables.locks.hold_count_of(session.id)});
   }
   return page;

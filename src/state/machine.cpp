@@ -148,7 +148,9 @@ uint32_t Machine::format() const { return parts_->tables.ledger.format(); }
 
 std::vector<OpenSession> Machine::open_sessions() const {
   std::vector<OpenSession> all;
-  for (const auto& [id, session] : parts_->tables.sessions.live()) all.push_back(session->summary());
+  for (const auto& [id, session] : parts_->tables.sessions.live()) {
+    if (session->is_served()) all.push_back(session->summary());
+  }
   return all;
 }
 

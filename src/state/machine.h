@@ -81,6 +81,8 @@ struct Front {
 struct Outcome {
   std::vector<Outgoing> outgoing;  // In the order decided.
   std::vector<OpenSession> opened;
+  std::vector<SessionId>
+      doomed;  // Refused from now on. They keep their locks until they are among the ended.
   std::vector<SessionId> ended;
   std::vector<std::pair<SessionId, RequestNumber>> queued;  // Lock calls that began to wait.
   std::vector<LargeReplies> large_replies;  // Those that changed; in a Machine's first Outcome, all.
@@ -141,7 +143,7 @@ class Machine {
   // locks.
   std::optional<Result> preview(const wire::Request& request, bool after_unlock_all);
   uint32_t format() const;
-  std::vector<OpenSession> open_sessions() const;
+  std::vector<OpenSession> open_sessions() const;  // But for doomed ones.
   std::vector<SessionInfo> sessions(SessionId after = {}, size_t most = kRowsInListing) const;  // By id.
   // Those that overlap `root`; all, if it is empty. A page has about `most`, and all or none of a name's.
   LockPage locks(const Key& root, const Key& after = {}, size_t most = kRowsInListing) const;

@@ -6,7 +6,7 @@ namespace larch::state {
 
 std::optional<Result> preview(Tables& tables, const wire::Request& request, bool after_unlock_all) {
   const Session* session = tables.sessions.find(request.session);
-  if (session == nullptr || session->ended() || session->progress.waiting ||
+  if (session == nullptr || !session->is_served() || session->progress.waiting ||
       request.number <= session->progress.used)
     return std::nullopt;
   if (const auto* lock = std::get_if<Lock>(&request.command))

@@ -6,6 +6,9 @@ namespace larch::state {
 namespace {
 
 constexpr uint64_t kFencesSkippedWithoutAClock = uint64_t{1} << 40;
+// The old cluster went on giving out session ids after the point, as it did fences, and programs may still
+// have them. So they leap with the fences, by about a million for each second.
+constexpr uint64_t kFencesPerSessionId = 64;
 
 bool outlives_sessions(Table table) {
   return table == Table::clock || table == Table::key_extents || table == Table::merges ||
@@ -32,6 +35,7 @@ void begin_anew(Store& store, const Bookmark& bookmark, const Beginning& beginni
   const Fence last = tables.locks.last_fence();
   tables.locks.use_fences_through(beginning.least_fence > last ? beginning.least_fence
                                                                : last + kFencesSkippedWithoutAClock);
+  tables.sessions.begin_anew(SessionId{tables.locks.last_fence().value / kFencesPerSessionId});
   tables.ledger.put(Table::origin, OnlyRow{}, beginning.origin);
   Changes changes{.bookmark = bookmark};
   tables.ledger.write_into(changes);

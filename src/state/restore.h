@@ -10,8 +10,8 @@ struct Beginning {
 };
 
 // Readies a restored store for a new cluster. Its sessions expire, so the next holders of their locks are
-// warned of half-done work. The tree, the merges in progress and the operators' record carry on. No Machine
-// may be using the store.
+// warned of half-done work, and their ids are not used again. The tree, the merges in progress and the
+// operators' record carry on. No Machine may be using the store.
 void begin_anew(Store& store, const Bookmark& bookmark, const Beginning& beginning);
 
 }  // namespace larch::state

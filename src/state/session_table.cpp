@@ -84,6 +84,11 @@ Session* SessionTable::find(const wire::Open& open) {
   return found == by_nonce_and_secret_.end() ? nullptr : found->second;
 }
 
+void SessionTable::begin_anew(SessionId last_used) {
+  counters_ = {.last_id = std::max(counters_.last_id, last_used)};
+  ledger_.put(Table::session_counters, OnlyRow{}, counters_);
+}
+
 Session& SessionTable::open(const wire::Open& open, ClusterTime now) {
   Session& session = add(++counters_.last_id, {open.secret, open.nonce, now, open.owner});
   session.progress.deadline = now + lease_length();
@@ -102,7 +107,7 @@ void SessionTable::renew(Session& session, ClusterTime now) {
 }
 
 void SessionTable::refuse_renewals(Session& session) {
-  if (!session.ended()) change(session).phase = Phase::ending;
+  if (session.is_served()) change(session).phase = Phase::ending;
 }
 
 void SessionTable::end(Session& session, Phase how, ClusterTime now) {

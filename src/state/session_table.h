@@ -25,8 +25,10 @@ struct Caller {
   LARCH_FIELDS(attachment, route)
 };
 
-enum class Phase : uint8_t { open, ending, expired, closed };
-constexpr Phase last_value(Phase /*any*/) { return Phase::closed; }
+// An `ending` session is not renewed. Nor is a `doomed` one, which is answered as if it had expired, but
+// keeps its locks, since its client may not know yet.
+enum class Phase : uint8_t { open, ending, expired, closed, doomed };
+constexpr Phase last_value(Phase /*any*/) { return Phase::doomed; }
 
 // Only SessionTable changes one.
 struct alignas(kCacheLineBytes) Session {
@@ -47,6 +49,8 @@ struct alignas(kCacheLineBytes) Session {
   };
 
   bool ended() const { return progress.phase == Phase::expired || progress.phase == Phase::closed; }
+  bool doomed() const { return progress.phase == Phase::doomed; }
+  bool is_served() const { return !ended() && !doomed(); }
   OpenSession summary() const;
 
   SessionId id;
@@ -73,9 +77,12 @@ class SessionTable {
   size_t live_count() const { return leases_.size(); }
   uint64_t expiries() const { return counters_.expiries; }
 
+  // For a new cluster, which has seen no expiry.
+  void begin_anew(SessionId last_used);
   Session& open(const wire::Open& open, ClusterTime now);
   void renew(Session& session, ClusterTime now);
   void refuse_renewals(Session& session);
+  void doom(Session& session) { change(session).phase = Phase::doomed; }
   void end(Session& session, Phase how, ClusterTime now);
   std::vector<Session*> lapsed(ClusterTime now, ClusterTime elapsed) const;  // Those to end now, by id.
   std::optional<ClusterTime> next_lapse() const;

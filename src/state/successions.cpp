@@ -17,7 +17,8 @@ Succession succession_of(const Tables& tables, SessionId id) {
   if (holds[LockMode::exclusive].empty() || holds.size() > kMostHoldsWithHeirs) return {id};
   if (tables.locks.freed().contains(id)) return {id};
   const Session::Progress& holder = tables.sessions.at(id).progress;
-  if (holder.waiting) return {id};
+  // A doomed holder's unlock will be refused.
+  if (holder.waiting || holder.phase == Phase::doomed) return {id};
 
   Succession succession{id, holder.used + 1, holds.size() == 1};
   for (const auto& [name, hold] : holds[LockMode::exclusive]) {

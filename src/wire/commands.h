@@ -53,7 +53,7 @@ struct PassOnWarning {
 };
 
 // Deferred writes and unlocks, which take effect at one instant or not at all. Its caller has run ahead, so
-// any failure ends the session as an expiry does.
+// any failure dooms the session: nothing more of it applies, and its locks end with its close or its lease.
 struct Batch {
   std::vector<Update> updates;  // No Increment, and within an Atomic's limits.
   std::vector<Lock> locks;      // Descendants of what is unlocked, which the session goes on holding.

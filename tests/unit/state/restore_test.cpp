@@ -1,0 +1,28 @@
+#include "state/restore.h"
+
+#include "driver.h"
+
+namespace larch::state {
+namespace {
+
+SessionId first_id_after_restoring(MemoryStore store, Fence least_fence) {
+  begin_anew(store, {Index{100}}, {.origin = 1, .least_fence = least_fence});
+  return Driver({}, &store).open().id();
+}
+
+TEST(Restore, SessionIdsPassThoseGivenOutSinceThePointAndByEarlierRestores) {
+  Driver driver;
+  driver.open();
+  const MemoryStore point = driver.memory();
+  SessionId last;
+  for (int session = 0; session < 100; ++session) last = driver.open().id();
+
+  EXPECT_GT(first_id_after_restoring(point, {}), last);
+  const Fence at_first{uint64_t{1} << 54};
+  const SessionId first = first_id_after_restoring(point, at_first);
+  EXPECT_GT(first, last);
+  EXPECT_GT(first_id_after_restoring(point, at_first + 4 * kFencesSkippedEachTerm), first + 1'000'000);
+}
+
+}  // namespace
+}  // namespace larch::state
