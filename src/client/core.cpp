@@ -132,7 +132,12 @@ void Core::on_opened(Instant now, const wire::Opened& opened) {
   if (session == nullptr) return;
   session->on_opened(now, opened);
   if (!session->id()) return;
-  by_id_[session->id()] = session;
+  // Only another cluster gives an id again. Answers name no more than the id, so its old session must fall
+  // silent.
+  if (Session* old = std::exchange(by_id_[session->id()], session); old != nullptr && old != session) {
+    old->on_ended();
+    old->abandon();
+  }
   unheard_since_ = kNever;
   dial_backoff_.reset();
 }
@@ -233,7 +238,7 @@ void Core::run_sessions(Instant now) {
   for (Session* session : running_) {
     session->run(now);
     if (session->finished()) {
-      by_id_.erase(session->id());
+      if (find(session->id()) == session) by_id_.erase(session->id());
       sessions_.erase(session->nonce());
     }
   }

@@ -119,7 +119,7 @@ void Session::release() {
   });
   // A session that never answered holds nothing. If it did open, its lease ends it.
   if (phase_ == Phase::opening && !has_commands) abandon();
-  if (!ended()) calls_.push_back({Command{CloseSession{}}});
+  if (!ended() || doomed_) calls_.push_back({Command{CloseSession{}}});
   core_.schedule(*this);
 }
 
@@ -168,7 +168,9 @@ void Session::on_reply(Instant now, wire::Reply&& reply) {
   backoff_.reset();
   call.result = std::move(reply.result);
   if (status == Status::expired || status == Status::unknown_session) end(Phase::expired, expired());
+  if (call.command<CloseSession>() != nullptr) doomed_ = false;
   if (status != Status::ok && (call.scope == InScope::accepted || call.command<Batch>() != nullptr)) {
+    doomed_ |= status != Status::expired && status != Status::unknown_session;
     end(Phase::expired,
         Result::failure(Status::expired, "the session ended when a deferred write or unlock failed: " +
                                              call.result->value.value_or(std::string(name_of(status)))));
@@ -316,7 +318,7 @@ bool Session::deliver(Instant now) {
 void Session::answer_locally(Instant now, Call& call) {
   // What has a number may have applied before the end, and only the cluster knows.
   if (call.number) return;
-  if (ended()) {
+  if (is_refused(call)) {
     call.result = refusal_;
   } else if (phase_ == Phase::open && std::holds_alternative<AwaitOpen>(call.work)) {
     call.result.emplace();
@@ -473,7 +475,8 @@ void Session::send_requests(Instant now) {
   for (size_t i = 0; i < window; ++i) {
     Call& call = calls_[i];
     const bool is_close = call.command<CloseSession>() != nullptr;
-    if (!call.number && (!std::holds_alternative<Command>(call.work) || call.result || ended())) return;
+    if (!call.number && (!std::holds_alternative<Command>(call.work) || call.result || is_refused(call)))
+      return;
     if (is_close && i > 0) return;
     if (call.scope == InScope::accepted && !call.number && i + 1 == calls_.size() && now < hold_until_)
       return;

@@ -101,6 +101,10 @@ class Session {
   static std::optional<Result> refusal_of(const Command& command);
 
   bool ended() const { return phase_ == Phase::expired || phase_ == Phase::closed; }
+  // After a failed batch the cluster keeps the session's locks until it is closed.
+  bool is_refused(const Call& call) const {
+    return ended() && !(doomed_ && call.command<CloseSession>() != nullptr);
+  }
   SessionState state_at(Instant now) const;
   void end(Phase phase, Result refusal);
   void back_off(Instant now);
@@ -184,6 +188,7 @@ class Session {
   Instant timer_ = kNever;
 
   bool just_warned_ = false;  // The last call was a lock, and its grant followed an expiry.
+  bool doomed_ = false;
   bool had_large_reply_ = false;
   bool runnable_ = false;
   bool congested_ = false;
