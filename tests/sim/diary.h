@@ -54,13 +54,14 @@ struct Diary {
   RequestNumber last_lock_sent;
   size_t locks_sent = 0;
   size_t unlocks_sent = 0;
-  bool doomed = false;          // It has deferred a write that must fail, and so end it at any moment.
+  bool doomed = false;          // It has deferred a write that must fail.
   std::vector<size_t> unlocks;  // For each call that frees locks, how many writes came before it.
   size_t unlocks_told = 0;
   size_t unlocks_applied = 0;
   std::map<RequestNumber, Command> logged;
   Time renewed{};
-  Time expired = Time::max();
+  Time expired = Time::max();  // Or a batch of it failed. Its requests are refused from then on.
+  bool lost_locks = false;     // Otherwise than by a close that succeeded.
   bool ordered_to_end = false;
   bool expired_in_use = false;  // Its caller still had it.
 };

@@ -192,11 +192,8 @@ void History::note_expiries(const state::Outcome& outcome) {
     Diary& diary = *by_id_.at(id);
     const auto closes = [&](const state::Outgoing& outgoing) {
       const auto* reply = std::get_if<wire::Reply>(&outgoing.message);
-      if (reply == nullptr || reply->session != id || !state::uses_number(*reply)) return false;
-      if (reply->result.status == Status::unavailable) return false;
-      const Command& command = diary.logged.at(reply->number);
-      return std::holds_alternative<CloseSession>(command) ||
-             (std::holds_alternative<Batch>(command) && !reply->result.ok());
+      return reply != nullptr && reply->session == id && state::uses_number(*reply) &&
+             std::holds_alternative<CloseSession>(diary.logged.at(reply->number));
     };
     if (std::ranges::none_of(outcome.outgoing, closes)) on_ended(diary);
   }
@@ -261,14 +258,20 @@ void History::take_effect(Diary& diary, RequestNumber number, const Command& com
 }
 
 void History::on_ended(Diary& diary) {
-  timeline_.tally("sessions expired");
   timeline_.trace("session #{} expires", diary.number);
-  diary.expired = timeline_.now();
-  diary.expired_in_use = diary.session != nullptr;
-  grants_.on_expired(diary);
-  if (diary.expired < diary.renewed + kSessionLease) {
+  diary.lost_locks = true;
+  const bool had_failed = diary.expired != Time::max();
+  if (!had_failed) {
+    timeline_.tally("sessions expired");
+    diary.expired = timeline_.now();
+    diary.expired_in_use = diary.session != nullptr;
+    grants_.on_expired(diary);
+  }
+  if (had_failed && std::holds_alternative<CloseSession>(diary.logged.rbegin()->second)) {
+    timeline_.tally("sessions closed after a failed batch");
+  } else if (timeline_.now() < diary.renewed + kSessionLease) {
     timeline_.fail("session #{} expired {} ms after its renewal", diary.number,
-                   (diary.expired - diary.renewed) / 1ms);
+                   (timeline_.now() - diary.renewed) / 1ms);
   }
   if (is_live(diary)) check_live(diary);
 }
@@ -457,12 +460,10 @@ void History::believe(Diary& diary, const GrantWatch::Start& start, const Lock& 
 }
 
 void History::check_live(const Diary& diary) {
-  if (diary.doomed) return;
-  if (diary.expired != Time::max())
-    timeline_.fail("session #{} thinks itself live after expiry", diary.number);
+  if (diary.lost_locks) timeline_.fail("session #{} thinks itself live after expiry", diary.number);
   if (diary.kept.empty()) return;
   for (const Diary& other : diaries_) {
-    if (&other == &diary || other.doomed) continue;
+    if (&other == &diary) continue;
     if (std::ranges::find_first_of(diary.kept, other.kept, conflict) != diary.kept.end() && is_live(other))
       timeline_.fail("sessions #{} and #{} hold conflicting locks", diary.number, other.number);
   }

@@ -76,6 +76,7 @@ def test_random_faults_break_no_promise_and_reach_the_rare_paths():
                  "writes told before their commit", "reads behind receipts",
                  "barriers", "batches of several writes", "batches that failed", "covered locks",
                  "covered locks that outlived their cover", "reads that passed deferred writes",
+                 "sessions closed after a failed batch",
                  "agents called back from a silent follower",
                  "requests recovered after a receipt", "requests recovered without a receipt"]:
         assert tallies.get(what, 0) > 0, what

@@ -62,6 +62,7 @@ def test_a_failed_write_ends_the_session_and_warns_the_next_holder(larch, db, ot
             db.barrier()
             db.set_extract(("PAT", 7, 2), "x", 2 << 20)
             db.set(("PAT", 7, 3), "later")
+    db.close()
     assert other.lock(("PAT", 7), timeout=30).after_expiry
     assert other["PAT", 7].to_dict() == {1: b"acknowledged"}
 

@@ -93,8 +93,20 @@ TEST_P(Deferred, AFailedWriteStopsAllThatFollowsAndTheNextHolderIsWarned) {
   ASSERT_TRUE(is_accepted(*first, Update(Set{chart, "later"})));
   ASSERT_TRUE(is_accepted(*first, Unlock{{chart}}));
   EXPECT_EQ(await(start_barrier(*first)).status, Status::expired);
-  EXPECT_TRUE(call(*second, Lock{{chart}}).flag);
+  EXPECT_EQ(call(*second, lock_now(chart)).status, Status::lock_timeout);
+  EXPECT_EQ(call(*first, CloseSession{}).status, Status::expired);
+  EXPECT_TRUE(call(*second, lock_now(chart)).flag);
   EXPECT_EQ(call(*second, Get{chart}).value, std::nullopt);
+}
+
+TEST_P(Deferred, AHolderThatNeverHearsOfItsFailedWriteDoubtsItsLockBeforeAnotherGetsIt) {
+  ASSERT_TRUE(call(*first, Lock{{chart}}).ok());
+  const Pending grant = start(*second, Lock{{chart}});
+  ASSERT_TRUE(is_accepted(*first, Update(SetExtract{chart, "x", 1 << 21, 1 << 21})));
+  for (ServerProcess& server : world().servers()) world().network().cut(server, agent(0));
+  ASSERT_TRUE(run_until([&] { return tally("batches that failed") == 1; }, 100ms));
+  EXPECT_TRUE(await(grant, 12s).flag);
+  EXPECT_EQ(first->diary().session->state(), SessionState::in_doubt);
 }
 
 TEST_P(Deferred, AConsumerTakesTheHeadOfAQueueManyTimesForEachReadOfTheLeaders) {
