@@ -1,6 +1,6 @@
 # A leader that could not commit expired every session
 
-**Found by** the tester of power cuts and disks.
+**Found by** the tester of power cuts and changes of members.
 
 **How it showed.** One follower was copying the store and the other crashed. The leader stayed in office for 110 s without a commit. When commits resumed,
 all 6,000 live sessions expired.

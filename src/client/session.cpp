@@ -167,6 +167,7 @@ void Session::on_reply(Instant now, wire::Reply&& reply) {
   window_ = std::min<double>(window_ + (caught_up ? window_ : 1 / window_), wire::kRequestWindow);
   backoff_.reset();
   call.result = std::move(reply.result);
+  call.refused_unheard = status == Status::unavailable && reply.number - confirmed_ <= orphans_;
   if (status == Status::expired || status == Status::unknown_session) end(Phase::expired, expired());
   if (call.command<CloseSession>() != nullptr) doomed_ = false;
   if (status != Status::ok && (call.scope == InScope::accepted || call.command<Batch>() != nullptr)) {
@@ -281,6 +282,8 @@ bool Session::deliver(Instant now) {
   for (size_t count = 0; count < kMaxAnswersInTurn; ++count) {
     answer_barriers();
     if (calls_.empty() || abandoning_) return false;
+    const bool goes_again = calls_.front().refused_unheard && calls_.front().result && !ended();
+    if (goes_again && !resend_refused_writes(now)) return false;
     if (!calls_.front().result) answer_locally(now, calls_.front());
     if (!calls_.front().result) return false;
 
@@ -384,7 +387,8 @@ void Session::give_up() {
     const bool frees = call.command<CloseSession>() != nullptr || call.command<CloseView>() != nullptr ||
                        call.command<UnlockAll>() != nullptr || call.command<PassOnWarning>() != nullptr ||
                        (call.command<Unlock>() != nullptr && !behind_lock);
-    const bool keep = call.number || call.scope == InScope::accepted || (frees && !call.result);
+    const bool keep =
+        call.number || call.refused_unheard || call.scope == InScope::accepted || (frees && !call.result);
     if (!keep) on_scoped_call_ended(call, call.result.value_or(given_up(false)));
     const bool is_lock = call.command<Lock>() != nullptr;
     if (call.done) {
@@ -478,6 +482,8 @@ void Session::send_requests(Instant now) {
     if (!call.number && (!std::holds_alternative<Command>(call.work) || call.result || is_refused(call)))
       return;
     if (is_close && i > 0) return;
+    // A write whose caller has gone may be refused, and must then still come first.
+    if (orphans_ > 0 && !call.number && i > 0 && calls_[i - 1].command<PassOnWarning>() == nullptr) return;
     if (call.scope == InScope::accepted && !call.number && i + 1 == calls_.size() && now < hold_until_)
       return;
     if (!call.result && !call.in_flight) {

@@ -76,6 +76,7 @@ class Session {
     RequestNumber number;  // Given when it is first sent. Numbered calls are at the front of the queue.
     bool in_flight = false;
     bool resent = false;
+    bool refused_unheard = false;
     bool cancelling = false;
     bool settled = false;  // The command is as the cluster is to get it.
     InScope scope = InScope::no;
@@ -130,6 +131,9 @@ class Session {
   void answer_if_covered(Instant now, Call& call);
   void on_scoped_call_ended(const Call& call, const Result& result);
   void answer_barriers();
+
+  // In session_refusals.cpp.
+  bool resend_refused_writes(Instant now);
 
   // In session_passing.cpp.
   std::optional<Result> read_loans(const Read& read, std::optional<cache::Miss>* miss = nullptr);

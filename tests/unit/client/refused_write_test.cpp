@@ -1,0 +1,91 @@
+#include "unit/client/client_fixture.h"
+
+namespace larch::client {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+// The disks are nearly full, and the refusal comes after the caller has given up.
+class RefusedUnheard : public ClientTest {
+ protected:
+  RefusedUnheard() { start({.give_up_after = 1s}); }
+
+  void kill() { session_->execute(Kill{key_}, record()); }
+  void give_up() {
+    run(1100ms);
+    sent<wire::Request>();
+  }
+  template <class Kind>
+  bool sends_only(uint64_t number) {
+    run(200ms);
+    const std::vector<wire::Request> requests = sent<wire::Request>();
+    return requests.size() == 1 && requests[0].number.value == number &&
+           std::holds_alternative<Kind>(std::get<Update>(requests[0].command));
+  }
+};
+
+TEST_F(RefusedUnheard, TheWriteGoesAgainUntilThereIsRoomAndLaterCallsWait) {
+  set();
+  give_up();
+  kill();
+  for (uint64_t number = 1; number <= 2; ++number) {
+    reply(number, {Status::unavailable});
+    EXPECT_TRUE(sends_only<Set>(number + 1));
+  }
+  reply(3);
+  EXPECT_TRUE(sends_only<Kill>(4));
+  reply(4);
+  EXPECT_THAT(statuses_, ElementsAre(Status::outcome_unknown, Status::ok));
+}
+
+TEST_F(RefusedUnheard, AnUnlockThatHasTimedOutTooStaysBehindIt) {
+  set();
+  give_up();
+  session_->execute(UnlockAll{}, record());
+  run(1100ms);
+  reply(1, {Status::unavailable});
+  EXPECT_TRUE(sends_only<Set>(2));
+  reply(2);
+  EXPECT_TRUE(std::holds_alternative<UnlockAll>(sent<wire::Request>().at(0).command));
+}
+
+TEST_F(RefusedUnheard, ALaterCallThatTimesOutDoesNotTakeItAlong) {
+  set();
+  give_up();
+  get();
+  run(900ms);
+  reply(1, {Status::unavailable});
+  EXPECT_TRUE(sends_only<Set>(2));
+  EXPECT_THAT(statuses_, ElementsAre(Status::outcome_unknown, Status::unavailable));
+}
+
+TEST_F(RefusedUnheard, OfAPipelineOnlyThoseWhoseCallersNeverHeardGoAgain) {
+  set();
+  set();
+  session_->execute(Increment{key_}, record());
+  run();
+  reply(2, {Status::unavailable});
+  give_up();
+  EXPECT_THAT(statuses_, ElementsAre(Status::outcome_unknown, Status::unavailable, Status::outcome_unknown));
+  reply(1, {Status::unavailable});
+  reply(3, {Status::unavailable});
+  EXPECT_TRUE(sends_only<Set>(4));
+  reply(4);
+  EXPECT_TRUE(sends_only<Increment>(5));
+}
+
+TEST_F(RefusedUnheard, TheSessionEndsIfACallBehindItHasApplied) {
+  set();
+  kill();
+  give_up();
+  kill();
+  reply(1, {Status::unavailable});
+  reply(2);
+  run(500ms);
+  EXPECT_THAT(numbers_sent(), IsEmpty());
+  EXPECT_EQ(statuses_.at(2), Status::expired);
+}
+
+}  // namespace
+}  // namespace larch::client
