@@ -127,8 +127,13 @@ def dropped(fault, protocol="omi"):
             f"fault {fault}\n"]
 
 
-def lost_write(fault, outcome="outcome_unknown"):
-    return [setter(outcome).call(3, 4, "set /2 b"), getter(9, ""), f"fault {fault}\n"]
+def lost_write(fault, outcome="outcome_unknown", next_starts=1.5):
+    return [setter(outcome).call(next_starts, 4, "set /2 b"), getter(9, ""), f"fault {fault}\n"]
+
+
+def passed_write(last_outcome, fault="nearly_full"):
+    client = setter("outcome_unknown").call(1.5, 2, "set /2 b", "outcome_unknown")
+    return [client.call(3, 4, "set /3 c", last_outcome).beats(0, 20), getter(9, ""), f"fault 1 2 - {fault}\n"]
 
 
 def confused_gtm(fault):
@@ -151,6 +156,11 @@ PAIRS = {
     "trace of a refusal": ("linearizable", [setter("outcome_unknown"), getter(3, ""), getter(9, "=a")],
                            [setter("unavailable"), getter(9, "=a")]),
     "unknown write skipped": ("linearizable", lost_write("1 2 - nearly_full"), lost_write("1 2 - crash")),
+    "skipped by a call made afterwards": ("linearizable", lost_write("1 2 - nearly_full"),
+                                          lost_write("1 2 - nearly_full", next_starts=3)),
+    "went on after a skipped write": ("linearizable", passed_write("expired"), passed_write("ok")),
+    "ended with room on the disks": ("no-live-session-expires", passed_write("expired"),
+                                     passed_write("expired", "crash")),
     "skipped before the disks filled": ("linearizable", lost_write("3 5 - nearly_full"),
                                         lost_write("5 6 - nearly_full")),
     "acknowledged on full disks": ("linearizable", lost_write("1 2 - nearly_full", "unavailable"),

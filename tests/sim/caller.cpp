@@ -23,7 +23,11 @@ bool Caller::ended() const {
 }
 
 void Caller::check_status(const Result& result) {
+  const auto was_passed_unheard = [this](const Diary::Write& write) {
+    return write.unknown && write.no_room && write.no_room < diary_.last_not_refused;
+  };
   const bool false_expiry = result.status == Status::expired && diary_.expired == Time::max() &&
+                            std::ranges::none_of(diary_.writes, was_passed_unheard) &&
                             session_->state() != SessionState::closed;
   if (false_expiry || result.status == Status::retry || result.status == Status::invalid ||
       result.status == Status::unknown_session) {

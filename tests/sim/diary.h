@@ -36,7 +36,9 @@ struct Diary {
     Moment began = 0;
     std::optional<Result> effect;  // What the model answered, once it has applied.
     Version version = 0;
-    bool refused = false;  // The caller was told that it did not apply.
+    bool refused = false;   // The caller was told that it did not apply.
+    bool unknown = false;   // The caller gave up on it.
+    RequestNumber no_room;  // Of the request in which it was last refused for want of disk space.
     // Set when another session gets the lock that it was made under: Diary::confirmed at that time.
     std::optional<RequestNumber> outrun_after;
   };
@@ -60,8 +62,9 @@ struct Diary {
   size_t unlocks_applied = 0;
   std::map<RequestNumber, Command> logged;
   Time renewed{};
-  Time expired = Time::max();  // Or a batch of it failed. Its requests are refused from then on.
-  bool lost_locks = false;     // Otherwise than by a close that succeeded.
+  Time expired = Time::max();      // Or a batch of it failed. Its requests are refused from then on.
+  bool lost_locks = false;         // Otherwise than by a close that succeeded.
+  RequestNumber last_not_refused;  // The last number that was used otherwise than for want of disk space.
   bool ordered_to_end = false;
   bool expired_in_use = false;  // Its caller still had it.
 };

@@ -120,11 +120,26 @@ void History::on_sent(const wire::Request& request) {
   diary->confirmed = std::max(diary->confirmed, request.confirmed);
   if (request.number <= diary->last_sent) return;
   diary->last_sent = request.number;
+  expect_refused_writes_again(*diary);
   if (std::holds_alternative<Lock>(request.command)) {
     ++diary->locks_sent;
     diary->last_lock_sent = request.number;
   }
   if (unlocks(request.command)) ++diary->unlocks_sent;
+}
+
+// A write whose caller never heard of its refusal must still come before all that is sent afterwards.
+void History::expect_refused_writes_again(Diary& diary) {
+  for (size_t i = 0; i < diary.writes.size(); ++i) {
+    Diary::Write& write = diary.writes[i];
+    if (!write.unknown || !write.no_room) continue;
+    if (write.no_room < diary.last_not_refused)
+      return timeline_.fail("session #{} went on without {}", diary.number, describe(write.command));
+    timeline_.tally("writes that were refused unheard, and sent again");
+    write.refused = false;
+    write.no_room = {};
+    diary.next_write = std::min(diary.next_write, i);
+  }
 }
 
 // They apply in one entry, so nobody sees the order that it lists them in. Replies of one session, and calls
@@ -204,6 +219,7 @@ void History::on_reply(const wire::Reply& reply) {
   if (reply.repeat) timeline_.tally("repeats answered from stored replies");
   if (diary == nullptr || !state::uses_number(reply)) return;
   if (reply.result.status == Status::unavailable) return on_no_room(*diary, reply);
+  diary->last_not_refused = reply.number;
   const Command& command = diary->logged.at(reply.number);
   if (diary->expired != Time::max())
     timeline_.fail("{} applied after its session expired", describe(command));
@@ -223,7 +239,9 @@ void History::on_no_room(Diary& diary, const wire::Reply& reply) {
   grants_.on_outcome(diary, reply.number, reply.result, versions_.size() - 1);
   timeline_.tally("writes refused for want of disk space");
   while (diary.writes.at(diary.next_write).refused) ++diary.next_write;
-  diary.writes[diary.next_write++].refused = true;
+  Diary::Write& write = diary.writes[diary.next_write++];
+  write.refused = true;
+  write.no_room = reply.number;
 }
 
 void History::on_batch(Diary& diary, const wire::Reply& reply, const Batch& batch) {
@@ -374,7 +392,8 @@ size_t History::begin_write(Diary& diary, const Command& command) const {
 
 void History::end_write(Diary& diary, size_t write, const Result& result) {
   Diary::Write& call = diary.writes[write];
-  if (result.status == Status::outcome_unknown) return timeline_.tally("outcomes unknown");
+  call.unknown = result.status == Status::outcome_unknown;
+  if (call.unknown) return timeline_.tally("outcomes unknown");
   timeline_.tally("writes checked");
   call.refused = !result.ok() && result.status != Status::condition_failed;
   if (call.refused && !call.effect) return;

@@ -91,6 +91,7 @@ class History {
   void note_renewals(const state::Entry& entry, Time proposed);
   void note_expiries(const state::Outcome& outcome);
   void on_reply(const wire::Reply& reply);
+  void expect_refused_writes_again(Diary& diary);
   void on_no_room(Diary& diary, const wire::Reply& reply);
   void on_batch(Diary& diary, const wire::Reply& reply, const Batch& batch);
   void take_effect(Diary& diary, RequestNumber number, const Command& command);

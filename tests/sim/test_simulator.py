@@ -66,7 +66,7 @@ def test_random_faults_break_no_promise_and_reach_the_rare_paths():
                  "agents: refusals", "agents: reads_cached", "agents: revalidations",
                  "agents: keys_left_out", "agents: refills", "agents: ranges_brought",
                  "agents: refills_unasked",
-                 "writes refused for want of disk space",
+                 "writes refused for want of disk space", "writes that were refused unheard, and sent again",
                  "agents: fetches_with_locks", "locks handed over", "grants told before their commit",
                  "early grants that a new leader inherited", "early grants that the log numbered otherwise",
                  "grants after an expired holder", "recalls ahead of writes",

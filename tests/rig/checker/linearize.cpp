@@ -13,7 +13,6 @@ namespace {
 
 constexpr size_t kMaxPositions = 20'000'000;
 constexpr size_t kCallsShown = 12;
-constexpr Time kNoticeOfRoom = 2 * kSecond;
 
 // Calls, each with those of other sessions that must come before it.
 using Precedence = std::unordered_map<const Call*, std::vector<const Call*>>;
@@ -87,15 +86,6 @@ class Search {
   };
 
   static bool changes_nothing(const Call& call) { return call.reads() || !(call.ok() || call.unknown()); }
-
-  // A full disk is the one cause for which the cluster refuses a write and goes on to the session's next.
-  bool may_have_been_refused(const Call& call) const {
-    return call.unknown() && !call.is("kill") && !call.is("zkill") &&
-           std::any_of(history_.faults.begin(), history_.faults.end(), [&](const Fault& fault) {
-             return fault.name == "nearly_full" && fault.period.from <= call.end &&
-                    call.start <= fault.period.to + kNoticeOfRoom;
-           });
-  }
 
   bool awaits_a_holder(const Call& call) const {
     const auto earlier = precedence_.find(&call);
@@ -178,7 +168,7 @@ class Search {
               [](const Chain* one, const Chain* other) { return one->head()->end > other->head()->end; });
     Frame& frame = frames_.emplace_back(Frame{order_.size(), {}});
     for (Chain* chain : choices) {
-      if (may_have_been_refused(*chain->head())) frame.choices.push_back({chain, true});
+      if (may_be_refused_and_passed(history_, *chain->head())) frame.choices.push_back({chain, true});
       frame.choices.push_back({chain});
     }
   }

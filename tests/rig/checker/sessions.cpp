@@ -1,5 +1,6 @@
 // The order of a session's answers, and the time of its expiry.
 #include <algorithm>
+#include <cstddef>
 #include <set>
 
 #include "../text.h"
@@ -13,6 +14,7 @@ constexpr Time kLease = 10 * kSecond;
 constexpr Time kShortestFatalOutage = 7 * kSecond;
 constexpr Time kLongestLease = 12 * kSecond;
 constexpr Time kGatewaysNotice = 2 * kSecond;  // Of a stopped program, which an agent looks for each second.
+constexpr Time kNoticeOfRoom = 2 * kSecond;
 constexpr Time kTick = kSecond / 10;
 
 bool may_answer(const Call& call) {
@@ -106,7 +108,32 @@ Time expiry_while_frozen(const History& history, const Session& session, const s
   return kForever;
 }
 
+// It then stops renewing the session, whose locks last until its lease ends.
+bool may_be_ended_by_library(const History& history, const Session& session) {
+  return session.told_expired != kForever &&
+         std::any_of(session.calls.begin(), session.calls.end(), [&](const Call& call) {
+           return call.answered <= session.told_expired && may_be_refused_and_passed(history, call);
+         });
+}
+
 }  // namespace
+
+bool may_be_refused_and_passed(const History& history, const Call& call) {
+  if (!call.unknown() || call.reads() || call.unlocks() || call.is("lock") || call.is("kill") ||
+      call.is("zkill"))
+    return false;
+  const auto fills_disks = [&](const Fault& fault) {
+    return fault.name == "nearly_full" && fault.period.from <= call.end &&
+           call.start <= fault.period.to + kNoticeOfRoom;
+  };
+  if (std::none_of(history.faults.begin(), history.faults.end(), fills_disks)) return false;
+  const std::vector<Call>& calls = call.session->calls;
+  const auto next = calls.begin() + static_cast<ptrdiff_t>(call.number) + 1;
+  const auto is_pipelined = [&](const Call& later) { return later.start < call.answered; };
+  return next != calls.end() && is_pipelined(*next) &&
+         std::none_of(next, calls.end(),
+                      [&](const Call& later) { return later.carried_out() && !is_pipelined(later); });
+}
 
 // The library vouches for less than a lease at a time, so the last renewal came after `last_live` less a
 // lease. From then on, only time in which the client was stopped or cut off counts towards its expiry.
@@ -118,6 +145,7 @@ Time earliest_expiry(const History& history, const Session& session) {
     if (std::count(process.agents.begin(), process.agents.end(), fault.agent) > 0)
       outages.push_back(fault.period);
   }
+  if (may_be_ended_by_library(history, session)) outages.push_back({session.told_expired, kForever});
   std::sort(outages.begin(), outages.end(), [](Period one, Period other) { return one.from < other.from; });
   Time reached = session.last_live - kLease;
   Time left = kShortestFatalOutage;
@@ -144,8 +172,11 @@ std::vector<Time> progress_of(const History& history) {
 
 Time latest_expiry(const History& history, const Session& session, const std::vector<Time>& progress) {
   const Time silent = std::min(session.abandoned, session.process->last_seen);
-  return std::min({end_of_lease(history, silent, progress), expiry_while_frozen(history, session, progress),
-                   session.told_expired});
+  const Time told = may_be_ended_by_library(history, session)
+                        ? end_of_lease(history, session.told_expired, progress)
+                        : session.told_expired;
+  return std::min(
+      {end_of_lease(history, silent, progress), expiry_while_frozen(history, session, progress), told});
 }
 
 void check_sessions(const History& history, Verdict& verdict) {
@@ -162,7 +193,8 @@ void check_sessions(const History& history, Verdict& verdict) {
     }
     if (session.told_expired == kForever) continue;
     ++verdict.counts["sessions_expired"];
-    if (session.told_expired < earliest_expiry(history, session)) {
+    if (session.told_expired < earliest_expiry(history, session) &&
+        !may_be_ended_by_library(history, session)) {
       verdict.broken["no-live-session-expires"].push_back(session.name + " was told at " +
                                                           std::to_string(session.told_expired) + " us");
     }
