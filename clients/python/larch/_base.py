@@ -112,8 +112,10 @@ class BaseSession:
         self._unlock(ref, shared)
 
     def _close(self) -> Call[None]:
+        call = self._handle.close()
+        # Only now, or it would be taken for a refusal of the last grant, and pass on that one's warning.
         self._handle.cancel_lock()
-        return self._handle.close()
+        return call
 
 
 def _names(ref: Names) -> tuple[Ref, ...]:
