@@ -17,3 +17,4 @@ ancestor is held up by a freed lock, since that waiter would have been a holder 
 
 **Not done.** A call that was already queued on a descendant can still be granted ahead of an ancestor's waiter that several freed locks hold up. That waiter is never an heir, who has
 one lock in its way and is woken with it. Mending it would have waits watch something other than their own obstacles, which a restart must rebuild exactly.
+`FreedWaiters.NorDoesALaterWaiterOnADescendant` shows it, as an expected failure.

@@ -1,4 +1,5 @@
 #include "driver.h"
+#include "support/known_issue.h"
 
 namespace larch::state {
 namespace {
@@ -50,6 +51,19 @@ TEST_P(FreedWaiters, NorAWaiterThatOnlyFreedLocksHoldUp) {
   end_holder();
   EXPECT_EQ(persist(newcomer, within(0ms, shared(chart.child(19)))), Status::lock_timeout);
   EXPECT_TRUE(driver.receive(waiter).value_or(Result{Status::retry}).ok());
+}
+
+TEST_P(FreedWaiters, NorDoesALaterWaiterOnADescendant) {
+  Lock many;
+  for (int64_t child = 0; child < 20; ++child) many.names.push_back(chart.child(child));
+  driver.call(holder, many);
+  ASSERT_FALSE(driver.send(waiter, exclusive(chart)));
+  ASSERT_FALSE(driver.send(newcomer, exclusive(chart.child(10))));
+  end_holder();
+  driver.pass(5s, {waiter, newcomer});
+  ASSERT_EQ(driver.outcome().counts.freed_locks, 0U);
+  ASSERT_EQ(driver.outcome().counts.waits, 1U);
+  EXPECT_KNOWN_ISSUE(driver.receive(waiter).has_value(), "the descendant's turn comes with an earlier step");
 }
 
 }  // namespace
