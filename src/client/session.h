@@ -76,6 +76,7 @@ class Session {
     RequestNumber number;  // Given when it is first sent. Numbered calls are at the front of the queue.
     bool in_flight = false;
     bool resent = false;
+    bool refused_unheard = false;
     bool cancelling = false;
     bool settled = false;  // The command is as the cluster is to get it.
     InScope scope = InScope::no;
@@ -101,6 +102,10 @@ class Session {
   static std::optional<Result> refusal_of(const Command& command);
 
   bool ended() const { return phase_ == Phase::expired || phase_ == Phase::closed; }
+  // After a failed batch the cluster keeps the session's locks until it is closed.
+  bool is_refused(const Call& call) const {
+    return ended() && !(doomed_ && call.command<CloseSession>() != nullptr);
+  }
   SessionState state_at(Instant now) const;
   void end(Phase phase, Result refusal);
   void back_off(Instant now);
@@ -126,6 +131,9 @@ class Session {
   void answer_if_covered(Instant now, Call& call);
   void on_scoped_call_ended(const Call& call, const Result& result);
   void answer_barriers();
+
+  // In session_refusals.cpp.
+  bool resend_refused_writes(Instant now);
 
   // In session_passing.cpp.
   std::optional<Result> read_loans(const Read& read, std::optional<cache::Miss>* miss = nullptr);
@@ -184,6 +192,7 @@ class Session {
   Instant timer_ = kNever;
 
   bool just_warned_ = false;  // The last call was a lock, and its grant followed an expiry.
+  bool doomed_ = false;
   bool had_large_reply_ = false;
   bool runnable_ = false;
   bool congested_ = false;
