@@ -3,6 +3,8 @@
 #include <absl/container/flat_hash_set.h>
 
 #include <limits>
+#include <map>
+#include <utility>
 #include <vector>
 
 namespace larch::state {
@@ -49,9 +51,11 @@ class Dependents {
   }
 
   void add_waiters_behind(const Wait& ahead) {
+    absl::flat_hash_set<const Wait*> offered;  // One may stand behind each of a long list's names.
     const auto add_later = [&](const std::string& /*name*/, const LockIndex::Queue& queue) {
       scan(queue, ahead.ticket, [&](Wait& wait) {
-        return !wait.out_of_turn && !index_.waits_for_holds_of(ahead, wait.session) && add(wait, &wait);
+        if (wait.out_of_turn || (ahead.names.size() > 1 && !offered.insert(&wait).second)) return false;
+        return !index_.waits_for_holds_of(ahead, wait.session) && add(wait, &wait);
       });
       return false;
     };
@@ -94,8 +98,11 @@ class Dependents {
 bool may_close_cycle(const LockIndex& index, const Wait& root) {
   std::vector<const Key*> pending;
   absl::flat_hash_set<std::string_view> seen;
+  absl::flat_hash_set<const Wait*> followed;
   const auto follow = [&](const Wait& wait) {
+    if (!followed.insert(&wait).second) return false;
     for (const Key& name : wait.names) {
+      ++index.steps();
       if (seen.insert(name.bytes).second) pending.push_back(&name);
     }
     return false;
@@ -134,6 +141,43 @@ bool has_wait_ahead(const LockIndex& index, const Wait& wait) {
   return index.any_wait_ahead(wait, [](Wait& /*ahead*/) { return true; });
 }
 
+// The order of the holds decides which it is.
+Wait* first_yielder(const LockIndex& index, const Wait& root, const Dependents& dependents) {
+  Wait* yielder = nullptr;
+  index.any_holder_against(root, [&](SessionId holder, Hold& /*hold*/) {
+    yielder = dependents.yielder(holder);
+    return yielder != nullptr;
+  });
+  return yielder;
+}
+
+// Those of all the holders that the root waits for, directly or through other holders, in order of arrival.
+std::vector<Wait*> all_yielders(const LockIndex& index, const Wait& root, const Dependents& dependents) {
+  std::map<Ticket, Wait*> found;
+  std::vector<const Wait*> pending{&root};
+  absl::flat_hash_set<SessionId> reached;
+  absl::flat_hash_set<std::pair<LockMode, std::string_view>> searched;
+  const auto reach = [&](const Wait& other) {
+    if (!dependents.contains(other.session) || !reached.insert(other.session).second) return false;
+    if (Wait* yielder = dependents.yielder(other.session)) found.emplace(yielder->ticket, yielder);
+    pending.push_back(&other);
+    return false;
+  };
+  while (!pending.empty()) {
+    const Wait& wait = *pending.back();
+    pending.pop_back();
+    for (const Key& name : wait.names) {
+      if (searched.emplace(wait.mode, name.bytes).second)
+        index.any_waiting_holder_against({.session = wait.session, .names = {name}, .mode = wait.mode},
+                                         reach);
+    }
+  }
+  std::vector<Wait*> yielders;
+  yielders.reserve(found.size());
+  for (const auto& [ticket, yielder] : found) yielders.push_back(yielder);
+  return yielders;
+}
+
 }  // namespace
 
 bool closes_cycle_of_holders(const LockIndex& index, const Wait& wait) {
@@ -144,23 +188,18 @@ bool closes_cycle_of_holders(const LockIndex& index, const Wait& wait) {
       wait, [&](const Wait& other) { return dependents.contains(other.session); });
 }
 
-Wait* yielder_on_cycle(const LockIndex& index, Wait& wait) {
-  if (keeps_nobody_waiting(index, wait.session)) return nullptr;
-  if (!has_wait_ahead(index, wait) && !has_waiting_holder_against(index, wait)) return nullptr;
-  if (!may_close_cycle(index, wait)) return nullptr;
+std::vector<Wait*> yielders_on_cycles(const LockIndex& index, Wait& wait, Yielders how_many) {
+  if (keeps_nobody_waiting(index, wait.session)) return {};
+  if (!has_wait_ahead(index, wait) && !has_waiting_holder_against(index, wait)) return {};
+  if (!may_close_cycle(index, wait)) return {};
   const Dependents dependents(index, wait.session, Follow::holds_and_queues);
-  if (dependents.empty()) return nullptr;
+  if (dependents.empty()) return {};
   if (index.any_wait_ahead(wait, [&](Wait& ahead) { return dependents.contains(ahead.session); }))
-    return &wait;
+    return {&wait};
   const auto has_yielder = [&](const Wait& other) { return dependents.yielder(other.session) != nullptr; };
-  if (!index.any_waiting_holder_against(wait, has_yielder)) return nullptr;
-  // There is a cycle, and the order of the holds decides which wait gives way.
-  Wait* yielder = nullptr;
-  index.any_holder_against(wait, [&](SessionId holder, Hold& /*hold*/) {
-    yielder = dependents.yielder(holder);
-    return yielder != nullptr;
-  });
-  return yielder;
+  if (!index.any_waiting_holder_against(wait, has_yielder)) return {};
+  if (how_many == Yielders::one) return {first_yielder(index, wait, dependents)};
+  return all_yielders(index, wait, dependents);
 }
 
 }  // namespace larch::state

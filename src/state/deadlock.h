@@ -1,5 +1,7 @@
 #pragma once
 
+#include <vector>
+
 #include "state/lock_index.h"
 
 // Only a new wait can close a cycle: a session that is granted a lock waits for nobody, and what one waiter
@@ -9,8 +11,11 @@ namespace larch::state {
 // Whether `wait` would complete a ring of sessions that each wait for a lock that the next one holds.
 bool closes_cycle_of_holders(const LockIndex& index, const Wait& wait);
 
-// For a wait that closes no cycle of holders. If it closes a cycle through queue order, returns a wait on
-// that cycle, perhaps `wait` itself, that is there only because it lets an earlier one go first.
-Wait* yielder_on_cycle(const LockIndex& index, Wait& wait);
+// Each search goes over all the waits, so one at a time is slow when there are many cycles.
+enum class Yielders { one, many };
+
+// For a wait that closes no cycle of holders. If it closes cycles through queue order, returns some waits on
+// those cycles, or `wait` alone, that are there only because they let an earlier one go first.
+std::vector<Wait*> yielders_on_cycles(const LockIndex& index, Wait& wait, Yielders how_many);
 
 }  // namespace larch::state

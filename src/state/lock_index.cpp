@@ -1,5 +1,7 @@
 #include "state/lock_index.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include <algorithm>
 #include <iterator>
 
@@ -140,16 +142,22 @@ bool LockIndex::any_list_below(const std::string& name, absl::FunctionRef<bool(c
 
 bool LockIndex::any_wait_ahead(const Wait& wait, absl::FunctionRef<bool(Wait&)> test) const {
   if (wait.out_of_turn) return false;
+  absl::flat_hash_set<const Wait*> lists_seen;  // One stands in the queue of each of its names.
+  const auto matches = [&](const Queue::value_type& place) {
+    Wait& earlier = *place.second;
+    if (earlier.names.size() > 1 && !lists_seen.insert(&earlier).second) return false;
+    return !waits_for_holds_of(earlier, wait.session) && test(earlier);
+  };
   for (const LockMode mode : modes_against(wait.mode)) {
     const auto any_earlier = [&](const std::string& name, const Queue& queue) {
       // Then the whole queue waits for this session, which spares a holder the walk along it.
       if (holds_against(wait.session, mode, name)) return false;
-      return std::any_of(std::make_reverse_iterator(queue.lower_bound(wait.ticket)), queue.rend(),
-                         [&](const auto& place) {
-                           return !waits_for_holds_of(*place.second, wait.session) && test(*place.second);
-                         });
+      return std::any_of(std::make_reverse_iterator(queue.lower_bound(wait.ticket)), queue.rend(), matches);
     };
+    const Key* cover = nullptr;
     for (const Key& name : wait.names) {
+      if (cover != nullptr && cover->contains(name)) continue;
+      cover = &name;
       if (any_below(queues_[mode], name.bytes, any_earlier)) return true;
     }
   }
@@ -188,9 +196,10 @@ const Wait* LockIndex::behind(const Wait& heir) const {
 }
 
 bool LockIndex::waits_for_holds_of(const Wait& wait, SessionId session) const {
-  ++steps_;
-  return std::any_of(wait.names.begin(), wait.names.end(),
-                     [&](const Key& name) { return holds_against(session, wait.mode, name.bytes); });
+  return std::ranges::any_of(wait.names, [&](const Key& name) {
+    ++steps_;
+    return holds_against(session, wait.mode, name.bytes);
+  });
 }
 
 bool LockIndex::holds_against(SessionId session, LockMode mode, std::string_view name) const {

@@ -357,11 +357,14 @@ Watchers* LockTable::anything_in_the_way(const Wait& wait) const {
 
 // Queue order is our own rule, not the program's doing, so it gives way rather than fail anybody.
 void LockTable::untangle_queues(Wait& wait) {
-  while (Wait* yielder = yielder_on_cycle(index_, wait)) {
-    yielder->out_of_turn = true;
-    if (yielder == &wait) continue;
-    ledger_.put(Table::waits, yielder->session, *yielder);
-    wake(*yielder);
+  const Yielders how_many = ledger_.format() >= kFormat5 ? Yielders::many : Yielders::one;
+  for (std::vector<Wait*> found; !(found = yielders_on_cycles(index_, wait, how_many)).empty();) {
+    for (Wait* yielder : found) {
+      yielder->out_of_turn = true;
+      if (yielder == &wait) continue;
+      ledger_.put(Table::waits, yielder->session, *yielder);
+      wake(*yielder);
+    }
   }
 }
 

@@ -97,10 +97,11 @@ struct Seen {
 
 class Comparison {
  public:
-  Comparison(uint64_t seed, Seen& seen) : dice_(seed), seen_(seen) {
+  Comparison(uint64_t seed, Seen& seen, uint32_t format) : dice_(seed), seen_(seen) {
     options_.max_lock_count = kMostCount;
     options_.max_session_locks = kMostLocks;
     restart();
+    ledger_->raise_format(format);
   }
 
   void step() {
@@ -215,10 +216,14 @@ class Comparison {
   uint64_t fence_ = 0;
 };
 
-TEST(LockModel, TheTableAgreesWithItAndLeavesNoCycle) {
+class LockModel : public testing::TestWithParam<uint32_t> {};
+
+INSTANTIATE_TEST_SUITE_P(OldestAndNewestFormat, LockModel, testing::Values(1, kNewestFormat));
+
+TEST_P(LockModel, TheTableAgreesWithItAndLeavesNoCycle) {
   Seen seen;
   for (uint64_t seed = 1; seed <= 50; ++seed) {
-    Comparison comparison(seed, seen);
+    Comparison comparison(seed, seen, GetParam());
     for (int step = 0; step < 1000; ++step) {
       comparison.step();
       ASSERT_FALSE(HasFailure()) << "seed " << seed << ", step " << step;
