@@ -195,7 +195,8 @@ Result Machine::read(SessionId session, const Read& read) const {
     if (const auto* page = std::get_if<Page>(&read); page != nullptr && page->view) {
       const std::shared_ptr<ViewContents> view = parts_->tables.views.find(session, page->view);
       if (!view)
-        return Result::failure(Status::view_lost, "the view was closed, too old, or lost in a restart");
+        return Result::failure(Status::view_lost,
+                               "the view was closed, too old, or lost in a restart or for want of memory");
       return view->answer(*page);
     }
     return evaluate(parts_->live, read);

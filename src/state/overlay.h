@@ -31,6 +31,10 @@ class Overlay final : public Reader {
   void clear(Span span);
 
   size_t bytes() const { return bytes_; }
+  // About what a copy takes.
+  size_t memory() const {
+    return bytes_ + nodes_.size() * sizeof(Nodes::value_type) + cleared_.size() * sizeof(Span);
+  }
   // Leaves no changes here.
   Changes take();
 

@@ -50,6 +50,8 @@ class Store : public Reader {
   virtual void start_flush() = 0;
   // The store as it is now, for as long as the result is kept. Any thread may read it.
   virtual std::shared_ptr<Reader> pin(Grip grip) = 0;
+  // The memory that views may take for changes that they show and their pins don't.
+  virtual size_t room_for_views() const { return SIZE_MAX; }
   // A cursor that leaves the way clear for those that follow within seconds: they need not step over the
   // deleted keys that it did. Any thread's call.
   virtual std::unique_ptr<Cursor> scout(Span span) { return cursor(std::move(span)); }

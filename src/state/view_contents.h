@@ -26,6 +26,7 @@ class ViewContents {
   ViewContents& operator=(const ViewContents&) = delete;
   ~ViewContents() { take_ahead(); }
 
+  size_t copied_bytes() const { return changed_.memory(); }
   Result answer(const Page& page);
   // Reads the page after the last one answered, if there is one and room to keep it.
   void read_ahead();

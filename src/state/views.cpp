@@ -2,11 +2,17 @@
 
 #include <fmt/core.h>
 
+#include <bit>
 #include <iterator>
 
 #include "state/entry.h"
 
 namespace larch::state {
+namespace {
+
+int rank_of(size_t copied_bytes) { return -static_cast<int>(std::bit_width(copied_bytes)); }
+
+}  // namespace
 
 Views::Views(const Options& options, Ledger& ledger, const Rows& rows)
     : options_(options), ledger_(ledger), last_id_(rows.only<ViewId>(Table::view_counter)) {
@@ -37,6 +43,13 @@ Result Views::open(SessionId session, ClusterTime now, Store& store, const Overl
   ledger_.insert(Table::views, id, views_[id]);
 
   auto contents = std::make_shared<ViewContents>(store, pending, merges, room_);
+  const size_t copied = contents->copied_bytes();
+  copied_bytes_ += copied;
+  while (copied_bytes_ > store.room_for_views() && !copies_.empty()) {
+    const ViewId lost = copies_.begin()->second;
+    drop_contents({views_.at(lost).session, lost});
+  }
+  if (copied > 0) copies_.emplace(rank_of(copied), id);
   const std::lock_guard lock(mutex_);
   readers_[{session, id}] = std::move(contents);
   return {.number = id.value};
@@ -46,9 +59,17 @@ void Views::close(SessionId session, ViewId view) {
   if (by_session_.erase({session, view}) == 0) return;
   views_.erase(view);
   ledger_.erase(Table::views, view);
+  drop_contents({session, view});
+}
+
+void Views::drop_contents(const Name& name) {
   decltype(readers_)::node_type reader;  // Outlives the lock, since letting go of a pin can be slow.
   const std::lock_guard lock(mutex_);
-  reader = readers_.extract({session, view});
+  reader = readers_.extract(name);
+  if (!reader) return;
+  const size_t copied = reader.mapped()->copied_bytes();
+  copied_bytes_ -= copied;
+  copies_.erase({rank_of(copied), name.second});
 }
 
 void Views::close_all(SessionId session) {

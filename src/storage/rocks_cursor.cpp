@@ -70,6 +70,15 @@ class PinnedReader final : public Reader,
    public:
     SharingCursor(std::shared_ptr<PinnedReader> pin, Lane& lane, Span span)
         : pin_(std::move(pin)), lane_(lane), seeker_(*pin_->engine_, lane.view, std::move(span)) {}
+    SharingCursor(const SharingCursor&) = delete;
+    SharingCursor& operator=(const SharingCursor&) = delete;
+    // An iterator keeps a block of every level, outside the cache, unless it stands past the last key.
+    ~SharingCursor() override {
+      const std::lock_guard lock(lane_.mutex);
+      if (!lane_.view.iterator || last_move_ == 0 || last_move_ != lane_.moves) return;
+      ++lane_.moves;
+      lane_.view.iterator->Seek(all_keys().end);
+    }
 
     bool seek(std::string_view position) override {
       return move([&](bool /*in_place*/) { return seeker_.seek(position); });

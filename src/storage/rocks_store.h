@@ -46,6 +46,7 @@ class RocksStore final : public state::Store {
   // While views keep flushed memtables of over half the memory, old ones are revoked (see Pins), and
   // throw `view_lost`.
   std::shared_ptr<Reader> pin(state::Grip grip) override;
+  size_t room_for_views() const override { return options_.memory_bytes / 2; }
   std::unique_ptr<Cursor> scout(Span span) override;
 
   // Any thread's calls.

@@ -24,6 +24,7 @@ class WriteBehind final : public state::Store {
   Index durable_index() override { return below_.durable_index(); }
   void start_flush() override;
   std::shared_ptr<Reader> pin(state::Grip grip) override;
+  size_t room_for_views() const override { return below_.room_for_views(); }
   std::unique_ptr<Cursor> scout(Span span) override { return below_.scout(std::move(span)); }
 
  private:

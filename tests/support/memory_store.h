@@ -24,6 +24,8 @@ class MemoryStore final : public Store {
   // Finishes at once.
   void start_flush() override;
   std::shared_ptr<Reader> pin(Grip grip) override;
+  size_t room_for_views() const override { return room_for_views_; }
+  void set_room_for_views(size_t bytes) { room_for_views_ = bytes; }
 
   // Goes back to the last start_flush().
   void crash();
@@ -38,6 +40,7 @@ class MemoryStore final : public Store {
 
   std::shared_ptr<const Node> root() const;
 
+  size_t room_for_views_ = SIZE_MAX;
   mutable std::mutex mutex_;
   Version latest_;   // Guarded by mutex_.
   Version durable_;  // Likewise.
