@@ -22,6 +22,7 @@ constexpr size_t kMostWaitingSurveys = 64;
 constexpr size_t kMostWaitingReclaims = 1 << 16;
 constexpr uint64_t kTablesBetweenJoins = 32;
 constexpr uint64_t kMostTablesTidied = 48;
+constexpr Duration kReclaimRetry = 5s;
 
 // Notes for the next start. They only say where to look, so an old one costs a little work and is never
 // wrong.
@@ -29,7 +30,7 @@ constexpr std::string_view kGapsKey{"\0\0gaps", 6};
 constexpr std::string_view kReclaimPrefix{"\0\0reclaim", 9};
 constexpr Duration kNoteInterval = 1s;
 
-std::string reclaim_key(const Span& span) { return std::string(kReclaimPrefix) + span.begin; }
+std::string reclaim_key(const std::string& begin) { return std::string(kReclaimPrefix) + begin; }
 
 uint64_t bytes_in_top_levels(rocksdb::DB& db) {
   uint64_t base_level = 0;
@@ -76,12 +77,13 @@ class Engine::Listener final : public rocksdb::EventListener {
 Engine::Engine(Path folder, const StoreOptions& options)
     : folder_(std::move(folder)),
       most_skips_(std::max(options.most_skips, kSkipsToPassOneKey)),
-      bytes_worth_reclaiming_(options.bytes_worth_reclaiming),
       most_pinned_bytes_(options.memory_bytes / 2),
       table_bytes_(memtable_bytes(options.memory_bytes)),
       pace_(memtable_bytes(options.memory_bytes)),
       gap_cache_(options.most_gaps),
-      trails_(options.least_runs_on_trails) {
+      trails_(options.least_runs_on_trails),
+      killed_([this](const Span& span) { return bytes_in(span); }, table_bytes_,
+              options.bytes_worth_reclaiming) {
   check_not_marked_damaged(folder_);
   if (!options.create && !std::filesystem::exists(folder_ / "CURRENT")) {
     throw Damaged((folder_ / "CURRENT").string() + " is missing");
@@ -270,22 +272,46 @@ void Engine::note_gaps() {
 
 void Engine::delete_range(const Span& span, rocksdb::WriteBatch& batch) const {
   check(batch.DeleteRange(std::max(span.begin, all_keys().begin), span.end));
-  check(batch.Put(reclaim_key(span), span.end));
+  check(batch.Put(reclaim_key(span.begin), span.end));
 }
 
 void Engine::reclaim_later(const Span& cleared) {
   reclaimer_->submit([this, cleared] {
-    reclaim(cleared);
-    if (closing_) return;
-    rocksdb::WriteBatch batch;
-    check(batch.Delete(reclaim_key(cleared)));
-    write(batch);
+    if (killed_.add(cleared)) reclaim();
   });
 }
 
+void Engine::resume_reclaiming_if_due(Instant now) {
+  if (now < next_reclaim_.load()) return;
+  next_reclaim_ = kNever;
+  reclaimer_->submit([this] { reclaim(); });
+}
+
 // Version 7.8 doesn't count the keys under a range delete when it chooses what to compact.
-void Engine::reclaim(const Span& cleared) {
-  if (bytes_in(cleared) >= bytes_worth_reclaiming_) compact(cleared);
+void Engine::reclaim() {
+  const std::vector<std::string> ended = killed_.sweep([this](const KilledSpans::Stretch& stretch) {
+    // What a huge kill rewrites is little beside what it may free.
+    const bool is_huge = stretch.killed_bytes > kMostTablesTidied * table_bytes_;
+    if (!is_huge && space().is_short(/*was_short=*/true) && !has_room_to_rewrite(stretch.live_bytes)) {
+      next_reclaim_ = BootClock::now() + kReclaimRetry;
+      return false;
+    }
+    compact(stretch.around);
+    return true;
+  });
+  if (closing_ || ended.empty()) return;
+  rocksdb::WriteBatch batch;
+  for (const std::string& begin : ended) check(batch.Delete(reclaim_key(begin)));
+  write(batch);
+}
+
+// For a disk that is short. While views keep replaced tables, each rewrite is likely to add to those, and
+// the reserve has room for only one.
+bool Engine::has_room_to_rewrite(uint64_t bytes) const {
+  const DiskSpace disk = space();
+  const bool keeps_replaced =
+      property(rocksdb::DB::Properties::kTotalSstFilesSize) > disk.stored + table_bytes_;
+  return !keeps_replaced && disk.free > disk.unflushed + 2 * (bytes + table_bytes_);
 }
 
 uint64_t Engine::bytes_in(const Span& span) const {
@@ -323,7 +349,13 @@ void Engine::tidy() {
   for (auto& [global, span] : std::exchange(deleted_, {})) {
     // Small kills all over a huge global would keep a large kill's space waiting for hours.
     reclaimer_->submit([this, around = std::move(span)] {
-      if (bytes_in(around) <= kMostTablesTidied * table_bytes_) compact(around);
+      const uint64_t bytes = bytes_in(around);
+      if (bytes > kMostTablesTidied * table_bytes_) return;
+      if (has_room_to_rewrite(bytes)) {
+        compact(around);
+      } else {
+        note_deleted(around);
+      }
     });
   }
 }

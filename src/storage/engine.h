@@ -11,6 +11,7 @@
 #include "storage/damage_watch.h"
 #include "storage/disk_space.h"
 #include "storage/gap_cache.h"
+#include "storage/killed_spans.h"
 #include "storage/pins.h"
 #include "storage/rocks_store.h"
 #include "storage/trails.h"
@@ -60,6 +61,8 @@ class Engine {
   // Adds a range delete, and a note that its space is to be reclaimed, which outlasts a restart.
   void delete_range(const Span& span, rocksdb::WriteBatch& batch) const;
   void reclaim_later(const Span& cleared);
+  // Tries again what had to wait for want of room.
+  void resume_reclaiming_if_due(Instant now);
   // Point deletes free nothing until a compaction happens to reach them. tidy() has those compacted that
   // have been noted since the last time.
   void note_deleted(const Span& span);
@@ -80,14 +83,14 @@ class Engine {
   uint64_t property(const std::string& name) const;
   void measure_backlog(rocksdb::DB& db);
   uint64_t pinned_memtable_bytes() const;
-  void reclaim(const Span& cleared);
+  void reclaim();
+  bool has_room_to_rewrite(uint64_t bytes) const;
   void compact(const Span& span);
   uint64_t bytes_in(const Span& span) const;
 
   const Path folder_;
   DamageWatch damage_watch_{folder_};
   const uint64_t most_skips_;
-  const uint64_t bytes_worth_reclaiming_;
   const uint64_t most_pinned_bytes_;
   const uint64_t table_bytes_;
   const std::shared_ptr<rocksdb::ConcurrentTaskLimiter> compaction_limit_{
@@ -107,6 +110,8 @@ class Engine {
   // The surveying thread's.
   std::string noted_gaps_;
   Instant next_note_ = kNever;  // Not before the last run's gaps have been found again.
+  KilledSpans killed_;          // The reclaiming thread's.
+  std::atomic<Instant> next_reclaim_ = kNever;
   Pins pins_;
   std::mutex deleted_mutex_;
   // By global, around what has been deleted since the last tidy(). Guarded by that mutex.

@@ -85,6 +85,7 @@ void RocksStore::write(const state::Changes& changes) {
   for (const std::string_view position : to_survey) engine_->survey_later(position);
   for (const Span* span : range_deleted) engine_->reclaim_later(*span);
   if (short_of_space_) note_deleted(changes, *engine_);
+  engine_->resume_reclaiming_if_due(start);
   engine_->join_small_tables_if_due();
 
   const Duration took = BootClock::now() - start;

@@ -1,0 +1,128 @@
+#include <gtest/gtest.h>
+#include <malloc.h>
+
+#include <random>
+
+#include "storage/rocks_store.h"
+#include "unit/storage/scratch.h"
+
+namespace larch::storage {
+namespace {
+
+class Room : public testing::Test {
+ protected:
+  // Each is killed by a range delete, and is too small to be reclaimed by itself.
+  static constexpr int64_t kNodesInDay = 100;
+  static constexpr uint64_t kDayBytes = kNodesInDay * 1000;
+
+  Room() { reopen(); }
+
+  void reopen() {
+    store.reset();
+    store.emplace(scratch / "store", StoreOptions{.memory_bytes = 64 << 20,
+                                                  .create = true,
+                                                  .most_point_deletes = 10,
+                                                  .bytes_worth_reclaiming = 5 * kDayBytes});
+  }
+  void write(const std::string& global, int64_t days, int64_t nodes = kNodesInDay, size_t bytes = 1000) {
+    for (int64_t day = 0; day < days; ++day) {
+      state::Changes changes;
+      for (int64_t node = 0; node < nodes; ++node) {
+        std::string incompressible(bytes, '\0');
+        std::ranges::generate(incompressible, std::ref(random_));
+        changes.nodes[Key::of(global, day, node).bytes] = std::move(incompressible);
+      }
+      store->write(changes);
+    }
+    flush();
+  }
+  void flush() { store->checkpoint(scratch / std::to_string(++flushes_)); }
+  void kill_day(int64_t day) {
+    store->write({.cleared = {Span::subtree(Key::of("DAY", day))}});
+    store->wait_for_chores();
+  }
+  uint64_t stored() const { return store->space().stored; }
+  uint64_t bytes_of_table_files() const {
+    uint64_t bytes = 0;
+    std::error_code just_deleted;
+    for (const Path& table : files_ending(store->folder(), ".sst")) {
+      const uint64_t size = std::filesystem::file_size(table, just_deleted);
+      if (!just_deleted) bytes += size;
+    }
+    return bytes;
+  }
+
+  const Scratch scratch;
+  std::optional<RocksStore> store;
+
+ private:
+  std::mt19937_64 random_{1};
+  int flushes_ = 0;
+};
+
+TEST_F(Room, SmallKillsAddUpUntilTheyAreWorthACompaction) {
+  write("DAY", 30);
+  for (int64_t day = 0; day < 30; ++day) kill_day(day);
+  EXPECT_LT(stored(), 7 * kDayBytes);
+}
+
+TEST_F(Room, TheyDoSoBetweenLiveNodesAndAcrossRestarts) {
+  write("DAY", 30);
+  for (int64_t day = 0; day < 30; day += 2) {
+    kill_day(day);
+    if (day % 8 == 0) reopen();
+  }
+  store->wait_for_chores();
+  EXPECT_LT(stored(), (15 + 7) * kDayBytes);
+  for (int64_t day = 0; day < 30; ++day)
+    EXPECT_EQ(store->get(Key::of("DAY", day, 0).bytes).has_value(), day % 2 == 1);
+}
+
+TEST_F(Room, AShortDiskDoesNotRewriteTableAfterTableThatAWalkKeeps) {
+  const std::vector<std::string> globals{"A", "B", "C", "D", "E", "F"};
+  constexpr int64_t kDays = 60;
+  const auto kill_ends = [&](int64_t node) {
+    for (const std::string& global : globals) {
+      state::Changes changes;
+      for (const int64_t day : {int64_t{0}, kDays - 1}) changes.nodes[Key::of(global, day, node).bytes] = {};
+      store->write(changes);
+    }
+    store->free_space();
+    store->wait_for_chores();
+  };
+  for (const std::string& global : globals) write(global, kDays);
+  store->set_short_of_space(true);
+  kill_ends(0);
+  reopen();  // Leaves no file that is only waiting to be deleted.
+  store->set_short_of_space(true);
+
+  std::shared_ptr<Reader> walk = store->pin(state::Grip::walk);
+  kill_ends(1);
+  EXPECT_LT(bytes_of_table_files(), stored() * 7 / 4);
+
+  const uint64_t compacted = store->counters().at("compacted_bytes");
+  walk.reset();
+  store->free_space();
+  store->wait_for_chores();
+  EXPECT_GT(store->counters().at("compacted_bytes"), compacted);
+}
+
+size_t heap_bytes() {
+  const struct mallinfo2 heap = ::mallinfo2();
+  return heap.uordblks + heap.hblkhd;
+}
+
+TEST_F(Room, AViewKeepsNoBlockBetweenItsPages) {
+  constexpr size_t kValueBytes = 1'000'000;
+  write("DOC", 1, 2, kValueBytes);
+  const size_t before = heap_bytes();
+  std::vector<std::shared_ptr<Reader>> views(50);
+  for (std::shared_ptr<Reader>& view : views) {
+    view = store->pin(state::Grip::walk);
+    ASSERT_EQ(view->get(Key::of("DOC", 0, 0).bytes).value().size(), kValueBytes);
+  }
+  EXPECT_LT(heap_bytes(), before + 10 * kValueBytes);
+}
+
+}  // namespace
+}  // namespace larch::storage
