@@ -27,17 +27,50 @@ class RecentWrites {
     for (; !writes_.empty() && writes_.front().input <= input; writes_.pop_front()) ++first_;
   }
 
+  // Spans that cover every write of a later input that overlaps the span. A read must not pay for each write
+  // of a flood, so after this many the answer is the whole span.
+  static constexpr size_t kMostSearched = 2048;
+  std::vector<Span> covering(InputNumber input, const Span& span) const {
+    std::vector<const Span*> found;
+    size_t searched = 0;
+    search(input, span, [&](InputNumber /*later*/, const Span& write) {
+      if (write.overlaps(span)) found.push_back(&write);
+      return ++searched <= kMostSearched;
+    });
+    if (searched > kMostSearched) return {span};
+    std::vector<Span> spans;
+    spans.reserve(found.size());
+    for (const Span* write : found) spans.push_back(*write);
+    return spans;
+  }
+  // Whether that would find any.
+  bool may_touch(InputNumber input, const Span& span) const {
+    bool found = false;
+    size_t searched = 0;
+    search(input, span, [&](InputNumber /*later*/, const Span& write) {
+      found = found || write.overlaps(span) || ++searched > kMostSearched;
+      return !found;
+    });
+    return found;
+  }
+
   // Visits every write of a later input that overlaps the span, and a few that don't.
   template <class Visit>
-  void for_each_after(InputNumber input, const Span& span, const Visit& visit) const {
-    for_each_input_after(input, span, [&](InputNumber /*later*/, const Span& write) { visit(write); });
-  }
-  template <class Visit>
   void for_each_input_after(InputNumber input, const Span& span, const Visit& visit) const {
+    search(input, span, [&](InputNumber later, const Span& write) {
+      visit(later, write);
+      return true;
+    });
+  }
+
+ private:
+  // Leaves each chain once `visit` returns false.
+  template <class Visit>
+  void search(InputNumber input, const Span& span, const Visit& visit) const {
     const auto follow = [&](Serial serial, const auto& previous) {
       while (serial >= first_ && writes_[serial - first_].input > input) {
         const Write& write = writes_[serial - first_];
-        visit(write.input, write.span);
+        if (!visit(write.input, write.span)) return;
         serial = previous(write, serial);
       }
     };
@@ -53,7 +86,6 @@ class RecentWrites {
     follow(last_in_subtree_[subtree_slot(home)], in_subtree);
   }
 
- private:
   using Serial = uint64_t;  // Counts writes, from 1.
   struct Write {
     InputNumber input;

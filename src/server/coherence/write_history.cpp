@@ -21,19 +21,14 @@ void WriteHistory::forget_unpinned() {
 }
 
 bool WriteHistory::has_unapplied_write(const Span& span) const {
-  bool found = false;
-  written_.for_each_after(proposer_.last_applied(), span,
-                          [&](const Span& write) { found = found || write.overlaps(span); });
-  return found;
+  return written_.may_touch(proposer_.last_applied(), span);
 }
 
 std::vector<Span> WriteHistory::writes_over(const Span& span, InputNumber since) const {
-  std::vector<Span> writes;
-  const auto note = [&](const Span& write) {
+  std::vector<Span> writes = written_.covering(since, span);
+  expected_.for_overlapping(span, [&](const Span& write, SessionId /*session*/) {
     if (write.overlaps(span)) writes.push_back(write);
-  };
-  written_.for_each_after(since, span, note);
-  expected_.for_overlapping(span, [&](const Span& write, SessionId /*session*/) { note(write); });
+  });
   return writes;
 }
 

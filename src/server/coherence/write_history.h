@@ -31,7 +31,8 @@ class WriteHistory {
   void unpin(InputNumber input);
   void forget_unpinned();
 
-  // The writes that have touched the span since that pinned input, or are about to.
+  // The writes that have touched the span since that pinned input, or are about to. Beside a flood of
+  // writes, all three take the whole span for written.
   std::vector<Span> writes_over(const Span& span, InputNumber since) const;
   // Those, and the reserved spans that overlap it.
   std::vector<Span> unfit_to_lease(const Span& span, InputNumber since) const;

@@ -19,7 +19,8 @@ const std::vector<Span>& spans() {
 
 std::vector<Span> visited(const RecentWrites& writes, uint64_t after, const Span& span) {
   std::vector<Span> found;
-  writes.for_each_after({after}, span, [&](const Span& write) { found.push_back(write); });
+  writes.for_each_input_after({after}, span,
+                              [&](InputNumber /*input*/, const Span& write) { found.push_back(write); });
   return found;
 }
 
@@ -30,6 +31,10 @@ TEST(RecentWrites, MissNoLaterWriteThatOverlaps) {
     writes.forget_through({after / 2});
     for (const Span& read : spans()) {
       const std::vector<Span> found = visited(writes, after, read);
+      std::vector<Span> overlapping = found;
+      std::erase_if(overlapping, [&](const Span& write) { return !write.overlaps(read); });
+      EXPECT_EQ(writes.covering({after}, read), overlapping);
+      EXPECT_EQ(writes.may_touch({after}, read), !overlapping.empty());
       for (size_t i = 0; i < spans().size(); ++i) {
         if (!read.overlaps(spans()[i])) continue;
         EXPECT_EQ(std::find(found.begin(), found.end(), spans()[i]) != found.end(), i >= after);
@@ -44,6 +49,19 @@ TEST(RecentWrites, PassFewOfTheWritesToOtherCharts) {
     writes.add({static_cast<uint64_t>(patient)}, Span::node(Key::of("PAT", patient, 0)));
   EXPECT_LT(visited(writes, 0, Span::subtree(Key::of("PAT", 7))).size(), 10);
   EXPECT_LT(visited(writes, 0, Span::subtree(Key::of("DD"))).size(), 10);
+}
+
+TEST(RecentWrites, TakeAllOfASpanForWrittenRatherThanSearchAFlood) {
+  constexpr int64_t kFlood = 10 * RecentWrites::kMostSearched;
+  RecentWrites writes;
+  for (int64_t node = 1; node <= kFlood; ++node)
+    writes.add({static_cast<uint64_t>(node)}, Span::node(Key::of("PAT", 7, "order", node)));
+  for (const Span& span : {Span::subtree(Key::of("PAT", 7)), Span::node(Key::of("PAT", 7, "name"))}) {
+    EXPECT_TRUE(writes.covering({}, span) == std::vector{span});
+    EXPECT_TRUE(writes.may_touch({}, span));
+  }
+  EXPECT_EQ(writes.covering({kFlood - 3}, Span::subtree(Key::of("PAT", 7))).size(), 3U);
+  EXPECT_FALSE(writes.may_touch({}, Span::subtree(Key::of("DD"))));
 }
 
 }  // namespace
