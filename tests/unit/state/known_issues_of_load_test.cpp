@@ -1,0 +1,157 @@
+#include "driver.h"
+#include "state/prefetch.h"
+#include "support/known_issue.h"
+#include "tree/range_condition.h"
+
+namespace larch::state {
+namespace {
+
+// Counts the bytes of the values that cursors come to, which a real store has to unpack, and those written.
+class CountingStore final : public Store {
+ public:
+  std::optional<std::string> get(std::string_view key) override { return below_.get(key); }
+  std::unique_ptr<Cursor> cursor(Span span) override {
+    return std::make_unique<CountingCursor>(below_.cursor(std::move(span)), bytes_passed);
+  }
+  void write(const Changes& changes) override {
+    for (const auto& [key, value] : changes.nodes) bytes_written += value ? value->size() : 0;
+    below_.write(changes);
+  }
+  Bookmark bookmark() override { return below_.bookmark(); }
+  Index durable_index() override { return below_.durable_index(); }
+  void start_flush() override { below_.start_flush(); }
+  std::shared_ptr<Reader> pin(Grip grip) override { return below_.pin(grip); }
+
+  size_t bytes_passed = 0;
+  size_t bytes_written = 0;
+
+ private:
+  class CountingCursor final : public Cursor {
+   public:
+    CountingCursor(std::unique_ptr<Cursor> below, size_t& bytes) : below_(std::move(below)), bytes_(bytes) {}
+    bool seek(std::string_view position) override { return count(below_->seek(position)); }
+    bool seek_before(std::string_view position) override { return count(below_->seek_before(position)); }
+    bool next() override { return count(below_->next()); }
+    bool previous() override { return count(below_->previous()); }
+    std::string_view key() const override { return below_->key(); }
+    std::string_view value() const override { return below_->value(); }
+
+   private:
+    bool count(bool found) {
+      if (found) bytes_ += below_->value().size();
+      return found;
+    }
+
+    const std::unique_ptr<Cursor> below_;
+    size_t& bytes_;
+  };
+
+  MemoryStore below_;
+};
+
+class KnownIssuesOfLoad : public testing::Test {
+ protected:
+  static constexpr int64_t kDocuments = 64;
+  static constexpr size_t kDocumentBytes = 256 << 10;
+  static constexpr size_t kBound = 2 << 20;  // On the work of a group, and of an entry.
+
+  KnownIssuesOfLoad() {
+    driver.apply({{kAttachment, RaiseFormat{kNewestFormat}}});
+    for (int64_t number = 0; number < kDocuments; ++number)
+      driver.call(client, Set{document(number), std::string(kDocumentBytes, 'd')});
+  }
+
+  static Key document(int64_t number) { return Key::of("DOC", number); }
+  // What the leader takes its work for, beyond its size.
+  size_t weight_of(const Command& command) {
+    return needs_scout(command, driver.outcome().merging) ? driver.machine().scout(command, 1) : 0;
+  }
+  size_t bytes_passed_by(const Atomic& group) {
+    store.bytes_passed = 0;
+    const Status status = driver.status(client, group);
+    EXPECT_TRUE(status == Status::ok || status == Status::limit);
+    return store.bytes_passed;
+  }
+  void begin_large_merge() {
+    ASSERT_EQ(driver.status(client, Merge{Key::of("OLD"), Key::of("DOC")}), Status::ok);
+    ASSERT_FALSE(driver.outcome().merging.empty());
+  }
+
+  CountingStore store;
+  Driver driver{{.max_atomic_output = kBound, .entry_output_for_writes = kBound}, &store};
+  Client client = driver.open();
+};
+
+TEST_F(KnownIssuesOfLoad, AShortGroupIsWeighedByWhatItPads) {
+  Atomic group;
+  for (int64_t number = 0; number < 17; ++number)
+    group.updates.emplace_back(SetExtract{Key::of("NEW", number), "x", 1'000'000, 1'000'000});
+  ASSERT_EQ(driver.status(client, group), Status::limit);
+  EXPECT_KNOWN_ISSUE(weight_of(group) >= kBound, "a burst of them is logged ahead of everybody's writes");
+}
+
+TEST_F(KnownIssuesOfLoad, AShortGroupIsWeighedByTheValuesThatItTests) {
+  Atomic group{.updates = {Set{Key::of("SEEN"), "1"}}};
+  for (int64_t number = 0; number < 7; ++number)
+    group.conditions.push_back({document(number), larch::Test::has_value});
+  ASSERT_EQ(driver.status(client, group), Status::ok);
+  EXPECT_KNOWN_ISSUE(weight_of(group) >= 7 * kDocumentBytes,
+                     "a burst of them is logged ahead of everybody's writes");
+}
+
+TEST_F(KnownIssuesOfLoad, ConditionsOfExistenceReadABoundedAmount) {
+  Atomic group{.updates = {Set{Key::of("SEEN"), "1"}}};
+  for (int64_t number = 0; number < kDocuments; ++number)
+    group.conditions.push_back({document(number), larch::Test::exists});
+  EXPECT_KNOWN_ISSUE(bytes_passed_by(group) <= 2 * kBound, "only gets are metered");
+}
+
+TEST_F(KnownIssuesOfLoad, AConditionOnAListOfChildrenReadsABoundedAmount) {
+  const Page children{.root = Key::of("DOC"), .values = false};
+  const Atomic group{.conditions = {same_answer(children, driver.machine().read({}, children))},
+                     .updates = {Set{Key::of("COUNT"), "64"}}};
+  EXPECT_KNOWN_ISSUE(bytes_passed_by(group) <= 2 * kBound, "only the bytes of the answer are metered");
+}
+
+TEST_F(KnownIssuesOfLoad, ShortSetsIntoARunningMergeCopyABoundedAmountInOneEntry) {
+  begin_large_merge();
+  const bool takes_turns = weight_of(Set{document(kDocuments - 1), "short"}) >= kDocumentBytes;
+  std::vector<Input> sets;
+  for (int64_t number = 0; number < kDocuments; ++number)
+    sets.push_back({kAttachment, client.request(Set{document(number), "short"}, number + 1)});
+  store.bytes_written = 0;
+  driver.apply(std::move(sets));
+  ASSERT_EQ(driver.get(document(0)), "short");
+  EXPECT_KNOWN_ISSUE(takes_turns || store.bytes_written <= 2 * kBound,
+                     "each copies the old value first, and is neither weighed nor refused");
+}
+
+// A leader logs no step of a merge while the disks are nearly full.
+TEST_F(KnownIssuesOfLoad, AKillOfAMergesSourceNeedsNoStepOfTheMerge) {
+  begin_large_merge();
+  const Status status = driver.status(client, Kill{Key::of("DOC")});
+  ASSERT_TRUE(status == Status::ok || status == Status::retry);
+  EXPECT_KNOWN_ISSUE(status == Status::ok, "it waits until the source has been copied");
+}
+
+TEST_F(KnownIssuesOfLoad, ALockAboveManyOthersIsGrantedWhenTheirLeaseEnds) {
+  driver.stop_checking();
+  Client hoarder = driver.open();
+  for (int64_t call = 0; call < 10; ++call) {
+    Lock lock;
+    for (int64_t name = 0; name < 1000; ++name)
+      lock.names.push_back(Key::of("H", call, name, std::string(900, 'n')));
+    ASSERT_EQ(driver.status(hoarder, lock), Status::ok);
+  }
+  ASSERT_FALSE(driver.send(client, exclusive(Key::of("H"))));
+  driver.pass(kSessionLease, {client});
+  Duration late{};
+  for (; !driver.receive(client); late += 4ms) {
+    ASSERT_LT(late, 10s);
+    driver.pass(4ms, {client});
+  }
+  EXPECT_KNOWN_ISSUE(late <= 100ms, "it waits until the expired locks have been removed one by one");
+}
+
+}  // namespace
+}  // namespace larch::state
