@@ -74,12 +74,25 @@ void Download::copy_all(const Path& folder, const Listing& checked) {
   std::set<Path> strays(fs::directory_iterator(folder), fs::directory_iterator{});
   for (const CheckpointFile& file : listing_.files) strays.erase(folder / file.name);
   for (const Path& stray : strays) fs::remove_all(stray);
+  if (options_.keep_free) check_room(folder, *options_.keep_free);
   std::set<std::pair<std::string, std::string>> present;
   for (const CheckpointFile& file : checked.files) present.emplace(file.name, file.checksum);
   for (const CheckpointFile& file : listing_.files) {
     if (!present.contains({file.name, file.checksum})) copy(file, folder / file.name);
   }
   storage::sync_folder(folder);
+}
+
+void Download::check_room(const Path& folder, uint64_t keep_free) const {
+  uint64_t needed = keep_free;
+  for (const CheckpointFile& file : listing_.files) {
+    const Path path = folder / file.name;
+    needed += file.size - (fs::exists(path) ? std::min<uint64_t>(fs::file_size(path), file.size) : 0);
+  }
+  const uint64_t free = fs::space(folder).available;
+  if (free >= needed) return;
+  throw NoRoomForCopy(
+      fmt::format("the copy needs {} MiB, and the disk has {} MiB free", needed >> 20, free >> 20));
 }
 
 // Appends what the file at `path` lacks, and says whether the whole is then right.
@@ -136,7 +149,7 @@ nlohmann::json Download::chunk_at(const CheckpointFile& file, uint64_t offset) c
 // Also asks for those after it that the rate allows, so that the server, the link and this disk all work at
 // once.
 std::string Download::next_chunk(const CheckpointFile& file, uint64_t offset, ReadAhead& ahead) {
-  pause_until(ahead.empty() ? next_read_ : Instant{});
+  pause_until(ahead.empty() ? next_read_ : Instant{}, options_.stop);
   const Instant now = BootClock::now();
   next_read_ = std::max(next_read_, now - kLongestCatchingUp);
   for (uint64_t at = offset + ahead.size() * chunk_bytes();
@@ -156,7 +169,7 @@ std::string Download::next_chunk(const CheckpointFile& file, uint64_t offset, Re
 std::string Download::call(const std::string& verb, const nlohmann::json& arguments) {
   for (const Instant deadline = BootClock::now() + options_.patience;;) {
     if (auto body = body_of(ask_(verb, arguments.dump())(), deadline)) return std::move(*body);
-    pause_until(BootClock::now() + admin::kRetryPause);
+    pause_until(BootClock::now() + admin::kRetryPause, options_.stop);
   }
 }
 
@@ -172,13 +185,13 @@ std::optional<std::string> Download::body_of(admin::Answer answer, Instant deadl
 
 // Checking the files that are here already can take longer than the server waits.
 void Download::keep_open() {
-  pause_until({});
+  pause_until({}, options_.stop);
   if (BootClock::now() - last_answer_ < kKeepOpenInterval) return;
   call("files_read", chunk_at(listing_.files.at(0), listing_.files.at(0).size));
 }
 
-void Download::pause_until(Instant until) const {
-  while (!options_.stop.stop_requested()) {
+void pause_until(Instant until, const std::stop_token& stop) {
+  while (!stop.stop_requested()) {
     const Duration left = until - BootClock::now();
     if (left <= 0s) return;
     std::this_thread::sleep_for(std::min(left, admin::kRetryPause));

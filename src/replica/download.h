@@ -3,6 +3,7 @@
 #include <deque>
 #include <functional>
 #include <optional>
+#include <stdexcept>
 
 #include "admin/client.h"
 #include "replica/fetch.h"
@@ -14,6 +15,11 @@ namespace larch::replica {
 // Starts one try of one admin call on the server that is being copied.
 using Ask = std::function<admin::Pending(const std::string& verb, const std::string& arguments)>;
 Ask ask_of(admin::Client& client, ServerId server);
+
+class NoRoomForCopy : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
 
 // The receiving side of FileService: holds a checkpoint open on a server, and copies its files.
 // Calls throw std::runtime_error.
@@ -46,7 +52,7 @@ class Download {
   std::string call(const std::string& verb, const nlohmann::json& arguments);
   std::optional<std::string> body_of(admin::Answer answer, Instant deadline);
   void keep_open();
-  void pause_until(Instant until) const;
+  void check_room(const storage::Path& folder, uint64_t keep_free) const;
 
   const Ask ask_;
   const FetchOptions options_;
@@ -56,6 +62,9 @@ class Download {
   Instant last_answer_;
   Instant next_read_;
 };
+
+// Throws std::runtime_error once it is stopped.
+void pause_until(Instant until, const std::stop_token& stop);
 
 // Makes `folder` hold a recent checkpoint. The leader keeps only so much log, and a copy can take hours, so
 // it goes on to newer checkpoints, which share most of their files, for as long as the passes get shorter.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <stop_token>
 
 #include "consensus/disk.h"
@@ -11,6 +12,8 @@ namespace larch::replica {
 
 struct FetchOptions {
   uint64_t bytes_per_second = 200 << 20;
+  // A copy of a whole checkpoint fails before it begins, unless it would leave this much of the disk free.
+  std::optional<uint64_t> keep_free;
   Duration patience = 20s;   // For each answer of the source, through retries and broken connections.
   Duration long_pass = 60s;  // A copy that took longer is brought up to date from a newer checkpoint.
   std::stop_token stop;      // Ends the fetch, within a few seconds if the source is silent.

@@ -143,6 +143,8 @@ void DataFolder::form_from(const Path& folder, const Identity& identity,
 
 DataFolder::DataFolder(Path folder, const Identity& identity, FolderOptions options)
     : folder_(std::move(folder)), options_(std::move(options)), lock_(make_and_lock(folder_)) {
+  // The store can't open on a disk that an unfinished rebuild has filled.
+  if (fs::space(folder_).available < kRoomToRun) fs::remove_all(incoming_folder());
   witness_ = std::make_unique<WitnessFile>(
       options_.witness_folder / fmt::format("{}-{}.witness", identity.cluster, identity.server.value));
   if (server_data_in(folder_).empty()) {

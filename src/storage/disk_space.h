@@ -4,6 +4,9 @@
 
 namespace larch::storage {
 
+// A rebuild leaves this much free, so that the server can still run and start.
+inline constexpr uint64_t kRoomToRun = 64 << 20;
+
 // What decides whether the database may grow.
 struct DiskSpace {
   uint64_t capacity = 0;  // Of the file system.

@@ -70,6 +70,13 @@ TEST_F(DownloadTest, RidesOutLostAnswersAndDropsStrayFiles) {
   EXPECT_TRUE(fs::is_empty(source_.folder.checkpoints_folder()));
 }
 
+TEST_F(DownloadTest, ACopyThatWouldFillTheDiskIsNotBegun) {
+  Download download(source_.ask(), {}, {.keep_free = fs::space(scratch_.path()).capacity});
+  EXPECT_THROW(download.copy_all(copy()), NoRoomForCopy);
+  EXPECT_TRUE(fs::is_empty(copy()));
+  EXPECT_NO_THROW(Download(source_.ask(), {}, {.keep_free = 0}).copy_all(copy()));
+}
+
 TEST_F(DownloadTest, AsksForMoreBeforeAChunkHasArrived) {
   Download(source_.ask(), {}, {.bytes_per_second = uint64_t{1} << 60}).copy_all(copy());
   EXPECT_GT(source_.most_unanswered, 4);
