@@ -47,6 +47,7 @@ struct larch_call {
   larch::Result result;
   std::optional<larch::Ticket> ticket;  // None once `result` is set.
   larch::capi::Origin origin;
+  uint64_t name = 0;  // As its ticket gave it.
   larch::capi::Parts parts;
   std::optional<larch::Nodes::Iterator> next_node;
 };

@@ -32,7 +32,7 @@ typedef enum larch_status {
   LARCH_LOCK_TIMEOUT = 5,
   LARCH_CANCELLED = 6,
   LARCH_DEADLOCK = 7,
-  LARCH_ABORTED = 8, /* Started behind a lock that then failed. */
+  LARCH_ABORTED = 8, /* Made behind a lock that failed, before the program had read that. */
   LARCH_EXPIRED = 9, /* The session's lease ran out, or it was closed. Its locks are gone. */
   LARCH_UNKNOWN_SESSION = 10,
   LARCH_VIEW_LOST = 11,      /* The instant that a walk was reading is no longer kept. */
@@ -160,9 +160,13 @@ typedef enum larch_lock_mode { LARCH_EXCLUSIVE, LARCH_SHARED } larch_lock_mode;
 larch_call* larch_lock(larch_session* session, const larch_ref* names, size_t count, larch_lock_mode mode,
                        int64_t timeout_ms);
 larch_call* larch_unlock(larch_session* session, const larch_ref* names, size_t count, larch_lock_mode mode);
+/* As larch_unlock, for names that a call is known to have been granted. So it is never taken for the unlock of
+ * a later call that fails, and never ends as LARCH_ABORTED. */
+larch_call* larch_give_back(larch_session* session, const larch_ref* names, size_t count, larch_lock_mode mode);
 larch_call* larch_unlock_all(larch_session* session);
 /* Ends the earliest unanswered lock as LARCH_CANCELLED, unless its outcome is already decided. */
 void larch_cancel_lock(larch_session* session);
+void larch_cancel(larch_session* session, const larch_call* lock); /* The same, for this lock. */
 
 /* ---- Deferred writes. docs/deferred-writes.md has the rules. ---- */
 
@@ -172,7 +176,9 @@ larch_session* larch_deferring(larch_session* session);
 /* The same, and its cached reads in these globals need not wait for those writes. `globals` is names
  * separated by commas, or "*". If one is no name it returns null, and larch_open_error() says why. */
 larch_session* larch_deferring_with_passing_reads(larch_session* session, const char* globals);
-/* LARCH_OK once every write made so far on such handles is on two disks. */
+/* LARCH_OK once every write made so far on such handles is on two disks, but for those whose failure has been
+ * read from their calls, and groups whose conditions failed. Give it the deferring handle, and it reports only
+ * the failures of that one's writes. */
 larch_call* larch_barrier(larch_session* session);
 
 /* ---- Walks: a subtree as it was at one instant, page by page ---- */

@@ -64,6 +64,7 @@ larch_call* start(const Origin& origin, const Begin& begin) noexcept {
   try {
     origin.check();
     begin(*call);
+    if (call->ticket) call->name = call->ticket->call();
   } catch (const Error& error) {
     call->result = Result::failure(error.status(), error.what());
   }
@@ -184,6 +185,12 @@ larch_call* larch_lock(larch_session* session, const larch_ref* names, size_t co
 
 larch_call* larch_unlock(larch_session* session, const larch_ref* names, size_t count, larch_lock_mode mode) {
   return start_command(session, [&] { return larch::Unlock{keys_of(names, count), mode_of(mode)}; });
+}
+
+larch_call* larch_give_back(larch_session* session, const larch_ref* names, size_t count, larch_lock_mode mode) {
+  return larch::capi::start(session->origin, [&](larch_call& call) {
+    call.ticket.emplace(session->session->give_back({keys_of(names, count), mode_of(mode)}));
+  });
 }
 
 larch_call* larch_unlock_all(larch_session* session) {

@@ -66,6 +66,10 @@ void larch_cancel_lock(larch_session* session) {
   if (!session->origin.inherited()) session->session->cancel_lock();
 }
 
+void larch_cancel(larch_session* session, const larch_call* lock) {
+  if (!session->origin.inherited()) session->session->cancel_lock(lock->name);
+}
+
 larch_state larch_session_state(const larch_session* session) {
   return session->origin.inherited() ? LARCH_STATE_CLOSED
                                      : static_cast<larch_state>(session->session->state());

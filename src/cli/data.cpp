@@ -104,7 +104,14 @@ void increment(const Arguments& arguments) {
   if (!rest.empty() || std::none_of(by.begin(), by.end(), is_digit)) {
     throw CLI::ValidationError("BY", "not a number");
   }
-  print(arguments.execute(Update(Increment{arguments.key(), by})).value.value_or(""));
+  const std::string sum = arguments.execute(Update(Increment{arguments.key(), by})).value.value_or("");
+  try {
+    print(sum);
+  } catch (const std::system_error& error) {
+    // A script may repeat what ended with the code of a plain failure.
+    throw Error(Status::outcome_unknown,
+                fmt::format("the increment applied, and the sum is {}, but {}", sum, error.what()));
+  }
 }
 
 void data(const Arguments& arguments) {

@@ -4,6 +4,7 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <variant>
 #include <vector>
 
 #include "wire/session_messages.h"
@@ -19,6 +20,15 @@ class Loop;
 // Runs on the client's loop, exactly once, never inside the call that it answers, and in the order of the
 // session's calls. It may make further calls.
 using Callback = std::function<void(Result)>;
+
+using Call = std::variant<Read, Command>;
+
+// Where a further step of something already begun, such as a walk or a held lock, goes in the session's order.
+// It is never aborted behind a lock that had failed before, and never refused for want of room.
+enum class Place {
+  kept,  // That of the read, or the turn, whose callback makes it.
+  last,  // It depends on no earlier call, so no lock's failure aborts it.
+};
 
 inline constexpr size_t kMaxQueuedCalls = 1 << 20;  // Of one session. A further call throws `limit`.
 
@@ -60,6 +70,12 @@ class AsyncSession {
   // Answers at once if no call is unanswered and this process's cache holds the answer.
   virtual std::optional<Result> try_read(const Read& read) = 0;
   virtual void execute(Command command, Callback done) = 0;
+  virtual void follow_up(Call step, Place /*place*/, Callback done) {
+    if (auto* asked = std::get_if<Read>(&step)) return read(std::move(*asked), std::move(done));
+    execute(std::get<Command>(std::move(step)), std::move(done));
+  }
+  // Holds a place for a step that can be made only once the earlier calls are answered.
+  virtual void await_turn(Callback done) { read(Data{Key::of("%")}, std::move(done)); }
   // Answers at once, and may take the command, if it is a covered lock or unlock or a write that it can
   // defer. If not, the command is as it was: execute() it, and await the answer.
   virtual std::optional<Result> try_execute(Command& /*command*/, Deferral /*deferral*/) {

@@ -40,25 +40,26 @@ void AtomicBlock::add(Command command) {
 
 void AtomicBlock::read_after(size_t writes, Read read, Callback done) {
   if (ended_) return done(has_ended());
-  ++unanswered_;
-  pursue(writes, std::move(read), [self = shared_from_this(), done = std::move(done)](Result result) {
-    --self->unanswered_;
-    done(std::move(result));
-    self->commit_if_due();
-  });
+  pursue(writes, std::move(read), std::move(done), true);
 }
 
 // One read may need several answers of the database. Each time that one arrives, it is evaluated afresh.
-void AtomicBlock::pursue(size_t writes, Read read, Callback done) {
+void AtomicBlock::pursue(size_t writes, Read read, Callback done, bool is_first) {
   auto outcome = evaluate(writes, read);
   if (auto* result = std::get_if<Result>(&outcome)) return done(std::move(*result));
   const Read& asked = std::get<Unasked>(outcome).read;
-  session_.read(asked,
-                [this, writes, asked, read = std::move(read), done = std::move(done)](Result answer) mutable {
-                  if (!answer.ok()) return done(std::move(answer));
-                  learn(asked, std::move(answer));
-                  pursue(writes, std::move(read), std::move(done));
-                });
+  Callback resume = [this, self = shared_from_this(), writes, asked, read = std::move(read),
+                     done = std::move(done)](Result answer) mutable {
+    --unanswered_;
+    if (!answer.ok()) {
+      if (!failure_) failure_ = answer;
+      return done(std::move(answer));
+    }
+    learn(asked, std::move(answer));
+    pursue(writes, std::move(read), std::move(done), false);
+  };
+  is_first ? session_.read(asked, std::move(resume)) : session_.follow_up(asked, Place::kept, std::move(resume));
+  ++unanswered_;
 }
 
 std::variant<Result, AtomicBlock::Unasked> AtomicBlock::evaluate(size_t writes, const Read& read) {
@@ -95,17 +96,18 @@ void AtomicBlock::learn(const Read& read, Result answer) {
 
 void AtomicBlock::commit(Callback done) {
   if (std::exchange(ended_, true)) return done(has_ended());
-  committed_ = std::move(done);
-  commit_if_due();
+  if (failure_) return done(*failure_);
+  if (!is_reading()) return session_.execute(group(), std::move(done));
+  session_.await_turn([this, self = shared_from_this(), done = std::move(done)](Result turn) mutable {
+    if (failure_ || !turn.ok()) return done(failure_.value_or(std::move(turn)));
+    session_.follow_up(group(), Place::kept, std::move(done));
+  });
 }
 
-void AtomicBlock::commit_if_due() {
-  if (!committed_ || unanswered_ > 0) return;
-  Callback done = std::exchange(committed_, nullptr);
-  if (failure_) return done(*failure_);
+Command AtomicBlock::group() {
   Atomic group{std::move(expected_), unsent_.updates()};
   group.conditions.insert(group.conditions.end(), observed_.begin(), observed_.end());
-  session_.execute(std::move(group), std::move(done));
+  return group;
 }
 
 }  // namespace larch

@@ -25,7 +25,10 @@ class AtomicBlock : public std::enable_shared_from_this<AtomicBlock> {
   // Sees only the block's first `writes` updates, as each page of one walk must.
   void read_after(size_t writes, Read read, Callback done);
 
-  // Once every read is answered, sends the block as one Atomic, and gives its result. This ends the block.
+  bool is_reading() const { return unanswered_ > 0; }
+
+  // Takes its place in the session's order now. Once every read is answered, it sends the block as one Atomic,
+  // and gives its result. It fails if the session failed a read. This ends the block.
   void commit(Callback done);
 
  private:
@@ -34,10 +37,10 @@ class AtomicBlock : public std::enable_shared_from_this<AtomicBlock> {
   };
 
   std::variant<Result, Unasked> evaluate(size_t writes, const Read& read);
-  void pursue(size_t writes, Read read, Callback done);
+  void pursue(size_t writes, Read read, Callback done, bool is_first);
   void learn(const Read& read, Result answer);
   void add(Command command);
-  void commit_if_due();
+  Command group();
 
   AsyncSession& session_;
   client::UnsentUpdates unsent_;
@@ -48,7 +51,6 @@ class AtomicBlock : public std::enable_shared_from_this<AtomicBlock> {
   size_t unanswered_ = 0;
   std::optional<Result> failure_;
   bool ended_ = false;
-  Callback committed_;
 };
 
 }  // namespace larch

@@ -1,5 +1,6 @@
 #include "client/client.h"
 
+#include <algorithm>
 #include <csignal>
 #include <thread>
 
@@ -12,6 +13,15 @@ namespace larch {
 
 using client::Driver;
 using client::leak;
+
+namespace {
+
+void check_room_for(const client::Session& queue, const Call& call) {
+  const auto* command = std::get_if<Command>(&call);
+  command != nullptr ? queue.check_room_for(*command) : queue.check_room(1);
+}
+
+}  // namespace
 
 // Keeps the client's thread running for as long as anything may use it.
 class Connection {
@@ -76,6 +86,13 @@ class SessionLink {
 
   Driver& driver() { return connection_->driver(); }
   client::SessionHandle& handle() { return *handle_; }
+  client::Session& queue() { return handle_->queue(); }
+
+  // For what has been done since the queue's last serial was `before`.
+  client::Receipt receipt(uint64_t before, client::DeferredScope scope = {}) {
+    return {queue().last_serial(), queue().last_serial() != before, std::move(scope)};
+  }
+  client::Receipt receipt() { return receipt(queue().last_serial()); }
 
   // Hands `start` a callback, and waits for its result.
   template <class Start>
@@ -89,7 +106,9 @@ class SessionLink {
       pending.result = std::move(result);
       driver().answer(pending.waiter);
     });
+    const client::Receipt made = receipt();
     driver().wait(guard, pending.waiter);
+    if (!pending.result.ok()) queue().hear(made, pending.result.status, true);
     return std::move(pending.result);
   }
 
@@ -113,7 +132,7 @@ Session Client::open(SessionOptions options) {
   Session session = start_session(std::move(options));
   SessionLink& link = *session.link_;
   Driver::Guard guard = link.driver().guard();
-  or_throw(link.await(guard, [&](Callback done) { link.handle().await_open(std::move(done)); }));
+  or_throw(link.await(guard, [&](Callback done) { link.handle().await_turn(std::move(done)); }));
   return session;
 }
 
@@ -125,23 +144,28 @@ std::optional<Result> Session::answer_at_once(const Read& read) {
 std::optional<Result> Session::answer_at_once(Command& command) {
   if (block_) return block_->write(std::move(command));
   const bool was_sending = link_->driver().core().has_batches();
-  std::optional<Result> result = link_->handle().try_execute(command, deferral_);
+  std::optional<Result> result = link_->queue().try_execute(command, scope_ ? Deferral::yes : Deferral::no, scope_);
   if (!was_sending && link_->driver().core().has_batches()) link_->driver().hurry();
   return result;
 }
 
-void Session::begin(Call call, Callback done) {
+client::Receipt Session::begin(Call call, Callback done, std::optional<std::weak_ptr<const void>> ticket) {
+  client::Session& queue = link_->queue();
+  const uint64_t before = queue.last_serial();
   if (auto* read = std::get_if<Read>(&call)) {
-    if (block_) return block_->read(std::move(*read), std::move(done));
-    if (passing_ && passing_->covers(*read))
-      return link_->handle().read_passing(std::move(*read), std::move(done));
-    return link_->handle().read(std::move(*read), std::move(done));
+    if (block_) {
+      block_->read(std::move(*read), std::move(done));
+    } else if (passing_ && passing_->covers(*read)) {
+      queue.add_passing(std::move(*read), std::move(done));
+    } else {
+      queue.add(std::move(*read), std::move(done));
+    }
+  } else if (std::optional<Result> result = answer_at_once(std::get<Command>(call))) {
+    done(std::move(*result));
+  } else {
+    queue.add(std::get<Command>(std::move(call)), std::move(done), {scope_, std::move(ticket)});
   }
-  auto& command = std::get<Command>(call);
-  if (std::optional<Result> result = answer_at_once(command)) return done(std::move(*result));
-  if (deferral_ == Deferral::yes)
-    return link_->handle().execute_in_scope(std::move(command), std::move(done));
-  link_->handle().execute(std::move(command), std::move(done));
+  return link_->receipt(before, scope_);
 }
 
 Result Session::read(Read read) {
@@ -170,20 +194,21 @@ std::optional<Result> Session::try_execute(Command& command) {
 
 Session Session::deferring(const std::vector<std::string>& passing_reads) const {
   Session handle = *this;
-  handle.deferral_ = Deferral::yes;
+  handle.scope_ = std::make_shared<client::MissedWrites>();
   if (!passing_reads.empty()) handle.passing_ = std::make_shared<PassingReads>(passing_reads);
   return handle;
 }
 
 void Session::barrier() {
   Driver::Guard guard = link_->driver().guard();
-  or_throw(link_->await(guard, [&](Callback done) { link_->handle().barrier(std::move(done)); }));
+  or_throw(link_->await(guard, [&](Callback done) { link_->queue().barrier(scope_, std::move(done)); }));
 }
 
 Ticket Session::start_barrier() {
-  Ticket ticket(link_->driver(), link_);
+  Ticket ticket(link_->driver(), link_->queue(), link_);
   const Driver::Guard guard = link_->driver().guard();
-  link_->handle().barrier(ticket.completion());
+  link_->queue().barrier(scope_, ticket.completion());
+  ticket.set_receipt(link_->receipt());
   return ticket;
 }
 
@@ -196,7 +221,7 @@ void Session::deferred(const std::function<void(Session&)>& work,
                        const std::vector<std::string>& passing_reads) {
   Session handle = deferring(passing_reads);
   work(handle);
-  barrier();
+  handle.barrier();
 }
 
 Session Session::atomic_block() {
@@ -208,11 +233,21 @@ Session Session::atomic_block() {
 }
 
 Ticket Session::start_commit() {
-  Ticket ticket(link_->driver(), link_);
+  Ticket ticket(link_->driver(), link_->queue(), link_);
   const Driver::Guard guard = link_->driver().guard();
   if (!block_) throw Error(Status::invalid, "only an atomic block can be committed");
-  link_->handle().check_room(1);
-  block_->commit(ticket.completion());
+  link_->queue().check_room(1);
+  Callback done = ticket.completion();
+  if (block_->is_reading()) {
+    // A callback is to send it, and none runs once the session has been let go.
+    Callback let_go = link_->driver().deferred([link = link_](const Result& /*none*/) {});
+    done = [answer = std::move(done), let_go = std::move(let_go)](Result result) {
+      answer(std::move(result));
+      let_go({});
+    };
+  }
+  block_->commit(std::move(done));
+  ticket.set_receipt(link_->receipt());
   return ticket;
 }
 
@@ -220,7 +255,7 @@ std::vector<Result> Session::pipeline(std::vector<Call> calls) {
   Driver& driver = link_->driver();
   Driver::Guard guard = driver.guard();
   driver.check_may_block();
-  link_->handle().check_room(calls.size());
+  link_->queue().check_room(calls.size());
   std::vector<Result> results(calls.size());
   Driver::Waiter waiter{.unanswered = calls.size()};
   const auto collect = [&](size_t position, Result result) {
@@ -229,32 +264,61 @@ std::vector<Result> Session::pipeline(std::vector<Call> calls) {
   };
   for (size_t i = 0; i < calls.size(); ++i)
     begin(std::move(calls[i]), [&collect, i](Result result) { collect(i, std::move(result)); });
+  const client::Receipt made = link_->receipt();
   driver.wait(guard, waiter);
+  if (std::ranges::count(results, Status::aborted, &Result::status) > 0)
+    link_->queue().hear(made, Status::aborted, true);
   return results;
 }
 
 void Session::submit(Call call, Callback done) {
+  const auto receipt = std::make_shared<client::Receipt>();
   const Driver::Guard guard = link_->driver().guard();
-  link_->handle().check_room(1);
-  begin(std::move(call),
-        link_->driver().deferred([link = link_, done = std::move(done)](Result result) mutable {
-          // First, so that a program that ends on this result waits for the client's thread.
-          link.reset();
-          if (done) done(std::move(result));
-        }));
+  check_room_for(link_->queue(), call);
+  const bool listens = done != nullptr;
+  Callback deferred =
+      link_->driver().deferred([link = link_, receipt, done = std::move(done)](Result result) mutable {
+        if (done && !result.ok()) {
+          const Driver::Guard held = link->driver().guard();
+          link->queue().hear(*receipt, result.status, false);
+        }
+        // First, so that a program that ends on this result waits for the client's thread.
+        link.reset();
+        if (done) done(std::move(result));
+      });
+  *receipt = begin(std::move(call), std::move(deferred), listens ? receipt : nullptr);
 }
 
 Ticket Session::start(Call call) {
-  Ticket ticket(link_->driver(), link_);
+  Ticket ticket(link_->driver(), link_->queue(), link_);
   const Driver::Guard guard = link_->driver().guard();
-  link_->handle().check_room(1);
-  begin(std::move(call), ticket.completion());
+  check_room_for(link_->queue(), call);
+  ticket.set_receipt(begin(std::move(call), ticket.completion(), ticket.life()));
+  return ticket;
+}
+
+Ticket Session::give_back(Unlock unlock) {
+  Ticket ticket(link_->driver(), link_->queue(), link_);
+  const Driver::Guard guard = link_->driver().guard();
+  const uint64_t before = link_->queue().last_serial();
+  Command command = std::move(unlock);
+  if (std::optional<Result> result = answer_at_once(command)) {
+    ticket.completion()(std::move(*result));
+  } else {
+    link_->queue().add(std::move(command), ticket.completion(), {.scope = scope_, .stands_alone = true});
+  }
+  ticket.set_receipt(link_->receipt(before, scope_));
   return ticket;
 }
 
 void Session::cancel_lock() {
   const Driver::Guard guard = link_->driver().guard();
   link_->handle().cancel_lock();
+}
+
+void Session::cancel_lock(uint64_t call) {
+  const Driver::Guard guard = link_->driver().guard();
+  link_->queue().cancel_lock(call);
 }
 
 void Session::close() {
@@ -284,6 +348,7 @@ struct Walk::State {
     const Driver::Guard guard = link->driver().guard();
     walk = block ? std::make_unique<AsyncWalk>(block, std::move(pages))
                  : std::make_unique<AsyncWalk>(link->handle(), std::move(pages));
+    opened = link->receipt();
   }
   ~State() {
     if (link->driver().inherited()) {
@@ -298,6 +363,7 @@ struct Walk::State {
 
   std::shared_ptr<SessionLink> link;
   std::unique_ptr<AsyncWalk> walk;
+  client::Receipt opened;
   bool more = true;
   Nodes page;
   std::optional<Nodes::Iterator> place;
@@ -332,9 +398,10 @@ const NodeView* Walk::next() {
 }
 
 Ticket Walk::start_next_page() {
-  Ticket ticket(state_->link->driver(), state_);
+  Ticket ticket(state_->link->driver(), state_->link->queue(), state_);
   const Driver::Guard guard = state_->link->driver().guard();
   state_->walk->next(ticket.completion());
+  ticket.set_receipt(state_->opened);
   state_->link->driver().hurry();  // Reads ahead while the caller works.
   return ticket;
 }

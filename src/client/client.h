@@ -14,12 +14,16 @@
 // A call that fails throws larch::Error, unless it returns a Result.
 namespace larch {
 
+namespace client {
+class MissedWrites;
+struct Receipt;
+}  // namespace client
+
 class AtomicBlock;
 class Connection;
 class PassingReads;
 class SessionLink;
 
-using Call = std::variant<Read, Command>;
 using Timeout = std::optional<std::chrono::milliseconds>;  // None waits for ever, and zero not at all.
 
 struct Grant {
@@ -96,7 +100,9 @@ class Session {
   // of them until barrier() has returned. Writes on other handles are awaited as ever.
   // Its reads wait for them, except cached ones in the listed globals: see client/passing_reads.h.
   Session deferring(const std::vector<std::string>& passing_reads = {}) const;
-  // Returns once every write deferred so far is on two disks. If one has failed, the session has ended.
+  // Returns once every write deferred so far is on two disks. If an accepted one has failed, the session has
+  // ended. It also throws for an awaited write of this handle whose ticket has not told of its failure. On a
+  // handle that doesn't defer, it does that for the writes of all that do.
   void barrier();
   Ticket start_barrier();
   DeferredState deferred_state() const;
@@ -110,10 +116,14 @@ class Session {
                             LockMode mode = LockMode::exclusive);
   void unlock(std::vector<Key> names, LockMode mode = LockMode::exclusive);
   void unlock_all();
+  // An unlock of what a call is known to have been granted, so that it is never taken for the unlock of a later
+  // call that fails. It is carried out even if nobody waits for it.
+  Ticket give_back(Unlock unlock);
   // Throws `lock_timeout` if the time runs out.
   ScopedLock scoped_lock(std::vector<Key> names, Timeout timeout = {}, LockMode mode = LockMode::exclusive);
   // Ends the earliest unanswered lock call, such as another thread's, unless its outcome is decided.
   void cancel_lock();
+  void cancel_lock(uint64_t call);  // The same, for the call of one ticket.
 
   // Any primitive, such as SetPiece or Page.
   Result read(Read read);
@@ -145,11 +155,11 @@ class Session {
   // Under the driver's guard.
   std::optional<Result> answer_at_once(const Read& read);
   std::optional<Result> answer_at_once(Command& command);
-  void begin(Call call, Callback done);
+  client::Receipt begin(Call call, Callback done, std::optional<std::weak_ptr<const void>> ticket = {});
 
   std::shared_ptr<SessionLink> link_;
   std::shared_ptr<AtomicBlock> block_;
-  Deferral deferral_ = Deferral::no;
+  std::shared_ptr<client::MissedWrites> scope_;  // If it defers.
   std::shared_ptr<const PassingReads> passing_;
 };
 

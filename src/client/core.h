@@ -6,6 +6,7 @@
 #include <memory>
 #include <queue>
 #include <random>
+#include <thread>
 #include <vector>
 
 #include "base/backoff.h"
@@ -24,6 +25,7 @@ class Host {
   // The time since the last call that now() may have failed to count.
   virtual Duration uncounted(Instant /*now*/) { return {}; }
   virtual void wake() = 0;  // Asks for a poll soon, but not inside this call.
+  virtual std::thread::id thread() { return {}; }  // That which is making a call.
   // That of the agent which has just been connected. Without one, every read goes to the agent.
   virtual cache::LeaseTable lease_table(wire::ConnectionId /*connection*/) { return {}; }
 };
@@ -59,6 +61,7 @@ class Core final : public wire::Endpoint {
 
   // For sessions.
   Instant now();  // By which leases may be judged.
+  std::thread::id thread() { return host_.thread(); }
   void schedule(Session& session);
   void set_timer(const Session& session, Instant when) { timers_.emplace(when, session.nonce()); }
   bool can_send(Session& session);  // If not, the session runs again when it can.

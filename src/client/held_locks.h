@@ -17,6 +17,7 @@ class HeldLocks {
   // Counts the lock and returns its grant, if all its names are covered. The lease must be certain.
   std::optional<Result> take_covered(const Lock& lock);
 
+  bool empty() const { return exclusive_.empty() && shared_.empty(); }
   bool is_covered(const Unlock& unlock) const;  // Then release() leaves nothing for the cluster.
   // Each returns what the cluster has to do, which includes counting the locks that lose their cover.
   Batch release(const Unlock& unlock);

@@ -80,12 +80,12 @@ ScopedLock::~ScopedLock() {
   try {
     unlock();
   } catch (const std::exception&) {
-    // Either the session has ended, and the lock with it, or the library goes on trying to unlock.
+    // Either the session has ended, and the lock with it, or the library goes on with the unlock.
   }
 }
 
 void ScopedLock::unlock() {
-  if (const auto held = std::exchange(unlock_, {})) session_.unlock(held->names, held->mode);
+  if (auto held = std::exchange(unlock_, {})) or_throw(session_.give_back(std::move(*held)).take({}).value());
 }
 
 }  // namespace larch

@@ -1,11 +1,15 @@
 #include "client/process_host.h"
 
+#include <fcntl.h>
+#include <fmt/core.h>
 #include <pwd.h>
+#include <sys/un.h>
 #include <unistd.h>
 
 #include <array>
 #include <cerrno>
 #include <cstdlib>
+#include <filesystem>
 
 #include "base/random.h"
 
@@ -26,18 +30,27 @@ wire::Owner this_process() {
   return {machine.data(), static_cast<uint32_t>(::getpid()), user_name(), program_invocation_short_name};
 }
 
-ClientOptions with_default_agents(ClientOptions options) {
+}  // namespace
+
+// A path is dialled again after each break, when the program may be in another folder.
+ClientOptions ProcessHost::with_fixed_agents(ClientOptions options) {
   const char* named = std::getenv("LARCH_AGENT");  // NOLINT(concurrency-mt-unsafe)
-  if (!options.agents.empty() || named == nullptr) return options;
-  options.agents = sockets_in(named);
+  if (options.agents.empty() && named != nullptr) options.agents = sockets_in(named);
+  for (std::string& path : options.agents) {
+    if (path.starts_with('/') || !net::is_socket_path(path)) continue;
+    if (std::string whole = std::filesystem::absolute(path); whole.size() < sizeof(sockaddr_un::sun_path)) {
+      path = std::move(whole);
+      continue;
+    }
+    if (!folder_) folder_ = net::Descriptor(::open(".", O_PATH | O_CLOEXEC));
+    path = fmt::format("/proc/self/fd/{}/{}", folder_.get(), path);
+  }
   return options;
 }
-
-}  // namespace
 
 ProcessHost::ProcessHost(net::Loop& loop, ClientOptions options)
     : loop_(loop),
       network_(loop, {.offer_rings = loop.may_spin()}),
-      core_(network_, *this, with_default_agents(std::move(options)), this_process(), random_number()) {}
+      core_(network_, *this, with_fixed_agents(std::move(options)), this_process(), random_number()) {}
 
 }  // namespace larch::client

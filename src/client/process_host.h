@@ -3,6 +3,7 @@
 #include "base/pause_watch.h"
 #include "client/core.h"
 #include "client/origin.h"
+#include "net/descriptor.h"
 #include "net/loop.h"
 #include "net/network.h"
 
@@ -20,6 +21,7 @@ class ProcessHost final : public Host {
 
   Instant now() override { return BootClock::now(); }
   Duration uncounted(Instant now) override { return pauses_.check(now); }
+  std::thread::id thread() override { return std::this_thread::get_id(); }
   void wake() override { loop_.wake(); }
   cache::LeaseTable lease_table(wire::ConnectionId connection) override {
     return cache::LeaseTable::mapped(network_.take_descriptor(connection));
@@ -39,7 +41,10 @@ class ProcessHost final : public Host {
     const Origin origin;
   };
 
+  ClientOptions with_fixed_agents(ClientOptions options);
+
   net::Loop& loop_;
+  net::Descriptor folder_;  // The working folder, if a socket's path is too long with that before it.
   ForkGuard fork_guard_{loop_};  // Polled before the network, as it is made first.
   PauseWatch pauses_;
   net::Network network_;

@@ -34,6 +34,9 @@ std::optional<Result> failed_check(const Request& request) {
 
 Result expired() { return Result::failure(Status::expired, "the session's lease has expired"); }
 Result closed() { return Result::failure(Status::expired, "the session is closed"); }
+Result no_room() {
+  return Result::failure(Status::limit, fmt::format("a session may have {} calls unanswered", kMaxQueuedCalls));
+}
 
 }  // namespace
 
@@ -47,7 +50,11 @@ Session::Session(Core& core, SessionOptions options, uint64_t nonce, uint64_t se
   }
 }
 
-std::optional<Result> Session::refusal_of(const Read& read) { return failed_check(read); }
+std::optional<Result> Session::refusal_of(const Work& work) {
+  if (const auto* read = std::get_if<Read>(&work)) return failed_check(*read);
+  const auto* command = std::get_if<Command>(&work);
+  return command != nullptr ? refusal_of(*command) : std::nullopt;
+}
 
 std::optional<Result> Session::refusal_of(const Command& command) {
   if (std::holds_alternative<Batch>(command))
@@ -56,24 +63,53 @@ std::optional<Result> Session::refusal_of(const Command& command) {
 }
 
 void Session::check_room(size_t calls) const {
-  if (calls_.size() + calls > kMaxQueuedCalls) {
-    throw Error(Status::limit, fmt::format("a session may have {} calls unanswered", kMaxQueuedCalls));
-  }
+  if (calls_.size() + calls > kMaxQueuedCalls) throw Error(Status::limit, no_room().value.value());
 }
 
-void Session::add(Work work, Callback done) {
-  check_room(1);
+// An unlock must not be lost, and a lock must fail in its turn, so each has as much room again.
+void Session::check_room_for(const Command& command) const {
+  const bool is_urgent = frees_locks(command) || std::holds_alternative<Lock>(command);
+  if (!is_urgent || calls_.size() >= 2 * kMaxQueuedCalls) check_room(1);
+}
+
+void Session::add(Work work, Callback done, Terms terms) {
+  const auto* command = std::get_if<Command>(&work);
+  if (!terms.stands_alone) command != nullptr ? check_room_for(*command) : check_room(1);
   just_warned_ = false;
-  std::optional<Result> refusal;
-  if (const auto* read = std::get_if<Read>(&work)) refusal = refusal_of(*read);
-  if (const auto* command = std::get_if<Command>(&work)) refusal = refusal_of(*command);
-  calls_.push_back({std::move(work), std::move(done), std::move(refusal)});
-  calls_.back().serial = ++last_serial_;
+  std::optional<Result> refusal = refusal_of(work);
+  const bool is_lock = command != nullptr && std::holds_alternative<Lock>(*command);
+  if (is_lock && calls_.size() >= kMaxQueuedCalls) refusal = no_room();
+
+  Call& call = calls_.emplace_back(Call{std::move(work), std::move(done), std::move(refusal)});
+  call.serial = ++last_serial_;
+  call.stands_alone = terms.stands_alone;
+  if (terms.scope) join_scope(call, std::move(terms.scope));
+  if (is_lock) {
+    call.asker = {core_.thread(), std::move(terms.ticket)};
+    failed_locks_.before_lock(call.asker.thread);
+  }
+  if (is_behind_failed_lock()) abort(call);
+  core_.schedule(*this);
+}
+
+void Session::follow_up(larch::Call step, Place place, Callback done) {
+  Work work = std::visit([](auto& held) { return Work(std::move(held)); }, step);
+  if (place == Place::last || !open_place_) return add(std::move(work), std::move(done), {.stands_alone = true});
+  if (std::holds_alternative<Command>(work)) {
+    // The reads that were answered along with the last one must not be of an earlier instant than this.
+    for (Call& later : calls_) {
+      if (!std::holds_alternative<Read>(later.work) || !later.result) break;
+      if (later.result->ok()) later.result.reset();
+    }
+  }
+  std::optional<Result> refusal = refusal_of(work);
+  calls_.push_front({std::move(work), std::move(done), std::move(refusal)});
+  calls_.front().serial = *std::exchange(open_place_, {});
   core_.schedule(*this);
 }
 
 std::optional<Result> Session::try_read(const Read& read) {
-  if (!calls_.empty()) return std::nullopt;
+  if (!calls_.empty() || is_behind_failed_lock()) return std::nullopt;
   return read_copy(read);
 }
 
@@ -82,21 +118,6 @@ std::optional<Result> Session::read_copy(const Read& read) {
   const Instant now = core_.now();
   if (state_at(now) != SessionState::live) return std::nullopt;
   return core_.copies_.answer(now, read);
-}
-
-void Session::cancel_lock() {
-  // The grant may be on its way to a caller who will only give it back.
-  if (std::exchange(just_warned_, false)) return pass_on_warning();
-  const auto lock = std::find_if(calls_.begin() + static_cast<ptrdiff_t>(orphans_), calls_.end(),
-                                 [](const Call& call) { return call.command<Lock>() != nullptr; });
-  if (lock == calls_.end() || lock->result) return;
-  if (lock->number) {
-    lock->cancelling = true;
-    cancel_at_ = {};
-  } else {
-    lock->result = Result::failure(Status::cancelled, "the lock call was cancelled");
-  }
-  core_.schedule(*this);
 }
 
 void Session::abandon() {
@@ -297,6 +318,7 @@ bool Session::deliver(Instant now) {
     const bool warns = granted && call.result->flag;
     if (orphans_ > 0) {
       --orphans_;
+      waiting_since_ = kNever;
       undo_orphan(call);
       if (warns) {
         pass_on_warning();
@@ -307,8 +329,16 @@ bool Session::deliver(Instant now) {
     if (warns && (call.cancelling || silent_)) pass_on_warning();
     just_warned_ = warns && calls_.empty();
     waiting_since_ = calls_.empty() ? kNever : now;
-    if (call.command<Lock>() != nullptr && !call.result->ok() && !ended()) abort_calls_behind_lock();
+    if (call.command<Lock>() != nullptr && !call.result->ok()) {
+      if (!call.failure_noted && !ended()) {
+        note_failure(call);
+        abort_from(calls_.begin());
+      }
+      failed_locks_.on_called_back(call.serial);
+    }
+    if (!std::holds_alternative<Command>(call.work)) open_place_ = call.serial;
     if (call.done && !silent_) call.done(std::move(*call.result));
+    open_place_.reset();
   }
   return true;
 }
@@ -318,20 +348,14 @@ void Session::answer_locally(Instant now, Call& call) {
   if (call.number) return;
   if (ended()) {
     call.result = refusal_;
-  } else if (phase_ == Phase::open && std::holds_alternative<AwaitOpen>(call.work)) {
+  } else if (phase_ == Phase::open && std::holds_alternative<Turn>(call.work)) {
     call.result.emplace();
+  } else if (call.behind_failure && !call.stands_alone && locks_.empty() && call.is_unlock()) {
+    call.result = aborted();
   } else if (const auto* read = std::get_if<Read>(&call.work); read != nullptr && reads_in_flight_ == 0) {
     call.result = read_loans(*read);
   } else if (call.scope != InScope::accepted) {
     answer_if_covered(now, call);
-  }
-}
-
-void Session::abort_calls_behind_lock() {
-  for (Call& call : calls_) {
-    if (!call.result && call.command<CloseSession>() == nullptr && call.command<CloseView>() == nullptr) {
-      call.result = Result::failure(Status::aborted, "an earlier lock call failed");
-    }
   }
 }
 
@@ -356,7 +380,7 @@ void Session::undo_orphan(const Call& call) {
 
 Instant Session::give_up_time(Instant now) {
   if (!options_.give_up_after || (calls_.size() == orphans_ && (orphans_ == 0 || barriers_.empty())))
-    return kNever;
+    return waiting_since_ = kNever;
   waiting_since_ = std::min(waiting_since_, now);
   Instant start = waiting_since_;
   const auto* lock = orphans_ == 0 && calls_.front().number ? calls_.front().command<Lock>() : nullptr;
@@ -376,17 +400,18 @@ void Session::give_up() {
   }
   std::vector<std::pair<Callback, Result>> answers;
   std::deque<Call> kept;
-  bool behind_lock = false;
-  for (Call& call : calls_) {
-    // Giving something back is worth finishing, as the caller would have no way to try later.
-    const bool frees = call.command<CloseSession>() != nullptr || call.command<CloseView>() != nullptr ||
-                       call.command<UnlockAll>() != nullptr || call.command<PassOnWarning>() != nullptr ||
-                       (call.command<Unlock>() != nullptr && !behind_lock);
-    const bool keep = call.number || call.scope == InScope::accepted || (frees && !call.result);
-    if (!keep) on_scoped_call_ended(call, call.result.value_or(given_up(false)));
+  std::vector<uint64_t> locks;
+  for (size_t i = 0; i < calls_.size(); ++i) {
+    Call& call = calls_[i];
     const bool is_lock = call.command<Lock>() != nullptr;
+    if (is_lock && i >= orphans_) {
+      note_failure(call);
+      locks.push_back(call.serial);
+    }
+    const bool keep =
+        i < orphans_ || call.number || call.scope == InScope::accepted || (!call.result && gives_back(call));
+    if (!keep) on_scoped_call_ended(call, call.result.value_or(given_up(false)));
     if (call.done) {
-      behind_lock = behind_lock || is_lock;
       const bool granted = is_lock || call.command<OpenView>() != nullptr;  // And so about to be undone.
       answers.emplace_back(std::exchange(call.done, {}),
                            call.result && !granted ? *call.result : given_up(keep));
@@ -397,8 +422,11 @@ void Session::give_up() {
     }
     if (keep) kept.push_back(std::move(call));
   }
-  for (Barrier& barrier : std::exchange(barriers_, {}))
+  for (const uint64_t serial : locks) failed_locks_.on_called_back(serial);
+  for (Barrier& barrier : std::exchange(barriers_, {})) {
+    (barrier.scope ? *barrier.scope : missed_).on_barrier_given_up(barrier.after, missed_);
     answers.emplace_back(std::move(barrier.done), given_up(true));
+  }
   calls_ = std::move(kept);
   orphans_ = calls_.size();
   reads_in_flight_ = 0;
@@ -474,7 +502,7 @@ void Session::send_requests(Instant now) {
     Call& call = calls_[i];
     const bool is_close = call.command<CloseSession>() != nullptr;
     if (!call.number && (!std::holds_alternative<Command>(call.work) || call.result || ended())) return;
-    if (is_close && i > 0) return;
+    if (i > 0 && (is_close || (call.behind_failure && !call.number))) return;
     if (call.scope == InScope::accepted && !call.number && i + 1 == calls_.size() && now < hold_until_)
       return;
     if (!call.result && !call.in_flight) {

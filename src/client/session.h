@@ -8,35 +8,57 @@
 #include "base/backoff.h"
 #include "client/async_client.h"
 #include "client/batching.h"
+#include "client/failed_locks.h"
 #include "client/held_locks.h"
 #include "client/loans.h"
+#include "client/missed_writes.h"
 #include "wire/loan_messages.h"
 
 namespace larch::client {
 
 class Core;
 
+using DeferredScope = std::shared_ptr<MissedWrites>;
+
+// Names a call to its session, for when the program takes its result.
+struct Receipt {
+  uint64_t serial = 0;
+  bool is_own = false;  // If not, it is no single call of the queue, and came after that one.
+  DeferredScope scope;
+};
+
 // One session's calls, from being made to being answered, and its lease. It keeps the session's order by
 // having in flight either one batch of reads or a run of requests, and nothing behind a lock.
+// "The client's queue" in docs/sessions.md has the rules.
 class Session {
  public:
-  struct AwaitOpen {};  // A call that is answered once the session has opened.
-  using Work = std::variant<Read, Command, AwaitOpen>;
+  struct Turn {};  // A call that is answered once the session has opened, and the earlier ones are answered.
+  using Work = std::variant<Read, Command, Turn>;
+
+  struct Terms {
+    DeferredScope scope;  // Of a command that try_execute() didn't take. The next barrier covers a write too.
+    std::optional<std::weak_ptr<const void>> ticket;  // As in Asker. Then call hear() on taking a failure.
+    bool stands_alone = false;                        // As Place::last.
+  };
 
   Session(Core& core, SessionOptions options, uint64_t nonce, uint64_t secret);
 
   // From the handle.
-  void add(Work work, Callback done);
+  void add(Work work, Callback done, Terms terms);
+  void add(Work work, Callback done) { add(std::move(work), std::move(done), Terms()); }
+  void follow_up(larch::Call step, Place place, Callback done);
   std::optional<Result> try_read(const Read& read);
-  std::optional<Result> try_execute(Command& command, Deferral deferral);
-  // For a command of a deferred scope that try_execute() didn't take. The next barrier covers it too.
-  void add_in_scope(Command command, Callback done);
+  std::optional<Result> try_execute(Command& command, Deferral deferral, const DeferredScope& scope = {});
   std::optional<Result> try_pass(const Read& read);
   void add_passing(Read read, Callback done);
-  void barrier(Callback done);
+  void barrier(DeferredScope scope, Callback done);  // With no scope, it reports for them all.
   DeferredState deferred_state() const;
   void check_room(size_t calls) const;
+  void check_room_for(const Command& command) const;
+  uint64_t last_serial() const { return last_serial_; }
+  void hear(const Receipt& receipt, Status status, bool waited);
   void cancel_lock();
+  void cancel_lock(uint64_t serial);  // If that was never sent, its callback runs inside this call.
   void abandon();
   void silence() { silent_ = true; }  // No callback follows.
   void release();
@@ -80,7 +102,12 @@ class Session {
     bool settled = false;  // The command is as the cluster is to get it.
     InScope scope = InScope::no;
     Load load;  // If accepted.
+    DeferredScope awaited_in;
     uint64_t serial = 0;
+    Asker asker;
+    bool stands_alone = false;
+    bool behind_failure = false;
+    bool failure_noted = false;  // A lock that has been put in `failed_locks_`.
     bool may_pass = false;
     std::vector<Loans::Stamp> passed_on;  // What the reads that passed this batch relied on.
     bool outlived_attachment = false;
@@ -90,14 +117,16 @@ class Session {
       const auto* held = std::get_if<Command>(&work);
       return held == nullptr ? nullptr : std::get_if<Kind>(held);
     }
+    bool is_unlock() const { return command<Unlock>() != nullptr || command<UnlockAll>() != nullptr; }
   };
   struct Barrier {
     uint64_t after = 0;  // The serial of the last call that it covers.
+    DeferredScope scope;
     Callback done;
   };
   enum class Phase { opening, open, expired, closed };
 
-  static std::optional<Result> refusal_of(const Read& read);
+  static std::optional<Result> refusal_of(const Work& work);
   static std::optional<Result> refusal_of(const Command& command);
 
   bool ended() const { return phase_ == Phase::expired || phase_ == Phase::closed; }
@@ -109,7 +138,6 @@ class Session {
   bool deliver(Instant now);
   void answer_locally(Instant now, Call& call);
   std::optional<Result> read_copy(const Read& read);
-  void abort_calls_behind_lock();
   void pass_on_warning();
   void undo_orphan(const Call& call);
   Instant give_up_time(Instant now);
@@ -117,11 +145,22 @@ class Session {
   Result given_up(bool may_apply) const;
   void drop_calls();
 
+  // In session_aborts.cpp.
+  static Result aborted();
+  bool is_behind_failed_lock();
+  void note_failure(Call& call);
+  void abort_from(const std::deque<Call>::iterator& first);
+  void abort(Call& call);
+  bool gives_back(Call& call);
+  void cancel(Call& lock);
+
   // In session_deferral.cpp.
   bool has_only_batches() const { return orphans_ == 0 && batches_ == calls_.size(); }
   Batch batch_for(Command&& command);
   void accept(Instant now, Batch&& batch);
   void send_batch_now();
+  void join_scope(Call& call, DeferredScope scope);
+  void on_new_write(const DeferredScope& scope);
   void settle(Call& call);
   void answer_if_covered(Instant now, Call& call);
   void on_scoped_call_ended(const Call& call, const Result& result);
@@ -154,10 +193,12 @@ class Session {
   // back, so they are carried through, and nothing else is sent until they are.
   size_t orphans_ = 0;
   Instant waiting_since_ = kNever;  // When the first call after the orphans became so.
+  std::optional<uint64_t> open_place_;  // The serial of the read or turn whose callback is running.
   RequestNumber last_number_;
   RequestNumber confirmed_;
 
   HeldLocks locks_;
+  FailedLocks failed_locks_;
   Loans loans_;
   std::optional<std::string> borrowed_at_;  // The last position asked for, for the read that waits to pass.
   size_t batches_ = 0;                      // Accepted calls.
@@ -167,7 +208,7 @@ class Session {
   uint64_t last_in_scope_ = 0;
   std::deque<Barrier> barriers_;
   std::optional<Result> lost_;    // What every barrier gets, once accepted writes have failed.
-  std::optional<Result> missed_;  // What the next one gets, if an awaited write of a scope has.
+  MissedWrites missed_;  // Of all scopes.
 
   Instant open_sent_;
   Instant repeat_open_at_;
@@ -203,6 +244,10 @@ class SessionHandle final : public AsyncSession {
   void read(Read read, Callback done) override { session_.add(std::move(read), std::move(done)); }
   std::optional<Result> try_read(const Read& read) override { return session_.try_read(read); }
   void execute(Command command, Callback done) override { session_.add(std::move(command), std::move(done)); }
+  void follow_up(Call step, Place place, Callback done) override {
+    session_.follow_up(std::move(step), place, std::move(done));
+  }
+  void await_turn(Callback done) override { session_.add(Session::Turn{}, std::move(done)); }
   std::optional<Result> try_execute(Command& command, Deferral deferral) override {
     return session_.try_execute(command, deferral);
   }
@@ -210,7 +255,7 @@ class SessionHandle final : public AsyncSession {
   void read_passing(Read read, Callback done) override {
     session_.add_passing(std::move(read), std::move(done));
   }
-  void barrier(Callback done) override { session_.barrier(std::move(done)); }
+  void barrier(Callback done) override { session_.barrier({}, std::move(done)); }
   DeferredState deferred_state() const override { return session_.deferred_state(); }
   void cancel_lock() override { session_.cancel_lock(); }
   void abandon() override {
@@ -220,11 +265,8 @@ class SessionHandle final : public AsyncSession {
   SessionId id() const override { return session_.id(); }
   SessionState state() const override { return session_.state(); }
 
-  void check_room(size_t calls) const { session_.check_room(calls); }
-  void execute_in_scope(Command command, Callback done) {
-    session_.add_in_scope(std::move(command), std::move(done));
-  }
-  void await_open(Callback done) { session_.add(Session::AwaitOpen{}, std::move(done)); }
+  // For the blocking client, which has scopes and tickets.
+  Session& queue() { return session_; }
   // As abandon(), but unanswered calls end as `unavailable` or `outcome_unknown`.
   void abandon_with_callbacks() { session_.abandon(); }
 

@@ -13,20 +13,22 @@ constexpr Duration kLongestHold = 1ms;  // Of a batch, for more writes to join i
 
 }  // namespace
 
-std::optional<Result> Session::try_execute(Command& command, Deferral deferral) {
+std::optional<Result> Session::try_execute(Command& command, Deferral deferral, const DeferredScope& scope) {
   const auto* lock = std::get_if<Lock>(&command);
   const auto* unlock = std::get_if<Unlock>(&command);
   const bool defers = deferral == Deferral::yes && can_be_deferred(command);
   if ((!defers && lock == nullptr && unlock == nullptr) || !has_only_batches()) return std::nullopt;
   const Instant now = core_.now();
-  if (state_at(now) != SessionState::live) return std::nullopt;
-  if (std::optional<Result> refusal = refusal_of(command)) return refusal;
+  if (state_at(now) != SessionState::live || is_behind_failed_lock()) return std::nullopt;
+  // A lock has to fail in the queue, where it takes the calls behind it along.
+  if (std::optional<Result> refusal = refusal_of(command)) return lock != nullptr ? std::nullopt : refusal;
   just_warned_ = false;
 
   if (lock != nullptr) return locks_.take_covered(*lock);
   if (unlock != nullptr && locks_.is_covered(*unlock)) {
     locks_.release(*unlock);
   } else if (defers && unacknowledged_.may_be_unacknowledged()) {
+    on_new_write(scope);
     accept(now, batch_for(std::move(command)));
   } else {
     return std::nullopt;
@@ -49,10 +51,11 @@ void Session::accept(Instant now, Batch&& batch) {
   const bool frees = batch.unlock_all || !batch.unlocks.empty();
   unacknowledged_ = unacknowledged_ + load;
   loans_.apply(batch.updates);
-  if (!calls_.empty() && !calls_.back().number && (calls_.back().load + load).fits_one_batch()) {
-    Call& open = calls_.back();
-    append(std::get<Batch>(std::get<Command>(open.work)), std::move(batch));
-    open.load = open.load + load;
+  Call* last = calls_.empty() || calls_.back().number ? nullptr : &calls_.back();
+  Batch* open = last == nullptr ? nullptr : &std::get<Batch>(std::get<Command>(last->work));
+  if (open != nullptr && (last->load + load).fits_one_batch() && may_append(*open, batch)) {
+    append(*open, std::move(batch));
+    last->load = last->load + load;
   } else {
     calls_.push_back({.work = Command(std::move(batch)), .scope = InScope::accepted, .load = load});
     ++batches_;
@@ -69,22 +72,28 @@ void Session::send_batch_now() {
   core_.schedule(*this);
 }
 
-void Session::add_in_scope(Command command, Callback done) {
-  const bool is_write = can_be_deferred(command);
-  add(std::move(command), std::move(done));
-  if (!is_write || calls_.back().result) return;
-  calls_.back().scope = InScope::awaited;
-  last_in_scope_ = calls_.back().serial;
+void Session::join_scope(Call& call, DeferredScope scope) {
+  const bool is_write = call.is_unlock() || call.command<Update>() != nullptr ||
+                        call.command<Merge>() != nullptr || call.command<Atomic>() != nullptr;
+  if (!is_write || call.result) return;
+  on_new_write(scope);
+  call.scope = InScope::awaited;
+  call.awaited_in = std::move(scope);
+  last_in_scope_ = call.serial;
+}
+
+void Session::on_new_write(const DeferredScope& scope) {
+  missed_.on_new_write();
+  if (scope) scope->on_new_write();
 }
 
 // An unlock that has reached its turn gives up the covered counts, and leaves the cluster the rest.
 void Session::settle(Call& call) {
-  const bool is_unlock = call.command<Unlock>() != nullptr || call.command<UnlockAll>() != nullptr;
   if (std::exchange(call.settled, true)) return;
   auto& command = std::get<Command>(call.work);
   if (call.scope == InScope::accepted) {
     command = simplest_form(std::get<Batch>(std::move(command)));
-  } else if (is_unlock) {
+  } else if (call.is_unlock()) {
     command = simplest_form(batch_for(std::move(command)));
   }
 }
@@ -100,7 +109,10 @@ void Session::answer_if_covered(Instant now, Call& call) {
 }
 
 void Session::on_scoped_call_ended(const Call& call, const Result& result) {
-  if (call.scope == InScope::awaited && !result.ok() && !missed_) missed_ = result;
+  if (call.scope == InScope::awaited && !result.ok() && result.status != Status::condition_failed) {
+    call.awaited_in->on_failed(call.serial, result);
+    missed_.on_failed(call.serial, result);
+  }
   if (call.scope != InScope::accepted) return;
   count_passes(call);
   unacknowledged_ = unacknowledged_ - call.load;
@@ -112,8 +124,8 @@ void Session::on_scoped_call_ended(const Call& call, const Result& result) {
                       "deferred writes were not acknowledged: " + result.value.value_or("the session ended"));
 }
 
-void Session::barrier(Callback done) {
-  barriers_.push_back({planted(Bug::skip_barrier) ? 0 : last_in_scope_, std::move(done)});
+void Session::barrier(DeferredScope scope, Callback done) {
+  barriers_.push_back({planted(Bug::skip_barrier) ? 0 : last_in_scope_, std::move(scope), std::move(done)});
   send_batch_now();
 }
 
@@ -124,10 +136,10 @@ DeferredState Session::deferred_state() const {
 
 void Session::answer_barriers() {
   while (!barriers_.empty() && (calls_.empty() || calls_.front().serial > barriers_.front().after)) {
-    const Callback done = std::move(barriers_.front().done);
+    const Barrier barrier = std::move(barriers_.front());
     barriers_.pop_front();
-    const std::optional<Result> missed = std::exchange(missed_, {});
-    if (!silent_) done(lost_.value_or(missed.value_or(Result{})));
+    const auto missed = (barrier.scope ? *barrier.scope : missed_).report(barrier.after, missed_);
+    if (!silent_) barrier.done(lost_.value_or(missed.value_or(Result{})));
   }
 }
 

@@ -8,7 +8,7 @@
 namespace larch::client {
 
 std::optional<Result> Session::try_pass(const Read& read) {
-  return has_only_batches() ? read_loans(read) : std::nullopt;
+  return has_only_batches() && !is_behind_failed_lock() ? read_loans(read) : std::nullopt;
 }
 
 void Session::add_passing(Read read, Callback done) {

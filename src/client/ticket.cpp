@@ -11,10 +11,11 @@ struct Ticket::State {
   Driver::Waiter waiter;
   std::optional<Result> result;
   Callback notice;
+  client::Receipt receipt;
 };
 
-Ticket::Ticket(Driver& driver, std::shared_ptr<void> owner)
-    : driver_(driver), owner_(std::move(owner)), state_(std::make_shared<State>()) {}
+Ticket::Ticket(Driver& driver, client::Session& session, std::shared_ptr<void> owner)
+    : driver_(driver), session_(session), owner_(std::move(owner)), state_(std::make_shared<State>()) {}
 
 Ticket::~Ticket() {
   if (!state_ || driver_.inherited()) return;
@@ -30,6 +31,12 @@ Callback Ticket::completion() const {
   };
 }
 
+std::weak_ptr<const void> Ticket::life() const { return state_; }
+
+void Ticket::set_receipt(client::Receipt receipt) { state_->receipt = std::move(receipt); }
+
+uint64_t Ticket::call() const { return state_->receipt.is_own ? state_->receipt.serial : 0; }
+
 std::optional<Result> Ticket::take(std::optional<Duration> patience) {
   Driver::Guard guard = driver_.guard();
   if (!state_->result && patience == Duration::zero()) {
@@ -38,6 +45,8 @@ std::optional<Result> Ticket::take(std::optional<Duration> patience) {
     driver_.check_may_block();
     driver_.wait(guard, state_->waiter, patience ? BootClock::now() + *patience : kNever);
   }
+  if (state_->result && !state_->result->ok())
+    session_.hear(state_->receipt, state_->result->status, patience != Duration::zero());
   return std::move(state_->result);
 }
 

@@ -8,7 +8,9 @@
 namespace larch {
 namespace client {
 class Driver;
-}
+class Session;
+struct Receipt;
+}  // namespace client
 
 // A call that has been started, for a caller that waits in slices, say to look for signals between them.
 // As with a blocking call, a lone caller does the sending and receiving itself, which saves two wake-ups.
@@ -24,16 +26,20 @@ class Ticket {
   std::optional<Result> take(std::optional<Duration> patience);
   // Has the client's thread run the task once the result has come, even if the ticket is gone by then.
   void notify(std::function<void()> task);
+  uint64_t call() const;  // Names it to Session::cancel_lock.
 
  private:
   friend class Session;
   friend class Walk;
   struct State;
-  // `owner` keeps the driver running.
-  Ticket(client::Driver& driver, std::shared_ptr<void> owner);
+  // `owner` keeps the driver running, and the session.
+  Ticket(client::Driver& driver, client::Session& session, std::shared_ptr<void> owner);
   Callback completion() const;
+  std::weak_ptr<const void> life() const;
+  void set_receipt(client::Receipt receipt);
 
   client::Driver& driver_;
+  client::Session& session_;
   std::shared_ptr<void> owner_;
   std::shared_ptr<State> state_;
 };

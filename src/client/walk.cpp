@@ -20,7 +20,7 @@ class AsyncWalk::FromView final : public Source, public std::enable_shared_from_
     next_.view = {};
   }
 
-  void start() { ask(next_, &FromView::on_live_page); }
+  void start() { session_.read(next_, resume(&FromView::on_live_page)); }
 
   void take(Callback done) override {
     taker_ = std::move(done);
@@ -43,33 +43,27 @@ class AsyncWalk::FromView final : public Source, public std::enable_shared_from_
       self->progress();
     };
   }
-  void ask(const Page& page, void (FromView::*step)(Result)) { session_.read(page, resume(step)); }
 
   void on_live_page(Result page) {
     if (finished_) return;
     if (page.ok() && page.flag) {
-      open_view();
+      session_.follow_up(Command(OpenView{}), Place::kept, resume(&FromView::on_view));
     } else {
       finish(std::move(page));
     }
   }
 
-  void open_view() { session_.execute(OpenView{}, resume(&FromView::on_view)); }
-
-  // A step that is `aborted` was only queued behind a lock call of the walker's, so it is made again.
   void on_view(Result view) {
     if (view.ok()) next_.view = ViewId{view.number};
     if (finished_) {
       close_view();
-    } else if (view.status == Status::aborted) {
-      open_view();
     } else if (!view.ok()) {
       finish(std::move(view));
     }
   }
 
   void on_page(Result page) {
-    if (finished_ || page.status == Status::aborted) return;
+    if (finished_) return;
     if (page.ok() && page.flag) {
       next_.after = page.key;
       ready_.push_back(std::move(page));
@@ -86,7 +80,7 @@ class AsyncWalk::FromView final : public Source, public std::enable_shared_from_
   }
 
   void close_view() {
-    if (next_.view) session_.execute(CloseView{std::exchange(next_.view, {})}, nullptr);
+    if (next_.view) session_.follow_up(Command(CloseView{std::exchange(next_.view, {})}), Place::last, nullptr);
   }
 
   void progress() {
@@ -97,7 +91,7 @@ class AsyncWalk::FromView final : public Source, public std::enable_shared_from_
     } else if (taker_ && finished_) {
       page = failure_;
     }
-    if (!finished_ && !busy_ && ready_.size() < kPagesAhead) ask(next_, &FromView::on_page);
+    if (!finished_ && !busy_ && ready_.size() < kPagesAhead) session_.follow_up(Read(next_), Place::last, resume(&FromView::on_page));
     if (page) std::exchange(taker_, nullptr)(std::move(*page));
   }
 

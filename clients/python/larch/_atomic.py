@@ -4,7 +4,7 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 
 from . import _native
-from ._scopes import handle_in, using
+from ._scopes import Scope, handle_in, using
 from ._types import ABSENT, EQUALS, EXISTS, NO_VALUE, Number, Ref, Value
 from .errors import Invalid
 
@@ -16,9 +16,9 @@ class PendingSum:
 class Atomic:
     """Writes that apply together, and the conditions under which they do."""
 
-    def __init__(self, handle: _native.Session) -> None:
+    def __init__(self, scope: Scope) -> None:
         self.sums: list[Number] = []  # Of each increment, in order, once the block has ended.
-        self._handle: _native.Session | None = handle  # None once it has ended.
+        self._scope = scope
 
     def expect(self, ref: Ref, value: Value | None) -> None:
         """Require that the node had this value before the block, or with None that it had none."""
@@ -29,9 +29,21 @@ class Atomic:
         self._require(EXISTS if exists else ABSENT, ref, b"")
 
     def _require(self, test: int, ref: Ref, value: Value) -> None:
-        if self._handle is None:
+        if self._scope.handle is None:
             raise Invalid("the atomic block has ended")
-        self._handle.atomic(((test, ref, value),), ()).result()
+        with failing(self._scope):
+            self._scope.handle.atomic(((test, ref, value),), ()).result()
+
+
+@contextmanager
+def failing(block: Scope | None) -> Iterator[None]:
+    """An exception fails the block too, so that its other writes never apply without this one."""
+    try:
+        yield
+    except Exception as error:
+        if block is not None and block.refusal is None:
+            block.refusal = error
+        raise
 
 
 @contextmanager
@@ -39,9 +51,8 @@ def gathering(session: _native.Session) -> Iterator[tuple[Atomic, _native.Sessio
     if handle_in("atomic", session):
         raise Invalid("atomic blocks don't nest")
     handle = session.atomic_block()
-    block = Atomic(handle)
-    try:
-        with using("atomic", session, handle):
-            yield block, handle
-    finally:
-        block._handle = None
+    with using("atomic", session, handle) as scope:
+        yield Atomic(scope), handle
+    if scope.refusal is not None:
+        kind = type(scope.refusal) if isinstance(scope.refusal, Invalid) else Invalid
+        raise kind(f"a write of the atomic block was refused: {scope.refusal}") from scope.refusal

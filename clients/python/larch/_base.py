@@ -7,15 +7,15 @@ import os
 import time
 import weakref
 from collections.abc import Iterable
-from contextlib import AbstractContextManager
+from contextlib import AbstractContextManager, suppress
 from typing import Any, Generic, Literal, Self, TypeVar
 
 from . import _native
-from ._atomic import PendingSum
-from ._scopes import handle_in, open_scopes, using
+from ._atomic import PendingSum, failing
+from ._scopes import handle_in, open_scopes, scope_of
 from ._types import WALK_CHILDREN, WALK_NO_VALUES, WALK_REVERSE
 from ._types import Call, Ref, Subscript, Update, Value
-from .errors import Error, Invalid, Unavailable
+from .errors import Error, Unavailable
 
 Socket = str | os.PathLike[str] | None
 Names = Ref | list[Ref]
@@ -29,9 +29,22 @@ _sessions: "weakref.WeakSet[BaseSession]" = weakref.WeakSet()
 
 
 @functools.lru_cache(maxsize=16)
-def _client(agents: bytes) -> _native.Client:
-    """Sessions on one socket share a connection, a thread and a cache."""
+def _client(agents: bytes, folder: bytes) -> _native.Client:
+    """Sessions on one socket share a connection, a thread and a cache. A relative path starts at `folder`."""
     return _native.open_client(agents)
+
+
+def _client_for(agents: bytes) -> _native.Client:
+    parts = agents.split(b",")
+    # A comma may be part of a name.
+    paths = (b",".join(parts[first:end]) for end in range(1, len(parts) + 1) for first in range(end))
+    if agents and not any(map(os.path.exists, paths)):
+        raise Unavailable(f"there is no agent's socket at {os.fsdecode(agents)}")
+    folder = b""
+    if not all(map(os.path.isabs, parts)):
+        with suppress(FileNotFoundError):
+            folder = os.getcwdb()
+    return _client(agents, folder)
 
 
 os.register_at_fork(after_in_child=_client.cache_clear)
@@ -56,9 +69,7 @@ def walk_flags(children: bool, reverse: bool, values: bool) -> int:
 class BaseSession:
     def __init__(self, socket: Socket, timeout: float | None) -> None:
         agents = os.fsencode(os.environ.get("LARCH_AGENT", "") if socket is None else socket)
-        if agents and not any(map(os.path.exists, agents.split(b","))):
-            raise Unavailable(f"there is no agent's socket at {os.fsdecode(agents)}")
-        self._handle = _client(agents).open_session(milliseconds(timeout))
+        self._handle = _client_for(agents).open_session(milliseconds(timeout))
         _sessions.add(self)
 
     @property
@@ -78,30 +89,42 @@ class BaseSession:
             return plain
         return handle_in("atomic", plain) or handle_in("deferred", plain) or plain
 
-    def _deferring(self, passing_reads: Iterable[str]) -> AbstractContextManager[None]:
+    def _deferring(self, passing_reads: Iterable[str]) -> _native.Session:
         names = passing_reads if isinstance(passing_reads, str) else ",".join(passing_reads)
-        return using("deferred", self._handle, self._handle.deferring(names.encode()))
+        return self._handle.deferring(names.encode())
+
+    def _barrier(self) -> Call[None]:
+        return (handle_in("deferred", self._handle) or self._handle).barrier()
+
+    def _writing(self) -> AbstractContextManager[None]:
+        """For the conversion of a write's arguments, which can fail before the library sees the write."""
+        return failing(scope_of("atomic", self._handle))
 
     def _get(self, ref: Ref) -> Call[bytes | None]:
         return self._here().get(ref)
 
     def _apply(self, update: Update) -> Call[Any]:
-        return self._here().apply(update)
+        if not open_scopes.get() or not scope_of("atomic", self._handle):
+            return self._here().apply(update)
+        with self._writing():
+            return self._here().apply(update)
 
     def _apply_together(self, updates: Iterable[Update]) -> Call[Any]:
-        return self._here().atomic((), tuple(updates))
+        with self._writing():
+            return self._here().atomic((), tuple(updates))
 
-    def _outside_atomic(self) -> _native.Session:
-        """The handle, for a request that would overtake the writes of an open block."""
-        if handle_in("atomic", self._handle):
-            raise Invalid("merge, lock and unlock can't be part of an atomic block; lock around the block")
-        return self._here()
+    def _merge(self, dst: Ref, src: Ref) -> Call[None]:
+        with self._writing():
+            return self._here().merge(dst, src)
 
     def _lock(self, ref: Names, timeout: float | None, shared: bool) -> Call[tuple[int, bool]]:
-        return self._outside_atomic().lock(_names(ref), shared, milliseconds(timeout))
+        return self._here().lock(_names(ref), shared, milliseconds(timeout))
 
     def _unlock(self, ref: Names, shared: bool) -> Call[None]:
-        return self._outside_atomic().unlock(_names(ref), shared)
+        return self._here().unlock(_names(ref), shared)
+
+    def _give_back(self, ref: Names, shared: bool) -> Call[None]:
+        return self._here().give_back(_names(ref), shared)
 
     def _undo_lock(self, cancelled: Call[tuple[int, bool]], ref: Names, shared: bool) -> None:
         """Give back a lock that was granted before the cancellation reached it."""
@@ -109,7 +132,7 @@ class BaseSession:
             cancelled.result()
         except Error:
             return
-        self._unlock(ref, shared)
+        self._give_back(ref, shared)
 
     def _close(self) -> Call[None]:
         self._handle.cancel_lock()

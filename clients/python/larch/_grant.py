@@ -75,6 +75,9 @@ class LockCall(Coroutine[Any, Any, Grant | Literal[False]]):
     async def __aexit__(self, *exception: object) -> None:
         await self._unlock()
 
+    def __bool__(self) -> bool:
+        raise TypeError("an asyncio lock call has no truth value: await it, or use `async with`")
+
     def __await__(self) -> Generator[Any, None, Grant | Literal[False]]:
         return self._call.__await__()
 

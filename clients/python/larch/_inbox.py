@@ -80,7 +80,16 @@ def _inbox_of(loop: asyncio.AbstractEventLoop) -> _Inbox:
 
 
 async def until_ended(call: Call[Any]) -> None:
-    if call.ended(0):
+    if not call.ended(0):
+        await until_told(call)
+
+
+async def until_told(call: Call[Any]) -> None:
+    """Unless it was answered as it was made, the tasks that are ready make their calls before this returns.
+
+    Looking at a failed lock sooner would let the calls that were gathered with it apply.
+    """
+    if call.ready():
         return
     loop = asyncio.get_running_loop()
     waiter = loop.create_future()

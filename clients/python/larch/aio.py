@@ -6,16 +6,18 @@ Cancelling a task withdraws its lock wait. Any other request that was sent still
 import asyncio
 from collections.abc import AsyncIterator, Iterable
 from contextlib import asynccontextmanager, suppress
+from itertools import chain
 from typing import Any, Literal, Self
 
 from ._atomic import Atomic, gathering
 from ._base import DEFAULT_TIMEOUT, BaseNode, BaseSession, Names, Socket, as_ref, as_sum, as_text, walk_flags
 from ._grant import Grant, LockCall
-from ._inbox import answer, answer_to_read, until_ended
+from ._inbox import answer, answer_to_read, until_ended, until_told
+from ._scopes import in_callers_blocks, using
 from ._trees import batches, flatten, nest
 from ._types import INCREMENT, KILL, SET, SET_EXTRACT, SET_PIECE, ZKILL
 from ._types import Call, Number, Ref, Subscript, Tree, Value
-from .errors import Expired, LockTimeout
+from .errors import Error, Expired, Invalid, LockTimeout
 
 __all__ = ["Node", "Session", "connect"]
 
@@ -26,11 +28,8 @@ async def connect(socket: Socket = None, *, timeout: float | None = DEFAULT_TIME
     return session
 
 
+@in_callers_blocks
 class Session(BaseSession):
-    def __init__(self, socket: Socket, timeout: float | None) -> None:
-        super().__init__(socket, timeout)
-        self._one_wait = asyncio.Lock()  # So that a cancellation can hit only the wait that it is for.
-
     async def get(self, ref: Ref) -> bytes | None:
         return await answer_to_read(self._get(ref))
 
@@ -84,7 +83,7 @@ class Session(BaseSession):
         await answer(self._apply((ZKILL, ref)))
 
     async def merge(self, dst: Ref, src: Ref) -> None:
-        await answer(self._outside_atomic().merge(dst, src))
+        await answer(self._merge(dst, src))
 
     @asynccontextmanager
     async def atomic(self) -> AsyncIterator[Atomic]:
@@ -94,36 +93,46 @@ class Session(BaseSession):
 
     @asynccontextmanager
     async def deferred(self, passing_reads: Iterable[str] = ()) -> AsyncIterator[None]:
+        handle = self._deferring(passing_reads)
         try:
-            with self._deferring(passing_reads):
+            with using("deferred", self._handle, handle):
                 yield
-        except Exception:  # But a cancellation must not wait for a cluster that is away.
-            await self.barrier()
+        except (asyncio.CancelledError, KeyboardInterrupt, GeneratorExit):
+            raise  # These must not wait for a cluster that is away.
+        except BaseException:
+            await answer(handle.barrier())
             raise
-        await self.barrier()
+        await answer(handle.barrier())
 
     async def barrier(self) -> None:
-        await answer(self._handle.barrier())
+        await answer(self._barrier())
 
     def lock(self, ref: Names, timeout: float | None = None, *, shared: bool = False) -> LockCall:
         names: Names = list(ref) if isinstance(ref, list) else ref
         return LockCall(
-            self._wait_for_lock(names, timeout, shared), lambda: self.unlock(names, shared=shared), timeout
+            self._wait_for_lock(names, timeout, shared), lambda: answer(self._give_back(names, shared)), timeout
         )
 
     async def _wait_for_lock(self, ref: Names, timeout: float | None, shared: bool) -> Grant | Literal[False]:
-        async with self._one_wait:
+        try:
             call = self._lock(ref, timeout, shared)
-            try:
-                return Grant(*await answer(call))
-            except LockTimeout:
-                return False
-            except asyncio.CancelledError:
-                await self._withdraw(call, ref, shared)
-                raise
+        except (Invalid, TypeError):
+            # The library never saw it, so a list that it refuses has to stop the calls behind.
+            with suppress(Error):
+                await self._wait_for_lock([], 0, shared)
+            raise
+        try:
+            await until_told(call)
+        except asyncio.CancelledError:
+            await self._withdraw(call, ref, shared)
+            raise
+        try:
+            return Grant(*call.result())
+        except LockTimeout:
+            return False
 
     async def _withdraw(self, call: Call[tuple[int, bool]], ref: Names, shared: bool) -> None:
-        self._handle.cancel_lock()
+        self._handle.cancel(call)
         try:
             await until_ended(call)
         except asyncio.CancelledError:  # Again, with the outcome unknown, so the lease must settle it.
@@ -135,7 +144,7 @@ class Session(BaseSession):
         await answer(self._unlock(ref, shared))
 
     async def unlock_all(self) -> None:
-        await answer(self._outside_atomic().unlock_all())
+        await answer(self._here().unlock_all())
 
     async def close(self) -> None:
         with suppress(Expired):
@@ -156,6 +165,7 @@ class Session(BaseSession):
     __iter__ = None  # Else Python would count through __getitem__ for ever.
 
 
+@in_callers_blocks
 class Node(BaseNode[Session]):
     """Properties can't be assigned with `await`, so here they are methods."""
 
@@ -192,10 +202,8 @@ class Node(BaseNode[Session]):
     async def merge(self, source: "Node") -> None:
         await self._session.merge(self._ref, source._ref)
 
-    @asynccontextmanager
-    async def lock(self, timeout: float | None = None, *, shared: bool = False) -> AsyncIterator[Grant]:
-        async with self._session.lock(self._ref, timeout, shared=shared) as grant:
-            yield grant
+    def lock(self, timeout: float | None = None, *, shared: bool = False) -> LockCall:
+        return self._session.lock(self._ref, timeout, shared=shared)
 
     async def children(self, reverse: bool = False) -> AsyncIterator["Node"]:
         async for ref, _ in self._session.walk(self._ref, children=True, reverse=reverse, values=False):
@@ -212,11 +220,12 @@ class Node(BaseNode[Session]):
         return nest(len(self._ref), [node async for node in self.walk()])
 
     async def update(self, tree: Tree, *, atomic: bool = True) -> None:
-        for batch in [flatten(self._ref, tree)] if atomic else batches(self._ref, tree):
-            await answer(self._session._apply_together(batch))
+        with self._session._writing():
+            for batch in [flatten(self._ref, tree)] if atomic else batches(self._ref, tree):
+                await answer(self._session._apply_together(batch))
 
     async def replace(self, tree: Tree) -> None:
-        await answer(self._session._apply_together([(KILL, self._ref), *flatten(self._ref, tree)]))
+        await answer(self._session._apply_together(chain([(KILL, self._ref)], flatten(self._ref, tree))))
 
     def __aiter__(self) -> AsyncIterator["Node"]:
         return self.children()

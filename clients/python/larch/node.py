@@ -1,7 +1,7 @@
 """Handles on the nodes of a blocking session."""
 
 from collections.abc import Iterator, Mapping
-from contextlib import contextmanager
+from itertools import chain
 from typing import TYPE_CHECKING, Any
 
 from ._base import BaseNode, as_text
@@ -56,14 +56,12 @@ class Node(BaseNode["Session"]):
     def merge(self, source: "Node") -> None:
         self._session.merge(self._ref, source._ref)
 
-    @contextmanager
-    def lock(self, timeout: float | None = None, *, shared: bool = False) -> Iterator[Grant]:
-        """Hold the subtree's lock for a `with` block. Raises LockTimeout if `timeout` seconds pass first."""
+    def lock(self, timeout: float | None = None, *, shared: bool = False) -> Grant:
+        """Lock the subtree. `with` unlocks it again. Raises LockTimeout if `timeout` seconds pass first."""
         grant = self._session.lock(self._ref, timeout, shared=shared)
         if not grant:
             raise timed_out(timeout)
-        with grant:
-            yield grant
+        return grant
 
     def children(self, reverse: bool = False) -> Iterator["Node"]:
         for ref, _ in self._session.walk(self._ref, children=True, reverse=reverse, values=False):
@@ -84,12 +82,13 @@ class Node(BaseNode["Session"]):
 
     def update(self, tree: Tree, *, atomic: bool = True) -> None:
         """Store nested dicts over the subtree. Only with `atomic=False` may they pass one group's limits."""
-        for batch in [flatten(self._ref, tree)] if atomic else batches(self._ref, tree):
-            self._session._apply_together(batch).result()
+        with self._session._writing():
+            for batch in [flatten(self._ref, tree)] if atomic else batches(self._ref, tree):
+                self._session._apply_together(batch).result()
 
     def replace(self, tree: Tree) -> None:
         """Make the subtree hold just these nested dicts, atomically."""
-        self._session._apply_together([(KILL, self._ref), *flatten(self._ref, tree)]).result()
+        self._session._apply_together(chain([(KILL, self._ref)], flatten(self._ref, tree))).result()
 
     def __setitem__(self, subscripts: Value | Ref, content: Value | Tree) -> None:
         if isinstance(content, Mapping):

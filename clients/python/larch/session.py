@@ -1,7 +1,6 @@
 """The blocking session."""
 
 import sys
-import threading
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager, suppress
 from typing import Any, Literal, Self, overload
@@ -9,6 +8,7 @@ from typing import Any, Literal, Self, overload
 from ._atomic import Atomic, gathering
 from ._base import DEFAULT_TIMEOUT, BaseSession, Names, Socket, as_ref, as_sum, walk_flags
 from ._grant import Grant, is_subject_of_with, timed_out
+from ._scopes import using
 from ._types import INCREMENT, KILL, SET, SET_EXTRACT, SET_PIECE, ZKILL
 from ._types import Call, Number, Ref, Subscript, Tree, Value
 from .errors import Expired, LockTimeout
@@ -28,10 +28,6 @@ def connect(socket: Socket = None, *, timeout: float | None = DEFAULT_TIMEOUT) -
 
 class Session(BaseSession):
     """An ordered, exactly-once session. Threads may share one, and then they share its locks."""
-
-    def __init__(self, socket: Socket, timeout: float | None) -> None:
-        super().__init__(socket, timeout)
-        self._one_wait = threading.Lock()  # So that a cancellation can hit only the wait that it is for.
 
     def get(self, ref: Ref) -> bytes | None:
         """The node's value, or None."""
@@ -97,7 +93,7 @@ class Session(BaseSession):
 
     def merge(self, dst: Ref, src: Ref) -> None:
         """Copy a subtree over another, atomically."""
-        self._outside_atomic().merge(dst, src).result()
+        self._merge(dst, src).result()
 
     @contextmanager
     def atomic(self) -> Iterator[Atomic]:
@@ -112,19 +108,20 @@ class Session(BaseSession):
 
         Its reads wait for them, except cached ones in the globals that `passing_reads` names.
         """
+        handle = self._deferring(passing_reads)
         try:
-            with self._deferring(passing_reads):
+            with using("deferred", self._handle, handle):
                 yield
         except KeyboardInterrupt:  # It must not wait for a cluster that is away.
             raise
         except BaseException:
-            self.barrier()
+            handle.barrier().result()
             raise
-        self.barrier()
+        handle.barrier().result()
 
     def barrier(self) -> None:
         """Wait until every write deferred so far is on two disks."""
-        self._handle.barrier().result()
+        self._barrier().result()
 
     @overload
     def lock(self, ref: Names, timeout: None = None, *, shared: bool = False) -> Grant:
@@ -142,20 +139,19 @@ class Session(BaseSession):
         `with db.lock(...):` holds it for the block, and raises LockTimeout in place of False.
         """
         names: Names = list(ref) if isinstance(ref, list) else ref
-        with self._one_wait:
-            call = self._lock(ref, timeout, shared)
-            try:
-                return Grant(*call.result(), lambda: self.unlock(names, shared=shared))
-            except LockTimeout:
-                if is_subject_of_with(sys._getframe(1)):
-                    raise timed_out(timeout) from None
-                return False
-            except BaseException:  # Such as Ctrl-C, after which the lock must not be granted unseen.
-                self._withdraw(call, ref, shared)
-                raise
+        call = self._lock(ref, timeout, shared)
+        try:
+            return Grant(*call.result(), lambda: self._give_back(names, shared).result())
+        except LockTimeout:
+            if is_subject_of_with(sys._getframe(1)):
+                raise timed_out(timeout) from None
+            return False
+        except BaseException:  # Such as Ctrl-C, after which the lock must not be granted unseen.
+            self._withdraw(call, ref, shared)
+            raise
 
     def _withdraw(self, call: Call[tuple[int, bool]], ref: Names, shared: bool) -> None:
-        self._handle.cancel_lock()
+        self._handle.cancel(call)
         try:
             self._undo_lock(call, ref, shared)
         except BaseException:  # Interrupted again with the outcome unknown, so the lease must settle it.
@@ -167,7 +163,7 @@ class Session(BaseSession):
         self._unlock(ref, shared).result()
 
     def unlock_all(self) -> None:
-        self._outside_atomic().unlock_all().result()
+        self._here().unlock_all().result()
 
     def close(self) -> None:
         """Free every lock and end the session."""

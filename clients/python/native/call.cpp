@@ -74,9 +74,9 @@ Object ready(PyObject* self, Args /*none*/) {
 }
 
 Object watch(PyObject* self, Args args) {
-  if (Py_TYPE(args[0]) != Boxed<Call>::type) return own(PyErr_Format(PyExc_TypeError, "expected a Call"));
+  larch_call* call = call_of(args[0]);
   const int64_t token = integer_of(args[1]);
-  larch_notify(Boxed<Call>::of(args[0]).call.get(), deliver, new Notice{Boxed<SharedInbox>::of(self), token});
+  larch_notify(call, deliver, new Notice{Boxed<SharedInbox>::of(self), token});
   return none();
 }
 
@@ -136,6 +136,12 @@ Object answer_page(larch_call* call) {
 
 Object make_call(larch_call* call, Answer answer) {
   return Boxed<Call>::make(decltype(Call::call)(call, larch_call_free), answer);
+}
+
+larch_call* call_of(PyObject* object) {
+  if (Py_TYPE(object) == Boxed<Call>::type) return Boxed<Call>::of(object).call.get();
+  PyErr_SetString(PyExc_TypeError, "expected a Call");
+  throw Raised();
 }
 
 Object make_inbox(PyObject* /*module*/, Args /*none*/) {

@@ -18,6 +18,7 @@ Object answer_grant(larch_call* call);
 Object answer_page(larch_call* call);
 
 Object make_call(larch_call* call, Answer answer);
+larch_call* call_of(PyObject* object);
 Object make_inbox(PyObject* module, Args args);
 void add_call_types(PyObject* module);
 

@@ -1,1 +1,1 @@
-larch_test(client larch_client)
+larch_test(client larch_client larch_state larch_storage test_support)

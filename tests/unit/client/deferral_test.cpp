@@ -114,7 +114,7 @@ TEST_F(Deferring, ABarrierReportsAWriteOfItsScopeThatWasNotAcceptedAndThenFailed
   start();
   lock();
   ASSERT_FALSE(defer_set());
-  session_->execute_in_scope(Update(Set{key_, ""}), nullptr);
+  session_->queue().add(Command(Set{key_, ""}), nullptr, {.scope = std::make_shared<MissedWrites>()});
   session_->barrier(record());
   run();
   reply(1, {Status::lock_timeout});

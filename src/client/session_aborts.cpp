@@ -1,0 +1,101 @@
+// What becomes of a session's calls when a lock call fails. docs/sessions.md has the rules.
+#include <algorithm>
+#include <utility>
+
+#include "client/core.h"
+#include "client/session.h"
+
+namespace larch::client {
+namespace {
+
+Result cancelled() { return Result::failure(Status::cancelled, "the lock call was cancelled"); }
+
+}  // namespace
+
+Result Session::aborted() { return Result::failure(Status::aborted, "an earlier lock call failed"); }
+
+bool Session::is_behind_failed_lock() {
+  return !failed_locks_.empty() && !ended() && failed_locks_.aborts_calls_of(core_.thread());
+}
+
+void Session::note_failure(Call& call) {
+  if (!std::exchange(call.failure_noted, true))
+    failed_locks_.on_failed(call.serial, *call.command<Lock>(), call.asker);
+}
+
+void Session::abort_from(const std::deque<Call>::iterator& first) {
+  std::for_each(first, calls_.end(), [this](Call& call) { abort(call); });
+}
+
+void Session::abort(Call& call) {
+  const auto* lock = call.command<Lock>();
+  if (lock != nullptr && !std::exchange(call.failure_noted, true))
+    failed_locks_.on_aborted(call.serial, *lock, call.asker);
+  if (call.result) return;
+  call.behind_failure = true;
+  if (!gives_back(call) && !call.stands_alone) call.result = aborted();
+}
+
+// Whether the call frees something, other than what a failed lock call was to have got. Nobody would free it
+// later, so it outlasts a failed lock and a timeout.
+bool Session::gives_back(Call& call) {
+  auto* command = std::get_if<Command>(&call.work);
+  if (command == nullptr) return false;
+  if (auto* unlock = std::get_if<Unlock>(command)) {
+    if (!call.stands_alone) failed_locks_.pair_off(call.serial, *unlock);
+    return !unlock->names.empty();
+  }
+  return call.command<UnlockAll>() != nullptr || call.command<CloseSession>() != nullptr ||
+         call.command<CloseView>() != nullptr || call.command<PassOnWarning>() != nullptr;
+}
+
+void Session::hear(const Receipt& receipt, Status status, bool waited) {
+  if (receipt.is_own) {
+    failed_locks_.on_heard(receipt.serial);
+    missed_.on_heard(receipt.serial);
+    if (receipt.scope) receipt.scope->on_heard(receipt.serial);
+  }
+  if (status == Status::aborted)
+    failed_locks_.on_heard_abort(receipt.serial, waited ? std::optional(core_.thread()) : std::nullopt);
+}
+
+void Session::cancel_lock() {
+  // The grant may be on its way to a caller who will only give it back.
+  if (std::exchange(just_warned_, false)) return pass_on_warning();
+  const auto lock =
+      std::find_if(calls_.begin() + static_cast<ptrdiff_t>(orphans_), calls_.end(),
+                   [](const Call& call) { return call.command<Lock>() != nullptr && !call.failure_noted; });
+  if (lock != calls_.end()) cancel(*lock);
+}
+
+void Session::cancel_lock(uint64_t serial) {
+  if (just_warned_ && serial == last_serial_) return cancel_lock();
+  const auto lock =
+      std::find_if(calls_.begin() + static_cast<ptrdiff_t>(orphans_), calls_.end(),
+                   [&](const Call& call) { return call.serial == serial && call.command<Lock>() != nullptr; });
+  if (lock == calls_.end()) return;
+  cancel(*lock);
+  if (lock->number) return;
+  // It may be behind a wait that has no end, so it is answered out of turn.
+  Call call = std::move(*lock);
+  const auto behind = calls_.erase(lock);
+  if (!call.failure_noted) {
+    note_failure(call);
+    abort_from(behind);
+  }
+  failed_locks_.on_called_back(serial);
+  if (call.done) call.done(std::move(call.result).value());
+}
+
+void Session::cancel(Call& lock) {
+  core_.schedule(*this);
+  if (lock.result) return;
+  if (lock.number) {
+    lock.cancelling = true;
+    cancel_at_ = {};
+  } else {
+    lock.result = cancelled();
+  }
+}
+
+}  // namespace larch::client
