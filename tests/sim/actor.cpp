@@ -71,10 +71,7 @@ void Actor::edit() {
   const Lock lock = draw_lock();
   const auto unlock = [this, lock] {
     if (random_.one_in(2)) caller_->execute(Unlock{lock.names, lock.mode}, counted());
-    // It is aborted if it was behind a lock that failed, and an earlier lock would then stay held.
-    caller_->execute(UnlockAll{}, counted([this](const Result& result) {
-                       if (result.status == Status::aborted) caller_->execute(UnlockAll{}, counted());
-                     }));
+    caller_->execute(UnlockAll{}, counted());
   };
   if (random_.one_in(4)) {
     caller_->execute(lock, counted());
