@@ -106,14 +106,47 @@ static void a_lock_wait_can_time_out_be_cancelled_or_be_granted(larch_session* d
   assert(larch_finish(larch_unlock(other, &name, 1, LARCH_SHARED)) == LARCH_EXPIRED);
 }
 
+static void a_pipeline_stays_aborted_until_the_program_has_seen_its_lock_fail(larch_session* db) {
+  const larch_ref bad = LARCH_REF(TEXT("not a name")), node = LARCH_REF(TEXT("P"));
+  larch_call* lock = larch_lock(db, &bad, 1, LARCH_EXCLUSIVE, 0);
+  for (int i = 0; i < 3; ++i) {
+    larch_call* write = larch_set(db, node, TEXT(""));
+    while (!larch_poll(write, 0)) continue;
+    assert(larch_finish(write) == LARCH_ABORTED);
+  }
+  assert(larch_finish(lock) == LARCH_INVALID && larch_finish(larch_kill(db, node)) == LARCH_OK);
+}
+
+static void a_commit_keeps_its_place_when_every_handle_is_freed(larch_client* client) {
+  const larch_ref node = LARCH_REF(TEXT("C"));
+  larch_session* db = larch_session_open(client, 60000);
+  larch_session* block = larch_atomic_block(db);
+  larch_call_free(larch_get(block, node));
+  larch_call_free(larch_set(block, node, TEXT("40")));
+  larch_call_free(larch_commit(block));
+  larch_call_free(larch_increment(db, node, TEXT("2")));
+  larch_session_free(block);
+  larch_session_free(db);
+  larch_session* reader = larch_session_open(client, 60000);
+  for (bool done = false; !done;) {
+    larch_call* read = larch_get(reader, node);
+    assert(!same(larch_value(read), TEXT("2")));
+    done = answers(read, TEXT("42"));
+  }
+  assert(larch_finish(larch_kill(reader, node)) == LARCH_OK);
+  larch_session_free(reader);
+}
+
 int main(void) {
   larch_client* client = larch_client_open(NULL);
   larch_session* db = larch_session_open(client, 60000);
   larch_session* other = larch_session_open(client, LARCH_FOREVER);
   a_barrier_covers_writes_that_were_made_while_the_session_opened(client, other);
+  a_commit_keeps_its_place_when_every_handle_is_freed(client);
   larch_client_free(client);
   assert(larch_finish(larch_ping(db)) == LARCH_OK && larch_session_state(db) == LARCH_STATE_LIVE);
   pipelined_requests_apply_in_order(db);
+  a_pipeline_stays_aborted_until_the_program_has_seen_its_lock_fail(db);
   long_values_come_back_whole(db);
   a_group_applies_once_and_a_walk_lists_it(db);
   a_block_sees_its_writes_and_fails_if_what_it_read_has_changed(db, other);

@@ -121,6 +121,23 @@ TEST_F(BlockingClient, AWaitHoldsUpNobodyAndAnotherThreadCanCancelIt) {
   EXPECT_EQ(outcome.get(), Status::cancelled);
 }
 
+TEST_F(BlockingClient, ALockThatIsRefusedAtOnceAbortsItsPipeline) {
+  Session session = Client(options_).open();
+  const std::vector<Result> results = session.pipeline({Command(Lock{}), Command(Set{key_, "1"})});
+  EXPECT_EQ(results.at(0).status, Status::invalid);
+  EXPECT_EQ(results.at(1).status, Status::aborted);
+  EXPECT_EQ(session.increment(key_), "1");
+}
+
+TEST_F(BlockingClient, ACallbackThatIsToldOfAFailedLockMayGoOn) {
+  Session session = Client(options_).open();
+  std::promise<Status> next;
+  session.submit(Command(Lock{}), [&](const Result& /*invalid*/) {
+    session.submit(Command(Set{key_, "1"}), [&](const Result& result) { next.set_value(result.status); });
+  });
+  EXPECT_EQ(next.get_future().get(), Status::ok);
+}
+
 TEST_F(BlockingClient, AWalkReturnsWhatAPipelineWrote) {
   Session session = Client(options_).open();
   std::vector<Call> calls;

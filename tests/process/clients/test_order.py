@@ -1,0 +1,173 @@
+"""The rules of the client's queue, and whom Python's scopes cover."""
+
+import asyncio
+import subprocess
+import sys
+from contextlib import suppress
+
+import pytest
+
+from cluster import LARCH
+
+
+@pytest.fixture
+def in_asyncio(larch, shared):
+    def run(work):
+        async def main():
+            async with await larch.aio.connect(shared.agents[0].socket) as db:
+                async with asyncio.timeout(60):
+                    return await work(db)
+
+        return asyncio.run(main())
+
+    return run
+
+
+@pytest.mark.parametrize("names", [("BUSY",), ("not a name",), ("A", float("nan"))])
+def test_a_write_that_is_gathered_behind_a_second_lock_is_aborted(larch, in_asyncio, other, names):
+    async def save(db):
+        return await asyncio.gather(db.lock(("FREE",)), db.lock(names, 0), db.set(("A",), 1),
+                                    return_exceptions=True)
+
+    assert other.lock(("BUSY",))
+    first, second, write = in_asyncio(save)
+    assert isinstance(first, larch.Grant) and not isinstance(second, larch.Grant)
+    assert isinstance(write, larch.Aborted) and not other["A"]
+
+
+def test_tasks_that_try_their_locks_again_do_not_abort_each_other_for_ever(larch, in_asyncio, other):
+    async def edit(db, name):
+        while True:
+            with suppress(larch.Aborted):
+                return bool(await db.lock((name,), 0))
+
+    assert other.lock(("BUSY",))
+    names = ["BUSY", "A", "B", "BUSY", "C"]
+    assert in_asyncio(lambda db: asyncio.gather(*(edit(db, name) for name in names))) == [
+        name != "BUSY" for name in names]
+
+
+def test_cancelled_tasks_leave_no_lock_and_hold_nobody_up(in_asyncio, other):
+    async def work(db):
+        async with db.lock(("A",)):
+            endless = asyncio.create_task(db.lock([("A",), ("BUSY",)]))
+            queued = asyncio.create_task(db.lock(("B",)))
+            await asyncio.sleep(0)
+            queued.cancel()
+            await asyncio.wait([queued])
+            assert not endless.done()
+            endless.cancel()
+        assert other.lock([("A",), ("B",)], timeout=0)
+
+    assert other.lock(("BUSY",))
+    in_asyncio(work)
+
+
+def test_a_long_walk_is_read_before_the_kill_behind_it(in_asyncio, db):
+    db["Q"].update(dict.fromkeys(range(400), "x" * 1000))
+    tree, _ = in_asyncio(lambda session: asyncio.gather(session["Q"].to_dict(), session["Q"].kill()))
+    assert len(tree) == 400 and not db["Q"]
+
+
+def test_a_block_has_the_calls_that_its_task_gathers_and_not_those_of_other_tasks(larch, in_asyncio, other):
+    async def work(db):
+        async def audit():
+            await db.set(("TASK",), 1)
+
+        with suppress(larch.ConditionFailed):
+            async with db.atomic() as block:
+                await asyncio.gather(db.set(("OWN", 1), 1), db["OWN"].update({2: 2}), audit())
+                assert await asyncio.wait_for(db["OWN"].to_dict(), 60) == {1: b"1", 2: b"2"}
+                block.expect_exists(("NOTHING",))
+
+    in_asyncio(work)
+    assert [node.subscript for node in other] == ["TASK"]
+
+
+def test_no_scope_covers_another_thread(shared, db, other):
+    async def main():
+        with db.atomic():
+            await asyncio.to_thread(db.set, ("A",), 1)
+            assert other["A"]
+        with db.deferred():
+            shared.agents[0].pause()
+            try:
+                write = asyncio.create_task(asyncio.to_thread(db.set, ("B",), 1))
+                done, _ = await asyncio.wait([write], timeout=0.2)
+            finally:
+                shared.agents[0].resume()
+            await write
+            assert not done
+
+    asyncio.run(main())
+
+
+REFUSED = {
+    "nan": lambda db, block: db.set(("A", 2), float("nan")),
+    "none": lambda db, block: db.set(("A", 2), None),
+    "merge": lambda db, block: db.merge(("A", 2), ("B",)),
+    "replace": lambda db, block: db["A", 2].replace({1: float("inf")}),
+    "batches": lambda db, block: db["A", 2].update({1: float("inf")}, atomic=False),
+    "condition": lambda db, block: block.expect(("A", 2), float("nan")),
+}
+
+
+@pytest.mark.parametrize("name", REFUSED)
+def test_a_write_that_python_refuses_fails_its_block(larch, db, name):
+    with pytest.raises(larch.Invalid), db.atomic() as block:
+        db.set(("A", 1), 1)
+        with suppress(larch.Invalid, TypeError):
+            REFUSED[name](db, block)
+    assert not db["A"]
+
+
+def test_a_nodes_lock_is_true_only_if_it_is_held(in_asyncio, db, other):
+    async def work(session):
+        call = session["B"].lock()
+        with pytest.raises(TypeError):
+            bool(call)
+        assert await call and not other.lock(("B",), timeout=0)
+
+    assert db["A"].lock(timeout=5) and not other.lock(("A",), timeout=0)
+    in_asyncio(work)
+
+
+def test_an_exit_in_an_asyncio_scope_waits_for_the_barrier(larch, shared):
+    async def main():
+        db = await larch.aio.connect(shared.agents[0].socket, timeout=3)
+        shared.agents[0].pause()
+        try:
+            with pytest.raises(larch.OutcomeUnknown):
+                async with db.deferred():
+                    await db.set(("A",), 1)
+                    sys.exit()
+        finally:
+            shared.agents[0].resume()
+        with suppress(larch.OutcomeUnknown):
+            await db.close()
+
+    asyncio.run(main())
+
+
+@pytest.mark.parametrize("depth", ["near", "far" * 40])
+def test_a_relative_socket_is_that_of_the_folder_where_it_was_named(larch, shared, folder, monkeypatch, depth):
+    here, there = folder / depth, folder / "there"
+    for place in here, there:
+        place.mkdir()
+    (there / "a,b").touch()
+    (here / "a,b").symlink_to(shared.agents[0].socket)
+    monkeypatch.chdir(here)
+    with larch.connect("a,b") as db:
+        monkeypatch.chdir(there)
+        with pytest.raises(larch.Unavailable):
+            larch.connect("a,b", timeout=0.1)
+        shared.agents[0].kill()
+        shared.agents[0].start()
+        assert db.increment(("N",)) == 1
+
+
+def test_an_increment_whose_sum_cannot_be_printed_does_not_exit_as_unapplied(shared, db):
+    with open("/dev/full", "wb") as full:
+        done = subprocess.run([LARCH, "incr", "^N"], env=shared.environment(), stdout=full,
+                              stderr=subprocess.PIPE, timeout=120)
+    assert (done.returncode, db.get(("N",))) == (3, b"1") and b"applied" in done.stderr

@@ -1,0 +1,226 @@
+#include "client/atomic_block.h"
+#include "client/walk.h"
+#include "unit/client/client_fixture.h"
+
+namespace larch::client {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::SizeIs;
+
+class Queue : public ClientTest {
+ protected:
+  void hold(const Key& name) {
+    session_->execute(Lock{{name}}, nullptr);
+    reply(sent<wire::Request>().at(0).number.value);
+  }
+  template <class Kind>
+  Kind next_sent() {
+    return std::get<Kind>(sent<wire::Request>().at(0).command);
+  }
+  // Its result counts as seen only at hear().
+  Receipt start_call(Command command, const DeferredScope& scope = {}) {
+    session_->queue().add(std::move(command), record(), {scope, ticket_});
+    return {session_->queue().last_serial(), true, scope};
+  }
+  Receipt fail_lock() {
+    Receipt receipt = start_call(Lock{{key_}});
+    reply(sent<wire::Request>().at(0).number.value, {Status::lock_timeout});
+    return receipt;
+  }
+  bool aborts_a_write() {
+    set();
+    const std::vector<uint64_t> numbers = numbers_sent();
+    for (const uint64_t number : numbers) reply(number);
+    return numbers.empty() && statuses_.back() == Status::aborted;
+  }
+  Status barrier(const DeferredScope& scope) {
+    session_->queue().barrier(scope, record());
+    run(1s);
+    return statuses_.back();
+  }
+
+  std::thread::id thread() override { return thread_; }
+
+  const Key other_ = Key::of("B");
+  std::shared_ptr<int> ticket_ = std::make_shared<int>();
+  std::thread::id thread_;
+};
+
+TEST_F(Queue, AnEarlierUnlockFreesNoLaterLock) {
+  start();
+  hold(key_);
+  const Key child = key_.child(1);
+  for (Command command : {Command(Unlock{{child}}), Command(Lock{{child}}), Command(Unlock{{key_}})})
+    ASSERT_TRUE(session_->try_execute(command, Deferral::yes));
+  const std::vector<wire::Request> requests = sent<wire::Request>();
+  ASSERT_THAT(requests, SizeIs(2));
+  EXPECT_THAT(std::get<Unlock>(requests[0].command).names, ElementsAre(child));
+  EXPECT_THAT(std::get<Batch>(requests[1].command).locks.at(0).names, ElementsAre(child));
+}
+
+TEST_F(Queue, CallsAreAbortedUntilTheProgramHasTakenTheLocksFailure) {
+  start();
+  const Receipt lock = fail_lock();
+  EXPECT_TRUE(aborts_a_write());
+  session_->queue().hear({session_->queue().last_serial()}, Status::aborted, false);
+  EXPECT_TRUE(aborts_a_write());
+  session_->queue().hear(lock, Status::lock_timeout, false);
+  EXPECT_FALSE(aborts_a_write());
+}
+
+TEST_F(Queue, ACallThatWasAbortedTellsOfTheLockIfThatIsWaitedForOrNobodyElseCan) {
+  start();
+  for (const bool waited : {true, false}) {
+    fail_lock();
+    if (!waited) ticket_.reset();
+    EXPECT_TRUE(aborts_a_write());
+    session_->queue().hear({session_->queue().last_serial()}, Status::aborted, waited);
+    EXPECT_FALSE(aborts_a_write());
+  }
+}
+
+TEST_F(Queue, ALockThatWasAbortedStopsItsOwnThreadUntilThatStartsAfresh) {
+  start();
+  const Receipt first = fail_lock();
+  start_call(Lock{{other_}});
+  session_->queue().hear(first, Status::lock_timeout, true);
+  EXPECT_TRUE(aborts_a_write());
+  thread_ = std::this_thread::get_id();
+  EXPECT_FALSE(aborts_a_write());
+  thread_ = {};
+  hold(key_);
+  EXPECT_FALSE(aborts_a_write());
+}
+
+TEST_F(Queue, AFailedLockTakesAlongItsOwnUnlockAndNoOther) {
+  start();
+  hold(key_);
+  session_->execute(Lock{{key_, other_}}, nullptr);
+  session_->execute(Unlock{{key_, other_}}, record());
+  session_->execute(Unlock{{key_}}, record());
+  EXPECT_THAT(numbers_sent(), ElementsAre(2));
+  reply(2, {Status::lock_timeout});
+  EXPECT_THAT(next_sent<Unlock>().names, ElementsAre(key_));
+  reply(3);
+  EXPECT_THAT(statuses_, ElementsAre(Status::aborted, Status::ok));
+}
+
+TEST_F(Queue, UnlockAllBehindAFailedLockIsAbortedOnlyIfNothingIsHeld) {
+  start();
+  for (const uint64_t number : {1U, 3U}) {
+    if (number > 1) hold(other_);
+    session_->execute(Lock{{key_}}, nullptr);
+    session_->execute(UnlockAll{}, record());
+    EXPECT_THAT(numbers_sent(), ElementsAre(number));
+    reply(number, {Status::lock_timeout});
+  }
+  next_sent<UnlockAll>();
+  EXPECT_THAT(statuses_, ElementsAre(Status::aborted));
+}
+
+TEST_F(Queue, GivingUpKeepsTheUnlockOfAHeldLockBehindAnotherLock) {
+  start({.give_up_after = 1s});
+  hold(key_);
+  session_->execute(Lock{{other_}, LockMode::exclusive, 0ms}, nullptr);
+  session_->execute(Unlock{{other_}}, record());
+  session_->execute(Unlock{{key_}}, record());
+  run(1s);
+  EXPECT_THAT(statuses_, ElementsAre(Status::unavailable, Status::outcome_unknown));
+  EXPECT_THAT(numbers_sent(), ElementsAre(2));
+  reply(2, {Status::cancelled});
+  EXPECT_THAT(next_sent<Unlock>().names, ElementsAre(key_));
+}
+
+TEST_F(Queue, ALockBehindAWaitIsCancelledAtOnceAndAbortsOnlyWhatIsBehindIt) {
+  start();
+  lock();
+  set();
+  const Receipt second = start_call(Lock{{other_}});
+  set();
+  run();
+  session_->queue().cancel_lock(second.serial);
+  EXPECT_THAT(statuses_, ElementsAre(Status::cancelled));
+  EXPECT_THAT(sent<wire::Cancel>(), IsEmpty());
+  reply(1);
+  reply(2);
+  EXPECT_THAT(statuses_, ElementsAre(Status::cancelled, Status::ok, Status::ok, Status::aborted));
+}
+
+TEST_F(Queue, ABlocksReadThatWasAbortedFailsItsCommit) {
+  start();
+  const auto block = std::make_shared<AtomicBlock>(*session_);
+  session_->execute(Lock{{key_}}, nullptr);
+  block->read(Get{key_}, record());
+  block->write(Set{key_, ""});
+  run();
+  reply(1, {Status::lock_timeout});
+  block->commit(record());
+  run();
+  EXPECT_THAT(statuses_, ElementsAre(Status::aborted, Status::aborted));
+}
+
+TEST_F(Queue, AWriteThatFailedIsReportedByItsOwnScopeUnlessTheProgramHasSeenThat) {
+  start();
+  const auto own = std::make_shared<MissedWrites>();
+  for (const uint64_t number : {1U, 2U}) {
+    const Receipt write = start_call(Increment{key_}, own);
+    run();
+    reply(number, {Status::unavailable});
+    if (number == 2) session_->queue().hear(write, Status::unavailable, true);
+    EXPECT_EQ(barrier(std::make_shared<MissedWrites>()), Status::ok);
+    EXPECT_EQ(barrier(own), number == 2 ? Status::ok : Status::unavailable);
+    EXPECT_EQ(barrier({}), Status::ok);
+  }
+}
+
+TEST_F(Queue, AfterABarrierGaveUpTheNextTellsOfAFailureOnlyIfNoNewWorkCameBetween) {
+  start({.give_up_after = 100ms});
+  const auto scope = std::make_shared<MissedWrites>();
+  for (const bool goes_on : {false, true}) {
+    start_call(Set{key_, "sent"}, scope);
+    run(1s);
+    const Receipt unsent = start_call(Set{key_, "never sent"}, scope);
+    run(1s);
+    session_->queue().hear(unsent, Status::unavailable, true);
+    EXPECT_EQ(barrier(scope), Status::outcome_unknown);
+    if (goes_on) start_call(Set{key_, "the next save"}, scope);
+    reply(numbers_sent().at(0));
+    for (const uint64_t number : numbers_sent()) reply(number);
+    EXPECT_EQ(barrier({}), goes_on ? Status::ok : Status::unavailable);
+  }
+}
+
+TEST_F(Queue, ACallAfterABarrierThatWaitedOutAnOutageHasItsWholeTimeout) {
+  start({.give_up_after = 1s});
+  start_call(Set{key_, ""}, std::make_shared<MissedWrites>());
+  run(1s);
+  session_->barrier(record());
+  run();
+  reply(1);
+  run(2s);
+  set();
+  run(900ms);
+  EXPECT_THAT(statuses_, ElementsAre(Status::outcome_unknown, Status::ok));
+}
+
+TEST_F(Queue, WhenItIsFullAWalkGoesOnAndAnUnlockStillFindsRoom) {
+  start();
+  std::optional<AsyncWalk> walk(std::in_place, *session_, Page{.root = key_});
+  answer(sent<wire::Reads>().at(0), {{.flag = true}});
+  reply(1, {.number = 40});
+  for (uint64_t page = 0; page < 4; ++page) answer(sent<wire::Reads>().at(0), {{.number = page, .flag = true}});
+  for (size_t i = 0; i < kMaxQueuedCalls; ++i) session_->await_turn(nullptr);
+  EXPECT_THROW(get(), Error);
+
+  walk->next(record());
+  EXPECT_THAT(results_, ElementsAre(Result{.number = 0, .flag = true}));
+  session_->execute(Unlock{{key_}}, nullptr);
+  walk.reset();
+  answer(sent<wire::Reads>().at(0), {{}});
+  EXPECT_EQ(std::get<CloseView>(sent<wire::Request>().back().command).view, ViewId{40});
+}
+
+}  // namespace
+}  // namespace larch::client
