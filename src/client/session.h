@@ -29,7 +29,7 @@ struct Receipt {
 
 // One session's calls, from being made to being answered, and its lease. It keeps the session's order by
 // having in flight either one batch of reads or a run of requests, and nothing behind a lock.
-// "The client's queue" in docs/sessions.md has the rules.
+// docs/order.md has the rules.
 class Session {
  public:
   struct Turn {};  // A call that is answered once the session has opened, and the earlier ones are answered.

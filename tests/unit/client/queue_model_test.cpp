@@ -1,4 +1,4 @@
-// Holds random programs to the rules of "The client's queue" in docs/sessions.md, over a real state machine.
+// Holds random programs to the rules of docs/order.md, over a real state machine.
 #include "client/atomic_block.h"
 #include "client/walk.h"
 #include "unit/client/client_fixture.h"
@@ -76,7 +76,7 @@ class QueueModel : public ClientTest, public testing::WithParamInterface<uint64_
   // As the blocking client starts a call.
   void execute(Made& made, Command command, bool stands_alone = false) {
     Session& queue = session_->queue();
-    made.in_scope = dice_.one_in(2);
+    made.in_scope = nesting_ || dice_.one_in(2);
     const DeferredScope scope = made.in_scope ? scope_ : nullptr;
     made.result = queue.try_execute(command, scope ? Deferral::yes : Deferral::no, scope);
     if (made.result) return;
@@ -117,7 +117,7 @@ class QueueModel : public ClientTest, public testing::WithParamInterface<uint64_
   void take_lock() {
     Made& made = make(Kind::lock);
     made.names = {dice_.pick(kNames)};
-    if (dice_.one_in(6)) made.names.push_back(dice_.one_in(3) ? Key::of("not a name") : kBusy);
+    if (!nesting_ && dice_.one_in(6)) made.names.push_back(dice_.one_in(3) ? Key::of("not a name") : kBusy);
     execute(made, Lock{made.names, LockMode::exclusive, 0ms});
     holds_.push_back(&made);
   }
@@ -141,12 +141,12 @@ class QueueModel : public ClientTest, public testing::WithParamInterface<uint64_
     session_->try_execute(command, Deferral::yes);
   }
   void make_any_call() {
-    const size_t choice = dice_.below(16);
+    const size_t choice = nesting_ ? 7 + dice_.below(12) : dice_.below(16);
     if (choice < 3) return write();
     if (choice < 4) return commit();
     if (choice < 5) return walk();
     if (choice < 6) return session_->read(Get{kLast}, record(make(Kind::get)));
-    if (choice < 10) return take_lock();
+    if (choice < 10) return holds_.size() < 3 ? take_lock() : unlock();
     choice < 14 ? unlock() : spare_unlock();
   }
 
@@ -194,8 +194,10 @@ class QueueModel : public ClientTest, public testing::WithParamInterface<uint64_
     const size_t first = made_.size();
     bool stalled = false;
     scope_ = std::make_shared<MissedWrites>();
+    nesting_ = dice_.one_in(2);
     for (size_t calls = 1 + dice_.below(8); calls > 0; --calls) {
       make_any_call();
+      if (nesting_) continue;
       while (dice_.one_in(3)) serve_one();
       if (dice_.one_in(8)) settle();
       if (dice_.one_in(30)) {
@@ -234,6 +236,7 @@ class QueueModel : public ClientTest, public testing::WithParamInterface<uint64_
   state::Driver cluster_;
   state::Client other_ = cluster_.open();
   DeferredScope scope_;
+  bool nesting_ = false;  // This round only locks and unlocks, all at once and deferred.
   std::deque<Made> made_;
   std::vector<const Made*> holds_;  // The lock calls that the program has yet to undo.
   size_t known_holds_ = 0;          // The first of them, whose grants it has seen.
@@ -242,7 +245,7 @@ class QueueModel : public ClientTest, public testing::WithParamInterface<uint64_
 };
 
 TEST_P(QueueModel, EveryCallKeepsItsPlaceAndTellsTheTruth) {
-  for (int round = 0; round < 200 && !HasFailure(); ++round) play_round();
+  for (int round = 0; round < 500 && !HasFailure(); ++round) play_round();
   EXPECT_GT(written_, 50U);
 }
 
