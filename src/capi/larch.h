@@ -160,9 +160,10 @@ typedef enum larch_lock_mode { LARCH_EXCLUSIVE, LARCH_SHARED } larch_lock_mode;
 larch_call* larch_lock(larch_session* session, const larch_ref* names, size_t count, larch_lock_mode mode,
                        int64_t timeout_ms);
 larch_call* larch_unlock(larch_session* session, const larch_ref* names, size_t count, larch_lock_mode mode);
-/* As larch_unlock, for names that a call is known to have been granted. So it is never taken for the unlock of
- * a later call that fails, and never ends as LARCH_ABORTED. */
-larch_call* larch_give_back(larch_session* session, const larch_ref* names, size_t count, larch_lock_mode mode);
+/* As larch_unlock, for names that a call is known to have been granted. So it is never taken for the unlock
+ * of a later call that fails, and never ends as LARCH_ABORTED. */
+larch_call* larch_give_back(larch_session* session, const larch_ref* names, size_t count,
+                            larch_lock_mode mode);
 larch_call* larch_unlock_all(larch_session* session);
 /* Ends the earliest unanswered lock as LARCH_CANCELLED, unless its outcome is already decided. */
 void larch_cancel_lock(larch_session* session);
@@ -177,8 +178,8 @@ larch_session* larch_deferring(larch_session* session);
  * separated by commas, or "*". If one is no name it returns null, and larch_open_error() says why. */
 larch_session* larch_deferring_with_passing_reads(larch_session* session, const char* globals);
 /* LARCH_OK once every write made so far on such handles is on two disks, but for those whose failure has been
- * read from their calls, and groups whose conditions failed. Give it the deferring handle, and it reports only
- * the failures of that one's writes. */
+ * read from their calls, and groups whose conditions failed. Give it the deferring handle, and it reports
+ * only the failures of that one's writes. */
 larch_call* larch_barrier(larch_session* session);
 
 /* ---- Walks: a subtree as it was at one instant, page by page ---- */

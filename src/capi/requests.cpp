@@ -187,7 +187,8 @@ larch_call* larch_unlock(larch_session* session, const larch_ref* names, size_t 
   return start_command(session, [&] { return larch::Unlock{keys_of(names, count), mode_of(mode)}; });
 }
 
-larch_call* larch_give_back(larch_session* session, const larch_ref* names, size_t count, larch_lock_mode mode) {
+larch_call* larch_give_back(larch_session* session, const larch_ref* names, size_t count,
+                            larch_lock_mode mode) {
   return larch::capi::start(session->origin, [&](larch_call& call) {
     call.ticket.emplace(session->session->give_back({keys_of(names, count), mode_of(mode)}));
   });

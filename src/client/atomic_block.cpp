@@ -58,7 +58,8 @@ void AtomicBlock::pursue(size_t writes, Read read, Callback done, bool is_first)
     learn(asked, std::move(answer));
     pursue(writes, std::move(read), std::move(done), false);
   };
-  is_first ? session_.read(asked, std::move(resume)) : session_.follow_up(asked, Place::kept, std::move(resume));
+  is_first ? session_.read(asked, std::move(resume))
+           : session_.follow_up(asked, Place::kept, std::move(resume));
   ++unanswered_;
 }
 

@@ -27,8 +27,8 @@ class AtomicBlock : public std::enable_shared_from_this<AtomicBlock> {
 
   bool is_reading() const { return unanswered_ > 0; }
 
-  // Takes its place in the session's order now. Once every read is answered, it sends the block as one Atomic,
-  // and gives its result. It fails if the session failed a read. This ends the block.
+  // Takes its place in the session's order now. Once every read is answered, it sends the block as one
+  // Atomic, and gives its result. It fails if the session failed a read. This ends the block.
   void commit(Callback done);
 
  private:

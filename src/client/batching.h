@@ -25,7 +25,8 @@ struct Load {
 // Whether a checked command has no result, and can't fail in a batch if it wouldn't alone.
 bool can_be_deferred(const Command& command);
 
-// The cluster takes a batch's locks before it makes its unlocks, so an earlier unlock could free a later lock.
+// The cluster takes a batch's locks before it makes its unlocks, so an earlier unlock could free a later
+// lock.
 inline bool may_append(const Batch& batch, const Batch& later) {
   return later.locks.empty() || batch.unlocks.empty();
 }

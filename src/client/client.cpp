@@ -144,7 +144,8 @@ std::optional<Result> Session::answer_at_once(const Read& read) {
 std::optional<Result> Session::answer_at_once(Command& command) {
   if (block_) return block_->write(std::move(command));
   const bool was_sending = link_->driver().core().has_batches();
-  std::optional<Result> result = link_->queue().try_execute(command, scope_ ? Deferral::yes : Deferral::no, scope_);
+  std::optional<Result> result =
+      link_->queue().try_execute(command, scope_ ? Deferral::yes : Deferral::no, scope_);
   if (!was_sending && link_->driver().core().has_batches()) link_->driver().hurry();
   return result;
 }

@@ -116,8 +116,8 @@ class Session {
                             LockMode mode = LockMode::exclusive);
   void unlock(std::vector<Key> names, LockMode mode = LockMode::exclusive);
   void unlock_all();
-  // An unlock of what a call is known to have been granted, so that it is never taken for the unlock of a later
-  // call that fails. It is carried out even if nobody waits for it.
+  // An unlock of what a call is known to have been granted, so that it is never taken for the unlock of a
+  // later call that fails. It is carried out even if nobody waits for it.
   Ticket give_back(Unlock unlock);
   // Throws `lock_timeout` if the time runs out.
   ScopedLock scoped_lock(std::vector<Key> names, Timeout timeout = {}, LockMode mode = LockMode::exclusive);

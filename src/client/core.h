@@ -24,7 +24,7 @@ class Host {
   virtual Instant now() = 0;
   // The time since the last call that now() may have failed to count.
   virtual Duration uncounted(Instant /*now*/) { return {}; }
-  virtual void wake() = 0;  // Asks for a poll soon, but not inside this call.
+  virtual void wake() = 0;                         // Asks for a poll soon, but not inside this call.
   virtual std::thread::id thread() { return {}; }  // That which is making a call.
   // That of the agent which has just been connected. Without one, every read goes to the agent.
   virtual cache::LeaseTable lease_table(wire::ConnectionId /*connection*/) { return {}; }

@@ -35,7 +35,8 @@ std::optional<Result> failed_check(const Request& request) {
 Result expired() { return Result::failure(Status::expired, "the session's lease has expired"); }
 Result closed() { return Result::failure(Status::expired, "the session is closed"); }
 Result no_room() {
-  return Result::failure(Status::limit, fmt::format("a session may have {} calls unanswered", kMaxQueuedCalls));
+  return Result::failure(Status::limit,
+                         fmt::format("a session may have {} calls unanswered", kMaxQueuedCalls));
 }
 
 }  // namespace
@@ -94,7 +95,8 @@ void Session::add(Work work, Callback done, Terms terms) {
 
 void Session::follow_up(larch::Call step, Place place, Callback done) {
   Work work = std::visit([](auto& held) { return Work(std::move(held)); }, step);
-  if (place == Place::last || !open_place_) return add(std::move(work), std::move(done), {.stands_alone = true});
+  if (place == Place::last || !open_place_)
+    return add(std::move(work), std::move(done), {.stands_alone = true});
   if (std::holds_alternative<Command>(work)) {
     // The reads that were answered along with the last one must not be of an earlier instant than this.
     for (Call& later : calls_) {

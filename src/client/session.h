@@ -192,7 +192,7 @@ class Session {
   // The first calls of the queue, whose callers have been told `outcome_unknown`. A number can't be taken
   // back, so they are carried through, and nothing else is sent until they are.
   size_t orphans_ = 0;
-  Instant waiting_since_ = kNever;  // When the first call after the orphans became so.
+  Instant waiting_since_ = kNever;      // When the first call after the orphans became so.
   std::optional<uint64_t> open_place_;  // The serial of the read or turn whose callback is running.
   RequestNumber last_number_;
   RequestNumber confirmed_;
@@ -207,8 +207,8 @@ class Session {
   uint64_t last_serial_ = 0;
   uint64_t last_in_scope_ = 0;
   std::deque<Barrier> barriers_;
-  std::optional<Result> lost_;    // What every barrier gets, once accepted writes have failed.
-  MissedWrites missed_;  // Of all scopes.
+  std::optional<Result> lost_;  // What every barrier gets, once accepted writes have failed.
+  MissedWrites missed_;         // Of all scopes.
 
   Instant open_sent_;
   Instant repeat_open_at_;

@@ -70,9 +70,9 @@ void Session::cancel_lock() {
 
 void Session::cancel_lock(uint64_t serial) {
   if (just_warned_ && serial == last_serial_) return cancel_lock();
-  const auto lock =
-      std::find_if(calls_.begin() + static_cast<ptrdiff_t>(orphans_), calls_.end(),
-                   [&](const Call& call) { return call.serial == serial && call.command<Lock>() != nullptr; });
+  const auto lock = std::find_if(
+      calls_.begin() + static_cast<ptrdiff_t>(orphans_), calls_.end(),
+      [&](const Call& call) { return call.serial == serial && call.command<Lock>() != nullptr; });
   if (lock == calls_.end()) return;
   cancel(*lock);
   if (lock->number) return;

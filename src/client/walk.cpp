@@ -80,7 +80,8 @@ class AsyncWalk::FromView final : public Source, public std::enable_shared_from_
   }
 
   void close_view() {
-    if (next_.view) session_.follow_up(Command(CloseView{std::exchange(next_.view, {})}), Place::last, nullptr);
+    if (next_.view)
+      session_.follow_up(Command(CloseView{std::exchange(next_.view, {})}), Place::last, nullptr);
   }
 
   void progress() {
@@ -91,7 +92,8 @@ class AsyncWalk::FromView final : public Source, public std::enable_shared_from_
     } else if (taker_ && finished_) {
       page = failure_;
     }
-    if (!finished_ && !busy_ && ready_.size() < kPagesAhead) session_.follow_up(Read(next_), Place::last, resume(&FromView::on_page));
+    if (!finished_ && !busy_ && ready_.size() < kPagesAhead)
+      session_.follow_up(Read(next_), Place::last, resume(&FromView::on_page));
     if (page) std::exchange(taker_, nullptr)(std::move(*page));
   }
 

@@ -10,8 +10,8 @@ namespace larch {
 class AtomicBlock;
 
 // Reads a subtree or a node's children as they were at one instant, page by page, reading ahead.
-// Most walks fit in one page of live data. A longer one opens a view in that page's place, and starts again on it.
-// It is used on the client's loop, and the session must outlive it.
+// Most walks fit in one page of live data. A longer one opens a view in that page's place, and starts again
+// on it. It is used on the client's loop, and the session must outlive it.
 class AsyncWalk {
  public:
   // `pages.limit` is the size of each page, and `pages.after` where to start. `pages.view` is ignored.

@@ -116,8 +116,7 @@ template <auto kStart>
 Object unlock(PyObject* self, Args args) {
   Arguments arguments;
   const auto names = arguments.each(args[0], &Arguments::ref);
-  return make_call(kStart(session_of(self), names.data(), names.size(), mode_of(args[1])),
-                   answer_nothing);
+  return make_call(kStart(session_of(self), names.data(), names.size(), mode_of(args[1])), answer_nothing);
 }
 
 Object open_walk(PyObject* self, Args args) {
@@ -163,12 +162,13 @@ Object make_module() {
                              function<0, plain_request<larch_barrier>>("barrier"),
                              function<3, lock>("lock"),
                              function<2, unlock<larch_unlock>>("unlock"),
- function<2, unlock<larch_give_back>>("give_back"),
+                             function<2, unlock<larch_give_back>>("give_back"),
                              function<3, open_walk>("walk"),
                              function<0, plain_request<larch_unlock_all>>("unlock_all"),
                              function<0, plain_request<larch_ping>>("ping"),
                              function<0, plain_request<larch_close>>("close"),
-                             function<0, signal<larch_cancel_lock>>("cancel_lock"), function<1, cancel>("cancel"),
+                             function<0, signal<larch_cancel_lock>>("cancel_lock"),
+                             function<1, cancel>("cancel"),
                              function<0, signal<larch_abandon>>("abandon"),
                              function<0, state>("state"),
                              function<0, id>("id"),

@@ -210,7 +210,8 @@ TEST_F(Queue, WhenItIsFullAWalkGoesOnAndAnUnlockStillFindsRoom) {
   std::optional<AsyncWalk> walk(std::in_place, *session_, Page{.root = key_});
   answer(sent<wire::Reads>().at(0), {{.flag = true}});
   reply(1, {.number = 40});
-  for (uint64_t page = 0; page < 4; ++page) answer(sent<wire::Reads>().at(0), {{.number = page, .flag = true}});
+  for (uint64_t page = 0; page < 4; ++page)
+    answer(sent<wire::Reads>().at(0), {{.number = page, .flag = true}});
   for (size_t i = 0; i < kMaxQueuedCalls; ++i) session_->await_turn(nullptr);
   EXPECT_THROW(get(), Error);
 
