@@ -8,7 +8,7 @@
 
 **Fix.** It also tries the neighbouring parts together.
 
-**Test.** `test_a_relative_socket_is_that_of_the_folder_where_it_was_named`, in `tests/process/clients/test_order.py`, whose socket is
+**Test.** `test_a_relative_socket_stays_that_of_its_folder`, in `tests/process/clients/test_order.py`, whose socket is
 `a,b`.
 
 **Cost.** None.

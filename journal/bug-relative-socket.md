@@ -9,6 +9,6 @@
 **Fix.** The library makes each path absolute when the client is made. If that is too long for a socket, it goes through a descriptor of the
 folder. Python shares a relative path's connection only within one folder.
 
-**Test.** `test_a_relative_socket_is_that_of_the_folder_where_it_was_named`, in `tests/process/clients/test_order.py`.
+**Test.** `test_a_relative_socket_stays_that_of_its_folder`, in `tests/process/clients/test_order.py`.
 
 **Cost.** None.

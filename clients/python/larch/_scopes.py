@@ -30,7 +30,7 @@ class Scope:
         self.refusal: Exception | None = None  # Of a write that never reached the library.
         self._thread = threading.get_ident()
         task = _current_task()
-        self.tasks = [task] if kind == "atomic" and task is not None else None  # None for all of the thread's.
+        self.tasks = [task] if kind == "atomic" and task is not None else None  # None for the whole thread.
 
     def covers_caller(self) -> bool:
         return self._thread == threading.get_ident() and (self.tasks is None or _current_task() in self.tasks)

@@ -109,9 +109,8 @@ class Session(BaseSession):
 
     def lock(self, ref: Names, timeout: float | None = None, *, shared: bool = False) -> LockCall:
         names: Names = list(ref) if isinstance(ref, list) else ref
-        return LockCall(
-            self._wait_for_lock(names, timeout, shared), lambda: answer(self._give_back(names, shared)), timeout
-        )
+        wait = self._wait_for_lock(names, timeout, shared)
+        return LockCall(wait, lambda: answer(self._give_back(names, shared)), timeout)
 
     async def _wait_for_lock(self, ref: Names, timeout: float | None, shared: bool) -> Grant | Literal[False]:
         try:

@@ -149,8 +149,8 @@ def test_an_exit_in_an_asyncio_scope_waits_for_the_barrier(larch, shared):
     asyncio.run(main())
 
 
-@pytest.mark.parametrize("depth", ["near", "far" * 40])
-def test_a_relative_socket_is_that_of_the_folder_where_it_was_named(larch, shared, folder, monkeypatch, depth):
+@pytest.mark.parametrize("depth", ["near", "far" * 40], ids=["near", "far"])
+def test_a_relative_socket_stays_that_of_its_folder(larch, shared, folder, monkeypatch, depth):
     here, there = folder / depth, folder / "there"
     for place in here, there:
         place.mkdir()
