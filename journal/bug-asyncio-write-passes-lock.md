@@ -13,3 +13,6 @@ too, which a forked child could inherit locked.
 **Test.** `test_a_write_that_is_gathered_behind_a_second_lock_is_aborted` and the two after it, in `tests/process/clients/test_order.py`.
 
 **Cost.** A lock call behind another thread's or task's failed one now raises `Aborted`, as any other call there does.
+
+**Left open.** A grant that is cancelled before its task runs passes on a dead holder's warning only if no other call is queued. A second
+lock call now counts as such a call.
