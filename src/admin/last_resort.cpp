@@ -22,9 +22,9 @@ std::string disk_of(const ServerStatus& server) {
   return server.lost_data ? "has lost data" : "unproven";
 }
 
-std::string table_of(const Servers& voters) {
+std::string table_of(const Servers& members) {
   std::vector<Row> rows = {{"SERVER", "ADDRESS", "DISK", "LAST TERM", "LAST ENTRY"}};
-  for (const ServerStatus* server : voters) {
+  for (const ServerStatus* server : members) {
     const auto known = [&](uint64_t number) { return server->reachable ? std::to_string(number) : "-"; };
     rows.push_back({std::to_string(server->id.value), server->address, disk_of(*server),
                     known(server->last_term.value), known(server->last_index.value)});
@@ -41,65 +41,85 @@ std::vector<uint64_t> ids_of(const Servers& servers, Wanted wanted) {
   return ids;
 }
 
-std::string risk(const Servers& voters, size_t quorum) {
-  const auto gone = ids_of(voters, [](const auto& server) { return !server.reachable || server.lost_data; });
-  const uint64_t last = voters.front()->last_index.value;
+bool includes(const std::vector<ServerId>& ids, ServerId id) { return std::ranges::count(ids, id) > 0; }
+
+// `gone` are the members whose data takes no part.
+std::string risk(const ServerStatus& best, const std::vector<uint64_t>& gone, size_t quorum) {
   if (gone.size() >= quorum) {
     return fmt::format(
         "Any write acknowledged after entry {} is LOST: servers {} were enough to acknowledge it, and their "
-        "data "
-        "is not here.\n",
-        last, fmt::join(gone, ", "));
+        "data is not here.\n",
+        best.last_index.value, fmt::join(gone, ", "));
   }
   return fmt::format(
       "Nothing acknowledged is lost if the unproven disks were only restarted. If one was put back from a "
       "snapshot or a copy, or forgot what it had synced, writes after entry {} may be.\n",
-      last);
+      best.last_index.value);
 }
 
 }  // namespace
 
 LastResort plan_last_resort(const ClusterStatus& cluster) {
   if (cluster.leader) return {"The cluster has a leader, from which every server will catch up safely.\n"};
-  Servers voters;
-  for (const ServerStatus& server : cluster.servers) voters.push_back(&server);
-  std::ranges::stable_sort(voters, is_ahead);
-  const ServerStatus& best = *voters.at(0);
-  if (best.known_voters.empty())
-    return {"No server with any data answers. Start one, or restore a backup.\n"};
-  std::erase_if(voters,
-                [&](const auto* server) { return std::ranges::count(best.known_voters, server->id) == 0; });
+  Servers members;
+  for (const ServerStatus& server : cluster.servers) members.push_back(&server);
+  std::ranges::stable_sort(members, is_ahead);
+  // One that knows of its own removal can't lead, and would vote for no shorter log.
+  const auto first = std::ranges::find_if(
+      members, [](const auto* server) { return includes(server->known_members, server->id); });
+  if (first == members.end()) return {"No server with any data answers. Start one, or restore a backup.\n"};
+  const ServerStatus& best = **first;
+  std::erase_if(members, [&](const auto* server) { return !includes(best.known_members, server->id); });
+  const auto is_present = [&](const ServerStatus& server) {
+    return server.reachable && !is_ahead(&server, &best);
+  };
+  const auto is_voter = [&](const ServerStatus& server) { return includes(best.known_voters, server.id); };
 
-  LastResort plan{table_of(voters)};
+  LastResort plan{table_of(members)};
   const size_t quorum = std::max<size_t>(2, best.known_voters.size() / 2 + 1);
-  const auto silent = ids_of(voters, [](const auto& server) { return !server.reachable; });
-  if (voters.size() - silent.size() < quorum) {
+  const auto absent = ids_of(members, [&](const auto& server) { return !is_present(server); });
+  if (ids_of(members, [&](const auto& server) { return is_voter(server) && is_present(server); }).size() <
+      quorum) {
     plan.account += fmt::format(
         "An election needs {} servers running. Start more of these, on an empty folder if the disk is lost: "
         "{}.\n",
-        quorum, fmt::join(silent, ", "));
+        quorum, fmt::join(absent, ", "));
     return plan;
   }
-  size_t trusted = std::ranges::count_if(voters, &ServerStatus::verified);
-  if (trusted >= quorum) {
+  if (ids_of(members, [&](const auto& server) { return is_voter(server) && server.verified; }).size() >=
+      quorum) {
     plan.account +=
         "Enough disks are current for an election. If none follows, check the network between them.\n";
     return plan;
   }
-  // The longest log goes first, so that no election can be held without it.
-  for (const ServerStatus* server : voters) {
-    if (trusted == quorum || !server->reachable || server->verified) continue;
-    plan.forced.push_back(server->id);
-    ++trusted;
+  // Even one with a short log may be the only keeper of some write.
+  for (const ServerStatus* server : members) {
+    if (is_present(*server)) plan.forced.push_back(server->id);
   }
-  if (!silent.empty()) {
+  if (!absent.empty()) {
     plan.account +=
         fmt::format("It is safer to start every server, on an empty folder if the disk is lost: {}.\n",
-                    fmt::join(silent, ", "));
+                    fmt::join(absent, ", "));
   }
-  plan.account += fmt::format("The cluster would go on from the log of server {}. {}",
-                              voters.front()->id.value, risk(voters, quorum));
+  // With an even number of voters, a learner may since have become one without making the quorum larger.
+  const auto gone = ids_of(members, [&](const auto& server) {
+    return (!is_present(server) || server.lost_data) &&
+           (is_voter(server) || best.known_voters.size() % 2 == 0);
+  });
+  plan.account += fmt::format("The cluster would go on from the log of server {}. {}", best.id.value,
+                              risk(best, gone, quorum));
   return plan;
+}
+
+// Elections are far rarer than seconds, so the clock puts this beyond an earlier forcing that nobody here
+// saw.
+Term term_beyond_reach(const ClusterStatus& cluster, std::chrono::system_clock::time_point now) {
+  constexpr uint64_t kMostElectionsMissed = 1'000'000;
+  constexpr std::chrono::sys_days kEpoch = std::chrono::year(2025) / 1 / 1;
+  Term term{static_cast<uint64_t>(std::clamp<int64_t>((now - kEpoch) / 1s, 0, INT32_MAX))};
+  for (const ServerStatus& server : cluster.servers)
+    term = std::max(term, server.term + kMostElectionsMissed);
+  return term;
 }
 
 }  // namespace larch::admin

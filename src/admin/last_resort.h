@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <string>
 #include <vector>
 
@@ -9,11 +10,13 @@ namespace larch::admin {
 
 // How a cluster that can elect nobody could go on with the disks that it has.
 struct LastResort {
-  std::string account;  // For the operator: each disk's position, and what could be lost.
-  std::vector<ServerId>
-      forced;  // To be trusted, in this order. Empty if that would not help, or isn't needed.
+  std::string account;           // For the operator: each disk's position, and what could be lost.
+  std::vector<ServerId> forced;  // All must vote. Empty if that would not help, or isn't needed.
 };
 
 LastResort plan_last_resort(const ClusterStatus& cluster);
+// For the forced election: one that the missing servers have not reached, even by a forced election of
+// theirs.
+Term term_beyond_reach(const ClusterStatus& cluster, std::chrono::system_clock::time_point now);
 
 }  // namespace larch::admin

@@ -33,6 +33,7 @@ ServerStatus read_status(const Answer& answer) {
   server.last_term = Term{status.value<uint64_t>("last_term", 0)};
   server.last_index = Index{status.value<uint64_t>("last_index", 0)};
   for (const json& member : status.at("members")) {
+    server.known_members.push_back({member.at("id")});
     if (member.at("voter")) server.known_voters.push_back({member.at("id")});
   }
   server.commit_index = Index{status.at("commit_index")};

@@ -20,7 +20,8 @@ struct ServerStatus {
   bool lost_data = false;  // It knows that it did, and has not caught up since.
   Term last_term;
   Index last_index;
-  std::vector<ServerId> known_voters;  // By its own log.
+  std::vector<ServerId> known_members;  // By its own log.
+  std::vector<ServerId> known_voters;
   Index commit_index;
   Index applied_index;
   std::optional<uint64_t> lag;  // Entries that the leader has committed and this server has not applied.

@@ -41,6 +41,7 @@ bool planted(Bug bug) {
       "outlive_failed_batch",
       "orphan_covered_lock",
       "keep_loan",
+      "count_old_process",
       "unguarded_output",
   });
   static const char* const chosen = std::getenv("LARCH_PLANT");

@@ -36,6 +36,7 @@ enum class Bug {
   outlive_failed_batch,
   orphan_covered_lock,
   keep_loan,
+  count_old_process,
   unguarded_output,
 };
 

@@ -47,7 +47,9 @@ Change RaftImpl::add_member(ServerId id, const std::string& address) {
   }
   if (!membership_settled(*leader) || current.leaving) return Change::pending;
   if (member != nullptr && member->address == address) return member->voter ? Change::ok : Change::pending;
-  if (!leader->transfer) append({}, with_member(current, {id, address, current.is_voter(id)}));
+  if (leader->transfer) return Change::pending;
+  const Index entry = append({}, with_member(current, {id, address, current.is_voter(id)}));
+  if (member == nullptr) bar_forerunners(id, entry);
   return Change::pending;
 }
 

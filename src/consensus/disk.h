@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/id.h"
+#include "consensus/roll.h"
 
 // What Raft keeps on disk, and what it asks of the disk.
 namespace larch::consensus {
@@ -128,7 +129,9 @@ struct Witness {
   EntryId last;
   DepositMark deposited;
   Index committed;  // Every leader of `term` or later must have the log up to here.
-  LARCH_FIELDS(term, vote, last, deposited, committed)
+  Admission admission;
+  Roll roll;
+  LARCH_FIELDS(term, vote, last, deposited, committed, admission, roll)
   bool operator==(const Witness&) const = default;
 };
 

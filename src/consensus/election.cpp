@@ -34,13 +34,16 @@ void RaftImpl::run_election_timer() {
 }
 
 void RaftImpl::start_poll() {
-  poll_.emplace().add({self_, nonce_, trust_});
+  poll_.emplace().add(own_vote());
   request_votes(Ballot::poll, term() + 1);
 }
 
-void RaftImpl::start_election(Ballot ballot) {
-  enter_term(term() + 1, self_);
+void RaftImpl::start_election(Ballot ballot, bool admits_anew) {
+  enter_term(std::max(term() + 1, admits_anew && forcing_ ? forcing_->term : Term{}), self_);
+  // The rolls may all be lost, and with them the word on some process that still runs.
+  if (admits_anew) raise_roll({.everyone = {term()}});
   role_ = Candidate{.closes = now_ + options_.vote_window,
+                    .admits_anew = admits_anew,
                     .leases_ended = std::min(leases_end_, now_),
                     .deposits = {{self_, deposits_for(ballot, log_.last())}}};
   request_votes(ballot, term());
@@ -56,7 +59,7 @@ void RaftImpl::request_votes(Ballot ballot, Term term) {
 void RaftImpl::count_own_vote(Candidate& candidate) {
   if (candidate.own_vote_synced || !writes_.state_synced()) return;
   candidate.own_vote_synced = true;
-  candidate.tally.add({self_, nonce_, trust_});
+  candidate.tally.add(own_vote());
   // Counted from here, because the voters' disks are probably as slow as ours.
   const Duration patience =
       std::min<Duration>(options_.election_retry * (1U << std::min(failed_elections_++, kMaxDoublings)),
@@ -66,14 +69,15 @@ void RaftImpl::count_own_vote(Candidate& candidate) {
 }
 
 void RaftImpl::conclude(const Candidate& candidate) {
-  if (candidate.own_vote_synced && now_ < candidate.closes && candidate.tally.wins(log_.membership())) {
+  if (!candidate.own_vote_synced || now_ >= candidate.closes) return;
+  if (candidate.admits_anew ? may_admit_anew(candidate.tally) : has_trusted_quorum(candidate.tally))
     become_leader(candidate);
-  }
 }
 
 void RaftImpl::on(const Message& message, const VoteRequest& request) {
   const bool bound = request.ballot != Ballot::transfer && (leading() != nullptr || now_ < promised_until_);
   if (!bound && request.ballot != Ballot::poll && request.term > term()) enter_term(request.term);
+  heed_roll_of(message);
 
   const bool behind = freshness(request.last) < freshness(log_.last());
   const bool willing = !bound && !behind && (verified() || now_ >= forgotten_votes_end_);
@@ -103,11 +107,12 @@ void RaftImpl::on(const Message& message, const VoteRequest& request) {
 void RaftImpl::on(const Message& message, const VoteReply& reply) {
   if (!reply.granted || reply.candidate != nonce_ || log_.membership().find_any(message.from) == nullptr)
     return;
-  const Tally::Vote vote{message.from, message.nonce, message.trust};
+  const Tally::Vote vote{message.from, message.nonce, message.trust, message.admission};
   if (reply.ballot == Ballot::poll) {
     if (!poll_ || reply.term != term() + 1) return;
     poll_->add(vote);
-    if (poll_->wins(log_.membership()) && may_stand()) start_election(Ballot::election);
+    const bool trusted = has_trusted_quorum(*poll_);
+    if ((trusted || may_admit_anew(*poll_)) && may_stand()) start_election(Ballot::election, !trusted);
   } else if (auto* candidate = std::get_if<Candidate>(&role_); candidate != nullptr && reply.term == term()) {
     candidate->tally.add(vote);
     candidate->leases_ended = std::max(candidate->leases_ended, now_ - reply.since_leases);

@@ -40,6 +40,8 @@ void RaftImpl::tend_escrow(Leader& leader) {
   std::ranges::stable_sort(keepers, {}, [&](ServerId id) { return leader.followers.at(id).answers.usual(); });
   keepers.resize(needed);
   leader.escrow = {{term(), ++leader.escrows}, std::move(keepers)};
+  for (const ServerId id : leader.escrow.keepers)
+    leader.escrow.starts.push_back(leader.followers.at(id).nonce);
   leader.escrow_opened = now_;
 }
 

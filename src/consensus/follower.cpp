@@ -30,6 +30,7 @@ Follower* RaftImpl::follow(const Message& message, Duration sent) {
   leases_end_ = now_ + lengthened_for_drift(options_.lease);
   postpone_standing();
   poll_.reset();
+  forcing_.reset();
   failed_elections_ = 0;
   return &follower;
 }
@@ -56,7 +57,7 @@ void RaftImpl::on(const Message& message, const Append& append) {
   if (!verified() && append.voucher && append.voucher->nonce == nonce_ &&
       follower.accepted >= append.voucher->through) {
     writes_.set_state({term(), message.from});  // In place of any vote that we forgot.
-    become_verified();
+    become_verified({term(), append.voucher->through});
     follower.reported_synced = {};
   }
 }
@@ -101,7 +102,9 @@ void RaftImpl::answer_leader(Follower& follower) {
     follower.vote.reset();
   }
   if (!follower.leader) return;
-  const Index on_disk = std::min(follower.accepted, synced());
+  // An entry may vouch for a server, so it counts only with the roll that came with it.
+  const Index on_disk =
+      std::min(follower.accepted, writes_.roll_witnessed() ? synced() : follower.reported_synced);
   if (on_disk <= follower.reported_synced && !due(follower.reply_due)) return;
   send(follower.leader, AppendReply{.accepted = follower.accepted,
                                     .synced = on_disk,

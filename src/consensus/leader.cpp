@@ -30,6 +30,7 @@ void RaftImpl::become_leader(Candidate winner) {
   const Tally& tally = winner.tally;
   Payload recovered = recover_deposits(winner);
   poll_.reset();
+  forcing_.reset();
   failed_elections_ = 0;
   Leader& leader = role_.emplace<Leader>(Leader{
       .term_start = log_.last().index + 1, .elected = now_, .earlier_leases_ended = winner.leases_ended});
@@ -37,14 +38,17 @@ void RaftImpl::become_leader(Candidate winner) {
   append(std::move(recovered));
   if (log_.has_recovery_after(commit_) && !planted(Bug::recover_at_once))
     leader.commits_from = winner.leases_ended + recovery_.wait;
-  if (!tally.unanimous(log_.membership())) return;
-  become_verified();
+  if (!winner.admits_anew) {
+    if (!verified()) bar_forerunners(self_, leader.term_start);
+    return;
+  }
+  become_verified({term(), leader.term_start});
   for (const Tally::Vote& vote : tally.votes()) {
     if (vote.voter == self_) continue;
     Progress& progress = leader.followers.at(vote.voter);
     progress.nonce = vote.nonce;
     progress.voucher_entry = leader.term_start;
-    progress.elected_us_unanimously = true;
+    progress.admitted_by_election = true;
   }
 }
 
@@ -66,8 +70,9 @@ void RaftImpl::on(const Message& message, const AppendReply& reply) {
     return;
 
   Progress& progress = leader->followers.at(message.from);
-  if (progress.nonce && progress.nonce != message.nonce) {
-    // It has restarted, perhaps with another disk.
+  if ((progress.nonce && progress.nonce != message.nonce) ||
+      (progress.verified && !admits(message.from, progress.admission))) {
+    // It has restarted, perhaps with another disk, or must be admitted again.
     progress = Progress{.next = progress.next, .probing = true};
     if (std::ranges::count(leader->escrow.keepers, message.from) > 0) close_escrow(*leader);
   }
@@ -90,12 +95,16 @@ void RaftImpl::on(const Message& message, const AppendReply& reply) {
 
   if (message.trust == Trust::verified) {
     progress.verified = true;
+    progress.admission = message.admission;
     progress.counted = std::max(progress.counted, reply.synced);
     progress.promised_from = std::max(progress.promised_from, Instant(reply.sent));
     advance_commit(*leader);
     extend_lease(*leader);
-  } else if (!progress.voucher_entry && !leader->transfer) {
+  } else if (!progress.verified && !progress.voucher_entry && !leader->transfer &&
+             hears_verified_quorum(*leader)) {
+    // Without that quorum it could not be admitted, and its forerunner may yet come back.
     progress.voucher_entry = append({});
+    bar_forerunners(message.from, progress.voucher_entry);
   }
 }
 
@@ -119,7 +128,8 @@ void RaftImpl::advance_commit(Leader& leader) {
   commit_ = agreed;
   tell_keepers_of_commit(leader);
   writes_.note_committed(agreed);
-  become_verified();  // If we were not, a quorum has just committed an entry of this start without us.
+  // If we were not, a quorum has just committed an entry of this start without us.
+  become_verified({term(), leader.term_start});
   if (settles_membership) track_members(leader);
 }
 
@@ -140,7 +150,7 @@ bool RaftImpl::hears_verified_quorum(const Leader& leader) const {
 }
 
 bool RaftImpl::has_voucher(const Progress& progress) const {
-  return progress.elected_us_unanimously || (progress.voucher_entry && progress.voucher_entry <= commit_);
+  return progress.admitted_by_election || (progress.voucher_entry && progress.voucher_entry <= commit_);
 }
 
 // Followers that we can't vouch for don't count: they need an election that everybody takes part in.

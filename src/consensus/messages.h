@@ -88,7 +88,9 @@ struct Message {
   Trust trust = Trust::verified;
   std::string address;  // The sender's, in requests: the receiver might not know it.
   std::variant<Append, AppendReply, VoteRequest, VoteReply, TakeOver, Beat> body;
-  LARCH_OPEN_FIELDS(from, to, term, nonce, trust, address, body)
+  Admission admission;  // The sender's. It is verified only if the receiver's roll admits that.
+  Roll roll;
+  LARCH_OPEN_FIELDS(from, to, term, nonce, trust, address, body, admission, roll)
 };
 
 }  // namespace larch::consensus

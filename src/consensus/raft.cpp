@@ -97,7 +97,7 @@ Change Raft::transfer_leadership(Instant now, ServerId target) {
   return impl_->transfer_leadership(now, target);
 }
 
-void Raft::force_verified() { impl_->become_verified(); }
+void Raft::force(Forcing forcing) { impl_->force(std::move(forcing)); }
 
 ServerId Raft::self() const { return impl_->self(); }
 

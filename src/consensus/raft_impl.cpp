@@ -32,8 +32,13 @@ RaftImpl::RaftImpl(ServerId self, const Options& options, const Recovered& disk,
   if (bad) trust_ = Trust::known_bad;
   // Always a write, so that the recovered log counts as synced only once the witness covers it.
   writes_.set_state({term(), disk.hard_state.vote, bad});
-  if ((disk.witness && !bad) || planted(Bug::vote_from_old_disk)) become_verified();
-  if (disk.witness && !bad) writes_.note_committed(disk.witness->committed);
+  if (disk.witness && !bad) {
+    writes_.set_roll(disk.witness->roll);
+    writes_.start_witnessing(disk.witness->admission);  // Even if that no longer counts.
+    writes_.note_committed(disk.witness->committed);
+    become_verified(disk.witness->admission);
+  }
+  if (planted(Bug::vote_from_old_disk)) become_verified({Term{UINT64_MAX}});
   adopt_store(disk.store);
 }
 
@@ -43,13 +48,6 @@ bool RaftImpl::keeps_promises(const Witness& witness, Index store) const {
                         (state.term == witness.term && (!witness.vote || witness.vote == state.vote));
   return has_vote && witness.deposited <= writes_.deposits().last &&
          (witness.last.index <= store || log_.contains(witness.last));
-}
-
-void RaftImpl::become_verified() {
-  if (verified()) return;
-  trust_ = Trust::verified;
-  writes_.set_state({term(), writes_.state().vote});
-  writes_.start_witnessing();
 }
 
 void RaftImpl::adopt_store(const SnapshotPosition& position) {
@@ -69,11 +67,14 @@ void RaftImpl::on_message(Instant now, Message&& message) {
   now_ = now;
   if (message.to != self_ || message.from == self_ || !message.from) return;
   learn_address(message);
+  // A request for a vote may have to be ignored, term and all.
+  if (message.term > term() && !std::holds_alternative<VoteRequest>(message.body)) enter_term(message.term);
+  heed_roll_of(message);
+  if (message.trust == Trust::verified && !admits(message.from, message.admission))
+    message.trust = Trust::unverified;
   Contact& contact = contact_of(message.from);
   contact.trust = message.trust;
   contact.heard = now_;
-  // A request for a vote may have to be ignored, term and all.
-  if (message.term > term() && !std::holds_alternative<VoteRequest>(message.body)) enter_term(message.term);
   std::visit([&](const auto& body) { on(message, body); }, message.body);
 }
 
@@ -153,7 +154,11 @@ const std::string& RaftImpl::address_of(ServerId id) const {
 
 Message RaftImpl::envelope(ServerId to, decltype(Message::body) body) const {
   const bool request = std::holds_alternative<Append>(body) || std::holds_alternative<VoteRequest>(body);
-  return {self_, to, term(), nonce_, trust_, request ? own_address_ : std::string(), std::move(body)};
+  return {self_,           to,
+          term(),          nonce_,
+          trust_,          request ? own_address_ : std::string(),
+          std::move(body), writes_.admission(),
+          writes_.roll()};
 }
 
 void RaftImpl::send(ServerId to, decltype(Message::body) body) {

@@ -41,10 +41,11 @@ struct Progress {
 
   Nonce nonce;  // All above and below is about this start of the follower.
   bool verified = false;
+  Admission admission;               // While verified.
   Index counted;                     // Like `synced`, but only from replies made while verified.
   Instant promised_from = kLongAgo;  // The latest Append::sent echoed while verified.
   Index voucher_entry;               // Proposed after we heard that it is unverified.
-  bool elected_us_unanimously = false;
+  bool admitted_by_election = false;
   bool short_of_space = false;
   Index applied;
 };
@@ -86,6 +87,7 @@ struct Follower {
 struct Candidate {
   Instant closes;
   Tally tally;
+  bool admits_anew = false;  // There is no verified quorum, so all earlier admissions end.
   bool own_vote_synced = false;
   Instant leases_ended;                   // As far as the voters know.
   std::map<ServerId, Deposits> deposits;  // By voter.
@@ -98,12 +100,14 @@ class RaftImpl {
   void on_message(Instant now, Message&& message);
   void on_written(Instant now, uint64_t sequence);
   Effects poll(Instant now);
-  void become_verified();
   ServerId leader() const;
   void learn_address(const Message& message);
   const std::string& address_of(ServerId id) const;
   void set_applied(Index index) { applied_ = index; }
   void set_short_of_space(bool is_short) { short_of_space_ = is_short; }
+
+  // admission.cpp
+  void force(Forcing forcing);
 
   // delivery.cpp
   std::vector<Entry> take_committed(size_t max_bytes);
@@ -167,6 +171,15 @@ class RaftImpl {
   Duration up_to(Duration most);
   bool disk_stalled() const;
 
+  // admission.cpp
+  bool admits(ServerId server, Admission admission) const;
+  void become_verified(Admission admission);
+  void heed_roll_of(const Message& message);
+  void raise_roll(const Roll& roll);
+  void bar_forerunners(ServerId server, Index entry);
+  bool has_trusted_quorum(const Tally& tally) const;
+  bool may_admit_anew(const Tally& tally) const;
+
   // election.cpp
   void on(const Message& message, const VoteRequest& request);
   void on(const Message& message, const VoteReply& reply);
@@ -176,7 +189,8 @@ class RaftImpl {
   const Member* own_seat() const;
   bool may_stand() const;
   void start_poll();
-  void start_election(Ballot ballot);
+  Tally::Vote own_vote() const { return {self_, nonce_, trust_, writes_.admission()}; }
+  void start_election(Ballot ballot, bool admits_anew = false);
   void request_votes(Ballot ballot, Term term);
   void count_own_vote(Candidate& candidate);
   void conclude(const Candidate& candidate);
@@ -248,6 +262,7 @@ class RaftImpl {
 
   Trust trust_ = Trust::unverified;
   Instant forgotten_votes_end_;  // An election that an earlier start voted in may run until then.
+  std::optional<Forcing> forcing_;
 
   Instant promised_until_;  // No vote before this, except in a transfer. Leases rest on it.
   Instant leases_end_;      // Of all those leases.

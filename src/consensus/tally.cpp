@@ -27,11 +27,20 @@ bool Tally::unanimous(const Membership& membership) const {
   return !could_be_quorum(membership, bad);
 }
 
-bool Tally::wins(const Membership& membership) const {
+bool Tally::has_trusted_quorum(const Membership& membership, const Roll& roll) const {
   const size_t trusted = std::ranges::count_if(votes_, [&](const Vote& vote) {
-    return vote.trust == Trust::verified && membership.is_voter(vote.voter);
+    return vote.trust == Trust::verified && roll.admits(vote.voter, vote.admission) &&
+           membership.is_voter(vote.voter);
   });
-  return trusted >= membership.quorum() || unanimous(membership);
+  return trusted >= membership.quorum();
+}
+
+bool Tally::has_quorum_with(const Membership& membership, const std::vector<ServerId>& needed) const {
+  const size_t voters =
+      std::ranges::count_if(votes_, [&](const Vote& vote) { return membership.is_voter(vote.voter); });
+  return voters >= membership.quorum() && std::ranges::all_of(needed, [&](ServerId id) {
+           return std::ranges::count(votes_, id, &Vote::voter);
+         });
 }
 
 }  // namespace larch::consensus

@@ -16,6 +16,7 @@ class Tally {
     ServerId voter;
     Nonce nonce;
     Trust trust = Trust::verified;
+    Admission admission;
   };
 
   void add(const Vote& vote);
@@ -25,7 +26,9 @@ class Tally {
   // includes learners and the one leaving: they may be voters in a membership that the candidate lacks.
   bool unanimous(const Membership& membership) const;
   // Any quorum that ever promised something includes a voter here who remembers it.
-  bool wins(const Membership& membership) const;
+  bool has_trusted_quorum(const Membership& membership, const Roll& roll) const;
+  // Whatever the state of their disks.
+  bool has_quorum_with(const Membership& membership, const std::vector<ServerId>& needed) const;
 
  private:
   std::vector<Vote> votes_;

@@ -58,10 +58,17 @@ void WriteQueue::restart_after(EntryId start) {
   open().restart_after = start;
 }
 
-void WriteQueue::start_witnessing() {
+void WriteQueue::start_witnessing(Admission admission) {
   witnessing_ = true;
+  admission_ = admission;
   unsync_after({});
   open();
+}
+
+void WriteQueue::set_roll(Roll roll) {
+  if (roll == roll_) return;
+  roll_ = std::move(roll);
+  roll_sequence_ = open().sequence;
 }
 
 // A crash between cutting the log and updating the witness would make a good disk look like an old one.
@@ -78,8 +85,8 @@ WriteQueue::Sealed WriteQueue::seal(EntryId last) {
   open_.reset();
   if (std::exchange(deposits_changed_, false)) sealed.batch.deposits = deposits_;
   if (witnessing_)
-    sealed.batch.witness =
-        Witness{state_.term, state_.vote, last, deposits_.last, std::min(committed_, last.index)};
+    sealed.batch.witness = Witness{
+        state_.term, state_.vote, last, deposits_.last, std::min(committed_, last.index), admission_, roll_};
   return sealed;
 }
 

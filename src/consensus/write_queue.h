@@ -32,7 +32,12 @@ class WriteQueue {
   void cut_after(EntryId kept);
   void restart_after(EntryId start);
   // Every batch from now on carries a witness, and nothing counts as synced until the first has been written.
-  void start_witnessing();
+  void start_witnessing(Admission admission);
+  Admission admission() const { return admission_; }
+  // Only the witness holds it, since it is needed only while this server is verified.
+  const Roll& roll() const { return roll_; }
+  void set_roll(Roll roll);
+  bool roll_witnessed() const { return roll_sequence_ <= written_; }
   // Known to be committed in this term or before, unlike what a store holds. It goes into the witness.
   Index committed() const { return committed_; }
   void note_committed(Index index) { committed_ = std::max(committed_, index); }
@@ -68,6 +73,9 @@ class WriteQueue {
   size_t deposited_bytes_ = 0;
   bool deposits_changed_ = false;  // Since the last batch was sealed.
   bool witnessing_ = false;
+  Admission admission_;
+  Roll roll_;
+  uint64_t roll_sequence_ = 0;
   std::optional<WriteBatch> open_;
   // Each of these lowers the witness, and must be written before any later batch begins.
   std::deque<Sealed> barriers_;

@@ -89,7 +89,7 @@ TEST(DoubtfulDisks, AMajorityOfEmptyDisksWaitsForTheOperator) {
   story.restart(1);  // Its folder is no longer empty, but it must remember that it was.
   EXPECT_FALSE(elects(story));
   EXPECT_THAT(advice(story, 3), HasSubstr("Servers 1, 2 have lost data"));
-  story.raft(1).force_verified();
+  story.raft(3).force({{{1}, {2}, {3}}, Term{1000}});
   ASSERT_TRUE(elects(story));
   EXPECT_TRUE(story.write(3, "a"));
 }
@@ -135,12 +135,11 @@ TEST(DoubtfulDisks, ARemovalThatNeverCommittedDoesNotShrinkTheUnanimousElection)
 TEST(DoubtfulDisks, APromotionThatTheCandidateMissedDoesNotShrinkItEither) {
   Story story(2);
   story.raft(1).add_member({3}, "host3");
-  story.run(100ms);
-  story.isolate({2});
   story.start(3);
-  // Vouching for server 3 would need server 2, which must miss only the promotion.
-  story.raft(3).force_verified();
+  ASSERT_TRUE(story.run_until([&] { return story.raft(3).verified(); }));
+  story.isolate({2});
   ASSERT_TRUE(story.run_until([&] { return story.raft(1).add_member({3}, "host3") == Change::ok; }));
+  ASSERT_EQ(story.raft(2).membership().voters(), 2);
   ASSERT_TRUE(story.write(1, "a"));
   story.isolate({3});
   story.in_flight.clear();

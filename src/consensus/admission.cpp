@@ -1,0 +1,55 @@
+#include <algorithm>
+
+#include "base/planted.h"
+#include "consensus/raft_impl.h"
+
+// Which process counts as each server. A new one is admitted only once a quorum without that server has
+// witnessed a roll that bars its forerunners. Every later quorum includes one of those witnesses, and every
+// message carries the sender's roll.
+namespace larch::consensus {
+
+bool RaftImpl::admits(ServerId server, Admission admission) const {
+  return writes_.roll().admits(server, admission);
+}
+
+void RaftImpl::become_verified(Admission admission) {
+  if (verified() || !admits(self_, admission)) return;
+  trust_ = Trust::verified;
+  writes_.set_state({term(), writes_.state().vote});
+  writes_.start_witnessing(admission);
+}
+
+// A roll from a later term waits until we are in it, or no admission of our own term would count.
+void RaftImpl::heed_roll_of(const Message& message) {
+  if (message.term <= term() && message.roll != writes_.roll()) raise_roll(message.roll);
+}
+
+void RaftImpl::raise_roll(const Roll& roll) {
+  if (planted(Bug::count_old_process)) return;
+  writes_.set_roll(writes_.roll().joined_with(roll, log_.membership()));
+  if (!verified() || admits(self_, writes_.admission())) return;
+  // A line of its own means a successor, whose promises this disk lacks.
+  const bool replaced = std::ranges::count(writes_.roll().lines, self_, &Roll::Line::server) > 0;
+  trust_ = replaced ? Trust::known_bad : Trust::unverified;
+  writes_.set_state({term(), writes_.state().vote, replaced});
+  if (leading() != nullptr) step_down();
+}
+
+void RaftImpl::bar_forerunners(ServerId server, Index entry) {
+  raise_roll({.lines = {{server, {term(), entry}}}});
+}
+
+void RaftImpl::force(Forcing forcing) {
+  if (!leader()) forcing_ = std::move(forcing);
+}
+
+bool RaftImpl::has_trusted_quorum(const Tally& tally) const {
+  return tally.has_trusted_quorum(log_.membership(), writes_.roll());
+}
+
+bool RaftImpl::may_admit_anew(const Tally& tally) const {
+  return tally.unanimous(log_.membership()) ||
+         (forcing_ && tally.has_quorum_with(log_.membership(), forcing_->present));
+}
+
+}  // namespace larch::consensus

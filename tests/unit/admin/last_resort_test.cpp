@@ -1,0 +1,52 @@
+#include "admin/last_resort.h"
+
+#include <gmock/gmock.h>
+
+namespace larch::admin {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+// Server i + 1 has a log of `lengths[i]` entries, or doesn't answer if that is zero.
+ClusterStatus rebooted(const std::vector<uint64_t>& lengths) {
+  std::vector<ServerId> ids;
+  while (ids.size() < lengths.size()) ids.push_back({ids.size() + 1});
+  ClusterStatus cluster;
+  for (const ServerId id : ids) {
+    ServerStatus& server = cluster.servers.emplace_back(ServerStatus{.id = id});
+    server.last_index = {lengths[id.value - 1]};
+    if (!server.last_index) continue;
+    server.reachable = true;
+    server.term = server.last_term = {7};
+    server.known_members = server.known_voters = ids;
+  }
+  return cluster;
+}
+
+TEST(LastResort, EveryServerThatAnswersMustVoteSinceAnyMayKeepADeposit) {
+  ClusterStatus cluster = rebooted({0, 90, 80, 70, 60});
+  cluster.servers[1].lost_data = true;
+  const LastResort plan = plan_last_resort(cluster);
+  EXPECT_THAT(plan.forced, ElementsAre(ServerId{2}, ServerId{3}, ServerId{4}, ServerId{5}));
+  EXPECT_THAT(plan.account, HasSubstr("Nothing acknowledged is lost"));
+}
+
+TEST(LastResort, ARemovedServerWithTheLongestLogCountsAsGone) {
+  ClusterStatus cluster = rebooted({50, 40, 90});
+  cluster.servers[1].lost_data = true;
+  cluster.servers[2].known_members = cluster.servers[2].known_voters = {{1}, {2}};
+  const LastResort plan = plan_last_resort(cluster);
+  EXPECT_THAT(plan.forced, ElementsAre(ServerId{1}, ServerId{2}));
+  EXPECT_THAT(plan.account, HasSubstr("after entry 50 is LOST"));
+}
+
+TEST(LastResort, ItsTermIsBeyondMissedElectionsAndEarlierForcings) {
+  const ClusterStatus cluster = rebooted({0, 90, 80});
+  const std::chrono::sys_days day = std::chrono::year(2027) / 1 / 1;
+  EXPECT_GT(term_beyond_reach(cluster, {}), Term{1'000'000});
+  EXPECT_GT(term_beyond_reach(cluster, day + 1h), term_beyond_reach(cluster, day) + 1000);
+}
+
+}  // namespace
+}  // namespace larch::admin

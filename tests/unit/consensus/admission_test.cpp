@@ -1,0 +1,211 @@
+#include <gmock/gmock.h>
+
+#include "unit/consensus/story.h"
+
+namespace larch::consensus {
+namespace {
+
+bool elects(Story& story) {
+  return story.run_until([&] { return story.leader() != 0; }, 5s);
+}
+
+// Another machine takes the server's address, with this folder. Returns the first, whose process still runs.
+Story::Server replace(Story& story, uint64_t id, Story::Folder folder = {}) {
+  Story::Server old = std::exchange(story.server(id), {.folder = std::move(folder)});
+  story.start(id);
+  return old;
+}
+
+// Leaves "a" only on server 1 and on the new server 3, and returns the old.
+Story::Server write_with_new_third(Story& story, Story::Folder folder = {}) {
+  Story::Server old = replace(story, 3, std::move(folder));
+  EXPECT_TRUE(story.run_until([&] { return story.raft(3).verified(); }));
+  story.isolate({2});
+  EXPECT_TRUE(story.write(1, "a"));
+  return old;
+}
+
+void expect_a_wait_for_the_first(Story& story) {
+  story.in_flight.clear();
+  story.heal();
+  EXPECT_FALSE(elects(story));
+  story.start(1);
+  EXPECT_TRUE(
+      story.run_until([&] { return story.has(2, "a") && story.has(3, "a") && story.raft(3).verified(); }));
+}
+
+TEST(Admission, AProcessThatWasReplacedCannotHelpElect) {
+  Story story(3);
+  story.server(3) = write_with_new_third(story);
+  story.kill(1);
+  expect_a_wait_for_the_first(story);
+}
+
+TEST(Admission, NorCanItOnceItsAddressIsBackFromACloneAndAllHaveRestarted) {
+  Story story(3);
+  story.server(3) = write_with_new_third(story, story.server(3).folder);
+  story.kill(1);
+  story.restart(2);
+  story.restart(3);
+  expect_a_wait_for_the_first(story);
+}
+
+TEST(Admission, NorAfterAPowerCutThatSparedOnlyIt) {
+  Story story(3);
+  Story::Server old = replace(story, 3);
+  ASSERT_TRUE(story.run_until([&] { return story.raft(3).verified(); }));
+  story.run(10ms);
+  // The election counts the first process, and nobody there remembers the second.
+  Story::Server second = std::exchange(story.server(3), std::move(old));
+  story.reboot(1);
+  story.reboot(2);
+  ASSERT_TRUE(elects(story));
+  story.run(100ms);
+  story.isolate({2});
+  ASSERT_TRUE(story.run_until([&] { return story.write(story.leader(), "a"); }));
+  story.server(3) = std::move(second);
+  story.kill(1);
+  expect_a_wait_for_the_first(story);
+}
+
+TEST(Admission, ItsAcknowledgementsDoNotCountUntilItIsAdmittedAgain) {
+  Story story(3);
+  story.server(3) = write_with_new_third(story);
+  story.raft(1).propose(Payload("b"));
+  story.run(1s);
+  EXPECT_FALSE(story.has(1, "b"));
+  story.heal();
+  ASSERT_TRUE(story.run_until([&] { return story.has(3, "a") && story.raft(3).verified(); }));
+  story.kill(2);
+  EXPECT_TRUE(story.run_until([&] { return story.write(story.leader(), "c"); }));
+}
+
+TEST(Admission, ItCountsAsALostDiskInAUnanimousElection) {
+  Story story(3);
+  story.server(3) = write_with_new_third(story);
+  story.reboot(1, Story::Folder{});
+  story.in_flight.clear();
+  story.heal();
+  EXPECT_FALSE(elects(story));
+  EXPECT_THAT(story.raft(2).report(story.now()).advice, testing::HasSubstr("Servers 1, 3 have lost data"));
+}
+
+TEST(Admission, OutlivesARestart) {
+  Story story(3);
+  write_with_new_third(story);
+  story.kill(1);
+  story.restart(2);
+  story.restart(3);
+  story.heal();
+  EXPECT_TRUE(story.run_until([&] { return story.has(2, "a"); }));
+}
+
+TEST(Admission, AProcessThatCannotBeAdmittedDoesNotBarItsForerunner) {
+  Story story(3);
+  story.kill(2);
+  story.run(1s);
+  Story::Server old = replace(story, 3);
+  story.run(2s);
+  story.server(3) = std::move(old);
+  ASSERT_TRUE(elects(story));
+  EXPECT_TRUE(story.write(story.leader(), "a"));
+}
+
+TEST(Roll, ForgetsOnlyTheOldestOfThoseThatAreNoMembers) {
+  const Membership membership{{{{1}, "host1"}}};
+  Roll roll;
+  for (uint64_t id = 1; id <= Roll::kMostLines + 1; ++id)
+    roll = roll.joined_with({.lines = {{{id}, {Term{2}, Index{id}}}}}, membership);
+  EXPECT_EQ(roll.lines.size(), Roll::kMostLines);
+  EXPECT_FALSE(roll.admits({1}, {}));
+  EXPECT_TRUE(roll.admits({2}, {}));
+  EXPECT_FALSE(roll.admits({3}, {}));
+}
+
+// Server 1 is down with "lost", server 2 has lost its disk, and server 3 had missed these many elections.
+void force_without_first(Story& story, int elections) {
+  story.kill(3);
+  for (int i = 0; i < elections; ++i) {
+    story.restart(1);
+    story.drop = [](const Message& message) {
+      return std::holds_alternative<VoteRequest>(message.body) && message.from.value != 1;
+    };
+    ASSERT_TRUE(elects(story));
+    story.run(100ms);
+  }
+  story.heal();
+  ASSERT_TRUE(story.write(1, "lost"));
+  story.run(100ms);
+  story.kill(1);
+  story.in_flight.clear();
+  story.reboot(2, Story::Folder{});
+  story.reboot(3);
+  ASSERT_FALSE(elects(story));
+  story.raft(3).force({{{2}, {3}}, Term{1000}});
+  ASSERT_TRUE(elects(story));
+  for (const char* text : {"a", "b", "c", "d", "e"}) ASSERT_TRUE(story.write(3, text));
+}
+
+TEST(Forcing, AServerThatReturnsWithLostWritesStopsWhateverItsTerm) {
+  for (const int elections : {0, 1, 3}) {
+    Story story(3);
+    force_without_first(story, elections);
+    story.start(1);
+    EXPECT_TRUE(story.run_until([&] { return story.server(1).contradicted; })) << elections;
+    story.run(2s);
+    EXPECT_FALSE(story.server(2).contradicted || story.server(3).contradicted) << elections;
+    EXPECT_TRUE(story.write(3, "f")) << elections;
+  }
+}
+
+TEST(Forcing, ARemovedServerThatStillRunsGainsNothing) {
+  Story story(4);
+  story.isolate({2});
+  const Story::Folder old = story.server(2).folder;
+  ASSERT_TRUE(story.write(1, "a"));
+  story.run(100ms);
+  story.isolate({4});
+  ASSERT_TRUE(story.run_until([&] { return story.raft(1).remove_member({4}) == Change::ok; }));
+  ASSERT_TRUE(story.write(1, "b"));
+  story.run(100ms);
+  // Servers 1 and 2 would both vote for server 4, which lacks "b".
+  story.reboot(1, old);
+  story.reboot(2, old);
+  story.reboot(3);
+  story.isolate({3});
+  for (const uint64_t id : {1, 2, 3}) story.raft(id).force({{{1}, {2}, {3}}, Term{1000}});
+  EXPECT_FALSE(elects(story));
+  story.heal();
+  EXPECT_TRUE(story.run_until([&] { return story.has(1, "b") && story.has(2, "b"); }));
+}
+
+TEST(Forcing, RecoversTheDepositsOfAKeeperWithTheShortestLog) {
+  Story story(5);
+  story.raft(1).want_escrow(true);
+  story.run(10ms);
+  const Escrow escrow = story.raft(1).escrow();
+  const uint64_t keeper = escrow.keepers.at(0).value;
+  ASSERT_TRUE(story.raft(keeper).deposit(escrow.id, {{1}, {1}, Payload("kept")}));
+  story.isolate({keeper});
+  ASSERT_TRUE(story.write(1, "a"));
+  story.kill(1);
+  for (uint64_t id = 2; id <= 5; ++id) {
+    story.reboot(id);
+    story.raft(id).set_recovery({[](const auto& deposits) { return deposits.at(0).input; }});
+    story.raft(id).force({{{2}, {3}, {4}, {5}}, Term{1000}});
+  }
+  EXPECT_FALSE(elects(story));
+  story.heal();
+  EXPECT_TRUE(story.run_until([&] { return story.has(keeper, "a") && story.has(keeper, "kept"); }));
+}
+
+TEST(Forcing, EndsOnceThereIsALeader) {
+  Story story(3);
+  story.raft(2).force({{{2}, {3}}, Term{1000}});
+  story.kill(1);
+  story.reboot(3);
+  EXPECT_FALSE(elects(story));
+}
+
+}  // namespace
+}  // namespace larch::consensus
