@@ -2,6 +2,7 @@
 #include <unistd.h>
 
 #include <iostream>
+#include <nlohmann/json.hpp>
 #include <thread>
 
 #include "admin/certificates.h"
@@ -133,19 +134,23 @@ void transfer(Invocation& run) {
 }
 
 void force_verified(Invocation& run) {
-  const admin::LastResort plan = admin::plan_last_resort(admin::summarize(run.client.survey()));
+  const admin::ClusterStatus cluster = admin::summarize(run.client.survey());
+  const admin::LastResort plan = admin::plan_last_resort(cluster);
   if (plan.forced.empty()) throw std::runtime_error("nothing was changed.\n" + plan.account);
   fmt::print("{}", plan.account);
   if (!run.arguments.yes) {
-    std::cout << "Make sure that no missing or removed server is running elsewhere. Then type yes to go on: "
+    std::cout << "Make sure that no missing server is running elsewhere. Then type yes to go on: "
               << std::flush;
     if (std::string answer; !std::getline(std::cin, answer) || answer != "yes")
       throw std::runtime_error("nothing was changed");
     if (admin::plan_last_resort(admin::summarize(run.client.survey())).account != plan.account)
       throw std::runtime_error("the servers have changed meanwhile, so nothing was done; run this again");
   }
+  nlohmann::json forcing = {
+      {"term", admin::term_beyond_reach(cluster, std::chrono::system_clock::now()).value}};
+  for (const ServerId id : plan.forced) forcing["present"].push_back(id.value);
   for (const ServerId id : plan.forced) {
-    run.client.call(id, "force_verified");
+    run.client.call(id, "force_verified", forcing.dump());
     fmt::print("server {} now votes with the disk that it has\n", id.value);
   }
   fmt::print("server {} leads\n", run.client.find_leader(30s).value);

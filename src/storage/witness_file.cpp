@@ -6,8 +6,10 @@
 #include <sys/mman.h>
 #include <xxhash.h>
 
+#include <algorithm>
 #include <array>
 
+#include "base/check.h"
 #include "base/log.h"
 
 namespace larch::storage {
@@ -53,6 +55,12 @@ struct LogPromises {
   consensus::EntryId last;
 };
 
+struct Admissions {
+  consensus::Admission own;
+  consensus::Admission everyone;
+  std::array<consensus::Roll::Line, consensus::Roll::kMostLines> lines;  // The unused are zero.
+};
+
 }  // namespace
 
 struct WitnessFile::Layout {
@@ -60,6 +68,7 @@ struct WitnessFile::Layout {
   TwoSlots<consensus::DepositMark> deposited;
   TwoSlots<Index> committed;
   TwoSlots<OutsideClocks> clocks;
+  TwoSlots<Admissions> admissions;
 };
 
 WitnessFile::WitnessFile(const Path& path, const std::string& boot_id, const OutsideClocks& now)
@@ -80,6 +89,7 @@ WitnessFile::WitnessFile(const Path& path, const std::string& boot_id, const Out
     file_->deposited = {};
     file_->committed = {};
     file_->clocks = {};
+    file_->admissions = {};
     still_counts(now);
   }
   const auto [sequence, log, checksum] = file_->log.newest(seed_);
@@ -87,6 +97,11 @@ WitnessFile::WitnessFile(const Path& path, const std::string& boot_id, const Out
   if (sequence == 0) return;
   found_ = {log.term, log.vote, log.last, file_->deposited.newest(seed_).record,
             std::min(file_->committed.newest(seed_).record, log.last.index)};
+  const Admissions admissions = file_->admissions.newest(seed_).record;
+  found_->admission = admissions.own;
+  found_->roll = {admissions.everyone,
+                  {admissions.lines.begin(),
+                   std::ranges::find(admissions.lines, ServerId{}, &consensus::Roll::Line::server)}};
 }
 
 bool WitnessFile::still_counts(const OutsideClocks& now) {
@@ -101,7 +116,11 @@ WitnessFile::~WitnessFile() { ::munmap(file_, sizeof(Layout)); }
 std::string WitnessFile::this_boot() { return File("/proc/sys/kernel/random/boot_id", O_RDONLY).read(0, 64); }
 
 void WitnessFile::write(const consensus::Witness& witness) {
-  file_->deposited.write(++sequence_, witness.deposited, seed_);
+  Admissions admissions{witness.admission, witness.roll.everyone, {}};
+  LARCH_CHECK(witness.roll.lines.size() <= admissions.lines.size());
+  std::ranges::copy(witness.roll.lines, admissions.lines.begin());
+  file_->admissions.write(++sequence_, admissions, seed_);
+  file_->deposited.write(sequence_, witness.deposited, seed_);
   file_->log.write(sequence_, {witness.term, witness.vote, witness.last}, seed_);
   file_->committed.write(sequence_, witness.committed, seed_);
 }

@@ -10,6 +10,7 @@ namespace {
 constexpr size_t kMaxAwaited = 1024;
 constexpr uint64_t kMaxTransferLag = 10'000;  // Entries.
 constexpr size_t kMaxCertificateName = 64;
+constexpr Term kHighestForcedTerm{3U << 30};  // An attachment's id has 32 bits for the term.
 const char* const kDone = "{}";
 
 std::string outcome_of(consensus::Change change) {
@@ -34,6 +35,13 @@ uint64_t id_in(const nlohmann::json& arguments) {
   const auto id = arguments.value<uint64_t>("id", 0);
   if (id == 0) throw Error(Status::invalid, "an id is needed");
   return id;
+}
+
+consensus::Forcing forcing_in(const nlohmann::json& arguments) {
+  consensus::Forcing forcing{.term = {arguments.at("term").get<uint64_t>()}};
+  for (const uint64_t id : arguments.at("present")) forcing.present.push_back({id});
+  if (forcing.term > kHighestForcedTerm) throw Error(Status::invalid, "that term is too high");
+  return forcing;
 }
 
 // For the operators' record. Empty if the call is not worth a line there.
@@ -78,9 +86,10 @@ std::optional<std::string> AdminService::serve(Instant now, wire::ConnectionId c
   const std::string& verb = call.verb;
   if (verb == "status") return health_(now).to_json();
   if (verb == "force_verified") {
+    consensus::Forcing forcing = forcing_in(nlohmann::json::parse(call.arguments));
     scribe_.record(now, connection, fmt::format("trust the disk of server {} as it is", raft_.self().value),
                    leader);
-    raft_.force_verified();
+    raft_.force(std::move(forcing));
     return kDone;
   }
   if (verb == "vouch") {

@@ -49,3 +49,29 @@ def test_with_two_disks_gone_it_says_that_writes_are_lost(cluster):
     report = cluster.admin("member", "force-verified", "--yes").stdout
     assert "has lost data" in report and "is LOST" in report
     assert cluster.client("get", "^A") == "everywhere"
+
+
+def test_a_server_that_returns_with_the_lost_writes_stops_and_the_rest_go_on(cluster):
+    behind = cluster.leader()
+    cluster.admin("verify")
+    behind.kill()
+    away = cluster.leader()
+    wiped = cluster.servers[6 - behind.id - away.id]
+    cluster.client("set", "^A", "lost")
+    cluster.admin("verify", check=False)
+    away.stop()
+    wiped.kill()
+    shutil.rmtree(wiped.data)
+    for server in (behind, wiped):
+        for witness in (cluster.folder / "witness").glob(f"*-{server.id}.witness"):
+            witness.unlink()
+        server.start()
+    wait_for(lambda: sum(each["reachable"] for each in cluster.status()["servers"]) == 2)
+    cluster.admin("member", "force-verified", "--yes")
+    cluster.client("set", "^A", "after the forcing")
+    assert cluster.status()["servers"][behind.id - 1]["term"] > 1_000_000
+
+    away.start()
+    wait_for(lambda: not away.running, what="its exit")
+    assert "the cluster has lost acknowledged writes" in away.log.read_text()
+    assert cluster.client("get", "^A") == "after the forcing"

@@ -149,6 +149,15 @@ TEST(Witness, IsVoidOnceAnOutsideClockHasLeaptAhead) {
   EXPECT_FALSE(counts_at({101s, 5060s, 9001s}));
 }
 
+TEST(Witness, HoldsTheRoll) {
+  const Scratch scratch;
+  const Witness witness{.term = Term{9},
+                        .admission = {Term{5}, Index{40}},
+                        .roll = {{Term{5}}, {{ServerId{2}, {Term{8}, Index{70}}}}}};
+  WitnessFile(scratch / "witness", "boot").write(witness);
+  EXPECT_EQ(WitnessFile(scratch / "witness", "boot").found(), witness);
+}
+
 TEST(Witness, BelongsToOneProcessAtATime) {
   const Scratch scratch;
   const WitnessFile first(scratch / "witness");
