@@ -19,6 +19,7 @@ void Relay::end_all() {
   channel_of_.clear();
   upstream_ = {};
   upstream_open_ = false;
+  upstream_leads_ = false;
 }
 
 void Relay::attach(wire::ConnectionId agent, const wire::Attach& request) {
@@ -61,7 +62,13 @@ void Relay::from_leader(const wire::Relayed& relayed) {
     return;
   }
   outbox_.send(agent, message);
-  if (std::holds_alternative<wire::Detached>(message)) end_channel_of(agent);
+  if (std::holds_alternative<wire::Attached>(message)) upstream_leads_ = true;
+  if (!std::holds_alternative<wire::Detached>(message)) return;
+  end_channel_of(agent);
+  if (upstream_leads_) return;
+  // The leader's name may have led elsewhere when we dialled.
+  outbox_.close(upstream_);
+  end_all();
 }
 
 // The leader can't see this backlog. A fill has been leased by now, so it goes on in any case.

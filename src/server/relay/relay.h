@@ -46,6 +46,7 @@ class Relay {
   std::string address_;
   wire::ConnectionId upstream_;
   bool upstream_open_ = false;
+  bool upstream_leads_ = false;  // It has attached an agent.
   wire::ChannelId last_channel_;
   std::map<wire::ChannelId, Channel> channels_;
   std::map<wire::ConnectionId, wire::ChannelId> channel_of_;

@@ -41,5 +41,22 @@ TEST(Relays, AnswersDoNotPileUpForASlowAgent) {
   EXPECT_LT(transport.backlog(agent), options.max_answer_backlog + (2 << 20));
 }
 
+TEST(Relays, TheLeadersNameIsDialledAgainIfItLedToAServerThatAttachesNobody) {
+  ScriptedTransport transport;
+  IdleHost host;
+  const Options options;
+  Counters counters;
+  wire::Outbox outbox(transport);
+  Relay relay(outbox, host, options, counters);
+  const wire::ConnectionId agent = transport.accept();
+  relay.set_leader({1}, "leader:1");
+  relay.from_agent({}, agent, wire::Attach{wire::Epoch{1}});
+  const wire::ConnectionId wrong = transport.dialled.at("leader:1");
+  relay.from_leader({1, wire::encode(wire::Detached{wire::Epoch{1}})});
+  relay.from_agent({}, agent, wire::Attach{wire::Epoch{2}});
+  EXPECT_TRUE(transport.closed.contains(wrong));
+  EXPECT_NE(transport.dialled.at("leader:1"), wrong);
+}
+
 }  // namespace
 }  // namespace larch::server
