@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <map>
 #include <nlohmann/json.hpp>
+#include <set>
 #include <thread>
 
 #include "net/network.h"
@@ -17,6 +18,16 @@ constexpr Duration kLeaderTimeout = 3s;
 
 bool says_it_leads(const Answer& status) {
   return status.status == Status::ok && nlohmann::json::parse(status.body).value("role", "") == "leader";
+}
+
+bool names_a_leader(const Answer& status) {
+  return status.status == Status::ok && nlohmann::json::parse(status.body).value<uint64_t>("leader", 0) != 0;
+}
+
+std::pair<uint64_t, uint64_t> end_of_log(const Answer& status) {
+  if (status.status != Status::ok) return {};
+  const auto body = nlohmann::json::parse(status.body);
+  return {body.value<uint64_t>("last_term", 0), body.value<uint64_t>("last_index", 0)};
 }
 
 std::vector<wire::ServerAddress> members_in(const Answer& status) {
@@ -199,39 +210,57 @@ std::string Client::call_leader(const std::string& verb, const std::string& argu
   });
 }
 
-void Client::learn(const std::vector<wire::ServerAddress>& servers) {
-  for (const auto& server : servers) {
-    if (std::ranges::count(servers_, server.id, &wire::ServerAddress::id) == 0) servers_.push_back(server);
-  }
-}
-
-std::vector<Answer> Client::survey() {
+// One answer for each id, unless one is `enough`. The list's address comes first, as it may be the only one
+// that works from here.
+std::vector<Answer> Client::canvass(bool (*enough)(const Answer&)) {
   std::vector<Answer> answers;
-  while (answers.size() < servers_.size()) {
-    const std::vector unasked(servers_.begin() + std::ssize(answers), servers_.end());
-    for (Answer& answer : caller_->ask(unasked, "status", "{}", kSearchTimeout)) {
-      learn(members_in(answer));
-      answers.push_back(std::move(answer));
+  const auto answer_of = [&](ServerId id) {
+    return std::ranges::find(answers, id, [](const Answer& answer) { return answer.server.id; });
+  };
+  std::vector<wire::ServerAddress> tried = servers_;
+  for (std::vector<wire::ServerAddress> next = servers_; !next.empty();) {
+    for (Answer& answer : caller_->ask(std::exchange(next, {}), "status", "{}", kSearchTimeout, enough)) {
+      if (const auto earlier = answer_of(answer.server.id); earlier == answers.end()) {
+        answers.push_back(std::move(answer));
+      } else if (answer.status == Status::ok) {
+        *earlier = std::move(answer);
+      }
+    }
+    if (enough != nullptr && std::ranges::any_of(answers, enough)) break;
+    std::vector<Answer> newest_first = answers;
+    std::ranges::stable_sort(newest_first, std::greater(), end_of_log);
+    std::set<ServerId> placed;
+    for (const Answer& answer : newest_first) {
+      for (const wire::ServerAddress& member : members_in(answer)) {
+        if (!placed.insert(member.id).second || std::ranges::count(tried, member) > 0) continue;
+        const auto known = answer_of(member.id);
+        if (known != answers.end() && names_a_leader(*known)) continue;
+        tried.push_back(member);
+        next.push_back(member);
+      }
     }
   }
+  servers_.clear();
+  for (const Answer& answer : answers) servers_.push_back(answer.server);
   return answers;
 }
+
+std::vector<Answer> Client::survey() { return canvass(nullptr); }
 
 ServerId Client::find_leader(Duration patience) {
   const Instant deadline = BootClock::now() + patience;
   for (;;) {
-    const size_t known = servers_.size();
     std::string findings;
-    for (const Answer& answer : caller_->ask(servers_, "status", "{}", kSearchTimeout, says_it_leads)) {
+    for (const Answer& answer : canvass(says_it_leads)) {
       if (says_it_leads(answer)) {
         servers_ = members_in(answer);
-        learn({answer.server});  // A leader that is removing itself is no member.
+        // A leader that is removing itself is no member.
+        if (std::ranges::count(servers_, answer.server.id, &wire::ServerAddress::id) == 0)
+          servers_.push_back(answer.server);
         return answer.server.id;
       }
-      learn(members_in(answer));
       if (answer.status != Status::ok) findings += "\n  " + describe(answer);
     }
-    if (servers_.size() > known) continue;
     if (BootClock::now() + kRetryPause >= deadline) throw Unreachable("no server is the leader" + findings);
     std::this_thread::sleep_for(kRetryPause);
   }

@@ -29,7 +29,8 @@ struct Answer {
 using Pending = std::function<Answer()>;
 
 // Makes admin calls and waits for their answers, keeping its connections between calls. For one thread at a
-// time. Arguments are JSON objects. Members that the list lacks are learnt from the servers' `status`.
+// time. Arguments are JSON objects. Members that the list lacks, or has at an old address, are learnt from
+// the servers' `status`.
 class Client {
  public:
   Client(std::vector<wire::ServerAddress> servers, const net::TlsFiles& files);
@@ -61,7 +62,7 @@ class Client {
 
  private:
   class Caller;
-  void learn(const std::vector<wire::ServerAddress>& servers);
+  std::vector<Answer> canvass(bool (*enough)(const Answer&));
 
   std::vector<wire::ServerAddress> servers_;
   std::unique_ptr<Caller> caller_;

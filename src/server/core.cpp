@@ -44,7 +44,7 @@ Core::Core(consensus::Raft& raft, wire::Transport& transport, Host& host, const 
 void Core::on_open(Instant now, wire::ConnectionId connection, wire::Role peer) {
   if (!gatekeeper_.on_open(connection)) return turn_away_revoked(now, connection);
   if (peer == wire::Role::server) {
-    peers_.on_open(connection);
+    if (const auto mistake = peers_.on_open(connection)) return turn_away(now, connection, *mistake);
     relay_.on_open(connection);
     return;
   }

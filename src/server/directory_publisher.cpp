@@ -19,7 +19,7 @@ bool DirectoryPublisher::update(Instant now) {
     return false;
   const bool led = directory_.leader == raft_.self();
   members_ = raft_.membership();
-  directory_ = {raft_.self(), raft_.term(), raft_.leader(), {}};
+  directory_ = {raft_.self(), raft_.term(), raft_.leader(), {}, raft_.nonce().value};
   for (const consensus::Member& member : members_.members)
     directory_.servers.push_back({member.id, member.address});
   due_ = std::min(due_, directory_.leader || led ? now : now + kLeaderlessDelay);

@@ -11,7 +11,7 @@ namespace larch::server {
 class DirectoryPublisher {
  public:
   DirectoryPublisher(const consensus::Raft& raft, wire::Transport& transport)
-      : raft_(raft), transport_(transport), directory_{.self = raft.self()} {}
+      : raft_(raft), transport_(transport), directory_{.self = raft.self(), .start = raft.nonce().value} {}
 
   void add(wire::ConnectionId agent);
   void remove(wire::ConnectionId agent) { agents_.erase(agent); }

@@ -12,6 +12,7 @@ namespace {
 
 constexpr int kMaxDoublings = 3;
 constexpr Duration kCallerPatience = 3s;
+constexpr Duration kLookUpPeriod = 1s;
 
 }  // namespace
 
@@ -23,17 +24,16 @@ ServerId server_named(std::string_view certificate) {
   return parsed.ptr == certificate.end() ? id : ServerId{};
 }
 
-void Peers::on_open(wire::ConnectionId connection) {
+std::optional<std::string> Peers::on_open(wire::ConnectionId connection) {
   for (auto& [id, peer] : peers_) {
     if (peer.dialled != connection) continue;
-    if (const std::string& name = transport_.peer(connection)->name; server_named(name) != id) {
-      log::warning("{} answers at {}, which is the address of server {}", name, peer.address, id.value);
-      return;
-    }
+    if (const std::string& name = transport_.peer(connection)->name; server_named(name) != id)
+      return fmt::format("{} answers at {}, which is the address of server {}", name, peer.address, id.value);
     peer.dialled_open = true;
     peer.own_call = ++last_call_;
     greet_everywhere(peer);
   }
+  return std::nullopt;
 }
 
 void Peers::set_revoked(const std::set<std::string>& certificates) {
@@ -64,6 +64,7 @@ void Peers::on_hello(Instant now, wire::ConnectionId connection, const wire::Pee
   if (!peer.caller.connection || peer.caller.call != peer.their_call) return;
   if (peer.accepted) transport_.close(peer.accepted);
   peer.accepted = std::exchange(peer.caller, {}).connection;
+  peer.look_up_at = kNever;
 }
 
 void Peers::on_call(Instant now, wire::ConnectionId connection, Peer& peer, uint64_t call) {
@@ -72,6 +73,7 @@ void Peers::on_call(Instant now, wire::ConnectionId connection, Peer& peer, uint
   if (peer.caller.connection) transport_.close(peer.caller.connection);
   peer.caller = {connection, call, now + kCallerPatience};
   peer.next_dial = now;
+  peer.look_up_at = std::min(peer.look_up_at, now + kLookUpPeriod);
   // If the peer has lost power since we dialled, this is how we find out.
   if (peer.dialled_open && call != peer.their_call) greet(peer, peer.dialled);
 }
@@ -106,6 +108,16 @@ void Peers::hang_up(Peer& peer) {
   peer.dialled_open = false;
   peer.unanswered_since = kNever;
   peer.their_call = 0;
+}
+
+// A leader and its follower notice soon enough if they have the wrong process, so a copy that keeps calling
+// can't disturb them.
+void Peers::look_up_again(Instant now, ServerId id, Peer& peer) {
+  if (now < peer.look_up_at) return;
+  peer.look_up_at = peer.caller.connection ? now + kLookUpPeriod : kNever;
+  if (!peer.caller.connection || !peer.dialled_open || raft_.is_leader() || raft_.leader() == id) return;
+  transport_.close(std::exchange(peer.dialled, {}));
+  peer.dialled_open = false;
 }
 
 void Peers::dial(Instant now, ServerId id, Peer& peer) {
@@ -155,6 +167,7 @@ Instant Peers::poll(Instant now) {
   Instant wake = kNever;
   for (auto& [id, peer] : peers_) {
     if (membership.find(id) == nullptr && !peer.caller.connection) continue;
+    look_up_again(now, id, peer);
     dial(now, id, peer);
     if (peer.address.empty()) continue;
     if (now >= peer.caller.warn_at) {
@@ -164,7 +177,7 @@ Instant Peers::poll(Instant now) {
           id.value, peer.address);
       peer.caller.warn_at = kNever;
     }
-    wake = std::min({wake, peer.caller.warn_at, peer.dialled ? kNever : peer.next_dial});
+    wake = std::min({wake, peer.caller.warn_at, peer.look_up_at, peer.dialled ? kNever : peer.next_dial});
   }
   return wake;
 }

@@ -19,7 +19,8 @@ class Peers {
   Peers(wire::Outbox& transport, const consensus::Raft& raft, const Options& options)
       : transport_(transport), raft_(raft), options_(options) {}
 
-  void on_open(wire::ConnectionId connection);
+  // If we dialled it and another server has answered, says so. It must then be closed.
+  std::optional<std::string> on_open(wire::ConnectionId connection);
   void on_hello(Instant now, wire::ConnectionId connection, const wire::PeerHello& hello);
   // Whether the connection is known to lead to the process at that server's address.
   bool leads_to(wire::ConnectionId connection, ServerId id) const;
@@ -50,6 +51,7 @@ class Peers {
     wire::ConnectionId accepted;
     Caller caller;
     Instant next_dial;
+    Instant look_up_at = kNever;  // While a caller is unproven, its name may have moved since we dialled.
     Instant unanswered_since = kNever;
     int silences =
         0;  // In a row. Each doubles the patience, so that a slow link still gets its bytes through.
@@ -57,6 +59,7 @@ class Peers {
 
   void dial(Instant now, ServerId id, Peer& peer);
   void hang_up(Peer& peer);
+  void look_up_again(Instant now, ServerId id, Peer& peer);
   void greet(const Peer& peer, wire::ConnectionId connection);
   void greet_everywhere(const Peer& peer);
   void on_call(Instant now, wire::ConnectionId connection, Peer& peer, uint64_t call);

@@ -33,7 +33,8 @@ struct Directory {
   Term term;
   ServerId leader;  // None, if it knows of none.
   std::vector<ServerAddress> servers;
-  LARCH_OPEN_FIELDS(self, term, leader, servers)
+  uint64_t start = 0;  // Random, and new at each start: two processes may call themselves `self`.
+  LARCH_OPEN_FIELDS(self, term, leader, servers, start)
   bool operator==(const Directory&) const = default;
 };
 
@@ -99,8 +100,8 @@ struct Release {
 
 // From the leader: a request is safe once this leader and all these followers give a Receipt for it.
 struct Escrow {
-  EscrowId id;  // None: there is no escrow until further notice.
-  std::vector<ServerId> keepers;
+  EscrowId id;                    // None: there is no escrow until further notice.
+  std::vector<uint64_t> keepers;  // Each one's Directory::start.
   LARCH_OPEN_FIELDS(id, keepers)
 };
 // In place of the Request, on the attachment. It gets a Reply in any case, and perhaps a Receipt before that.

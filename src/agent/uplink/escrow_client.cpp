@@ -24,8 +24,8 @@ bool EscrowClient::deposit(const wire::Request& request,
   const auto before = awaited_.find(Call{request.route, request.session.id, request.number - 1});
   if ((!wire::is_serial(request) && before == awaited_.end()) || !wire::suits_escrow(request)) return false;
   absl::InlinedVector<wire::ConnectionId, 4> keepers;
-  for (const ServerId id : escrow_.keepers) {
-    keepers.push_back(servers_.connection_to(id));
+  for (const uint64_t start : escrow_.keepers) {
+    keepers.push_back(servers_.connection_to(start));
     if (!keepers.back() || transport_.backlog(keepers.back()) > kMaxKeeperBacklog) return false;
   }
   const Awaited awaited{.tag = ++last_tag_,

@@ -13,6 +13,7 @@ constexpr Duration kSoundAfter = 5s;
 // While no server names a leader, every client waits for the next dial.
 constexpr int kLeaderlessHaste = 4;
 constexpr Duration kDirectoryPatience = 10s;
+constexpr Duration kAstrayPatience = 2s;  // Well beyond an election.
 
 }  // namespace
 
@@ -28,7 +29,13 @@ void Servers::on_directory(wire::ConnectionId connection, wire::Directory direct
   if (link == nullptr) return;
   link->directory = std::move(directory);
   link->failure_logged = false;
-  follow_membership();
+  link->refused = false;
+  review_at_ = {};
+}
+
+void Servers::on_detached(wire::ConnectionId connection) {
+  if (Link* link = find(connection)) link->refused = true;
+  preferred_ = {};
 }
 
 void Servers::on_close(Instant now, wire::ConnectionId connection, const std::string& reason) {
@@ -40,7 +47,7 @@ void Servers::on_close(Instant now, wire::ConnectionId connection, const std::st
   if (link->directory && now - link->since > kSoundAfter) link->backoff.reset();
   if (link->server.id == preferred_.second) preferred_ = {};
   link->connection = {};
-  link->directory.reset();
+  if (std::exchange(link->directory, {})) review_at_ = {};
   link->dial_at = now + link->backoff.next(random_) / (newest_directory() == nullptr ? kLeaderlessHaste : 1);
 }
 
@@ -57,8 +64,9 @@ void Servers::redial_stalest(Instant now) {
   if (stalest != nullptr) redial(now, stalest->connection, "it names no leader");
 }
 
-Instant Servers::poll(Instant now) {
-  Instant next = kNever;
+Instant Servers::poll(Instant now, wire::ConnectionId in_use) {
+  if (now >= review_at_) review_at_ = review(now, in_use);
+  Instant next = review_at_;
   for (Link& link : links_) {
     if (link.connection && !link.directory && now >= link.since + kDirectoryPatience) {
       redial(now, link.connection, "it says nothing");
@@ -82,8 +90,9 @@ std::optional<Way> Servers::best_way() const {
     if (!link.directory) continue;
     const Way way{link.connection, newest->term, newest->leader, link.directory->self};
     if (way.direct()) {
-      direct = way;
-    } else if (link.directory->term == newest->term && link.directory->leader) {
+      // The leader's own word may be on its way. Or this is a process that was left behind, and it refuses.
+      if (is_in_step(link) || (!direct && !link.refused)) direct = way;
+    } else if (is_in_step(link)) {
       if (preferred_ == std::pair(way.term, way.through)) return way;
       followers.push_back(way);
     }
@@ -92,9 +101,9 @@ std::optional<Way> Servers::best_way() const {
   return followers[turn_ % followers.size()];
 }
 
-wire::ConnectionId Servers::connection_to(ServerId id) const {
+wire::ConnectionId Servers::connection_to(uint64_t start) const {
   for (const Link& link : links_) {
-    if (link.directory && link.directory->self == id) return link.connection;
+    if (link.directory && link.directory->start == start) return link.connection;
   }
   return {};
 }
@@ -119,20 +128,65 @@ const wire::Directory* Servers::newest_directory() const {
   return newest;
 }
 
-// A configured server keeps its configured address, which may be the only one that works from here.
-void Servers::follow_membership() {
-  const wire::Directory* newest = newest_directory();
-  if (newest == nullptr) return;
-  const std::vector<wire::ServerAddress> members = newest->servers;
+// Without a leader nobody's list is known to be the latest, so all count.
+std::vector<wire::ServerAddress> Servers::members() const {
+  if (const wire::Directory* newest = newest_directory()) return newest->servers;
+  std::vector<wire::ServerAddress> all;
+  for (const Link& link : links_) {
+    if (link.directory) all.insert(all.end(), link.directory->servers.begin(), link.directory->servers.end());
+  }
+  return all;
+}
+
+bool Servers::is_in_step(const Link& link) const {
+  return link.directory && link.directory->leader && link.directory->term == newest_directory()->term;
+}
+
+// A connection outlives the truth of the name that was dialled. So if a member's link stays out of step, its
+// name is looked up again.
+Instant Servers::review(Instant now, wire::ConnectionId in_use) {
+  const std::vector<wire::ServerAddress> known = members();
+  const bool has_leader = newest_directory() != nullptr;
+  const bool looks_up = now >= next_look_up_;
+  if (looks_up) next_look_up_ = now + kAstrayPatience;
+  bool is_settled = true;
+  for (Link& link : links_) {
+    const auto member = std::ranges::find(known, link.server.id, &wire::ServerAddress::id);
+    const bool answers = link.directory && link.directory->self == link.server.id;
+    if (member == known.end() || (answers && (is_in_step(link) || !has_leader))) {
+      link.astray_since = kNever;
+      if (member != known.end() && has_leader && link.stands_for.empty()) link.stands_for = member->address;
+      continue;
+    }
+    is_settled = false;
+    link.astray_since = std::min(link.astray_since, now);
+    if (looks_up && link.directory && link.connection != in_use && link.astray_since <= now - kAstrayPatience)
+      redial(now, link.connection, "what answers there is not that server, or does not follow the leader");
+  }
+  follow_membership(now, in_use);
+  return is_settled ? kNever : next_look_up_;
+}
+
+void Servers::follow_membership(Instant now, wire::ConnectionId in_use) {
+  std::vector<wire::ServerAddress> wanted = members();
+  if (wanted.empty()) return;
+  const bool is_sure = newest_directory() != nullptr;
+  std::erase_if(wanted, [&](const wire::ServerAddress& member) {
+    return std::ranges::any_of(links_, [&](const Link& link) {
+      if (!link.configured || link.server.id != member.id) return false;
+      if (link.server.address == member.address) return true;
+      return link.stands_for.empty() ? link.astray_since > now - kAstrayPatience
+                                     : link.stands_for == member.address;
+    });
+  });
   std::erase_if(links_, [&](const Link& link) {
-    const bool keep = link.configured || link.directory ||
-                      std::find(members.begin(), members.end(), link.server) != members.end();
+    const bool keep = link.configured || !is_sure || (in_use && link.connection == in_use) ||
+                      std::ranges::count(wanted, link.server) > 0;
     if (!keep && link.connection) transport_.close(link.connection);
     return !keep;
   });
-  for (const wire::ServerAddress& member : members) {
-    const auto is_member = [&](const Link& link) { return link.server.id == member.id; };
-    if (std::none_of(links_.begin(), links_.end(), is_member)) links_.push_back({.server = member});
+  for (const wire::ServerAddress& member : wanted) {
+    if (std::ranges::count(links_, member, &Link::server) == 0) links_.push_back({.server = member});
   }
 }
 

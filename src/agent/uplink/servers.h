@@ -25,18 +25,21 @@ class Servers {
   Servers(wire::Transport& transport, const std::vector<wire::ServerAddress>& configured, uint64_t seed);
 
   void on_directory(wire::ConnectionId connection, wire::Directory directory);
+  // It has ended or turned down an attachment.
+  void on_detached(wire::ConnectionId connection);
   void on_close(Instant now, wire::ConnectionId connection, const std::string& reason);
   // Closes the connection and dials again. The server is passed over until it has answered on the new one.
   void redial(Instant now, wire::ConnectionId connection, const std::string& reason);
   void redial_stalest(Instant now);
-  Instant poll(Instant now);
+  // It leaves the connection `in_use` open.
+  Instant poll(Instant now, wire::ConnectionId in_use);
 
   // The best way to the newest leader that any server names.
   std::optional<Way> best_way() const;
   // Among followers that are as good, that is then the next.
   void take_turn() { ++turn_; }
-  // None, unless that server has answered on it.
-  wire::ConnectionId connection_to(ServerId id) const;
+  // None, unless that very start of a server has answered on it.
+  wire::ConnectionId connection_to(uint64_t start) const;
   // Makes that server the best way in this term, until its connection is lost.
   void prefer(Term term, ServerId through) { preferred_ = {term, through}; }
 
@@ -50,16 +53,26 @@ class Servers {
     Instant dial_at;
     Backoff backoff{20ms, 1s};
     bool failure_logged = false;
+    bool refused = false;  // An attachment, since its last directory.
+    // A configured address may be the only way from here to a member that the cluster knows by another. This
+    // is that other, as it was when the member first answered here.
+    std::string stands_for;
+    Instant astray_since = kNever;  // It hasn't led to its server, following the newest leader, since then.
   };
 
   Link* find(wire::ConnectionId connection);
   const wire::Directory* newest_directory() const;
-  void follow_membership();
+  std::vector<wire::ServerAddress> members() const;
+  bool is_in_step(const Link& link) const;
+  Instant review(Instant now, wire::ConnectionId in_use);
+  void follow_membership(Instant now, wire::ConnectionId in_use);
 
   wire::Transport& transport_;
   std::mt19937_64 random_;
   std::vector<Link> links_;
   size_t turn_;
+  Instant review_at_ = kNever;
+  Instant next_look_up_;
   std::pair<Term, ServerId> preferred_;
 };
 

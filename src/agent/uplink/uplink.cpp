@@ -59,7 +59,7 @@ void Uplink::on_message(Instant now, wire::ConnectionId connection, wire::Messag
     on_attached(now);
   } else if (const auto* detached = std::get_if<wire::Detached>(&message)) {
     if (detached->epoch != epoch_) return;
-    servers_.prefer({}, {});
+    servers_.on_detached(connection);
     leave(now);
   } else if (!pulse_) {
     return;  // The tail of an earlier attachment.
@@ -96,7 +96,8 @@ Instant Uplink::poll(Instant now) {
   company_ = Pulse::Company::none;
 
   const Instant next = !way_ ? attach_at_ : pulse_ ? pulse_->next_poll() : kNever;
-  return std::min({next, silence_deadline(), servers_.poll(now)});
+  return std::min(
+      {next, silence_deadline(), servers_.poll(now, way_ ? way_->connection : wire::ConnectionId{})});
 }
 
 void Uplink::leave(Instant now) {

@@ -160,7 +160,9 @@ void EscrowLeader::on_applied(const state::Outcome& outcome) {
 // An agent that hasn't heard only takes the usual way.
 void EscrowLeader::announce_to(Instant now, AttachmentId attachment) {
   const consensus::Escrow& escrow = parts_.raft.escrow();
-  parts_.attachments.send(now, attachment, wire::Escrow{escrow.id, escrow.keepers}, wire::Patience::notice);
+  wire::Escrow notice{escrow.id};
+  for (const consensus::Nonce start : escrow.starts) notice.keepers.push_back(start.value);
+  parts_.attachments.send(now, attachment, notice, wire::Patience::notice);
 }
 
 }  // namespace larch::server

@@ -1,0 +1,18 @@
+"""Tools find a member at its new address, though their file has the old."""
+
+import json
+
+from cluster import larch
+
+
+def test_a_tool_with_an_old_file_finds_a_leader_whose_address_has_changed(cluster):
+    leader = cluster.leader()
+    address = f"127.0.0.1:{cluster.port + leader.id - 1}"
+    old_file = cluster.folder / "old.toml"
+    old_file.write_text(cluster.config.read_text().replace(address, f"127.0.0.1:{cluster.port + 5}"))
+    assert address not in old_file.read_text()
+
+    status = json.loads(larch("status", "--json", "--wait", 30, "--config", old_file).stdout)
+    assert [server["reachable"] for server in status["servers"]] == [True] * 3
+    assert status["servers"][leader.id - 1]["address"] == address
+    larch("member", "transfer", leader.id, "--config", old_file)
