@@ -23,6 +23,7 @@ Faults::Faults(World& world)
                                    {"stalled stores", &Faults::stall_store},
                                    {"full disks", &Faults::fill_disks},
                                    {"old, empty or damaged disks", &Faults::swap_disk},
+                                   {"names moved, with the old process left running", &Faults::move_name},
                                    {"transfers", &Faults::transfer},
                                    {"transfers that time out", &Faults::spoil_transfer},
                                    {"membership changes", &Faults::change_members},
@@ -326,14 +327,35 @@ void Faults::fill_disks() {
   }
 }
 
-void Faults::swap_disk() {
-  ServerProcess& server = some_server();
+bool Faults::may_spoil_disk_of(const ServerProcess& server) {
   const bool shrinks = std::ranges::count(mix_, &Faults::change_members, &Kind::strike) > 0;
   const auto tolerated = static_cast<int64_t>(shrinks ? 1 : world_.setup().servers / 2);
-  if (!server.owes_data() &&
-      std::ranges::count_if(world_.servers(), &ServerProcess::owes_data) >= tolerated) {
-    return;
-  }
+  return std::ranges::count_if(world_.servers(), [&](const ServerProcess& other) {
+           return other.id() != server.id() && &other == &world_.server(other.id()) && other.owes_data();
+         }) < tolerated;
+}
+
+// A server hangs, and is started on another machine. The first wakes, with its connections. Then the servers
+// may split so that each process has a side.
+void Faults::move_name() {
+  ServerProcess& old = world_.server(some_server().id());
+  if (!old.in_service() || !may_spoil_disk_of(old)) return;
+  const Duration hang = random_.one_in(4) ? outage() : random_.between(2s, 3s);
+  freeze(old, hang);
+  ServerProcess& next = world_.move_name(old.id());
+  next.start();
+  later(hang + random_.between(0s, 1s), [this, &old, &next] {
+    ServerProcess* leader = world_.leader();
+    if (leader == nullptr || leader == &old || random_.one_in(3)) return;
+    std::vector<Process*> rest = servers_but(*leader);
+    std::erase(rest, &next);
+    sever({leader, &next}, rest, true, 1s + outage());
+  });
+}
+
+void Faults::swap_disk() {
+  ServerProcess& server = some_server();
+  if (!may_spoil_disk_of(server)) return;
   take_down(server);
   const std::vector<Folder>& old = old_folders_[server.id()];
   Folder folder = server.folder();
@@ -380,17 +402,19 @@ void Faults::end_session() {
 
 void Faults::change_members() {
   if (!world_.admin().idle()) return;
-  ServerProcess& server = world_.servers()[random_.below(world_.servers().size())];
+  const ServerId id{1 + random_.below(world_.setup().servers + world_.setup().spare_servers)};
+  ServerProcess& server = world_.server(id);
   if (!server.in_service()) {
     server.set_in_service(true);
     server.start();
     return world_.admin().give({"member_add", server.id().value});
   }
   // Half of the removed servers are left running, where they may disturb the rest.
-  world_.admin().give({"member_remove", server.id().value, Time::max(), [&server, stop = random_.one_in(2)] {
-                         server.set_in_service(false);
-                         if (stop) server.kill();
-                       }});
+  world_.admin().give(
+      {"member_remove", server.id().value, Time::max(), [&world = world_, id, stop = random_.one_in(2)] {
+         world.server(id).set_in_service(false);
+         if (stop) world.server(id).kill();
+       }});
 }
 
 }  // namespace larch::sim

@@ -62,7 +62,9 @@ class Faults {
   void stall_log() { some_server().stall_log(outage()); }
   void stall_store() { some_server().stall_store(outage()); }
   void fill_disks();
+  bool may_spoil_disk_of(const ServerProcess& server);
   void swap_disk();
+  void move_name();
   void transfer();
   void spoil_transfer();
   void change_members();

@@ -34,7 +34,9 @@ class Network {
  public:
   explicit Network(Timeline& timeline) : timeline_(timeline) {}
 
+  // New connections to its name reach this process. Old ones stay where they are.
   void listen(Process& process);
+  Process& listener(const std::string& address) const { return *listeners_.at(address); }
   void set_weather(const Weather& weather) { weather_ = weather; }
 
   wire::ConnectionId dial(Process& from, const std::string& address);

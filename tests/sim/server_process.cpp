@@ -5,12 +5,11 @@
 namespace larch::sim {
 
 ServerProcess::ServerProcess(Timeline& timeline, Network& network, ServerId id, const Setup& setup,
-                             LogWatch& watch, Peers& peers)
+                             LogWatch& watch)
     : Process(timeline, network, fmt::format("server{}", id.value), wire::Role::server),
       id_(id),
       setup_(setup),
-      watch_(watch),
-      peers_(peers) {}
+      watch_(watch) {}
 
 void ServerProcess::form(const consensus::Membership& founders) {
   const consensus::WriteBatch batch = consensus::formation(founders);
@@ -20,10 +19,24 @@ void ServerProcess::form(const consensus::Membership& founders) {
 }
 
 void ServerProcess::swap_folder(const Folder& folder) {
-  owed_term_ = std::max(owed_term_, folder_.log.hard_state.term);
+  owe_what_was_promised(*this);
   folder_ = folder;
   folder_.store.crash();
+}
+
+void ServerProcess::owe_what_was_promised(const ServerProcess& promiser) {
+  owed_term_ = std::max({owed_term_, promiser.owed_term_, promiser.folder_.log.hard_state.term});
   owed_ = watch_.committed();
+}
+
+void ServerProcess::replace(ServerProcess& forerunner) {
+  network().listen(*this);
+  in_service_ = std::exchange(forerunner.in_service_, false);
+  forerunner_ = &forerunner;
+  successor_ = nullptr;
+  forerunner.forerunner_ = nullptr;
+  forerunner.successor_ = this;
+  owe_what_was_promised(forerunner);
 }
 
 void ServerProcess::open_store() {
@@ -79,6 +92,8 @@ void ServerProcess::on_death() {
     timeline().tally("torn writes");
     break;
   }
+  // It may have counted until now.
+  if (successor_ != nullptr) successor_->owe_what_was_promised(*this);
 }
 
 void ServerProcess::on_power_loss() {
@@ -145,6 +160,7 @@ void ServerProcess::start_sync() {
       sequence = batch.sequence;
       if (!batch.witness) continue;
       witness_ = batch.witness;
+      if (!batch.witness->roll.admits(id_, batch.witness->admission)) continue;
       if (owed_ <= batch.witness->last.index && owed_term_ <= batch.witness->term) owed_.reset();
     }
     if (!unsynced_.empty()) start_sync();
@@ -210,7 +226,8 @@ void ServerProcess::read(std::vector<server::ReadJobPtr> jobs) {
 
 void ServerProcess::fetch_snapshot(const consensus::FetchSnapshot& fetch) {
   after(work_time(setup_.weather.latency), [this, fetch] {
-    ServerProcess& source = peers_.at(fetch.from.value - 1);
+    auto& source =
+        dynamic_cast<ServerProcess&>(network().listener(fmt::format("server{}", fetch.from.value)));
     auto copy = std::make_shared<state::MemoryStore>(source.folder_.store);
     copy->start_flush();
     after(work_time(setup_.copy_time),

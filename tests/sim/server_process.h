@@ -23,10 +23,7 @@ struct Folder {
 // The shipped server core, with simulated threads and disks around it.
 class ServerProcess final : public Process, private server::Host {
  public:
-  using Peers = std::deque<ServerProcess>;
-
-  ServerProcess(Timeline& timeline, Network& network, ServerId id, const Setup& setup, LogWatch& watch,
-                Peers& peers);
+  ServerProcess(Timeline& timeline, Network& network, ServerId id, const Setup& setup, LogWatch& watch);
 
   ServerId id() const { return id_; }
   std::string certificate() const override { return "server-" + std::to_string(id_.value); }
@@ -37,8 +34,10 @@ class ServerProcess final : public Process, private server::Host {
   Folder& folder() { return folder_; }
   // While it is not running.
   void swap_folder(const Folder& folder);
-  // It has had a bad folder, and has not yet made up for that.
-  bool owes_data() const { return owed_.has_value(); }
+  // It has had a bad folder, or taken another process's place, and has not yet made up for that.
+  bool owes_data() const { return owed_.has_value() || (forerunner_ != nullptr && forerunner_->running()); }
+  // Takes over the name of a process with the same id, which is left as it is.
+  void replace(ServerProcess& forerunner);
   void stall_log(Duration span) { log_stalled_until_ = timeline().now() + span; }
   void stall_store(Duration span) { store_stalled_until_ = timeline().now() + span; }
   // As if their ranges held millions of deleted keys.
@@ -79,6 +78,7 @@ class ServerProcess final : public Process, private server::Host {
 
   Duration work_time(Duration longest, Time stalled_until = {});
   void open_store();
+  void owe_what_was_promised(const ServerProcess& promiser);
   void write_to_disk(const consensus::WriteBatch& batch, size_t steps);
   void watch_sent(const wire::Message& message);
   void start_sync();
@@ -88,9 +88,10 @@ class ServerProcess final : public Process, private server::Host {
   const ServerId id_;
   const Setup& setup_;
   LogWatch& watch_;
-  Peers& peers_;
 
   bool in_service_ = false;
+  ServerProcess* forerunner_ = nullptr;
+  ServerProcess* successor_ = nullptr;
   Folder folder_;
   std::optional<consensus::Witness> witness_;
   std::optional<Index> owed_;  // What was committed when its folder went bad.

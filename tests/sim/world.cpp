@@ -21,7 +21,7 @@ World::World(Timeline& timeline, Setup setup)
   network_.set_weather(setup_.weather);
   consensus::Membership founders;
   for (ServerId id{1}; id.value <= setup_.servers + setup_.spare_servers; ++id) {
-    const ServerProcess& added = servers_.emplace_back(timeline, network_, id, setup_, watch_, servers_);
+    const ServerProcess& added = servers_.emplace_back(timeline, network_, id, setup_, watch_);
     // Agents are told of the spares too, as they must be before the last founder is removed.
     setup_.agent.servers.push_back({id, added.name()});
     if (id.value <= setup_.servers) founders.members.push_back({id, added.name()});
@@ -40,6 +40,21 @@ World::World(Timeline& timeline, Setup setup)
 World::~World() {
   for (Process& process : clients_) process.kill();
   for (Process* process : machines()) process->kill();
+}
+
+ServerProcess& World::server(ServerId id) {
+  return dynamic_cast<ServerProcess&>(network_.listener(servers_.at(id.value - 1).name()));
+}
+
+ServerProcess& World::move_name(ServerId id) {
+  ServerProcess& old = server(id);
+  const auto other =
+      std::ranges::find_if(servers_, [&](const auto& each) { return each.id() == id && &each != &old; });
+  ServerProcess& next =
+      other != servers_.end() ? *other : servers_.emplace_back(timeline_, network_, id, setup_, watch_);
+  timeline_.trace("the name {} moves to another machine", old.name());
+  next.replace(old);
+  return next;
 }
 
 ServerProcess* World::leader() {
@@ -81,6 +96,8 @@ void World::heal() {
     each.stall_store({});
     each.slow_disk({});
     each.set_short_of_space(false);
+    // A leader that it still answers has no cause to look for the other.
+    if (&each != &server(each.id())) each.kill();
     if (each.in_service()) revive(each);
   }
   std::ranges::for_each(agents_, revive);
@@ -111,13 +128,11 @@ void World::settle_doubt() {
       continue;
     }
     timeline_.tally("doubts settled by the operator");
-    for (ServerProcess& removed : servers_) {
-      if (!removed.in_service()) removed.kill();
-    }
+    consensus::Forcing forcing{.term = each.raft().term() + 1000};
     for (const consensus::Member& member : each.raft().membership().members) {
-      ServerProcess& voter = server(member.id);
-      if (member.voter) voter.post([&voter] { voter.raft().force_verified(); });
+      if (server(member.id).running()) forcing.present.push_back(member.id);
     }
+    each.post([&each, forcing] { each.raft().force(forcing); });
   }
 }
 

@@ -27,7 +27,9 @@ class World {
   std::deque<ClientProcess>& clients() { return clients_; }
   OperatorProcess& admin() { return admin_; }
 
-  ServerProcess& server(ServerId id) { return servers_.at(id.value - 1); }
+  ServerProcess& server(ServerId id);  // The one that its name leads to.
+  // Points the server's name at its other machine, which is empty the first time. No process starts or stops.
+  ServerProcess& move_name(ServerId id);
   ServerProcess* leader();  // Of the highest term.
   ClientProcess& add_client(size_t agent, size_t actors = 0);
   // Every process on the network between machines.
