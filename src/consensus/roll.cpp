@@ -19,7 +19,8 @@ Roll Roll::joined_with(const Roll& other, const Membership& membership) const {
   std::ranges::sort(all, [](const Line& a, const Line& b) {
     return std::tie(a.server, b.since) < std::tie(b.server, a.since);
   });
-  all.erase(std::ranges::unique(all, {}, &Line::server).begin(), all.end());
+  const auto same_server = [](const Line& a, const Line& b) { return a.server == b.server; };
+  all.erase(std::unique(all.begin(), all.end(), same_server), all.end());
   // That is safe, since whoever is added again needs a new admission.
   while (all.size() > kMostLines) {
     all.erase(std::ranges::min_element(all, {}, [&](const Line& line) {

@@ -39,7 +39,7 @@ SYMPTOMS = {
     "outlive_failed_batch": "applied after its session expired|renewal|wrong word on the last holder",
     "orphan_covered_lock": "hold conflicting locks",
     "keep_loan": "stale or wrong read",
-    "count_old_process": "committed another entry|has two leaders|a lease after a later term|during the lease",
+    "count_old_process": "committed another entry|has two leaders|during the lease",
 }
 # Those that random seeds reach too seldom, and the scripted story that catches each.
 STORIES = {
