@@ -223,6 +223,8 @@ std::vector<Answer> Client::canvass(bool (*enough)(const Answer&)) {
       if (const auto earlier = answer_of(answer.server.id); earlier == answers.end()) {
         answers.push_back(std::move(answer));
       } else if (answer.status == Status::ok) {
+        if (!earlier->reached)
+          answer.detour = fmt::format("not at {}: {}", earlier->server.address, earlier->body);
         *earlier = std::move(answer);
       }
     }

@@ -22,7 +22,8 @@ struct Answer {
   wire::ServerAddress server;
   bool reached = false;
   Status status = Status::retry;
-  std::string body;  // If not reached, why.
+  std::string body;    // If not reached, why.
+  std::string detour;  // Why the list's address for this server was of no use, if another was.
 };
 
 // Waits for the answer to a call that is on its way. It must not outlive its Client.

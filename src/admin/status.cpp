@@ -39,6 +39,7 @@ ServerStatus read_status(const Answer& answer) {
   server.commit_index = Index{status.at("commit_index")};
   server.applied_index = Index{status.at("applied_index")};
   server.advice = status.at("advice");
+  if (server.advice.empty()) server.advice = answer.detour;
   status.at("counters").get_to(server.counters);
   return server;
 }
