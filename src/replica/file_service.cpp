@@ -1,17 +1,33 @@
 #include "replica/file_service.h"
 
 #include <fcntl.h>
+#include <fmt/core.h>
 
 #include <nlohmann/json.hpp>
 
 #include "base/codec.h"
 #include "replica/listing.h"
+#include "replica/log_piece.h"
 #include "storage/checksum.h"
 #include "storage/stop.h"
 
 namespace larch::replica {
 
 using storage::Path;
+
+namespace {
+
+// A running store never reads its MANIFEST back, and RocksDB takes some damage there for a torn tail.
+storage::Checkpoint describe(const Path& folder, Index applied) {
+  storage::Checkpoint checkpoint = storage::describe_checkpoint(folder);
+  if (checkpoint.bookmark.index < applied) {
+    throw storage::Damaged(fmt::format("the store has entry {}, but its MANIFEST on disk ends at entry {}",
+                                       applied.value, checkpoint.bookmark.index.value));
+  }
+  return checkpoint;
+}
+
+}  // namespace
 
 // A checkpoint on disk, which goes when its last reader does.
 struct FileService::Offer {
@@ -82,13 +98,18 @@ std::string FileService::answer(const wire::AdminCall& call) {
 }
 
 std::string FileService::read_log(Index first, Index last) {
-  last = std::min(last, first + (codec::kMaxElements - 1));
-  std::vector<consensus::Entry> entries = folder_.log().read(first, last, kMaxChunkBytes);
+  std::vector<consensus::Entry> entries =
+      folder_.log().read(first, std::min(last, first + (codec::kMaxElements - 1)), kMaxChunkBytes);
   if (entries.empty()) throw Error(Status::view_lost, "this server has dropped that part of its log");
-  // The caller asks again from the last that it has, so one alone would get it nowhere.
-  if (entries.size() == 1 && first < last)
-    std::ranges::move(folder_.log().read(first + 1, first + 1), std::back_inserter(entries));
-  return codec::encode(entries);
+  // The caller asks again from the last that has a payload, so it must get a later one.
+  while (entries.back().index < last && (entries.size() == 1 || entries.back().payload.empty())) {
+    std::vector<consensus::Entry> next =
+        folder_.log().read(entries.back().index + 1, entries.back().index + 1);
+    if (next.empty()) break;
+    entries.push_back(std::move(next.front()));
+  }
+  const bool has_more = entries.back().index < last;
+  return codec::encode(LogPiece{std::move(entries), has_more});
 }
 
 std::string FileService::open(uint64_t number, Index at_least) {
@@ -98,16 +119,15 @@ std::string FileService::open(uint64_t number, Index at_least) {
     throw Error(Status::retry, "too many copies of this server are in progress");
   }
   const std::shared_ptr<storage::RocksStore> store = folder_.store();
-  if (store->bookmark().index < std::max(at_least, Index{1})) {
-    throw Error(Status::retry, "this server has not caught up yet");
-  }
+  const Index applied = store->bookmark().index;
+  if (applied < std::max(at_least, Index{1})) throw Error(Status::retry, "this server has not caught up yet");
 
   storage::make_folder(folder_.checkpoints_folder());
   const auto offer = std::make_shared<Offer>(folder_.checkpoints_folder() / std::to_string(++made_));
   store->checkpoint(offer->folder);
   offer->store_folder = store->folder();
   storage::Checkpoint checkpoint =
-      storage::or_stop(store->folder(), [&] { return storage::describe_checkpoint(offer->folder); });
+      storage::or_stop(store->folder(), [&] { return describe(offer->folder, applied); });
   offer->listing = {checkpoint.bookmark.index, std::move(checkpoint.files)};
   offer->last_use = BootClock::now();
   const std::lock_guard lock(mutex_);
