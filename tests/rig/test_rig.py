@@ -50,6 +50,8 @@ LEFT_TO_THE_SIMULATOR += ["use_ended_lease", "refill_past_writes"]
 # These need a race between the leader's and a keeper's view of the same calls, which it can aim at too.
 LEFT_TO_THE_SIMULATOR += ["keep_conflicts", "preview_past_lock", "fence_too_low", "replay_waiting_lock",
                           "answer_out_of_turn"]
+# The rig moves no name.
+LEFT_TO_THE_SIMULATOR += ["count_old_process"]
 LEFT_TO_THE_LEDGER = ["preview_past_write", "outlive_failed_batch", "keep_loan"]
 LEFT_TO_THE_OBSERVER = ["unguarded_output"]
 
