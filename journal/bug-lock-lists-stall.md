@@ -1,6 +1,6 @@
 # A lock call stalled everybody when others waited for the same long list
 
-**Found by** the tester of the state machine.
+**Found by** the tester of the state machine and the store.
 
 **How it showed.** With 15 sessions waiting for 1,024 names, the holder of the last one locked the whole list. A bystander's set waited over a second.
 

@@ -1,6 +1,6 @@
 # One lock call froze all three servers
 
-**Found by** the tester of overload.
+**Found by** the tester of heavy use.
 
 **How it showed.** With 6,000 sessions in the part of C in [the example of a ring](../docs/locks.md#deadlocks), A's call stopped every write for 7 to 17 s, through 8 to 17 changes of leader.
 

@@ -1,6 +1,6 @@
 # Gets beside a flood of groups started an election storm
 
-**Found by** the tester of overload.
+**Found by** the tester of heavy use.
 
 **How it showed.** A new leader every 1 to 3 s for as long as the load lasted, with no fault.
 

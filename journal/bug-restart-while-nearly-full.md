@@ -1,6 +1,6 @@
 # A follower that was away for 20 s filled its own disk, and never started again
 
-**Found by** the tester of overload.
+**Found by** the tester of heavy use.
 
 **How it showed.** On nearly full disks it began a rebuild, ran out of space, and exited at every start.
 

@@ -1,6 +1,6 @@
 # The space of kills under 8 MiB never came back
 
-**Found by** the tester of the state machine, twice: as a rolling purge that filled the disks, and as an empty database that kept 388 MiB.
+**Found by** the tester of the state machine and the store, twice: as a rolling purge that filled the disks, and as an empty database that kept 388 MiB.
 
 **Cause.** A range delete was compacted only if it had 8 MiB by itself, and was otherwise forgotten. RocksDB 7.8 doesn't count what lies under one, and later writes went to other keys.
 

@@ -1,6 +1,6 @@
 # Each open walk could keep a megabyte on every server
 
-**Found by** the tester of overload.
+**Found by** the tester of heavy use.
 
 **How it showed.** 1,536 walks over 3 MB of data took 1.5 GB on each follower, with `memory` at 64 MiB.
 

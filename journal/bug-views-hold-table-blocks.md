@@ -1,6 +1,6 @@
 # Each open walk over large values kept 4 MB on the leader
 
-**Found by** the tester of overload.
+**Found by** the tester of heavy use.
 
 **How it showed.** 400 walks over 24 values of 1 MB grew the leader by 1.5 GB, with `memory` at 64 MiB.
 

@@ -1,6 +1,6 @@
 # One walk and a few kills on nearly full disks stopped all three servers
 
-**Found by** the tester of overload.
+**Found by** the tester of heavy use.
 
 **How it showed.** With one walk open, 22 kills of one node each used up 700 MiB in seconds, and every server exited.
 
