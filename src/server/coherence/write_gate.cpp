@@ -38,21 +38,24 @@ bool WriteGate::may_pass(Instant now, const Submission& submission) {
   return leases_.clear_for_write(now, submission.input.attachment, submission.session, writes);
 }
 
-void WriteGate::resume(Instant now, SessionId session) {
+size_t WriteGate::resume(Instant now, SessionId session) {
   const auto found = held_.find(session);
-  if (found == held_.end()) return;
+  if (found == held_.end()) return 0;
+  size_t spans = 0;
   std::list<Held>& queue = found->second;
   for (; !queue.empty(); queue.pop_front()) {
     Submission& first = queue.front().submission;
+    spans += first.writes.size();
     // What came by an attachment that has ended will be sent again.
     const bool wanted = attachments_.attached(first.input.attachment);
-    if (wanted && !may_pass(now, first)) return;
+    if (wanted && !may_pass(now, first)) return spans;
     for (const Span& span : first.writes) history_.stop_expecting(span, session);
     --held_count_;
     held_bytes_ -= queue.front().bytes;
     if (wanted) on_pass_(now, std::move(first));
   }
   held_.erase(found);
+  return spans;
 }
 
 Instant WriteGate::poll(Instant now) {
@@ -65,11 +68,12 @@ Instant WriteGate::poll(Instant now) {
   }
   std::sort(woken.begin(), woken.end());
   woken.erase(std::unique(woken.begin(), woken.end()), woken.end());
-  for (const SessionId session : woken) resume(now, session);
+  woken_.insert(woken_.end(), woken.begin(), woken.end());
+  if (woken_.empty()) return open_ ? next_recall_end : std::min(next_recall_end, opens_at_);
 
-  // Those that resumed may have started recalls.
-  if (!woken.empty()) return now;
-  return open_ ? next_recall_end : std::min(next_recall_end, opens_at_);
+  for (size_t spans = 0; !woken_.empty() && spans < kSpansPerPoll; woken_.pop_front())
+    spans += resume(now, woken_.front());
+  return now;  // Those that resumed may have started recalls.
 }
 
 }  // namespace larch::server

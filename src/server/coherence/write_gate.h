@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <deque>
 #include <functional>
 #include <list>
 
@@ -15,6 +16,10 @@ namespace larch::server {
 // Only that session waits, and its later inputs stay in order behind it.
 class WriteGate {
  public:
+  // One poll resumes no further session after this many, so that a flood of groups leaves time for
+  // heartbeats.
+  static constexpr size_t kSpansPerPoll = 16'384;
+
   // Must log it at once, before any new range is leased.
   using OnPass = std::function<void(Instant, Submission&&)>;
 
@@ -44,7 +49,8 @@ class WriteGate {
 
   // If not, the session will be woken.
   bool may_pass(Instant now, const Submission& submission);
-  void resume(Instant now, SessionId session);
+  // Returns how many spans it looked at.
+  size_t resume(Instant now, SessionId session);
 
   const Attachments& attachments_;
   RangeLeases& leases_;
@@ -56,6 +62,7 @@ class WriteGate {
   bool open_ = false;
   std::vector<SessionId> stopped_;  // By the closed gate.
   bool retry_stopped_ = false;
+  std::deque<SessionId> woken_;  // And not yet resumed.
 
   absl::flat_hash_map<SessionId, std::list<Held>> held_;
   size_t held_count_ = 0;
