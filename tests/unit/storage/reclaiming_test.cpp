@@ -114,12 +114,12 @@ size_t heap_bytes() {
 
 TEST_F(Room, AViewKeepsNoBlockBetweenItsPages) {
   constexpr size_t kValueBytes = 1'000'000;
-  write("DOC", 1, 2, kValueBytes);
+  write("DOC", 1, 3, kValueBytes);  // A survey may bring the first or last into the cache.
   const size_t before = heap_bytes();
   std::vector<std::shared_ptr<Reader>> views(50);
   for (std::shared_ptr<Reader>& view : views) {
     view = store->pin(state::Grip::walk);
-    ASSERT_EQ(view->get(Key::of("DOC", 0, 0).bytes).value().size(), kValueBytes);
+    ASSERT_EQ(view->get(Key::of("DOC", 0, 1).bytes).value().size(), kValueBytes);
   }
   EXPECT_LT(heap_bytes(), before + 10 * kValueBytes);
 }
