@@ -43,18 +43,19 @@ std::vector<uint64_t> ids_of(const Servers& servers, Wanted wanted) {
 
 bool includes(const std::vector<ServerId>& ids, ServerId id) { return std::ranges::count(ids, id) > 0; }
 
-// `gone` are the members whose data takes no part.
+// `gone` are the members whose data takes no part. Past the applied entry, the log may be a deposed leader's,
+// and the lost history may have other writes at those numbers.
 std::string risk(const ServerStatus& best, const std::vector<uint64_t>& gone, size_t quorum) {
   if (gone.size() >= quorum) {
     return fmt::format(
         "Any write acknowledged after entry {} is LOST: servers {} were enough to acknowledge it, and their "
         "data is not here.\n",
-        best.last_index.value, fmt::join(gone, ", "));
+        best.applied_index.value, fmt::join(gone, ", "));
   }
   return fmt::format(
       "Nothing acknowledged is lost if the unproven disks were only restarted. If one was put back from a "
       "snapshot or a copy, or forgot what it had synced, writes after entry {} may be.\n",
-      best.last_index.value);
+      best.applied_index.value);
 }
 
 }  // namespace

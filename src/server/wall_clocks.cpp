@@ -55,6 +55,17 @@ std::optional<state::Stamp> WallClocks::stamp_as_follower(ServerId leader) {
   return stamp(std::array{self_, leader}, 2);
 }
 
+bool WallClocks::can_stamp_as_follower(ServerId leader) const {
+  return options_.wall_clock == nullptr || recent_offset(leader, steady()) != nullptr;
+}
+
+const WallClocks::Offset* WallClocks::recent_offset(ServerId peer, Time now) const {
+  const auto found = peers_.find(peer);
+  if (peer == self_ || found == peers_.end()) return nullptr;
+  const std::optional<Offset>& offset = found->second.offset;
+  return offset && now < offset->measured + kForgetAfter ? &*offset : nullptr;
+}
+
 std::optional<state::Stamp> WallClocks::stamp(std::span<const ServerId> voters, size_t quorum) {
   if (options_.wall_clock == nullptr) return std::nullopt;
   const Time before = steady();
@@ -64,9 +75,7 @@ std::optional<state::Stamp> WallClocks::stamp(std::span<const ServerId> voters, 
   // Each is taken to be as near to ours as its bounds allow, so right clocks give exactly our time.
   OneForEachVoter<Time> clocks{own};
   for (const ServerId id : voters) {
-    const auto peer = peers_.find(id);
-    if (id == self_ || peer == peers_.end()) continue;
-    if (const auto& offset = peer->second.offset; offset && after < offset->measured + kForgetAfter)
+    if (const Offset* offset = recent_offset(id, after))
       clocks.push_back(std::clamp(own, before + offset->least, after + offset->most));
   }
   std::ranges::sort(clocks);

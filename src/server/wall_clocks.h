@@ -27,6 +27,8 @@ class WallClocks {
   std::optional<state::Stamp> stamp_as_leader(const consensus::Membership& membership);
   // A follower hears only its leader, so if the two disagree it can't tell which is right.
   std::optional<state::Stamp> stamp_as_follower(ServerId leader);
+  // False if that stamp would rest on this server's clock alone, as when it has given up on its leader.
+  bool can_stamp_as_follower(ServerId leader) const;
 
  private:
   using Time = std::chrono::microseconds;
@@ -43,6 +45,7 @@ class WallClocks {
   };
 
   Time steady() const;
+  const Offset* recent_offset(ServerId peer, Time now) const;
   std::optional<state::Stamp> stamp(std::span<const ServerId> voters, size_t quorum);
   void complain(Time steady, Time own, const state::Stamp& stamp);
 

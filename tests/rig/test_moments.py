@@ -142,6 +142,35 @@ def test_a_keeper_that_disagrees_with_its_leader_leaves_only_the_failover_in_dou
     scene.check(4)
 
 
+def test_a_keeper_that_has_given_up_on_its_leader_dates_nothing_by_its_own_wrong_clock(scene):
+    bed = scene.bed
+    keeper, other = scene.others(bed.leader())
+    scene.set_clock(keeper, HOUR)
+    leader = bed.leader()
+    other.stop()
+
+    def deposits():
+        larch("shell", "--agent", bed.agents[0].socket, input="set ^X=1 " * 20)
+        return bed.status()["servers"][keeper.id - 1]["counters"].get("deposits_total", 0)
+
+    wait_for(deposits, what="escrow")
+    with subprocess.Popen([LARCH, "shell", "--agent", bed.agents[0].socket, "--timeout", "60"], text=True,
+                          stdin=subprocess.PIPE, stdout=subprocess.PIPE) as shell:
+        print('set ^X=2 write "ok",!', file=shell.stdin, flush=True)
+        assert shell.stdout.readline() == "ok\n"
+        leader.pause()
+        time.sleep(0.55)  # Past the keeper's election timeout, and before the agent's patience ends.
+        print("set ^X=3", file=shell.stdin, flush=True)
+        time.sleep(0.3)
+        leader.kill()
+        other.start()
+        bed.leader()
+    leader.start()
+    bed.admin("status", "--wait", 60)
+    scene.write()
+    scene.check_all()
+
+
 @pytest.mark.parametrize("seconds_ahead", [HOUR, -HOUR, 2])
 def test_a_leaders_wrong_clock_is_outvoted(scene, seconds_ahead):
     scene.write()

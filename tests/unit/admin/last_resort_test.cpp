@@ -15,7 +15,7 @@ ClusterStatus rebooted(const std::vector<uint64_t>& lengths) {
   ClusterStatus cluster;
   for (const ServerId id : ids) {
     ServerStatus& server = cluster.servers.emplace_back(ServerStatus{.id = id});
-    server.last_index = {lengths[id.value - 1]};
+    server.last_index = server.applied_index = {lengths[id.value - 1]};
     if (!server.last_index) continue;
     server.reachable = true;
     server.term = server.last_term = {7};
@@ -39,6 +39,13 @@ TEST(LastResort, ARemovedServerWithTheLongestLogCountsAsGone) {
   const LastResort plan = plan_last_resort(cluster);
   EXPECT_THAT(plan.forced, ElementsAre(ServerId{1}, ServerId{2}));
   EXPECT_THAT(plan.account, HasSubstr("after entry 50 is LOST"));
+}
+
+TEST(LastResort, TheLossMayBeginBeforeTheEndOfADeposedLeadersLog) {
+  ClusterStatus cluster = rebooted({79, 1, 0});
+  cluster.servers[0].applied_index = {60};
+  cluster.servers[1].lost_data = true;
+  EXPECT_THAT(plan_last_resort(cluster).account, HasSubstr("after entry 60 is LOST"));
 }
 
 TEST(LastResort, ItsTermIsBeyondMissedElectionsAndEarlierForcings) {

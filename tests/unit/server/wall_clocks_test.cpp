@@ -112,5 +112,12 @@ TEST_F(WallClocksTest, AFollowerThatDisagreesWithItsLeaderDoubtsBoth) {
   }
 }
 
+TEST_F(WallClocksTest, AFollowerDatesNothingByItsOwnClockAlone) {
+  EXPECT_FALSE(clocks_[1].can_stamp_as_follower(id(0)));
+  exchange({1});
+  EXPECT_TRUE(clocks_[1].can_stamp_as_follower(id(0)));
+  EXPECT_FALSE(clocks_[1].can_stamp_as_follower(ServerId{}));
+}
+
 }  // namespace
 }  // namespace larch::server
