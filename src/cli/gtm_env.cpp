@@ -1,5 +1,7 @@
 #include <fmt/core.h>
 
+#include <cstdio>
+
 #include "cli/subcommand.h"
 #include "gtm/setup/directory.h"
 
@@ -13,6 +15,11 @@ CLI::Option* add_names(CLI::App& command, const std::string& option, std::vector
       ->delimiter(',')
       ->allow_extra_args(false)
       ->capture_default_str();
+}
+
+void print_guard() {
+  fmt::print("{}", gtm::kShellGuard);
+  (void)std::fflush(stdout);
 }
 
 void add(CLI::App& larch) {
@@ -60,7 +67,14 @@ void add(CLI::App& larch) {
       ->type_name("DIR")
       ->envname("gtm_dist");
   command->footer("Use it as: eval \"$(larch gtm-env --agent SOCKET DIR)\"");
-  command->callback([options] { fmt::print("{}", gtm::write_global_directory(*options)); });
+  larch.failure_message([command](const CLI::App* app, const CLI::Error& error) {
+    if (command->parsed()) print_guard();
+    return CLI::FailureMessage::simple(app, error);
+  });
+  command->callback([options] {
+    print_guard();
+    fmt::print("{}", gtm::write_global_directory(*options));
+  });
 }
 
 const Subcommands kGtmEnv(add);

@@ -1,23 +1,25 @@
 #include "gtm/setup/directory.h"
 
-#include <fcntl.h>
 #include <fmt/core.h>
-#include <sys/file.h>
 
 #include <algorithm>
-#include <fstream>
 
 #include "base/file.h"
 #include "gateway/common/translator.h"
 #include "gtm/setup/call_out_table.h"
 #include "gtm/setup/probe.h"
-#include "net/descriptor.h"
+#include "gtm/setup/shared_folder.h"
 #include "tree/operations.h"
 
 namespace larch::gtm {
 namespace {
 
 namespace fs = std::filesystem;
+using Access = SharedFolder::Access;
+
+constexpr std::string_view kDirectoryFile = "larch.gld";
+constexpr std::string_view kScratchFile = "scratch.dat";
+constexpr std::string_view kCallOutFile = "larch.xc";
 
 // The name goes into a GDE command, so it must be nothing but a name.
 std::string name_pattern(std::string_view option, std::string_view text) {
@@ -70,21 +72,41 @@ fs::path find_library(std::string_view name) {
   return library;
 }
 
-Environment prepare_library(const Installation& gtm, Settings& settings) {
+Environment prepare_library(const Installation& gtm, const SharedFolder& shared, Settings& settings) {
   const fs::path library = find_library("liblarch-gtm.so");
   settings.agent = fs::absolute(settings.agent);
   settings.databases.emplace_back(gateway::kDefaultDatabase);
   settings.layout = probe_layout(gtm, library);
-  const fs::path jobs = settings.folder / kJobsFile;
-  if (!fs::exists(jobs) && !std::ofstream(jobs)) throw std::runtime_error("can't write " + jobs.string());
-  if (settings.defer_writes) fs::create_directory(settings.folder / kPrivateFolder);
-  const fs::path call_outs = settings.folder / "larch.xc";
-  replace_file(call_outs, kCallOutTable);
+  if (!shared.keep(kJobsFile, Access::all_read)) {
+    replace_file(shared.workplace() / kJobsFile, "");
+    shared.add(kJobsFile, Access::all_read);
+  }
+  if (settings.defer_writes && !shared.keep(kPrivateFolder, Access::users_write)) {
+    fs::create_directory(shared.workplace() / kPrivateFolder);
+    shared.add(kPrivateFolder, Access::users_write);
+  }
+  replace_file(shared.workplace() / kCallOutFile, kCallOutTable);
+  shared.replace(kCallOutFile);
   Environment environment = settings.environment();
   environment.insert({{"larch_gtm_library", library},
-                      {"GTMXC_larch", call_outs},
+                      {"GTMXC_larch", settings.folder / kCallOutFile},
                       {"GTCM_0", std::string(kInProcessAddress)}});
   return environment;
+}
+
+// GT.M refuses a file that was open when its machine went down, until it has been run down. MUPIP leaves a
+// file alone that is in use, but would make a program wait that is opening it. So it runs only if it must.
+void prepare_scratch(const Installation& gtm, const SharedFolder& shared, const Settings& settings) {
+  const fs::path draft = shared.workplace() / kScratchFile;
+  const fs::path scratch = settings.folder / kScratchFile;
+  Environment environment{{"gtmgbldir", shared.workplace() / kDirectoryFile}, {kScratchVariable, draft}};
+  if (!shared.keep(kScratchFile, Access::users_write)) {
+    gtm.run({"mupip", "create", "-region=SCRATCH"}, environment, "", draft);
+    return shared.add(kScratchFile, Access::users_write);
+  }
+  environment[kScratchVariable] = scratch;
+  if (!gtm.succeeds({"mumps", "-run", "%XCMD", R"(if $view("GVFILE","SCRATCH"))"}, environment))
+    gtm.succeeds({"mupip", "rundown", "-region", "SCRATCH"}, environment);
 }
 
 std::string shell_quoted(std::string_view text) {
@@ -117,31 +139,24 @@ std::string write_global_directory(DirectoryOptions options) {
     name = name_pattern("--passing-reads", name);
   }
   const fs::path folder = settings.folder = fs::weakly_canonical(fs::absolute(settings.folder));
-  const Installation gtm(options.gtm_dist, folder / "larch.setup");
-  fs::create_directories(folder);
-  // Many terminals may run this as they log in.
-  const net::Descriptor turn(::open(folder.c_str(), O_RDONLY | O_CLOEXEC));
-  if (::flock(turn.get(), LOCK_EX) != 0)
-    throw std::system_error(errno, std::generic_category(), "can't lock " + folder.string());
-  fs::remove_all(gtm.workplace());
-  fs::create_directory(gtm.workplace());
+  const fs::path gtm_dist = find_gtm(options.gtm_dist);
+  const SharedFolder shared(folder);
+  const Installation gtm(gtm_dist, shared.workplace());
 
-  const fs::path draft = gtm.workplace() / "draft.gld";
-  const fs::path scratch = folder / "scratch.dat";
-  const Environment for_tools{{"gtmgbldir", draft}, {kScratchVariable, scratch}};
-  gtm.run({"mumps", "-run", "GDE"}, for_tools, gde_commands(settings), draft);
-  if (!settings.local_globals.empty() && !settings.defer_writes && !fs::exists(scratch))
-    gtm.run({"mupip", "create", "-region=SCRATCH"}, for_tools, "", scratch);
+  const fs::path draft = shared.workplace() / kDirectoryFile;
+  gtm.run({"mumps", "-run", "GDE"}, {{"gtmgbldir", draft}}, gde_commands(settings), draft);
+  if (!settings.local_globals.empty() && !settings.defer_writes) prepare_scratch(gtm, shared, settings);
 
   Environment environment =
       settings.agent.empty()
           ? Environment{{"GTCM_0", fmt::format("[127.0.0.1]:{}", options.port)}, {"larch_gtm_library", ""}}
-          : prepare_library(gtm, settings);
-  const fs::path directory = folder / "larch.gld";
-  environment.insert({{"gtm_dist", gtm.folder()}, {"gtmgbldir", directory}, {kScratchVariable, scratch}});
-  std::string commands = shell_commands(environment, gtm.routines(is_utf8_mode()));
-  fs::rename(draft, directory);
-  fs::remove_all(gtm.workplace());
+          : prepare_library(gtm, shared, settings);
+  environment.insert({{"gtm_dist", gtm.folder()}, {kScratchVariable, folder / kScratchFile}});
+  // Until this last command, kShellGuard holds.
+  std::string commands = shell_commands(environment, gtm.routines(is_utf8_mode())) +
+                         fmt::format("export gtmgbldir={}\n", shell_quoted((folder / kDirectoryFile).string()));
+  shared.replace(kDirectoryFile);
+  fs::remove_all(shared.workplace());
   return commands;
 }
 

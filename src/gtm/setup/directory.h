@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <filesystem>
 #include <string>
+#include <string_view>
 
 #include "gtm/setup/settings.h"
 
@@ -13,6 +14,10 @@ struct DirectoryOptions {
   uint16_t port = 0;  // The agent's for GNP, if it is not reached through its socket.
   std::filesystem::path gtm_dist;  // Empty to look for Debian's package.
 };
+
+// Shell commands to print before anything can fail. Unless others follow, `eval` fails, and M finds no database
+// at all, rather than the one that the shell had named before. The `!` keeps `set -e` from stopping there.
+inline constexpr std::string_view kShellGuard = "export gtmgbldir=/dev/null/larch-gtm-env-failed.gld; ! true\n";
 
 // Has GT.M write a global directory that sends every global but the local ones to Larch, and make a database
 // file for those unless there is one. Returns the shell commands that set a program's environment.

@@ -11,7 +11,6 @@
 #include "base/file.h"
 
 namespace larch::gtm {
-namespace {
 
 namespace fs = std::filesystem;
 
@@ -29,10 +28,8 @@ fs::path find_gtm(fs::path folder) {
   return fs::absolute(folder);
 }
 
-}  // namespace
-
 Installation::Installation(fs::path folder, fs::path workplace)
-    : folder_(find_gtm(std::move(folder))),
+    : folder_(std::move(folder)),
       home_(fs::canonical(folder_ / "mumps").parent_path()),
       workplace_(std::move(workplace)) {}
 
@@ -45,15 +42,20 @@ fs::path Installation::routines(bool utf8) const {
   return folder;
 }
 
-void Installation::run(std::vector<std::string> command, Environment environment, const std::string& input,
-                       const fs::path& product) const {
+bool Installation::succeeds(std::vector<std::string> command, Environment environment,
+                            const std::string& input) const {
   const fs::path script = workplace_ / "input";
-  const fs::path log = workplace_ / "log";
   replace_file(script, input);
   command.front() = home_ / command.front();
   environment.insert({{"gtm_dist", home_}, {"gtmroutines", ". " + routines(false).string()}});
-  if (!run_program(command, environment, workplace_, script, log) || !fs::exists(product))
-    throw std::runtime_error(fmt::format("{} failed; its output is in {}", command.front(), log.string()));
+  return run_program(command, environment, workplace_, script, workplace_ / "log");
+}
+
+void Installation::run(const std::vector<std::string>& command, const Environment& environment,
+                       const std::string& input, const fs::path& product) const {
+  if (succeeds(command, environment, input) && fs::exists(product)) return;
+  throw std::runtime_error(fmt::format("{} failed; its output is in {}", (home_ / command.front()).string(),
+                                       (workplace_ / "log").string()));
 }
 
 bool run_program(std::vector<std::string> command, const Environment& environment, const fs::path& folder,

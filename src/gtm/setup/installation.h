@@ -8,10 +8,13 @@
 
 namespace larch::gtm {
 
+// The folder of `mumps`, made absolute. An empty one means Debian's package. Throws std::runtime_error.
+std::filesystem::path find_gtm(std::filesystem::path folder);
+
 // An installed GT.M, whose tools it runs. Everything throws std::runtime_error.
 class Installation {
  public:
-  // An empty `folder` means Debian's package. The tools' input and output are kept in `workplace`.
+  // The tools' input and output are kept in `workplace`.
   Installation(std::filesystem::path folder, std::filesystem::path workplace);
 
   const std::filesystem::path& folder() const { return folder_; }
@@ -19,8 +22,10 @@ class Installation {
   // Where GT.M's own utility routines are.
   std::filesystem::path routines(bool utf8) const;
 
-  // Runs a tool, always in M mode. It may exit 0 after failing, so it is judged by whether `product` exists.
-  void run(std::vector<std::string> command, Environment environment, const std::string& input,
+  // Runs a tool, always in M mode. Returns whether it exited 0.
+  bool succeeds(std::vector<std::string> command, Environment environment, const std::string& input = "") const;
+  // A tool may exit 0 after failing, so this also expects `product` to exist.
+  void run(const std::vector<std::string>& command, const Environment& environment, const std::string& input,
            const std::filesystem::path& product) const;
 
  private:

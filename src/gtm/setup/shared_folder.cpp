@@ -1,0 +1,95 @@
+#include "gtm/setup/shared_folder.h"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+
+#include <cstdio>
+#include <system_error>
+
+#include "base/file.h"
+
+namespace larch::gtm {
+namespace {
+
+namespace fs = std::filesystem;
+
+[[noreturn]] void fail(std::string_view verb, const fs::path& path) {
+  throw std::system_error(errno, std::generic_category(), fmt::format("can't {} {}", verb, path.string()));
+}
+
+net::Descriptor open_entry(const fs::path& path) {
+  return net::Descriptor(::open(path.c_str(), O_RDONLY | O_NOFOLLOW | O_NONBLOCK));
+}
+
+}  // namespace
+
+SharedFolder::SharedFolder(fs::path folder) : folder_(std::move(folder)) {
+  fs::create_directories(folder_);
+  workplace_ = folder_ / "larch.setup";
+  for (int number = 1; !take_workplace(); ++number) workplace_ = folder_ / fmt::format("larch.setup.{}", number);
+  for (const fs::directory_entry& left : fs::directory_iterator(workplace_)) fs::remove_all(left);
+}
+
+// One that a killed run left behind is used again, but only by its owner.
+bool SharedFolder::take_workplace() {
+  if (::mkdir(workplace_.c_str(), S_IRWXU) != 0 && errno != EEXIST) fail("write to", folder_);
+  claim_ = open_entry(workplace_);
+  if (!claim_ && errno != EACCES && errno != ENOENT && errno != ELOOP) fail("open", workplace_);
+  struct stat status {};
+  if (!claim_ || ::fstat(claim_.get(), &status) != 0 || status.st_uid != ::geteuid()) return false;
+  if (::flock(claim_.get(), LOCK_EX | LOCK_NB) != 0) {
+    if (errno != EWOULDBLOCK) fail("lock", workplace_);
+    return false;
+  }
+  // Its last user may have removed it meanwhile.
+  struct stat named {};
+  return ::lstat(workplace_.c_str(), &named) == 0 && named.st_ino == status.st_ino && S_ISDIR(named.st_mode);
+}
+
+// It is also synced, since a name that outlasted its contents would be kept for good.
+bool SharedFolder::give_access(const fs::path& path, Access access) const {
+  const net::Descriptor entry = open_entry(path);
+  struct stat folder {};
+  struct stat status {};
+  if (!entry || ::stat(folder_.c_str(), &folder) != 0 || ::fstat(entry.get(), &status) != 0) return false;
+  mode_t mode = 0644;
+  if (access == Access::users_write) {
+    const bool has_group = ::fchown(entry.get(), folder.st_uid, folder.st_gid) == 0 ||
+                           ::fchown(entry.get(), -1, folder.st_gid) == 0;
+    mode = S_IRWXU;
+    if (has_group && (folder.st_mode & S_IWGRP) != 0) mode |= S_IRWXG;
+    if ((folder.st_mode & S_IWOTH) != 0) mode |= S_IRWXG | S_IRWXO;
+    mode = S_ISDIR(status.st_mode) ? mode | S_ISGID : mode & 0666;
+  }
+  return ::fchmod(entry.get(), mode) == 0 && ::fsync(entry.get()) == 0;
+}
+
+void SharedFolder::add(std::string_view name, Access access) const {
+  const fs::path draft = workplace_ / name;
+  const fs::path path = folder_ / name;
+  if (!give_access(draft, access)) fail("write", draft);
+  if (::renameat2(AT_FDCWD, draft.c_str(), AT_FDCWD, path.c_str(), RENAME_NOREPLACE) != 0 && errno != EEXIST)
+    fail("write", path);
+}
+
+void SharedFolder::replace(std::string_view name) const {
+  const fs::path draft = workplace_ / name;
+  const std::string contents = read_file(draft);
+  add(name, Access::all_read);
+  if (!fs::exists(draft)) return;
+  if (!open_entry(folder_ / name) || read_file(folder_ / name) != contents) return fs::rename(draft, folder_ / name);
+  keep(name, Access::all_read);
+}
+
+bool SharedFolder::keep(std::string_view name, Access access) const {
+  const fs::path path = folder_ / name;
+  struct stat status {};
+  if (::lstat(path.c_str(), &status) != 0) return false;
+  // A link, of either kind, may lead to a file that is none of Larch's business.
+  if (S_ISDIR(status.st_mode) || (S_ISREG(status.st_mode) && status.st_nlink == 1)) give_access(path, access);
+  return true;
+}
+
+}  // namespace larch::gtm
