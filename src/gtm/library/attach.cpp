@@ -9,9 +9,12 @@
 #include "base/log.h"
 #include "gtm/library/barriers.h"
 #include "gtm/library/call_outs.h"
+#include "gtm/library/interrupts.h"
 #include "gtm/library/jobs.h"
+#include "gtm/library/lock_commands.h"
 #include "gtm/library/signals.h"
 #include "gtm/library/sockets.h"
+#include "gtm/library/views.h"
 
 namespace larch::gtm {
 namespace {
@@ -47,7 +50,15 @@ void check_admitted(const std::filesystem::path& agent) {
 // From preload.c, before the engine starts.
 extern "C" void larch_attach(int is_mumps) try {
   log::set_level(log::Level::error);  // Standard error is a clerk's terminal.
-  process = new Process(Settings::from_environment());
+  Settings settings = Settings::from_environment();
+  const Interpreter& interpreter = *new Interpreter(settings.layout);
+  intercept_signal_handlers(interpreter.engine());
+  guard_interrupts(interpreter);
+  guard_lock_commands(interpreter);
+  guard_views(interpreter);
+  if (settings.agent.empty()) return;
+
+  process = new Process(interpreter, std::move(settings));
   check_admitted(process->settings().agent);
   ::pthread_atfork(nullptr, nullptr, [] { process->on_fork(); });
   if (std::atexit(close_session) != 0) throw std::bad_alloc();
@@ -55,7 +66,6 @@ extern "C" void larch_attach(int is_mumps) try {
   if (process->is_deferring()) defer_behind_barriers(*process);
   process->engine().redirect("exit", exit_process);
   process->engine().redirect("_exit", exit_at_once);
-  intercept_signal_handlers(process->engine());
   intercept_sockets(*process);
   intercept_jobs(*process);
   enable_call_outs(*process);

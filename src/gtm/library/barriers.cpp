@@ -9,7 +9,6 @@
 #include <array>
 
 #include "base/planted.h"
-#include "gtm/library/detours.h"
 #include "gtm/library/imports.h"
 #include "gtm/library/signals.h"
 
@@ -43,13 +42,14 @@ void* open_library(const char* path, int flags) {
   return library;
 }
 
+// A file with ASYNCIO can be read only in whole blocks. One that can't be read at all may be a database.
 bool is_database(int descriptor) {
-  constexpr std::string_view kLabel = "GDSDYNUNX";
-  std::array<char, kLabel.size()> start{};
+  constexpr size_t kBlock = 4096;
+  alignas(kBlock) std::array<char, kBlock> start{};
   struct stat status {};
-  return ::fstat(descriptor, &status) == 0 && S_ISREG(status.st_mode) &&
-         ::pread(descriptor, start.data(), start.size(), 0) > 0 &&
-         std::string_view(start.data(), start.size()) == kLabel;
+  if (::fstat(descriptor, &status) != 0 || !S_ISREG(status.st_mode)) return false;
+  if (::pread(descriptor, start.data(), start.size(), 0) < 0) return errno != EBADF;
+  return std::string_view(start.data(), start.size()).starts_with("GDSDYNUNX");
 }
 
 // A database file's nodes and locks are in shared memory. The engine opens the file, and then a semaphore.
@@ -81,7 +81,10 @@ void defer_behind_barriers(Process& this_process) {
         planted(Bug::unguarded_output) && (import.name == "write" || import.name == "send");
     if (reach == Reach::barrier && !forgotten) barriers.push_back(import.name);
   }
-  add_detours(engine, barriers, [] { process->barrier(); });
+  const Hook barrier = [](Call&) { process->barrier(); };
+  for (const std::string_view import : barriers) engine.before(import, barrier);
+  // A timer that rang in a barrier would be missed by the wait that follows it, or be taken for its end.
+  for (const Operation operation : kWaits) process->interpreter().before(operation, barrier);
   next_dlopen = engine.redirect("dlopen", open_library);
   next_semget = engine.redirect("semget", open_semaphore);
 }

@@ -3,12 +3,15 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
+#include <cctype>
 #include <charconv>
 
 #include "gateway/gnp/protocol.h"
 #include "gtm/library/jobs.h"
 #include "gtm/library/package.h"
 #include "gtm/library/signals.h"
+#include "gtm/library/views.h"
 
 namespace larch::gtm {
 namespace {
@@ -43,9 +46,9 @@ int call(int given, int wanted, const std::function<void()>& work) {
   }
 }
 
-// GT.M ignores the status of a call made by DO, so a step's failure is kept for the commit.
-void step(int given, int wanted, const std::function<void(Atomic&)>& add) {
-  call(0, 0, [&] {
+// A step's failure is kept for the commit, so that no trap can let the group go on without it.
+int step(int given, int wanted, const std::function<void(Atomic&)>& add) {
+  return call(0, 0, [&] {
     package->add_step([&](Atomic& group) {
       expect_arguments(given, wanted);
       add(group);
@@ -71,51 +74,91 @@ Instant deadline_after(std::string_view seconds) {
   return BootClock::now() + duration_of(std::max(parsed, 0.0));
 }
 
+// Empty unless the text begins with a global's name.
+std::string_view global_named(std::string_view text) {
+  constexpr size_t kLongest = 31;
+  if (text.size() < 2 || text[0] != '^' ||
+      (text[1] != '%' && std::isalpha(static_cast<uint8_t>(text[1])) == 0))
+    return {};
+  const auto* end =
+      std::find_if(text.begin() + 2, text.end(), [](uint8_t c) { return std::isalnum(c) == 0; });
+  return std::string_view(text.begin() + 1, end).substr(0, kLongest);
+}
+
+// What only the engine can do for a call, before it leaves the engine.
+void prepare_call(const Process& process, Call& call) {
+  enum Argument : uint8_t { kResult = 1, kPackage, kFunction, kCount = 5, kFirst };
+  if (call.argument<Value*>(kPackage)->string() != "larch") return;
+  // GT.M looks at the status only if something is to get the result, which is not so after DO.
+  static Value unused;
+  if (call.argument<Value*>(kResult) == nullptr) call.argument<Value*>(kResult) = &unused;
+
+  const std::string_view function = call.argument<Value*>(kFunction)->string();
+  const int references = function == "merge" ? 2 : function == "error" ? 0 : 1;
+  std::array<bool, 2> is_elsewhere{};
+  // The engine moves its strings about, so each name is looked up afresh.
+  const auto name = [&](int index) { return global_named(call.argument<Value*>(kFirst + index)->string()); };
+  for (int index = 0; index < std::min(references, call.argument<int>(kCount)); ++index) {
+    is_elsewhere.at(index) =
+        !name(index).empty() &&
+        (process.settings().is_local(name(index)) || !is_sent_to_library(process.interpreter(), name(index)));
+  }
+  const SignalsPostponed postponed;
+  std::vector<std::string> globals;
+  for (int index = 0; index < references; ++index) {
+    if (is_elsewhere.at(index)) globals.emplace_back(name(index));
+  }
+  package->set_elsewhere(std::move(globals));
+}
+
 }  // namespace
 
 void enable_call_outs(Process& process) {
+  process.interpreter().before(Operation::call_out, [&process](Call& call) { prepare_call(process, call); });
   package = new Package(process);
   last_error = new std::string;
 }
 
 extern "C" {
 
-void larch_m_begin(int /*count*/) {
-  call(0, 0, [] { package->begin(); });
+int larch_m_begin(int /*count*/) {
+  return call(0, 0, [] { package->begin(); });
 }
 
-void larch_m_equals(int count, const Text* node, const Text* value) {
-  step(count, 2, [&](Atomic& group) {
+int larch_m_equals(int count, const Text* node, const Text* value) {
+  return step(count, 2, [&](Atomic& group) {
     group.conditions.push_back({package->node(node->view()), Test::equals, std::string(value->view())});
   });
 }
 
-void larch_m_has(int count, const Text* node, const Text* test) {
-  step(count, 2, [&](Atomic& group) {
+int larch_m_has(int count, const Text* node, const Text* test) {
+  return step(count, 2, [&](Atomic& group) {
     group.conditions.push_back({package->node(node->view()), test_named(test->view())});
   });
 }
 
-void larch_m_set(int count, const Text* node, const Text* value) {
-  step(count, 2, [&](Atomic& group) {
+int larch_m_set(int count, const Text* node, const Text* value) {
+  return step(count, 2, [&](Atomic& group) {
     if (value->view().size() > gnp::kMaxValue)
       throw Error(Status::limit, fmt::format("GT.M can't read a value of over {} bytes", gnp::kMaxValue));
     group.updates.emplace_back(Set{package->node(node->view()), std::string(value->view())});
   });
 }
 
-void larch_m_increment(int count, const Text* node, const Text* by) {
-  step(count, 2, [&](Atomic& group) {
+int larch_m_increment(int count, const Text* node, const Text* by) {
+  return step(count, 2, [&](Atomic& group) {
     group.updates.emplace_back(Increment{package->node(node->view()), std::string(by->view())});
   });
 }
 
-void larch_m_kill(int count, const Text* node) {
-  step(count, 1, [&](Atomic& group) { group.updates.emplace_back(Kill{package->node(node->view())}); });
+int larch_m_kill(int count, const Text* node) {
+  return step(count, 1,
+              [&](Atomic& group) { group.updates.emplace_back(Kill{package->node(node->view())}); });
 }
 
-void larch_m_zkill(int count, const Text* node) {
-  step(count, 1, [&](Atomic& group) { group.updates.emplace_back(Zkill{package->node(node->view())}); });
+int larch_m_zkill(int count, const Text* node) {
+  return step(count, 1,
+              [&](Atomic& group) { group.updates.emplace_back(Zkill{package->node(node->view())}); });
 }
 
 int larch_m_commit(int count, long* applied) {
@@ -153,15 +196,16 @@ int larch_m_next(int count, long walk, Text* node, Text* value) {
   });
 }
 
-void larch_m_close(int count, long walk) {
-  call(count, 1, [&] { package->close_walk(walk); });
+int larch_m_close(int count, long walk) {
+  return call(count, 1, [&] { package->close_walk(walk); });
 }
 
 long larch_m_pid(int count, long job) { return count == 1 ? process_id_of(job) : 0; }
 
-void larch_m_error(int count, Text* text) {
+int larch_m_error(int count, Text* text) {
   if (count == 1)
     text->point_to(last_error != nullptr ? std::string_view(*last_error) : "Larch is not preloaded");
+  return 0;
 }
 
 }  // extern "C"

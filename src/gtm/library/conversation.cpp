@@ -3,14 +3,41 @@
 #include <algorithm>
 #include <utility>
 
+#include "gtm/library/lock_commands.h"
+
 namespace larch::gtm {
 
 using gnp::lock_reply;
 using gnp::LockReply;
 
+namespace {
+
+// GT.M counts a name's repeats in one byte.
+void check_repeats(const std::vector<gnp::LockName>& names) {
+  constexpr size_t kMost = 256;
+  size_t sent = 0;
+  for (const gnp::LockName& name : names) sent += name.times;
+  if (lock_names_given() > sent && (lock_names_given() - sent) % kMost == 0)
+    throw Error(Status::limit, "one command may give a name at most 256 times");
+}
+
+}  // namespace
+
 std::string Conversation::answer(std::string_view frame) {
+  if (std::exchange(locks_.command, lock_command_number()) != lock_command_number()) {
+    locks_.grants.clear();
+    locks_.error.clear();
+  }
   std::string reply = reply_to(frame);
-  if (gnp::is_error(reply)) process_.cancel_lock_timer();  // See gnp::may_be_timed.
+  if (!gnp::is_error(reply)) return reply;
+  process_.cancel_lock_timer();  // See gnp::may_be_timed.
+  if (!gnp::is_lock_list(frame) && !gnp::may_be_timed(frame)) return reply;
+  // GT.M asks the command's other regions all the same, and takes nothing back.
+  locks_.error = reply;
+  try {
+    undo_grants();
+  } catch (const Error&) {  // NOLINT(bugprone-empty-catch): the session has ended, and its locks with it.
+  }
   return reply;
 }
 
@@ -46,15 +73,16 @@ std::string Conversation::handle(gnp::UpdateRequest& request) {
 }
 
 std::string Conversation::handle(gnp::LockRequest& request) {
-  attempt_ = {};
   if (request.kind == gnp::LockRequest::Kind::more_follow) {
     parts_ = whole_list(request.names);
     return {};
   }
   request.names = whole_list(request.names);
+  check_repeats(request.names);
   if (const auto refusal = process_.refusal_in_transaction()) return gnp::error_reply(*refusal);
-  attempt_.request = std::move(request);
-  return acquire();
+  if (!locks_.error.empty()) return locks_.error;
+  request_ = std::move(request);
+  return lock_reply(acquire() ? LockReply::granted : LockReply::refused);
 }
 
 std::vector<gnp::LockName> Conversation::whole_list(const std::vector<gnp::LockName>& last_part) {
@@ -63,54 +91,60 @@ std::vector<gnp::LockName> Conversation::whole_list(const std::vector<gnp::LockN
 }
 
 // Only a LOCK that has a timeout is ever refused.
-std::string Conversation::acquire() {
-  const gnp::LockRequest& request = attempt_.request;
-  std::vector<Key> lacking = holds_.lacking(request.names);
+bool Conversation::acquire() {
+  std::vector<Key> lacking = locks_.holds.lacking(request_.names);
   if (!lacking.empty()) {
-    Result result = process_.lock(std::move(lacking), LockMode::exclusive,
-                                  [this] { return process_.lock_has_timed_out(); });
-    if (result.status == Status::lock_timeout) return lock_reply(LockReply::refused);
+    Result result = process_.lock(std::move(lacking), LockMode::exclusive, lock_has_timed_out);
+    if (result.status == Status::lock_timeout) return false;
     or_throw(std::move(result));
   } else if (process_.session().state() != SessionState::live) {
     // The names are held only if the session still is, and any read finds that out.
     or_throw(process_.read(Get{Key::of("%")}));
   }
-  attempt_.grant = holds_.grant(request.claim, request.names);
-  return lock_reply(LockReply::granted);
+  locks_.grants.push_back(locks_.holds.grant(request_.claim, request_.names));
+  return true;
 }
 
 std::string Conversation::handle(gnp::CancelLock request) {
-  if (request.serial == attempt_.request.serial) undo_grant();
+  if (request.serial == request_.serial) undo_grants();
   return lock_reply(LockReply::released);
 }
 
 std::string Conversation::handle(gnp::SuspendLock /*request*/) {
-  undo_grant();
+  undo_grants();
   return lock_reply(LockReply::suspended);
 }
 
-std::string Conversation::handle(gnp::ResumeLock /*request*/) { return acquire(); }
+std::string Conversation::handle(gnp::ResumeLock /*request*/) {
+  if (!locks_.error.empty()) return locks_.error;
+  if (!is_lock_failing() && acquire()) return lock_reply(LockReply::granted);
+  undo_grants();
+  return lock_reply(fail_after_local_names() ? LockReply::granted : LockReply::refused);
+}
 
-void Conversation::undo_grant() {
-  const auto grant = std::exchange(attempt_.grant, std::nullopt);
-  if (!grant) return;
-  process_.session().cancel_lock();  // Passes on any warning that came with it.
-  unlock(holds_.undo(*grant));
+void Conversation::undo_grants() {
+  if (locks_.grants.empty()) return;
+  process_.session().cancel_lock();  // Passes on any warning that came with them.
+  std::vector<Key> dropped;
+  for (; !locks_.grants.empty(); locks_.grants.pop_back())
+    std::ranges::move(locks_.holds.undo(locks_.grants.back()), std::back_inserter(dropped));
+  unlock(dropped);
 }
 
 std::string Conversation::handle(const gnp::Release& request) {
   const std::vector<gnp::LockName> names = whole_list(request.names);
+  check_repeats(names);
   check_may_unlock();
-  attempt_ = {};
-  unlock(holds_.release(request.claim, names));
+  locks_.grants.clear();
+  unlock(locks_.holds.release(request.claim, names));
   return lock_reply(LockReply::released);
 }
 
 // GT.M expects no reply when it has lost a connection to another server, and so gives up every lock.
 std::string Conversation::handle(gnp::ReleaseAll request) try {
   if (request.answered) check_may_unlock();
-  attempt_ = {};
-  unlock(holds_.release_all(request.claim));
+  locks_.grants.clear();
+  unlock(locks_.holds.release_all(request.claim));
   return request.answered ? lock_reply(LockReply::released) : "";
 } catch (const Error&) {
   if (request.answered) throw;
@@ -119,7 +153,7 @@ std::string Conversation::handle(gnp::ReleaseAll request) try {
 
 // As on a local file, a transaction can't free a lock that was taken before it.
 void Conversation::check_may_unlock() const {
-  if (holds_.empty() || process_.is_exiting()) return;
+  if (locks_.holds.empty() || process_.is_exiting()) return;
   if (auto refusal = process_.refusal_in_transaction()) or_throw(std::move(*refusal));
 }
 

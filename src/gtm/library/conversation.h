@@ -5,24 +5,27 @@
 
 namespace larch::gtm {
 
+// The process's locks, which all its connections share. The engine opens one for each region of each global
+// directory, and a name that is locked through one may be freed through another.
+struct Locks {
+  gnp::Holds holds;
+  // Of the last command, which may have names in several regions.
+  uint64_t command = 0;
+  std::vector<gnp::Holds::Before> grants;
+  std::string error;  // The reply that failed it.
+};
+
 // Answers one of the engine's GNP connections, inside the call that sends each request.
 // A LOCK does all its waiting there too. GT.M ignores its timer and interrupts until its first reply, so none
 // of the faults of a wait over a socket can arise.
 class Conversation {
  public:
-  explicit Conversation(Process& process) : process_(process) {}
+  Conversation(Process& process, Locks& locks) : process_(process), locks_(locks) {}
 
   // Takes a frame without its length. Returns a whole frame, or nothing where GT.M expects no reply.
   std::string answer(std::string_view frame);
 
  private:
-  // The last LOCK or ZALLOCATE. GT.M takes its grant back if the command also names a local lock that is
-  // busy.
-  struct Attempt {
-    gnp::LockRequest request;
-    std::optional<gnp::Holds::Before> grant;
-  };
-
   std::string reply_to(std::string_view frame);
   static std::string handle(const gnp::Hello& hello);
   static std::string handle(gnp::Goodbye goodbye);
@@ -38,15 +41,17 @@ class Conversation {
   std::string handle(gnp::ReleaseAll request);
 
   std::vector<gnp::LockName> whole_list(const std::vector<gnp::LockName>& last_part);
-  std::string acquire();
-  void undo_grant();
+  bool acquire();
+  void undo_grants();
   void check_may_unlock() const;
   void unlock(const std::vector<Key>& names);
 
   Process& process_;
-  gnp::Holds holds_;
+  Locks& locks_;
   std::vector<gnp::LockName> parts_;  // A long list of names comes in several frames.
-  Attempt attempt_;
+  // The last LOCK or ZALLOCATE. GT.M takes its grant back if the command also names a local lock that is
+  // busy.
+  gnp::LockRequest request_;
   uint8_t next_region_ = 0;
 };
 

@@ -1,13 +1,33 @@
 #pragma once
 
-#include <string_view>
-#include <vector>
-
-#include "gtm/library/engine.h"
+#include <array>
+#include <cstdint>
+#include <functional>
 
 namespace larch::gtm {
 
-// Has the engine call `first` just before each of those imports, whatever their arguments. Call it once.
-void add_detours(const Engine& engine, const std::vector<std::string_view>& imports, void (*first)());
+// A call that is on its way, as the stub saved it. A hook may change where it goes, and its arguments.
+struct Call {
+  void* target;
+  std::array<uintptr_t, 6> registers;
+  std::array<uintptr_t, 2> scratch;
+  uintptr_t frame;  // If M code made the call, its place in M's own stack, which grows down.
+  uintptr_t return_address;
+
+  // Of those that are integers or pointers, from 0.
+  template <class T>
+  T& argument(size_t index) {
+    uintptr_t* word =
+        index < registers.size() ? &registers[index] : &return_address + 1 + (index - registers.size());
+    return *reinterpret_cast<T*>(word);
+  }
+  void skip();
+};
+
+// It may raise an error of the engine's, which runs no destructor.
+using Hook = std::function<void(Call&)>;
+
+// Returns code that runs the hook and then goes on to `target`, whatever its arguments.
+void* detour(void* target, Hook hook);
 
 }  // namespace larch::gtm

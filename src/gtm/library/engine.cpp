@@ -5,7 +5,10 @@
 #include <link.h>
 #include <sys/mman.h>
 #include <unistd.h>
+#include <unwind.h>
 
+#include <algorithm>
+#include <cstring>
 #include <map>
 #include <optional>
 #include <stdexcept>
@@ -76,6 +79,7 @@ Engine::Engine() {
     const std::span memory(at<uint8_t>(start), part.p_memsz);
     if (part.p_type == PT_NOTE && build_.empty()) build_ = build_id_in(memory);
     if (part.p_type == PT_LOAD && (part.p_flags & PF_W) != 0) variables_ = memory;
+    if (part.p_type == PT_LOAD && (part.p_flags & PF_X) != 0) code_ = memory;
     if (part.p_type == PT_DYNAMIC) imports_ = imports_in(image.dlpi_addr, at<Elf64_Dyn>(start));
     if (part.p_type == PT_GNU_RELRO)
       sealed_ = {at<uint8_t>(start / page * page), at<uint8_t>((start + part.p_memsz) / page * page)};
@@ -88,6 +92,44 @@ void Engine::cancel_timer(size_t name) const { function<void(uintptr_t)>("gtm_ca
 std::optional<size_t> Engine::timer_named(uintptr_t address) const {
   if (address < base_ || at<uint8_t>(address) > &variables_.back()) return std::nullopt;
   return address - base_;
+}
+
+void Engine::before(std::string_view name, Hook hook) const {
+  const auto import = std::ranges::find(imports_, name, &Import::name);
+  redirect_address(name, import != imports_.end() ? detour(*import->slot, std::move(hook)) : nullptr);
+}
+
+bool Engine::is_code(uintptr_t address) const {
+  return at<uint8_t>(address) >= code_.data() && at<uint8_t>(address) <= &code_.back();
+}
+
+std::optional<size_t> Engine::function_around(void* address) const {
+  const auto start = reinterpret_cast<uintptr_t>(::_Unwind_FindEnclosingFunction(address));
+  return is_code(start) ? std::optional(start - base_) : std::nullopt;
+}
+
+// An instruction names a variable by its last four bytes, as a distance from its own end.
+void Engine::redirect_variable(size_t function, size_t variable, const volatile void* replacement) const {
+  constexpr size_t kLongestFunction = 32 << 10;
+  const auto page = static_cast<uintptr_t>(::getpagesize());
+  const auto old = reinterpret_cast<uintptr_t>(&variables_[variable]);
+  bool found = false;
+  for (uintptr_t place = base_ + function; place < base_ + function + kLongestFunction; ++place) {
+    const uintptr_t end = place + sizeof(int32_t);
+    if (!is_code(end)) break;
+    int32_t distance = 0;
+    std::memcpy(&distance, at<void>(place), sizeof distance);
+    if (end + distance != old || function_around(at<void>(end)) != function) continue;
+    distance = static_cast<int32_t>(reinterpret_cast<uintptr_t>(replacement) - end);
+    if (end + distance != reinterpret_cast<uintptr_t>(replacement))
+      throw std::runtime_error("this library was loaded too far from GT.M's");
+    const std::span pages(at<uint8_t>(place / page * page), at<uint8_t>(end));
+    protect(pages, PROT_READ | PROT_WRITE);
+    std::memcpy(at<void>(place), &distance, sizeof distance);
+    protect(pages, PROT_READ | PROT_EXEC);
+    found = true;
+  }
+  if (!found) throw std::runtime_error("this GT.M looks for interrupts in an unknown way");
 }
 
 void* Engine::address_of(const char* function) const {

@@ -7,6 +7,8 @@
 #include <string_view>
 #include <vector>
 
+#include "gtm/library/detours.h"
+
 namespace larch::gtm {
 
 // GT.M's engine, libgtmshr.so, as it is loaded in this process.
@@ -38,6 +40,15 @@ class Engine {
   Code* redirect(std::string_view name, Code* replacement) const {
     return reinterpret_cast<Code*>(redirect_address(name, reinterpret_cast<void*>(replacement)));
   }
+  // Runs the hook whenever the engine is about to call that import.
+  void before(std::string_view name, Hook hook) const;
+
+  // Functions, too, are named by offsets into its image. This gives the one that has that address in it.
+  std::optional<size_t> function_around(void* address) const;
+  bool is_code(uintptr_t address) const;
+  bool is_sealed(const uint8_t* variable) const { return variable < sealed_.data() + sealed_.size(); }
+  // Changes one function's code, so that it reads `replacement` where it read one of the engine's variables.
+  void redirect_variable(size_t function, size_t variable, const volatile void* replacement) const;
 
  private:
   void* address_of(const char* function) const;
@@ -46,6 +57,7 @@ class Engine {
   void* handle_ = nullptr;
   uintptr_t base_ = 0;
   std::string build_;
+  std::span<uint8_t> code_;
   std::span<uint8_t> variables_;
   std::span<uint8_t> sealed_;  // Read-only since it was relocated.
   std::vector<Import> imports_;
@@ -53,6 +65,7 @@ class Engine {
 
 // An M value inside the engine.
 struct Value {
+  static constexpr uint16_t kNumber = 1;
   static constexpr uint16_t kOnlyText = 4;
 
   uint16_t kinds;
@@ -62,6 +75,17 @@ struct Value {
   uint32_t characters;
   uint32_t size;
   char* text;
+
+  // The engine must only read it.
+  static Value of(std::string_view text) {
+    const auto size = static_cast<uint32_t>(text.size());
+    return {kOnlyText, 0, 0, 0, size, size, const_cast<char*>(text.data())};
+  }
+  bool is_number() const { return (kinds & kNumber) != 0; }
+  // Of a number under a million, that is its thousandths. Of another, it is the first nine digits.
+  uint32_t high_digits() const { return static_cast<uint32_t>(digits >> 32); }
+  // Empty if it is undefined, or a number that the engine has yet to spell.
+  std::string_view string() const { return (kinds & kOnlyText) != 0 ? std::string_view(text, size) : ""; }
 
   // Its buffer must be large enough. The engine works out the number again whenever it needs one.
   void overwrite(std::string_view with) {

@@ -5,13 +5,16 @@
 #include <unistd.h>
 
 #include <array>
+#include <charconv>
 #include <csignal>
 #include <cstdlib>
 #include <cstring>
+#include <system_error>
 
 #include "gtm/library/job_numbers.h"
 #include "gtm/library/private_scratch.h"
 #include "gtm/library/signals.h"
+#include "tree/zwr.h"
 
 namespace larch::gtm {
 namespace {
@@ -38,14 +41,24 @@ void close_if_open(int& descriptor) {
   if (descriptor >= 0) ::close(std::exchange(descriptor, -1));
 }
 
+// The engine does this too, but later, when the library's own descriptors would have taken those places.
+void open_standard_files() {
+  for (const int standard : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {
+    if (::fcntl(standard, F_GETFD) < 0 &&
+        ::open("/dev/null", standard == STDIN_FILENO ? O_RDONLY : O_RDWR) < 0)
+      throw std::system_error(errno, std::generic_category(), "can't open /dev/null");
+  }
+}
+
 void take_number() try {
   const SignalsPostponed postponed;
+  open_standard_files();
   numbers = new JobNumbers(*process);
   const bool private_scratch = process->settings().defer_writes;
   if (private_scratch) sweep_private_scratch(process->settings(), *numbers);
   const Birth birth{::getpid(), numbers->claim()};
   if (private_scratch) process->use_private_scratch(birth.number);
-  process->job().overwrite(std::to_string(birth.number));
+  process->interpreter().job().overwrite(std::to_string(birth.number));
   if (to_parent < 0) return;
   // A parent that has gone must not take this process with it. The engine is about to ignore SIGPIPE anyway.
   (void)std::signal(SIGPIPE, SIG_IGN);
@@ -57,7 +70,7 @@ void take_number() try {
 
 // The engine installs its handlers just after it has set $JOB. Until then, any signal ends a wait here.
 int install_handler(int signal, const struct sigaction* action, struct sigaction* old) {
-  if (numbers == nullptr && process->job().text != nullptr) take_number();
+  if (numbers == nullptr && process->interpreter().job().text != nullptr) take_number();
   return next_sigaction(signal, action, old);
 }
 
@@ -111,6 +124,32 @@ int send_signal(pid_t target, int signal) {
   return -1;
 }
 
+// The engine keeps a number of eight digits as the first nine digits of a fraction, and an exponent.
+long job_in(const Value& value) {
+  constexpr uint8_t kEightDigits = 70;
+  long job = 0;
+  const std::string_view text = value.string();
+  std::from_chars(text.data(), text.data() + text.size(), job);
+  const bool is_bare =
+      text.empty() && value.is_number() && static_cast<uint8_t>(value.exponent) == kEightDigits;
+  return is_bare ? value.high_digits() / 10 : job;
+}
+
+// WRITE /PASS and /ACCEPT compare an argument with the true id of the socket's peer.
+void name_peer(Call& call) {
+  static std::array<char, 16> digits;
+  static Value peer;
+  const SignalsPostponed postponed;
+  const std::string keyword = upper_case(call.argument<Value*>(1)->string());
+  const int place = keyword == "PASS" ? 2 : 3;
+  if (call.argument<int>(0) < place || (keyword != "PASS" && keyword != "ACCEPT")) return;
+  const Value* given = call.argument<Value*>(place);
+  const pid_t id = given != nullptr ? process_id_of(job_in(*given)) : 0;
+  if (id == 0) return;
+  peer = Value::of({digits.data(), std::to_chars(digits.begin(), digits.end(), id).ptr});
+  call.argument<Value*>(place) = &peer;
+}
+
 }  // namespace
 
 pid_t process_id_of(long job) {
@@ -131,6 +170,7 @@ void intercept_jobs(Process& this_process) {
   next_read = engine.redirect("read", read_bytes);
   next_kill = engine.redirect("kill", send_signal);
   engine.redirect("execve", run_job);
+  process->interpreter().before(Operation::control, name_peer);
 }
 
 }  // namespace larch::gtm

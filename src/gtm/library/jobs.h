@@ -4,8 +4,9 @@
 
 namespace larch::gtm {
 
-// Gives the process its cluster-wide $JOB as the engine starts, and has $ZJOB, ISPROCALIVE and $ZSIGPROC
-// speak of such numbers. The engine's own dealings with other processes go on using their true ids.
+// Gives the process its cluster-wide $JOB as the engine starts, and has $ZJOB, ISPROCALIVE, $ZSIGPROC and
+// WRITE /PASS speak of such numbers. The engine's own dealings with other processes go on using their true
+// ids.
 void intercept_jobs(Process& process);
 
 // The true id of the process with that $JOB, or 0 if it isn't on this machine.

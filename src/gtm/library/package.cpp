@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <utility>
 
 namespace larch::gtm {
@@ -22,8 +23,12 @@ Key Package::parse(std::string_view text, Key (Scanner::*part)()) const {
   Scanner scanner(text, dialect_);
   Key key = (scanner.*part)();
   scanner.expect_end();
-  if (process_.settings().is_local(key.name()))
-    throw Error(Status::invalid, fmt::format("^{} stays on this machine, and is not in Larch", key.name()));
+  if (std::ranges::count(elsewhere_, key.name()) != 0)
+    throw Error(
+        Status::invalid,
+        fmt::format(
+            "^{} is not in Larch: it stays on this machine, or the global directory sends it elsewhere",
+            key.name()));
   return key;
 }
 

@@ -19,6 +19,9 @@ class Package {
 
   explicit Package(Process& process);
 
+  // The globals of the next call that the program's global directory doesn't send to Larch.
+  void set_elsewhere(std::vector<std::string> globals) { elsewhere_ = std::move(globals); }
+
   Key node(std::string_view reference) const;
 
   void begin();
@@ -47,6 +50,7 @@ class Package {
 
   Process& process_;
   const Dialect dialect_;
+  std::vector<std::string> elsewhere_;
   std::variant<Error, Atomic> group_;
   std::vector<std::string> sums_;
   std::map<long, OpenWalk> walks_;

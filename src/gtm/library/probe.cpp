@@ -1,17 +1,20 @@
 // The call-outs of the program in setup/probe.cpp.
+#include <execinfo.h>
 #include <fmt/core.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <atomic>
 #include <csignal>
+#include <deque>
 #include <functional>
 #include <numeric>
 #include <set>
+#include <sstream>
+#include <utility>
 
 #include "base/file.h"
-#include "gtm/library/engine.h"
-#include "gtm/setup/settings.h"
+#include "gtm/library/interrupts.h"
 
 namespace larch::gtm {
 namespace {
@@ -21,7 +24,9 @@ using Offsets = std::vector<size_t>;
 struct Probe {
   Probe() {
     std::iota(level.begin(), level.end(), 0);
-    event = timeout = level;
+    event = timeout = local_names = level;
+    for (size_t offset = 0; offset + sizeof(void*) <= variables.size(); offset += sizeof(void*))
+      local_locks.push_back(offset);
     const std::string process = std::to_string(::getpid());
     for (size_t offset = 0; offset + sizeof(Value) <= variables.size(); offset += alignof(Value)) {
       const Value& value = value_at(offset);
@@ -32,6 +37,7 @@ struct Probe {
   }
 
   Value& value_at(size_t offset) const { return *reinterpret_cast<Value*>(&variables[offset]); }
+  uintptr_t& word_at(size_t offset) const { return *reinterpret_cast<uintptr_t*>(&variables[offset]); }
   void keep_equal(Offsets& candidates, long value) const {
     std::erase_if(candidates, [&](size_t offset) { return variables[offset] != value; });
   }
@@ -41,10 +47,16 @@ struct Probe {
   Offsets level = Offsets(variables.size());
   Offsets timeout;
   Offsets event;
-  uint8_t job_interrupt = 0;
+  Offsets local_names;
+  Offsets local_locks;
   Offsets job;
   const uintptr_t* timers_name = nullptr;  // In the record that the engine will use for its next timer.
   std::set<size_t> lock_timer;
+  Layout found;  // What needs no narrowing down.
+  bool is_watching_table = false;
+  std::deque<std::string> next;  // The operations that are about to run.
+  bool awaits_restart = false;
+  std::vector<std::vector<void*>> restarts;  // The stack of each, innermost first.
 };
 
 size_t only(const Offsets& candidates, std::string_view what) {
@@ -58,6 +70,65 @@ void take(const std::function<void(Probe&)>& step) noexcept try {
 } catch (const std::exception& error) {
   fmt::print(stderr, "{}\n", error.what());
   ::_exit(EXIT_FAILURE);
+}
+
+// The longest run of variables that point to the engine's code.
+Offsets find_table(const Probe& probe) {
+  Offsets longest;
+  Offsets run;
+  for (size_t at = 0; at + sizeof(void*) <= probe.variables.size(); at += sizeof(void*)) {
+    if (probe.engine.is_code(probe.word_at(at)) && !probe.engine.is_sealed(&probe.variables[at])) {
+      run.push_back(at);
+    } else {
+      if (run.size() > longest.size()) longest = run;
+      run.clear();
+    }
+  }
+  return longest;
+}
+
+void on_operation(Probe& probe, size_t entry, Call& call) {
+  if (probe.next.empty()) return;
+  std::string name = std::move(probe.next.front());
+  probe.next.pop_front();
+  if (name == "-") return;
+  if (name.starts_with('!')) {
+    name.erase(0, 1);
+    call.skip();
+  }
+  if (name == "add_lock") probe.found.no_timeout = call.argument<Value*>(0)->high_digits();
+  auto& entries = probe.found.operations;
+  size_t& known = entries.at(std::ranges::find(kOperationNames, name) - kOperationNames.begin());
+  if (known == 0 ? std::ranges::count(entries, entry) != 0 : known != entry)
+    throw std::runtime_error("the operations of M code are not as expected, at " + name);
+  known = entry;
+}
+
+// Each restart came through one function that serves events, and the outermost frame that they share is its.
+void find_restarting(Probe& probe) {
+  const auto& stacks = probe.restarts;
+  if (stacks.size() != probe.found.restarting.size()) throw std::runtime_error("a command was not restarted");
+  const auto is_shared = [&](void* frame) {
+    return std::ranges::all_of(stacks,
+                               [&](const auto& stack) { return std::ranges::count(stack, frame) != 0; });
+  };
+  std::ranges::transform(stacks, probe.found.restarting.begin(), [&](const std::vector<void*>& stack) {
+    const auto caller = std::find_if(stack.rbegin(), stack.rend(), is_shared).base();
+    return probe.engine.function_around(stack.at(caller - stack.begin())).value();
+  });
+}
+
+Layout layout_of(const Probe& probe) {
+  Layout layout = probe.found;
+  layout.build = probe.engine.build();
+  layout.transaction_level = only(probe.level, "$TLEVEL");
+  layout.out_of_time = only(probe.timeout, "the end of a timeout");
+  layout.event = only(probe.event, "an interrupt");
+  layout.job = only(probe.job, "$JOB");
+  layout.lock_timer = only({probe.lock_timer.begin(), probe.lock_timer.end()}, "the name of a timer");
+  layout.local_names = only(probe.local_names, "the count of a LOCK's names");
+  layout.local_locks = only(probe.local_locks, "the list of locks");
+  return layout;
 }
 
 }  // namespace
@@ -79,7 +150,7 @@ extern "C" void larch_probe_interrupt(int /*count*/) {
     (void)std::raise(SIGUSR1);
     std::erase_if(probe.event,
                   [&](size_t at) { return probe.variables[at] < 2 || probe.variables[at] > 15; });
-    if (!probe.event.empty()) probe.job_interrupt = probe.variables[probe.event.front()];
+    if (!probe.event.empty()) probe.found.job_interrupt = probe.variables[probe.event.front()];
   });
 }
 
@@ -111,18 +182,67 @@ extern "C" void larch_probe_job(int /*count*/, long number) {
   take([&](Probe& probe) { probe.value_at(only(probe.job, "$JOB")).overwrite(std::to_string(number)); });
 }
 
-extern "C" void larch_probe_report(int /*count*/, const char* file) {
-  take([&](Probe& probe) {
-    const Layout layout{
-        .build = probe.engine.build(),
-        .transaction_level = only(probe.level, "$TLEVEL"),
-        .out_of_time = only(probe.timeout, "the end of a timeout"),
-        .event = only(probe.event, "an interrupt"),
-        .job_interrupt = probe.job_interrupt,
-        .job = only(probe.job, "$JOB"),
-        .lock_timer = only({probe.lock_timer.begin(), probe.lock_timer.end()}, "the name of a timer")};
-    replace_file(file, layout.text());
+extern "C" void larch_probe_await(int /*count*/) {
+  take([](Probe& probe) {
+    const volatile uint8_t& event = probe.variables[only(probe.event, "an interrupt")];
+    while (event == 0) ::usleep(1000);
+    probe.found.timer_event = event;
   });
+}
+
+extern "C" void larch_probe_names(int /*count*/, long names) {
+  take([&](Probe& probe) { probe.keep_equal(probe.local_names, names); });
+}
+
+extern "C" void larch_probe_held(int /*count*/, long any) {
+  take([&](Probe& probe) {
+    std::erase_if(probe.local_locks, [&](size_t at) { return (probe.word_at(at) != 0) != (any != 0); });
+  });
+}
+
+// The engine serves an interrupt by raising an error, which ends in a long jump.
+extern "C" void larch_probe_restart(int /*count*/) {
+  take([](Probe& probe) {
+    if (probe.restarts.empty()) {
+      static void (*const jump)(void*, int) = probe.engine.redirect(
+          "__longjmp_chk", +[](void* place, int value) {
+            take([](Probe& jumping) {
+              if (!std::exchange(jumping.awaits_restart, false)) return;
+              std::vector<void*>& stack = jumping.restarts.emplace_back(64);
+              stack.resize(::backtrace(stack.data(), static_cast<int>(stack.size())));
+            });
+            jump(place, value);
+          });
+    }
+    probe.awaits_restart = true;
+    (void)std::raise(SIGUSR1);
+  });
+}
+
+extern "C" void larch_probe_next(int /*count*/, const char* names) {
+  take([&](Probe& probe) {
+    if (!probe.next.empty()) throw std::runtime_error("M code has fewer operations than expected");
+    std::istringstream words(names);
+    for (std::string name; words >> name;) probe.next.push_back(name);
+    if (std::exchange(probe.is_watching_table, true)) return;
+    for (const size_t entry : find_table(probe)) {
+      auto& code = reinterpret_cast<void*&>(probe.word_at(entry));
+      code =
+          detour(code, [entry](Call& call) { take([&](Probe& same) { on_operation(same, entry, call); }); });
+    }
+  });
+}
+
+// From here on, the program tries out what was found.
+extern "C" void larch_probe_guard(int /*count*/) {
+  take([](Probe& probe) {
+    find_restarting(probe);
+    guard_interrupts(*new Interpreter(layout_of(probe)));
+  });
+}
+
+extern "C" void larch_probe_report(int /*count*/, const char* file) {
+  take([&](Probe& probe) { replace_file(file, layout_of(probe).text()); });
 }
 
 }  // namespace larch::gtm

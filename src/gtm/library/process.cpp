@@ -17,6 +17,8 @@ namespace {
 constexpr Duration kFirstWait = 10ms;
 constexpr Duration kLongestWait = 100ms;
 constexpr Duration kLongestGoodbye = 5s;
+// A failover or an agent's restart raises no error. By now it is an outage.
+constexpr Duration kLongestDelay = 10s;
 // There may be hundreds of processes, and what they keep is mostly an index of the agent's shared ranges.
 constexpr size_t kCacheBytes = 4 << 20;
 
@@ -31,16 +33,8 @@ Duration time_to_next_look() {
 
 }  // namespace
 
-Process::Process(Settings settings) : settings_(std::move(settings)) {
-  const Layout& layout = settings_.layout;
-  const size_t last =
-      std::max({layout.transaction_level, layout.out_of_time, layout.event, layout.job + sizeof(Value)});
-  if (layout.build != engine_.build() || last >= engine_.variables().size())
-    throw std::runtime_error("GT.M has changed since `larch gtm-env` ran: run that again");
-}
-
 std::optional<Result> Process::refusal_in_transaction() const {
-  if (variable(settings_.layout.transaction_level) == 0 || settings_.ignore_transactions) return std::nullopt;
+  if (!interpreter_.is_in_transaction() || settings_.ignore_transactions) return std::nullopt;
   return Result::failure(Status::invalid,
                          "Larch can't roll back a transaction, so it takes no update or lock after TSTART");
 }
@@ -55,7 +49,7 @@ Session& Process::session() {
 
 Result Process::read(const Read& read) {
   if (std::optional<Result> cached = session().try_read(read)) return std::move(*cached);
-  return await(session().start(read));
+  return await(session().start(read), {}, kLongestDelay);
 }
 
 Result Process::execute(Command command, const std::function<void()>& meanwhile) {
@@ -66,7 +60,7 @@ Result Process::execute(Command command, const std::function<void()>& meanwhile)
 
 // A job interrupt can wait, as the program is to go on afterwards as if nothing had happened.
 bool Process::must_stop_waiting() const {
-  const uint8_t event = variable(settings_.layout.event);
+  const uint8_t event = interpreter_.event();
   return event != 0 && event != settings_.layout.job_interrupt;
 }
 
@@ -88,7 +82,8 @@ Result Process::lock(std::vector<Key> names, LockMode mode, const std::function<
   }
 }
 
-Result Process::await(Ticket ticket, const std::function<void()>& meanwhile) {
+Result Process::await(Ticket ticket, const std::function<void()>& meanwhile, Duration may_cancel) {
+  const Instant began = BootClock::now();
   for (Duration patience = kFirstWait;;) {
     if (std::optional<Result> result = ticket.take(patience)) {
       // A lost write must not surface as an M error at this later line.
@@ -104,6 +99,10 @@ Result Process::await(Ticket ticket, const std::function<void()>& meanwhile) {
     run_postponed_handlers();
     patience = std::min(patience, time_to_next_look());
     if (meanwhile) meanwhile();
+    if (must_stop_waiting() && BootClock::now() - began >= may_cancel) {
+      barrier();
+      return Result::failure(Status::cancelled, "the wait for the cluster was interrupted");
+    }
   }
 }
 

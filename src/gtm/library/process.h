@@ -5,8 +5,7 @@
 #include <string_view>
 
 #include "client/client.h"
-#include "gtm/library/engine.h"
-#include "gtm/setup/settings.h"
+#include "gtm/library/interpreter.h"
 
 namespace larch::gtm {
 
@@ -15,19 +14,20 @@ namespace larch::gtm {
 // postponed.
 class Process {
  public:
-  explicit Process(Settings settings);  // Throws std::runtime_error if the layout is another build's.
+  Process(const Interpreter& interpreter, Settings settings)
+      : interpreter_(interpreter), settings_(std::move(settings)) {}
 
-  const Engine& engine() const { return engine_; }
+  const Interpreter& interpreter() const { return interpreter_; }
+  const Engine& engine() const { return interpreter_.engine(); }
   const Settings& settings() const { return settings_; }
-  Value& job() const { return *reinterpret_cast<Value*>(&engine_.variables()[settings_.layout.job]); }
-  bool lock_has_timed_out() const { return variable(settings_.layout.out_of_time) != 0; }
-  void cancel_lock_timer() const { engine_.cancel_timer(settings_.layout.lock_timer); }
+  void cancel_lock_timer() const { engine().cancel_timer(settings_.layout.lock_timer); }
   // A failure if an update or a lock must be refused now.
   std::optional<Result> refusal_in_transaction() const;
 
-  // A forked child has no session, and must leave its parent's alone.
+  // A forked child has no session, and must leave its parent's alone. One that was forked before there was
+  // any is a process like another.
   bool is_forked() const { return forked_; }
-  void on_fork() { forked_ = true; }
+  void on_fork() { forked_ = session_.has_value(); }
   bool is_exiting() const { return exiting_; }
   void on_exit() { exiting_ = true; }
 
@@ -38,7 +38,10 @@ class Process {
   // $ZTIMEOUT end it as `cancelled`.
   Result lock(std::vector<Key> names, LockMode mode, const std::function<bool()>& has_timed_out);
   // Lets the engine's signal handlers run while it waits, and calls `meanwhile` after them.
-  Result await(Ticket ticket, const std::function<void()>& meanwhile = {});
+  // Once it has lasted for `may_cancel`, Ctrl-C and $ZTIMEOUT end the wait as `cancelled`. That is for reads
+  // alone.
+  Result await(Ticket ticket, const std::function<void()>& meanwhile = {},
+               Duration may_cancel = Duration::max());
 
   bool is_deferring() const { return deferring_; }
   void stop_deferring(std::string_view reason);
@@ -57,11 +60,8 @@ class Process {
  private:
   bool must_stop_waiting() const;
   void await_deferred();
-  uint8_t variable(size_t offset) const {
-    return *static_cast<const volatile uint8_t*>(&engine_.variables()[offset]);
-  }
 
-  const Engine engine_;
+  const Interpreter& interpreter_;
   const Settings settings_;
   std::optional<Session> session_;
   std::optional<Session> deferring_session_;

@@ -8,6 +8,7 @@
 #include <bit>
 #include <cerrno>
 #include <csignal>
+#include <vector>
 
 namespace larch::gtm {
 namespace {
@@ -19,6 +20,9 @@ constexpr uint32_t kStopping = (1U << SIGTERM) | (1U << SIGQUIT);
 
 std::array<Action, kSignals> engine_actions;
 std::array<siginfo_t, kSignals> details;
+std::vector<void (*)(int)>& followers =
+    *new std::vector<void (*)(int)>;  // It must outlast the exit handlers.
+bool (*gate)(int) = nullptr;
 std::atomic<uint32_t> postponed = 0;  // A bit for each signal.
 std::atomic<bool> postponing = false;
 std::atomic<bool> told_to_stop = false;
@@ -31,8 +35,12 @@ bool can_postpone(int signal) {
 
 void on_signal(int signal, siginfo_t* detail, void* context) {
   if ((kStopping & (1U << signal)) != 0) told_to_stop = true;
-  if (!postponing.load(std::memory_order_relaxed))
-    return engine_actions[signal].sa_sigaction(signal, detail, context);
+  if (!postponing.load(std::memory_order_relaxed)) {
+    if (gate != nullptr && !gate(signal)) return;
+    engine_actions[signal].sa_sigaction(signal, detail, context);
+    for (const auto then : followers) then(signal);
+    return;
+  }
   details[signal] = *detail;
   postponed |= 1U << signal;
 }
@@ -72,6 +80,10 @@ void raise_postponed(uint32_t wanted) {
 }  // namespace
 
 void intercept_signal_handlers(const Engine& engine) { engine.redirect("sigaction", install_handler); }
+
+void before_each_handler(bool (*may_run)(int signal)) { gate = may_run; }
+
+void after_each_handler(void (*then)(int signal)) { followers.push_back(then); }
 
 SignalsPostponed::SignalsPostponed() : was_postponing_(set_postponing(true)), errno_(errno) {}
 

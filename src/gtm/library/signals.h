@@ -9,6 +9,11 @@ namespace larch::gtm {
 // Before the engine installs any handler.
 void intercept_signal_handlers(const Engine& engine);
 
+// Asks `may_run` before each of those handlers. If it says no, the signal is dropped.
+void before_each_handler(bool (*may_run)(int signal));
+// Calls `then` after each of those handlers, and so in a handler itself.
+void after_each_handler(void (*then)(int signal));
+
 // Postpones the engine's handlers for as long as it exists. It also keeps errno.
 class SignalsPostponed {
  public:

@@ -26,6 +26,7 @@ struct Link {
 };
 
 Process* process = nullptr;
+Locks* locks = nullptr;
 std::array<Link*, FD_SETSIZE> links;  // By descriptor. GT.M can use no higher one.
 bool has_real_link = false;
 
@@ -52,7 +53,7 @@ int connect_socket(int socket, const sockaddr* address, socklen_t size) {
     return next_connect(socket, address, size);
   }
   const SignalsPostponed postponed;
-  links[socket] = new Link{Conversation(*process)};
+  links[socket] = new Link{Conversation(*process, *locks)};
   return 0;
 }
 
@@ -128,6 +129,7 @@ int change_mask(int how, const sigset_t* set, sigset_t* old) noexcept {
 
 void intercept_sockets(Process& this_process) {
   process = &this_process;
+  locks = new Locks;
   const Engine& engine = process->engine();
   next_getenv = engine.redirect("getenv", get_variable);
   next_connect = engine.redirect("connect", connect_socket);

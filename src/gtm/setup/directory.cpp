@@ -1,5 +1,6 @@
 #include "gtm/setup/directory.h"
 
+#include <fcntl.h>
 #include <fmt/core.h>
 
 #include <algorithm>
@@ -72,11 +73,36 @@ fs::path find_library(std::string_view name) {
   return library;
 }
 
-Environment prepare_library(const Installation& gtm, const SharedFolder& shared, Settings& settings) {
+Environment library_environment(const Installation& gtm, Settings& settings) {
   const fs::path library = find_library("liblarch-gtm.so");
+  settings.layout = probe_layout(gtm, library);
+  Environment environment = settings.environment();
+  environment.emplace("larch_gtm_library", library);
+  return environment;
+}
+
+// The port is also the way in for an engine that the library can't run in, such as YottaDB.
+Environment prepare_port(const Installation& gtm, Settings& settings, uint16_t port) {
+  Environment environment{{"larch_gtm_library", ""}};
+  try {
+    environment = library_environment(gtm, settings);
+  } catch (const std::runtime_error&) {
+    fmt::print(stderr, "larch: the library can't run inside this M, so programs will lack its guards\n");
+  }
+  environment.emplace("GTCM_0", fmt::format("[127.0.0.1]:{}", port));
+  return environment;
+}
+
+Environment prepare_library(const Installation& gtm, const SharedFolder& shared, Settings& settings) {
   settings.agent = fs::absolute(settings.agent);
   settings.databases.emplace_back(gateway::kDefaultDatabase);
-  settings.layout = probe_layout(gtm, library);
+  Environment environment;
+  try {
+    environment = library_environment(gtm, settings);
+  } catch (const std::runtime_error& error) {
+    throw std::runtime_error(
+        fmt::format("Larch can't run inside this GT.M, but --gnp may work: {}", error.what()));
+  }
   if (!shared.keep(kJobsFile, Access::all_read)) {
     replace_file(shared.workplace() / kJobsFile, "");
     shared.add(kJobsFile, Access::all_read);
@@ -87,15 +113,22 @@ Environment prepare_library(const Installation& gtm, const SharedFolder& shared,
   }
   replace_file(shared.workplace() / kCallOutFile, kCallOutTable);
   shared.replace(kCallOutFile);
-  Environment environment = settings.environment();
-  environment.insert({{"larch_gtm_library", library},
-                      {"GTMXC_larch", settings.folder / kCallOutFile},
-                      {"GTCM_0", std::string(kInProcessAddress)}});
+  environment.insert(
+      {{"GTMXC_larch", settings.folder / kCallOutFile}, {"GTCM_0", std::string(kInProcessAddress)}});
   return environment;
 }
 
-// GT.M refuses a file that was open when its machine went down, until it has been run down. MUPIP leaves a
-// file alone that is in use, but would make a program wait that is opening it. So it runs only if it must.
+// Each program with the library locks a byte of that file, wherever it runs.
+bool has_running_programs(const fs::path& folder) {
+  const net::Descriptor jobs(::open((folder / kJobsFile).c_str(), O_RDONLY | O_CLOEXEC));
+  struct flock all {
+    .l_type = F_WRLCK, .l_whence = SEEK_SET
+  };
+  return ::fcntl(jobs.get(), F_GETLK, &all) == 0 && all.l_type != F_UNLCK;
+}
+
+// GT.M refuses a file that was open when its machine went down, until it has been run down. One that is open
+// in another container looks the same, and must be left alone.
 void prepare_scratch(const Installation& gtm, const SharedFolder& shared, const Settings& settings) {
   const fs::path draft = shared.workplace() / kScratchFile;
   const fs::path scratch = settings.folder / kScratchFile;
@@ -105,7 +138,8 @@ void prepare_scratch(const Installation& gtm, const SharedFolder& shared, const 
     return shared.add(kScratchFile, Access::users_write);
   }
   environment[kScratchVariable] = scratch;
-  if (!gtm.succeeds({"mumps", "-run", "%XCMD", R"(if $view("GVFILE","SCRATCH"))"}, environment))
+  if (!has_running_programs(settings.folder) &&
+      !gtm.succeeds({"mumps", "-run", "%XCMD", R"(if $view("GVFILE","SCRATCH"))"}, environment))
     gtm.succeeds({"mupip", "rundown", "-region", "SCRATCH"}, environment);
 }
 
@@ -147,14 +181,13 @@ std::string write_global_directory(DirectoryOptions options) {
   gtm.run({"mumps", "-run", "GDE"}, {{"gtmgbldir", draft}}, gde_commands(settings), draft);
   if (!settings.local_globals.empty() && !settings.defer_writes) prepare_scratch(gtm, shared, settings);
 
-  Environment environment =
-      settings.agent.empty()
-          ? Environment{{"GTCM_0", fmt::format("[127.0.0.1]:{}", options.port)}, {"larch_gtm_library", ""}}
-          : prepare_library(gtm, shared, settings);
+  Environment environment = settings.agent.empty() ? prepare_port(gtm, settings, options.port)
+                                                   : prepare_library(gtm, shared, settings);
   environment.insert({{"gtm_dist", gtm.folder()}, {kScratchVariable, folder / kScratchFile}});
   // Until this last command, kShellGuard holds.
-  std::string commands = shell_commands(environment, gtm.routines(is_utf8_mode())) +
-                         fmt::format("export gtmgbldir={}\n", shell_quoted((folder / kDirectoryFile).string()));
+  std::string commands =
+      shell_commands(environment, gtm.routines(is_utf8_mode())) +
+      fmt::format("export gtmgbldir={}\n", shell_quoted((folder / kDirectoryFile).string()));
   shared.replace(kDirectoryFile);
   fs::remove_all(shared.workplace());
   return commands;

@@ -23,7 +23,8 @@ class Installation {
   std::filesystem::path routines(bool utf8) const;
 
   // Runs a tool, always in M mode. Returns whether it exited 0.
-  bool succeeds(std::vector<std::string> command, Environment environment, const std::string& input = "") const;
+  bool succeeds(std::vector<std::string> command, Environment environment,
+                const std::string& input = "") const;
   // A tool may exit 0 after failing, so this also expects `product` to exist.
   void run(const std::vector<std::string>& command, const Environment& environment, const std::string& input,
            const std::filesystem::path& product) const;

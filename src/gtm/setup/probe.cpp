@@ -14,10 +14,17 @@ interrupt: void larch_probe_interrupt()
 job: void larch_probe_job(I:gtm_long_t)
 timer: void larch_probe_timer()
 locked: void larch_probe_locked()
+await: void larch_probe_await()
+names: void larch_probe_names(I:gtm_long_t)
+held: void larch_probe_held(I:gtm_long_t)
+next: void larch_probe_next(I:gtm_char_t*)
+restart: void larch_probe_restart()
+guard: void larch_probe_guard()
 report: void larch_probe_report(I:gtm_char_t*)
 )";
 
 // $TEST and the way in which a transaction ends are varied, so that nothing else follows the same course.
+// `next` names the operations that are about to run: `-` is any, and one with `!` is skipped.
 constexpr std::string_view kProgram = R"(probe
  set $zinterrupt="set i=i"
  do level
@@ -36,8 +43,38 @@ constexpr std::string_view kProgram = R"(probe
  . do &probe.interrupt
  . do level
  for number=12345678,98765432 do &probe.job(number) if $job'=number!($job+1-number'=1) zhalt 1
+ set $ztimeout=".001:set i=i" do &probe.await
+ for i=1:1:2 do
+ . lock  do &probe.held(0)
+ . lock +(a,b,c):$$names(3) do &probe.names(0),&probe.held(1)
+ . lock  do &probe.held(0)
+ . zallocate (a,b,c,d,e):$$names(5) do &probe.names(0),&probe.held(1)
+ . zdeallocate  do &probe.held(0)
+ set ^A(1)=1,a(1)=1
+ do &probe.restart merge b=^A
+ do &probe.restart zwrite a
+ do &probe.restart zwrite ^A
+ do &probe.next("- begin_locks name_lock add_lock call_out") lock +a do &probe.next("")
+ do &probe.next("- begin_locks name_lock unlock call_out") lock -a do &probe.next("")
+ do &probe.next("- unlock_all begin_locks name_lock lock call_out") lock a do &probe.next("")
+ do &probe.next("- begin_locks name_lock zallocate call_out") zallocate a do &probe.next("")
+ do &probe.next("begin_locks name_lock zdeallocate call_out") zdeallocate a do &probe.next("")
+ do &probe.next("view call_out") view "NOUNDEF" do &probe.next("")
+ do &probe.next("view_function call_out") set i=$view("UNDEF") do &probe.next("")
+ do &probe.next("- hang call_out") hang 0 do &probe.next("")
+ do &probe.next("- read call_out") read i do &probe.next("")
+ do &probe.next("- read_length call_out") read i#1 do &probe.next("")
+ do &probe.next("- read_character call_out") read *i do &probe.next("")
+ do &probe.next("- open call_out") open "/dev/null" do &probe.next("")
+ do &probe.next("close call_out") close "/dev/null" do &probe.next("")
+ do &probe.next("- !job call_out") job probe do &probe.next("")
+ do &probe.next("- !control call_out") write /wait do &probe.next("")
+ do &probe.guard set n=0
+ do &probe.interrupt merge b($increment(n))=^A zwrite a($increment(n),*),^A($increment(n)#2,*)
+ if n'=3 zhalt 1
  do &probe.report("layout")
  quit
+names(count) do &probe.names(count) quit 1
 level do &probe.level($tlevel) quit
 timeout(passed) if test
  do &probe.timeout(passed) quit
@@ -45,7 +82,7 @@ timeout(passed) if test
 
 }  // namespace
 
-Layout probe_layout(const Installation& gtm, const std::filesystem::path& library) try {
+Layout probe_layout(const Installation& gtm, const std::filesystem::path& library) {
   const std::filesystem::path& here = gtm.workplace();
   replace_file(here / "probe.xc", fmt::format("$library{}", kCallOuts));
   replace_file(here / "probe.m", kProgram);
@@ -55,11 +92,8 @@ Layout probe_layout(const Installation& gtm, const std::filesystem::path& librar
           "change -segment DEFAULT -allocation=10 -access_method=MM -file=probe.dat\nexit\n",
           here / "probe.gld");
   gtm.run({"mupip", "create"}, environment, "", here / "probe.dat");
-  gtm.run({"mumps", "-run", "probe"}, environment, "", here / "layout");
+  gtm.run({"mumps", "-run", "probe"}, environment, "one\ntwo\n", here / "layout");
   return Layout::parse(read_file(here / "layout"));
-} catch (const std::runtime_error& error) {
-  throw std::runtime_error(
-      fmt::format("Larch can't run inside this GT.M, but --gnp may work: {}", error.what()));
 }
 
 }  // namespace larch::gtm

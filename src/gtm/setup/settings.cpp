@@ -30,15 +30,20 @@ std::vector<std::string> split(const std::string& list) {
 }  // namespace
 
 std::string Layout::text() const {
-  return fmt::format("{} {} {} {} {} {} {}", build, transaction_level, out_of_time, event, job_interrupt, job,
-                     lock_timer);
+  return fmt::format("{} {} {} {} {} {} {} {} {} {} {} {} {}", build, transaction_level, out_of_time, event,
+                     job_interrupt, job, lock_timer, timer_event, local_names, local_locks, no_timeout,
+                     fmt::join(operations, " "), fmt::join(restarting, " "));
 }
 
 Layout Layout::parse(const std::string& text) {
   Layout layout;
-  if (!(std::istringstream(text) >> layout.build >> layout.transaction_level >> layout.out_of_time >>
-        layout.event >> layout.job_interrupt >> layout.job >> layout.lock_timer))
-    throw std::runtime_error("GT.M's layout is not known: run `larch gtm-env` again");
+  std::istringstream words(text);
+  words >> layout.build >> layout.transaction_level >> layout.out_of_time >> layout.event >>
+      layout.job_interrupt >> layout.job >> layout.lock_timer >> layout.timer_event >> layout.local_names >>
+      layout.local_locks >> layout.no_timeout;
+  for (size_t& entry : layout.operations) words >> entry;
+  for (size_t& function : layout.restarting) words >> function;
+  if (!words) throw std::runtime_error("Larch has changed since `larch gtm-env` ran: run that again");
   return layout;
 }
 

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <array>
 #include <cstddef>
+#include <cstdint>
 #include <filesystem>
 #include <map>
 #include <string>
@@ -21,6 +23,37 @@ inline constexpr std::string_view kPrivateFolder = "private";
 // The global directory finds the file of the local globals through this variable.
 inline constexpr const char* kScratchVariable = "larch_scratch";
 
+// Compiled M code calls each of the engine's operations through one table. These are the ones that get hooks.
+enum class Operation : uint8_t {
+  begin_locks,
+  name_lock,
+  lock,
+  add_lock,
+  unlock,
+  unlock_all,
+  zallocate,
+  zdeallocate,
+  hang,
+  read,
+  read_length,
+  read_character,
+  open,
+  close,
+  job,
+  control,
+  view,
+  view_function,
+  call_out,
+};
+inline constexpr auto kOperationNames = std::to_array<std::string_view>(
+    {"begin_locks", "name_lock", "lock", "add_lock", "unlock", "unlock_all", "zallocate", "zdeallocate",
+     "hang", "read", "read_length", "read_character", "open", "close", "job", "control", "view",
+     "view_function", "call_out"});
+// Those that may start a timer, and then wait for the world. `control` is WRITE /WAIT and its like.
+inline constexpr std::array kWaits{
+    Operation::hang, Operation::read,  Operation::read_length, Operation::read_character,
+    Operation::open, Operation::close, Operation::job,         Operation::control};
+
 // Where one build of GT.M keeps what the library must see, as offsets into its variables.
 struct Layout {
   std::string build;
@@ -30,6 +63,12 @@ struct Layout {
   unsigned job_interrupt = 0;  // Its value for MUPIP INTRPT.
   size_t job = 0;              // The value of $JOB.
   size_t lock_timer = 0;       // The name of the timer of LOCK, for Engine::cancel_timer.
+  unsigned timer_event = 0;    // The value of `event` for $ZTIMEOUT.
+  size_t local_names = 0;      // How many names in local regions the present LOCK has so far.
+  size_t local_locks = 0;      // The head of the list of locks in local regions.
+  uint32_t no_timeout = 0;     // The digits of the timeout of a LOCK that has none.
+  std::array<size_t, kOperationNames.size()> operations{};  // Each one's entry in the table.
+  std::array<size_t, 3> restarting{};  // The functions in which MERGE and the two ZWRITEs look for an event.
 
   std::string text() const;
   static Layout parse(const std::string& text);  // Throws std::runtime_error.
@@ -37,7 +76,7 @@ struct Layout {
 
 struct Settings {
   std::filesystem::path folder;
-  std::filesystem::path agent;
+  std::filesystem::path agent;  // Empty if M uses the port. The library then only guards the engine.
   Layout layout;
   std::vector<std::string> databases;      // The file names that mean Larch in a global directory.
   std::vector<std::string> local_globals;  // Names, each of which may end in `*`.

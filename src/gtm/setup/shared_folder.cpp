@@ -28,7 +28,8 @@ net::Descriptor open_entry(const fs::path& path) {
 SharedFolder::SharedFolder(fs::path folder) : folder_(std::move(folder)) {
   fs::create_directories(folder_);
   workplace_ = folder_ / "larch.setup";
-  for (int number = 1; !take_workplace(); ++number) workplace_ = folder_ / fmt::format("larch.setup.{}", number);
+  for (int number = 1; !take_workplace(); ++number)
+    workplace_ = folder_ / fmt::format("larch.setup.{}", number);
   for (const fs::directory_entry& left : fs::directory_iterator(workplace_)) fs::remove_all(left);
 }
 
@@ -48,7 +49,6 @@ bool SharedFolder::take_workplace() {
   return ::lstat(workplace_.c_str(), &named) == 0 && named.st_ino == status.st_ino && S_ISDIR(named.st_mode);
 }
 
-// It is also synced, since a name that outlasted its contents would be kept for good.
 bool SharedFolder::give_access(const fs::path& path, Access access) const {
   const net::Descriptor entry = open_entry(path);
   struct stat folder {};
@@ -63,13 +63,14 @@ bool SharedFolder::give_access(const fs::path& path, Access access) const {
     if ((folder.st_mode & S_IWOTH) != 0) mode |= S_IRWXG | S_IRWXO;
     mode = S_ISDIR(status.st_mode) ? mode | S_ISGID : mode & 0666;
   }
-  return ::fchmod(entry.get(), mode) == 0 && ::fsync(entry.get()) == 0;
+  return ::fchmod(entry.get(), mode) == 0;
 }
 
 void SharedFolder::add(std::string_view name, Access access) const {
   const fs::path draft = workplace_ / name;
   const fs::path path = folder_ / name;
-  if (!give_access(draft, access)) fail("write", draft);
+  // A name that outlasted its contents in a crash would be kept for good.
+  if (!give_access(draft, access) || ::fsync(open_entry(draft).get()) != 0) fail("write", draft);
   if (::renameat2(AT_FDCWD, draft.c_str(), AT_FDCWD, path.c_str(), RENAME_NOREPLACE) != 0 && errno != EEXIST)
     fail("write", path);
 }
@@ -79,7 +80,8 @@ void SharedFolder::replace(std::string_view name) const {
   const std::string contents = read_file(draft);
   add(name, Access::all_read);
   if (!fs::exists(draft)) return;
-  if (!open_entry(folder_ / name) || read_file(folder_ / name) != contents) return fs::rename(draft, folder_ / name);
+  if (!open_entry(folder_ / name) || read_file(folder_ / name) != contents)
+    return fs::rename(draft, folder_ / name);
   keep(name, Access::all_read);
 }
 

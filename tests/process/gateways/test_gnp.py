@@ -197,6 +197,7 @@ def test_an_untimed_lock_in_a_cycle_raises_a_deadlock_after_10_seconds(gtm):
 
 
 def test_the_timer_of_a_lock_that_failed_cannot_let_a_later_one_through(gtm):
+    gtm.environment["larch_gtm_library"] = ""  # With the library's guards, the later one just waits.
     holder, waiter = gtm.mumps(), gtm.mumps()
     holder.run("lock +^A")
     assert "%LARCH-E-LIMIT" in waiter.run(f"lock +({many_names(1025)}):1")

@@ -1,5 +1,6 @@
 """Unmodified GT.M processes, with Larch's session inside each."""
 
+import contextlib
 import os
 import shutil
 import signal
@@ -142,30 +143,43 @@ def test_a_query_reaches_the_longest_value_under_a_long_key(gtm):
     assert m.run("merge copy=^A write copy(key)=value,$query(^A)=$name(^A(key))") == "11"
 
 
+@contextlib.contextmanager
+def on_terminal(gtm, routine):
+    keyboard, terminal = os.openpty()
+    with subprocess.Popen([gtm.environment["gtm_dist"] + "/mumps", "-run", routine], cwd=gtm.folder,
+                          env={**gtm.environment, "TERM": "dumb"}, stdin=terminal, stdout=terminal) as process:
+        try:
+            yield process
+        finally:
+            process.terminate()
+    os.close(keyboard)
+    os.close(terminal)
+
+
 def test_ctrl_c_ends_a_lock_wait_and_does_not_let_it_through(cluster, gtm):
     gtm.mumps().run("lock +^A")
     (gtm.folder / "wait.m").write_text('wait set $etrap="write $zstatus,! halt" lock +^A set ^A=1\n')
-    keyboard, terminal = os.openpty()
-    with subprocess.Popen([gtm.environment["gtm_dist"] + "/mumps", "-run", "wait"], cwd=gtm.folder,
-                          env={**gtm.environment, "TERM": "dumb"}, stdin=terminal, stdout=terminal) as waiter:
+    with on_terminal(gtm, "wait") as waiter:
         await_waiter(cluster, "^A")
         waiter.send_signal(signal.SIGINT)
         wait_for(lambda: len(cluster.listing("locks", "^A")) == 1)
-        waiter.terminate()
-    os.close(keyboard)
-    os.close(terminal)
     assert cluster.client("data", "^A") == "0"
 
 
-def test_a_program_that_calls_in_to_m_is_served_too(cluster, gtm):
+def call_in(gtm, first=""):
+    """Runs a C program that does `first`, and then calls ^save."""
     (gtm.folder / "host.c").write_text(
-        'int gtm_ci(const char*, ...), gtm_exit(void);\n'
-        'int main(void) { return gtm_ci("save") || gtm_exit(); }\n')
+        'int gtm_ci(const char*, ...), gtm_exit(void), fork(void), wait(int*);\n'
+        f'int main(void) {{ {first} return gtm_ci("save") || gtm_exit(); }}\n')
     (gtm.folder / "host.ci").write_text("save: void ^save()\n")
-    (gtm.folder / "save.m").write_text("save lock +^A set ^A=$length($job) quit\n")
     dist = gtm.environment["gtm_dist"]
     subprocess.check_call(["cc", "host.c", f"-L{dist}", f"-Wl,-rpath,{dist}", "-lgtmshr"], cwd=gtm.folder)
     subprocess.run(["./a.out"], cwd=gtm.folder, env={**gtm.environment, "GTMCI": "host.ci"}, check=True)
+
+
+def test_a_program_that_calls_in_to_m_is_served_too(cluster, gtm):
+    (gtm.folder / "save.m").write_text("save lock +^A set ^A=$length($job) quit\n")
+    call_in(gtm)
     assert cluster.client("get", "^A") == "8"
     assert not cluster.listing("locks")
 

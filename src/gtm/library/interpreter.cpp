@@ -1,0 +1,23 @@
+#include "gtm/library/interpreter.h"
+
+#include <algorithm>
+#include <stdexcept>
+
+namespace larch::gtm {
+
+Interpreter::Interpreter(Layout layout) : layout_(std::move(layout)) {
+  const size_t last =
+      std::max({layout_.transaction_level, layout_.out_of_time, layout_.event, layout_.job,
+                layout_.local_names, layout_.local_locks, std::ranges::max(layout_.operations)});
+  if (layout_.build != engine_.build() || last + sizeof(Value) >= engine_.variables().size())
+    throw std::runtime_error("GT.M has changed since `larch gtm-env` ran: run that again");
+  std::ranges::transform(layout_.operations, originals_.begin(),
+                         [&](size_t at) { return variable<void*>(at); });
+}
+
+void Interpreter::before(Operation operation, Hook hook) const {
+  void*& entry = variable<void*>(layout_.operations[static_cast<size_t>(operation)]);
+  entry = detour(entry, std::move(hook));
+}
+
+}  // namespace larch::gtm

@@ -1,0 +1,42 @@
+#pragma once
+
+#include "gtm/library/engine.h"
+#include "gtm/setup/settings.h"
+
+namespace larch::gtm {
+
+// The engine's inner state and its operations, where the probe found them.
+class Interpreter {
+ public:
+  explicit Interpreter(Layout layout);  // Throws std::runtime_error if the layout is another build's.
+
+  const Engine& engine() const { return engine_; }
+  const Layout& layout() const { return layout_; }
+
+  bool is_in_transaction() const { return variable<volatile uint8_t>(layout_.transaction_level) != 0; }
+  uint8_t event() const { return variable<volatile uint8_t>(layout_.event); }
+  volatile uint8_t& out_of_time() const { return variable<volatile uint8_t>(layout_.out_of_time); }
+  Value& job() const { return variable<Value>(layout_.job); }
+  uint16_t& local_names() const { return variable<uint16_t>(layout_.local_names); }
+  void*& local_locks() const { return variable<void*>(layout_.local_locks); }
+
+  // The engine's own code for it, whatever hooks it has.
+  template <class Code>
+  Code* original(Operation operation) const {
+    return reinterpret_cast<Code*>(originals_[static_cast<size_t>(operation)]);
+  }
+  // Runs the hook whenever M code is about to do that, and before any hook that it had already.
+  void before(Operation operation, Hook hook) const;
+
+ private:
+  template <class T>
+  T& variable(size_t offset) const {
+    return *reinterpret_cast<T*>(&engine_.variables()[offset]);
+  }
+
+  const Engine engine_;
+  const Layout layout_;
+  std::array<void*, kOperationNames.size()> originals_{};
+};
+
+}  // namespace larch::gtm

@@ -1,0 +1,84 @@
+#include "gtm/library/interrupts.h"
+
+#include <csignal>
+
+#include "gtm/library/signals.h"
+
+namespace larch::gtm {
+namespace {
+
+using TimerHandler = void(uintptr_t name, int size, const int* data);
+using StartTimer = void(uintptr_t name, int milliseconds, TimerHandler* handler, int size, const int* data);
+
+const Interpreter* interpreter = nullptr;
+StartTimer* start_timer = nullptr;
+void (*cancel_timer)(uintptr_t name) = nullptr;
+
+// What MERGE and ZWRITE read in place of the pending event. It still shows them Ctrl-C and a hang-up, which
+// end a command for good. The others are served at the start of the next line.
+volatile int32_t final_event = 0;
+
+// The engine has room for one pending event, and a second replaces it. So a job interrupt makes way, and is
+// sent again once the other has been served.
+volatile bool had_interrupt = false;  // As the present handler began.
+volatile bool owes_interrupt = false;
+
+bool resumes(uint8_t event) {
+  return event == interpreter->layout().job_interrupt || event == interpreter->layout().timer_event;
+}
+
+bool before_handler(int signal) {
+  const uint8_t event = interpreter->event();
+  had_interrupt = event == interpreter->layout().job_interrupt;
+  if (signal != SIGUSR1 || event != interpreter->layout().timer_event) return true;
+  owes_interrupt = true;
+  return false;
+}
+
+void after_handler(int signal) {
+  const uint8_t event = interpreter->event();
+  if (had_interrupt && event != 0 && event != interpreter->layout().job_interrupt) owes_interrupt = true;
+  const bool is_final = signal == SIGINT || signal == SIGHUP ? !resumes(event) : event == final_event;
+  final_event = is_final ? event : 0;
+}
+
+// The engine serves an event by raising an error, which ends in a long jump.
+void on_jump(Call& /*call*/) {
+  final_event = 0;
+  if (!owes_interrupt || interpreter->event() != 0) return;
+  owes_interrupt = false;
+  (void)std::raise(SIGUSR1);
+}
+
+// The engine looks for an event only once a signal has broken its wait. Any timer's will do, but it may ring
+// before the wait has begun. So it is set again, for twice as long.
+void nudge(uintptr_t /*name*/, int /*size*/, const int* milliseconds) {
+  constexpr int kLongest = 1000;
+  if (!resumes(interpreter->event()) || *milliseconds > kLongest) return;
+  const int next = 2 * *milliseconds;
+  const auto name = reinterpret_cast<uintptr_t>(&nudge);
+  cancel_timer(name);
+  start_timer(name, next, nudge, sizeof next, &next);
+}
+
+}  // namespace
+
+void guard_interrupts(const Interpreter& this_interpreter) {
+  interpreter = &this_interpreter;
+  start_timer = interpreter->engine().function<StartTimer>("gtm_start_timer");
+  cancel_timer = interpreter->engine().function<void(uintptr_t)>("gtm_cancel_timer");
+  const Layout& layout = interpreter->layout();
+  for (const size_t function : layout.restarting)
+    interpreter->engine().redirect_variable(function, layout.event, &final_event);
+  before_each_handler(before_handler);
+  after_each_handler(after_handler);
+  interpreter->engine().before("__longjmp_chk", on_jump);
+  for (const Operation operation : kWaits) {
+    interpreter->before(operation, [](Call&) {
+      constexpr int kFirst = 1;
+      nudge(0, 0, &kFirst);
+    });
+  }
+}
+
+}  // namespace larch::gtm

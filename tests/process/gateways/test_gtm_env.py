@@ -1,0 +1,126 @@
+"""`larch gtm-env` at every login: beside running programs and other users, and killed at any instant."""
+
+import os
+import shutil
+import signal
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from cluster import LARCH, larch, wait_for
+from gtm import Directory
+
+GROUP, ANN, BOB, STRANGER = 61000, 61001, 61002, 61003
+needs_root = pytest.mark.skipif(os.getuid() != 0, reason="only root can run programs as other users")
+USE_SCRATCH = """ && $gtm_dist/mumps -run %XCMD 'write $increment(^TMP)' """
+
+
+@pytest.fixture
+def shared(folder):
+    """A folder that a group may write to, beside a copy of the programs that anyone can run."""
+    folder.chmod(0o755)
+    for name in ["larch", "liblarch-gtm.so", "liblarch-preload.so"]:
+        shutil.copy(Path(LARCH).with_name(name), folder)
+    (folder / "gtm").mkdir()
+    os.chown(folder / "gtm", 0, GROUP)
+    (folder / "gtm").chmod(0o775)
+    return folder / "gtm"
+
+
+@pytest.fixture
+def log_in(shared):
+    started = []
+
+    def start(user, options="--gnp 1", then=""):
+        script = f'eval "$({shared.with_name("larch")} gtm-env {options} {shared})" {then}'
+        started.append(subprocess.Popen(["sh", "-c", script], user=user, group=user, extra_groups=[GROUP],
+                                        umask=0o77, cwd="/", env={}, start_new_session=True, text=True,
+                                        stdout=subprocess.PIPE))
+        return started[-1]
+
+    yield start
+    for login in started:
+        if login.poll() is None:
+            os.killpg(login.pid, signal.SIGKILL)
+        login.communicate()
+
+
+def output_of(login):
+    said = login.communicate(timeout=60)[0]
+    assert login.returncode == 0, said
+    return said.strip()
+
+
+@needs_root
+@pytest.mark.parametrize("end", [signal.SIGHUP, signal.SIGSTOP])
+def test_a_login_that_hangs_up_or_is_stopped_holds_up_no_other(shared, log_in, end):
+    first = log_in(ANN)
+    wait_for(lambda: list(shared.glob("larch.setup*/log")) or first.poll() is not None)
+    if first.poll() is None:
+        os.killpg(first.pid, end)
+    assert [output_of(log_in(user, then=USE_SCRATCH)) for user in (BOB, ANN)] == ["1", "2"]
+
+
+@needs_root
+def test_the_files_are_for_all_who_may_write_to_the_folder_and_no_others(shared, log_in):
+    def may(user, how, name):
+        groups = [] if user == STRANGER else [GROUP]
+        return subprocess.call(["test", how, shared / name], user=user, group=user, extra_groups=groups) == 0
+
+    for options in "--gnp 1", "--agent none --defer-writes":
+        output_of(log_in(ANN, options))
+    for name in "scratch.dat", "private":
+        assert may(BOB, "-w", name) and not may(STRANGER, "-r", name)
+    assert all(may(BOB, "-r", name) for name in ["jobs", "larch.gld", "larch.xc"])
+    (shared / "scratch.dat").chmod(0o666)
+    output_of(log_in(ANN))
+    assert not may(STRANGER, "-r", "scratch.dat")
+
+
+def test_logins_at_once_leave_one_directory_and_nothing_else(folder):
+    logins = [subprocess.Popen([LARCH, "gtm-env", "--agent", "none", folder], stdout=subprocess.DEVNULL)
+              for _ in range(4)]
+    assert [login.wait(60) for login in logins] == [0] * 4
+    assert sorted(path.name for path in folder.iterdir()) == ["jobs", "larch.gld", "larch.xc", "scratch.dat"]
+    with (folder / "larch.gld").open() as in_use:
+        larch("gtm-env", "--agent", "none", folder)
+        assert os.path.samestat(os.fstat(in_use.fileno()), (folder / "larch.gld").stat())
+        larch("gtm-env", "--agent", "none", "--local", "ZZ*", folder)
+        assert not os.path.samestat(os.fstat(in_use.fileno()), (folder / "larch.gld").stat())
+
+
+def test_after_a_failure_or_a_kill_eval_fails_and_m_finds_no_database(folder):
+    old = Directory(LARCH, ["--gnp", 1], folder / "old")
+    old.make_local()
+    killer = folder / "mumps"
+    killer.write_text("#!/bin/sh\nkill -9 $PPID\n")
+    killer.chmod(0o755)
+    printed = []
+    for arguments in [["--gtm-dist", folder, folder / "new"], ["/dev/null/folder"], ["--typo", folder]]:
+        printed.append(larch("gtm-env", "--gnp", 1, *arguments, check=False).stdout)
+    for shell in "sh", "bash":
+        for commands in printed:
+            script = """eval "$0" || echo failed; $gtm_dist/mumps -run %XCMD 'set ^ORDER=1'"""
+            done = subprocess.run([shell, "-c", script, commands], env=old.environment, text=True,
+                                  stdout=subprocess.PIPE, stderr=subprocess.STDOUT)
+            assert done.stdout.startswith("failed") and "ZGBLDIRACC" in done.stdout
+    for shell in "sh", "bash":
+        subprocess.run([shell, "-ec", 'eval "$("$0" gtm-env --gnp 1 "$1")"', LARCH, folder / "new"], check=True)
+
+
+def test_the_port_is_set_up_where_the_library_cannot_run(folder):
+    done = larch("gtm-env", "--gnp", 1, folder / "gtm", program=shutil.copy(LARCH, folder))
+    assert "lack its guards" in done.stderr and "LD_PRELOAD" not in done.stdout
+
+
+def test_scratch_globals_work_after_their_machine_has_crashed(folder):
+    gtm = Directory(LARCH, ["--gnp", 1], folder)
+    # Its shared memory goes with its namespace.
+    m = gtm.mumps(through=["unshare", "--user", "--map-current-user", "--ipc"])
+    assert m.run('set ^TMP=1 view "FLUSH":"SCRATCH"') == ""
+    m.process.kill()
+    gtm.close()
+    gtm = Directory(LARCH, ["--gnp", 1], folder)
+    assert gtm.mumps().run("write $increment(^TMP)") == "2"
+    gtm.close()

@@ -1,0 +1,311 @@
+"""Paths on which GT.M would treat Larch's regions otherwise than a local file."""
+
+import shutil
+import signal
+import socket
+import subprocess
+import time
+
+import pytest
+
+import m_programs
+import test_gnp
+import test_gtm_library
+from cluster import LARCH, wait_for
+from gtm import Directory
+from test_gtm_call_outs import COMMIT, failure
+from test_gtm_deferred import outage
+from test_gtm_library import await_waiter
+
+make_directory = test_gtm_library.make_directory
+twins = test_gnp.twins
+
+
+@pytest.fixture
+def cluster(make_cluster, gnp_port):
+    return make_cluster(options=["--gnp", gnp_port])
+
+
+@pytest.fixture(params=["library", "port"])
+def open_either(request, cluster, folder, gnp_port):
+    way = ["--agent", cluster.agents[0].socket] if request.param == "library" else ["--gnp", gnp_port]
+    opened = []
+
+    def make(**variables):
+        opened.append(Directory(LARCH, way, folder / "either", variables))
+        return opened[-1]
+
+    yield make
+    for directory in opened:
+        directory.close()
+
+
+def is_free(m, name):
+    return m.run(f"lock +{name}:0 write $test lock") == "1"
+
+
+def test_an_interrupt_in_a_lock_wait_never_repeats_what_follows(cluster, gtm):
+    holder, m = gtm.mumps(), gtm.mumps()
+    m.run('set $zinterrupt="set served=served+1",^NEW=1,^NEW(1)=2,new(1)=3')
+    for command in ["merge ^ORD($increment(^N))=^NEW", "merge ^ORD($increment(^N))=new",
+                    "merge copy($increment(^N))=^NEW", 'set x=$increment(^N) zshow "v":shown',
+                    'set x=$increment(^N),f="/dev/null" open f use f zwrite ^NEW,new close f']:
+        holder.run("lock +^PAT kill ^N")
+        m.start(f"set served=0 lock +^PAT {command} lock -^PAT")
+        await_waiter(cluster, "^PAT")
+        m.process.send_signal(signal.SIGUSR1)
+        holder.run("lock")
+        assert m.result() == ""
+        assert m.run("write ^N,served") == "11", command
+        assert is_free(holder, "^PAT"), command
+
+
+def test_ztimeout_in_an_outage_never_repeats_a_merge(cluster, gtm):
+    m = gtm.mumps()
+    m.run("set ^NEW(1)=1")
+    with outage(cluster):
+        m.start('set $ztimeout=".2:set rang=1" merge ^ORD($increment(^N))=^NEW')
+        assert not m.finished(within=1)
+    assert m.result() == ""
+    wait_for(lambda: m.run("write $get(rang)") == "1")
+    assert m.run("write ^N") == "1"
+
+
+@pytest.mark.parametrize("interrupt_at, ring_at", [(0.3, 1), (1, 0.3)])
+def test_an_interrupt_and_ztimeout_in_one_wait_are_both_served(cluster, gtm, interrupt_at, ring_at):
+    m = gtm.mumps()
+    m.run('set $zinterrupt="set served=served+1",(served,rang)=0,^NEW(1)=1')
+    with outage(cluster):
+        m.start(f'set $ztimeout="{ring_at}:set rang=rang+1" merge ^ORD($increment(^N))=^NEW')
+        assert not m.finished(within=interrupt_at)
+        m.process.send_signal(signal.SIGUSR1)
+        assert not m.finished(within=1.5 - interrupt_at)
+    assert m.result() == ""
+    wait_for(lambda: m.run("write rang") == "1")
+    assert m.run("write ^N,served") == "11"
+
+
+def test_a_merge_ends_in_a_storm_of_interrupts(open_either):
+    m = open_either().mumps()
+    m.run('set $zinterrupt="quit" for i=1:1:100 set ^NEW(i)=i')
+    m.start("merge ^ORD($increment(^N))=^NEW")
+    while not m.finished(within=0.005):
+        m.process.send_signal(signal.SIGUSR1)
+    assert m.result() == ""
+    assert m.run("write ^N,^ORD(1,100)") == "1100"
+
+
+def test_ctrl_c_still_ends_a_merge(cluster, gtm):
+    (gtm.folder / "copy.m").write_text(
+        'copy set $etrap="set ^ENDED=$zstatus halt" use $principal:ctrap=$char(3)\n'
+        " for i=1:1:1000000 set new(i)=i\n merge ^ORD=new\n")
+    with test_gtm_library.on_terminal(gtm, "copy") as process:
+        wait_for(lambda: cluster.client("data", "^ORD") == "10")
+        process.send_signal(signal.SIGINT)
+        process.wait(60)
+    assert "CTRAP" in cluster.client("get", "^ENDED")
+    assert cluster.client("data", "^ORD(1000000)") == "0"
+
+
+@pytest.mark.parametrize("options", [[], ["--defer-writes"]])
+def test_ztimeout_in_an_outage_ends_the_wait_that_follows(cluster, make_directory, options):
+    gtm = make_directory(*options)
+    hanging, reading = gtm.mumps(), gtm.mumps()
+    hanging.run("set x=$data(^A)")
+    reading.run('set x=$data(^A) open "p":command="cat"::"pipe"')
+    with outage(cluster):
+        for m, wait in (hanging, "hang 600"), (reading, 'use "p" read x'):
+            m.start(f'set $ztimeout=".2:use $principal write ""rang"",! halt",^A=1 {wait}')
+        assert not hanging.finished(within=1)
+    assert (hanging.result(), reading.result()) == ("rang", "rang")
+
+
+def test_ztimeout_ends_a_read_once_the_agent_has_been_away_for_a_lease(cluster, gtm):
+    m = gtm.mumps()
+    m.run("")
+    cluster.agents[0].kill()
+    assert "%LARCH-E-CANCELLED" in m.run('set $ztimeout=".2:quit" write $data(^B)')
+    cluster.agents[0].start()
+
+
+def test_a_timed_read_starts_its_time_after_the_barrier(cluster, make_directory):
+    gtm = make_directory("--defer-writes")
+    reads = {"read x:.2": "0", "read x#2:.2": "0", "read *x:.2": "0", 'use "p" read x:.2 use $principal': "1"}
+    readers = {read: gtm.mumps() for read in reads}
+    for m in readers.values():
+        assert m.run('set x=$data(^A) open "p":command="echo 1; echo 2; cat"::"pipe" use "p" read x use $p') == ""
+    with outage(cluster):
+        for read, m in readers.items():
+            m.start(f"set ^A=1 {read} write $test")
+        assert not m.finished(within=1)
+    assert {read: m.result() for read, m in readers.items()} == reads
+
+
+def test_a_shared_file_with_asyncio_ends_deferral(make_directory, capfd):
+    gtm = make_directory("--defer-writes")
+    gtm.tool("mumps", "-run", "GDE", commands=(
+        "add -segment SPOOL -block_size=4096 -asyncio -file=spool.dat\n"
+        "add -region SPOOL -dynamic=SPOOL\nadd -name Spool -region=SPOOL\nexit\n"))
+    gtm.tool("mupip", "create", "-region=SPOOL")
+    assert gtm.mumps().run("set ^Spool=1") == ""
+    assert "spool.dat is shared" in capfd.readouterr().err
+
+
+def test_a_timer_that_a_read_left_running_ends_no_untimed_lock(open_either):
+    gtm = open_either(**test_gtm_library.UTF8)
+    holder = gtm.mumps()
+    holder.run("lock +(^A,^TMP)")
+    waiters = {names: gtm.mumps() for names in ["^A(1)", "^TMP(1)", "(^B,^TMP(2))"]}
+    with socket.create_server(("127.0.0.1", 0)) as lab:
+        for names, m in waiters.items():
+            m.run(f'open "s":connect="127.0.0.1:{lab.getsockname()[1]}:TCP":60:"socket"')
+            with lab.accept()[0] as link:
+                link.sendall(b"M\xfcller\n")
+                assert "BADCHAR" in m.run('set $etrap="use $principal "_$etrap use "s" read x:1')
+            m.start(f'lock +{names} write "granted"')
+    time.sleep(1.5)
+    assert not any(m.finished(0) for m in waiters.values())
+    holder.run("lock")
+    assert [m.result() for m in waiters.values()] == ["granted"] * 3
+
+
+def test_a_lock_inside_the_arguments_of_another_never_costs_it_a_name(open_either):
+    gtm = open_either()
+    (gtm.folder / "inner.m").write_text(
+        "inner quit\nboth() lock +^CFG lock -^CFG quit 1\nall() lock  quit 1\nlocal() lock +^TMP quit 1\n")
+    m, rival = gtm.mumps(), gtm.mumps()
+    for line in ["lock +^A:$$both^inner", "lock +(^A,^B($$both^inner)):1", "lock +^A:$$all^inner",
+                 "zallocate (^A,^B($$local^inner))", 'set n="^A" lock +@n:$$both^inner']:
+        assert "BADLOCKNEST" in m.run(line), line
+        assert is_free(rival, "^A") and is_free(rival, "^B")
+    # Before the first name it is allowed, and a command that an error abandoned is forgotten.
+    assert "UNDEF" in m.run("lock +(^A,^B(undefined))")
+    assert m.run("lock +^B($$both^inner):0 write $test") == "1"
+    assert is_free(rival, "^A") and not is_free(rival, "^B")
+    assert "BADLOCKNEST" in m.run("lock -(^B(1),^C($$both^inner))")
+
+
+def test_zdeallocate_of_a_name_in_larch_frees_no_local_one(open_either):
+    gtm = open_either()
+    m, rival = gtm.mumps(), gtm.mumps()
+    m.run("zallocate ^TMP,^A,^B zdeallocate ^A")
+    assert [is_free(rival, name) for name in ["^TMP", "^A", "^B"]] == [False, True, False]
+    m.run("zdeallocate")
+    assert is_free(rival, "(^TMP,^B)")
+
+
+def test_random_programs_with_local_names_get_the_same_locks_as_on_a_local_file(twins):
+    random, run_both = twins
+    lines = (m_programs.lock_line(random).replace("^B", "^TMP").replace("^A(1)", "^TMP(1)") for _ in range(500))
+    outcomes = [run_both(random.randrange(3), line) for line in lines]
+    assert outcomes.count("0") > 30 and outcomes.count("1") > 30
+
+
+def wait_twice(gtm, command):
+    """Has a command wait for ^TMP and then for ^A. Returns it, and the holder of ^A."""
+    holder, m = gtm.mumps(), gtm.mumps()
+    holder.run("lock +^TMP")
+    m.run("lock +^B")
+    m.start(command)
+    show = [gtm.environment["gtm_dist"] + "/lke", "show", "-wait", "-region=SCRATCH"]
+    wait_for(lambda: b"Request" in subprocess.run(show, env=gtm.environment, capture_output=True).stderr)
+    holder.run("lock +^A,-^TMP")
+    return m, holder
+
+
+@pytest.mark.parametrize("command", ["lock +", "zallocate "])
+def test_a_lock_that_times_out_after_a_local_wait_keeps_no_name(gtm, command):
+    m, holder = wait_twice(gtm, f"{command}(^TMP,^A,^C):5 write $test")
+    assert m.result() == "0"
+    assert is_free(holder, "(^TMP,^C)") and not is_free(holder, "^B")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="GT.M keeps the local name that it waited for")
+def test_a_lock_that_is_cancelled_after_a_local_wait_keeps_no_name(gtm):
+    m, holder = wait_twice(gtm, 'set $ztimeout="5:quit" lock +(^TMP,^A)')
+    m.result()
+    assert is_free(holder, "^TMP")
+
+
+def test_a_lock_that_raises_an_error_keeps_no_name_and_fails_no_later_lock(gtm):
+    gtm.add_remote_region("Other")
+    holder, m = gtm.mumps(), gtm.mumps()
+    for busy, free in ("^A", "^Other"), ("^Other", "^A"):
+        holder.run(f"lock {busy}")
+        assert "%LARCH-E-CANCELLED" in m.run('set $ztimeout=".2:quit" lock +(^A,^Other,^TMP)')
+        assert is_free(holder, f"({free},^TMP)")
+        assert m.run("lock +^C:0 write $test") == "1"
+
+
+def test_a_name_that_one_lock_gives_257_times_is_never_counted_once(request, open_either):
+    if "port" in request.node.name:
+        request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason="the count wraps"))
+    gtm = open_either()
+    assert "%LARCH-E-LIMIT" in gtm.mumps().run(f"lock +({','.join(['^A'] * 257)})")
+    assert is_free(gtm.mumps(), "^A")
+
+
+def test_a_lock_is_the_same_through_every_global_directory(gtm):
+    shutil.copy(gtm.folder / "larch.gld", gtm.folder / "copy.gld")
+    m, rival = gtm.mumps(), gtm.mumps()
+    assert m.run('lock +^A,+^B,+^|"copy.gld"|B:0 write $test lock -^|"copy.gld"|A,-^B') == "1"
+    assert is_free(rival, "^A") and not is_free(rival, "^B")
+    m.run('set $zgbldir="copy.gld" lock -^B')
+    assert is_free(rival, "^B")
+
+
+def test_views_of_journals_and_buffers_lose_nothing(cluster, open_either):
+    gtm = open_either()
+    gtm.add_journaled_local_region("Local")
+    m = gtm.mumps()
+    assert m.run('view "zdefer" set ^A=1,^Local=2 view "JNLWAIT","ZFLUSH" set ^B=3 write ^A,^Local') == "12"
+    m.halt()
+    assert cluster.client("get", "^B") == "3"
+
+
+def test_call_outs_follow_the_global_directory(cluster, gtm, make_directory):
+    training = make_directory()
+    training.make_local()
+    gtm.add_journaled_local_region("Local")
+    m = gtm.mumps()
+    m.run("set ^PAT=1")
+    for line in ['set x=$&larch.merge("^PAT","^Local")', 'set x=$&larch.walk("^Local(1)",.walk)',
+                 'set x=$&larch.merge("^%YA","^PAT")',
+                 f'set $zgbldir="{training.folder}/larch.gld" do &larch.begin(),&larch.kill("^PAT") {COMMIT}',
+                 'set x=$&larch.share("^PAT",0,.granted)']:
+        assert "is not in Larch" in failure(m, line), line
+    assert m.run('set $zgbldir="",x=$&larch.merge("^COPY","^PAT") write ^COPY') == "1"
+
+
+def test_a_call_out_that_fails_raises_an_error_after_do_too(gtm):
+    m = gtm.mumps()
+    assert "inside" in failure(m, 'do &larch.merge("^A(1)","^A")')
+    assert "starts with begin" in failure(m, "do &larch.commit(.applied)")
+    assert "timeout" in failure(m, 'do &larch.share("^A","soon",.granted)')
+    assert m.run('do &larch.begin(),&larch.set("^A",1),&larch.commit(.applied) write applied,^A') == "11"
+
+
+@pytest.mark.parametrize("closed", [">&-", ">&- 2>&-", "<&- >&- 2>&-"])
+def test_a_program_runs_with_its_standard_files_closed(cluster, gtm, closed):
+    (gtm.folder / "batch.m").write_text("batch for i=1:1:20 set ^DONE=i write i,!\n")
+    subprocess.run(f'exec "$gtm_dist/mumps" -run batch {closed}', shell=True, env=gtm.environment,
+                   cwd=gtm.folder, check=True, timeout=60)
+    assert cluster.client("get", "^DONE") == "20"
+
+
+def test_a_program_that_forks_before_it_calls_in_is_served(cluster, gtm):
+    (gtm.folder / "save.m").write_text("save if $increment(^N) quit\n")
+    test_gtm_library.call_in(gtm, "int child = fork(), status = 0; if (child) wait(&status);")
+    assert cluster.client("get", "^N") == "2"
+
+
+def test_a_socket_is_passed_to_a_job_by_its_number(gtm):
+    (gtm.folder / "worker.m").write_text(
+        'worker(parent) open "c":connect="door:LOCAL":60:"socket" use "c"\n'
+        " write /accept(.handles,parent,60) set ^GOT=$test\n")
+    m = gtm.mumps()
+    assert m.run('open "door":listen="door:LOCAL"::"socket" job ^worker($job)'
+                 ' open "gift":(listen="gift:LOCAL":attach="x")::"socket" use "gift":detach="x"'
+                 ' use "door" write /wait(60) use "door":socket=$piece($key,"|",2)'
+                 ' set $etrap="use $principal "_$etrap write /pass($zjob,60,"x") use $principal write $test') == "1"
+    wait_for(lambda: m.run("write $get(^GOT)") == "1")
