@@ -138,21 +138,54 @@ class LineChecker {
   void check_argument(std::string_view word, const Tokens& argument) {
     const Token& first = argument.front();
     if (abbreviates(word, "XECUTE", 1)) {
+      const auto start = std::ranges::find_if_not(argument, [](const Token& token) { return token.is('('); });
       for (const Token& token : argument) {
         // A later part of the text may begin in the middle of a command.
-        if (token.depth == 0 && (&token == &first || token.text.starts_with(' '))) check_code_in(token);
+        if (start != argument.end() && token.depth <= start->depth &&
+            (&token == &*start || token.text.starts_with(' ')))
+          check_code_in(token);
       }
     } else if (abbreviates(word, "SET", 1)) {
-      if (is_special(first, "$ZGBLDIR", 3)) note(first.column, Concern::other_database, "SET $ZGBLDIR");
-      if (is_special(first, "$ETRAP", 3) || is_special(first, "$ZTRAP", 3) ||
-          is_special(first, "$ZINTERRUPT", 5)) {
-        for (const Token& token : argument) check_code_in(token);
-      }
+      check_assignment(argument);
+    } else if (abbreviates(word, "OPEN", 1) || abbreviates(word, "USE", 1) || abbreviates(word, "CLOSE", 1)) {
+      check_device_parameters(argument);
     } else if (abbreviates(word, "VIEW", 1)) {
       check_view_keyword(first, "VIEW");
     } else if (abbreviates(word, "ZSHOW", 3) && first.kind == Kind::string &&
                first.text.find_first_of("LlGg") != std::string::npos) {
       note(first.column, Concern::database_tool, "ZSHOW of locks or statistics");
+    }
+  }
+
+  // Several targets are in parentheses.
+  void check_assignment(const Tokens& argument) {
+    const size_t depth = argument.front().is('(') ? 1 : 0;
+    const auto value =
+        std::ranges::find_if(argument, [](const Token& token) { return token.depth == 0 && token.is('='); });
+    bool is_trap = false;
+    bool is_timed = false;
+    for (const Token& target : std::ranges::subrange(argument.begin(), value)) {
+      if (target.depth != depth) continue;
+      if (is_special(target, "$ZGBLDIR", 3)) note(target.column, Concern::other_database, "SET $ZGBLDIR");
+      is_trap |= is_special(target, "$ETRAP", 3) || is_special(target, "$ZTRAP", 3) ||
+                 is_special(target, "$ZINTERRUPT", 5);
+      is_timed |= is_special(target, "$ZTIMEOUT", 9);
+    }
+    for (Token token : std::ranges::subrange(value, argument.end())) {
+      // The code follows a number of seconds and a colon.
+      if (is_timed) token.text.erase(0, token.text.find(':') + 1);
+      if (is_trap || is_timed) check_code_in(token);
+    }
+  }
+
+  void check_device_parameters(const Tokens& argument) {
+    bool is_trap = false;
+    for (size_t at = 1; at + 1 < argument.size(); ++at) {
+      const Token& token = argument[at];
+      if (token.is(':')) is_trap = false;
+      if (token.kind == Kind::name && argument[at + 1].is('='))
+        is_trap |= abbreviates(upper_case(token.text), "EXCEPTION", 3);
+      if (is_trap) check_code_in(argument[at + 1]);
     }
   }
 

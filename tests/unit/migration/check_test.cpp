@@ -32,6 +32,18 @@ TEST(GtmCheck, TransactionsAreFoundInEverySpelling) {
   EXPECT_EQ(found(" s $et=\"tro:$tlevel  q\""), "transaction: TROLLBACK");
 }
 
+TEST(GtmCheck, CodeIsFoundInEveryKindOfTrap) {
+  for (const char* line :
+       {R"( open f:(readonly:exception="tro"))", R"( u f:exc="tro")", R"( c f:EXCEPTION="tro")",
+        R"( s $ztimeout="5:tro")", R"( s $ztimeout=n_":tro")", R"( s (old,$et)="tro")", R"( x ("tro"))"}) {
+    EXPECT_EQ(found(line), "transaction: TROLLBACK") << line;
+  }
+  EXPECT_EQ(found(" s (old,$zgbldir)=g"), "other-database: SET $ZGBLDIR");
+  for (const char* line :
+       {R"( o "tro":(exc="q":command="tro"))", R"( s a($et)="tro",(b,c)=$zgbldir)", " x ("})
+    EXPECT_EQ(found(line), "") << line;
+}
+
 TEST(GtmCheck, LabelsVariablesCommentsAndTextAreNotCode) {
   for (const char* line :
        {"TS ; TSTART", "TSTART(TC) s TS=1,TC=TS", " ;; ts  tc", " w \"TSTART ts ^A(\"\"\"\")\"", " q  ; tc",
