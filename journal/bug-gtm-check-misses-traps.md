@@ -1,0 +1,9 @@
+# `gtm-check` missed code in some traps
+
+**Found by** the tester of GT.M and OMI. It passed `exception="trollback"` and five other forms.
+
+**Cause.** It looked only at an argument's first token, and knew three traps.
+
+**Fix.** It reads every target of a `SET`, `$ZTIMEOUT`, `EXCEPTION`, and `XECUTE` in parentheses.
+
+**Test.** `GtmCheck.CodeIsFoundInEveryKindOfTrap`.
