@@ -1,7 +1,10 @@
 """The packages run the main job, away from the checkout."""
 
+import os
+import re
 import shutil
 import subprocess
+import tarfile
 from pathlib import Path
 
 import pytest
@@ -13,14 +16,22 @@ from load import SMALL_CLINIC
 @pytest.mark.parametrize("generator", ["DEB", "TGZ"])
 def test_a_package_runs_the_clinic(generator, folder, make_cluster, monkeypatch):
     recipe = Path(harness.LARCH).parent / "CPackConfig.cmake"
-    subprocess.run(["cpack", "--config", recipe, "-G", generator, "-B", folder], check=True)
+    if os.geteuid() == 0:  # What is packed here then has another group, as an ordinary builder's files have.
+        os.chown(folder, 0, 1000)
+        folder.chmod(0o2700)
+    subprocess.run(["cpack", "--config", recipe, "-G", generator, "-B", folder], check=True, umask=0)
     prefix = folder / "usr"
     prefix.mkdir()
     if generator == "DEB":
+        tarball = folder / "data.tar"
+        tarball.write_bytes(subprocess.check_output(["dpkg-deb", "--fsys-tarfile", *folder.glob("*.deb")]))
         subprocess.run(["dpkg-deb", "--extract", *folder.glob("*.deb"), folder], check=True)
     else:
-        subprocess.run(["tar", "-xf", *folder.glob("*.tar.gz"), "--strip-components=1"], cwd=prefix,
-                       check=True)
+        [tarball] = folder.glob("*.tar.gz")
+        subprocess.run(["tar", "-xf", tarball, "--strip-components=1"], cwd=prefix, check=True)
+    with tarfile.open(tarball) as members:
+        assert not [member.name for member in members
+                    if member.uid or member.gid or (member.mode & 0o022 and not member.issym())]
     for shipped in ("lib/systemd/system/larch-server@.service", "lib/systemd/system/larch-agent.service",
                     "include/larch.h", "share/larch/alerts.yml"):
         assert (prefix / shipped).is_file()
@@ -30,3 +41,19 @@ def test_a_package_runs_the_clinic(generator, folder, make_cluster, monkeypatch)
     shutil.copy(prefix / "share" / "larch" / "larch.toml", "example.toml")
     assert "server-3.pem" in harness.larch("init", "--config", "example.toml").stdout
     assert "checks passed" in make_cluster().client("bench", "clinic", *SMALL_CLINIC, "--seconds", 2)
+
+
+def test_preparing_a_machine_gives_larch_a_disk_that_is_mounted_already(folder):
+    (folder / "var/lib/larch").mkdir(parents=True)
+    for stand_in in ("getent", "install", "ldconfig", "systemctl"):
+        (folder / stand_in).symlink_to("/bin/echo")
+    done = subprocess.run(["/bin/sh", harness.ROOT / "packaging/debian/postinst"], check=True, text=True,
+                          env={"PATH": str(folder), "DPKG_ROOT": str(folder)}, capture_output=True)
+    assert f"-o larch -g larch -m 700 {folder}/var/lib/larch" in done.stdout
+
+
+def test_the_nightly_backup_finds_the_program_of_either_package():
+    table = re.search(r"/etc/cron.d/larch.*?```text\n(.*?)```", (harness.ROOT / "docs/install.md").read_text(),
+                      re.DOTALL)[1]
+    path = re.findall(r"^PATH=(.*)", table, re.MULTILINE) or ["/usr/bin:/bin"]  # That is cron's own.
+    assert {"/usr/bin", "/usr/local/bin"} <= set(path[0].split(":"))
