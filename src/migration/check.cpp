@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <set>
+#include <span>
 #include <tuple>
 
 #include "migration/m_line.h"
@@ -164,14 +165,14 @@ class LineChecker {
         std::ranges::find_if(argument, [](const Token& token) { return token.depth == 0 && token.is('='); });
     bool is_trap = false;
     bool is_timed = false;
-    for (const Token& target : std::ranges::subrange(argument.begin(), value)) {
+    for (const Token& target : std::span(argument.begin(), value)) {
       if (target.depth != depth) continue;
       if (is_special(target, "$ZGBLDIR", 3)) note(target.column, Concern::other_database, "SET $ZGBLDIR");
       is_trap |= is_special(target, "$ETRAP", 3) || is_special(target, "$ZTRAP", 3) ||
                  is_special(target, "$ZINTERRUPT", 5);
       is_timed |= is_special(target, "$ZTIMEOUT", 9);
     }
-    for (Token token : std::ranges::subrange(value, argument.end())) {
+    for (Token token : std::span(value, argument.end())) {
       // The code follows a number of seconds and a colon.
       if (is_timed) token.text.erase(0, token.text.find(':') + 1);
       if (is_trap || is_timed) check_code_in(token);

@@ -106,7 +106,8 @@ def test_after_a_failure_or_a_kill_eval_fails_and_m_finds_no_database(folder):
                                   stdout=subprocess.PIPE, stderr=subprocess.STDOUT)
             assert done.stdout.startswith("failed") and "ZGBLDIRACC" in done.stdout
     for shell in "sh", "bash":
-        subprocess.run([shell, "-ec", 'eval "$("$0" gtm-env --gnp 1 "$1")"', LARCH, folder / "new"], check=True)
+        subprocess.run([shell, "-ec", 'eval "$("$0" gtm-env --gnp 1 "$1")"', LARCH, folder / "new"],
+                       check=True)
 
 
 def test_the_port_is_set_up_where_the_library_cannot_run(folder):

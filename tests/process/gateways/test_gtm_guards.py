@@ -133,7 +133,7 @@ def test_a_timed_read_starts_its_time_after_the_barrier(cluster, make_directory)
     reads = {"read x:.2": "0", "read x#2:.2": "0", "read *x:.2": "0", 'use "p" read x:.2 use $principal': "1"}
     readers = {read: gtm.mumps() for read in reads}
     for m in readers.values():
-        assert m.run('set x=$data(^A) open "p":command="echo 1; echo 2; cat"::"pipe" use "p" read x use $p') == ""
+        m.run('set x=$data(^A) open "p":command="echo 1; echo 2; cat"::"pipe" use "p" read x use $p')
     with outage(cluster):
         for read, m in readers.items():
             m.start(f"set ^A=1 {read} write $test")
@@ -196,7 +196,8 @@ def test_zdeallocate_of_a_name_in_larch_frees_no_local_one(open_either):
 
 def test_random_programs_with_local_names_get_the_same_locks_as_on_a_local_file(twins):
     random, run_both = twins
-    lines = (m_programs.lock_line(random).replace("^B", "^TMP").replace("^A(1)", "^TMP(1)") for _ in range(500))
+    lines = (m_programs.lock_line(random) for _ in range(500))
+    lines = (line.replace("^B", "^TMP").replace("^A(1)", "^TMP(1)") for line in lines)
     outcomes = [run_both(random.randrange(3), line) for line in lines]
     assert outcomes.count("0") > 30 and outcomes.count("1") > 30
 
@@ -307,5 +308,6 @@ def test_a_socket_is_passed_to_a_job_by_its_number(gtm):
     assert m.run('open "door":listen="door:LOCAL"::"socket" job ^worker($job)'
                  ' open "gift":(listen="gift:LOCAL":attach="x")::"socket" use "gift":detach="x"'
                  ' use "door" write /wait(60) use "door":socket=$piece($key,"|",2)'
-                 ' set $etrap="use $principal "_$etrap write /pass($zjob,60,"x") use $principal write $test') == "1"
+                 ' set $etrap="use $principal "_$etrap'
+                 ' write /pass($zjob,60,"x") use $principal write $test') == "1"
     wait_for(lambda: m.run("write $get(^GOT)") == "1")

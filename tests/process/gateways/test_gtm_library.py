@@ -147,7 +147,8 @@ def test_a_query_reaches_the_longest_value_under_a_long_key(gtm):
 def on_terminal(gtm, routine):
     keyboard, terminal = os.openpty()
     with subprocess.Popen([gtm.environment["gtm_dist"] + "/mumps", "-run", routine], cwd=gtm.folder,
-                          env={**gtm.environment, "TERM": "dumb"}, stdin=terminal, stdout=terminal) as process:
+                          env={**gtm.environment, "TERM": "dumb"},
+                          stdin=terminal, stdout=terminal) as process:
         try:
             yield process
         finally:
