@@ -8,4 +8,4 @@
 
 **Test.** `test_a_lock_that_times_out_after_a_local_wait_keeps_no_name`.
 
-**Still open** where the second wait ends in an error, which only a reply can raise (`test_a_lock_that_is_cancelled_after_a_local_wait_keeps_no_name`, an expected failure), and for a `ZALLOCATE` of several local names, of which some may have been held before.
+**Still open** where the second wait ends in an error, which only a reply can raise (`test_a_lock_that_is_cancelled_after_a_local_wait_keeps_no_name`, an expected failure), in a process that also uses a real GT.CM server, on the port, and for a `ZALLOCATE` of several local names, of which some may have been held before.

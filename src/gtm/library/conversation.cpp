@@ -119,7 +119,9 @@ std::string Conversation::handle(gnp::ResumeLock /*request*/) {
   if (!locks_.error.empty()) return locks_.error;
   if (!is_lock_failing() && acquire()) return lock_reply(LockReply::granted);
   undo_grants();
-  return lock_reply(fail_after_local_names() ? LockReply::granted : LockReply::refused);
+  // Only a refusal makes GT.M give back what another server has granted.
+  return lock_reply(!locks_.has_real_link && fail_after_local_names() ? LockReply::granted
+                                                                      : LockReply::refused);
 }
 
 void Conversation::undo_grants() {

@@ -9,6 +9,7 @@ namespace larch::gtm {
 // directory, and a name that is locked through one may be freed through another.
 struct Locks {
   gnp::Holds holds;
+  bool has_real_link = false;  // To some other server.
   // Of the last command, which may have names in several regions.
   uint64_t command = 0;
   std::vector<gnp::Holds::Before> grants;

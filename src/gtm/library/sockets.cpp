@@ -28,7 +28,6 @@ struct Link {
 Process* process = nullptr;
 Locks* locks = nullptr;
 std::array<Link*, FD_SETSIZE> links;  // By descriptor. GT.M can use no higher one.
-bool has_real_link = false;
 
 // The engine's earlier functions, which may be barriers.
 decltype(&::connect) next_connect = nullptr;
@@ -72,7 +71,7 @@ void deliver_excess(std::string& reply, char* buffer) {
 ssize_t send_request(int socket, const msghdr* message, int flags) {
   Link* link = link_of(socket);
   if (link == nullptr) {
-    has_real_link = true;
+    locks->has_real_link = true;
     return next_sendmsg(socket, message, flags);
   }
   const iovec& body = message->msg_iov[1];
@@ -118,7 +117,7 @@ int change_mask(int how, const sigset_t* set, sigset_t* old) noexcept {
     return 0;
   }
   if (set == nullptr || how != SIG_BLOCK || set->__val[0] != kNetworkSignals || old == nullptr ||
-      has_real_link)
+      locks->has_real_link)
     return ::sigprocmask(how, set, old);
   old->__val[0] = kMark;
   old->__val[1] = postpone_signals(true) ? 1 : 0;
