@@ -3,7 +3,7 @@
 
 #include <random>
 
-#include "storage/rocks_store.h"
+#include "storage/engine.h"
 #include "unit/storage/scratch.h"
 
 namespace larch::storage {
@@ -11,7 +11,8 @@ namespace {
 
 class Room : public testing::Test {
  protected:
-  // Each is killed by a range delete, and is too small to be reclaimed by itself.
+  static constexpr uint64_t kMemoryBytes = 64 << 20;
+  // A day is killed by a range delete, and is too small to be reclaimed by itself.
   static constexpr int64_t kNodesInDay = 100;
   static constexpr uint64_t kDayBytes = kNodesInDay * 1000;
 
@@ -19,7 +20,7 @@ class Room : public testing::Test {
 
   void reopen() {
     store.reset();
-    store.emplace(scratch / "store", StoreOptions{.memory_bytes = 64 << 20,
+    store.emplace(scratch / "store", StoreOptions{.memory_bytes = kMemoryBytes,
                                                   .create = true,
                                                   .most_point_deletes = 10,
                                                   .bytes_worth_reclaiming = 5 * kDayBytes});
@@ -81,30 +82,34 @@ TEST_F(Room, TheyDoSoBetweenLiveNodesAndAcrossRestarts) {
 TEST_F(Room, AShortDiskDoesNotRewriteTableAfterTableThatAWalkKeeps) {
   const std::vector<std::string> globals{"A", "B", "C", "D", "E", "F"};
   constexpr int64_t kDays = 60;
-  const auto kill_ends = [&](int64_t node) {
-    for (const std::string& global : globals) {
-      state::Changes changes;
-      for (const int64_t day : {int64_t{0}, kDays - 1}) changes.nodes[Key::of(global, day, node).bytes] = {};
-      store->write(changes);
-    }
-    store->free_space();
-    store->wait_for_chores();
-  };
   for (const std::string& global : globals) write(global, kDays);
-  store->set_short_of_space(true);
-  kill_ends(0);
-  reopen();  // Leaves no file that is only waiting to be deleted.
+  store.reset();
+  {
+    const Engine engine(scratch / "store", {.memory_bytes = kMemoryBytes});
+    engine.check(engine.db().CompactRange({}, nullptr, nullptr));  // So that no other compaction is due.
+  }
+  reopen();
   store->set_short_of_space(true);
 
   std::shared_ptr<Reader> walk = store->pin(state::Grip::walk);
-  kill_ends(1);
+  state::Changes kills;
+  for (const std::string& global : globals) {
+    for (const int64_t day : {int64_t{0}, kDays - 1}) kills.nodes[Key::of(global, day, 0).bytes] = {};
+  }
+  store->write(kills);
+  store->free_space();
+  store->wait_for_chores();
   EXPECT_LT(bytes_of_table_files(), stored() * 7 / 4);
 
   const uint64_t compacted = store->counters().at("compacted_bytes");
   walk.reset();
-  store->free_space();
-  store->wait_for_chores();
-  EXPECT_GT(store->counters().at("compacted_bytes"), compacted);
+  // A compaction that is running keeps replaced tables too, so it may take several rounds.
+  const Instant deadline = BootClock::now() + 60s;
+  while (store->counters().at("compacted_bytes") < compacted + kDays * kDayBytes) {
+    ASSERT_LT(BootClock::now(), deadline) << "the kills that had to wait were forgotten";
+    store->free_space();
+    store->wait_for_chores();
+  }
 }
 
 size_t heap_bytes() {
