@@ -1,7 +1,5 @@
 #pragma once
 
-#include <unistd.h>
-
 #include <new>
 #include <vector>
 
@@ -11,17 +9,12 @@ namespace larch::python {
 
 using Args = std::span<PyObject* const>;
 
-// Lets other Python threads run meanwhile. At exit Python ends a daemon thread where it takes the GIL back.
-// Inside a destructor that would abort the process, so the thread sleeps until the end instead.
+// Lets other Python threads run meanwhile.
 template <class Action>
 void without_gil(const Action& action) {
   PyThreadState* state = PyEval_SaveThread();
   action();
-  try {
-    PyEval_RestoreThread(state);
-  } catch (...) {
-    for (;;) ::pause();
-  }
+  or_sleep_at_exit([&] { PyEval_RestoreThread(state); });
 }
 
 // A function for Python to call with exactly kCount positional arguments.

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <Python.h>
+#include <unistd.h>
 
 #include <array>
 #include <memory>
@@ -27,11 +28,24 @@ inline Object own(PyObject* object) {
 }
 inline Object none() { return Object(Py_NewRef(Py_None)); }
 
+// At exit Python ends a daemon thread where it takes the GIL back, by unwinding its stack. Our destructors
+// would then run without the GIL, so the thread sleeps until the end instead.
+template <class Action>
+auto or_sleep_at_exit(const Action& action) {
+  try {
+    return action();
+  } catch (...) {
+    for (;;) ::pause();
+  }
+}
+
 // Calls a function of larch._hooks, which does in Python what is rare or easier there.
 template <class... Values>
 Object call_hook(const char* name, const char* format, Values... values) {
-  static PyObject* const kHooks = own(PyImport_ImportModule("larch._hooks")).release();
-  return own(PyObject_CallMethod(kHooks, name, format, values...));
+  // Each interpreter has its own, which the package has imported.
+  PyObject* hooks = PyImport_AddModule("larch._hooks");
+  if (hooks == nullptr) throw Raised();
+  return own(or_sleep_at_exit([&] { return PyObject_CallMethod(hooks, name, format, values...); }));
 }
 
 int64_t integer_of(PyObject* object);

@@ -13,12 +13,13 @@ namespace {
 
 std::atomic<bool> tally_destroyed = false;
 std::atomic<int> callbacks = 0;
+Duration rest_of_exit = 300ms;
 
 struct Tally {
   ~Tally() {
     tally_destroyed = true;
     marks = {};
-    std::this_thread::sleep_for(300ms);  // The rest of a slow exit.
+    std::this_thread::sleep_for(rest_of_exit);
   }
   std::vector<int> marks;
 };
@@ -68,6 +69,7 @@ void run(std::string_view way) {
     flusher.session.submit(any_call(), [](const Result& /*result*/) { flusher.last.set_value(); });
     return;
   }
+  if (way == "slow") rest_of_exit = 9s;
   if (way == "thread") tally();
   Session session = Client().open();
   if (way == "c") {

@@ -1,5 +1,6 @@
 """Programs that exit or fork while the client's thread still has work to do."""
 
+import signal
 import subprocess
 import sys
 from pathlib import Path
@@ -7,6 +8,7 @@ from pathlib import Path
 import pytest
 
 from cluster import CRASH_REPORT, LARCH
+from known_issues import known_issue, promised
 
 PROGRAM = Path(LARCH).with_name("exit_check")
 
@@ -20,6 +22,13 @@ def exits_cleanly(cluster, *argv):
 @pytest.mark.parametrize("way", ["return", "exit", "thread", "callback", "c"])
 def test_no_callback_runs_while_statics_are_destroyed(shared, way):
     exits_cleanly(shared, PROGRAM, way)
+
+
+@known_issue("Callbacks are held back for only 5 s of an exit")
+def test_no_callback_runs_however_long_the_exit_takes(shared):
+    status = subprocess.run([PROGRAM, "slow"], env=shared.environment(), timeout=60).returncode
+    assert status in (0, -signal.SIGABRT)
+    promised(status == 0)
 
 
 @pytest.mark.sanitized
@@ -41,5 +50,23 @@ def test_python_exits_with_asyncio_calls_unanswered(shared):
             tasks = [asyncio.ensure_future(db.increment(("N",))) for _ in range(5000)]
             await tasks[10]
         asyncio.run(main())
+    """
+    exits_cleanly(shared, sys.executable, "-c", script)
+
+
+def test_python_exits_while_a_daemon_thread_is_making_a_number_of_a_subscript(shared):
+    shared.client("set", "^VISIT(3270107.1431)", "seen")
+    script = """if True:
+        import sys, threading, time, larch, larch._hooks
+        inside = threading.Event()
+        def slow_number(text, sleep=time.sleep):
+            inside.set()
+            sleep(0.5)
+        class SlowExit:
+            def __del__(self, sleep=time.sleep):
+                sleep(1.5)
+        larch._hooks.number, sys.modules["lingering"] = slow_number, SlowExit()
+        threading.Thread(target=lambda: list(larch.connect().walk(("VISIT",))), daemon=True).start()
+        inside.wait()
     """
     exits_cleanly(shared, sys.executable, "-c", script)
