@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <cmath>
+#include <system_error>
 
 #include "console/expression.h"
 #include "console/submit.h"
@@ -23,6 +24,11 @@ halt                           leave, as does Ctrl-D
 
 using Action = std::function<void(ShellState&)>;
 
+// Before the next command runs, since that may kill what was to be listed.
+void flush(ShellState& shell) {
+  if (!shell.out.flush()) throw std::system_error(errno, std::generic_category(), "can't write the output");
+}
+
 void write(ShellState& shell, std::string_view text) {
   shell.out << text;
   if (!text.empty()) shell.line_open = !text.ends_with('\n');
@@ -30,7 +36,7 @@ void write(ShellState& shell, std::string_view text) {
 
 void end_line(ShellState& shell) {
   if (shell.line_open) write(shell, "\n");
-  shell.out.flush();
+  flush(shell);
 }
 
 void zwrite(ShellState& shell, const Key& root) {
@@ -208,7 +214,9 @@ void run_line(ShellState& shell, std::string_view line) {
   if (line.ends_with('\r')) line.remove_suffix(1);
   try {
     for (const Action& action : LineParser(line).parse()) {
-      if (!shell.halted) action(shell);
+      if (shell.halted) break;
+      action(shell);
+      flush(shell);
     }
   } catch (const Error&) {
     end_line(shell);

@@ -115,6 +115,7 @@ Reference ExpressionParser::reference() { return with_subscripts(std::string(sca
 Reference ExpressionParser::lock_name() { return with_subscripts(scanner_.global_or_local_name()); }
 
 Reference ExpressionParser::with_subscripts(std::string name) {
+  check_lock_name(Key::of(name));  // Now, so that no part of a line with a bad name runs.
   std::vector<Expression> subscripts;
   if (scanner_.skip('(')) {
     do {

@@ -115,3 +115,20 @@ def test_an_interrupt_ends_a_lock_wait_and_keeps_the_session(terminal, shared, d
     db.unlock(("A",))
     assert db.lock(("A", 1), timeout=0)
     assert not db.lock(("Kept",), timeout=0)
+
+
+@pytest.mark.parametrize("script", [b"zwrite ^Q\nkill ^Q\n", b"write ^Q kill ^Q\n"])
+def test_a_script_stops_when_its_output_is_lost(shared, script):
+    shared.client("set", "^Q", "job")
+    with open("/dev/full", "w") as full:
+        done = subprocess.run([LARCH, "shell"], input=script, stdout=full, stderr=subprocess.PIPE,
+                              env=shared.environment(), timeout=60)
+    assert done.returncode == 1 and b"can't write the output" in done.stderr
+    assert shared.client("get", "^Q") == "job"
+
+
+@pytest.mark.parametrize("bad", ["merge ^A=^1B", "set ^A%B=1", f"write ^{'N' * 32}", "lock +1B", "lock +^1B"])
+def test_no_part_of_a_line_with_a_bad_name_runs(shared, run, bad):
+    shared.client("set", "^A", "kept")
+    assert b"name" in run("shell", input=f"kill ^A {bad}\n".encode(), status=1).stderr
+    assert shared.client("get", "^A") == "kept"
