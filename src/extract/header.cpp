@@ -107,8 +107,14 @@ std::optional<size_t> end_of_zwr_header(const Lines& lines) {
 bool has_label_like_a_node(const Lines& lines) {
   if (lines.size() < kUsualHeaderLines) return false;
   // Some exporters put the date first. Were the label a reference, the one after it would be its value.
-  if (has_date(lines[0]) && lines.size() > 3 && !is_prose(lines[1]))
-    return is_reference_alone(lines[2]) && !is_reference_alone(lines[3]) && !trim(lines[3]).empty();
+  if (has_date(lines[0]) && lines.size() > 3 && !is_prose(lines[1])) {
+    if (!is_reference_alone(lines[2])) return false;
+    const std::string_view next = trim(lines[3]);
+    if (!is_reference_alone(lines[1]) || !(is_reference_alone(next) || next.empty() || is_end_marker(next)))
+      return true;
+    refuse(
+        "the line after the date may be a label or a node; remove the header's lines, and give --no-header");
+  }
   if (is_prose(lines[0]) || !has_date(lines[1])) return false;
   if (!is_reference_alone(lines[0]) || is_exporters_stamp(lines[1]) || trim_end(lines[1]).ends_with(" ZWR"))
     return true;
@@ -130,6 +136,8 @@ size_t end_of_plain_header(const Lines& lines) {
 std::string_view trim_end(std::string_view line) {
   return line.substr(0, line.find_last_not_of(" \t\r\x1a") + 1);
 }
+
+bool is_end_marker(std::string_view line) { return line.starts_with('*') && line.ends_with('*'); }
 
 void check_kind(const Lines& first) {
   // Even an extract of nothing has a header, so this is what a failed export leaves.

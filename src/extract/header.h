@@ -24,6 +24,8 @@ void check_kind(const Lines& first);
 // Throws if the lines could be either a header or a node.
 Header find_header(const Lines& first);
 
+bool is_end_marker(std::string_view line);  // Such as ***DONE***.
+
 // Drops the blanks at the end, and the byte with which DOS ends a file.
 std::string_view trim_end(std::string_view line);
 

@@ -10,8 +10,6 @@ namespace {
 constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
 
 // Such as *, ** and ***DONE***, with which DSM, MSM and VistA's own tools end a global or a file.
-bool is_end_marker(std::string_view line) { return line.starts_with('*') && line.ends_with('*'); }
-
 }  // namespace
 
 void Parser::skip_header() {

@@ -109,6 +109,12 @@ TEST(Parser, AFirstValueThatMayBeAHeadersDateNeedsTheUsersWord) {
   EXPECT_EQ(parsed("^DUE\nrent^2021-02-09\n"), "^DUE=\"rent^2021-02-09\"\n");
 }
 
+TEST(Parser, ALineAfterTheDateThatMayBeALabelOrANodeIsNotGuessedAt) {
+  for (const std::string rest : {"\n^A(2)\ntwo\n", "*\n*\n", "***DONE***\n", "^A(2)\n^A(3)\nthree\n"}) {
+    EXPECT_THAT(parsed("9 Feb 2021\n^A\n^A(1)\n" + rest), HasSubstr("may be a label or a node")) << rest;
+  }
+}
+
 TEST(Parser, EndMarkersArePassedOver) {
   EXPECT_EQ(parsed("x\ny\n^A(1)\none\n***DONE***\n^A(2,\"b\")\n22\n\n*** END ***\n"), kNodes);
 }
