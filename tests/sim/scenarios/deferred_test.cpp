@@ -1,4 +1,5 @@
 #include "sim/scenarios/scenario.h"
+#include "support/known_issue.h"
 
 namespace larch::sim {
 namespace {
@@ -142,7 +143,12 @@ TEST_P(Deferred, OnlyWithPassingReadsCanTwoSessionsEachMissTheOthersWrite) {
     ASSERT_TRUE(is_accepted(*second, Update(Kill{running})));
     const Pending sees_worker = passes ? start_passing(*first, worker) : start(*first, worker);
     const Pending sees_work = passes ? start_passing(*second, work) : start(*second, work);
-    EXPECT_EQ(await(sees_worker).number == 1 && await(sees_work).number == 0, passes);
+    const bool is_in_order = await(sees_worker).number == 0 || await(sees_work).number == 1;
+    if (passes) {
+      EXPECT_KNOWN_ISSUE(is_in_order, "a passing read overtakes its session's write");
+    } else {
+      EXPECT_TRUE(is_in_order);
+    }
     await(start_barrier(*first));
     await(start_barrier(*second));
   }
