@@ -8,14 +8,17 @@
 #include <sstream>
 
 #include "base/log.h"
+#include "state/entry.h"
 #include "storage/checkpoint.h"
 
 namespace larch::storage {
 namespace fs = std::filesystem;
 namespace {
 
-constexpr int kOldestFormat = 1;  // It differs only in that its log has no deposits.
-constexpr int kFormat = 2;
+constexpr int kOldestFormat = 1;  // They differ only in what their logs and stores may hold.
+constexpr int kFormat = 3;
+// The log has entries in a new state format before the store says so, so only this keeps older programs out.
+static_assert(state::kNewestFormat == state::kFormat5, "a new state format needs a new disk format");
 constexpr const char* kIdentity = "identity";  // Written last and removed first: it vouches for the rest.
 constexpr const char* kLog = "log";
 constexpr const char* kSetAside = "damaged";
@@ -150,9 +153,8 @@ DataFolder::DataFolder(Path folder, const Identity& identity, FolderOptions opti
     start_empty(identity);
   } else {
     try {
-      const int format = check_identity(folder_, identity);
+      if (check_identity(folder_, identity) < kFormat) write_identity(folder_, identity);
       open_parts();
-      if (format < kFormat) write_identity(folder_, identity);
     } catch (const Damaged& damage) {
       log::error("{} is damaged: {}. Its files go to {}, and this server will get its data from the others",
                  folder_.string(), damage.what(), (folder_ / kSetAside).string());

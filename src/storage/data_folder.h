@@ -51,6 +51,8 @@ class DataFolder {
   std::shared_ptr<RocksStore> store();
   // For the checkpoints that others copy. Emptied at each start.
   Path checkpoints_folder() const { return folder_ / "checkpoints"; }
+  // For the operators' actions that are not yet in the log.
+  Path acts_file() const { return folder_ / "acts"; }
   // Where a checkpoint from another server is gathered. It survives a restart, so that the copy can resume.
   Path incoming_folder() const { return folder_ / kIncoming; }
   // Makes the complete, synced checkpoint in incoming_folder() the store, in one step that survives a crash.
