@@ -338,7 +338,9 @@ std::optional<std::vector<RunningMerge>> Merges::save() {
   if (!std::exchange(jobs_changed_, false)) return std::nullopt;
   ledger_.put(Table::merges, OnlyRow{}, jobs_);
   std::vector<Detours> detours;
-  for (const Job& job : jobs_) detours.push_back(job.detours);
+  // A span that has been served is empty but not blank, and only a restart would blank it.
+  for (const Job& job : jobs_)
+    detours.push_back({job.detours.marks, job.detours.wanted.empty() ? Span{} : job.detours.wanted});
   // So that the rows don't depend on whether a commit came just before the format was raised.
   if (std::ranges::any_of(detours, [](const Detours& each) { return each.marks || !each.wanted.empty(); })) {
     ledger_.put(Table::merge_detours, OnlyRow{}, detours);

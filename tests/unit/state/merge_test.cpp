@@ -3,6 +3,7 @@
 
 #include "driver.h"
 #include "state/merge_marks.h"
+#include "state/verify_marks.h"
 
 namespace larch::state {
 namespace {
@@ -151,6 +152,23 @@ TEST_F(LargeMerge, AKillInItsSourceWaitsOnlyForItsOwnNodes) {
   EXPECT_EQ(driver.status(client, Kill{merge.source.child(kNodes)}), Status::ok);
   EXPECT_LT(count_in(evaluate(driver.memory(), Page{merge.destination})), 30U);
   EXPECT_EQ(merged_nodes(), kNodes + 210);
+}
+
+TEST(LargeMerges, LeaveTheSameRowsOnAServerThatRestartsAfterAKillWasServed) {
+  const auto digest_of_run = [](bool restarts) {
+    Driver driver(shrunken());
+    Client client = driver.open();
+    const Merge merge{Key::of("TO"), Key::of("FROM")};
+    driver.apply({{kAttachment, RaiseFormat{kNewestFormat}}});
+    for (int64_t n = 0; n < 200; ++n) driver.call(client, Set{merge.source.child(n < 10 ? 1 : 2, n), ""});
+    driver.call(client, merge);
+    EXPECT_EQ(driver.status(client, Kill{merge.source.child(1)}), Status::retry);
+    driver.apply({{kAttachment, MergeStep{}}});
+    if (restarts) driver.restart();
+    driver.call(client, Set{merge.destination.child(2, 199), "ahead of the steps"});
+    return digest_of(driver.memory());
+  };
+  EXPECT_EQ(digest_of_run(false), digest_of_run(true));
 }
 
 TEST_F(LargeMerge, ACheckHoldsUpNoWriteAndMissesNone) {
