@@ -79,10 +79,15 @@ class Client::Caller final : public wire::Endpoint {
     awaited_ = std::move(calls);
     deadline_ = BootClock::now() + timeout;
     enough_ = enough;
+    had_enough_ = false;
     loop_.run();
     std::vector<Answer> answers;
     for (const auto& call : std::exchange(awaited_, {})) {
-      if (!call->settled) hang_up(call->connection, "no answer in time");
+      if (!call->settled && had_enough_) {
+        unsettled_.erase(call->message.tag);  // It was only slower than another.
+      } else if (!call->settled) {
+        hang_up(call->connection, "no answer in time");
+      }
       answers.push_back(std::move(call->answer));
     }
     return answers;
@@ -108,7 +113,8 @@ class Client::Caller final : public wire::Endpoint {
     Call& call = *found->second;
     call.answer = {call.answer.server, /*reached=*/true, reply->status, std::move(reply->body)};
     call.settled = true;
-    if (enough_ != nullptr && enough_(call.answer)) deadline_ = now;
+    had_enough_ = had_enough_ || (enough_ != nullptr && enough_(call.answer));
+    if (had_enough_) deadline_ = now;
     unsettled_.erase(found);
   }
 
@@ -158,6 +164,7 @@ class Client::Caller final : public wire::Endpoint {
   Calls awaited_;
   Instant deadline_ = kNever;
   Enough enough_ = nullptr;
+  bool had_enough_ = false;
 };
 
 Client::Client(std::vector<wire::ServerAddress> servers, const net::TlsFiles& files)
@@ -193,9 +200,15 @@ std::string Client::call(ServerId server, const std::string& verb, const std::st
 }
 
 std::string Client::call_leader(const std::string& verb, const std::string& arguments, Duration patience) {
+  return call_leader(
+      verb, [&] { return arguments; }, patience);
+}
+
+std::string Client::call_leader(const std::string& verb, const std::function<std::string()>& arguments,
+                                Duration patience) {
   return persist(patience, [&](Duration left) {
     // A leader that has gone silent must not use up all the time.
-    return ask(find_leader(left), verb, arguments, std::min(left, kLeaderTimeout));
+    return ask(find_leader(left), verb, arguments(), std::min(left, kLeaderTimeout));
   });
 }
 

@@ -43,6 +43,9 @@ class Client {
                    Duration patience = 10s);
   std::string call_leader(const std::string& verb, const std::string& arguments = "{}",
                           Duration patience = 10s);
+  // With new arguments for each try, since an unanswered one may have taken effect.
+  std::string call_leader(const std::string& verb, const std::function<std::string()>& arguments,
+                          Duration patience = 10s);
 
   // One try.
   Answer ask(ServerId server, const std::string& verb, const std::string& arguments = "{}",

@@ -51,8 +51,9 @@ Comparison::Verdict Comparison::verdict() const {
 
 Comparison compare_replicas(const config::Config& config, Duration timeout) {
   admin::Client client(config);
-  const std::string mark = nlohmann::json{{"token", random_number()}}.dump();
-  client.call_leader("verify_mark", mark);
+  // If two entries had one token, a server that restarted between them would digest another than the rest.
+  std::string mark;
+  client.call_leader("verify_mark", [&] { return mark = nlohmann::json{{"token", random_number()}}.dump(); });
   const admin::ClusterStatus cluster = await_catching_up(client);
 
   std::vector<std::future<Comparison::Replica>> digests;
