@@ -90,4 +90,10 @@ void Notebook::apply(const ForgetArchives& /*forget*/, Standing& standing) {
   standing.archives.clear();
 }
 
+void Notebook::apply(const RetireArchives& retire, Standing& standing) {
+  for (const uint64_t id : retire.archives) {
+    if (standing.archives.erase(id) > 0) ledger_.erase(Table::archives, id);
+  }
+}
+
 }  // namespace larch::state

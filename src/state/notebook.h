@@ -25,6 +25,7 @@ class Notebook {
   void apply(const Members& members, Standing& standing);
   void apply(const Archived& archived, Standing& standing);
   void apply(const ForgetArchives& forget, Standing& standing);
+  void apply(const RetireArchives& retire, Standing& standing);
 
   Ledger& ledger_;
   std::shared_ptr<const Standing> standing_;

@@ -53,11 +53,18 @@ struct Archived {
   WallTime time{};
   LARCH_FIELDS(archive, through, time)
 };
+// All of them. Only logs from before format 5 have it.
 struct ForgetArchives {
   LARCH_FIELDS()
 };
+struct RetireArchives {
+  std::vector<uint64_t> archives;
+  LARCH_FIELDS(archives)
+};
+// An archive that has not reported for this long no longer follows.
+inline constexpr std::chrono::seconds kSilenceOfARetiredArchive{5};
 
-using Note = std::variant<Stamp, Act, Revoke, Members, Archived, ForgetArchives>;
+using Note = std::variant<Stamp, Act, Revoke, Members, Archived, ForgetArchives, RetireArchives>;
 
 // What the notes so far amount to, for a server's core.
 struct Standing {
