@@ -67,7 +67,7 @@ class Core final : public wire::Endpoint {
   std::map<wire::ConnectionId, wire::Role> guests_;  // Every open connection but those with servers.
   Peers peers_;
   Gatekeeper gatekeeper_;
-  Scribe scribe_{raft_, peers_, gatekeeper_, options_};
+  Scribe scribe_{raft_, peers_, host_, gatekeeper_, options_};
   Relay relay_;
   AdminService admin_;
   AppliedSessions sessions_;

@@ -7,6 +7,7 @@
 #include "server/escrow/preview.h"
 #include "server/leader/scouting.h"
 #include "server/reads/read_job.h"
+#include "state/notes.h"
 #include "wire/transport.h"
 
 namespace larch::server {
@@ -33,6 +34,10 @@ class Host {
   virtual void fetch_snapshot(const consensus::FetchSnapshot& fetch) = 0;
   // A verb that needs the state machine or the store. The host sends the AdminReply itself.
   virtual void run_admin(wire::ConnectionId connection, wire::AdminCall call) = 0;
+  // In order, and durable before a later run_admin gives anything away. Nothing follows.
+  virtual void keep_acts(const std::vector<state::Act>& /*unlogged*/) {}
+  // What the last start kept.
+  virtual std::vector<state::Act> kept_acts() const { return {}; }
   // Ends the process, and leaves its disk as it is.
   virtual void stop(const std::string& why) = 0;
   // Lets go of something that is slow to destroy. Nothing follows.

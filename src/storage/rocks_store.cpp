@@ -1,14 +1,17 @@
 #include "storage/rocks_store.h"
 
+#include <fcntl.h>
 #include <rocksdb/utilities/checkpoint.h>
 
 #include <thread>
 
 #include "base/codec.h"
+#include "storage/checksum.h"
 #include "storage/clearing.h"
 #include "storage/engine.h"
 #include "storage/rocks_cursor.h"
 #include "storage/rocks_options.h"
+#include "storage/stop.h"
 
 namespace larch::storage {
 namespace {
@@ -102,6 +105,29 @@ void RocksStore::checkpoint(const Path& folder) {
   rocksdb::Checkpoint* made = nullptr;
   throw_if_failed(rocksdb::Checkpoint::Create(&engine_->db(), &made));
   throw_if_failed(std::unique_ptr<rocksdb::Checkpoint>(made)->CreateCheckpoint(folder));
+}
+
+void RocksStore::check_tables() const {
+  const auto live_tables = [&] {
+    std::vector<rocksdb::LiveFileMetaData> tables;
+    engine_->db().GetLiveFilesMetaData(&tables);
+    return tables;
+  };
+  const auto check = [&](const rocksdb::LiveFileMetaData& table) {
+    const Path path = folder() / table.relative_filename;
+    try {
+      const File file(path, O_RDONLY);
+      file.forget_cached();
+      if (Checksum::of(file) != table.file_checksum) throw Damaged(path.string() + " fails its checksum");
+      if (!options_.page_cache) file.forget_cached();
+    } catch (const std::system_error& error) {
+      if (error.code() != std::errc::no_such_file_or_directory) throw;
+      // Else a compaction has replaced it.
+      if (std::ranges::count(live_tables(), table.file_number, &rocksdb::LiveFileMetaData::file_number) > 0)
+        throw Damaged(path.string() + " is missing");
+    }
+  };
+  or_stop(folder(), [&] { std::ranges::for_each(live_tables(), check); });
 }
 
 std::map<std::string, uint64_t> RocksStore::counters() {

@@ -52,6 +52,8 @@ class RocksStore final : public state::Store {
   // Makes `folder` a store of its own that has every write so far, mostly of hard links. Waits for a flush.
   // Throws std::runtime_error, and may then be tried again.
   void checkpoint(const Path& folder);
+  // Reads every table from the disk, whatever is cached, and stops the process if one is damaged.
+  void check_tables() const;
   // Sizes and backlogs by name, for metrics.
   std::map<std::string, uint64_t> counters();
   // Waits for the surveys of gaps and the reclaiming of space that have been asked for so far.

@@ -36,6 +36,12 @@ uint64_t id_in(const nlohmann::json& arguments) {
   return id;
 }
 
+// `--allow-stale` takes what a server has, though that may be old, or of a history that the cluster has left.
+bool takes_what_there_is(const wire::AdminCall& call) {
+  if (call.verb != "files_open" && call.verb != "log_read") return call.verb.starts_with("files_");
+  return nlohmann::json::parse(call.arguments).value("stale", false);
+}
+
 // For the operators' record. Empty if the call is not worth a line there.
 std::string words_for(const std::string& verb, const nlohmann::json& arguments) {
   if (verb == "member_add")
@@ -60,6 +66,7 @@ bool AdminService::permits(wire::Role role, const std::string& verb) {
 
 void AdminService::on_call(Instant now, wire::ConnectionId connection, wire::AdminCall&& call,
                            LeaderTerm* leader) {
+  if (leader != nullptr) archives_.on_leading(now, leader->term());
   wire::AdminReply reply{call.tag};
   try {
     std::optional<std::string> body = serve(now, connection, call, leader);
@@ -87,7 +94,8 @@ std::optional<std::string> AdminService::serve(Instant now, wire::ConnectionId c
     vouch(call.arguments);
     return kDone;
   }
-  if (!raft_.verified()) throw Error(Status::retry, "this server has not yet caught up");
+  if (!raft_.verified() && (gatekeeper_.server_of(connection) || !takes_what_there_is(call)))
+    throw Error(Status::retry, "this server has not yet caught up");
   if (!needs_leader(verb)) {
     pass_to_host(now, connection, call, leader);
     return std::nullopt;
@@ -115,9 +123,9 @@ std::optional<std::string> AdminService::serve_as_leader(Instant now, wire::Conn
   }
   if (call.verb == "member_add") {
     const ServerId id{id_in(arguments)};
+    record();
     if (gatekeeper_.is_revoked(fmt::format("server-{}", id.value)))
       throw Error(Status::invalid, "that server's certificate is revoked, so it needs another id");
-    record();
     return outcome_of(raft_.add_member(id, arguments.at("address").get<std::string>()));
   }
   if (call.verb == "member_remove") {
@@ -128,18 +136,24 @@ std::optional<std::string> AdminService::serve_as_leader(Instant now, wire::Conn
     throw Error(Status::retry, "the leader is handing over first");
   }
 
-  if (awaited_.size() >= kMaxAwaited || !leader.ready()) throw Error(Status::retry, "the leader is busy");
-  const state::Input input = input_for(connection, call);
   record();
+  if (awaited_.size() >= kMaxAwaited || !leader.ready()) throw Error(Status::retry, "the leader is busy");
+  const state::Input input = input_for(now, connection, call);
   awaited_.push_back({connection, call.tag, leader.term(), leader.order(now, input)});
   return std::nullopt;
 }
 
-state::Input AdminService::input_for(wire::ConnectionId connection, const wire::AdminCall& call) const {
+state::Input AdminService::input_for(Instant now, wire::ConnectionId connection,
+                                     const wire::AdminCall& call) {
   const auto arguments = nlohmann::json::parse(call.arguments);
   if (call.verb == "verify_mark") return {{}, state::MarkForVerify{{arguments.at("token").get<uint64_t>()}}};
-  if (call.verb == "log_forget") return {{}, state::Note{state::ForgetArchives{}}};
+  if (call.verb == "log_forget") {
+    if (auto silent = archives_.silent(now, gatekeeper_.standing()))
+      return {{}, state::Note{std::move(*silent)}};
+    throw Error(Status::retry, "this leader has yet to hear which archives still follow");
+  }
   if (call.verb == "log_archived") {
+    archives_.on_report(now, arguments.at("archive"));
     const state::WallTime time(arguments.at("time").get<int64_t>());
     return {{}, state::Note{state::Archived{arguments.at("archive"), {arguments.at("through")}, time}}};
   }

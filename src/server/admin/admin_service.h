@@ -3,6 +3,7 @@
 #include <functional>
 #include <vector>
 
+#include "server/admin/archive_watch.h"
 #include "server/admin/health.h"
 #include "server/admin/scribe.h"
 
@@ -42,7 +43,7 @@ class AdminService {
   void pass_to_host(Instant now, wire::ConnectionId connection, wire::AdminCall& call, LeaderTerm* leader);
   void vouch(const std::string& arguments) const;
   // What a verb that goes through the log puts there.
-  state::Input input_for(wire::ConnectionId connection, const wire::AdminCall& call) const;
+  state::Input input_for(Instant now, wire::ConnectionId connection, const wire::AdminCall& call);
   void transfer(Instant now, ServerId target, LeaderTerm& leader);
 
   consensus::Raft& raft_;
@@ -53,6 +54,7 @@ class AdminService {
   Scribe& scribe_;
   std::function<Health(Instant)> health_;
   std::vector<Awaited> awaited_;
+  ArchiveWatch archives_;
 };
 
 }  // namespace larch::server

@@ -20,14 +20,18 @@ void Scribe::record(Instant now, wire::ConnectionId connection, const std::strin
                        gatekeeper_.certificate_of(connection), what.substr(0, kMaxActBytes)};
   log::info("{} asks to {}", act.certificate, act.what);
   if (unlogged_.empty()) next_try_ = now + kRetryPeriod;
-  if (unlogged_.size() < kMaxUnlogged) unlogged_.push_back(act);
+  if (unlogged_.size() < kMaxUnlogged) {
+    unlogged_.push_back(act);
+    host_.keep_acts(unlogged_);
+  }
   send(now, act, leader);
 }
 
 Instant Scribe::poll(Instant now, LeaderTerm* leader) {
-  std::erase_if(unlogged_, [&](const state::Act& act) {
+  const size_t logged = std::erase_if(unlogged_, [&](const state::Act& act) {
     return std::ranges::count(gatekeeper_.standing().recent_acts, act) > 0;
   });
+  if (logged > 0) host_.keep_acts(unlogged_);
   if (unlogged_.empty()) return kNever;
   if (now < next_try_) return next_try_;
   next_try_ = now + kRetryPeriod;

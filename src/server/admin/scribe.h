@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "server/admin/gatekeeper.h"
+#include "server/host.h"
 #include "server/options.h"
 
 namespace larch::server {
@@ -12,11 +13,18 @@ namespace larch::server {
 class LeaderTerm;
 
 // Gets operators' actions into the log. The server that is asked does so, not the tool, and it keeps trying
-// until they have applied, since it may be a follower or there may be no leader.
+// until they have applied, since it may be a follower or there may be no leader. The host keeps them
+// meanwhile.
 class Scribe {
  public:
-  Scribe(const consensus::Raft& raft, Peers& peers, const Gatekeeper& gatekeeper, const Options& options)
-      : raft_(raft), peers_(peers), gatekeeper_(gatekeeper), options_(options) {}
+  Scribe(const consensus::Raft& raft, Peers& peers, Host& host, const Gatekeeper& gatekeeper,
+         const Options& options)
+      : raft_(raft),
+        peers_(peers),
+        host_(host),
+        gatekeeper_(gatekeeper),
+        options_(options),
+        unlogged_(host.kept_acts()) {}
 
   // A tool repeats its call until it is done, so a repeat on the same connection is not another action.
   void record(Instant now, wire::ConnectionId connection, const std::string& what, LeaderTerm* leader);
@@ -28,6 +36,7 @@ class Scribe {
 
   const consensus::Raft& raft_;
   Peers& peers_;
+  Host& host_;
   const Gatekeeper& gatekeeper_;
   const Options& options_;
   std::map<wire::ConnectionId, std::string> last_asked_;

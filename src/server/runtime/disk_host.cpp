@@ -43,6 +43,7 @@ DiskHost::DiskHost(net::Loop& loop, wire::Transport& transport, storage::DataFol
       replica_(std::make_shared<Replica>(folder.store(), options)),
       chores_({.name = "chores", .threads = kChoreThreads, .niceness = 10}),
       file_senders_({.name = "file-sender", .threads = kFileSenderThreads, .niceness = 10}),
+      act_keeper_({.name = "act-keeper"}),
       log_reader_({.name = "log-reader"}),
       log_writer_({.name = "log-writer", .spin = Spinner::kLong},
                   [this](auto& batches) { write_batches(batches); }),
@@ -218,6 +219,31 @@ void DiskHost::install_snapshot() {
   discard(std::move(other));  // Deleting the old store takes a while.
 }
 
+// The server's own log has each line too, so a failure here is no reason to stop.
+void DiskHost::keep_acts(const std::vector<state::Act>& unlogged) {
+  act_keeper_.submit([this, unlogged] {
+    try {
+      if (unlogged.empty()) {
+        std::filesystem::remove(folder_.acts_file());
+      } else {
+        storage::write_sealed(folder_.acts_file(), codec::encode(unlogged));
+      }
+    } catch (const std::system_error& error) {
+      log::warning("a restart may lose operators' actions: {}", error.what());
+    }
+  });
+}
+
+std::vector<state::Act> DiskHost::kept_acts() const {
+  if (!exists(folder_.acts_file())) return {};
+  try {
+    return codec::decode<std::vector<state::Act>>(storage::read_sealed(folder_.acts_file()));
+  } catch (const std::runtime_error& error) {
+    log::warning("some operators' actions may be missing from the record: {}", error.what());
+    return {};
+  }
+}
+
 void DiskHost::stop(const std::string& why) {
   log::error("stopping: {}", why);
   std::_Exit(kContradictionExitCode);
@@ -251,12 +277,16 @@ void DiskHost::run_admin(wire::ConnectionId connection, wire::AdminCall call) {
                  []() -> std::string { throw Error(Status::retry, "too many admin calls"); });
   }
   if (replica::FileService::serves(call.verb)) {
-    return file_senders_.submit([this, connection, call] { send_reply(connection, files_.handle(call)); });
+    const auto send = [this, connection, call] {
+      file_senders_.submit([this, connection, call] { send_reply(connection, files_.handle(call)); });
+    };
+    if (call.verb == "files_read") return send();  // Its `files_open` has waited already.
+    return act_keeper_.submit(send);
   }
   applier_.submit(Task([this, connection, tag, call = std::move(call)] {
     std::function<std::string()> body;
     try {
-      body = prepare_listing(replica_->machine, call);
+      body = prepare_listing(replica_->machine, *replica_->store, call);
     } catch (...) {
       body = [failure = std::current_exception()]() -> std::string { std::rethrow_exception(failure); };
     }

@@ -34,6 +34,8 @@ class DiskHost final : public Host, private net::Loop::Poller {
   void read(std::vector<ReadJobPtr> jobs) override;
   void fetch_snapshot(const consensus::FetchSnapshot& fetch) override;
   void run_admin(wire::ConnectionId connection, wire::AdminCall call) override;
+  void keep_acts(const std::vector<state::Act>& unlogged) override;
+  std::vector<state::Act> kept_acts() const override;
   void stop(const std::string& why) override;
   void discard(std::shared_ptr<void> garbage) override {
     chores_.submit([garbage = std::move(garbage)] {});
@@ -83,6 +85,7 @@ class DiskHost final : public Host, private net::Loop::Poller {
   // Each stops before those above it, which it may hand work to.
   Chores chores_;
   Chores file_senders_;  // Apart from the chores, which can take hours.
+  Chores act_keeper_;
   Chores log_reader_;
   Workers<consensus::WriteBatch> log_writer_;
   Workers<ApplyJob> applier_;

@@ -4,11 +4,13 @@
 #include <string>
 
 #include "state/machine.h"
+#include "storage/rocks_store.h"
 
 namespace larch::server {
 
 // For the admin verbs that show replicated state. Call it on the applying thread. It returns the work that
 // writes the reply's body, which is slow and may run on any thread. Throws Error.
-std::function<std::string()> prepare_listing(state::Machine& machine, const wire::AdminCall& call);
+std::function<std::string()> prepare_listing(state::Machine& machine, const storage::RocksStore& store,
+                                             const wire::AdminCall& call);
 
 }  // namespace larch::server
