@@ -36,6 +36,15 @@ inline std::string describe(const replica::Point& point) {
                      point.inputs ? "part of " : "", point.last.value, admin::format_time(*point.time));
 }
 
+// At least one.
+inline std::vector<replica::Stretch> followed(const replica::Archive& archive,
+                                              const std::vector<replica::Backup>& backups) {
+  std::vector<replica::Stretch> stretches = replica::stretches_from(archive, backups);
+  if (stretches.empty())
+    throw std::runtime_error("every backup is older than the archived log, or in a gap of it; take another");
+  return stretches;
+}
+
 // How a command finds a backup, and a moment after it.
 struct ArchiveOptions {
   std::string folder;

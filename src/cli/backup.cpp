@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <set>
+#include <thread>
 
 #include "admin/client.h"
 #include "cli/archive_options.h"
@@ -13,6 +14,7 @@
 #include "replica/follow.h"
 #include "replica/log_archive.h"
 #include "replica/verify.h"
+#include "storage/stop.h"
 
 namespace larch::cli {
 namespace {
@@ -57,8 +59,11 @@ void add_backup(CLI::App& larch) {
       "It holds every write acknowledged before it began, and copies only files that the folder lacks.");
   command.callback([arguments, cluster] {
     if (arguments->unfollow) {
-      admin::Client(cluster->load()).call_leader("log_forget");
-      return fmt::print("the servers keep no log for an archive until one follows again\n");
+      admin::Client client(cluster->load());
+      client.find_leader();
+      std::this_thread::sleep_for(state::kSilenceOfARetiredArchive);  // One may only just have stopped.
+      client.call_leader("log_forget");
+      return fmt::print("the servers keep the log only for the archives that follow it now\n");
     }
     if (arguments->folder.empty()) throw CLI::RequiredError("--to");
     replica::BackupOptions& options = arguments->options;
@@ -86,6 +91,7 @@ void restore_local_cluster(const replica::Archive& archive, const replica::Point
   if (exists(local.folder) && !is_empty(local.folder)) {
     throw std::runtime_error(local.folder.string() + " is not empty; a restore forms a new cluster");
   }
+  storage::delete_at_a_stop(local.folder);
   try {
     const config::Config config = launch::write_local_config(local);
     for (const config::Server& server : config.servers)
@@ -122,12 +128,15 @@ void check(const replica::Archive& archive, const RestoreArguments& arguments) {
   fmt::print("{}, all intact\n", describe(point));
   const storage::Path log = archive.log_folder(point.backup.cluster);
   if (arguments.moment || !exists(log)) return;
-  if (arguments.number != 0 && point.last < replica::read_log_head(log).began)
+  const std::vector<replica::Backup> backups = arguments.backups();
+  if (arguments.number != 0 && replica::stretches_from(archive, backups).empty())
     return fmt::print("the archived log begins after that backup\n");
-  const replica::Backup oldest = replica::oldest_followed(archive, arguments.backups());
-  const Index last = replica::find_point(archive, {oldest}, replica::Latest{}).last;
+  const std::vector<replica::Stretch> stretches = followed(archive, backups);
+  const std::vector<replica::Point> ends = replica::points_up_to(archive, stretches, replica::Latest{});
   replica::log_from(archive, point.backup);
-  fmt::print("the log from entry {} through entry {}, all intact\n", oldest.listing.index.value, last.value);
+  for (const replica::Point& end : ends)
+    fmt::print("the log from entry {} through entry {}, all intact\n", end.backup.listing.index.value,
+               end.last.value);
 }
 
 void restore(const RestoreArguments& arguments) {

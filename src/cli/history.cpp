@@ -45,13 +45,15 @@ struct Arguments : ArchiveOptions {
   }
 };
 
-// The newest backup from which a replay meets every entry since then.
-replica::Backup first_backup(const Arguments& arguments, const replica::Archive& archive) {
-  const std::vector<replica::Backup> backups = arguments.backups();
-  replica::Backup oldest = replica::oldest_followed(archive, backups);
-  if (!arguments.since) return oldest;
-  const std::optional<replica::Backup> later = replica::newest_before(archive, backups, *arguments.since);
-  return later.value_or(oldest);
+// From the newest backup from which a replay meets every entry since then.
+std::vector<replica::Stretch> stretches_asked_for(const Arguments& arguments,
+                                                  const replica::Archive& archive) {
+  std::vector<replica::Backup> backups = arguments.backups();
+  const auto later =
+      arguments.since ? replica::newest_before(archive, backups, *arguments.since) : std::nullopt;
+  if (later)
+    backups.erase(backups.begin(), std::ranges::find(backups, later->number, &replica::Backup::number));
+  return followed(archive, backups);
 }
 
 void show_acts(const Arguments& arguments, const ClusterOptions& cluster) {
@@ -67,7 +69,12 @@ void show_acts(const Arguments& arguments, const ClusterOptions& cluster) {
       show(act);
   } else {
     const replica::Archive archive(arguments.folder);
-    replica::list_acts(archive, first_backup(arguments, archive), show);
+    const std::vector<replica::Backup> backups = arguments.backups();
+    const storage::Path log = archive.log_folder(backups.front().cluster);
+    std::optional<replica::Backup> from;
+    if (arguments.since) from = replica::newest_before(archive, backups, *arguments.since);
+    if (arguments.number != 0) from = followed(archive, backups).front().backup;
+    replica::list_acts(log, from ? from->listing.index : replica::first_archived(log), show);
   }
 }
 
@@ -76,11 +83,7 @@ void show_changes(const Arguments& arguments) {
   if (arguments.folder.empty()) throw CLI::RequiredError("--from");
   const Key root = arguments.root();
   const replica::Archive archive(arguments.folder);
-  const replica::Point point = replica::find_point(archive, {first_backup(arguments, archive)},
-                                                   arguments.moment.value_or(replica::Latest{}));
-  replica::warn_of_setbacks(point);
-  std::cerr << "replaying " << describe(point) << '\n';
-  replica::list_changes(archive, point, root, arguments.scratch_folder(), [&](const replica::Change& change) {
+  const auto show = [&](const replica::Change& change) {
     if (arguments.since && change.when.latest() < *arguments.since) return;
     const std::string time = admin::format_time(change.when.time);
     const std::string latest = admin::format_time(change.when.latest());
@@ -98,7 +101,13 @@ void show_changes(const Arguments& arguments) {
         {latest == time ? time : fmt::format("{}..{}", time, latest),
          fmt::format("entry {}", change.entry.value), fmt::format("{}@{}", owner.user, owner.machine),
          fmt::format("{}[{}]", owner.program, owner.process), change.what});
-  });
+  };
+  for (const replica::Point& point : replica::points_up_to(archive, stretches_asked_for(arguments, archive),
+                                                           arguments.moment.value_or(replica::Latest{}))) {
+    replica::warn_of_setbacks(point);
+    std::cerr << "replaying " << describe(point) << '\n';
+    replica::list_changes(archive, point, root, arguments.scratch_folder(), show);
+  }
 }
 
 void recover(const Arguments& arguments) {

@@ -8,6 +8,8 @@
 #include <regex>
 #include <set>
 
+#include "base/file.h"
+#include "base/log.h"
 #include "replica/log_archive.h"
 #include "storage/checksum.h"
 
@@ -95,10 +97,23 @@ Backup Archive::read(uint64_t number) const {
   return backup;
 }
 
+Archive::Manifests Archive::read_all() const {
+  Manifests all;
+  for (const uint64_t number : numbers()) {
+    try {
+      all.sound.push_back(read(number));
+    } catch (const Damaged& damage) {
+      log::warning("{}, so backup {} can't be used. Delete that file to free its space", damage.what(),
+                   number);
+      all.damaged.push_back(number);
+    }
+  }
+  return all;
+}
+
 std::vector<Backup> Archive::backups_of(const std::string& cluster) const {
   std::vector<Backup> backups;
-  for (const uint64_t number : numbers()) {
-    Backup backup = read(number);
+  for (Backup& backup : read_all().sound) {
     if (!cluster.empty() && backup.cluster != cluster) continue;
     auto place = backups.end();
     for (auto other = backups.rbegin(); other != backups.rend(); ++other) {
@@ -113,6 +128,16 @@ std::vector<Backup> Archive::backups_of(const std::string& cluster) const {
 
 std::vector<Backup> Archive::backups_of_one(const std::string& cluster) const {
   std::vector<Backup> backups = backups_of(cluster);
+  // Else an older state would be taken for the newest.
+  for (const uint64_t number : numbers()) {
+    if (std::ranges::any_of(backups, [&](const Backup& backup) { return backup.number >= number; })) continue;
+    try {
+      read(number);
+    } catch (const Damaged& damage) {
+      throw Damaged(
+          fmt::format("{}, and may be the newest backup's; choose another with --backup", damage.what()));
+    }
+  }
   std::set<std::string> clusters;
   for (const Backup& backup : backups) clusters.insert(backup.cluster);
   if (clusters.empty()) {
@@ -182,11 +207,23 @@ void Archive::keep_newest(const std::string& cluster, size_t count) const {
     }
   }
   storage::sync_folder(folder_);
+  drop_unneeded_files();
   drop_log_before(log_folder(cluster), oldest);
+}
 
+void Archive::drop_unneeded_files(const Listing& coming) const {
   std::set<Path> unneeded(fs::directory_iterator(files_folder()), fs::directory_iterator{});
-  for (const uint64_t number : numbers()) {
-    for (const storage::CheckpointFile& file : read(number).listing.files) unneeded.erase(place_of(file));
+  const auto spare = [&](const Listing& listing) {
+    for (const storage::CheckpointFile& file : listing.files) unneeded.erase(place_of(file));
+  };
+  spare(coming);
+  const Manifests manifests = read_all();
+  for (const Backup& backup : manifests.sound) spare(backup.listing);
+  // It may be another cluster's only backup, which somebody could yet mend.
+  for (const uint64_t number : manifests.damaged) {
+    const std::string text = read_file(manifest_path(number));
+    std::erase_if(unneeded,
+                  [&](const Path& path) { return text.find(path.filename().native()) != std::string::npos; });
   }
   for (const Path& path : unneeded) {
     if (path.filename().native().size() == storage::Checksum::kDigits) fs::remove(path);

@@ -37,9 +37,10 @@ class Archive {
   // Throws storage::Damaged, or std::runtime_error if there is no such backup.
   Backup read(uint64_t number) const;
   // Oldest first, by what they hold: a stale one comes before those that are further along. Without a name,
-  // all.
+  // all. It warns of damaged manifests, and leaves them out.
   std::vector<Backup> backups_of(const std::string& cluster) const;
-  // The same, but never empty. Without a name, the folder must hold only one cluster's.
+  // The same, but never empty. Without a name, the folder must hold only one cluster's. Throws
+  // storage::Damaged if a damaged manifest is later than all of these.
   std::vector<Backup> backups_of_one(const std::string& cluster) const;
   // Checks every byte, and copies the files into `folder` unless that is empty. Throws storage::Damaged.
   void check(const Backup& backup, const storage::Path& copy_into = {}) const;
@@ -52,8 +53,16 @@ class Archive {
   // Deletes all but that cluster's newest `count` backups and the last taken, its log before them, and every
   // file that no backup needs.
   void keep_newest(const std::string& cluster, size_t count) const;
+  // Deletes the files that neither a backup nor `coming` names.
+  void drop_unneeded_files(const Listing& coming = {}) const;
 
  private:
+  struct Manifests {
+    std::vector<Backup> sound;
+    std::vector<uint64_t> damaged;
+  };
+
+  Manifests read_all() const;
   storage::Path manifest_path(uint64_t number) const;
   void check(const Backup& backup, const storage::CheckpointFile& file, const storage::Path& copy_into) const;
 

@@ -8,6 +8,7 @@
 
 #include "admin/status.h"
 #include "base/codec.h"
+#include "base/log.h"
 #include "launch/setup.h"
 #include "net/authority.h"
 #include "net/descriptor.h"
@@ -16,6 +17,7 @@
 #include "replica/replay.h"
 #include "state/ledger.h"
 #include "state/restore.h"
+#include "storage/as_owner.h"
 
 namespace larch::replica {
 namespace {
@@ -24,6 +26,11 @@ namespace {
 constexpr int kTriesForAFingerprint = 3;
 constexpr Duration kLeastPatience = 5s;
 
+struct Source {
+  ServerId id;
+  Index at_least;
+};
+
 Index least_entry_of_a_backup(const std::vector<admin::Answer>& answers) {
   if (const std::optional<Index> end = end_of_acknowledged_writes(answers)) return *end;
   throw std::runtime_error(
@@ -31,32 +38,98 @@ Index least_entry_of_a_backup(const std::vector<admin::Answer>& answers) {
       "--allow-stale takes one all the same");
 }
 
+// Trouble with earlier backups must not keep this one from being taken, here or in make_room.
+ServerId last_source(const Archive& archive, const std::string& cluster) {
+  try {
+    const std::vector<Backup> backups = archive.backups_of(cluster);
+    return backups.empty() ? ServerId{} : backups.back().source;
+  } catch (const std::runtime_error&) {
+    return {};
+  }
+}
+
+// What an interrupted backup left may be what keeps this one from fitting.
+void make_room(const Archive& archive, const Listing& coming) {
+  try {
+    archive.drop_unneeded_files(coming);
+  } catch (const std::runtime_error& error) {
+    log::warning("{}", error.what());
+  }
+}
+
+// The best first, and at least one. Each server has files of its own, so only a backup from the same one as
+// before is incremental.
+std::vector<Source> sources_among(const std::vector<admin::Answer>& answers, ServerId previous,
+                                  const BackupOptions& options) {
+  const Index needed = options.allow_stale ? Index{} : least_entry_of_a_backup(answers);
+  if (options.source) return {{options.source, needed}};
+  admin::ClusterStatus cluster = admin::summarize(answers);
+  Index furthest;
+  for (const admin::ServerStatus& server : cluster.servers) {
+    if (server.verified) furthest = std::max(furthest, server.applied_index);
+  }
+  // Without a leader, none will get further than it is.
+  const auto reach = [&](const admin::ServerStatus& server) {
+    return cluster.leader && server.verified ? furthest : server.applied_index;
+  };
+  std::ranges::stable_sort(cluster.servers, std::greater(), [&](const admin::ServerStatus& server) {
+    return std::tuple(server.reachable, cluster.leader && server.verified, reach(server), server.verified,
+                      server.voter.value_or(false), server.id != cluster.leader, server.id == previous,
+                      server.applied_index);
+  });
+  std::vector<Source> sources;
+  for (const admin::ServerStatus& server : cluster.servers) {
+    if (sources.empty() || server.reachable)
+      sources.push_back({server.id, options.allow_stale ? reach(server) : needed});
+  }
+  return sources;
+}
+
 std::optional<Fingerprint> fingerprint_on(admin::Client& client, ServerId server, Index index,
-                                          Duration patience) {
+                                          const FetchOptions& options) {
   return fingerprint_at(index, [&](Index wanted) -> std::optional<consensus::Entry> {
     try {
-      const std::string arguments = nlohmann::json{{"first", wanted.value}}.dump();
+      const std::string arguments =
+          nlohmann::json{{"first", wanted.value}, {"stale", options.allow_stale}}.dump();
+      const Duration patience = std::max(options.patience, kLeastPatience);
       return codec::decode<LogPiece>(client.call(server, "log_read", arguments, patience)).entries.at(0);
     } catch (const Error& refusal) {
       if (refusal.status() != Status::view_lost) throw;
-      return std::nullopt;
+    } catch (const admin::Unreachable&) {
+      if (!options.allow_stale) throw;  // After a power cut, a store may be ahead of its log.
     }
+    return std::nullopt;
   });
 }
 
-// Each server has files of its own, so only a backup from the same one as before is incremental.
-ServerId choose_source(const admin::ClusterStatus& cluster, const Archive& archive, const std::string& id) {
-  ServerId previous;
-  try {
-    previous = archive.backups_of_one(id).back().source;
-  } catch (const std::runtime_error&) {
-    previous = {};
+// Sets the backup's source, listing and fingerprint.
+std::unique_ptr<Download> open_on(admin::Client& client, Source source, const FetchOptions& options,
+                                  Backup& backup) {
+  std::unique_ptr<Download> download;
+  backup.source = source.id;
+  for (int tries = options.allow_stale ? 1 : kTriesForAFingerprint; tries > 0 && !backup.fingerprint;
+       --tries) {
+    download.reset();
+    download = std::make_unique<Download>(ask_of(client, source.id), source.at_least, options);
+    backup.listing = download->listing();
+    backup.fingerprint = fingerprint_on(client, source.id, backup.listing.index, options);
+    source.at_least = backup.listing.index + 1;
   }
-  const auto merit = [&](const admin::ServerStatus& server) {
-    return std::tuple(server.reachable, server.verified, server.voter.value_or(false),
-                      server.id != cluster.leader, server.id == previous, server.applied_index);
-  };
-  return std::ranges::max(cluster.servers, {}, merit).id;
+  return download;
+}
+
+// A server may look sound, and yet be cut off from the others, or be copying the leader's store.
+std::unique_ptr<Download> open_first(admin::Client& client, std::span<const Source> sources,
+                                     const FetchOptions& options, Backup& backup) {
+  for (; sources.size() > 1; sources = sources.subspan(1)) {
+    try {
+      return open_on(client, sources.front(), options, backup);
+    } catch (const std::runtime_error& error) {
+      if (options.stop.stop_requested()) throw;
+      log::warning("{}, so server {} is tried", error.what(), sources[1].id.value);
+    }
+  }
+  return open_on(client, sources.front(), options, backup);
 }
 
 // The old cluster, or another restore, may have given out any number of fences since the point, and only time
@@ -74,30 +147,25 @@ BackupReport take_backup(const config::Config& config, const Archive& archive, c
   Backup backup{.began = fmt::format("{:%FT%TZ}", fmt::gmtime(std::time(nullptr))),
                 .cluster = config.cluster_id(),
                 .may_be_stale = options.allow_stale};
+  admin::Client client(config);
   storage::make_folder(archive.folder());
   storage::make_folder(archive.files_folder());
+  const storage::AsOwner as_owner(archive.files_folder());
   const storage::File lock = storage::lock_folder(archive.folder());
+  remove_abandoned_scratch(archive.folder());
 
-  admin::Client client(config);
   std::vector<admin::Answer> answers = client.survey();
   if (!options.allow_stale && !admin::summarize(answers).leader) {
     client.find_leader();
     answers = client.survey();
   }
-  Index at_least = options.allow_stale ? Index{} : least_entry_of_a_backup(answers);
-  backup.source =
-      options.source ? options.source : choose_source(admin::summarize(answers), archive, backup.cluster);
-
-  const FetchOptions fetch{
-      .bytes_per_second = options.bytes_per_second, .patience = options.patience, .stop = options.stop};
-  std::optional<Download> download;
-  for (int tries = options.allow_stale ? 1 : kTriesForAFingerprint; tries > 0 && !backup.fingerprint;
-       --tries) {
-    backup.listing = download.emplace(ask_of(client, backup.source), at_least, fetch).listing();
-    backup.fingerprint = fingerprint_on(client, backup.source, backup.listing.index,
-                                        std::max<Duration>(options.patience, kLeastPatience));
-    at_least = backup.listing.index + 1;
-  }
+  const FetchOptions fetch{.bytes_per_second = options.bytes_per_second,
+                           .patience = options.patience,
+                           .allow_stale = options.allow_stale,
+                           .stop = options.stop};
+  const std::unique_ptr<Download> download = open_first(
+      client, sources_among(answers, last_source(archive, backup.cluster), options), fetch, backup);
+  if (options.keep) make_room(archive, backup.listing);
   for (const storage::CheckpointFile& file : backup.listing.files)
     download->copy(file, archive.place_of(file));
   archive.add(backup);

@@ -34,9 +34,10 @@ Ask ask_of(admin::Client& client, ServerId server) {
 
 Download::Download(Ask ask, Index at_least, FetchOptions options)
     : ask_(std::move(ask)), options_(std::move(options)), number_(random_number()) {
-  listing_ =
-      nlohmann::json::parse(call("files_open", {{"checkpoint", number_}, {"at_least", at_least.value}}))
-          .get<Listing>();
+  listing_ = nlohmann::json::parse(call("files_open", {{"checkpoint", number_},
+                                                       {"at_least", at_least.value},
+                                                       {"stale", options_.allow_stale}}))
+                 .get<Listing>();
   if (listing_.index < at_least) {
     throw std::runtime_error(fmt::format("the server offered a copy as of entry {}, and entry {} is needed",
                                          listing_.index.value, at_least.value));

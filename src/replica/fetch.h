@@ -13,6 +13,7 @@ struct FetchOptions {
   uint64_t bytes_per_second = 200 << 20;
   Duration patience = 20s;   // For each answer of the source, through retries and broken connections.
   Duration long_pass = 60s;  // A copy that took longer is brought up to date from a newer checkpoint.
+  bool allow_stale = false;  // Also from a server that has not caught up since it started.
   std::stop_token stop;      // Ends the fetch, within a few seconds if the source is silent.
 };
 

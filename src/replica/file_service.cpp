@@ -115,9 +115,12 @@ std::string FileService::read_log(Index first, Index last) {
 std::string FileService::open(uint64_t number, Index at_least) {
   const std::lock_guard one_at_a_time(opening_);
   if (const auto repeated = find(number)) return nlohmann::json(repeated->listing).dump();
-  if (const std::lock_guard lock(mutex_); offers_.size() >= kMaxCheckpoints) {
-    throw Error(Status::retry, "too many copies of this server are in progress");
-  }
+  const auto is_full = [&] {
+    const std::lock_guard lock(mutex_);
+    return offers_.size() >= kMaxCheckpoints;
+  };
+  if (is_full()) close_idle(idle_limit_ / 4);
+  if (is_full()) throw Error(Status::retry, "too many copies of this server are in progress");
   const std::shared_ptr<storage::RocksStore> store = folder_.store();
   const Index applied = store->bookmark().index;
   if (applied < std::max(at_least, Index{1})) throw Error(Status::retry, "this server has not caught up yet");
@@ -149,18 +152,25 @@ void FileService::close(uint64_t number) {
   lock.unlock();
 }
 
+void FileService::close_idle(Duration limit) {
+  std::vector<uint64_t> idle;
+  {
+    const std::lock_guard lock(mutex_);
+    for (const auto& [number, offer] : offers_) {
+      if (BootClock::now() - offer->last_use > limit) idle.push_back(number);
+    }
+  }
+  for (const uint64_t number : idle) close(number);
+}
+
 void FileService::expire(const std::stop_token& stop) {
   std::condition_variable_any stopped;
   while (!stop.stop_requested()) {
-    std::vector<uint64_t> idle;
     {
       std::unique_lock lock(mutex_);
       stopped.wait_for(lock, stop, idle_limit_ / 4, [] { return false; });
-      for (const auto& [number, offer] : offers_) {
-        if (BootClock::now() - offer->last_use > idle_limit_) idle.push_back(number);
-      }
     }
-    for (const uint64_t number : idle) close(number);
+    close_idle(idle_limit_);
   }
 }
 

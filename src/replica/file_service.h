@@ -15,7 +15,7 @@ inline constexpr uint64_t kMaxChunkBytes = 512 << 10;
 
 // Serves copies of this server's store to a replica that is being rebuilt, and to `larch backup`.
 // The caller picks the number of its `checkpoint`, so every verb is safe to repeat.
-//   files_open  {checkpoint, at_least}           -> {index, files: [{name, size, checksum}]}, or `retry`
+//   files_open  {checkpoint, at_least, stale}    -> {index, files: [{name, size, checksum}]}, or `retry`
 //   files_read  {checkpoint, name, offset, size} -> the bytes, or `view_lost` once the checkpoint is gone
 //   files_doubt {checkpoint, name}               -> checks that file here, and stops if it is damaged
 //   files_close {checkpoint}
@@ -25,6 +25,7 @@ class FileService {
   static constexpr size_t kMaxCheckpoints = 4;
 
   // A checkpoint keeps old files from being deleted, so one that nobody reads for `idle_limit` is dropped.
+  // After a quarter of that, it gives way to a new one that finds no room.
   explicit FileService(storage::DataFolder& folder, Duration idle_limit = 60s);
 
   static bool serves(std::string_view verb) { return verb.starts_with("files_") || verb == "log_read"; }
@@ -39,6 +40,7 @@ class FileService {
   std::string open(uint64_t number, Index at_least);
   std::shared_ptr<const Offer> find(uint64_t number);
   void close(uint64_t number);
+  void close_idle(Duration limit);
   void expire(const std::stop_token& stop);
 
   storage::DataFolder& folder_;

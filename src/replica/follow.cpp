@@ -10,6 +10,7 @@
 #include "replica/log_source.h"
 #include "replica/secrets.h"
 #include "server/applier.h"
+#include "storage/as_owner.h"
 
 namespace larch::replica {
 namespace {
@@ -224,6 +225,11 @@ class Follower {
 }  // namespace
 
 void follow_log(const config::Config& config, const Archive& archive, const BackupOptions& options) {
+  if (storage::is_root_in_anothers(archive.files_folder())) {
+    throw std::runtime_error(
+        archive.folder().string() +
+        " is another user's, who could not read a log that root had archived; follow as that user");
+  }
   storage::make_folder(archive.folder());
   Follower(config, archive, options).run();
 }

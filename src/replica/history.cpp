@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "base/log.h"
 #include "base/overloaded.h"
 #include "base/parts.h"
 #include "extract/parser.h"
@@ -104,11 +105,16 @@ void list_changes(const Archive& archive, const Point& point, const Key& root, c
   }
 }
 
-void list_acts(const Archive& archive, const Backup& from,
+void list_acts(const storage::Path& folder, Index first,
                const std::function<void(const state::Act&)>& visit) {
   std::set<state::Act> seen;
-  LogReader log(archive.log_folder(from.cluster), from.listing.index);
-  while (const std::optional<DatedEntry> dated = log.next()) {
+  const std::vector<Gap> gaps = gaps_in(folder);
+  std::optional<LogReader> reader(std::in_place, folder, first);
+  while (const std::optional<DatedEntry> dated = reader->next()) {
+    if (const auto gap = std::ranges::find(gaps, dated->entry.index, &Gap::after); gap != gaps.end()) {
+      log::warning("the archive has a gap between entries {} and {}", gap->after.value, gap->resumes.value);
+      reader.emplace(folder, gap->resumes);
+    }
     const state::Entry contents = server::contents_of(dated->entry);
     for_each_part<state::Act>(contents, [&](const state::Act& act) {
       if (seen.insert(act).second) visit(act);

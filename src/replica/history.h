@@ -25,9 +25,8 @@ struct Change {
 void list_changes(const Archive& archive, const Point& point, const Key& root, const storage::Path& scratch,
                   const std::function<void(const Change&)>& visit);
 
-// Visits the operators' actions in all of a cluster's archived log from the backup on, each once.
-void list_acts(const Archive& archive, const Backup& from,
-               const std::function<void(const state::Act&)>& visit);
+// Visits the operators' actions in the log in that folder, from that entry on, each once.
+void list_acts(const storage::Path& folder, Index first, const std::function<void(const state::Act&)>& visit);
 
 // Writes the subtree as it was at the point, as a ZWR extract. Returns the count of nodes.
 uint64_t recover_subtree(const Archive& archive, const Point& point, const Key& root,

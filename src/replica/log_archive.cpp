@@ -2,12 +2,14 @@
 
 #include <fcntl.h>
 #include <fmt/core.h>
+#include <sys/utsname.h>
 #include <zstd.h>
 
 #include <regex>
 
 #include "base/check.h"
 #include "base/codec.h"
+#include "base/log.h"
 #include "base/random.h"
 #include "storage/checksum.h"
 
@@ -55,6 +57,20 @@ std::string expanded(std::string_view bytes) {
   return out;
 }
 
+struct Missing : Damaged {
+  using Damaged::Damaged;
+};
+
+std::string damage_at(Index index, const std::string& cause) {
+  return fmt::format("the archived log is damaged at entry {}: {}", index.value, cause);
+}
+
+std::string place_of(const Path& folder) {
+  utsname machine{};
+  ::uname(&machine);
+  return fmt::format("{}:{}", machine.nodename, fs::canonical(folder).string());
+}
+
 void write_head(const Path& folder, const LogHead& head) {
   storage::write_sealed(folder / kHead, codec::encode(head));
 }
@@ -70,13 +86,36 @@ LogHead read_log_head(const Path& folder) {
   std::string bytes = storage::read_sealed(folder / kHead);
   const auto format = codec::Decoder(bytes).next<uint32_t>();
   if (format == kFormatWithoutFingerprint) {
-    bytes += codec::encode(Fingerprint{});
+    bytes += codec::encode(Fingerprint{}) + codec::encode(std::vector<Gap>()) + codec::encode(std::string());
   } else if (format != LogHead().format) {
     throw std::runtime_error(
         fmt::format("{} is in format {}, and this version of Larch reads up to format {}", folder.string(),
                     format, LogHead().format));
   }
-  return codec::decode<LogHead>(bytes);
+  auto head = codec::decode<LogHead>(bytes);
+  if (head.gaps.empty() && head.unbroken_from != head.began)
+    head.gaps.push_back({.resumes = head.unbroken_from});
+  return head;
+}
+
+Index first_archived(const Path& folder) {
+  const std::map<Index, Path> segments = segments_in(folder);
+  return segments.empty() ? Index{1} : segments.begin()->first;
+}
+
+std::vector<Gap> gaps_in(const Path& folder) {
+  std::vector<Gap> gaps = read_log_head(folder).gaps;
+  if (gaps.empty() || gaps.front().after) return gaps;
+  Gap& gap = gaps.front();
+  const std::map<Index, Path> segments = segments_in(folder);
+  const auto later = segments.lower_bound(gap.resumes);
+  if (later == segments.begin()) return gaps;
+  LogReader log(folder, std::prev(later)->first);
+  try {
+    while (const std::optional<DatedEntry> dated = log.next()) gap.after = dated->entry.index;
+  } catch (const Missing&) {  // NOLINT(bugprone-empty-catch): That is the gap.
+  }
+  return gaps;
 }
 
 std::optional<Fingerprint> archived_fingerprint(const Path& folder, Index index) {
@@ -87,8 +126,11 @@ std::optional<Fingerprint> archived_fingerprint(const Path& folder, Index index)
 }
 
 void drop_log_before(const Path& folder, Index index) {
+  const std::map<Index, Path> segments = segments_in(folder);
+  if (segments.size() < 2) return;
+  index = std::min(index, read_log_head(folder).segment);  // A later file may be a torn write.
   Path previous;
-  for (const auto& [first, path] : segments_in(folder)) {
+  for (const auto& [first, path] : segments) {
     if (first > index) return;
     if (!previous.empty()) fs::remove(previous);
     previous = path;
@@ -99,21 +141,31 @@ LogWriter::LogWriter(Path folder, uint64_t segment_bytes)
     : folder_(std::move(folder)), segment_bytes_(segment_bytes) {
   storage::make_folder(folder_);
   lock_ = storage::lock_folder(folder_);
-  const std::map<Index, Path> segments = segments_in(folder_);
-  if (segments.empty() && !fs::exists(folder_ / kHead)) write_head(folder_, {.archive = random_number()});
+  const std::string place = place_of(folder_);
+  if (segments_in(folder_).empty() && !fs::exists(folder_ / kHead))
+    write_head(folder_, {.archive = random_number(), .place = place});
   head_ = read_log_head(folder_);
-  for (const auto& [first, path] : segments) {
+  drop_torn_writes();
+  if (std::exchange(head_.format, LogHead().format) == kFormatWithoutFingerprint) {
+    if (head_.segment) head_.fingerprint = archived_fingerprint(folder_, head_.last.index).value();
+    head_.place = place;
+  }
+  if (const std::string before = std::exchange(head_.place, place); before != place) {
+    log::warning("this archive was at {}. If none follows there now, run `larch backup --unfollow`", before);
+    head_.archive = random_number();
+    write_head(folder_, head_);
+  }
+}
+
+void LogWriter::drop_torn_writes() const {
+  for (const auto& [first, path] : segments_in(folder_)) {
     if (first > head_.segment) fs::remove(path);
   }
-  const bool lacks_fingerprint = std::exchange(head_.format, LogHead().format) == kFormatWithoutFingerprint;
   if (!head_.segment) return;
   const Path last = segment_path(folder_, head_.segment);
-  if (fs::exists(last) && fs::file_size(last) >= head_.bytes) {
-    fs::resize_file(last, head_.bytes);
-  } else {
+  if (!fs::exists(last) || fs::file_size(last) < head_.bytes)
     throw Damaged(last.string() + " is missing, or has been cut short");
-  }
-  if (lacks_fingerprint) head_.fingerprint = archived_fingerprint(folder_, head_.last.index).value();
+  fs::resize_file(last, head_.bytes);
 }
 
 bool LogWriter::has_parted() const { return fs::exists(folder_ / kParted); }
@@ -126,6 +178,7 @@ void LogWriter::append(const std::vector<DatedEntry>& entries, Setbacks setbacks
   LogHead head = head_;
   if (!head.began) head.began = first;
   if (!head.segment || first != head.last.index + 1) head.unbroken_from = first;
+  if (head.segment && head.unbroken_from == first) head.gaps.push_back({head.last.index, first});
   if (head.unbroken_from == first || head.bytes >= segment_bytes_) {
     head.segment = first;
     head.bytes = 0;
@@ -194,17 +247,16 @@ void LogReader::open_segment() {
   const auto later = segments_.upper_bound(next_);
   if (later == segments_.begin()) {
     const Index through = later == segments_.end() ? head().last.index : later->first - 1;
-    fail(fmt::format("entries {} to {} are missing, which would be {}{}", next_.value, through.value,
-                     file_ ? "at the end of " + file_->path().string() + " or in " : "in ",
-                     file_ ? segment_path(folder_, next_).string() : folder_.string()));
+    throw Missing(damage_at(
+        next_, fmt::format("entries {} to {} are missing, which would be {}{}", next_.value, through.value,
+                           file_ ? "at the end of " + file_->path().string() + " or in " : "in ",
+                           file_ ? segment_path(folder_, next_).string() : folder_.string())));
   }
   file_.emplace(std::prev(later)->second, O_RDONLY);
   offset_ = 0;
   segments_.erase(segments_.begin(), later);
 }
 
-void LogReader::fail(const std::string& cause) const {
-  throw Damaged(fmt::format("the archived log is damaged at entry {}: {}", next_.value, cause));
-}
+void LogReader::fail(const std::string& cause) const { throw Damaged(damage_at(next_, cause)); }
 
 }  // namespace larch::replica

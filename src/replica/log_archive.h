@@ -19,6 +19,13 @@ struct DatedEntry {
   LARCH_FIELDS(time, entry)
 };
 
+// The entries between these two were never archived.
+struct Gap {
+  Index after;  // None if a head in format 1 told of it, and then see gaps_in().
+  Index resumes;
+  LARCH_FIELDS(after, resumes)
+};
+
 // How far the archive reaches. It is replaced after each append, so a file that was lost or cut short can be
 // told from the end of the log.
 struct LogHead {
@@ -32,11 +39,19 @@ struct LogHead {
   uint64_t bytes = 0;      // and how much of that file counts.
   Setbacks setbacks;
   Fingerprint fingerprint;  // As of the last. A head in format 1 has none until a writer opens it.
-  LARCH_FIELDS(format, archive, began, unbroken_from, last, time, segment, bytes, setbacks, fingerprint)
+  std::vector<Gap> gaps;
+  std::string place;  // The machine and folder for which `archive` was drawn.
+  LARCH_FIELDS(format, archive, began, unbroken_from, last, time, segment, bytes, setbacks, fingerprint, gaps,
+               place)
 };
 
 // Throws storage::Damaged, or std::runtime_error if there is no archive.
 LogHead read_log_head(const storage::Path& folder);
+
+// The oldest entry that has not been deleted.
+Index first_archived(const storage::Path& folder);
+// Oldest first. Throws as above.
+std::vector<Gap> gaps_in(const storage::Path& folder);
 
 // None if the archive ends before that entry. Throws storage::Damaged.
 std::optional<Fingerprint> archived_fingerprint(const storage::Path& folder, Index index);
@@ -46,7 +61,8 @@ void drop_log_before(const storage::Path& folder, Index index);
 
 class LogWriter {
  public:
-  // Makes the folder, locks it, and drops what a crash left beyond the head.
+  // Makes the folder, locks it, and drops what a crash left beyond the head. A folder that has been copied or
+  // moved gets a new id, since the servers would else keep the log only for whichever copy is ahead.
   explicit LogWriter(storage::Path folder, uint64_t segment_bytes = 64 << 20);
 
   const LogHead& head() const { return head_; }
@@ -59,6 +75,8 @@ class LogWriter {
   void note_parting() const;
 
  private:
+  void drop_torn_writes() const;
+
   const storage::Path folder_;
   const uint64_t segment_bytes_;
   storage::File lock_;

@@ -41,7 +41,9 @@ std::optional<Index> end_of_acknowledged_writes(const std::vector<admin::Answer>
 
 LogPiece LogSource::read(Index first, Duration patience) {
   std::set<ServerId> lacking;
-  const Instant began = BootClock::now();
+  // Since a server first said so. Until then, it may have been this machine that was cut off.
+  Instant lacked_at;
+  size_t tries_since = 0;
   for (size_t tries = 1;; ++tries) {
     look_around();
     const wire::ServerAddress server = choose();
@@ -57,10 +59,17 @@ LogPiece LogSource::read(Index first, Duration patience) {
       return piece;
     }
     shunned_until_[server.id] = now + kShunned;
+    if (lacking.empty()) {
+      lacked_at = now;
+      tries_since = 0;
+    }
+    ++tries_since;
     if (answer.status == Status::view_lost) lacking.insert(server.id);
+    if (!answer.reached) lacking.erase(server.id);
     const size_t servers = client_.servers().size();
-    if (lacking.size() >= servers || (!lacking.empty() && tries >= servers && now - began >= patience))
-      return {};
+    const bool has_waited =
+        answer.status == Status::view_lost && tries_since >= servers && now - lacked_at >= patience;
+    if (lacking.size() >= servers || (has_waited && 2 * lacking.size() >= servers)) return {};
     if (answer.reached && tries >= servers) check_log_reaches(first);
     std::this_thread::sleep_for(admin::kRetryPause);
   }
@@ -102,7 +111,9 @@ admin::Answer LogSource::ask(const wire::ServerAddress& server, Index first) {
   const Instant start = BootClock::now();
   admin::Answer answer =
       client_.ask(server, "log_read", nlohmann::json{{"first", first.value}}.dump(), timeout_);
-  timeout_ = std::clamp(2 * (BootClock::now() - start), kLeastTimeout, kMostTimeout);
+  // A quick refusal, as of a server that is down, says nothing of the link.
+  timeout_ = std::clamp(2 * (BootClock::now() - start),
+                        answer.status == Status::ok ? kLeastTimeout : timeout_, kMostTimeout);
   return answer;
 }
 

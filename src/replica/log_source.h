@@ -24,8 +24,9 @@ class LogSource {
       : config_(config), cluster_(std::move(cluster)), client_(config) {}
 
   // Some entries from `first` on, which was once committed, or with no `first` a recent one. It waits until a
-  // server has any. Empty if they have been dropped: by every member, or by all that answer within
-  // `patience`. Throws LogEndsEarlier, or std::runtime_error once the certificates are another cluster's.
+  // server has any. Empty if they have been dropped: by every member, or by half if no other gives them
+  // within `patience`. Throws LogEndsEarlier, or std::runtime_error once the certificates are another
+  // cluster's.
   LogPiece read(Index first, Duration patience);
 
  private:

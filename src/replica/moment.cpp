@@ -147,8 +147,26 @@ class TimeSearch {
   Index last_open_;
 };
 
+// Of the backup's own entry, if the archive has it.
+std::optional<state::WallTime> archived_time(const Archive& archive, const Backup& backup) {
+  try {
+    const std::optional<DatedEntry> own =
+        LogReader(archive.log_folder(backup.cluster), backup.listing.index).next();
+    return own ? std::optional(own->time) : std::nullopt;
+  } catch (const storage::Damaged&) {
+    return std::nullopt;
+  }
+}
+
+// The machine that took it may have had a fast clock, so the servers' must agree.
+bool is_later(const Archive& archive, const Backup& backup, state::WallTime time) {
+  if (backup.fingerprint) return backup.fingerprint->time > time;
+  const state::WallTime began = admin::parse_time(backup.began);
+  return began > time && archived_time(archive, backup).value_or(began) > time;
+}
+
 std::optional<Point> search_from(const Archive& archive, const Backup& backup, state::WallTime time) {
-  if (admin::parse_time(backup.began) > time) return std::nullopt;
+  if (is_later(archive, backup, time)) return std::nullopt;
   LogReader log = log_from(archive, backup);
   Point start = start_of(log, backup);
   for (const Setback& setback : start.setbacks) {
@@ -215,22 +233,54 @@ Point find_point(const Archive& archive, const std::vector<Backup>& backups, con
       backups.at(0).began, backups.at(0).listing.index.value));
 }
 
-Backup oldest_followed(const Archive& archive, const std::vector<Backup>& backups) {
-  const Index began = read_log_head(archive.log_folder(backups.at(0).cluster)).began;
-  for (const Backup& backup : backups) {
-    if (began && backup.listing.index >= began) return backup;
+std::vector<Stretch> stretches_from(const Archive& archive, const std::vector<Backup>& backups) {
+  const storage::Path folder = archive.log_folder(backups.at(0).cluster);
+  std::vector<Stretch> stretches;
+  Index first = read_log_head(folder).began;
+  const auto add = [&](std::optional<Index> last) {
+    const auto oldest = std::ranges::find_if(backups, [&](const Backup& backup) {
+      return first && backup.listing.index >= first && (!last || backup.listing.index <= *last);
+    });
+    if (oldest != backups.end()) stretches.push_back({*oldest, last});
+  };
+  for (const Gap& gap : gaps_in(folder)) {
+    add(gap.after);
+    first = gap.resumes;
   }
-  throw std::runtime_error("every backup is older than the archived log; take another");
+  add(std::nullopt);
+  return stretches;
+}
+
+std::vector<Point> points_up_to(const Archive& archive, const std::vector<Stretch>& stretches,
+                                const Moment& moment) {
+  const auto* until = std::get_if<state::WallTime>(&moment);
+  std::vector<Point> points;
+  for (const Stretch& stretch : stretches) {
+    if (until != nullptr && !points.empty() && is_later(archive, stretch.backup, *until)) break;
+    const auto ends_in_time = [&] {
+      return until == nullptr ||
+             LogReader(archive.log_folder(stretch.backup.cluster), *stretch.last).next().value().time <=
+                 *until;
+    };
+    if (!stretch.last || !ends_in_time()) {
+      points.push_back(find_point(archive, {stretch.backup}, moment));
+      break;
+    }
+    points.push_back(find_point(archive, {stretch.backup}, *stretch.last));
+    log::warning("the archive has a gap after entry {}, so nothing is known of the writes from there to {}",
+                 stretch.last->value,
+                 &stretch == &stretches.back()
+                     ? "the next backup"
+                     : fmt::format("entry {}", (&stretch + 1)->backup.listing.index.value));
+  }
+  return points;
 }
 
 std::optional<Backup> newest_before(const Archive& archive, const std::vector<Backup>& backups,
                                     state::WallTime time) {
-  const storage::Path folder = archive.log_folder(backups.at(0).cluster);
-  const Index began = read_log_head(folder).began;
-  for (auto backup = backups.rbegin(); backup != backups.rend() && backup->listing.index >= began; ++backup) {
-    if (admin::parse_time(backup->began) >= time) continue;
-    const std::optional<DatedEntry> last = LogReader(folder, backup->listing.index).next();
-    if (last && last->time < time) return *backup;
+  for (auto backup = backups.rbegin(); backup != backups.rend(); ++backup) {
+    if (!is_later(archive, *backup, time) && archived_time(archive, *backup).value_or(time) < time)
+      return *backup;
   }
   return std::nullopt;
 }

@@ -39,9 +39,18 @@ Point find_point(const Archive& archive, const std::vector<Backup>& backups, con
 // Tells the operator of each time that the servers' clocks were set back.
 void warn_of_setbacks(const Point& point);
 
-// The oldest backup that the archived log carries on from.
-Backup oldest_followed(const Archive& archive, const std::vector<Backup>& backups);
-// The newest such backup whose last entry is older than that time.
+// A part of the archived log that has no gap, from its oldest backup on.
+struct Stretch {
+  Backup backup;
+  std::optional<Index> last;  // Before the next gap.
+};
+// Oldest first. Empty if the log carries on from none of the backups.
+std::vector<Stretch> stretches_from(const Archive& archive, const std::vector<Backup>& backups);
+// For each stretch, how far to replay it to meet every archived entry up to the moment. Warns of the gaps.
+std::vector<Point> points_up_to(const Archive& archive, const std::vector<Stretch>& stretches,
+                                const Moment& moment);
+
+// The newest backup that the archived log carries on from, and whose last entry is older than that time.
 std::optional<Backup> newest_before(const Archive& archive, const std::vector<Backup>& backups,
                                     state::WallTime time);
 

@@ -18,6 +18,8 @@ state::Store& masked(state::Store& store) {
   return store;
 }
 
+}  // namespace
+
 void remove_abandoned_scratch(const storage::Path& parent) {
   for (const auto& folder : fs::directory_iterator(parent)) {
     if (!folder.path().filename().string().starts_with(kScratchPrefix)) continue;
@@ -30,8 +32,6 @@ void remove_abandoned_scratch(const storage::Path& parent) {
     }
   }
 }
-
-}  // namespace
 
 Replay::Replay(state::Store& store) : machine_(masked(store)), applier_(store, machine_, {}) {}
 
@@ -65,6 +65,7 @@ ScratchStore::ScratchStore(const Archive& archive, const Backup& backup, const s
   remove_abandoned_scratch(parent);
   storage::make_folder(folder_);
   lock_ = storage::lock_folder(folder_);
+  storage::delete_at_a_stop(folder_);
   net::raise_descriptor_limit();  // A store keeps every table open.
   storage::set_damage_advice(
       fmt::format("That is a table of backup {0}. `larch restore --check --backup {0}` names its file, and "

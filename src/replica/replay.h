@@ -32,6 +32,9 @@ class Replay {
   size_t batch_bytes_ = 0;
 };
 
+// Those of a ScratchStore whose process was killed.
+void remove_abandoned_scratch(const storage::Path& parent);
+
 // A backup as a store that can be written, without copying it: a scratch folder of links to its tables, which
 // are never changed. Only the blocks that are read are checked. The folder goes with this object, or, after a
 // crash, with the next one that is made in `parent`.

@@ -17,6 +17,8 @@ inline constexpr int kDiskFailureExitCode = 74;  // EX_IOERR
 // For a program that is no server: what that message tells the operator to do. Call it before opening a
 // store.
 void set_damage_advice(std::string advice);
+// For such a program: a scratch folder that both stops delete.
+void delete_at_a_stop(Path folder);
 // Throws Damaged if `folder` has that mark.
 void check_not_marked_damaged(const Path& folder);
 

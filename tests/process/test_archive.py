@@ -236,6 +236,8 @@ def test_servers_keep_the_log_for_a_stopped_archive_and_show_its_age(cluster, ar
     assert "has a gap" in archiver.log.read_text()
     assert "are missing" in archiver.recover("^A", "--at", lost, check=False).stderr
     assert nodes_of(archiver.recover("^A", "--at", archiver.catch_up()).stdout) == ['^A="in the gap"']
+    assert larch("restore", archiver.backups, "--check").stdout.count("the log from entry") == 2
+    assert "has a gap" in larch("history", "--admin", "--from", archiver.backups).stderr
 
     cluster.admin("backup", archiver.backups, "--keep", 2)
     assert len(archiver.segments()) == 1

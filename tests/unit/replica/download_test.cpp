@@ -197,6 +197,15 @@ TEST_F(DownloadTest, TheServiceRefusesBadCallsAndTooManyCheckpoints) {
             Status::view_lost);
 }
 
+TEST(Download, AbandonedCheckpointsGiveWayLongBeforeTheyExpire) {
+  const storage::Scratch scratch;
+  Source source(scratch.path(), /*idle_limit=*/2s);
+  for (size_t number = 0; number < FileService::kMaxCheckpoints; ++number)
+    source.ask()("files_open", nlohmann::json{{"at_least", 0}, {"checkpoint", number}}.dump())();
+  std::this_thread::sleep_for(600ms);
+  EXPECT_NO_THROW(Download(source.ask(), {}, {.patience = 0s}));
+}
+
 TEST(Download, AnAbandonedCheckpointExpires) {
   const storage::Scratch scratch;
   Source source(scratch.path(), 20ms);

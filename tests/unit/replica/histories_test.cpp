@@ -4,6 +4,7 @@
 
 #include "admin/times.h"
 #include "base/codec.h"
+#include "base/file.h"
 #include "replica/replay.h"
 #include "unit/storage/scratch.h"
 
@@ -53,6 +54,31 @@ class Histories : public testing::Test {
     for (const Backup& backup : archive_.backups_of("c")) numbers.push_back(backup.number);
     return numbers;
   }
+  void put_head_in_format_one() const {
+    LogHead head = read_log_head(log_folder());
+    head.format = 1;
+    const std::string bytes = codec::encode(head);
+    const size_t newer =
+        codec::size_of(head.fingerprint) + codec::size_of(head.gaps) + codec::size_of(head.place);
+    storage::write_sealed(log_folder() / "head", bytes.substr(0, bytes.size() - newer));
+  }
+  // Entry N is made at N seconds. Returns the whole history.
+  History archive_after_a_gap(uint64_t first, uint64_t last) const {
+    History history = archived_;
+    while (history.log.size() < last) history.timed(3, (history.log.size() + 1) * 1s);
+    LogWriter(log_folder())
+        .append({history.log.begin() + static_cast<ptrdiff_t>(first - 1), history.log.end()}, {},
+                *history.at(last));
+    return history;
+  }
+  // The first and last entry of each.
+  std::vector<uint64_t> replays_up_to(const Moment& moment) const {
+    std::vector<uint64_t> ends;
+    for (const Point& point :
+         points_up_to(archive_, stretches_from(archive_, archive_.backups_of("c")), moment))
+      ends.insert(ends.end(), {point.backup.listing.index.value, point.last.value});
+    return ends;
+  }
   void expect_refusal(const Backup& backup) {
     for (const Moment& moment : {Moment(Latest{}), Moment(Index{5}), Moment(state::WallTime(5500ms))}) {
       EXPECT_THAT([&] { find_point(archive_, {backup}, moment); },
@@ -94,13 +120,50 @@ TEST_F(Histories, ABackupWithoutAFingerprintMustHaveTheLogsTerm) {
 }
 
 TEST_F(Histories, AHeadInFormatOneGetsItsFingerprintFromTheLog) {
-  LogHead head = read_log_head(log_folder());
-  head.format = 1;
-  const std::string bytes = codec::encode(head);
-  storage::write_sealed(log_folder() / "head",
-                        bytes.substr(0, bytes.size() - codec::size_of(head.fingerprint)));
+  const LogHead head = read_log_head(log_folder());
+  put_head_in_format_one();
   EXPECT_EQ(read_log_head(log_folder()).last, head.last);
   EXPECT_EQ(LogWriter(log_folder()).head().fingerprint, archived_.at(6));
+}
+
+TEST_F(Histories, AreReplayedOnBothSidesOfEachGap) {
+  archive_after_a_gap(10, 13);
+  const History whole = archive_after_a_gap(20, 23);
+  for (const uint64_t index : {2, 8, 11, 12, 21}) back_up(whole, index);
+  EXPECT_THAT(replays_up_to(Latest{}), ElementsAre(2, 6, 11, 13, 21, 23));
+  EXPECT_THAT(replays_up_to(state::WallTime(5500ms)), ElementsAre(2, 5));
+  EXPECT_THAT(replays_up_to(state::WallTime(15s)), ElementsAre(2, 6, 11, 13));
+  EXPECT_THAT(replays_up_to(state::WallTime(22500ms)), ElementsAre(2, 6, 11, 13, 21, 22));
+  std::filesystem::remove(log_folder() / "0000000000000010.log");
+  EXPECT_THROW(replays_up_to(Latest{}), storage::Damaged) << "a lost file is no gap";
+}
+
+TEST_F(Histories, AHeadInFormatOneTellsOfItsLastGap) {
+  const History whole = archive_after_a_gap(10, 13);
+  for (const uint64_t index : {2, 11}) back_up(whole, index);
+  put_head_in_format_one();
+  EXPECT_THAT(replays_up_to(Latest{}), ElementsAre(2, 6, 11, 13));
+}
+
+TEST_F(Histories, ABackupIsDatedByTheServersClocks) {
+  Backup backup = back_up(archived_, 2);
+  backup.began = admin::format_time(1h);
+  EXPECT_EQ(find_point(archive_, {backup}, state::WallTime(5500ms)).last, Index{5});
+  backup.fingerprint.reset();
+  EXPECT_EQ(find_point(archive_, {backup}, state::WallTime(5500ms)).last, Index{5});
+}
+
+TEST_F(Histories, ADamagedManifestBlocksNothingUnlessItMayBeTheNewest) {
+  for (const uint64_t index : {1, 2, 5}) back_up(archived_, index);
+  const storage::Path named = archive_.files_folder() / std::string(32, 'a');
+  replace_file(named, "a table");
+  replace_file(archive_.folder() / "backup-000001", "garbled " + named.filename().string());
+  EXPECT_EQ(archive_.backups_of_one("").size(), 2);
+  archive_.keep_newest("c", 1);
+  EXPECT_THAT(archive_.numbers(), ElementsAre(1, 3));
+  EXPECT_TRUE(exists(named));
+  replace_file(archive_.folder() / "backup-000004", "garbled");
+  EXPECT_THROW(archive_.backups_of_one(""), storage::Damaged);
 }
 
 TEST_F(Histories, AStaleBackupNeitherHidesNorDeletesOneThatIsFurtherAlong) {

@@ -44,6 +44,26 @@ TEST_F(LogArchive, IsReadFromAnyEntry) {
   for (uint64_t first = 1; first <= 13; ++first) EXPECT_EQ(read_to_end(first), 12);
 }
 
+TEST_F(LogArchive, AFileThatACrashLeftBeyondTheHeadDoesNotReplaceTheOneBefore) {
+  append(1, 8);
+  const std::string head = read_file(folder_ / "head");
+  append(9, 10);
+  replace_file(folder_ / "head", head);
+  drop_log_before(folder_, {20});
+  append(9, 12);
+  EXPECT_EQ(read_to_end(5), 12);
+}
+
+TEST_F(LogArchive, ACopyIsAnotherArchiveToTheServers) {
+  append(1, 4);
+  const uint64_t id = read_log_head(folder_).archive;
+  fs::copy(folder_, scratch_ / "copy");
+  const uint64_t copys = LogWriter(scratch_ / "copy").head().archive;
+  EXPECT_NE(copys, id);
+  EXPECT_EQ(LogWriter(scratch_ / "copy").head().archive, copys);
+  EXPECT_EQ(LogWriter(folder_ / ".").head().archive, id);
+}
+
 TEST_F(LogArchive, WhatACrashLeftBeyondTheHeadIsDropped) {
   append(1, 6);
   const std::string head = read_file(folder_ / "head");

@@ -1,0 +1,13 @@
+# One interrupted backup filled the disk for good
+
+**Found by** the second tester of the operator's tools.
+
+**How it showed.** Every later backup failed for lack of room, and the archive could not run.
+
+**Cause.** Unneeded files were deleted only after a backup that succeeded.
+
+**Fix.** With `--keep`, files that neither a manifest nor the new listing names are deleted before the copy.
+
+**Test.** `test_keep_drops_what_an_interrupted_backup_left_before_it_copies`.
+
+**Cost.** None.

@@ -1,0 +1,153 @@
+"""Backups, `verify` and the operators' record, on a bad day."""
+
+import os
+import re
+import resource
+import shutil
+import subprocess
+
+import pytest
+
+from archiving import archiving
+from cluster import LARCH, larch, wait_for
+
+NOBODY = 65534
+
+
+def back_up(cluster, *options):
+    """Returns the source."""
+    report = cluster.admin("backup", cluster.folder.parent / "backups", *options).stdout
+    return cluster.servers[int(re.search(r"of server (\d+)", report)[1])]
+
+
+def acts(cluster):
+    return cluster.admin("history", "--admin").stdout
+
+
+def await_leaderless(cluster, answering):
+    def is_so():
+        status = cluster.status()
+        return not status["leader"] and sum(server["reachable"] for server in status["servers"]) == answering
+    wait_for(is_so, what="a cluster without a leader")
+
+
+def test_verify_finds_damage_in_a_block_that_no_read_would_fetch(cluster):
+    cluster.client("set", "^A", "1")
+    victim = back_up(cluster)
+    table = max(victim.data.glob("store-*/*.sst"), key=lambda path: path.stat().st_size)
+    with table.open("r+b") as file:
+        file.seek(-1, os.SEEK_END)  # The footer is read only when a table is opened.
+        file.write(b"\0")
+    assert cluster.admin("verify", check=False).returncode == 1
+    wait_for(lambda: not victim.running, what="the damaged server to stop")
+    assert f"{table.name} fails its checksum" in victim.log.read_text()
+
+
+def test_a_backup_turns_to_another_follower_if_the_last_source_has_nothing_to_give(cluster):
+    first = back_up(cluster)
+    shutil.rmtree(first.data / "checkpoints")
+    (first.data / "checkpoints").touch()
+    assert back_up(cluster, "--patience", 2) is not first
+
+
+def test_a_stale_backup_is_of_the_server_that_is_furthest_along(make_cluster):
+    cluster = make_cluster(servers=5)
+    laggard = back_up(cluster)
+    laggard.stop()
+    cluster.client("set", "^ORDER", "aspirin")
+    current = next(server for server in cluster.followers() if server is not laggard)
+    back_up(cluster, "--server", current.id)
+    (cluster.folder.parent / "backups" / "backup-000002").unlink()  # It only showed that it had the write.
+    for server in cluster.servers.values():
+        if server is not current:
+            server.kill()
+    laggard.start()
+    await_leaderless(cluster, answering=2)
+    assert back_up(cluster, "--allow-stale") is current
+
+
+def test_a_stale_backup_after_a_power_cut_is_taken_and_stays_on_record(cluster, folder):
+    cluster.client("set", "^A", "1")
+    survivor = back_up(cluster)
+    wait_for(lambda: "copy the store" in acts(cluster), what="the first backup's record")
+    for server in cluster.servers.values():
+        server.kill()
+    for witness in (cluster.folder / "witness").iterdir():
+        witness.unlink()
+    survivor.start()
+    await_leaderless(cluster, answering=1)
+    assert back_up(cluster, "--allow-stale", "--patience", 10) is survivor
+    larch("restore", folder / "backups", "--backup", 2, "--check")
+    survivor.kill()
+    for server in cluster.servers.values():
+        server.start()
+    cluster.await_sound()
+    wait_for(lambda: acts(cluster).count("copy the store") >= 2, what="the second backup's record")
+    wait_for(lambda: not (survivor.data / "acts").exists(), what="the server to let go of it")
+
+
+def test_refused_orders_are_recorded(cluster):
+    for words in (["sessions", "end", 4711], ["revoke", "server-1"], ["revoke", "admin"]):
+        assert cluster.admin(*words, check=False).returncode == 1
+    lines = ("end session 4711", "revoke server-1", "revoke admin")
+    wait_for(lambda: all(line in acts(cluster) for line in lines), what="the record")
+
+
+def test_the_archives_record_begins_before_its_oldest_backup(cluster, folder):
+    with archiving(cluster, folder / "backups") as archiver:
+        cluster.admin("verify")
+        back_up(cluster, "--keep", 1)
+        archiver.catch_up()
+    assert "verify the replicas" in [act["what"] for act in archiver.history("--admin")]
+
+
+def test_unfollow_forgets_only_the_archive_that_has_stopped(cluster, folder):
+    def archives():
+        return {server["counters"]["archives"] for server in cluster.status()["servers"]}
+
+    with archiving(cluster, folder / "retired"):
+        wait_for(lambda: archives() == {1}, what="the first report")
+    with archiving(cluster, folder / "backups") as live:
+        wait_for(lambda: archives() == {2}, what="the second report")
+        unfollow = subprocess.Popen([LARCH, "backup", "--unfollow", "--dir", cluster.folder])
+        seen = set()
+        wait_for(lambda: seen.update(archives()) or (unfollow.poll() is not None and archives() == {1}))
+        assert unfollow.returncode == 0 and live.running and 0 not in seen
+
+
+def test_keep_drops_what_an_interrupted_backup_left_before_it_copies(cluster, folder):
+    cluster.admin("bench", "clinic", "--phase", "load", "--patients", 20)
+    files = folder / "backups" / "files"
+    files.mkdir(parents=True)
+    leftover = files / ("0" * 32)
+    leftover.write_text("part of another server's table")
+    failed = larch("backup", folder / "backups", "--keep", 1, "--dir", cluster.folder, check=False,
+                   **without_room(1000))
+    assert "File too large" in failed.stderr and not leftover.exists()
+
+
+def without_room(size):
+    """Options for a process whose writes fail beyond that size of a file."""
+    return {"restore_signals": False,
+            "preexec_fn": lambda: resource.setrlimit(resource.RLIMIT_FSIZE, (size, size))}
+
+
+def test_a_replay_that_runs_out_of_room_clears_its_scratch_space(cluster, folder):
+    with archiving(cluster, folder / "backups") as archiver:
+        cluster.client("load", "-", input=f'^IMAGE="{os.urandom(400_000).hex()}"\n')
+        archiver.catch_up()
+    failed = archiver.recover("^A", "--at", "latest", check=False, **without_room(200_000))
+    assert failed.returncode == 74 and not list(archiver.backups.glob("larch-scratch-*"))
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="it needs files of two users")
+def test_root_leaves_another_users_backups_to_that_user(cluster, folder):
+    folder.chmod(0o755)
+    backups = folder / "backups"
+    (backups / "files").mkdir(parents=True)
+    for path in (backups, backups / "files"):
+        os.chown(path, NOBODY, NOBODY)
+    back_up(cluster)
+    refusal = larch("backup", "--follow", backups, "--dir", cluster.folder, check=False, timeout=20)
+    assert "follow as that user" in refusal.stderr
+    assert {path.stat().st_uid for path in backups.rglob("*")} == {NOBODY}
