@@ -162,6 +162,8 @@ TEST(LargeMerges, LeaveTheSameRowsOnAServerThatRestartsAfterAKillWasServed) {
     driver.apply({{kAttachment, RaiseFormat{kNewestFormat}}});
     for (int64_t n = 0; n < 200; ++n) driver.call(client, Set{merge.source.child(n < 10 ? 1 : 2, n), ""});
     driver.call(client, merge);
+    driver.apply(
+        {{kAttachment, MergeStep{}}});  // So the kill begins where the steps are, and leaves no mark.
     EXPECT_EQ(driver.status(client, Kill{merge.source.child(1)}), Status::retry);
     driver.apply({{kAttachment, MergeStep{}}});
     if (restarts) driver.restart();
