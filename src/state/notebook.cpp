@@ -27,6 +27,10 @@ Archived Standing::laggard() const {
   return least;
 }
 
+bool Standing::has_room_for(uint64_t archive) const {
+  return archives.size() < kMaxArchives || archives.contains(archive);
+}
+
 Notebook::Notebook(Ledger& ledger, const Rows& rows) : ledger_(ledger) {
   Standing standing{.origin = rows.only<uint64_t>(Table::origin)};
   rows.for_each<std::string, bool>(Table::revoked,
@@ -81,7 +85,7 @@ void Notebook::apply(const Members& members, Standing& standing) {
 }
 
 void Notebook::apply(const Archived& archived, Standing& standing) {
-  if (standing.archives.size() == kMaxArchives && !standing.archives.contains(archived.archive)) return;
+  if (!standing.has_room_for(archived.archive)) return;
   ledger_.put(Table::archives, archived.archive, standing.archives[archived.archive] = archived);
 }
 

@@ -75,6 +75,7 @@ struct Standing {
   std::vector<Act> recent_acts;
 
   Archived laggard() const;  // The archive that has least, or all zero.
+  bool has_room_for(uint64_t archive) const;
 };
 
 }  // namespace larch::state

@@ -115,6 +115,18 @@ def test_unfollow_forgets_only_the_archive_that_has_stopped(cluster, folder):
         assert unfollow.returncode == 0 and live.running and 0 not in seen
 
 
+def test_an_archive_that_has_moved_too_often_says_that_no_log_is_kept_for_it(cluster, folder):
+    def archives():
+        return min(server["counters"]["archives"] for server in cluster.status()["servers"])
+
+    for count in range(1, 9):
+        with archiving(cluster, folder / f"place-{count}"):
+            wait_for(lambda: archives() == count, what="its report")
+        (folder / f"place-{count}").rename(folder / f"place-{count + 1}")
+    with archiving(cluster, folder / "place-9") as ninth:
+        wait_for(lambda: "no log is kept for this one" in ninth.log.read_text(), what="its warning")
+
+
 def test_keep_drops_what_an_interrupted_backup_left_before_it_copies(cluster, folder):
     cluster.admin("bench", "clinic", "--phase", "load", "--patients", 20)
     files = folder / "backups" / "files"

@@ -153,6 +153,11 @@ state::Input AdminService::input_for(Instant now, wire::ConnectionId connection,
     throw Error(Status::retry, "this leader has yet to hear which archives still follow");
   }
   if (call.verb == "log_archived") {
+    if (!gatekeeper_.standing().has_room_for(arguments.at("archive"))) {
+      throw Error(Status::limit,
+                  "too many archives follow, so no log is kept for this one; `larch backup --unfollow` "
+                  "forgets those that have stopped");
+    }
     archives_.on_report(now, arguments.at("archive"));
     const state::WallTime time(arguments.at("time").get<int64_t>());
     return {{}, state::Note{state::Archived{arguments.at("archive"), {arguments.at("through")}, time}}};

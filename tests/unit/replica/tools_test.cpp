@@ -114,7 +114,7 @@ TEST_F(Tools, VerifyComparesOneEntryThoughItsMarkWasLoggedTwice) {
 }
 
 TEST_F(Tools, AfterAnOutageOneServerThatLacksTheLogMakesNoGap) {
-  constexpr Duration kPatience = 200ms;
+  static constexpr Duration kPatience = 200ms;
   serve([calls = std::make_shared<int>()](ServerId /*id*/, const wire::AdminCall& /*call*/) {
     if (++*calls <= 3) return Line{.status = Status::retry, .delay = kPatience};
     return *calls == 4 ? Line{Status::view_lost} : entries();
