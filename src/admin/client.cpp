@@ -117,7 +117,7 @@ class Client::Caller final : public wire::Endpoint {
     });
   }
 
-  void on_message(Instant now, wire::ConnectionId connection, wire::Message&& message) override {
+  void on_message(Instant /*now*/, wire::ConnectionId connection, wire::Message&& message) override {
     auto* reply = std::get_if<wire::AdminReply>(&message);
     const auto found = reply == nullptr ? unsettled_.end() : unsettled_.find(reply->tag);
     if (found == unsettled_.end() || found->second->connection != connection) return;
@@ -125,7 +125,6 @@ class Client::Caller final : public wire::Endpoint {
     call.answer = {call.answer.server, /*reached=*/true, reply->status, std::move(reply->body)};
     call.settled = true;
     had_enough_ = had_enough_ || (enough_ != nullptr && enough_(call.answer));
-    if (had_enough_) deadline_ = now;
     unsettled_.erase(found);
   }
 
@@ -134,7 +133,8 @@ class Client::Caller final : public wire::Endpoint {
   }
 
   Instant poll(Instant now) override {
-    if (deadline_ != kNever && (std::ranges::all_of(awaited_, &Call::settled) || now >= deadline_)) {
+    if (deadline_ != kNever &&
+        (had_enough_ || std::ranges::all_of(awaited_, &Call::settled) || now >= deadline_)) {
       deadline_ = kNever;
       loop_.stop();
     }
