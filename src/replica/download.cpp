@@ -165,7 +165,8 @@ std::optional<std::string> Download::body_of(admin::Answer answer, Instant deadl
   if (answer.reached) last_answer_ = BootClock::now();
   const Status status = answer.reached ? answer.status : Status::retry;
   if (status == Status::ok) return std::move(answer.body);
-  if (status == Status::retry && BootClock::now() < deadline) return std::nullopt;
+  const bool is_gone = !answer.reached && options_.is_replaced();
+  if (status == Status::retry && !is_gone && BootClock::now() < deadline) return std::nullopt;
   throw std::runtime_error(
       fmt::format("cannot copy from server {}: {}", answer.server.id.value, answer.body));
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <stop_token>
 
 #include "consensus/disk.h"
@@ -14,6 +15,8 @@ struct FetchOptions {
   Duration patience = 20s;   // For each answer of the source, through retries and broken connections.
   Duration long_pass = 60s;  // A copy that took longer is brought up to date from a newer checkpoint.
   std::stop_token stop;      // Ends the fetch, within a few seconds if the source is silent.
+  // Whether there is another source by now. If so, one that can't be reached gets no patience.
+  std::function<bool()> is_replaced = [] { return false; };
 };
 
 // Rebuilds a replica: copies a checkpoint that stands at `at_least` or later into folder.incoming_folder(),

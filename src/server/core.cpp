@@ -238,6 +238,7 @@ void Core::follow_raft(Instant now) {
 void Core::publish_directory(Instant now) {
   if (!directory_.update(now)) return;
   const bool follows = raft_.leader() && !raft_.is_leader();
+  if (follows) host_.note_leader(raft_.leader());
   relay_.set_leader(raft_.term(), follows ? raft_.address_of(raft_.leader()) : "");
 }
 

@@ -31,6 +31,8 @@ class Host {
   // Installs it after every earlier apply has been reported. Core::on_snapshot_installed or
   // on_snapshot_failed.
   virtual void fetch_snapshot(const consensus::FetchSnapshot& fetch) = 0;
+  // A fetch from any other server need not wait for it to come back. Nothing follows.
+  virtual void note_leader(ServerId /*leader*/) {}
   // A verb that needs the state machine or the store. The host sends the AdminReply itself.
   virtual void run_admin(wire::ConnectionId connection, wire::AdminCall call) = 0;
   // Ends the process, and leaves its disk as it is.

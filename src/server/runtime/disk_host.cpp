@@ -193,10 +193,12 @@ void DiskHost::note_disk_reads() {
 }
 
 void DiskHost::fetch_snapshot(const consensus::FetchSnapshot& fetch) {
+  note_leader(fetch.from);
   fetcher_ = std::jthread([this, fetch](const std::stop_token& stop) {
     adopt_thread({.name = "fetcher", .niceness = 5});
     try {
-      replica::fetch_checkpoint(folder_, {fetch.from, fetch.address}, tls_, fetch.at_least, {.stop = stop});
+      replica::fetch_checkpoint(folder_, {fetch.from, fetch.address}, tls_, fetch.at_least,
+                                {.stop = stop, .is_replaced = [&] { return leader_.load() != fetch.from; }});
       applier_.submit(Task([this] { install_snapshot(); }));
     } catch (const std::system_error& error) {
       storage::stop_on_disk_error(error.what());

@@ -33,6 +33,7 @@ class DiskHost final : public Host, private net::Loop::Poller {
   void scout(Scouting scouting) override;
   void read(std::vector<ReadJobPtr> jobs) override;
   void fetch_snapshot(const consensus::FetchSnapshot& fetch) override;
+  void note_leader(ServerId leader) override { leader_ = leader; }
   void run_admin(wire::ConnectionId connection, wire::AdminCall call) override;
   void stop(const std::string& why) override;
   void discard(std::shared_ptr<void> garbage) override {
@@ -77,6 +78,7 @@ class DiskHost final : public Host, private net::Loop::Poller {
   std::shared_ptr<Replica> replica_;
   std::atomic<size_t> admin_calls_ = 0;
   std::atomic<Instant> prefetch_until_{};
+  std::atomic<ServerId> leader_;        // The last that was known.
   std::optional<Index> first_written_;  // Earlier entries are replayed from the log of the last start.
   CommitSize commit_size_;              // The applying thread's.
 

@@ -59,6 +59,15 @@ class DownloadTest : public testing::Test {
   Source source_{scratch_.path()};
 };
 
+TEST_F(DownloadTest, ASourceThatIsReplacedIsUsedForAsLongAsItAnswers) {
+  const FetchOptions options{.is_replaced = [] { return true; }};
+  int reads = 0;
+  source_.meddle = [&](admin::Answer& answer) { answer.reached = ++reads != 2; };
+  EXPECT_THROW(Download(source_.ask(), Index{5}, options).copy_all(copy()), std::runtime_error);
+  Download(source_.ask(), Index{5}, options).copy_all(copy());
+  EXPECT_EQ(storage::describe_checkpoint(copy()).bookmark.index, Index{5});
+}
+
 TEST_F(DownloadTest, RidesOutLostAnswersAndDropsStrayFiles) {
   storage::make_folder(copy());
   replace_file(copy() / "000001.log", "stray");
