@@ -21,6 +21,9 @@ constexpr size_t kMaxUnreadBytes = 4 << 20;
 // One client's share of the leader's room for unanswered reads, and what each message takes beside its reads.
 constexpr size_t kMaxReadingBytes = 8 << 20;
 constexpr size_t kBytesPerReads = 128;
+// With a heartbeat's period, under the two seconds after which a client tries another agent.
+constexpr Duration kLongWait = 500ms;
+constexpr Duration kReassurancePeriod = 100ms;
 
 wire::ConnectionId connection_of(wire::Route route) { return {route.value}; }
 
@@ -62,6 +65,8 @@ void Core::on_message(Instant now, wire::ConnectionId connection, wire::Message&
   if (const auto client = clients_.find(connection); client != clients_.end()) {
     on_client_message(now, client->second, message);
   } else {
+    if (!std::holds_alternative<wire::Receipt>(message) && !std::holds_alternative<wire::Directory>(message))
+      heard_at_ = now;
     uplink_.on_message(now, connection, std::move(message));
   }
 }
@@ -76,7 +81,27 @@ Instant Core::poll(Instant now) {
   if (stopping_) return kNever;
   const Instant wake = uplink_.poll(now);
   if (cache_ && uplink_.take_sent()) send_releases();
+  reassure_clients(now);
   return std::min(wake, uplink_.flush(now));
+}
+
+// A Pong is as late as the log is. A client that moved for that would send all its calls again, and so make
+// the log later still.
+void Core::reassure_clients(Instant now) {
+  if (!uplink_.attached() || heard_at_ < next_reassurance_) return;
+  next_reassurance_ = heard_at_ + kReassurancePeriod;
+  for (auto& [connection, client] : clients_) {
+    if (client.waits_since > heard_at_ - kLongWait) continue;
+    client.waits_since = now;
+    transport_.send(connection, wire::Alive{});
+  }
+}
+
+void Core::end_wait(wire::Route route, const wire::Message& answer) {
+  const auto client = clients_.find(connection_of(route));
+  if (client == clients_.end()) return;
+  client->second.waits_since = kNever;
+  transport_.send(client->first, answer);
 }
 
 // They can wait, so they share a packet with something that can't.
@@ -107,6 +132,7 @@ void Core::on_attached(Instant /*now*/) {
   for (auto& [connection, client] : clients_) {
     client.reading.clear();
     client.reading_bytes = 0;
+    client.waits_since = kNever;
     ++client.resends_unechoed;
     transport_.send(connection, wire::Resend{});
   }
@@ -130,9 +156,9 @@ void Core::on_server_message(Instant now, wire::Message&& message) {
                           if (cache_) cache_->turns().on_bringing(bringing);
                         },
                         [&](const wire::Brought& brought) { on_brought(brought); },
-                        [&](const wire::Opened& opened) { send_to(opened.route, message); },
+                        [&](const wire::Opened& opened) { end_wait(opened.route, message); },
                         [&](const wire::Soon& soon) { wake_ahead(soon.route); },
-                        [&](const wire::Pong& pong) { send_to(pong.route, message); },
+                        [&](const wire::Pong& pong) { end_wait(pong.route, message); },
                         [&](const wire::Recall& recall) { on_recall(now, recall); },
                         [](const auto& /*not for agents*/) {}},
              message);
@@ -251,6 +277,7 @@ void Core::on_client_message(Instant now, Client& client, wire::Message& message
   } else if (auto* open = std::get_if<wire::Open>(&message)) {
     open->route = client.route;
     if (admits(client)) {
+      client.waits_since = std::min(client.waits_since, now);
       forward(client, message);
     } else {
       send_to(client.route, wire::Opened{.nonce = open->nonce, .status = Status::retry});
@@ -258,6 +285,7 @@ void Core::on_client_message(Instant now, Client& client, wire::Message& message
   } else if (uplink_.backlog() < kOverflowBytes) {
     if (auto* ping = std::get_if<wire::Ping>(&message)) {
       ping->route = client.route;
+      client.waits_since = std::min(client.waits_since, now);
       uplink_.forward_ping(now, std::move(*ping));
     } else {
       forward(client, message);

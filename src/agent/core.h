@@ -46,6 +46,7 @@ class Core final : public wire::Endpoint, private Uplink::Listener {
     uint64_t spell = 0;
     size_t spell_bytes = 0;
     size_t largest_copy = 0;
+    Instant waits_since = kNever;  // For a Pong or an Opened, with no word from here.
     // The weight of each session's one Reads that the leader has yet to answer, and their sum.
     absl::flat_hash_map<SessionId, size_t> reading;
     size_t reading_bytes = 0;
@@ -59,6 +60,8 @@ class Core final : public wire::Endpoint, private Uplink::Listener {
   void on_server_message(Instant now, wire::Message&& message) override;
 
   void send_releases();
+  void reassure_clients(Instant now);
+  void end_wait(wire::Route route, const wire::Message& answer);
   void fill_holes(Instant now, const wire::Credentials& session);
   void on_recall(Instant now, const wire::Recall& recall);
   bool is_idle() const;
@@ -89,6 +92,8 @@ class Core final : public wire::Endpoint, private Uplink::Listener {
   std::optional<Cache> cache_;
   std::map<wire::ConnectionId, Client> clients_;
   Instant distrust_until_;  // A lease that ends by then may have been asked for before a pause.
+  Instant heard_at_;        // From the leader, or of it.
+  Instant next_reassurance_;
   uint64_t spell_ = 0;
   bool stopping_ = false;
 };

@@ -67,6 +67,9 @@ void Core::on_message(Instant now, wire::ConnectionId /*connection*/, wire::Mess
                           if (Session* session = find(lent.session)) session->on_lent(now, std::move(lent));
                         },
                         [&](const wire::Pong& pong) { on_pong(pong); },
+                        [&](const wire::Alive& /*alive*/) {
+                          if (unheard_since_ != kNever) unheard_since_ = now;
+                        },
                         [&](const wire::Resend& /*resend*/) {
                           ++resends_to_echo_;
                           resend_everything(now);

@@ -56,4 +56,10 @@ std::vector<Span> pieces_of(const wire::Fill& fill) {
   return pieces;
 }
 
+std::vector<wire::RangeId> ranges_of(const wire::Fill& fill) {
+  std::vector<wire::RangeId> ids(pieces_of(fill).size());
+  for (size_t piece = 0; piece < ids.size(); ++piece) ids[piece] = fill.id + piece;
+  return ids;
+}
+
 }  // namespace larch::fill

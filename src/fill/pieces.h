@@ -15,5 +15,7 @@ void leave_out(wire::Fill& fill, std::vector<Span> spans);
 
 // The ranges that a fill leases, in the order of their ids.
 std::vector<Span> pieces_of(const wire::Fill& fill);
+// Those ids.
+std::vector<wire::RangeId> ranges_of(const wire::Fill& fill);
 
 }  // namespace larch::fill

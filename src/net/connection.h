@@ -78,6 +78,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   }
   const Peer& peer() const { return peer_; }
   Instant last_progress() const { return multiplexer_.last_progress(); }
+  bool is_congested() const { return multiplexer_.is_congested(); }
   size_t backlog() const { return ready_bytes() + multiplexer_.waiting_bytes(); }
   Descriptor take_descriptor() { return std::move(descriptor_); }
 

@@ -19,4 +19,10 @@ void raise_descriptor_limit() {
   const Descriptor probe(fcntl(STDERR_FILENO, F_DUPFD_CLOEXEC, highest));
 }
 
+size_t descriptor_limit() {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  return limit.rlim_cur;
+}
+
 }  // namespace larch::net

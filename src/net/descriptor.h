@@ -31,5 +31,6 @@ class Descriptor {
 
 // Lets this process open as many descriptors as it is allowed to ask for. Listening does this by itself.
 void raise_descriptor_limit();
+size_t descriptor_limit();
 
 }  // namespace larch::net

@@ -3,6 +3,7 @@
 #include <unordered_map>
 
 #include <deque>
+#include <set>
 #include <vector>
 
 #include "base/check.h"
@@ -23,6 +24,10 @@ constexpr size_t kParcelsAtATime = 16;
 constexpr Duration kWatchTime = 1ms;
 constexpr Duration kReloadPeriod = 1s;
 constexpr Duration kComplaintPeriod = 1s;
+// One part in so many of the descriptors is kept for files and dials, and peers that have yet to show a
+// certificate get at most another.
+constexpr size_t kDescriptorParts = 4;
+constexpr size_t kMostStrangers = 8192;  // Each takes memory too.
 
 enum class Way : uint8_t { in, out };
 
@@ -66,8 +71,27 @@ class Network::Hub final : public Loop::Poller, public Connection::Owner {
   void listen(Acceptor acceptor, bool local, int descriptor_to_pass) {
     keep_accepting(acceptors_.emplace_back(std::make_shared<Acceptor>(std::move(acceptor))),
                    [this, local, descriptor_to_pass](Socket socket) {
-                     add(std::move(socket))->accept(local, descriptor_to_pass);
+                     admit(std::move(socket), local, descriptor_to_pass);
                    });
+  }
+
+  void admit(Socket socket, bool local, int descriptor_to_pass) {
+    const size_t limit = descriptor_limit();
+    const size_t part = limit / kDescriptorParts;
+    // A new descriptor has the lowest free number, so all below this one are in use.
+    if (static_cast<size_t>(socket.native_handle()) >= limit - part) {
+      if (may_complain(BootClock::now()))
+        log::warning("refusing connections: this process is near its limit of {} open files", limit);
+      return;
+    }
+    if (!local && strangers_.size() >= std::min(part, kMostStrangers)) {
+      if (may_complain(BootClock::now()))
+        log::warning("{} connections have shown no certificate yet: closing the oldest", strangers_.size());
+      close(*strangers_.begin());
+    }
+    const auto connection = add(std::move(socket));
+    if (!local) strangers_.insert(connection->id());
+    connection->accept(local, descriptor_to_pass);
   }
 
   std::shared_ptr<Connection> add(Socket socket) {
@@ -87,6 +111,7 @@ class Network::Hub final : public Loop::Poller, public Connection::Owner {
   }
 
   void close(wire::ConnectionId id) {
+    strangers_.erase(id);
     if (const auto entry = connections_.extract(id)) entry.mapped()->close();
   }
 
@@ -127,6 +152,7 @@ class Network::Hub final : public Loop::Poller, public Connection::Owner {
 
   void opened(Instant now, Connection& connection) override {
     LARCH_CHECK(endpoint_ != nullptr);
+    strangers_.erase(connection.id());
     endpoint_->on_open(now, connection.id(), connection.peer().role);
   }
 
@@ -136,13 +162,12 @@ class Network::Hub final : public Loop::Poller, public Connection::Owner {
   }
 
   void failed(Connection& connection, const std::string& reason) override {
+    strangers_.erase(connection.id());
     connections_.erase(connection.id());
     const Instant now = BootClock::now();
     connection.report_failure(names_);
     const Peer& peer = connection.peer();
-    if ((connection.is_known() ? connection.tls_failed() : connection.has_spoken()) &&
-        now >= next_complaint_) {
-      next_complaint_ = now + kComplaintPeriod;
+    if ((connection.is_known() ? connection.tls_failed() : connection.has_spoken()) && may_complain(now)) {
       log::warning("{} {}{}{}: {}",
                    connection.is_known() ? "lost the connection with" : "refused a connection from",
                    peer.name, peer.name.empty() ? "" : " at ", peer.address, reason);
@@ -164,6 +189,12 @@ class Network::Hub final : public Loop::Poller, public Connection::Owner {
  private:
   using Queue = std::deque<std::shared_ptr<Connection>>;
   using Parcels = std::vector<Connection::Parcel>;
+
+  bool may_complain(Instant now) {
+    if (now < next_complaint_) return false;
+    next_complaint_ = now + kComplaintPeriod;
+    return true;
+  }
 
   void send_parcels(Parcels& parcels) {
     for (Connection::Parcel& parcel : parcels) parcel.send();
@@ -205,6 +236,7 @@ class Network::Hub final : public Loop::Poller, public Connection::Owner {
   wire::Endpoint* endpoint_ = nullptr;
   std::vector<std::shared_ptr<Acceptor>> acceptors_;
   std::unordered_map<wire::ConnectionId, std::shared_ptr<Connection>> connections_;
+  std::set<wire::ConnectionId> strangers_;  // Accepted over TCP and not yet open, oldest first.
   wire::ConnectionId last_id_;
   // Each holds a connection at most once.
   Queue servers_to_flush_;
@@ -247,6 +279,11 @@ void Network::send(wire::ConnectionId connection, const wire::Message& message) 
 size_t Network::backlog(wire::ConnectionId connection) const {
   const Connection* open = hub_->find_open(connection);
   return open != nullptr ? open->backlog() : 0;
+}
+
+bool Network::is_congested(wire::ConnectionId connection) const {
+  const Connection* open = hub_->find_open(connection);
+  return open != nullptr && open->is_congested();
 }
 
 void Network::close(wire::ConnectionId connection) { hub_->close(connection); }

@@ -63,6 +63,7 @@ class Network final : public wire::Transport {
   wire::ConnectionId dial(const std::string& address) override;
   void send(wire::ConnectionId connection, const wire::Message& message) override;
   size_t backlog(wire::ConnectionId connection) const override;
+  bool is_congested(wire::ConnectionId connection) const override;
   const Peer* peer(wire::ConnectionId connection) const override;
   Instant last_progress(wire::ConnectionId connection) const override;
   void close(wire::ConnectionId connection) override;

@@ -3,6 +3,24 @@
 #include "base/overloaded.h"
 
 namespace larch::wire {
+namespace {
+
+// An encoded message starts with its type.
+template <class... Types>
+bool carries(const Relayed& relayed) {
+  static const std::string types{static_cast<char>(Message(Types{}).index())...};
+  return !relayed.message.empty() && types.find(relayed.message.front()) != std::string::npos;
+}
+
+// A call follows its channel's Attached, so it can't pass the Attach. The leader drops one that the channel's
+// end has passed, as if the connection had broken.
+Lane lane_in_relay(const Relayed& relayed) {
+  if (carries<Ping, Pong>(relayed)) return {Lane::Kind::renewals};
+  const bool is_call = carries<Request, Escrowed, Cancel, Reads, Draft>(relayed);
+  return {is_call ? Lane::Kind::channel_calls : Lane::Kind::channel, relayed.channel.value};
+}
+
+}  // namespace
 
 std::optional<Lane> lane_of(const Message& message) {
   using Kind = Lane::Kind;
@@ -17,11 +35,10 @@ std::optional<Lane> lane_of(const Message& message) {
           [&](const Reads& reads) { return of(reads.session.id); },
           // A Recall that passed a range, or the Reply to a write that should patch it, would miss it.
           [&](const Answers& answers) { return answers.fill ? Lane{} : of(answers.session); },
+          [](const Ping& /*ping*/) -> Found { return Lane{Kind::renewals}; },
           [](const Pong& /*pong*/) -> Found { return Lane{Kind::renewals}; },
           [](const RaftFrame& frame) -> Found { return Lane{frame.in_log_order ? Kind::log : Kind::common}; },
-          [](const Relayed& relayed) -> Found {
-            return Lane{Kind::channel, relayed.channel.value};
-          },
+          [](const Relayed& relayed) -> Found { return lane_in_relay(relayed); },
           [](const Attach& /*attach*/) { return Found(); },
           [](const Attached& /*attached*/) { return Found(); },
           [](const Detached& /*detached*/) { return Found(); },

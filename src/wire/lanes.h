@@ -6,7 +6,7 @@
 
 namespace larch::wire {
 
-// The messages of one lane arrive in the order sent. Those of another lane may pass a large one.
+// The messages of one lane arrive in the order sent. Those of another lane may pass one that waits.
 // docs/wire-format.md says why no protocol needs more.
 struct Lane {
   enum class Kind {
@@ -14,7 +14,8 @@ struct Lane {
     session,  // Its calls, and the answers to its reads.
     renewals,
     log,
-    channel,  // One relayed attachment.
+    channel,        // One relayed attachment,
+    channel_calls,  // but for its sessions' calls.
   };
 
   Kind kind = Kind::common;

@@ -17,10 +17,13 @@ struct PieceHeader {
 constexpr size_t kKindAt = offsetof(PieceHeader, kind);
 constexpr uint8_t kPiece = 0x80;
 constexpr uint8_t kAcknowledgement = 0x81;
+constexpr uint8_t kMark = 0x82;  // After so many bytes of small frames.
+constexpr uint8_t kMarkSeen = 0x83;
 constexpr uint8_t kIsLast = 1;
 constexpr uint8_t kWantsAcknowledgement = 2;
 
-constexpr size_t kPiecesInRange = 64;  // At most.
+constexpr size_t kPiecesInRange = 64;            // At most.
+constexpr size_t kUncongestedBytes = 128 << 10;  // A second at 1 Mbit/s.
 
 // No sender queues more.
 constexpr size_t kMostUnfinishedBytes = 256 << 20;
@@ -33,8 +36,11 @@ void append(std::string& out, const PieceHeader& header) {
 bool starts_with_header(std::string_view in) {
   if (in.size() <= kKindAt) return false;
   const auto kind = static_cast<uint8_t>(in[kKindAt]);
-  return kind == kPiece || kind == kAcknowledgement;
+  return kind >= kPiece && kind <= kMarkSeen;
 }
+
+// Raft bounds the entries that are on their way.
+bool is_metered(Lane lane) { return lane.kind != Lane::Kind::renewals && lane.kind != Lane::Kind::log; }
 
 }  // namespace
 
@@ -44,21 +50,74 @@ void Multiplexer::send(const Message& message, std::string& out) {
   const size_t start = out.size();
   append_frame(out, message);
   const std::string_view frame = std::string_view(out).substr(start);
-  if (!lane || (!is_large(frame) && !queues_.contains(*lane))) return;
+  if (!lane) return;
+  if (!is_large(frame) && !queues_.contains(*lane) &&
+      (!is_metered(*lane) || (small_turns_.empty() && allowance_.is_open()))) {
+    return count_small(*lane, frame.size(), out);
+  }
 
   const auto [queue, is_new] = queues_.try_emplace(*lane);
-  if (is_new) turns_.push_back(*lane);
   queue->second.frames.emplace_back(frame);
   waiting_bytes_ += frame.size();
   out.resize(start);
+  if (is_new) line_up(*lane);
 }
 
 void Multiplexer::pump(Instant now, std::string& out) {
-  while (!turns_.empty() && window_.is_open()) take_turn(now, out);
+  for (;;) {
+    if (!small_turns_.empty() && (allowance_.is_open() || !is_metered(small_turns_.front()))) {
+      send_small(out);
+    } else if (!turns_.empty() && window_.is_open()) {
+      send_piece(now, out);
+    } else {
+      return;
+    }
+  }
 }
 
 void Multiplexer::drain(std::string& out) {
-  while (!turns_.empty()) take_turn(std::nullopt, out);
+  while (!queues_.empty()) small_turns_.empty() ? send_piece(std::nullopt, out) : send_small(out);
+}
+
+bool Multiplexer::is_congested() const {
+  return waiting_bytes_ > kUncongestedBytes + pieces_delivered_.total() + allowance_.delivered();
+}
+
+void Multiplexer::count_small(Lane lane, size_t bytes, std::string& out) {
+  if (is_metered(lane) && allowance_.on_sent(bytes)) append(out, {.kind = kMark});
+}
+
+void Multiplexer::line_up(Lane lane) {
+  const auto queue = queues_.find(lane);
+  if (queue->second.frames.empty()) {
+    queues_.erase(queue);
+    return;
+  }
+  const bool is_small = !is_large(queue->second.frames.front());
+  std::list<Lane>& turns = is_small ? small_turns_ : turns_;
+  if (lane.kind == Lane::Kind::renewals || (is_small && !is_metered(lane))) {
+    turns.push_front(lane);
+  } else if (is_small && lane.kind == Lane::Kind::common && !turns.empty()) {
+    // It serves all sessions, and has the heartbeats, so it gets every other turn.
+    turns.insert(std::next(turns.begin()), lane);
+  } else {
+    turns.push_back(lane);
+  }
+}
+
+void Multiplexer::send_small(std::string& out) {
+  const Lane lane = small_turns_.front();
+  small_turns_.pop_front();
+  std::list<std::string>& frames = queues_.at(lane).frames;
+  for (size_t sent = 0; sent < piece_bytes_ && !frames.empty() && !is_large(frames.front());
+       frames.pop_front()) {
+    const std::string& frame = frames.front();
+    out += frame;
+    sent += frame.size();
+    waiting_bytes_ -= frame.size();
+    count_small(lane, frame.size(), out);
+  }
+  line_up(lane);
 }
 
 // Nearly all that is for an agent waits for a range in any case, so the window would only add round trips.
@@ -67,7 +126,7 @@ size_t Multiplexer::bytes_in_turn() const {
   return turns_.front() == Lane{} && size <= kPiecesInRange * piece_bytes_ ? size : piece_bytes_;
 }
 
-void Multiplexer::take_turn(std::optional<Instant> now, std::string& out) {
+void Multiplexer::send_piece(std::optional<Instant> now, std::string& out) {
   Queue& queue = queues_.at(turns_.front());
   if (queue.sent == 0) queue.number = ++last_number_;
   std::string_view bytes = std::string_view(queue.frames.front()).substr(queue.sent, bytes_in_turn());
@@ -86,21 +145,16 @@ void Multiplexer::take_turn(std::optional<Instant> now, std::string& out) {
 
   if (is_last) {
     queue.sent = 0;
-    for (queue.frames.pop_front(); !queue.frames.empty() && !is_large(queue.frames.front());
-         queue.frames.pop_front()) {
-      out += queue.frames.front();
-      waiting_bytes_ -= queue.frames.front().size();
-    }
+    queue.frames.pop_front();
   }
-  if (queue.frames.empty()) {
-    queues_.erase(turns_.front());
-    turns_.pop_front();
-  } else {
-    turns_.splice(turns_.end(), turns_, turns_.begin());
-  }
+  const Lane lane = turns_.front();
+  turns_.pop_front();
+  line_up(lane);
 }
 
 std::optional<Message> Multiplexer::take(Instant now, std::string_view& in, std::string& out) {
+  allowance_.forget_old(now);
+  pieces_delivered_.forget_old(now);
   for (size_t before = 0; before != in.size();) {
     before = in.size();
     std::optional<Message> message;
@@ -122,12 +176,20 @@ std::optional<Message> Multiplexer::take_piece(Instant now, std::string_view& in
   const std::string_view bytes = in.substr(sizeof header, header.size);
   in.remove_prefix(sizeof header + header.size);
   last_progress_ = now;
-  if (header.kind == kAcknowledgement) {
-    if (!window_.on_acknowledged(now)) throw codec::Malformed("an acknowledgement that nobody asked for");
+  if (header.kind != kPiece) {
+    on_signal(now, header.kind, out);
     return std::nullopt;
   }
   if ((header.flags & kWantsAcknowledgement) != 0) append(out, {.kind = kAcknowledgement});
   return add_piece(header.number, bytes, (header.flags & kIsLast) != 0);
+}
+
+void Multiplexer::on_signal(Instant now, uint8_t kind, std::string& out) {
+  if (kind == kMark) return append(out, {.kind = kMarkSeen});
+  if (kind == kMarkSeen && allowance_.on_acknowledged(now)) return;
+  const size_t bytes = kind == kAcknowledgement ? window_.on_acknowledged(now) : 0;
+  if (bytes == 0) throw codec::Malformed("an acknowledgement that nobody asked for");
+  pieces_delivered_.add(now, bytes);
 }
 
 std::optional<Message> Multiplexer::add_piece(uint32_t number, std::string_view bytes, bool is_last) {

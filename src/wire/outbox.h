@@ -41,6 +41,7 @@ class Outbox final : public Transport {
 
   ConnectionId dial(const std::string& address) override { return network_.dial(address); }
   size_t backlog(ConnectionId connection) const override;
+  bool is_congested(ConnectionId connection) const override { return network_.is_congested(connection); }
   const Peer* peer(ConnectionId connection) const override { return network_.peer(connection); }
   Instant last_progress(ConnectionId connection) const override { return network_.last_progress(connection); }
   void close(ConnectionId connection) override;

@@ -38,15 +38,15 @@ bool PieceWindow::on_sent(Instant now, size_t bytes, size_t to_follow) {
   return true;
 }
 
-bool PieceWindow::on_acknowledged(Instant now) {
-  if (marks_.empty()) return false;
+size_t PieceWindow::on_acknowledged(Instant now) {
+  if (marks_.empty()) return 0;
   const Mark mark = marks_.front();
   marks_.pop_front();
   on_the_way_ -= mark.bytes;
   adjust(now, std::max<Duration>(now - mark.sent, 1us), mark.on_the_way);
   // Nothing else would open a window that has shrunk below what no mark covers.
   if (marks_.empty()) size_ = std::max(size_, unmarked_ + 1);
-  return true;
+  return mark.bytes;
 }
 
 void PieceWindow::adjust(Instant now, Duration trip, size_t on_the_way) {

@@ -17,8 +17,8 @@ class PieceWindow {
   bool is_open() const { return on_the_way_ < size_; }
   // Returns whether the piece must ask for an acknowledgement. `to_follow` is all that still waits.
   bool on_sent(Instant now, size_t bytes, size_t to_follow);
-  // Of the oldest piece that asked. False if none has.
-  bool on_acknowledged(Instant now);
+  // Of the oldest piece that asked. Returns the bytes that this covers, or zero if none has asked.
+  size_t on_acknowledged(Instant now);
 
  private:
   struct Mark {

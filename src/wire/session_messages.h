@@ -167,6 +167,12 @@ struct Resend {
   LARCH_OPEN_FIELDS()
 };
 
+// To one that has waited long, from its agent or from the follower that relays it: the way to the leader
+// works, so another would be no quicker.
+struct Alive {
+  LARCH_OPEN_FIELDS()
+};
+
 // From a client that has mapped its agent's lease table, to that agent.
 struct WantCopies {
   uint64_t largest = 0;  // Bytes of one range.

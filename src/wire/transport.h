@@ -21,8 +21,8 @@ struct Peer {
   std::string address;  // For logs. An accepted connection's says little, since routers rewrite it.
 };
 
-// A connection delivers each message once, or closes. They arrive in order, except that between machines a
-// large one may be passed by those of other lanes (wire/lanes.h).
+// A connection delivers each message once, or closes. They arrive in order, except that between machines one
+// that waits may be passed by those of other lanes (wire/lanes.h).
 class Transport {
  public:
   virtual ~Transport() = default;
@@ -33,9 +33,13 @@ class Transport {
   virtual void send(ConnectionId connection, const Message& message) = 0;
   // Bytes queued and not yet taken by the network.
   virtual size_t backlog(ConnectionId connection) const = 0;
+  // Whether the link is far behind with what is queued, by its recent pace. What is optional should stay off
+  // it.
+  virtual bool is_congested(ConnectionId connection) const = 0;
   // Null unless the connection is open.
   virtual const Peer* peer(ConnectionId connection) const = 0;
-  // When a large message last came closer to arriving, in either direction. Else the distant past.
+  // When a large message, or a crowd of small ones, last came closer to arriving, in either direction. Else
+  // the distant past.
   virtual Instant last_progress(ConnectionId connection) const = 0;
   // Sends what it can without waiting. No event for this connection follows, not even on_close.
   virtual void close(ConnectionId connection) = 0;

@@ -70,6 +70,10 @@ size_t Network::backlog(wire::ConnectionId connection) const {
   return (from.outbox.size() + from.multiplexer.waiting_bytes() + beyond_socket) * weather_.byte_weight;
 }
 
+bool Network::is_congested(wire::ConnectionId connection) const {
+  return connection && end(connection).state == State::open && end(connection).multiplexer.is_congested();
+}
+
 const wire::Peer* Network::peer(wire::ConnectionId connection) const {
   return connection && end(connection).state == State::open ? &end(connection).other : nullptr;
 }
@@ -109,10 +113,12 @@ void Network::emit(wire::ConnectionId from, Kind kind, std::string bytes) {
   const Duration least = receiver.local ? kLocalLatency : weather_.latency;
   Time arrives = timeline_.now() + random.between(least, 2 * least);
   if (!receiver.local && random.one_in(weather_.delay_odds)) arrives += random.spread(1ms, 600ms);
+  const bool is_first = kind == Kind::data && !std::exchange(receiver.has_had_data, true);
   const auto shaped = shaped_.find({end(from).owner, receiver.owner});
   if (shaped == shaped_.end()) return queue_packet(to, {arrives, kind, std::move(bytes)});
 
   auto& [shape, busy_until] = shaped->second;
+  if (is_first) arrives += shape.handshake;
   size_t sent = 0;
   do {
     std::string part = bytes.substr(sent, kShapedPacketBytes);

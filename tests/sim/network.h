@@ -27,6 +27,7 @@ struct Weather {
 struct Shape {
   uint64_t bits_per_second = 0;  // Zero is no limit.
   Duration delay{};
+  Duration handshake{};  // Added for a connection's first bytes, as TLS would.
 };
 
 // TCP between processes. A cut link holds its packets until it is mended or the connection times out.
@@ -41,6 +42,7 @@ class Network {
   void send(wire::ConnectionId connection, const wire::Message& message);
   void flush(wire::ConnectionId connection);
   size_t backlog(wire::ConnectionId connection) const;
+  bool is_congested(wire::ConnectionId connection) const;
   const wire::Peer* peer(wire::ConnectionId connection) const;
   Instant last_progress(wire::ConnectionId connection) const;
   void close(wire::ConnectionId connection);
@@ -77,6 +79,7 @@ class Network {
     std::string partial_frame;
     std::deque<Packet> inbound;
     size_t inbound_bytes = 0;
+    bool has_had_data = false;
     bool pumping = false;  // A delivery is scheduled, or waits for a mend.
     Time parked_since = Time::max();
   };

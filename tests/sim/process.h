@@ -38,6 +38,9 @@ class Process : public wire::Transport {
   wire::ConnectionId dial(const std::string& address) override { return network_.dial(*this, address); }
   void send(wire::ConnectionId connection, const wire::Message& message) override;
   size_t backlog(wire::ConnectionId connection) const override { return network_.backlog(connection); }
+  bool is_congested(wire::ConnectionId connection) const override {
+    return network_.is_congested(connection);
+  }
   const wire::Peer* peer(wire::ConnectionId connection) const override { return network_.peer(connection); }
   Instant last_progress(wire::ConnectionId connection) const override {
     return network_.last_progress(connection);

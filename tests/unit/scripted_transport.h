@@ -21,6 +21,7 @@ class ScriptedTransport : public wire::Transport {
   size_t backlog(wire::ConnectionId connection) const override {
     return clogged.contains(connection) ? clogged.at(connection) : 0;
   }
+  bool is_congested(wire::ConnectionId connection) const override { return congested.contains(connection); }
   const wire::Peer* peer(wire::ConnectionId connection) const override {
     return peers.contains(connection) ? &peers.at(connection) : &nameless_;
   }
@@ -46,6 +47,7 @@ class ScriptedTransport : public wire::Transport {
   std::map<std::string, wire::ConnectionId> dialled;  // The latest to each address.
   std::map<wire::ConnectionId, std::vector<wire::Message>> sent;
   std::map<wire::ConnectionId, size_t> clogged;  // The backlogs of connections on which nothing leaves.
+  std::set<wire::ConnectionId> congested;
   std::map<wire::ConnectionId, wire::Peer> peers;
   std::map<wire::ConnectionId, Instant> heard;
   std::set<wire::ConnectionId> closed;

@@ -262,8 +262,7 @@ void Fetcher::install(Instant now, Fetch& fetch, const wire::Fill& fill) {
 }
 
 void Fetcher::release(const wire::Fill& fill) {
-  const size_t pieces = fill::pieces_of(fill).size();
-  for (size_t piece = 0; piece < pieces; ++piece) holdings_.release(fill.id + piece);
+  for (const wire::RangeId id : fill::ranges_of(fill)) holdings_.release(id);
 }
 
 void Fetcher::on_recall(Instant now, Holdings::Iterator range) {

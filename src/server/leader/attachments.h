@@ -41,6 +41,9 @@ class Attachments {
   void send(AttachmentId attachment, const wire::Message& message);
   void send(Instant now, AttachmentId attachment, const wire::Message& message, wire::Patience patience);
   size_t backlog(AttachmentId attachment) const { return outbox_.backlog(path(attachment).connection); }
+  bool is_congested(AttachmentId attachment) const {
+    return outbox_.is_congested(path(attachment).connection);
+  }
 
  private:
   static constexpr int kCounterBits = 32;

@@ -46,8 +46,9 @@ bool GrantFills::is_ready(const Waiting& waiting) const {
 
 void GrantFills::answer(Instant now, ReadJob& job) {
   wire::Brought& brought = job.brought.value();
-  const bool may_lease =
-      !stopped_ && now < parts_.raft.lease_until() && parts_.attachments.attached(job.attachment);
+  const bool may_lease = !stopped_ && now < parts_.raft.lease_until() &&
+                         parts_.attachments.attached(job.attachment) &&
+                         !parts_.attachments.is_congested(job.attachment);
   for (wire::Fill& fill : brought.fills) {
     const bool is_current =
         planted(Bug::bring_past_writes) || parts_.history.writes_over(fill.span, job.last_applied).empty();

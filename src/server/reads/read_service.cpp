@@ -208,8 +208,10 @@ bool ReadService::grant(const ReadJob& job, wire::Fill& fill, bool in_pieces) {
   return true;
 }
 
+// All that is for an agent waits behind its ranges, so a link that is behind gets only the answers.
 bool ReadService::may_lease(AttachmentId attachment, const wire::Fill& fill) const {
-  return fills_allowed_ && parts_.leases.has_room(attachment) && !fill.span.empty();
+  return fills_allowed_ && parts_.leases.has_room(attachment) && !fill.span.empty() &&
+         !parts_.attachments.is_congested(attachment);
 }
 
 wire::RangeId ReadService::lease(AttachmentId attachment, const wire::Fill& fill, bool leaves_holes) {

@@ -1,6 +1,13 @@
 #include "server/relay/relay.h"
 
+#include "fill/pieces.h"
+
 namespace larch::server {
+namespace {
+
+constexpr Duration kReassurancePeriod = 200ms;  // A quarter of the silence that an agent bears.
+
+}  // namespace
 
 void Relay::set_leader(Term term, const std::string& address) {
   if (term == term_ && address == address_) return;
@@ -21,10 +28,10 @@ void Relay::end_all() {
   upstream_open_ = false;
 }
 
-void Relay::attach(wire::ConnectionId agent, const wire::Attach& request) {
+void Relay::attach(Instant now, wire::ConnectionId agent, const wire::Attach& request) {
   end_channel_of(agent);
   if (address_.empty()) return outbox_.send(agent, wire::Detached{request.epoch});
-  channels_[++last_channel_] = {agent, request.epoch};
+  channels_[++last_channel_] = {agent, request.epoch, now};
   channel_of_[agent] = last_channel_;
   if (!upstream_) upstream_ = outbox_.dial(address_);
   pass_on_attach(last_channel_, request);
@@ -40,9 +47,13 @@ void Relay::end_channel_of(wire::ConnectionId agent) {
 }
 
 void Relay::from_agent(Instant now, wire::ConnectionId agent, const wire::Message& message) {
-  if (const auto* request = std::get_if<wire::Attach>(&message)) return attach(agent, *request);
+  if (const auto* request = std::get_if<wire::Attach>(&message)) return attach(now, agent, *request);
   const auto found = channel_of_.find(agent);
   if (found == channel_of_.end()) return;
+  if (std::holds_alternative<wire::Heartbeat>(message)) {
+    Instant& since = channels_.at(found->second).waits_since;
+    since = std::min(since, now);
+  }
   const auto* reads = std::get_if<wire::Reads>(&message);
   if (reads != nullptr && reader_.submit(now, found->second, *reads)) return;
   pass_on(found->second, wire::encode(message));
@@ -55,17 +66,26 @@ void Relay::from_leader(const wire::Relayed& relayed) {
   if (found == channels_.end()) return;
   const wire::ConnectionId agent = found->second.agent;
   wire::Message message = wire::decode(relayed.message);
-  if (auto* answers = std::get_if<wire::Answers>(&message)) return hand_down(agent, std::move(*answers));
+  if (auto* answers = std::get_if<wire::Answers>(&message))
+    return hand_down(relayed.channel, std::move(*answers));
   if (const auto* verdict = std::get_if<wire::Verdict>(&message)) {
-    if (auto answers = reader_.on_verdict(*verdict)) hand_down(agent, std::move(*answers));
+    if (auto answers = reader_.on_verdict(*verdict)) hand_down(relayed.channel, std::move(*answers));
     return;
   }
+  if (std::holds_alternative<wire::Attached>(message) ||
+      std::holds_alternative<wire::HeartbeatReply>(message))
+    found->second.waits_since = kNever;
   outbox_.send(agent, message);
   if (std::holds_alternative<wire::Detached>(message)) end_channel_of(agent);
 }
 
-// The leader can't see this backlog. A fill has been leased by now, so it goes on in any case.
-void Relay::hand_down(wire::ConnectionId agent, wire::Answers&& answers) {
+// The leader can't see this backlog. A fill has been leased by now, so it must be delivered or released.
+void Relay::hand_down(wire::ChannelId channel, wire::Answers&& answers) {
+  const wire::ConnectionId agent = channels_.at(channel).agent;
+  if (answers.fill && outbox_.is_congested(agent)) {
+    pass_on(channel, wire::encode(wire::Release{fill::ranges_of(*answers.fill)}));
+    answers.fill.reset();
+  }
   if (answers.status == Status::ok && outbox_.backlog(agent) > options_.max_answer_backlog) {
     answers.status = Status::retry;
     answers.results.clear();
@@ -90,7 +110,19 @@ void Relay::pass_on(wire::ChannelId channel, std::string message, std::string ce
     outbox_.send_in_batch(upstream_, wire::Relayed{channel, std::move(message), std::move(certificate)});
 }
 
+// An agent sees only its own link, and would take a wait on this one for the leader's silence.
+void Relay::reassure_agents() {
+  if (!upstream_open_) return;
+  const Instant progress = outbox_.last_progress(upstream_);
+  if (progress < next_reassurance_) return;
+  next_reassurance_ = progress + kReassurancePeriod;
+  for (const auto& [id, channel] : channels_) {
+    if (channel.waits_since <= progress - kReassurancePeriod) outbox_.send(channel.agent, wire::Alive{});
+  }
+}
+
 Instant Relay::poll(Instant now) {
+  reassure_agents();
   const Instant wake = reader_.poll(now);
   for (const FollowerReader::Outgoing& outgoing : reader_.take_for_leader()) {
     if (channels_.contains(outgoing.channel)) pass_on(outgoing.channel, wire::encode(outgoing.message));

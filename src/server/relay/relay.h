@@ -30,12 +30,14 @@ class Relay {
   struct Channel {
     wire::ConnectionId agent;
     wire::Epoch epoch;
+    Instant waits_since = kNever;  // For the answer to its Attach or its Heartbeat.
   };
 
-  void attach(wire::ConnectionId agent, const wire::Attach& request);
+  void attach(Instant now, wire::ConnectionId agent, const wire::Attach& request);
   void end_channel_of(wire::ConnectionId agent);
   void end_all();
-  void hand_down(wire::ConnectionId agent, wire::Answers&& answers);
+  void hand_down(wire::ChannelId channel, wire::Answers&& answers);
+  void reassure_agents();
   void pass_on_attach(wire::ChannelId channel, const wire::Attach& request);
   void pass_on(wire::ChannelId channel, std::string message, std::string certificate = "");
 
@@ -47,6 +49,7 @@ class Relay {
   wire::ConnectionId upstream_;
   bool upstream_open_ = false;
   wire::ChannelId last_channel_;
+  Instant next_reassurance_;
   std::map<wire::ChannelId, Channel> channels_;
   std::map<wire::ConnectionId, wire::ChannelId> channel_of_;
 };

@@ -19,6 +19,33 @@ struct IdleHost final : Host {
   void stop(const std::string& /*why*/) override {}
 };
 
+TEST(Relays, AnAgentThatAwaitsItsHeartbeatHearsThatTheLinkMoves) {
+  ScriptedTransport transport;
+  IdleHost host;
+  const Options options;
+  Counters counters;
+  wire::Outbox outbox(transport);
+  Relay relay(outbox, host, options, counters);
+  const wire::ConnectionId agent = transport.accept();
+  const wire::ConnectionId upstream = agent + 1;
+  const Instant began{1h};
+  const auto words_after = [&](Duration progress) {
+    transport.heard[upstream] = began + progress;
+    relay.poll(began + 1s);
+    return transport.take<wire::Alive>(agent).size();
+  };
+  relay.set_leader({1}, "leader:1");
+  relay.from_agent(began, agent, wire::Attach{wire::Epoch{1}});
+  relay.on_open(upstream);
+  relay.from_leader({1, wire::encode(wire::Attached{})});
+  EXPECT_EQ(words_after(300ms), 0);
+  relay.from_agent(began + 300ms, agent, wire::Heartbeat{});
+  EXPECT_EQ(words_after(600ms), 1);
+  EXPECT_EQ(words_after(600ms), 0);
+  relay.from_leader({1, wire::encode(wire::HeartbeatReply{})});
+  EXPECT_EQ(words_after(900ms), 0);
+}
+
 TEST(Relays, AnswersDoNotPileUpForASlowAgent) {
   ScriptedTransport transport;
   IdleHost host;

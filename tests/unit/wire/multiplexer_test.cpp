@@ -122,6 +122,33 @@ TEST_F(MultiplexerTest, NothingThatTouchesRangesPassesAFill) {
               ElementsAre(kind<Recall>(), kind<Reply>(), kind<Answers>()));
 }
 
+TEST_F(MultiplexerTest, RenewalsPassACrowdOfSmallMessagesEvenAfterALongTrickle) {
+  bits_per_second = 1'000'000;
+  for (uint64_t number = 1; number <= 300; ++number, run(100ms)) send(write_by(1, number, 4000));
+  for (uint64_t session = 1; session <= 250; ++session) {
+    send(write_by(session, 301, 8000));
+    send(answers_with(7000, true));
+    send(Relayed{{1}, encode(write_by(session, 301, 8000))});
+  }
+  arrivals.clear();
+  send(Ping{.sessions = std::vector<Credentials>(5000)});
+  send(Pong{});
+  send(Relayed{{1}, encode(Ping{})});
+  run(1s);
+  const auto is_renewal = [](const Arrival& each) {
+    return lane_of(each.message)->kind == Lane::Kind::renewals;
+  };
+  EXPECT_EQ(std::ranges::count_if(arrivals, is_renewal), 3);
+}
+
+TEST_F(MultiplexerTest, SmallMessagesFillALinkThatIsLongAndFast) {
+  bits_per_second = 100'000'000;
+  round_trip = 100ms;
+  for (uint64_t number = 1; number <= 10'000; ++number) send(write_by(number % 100, number, 1000));
+  run(1600ms);
+  EXPECT_EQ(arrivals.size(), 10'000);
+}
+
 TEST_F(MultiplexerTest, NothingCrossesTheEndOfAnAttachment) {
   EXPECT_THAT(kinds_in_order_of_arrival({write_by(1, 1, 100'000), Detached{}, Attach{}, Heartbeat{}}),
               ElementsAre(kind<Request>(), kind<Detached>(), kind<Attach>(), kind<Heartbeat>()));
@@ -207,6 +234,7 @@ TEST_F(MultiplexerTest, BothEndsSeeALargeMessageMakeProgress) {
 TEST_F(MultiplexerTest, PiecesThatMakeNoSenseAreMalformed) {
   using namespace std::string_view_literals;
   for (std::string_view bytes : {"\0\0\0\x81\0\0\0\0"sv,   // An acknowledgement of nothing.
+                                 "\0\0\0\x83\0\0\0\0"sv,   // Of no mark.
                                  "\1\0\1\x80\1\0\0\0x"sv,  // The last, of too short a frame.
                                  "\4\0\0\x80\2\0\0\0\xff\xff\xff\x7f"sv}) {  // Of too long a one.
     std::string out;
