@@ -1,0 +1,52 @@
+#include "sim/scenarios/scenario.h"
+#include "support/known_issue.h"
+
+namespace larch::sim {
+namespace {
+
+class KnownLinkIssues : public Scenario {
+ protected:
+  // Each agent has one idle holder, and is cut off at another moment of the second between two pings.
+  size_t sessions_lost_in_a_cut(Duration cut, Duration round_trip) {
+    constexpr size_t kAgents = 20;
+    sim::Setup setup = quiet();
+    setup.agents = kAgents;
+    begin(setup);
+    std::vector<Caller*> holders;
+    for (size_t each = 0; each < kAgents; ++each) {
+      holders.push_back(&open(each));
+      EXPECT_TRUE(call(*holders.back(), Lock{{Key::of("P", static_cast<int>(each))}}).ok());
+      for (ServerProcess& server : world().servers()) {
+        world().network().shape(agent(each), server, {.delay = round_trip / 2});
+        world().network().shape(server, agent(each), {.delay = round_trip / 2, .handshake = 2 * round_trip});
+      }
+    }
+    run(4s);
+    for (AgentProcess& each : world().agents()) {
+      for (ServerProcess& server : world().servers()) {
+        cut_both_ways(each, server);
+        world().timeline().after(cut, [this, &each, &server] {
+          world().network().mend(each, server);
+          world().network().mend(server, each);
+        });
+      }
+      run(Duration(1s) / kAgents);
+    }
+    run(cut + 6s);
+    return std::ranges::count_if(holders,
+                                 [&](Caller* holder) { return !call(*holder, Get{Key::of("P")}).ok(); });
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, KnownLinkIssues, one_seed());
+
+TEST_P(KnownLinkIssues, ANearAgentsSessionsOutliveACutOfUnderSevenSeconds) {
+  EXPECT_EQ(sessions_lost_in_a_cut(6970ms, 10ms), 0);
+}
+
+TEST_P(KnownLinkIssues, AFarAgentsSessionsOutliveACutOfUnderSevenSeconds) {
+  EXPECT_KNOWN_ISSUE(sessions_lost_in_a_cut(6970ms, 495ms) == 0,
+                     "a new connection takes four and a half round trips to bring a ping");
+}
+
+}  // namespace
+}  // namespace larch::sim
