@@ -48,6 +48,7 @@ class Relay {
   std::string address_;
   wire::ConnectionId upstream_;
   bool upstream_open_ = false;
+  bool upstream_leads_ = false;  // It has attached an agent.
   wire::ChannelId last_channel_;
   Instant next_reassurance_;
   std::map<wire::ChannelId, Channel> channels_;
