@@ -24,6 +24,22 @@ ClusterStatus status_with_leader(Client& client) {
   }
 }
 
+// A new leader needs a moment to learn which servers are sound.
+ClusterStatus status_once(Client& client, const std::function<bool(const ClusterStatus&)>& is_ready) {
+  const Instant deadline = BootClock::now() + kStartPatience;
+  for (;; std::this_thread::sleep_for(100ms)) {
+    ClusterStatus status = status_with_leader(client);
+    if (is_ready(status) || BootClock::now() >= deadline) return status;
+  }
+}
+
+ClusterStatus without(ClusterStatus status, ServerId server) {
+  std::erase_if(status.servers, [&](const ServerStatus& each) { return each.id == server; });
+  return status;
+}
+
+size_t needed_voters(const ClusterStatus& status) { return std::max<size_t>(2, status.voters() / 2 + 1); }
+
 void await_start(Client& client, const wire::ServerAddress& server) {
   const Instant deadline = BootClock::now() + kStartPatience;
   for (;; std::this_thread::sleep_for(100ms)) {
@@ -39,7 +55,8 @@ ServerId best_successor(const ClusterStatus& status) {
   const ServerStatus* best = nullptr;
   for (const ServerStatus& server : status.servers) {
     if (server.id == status.leader || !server.verified || !server.voter.value_or(false)) continue;
-    if (best == nullptr || server.lag < best->lag) best = &server;
+    if (best == nullptr || std::pair(!server.sound, server.lag) < std::pair(!best->sound, best->lag))
+      best = &server;
   }
   if (best == nullptr) throw std::runtime_error("no other voter is sound");
   return best->id;
@@ -55,13 +72,15 @@ void add_member(Client& client, const wire::ServerAddress& server, Duration pati
 }
 
 void remove_member(Client& client, ServerId server, Duration patience) {
-  ClusterStatus after = status_with_leader(client);
-  std::erase_if(after.servers, [&](const ServerStatus& each) { return each.id == server; });
-  const size_t needed = std::max<size_t>(2, after.voters() / 2 + 1);
-  if (after.sound_voters() < needed) {
+  const auto can_spare = [&](const ClusterStatus& status) {
+    const ClusterStatus after = without(status, server);
+    return after.sound_voters() >= needed_voters(after);
+  };
+  if (const ClusterStatus status = status_once(client, can_spare); !can_spare(status)) {
+    const ClusterStatus after = without(status, server);
     throw std::runtime_error(
         fmt::format("without server {} the cluster would need {} sound voters, and have {}", server.value,
-                    needed, after.sound_voters()));
+                    needed_voters(after), after.sound_voters()));
   }
   client.call_leader("member_remove", naming(server), patience);
 }

@@ -29,6 +29,7 @@ ServerStatus read_status(const Answer& answer) {
   server.role = status.at("role");
   server.verified = status.at("verified");
   server.term = Term{status.at("term")};
+  server.follows = ServerId{status.value<uint64_t>("leader", 0)};
   server.lost_data = status.value("lost_data", false);
   server.last_term = Term{status.value<uint64_t>("last_term", 0)};
   server.last_index = Index{status.value<uint64_t>("last_index", 0)};
@@ -64,13 +65,18 @@ ClusterStatus summarize(const std::vector<Answer>& answers) {
   cluster.leader = leader.id;
   for (ServerStatus& server : cluster.servers) {
     for (const json& member : members) {
-      if (member.at("id") == server.id.value) server.voter = member.at("voter").get<bool>();
+      if (member.at("id") != server.id.value) continue;
+      server.voter = member.at("voter").get<bool>();
+      // The leader's word may be about a process that has just been restarted.
+      server.sound = member.value("sound", false) && server.verified && server.follows == leader.id;
     }
     if (!cluster.leader) continue;
     if (!server.voter.has_value()) {
       server.advice = "not a member";
     } else if (server.reachable) {
       server.lag = leader.commit_index - std::min(leader.commit_index, server.applied_index);
+      if (!server.sound && server.advice.empty())
+        server.advice = "The leader does not hear this server, or finds it far behind.";
     }
   }
   std::ranges::sort(cluster.servers, {}, &ServerStatus::id);
@@ -88,12 +94,17 @@ size_t ClusterStatus::voters() const {
 
 size_t ClusterStatus::sound_voters() const {
   return std::ranges::count_if(
+      servers, [](const auto& server) { return server.voter.value_or(false) && server.sound; });
+}
+
+size_t ClusterStatus::verified_voters() const {
+  return std::ranges::count_if(
       servers, [](const auto& server) { return server.voter.value_or(false) && server.verified; });
 }
 
 bool ClusterStatus::whole() const {
   return leader && std::ranges::all_of(servers, [](const ServerStatus& server) {
-           return !server.voter.value_or(false) || (server.verified && server.lag < kSmallLag);
+           return !server.voter.value_or(false) || (server.sound && server.lag < kSmallLag);
          });
 }
 
@@ -118,6 +129,7 @@ std::string ClusterStatus::to_json() const {
                                  {"role", server.role},
                                  {"reachable", server.reachable},
                                  {"verified", server.verified},
+                                 {"sound", server.sound},
                                  {"voter", or_null(server.voter)},
                                  {"term", server.term.value},
                                  {"last_term", server.last_term.value},

@@ -16,6 +16,9 @@ struct ServerStatus {
   bool reachable = false;
   bool verified = false;
   std::optional<bool> voter;  // By the leader's word; none if it is no member, or there is no leader.
+  // It could help to commit a write now: it follows the leader, and the leader finds it close behind.
+  bool sound = false;
+  ServerId follows;
   Term term;
   bool lost_data = false;  // It knows that it did, and has not caught up since.
   Term last_term;
@@ -35,7 +38,7 @@ struct ClusterStatus {
 
   const ServerStatus* find(ServerId id) const;
   size_t voters() const;
-  // Voters that answer and have caught up.
+  size_t verified_voters() const;
   size_t sound_voters() const;
 
   // There is a leader, and every voter is sound and close behind it.

@@ -48,6 +48,8 @@ Change RaftImpl::add_member(ServerId id, const std::string& address) {
   if (!membership_settled(*leader) || current.leaving) return Change::pending;
   if (member != nullptr && member->address == address) return member->voter ? Change::ok : Change::pending;
   if (leader->transfer) return Change::pending;
+  // Whatever answers at the new address may have no data, and can't count again without a commit.
+  if (current.is_voter(id) && !has_sound_quorum_without(*leader, current, id)) return Change::unsafe;
   const Index entry = append({}, with_member(current, {id, address, current.is_voter(id)}));
   if (member == nullptr) bar_forerunners(id, entry);
   return Change::pending;
@@ -63,13 +65,33 @@ Change RaftImpl::remove_member(ServerId id) {
   std::erase(rest.members, rest.leaving);
   if (rest.voters() < 2) return Change::refused;
   // A change that leaves no live quorum could be neither committed nor undone.
-  if (!leader->transfer && quorum_lost_at(*leader, rest) > now_) append({}, rest);
+  if (!leader->transfer && has_sound_quorum_without(*leader, rest, id)) append({}, rest);
   return Change::pending;
 }
 
 bool RaftImpl::keeps_up(const Progress& progress, size_t lag_bytes) const {
-  return progress.verified && !progress.probing && progress.last_reply > now_ - options_.election_timeout &&
-         progress.counted >= log_.start().index && log_.bytes_between(progress.counted, commit_) <= lag_bytes;
+  return progress.last_reply > now_ - options_.election_timeout && is_close_behind(progress, lag_bytes);
+}
+
+bool RaftImpl::is_close_behind(const Progress& progress, size_t lag_bytes) const {
+  return progress.verified && !progress.probing && progress.counted >= log_.start().index &&
+         log_.bytes_between(progress.counted, commit_) <= lag_bytes;
+}
+
+// A server that answers may yet be copying the store, or far behind in the log.
+bool RaftImpl::is_sound(const Leader& leader, ServerId id) const {
+  if (id == self_) return verified();
+  const Progress& progress = leader.followers.at(id);
+  return progress.last_reply > now_ - options_.election_timeout - options_.election_jitter &&
+         is_close_behind(progress, options_.in_flight_bytes);
+}
+
+bool RaftImpl::has_sound_quorum_without(const Leader& leader, const Membership& membership,
+                                        ServerId absent) const {
+  const size_t sound = std::ranges::count_if(membership.members, [&](const Member& member) {
+    return member.voter && member.id != absent && is_sound(leader, member.id);
+  });
+  return sound >= membership.quorum();
 }
 
 bool RaftImpl::has_room_to_grow() const {

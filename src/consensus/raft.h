@@ -33,12 +33,14 @@ struct Effects {
 };
 
 // ok: in effect and committed. pending: ask again. refused: it would break a limit, or names no voter.
-enum class Change { ok, pending, not_leader, refused };
+// unsafe: too few sound voters would remain.
+enum class Change { ok, pending, not_leader, refused, unsafe };
 
 struct Report {
   struct Peer {
     Member member;
-    Index match;  // Known only to the leader.
+    Index match;         // These two are known only to the leader.
+    bool sound = false;  // It could help to commit an entry now.
   };
 
   std::string role;  // leader, follower, candidate, learner, unverified or outsider.

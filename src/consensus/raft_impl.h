@@ -221,6 +221,9 @@ class RaftImpl {
   void track_members(Leader& leader);
   bool membership_settled(const Leader& leader) const;
   bool keeps_up(const Progress& progress, size_t lag_bytes) const;
+  bool is_close_behind(const Progress& progress, size_t lag_bytes) const;
+  bool is_sound(const Leader& leader, ServerId id) const;
+  bool has_sound_quorum_without(const Leader& leader, const Membership& membership, ServerId absent) const;
   void finish_changes(Leader& leader);
   void begin_transfer(Leader& leader, ServerId target);
   bool continue_transfer(Leader& leader);

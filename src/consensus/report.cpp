@@ -28,11 +28,12 @@ Report RaftImpl::report(Instant now) const {
                 .known_bad = trust_ == Trust::known_bad,
                 .advice = advice(now)};
   for (const Member& member : log_.membership().members) {
-    Index match;
+    Report::Peer peer{member};
     if (const Leader* leader = leading()) {
-      match = member.id == self_ ? synced() : leader->followers.at(member.id).synced;
+      peer.match = member.id == self_ ? synced() : leader->followers.at(member.id).synced;
+      peer.sound = is_sound(*leader, member.id);
     }
-    report.members.push_back({member, match});
+    report.members.push_back(peer);
   }
   return report;
 }

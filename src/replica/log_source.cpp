@@ -29,7 +29,7 @@ std::optional<Index> end_of_acknowledged_writes(const std::vector<admin::Answer>
   const admin::ClusterStatus cluster = admin::summarize(answers);
   const Term newest = std::ranges::max(cluster.servers, {}, &admin::ServerStatus::term).term;
   if (!cluster.leader || cluster.find(cluster.leader)->term < newest ||
-      cluster.sound_voters() <= cluster.voters() / 2) {
+      cluster.verified_voters() <= cluster.voters() / 2) {
     return std::nullopt;
   }
   Index last;

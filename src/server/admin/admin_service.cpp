@@ -20,6 +20,10 @@ std::string outcome_of(consensus::Change change) {
     case consensus::Change::refused:
       throw Error(Status::invalid, fmt::format("a cluster needs two voters, and has at most {} members",
                                                consensus::kMaxMembers));
+    case consensus::Change::unsafe:
+      throw Error(Status::invalid,
+                  "that voter has another address now, and too few of the others are sound to go on without "
+                  "it; give the new machine a new id, and use `larch member replace`");
     default:
       throw Error(Status::retry, "the change is in progress");
   }

@@ -84,6 +84,7 @@ std::string Health::to_json() const {
     status["members"].push_back({{"id", peer.member.id.value},
                                  {"address", peer.member.address},
                                  {"voter", peer.member.voter},
+                                 {"sound", peer.sound},
                                  {"match_index", peer.match.value}});
   }
   for (const Figure& figure : figures()) status["counters"][std::string(figure.name)] = figure.value;

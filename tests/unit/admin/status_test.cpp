@@ -9,16 +9,18 @@
 namespace larch::admin {
 namespace {
 
-Answer answer(uint64_t id, const std::string& role, uint64_t term, uint64_t index) {
+Answer answer(uint64_t id, const std::string& role, uint64_t term, uint64_t index, int unsound = 0) {
   nlohmann::json status = {{"id", id},
                            {"role", role},
                            {"term", term},
+                           {"leader", role == "candidate" ? 0 : 1},
                            {"verified", role != "unverified"},
                            {"commit_index", index},
                            {"applied_index", index},
                            {"advice", ""},
                            {"counters", nlohmann::json::object()}};
-  for (const int member : {1, 2, 3}) status["members"].push_back({{"id", member}, {"voter", true}});
+  for (const int member : {1, 2, 3})
+    status["members"].push_back({{"id", member}, {"voter", true}, {"sound", member != unsound}});
   return {{ServerId{id}, "host:1"}, /*reached=*/true, Status::ok, status.dump()};
 }
 
@@ -42,6 +44,18 @@ TEST(Status, AClusterIsWholeOnlyIfEveryVoterHasCaughtUp) {
   Answer from_the_wrong_server = answer(2, "follower", 1, 9000);
   from_the_wrong_server.server.id = ServerId{3};
   EXPECT_FALSE(whole_with(from_the_wrong_server));
+}
+
+TEST(Status, AVoterIsSoundOnlyIfItAndTheLeaderHearEachOther) {
+  const Answer second = answer(2, "follower", 1, 90);
+  const auto unheard =
+      summarize({answer(1, "leader", 1, 90, /*unsound=*/3), second, answer(3, "follower", 1, 90)});
+  const auto deaf = summarize({answer(1, "leader", 1, 90), second, answer(3, "candidate", 1, 90)});
+  for (const ClusterStatus& status : {unheard, deaf}) {
+    EXPECT_FALSE(status.whole());
+    EXPECT_THAT(status.to_text(), testing::HasSubstr("2 of 3 voters are sound"));
+    EXPECT_NE(status.servers[2].advice, "");
+  }
 }
 
 TEST(Table, AClientsTextCannotControlTheTerminal) {
