@@ -11,6 +11,9 @@ in the renewals' lane, which no allowance holds and whose pieces go first. The c
 
 **Not used.** A second `PieceWindow`. By its rules, small frames that trickle and are acknowledged promptly would widen it to a mebibyte, which is 8 s of such a link.
 
+**What it turned up.** The marks shifted the simulator's timing, and a story with room for one input then never opened a session: pings that waited for the tick always held that room.
+An input that takes the last of the room is now proposed at once.
+
 **Tests.** `CrowdedLinks.RenewalsPassABurstOfSmallWrites`, `MultiplexerTest.RenewalsPassACrowdOfSmallMessagesEvenAfterALongTrickle`, and for a fast link
 `SmallMessagesFillALinkThatIsLongAndFast`.
 

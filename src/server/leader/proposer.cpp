@@ -38,7 +38,8 @@ InputNumber Proposer::add(Instant now, const state::Input& input, Haste haste) {
   added_.bytes += gathered_.encoded.size() - before;
   ++added_.inputs;
   if (std::holds_alternative<wire::Cancel>(input.what)) last_cancel_ = added_.inputs;
-  entry_wanted_ |= haste == Haste::at_once;
+  // Pings that sat in the last of the room until each tick could keep all else out for ever.
+  entry_wanted_ |= haste == Haste::at_once || !has_room();
   if (haste != Haste::with_tick)
     entry_wanted_at_ = std::min(entry_wanted_at_, now + options_.longest_wait_for_company);
   if (gathered_.encoded.size() >= options_.entry_bytes || gathered_.inputs == kMaxInputsBesideStamp) {
