@@ -8,6 +8,8 @@
 
 **Fix.** It is refused unless the other voters make a [sound](bug-status-wait-cut-off.md) quorum. The error names `member replace`.
 
-**Test.** `Soundness.AVoterGetsANewAddressOnlyIfTheOthersCanGoOnWithoutIt`.
+**What failed.** A check in the leader alone. Server 3 had died only a moment before, and still counted. So the tool first asks every server itself, as for a removal.
+
+**Test.** `Soundness.AVoterGetsANewAddressOnlyIfTheOthersCanGoOnWithoutIt`, and `test_moved_members.py` for the tool.
 
 **Cost.** A cluster of two voters can change an address only by replacing the member.

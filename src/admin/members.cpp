@@ -51,6 +51,25 @@ void await_start(Client& client, const wire::ServerAddress& server) {
   }
 }
 
+bool moves_a_voter(Client& client, const wire::ServerAddress& server) {
+  const nlohmann::json members = nlohmann::json::parse(client.call_leader("status")).at("members");
+  return std::any_of(members.begin(), members.end(), [&](const nlohmann::json& member) {
+    return member.at("id") == server.id.value && member.at("voter") && member.at("address") != server.address;
+  });
+}
+
+// The leader checks this too, but takes a moment to miss a server that has just died.
+void check_move(Client& client, ServerId server) {
+  const auto can_spare = [&](const ClusterStatus& status) {
+    return without(status, server).sound_voters() >= needed_voters(status);
+  };
+  if (can_spare(status_once(client, can_spare))) return;
+  throw std::runtime_error(
+      fmt::format("server {} is a voter at another address, and too few of the others are sound to go on "
+                  "without it; give the new machine a new id, and use `larch member replace`",
+                  server.value));
+}
+
 ServerId best_successor(const ClusterStatus& status) {
   const ServerStatus* best = nullptr;
   for (const ServerStatus& server : status.servers) {
@@ -67,6 +86,7 @@ ServerId best_successor(const ClusterStatus& status) {
 void add_member(Client& client, const wire::ServerAddress& server, Duration patience) {
   await_start(client, server);
   client.find_leader(kElectionPatience);
+  if (moves_a_voter(client, server)) check_move(client, server.id);
   client.call_leader("member_add",
                      nlohmann::json{{"id", server.id.value}, {"address", server.address}}.dump(), patience);
 }

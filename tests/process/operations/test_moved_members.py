@@ -16,3 +16,15 @@ def test_a_tool_with_an_old_file_finds_a_leader_whose_address_has_changed(cluste
     assert [server["reachable"] for server in status["servers"]] == [True] * 3
     assert status["servers"][leader.id - 1]["address"] == address
     larch("member", "transfer", leader.id, "--config", old_file)
+
+
+def test_a_voter_that_the_cluster_needs_is_not_given_another_address(cluster):
+    dead, needed = cluster.followers()
+    port = cluster.port + needed.id - 1
+    new_file = cluster.folder / "new.toml"
+    new_file.write_text(cluster.config.read_text().replace(f"127.0.0.1:{port}", f"localhost:{port}"))
+    dead.kill()
+
+    refusal = larch("member", "add", needed.id, "--config", new_file, check=False)
+    assert "too few of the others are sound" in refusal.stderr
+    assert cluster.client("incr", "^N") == "1"
