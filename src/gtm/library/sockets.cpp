@@ -26,8 +26,8 @@ struct Link {
 };
 
 Process* process = nullptr;
+Locks* locks = nullptr;
 std::array<Link*, FD_SETSIZE> links;  // By descriptor. GT.M can use no higher one.
-bool has_real_link = false;
 
 // The engine's earlier functions, which may be barriers.
 decltype(&::connect) next_connect = nullptr;
@@ -52,7 +52,7 @@ int connect_socket(int socket, const sockaddr* address, socklen_t size) {
     return next_connect(socket, address, size);
   }
   const SignalsPostponed postponed;
-  links[socket] = new Link{Conversation(*process)};
+  links[socket] = new Link{Conversation(*process, *locks)};
   return 0;
 }
 
@@ -71,7 +71,7 @@ void deliver_excess(std::string& reply, char* buffer) {
 ssize_t send_request(int socket, const msghdr* message, int flags) {
   Link* link = link_of(socket);
   if (link == nullptr) {
-    has_real_link = true;
+    locks->has_real_link = true;
     return next_sendmsg(socket, message, flags);
   }
   const iovec& body = message->msg_iov[1];
@@ -117,7 +117,7 @@ int change_mask(int how, const sigset_t* set, sigset_t* old) noexcept {
     return 0;
   }
   if (set == nullptr || how != SIG_BLOCK || set->__val[0] != kNetworkSignals || old == nullptr ||
-      has_real_link)
+      locks->has_real_link)
     return ::sigprocmask(how, set, old);
   old->__val[0] = kMark;
   old->__val[1] = postpone_signals(true) ? 1 : 0;
@@ -128,6 +128,7 @@ int change_mask(int how, const sigset_t* set, sigset_t* old) noexcept {
 
 void intercept_sockets(Process& this_process) {
   process = &this_process;
+  locks = new Locks;
   const Engine& engine = process->engine();
   next_getenv = engine.redirect("getenv", get_variable);
   next_connect = engine.redirect("connect", connect_socket);
