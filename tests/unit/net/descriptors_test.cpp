@@ -45,7 +45,7 @@ class FewDescriptors : public NetworkFixture {
 };
 
 TEST_F(FewDescriptors, ClientsLeaveRoomForFilesAndDials) {
-  Recorder agent(loop_);
+  Recorder agent(loop_, {.handshake_timeout = 1h});
   agent.network.listen_unix({socket_path()});
   crowd_in(asio::local::stream_protocol::endpoint(socket_path()));
   EXPECT_TRUE(run_until([&] { return turned_away() >= 2 * kCrowd - kLimit * 3 / 4; }, 20s));
