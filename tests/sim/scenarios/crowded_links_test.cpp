@@ -99,7 +99,7 @@ TEST_P(CrowdedLinks, RenewalsPassTheWritesThatAFollowerRelays) {
   go_through_a_follower();
   thin_between_servers(5ms);
   const uint64_t attachments = agent(0).counters().attachments;
-  for (int round = 0; round < 40; ++round) each_sets(10'000);
+  each_sets(400'000);
   expect_all_done_within(60s);
   EXPECT_EQ(agent(0).counters().attachments, attachments);
 }
