@@ -14,6 +14,9 @@ namespace {
 
 using asio::ip::tcp;
 
+// Long enough for one renewal after each request.
+constexpr Duration kRenewUnseenFor = 2s;
+
 void switch_on(tcp::socket& socket, int level, int option) {
   const int on = 1;
   ::setsockopt(socket.native_handle(), level, option, &on, sizeof on);
@@ -44,7 +47,7 @@ void Connection::finish() {
   if (!translator_) return;
   closing_ = true;
   translator_.reset();
-  note_if_unlocked();
+  note_if_no_stake();
   leave_process();
   timer_.cancel();
   std::error_code ignored;
@@ -77,7 +80,7 @@ void Connection::read_input() {
   if (size > 0) size = ::recv(socket, buffer, urgent ? 1 : host_.read_buffer.size(), MSG_DONTWAIT);
   if (would_block(size)) return;
   if (size <= 0) return close();
-  far_end_.last_heard = now();
+  process_->last_active = far_end_.last_heard = now();
 
   if (urgent) {
     translator_->on_urgent(static_cast<uint8_t>(*buffer));
@@ -137,7 +140,8 @@ void Connection::join_process(const wire::Owner& owner, uint64_t started) {
   machine_and_id_ = fmt::format("{} {}", owner.machine, owner.process);
   process_name_ = std::hash<std::string>()(
       fmt::format("{} {}", machine_and_id_, is_visible_mumps_ ? status.started : std::to_string(started)));
-  process_ = host_.processes.find_or_add(*process_name_);
+  process_ = host_.processes.find_or_add(
+      *process_name_, is_visible_mumps_ ? Processes::kNoFamily : std::hash<std::string>()(machine_and_id_));
 }
 
 void Connection::leave_process() {
@@ -167,9 +171,8 @@ void Connection::note_client(std::string_view id) {
 void Connection::note_region(std::string_view name) {
   region_ = std::hash<std::string_view>()(name);
   if (!process_name_) return;
-  host_.processes.note_opening(*process_name_, region_);
   const bool may_be_misnamed = !is_visible_mumps_ && process_->sessions.size() == 1 && !process_->expired;
-  const Connection* other = may_be_misnamed && !has_noted_locking_ ? other_region_of_namesake() : nullptr;
+  const Connection* other = may_be_misnamed && !has_noted_stake_ ? other_region_of_namesake() : nullptr;
   if (other == nullptr) return;
   leave_process();
   process_name_ = other->process_name_;
@@ -190,15 +193,39 @@ const Connection* Connection::other_region_of_namesake() const {
   return namesakes.empty() ? nullptr : namesakes.begin()->second;
 }
 
-void Connection::note_locking() {
-  if (process_name_ && !std::exchange(has_noted_locking_, true))
-    host_.processes.note_locking(*process_name_, region_);
+void Connection::note_stake() {
+  if (process_name_ && !std::exchange(has_noted_stake_, true)) host_.processes.note_stake(*process_name_);
 }
 
-void Connection::note_if_unlocked() {
-  if (!has_noted_locking_ || (translator_ && translator_->may_hold_locks())) return;
-  has_noted_locking_ = false;
-  host_.processes.note_unlocked(*process_name_, region_);
+void Connection::note_if_no_stake() {
+  if (!has_noted_stake_ || (translator_ && translator_->has_stake())) return;
+  has_noted_stake_ = false;
+  host_.processes.note_no_stake(*process_name_);
+}
+
+void Connection::note_exit() {
+  if (process_name_) host_.processes.note_exit(*process_name_);
+}
+
+// A process whose requests are all refused could never unlock. And nobody would notice the stop of one that
+// is out of sight, so its locks last only while it shows that it runs.
+bool Connection::may_renew() {
+  if (process_->expired || host_.stopped.include(far_end_)) return false;
+  if (!translator_) return true;
+  if (translator_->answering()) process_->last_active = now();
+  return !translator_->holds_locks() || now() - process_->last_active < kRenewUnseenFor || !is_out_of_sight();
+}
+
+bool Connection::is_out_of_sight() {
+  if (is_visible_mumps_) return false;
+  if (!search_) search_ = host_.stopped.search_for(far_end_);
+  if (!search_->failed) return false;
+  if (!std::exchange(has_warned_of_sight_, true)) {
+    log::warning(
+        "a program on port {} is not in this agent's /proc, so it loses its locks if it is silent for 10 s",
+        far_end_.listener_port);
+  }
+  return true;
 }
 
 std::unique_ptr<AsyncSession> Connection::open_session(wire::Owner owner, uint64_t started) {
@@ -206,10 +233,9 @@ std::unique_ptr<AsyncSession> Connection::open_session(wire::Owner owner, uint64
   if (host_.machine.starts_with(owner.machine)) owner.machine = host_.machine;
 
   SessionOptions options;
-  // A process whose requests are all refused could never unlock.
   options.is_alive = [weak = weak_from_this()] {
     const auto self = weak.lock();
-    return !self || (!self->process_->expired && !self->host_.stopped.include(self->far_end_));
+    return !self || self->may_renew();
   };
   options.on_state = [weak = weak_from_this(), id = owner.process](SessionState state) {
     const auto self = weak.lock();

@@ -45,8 +45,9 @@ class Connection final : public Peer, public std::enable_shared_from_this<Connec
   bool serves_database(std::string_view name) const override;
   void note_client(std::string_view id) override;
   void note_region(std::string_view name) override;
-  void note_locking() override;
-  void note_if_unlocked();
+  void note_stake() override;
+  void note_exit() override;
+  void note_if_no_stake();
 
  private:
   void await_input();
@@ -54,6 +55,8 @@ class Connection final : public Peer, public std::enable_shared_from_this<Connec
   void write_backlog();
   void join_process(const wire::Owner& owner, uint64_t started);
   void leave_process();
+  bool may_renew();
+  bool is_out_of_sight();
   const Connection* other_region_of_namesake() const;
 
   Host& host_;
@@ -66,8 +69,10 @@ class Connection final : public Peer, public std::enable_shared_from_this<Connec
   std::string machine_and_id_;
   std::optional<std::string> first_client_;
   Processes::Name region_ = 0;
-  bool has_noted_locking_ = false;
+  bool has_noted_stake_ = false;
   bool is_visible_mumps_ = false;
+  std::shared_ptr<const Search> search_;
+  bool has_warned_of_sight_ = false;
   const AsyncSession* session_ = nullptr;
   std::string backlog_;  // Not yet taken by the socket.
   bool closing_ = false;

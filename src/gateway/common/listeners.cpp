@@ -19,8 +19,8 @@ using asio::ip::tcp;
 
 constexpr size_t kMaxConnections = 16384;
 constexpr Duration kAcceptAgainAfter = 100ms;
-// To note each unlock at once would make and remove a file for every lock.
-constexpr Duration kNoteUnlocksEvery = 1s;
+// To erase each note at once would make and remove a file for every lock and update.
+constexpr Duration kEraseNotesEvery = 1s;
 
 }  // namespace
 
@@ -32,8 +32,8 @@ class Listeners::Shell {
         client_(loop_, {.agents = {socket}}),
         host_{loop_, client_, asio::ip::host_name(), databases, Processes(socket + ".lockers")} {
     for (const Service& service : services) listen(service);
-    loop_.every(kNoteUnlocksEvery, [this] {
-      for (const auto& connection : host_.connections) connection->note_if_unlocked();
+    loop_.every(kEraseNotesEvery, [this] {
+      for (const auto& connection : host_.connections) connection->note_if_no_stake();
     });
     thread_ = std::thread([this] {
       pthread_setname_np(pthread_self(), "gateways");

@@ -4,7 +4,6 @@
 #include <filesystem>
 #include <map>
 #include <memory>
-#include <set>
 #include <vector>
 
 #include "client/async_client.h"
@@ -16,39 +15,44 @@ enum class Activity : uint8_t { idle, busy, stopped };
 
 // What the connections from one process know in common. GT.M opens one for each region.
 struct Process {
-  // Set for good once any of its sessions has expired, or it has lost a connection that held locks.
-  // It may believe that it still has them, so it must not go on through another region or a new connection.
+  // Set for good once any of its sessions has expired, or it has lost a connection that had something at
+  // stake. It may believe that it still has its locks, and an unanswered update may yet apply over its later
+  // ones. So it must not go on through another region or a new connection.
   bool expired = false;
   bool may_have_stray_timer = false;          // Of a LOCK that raised an error.
+  Instant last_active;                        // When it last sent a request or awaited a reply.
   std::vector<const AsyncSession*> sessions;  // One for each connection.
 };
 
 // The processes that are connected, and the latest that left expired, since GT.M reconnects by itself.
-// An empty file for each region that a process may hold locks in tells the agent's next start.
+// An empty file for each process that has something at stake tells the agent's next start.
 class Processes {
  public:
-  using Name = uint64_t;  // Of a process or a region: a hash.
+  using Name = uint64_t;  // A hash.
+  static constexpr Name kNoFamily = 0;
   static constexpr size_t kMaxDeparted = 16384;
 
   explicit Processes(std::filesystem::path notes);
 
-  std::shared_ptr<Process> find_or_add(Name name);
-  void note_opening(Name name, Name region);
+  // Processes of one `family` may be one process under several names, so a new one is refused if another is.
+  std::shared_ptr<Process> find_or_add(Name name, Name family = kNoFamily);
   // In pairs, from each connection.
-  void note_locking(Name name, Name region);
-  void note_unlocked(Name name, Name region);
+  void note_stake(Name name);
+  void note_no_stake(Name name);
+  // It knew that it was refused and has ended, so the next of its family is another process.
+  void note_exit(Name name);
   // After one of its connections has closed.
   void release(Name name);
 
  private:
   struct Entry {
     std::shared_ptr<Process> process = std::make_shared<Process>();
-    std::multiset<Name> locked_regions;
-    bool from_earlier_start = false;
+    Name family = kNoFamily;
+    size_t stakes = 0;
   };
 
-  std::filesystem::path note_of(Name name, Name region) const;
-  void erase_notes(Name name);
+  std::filesystem::path note_of(Name name) const;
+  void erase_note(Name name);
   void forget(Name name);
 
   const std::filesystem::path notes_;

@@ -72,6 +72,11 @@ void add_connections(const char* table, const std::set<uint64_t>& inodes,
   }
 }
 
+void add_connections(const std::set<uint64_t>& inodes, std::set<std::pair<uint16_t, uint16_t>>& connections) {
+  if (inodes.empty()) return;
+  for (const char* table : {"/proc/net/tcp", "/proc/net/tcp6"}) add_connections(table, inodes, connections);
+}
+
 Activity activity_in(std::string_view state) {
   if (state == "T" || state == "t") return Activity::stopped;
   return state == "R" || state == "D" ? Activity::busy : Activity::idle;
@@ -91,6 +96,28 @@ std::string last_word_of(uint32_t process, std::string_view label) {
     if (line.starts_with(label)) return line.substr(line.rfind('\t') + 1);
   }
   return "";
+}
+
+// One whose files can't be listed goes by its user and id, as it would if it were stopped.
+void carry_out(const std::vector<std::shared_ptr<Search>>& searches) {
+  std::set<uint64_t> inodes;
+  std::set<std::pair<uid_t, uint32_t>> unlisted;
+  std::error_code error;
+  for (const fs::path& process : list("/proc", error)) {
+    const auto id = number_in<uint32_t>(process.filename().native());
+    if (id == 0 || add_sockets(process, inodes)) continue;
+    const auto user = user_of(id);
+    if (!user) continue;
+    unlisted.emplace(*user, number_in<uint32_t>(last_word_of(id, "NSpid:")));
+    unlisted.emplace(*user, 0);
+  }
+  std::set<std::pair<uint16_t, uint16_t>> connections;
+  add_connections(inodes, connections);
+  for (const auto& search : searches) {
+    const FarEnd& end = search->end;
+    search->failed = !connections.contains({end.port, end.listener_port}) &&
+                     !unlisted.contains({end.user, end.claimed_process});
+  }
 }
 
 }  // namespace
@@ -133,6 +160,12 @@ bool StoppedProcesses::include(const FarEnd& end) {
          std::ranges::any_of(latest_.unlisted, [&](const auto& each) { return each.second.may_hold(end); });
 }
 
+std::shared_ptr<const Search> StoppedProcesses::search_for(const FarEnd& end) {
+  const std::lock_guard lock(mutex_);
+  scans_wanted_ = kScansAfterAsking;
+  return searches_.emplace_back(std::make_shared<Search>(end));
+}
+
 // Linux doesn't say which of another user's processes has a socket. A lock that is stuck does more harm than
 // a lease that ends, so any that can't be ruled out counts.
 bool StoppedProcesses::Unlisted::may_hold(const FarEnd& end) const {
@@ -159,10 +192,7 @@ StoppedProcesses::Scan StoppedProcesses::scan(const Scan& previous) {
     if (before != previous.unlisted.end() && before->second.switches == unlisted.switches)
       unlisted.stopped = before->second.stopped;
   }
-  if (!inodes.empty()) {
-    add_connections("/proc/net/tcp", inodes, found.connections);
-    add_connections("/proc/net/tcp6", inodes, found.connections);
-  }
+  add_connections(inodes, found.connections);
   return found;
 }
 
@@ -173,9 +203,14 @@ void StoppedProcesses::watch() {
     Scan found;
     if (scans_wanted_ > 0) {
       --scans_wanted_;
+      auto searches = std::exchange(searches_, {});
       lock.unlock();
+      if (!searches.empty()) carry_out(searches);
       found = scan(latest_);  // Only this thread changes it.
       lock.lock();
+      for (auto& search : searches) {
+        if (search->failed && search.use_count() > 1) searches_.push_back(std::move(search));
+      }
     }
     latest_ = std::move(found);
   }

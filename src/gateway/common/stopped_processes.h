@@ -2,6 +2,7 @@
 
 #include <sys/types.h>
 
+#include <atomic>
 #include <condition_variable>
 #include <cstdint>
 #include <map>
@@ -12,6 +13,7 @@
 #include <string>
 #include <thread>
 #include <utility>
+#include <vector>
 
 #include "gateway/common/processes.h"
 
@@ -24,6 +26,12 @@ struct FarEnd {
   uid_t user = 0;
   uint32_t claimed_process = 0;  // The program's own word on its id, or zero.
   Instant last_heard;
+};
+
+// For the process at a far end, stopped or not.
+struct Search {
+  FarEnd end;
+  std::atomic<bool> failed = false;  // So far. It goes on, since /proc changes while it is read.
 };
 
 struct ProcessStatus {
@@ -43,6 +51,8 @@ class StoppedProcesses {
 
   // As of the last scan.
   bool include(const FarEnd& end);
+  // It is made with each scan, until it succeeds or is dropped.
+  std::shared_ptr<const Search> search_for(const FarEnd& end);
 
  private:
   // A stopped process whose files can't be listed, as is so of another user's.
@@ -64,7 +74,8 @@ class StoppedProcesses {
   static Scan scan(const Scan& previous);
   void watch();
 
-  std::mutex mutex_;  // Guards the three fields below.
+  std::mutex mutex_;  // Guards the four fields below.
+  std::vector<std::shared_ptr<Search>> searches_;
   Scan latest_;
   int scans_wanted_ = 0;
   bool stopping_ = false;

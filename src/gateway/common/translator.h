@@ -43,7 +43,10 @@ class Peer {
   virtual void note_client(std::string_view /*id*/) {}
   // For a protocol in which a process has a connection for each region.
   virtual void note_region(std::string_view /*name*/) {}
-  virtual void note_locking() {}
+  // Before a request that takes a lock or makes an update.
+  virtual void note_stake() {}
+  // The program has said goodbye after it was told of its expiry.
+  virtual void note_exit() {}
 };
 
 // Destroying it means that the connection has closed.
@@ -53,11 +56,14 @@ class Translator {
   virtual void on_bytes(std::string_view bytes) = 0;
   // True while a part of a request has arrived and the rest is awaited.
   virtual bool mid_request() const = 0;
+  // True while the program awaits a reply.
+  virtual bool answering() const = 0;
+  virtual bool holds_locks() const = 0;
   // While this is false, an urgent byte is delivered as an ordinary one, which saves two system calls a read.
   virtual bool expects_urgent() const { return false; }
   virtual void on_urgent(uint8_t /*byte*/) {}
-  // Asked only after Peer::note_locking().
-  virtual bool may_hold_locks() const { return false; }
+  // Whether it may hold locks, or has an update unanswered. Asked only after Peer::note_stake().
+  virtual bool has_stake() const { return false; }
 };
 
 using MakeTranslator = std::unique_ptr<Translator> (*)(Peer& peer);

@@ -42,11 +42,11 @@ Locks::Locks(gateway::Peer& peer, AsyncSession& session, Finish finish)
     : peer_(peer), session_(session), finish_(std::move(finish)) {}
 
 void Locks::handle(LockRequest request) {
-  peer_.note_locking();
+  peer_.note_stake();
   attempt_.reset();
   add_part(request.names);
   if (request.kind == LockRequest::Kind::more_follow) return finish_({});
-  if (parts_.size() > kMaxLockNames) return refuse_long_list();
+  if (const auto fault = fault_of_list()) return refuse_list(*fault);
   request.names = std::exchange(parts_, {});
   attempt_ = Attempt{.request = std::move(request), .started = peer_.now()};
   try_now();
@@ -54,13 +54,22 @@ void Locks::handle(LockRequest request) {
 
 // Only enough of an overlong list is kept to know that it must be refused.
 void Locks::add_part(const std::vector<LockName>& names) {
+  // A frame of 256 names comes with the length of the frame before, and so ends with what is left of that.
+  has_stale_part_ |= names.size() > 256 && !parts_.empty() && names.back().key == parts_.back().key;
   if (parts_.size() <= kMaxLockNames) parts_.insert(parts_.end(), names.begin(), names.end());
 }
 
-void Locks::refuse_long_list() {
+std::optional<Result> Locks::fault_of_list() const {
+  if (parts_.size() > kMaxLockNames)
+    return Result::failure(Status::limit, fmt::format("one LOCK takes at most {} names", kMaxLockNames));
+  if (has_stale_part_)
+    return Result::failure(Status::invalid, "GT.M has garbled this list of locks; split it");
+  return std::nullopt;
+}
+
+void Locks::refuse_list(const Result& fault) {
   settle();
-  finish_(error_reply(
-      Result::failure(Status::limit, fmt::format("one LOCK takes at most {} names", kMaxLockNames))));
+  finish_(error_reply(fault));
 }
 
 // Told `blocked` here, GT.M trips over its own next two messages and drops all its locks. So this waits;
@@ -220,7 +229,7 @@ void Locks::end_suspending_at(Instant time, std::string reply) {
 
 void Locks::handle(const Release& request) {
   add_part(request.names);
-  if (parts_.size() > kMaxLockNames) return refuse_long_list();
+  if (const auto fault = fault_of_list()) return refuse_list(*fault);
   std::vector<Key> names = holds_.release(request.claim, parts_);
   settle();
   unlock(std::move(names), lock_reply(LockReply::released), finish_);
@@ -235,7 +244,7 @@ void Locks::handle(ReleaseAll request) {
 
 void Locks::settle() {
   attempt_.reset();
-  parts_.clear();
+  drop_parts();
 }
 
 std::vector<Key> Locks::undo_grant() {

@@ -28,7 +28,10 @@ class Locks {
   // The client has moved on to other work, so it has seen the outcome of its last LOCK.
   void settle();
   // The frame that would have ended a long list was malformed.
-  void drop_parts() { parts_.clear(); }
+  void drop_parts() {
+    parts_.clear();
+    has_stale_part_ = false;
+  }
 
   // True while an urgent cancel could still come.
   bool unsettled() const { return attempt_.has_value(); }
@@ -49,7 +52,8 @@ class Locks {
   enum class Wait { none, in_cluster, on_timer, interrupted };
 
   void add_part(const std::vector<LockName>& names);
-  void refuse_long_list();
+  std::optional<Result> fault_of_list() const;
+  void refuse_list(const Result& fault);
   void try_now();
   void acquire(std::optional<std::chrono::milliseconds> timeout, Callback done);
   void wait();
@@ -71,6 +75,7 @@ class Locks {
   Finish finish_;
   Holds holds_;
   std::vector<LockName> parts_;  // A long list of names comes in several frames.
+  bool has_stale_part_ = false;
   std::optional<Attempt> attempt_;
   Wait wait_ = Wait::none;
 };

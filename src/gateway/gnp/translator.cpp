@@ -27,6 +27,14 @@ bool is_refused_at_once_after_expiry(const Request& request) {
          !std::holds_alternative<CancelLock>(request);
 }
 
+// The reply to $QUERY has a key and a value. If they overrun GT.M's buffer, it drops the connection.
+std::string within_buffer(std::string reply) {
+  if (reply.size() <= kLengthBytes + kMaxFrame) return reply;
+  return error_reply(Result::failure(
+      Status::limit,
+      "the next node's key and value are together too long for $QUERY on the port; use $ORDER"));
+}
+
 class Translator final : public gateway::Translator {
  public:
   explicit Translator(gateway::Peer& peer) : peer_(peer) {}
@@ -37,10 +45,12 @@ class Translator final : public gateway::Translator {
     // A halt unlocks first. So this one has died, or has met a network error and will reconnect by itself.
     // Doubt is enough, since nobody will be left to hear how it ends, or that it just has.
     const SessionState state = session_->state();
-    if (locks_->holds_any() || state == SessionState::in_doubt || state == SessionState::expired)
+    // An unanswered update may apply after whatever the process would do next.
+    if (locks_->holds_any() || updating_ || state == SessionState::in_doubt || state == SessionState::expired)
       peer_.process().expired = true;
     if (said_goodbye_) {
       session_->cancel_lock();
+      if (told_of_expiry_) peer_.note_exit();
     } else if (locks_->may_hold_any()) {
       session_->abandon();
     }
@@ -54,7 +64,9 @@ class Translator final : public gateway::Translator {
   void on_urgent(uint8_t serial) override { on_bytes(cancel_frame(serial)); }
   bool expects_urgent() const override { return !input_.empty() || (locks_ && locks_->unsettled()); }
   bool mid_request() const override { return !input_.empty() && !busy_; }
-  bool may_hold_locks() const override { return locks_->may_hold_any(); }
+  bool answering() const override { return busy_; }
+  bool holds_locks() const override { return locks_ && locks_->holds_any(); }
+  bool has_stake() const override { return updating_ || locks_->may_hold_any(); }
 
  private:
   void serve() {
@@ -95,8 +107,10 @@ class Translator final : public gateway::Translator {
       return finish(error_reply(Result::failure(Status::invalid, "INITPROC must come first, and only once")));
     }
     // Closing instead would make GT.M reconnect by itself, and the program would go on without its locks.
-    if (peer_.process().expired && is_refused_at_once_after_expiry(request))
+    if (peer_.process().expired && is_refused_at_once_after_expiry(request)) {
+      told_of_expiry_ |= expects_reply(request);
       return finish(expects_reply(request) ? error_reply(expiry()) : "");
+    }
     if (must_wait_for_other_regions(request)) {
       return peer_.at(peer_.now() + kLookAgainAtOtherRegions,
                       [this, request = std::move(request)] { dispatch(request); });
@@ -131,13 +145,17 @@ class Translator final : public gateway::Translator {
   void handle(ReadRequest request) {
     locks_->settle();
     reading_ = std::move(request);
-    gateway::read_soonest(*session_, reading_.read,
-                          [this](const Result& result) { finish(read_reply(reading_, result)); });
+    gateway::read_soonest(*session_, reading_.read, [this](const Result& result) {
+      finish(within_buffer(read_reply(reading_, result)));
+    });
   }
 
   void handle(UpdateRequest request) {
     locks_->settle();
+    peer_.note_stake();
+    updating_ = true;
     session_->execute(std::move(request.update), [this, kind = request.kind](const Result& result) {
+      updating_ = false;
       finish(update_reply(kind, result));
     });
   }
@@ -156,6 +174,8 @@ class Translator final : public gateway::Translator {
   bool may_be_timed_ = false;  // The request in progress.
   bool busy_ = false;          // A request has been started and not finished.
   bool serving_ = false;       // serve() is on the stack.
+  bool updating_ = false;
+  bool told_of_expiry_ = false;
   bool said_goodbye_ = false;
 };
 

@@ -23,6 +23,8 @@ class Translator final : public gateway::Translator {
     serve();
   }
   bool mid_request() const override { return !input_.empty() && !busy_; }
+  bool answering() const override { return busy_; }
+  bool holds_locks() const override { return !locks_.empty(); }
 
  private:
   void serve() {
@@ -52,6 +54,15 @@ class Translator final : public gateway::Translator {
 
   void succeed(std::string_view fields = {}) { finish(success(tag_, fields)); }
 
+  // For an answer that needs nothing from the cluster. The lease may have run out unheard, and any read finds
+  // out.
+  void succeed_if_live(std::string fields = {}) {
+    gateway::read_soonest(*session_, Get{Key::of("%")},
+                          [this, fields = std::move(fields)](const Result& result) {
+                            result.ok() ? succeed(fields) : fail(result.status);
+                          });
+  }
+
   void refuse(const Refusal& refusal) {
     if (!refusal.fatal()) return finish(failure(tag_, refusal.failure));
     peer_.send(failure(tag_, refusal.failure));
@@ -77,7 +88,7 @@ class Translator final : public gateway::Translator {
     succeed(connect_fields(connect));
   }
 
-  void handle(StatusCheck /*request*/) { succeed(); }
+  void handle(StatusCheck /*request*/) { succeed_if_live(); }
 
   void handle(Disconnect /*request*/) {
     unlock_all([this](const Result& /*an expired session holds nothing either*/) {
@@ -108,7 +119,7 @@ class Translator final : public gateway::Translator {
   }
 
   void handle(const LockName& lock) {
-    if (locks_.held_by_another(lock.name, lock.client)) return deny_lock();
+    if (locks_.held_by_another(lock.name, lock.client)) return succeed_if_live(lock_fields(false));
     peer_.note_client(lock.client);
     locking_ = true;
     session_->execute(Lock{.names = {lock.name}, .timeout = 0ms}, [this, lock](const Result& result) {
@@ -119,29 +130,23 @@ class Translator final : public gateway::Translator {
     });
   }
 
-  void deny_lock() {
-    if (session_->state() == SessionState::live) return succeed(lock_fields(false));
-    // The other client's lock may have expired. Any read finds out.
-    session_->read(Order{}, [this](const Result& result) {
-      result.ok() ? succeed(lock_fields(false)) : fail(result.status);
-    });
-  }
-
   void handle(const UnlockName& unlock) {
-    if (!locks_.remove(unlock.name, unlock.client)) return succeed();
+    if (!locks_.remove(unlock.name, unlock.client)) return succeed_if_live();
     session_->execute(Unlock{.names = {unlock.name}}, acknowledge());
   }
 
   void handle(const UnlockClient& unlock) {
-    if (locks_.all_held_by(unlock.client)) return unlock_all(acknowledge());
+    if (locks_.all_held_by(unlock.client)) return handle(UnlockEveryClient{});
     std::vector<Key> names = locks_.remove_some(unlock.client, kMaxLockNames);
-    if (names.empty()) return succeed();
+    if (names.empty()) return succeed_if_live();
     session_->execute(Unlock{.names = std::move(names)}, [this, unlock](const Result& result) {
       result.ok() ? handle(unlock) : fail(result.status);
     });
   }
 
-  void handle(UnlockEveryClient /*request*/) { unlock_all(acknowledge()); }
+  void handle(UnlockEveryClient /*request*/) {
+    locks_.empty() ? succeed_if_live() : unlock_all(acknowledge());
+  }
 
   Callback acknowledge() {
     return [this](const Result& result) { result.ok() ? succeed() : fail(result.status); };

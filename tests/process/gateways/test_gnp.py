@@ -342,13 +342,14 @@ def test_a_process_outlives_another_containers_with_the_same_id(gtm, gnp_port):
     assert m.run("lock +^L:0 write $test set ^A=1") == "0"
 
 
-def test_an_agent_restart_is_one_error_and_frees_no_lock_early(cluster, gtm):
+def test_an_agent_restart_refuses_a_holder_and_frees_no_lock_early(cluster, gtm):
     m = gtm.mumps()
     m.run("lock +^A set ^A=1")
     cluster.agents[0].restart()
     wait_for(lambda: gtm.mumps().run("write ^A") == "1")
     assert "LCKSCANCELLED" in m.run("set ^A=2")
-    assert m.run("write ^A lock +^A:0 write $test") == "10"
+    assert "%LARCH-E-EXPIRED" in m.run("set ^A=3")
+    assert gtm.mumps().run("write ^A lock +^A:0 write $test") == "10"
 
 
 @pytest.mark.parametrize("end", ["stop", "kill"])
@@ -384,9 +385,10 @@ def test_long_values_arrive_whole_or_fail_clearly(gtm, omi):
     m = gtm.mumps()
     m.run('set bytes="" for i=0:1:65535 set bytes=bytes_$char(i#256)')
     m.run('set key=$justify("",1000)')
-    for size in [0, 32767]:
-        m.run(f"set v=$extract(bytes,1,{size}),^V=v,^V(key)=v merge ^W=^V")
-        assert m.run("write ^V=v,^W(key)=v") == "11"
+    for size in [0, 31000, 32767]:
+        assert m.run(f"set v=$extract(bytes,1,{size}),^V=v,^V(key)=v write ^V=v,^V(key)=v") == "11"
+        merged = m.run("merge ^W=^V write ^W(key)=v")
+        assert "%LARCH-E-LIMIT" in merged if size > 31000 else merged == "1"
         assert omi.get(["^V"]) == (bytes(range(256)) * 128)[:size]
     for size in [32768, 65536]:
         assert "REC2BIG" in m.run(f"set ^V=$extract(bytes,1,{size})")

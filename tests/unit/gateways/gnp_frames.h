@@ -44,7 +44,8 @@ using Name = std::vector<std::string>;
 
 inline std::string lock_list(uint8_t type, uint8_t flag, uint8_t serial, const std::vector<Name>& names) {
   ByteWriter body;
-  body.number<uint8_t>(type).number<uint8_t>(flag).number<uint8_t>(serial).number<uint8_t>(names.size());
+  body.number<uint8_t>(type).number<uint8_t>(flag).number<uint8_t>(serial).number<uint8_t>(names.size() %
+                                                                                           256);
   for (const Name& name : names) {
     ByteWriter entry;
     entry.number<uint8_t>(0).number<uint8_t>(1).number<uint8_t>(name.size());

@@ -25,14 +25,29 @@ TEST(GatewayProcesses, ANoteFromTheLastStartOutlastsAConnectionThatOpensNoRegion
   const storage::Scratch notes;
   Processes before(notes.path());
   before.find_or_add(1);
-  before.note_locking(1, 10);
+  before.note_stake(1);
 
   Processes after(notes.path());
   after.find_or_add(1);
   after.release(1);
-  const auto process = after.find_or_add(1);
-  after.note_opening(1, 20);
-  EXPECT_TRUE(process->expired);
+  EXPECT_TRUE(after.find_or_add(1)->expired);
+}
+
+TEST(GatewayProcesses, ARefusedProcessIsRefusedUnderAnotherNameUntilItExits) {
+  const storage::Scratch notes;
+  Processes before(notes.path());
+  before.find_or_add(1, 10);
+  before.note_stake(1);
+
+  Processes after(notes.path());
+  EXPECT_TRUE(after.find_or_add(2, 10)->expired);
+  EXPECT_FALSE(after.find_or_add(3, 20)->expired);
+  after.note_exit(2);
+  EXPECT_FALSE(after.find_or_add(4, 10)->expired);
+
+  Processes later(notes.path());
+  EXPECT_FALSE(later.find_or_add(5, 10)->expired);
+  EXPECT_TRUE(later.find_or_add(1, 10)->expired);
 }
 
 }  // namespace
