@@ -15,7 +15,7 @@ def start_agent(cluster):
 
 
 class LateLinks:
-    """Stands between the agent and its servers, like a network that delivers its last bytes after its death."""
+    """Stands between the agent and its servers, and can deliver its last bytes after its death."""
 
     def __init__(self, cluster):
         self.cluster = cluster

@@ -27,7 +27,7 @@ def test_a_process_that_changes_its_start_time_is_still_refused_when_it_reconnec
     assert "%LARCH-E-EXPIRED" in m.run("set ^A=2")
 
 
-def test_programs_out_of_sight_keep_their_locks_only_while_they_show_that_they_run(blind_agent, gtm, omi, dial):
+def test_programs_out_of_sight_keep_their_locks_only_while_they_are_heard(blind_agent, gtm, omi, dial):
     stopped, waiting, lockless = (gtm.mumps() for _ in range(3))
     silent = dial()
     silent.connect()

@@ -11,6 +11,7 @@ from agent_faults import LateLinks
 from cluster import wait_for
 from known_issues import known_issue, promised
 from omi_client import SET, ls, message, ref
+from test_users import start_program, unprivileged_agent  # noqa: F401
 
 
 @pytest.fixture
@@ -63,9 +64,9 @@ def test_a_lock_of_256_names_holds_all_or_fails(gtm):
         m, rival = gtm.mumps(), gtm.mumps()
         # The last reply is as long as a list of a few names, and what is left in the buffer counts as many.
         m.run(f'set ^V=$justify("",{1 + 11 * few}),^Litter=$translate($justify("",9000)," ",$char({few}))')
-        granted = m.run(f"set ^Litter=^Litter,x=^V lock +({names}):1 write $test")
-        print(granted)
-        promised(granted != "1" or rival.run("lock +^N255:0 write $test") == "0")
+        granted = m.run(f"set ^Litter=^Litter,x=^V lock +({names}):9 write $test")
+        ends = rival.run("lock +^N000:0 write $test lock +^N255:0 write $test lock")
+        promised(granted != "1" or ends == "00")
         m.halt()
 
 
@@ -142,3 +143,16 @@ def test_a_program_sends_nothing_to_a_listener_that_is_not_the_agent(make_direct
         directory.mumps().start("set ^A=1")
         with listener.accept()[0] as link:
             promised(link.recv(1) == b"")
+
+
+@pytest.mark.skipif(os.getuid() != 0, reason="only root can run programs as other users")
+@known_issue("Linux doesn't tell the agent which of another user's processes has a socket")
+def test_a_neighbours_stop_costs_a_program_no_lock(unprivileged_agent, start_program):  # noqa: F811
+    neighbour, quiet, rival = start_program(), start_program(), start_program(user=2)
+    assert neighbour('omi.define(["^A"])') == "0"
+    assert quiet('omi.lock(["^L"], client=0)') == "True"
+    neighbour.process.send_signal(signal.SIGSTOP)
+    end = time.monotonic() + 40
+    while time.monotonic() < end:
+        promised(rival('omi.lock(["^L"], client=0)') == "False")
+        time.sleep(0.2)

@@ -1,5 +1,8 @@
 #include "gateway/common/processes.h"
+#include "gateway/gnp/translator.h"
 #include "support/known_issue.h"
+#include "unit/gateways/fake_cluster.h"
+#include "unit/gateways/gnp_frames.h"
 
 namespace larch::gateway {
 namespace {
@@ -11,6 +14,17 @@ TEST(GatewayKnownIssues, ARefusedProcessStaysRefusedHoweverManyLeaveAfterIt) {
     processes.release(name);
   }
   EXPECT_KNOWN_ISSUE(processes.find_or_add(0)->expired, "the oldest is forgotten even if it still runs");
+}
+
+TEST(GatewayKnownIssues, NoUpdateAppliesAfterAnotherRegionsLeaseHasEnded) {
+  FakeCluster cluster;
+  FakePeer peer(cluster, gnp::make_translator);
+  peer.exchange(gnp::frames::hello(1));
+  const auto other_region = peer.open_session({}, 0);
+  peer.translator->on_bytes(gnp::frames::put(Key::of("a"), "late"));
+  cluster.expire(*peer.sessions.back());
+  cluster.run();
+  EXPECT_KNOWN_ISSUE(cluster.tree.empty(), "each region has a session of its own");
 }
 
 }  // namespace
