@@ -163,7 +163,8 @@ bool StoppedProcesses::include(const FarEnd& end) {
 std::shared_ptr<const Search> StoppedProcesses::search_for(const FarEnd& end) {
   const std::lock_guard lock(mutex_);
   scans_wanted_ = kScansAfterAsking;
-  return searches_.emplace_back(std::make_shared<Search>(end));
+  searches_.emplace_back(std::make_shared<Search>())->end = end;
+  return searches_.back();
 }
 
 // Linux doesn't say which of another user's processes has a socket. A lock that is stuck does more harm than
