@@ -90,10 +90,15 @@ class Client::Caller final : public wire::Endpoint {
     awaited_ = std::move(calls);
     deadline_ = BootClock::now() + timeout;
     enough_ = enough;
+    had_enough_ = false;
     loop_.run();
     std::vector<Answer> answers;
     for (const auto& call : std::exchange(awaited_, {})) {
-      if (!call->settled) hang_up(call->connection, "no answer in time");
+      if (!call->settled && had_enough_) {
+        unsettled_.erase(call->message.tag);  // It was only slower than another.
+      } else if (!call->settled) {
+        hang_up(call->connection, "no answer in time");
+      }
       answers.push_back(std::move(call->answer));
     }
     return answers;
@@ -112,14 +117,14 @@ class Client::Caller final : public wire::Endpoint {
     });
   }
 
-  void on_message(Instant now, wire::ConnectionId connection, wire::Message&& message) override {
+  void on_message(Instant /*now*/, wire::ConnectionId connection, wire::Message&& message) override {
     auto* reply = std::get_if<wire::AdminReply>(&message);
     const auto found = reply == nullptr ? unsettled_.end() : unsettled_.find(reply->tag);
     if (found == unsettled_.end() || found->second->connection != connection) return;
     Call& call = *found->second;
     call.answer = {call.answer.server, /*reached=*/true, reply->status, std::move(reply->body)};
     call.settled = true;
-    if (enough_ != nullptr && enough_(call.answer)) deadline_ = now;
+    had_enough_ = had_enough_ || (enough_ != nullptr && enough_(call.answer));
     unsettled_.erase(found);
   }
 
@@ -128,7 +133,8 @@ class Client::Caller final : public wire::Endpoint {
   }
 
   Instant poll(Instant now) override {
-    if (deadline_ != kNever && (std::ranges::all_of(awaited_, &Call::settled) || now >= deadline_)) {
+    if (deadline_ != kNever &&
+        (had_enough_ || std::ranges::all_of(awaited_, &Call::settled) || now >= deadline_)) {
       deadline_ = kNever;
       loop_.stop();
     }
@@ -169,6 +175,7 @@ class Client::Caller final : public wire::Endpoint {
   Calls awaited_;
   Instant deadline_ = kNever;
   Enough enough_ = nullptr;
+  bool had_enough_ = false;
 };
 
 Client::Client(std::vector<wire::ServerAddress> servers, const net::TlsFiles& files)
@@ -204,9 +211,15 @@ std::string Client::call(ServerId server, const std::string& verb, const std::st
 }
 
 std::string Client::call_leader(const std::string& verb, const std::string& arguments, Duration patience) {
+  return call_leader(
+      verb, [&] { return arguments; }, patience);
+}
+
+std::string Client::call_leader(const std::string& verb, const std::function<std::string()>& arguments,
+                                Duration patience) {
   return persist(patience, [&](Duration left) {
     // A leader that has gone silent must not use up all the time.
-    return ask(find_leader(left), verb, arguments, std::min(left, kLeaderTimeout));
+    return ask(find_leader(left), verb, arguments(), std::min(left, kLeaderTimeout));
   });
 }
 

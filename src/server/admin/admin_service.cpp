@@ -20,6 +20,10 @@ std::string outcome_of(consensus::Change change) {
     case consensus::Change::refused:
       throw Error(Status::invalid, fmt::format("a cluster needs two voters, and has at most {} members",
                                                consensus::kMaxMembers));
+    case consensus::Change::unsafe:
+      throw Error(Status::invalid,
+                  "that voter has another address now, and too few of the others are sound to go on without "
+                  "it; give the new machine a new id, and use `larch member replace`");
     default:
       throw Error(Status::retry, "the change is in progress");
   }
@@ -35,6 +39,12 @@ uint64_t id_in(const nlohmann::json& arguments) {
   const auto id = arguments.value<uint64_t>("id", 0);
   if (id == 0) throw Error(Status::invalid, "an id is needed");
   return id;
+}
+
+// `--allow-stale` takes what a server has, though that may be old, or of a history that the cluster has left.
+bool takes_what_there_is(const wire::AdminCall& call) {
+  if (call.verb != "files_open" && call.verb != "log_read") return call.verb.starts_with("files_");
+  return nlohmann::json::parse(call.arguments).value("stale", false);
 }
 
 consensus::Forcing forcing_in(const nlohmann::json& arguments) {
@@ -68,6 +78,7 @@ bool AdminService::permits(wire::Role role, const std::string& verb) {
 
 void AdminService::on_call(Instant now, wire::ConnectionId connection, wire::AdminCall&& call,
                            LeaderTerm* leader) {
+  if (leader != nullptr) archives_.on_leading(now, leader->term());
   wire::AdminReply reply{call.tag};
   try {
     std::optional<std::string> body = serve(now, connection, call, leader);
@@ -96,7 +107,8 @@ std::optional<std::string> AdminService::serve(Instant now, wire::ConnectionId c
     vouch(call.arguments);
     return kDone;
   }
-  if (!raft_.verified()) throw Error(Status::retry, "this server has not yet caught up");
+  if (!raft_.verified() && (gatekeeper_.server_of(connection) || !takes_what_there_is(call)))
+    throw Error(Status::retry, "this server has not yet caught up");
   if (!needs_leader(verb)) {
     pass_to_host(now, connection, call, leader);
     return std::nullopt;
@@ -124,9 +136,9 @@ std::optional<std::string> AdminService::serve_as_leader(Instant now, wire::Conn
   }
   if (call.verb == "member_add") {
     const ServerId id{id_in(arguments)};
+    record();
     if (gatekeeper_.is_revoked(fmt::format("server-{}", id.value)))
       throw Error(Status::invalid, "that server's certificate is revoked, so it needs another id");
-    record();
     return outcome_of(raft_.add_member(id, arguments.at("address").get<std::string>()));
   }
   if (call.verb == "member_remove") {
@@ -137,18 +149,29 @@ std::optional<std::string> AdminService::serve_as_leader(Instant now, wire::Conn
     throw Error(Status::retry, "the leader is handing over first");
   }
 
-  if (awaited_.size() >= kMaxAwaited || !leader.ready()) throw Error(Status::retry, "the leader is busy");
-  const state::Input input = input_for(connection, call);
   record();
+  if (awaited_.size() >= kMaxAwaited || !leader.ready()) throw Error(Status::retry, "the leader is busy");
+  const state::Input input = input_for(now, connection, call);
   awaited_.push_back({connection, call.tag, leader.term(), leader.order(now, input)});
   return std::nullopt;
 }
 
-state::Input AdminService::input_for(wire::ConnectionId connection, const wire::AdminCall& call) const {
+state::Input AdminService::input_for(Instant now, wire::ConnectionId connection,
+                                     const wire::AdminCall& call) {
   const auto arguments = nlohmann::json::parse(call.arguments);
   if (call.verb == "verify_mark") return {{}, state::MarkForVerify{{arguments.at("token").get<uint64_t>()}}};
-  if (call.verb == "log_forget") return {{}, state::Note{state::ForgetArchives{}}};
+  if (call.verb == "log_forget") {
+    if (auto silent = archives_.silent(now, gatekeeper_.standing()))
+      return {{}, state::Note{std::move(*silent)}};
+    throw Error(Status::retry, "this leader has yet to hear which archives still follow");
+  }
   if (call.verb == "log_archived") {
+    if (!gatekeeper_.standing().has_room_for(arguments.at("archive"))) {
+      throw Error(Status::limit,
+                  "too many archives follow, so no log is kept for this one; `larch backup --unfollow` "
+                  "forgets those that have stopped");
+    }
+    archives_.on_report(now, arguments.at("archive"));
     const state::WallTime time(arguments.at("time").get<int64_t>());
     return {{}, state::Note{state::Archived{arguments.at("archive"), {arguments.at("through")}, time}}};
   }

@@ -59,6 +59,15 @@ class DownloadTest : public testing::Test {
   Source source_{scratch_.path()};
 };
 
+TEST_F(DownloadTest, ASourceThatIsReplacedIsUsedForAsLongAsItAnswers) {
+  const FetchOptions options{.is_replaced = [] { return true; }};
+  int reads = 0;
+  source_.meddle = [&](admin::Answer& answer) { answer.reached = ++reads != 2; };
+  EXPECT_THROW(Download(source_.ask(), Index{5}, options).copy_all(copy()), std::runtime_error);
+  Download(source_.ask(), Index{5}, options).copy_all(copy());
+  EXPECT_EQ(storage::describe_checkpoint(copy()).bookmark.index, Index{5});
+}
+
 TEST_F(DownloadTest, RidesOutLostAnswersAndDropsStrayFiles) {
   storage::make_folder(copy());
   replace_file(copy() / "000001.log", "stray");
@@ -202,6 +211,15 @@ TEST_F(DownloadTest, TheServiceRefusesBadCallsAndTooManyCheckpoints) {
   EXPECT_EQ(status("files_read", R"({"checkpoint":1,"name":"CURRENT","offset":0,"size":-1})"), Status::limit);
   EXPECT_EQ(status("files_read", R"({"checkpoint":9,"name":"CURRENT","offset":0,"size":9})"),
             Status::view_lost);
+}
+
+TEST(Download, AbandonedCheckpointsGiveWayLongBeforeTheyExpire) {
+  const storage::Scratch scratch;
+  Source source(scratch.path(), /*idle_limit=*/2s);
+  for (size_t number = 0; number < FileService::kMaxCheckpoints; ++number)
+    source.ask()("files_open", nlohmann::json{{"at_least", 0}, {"checkpoint", number}}.dump())();
+  std::this_thread::sleep_for(600ms);
+  EXPECT_NO_THROW(Download(source.ask(), {}, {.patience = 0s}));
 }
 
 TEST(Download, AnAbandonedCheckpointExpires) {
