@@ -13,7 +13,7 @@ ancestor is held up by a freed lock, since that waiter would have been a holder 
 
 **Tests.** `FreedWaiters.*`.
 
-**Cost.** A retry of 2 ms or more for such a call, only while freed locks are being removed.
+**Cost.** A retry of 2 ms or more for such a call, only while freed locks are being removed. [A call with a zero timeout](bug-zero-timeout-waits-for-freeing.md) is spared it.
 
 **Not done.** A call that was already queued on a descendant can still be granted ahead of an ancestor's waiter that several freed locks hold up. That waiter is never an heir, who has
 one lock in its way and is woken with it. Mending it would have waits watch something other than their own obstacles, which a restart must rebuild exactly.

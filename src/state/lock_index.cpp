@@ -115,6 +115,12 @@ bool LockIndex::any_holder_against(const Wait& wait, absl::FunctionRef<bool(Sess
   return false;
 }
 
+bool LockIndex::any_session_against(const Wait& wait, absl::FunctionRef<bool(SessionId)> test) const {
+  return std::ranges::any_of(holds_, [&](const auto& holds) {
+    return holds.first != wait.session && waits_for_holds_of(wait, holds.first) && test(holds.first);
+  });
+}
+
 bool LockIndex::any_waiting_holder_against(const Wait& wait,
                                            absl::FunctionRef<bool(const Wait&)> test) const {
   // Whichever list is shorter is walked: the holds in the way, or the holders that wait.

@@ -92,6 +92,8 @@ class LockIndex {
   // The waits of those sessions, in no set order, and perhaps more than once. It costs no more than there are
   // sessions that both hold and wait, however many locks are in the way.
   bool any_waiting_holder_against(const Wait& wait, absl::FunctionRef<bool(const Wait&)> test) const;
+  // Those sessions. It costs as many steps as there are sessions with locks.
+  bool any_session_against(const Wait& wait, absl::FunctionRef<bool(SessionId)> test) const;
   // The waits for several names, of which one is this name or a descendant.
   bool any_list_below(const std::string& name, absl::FunctionRef<bool(const Wait&)> test) const;
   // The earlier waits that it must let go first, the nearest of each queue first.

@@ -74,11 +74,11 @@ std::optional<Result> LockTable::lock(SessionId session, Lock request, ClusterTi
   freed_.remove_of(session, work);
   if (freed_.contains(session)) return behind_freed_holds();
   freed_.remove_in_way_of(wait, work);
-  if (ledger_.format() >= kFormat5 && would_pass_freed_waiter(wait)) return behind_freed_holds();
+  const bool may_wait = request.timeout != 0ms;
+  if (auto refusal = yield_to_freed_waiters(wait, may_wait)) return refusal;
   if (auto refusal = exceeded_limit(wait, limits)) return refusal;
   if (anything_in_the_way(wait) == nullptr) return grant(wait, now);
 
-  const bool may_wait = request.timeout != 0ms;
   if (!may_wait && freed_.first_in_way_of(wait) != nullptr) return behind_freed_holds();
   if (!may_wait && holder_in_the_way(wait) != nullptr) return timed_out();
   if (closes_cycle_of_holders(index_, wait)) {
@@ -323,18 +323,30 @@ std::optional<Result> LockTable::exceeded_limit(const Wait& wait, Limits limits)
 
 // Had the freed holds gone at once, their waiters would be holders now, and an heir may have been told that
 // it is. A call yields to no waiter on an ancestor, so it must not be judged until those have had their turn.
-bool LockTable::would_pass_freed_waiter(const Wait& wait) const {
-  if (!woken_.empty()) return true;
-  if (freed_.empty()) return false;
-  const auto is_held_up = [&](const std::string& /*name*/, const LockIndex::Queue& queue) {
+std::optional<Result> LockTable::yield_to_freed_waiters(const Wait& wait, bool may_wait) const {
+  if (ledger_.format() < kFormat5) return std::nullopt;
+  if (!woken_.empty()) return behind_freed_holds();
+  if (freed_.empty()) return std::nullopt;
+  std::set<const Wait*> held_up;
+  size_t names = 0;
+  // A call that can't wait is told now how it would end, unless that is too much work.
+  const auto must_retry = [&](const std::string& /*name*/, const LockIndex::Queue& queue) {
     const Wait& first = *queue.begin()->second;
-    return freed_.first_in_way_of(first) != nullptr && !index_.waits_for_holds_of(first, wait.session);
+    if (freed_.first_in_way_of(first) == nullptr || index_.waits_for_holds_of(first, wait.session))
+      return false;
+    if (held_up.insert(&first).second) names += first.names.size();
+    return may_wait || names > Wait::kShortList;
   };
-  return std::ranges::any_of(wait.names, [&](const Key& name) {
-    return std::ranges::any_of(modes_against(wait.mode), [&](LockMode mode) {
-      return any_above(index_.queues()[mode], name.bytes, is_held_up);
-    });
-  });
+  for (const Key& name : wait.names) {
+    for (const LockMode mode : modes_against(wait.mode)) {
+      if (any_above(index_.queues()[mode], name.bytes, must_retry)) return behind_freed_holds();
+    }
+  }
+  const auto would_hold = [&](const Wait* first) {
+    return !index_.any_wait_ahead(*first, [](Wait& /*ahead*/) { return true; }) &&
+           !index_.any_session_against(*first, [&](SessionId holder) { return !freed_.contains(holder); });
+  };
+  return std::ranges::any_of(held_up, would_hold) ? std::optional(timed_out()) : std::nullopt;
 }
 
 Watchers* LockTable::holder_in_the_way(const Wait& wait) const {

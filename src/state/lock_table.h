@@ -82,7 +82,7 @@ class LockTable {
   };
 
   std::optional<Result> exceeded_limit(const Wait& wait, Limits limits = Limits::usual) const;
-  bool would_pass_freed_waiter(const Wait& wait) const;
+  std::optional<Result> yield_to_freed_waiters(const Wait& wait, bool may_wait) const;
   Watchers* holder_in_the_way(const Wait& wait) const;
   Watchers* anything_in_the_way(const Wait& wait) const;
   void untangle_queues(Wait& wait);

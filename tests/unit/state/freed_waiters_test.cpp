@@ -9,6 +9,11 @@ class FreedWaiters : public testing::TestWithParam<bool> {
  protected:
   FreedWaiters() { driver.apply({{kAttachment, RaiseFormat{kFormat5}}}); }
 
+  void hold_many_under_chart() {
+    Lock many;
+    for (int64_t child = 0; child < 20; ++child) many.names.push_back(chart.child(child));
+    driver.call(holder, many);
+  }
   void end_holder() {
     if (GetParam()) {
       driver.call(holder, CloseSession{});
@@ -44,19 +49,20 @@ TEST_P(FreedWaiters, NoCallOnADescendantPassesAnHeir) {
 }
 
 TEST_P(FreedWaiters, NorAWaiterThatOnlyFreedLocksHoldUp) {
-  Lock many;
-  for (int64_t child = 0; child < 20; ++child) many.names.push_back(chart.child(child));
-  driver.call(holder, many);
+  hold_many_under_chart();
   ASSERT_FALSE(driver.send(waiter, exclusive(chart)));
   end_holder();
   EXPECT_EQ(persist(newcomer, within(0ms, shared(chart.child(19)))), Status::lock_timeout);
+  EXPECT_EQ(driver.status(newcomer, shared(chart.child(19))), Status::retry);
+  for (int step = 0; step < 100 && driver.outcome().counts.freed_locks > 0; ++step) {
+    EXPECT_EQ(driver.status(newcomer, within(0ms, shared(chart.child(19)))), Status::lock_timeout);
+    driver.pass(10ms);
+  }
   EXPECT_TRUE(driver.receive(waiter).value_or(Result{Status::retry}).ok());
 }
 
 TEST_P(FreedWaiters, NorDoesALaterWaiterOnADescendant) {
-  Lock many;
-  for (int64_t child = 0; child < 20; ++child) many.names.push_back(chart.child(child));
-  driver.call(holder, many);
+  hold_many_under_chart();
   ASSERT_FALSE(driver.send(waiter, exclusive(chart)));
   ASSERT_FALSE(driver.send(newcomer, exclusive(chart.child(10))));
   end_holder();
@@ -64,6 +70,32 @@ TEST_P(FreedWaiters, NorDoesALaterWaiterOnADescendant) {
   ASSERT_EQ(driver.outcome().counts.freed_locks, 0U);
   ASSERT_EQ(driver.outcome().counts.waits, 1U);
   EXPECT_KNOWN_ISSUE(driver.receive(waiter).has_value(), "the descendant's turn comes with an earlier step");
+}
+
+TEST_P(FreedWaiters, AZeroTimeoutIsRefusedAtOnceBehindSuchAWaiter) {
+  hold_many_under_chart();
+  ASSERT_FALSE(driver.send(waiter, exclusive(chart)));
+  end_holder();
+  EXPECT_EQ(driver.status(newcomer, within(0ms, exclusive(chart.child(99)))), Status::lock_timeout);
+  EXPECT_GT(driver.outcome().counts.freed_locks, 0U);
+}
+
+TEST_P(FreedWaiters, AndGrantedAtOnceIfALiveHolderIsInTheWaitersWayToo) {
+  hold_many_under_chart();
+  driver.call(earlier, exclusive(chart.child(50)));
+  ASSERT_FALSE(driver.send(waiter, exclusive(chart)));
+  end_holder();
+  EXPECT_EQ(driver.status(newcomer, within(0ms, exclusive(chart.child(99)))), Status::ok);
+  EXPECT_GT(driver.outcome().counts.freed_locks, 0U);
+}
+
+TEST_P(FreedWaiters, OrAnEarlierWaiter) {
+  hold_many_under_chart();
+  ASSERT_FALSE(driver.send(earlier, Lock{{chart.child(0), chart.child(19)}}));
+  ASSERT_FALSE(driver.send(waiter, exclusive(chart)));
+  end_holder();
+  EXPECT_EQ(driver.status(newcomer, within(0ms, exclusive(chart.child(99)))), Status::ok);
+  EXPECT_GT(driver.outcome().counts.freed_locks, 0U);
 }
 
 }  // namespace
