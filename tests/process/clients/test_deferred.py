@@ -55,15 +55,25 @@ def test_a_scope_of_any_length_is_whole(db, other):
     assert other["A"].to_dict() == {number: b"%d" % (number + 20000) for number in range(20000)}
 
 
-def test_a_failed_write_ends_the_session_and_warns_the_next_holder(larch, db, other):
+def fail_a_write_under_a_lock(larch, db):
     with pytest.raises(larch.Expired, match="over the limit"):
         with db.deferred(), db.lock(("PAT", 7)):
             db.set(("PAT", 7, 1), "acknowledged")
             db.barrier()
             db.set_extract(("PAT", 7, 2), "x", 2 << 20)
             db.set(("PAT", 7, 3), "later")
-    db.close()
+
+
+def test_a_failed_write_ends_the_session_and_warns_the_next_holder(larch, db, other):
+    fail_a_write_under_a_lock(larch, db)
     assert other.lock(("PAT", 7), timeout=30).after_expiry
+    assert other["PAT", 7].to_dict() == {1: b"acknowledged"}
+
+
+def test_a_close_after_a_failed_write_frees_the_lock_with_the_warning(larch, db, other):
+    fail_a_write_under_a_lock(larch, db)
+    db.close()
+    assert other.lock(("PAT", 7), timeout=0).after_expiry
     assert other["PAT", 7].to_dict() == {1: b"acknowledged"}
 
 
