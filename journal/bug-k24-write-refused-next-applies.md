@@ -12,7 +12,7 @@ has already applied, the order can't be mended. The library then ends the sessio
 **Tests.** `RefusedUnheard.*`. The simulator demands that such a write comes before all that is sent later. The rig's checker no longer lets a later call succeed past one.
 It allows the pipelined case, and the end of that session.
 
-**Cost.** That session waits for room, as one with deferred writes does. Unsent calls that have timed out leave one at a time.
+**Cost.** That session waits for room, as one with deferred writes does, [unless it has to free its locks](bug-refused-write-blocks-unlock.md). Unsent calls that have timed out leave one at a time.
 
 **Rejected.** Having the cluster refuse whatever is pipelined behind a refusal would refuse unlocks, and calls that escrow has answered.
 

@@ -99,6 +99,7 @@ class Session {
     bool in_flight = false;
     bool resent = false;
     bool refused_unheard = false;
+    bool waited_for_room = false;
     bool cancelling = false;
     bool settled = false;  // The command is as the cluster is to get it.
     InScope scope = InScope::no;
@@ -172,6 +173,7 @@ class Session {
   void answer_barriers();
 
   // In session_refusals.cpp.
+  bool must_let_go() const;
   bool resend_refused_writes(Instant now);
 
   // In session_passing.cpp.

@@ -136,6 +136,24 @@ def passed_write(last_outcome, fault="nearly_full"):
     return [client.call(3, 4, "set /3 c", last_outcome).beats(0, 20), getter(9, ""), f"fault 1 2 - {fault}\n"]
 
 
+def ended_after(*calls, start=1.5, fault="1 2"):
+    """A write of unknown outcome, these calls, and then the session's end."""
+    client = setter("outcome_unknown")
+    for text, outcome in calls:
+        client.call(start, start + 0.5, text, outcome)
+    client.call(6, 6, "set /3 c", "expired").beats(0, 20)
+    return [client, getter(0, ""), f"fault {fault} - nearly_full\n"]
+
+
+def closed_behind_write(fault):
+    client = holder().call(2, 3, "set /1 a", "outcome_unknown").call(4, 5, "close", "expired")
+    return [client.event(4, "live").beats(0, 20), taker(15), f"fault 2 5 - {fault}\n"]
+
+
+UNKNOWN_KILL = ("kill /2", "outcome_unknown")
+UNKNOWN_UNLOCK = ("unlock exclusive /1", "outcome_unknown")
+
+
 def confused_gtm(fault):
     return [gateway("gnp").call(0, 1, "set /1 a")
             .call(2, 5, "lock exclusive /1 1000", "outcome_unknown %GTM-E-BADSRVRNETMSG"), f"fault {fault}\n"]
@@ -161,6 +179,19 @@ PAIRS = {
     "went on after a skipped write": ("linearizable", passed_write("expired"), passed_write("ok")),
     "ended with room on the disks": ("no-live-session-expires", passed_write("expired"),
                                      passed_write("expired", "crash")),
+    "ended for a pipelined read": ("no-live-session-expires", ended_after(UNKNOWN_KILL),
+                                   ended_after(("get /2", "unavailable"))),
+    "ended for a call that was refused": ("no-live-session-expires",
+                                          ended_after(("set /2 b", "unavailable"), UNKNOWN_KILL),
+                                          ended_after(("set /2 b", "unavailable"))),
+    "ended for a call behind a read": ("no-live-session-expires", ended_after(UNKNOWN_KILL),
+                                       ended_after(("get /2", "unavailable"), UNKNOWN_KILL)),
+    "ended before the disks filled": ("no-live-session-expires", ended_after(UNKNOWN_KILL, fault="5 8"),
+                                      ended_after(UNKNOWN_KILL, fault="7 8")),
+    "ended with no unlock held up": ("no-live-session-expires", ended_after(UNKNOWN_UNLOCK, start=3),
+                                     ended_after(UNKNOWN_KILL, start=3)),
+    "left to its lease by a close": ("locks-never-overlap", closed_behind_write("nearly_full"),
+                                     closed_behind_write("crash")),
     "skipped before the disks filled": ("linearizable", lost_write("3 5 - nearly_full"),
                                         lost_write("5 6 - nearly_full")),
     "acknowledged on full disks": ("linearizable", lost_write("1 2 - nearly_full", "unavailable"),

@@ -22,13 +22,22 @@ bool Caller::ended() const {
   return session_->state() == SessionState::expired || session_->state() == SessionState::closed;
 }
 
+// The library does that only for a write that stands refused unheard: if a later request has applied, or if
+// it was refused again while the caller was trying to free its locks.
+bool Caller::may_be_ended_by_library(const Result& result) const {
+  if (result.value.value_or("").find("for want of disk space") == std::string::npos) return false;
+  for (size_t i = 0; i < diary_.writes.size(); ++i) {
+    const Diary::Write& write = diary_.writes[i];
+    if (!write.unknown || !write.no_room) continue;
+    if (write.no_room < diary_.last_not_refused || (write.refusals > 1 && i < writes_before_letting_go_))
+      return true;
+  }
+  return false;
+}
+
 void Caller::check_status(const Result& result) {
-  const auto was_passed_unheard = [this](const Diary::Write& write) {
-    return write.unknown && write.no_room && write.no_room < diary_.last_not_refused;
-  };
   const bool false_expiry = result.status == Status::expired && diary_.expired == Time::max() &&
-                            std::ranges::none_of(diary_.writes, was_passed_unheard) &&
-                            session_->state() != SessionState::closed;
+                            !may_be_ended_by_library(result) && session_->state() != SessionState::closed;
   if (false_expiry || result.status == Status::retry || result.status == Status::invalid ||
       result.status == Status::unknown_session) {
     timeline_.fail("session #{} was told {}", diary_.number, describe(result));
@@ -88,6 +97,7 @@ void Caller::send(const Command& command, Deferral deferral, const Callback& don
 
   const size_t earlier_writes = diary_.writes.size();
   if (writes_tree(command)) history_.begin_write(diary_, command);
+  if (std::holds_alternative<CloseSession>(command)) writes_before_letting_go_ = earlier_writes;
   session_->execute(command, [this, command, earlier_writes, start, done](Result result) {
     check_status(result);
     // One that the log has failed also comes after them.
@@ -97,6 +107,8 @@ void Caller::send(const Command& command, Deferral deferral, const Callback& don
       acknowledge(earlier_writes);
     if (writes_tree(command)) history_.end_write(diary_, earlier_writes, result);
     if (frees_locks(command) && result.ok()) history_.end_unlock(diary_);
+    if (frees_locks(command) && result.status == Status::outcome_unknown)
+      writes_before_letting_go_ = std::max(writes_before_letting_go_, earlier_writes);
     if (const auto* asked = std::get_if<Lock>(&command)) on_lock_answered(start, *asked, result);
     done(std::move(result));
   });

@@ -28,6 +28,7 @@ class Caller {
   bool ended() const;
 
  private:
+  bool may_be_ended_by_library(const Result& result) const;
   void check_status(const Result& result);
   void send(const Command& command, Deferral deferral, const Callback& done);
   void on_accepted(const Command& command);
@@ -38,8 +39,9 @@ class Caller {
   History& history_;
   Diary& diary_;
   std::unique_ptr<AsyncSession> session_;
-  std::deque<size_t> deferred_;  // Unacknowledged writes, by their place in the diary.
-  size_t locks_answered_ = 0;    // Of those sent.
+  std::deque<size_t> deferred_;          // Unacknowledged writes, by their place in the diary.
+  size_t writes_before_letting_go_ = 0;  // Before its close, or its last unlock that timed out.
+  size_t locks_answered_ = 0;            // Of those sent.
 };
 
 }  // namespace larch::sim

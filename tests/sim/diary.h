@@ -38,6 +38,7 @@ struct Diary {
     Version version = 0;
     bool refused = false;   // The caller was told that it did not apply.
     bool unknown = false;   // The caller gave up on it.
+    size_t refusals = 0;    // For want of disk space.
     RequestNumber no_room;  // Of the request in which it was last refused for want of disk space.
     // Set when another session gets the lock that it was made under: Diary::confirmed at that time.
     std::optional<RequestNumber> outrun_after;
@@ -62,9 +63,10 @@ struct Diary {
   size_t unlocks_applied = 0;
   std::map<RequestNumber, Command> logged;
   Time renewed{};
-  Time expired = Time::max();      // Or a batch of it failed. Its requests are refused from then on.
-  bool lost_locks = false;         // Otherwise than by a close that succeeded.
-  RequestNumber last_not_refused;  // The last number that was used otherwise than for want of disk space.
+  Time expired = Time::max();  // Or a batch of it failed. Its requests are refused from then on.
+  bool lost_locks = false;     // Otherwise than by a close that succeeded.
+  RequestNumber
+      last_not_refused;  // The last number that was used otherwise than for want of room or by a failed lock.
   bool ordered_to_end = false;
   bool expired_in_use = false;  // Its caller still had it.
 };

@@ -219,8 +219,8 @@ void History::on_reply(const wire::Reply& reply) {
   if (reply.repeat) timeline_.tally("repeats answered from stored replies");
   if (diary == nullptr || !state::uses_number(reply)) return;
   if (reply.result.status == Status::unavailable) return on_no_room(*diary, reply);
-  diary->last_not_refused = reply.number;
   const Command& command = diary->logged.at(reply.number);
+  if (reply.result.ok() || !std::holds_alternative<Lock>(command)) diary->last_not_refused = reply.number;
   if (diary->expired != Time::max())
     timeline_.fail("{} applied after its session expired", describe(command));
   if (writes_tree(command)) take_effect(*diary, reply.number, command);
@@ -242,6 +242,7 @@ void History::on_no_room(Diary& diary, const wire::Reply& reply) {
   Diary::Write& write = diary.writes[diary.next_write++];
   write.refused = true;
   write.no_room = reply.number;
+  ++write.refusals;
 }
 
 void History::on_batch(Diary& diary, const wire::Reply& reply, const Batch& batch) {

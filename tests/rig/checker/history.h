@@ -110,8 +110,8 @@ void check_linearizable(const History& history, const Handovers& handovers, Verd
 void check_sessions(const History& history, Verdict& verdict);
 Handovers check_locks(const History& history, Verdict& verdict);
 
-// Whether it is a write that full disks may have refused unheard, with a call pipelined behind it. If that
-// one applied, the library ends the session, so no call that was made afterwards can have.
+// Whether it is a write that full disks may have refused unheard, and that a pipelined call may have passed.
+// If that one applied, the library ends the session, so no call that was made afterwards can have.
 bool may_be_refused_and_passed(const History& history, const Call& call);
 // The times at which writes were acknowledged, in order.
 std::vector<Time> progress_of(const History& history);

@@ -108,31 +108,73 @@ Time expiry_while_frozen(const History& history, const Session& session, const s
   return kForever;
 }
 
+bool is_unknown_and_needs_room(const Call& call) {
+  return call.unknown() && !call.reads() && !call.unlocks() && !call.is("lock") && !call.is("kill") &&
+         !call.is("zkill");
+}
+
+bool may_lack_room(const History& history, Period period) {
+  return std::any_of(history.faults.begin(), history.faults.end(), [&](const Fault& fault) {
+    return fault.name == "nearly_full" && fault.period.from <= period.to &&
+           period.from <= fault.period.to + kNoticeOfRoom;
+  });
+}
+
+// Whether a call can have been sent while this one was unanswered, and can have applied.
+bool may_be_passed(const Call& call) {
+  const std::vector<Call>& calls = call.session->calls;
+  for (size_t i = call.number + 1; i < calls.size(); ++i) {
+    const Call& later = calls[i];
+    // Each of these waits its turn, and nothing is sent behind it meanwhile.
+    if (later.start >= call.answered || later.reads() || later.is("close")) return false;
+    if (later.carried_out() || later.unknown() || later.status == "limit") return true;
+    if (later.is("lock")) return false;
+  }
+  return false;
+}
+
+// Whether an unlock timed out behind it, and it can have been sent again and refused.
+bool may_have_held_up_unlock(const History& history, const Call& call) {
+  const std::vector<Call>& calls = call.session->calls;
+  const Time told = call.session->told_expired;
+  const auto next = calls.begin() + static_cast<ptrdiff_t>(call.number) + 1;
+  const auto timed_out = [&](const Call& later) {
+    return later.unlocks() && later.status == "outcome_unknown" && later.answered <= told;
+  };
+  return call.end == kForever && std::any_of(next, calls.end(), timed_out) &&
+         may_lack_room(history, {call.answered, told});
+}
+
 // It then stops renewing the session, whose locks last until its lease ends.
 bool may_be_ended_by_library(const History& history, const Session& session) {
+  const auto is_cause = [&](const Call& call) {
+    return call.answered <= session.told_expired && is_unknown_and_needs_room(call) &&
+           may_lack_room(history, {call.start, session.told_expired}) &&
+           (may_be_refused_and_passed(history, call) || may_have_held_up_unlock(history, call));
+  };
   return session.told_expired != kForever &&
-         std::any_of(session.calls.begin(), session.calls.end(), [&](const Call& call) {
-           return call.answered <= session.told_expired && may_be_refused_and_passed(history, call);
+         std::any_of(session.calls.begin(), session.calls.end(), is_cause);
+}
+
+// Whether its close can have been held up by such a write, so that it was left to its lease.
+bool may_have_held_up_close(const History& history, const Session& session) {
+  const auto close = std::find_if(session.calls.begin(), session.calls.end(),
+                                  [](const Call& call) { return call.is("close"); });
+  return close != session.calls.end() && close->status == "expired" &&
+         std::any_of(session.calls.begin(), close, [&](const Call& call) {
+           return is_unknown_and_needs_room(call) && call.end == kForever &&
+                  may_lack_room(history, {call.start, close->answered});
          });
 }
 
 }  // namespace
 
 bool may_be_refused_and_passed(const History& history, const Call& call) {
-  if (!call.unknown() || call.reads() || call.unlocks() || call.is("lock") || call.is("kill") ||
-      call.is("zkill"))
-    return false;
-  const auto fills_disks = [&](const Fault& fault) {
-    return fault.name == "nearly_full" && fault.period.from <= call.end &&
-           call.start <= fault.period.to + kNoticeOfRoom;
-  };
-  if (std::none_of(history.faults.begin(), history.faults.end(), fills_disks)) return false;
+  if (!is_unknown_and_needs_room(call) || !may_lack_room(history, {call.start, call.end})) return false;
   const std::vector<Call>& calls = call.session->calls;
-  const auto next = calls.begin() + static_cast<ptrdiff_t>(call.number) + 1;
-  const auto is_pipelined = [&](const Call& later) { return later.start < call.answered; };
-  return next != calls.end() && is_pipelined(*next) &&
-         std::none_of(next, calls.end(),
-                      [&](const Call& later) { return later.carried_out() && !is_pipelined(later); });
+  return may_be_passed(call) &&
+         std::none_of(calls.begin() + static_cast<ptrdiff_t>(call.number) + 1, calls.end(),
+                      [&](const Call& later) { return later.carried_out() && later.start >= call.answered; });
 }
 
 // The library vouches for less than a lease at a time, so the last renewal came after `last_live` less a
@@ -146,6 +188,7 @@ Time earliest_expiry(const History& history, const Session& session) {
       outages.push_back(fault.period);
   }
   if (may_be_ended_by_library(history, session)) outages.push_back({session.told_expired, kForever});
+  if (may_have_held_up_close(history, session)) outages.push_back({session.closing, kForever});
   std::sort(outages.begin(), outages.end(), [](Period one, Period other) { return one.from < other.from; });
   Time reached = session.last_live - kLease;
   Time left = kShortestFatalOutage;

@@ -16,6 +16,26 @@ class RefusedUnheard : public ClientTest {
     run(1100ms);
     sent<wire::Request>();
   }
+  void take_lock() {
+    lock();
+    run();
+    reply(1);
+  }
+  // Returns the number under which it was sent last.
+  uint64_t refuse_for(uint64_t number, int tries) {
+    for (; tries > 0; --tries) {
+      reply(number, {Status::unavailable});
+      EXPECT_TRUE(sends_only<Set>(++number));
+    }
+    return number;
+  }
+  void expect_end_at_refusal_of(uint64_t number) {
+    reply(number, {Status::unavailable});
+    run(500ms);
+    EXPECT_THAT(numbers_sent(), IsEmpty());
+    EXPECT_EQ(session_->state(), SessionState::expired);
+    EXPECT_FALSE(session_->queue().wants_renewal());
+  }
   template <class Kind>
   bool sends_only(uint64_t number) {
     run(200ms);
@@ -85,6 +105,55 @@ TEST_F(RefusedUnheard, TheSessionEndsIfACallBehindItHasApplied) {
   run(500ms);
   EXPECT_THAT(numbers_sent(), IsEmpty());
   EXPECT_EQ(statuses_.at(2), Status::expired);
+}
+
+TEST_F(RefusedUnheard, ButNotForALockCallThatFailed) {
+  set();
+  lock();
+  give_up();
+  reply(1, {Status::unavailable});
+  reply(2, {Status::cancelled});
+  EXPECT_TRUE(sends_only<Set>(3));
+  reply(3);
+  kill();
+  EXPECT_TRUE(sends_only<Kill>(4));
+}
+
+TEST_F(RefusedUnheard, AnUnlockWaitsForRoomUntilItsTimeoutAndThenTheSessionEnds) {
+  take_lock();
+  set();
+  give_up();
+  session_->execute(Unlock{{key_}}, record());
+  const uint64_t number = refuse_for(2, 4);
+  give_up();
+  expect_end_at_refusal_of(number);
+}
+
+TEST_F(RefusedUnheard, ACloseDoesNotWaitForRoom) {
+  take_lock();
+  set();
+  give_up();
+  const uint64_t number = refuse_for(2, 1);
+  session_->execute(CloseSession{}, record());
+  expect_end_at_refusal_of(number);
+  EXPECT_THAT(statuses_, ElementsAre(Status::ok, Status::outcome_unknown, Status::expired));
+}
+
+TEST_F(RefusedUnheard, ButTheWriteGetsASecondTrySinceTheRefusalMayBeOld) {
+  take_lock();
+  set();
+  give_up();
+  session_->execute(CloseSession{}, record());
+  reply(refuse_for(2, 1));
+  EXPECT_TRUE(std::holds_alternative<CloseSession>(sent<wire::Request>().at(0).command));
+}
+
+TEST_F(RefusedUnheard, AnUnlockOfNothingEndsNothing) {
+  set();
+  give_up();
+  session_->execute(UnlockAll{}, record());
+  give_up();
+  refuse_for(1, 3);
 }
 
 }  // namespace
