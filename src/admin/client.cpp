@@ -72,7 +72,7 @@ class Client::Caller final : public wire::Endpoint {
   };
   using Calls = std::vector<std::shared_ptr<Call>>;
 
-  explicit Caller(const net::TlsFiles& files) : network_(loop_, {.tls = std::make_shared<net::Tls>(files)}) {
+  explicit Caller(std::shared_ptr<net::Tls> tls) : network_(loop_, {.tls = std::move(tls)}) {
     network_.serve(*this);
   }
 
@@ -179,7 +179,10 @@ class Client::Caller final : public wire::Endpoint {
 };
 
 Client::Client(std::vector<wire::ServerAddress> servers, const net::TlsFiles& files)
-    : servers_(std::move(servers)), caller_(std::make_unique<Caller>(files)) {}
+    : Client(std::move(servers), std::make_shared<net::Tls>(files)) {}
+
+Client::Client(std::vector<wire::ServerAddress> servers, std::shared_ptr<net::Tls> tls)
+    : servers_(std::move(servers)), caller_(std::make_unique<Caller>(std::move(tls))) {}
 
 Client::Client(const config::Config& config) : Client(config.addresses(), config.admin_tls()) {}
 

@@ -35,6 +35,8 @@ using Pending = std::function<Answer()>;
 class Client {
  public:
   Client(std::vector<wire::ServerAddress> servers, const net::TlsFiles& files);
+  // For a process that is running already, and may have kept its certificate in spite of the files.
+  Client(std::vector<wire::ServerAddress> servers, std::shared_ptr<net::Tls> tls);
   // With the admin certificate.
   explicit Client(const config::Config& config);
   ~Client();

@@ -6,7 +6,7 @@
 namespace larch::replica {
 
 consensus::SnapshotPosition fetch_checkpoint(storage::DataFolder& folder, const wire::ServerAddress& source,
-                                             const net::TlsFiles& tls, Index at_least,
+                                             const std::shared_ptr<net::Tls>& tls, Index at_least,
                                              const FetchOptions& options) {
   log::info("rebuilding this server from the files of server {}", source.id.value);
   admin::Client client({source}, tls);

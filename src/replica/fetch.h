@@ -25,7 +25,7 @@ struct FetchOptions {
 // Blocks for as long as it takes. Throws std::runtime_error if it fails or is stopped; the next call, also
 // after a restart, keeps what it can of the files that arrived.
 consensus::SnapshotPosition fetch_checkpoint(storage::DataFolder& folder, const wire::ServerAddress& source,
-                                             const net::TlsFiles& tls, Index at_least,
+                                             const std::shared_ptr<net::Tls>& tls, Index at_least,
                                              const FetchOptions& options = {});
 
 }  // namespace larch::replica

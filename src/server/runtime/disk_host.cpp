@@ -33,7 +33,7 @@ constexpr size_t kMaxBodyBytes = wire::kMaxFrameBytes - 64;
 }  // namespace
 
 DiskHost::DiskHost(net::Loop& loop, wire::Transport& transport, storage::DataFolder& folder,
-                   const Options& options, net::TlsFiles tls)
+                   const Options& options, std::shared_ptr<net::Tls> tls)
     : loop_(loop),
       transport_(transport),
       folder_(folder),

@@ -19,7 +19,7 @@ namespace larch::server {
 class DiskHost final : public Host, private net::Loop::Poller {
  public:
   DiskHost(net::Loop& loop, wire::Transport& transport, storage::DataFolder& folder, const Options& options,
-           net::TlsFiles tls);
+           std::shared_ptr<net::Tls> tls);
   ~DiskHost() override;
 
   // Both come before the loop runs.
@@ -72,7 +72,7 @@ class DiskHost final : public Host, private net::Loop::Poller {
   wire::Transport& transport_;
   storage::DataFolder& folder_;
   const Options options_;
-  const net::TlsFiles tls_;
+  const std::shared_ptr<net::Tls> tls_;
   Core* core_ = nullptr;
   replica::FileService files_;
 

@@ -80,7 +80,7 @@ void run_server(const config::Config& config, ServerId id) {
   net::Network network(
       loop, {.tls = tls,
              .sending_threads = std::min(usable_cores() / kCoresPerSendingThread, kMostSendingThreads)});
-  DiskHost host(loop, network, folder, options, config.server_tls(id));
+  DiskHost host(loop, network, folder, options, tls);
   consensus::Raft raft(id, {}, folder.take_recovered(), random_number(), folder.locked_at());
   Core core(raft, network, host, options, host.resumed());
   host.serve(core);
