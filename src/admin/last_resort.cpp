@@ -9,6 +9,8 @@
 namespace larch::admin {
 namespace {
 
+constexpr uint64_t kMostElectionsMissed = 1'000'000;
+
 using Servers = std::vector<const ServerStatus*>;
 
 // The order in which Raft ranks logs.
@@ -115,12 +117,14 @@ LastResort plan_last_resort(const ClusterStatus& cluster) {
 // Elections are far rarer than seconds, so the clock puts this beyond an earlier forcing that nobody here
 // saw.
 Term term_beyond_reach(const ClusterStatus& cluster, std::chrono::system_clock::time_point now) {
-  constexpr uint64_t kMostElectionsMissed = 1'000'000;
   constexpr std::chrono::sys_days kEpoch = std::chrono::year(2025) / 1 / 1;
   Term term{static_cast<uint64_t>(std::clamp<int64_t>((now - kEpoch) / 1s, 0, INT32_MAX))};
   for (const ServerStatus& server : cluster.servers)
     term = std::max(term, server.term + kMostElectionsMissed);
   return term;
 }
+
+// The leap is from a term that the forced servers knew, and `earlier` may be beyond that.
+bool was_forced_between(Term earlier, Term later) { return later > earlier + kMostElectionsMissed / 2; }
 
 }  // namespace larch::admin
