@@ -79,8 +79,11 @@ void create_empty_store(const Path& folder) {
 void make_private(const std::set<Path>& stores) {
   for (const Path& store : stores) {
     constexpr fs::perms kOthers = fs::perms::group_all | fs::perms::others_all;
-    if ((fs::status(store).permissions() & kOthers) != fs::perms::none)
-      fs::permissions(store, kOthers, fs::perm_options::remove);
+    if ((fs::status(store).permissions() & kOthers) == fs::perms::none) continue;
+    // Only its owner may, and this server may have it by its group.
+    std::error_code error;
+    fs::permissions(store, kOthers, fs::perm_options::remove, error);
+    if (error) log::warning("{} stays open to other users: {}", store.string(), error.message());
   }
 }
 

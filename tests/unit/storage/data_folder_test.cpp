@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
+#include <unistd.h>
 
 #include "base/codec.h"
 #include "storage/stop.h"
@@ -165,6 +166,23 @@ TEST_F(DataFolderTest, InAFolderThatIsOpenToAllNothingIs) {
   flip_byte(path() / "identity", 0);
   open();
   expect_private();
+}
+
+TEST(DataFolderDeathTest, OpensAStoreThatItMayUseButDoesNotOwn) {
+  if (::geteuid() != 0) GTEST_SKIP() << "only root can become another user";
+  const DeathScratch scratch;
+  const auto open_as_another = [&] {
+    constexpr uid_t kNobody = 65534;
+    const Identity identity{"cluster", ServerId{1}};
+    DataFolder::form(scratch / "data", identity, {{{ServerId{1}, "a:1"}, {ServerId{2}, "b:1"}}});
+    const fs::perms shared = fs::perms::owner_all | fs::perms::group_all;
+    fs::permissions(scratch / ".", shared);
+    for (const auto& part : fs::recursive_directory_iterator(scratch / ".")) fs::permissions(part, shared);
+    if (::seteuid(kNobody) != 0) std::_Exit(1);  // It keeps root's group.
+    const DataFolder folder(scratch / "data", identity, {.witness_folder = scratch / "."});
+    std::_Exit(0);
+  };
+  EXPECT_EXIT(open_as_another(), testing::ExitedWithCode(0), "stays open to other users");
 }
 
 TEST_F(DataFolderTest, AStoreOlderThanItsLogIsDamage) {
