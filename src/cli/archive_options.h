@@ -85,9 +85,10 @@ struct ArchiveOptions {
     return number != 0 ? std::vector{archive.read(number)} : archive.backups_of_one(cluster);
   }
 
-  replica::Point point() const {
-    if (!moment) return replica::Point::of(backups().back());
-    replica::Point point = replica::find_point(replica::Archive(folder), backups(), *moment);
+  replica::Point point() const { return point(backups()); }
+  replica::Point point(const std::vector<replica::Backup>& among) const {
+    if (!moment) return replica::Point::of(among.back());
+    replica::Point point = replica::find_point(replica::Archive(folder), among, *moment);
     if (std::holds_alternative<state::WallTime>(*moment)) replica::warn_of_setbacks(point);
     return point;
   }

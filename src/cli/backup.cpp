@@ -123,20 +123,26 @@ void list(const replica::Archive& archive, const std::string& cluster) {
 
 // Without a moment, also all the log that a restore could use.
 void check(const replica::Archive& archive, const RestoreArguments& arguments) {
-  const replica::Point point = arguments.point();
+  const std::vector<replica::Backup> backups = arguments.backups();
+  const replica::Point point = arguments.point(backups);
   archive.check(point.backup);
   fmt::print("{}, all intact\n", describe(point));
   const storage::Path log = archive.log_folder(point.backup.cluster);
   if (arguments.moment || !exists(log)) return;
-  const std::vector<replica::Backup> backups = arguments.backups();
   if (arguments.number != 0 && replica::stretches_from(archive, backups).empty())
     return fmt::print("the archived log begins after that backup\n");
+  const Index archived = replica::read_log_head(log).last.index;
   const std::vector<replica::Stretch> stretches = followed(archive, backups);
   const std::vector<replica::Point> ends = replica::points_up_to(archive, stretches, replica::Latest{});
-  replica::log_from(archive, point.backup);
-  for (const replica::Point& end : ends)
-    fmt::print("the log from entry {} through entry {}, all intact\n", end.backup.listing.index.value,
-               end.last.value);
+  replica::check_that_log_leads_to(archive, point.backup);
+  for (const replica::Point& end : ends) {
+    if (end.last > archived && !end.time) {
+      fmt::print("the archived log ends before backup {}\n", end.backup.number);
+    } else {
+      fmt::print("the log from entry {} through entry {}, all intact\n", end.backup.listing.index.value,
+                 end.last.value);
+    }
+  }
 }
 
 void restore(const RestoreArguments& arguments) {

@@ -5,9 +5,11 @@
 
 #include <algorithm>
 #include <nlohmann/json.hpp>
+#include <ranges>
 #include <regex>
 #include <set>
 
+#include "admin/times.h"
 #include "base/file.h"
 #include "base/log.h"
 #include "replica/log_archive.h"
@@ -24,6 +26,7 @@ using storage::Path;
 constexpr int kOldestFormat = 1;  // It has no "fingerprint" or "may_be_stale".
 constexpr int kFormat = 2;
 constexpr uint64_t kCopyStepBytes = 1 << 20;
+constexpr std::chrono::minutes kLongestStart{1};  // From when a backup began to its checkpoint.
 
 std::string copy_and_checksum(const File& from, const Path& path) {
   const File to(path, O_WRONLY | O_CREAT | O_EXCL);
@@ -52,16 +55,53 @@ Fingerprint fingerprint_in(const nlohmann::json& json) {
           .elapsed = std::chrono::microseconds(json.at("elapsed").get<int64_t>())};
 }
 
-// Entries alone can't order them: after a cluster has lost writes, a backup of all that it has may have a
-// lower entry than an earlier one.
-bool is_behind(const Backup& backup, const Backup& earlier) {
-  if (!backup.may_be_stale) return false;
-  if (backup.fingerprint && earlier.fingerprint && backup.fingerprint->term != earlier.fingerprint->term)
-    return backup.fingerprint->term < earlier.fingerprint->term;
-  return backup.listing.index < earlier.listing.index;
+bool has_less_log(const Backup& backup, const Backup& other) {
+  if (backup.fingerprint && other.fingerprint && backup.fingerprint->term != other.fingerprint->term)
+    return backup.fingerprint->term < other.fingerprint->term;
+  return backup.listing.index < other.listing.index;
+}
+
+bool has_later_writes(const Backup& backup, const Backup& other) {
+  if (!backup.fingerprint) return false;
+  return backup.fingerprint->time >
+         (other.fingerprint ? other.fingerprint->time : admin::parse_time(other.began) + kLongestStart);
+}
+
+// Nothing shows whether a backup in format 1 is stale, nor the history of one without a fingerprint.
+void warn_of_rivals(const std::vector<Backup>& backups) {
+  const Backup& newest = backups.back();
+  const bool was_current = newest.fingerprint && !newest.may_be_stale;
+  for (const Backup& other : backups | std::views::reverse) {
+    if (other.number <= newest.number && (was_current || other.listing.index <= newest.listing.index))
+      continue;
+    const auto& [first, second] = std::ranges::minmax(other, newest, {}, &Backup::number);
+    return log::warning(
+        "backup {} has entry {}, and backup {}, taken after it, has entry {}. That one is stale, or the "
+        "cluster "
+        "has lost writes. Backup {} counts as the newest; --backup chooses another",
+        first.number, first.listing.index.value, second.number, second.listing.index.value, newest.number);
+  }
 }
 
 }  // namespace
+
+// Terms and entries order only the backups of one history. One that has less log and yet later writes is from
+// after a loss, unless the archived log has both, and so shows that it was the clocks that went back.
+bool Archive::is_behind(const Backup& backup, const Backup& earlier) const {
+  if (!backup.may_be_stale || !has_less_log(backup, earlier)) return false;
+  if (!has_later_writes(backup, earlier)) return true;
+  try {
+    return is_in_log(backup) && earlier.fingerprint && is_in_log(earlier);
+  } catch (const Damaged&) {
+    return false;
+  }
+}
+
+bool Archive::is_in_log(const Backup& backup) const {
+  const Path log = log_folder(backup.cluster);
+  if (!fs::exists(log) || backup.listing.index > read_log_head(log).last.index) return false;
+  return !backup.fingerprint || archived_fingerprint(log, backup.listing.index) == backup.fingerprint;
+}
 
 Path Archive::manifest_path(uint64_t number) const { return folder_ / fmt::format("backup-{:06}", number); }
 
@@ -92,7 +132,7 @@ Backup Archive::read(uint64_t number) const {
                 .cluster = manifest.at("cluster"),
                 .source = {manifest.at("source")},
                 .listing = manifest.get<Listing>(),
-                .may_be_stale = manifest.value("may_be_stale", true)};
+                .may_be_stale = manifest.value("may_be_stale", false)};
   if (manifest.contains("fingerprint")) backup.fingerprint = fingerprint_in(manifest.at("fingerprint"));
   return backup;
 }
@@ -149,6 +189,7 @@ std::vector<Backup> Archive::backups_of_one(const std::string& cluster) const {
         fmt::format("{} holds backups of the clusters {}; choose with --cluster or --backup",
                     folder_.string(), fmt::join(clusters, ", ")));
   }
+  warn_of_rivals(backups);
   return backups;
 }
 
@@ -203,7 +244,7 @@ void Archive::keep_newest(const std::string& cluster, size_t count) const {
     if (i + count < own.size() && backup.number != last_taken) {
       fs::remove(manifest_path(backup.number));
     } else {
-      oldest = std::min(oldest, backup.fingerprint ? backup.fingerprint->timed : backup.listing.index);
+      oldest = std::min(oldest, backup.log_needed_from());
     }
   }
   storage::sync_folder(folder_);

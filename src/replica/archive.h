@@ -18,8 +18,10 @@ struct Backup {
   Listing listing;
   // As of its entry. None in format 1, or if its server had just been rebuilt and so had no log.
   std::optional<Fingerprint> fingerprint;
-  bool may_be_stale =
-      false;  // It was allowed to lack acknowledged writes, or is in format 1, which doesn't say.
+  bool may_be_stale = false;  // It was allowed to lack acknowledged writes. Format 1 doesn't say.
+
+  // The first entry of the log that it takes to compare the two.
+  Index log_needed_from() const { return fingerprint ? fingerprint->timed : listing.index; }
 };
 
 // A folder of backups. Each is one small manifest; the files that they name are stored once, by checksum.
@@ -36,12 +38,16 @@ class Archive {
   std::vector<uint64_t> numbers() const;  // Rising.
   // Throws storage::Damaged, or std::runtime_error if there is no such backup.
   Backup read(uint64_t number) const;
-  // Oldest first, by what they hold: a stale one comes before those that are further along. Without a name,
-  // all. It warns of damaged manifests, and leaves them out.
+  // Oldest first, by what they hold: a stale one comes before those that are further along in its history.
+  // Without a name, all. It warns of damaged manifests, and leaves them out.
   std::vector<Backup> backups_of(const std::string& cluster) const;
   // The same, but never empty. Without a name, the folder must hold only one cluster's. Throws
-  // storage::Damaged if a damaged manifest is later than all of these.
+  // storage::Damaged if a damaged manifest is later than all of these. Warns if another could be taken for
+  // the newest.
   std::vector<Backup> backups_of_one(const std::string& cluster) const;
+  // Whether the archived log has the backup's own entry, with its fingerprint if it has one. Throws
+  // storage::Damaged.
+  bool is_in_log(const Backup& backup) const;
   // Checks every byte, and copies the files into `folder` unless that is empty. Throws storage::Damaged.
   void check(const Backup& backup, const storage::Path& copy_into = {}) const;
   // Fills `folder` with links to the tables, and copies of the files that opening a store rewrites.
@@ -63,6 +69,7 @@ class Archive {
   };
 
   Manifests read_all() const;
+  bool is_behind(const Backup& backup, const Backup& earlier) const;
   storage::Path manifest_path(uint64_t number) const;
   void check(const Backup& backup, const storage::CheckpointFile& file, const storage::Path& copy_into) const;
 

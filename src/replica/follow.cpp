@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 #include <thread>
 
+#include "admin/last_resort.h"
 #include "admin/times.h"
 #include "base/log.h"
 #include "replica/log_archive.h"
@@ -97,15 +98,15 @@ class Follower {
       const std::vector<consensus::Entry> entries = log_after(*backup);
       if (!entries.empty() && is_dated(entries.front())) return append(entries);
     }
-    begin_now();
+    append(recent_entries());
   }
 
   // Never right after the last entry, so that what is not known to follow on is not taken to.
-  void begin_now() {
+  std::vector<consensus::Entry> recent_entries() {
     for (;; std::this_thread::sleep_for(kAppendPeriod)) {
-      const std::vector<consensus::Entry> newest = source_.read({}, 0s).entries;
+      std::vector<consensus::Entry> newest = source_.read({}, 0s).entries;
       if (!newest.empty() && newest.front().index > writer_.head().last.index + 1 && is_dated(newest.front()))
-        return append(newest);
+        return newest;
     }
   }
 
@@ -130,20 +131,30 @@ class Follower {
     return piece.has_more;
   }
 
-  [[noreturn]] void stop_at_loss(const std::string& sign) const {
+  [[noreturn]] void stop_at_loss(const std::string& sign, bool is_sure = true) const {
     writer_.note_parting();
-    throw std::runtime_error(sign +
-                             ", so the cluster has lost writes that the archive holds. Keep this folder, and "
-                             "follow into a new one");
+    throw std::runtime_error(
+        fmt::format("{}, so the cluster {} lost writes that the archive holds. Keep this folder, and follow "
+                    "into a new one",
+                    sign, is_sure ? "has" : "may have"));
   }
 
   void cross_gap() {
+    // With no entry left to compare, only the terms can show a loss.
+    const std::vector<consensus::Entry> recent = recent_entries();
+    const Term archived = writer_.head().last.term;
+    if (recent.back().term < archived) stop_at_loss("the cluster's term is lower than the archive's");
+    if (admin::was_forced_between(archived, recent.back().term)) {
+      stop_at_loss("an election has been forced, and no server still has the archive's last entry",
+                   /*is_sure=*/false);
+    }
     // Else a service that is restarted again and again would in the end carry on.
-    if (writer_.has_parted()) stop_at_loss("the cluster's log was found to differ from the archive's");
+    if (has_parted(archive_.log_folder(cluster_)))
+      stop_at_loss("the cluster's log was found to differ from the archive's");
     log::error(
         "no server still has the log after entry {}, so the archive has a gap from {} until a new backup",
         writer_.head().last.index.value, admin::format_time(writer_.head().time));
-    begin_now();
+    append(recent);
     see_to_a_backup();
   }
 

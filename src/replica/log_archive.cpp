@@ -125,6 +125,8 @@ std::optional<Fingerprint> archived_fingerprint(const Path& folder, Index index)
   });
 }
 
+bool has_parted(const Path& folder) { return fs::exists(folder / kParted); }
+
 void drop_log_before(const Path& folder, Index index) {
   const std::map<Index, Path> segments = segments_in(folder);
   if (segments.size() < 2) return;
@@ -167,8 +169,6 @@ void LogWriter::drop_torn_writes() const {
     throw Damaged(last.string() + " is missing, or has been cut short");
   fs::resize_file(last, head_.bytes);
 }
-
-bool LogWriter::has_parted() const { return fs::exists(folder_ / kParted); }
 
 void LogWriter::note_parting() const { storage::write_sealed(folder_ / kParted, {}); }
 

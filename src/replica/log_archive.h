@@ -56,6 +56,9 @@ std::vector<Gap> gaps_in(const storage::Path& folder);
 // None if the archive ends before that entry. Throws storage::Damaged.
 std::optional<Fingerprint> archived_fingerprint(const storage::Path& folder, Index index);
 
+// Whether the cluster was found to have another history, and nothing has been appended since.
+bool has_parted(const storage::Path& folder);
+
 // Deletes the files that hold only entries before this one. It may run beside a writer.
 void drop_log_before(const storage::Path& folder, Index index);
 
@@ -70,8 +73,6 @@ class LogWriter {
   // remains. `setbacks` and `fingerprint` have seen them.
   void append(const std::vector<DatedEntry>& entries, Setbacks setbacks = {}, Fingerprint fingerprint = {});
 
-  // Whether the cluster was found to have another history, and nothing has been appended since.
-  bool has_parted() const;
   void note_parting() const;
 
  private:

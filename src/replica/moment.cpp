@@ -185,6 +185,17 @@ std::optional<Point> search_from(const Archive& archive, const Backup& backup, s
   return std::nullopt;
 }
 
+// `--keep` spares the log of every backup that is there at the time, so for any other a missing file is
+// damage.
+bool came_after_its_log_was_dropped(const Archive& archive, const std::vector<Backup>& backups,
+                                    const Backup& backup) {
+  const auto was_further = [&](const Backup& other) {
+    return other.number < backup.number && other.listing.index > backup.listing.index;
+  };
+  return (backup.may_be_stale || std::ranges::any_of(backups, was_further)) &&
+         backup.log_needed_from() < first_archived(archive.log_folder(backup.cluster));
+}
+
 }  // namespace
 
 LogReader log_from(const Archive& archive, const Backup& backup, std::optional<Term> term) {
@@ -238,10 +249,21 @@ std::vector<Stretch> stretches_from(const Archive& archive, const std::vector<Ba
   std::vector<Stretch> stretches;
   Index first = read_log_head(folder).began;
   const auto add = [&](std::optional<Index> last) {
-    const auto oldest = std::ranges::find_if(backups, [&](const Backup& backup) {
-      return first && backup.listing.index >= first && (!last || backup.listing.index <= *last);
+    std::vector<Backup> within;
+    std::ranges::copy_if(backups, std::back_inserter(within), [&](const Backup& backup) {
+      return first && backup.listing.index >= first && (!last || backup.listing.index <= *last) &&
+             !came_after_its_log_was_dropped(archive, backups, backup);
     });
-    if (oldest != backups.end()) stretches.push_back({*oldest, last});
+    if (within.empty()) return;
+    const auto oldest = std::ranges::find_if(within, [&](const Backup& backup) {
+      try {
+        return archive.is_in_log(backup);
+      } catch (const storage::Damaged&) {
+        return true;  // A replay names the damage, if it goes this far.
+      }
+    });
+    // Failing that, the log has yet to reach them, or a replay will say that it is of another history.
+    stretches.push_back({oldest == within.end() ? within.front() : *oldest, last});
   };
   for (const Gap& gap : gaps_in(folder)) {
     add(gap.after);
@@ -274,6 +296,17 @@ std::vector<Point> points_up_to(const Archive& archive, const std::vector<Stretc
                      : fmt::format("entry {}", (&stretch + 1)->backup.listing.index.value));
   }
   return points;
+}
+
+void check_that_log_leads_to(const Archive& archive, const Backup& backup) {
+  log_from(archive, backup);
+  if (!has_parted(archive.log_folder(backup.cluster))) return;
+  const char* parted = "the archive has stopped, since it may hold writes that the cluster has lost";
+  if (archive.is_in_log(backup)) return log::warning("{}", parted);
+  throw std::runtime_error(fmt::format(
+      "{0}, so backup {1} and the archived log may be of different histories. `--backup {1}` with no "
+      "moment gives that backup alone",
+      parted, backup.number));
 }
 
 std::optional<Backup> newest_before(const Archive& archive, const std::vector<Backup>& backups,

@@ -39,7 +39,7 @@ Point find_point(const Archive& archive, const std::vector<Backup>& backups, con
 // Tells the operator of each time that the servers' clocks were set back.
 void warn_of_setbacks(const Point& point);
 
-// A part of the archived log that has no gap, from its oldest backup on.
+// A part of the archived log that has no gap, from the oldest backup of its history on.
 struct Stretch {
   Backup backup;
   std::optional<Index> last;  // Before the next gap.
@@ -49,6 +49,10 @@ std::vector<Stretch> stretches_from(const Archive& archive, const std::vector<Ba
 // For each stretch, how far to replay it to meet every archived entry up to the moment. Warns of the gaps.
 std::vector<Point> points_up_to(const Archive& archive, const std::vector<Stretch>& stretches,
                                 const Moment& moment);
+
+// Throws std::runtime_error if the two are of different histories, or if the log ends before the backup and
+// has parted from the cluster's.
+void check_that_log_leads_to(const Archive& archive, const Backup& backup);
 
 // The newest backup that the archived log carries on from, and whose last entry is older than that time.
 std::optional<Backup> newest_before(const Archive& archive, const std::vector<Backup>& backups,

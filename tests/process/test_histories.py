@@ -74,6 +74,14 @@ def test_a_cluster_that_was_put_back_to_a_cold_copy_is_not_joined_to_its_archive
     assert '^A="lost"' in archiver.recover("^A", "--at", "latest", "--backup", 1).stdout
 
 
+def test_a_check_says_when_the_log_ends_before_the_backup(cluster, folder):
+    with archiving(cluster, folder / "backups") as archiver:
+        archiver.catch_up()
+    cluster.client("set", "^A", "later")
+    cluster.admin("backup", archiver.backups, "--keep", 1)
+    assert "log ends before backup 2" in larch("restore", archiver.backups, "--check").stdout
+
+
 def test_founders_from_one_entry_of_two_histories_refuse_each_other(cluster, folder):
     backups = lose_archived_writes(cluster, folder).backups
     new = Cluster(folder / "new")

@@ -1,6 +1,9 @@
 // Folders that hold more than one history of a cluster, or backups out of order.
 
+#include <fmt/core.h>
 #include <gmock/gmock.h>
+
+#include <nlohmann/json.hpp>
 
 #include "admin/times.h"
 #include "base/codec.h"
@@ -53,6 +56,14 @@ class Histories : public testing::Test {
     std::vector<uint64_t> numbers;
     for (const Backup& backup : archive_.backups_of("c")) numbers.push_back(backup.number);
     return numbers;
+  }
+  void put_in_format_one(const Backup& backup) const {
+    const storage::Path path = archive_.folder() / fmt::format("backup-{:06}", backup.number);
+    auto manifest = nlohmann::json::parse(storage::read_sealed(path));
+    manifest["format"] = 1;
+    manifest.erase("fingerprint");
+    manifest.erase("may_be_stale");
+    storage::write_sealed(path, manifest.dump() + '\n');
   }
   void put_head_in_format_one() const {
     LogHead head = read_log_head(log_folder());
@@ -184,6 +195,75 @@ TEST_F(Histories, ABackupAfterALossIsTheNewestThoughItsEntryIsLower) {
   EXPECT_THAT(order(), ElementsAre(1, 2));
   back_up(History().timed(1, 9s), 1);
   EXPECT_THAT(order(), ElementsAre(1, 2, 3));
+}
+
+TEST_F(Histories, AStaleBackupWithLaterWritesIsTheNewestWhateverItsTerm) {
+  back_up(archived_, 6);
+  back_up(History().timed(1, 1s).timed(3, 8s), 2, /*may_be_stale=*/true);
+  back_up(History().timed(1, 9s), 1, /*may_be_stale=*/true);
+  EXPECT_THAT(order(), ElementsAre(1, 2, 3));
+}
+
+TEST_F(Histories, ClocksThatWentBackDoNotPutAStaleBackupAhead) {
+  History history = archived_;
+  history.timed(3, 3s);
+  LogWriter(log_folder()).append({history.log.back()}, {}, *history.at(7));
+  back_up(history, 7);
+  back_up(history, 6, /*may_be_stale=*/true);
+  EXPECT_THAT(order(), ElementsAre(2, 1));
+}
+
+TEST_F(Histories, BackupsInFormatOneStayInTheirOrderWithAWarning) {
+  put_in_format_one(back_up(archived_, 6));
+  put_in_format_one(back_up(History().timed(1, 1s).timed(1, 8s), 2));
+  testing::internal::CaptureStderr();
+  EXPECT_EQ(archive_.backups_of_one("c").back().number, 2);
+  EXPECT_THAT(testing::internal::GetCapturedStderr(), HasSubstr("backup 1 has entry 6"));
+}
+
+TEST_F(Histories, AStaleBackupIsComparedWithWhenOneInFormatOneBegan) {
+  put_in_format_one(back_up(archived_, 6));
+  back_up(archived_, 5, /*may_be_stale=*/true);
+  back_up(History().timed(1, 1s).timed(9, 1h), 2, /*may_be_stale=*/true);
+  EXPECT_THAT(order(), ElementsAre(2, 1, 3));
+}
+
+TEST_F(Histories, AStaleBackupFromBeforeTheKeptLogIsNoDamage) {
+  History history = archived_;
+  history.timed(3, 7s).timed(3, 8s);
+  LogWriter(log_folder(), /*segment_bytes=*/1).append({history.log[6], history.log[7]}, {}, *history.at(8));
+  back_up(history, 7);
+  archive_.keep_newest("c", 1);
+  back_up(history, 2, /*may_be_stale=*/true);
+  EXPECT_THAT(replays_up_to(Latest{}), ElementsAre(7, 8));
+}
+
+TEST_F(Histories, ALostFirstFileIsDamage) {
+  back_up(archived_, 2);
+  back_up(archive_after_a_gap(10, 13), 11);
+  std::filesystem::remove(log_folder() / "0000000000000001.log");
+  EXPECT_THROW(replays_up_to(Latest{}), storage::Damaged);
+}
+
+TEST_F(Histories, AReplayStartsFromNoBackupOfALostHistory) {
+  History lost;
+  while (lost.log.size() < 9) lost.timed(1, 500ms);
+  back_up(lost, 5);
+  back_up(lost, 9);  // Beyond the log's end.
+  back_up(archived_, 2);
+  EXPECT_THAT(replays_up_to(Latest{}), ElementsAre(2, 6));
+  std::filesystem::remove(archive_.folder() / "backup-000001");
+  EXPECT_THAT(replays_up_to(Latest{}), ElementsAre(2, 6));
+}
+
+TEST_F(Histories, ALogThatHasPartedLeadsToNoBackupBeyondItsEnd) {
+  const Backup within = back_up(archived_, 2);
+  const Backup beyond = back_up(History(archived_).timed(3, 7s), 7);
+  EXPECT_NO_THROW(check_that_log_leads_to(archive_, beyond));
+  LogWriter(log_folder()).note_parting();
+  EXPECT_NO_THROW(check_that_log_leads_to(archive_, within));
+  EXPECT_THAT([&] { check_that_log_leads_to(archive_, beyond); },
+              ThrowsMessage<std::runtime_error>(HasSubstr("different histories")));
 }
 
 }  // namespace

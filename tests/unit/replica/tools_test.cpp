@@ -11,6 +11,7 @@
 #include "base/codec.h"
 #include "launch/local_cluster.h"
 #include "net/network.h"
+#include "replica/follow.h"
 #include "replica/log_source.h"
 #include "replica/verify.h"
 #include "unit/storage/scratch.h"
@@ -155,6 +156,33 @@ TEST_F(Tools, AServerThatRefusesAtOnceDoesNotCutShortTheWaitForAThinLink) {
   });
   EXPECT_EQ(read_log(0s).entries.size(), 1);
 }
+
+// The archive ends at entry 5, in term 7. The servers have dropped that, and are in the parameter's term.
+class AfterAGap : public Tools, public testing::WithParamInterface<uint64_t> {};
+
+TEST_P(AfterAGap, TheArchiveStopsIfTheTermShowsALoss) {
+  const auto entry = [](uint64_t index, uint64_t term) {
+    const state::Entry contents{.inputs = {{{}, state::Note{state::Stamp{1s}}}}};
+    return consensus::Entry{{index}, {term}, consensus::Payload(codec::encode(contents))};
+  };
+  const Archive archive(scratch_ / "backups");
+  storage::make_folder(archive.folder());
+  const storage::Path log = archive.log_folder(config_.cluster_id());
+  LogWriter(log).append({{1s, entry(5, 7)}}, {}, {.term = {7}, .timed = {5}, .time = 1s});
+  serve([entry, term = GetParam()](ServerId /*id*/, const wire::AdminCall& call) {
+    if (call.verb != "log_read") return Line{};
+    const uint64_t first = json::parse(call.arguments).at("first");
+    if (first == 5) return Line{Status::view_lost};
+    // An archive that has carried on is given another entry, which ends the test.
+    return Line{.body = codec::encode(LogPiece{{entry(9, first == 0 ? term : term + 1)}})};
+  });
+  EXPECT_THAT([&] { follow_log(config_, archive, {.patience = 0s}); },
+              testing::ThrowsMessage<std::runtime_error>(testing::HasSubstr("lost writes")));
+  EXPECT_EQ(read_log_head(log).last.index, Index{5});
+  EXPECT_TRUE(has_parted(log));
+}
+
+INSTANTIATE_TEST_SUITE_P(OldDisksOrAForcedElection, AfterAGap, testing::Values(6, 1'000'005));
 
 }  // namespace
 }  // namespace larch::replica
