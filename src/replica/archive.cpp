@@ -5,7 +5,6 @@
 
 #include <algorithm>
 #include <nlohmann/json.hpp>
-#include <ranges>
 #include <regex>
 #include <set>
 
@@ -71,16 +70,16 @@ bool has_later_writes(const Backup& backup, const Backup& other) {
 void warn_of_rivals(const std::vector<Backup>& backups) {
   const Backup& newest = backups.back();
   const bool was_current = newest.fingerprint && !newest.may_be_stale;
-  for (const Backup& other : backups | std::views::reverse) {
-    if (other.number <= newest.number && (was_current || other.listing.index <= newest.listing.index))
-      continue;
-    const auto& [first, second] = std::ranges::minmax(other, newest, {}, &Backup::number);
-    return log::warning(
-        "backup {} has entry {}, and backup {}, taken after it, has entry {}. That one is stale, or the "
-        "cluster "
-        "has lost writes. Backup {} counts as the newest; --backup chooses another",
-        first.number, first.listing.index.value, second.number, second.listing.index.value, newest.number);
-  }
+  const auto rival = std::find_if(backups.rbegin(), backups.rend(), [&](const Backup& other) {
+    return other.number > newest.number || (!was_current && other.listing.index > newest.listing.index);
+  });
+  if (rival == backups.rend()) return;
+  const auto [first, second] = std::ranges::minmax(*rival, newest, {}, &Backup::number);
+  log::warning(
+      "backup {} has entry {}, and backup {}, taken after it, has entry {}. That one is stale, or the "
+      "cluster "
+      "has lost writes. Backup {} counts as the newest; --backup chooses another",
+      first.number, first.listing.index.value, second.number, second.listing.index.value, newest.number);
 }
 
 }  // namespace
