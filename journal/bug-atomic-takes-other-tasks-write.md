@@ -14,7 +14,7 @@
 `tests/process/clients/test_order.py`.
 
 **Cost.** A program's own coroutine that is gathered inside a block now writes outside it. The methods of `larch.aio` still return
-coroutines, but `inspect.iscoroutinefunction` is false for them.
+coroutines, but `inspect.iscoroutinefunction` is false for them. [A later fix](bug-prepared-calls-escape-atomic.md) ended both costs.
 
 **What didn't work.** Checking only the running task was dropped, since `gather(db.set(...), db.set(...))` would have left its block without
 a word.

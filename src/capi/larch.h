@@ -165,7 +165,8 @@ larch_call* larch_unlock(larch_session* session, const larch_ref* names, size_t 
 larch_call* larch_give_back(larch_session* session, const larch_ref* names, size_t count,
                             larch_lock_mode mode);
 larch_call* larch_unlock_all(larch_session* session);
-/* Ends the earliest unanswered lock as LARCH_CANCELLED, unless its outcome is already decided. */
+/* Ends the earliest unanswered lock as LARCH_CANCELLED, unless its outcome is already decided. After
+ * larch_close(), it ends every lock ahead of that. */
 void larch_cancel_lock(larch_session* session);
 void larch_cancel(larch_session* session, const larch_call* lock); /* The same, for this lock. */
 

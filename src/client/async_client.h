@@ -88,7 +88,8 @@ class AsyncSession {
   virtual void barrier(Callback done) { done({}); }
   virtual DeferredState deferred_state() const { return DeferredState::acknowledged; }
   bool has_deferred() const { return deferred_state() != DeferredState::acknowledged; }
-  // Ends the earliest unanswered Lock as `cancelled`, unless its outcome is already decided.
+  // Ends the earliest unanswered Lock as `cancelled`, unless its outcome is already decided. With a
+  // CloseSession queued, it ends every Lock ahead of that.
   virtual void cancel_lock() = 0;
   // Cancels any wait and stops renewing, so that the locks end with the lease. No callback follows.
   virtual void abandon() = 0;

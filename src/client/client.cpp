@@ -263,12 +263,13 @@ std::vector<Result> Session::pipeline(std::vector<Call> calls) {
     results[position] = std::move(result);
     driver.answer(waiter);
   };
+  std::vector<client::Receipt> receipts(calls.size());
   for (size_t i = 0; i < calls.size(); ++i)
-    begin(std::move(calls[i]), [&collect, i](Result result) { collect(i, std::move(result)); });
-  const client::Receipt made = link_->receipt();
+    receipts[i] = begin(std::move(calls[i]), [&collect, i](Result result) { collect(i, std::move(result)); });
   driver.wait(guard, waiter);
-  if (std::ranges::count(results, Status::aborted, &Result::status) > 0)
-    link_->queue().hear(made, Status::aborted, true);
+  for (size_t i = 0; i < results.size(); ++i) {
+    if (!results[i].ok()) link_->queue().hear(receipts[i], results[i].status, true);
+  }
   return results;
 }
 

@@ -18,6 +18,7 @@ class HeldLocks {
   std::optional<Result> take_covered(const Lock& lock);
 
   bool empty() const { return exclusive_.empty() && shared_.empty(); }
+  bool has(const Key& name, LockMode mode) const { return holds(mode).contains(name.bytes); }
   bool is_covered(const Unlock& unlock) const;  // Then release() leaves nothing for the cluster.
   // Each returns what the cluster has to do, which includes counting the locks that lose their cover.
   Batch release(const Unlock& unlock);

@@ -1,16 +1,17 @@
 #include "client/missed_writes.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace larch::client {
 
-void MissedWrites::on_failed(uint64_t serial, const Result& failure) {
-  if (serial > left_through_) missed_[serial] = {failure};
-}
+void MissedWrites::on_failed(uint64_t serial, const Result& failure) { missed_[serial] = {failure}; }
 
 void MissedWrites::on_heard(uint64_t serial) {
   const auto found = missed_.find(serial);
-  if (found != missed_.end() && serial > given_up_through_) found->second.heard = true;
+  if (found == missed_.end()) return;
+  found->second.taken = true;
+  found->second.heard = serial > given_up_through_ || serial <= left_through_;
 }
 
 void MissedWrites::on_barrier_given_up(uint64_t through, MissedWrites& whole) {
@@ -25,8 +26,9 @@ void MissedWrites::on_barrier_given_up(uint64_t through, MissedWrites& whole) {
 }
 
 void MissedWrites::on_new_write() {
-  left_through_ = given_up_through_;
-  missed_.erase(missed_.begin(), missed_.upper_bound(left_through_));
+  if (std::exchange(left_through_, given_up_through_) == given_up_through_) return;
+  std::erase_if(missed_,
+                [this](const auto& entry) { return entry.first <= left_through_ && entry.second.taken; });
 }
 
 std::optional<Result> MissedWrites::report(uint64_t through, MissedWrites& whole) {

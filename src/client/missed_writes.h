@@ -15,7 +15,8 @@ class MissedWrites {
   // The program has taken the failure from the call, and may have made the write again.
   void on_heard(uint64_t serial);
   // A barrier for the calls up to that one has ended as `outcome_unknown`. The next one tells how they ended,
-  // unless the program goes on to new work first. `whole` is the record for all the session's scopes.
+  // even of a failure that was taken, unless the program goes on to new work first. `whole` is the record for
+  // all the session's scopes.
   void on_barrier_given_up(uint64_t through, MissedWrites& whole);
   void on_new_write();
 
@@ -25,7 +26,8 @@ class MissedWrites {
  private:
   struct Missed {
     Result failure;
-    bool heard = false;
+    bool taken = false;
+    bool heard = false;  // It was taken, and no barrier that gave up has put that in doubt.
   };
 
   std::map<uint64_t, Missed> missed_;

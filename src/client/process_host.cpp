@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <fmt/core.h>
 #include <pwd.h>
+#include <sys/stat.h>
 #include <sys/un.h>
 #include <unistd.h>
 
@@ -30,6 +31,15 @@ wire::Owner this_process() {
   return {machine.data(), static_cast<uint32_t>(::getpid()), user_name(), program_invocation_short_name};
 }
 
+// Whether this process can reach that folder from the root, even after it has dropped its privileges.
+bool stays_reachable(std::filesystem::path folder) {
+  if (::geteuid() != 0) return ::eaccess(folder.c_str(), X_OK) == 0;
+  for (struct stat status{}; folder.has_relative_path(); folder = folder.parent_path()) {
+    if (::stat(folder.c_str(), &status) != 0 || (status.st_mode & S_IXOTH) == 0) return false;
+  }
+  return true;
+}
+
 }  // namespace
 
 // A path is dialled again after each break, when the program may be in another folder.
@@ -38,7 +48,9 @@ ClientOptions ProcessHost::with_fixed_agents(ClientOptions options) {
   if (options.agents.empty() && named != nullptr) options.agents = sockets_in(named);
   for (std::string& path : options.agents) {
     if (path.starts_with('/') || !net::is_socket_path(path)) continue;
-    if (std::string whole = std::filesystem::absolute(path); whole.size() < sizeof(sockaddr_un::sun_path)) {
+    const std::filesystem::path here = std::filesystem::current_path();
+    if (std::string whole = here / path;
+        whole.size() < sizeof(sockaddr_un::sun_path) && stays_reachable(here)) {
       path = std::move(whole);
       continue;
     }

@@ -44,7 +44,7 @@ class ProcessHost final : public Host {
   ClientOptions with_fixed_agents(ClientOptions options);
 
   net::Loop& loop_;
-  net::Descriptor folder_;       // The working folder, if a socket's path is too long with that before it.
+  net::Descriptor folder_;       // The working folder, if a socket can't be dialled by its whole path.
   ForkGuard fork_guard_{loop_};  // Polled before the network, as it is made first.
   PauseWatch pauses_;
   net::Network network_;

@@ -85,10 +85,8 @@ void Session::add(Work work, Callback done, Terms terms) {
   call.serial = ++last_serial_;
   call.stands_alone = terms.stands_alone;
   if (terms.scope) join_scope(call, std::move(terms.scope));
-  if (is_lock) {
-    call.asker = {core_.thread(), std::move(terms.ticket)};
-    failed_locks_.before_lock(call.asker.thread);
-  }
+  if (is_lock || call.is_unlock()) call.asker = {core_.thread(), std::move(terms.ticket)};
+  if (is_lock) failed_locks_.before_lock(call.asker.thread);
   if (is_behind_failed_lock()) abort(call);
   core_.schedule(*this);
 }

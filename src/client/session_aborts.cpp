@@ -42,9 +42,13 @@ bool Session::gives_back(Call& call) {
   auto* command = std::get_if<Command>(&call.work);
   if (command == nullptr) return false;
   if (auto* unlock = std::get_if<Unlock>(command)) {
-    if (!call.stands_alone) failed_locks_.pair_off(call.serial, *unlock);
-    return !unlock->names.empty();
+    if (call.stands_alone) return !unlock->names.empty();
+    // A name that is held as well may be meant for that hold, and then `ok` for the others would be untrue.
+    const std::vector<Key> paired = failed_locks_.pair_off(call.serial, *unlock);
+    return !unlock->names.empty() &&
+           std::ranges::none_of(paired, [&](const Key& name) { return locks_.has(name, unlock->mode); });
   }
+  if (call.command<UnlockAll>() != nullptr) failed_locks_.on_unlock_all(call.asker.thread, call.serial);
   return call.command<UnlockAll>() != nullptr || call.command<CloseSession>() != nullptr ||
          call.command<CloseView>() != nullptr || call.command<PassOnWarning>() != nullptr;
 }
@@ -62,14 +66,24 @@ void Session::hear(const Receipt& receipt, Status status, bool waited) {
 void Session::cancel_lock() {
   // The grant may be on its way to a caller who will only give it back.
   if (std::exchange(just_warned_, false)) return pass_on_warning();
-  const auto lock =
-      std::find_if(calls_.begin() + static_cast<ptrdiff_t>(orphans_), calls_.end(),
-                   [](const Call& call) { return call.command<Lock>() != nullptr && !call.failure_noted; });
-  if (lock != calls_.end()) cancel(*lock);
+  const auto is_waiting = [](const Call& call) {
+    return call.command<Lock>() != nullptr && !call.failure_noted;
+  };
+  auto lock = std::find_if(calls_.begin() + static_cast<ptrdiff_t>(orphans_), calls_.end(), is_waiting);
+  if (lock == calls_.end()) return failed_locks_.on_cancelled(core_.thread(), {});
+  cancel(*lock);
+  // That one may be granted all the same, and a close would then wait behind the next.
+  const auto close = std::find_if(lock, calls_.end(),
+                                  [](const Call& call) { return call.command<CloseSession>() != nullptr; });
+  if (close == calls_.end()) return;
+  while (++lock != close) {
+    if (is_waiting(*lock)) cancel(*lock);
+  }
 }
 
 void Session::cancel_lock(uint64_t serial) {
   if (just_warned_ && serial == last_serial_) return cancel_lock();
+  failed_locks_.on_cancelled(core_.thread(), serial);
   const auto lock = std::find_if(
       calls_.begin() + static_cast<ptrdiff_t>(orphans_), calls_.end(),
       [&](const Call& call) { return call.serial == serial && call.command<Lock>() != nullptr; });
@@ -89,6 +103,7 @@ void Session::cancel_lock(uint64_t serial) {
 
 void Session::cancel(Call& lock) {
   core_.schedule(*this);
+  lock.asker.withdrawn |= lock.asker.thread == core_.thread();
   if (lock.result) return;
   if (lock.number) {
     lock.cancelling = true;

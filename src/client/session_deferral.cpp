@@ -28,7 +28,7 @@ std::optional<Result> Session::try_execute(Command& command, Deferral deferral, 
   if (unlock != nullptr && locks_.is_covered(*unlock)) {
     locks_.release(*unlock);
   } else if (defers && unacknowledged_.may_be_unacknowledged()) {
-    on_new_write(scope);
+    if (!frees_locks(command)) on_new_write(scope);
     accept(now, batch_for(std::move(command)));
   } else {
     return std::nullopt;
@@ -76,7 +76,7 @@ void Session::join_scope(Call& call, DeferredScope scope) {
   const bool is_write = call.is_unlock() || call.command<Update>() != nullptr ||
                         call.command<Merge>() != nullptr || call.command<Atomic>() != nullptr;
   if (!is_write || call.result) return;
-  on_new_write(scope);
+  if (!call.is_unlock()) on_new_write(scope);
   call.scope = InScope::awaited;
   call.awaited_in = std::move(scope);
   last_in_scope_ = call.serial;

@@ -1,23 +1,16 @@
 """Which handle a thread or task is using, inside `with db.atomic():` or `with db.deferred():`."""
 
-import asyncio
-import functools
-import inspect
 import threading
-from collections.abc import Callable, Coroutine, Iterator
+from collections.abc import Iterator
 from contextlib import contextmanager
 from contextvars import ContextVar
-from typing import Any, Literal, TypeVar
+from typing import Literal
 
 from . import _native
+from ._tasks import Team, current_task
+from .errors import Invalid
 
 Kind = Literal["atomic", "deferred"]
-T = TypeVar("T")
-
-
-def _current_task() -> object:
-    loop = asyncio._get_running_loop()
-    return None if loop is None else asyncio.current_task(loop)
 
 
 class Scope:
@@ -29,11 +22,19 @@ class Scope:
         self.handle: _native.Session | None = handle
         self.refusal: Exception | None = None  # Of a write that never reached the library.
         self._thread = threading.get_ident()
-        task = _current_task()
-        self.tasks = [task] if kind == "atomic" and task is not None else None  # None for the whole thread.
+        task = current_task()
+        self._team = Team(task) if kind == "atomic" and task is not None else None  # Else the whole thread.
 
     def covers_caller(self) -> bool:
-        return self._thread == threading.get_ident() and (self.tasks is None or _current_task() in self.tasks)
+        if self._thread != threading.get_ident():
+            return False
+        covered = self._team is None or self._team.has(current_task())
+        if covered is None:
+            self.refusal = Invalid(
+                "this task was started in an atomic block that may not be waiting for it: "
+                "await it there with gather() or wait_for(), or start it before the block")
+            raise self.refusal
+        return covered
 
 
 # Innermost first.
@@ -61,32 +62,3 @@ def using(kind: Kind, session: _native.Session, handle: _native.Session) -> Iter
     finally:
         scope.session = scope.handle = None
         open_scopes.reset(token)
-
-
-def in_callers_blocks(cls: type[T]) -> type[T]:
-    """A call of a coroutine method is in its caller's atomic blocks, though `gather` runs it as a task."""
-    for name, method in list(vars(cls).items()):
-        if inspect.iscoroutinefunction(method) and not name.startswith("_"):
-            setattr(cls, name, _keeping_blocks(method))
-    return cls
-
-
-def _keeping_blocks(method: Callable[..., Coroutine[Any, Any, T]]) -> Callable[..., Coroutine[Any, Any, T]]:
-    async def joined(blocks: list[list[object]], args: Any, options: Any) -> T:
-        task = _current_task()
-        for tasks in blocks:
-            tasks.append(task)
-        try:
-            return await method(*args, **options)
-        finally:
-            for tasks in blocks:
-                tasks.remove(task)
-
-    @functools.wraps(method)
-    def call(*args: Any, **options: Any) -> Coroutine[Any, Any, T]:
-        scopes = open_scopes.get()
-        if scopes and (blocks := [scope.tasks for scope in scopes if scope.tasks and scope.covers_caller()]):
-            return joined(blocks, args, options)
-        return method(*args, **options)
-
-    return call

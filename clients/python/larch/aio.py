@@ -13,7 +13,7 @@ from ._atomic import Atomic, gathering
 from ._base import DEFAULT_TIMEOUT, BaseNode, BaseSession, Names, Socket, as_ref, as_sum, as_text, walk_flags
 from ._grant import Grant, LockCall
 from ._inbox import answer, answer_to_read, until_ended, until_told
-from ._scopes import in_callers_blocks, using
+from ._scopes import using
 from ._trees import batches, flatten, nest
 from ._types import INCREMENT, KILL, SET, SET_EXTRACT, SET_PIECE, ZKILL
 from ._types import Call, Number, Ref, Subscript, Tree, Value
@@ -28,7 +28,6 @@ async def connect(socket: Socket = None, *, timeout: float | None = DEFAULT_TIME
     return session
 
 
-@in_callers_blocks
 class Session(BaseSession):
     async def get(self, ref: Ref) -> bytes | None:
         return await answer_to_read(self._get(ref))
@@ -164,7 +163,6 @@ class Session(BaseSession):
     __iter__ = None  # Else Python would count through __getitem__ for ever.
 
 
-@in_callers_blocks
 class Node(BaseNode[Session]):
     """Properties can't be assigned with `await`, so here they are methods."""
 

@@ -1,6 +1,8 @@
 """The rules of the client's queue, and whom Python's scopes cover."""
 
 import asyncio
+import inspect
+import os
 import subprocess
 import sys
 from contextlib import suppress
@@ -72,16 +74,70 @@ def test_a_long_walk_is_read_before_the_kill_behind_it(in_asyncio, db):
 def test_a_block_has_the_calls_that_its_task_gathers_and_not_those_of_other_tasks(larch, in_asyncio, other):
     async def work(db):
         async def audit():
-            await db.set(("TASK",), 1)
+            await db.set(("TASK", 1), 1)
+            await asyncio.wait_for(db.set(("TASK", 2), 1), 60)
 
         with suppress(larch.ConditionFailed):
             async with db.atomic() as block:
-                await asyncio.gather(db.set(("OWN", 1), 1), db["OWN"].update({2: 2}), audit())
+                await asyncio.gather(db.set(("OWN", 1), 1), db["OWN"].update({2: 2}))
+                background = asyncio.create_task(audit())
+                background.add_done_callback(lambda task: None)
+                await background
                 assert await asyncio.wait_for(db["OWN"].to_dict(), 60) == {1: b"1", 2: b"2"}
                 block.expect_exists(("NOTHING",))
 
     in_asyncio(work)
     assert [node.subscript for node in other] == ["TASK"]
+    assert other["TASK"].to_dict() == {1: b"1", 2: b"1"}
+
+
+HANDED_TO = {
+    "gather": asyncio.gather,
+    "wait_for": lambda work: asyncio.wait_for(work, 60),
+    "wait": lambda work: asyncio.wait([asyncio.create_task(work)]),
+    "nested": lambda work: asyncio.wait_for(asyncio.shield(asyncio.gather(work)), 60),
+}
+
+
+@pytest.mark.parametrize("how", HANDED_TO)
+def test_what_a_block_waits_for_is_in_it_wherever_that_was_written(larch, in_asyncio, other, how):
+    async def work(db):
+        async def save():
+            await db.set(("A", 2), 2)
+            await asyncio.gather(db.set(("A", 3), 3))
+
+        prepared = [db.set(("A", 1), 1), save()]
+        with pytest.raises(larch.ConditionFailed):
+            async with db.atomic() as block:
+                for call in prepared:
+                    await HANDED_TO[how](call)
+                assert await db["A"].to_dict() == {1: b"1", 2: b"2", 3: b"3"}
+                block.expect_exists(("NOTHING",))
+
+    in_asyncio(work)
+    assert not other["A"]
+
+
+def test_a_task_that_may_or_may_not_be_in_a_block_fails_it(larch, in_asyncio, other):
+    async def work(db):
+        async def save():
+            with pytest.raises(larch.Invalid, match="atomic block"):
+                await db.set(("A", 2), 2)
+
+        with pytest.raises(larch.Invalid, match="atomic block"):
+            async with db.atomic(), asyncio.TaskGroup() as group:
+                group.create_task(db.set(("A", 1), 1))
+                group.create_task(save())
+
+    in_asyncio(work)
+    assert not other["A"]
+
+
+def test_asyncio_methods_are_coroutine_functions(in_asyncio):
+    async def work(db):
+        return [inspect.iscoroutinefunction(method) for method in (db.set, db["A"].set)]
+
+    assert in_asyncio(work) == [True, True]
 
 
 def test_no_scope_covers_another_thread(shared, db, other):
@@ -164,6 +220,28 @@ def test_a_relative_socket_stays_that_of_its_folder(larch, shared, folder, monke
         shared.agents[0].kill()
         shared.agents[0].start()
         assert db.increment(("N",)) == 1
+
+
+def test_a_relative_socket_needs_no_way_through_its_folders_parents(larch, shared, folder):
+    program = """
+import larch, os
+os.chmod("..", 0)
+if os.geteuid() == 0:
+    os.setuid(65534)
+larch.connect("./agent", timeout=10).set(("A",), 1)
+"""
+    here = folder / "closed" / "open"
+    here.mkdir(parents=True)
+    here.chmod(0o755)
+    os.link(shared.agents[0].socket, here / "agent")
+    mode = (here / "agent").stat().st_mode
+    (here / "agent").chmod(0o666)
+    try:
+        subprocess.run([sys.executable, "-c", program], cwd=here, check=True, timeout=120,
+                       env={**os.environ, "PYTHONPATH": os.path.dirname(larch.__path__[0])})
+    finally:
+        here.parent.chmod(0o700)
+        (here / "agent").chmod(mode)
 
 
 def test_an_increment_whose_sum_cannot_be_printed_does_not_exit_as_unapplied(shared, db):

@@ -129,6 +129,12 @@ TEST_F(BlockingClient, ALockThatIsRefusedAtOnceAbortsItsPipeline) {
   EXPECT_EQ(session.increment(key_), "1");
 }
 
+TEST_F(BlockingClient, ABarrierDoesNotRepeatAFailureThatAPipelineReturned) {
+  Session scope = Client(options_).open().deferring();
+  EXPECT_EQ(scope.pipeline({Command(Lock{}), Command(Increment{key_})}).at(1).status, Status::aborted);
+  EXPECT_EQ(failure_of([&] { scope.barrier(); }), Status::ok);
+}
+
 TEST_F(BlockingClient, ACallbackThatIsToldOfAFailedLockMayGoOn) {
   Session session = Client(options_).open();
   std::promise<Status> next;

@@ -107,6 +107,78 @@ TEST_F(Queue, AFailedLockTakesAlongItsOwnUnlockAndNoOther) {
   EXPECT_THAT(statuses_, ElementsAre(Status::aborted, Status::ok));
 }
 
+TEST_F(Queue, AnUnlockThatSucceedsLeavesNoneOfItsNamesHeld) {
+  start();
+  hold(other_);
+  hold(key_);
+  session_->execute(Lock{{key_, Key::of("BUSY")}}, nullptr);
+  session_->execute(Unlock{{key_, other_}}, record());
+  reply(numbers_sent().at(0), {Status::lock_timeout});
+  EXPECT_THAT(numbers_sent(), IsEmpty());
+  EXPECT_THAT(statuses_, ElementsAre(Status::aborted));
+
+  const Key unheld = Key::of("C");
+  session_->execute(Lock{{unheld}}, nullptr);
+  session_->execute(Unlock{{unheld, other_}}, record());
+  reply(numbers_sent().at(0), {Status::lock_timeout});
+  EXPECT_THAT(next_sent<Unlock>().names, ElementsAre(other_));
+}
+
+TEST_F(Queue, ALockThatWasCancelledOrUndoneStopsNothingOnceItIsFreed) {
+  start();
+  const std::vector<std::function<void()>> ways = {[&] {
+                                                     start_call(Lock{{key_}});
+                                                     const uint64_t number = numbers_sent().at(0);
+                                                     session_->cancel_lock();
+                                                     reply(number, {Status::cancelled});
+                                                   },
+                                                   [&] {
+                                                     fail_lock();
+                                                     session_->cancel_lock();
+                                                   },
+                                                   [&] { session_->queue().cancel_lock(fail_lock().serial); },
+                                                   [&] {
+                                                     fail_lock();
+                                                     session_->execute(Unlock{{key_}}, nullptr);
+                                                   },
+                                                   [&] {
+                                                     fail_lock();
+                                                     session_->execute(UnlockAll{}, nullptr);
+                                                   }};
+  for (const auto& withdraw : ways) {
+    ticket_ = std::make_shared<int>();
+    withdraw();
+    EXPECT_TRUE(aborts_a_write());
+    ticket_.reset();
+    ASSERT_FALSE(aborts_a_write());
+  }
+}
+
+TEST_F(Queue, AFreedLockThatTheProgramStillCountsOnStopsItsWrites) {
+  start();
+  fail_lock();
+  session_->execute(Unlock{{key_}}, nullptr);
+  start_call(Lock{{key_, other_}});
+  session_->execute(Unlock{{key_}}, nullptr);
+  ticket_.reset();
+  thread_ = std::this_thread::get_id();
+  session_->cancel_lock();
+  thread_ = {};
+  EXPECT_TRUE(aborts_a_write());
+}
+
+TEST_F(Queue, ACancelAfterACloseEndsEveryLockCallAheadOfIt) {
+  start();
+  lock();
+  session_->execute(Lock{{other_}}, record());
+  session_->execute(CloseSession{}, nullptr);
+  EXPECT_THAT(numbers_sent(), ElementsAre(1));
+  session_->cancel_lock();
+  reply(1);
+  EXPECT_THAT(statuses_, ElementsAre(Status::ok, Status::cancelled));
+  EXPECT_TRUE(std::holds_alternative<CloseSession>(sent<wire::Request>().at(0).command));
+}
+
 TEST_F(Queue, UnlockAllBehindAFailedLockIsAbortedOnlyIfNothingIsHeld) {
   start();
   for (const uint64_t number : {1U, 3U}) {
@@ -189,6 +261,23 @@ TEST_F(Queue, AfterABarrierGaveUpTheNextTellsOfAFailureOnlyIfNoNewWorkCameBetwee
     reply(numbers_sent().at(0));
     for (const uint64_t number : numbers_sent()) reply(number);
     EXPECT_EQ(barrier({}), goes_on ? Status::ok : Status::unavailable);
+  }
+}
+
+TEST_F(Queue, AfterABarrierGaveUpNewWorkHidesNoUntakenFailureAndAnUnlockHidesNone) {
+  start({.give_up_after = 100ms});
+  const auto scope = std::make_shared<MissedWrites>();
+  for (const bool taken : {false, true}) {
+    start_call(Set{key_, "sent"}, scope);
+    run(1s);
+    const Receipt unsent = start_call(Set{key_, "never sent"}, scope);
+    run(1s);
+    if (taken) session_->queue().hear(unsent, Status::unavailable, true);
+    EXPECT_EQ(barrier(scope), Status::outcome_unknown);
+    start_call(taken ? Command(Unlock{{key_}}) : Command(Set{key_, "the next save"}), scope);
+    reply(numbers_sent().at(0));
+    reply(numbers_sent().at(0));
+    EXPECT_EQ(barrier(scope), Status::unavailable);
   }
 }
 
