@@ -120,6 +120,7 @@ class Directory:
 
     def make_local(self):
         """Replaces Larch with a file of GT.M's own."""
+        self.environment.pop("LD_PRELOAD", None)  # Or a fault of the guards would show here too.
         self.tool("mumps", "-run", "GDE", commands=(
             f"change -segment DEFAULT -file={self.folder}/local.dat\nexit\n"))
         self.tool("mupip", "create", "-region=DEFAULT")

@@ -207,6 +207,17 @@ def test_the_timer_of_a_lock_that_failed_cannot_let_a_later_one_through(gtm):
     assert waiter.run("lock +^A:5 write $test") == "1"
 
 
+def test_with_the_guards_a_lock_outwaits_the_timer_of_one_that_failed(gtm):
+    holder, waiter = gtm.mumps(), gtm.mumps()
+    holder.run("lock +^A")
+    assert "%LARCH-E-LIMIT" in waiter.run(f"lock +({many_names(1025)}):1")
+    waiter.start("lock +^A set ^A=1")
+    assert not waiter.finished(within=2)
+    assert holder.run("write $data(^A) lock") == "0"
+    assert waiter.result() == ""
+    assert holder.run("lock +^A:0 write $test,^A") == "01"
+
+
 def test_a_counter_and_its_lock_survive_a_leader_kill(cluster, gtm):
     counter, rival = gtm.mumps(), gtm.mumps()
     counter.run("lock +^COUNT")
