@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <cctype>
 #include <charconv>
+#include <utility>
 
 #include "gateway/gnp/protocol.h"
 #include "gtm/library/jobs.h"
@@ -85,6 +86,11 @@ std::string_view global_named(std::string_view text) {
   return std::string_view(text.begin() + 1, end).substr(0, kLongest);
 }
 
+bool is_step(std::string_view function) {
+  constexpr std::array kSteps{"equals", "has", "set", "increment", "kill", "zkill"};
+  return std::ranges::count(kSteps, function) != 0;
+}
+
 // What only the engine can do for a call, before it leaves the engine.
 void prepare_call(const Process& process, Call& call) {
   enum Argument : uint8_t { kResult = 1, kPackage, kFunction, kCount = 5, kFirst };
@@ -94,6 +100,12 @@ void prepare_call(const Process& process, Call& call) {
   if (call.argument<Value*>(kResult) == nullptr) call.argument<Value*>(kResult) = &unused;
 
   const std::string_view function = call.argument<Value*>(kFunction)->string();
+  // The engine jumps out of here if it can't open a global's region. That step must still fail its group.
+  static bool is_in_step = false;
+  if (std::exchange(is_in_step, is_step(function))) {
+    const SignalsPostponed postponed;
+    package->add_step([](Atomic&) { throw Error(Status::invalid, "a step of the group raised an error"); });
+  }
   const int references = function == "merge" ? 2 : function == "error" ? 0 : 1;
   std::array<bool, 2> is_elsewhere{};
   // The engine moves its strings about, so each name is looked up afresh.
@@ -103,6 +115,7 @@ void prepare_call(const Process& process, Call& call) {
         !name(index).empty() &&
         (process.settings().is_local(name(index)) || !is_sent_to_library(process.interpreter(), name(index)));
   }
+  is_in_step = false;
   const SignalsPostponed postponed;
   std::vector<std::string> globals;
   for (int index = 0; index < references; ++index) {

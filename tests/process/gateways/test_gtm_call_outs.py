@@ -107,3 +107,15 @@ def test_references_are_read_and_written_as_utf8_mode_does(make_directory):
     m = make_directory(**test_gtm_library.UTF8).mumps()
     m.run("set name=$name(^U($char(955,8203,133))) do &larch.begin(),&larch.set(name,1) " + COMMIT)
     assert m.run(f'set x=$&larch.walk("^U",.walk) {WALK}write @name,@node') == "11"
+
+
+def test_a_step_whose_region_cannot_be_opened_fails_its_group(gtm):
+    gtm.tool("mumps", "-run", "GDE", commands=(
+        "add -name OLD -region=OLD\nadd -region OLD -dynamic=OLD\nadd -segment OLD -file=absent.dat\nexit\n"))
+    m = gtm.mumps()
+    debit = 'do &larch.begin(),&larch.increment("^STOCK",-10)'
+    commit = "set x=$&larch.commit(.applied) write applied"
+    assert "DBFILERR" in m.run(debit + ',&larch.increment("^OLD",10)')
+    assert m.run(commit).startswith("error")
+    assert m.run("write $data(^STOCK)") == "0"
+    assert m.run(f"{debit} {commit},^STOCK") == "1-10"
