@@ -158,10 +158,20 @@ std::optional<state::WallTime> archived_time(const Archive& archive, const Backu
   }
 }
 
-// The machine that took it may have had a fast clock, so the servers' must agree.
+bool clocks_went_back_over(const Archive& archive, const Backup& backup, state::WallTime time) {
+  try {
+    return std::ranges::any_of(read_log_head(archive.log_folder(backup.cluster)).setbacks.all,
+                               [&](const Setback& setback) { return setback.repeats(time); });
+  } catch (const storage::Damaged&) {
+    return true;
+  }
+}
+
+// The machine that took it may have had a fast clock, so the servers' must agree, unless they were set back.
 bool is_later(const Archive& archive, const Backup& backup, state::WallTime time) {
-  if (backup.fingerprint) return backup.fingerprint->time > time;
   const state::WallTime began = admin::parse_time(backup.began);
+  if (began > time && clocks_went_back_over(archive, backup, time)) return true;
+  if (backup.fingerprint) return backup.fingerprint->time > time;
   return began > time && archived_time(archive, backup).value_or(began) > time;
 }
 

@@ -194,6 +194,18 @@ def test_a_new_leaders_wrong_clock_is_outvoted_with_the_help_of_the_lost_one(sce
     scene.check_all()
 
 
+def test_a_later_backup_does_not_hide_that_the_clocks_went_back(scene):
+    scene.write()
+    for server in scene.bed.servers:
+        scene.set_clock(server, -HOUR)
+    wait_for(lambda: scene.reach() < time.time() - HOUR / 2, what="the step back")
+    time.sleep(1)  # A backup's own date is in whole seconds.
+    scene.bed.admin("backup", scene.backups)
+    scene.write()
+    wait_for(lambda: len(scene.history("^W")) == 2, what="the archive")
+    scene.check_refused(0, "clocks went back")
+
+
 def test_times_that_all_clocks_skipped_or_repeated_are_refused(scene):
     def set_all(seconds_ahead):
         for server in scene.bed.servers:

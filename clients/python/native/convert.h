@@ -42,10 +42,13 @@ auto or_sleep_at_exit(const Action& action) {
 // Calls a function of larch._hooks, which does in Python what is rare or easier there.
 template <class... Values>
 Object call_hook(const char* name, const char* format, Values... values) {
-  // Each interpreter has its own, which the package has imported.
-  PyObject* hooks = PyImport_AddModule("larch._hooks");
-  if (hooks == nullptr) throw Raised();
-  return own(or_sleep_at_exit([&] { return PyObject_CallMethod(hooks, name, format, values...); }));
+  // Each interpreter has its own. The package has imported it, but a program may since have reset
+  // sys.modules.
+  constexpr const char* kHooks = "larch._hooks";
+  PyObject* known = PyDict_GetItemString(PyImport_GetModuleDict(), kHooks);
+  const Object hooks = own(
+      known != nullptr ? Py_NewRef(known) : or_sleep_at_exit([&] { return PyImport_ImportModule(kHooks); }));
+  return own(or_sleep_at_exit([&] { return PyObject_CallMethod(hooks.get(), name, format, values...); }));
 }
 
 int64_t integer_of(PyObject* object);

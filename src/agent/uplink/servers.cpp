@@ -179,9 +179,17 @@ void Servers::follow_membership(Instant now, wire::ConnectionId in_use) {
                                      : link.stands_for == member.address;
     });
   });
+  // The list may be a hung server's. So it overrules no server of a later term, nor of its own unless it
+  // leads.
+  const Term list_term = is_sure ? newest_directory()->term : Term{};
+  const bool is_leaders = is_sure && newest_directory()->self == newest_directory()->leader;
+  const auto may_know_better = [&](const Link& link) {
+    return link.directory &&
+           (is_leaders ? link.directory->term > list_term : link.directory->term >= list_term);
+  };
   std::erase_if(links_, [&](const Link& link) {
-    const bool keep = link.configured || !is_sure || (in_use && link.connection == in_use) ||
-                      std::ranges::count(wanted, link.server) > 0;
+    const bool keep = link.configured || !is_sure || may_know_better(link) ||
+                      (in_use && link.connection == in_use) || std::ranges::count(wanted, link.server) > 0;
     if (!keep && link.connection) transport_.close(link.connection);
     return !keep;
   });

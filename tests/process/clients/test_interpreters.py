@@ -29,3 +29,13 @@ def test_each_interpreter_gets_its_own_exceptions(shared):
         os._exit(0)  # Python 3.11 can't end such interpreters at exit.
     """
     exits_cleanly(shared, sys.executable, "-c", script)
+
+
+def test_fractions_work_after_the_package_has_left_sys_modules(shared):
+    script = """if True:
+        import sys, unittest.mock
+        with unittest.mock.patch.dict(sys.modules):
+            import larch
+        assert str(larch.connect().increment(("DOSE",), "0.25")) == "0.25"
+    """
+    exits_cleanly(shared, sys.executable, "-c", script)

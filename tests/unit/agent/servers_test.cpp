@@ -75,6 +75,19 @@ TEST_F(AgentsServers, ANameThatLeadsToALeftOverOrAnotherServerIsLookedUpAgain) {
   EXPECT_FALSE(wrong.contains(at("two:1")) || wrong.contains(at("three:1")));
 }
 
+TEST_F(AgentsServers, AHungServersOldListDropsNoLinkToTheServersThatReplacedIt) {
+  for (const uint64_t id : {1, 3}) tell(members_[id - 1].address, id, 1, 3);
+  members_ = {{{3}, "three:1"}, {{4}, "four:1"}, {{5}, "five:1"}};
+  tell("three:1", 3, 1, 3);
+  tell("four:1", 4, 1, 3);
+  tell("five:1", 5, 1, 3);
+  servers_.on_close(now_, at("three:1"), "reset");
+  run(0s);
+  tell("four:1", 4, 2, 0);
+  tell("five:1", 5, 2, 5);
+  EXPECT_EQ(servers_.best_way().value_or(Way{}).connection, at("five:1"));
+}
+
 TEST_F(AgentsServers, MembersAreLearntFromAServerThatKnowsNoLeader) {
   members_ = {{{4}, "four:1"}, {{5}, "five:1"}};
   tell("three:1", 3, 1, 0);
