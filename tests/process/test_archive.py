@@ -8,6 +8,7 @@ import subprocess
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 
@@ -226,9 +227,10 @@ def test_servers_keep_the_log_for_a_stopped_archive_and_show_its_age(cluster, ar
     wait_for(lambda: figure("archives") == figure("archive_age_ms") == [0] * 3, what="no archive")
     cluster.client("set", "^A", "in the gap")
     lost = as_text(time.time())
-    lost_entry = max(server["last_index"] for server in cluster.status()["servers"])
     # A server drops its log only once its store has flushed, and any that still had it would fill the gap.
-    wait_for(lambda: write_more_than_servers_keep() or min(figure("first_index")) > lost_entry, timeout=600)
+    segments = [file for server in cluster.servers.values() for file in server.data.glob("log/*.log")]
+    assert segments
+    wait_for(lambda: write_more_than_servers_keep() or not any(map(Path.exists, segments)), timeout=600)
     parted = archiver.segments()[0].with_name("parted")  # As if it had stopped because writes were lost.
     parted.touch()
     assert "has lost writes" in larch(*archiver.argv[1:], check=False).stderr

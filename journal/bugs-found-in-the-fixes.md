@@ -1,0 +1,25 @@
+# Open bugs that the testers of the fixes found
+
+No fix has been tried for these. The causes are the finders', mostly from reading the code. *New* marks one that a fix of 0.7.0 brought. Each such fix stays, since the bug that it ended lost writes, doubled them, or stopped them with no fault.
+
+| Found by the tester of | Bug | Cause, and a way out |
+|---|---|---|
+| Membership | A third forcing reuses a term, and a returning server undoes a write | For 11.5 days `term_beyond_reach` takes the highest term plus a million, and not the clock. Let the clock always choose the remainder. |
+| | *New:* no leader if the forced one is lost during a catch-up | A forcing ends as soon as there is a leader. Keep it, on disk, until a quorum is verified. |
+| | A session whose write a forcing lost is deaf, and keeps its locks | Probably a gap in its request numbers. End such sessions. |
+| | An agent doesn't follow a moved name if its file has a numeric address | `stands_for` ties the member's name to the configured address for good. |
+| Links | A far, thin link is taken for a dead one | The agent's limit on silence is a fixed 800 ms. |
+| | *New:* a link that falls to 1 Mbit/s starves pings, and the client stays with that agent | The allowance has let out 2 MB at the old pace, and `Alive` renews the client's patience without bound. |
+| | A new attachment waits behind the old one's calls | `Attach` and `Detached` drain the whole queue first. |
+| M | *New:* `MERGE` misses `$ZMAXTPTIME`, and can drop an interrupt | The guard removes the engine's look for any pending event, and a `$ZTIMEOUT` that is cancelled on that line takes the others along. |
+| | An interrupt reruns a `LOCK` of a local name | A wait for Larch holds it back until the engine's own wait. |
+| | Repeated names beside other regions' are miscounted, or (*new*) refused | The count is compared for the whole list. |
+| | `$ZTIMEOUT` misses walks and reads behind deferred writes; root's first `gtm-env` locks users out; `gtm-check` misses some strings | Each fix covered only the reported path. |
+| The tools | An unreadable manifest blocks the rest | Only checksum damage is passed over. |
+| | Root's first backup blocks the service, and (*new*) fails under a private parent | Root makes `files` before it looks at the owner, and then uses the whole path as that user. |
+| | `restore --check` calls a gap damage | It reads on from a newest backup that lies in the gap. |
+
+## Doubts about the limits
+
+The checker of the arguments for K18 to K46 agreed with each, with two doubts. K31's covers only a follower: a leader that is put back before any election might reuse an index with no second failure.
+K39's replay of 20 to 30 s has not been measured again.
