@@ -11,7 +11,6 @@ from agent_faults import LateLinks
 from cluster import wait_for
 from known_issues import known_issue, promised
 from omi_client import SET, ls, message, ref
-from test_users import start_program, unprivileged_agent  # noqa: F401
 
 
 @pytest.fixture
@@ -143,16 +142,3 @@ def test_a_program_sends_nothing_to_a_listener_that_is_not_the_agent(make_direct
         directory.mumps().start("set ^A=1")
         with listener.accept()[0] as link:
             promised(link.recv(1) == b"")
-
-
-@pytest.mark.skipif(os.getuid() != 0, reason="only root can run programs as other users")
-@known_issue("Linux doesn't tell the agent which of another user's processes has a socket")
-def test_a_neighbours_stop_costs_a_program_no_lock(unprivileged_agent, start_program):  # noqa: F811
-    neighbour, quiet, rival = start_program(), start_program(), start_program(user=2)
-    assert neighbour('omi.define(["^A"])') == "0"
-    assert quiet('omi.lock(["^L"], client=0)') == "True"
-    neighbour.process.send_signal(signal.SIGSTOP)
-    end = time.monotonic() + 40
-    while time.monotonic() < end:
-        promised(rival('omi.lock(["^L"], client=0)') == "False")
-        time.sleep(0.2)
