@@ -15,6 +15,8 @@ def test_a_failed_call_on_the_log_stops_its_server(tmp_path_factory, call):
         bed.start(servers=3, agents=1)
         leader = bed.leader()
         follower = next(server for server in bed.servers if server is not leader)
+        # A new store flushes once, and the fault must meet the log. A backup waits for that flush.
+        bed.admin("backup", bed.folder / "flushed", "--server", follower.id)
         with follower.failing(call, one_in=1):
             larch("set", "^A", "1", "--agent", bed.agents[0].socket)
             wait_for(lambda: not follower.running, 5, "the follower to stop")
