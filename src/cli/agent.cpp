@@ -15,6 +15,7 @@ struct Overrides {
   std::optional<uint16_t> gnp;
   std::optional<uint16_t> omi;
   std::vector<std::string> databases;
+  bool admit_unguarded = false;
 };
 
 void add_agent(CLI::App& larch) {
@@ -34,6 +35,8 @@ void add_agent(CLI::App& larch) {
   command
       .add_option("--database", overrides->databases, "Another name that those programs have for the tree")
       ->type_name("NAME");
+  command.add_flag("--admit-unguarded", overrides->admit_unguarded,
+                   "Serve M processes that lack the guards, and so can get wrong answers");
   command.callback([cluster, overrides] {
     config::Config config = cluster->load();
     if (overrides->socket) config.agent.socket = *overrides->socket;
@@ -42,6 +45,7 @@ void add_agent(CLI::App& larch) {
     if (overrides->gnp) config.agent.gnp_port = overrides->gnp;
     if (overrides->omi) config.agent.omi_port = overrides->omi;
     if (!overrides->databases.empty()) config.agent.databases = overrides->databases;
+    config.agent.admit_unguarded |= overrides->admit_unguarded;
     agent::run(config);
   });
 }

@@ -38,7 +38,7 @@ void add(CLI::App& larch) {
       way->add_option("--agent", settings.agent, "Its socket. The session then runs inside each M process")
           ->type_name("SOCKET")
           ->check([](const std::string& path) { return path.empty() ? "the path is empty" : ""; });
-  way->add_option("--gnp", options->port, "The port given to `larch agent --gnp`")
+  way->add_option("--gnp", settings.port, "The port given to `larch agent --gnp`, which is asked for the socket")
       ->type_name("PORT")
       ->check(CLI::Range(1, 65535));
 
@@ -53,8 +53,7 @@ void add(CLI::App& larch) {
       ->needs(agent);
   command
       ->add_flag("--ignore-transactions", settings.ignore_transactions,
-                 "Apply updates after TSTART at once, with no isolation and no rollback")
-      ->needs(agent);
+                 "Apply updates after TSTART at once, with no isolation and no rollback");
   CLI::Option* defer =
       command
           ->add_flag("--defer-writes", settings.defer_writes,

@@ -31,6 +31,8 @@ void add_up(CLI::App& larch) {
   up.add_option("--database", cluster->databases,
                 "Another name that programs on those ports have for the tree")
       ->type_name("NAME");
+  up.add_flag("--admit-unguarded", cluster->admit_unguarded,
+              "Serve M processes that lack the guards, and so can get wrong answers");
   up.add_option("--metrics", cluster->metrics_port, "The first port for metrics: servers, then agents")
       ->check(kPort);
   up.add_option("--witness", cluster->witness, "The servers' witness folder")->type_name("DIR");

@@ -22,6 +22,7 @@ struct LocalCluster {
   std::optional<uint16_t> gnp_port;
   std::optional<uint16_t> omi_port;
   std::vector<std::string> databases;
+  bool admit_unguarded = false;
   // The first server's. The other servers and then the agents take the next ones.
   std::optional<uint16_t> metrics_port;
 };

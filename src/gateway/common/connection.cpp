@@ -150,7 +150,7 @@ void Connection::leave_process() {
 }
 
 bool Connection::serves_database(std::string_view name) const {
-  if (Peer::serves_database(name) || std::ranges::count(host_.databases, name) > 0) return true;
+  if (Peer::serves_database(name) || std::ranges::count(settings().databases, name) > 0) return true;
   log::warning("refused the database {:?} on port {}: it is not among the agent's `databases`", name,
                far_end_.listener_port);
   return false;

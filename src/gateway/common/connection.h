@@ -18,7 +18,7 @@ struct Host {
   net::Loop& loop;
   AsyncClient& client;
   std::string machine;
-  std::vector<std::string> databases;
+  PortSettings settings;
   Processes processes;
   StoppedProcesses stopped;
   std::array<char, 64 << 10> read_buffer{};
@@ -34,6 +34,7 @@ class Connection final : public Peer, public std::enable_shared_from_this<Connec
   // Destroys the Translator, so it must not be called from inside it.
   void finish();
 
+  const PortSettings& settings() const override { return host_.settings; }
   void send(std::string_view bytes) override;
   void close() override;
   bool closing() const override { return closing_; }

@@ -26,11 +26,10 @@ constexpr Duration kEraseNotesEvery = 1s;
 
 class Listeners::Shell {
  public:
-  Shell(const std::vector<Service>& services, const std::string& socket,
-        const std::vector<std::string>& databases)
-      : agent_socket_(socket),
-        client_(loop_, {.agents = {socket}}),
-        host_{loop_, client_, asio::ip::host_name(), databases, Processes(socket + ".lockers")} {
+  Shell(const std::vector<Service>& services, const PortSettings& settings)
+      : agent_socket_(settings.socket),
+        client_(loop_, {.agents = {agent_socket_}}),
+        host_{loop_, client_, asio::ip::host_name(), settings, Processes(agent_socket_ + ".lockers")} {
     for (const Service& service : services) listen(service);
     loop_.every(kEraseNotesEvery, [this] {
       for (const auto& connection : host_.connections) connection->note_if_no_stake();
@@ -112,9 +111,8 @@ class Listeners::Shell {
   std::thread thread_;
 };
 
-Listeners::Listeners(const std::vector<Service>& services, const std::string& socket,
-                     const std::vector<std::string>& databases)
-    : shell_(std::make_unique<Shell>(services, socket, databases)) {}
+Listeners::Listeners(const std::vector<Service>& services, const PortSettings& settings)
+    : shell_(std::make_unique<Shell>(services, settings)) {}
 
 Listeners::~Listeners() = default;
 

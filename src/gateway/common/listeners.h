@@ -19,10 +19,8 @@ struct Service {
 // Destroying it closes the connections and leaves their locks to their leases.
 class Listeners {
  public:
-  // `databases` are the tree's names beside kDefaultDatabase. Throws std::runtime_error if a port can't be
-  // had.
-  Listeners(const std::vector<Service>& services, const std::string& socket,
-            const std::vector<std::string>& databases);
+  // Throws std::runtime_error if a port can't be had.
+  Listeners(const std::vector<Service>& services, const PortSettings& settings);
   ~Listeners();
 
  private:

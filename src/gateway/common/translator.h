@@ -17,10 +17,18 @@ inline constexpr size_t kMaxBufferedBytes = 1 << 20;
 // What `larch gtm-env` calls the tree.
 inline constexpr std::string_view kDefaultDatabase = "/larch.dat";
 
+// The agent's settings, as far as its ports need them.
+struct PortSettings {
+  std::string socket;
+  std::vector<std::string> databases;  // The tree's names beside kDefaultDatabase.
+  bool admit_unguarded = false;
+};
+
 // One program's connection.
 class Peer {
  public:
   virtual ~Peer() = default;
+  virtual const PortSettings& settings() const = 0;
   virtual void send(std::string_view bytes) = 0;
   // Nothing more is sent or delivered, and the Translator is soon destroyed.
   virtual void close() = 0;

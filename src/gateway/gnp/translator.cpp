@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/overloaded.h"
+#include "gateway/gnp/directions.h"
 #include "gateway/gnp/locks.h"
 #include "gateway/gnp/protocol.h"
 #include "net/byte_queue.h"
@@ -33,6 +34,12 @@ std::string within_buffer(std::string reply) {
   return error_reply(Result::failure(
       Status::limit,
       "the next node's key and value are together too long for $QUERY on the port; use $ORDER"));
+}
+
+Result unguarded() {
+  return Result::failure(Status::invalid,
+                         "this process lacks Larch's guards. Start it in the environment from `larch gtm-env`, "
+                         "or, if they can't run in this M, see `admit_unguarded` in docs/gtm-port.md");
 }
 
 class Translator final : public gateway::Translator {
@@ -72,6 +79,12 @@ class Translator final : public gateway::Translator {
   void serve() {
     if (std::exchange(serving_, true)) return;
     while (const auto frame = peer_.closing() ? std::nullopt : first_frame(input_.view())) {
+      if (!session_ && *frame == kWhereIsTheAgent) {
+        input_.take(kLengthBytes + frame->size());
+        const gateway::PortSettings& settings = peer_.settings();
+        peer_.send(directions_reply({std::filesystem::absolute(settings.socket), settings.databases}));
+        continue;
+      }
       if (busy_ && locks_) locks_->interrupt();
       std::optional<Request> request;
       Result refusal;
@@ -106,6 +119,9 @@ class Translator final : public gateway::Translator {
     if (std::holds_alternative<Hello>(request) == (session_ != nullptr)) {
       return finish(error_reply(Result::failure(Status::invalid, "INITPROC must come first, and only once")));
     }
+    // A process with the guards sends no request here. An error to its hello would lose its text.
+    if (!peer_.settings().admit_unguarded && !std::holds_alternative<Hello>(request))
+      return finish(expects_reply(request) ? error_reply(unguarded()) : "");
     // Closing instead would make GT.M reconnect by itself, and the program would go on without its locks.
     if (peer_.process().expired && is_refused_at_once_after_expiry(request)) {
       told_of_expiry_ |= expects_reply(request);

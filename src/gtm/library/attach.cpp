@@ -15,6 +15,7 @@
 #include "gtm/library/signals.h"
 #include "gtm/library/sockets.h"
 #include "gtm/library/views.h"
+#include "gtm/setup/port.h"
 
 namespace larch::gtm {
 namespace {
@@ -56,7 +57,14 @@ extern "C" void larch_attach(int is_mumps) try {
   guard_interrupts(interpreter);
   guard_lock_commands(interpreter);
   guard_views(interpreter);
-  if (settings.agent.empty()) return;
+  if (settings.agent.empty()) {
+    try {
+      find_agent_by_port(settings);
+    } catch (const std::runtime_error& error) {
+      // It may need no global of Larch's. If it does, it is too late for a $JOB of its own.
+      return refuse_connections(interpreter.engine(), settings.port, error.what());
+    }
+  }
 
   process = new Process(interpreter, std::move(settings));
   check_admitted(process->settings().agent);

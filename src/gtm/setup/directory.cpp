@@ -8,6 +8,7 @@
 #include "base/file.h"
 #include "gateway/common/translator.h"
 #include "gtm/setup/call_out_table.h"
+#include "gtm/setup/port.h"
 #include "gtm/setup/probe.h"
 #include "gtm/setup/shared_folder.h"
 #include "tree/operations.h"
@@ -20,6 +21,7 @@ using Access = SharedFolder::Access;
 
 constexpr std::string_view kDirectoryFile = "larch.gld";
 constexpr std::string_view kScratchFile = "scratch.dat";
+constexpr std::string_view kLibrary = "liblarch-gtm.so";
 constexpr std::string_view kCallOutFile = "larch.xc";
 
 // The name goes into a GDE command, so it must be nothing but a name.
@@ -73,36 +75,7 @@ fs::path find_library(std::string_view name) {
   return library;
 }
 
-Environment library_environment(const Installation& gtm, Settings& settings) {
-  const fs::path library = find_library("liblarch-gtm.so");
-  settings.layout = probe_layout(gtm, library);
-  Environment environment = settings.environment();
-  environment.emplace("larch_gtm_library", library);
-  return environment;
-}
-
-// The port is also the way in for an engine that the library can't run in, such as YottaDB.
-Environment prepare_port(const Installation& gtm, Settings& settings, uint16_t port) {
-  Environment environment{{"larch_gtm_library", ""}};
-  try {
-    environment = library_environment(gtm, settings);
-  } catch (const std::runtime_error&) {
-    fmt::print(stderr, "larch: the library can't run inside this M, so programs will lack its guards\n");
-  }
-  environment.emplace("GTCM_0", fmt::format("[127.0.0.1]:{}", port));
-  return environment;
-}
-
-Environment prepare_library(const Installation& gtm, const SharedFolder& shared, Settings& settings) {
-  settings.agent = fs::absolute(settings.agent);
-  settings.databases.emplace_back(gateway::kDefaultDatabase);
-  Environment environment;
-  try {
-    environment = library_environment(gtm, settings);
-  } catch (const std::runtime_error& error) {
-    throw std::runtime_error(
-        fmt::format("Larch can't run inside this GT.M, but --gnp may work: {}", error.what()));
-  }
+Environment prepare_library(const SharedFolder& shared, const Settings& settings) {
   if (!shared.keep(kJobsFile, Access::all_read)) {
     replace_file(shared.workplace() / kJobsFile, "");
     shared.add(kJobsFile, Access::all_read);
@@ -113,9 +86,40 @@ Environment prepare_library(const Installation& gtm, const SharedFolder& shared,
   }
   replace_file(shared.workplace() / kCallOutFile, kCallOutTable);
   shared.replace(kCallOutFile);
-  environment.insert(
-      {{"GTMXC_larch", settings.folder / kCallOutFile}, {"GTCM_0", std::string(kInProcessAddress)}});
+  Environment environment = settings.environment();
+  environment.insert({{"larch_gtm_library", find_library(kLibrary)},
+                      {"GTMXC_larch", settings.folder / kCallOutFile}});
   return environment;
+}
+
+Environment prepare_socket(const Installation& gtm, const SharedFolder& shared, Settings& settings) {
+  settings.agent = fs::absolute(settings.agent);
+  try {
+    settings.layout = probe_layout(gtm, find_library(kLibrary));
+  } catch (const std::runtime_error& error) {
+    throw std::runtime_error(
+        fmt::format("Larch can't run inside this GT.M, but --gnp may work: {}", error.what()));
+  }
+  return prepare_library(shared, settings);
+}
+
+// Only an engine in which the library can't run really sends its requests to the port.
+Environment prepare_port(const Installation& gtm, const SharedFolder& shared, Settings& settings) {
+  try {
+    settings.layout = probe_layout(gtm, find_library(kLibrary));
+  } catch (const std::runtime_error&) {
+    fmt::print(stderr,
+               "larch: the library can't run inside this M, so programs will lack its guards, and only an "
+               "agent with `admit_unguarded` will serve them\n");
+    return {{"larch_gtm_library", ""}};
+  }
+  try {
+    find_agent_by_port(settings);
+  } catch (const std::runtime_error& error) {
+    fmt::print(stderr, "larch: {}. Each program will try again as it starts\n",
+               error.what());
+  }
+  return prepare_library(shared, settings);
 }
 
 // Each program with the library locks a byte of that file, wherever it runs.
@@ -181,8 +185,11 @@ std::string write_global_directory(DirectoryOptions options) {
   gtm.run({"mumps", "-run", "GDE"}, {{"gtmgbldir", draft}}, gde_commands(settings), draft);
   if (!settings.local_globals.empty() && !settings.defer_writes) prepare_scratch(gtm, shared, settings);
 
-  Environment environment = settings.agent.empty() ? prepare_port(gtm, settings, options.port)
-                                                   : prepare_library(gtm, shared, settings);
+  settings.databases.emplace_back(gateway::kDefaultDatabase);
+  const bool by_port = settings.port != 0;
+  Environment environment = (by_port ? prepare_port : prepare_socket)(gtm, shared, settings);
+  environment.emplace("GTCM_0",
+                      by_port ? fmt::format("[127.0.0.1]:{}", settings.port) : std::string(kInProcessAddress));
   environment.insert({{"gtm_dist", gtm.folder()}, {kScratchVariable, folder / kScratchFile}});
   // Until this last command, kShellGuard holds.
   std::string commands =

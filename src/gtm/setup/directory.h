@@ -1,6 +1,5 @@
 #pragma once
 
-#include <cstdint>
 #include <filesystem>
 #include <string>
 #include <string_view>
@@ -10,8 +9,7 @@
 namespace larch::gtm {
 
 struct DirectoryOptions {
-  Settings settings;  // But for the layout. Without an agent, only the folder and the local globals count.
-  uint16_t port = 0;  // The agent's for GNP, if it is not reached through its socket.
+  Settings settings;  // But for the layout, and with either the agent or its port.
   std::filesystem::path gtm_dist;  // Empty to look for Debian's package.
 };
 

@@ -63,6 +63,7 @@ bool is_utf8_mode() {
 Environment Settings::environment() const {
   return {{"larch_gtm_folder", folder},
           {"larch_gtm_agent", agent},
+          {"larch_gtm_port", std::to_string(port)},
           {"larch_gtm_layout", layout.text()},
           {"larch_gtm_databases", joined(databases)},
           {"larch_gtm_local", joined(local_globals)},
@@ -74,6 +75,7 @@ Environment Settings::environment() const {
 Settings Settings::from_environment() {
   return {.folder = variable("larch_gtm_folder"),
           .agent = variable("larch_gtm_agent"),
+          .port = static_cast<uint16_t>(std::stoi(variable("larch_gtm_port"))),
           .layout = Layout::parse(variable("larch_gtm_layout")),
           .databases = split(variable("larch_gtm_databases")),
           .local_globals = split(variable("larch_gtm_local")),

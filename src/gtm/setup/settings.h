@@ -76,7 +76,8 @@ struct Layout {
 
 struct Settings {
   std::filesystem::path folder;
-  std::filesystem::path agent;  // Empty if M uses the port. The library then only guards the engine.
+  std::filesystem::path agent;  // Empty until the port has named it.
+  uint16_t port = 0;            // The agent's for GNP, if that is how it was given.
   Layout layout;
   std::vector<std::string> databases;      // The file names that mean Larch in a global directory.
   std::vector<std::string> local_globals;  // Names, each of which may end in `*`.

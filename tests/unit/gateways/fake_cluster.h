@@ -185,6 +185,7 @@ class FakePeer final : public Peer {
     if (task_ && due_ <= now_ && !closed && translator) std::exchange(task_, nullptr)();
   }
 
+  const PortSettings& settings() const override { return port; }
   void send(std::string_view bytes) override {
     if (!closed) sent += bytes;
   }
@@ -215,6 +216,7 @@ class FakePeer final : public Peer {
   std::function<void()> task_;
 
  public:
+  PortSettings port{.admit_unguarded = true};
   std::string sent;
   bool closed = false;
   Activity doing = Activity::idle;

@@ -1,0 +1,11 @@
+#pragma once
+
+#include "gtm/setup/settings.h"
+
+namespace larch::gtm {
+
+// Asks the agent on the settings' port for its socket and its databases, and adds those to them. Throws
+// std::runtime_error, with the cause and the way out, if nobody answers who can be believed.
+void find_agent_by_port(Settings& settings);
+
+}  // namespace larch::gtm
