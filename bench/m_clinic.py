@@ -50,14 +50,16 @@ class Databases:
         self.socket = self.folder / "gtm.sock"
         self.machines.start(
             "gtm-agent", self.machines.cores.clients,
-            [servers, "agent", "--config", self.cluster.config, "--socket", self.socket, "--gnp", GNP_PORT])
+            [servers, "agent", "--config", self.cluster.config, "--socket", self.socket, "--gnp", GNP_PORT,
+             "--admit-unguarded"])
         wait_until("the agent", lambda: socket.create_connection(("127.0.0.1", GNP_PORT)))
 
     def environment(self, way: str, passing_reads: str) -> Environment:
         if way == "local":
             return self.files[way]
         if way == "gtcm":
-            environment = self._gtm_env("gtcm-client", "--gnp", self._gtcm.public)
+            environment = self._gtm_env("gtcm-client", "--gnp", GNP_PORT)
+            environment["GTCM_0"] = f"[127.0.0.1]:{self._gtcm.public}"
             self._gde(environment, f"change -segment DEFAULT -file=0:{self.folder}/gtcm.dat")
             return environment
         deferred = ["--agent", self.socket, "--defer-writes"]
@@ -72,7 +74,8 @@ class Databases:
     def _gtm_env(self, name: str, *options: object) -> Environment:
         exports = run([self.larch, "gtm-env", *options, self.folder / name])
         variables = run(["sh", "-c", exports + "env -0"]).split("\0")[:-1]
-        return {**dict(text.split("=", 1) for text in variables), "gtm_tmp": str(self.folder)}
+        unguarded = {"larch_gtm_library": ""} if "--gnp" in options else {}
+        return {**dict(text.split("=", 1) for text in variables), "gtm_tmp": str(self.folder), **unguarded}
 
     def _gde(self, environment: Environment, commands: str) -> None:
         run([f"{environment['gtm_dist']}/mumps", "-run", "GDE"], env=environment, input=commands + "\nexit\n")

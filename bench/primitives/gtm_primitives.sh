@@ -3,6 +3,7 @@
 set -e
 if [ "$1" = library ]; then way="--agent=$LARCH_AGENT"; else way="--gnp=$LARCH_GNP"; fi
 eval "$(larch gtm-env "$way" "$1")"
+[ "$1" = library ] || export larch_gtm_library=
 if [ "$1" = file ]; then
   echo "change -segment DEFAULT -extension_count=10000 -file=file.dat" | "${gtm_dist:?}/mumps" -run GDE >&2
   "$gtm_dist/mupip" create -region=DEFAULT >&2

@@ -38,7 +38,7 @@ def ways_in(build: Path) -> dict[str, list[str | Path]]:
 @contextlib.contextmanager
 def on_loopback(build: Path, folder: str, port: int, cached: bool) -> Iterator[str]:
     """Gives the agent's socket."""
-    up = f"up --dir {folder} --port {port} --gnp {port + 3} --omi {port + 4}".split()
+    up = f"up --dir {folder} --port {port} --gnp {port + 3} --omi {port + 4} --admit-unguarded".split()
     up += [] if cached else ["--cache", "0"]
     with subprocess.Popen([build / "larch", *up], stdout=subprocess.PIPE) as cluster:
         try:

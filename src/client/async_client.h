@@ -59,6 +59,9 @@ struct SessionOptions {
   std::function<void(SessionState)> on_state;
   // Asked before each renewal, for a session that is run on behalf of another process.
   std::function<bool()> is_alive;
+  // Opens none, but follows one that an ended process had, and never renews or closes it. Make only reads,
+  // which fail once it has ended.
+  std::optional<wire::Credentials> watch;
 };
 
 // An ordered, exactly-once session. Calls may be made at once, and any number may be unanswered.
@@ -94,6 +97,7 @@ class AsyncSession {
   // Cancels any wait and stops renewing, so that the locks end with the lease. No callback follows.
   virtual void abandon() = 0;
   virtual SessionId id() const = 0;  // None while opening.
+  virtual wire::Credentials credentials() const { return {id()}; }
   virtual SessionState state() const = 0;
 };
 

@@ -38,6 +38,7 @@ std::unique_ptr<SessionHandle> Core::open(SessionOptions options) {
   const uint64_t secret = random_();
   Session& session =
       *(sessions_[nonce] = std::make_unique<Session>(*this, std::move(options), nonce, secret));
+  if (session.id()) by_id_[session.id()] = &session;
   schedule(session);
   return std::make_unique<SessionHandle>(session);
 }

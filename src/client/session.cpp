@@ -43,6 +43,10 @@ Result no_room() {
 
 Session::Session(Core& core, SessionOptions options, uint64_t nonce, uint64_t secret)
     : core_(core), options_(std::move(options)), nonce_(nonce), credentials_{.secret = secret} {
+  if (options_.watch) {
+    credentials_ = *options_.watch;
+    phase_ = Phase::open;
+  }
   const wire::Owner& owner = *options_.owner;
   if (std::max({owner.machine.size(), owner.user.size(), owner.program.size()}) > wire::kMaxOwnerText) {
     phase_ = Phase::expired;
@@ -139,7 +143,7 @@ void Session::release() {
     return std::holds_alternative<Command>(call.work);
   });
   // A session that never answered holds nothing. If it did open, its lease ends it.
-  if (phase_ == Phase::opening && !has_commands) abandon();
+  if (options_.watch || (phase_ == Phase::opening && !has_commands)) abandon();
   if (!ended() || doomed_) calls_.push_back({Command{CloseSession{}}});
   core_.schedule(*this);
 }
@@ -153,7 +157,7 @@ SessionState Session::state_at(Instant now) const {
 }
 
 bool Session::wants_renewal() const {
-  return phase_ == Phase::open && (silent_ || !options_.is_alive || options_.is_alive());
+  return phase_ == Phase::open && !options_.watch && (silent_ || !options_.is_alive || options_.is_alive());
 }
 
 void Session::on_opened(Instant now, const wire::Opened& opened) {

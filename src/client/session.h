@@ -274,6 +274,7 @@ class SessionHandle final : public AsyncSession {
     session_.abandon();
   }
   SessionId id() const override { return session_.id(); }
+  wire::Credentials credentials() const override { return session_.credentials(); }
   SessionState state() const override { return session_.state(); }
 
   // For the blocking client, which has scopes and tickets.

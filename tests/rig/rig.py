@@ -31,6 +31,8 @@ from testbed import BUILD, Node, Testbed, crowding, load_words  # noqa: E402
 MOST_EXTRA_ROUNDS = 8
 PATIENCE = 20  # Seconds for a sound cluster to answer the last calls.
 RELAYS = Path(__file__).resolve().with_name("relays")
+SECOND_REGION = ("add -segment SECOND -file=0:/second.dat\n"
+                 "add -region SECOND -dynamic=SECOND -key_size=1019 -record_size=32767 -stdnullcoll\n")
 CLIENTS = ["library", "gtm", "gnp", "omi"]
 DISTANCE = 0.002  # Seconds between servers that are far apart, so that a commit is much slower than a sync.
 
@@ -158,7 +160,8 @@ class Round:
         reaches = [[agent] for agent in agents] + [agents[::-1]] * (not self.bed.in_guests)
         recorders = [self._start_recorder(f"client{number}", reach, *words)
                      for number, reach in enumerate(reaches, 1) if "library" in self.options.clients]
-        for protocol, exposed in [("gtm", agents[-1]), ("gnp", agents[1]), ("omi", agents[-1])]:
+        for protocol, exposed in [("gtm", agents[-1]), ("gnp", agents[1]), ("omi", agents[-1]),
+                                  ("unguarded", agents[1])]:
             for agent in [agents[0], exposed] if protocol in self.options.clients else []:
                 recorders.append(self._start_recorder(f"{agent}-{protocol}", [agent], *words, "--sessions", 4,
                                                       "--through", self._relay(protocol, agent)))
@@ -173,7 +176,12 @@ class Round:
         way = ["--agent", agent.socket] if protocol == "gtm" else ["--gnp", agent.ports["gnp"]]
         exports = larch("gtm-env", *way, "--no-local", folder).stdout
         self._cleanup.callback(end_jobs_in, folder)
+        exports += "export larch_gtm_library=\n" * (protocol == "unguarded")
         mumps = f'{exports}cd {shlex.quote(str(folder))} && exec "$gtm_dist/mumps"'
+        if protocol != "gtm":
+            names = "".join(f"add -name {self.tag}{kind} -region=SECOND\n" for kind in "HBP")
+            subprocess.run(f"{mumps} -run GDE", shell=True, check=True, capture_output=True, text=True,
+                           input=SECOND_REGION + names + "exit\n")
         subprocess.run(f"{mumps} {shlex.quote(str(RELAYS / 'gtmcalls.m'))}", shell=True, check=True)
         return f"{mumps} -run gtmcalls {protocol}"
 
@@ -291,7 +299,8 @@ def make_parser(description):
                         help="faults to choose from beside those")
     parser.add_argument("--clinic-rate", type=int, default=3000, help="requests/s, or 0 for no clinic load")
     parser.add_argument("--pause", type=int, default=6, help="mean milliseconds between a session's actions")
-    parser.add_argument("--clients", nargs="+", choices=CLIENTS, default=CLIENTS, help="the kinds to record")
+    parser.add_argument("--clients", nargs="+", choices=[*CLIENTS, "unguarded"], default=CLIENTS,
+                        help="the kinds to record")
     parser.add_argument("--through-followers", action="store_true",
                         help="keep all agents but the first from the leader, in place of hide_leader")
     parser.add_argument("--crowded", action="store_true",
@@ -315,6 +324,7 @@ def run(options, kinds, program=LARCH):
     options.faults = [*options.faults, *options.also]
     testbed = Testbed(folder, program, in_guests=any(name in options.faults for name in PAUSES))
     try:
+        testbed.admits_unguarded = "unguarded" in options.clients
         testbed.start(options.servers, options.agents, options.crowded, options.packet_budget)
         run_rounds(options, testbed, kinds)
     except Exception:

@@ -155,7 +155,7 @@ UNKNOWN_UNLOCK = ("unlock exclusive /1", "outcome_unknown")
 
 
 def confused_gtm(fault):
-    return [gateway("gnp").call(0, 1, "set /1 a")
+    return [gateway("unguarded").call(0, 1, "set /1 a")
             .call(2, 5, "lock exclusive /1 1000", "outcome_unknown %GTM-E-BADSRVRNETMSG"), f"fault {fault}\n"]
 
 
@@ -230,10 +230,12 @@ PAIRS = {
                               dropped("2 4 - crash")),
     "dropped in a partition": ("gateways-only-delay", dropped("2 4 socket stop_agent"),
                                dropped("2 4 socket cut_agent")),
-    "dropped in spite of the library": ("gateways-only-delay", dropped("2 4 socket crash_agent", "gnp"),
+    "dropped in spite of the library": ("gateways-only-delay", dropped("2 4 socket crash_agent", "unguarded"),
                                         dropped("2 4 socket crash_agent", "gtm")),
-    "grant at the timeout": ("gateways-only-delay", confused_gtm("2.5 5 - freeze_client"),
-                             confused_gtm("2.5 2.8 - freeze_client")),
+    "dropped in spite of the guards": ("gateways-only-delay", dropped("2 4 socket crash_agent", "unguarded"),
+                                       dropped("2 4 socket crash_agent", "gnp")),
+    "grant at the timeout": ("gateways-only-delay", confused_gtm("2.5 5 socket crash_agent"),
+                             confused_gtm("2.5 5 - freeze_client")),
     "renewed while frozen": ("frozen-sessions-expire", waking_after(9), waking_after(15)),
     "shared with exclusive": ("locks-never-overlap", [holder_until_5("shared"), taker(3, mode="shared")],
                               [holder_until_5("shared"), taker(3)]),

@@ -1,4 +1,4 @@
-"""GT.M programs that keep losing their cores, and whose agents are cut off between a LOCK and its reply."""
+"""Unguarded GT.M programs that keep losing their cores, and whose agents are cut off in a LOCK."""
 
 import contextlib
 import select
@@ -51,6 +51,7 @@ def scene(tmp_path_factory):
     bed = Testbed(tmp_path_factory.mktemp("rig"))
     with contextlib.ExitStack() as cleanup:
         cleanup.callback(bed.stop)
+        bed.admits_unguarded = True
         bed.start(servers=3, agents=1 + AGENTS)
         holder = start_programs(1, bed.agents[0], bed.folder / "holder", cleanup)
         waiters = [program for agent in bed.agents[1:]

@@ -99,6 +99,12 @@ def test_m_programs_with_the_library_outlive_their_agents_and_bear_forks_and_int
     assert counts["crash_agent"] + counts["stop_agent"] and counts["gtm_jobs"] and counts["gtm_interrupts"]
 
 
+def test_m_programs_without_the_guards_break_no_promise_on_the_port(folder):
+    counts = counts_of_a_good_run(folder, "--seed", 1, "--seconds", 20, "--clinic-rate", 0, "--clients",
+                                  "library", "unguarded")
+    assert counts["unguarded_ok"] and counts["unguarded_grants"]
+
+
 def test_reads_that_followers_answer_break_no_promise(folder):
     counts = counts_of_a_good_run(folder, "--seed", 4, "--seconds", 20, "--pause", 15, "--clinic-rate", 0,
                                   "--through-followers", "--faults", "crash", "slow_disk", "transfer",

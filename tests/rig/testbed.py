@@ -197,11 +197,12 @@ class Server(NodeWithDisk):
 
 
 class Agent(Node):
-    def __init__(self, program, number, config, port):
+    def __init__(self, program, number, config, port, admits_unguarded=False):
         self.socket = str(config.with_name(f"agent-{number}.sock"))
         self.ports = {"gnp": port, "omi": port + 1}
         argv = [program, "agent", "--config", config, "--socket", self.socket,
-                "--gnp", port, "--omi", port + 1]
+                "--gnp", port, "--omi", port + 1, "--database", "/second.dat",
+                *["--admit-unguarded"] * admits_unguarded]
         super().__init__(f"agent-{number}", argv, config.parent, f"127.0.2.{number}")
 
 
@@ -228,6 +229,7 @@ class Testbed:
         self.servers = []
         self.agents = []
         self.crowd = []
+        self.admits_unguarded = False
         self.outcasts = []  # Agents whose certificates are revoked, and their clients.
         self._entries = {}
         self._settings = ""
@@ -244,7 +246,7 @@ class Testbed:
         self.servers = [server.start() for server in founders]
         port = free_ports(2 * agents)
         for number in range(agents):
-            agent = Agent(self.program, number + 1, self.config, port + 2 * number)
+            agent = Agent(self.program, number + 1, self.config, port + 2 * number, self.admits_unguarded)
             self.agents.append(agent.move_into(self._guest_for(agent) if number else None).start())
         for number in range(CROWD if crowded else 0):
             self.crowd.append(Bystander(number + 1, self.config, self._bypass).start())

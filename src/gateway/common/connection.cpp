@@ -46,6 +46,9 @@ Connection::Connection(Host& host, tcp::socket socket, uid_t user)
 void Connection::finish() {
   if (!translator_) return;
   closing_ = true;
+  if (has_nameless_update()) has_noted_stake_ = false;  // The agent is stopping, and leaves the note.
+  if (!process_name_) note_if_no_stake();
+  if (lingering_) --host_.lingering;
   translator_.reset();
   note_if_no_stake();
   leave_process();
@@ -57,6 +60,13 @@ void Connection::finish() {
 
 void Connection::close() {
   if (std::exchange(closing_, true)) return;
+  lingering_ = has_nameless_update();
+  if (lingering_) {
+    ++host_.lingering;
+    std::error_code already_gone;
+    socket_.shutdown(tcp::socket::shutdown_both, already_gone);
+    return;
+  }
   host_.loop.post([self = shared_from_this()] { self->finish(); });
 }
 
@@ -92,6 +102,7 @@ void Connection::read_input() {
 }
 
 void Connection::send(std::string_view bytes) {
+  if (lingering_) host_.loop.post([self = shared_from_this()] { self->finish(); });
   if (closing_) return;
   const bool idle = backlog_.empty();
   if (backlog_.size() + bytes.size() > kMaxBufferedBytes) {
@@ -140,8 +151,9 @@ void Connection::join_process(const wire::Owner& owner, uint64_t started) {
   machine_and_id_ = fmt::format("{} {}", owner.machine, owner.process);
   process_name_ = std::hash<std::string>()(
       fmt::format("{} {}", machine_and_id_, is_visible_mumps_ ? status.started : std::to_string(started)));
-  process_ = host_.processes.find_or_add(
-      *process_name_, is_visible_mumps_ ? Processes::kNoFamily : std::hash<std::string>()(machine_and_id_));
+  process_ = is_visible_mumps_ ? host_.processes.find_or_add(*process_name_, Processes::kNoFamily,
+                                                             {owner.process, std::stoull(status.started)})
+                               : host_.processes.find_or_add(*process_name_, std::hash<std::string>()(machine_and_id_));
 }
 
 void Connection::leave_process() {
@@ -193,14 +205,19 @@ const Connection* Connection::other_region_of_namesake() const {
   return namesakes.empty() ? nullptr : namesakes.begin()->second;
 }
 
-void Connection::note_stake() {
-  if (process_name_ && !std::exchange(has_noted_stake_, true)) host_.processes.note_stake(*process_name_);
+bool Connection::note_stake() {
+  if (!has_noted_stake_) {
+    has_noted_stake_ = process_name_ ? host_.processes.note_stake(*process_name_)
+                                     : host_.earlier_writers.note(session_->credentials());
+  }
+  return has_noted_stake_;
 }
 
 void Connection::note_if_no_stake() {
   if (!has_noted_stake_ || (translator_ && translator_->has_stake())) return;
   has_noted_stake_ = false;
-  host_.processes.note_no_stake(*process_name_);
+  process_name_ ? host_.processes.note_no_stake(*process_name_)
+                : host_.earlier_writers.erase_note(session_->credentials());
 }
 
 void Connection::note_exit() {

@@ -5,6 +5,7 @@
 #include <asio/steady_timer.hpp>
 #include <set>
 
+#include "gateway/common/earlier_writers.h"
 #include "gateway/common/stopped_processes.h"
 #include "gateway/common/translator.h"
 #include "net/loop.h"
@@ -20,7 +21,9 @@ struct Host {
   std::string machine;
   PortSettings settings;
   Processes processes;
-  StoppedProcesses stopped;
+  EarlierWriters earlier_writers;
+  size_t lingering = 0;  // Connections that have closed, and await the end of an update.
+  StoppedProcesses stopped{};
   std::array<char, 64 << 10> read_buffer{};
   std::set<std::shared_ptr<Connection>> connections;
 };
@@ -46,11 +49,13 @@ class Connection final : public Peer, public std::enable_shared_from_this<Connec
   bool serves_database(std::string_view name) const override;
   void note_client(std::string_view id) override;
   void note_region(std::string_view name) override;
-  void note_stake() override;
+  bool note_stake() override;
+  bool has_stray_updates() const override { return host_.lingering > 0 || host_.earlier_writers.any(); }
   void note_exit() override;
   void note_if_no_stake();
 
  private:
+  bool has_nameless_update() const { return !process_name_ && has_noted_stake_ && translator_->has_stake(); }
   void await_input();
   void read_input();
   void write_backlog();
@@ -77,6 +82,7 @@ class Connection final : public Peer, public std::enable_shared_from_this<Connec
   const AsyncSession* session_ = nullptr;
   std::string backlog_;  // Not yet taken by the socket.
   bool closing_ = false;
+  bool lingering_ = false;
   std::unique_ptr<Translator> translator_;
 };
 

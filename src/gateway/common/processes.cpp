@@ -1,14 +1,12 @@
 #include "gateway/common/processes.h"
 
-#include <fcntl.h>
-#include <sys/stat.h>
-
 #include <algorithm>
 #include <sstream>
 #include <utility>
 
 #include "base/log.h"
-#include "net/descriptor.h"
+#include "gateway/common/notes.h"
+#include "gateway/common/stopped_processes.h"
 
 namespace larch::gateway {
 
@@ -20,17 +18,19 @@ Processes::Processes(fs::path notes) : notes_(std::move(notes)) {
     Name name = 0;
     Name family = 0;
     char dot = 0;
-    if (!(std::istringstream(note.path().filename()) >> name >> dot >> family)) continue;
-    const auto [entry, added] = known_.try_emplace(name, Entry{.family = family, .stakes = 1});
-    entry->second.process->expired = true;
-    if (added) departed_.push_back(name);
+    std::istringstream words(note.path().filename());
+    if (!(words >> name >> dot >> family)) continue;
+    Sighting sighting{};
+    if (!(words >> dot >> sighting.id >> dot >> sighting.started)) sighting = {};
+    known_.try_emplace(name, Entry{.family = family, .sighting = sighting, .stakes = 1})
+        .first->second.process->expired = true;
   }
+  forget_the_ended();
 }
 
-std::shared_ptr<Process> Processes::find_or_add(Name name, Name family) {
-  const auto [entry, added] = known_.try_emplace(name, Entry{.family = family});
+std::shared_ptr<Process> Processes::find_or_add(Name name, Name family, Sighting sighting) {
+  const auto [entry, added] = known_.try_emplace(name, Entry{.family = family, .sighting = sighting});
   const std::shared_ptr<Process>& process = entry->second.process;
-  if (!added && process->sessions.empty()) std::erase(departed_, name);
   if (added && family != kNoFamily) {
     process->expired = std::ranges::any_of(known_, [&](const auto& other) {
       return other.second.family == family && other.second.process->expired;
@@ -39,13 +39,11 @@ std::shared_ptr<Process> Processes::find_or_add(Name name, Name family) {
   return process;
 }
 
-void Processes::note_stake(Name name) {
-  if (known_.at(name).stakes++ > 0) return;
-  ::mkdir(notes_.c_str(), S_IRWXU);
-  const fs::path note = note_of(name);
-  if (net::Descriptor(::open(note.c_str(), O_CREAT | O_NOFOLLOW | O_CLOEXEC, S_IRUSR))) return;
-  const std::string cause = std::generic_category().message(errno);
-  if (!std::exchange(has_complained_, true)) log::warning("can't make {}: {}", note.string(), cause);
+bool Processes::note_stake(Name name) {
+  size_t& stakes = known_.at(name).stakes;
+  if (stakes == 0 && !make_note(note_of(name))) return false;
+  ++stakes;
+  return true;
 }
 
 void Processes::note_no_stake(Name name) {
@@ -54,6 +52,7 @@ void Processes::note_no_stake(Name name) {
 }
 
 void Processes::note_exit(Name name) {
+  known_.at(name).has_exited = true;
   const Name family = known_.at(name).family;
   if (family == kNoFamily) return;
   for (auto& [other, entry] : known_) {
@@ -69,12 +68,28 @@ void Processes::release(Name name) {
   const Entry& entry = known_.at(name);
   if (!entry.process->sessions.empty()) return;
   if (!entry.process->expired) return forget(name);
-  departed_.push_back(name);
-  for (; departed_.size() > kMaxDeparted; departed_.pop_front()) forget(departed_.front());
+  if (known_.size() >= next_sweep_) forget_the_ended();
+}
+
+// One that is out of sight, and said no goodbye, is kept for good.
+void Processes::forget_the_ended() {
+  constexpr size_t kLeast = 1024;
+  std::vector<Name> ended;
+  for (const auto& [name, entry] : known_) {
+    const auto [id, started] = entry.sighting;
+    if (entry.process->sessions.empty() &&
+        (id != 0 ? status_of(id).started != std::to_string(started) : entry.has_exited))
+      ended.push_back(name);
+  }
+  for (const Name name : ended) forget(name);
+  next_sweep_ = std::max(kLeast, 2 * known_.size());
 }
 
 fs::path Processes::note_of(Name name) const {
-  return notes_ / fmt::format("{}.{}", name, known_.at(name).family);
+  const Entry& entry = known_.at(name);
+  const std::string stem = fmt::format("{}.{}", name, entry.family);
+  const auto [id, started] = entry.sighting;
+  return notes_ / (id == 0 ? stem : fmt::format("{}.{}.{}", stem, id, started));
 }
 
 void Processes::erase_note(Name name) {

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <deque>
 #include <filesystem>
 #include <map>
 #include <memory>
@@ -24,20 +23,25 @@ struct Process {
   std::vector<const AsyncSession*> sessions;  // One for each connection.
 };
 
-// The processes that are connected, and the latest that left expired, since GT.M reconnects by itself.
+// The processes that are connected, and those that left expired and may still run, since GT.M reconnects by
+// itself.
 // An empty file for each process that has something at stake tells the agent's next start.
 class Processes {
  public:
   using Name = uint64_t;  // A hash.
   static constexpr Name kNoFamily = 0;
-  static constexpr size_t kMaxDeparted = 16384;
+  // One that this agent has seen in /proc. The id is zero for any other.
+  struct Sighting {
+    uint32_t id;
+    uint64_t started;
+  };
 
   explicit Processes(std::filesystem::path notes);
 
   // Processes of one `family` may be one process under several names, so a new one is refused if another is.
-  std::shared_ptr<Process> find_or_add(Name name, Name family = kNoFamily);
-  // In pairs, from each connection.
-  void note_stake(Name name);
+  std::shared_ptr<Process> find_or_add(Name name, Name family = kNoFamily, Sighting sighting = {});
+  // In pairs, from each connection, unless the first returns false as the note can't be made.
+  bool note_stake(Name name);
   void note_no_stake(Name name);
   // It knew that it was refused and has ended, so the next of its family is another process.
   void note_exit(Name name);
@@ -48,17 +52,19 @@ class Processes {
   struct Entry {
     std::shared_ptr<Process> process = std::make_shared<Process>();
     Name family = kNoFamily;
+    Sighting sighting{};
     size_t stakes = 0;
+    bool has_exited = false;
   };
 
   std::filesystem::path note_of(Name name) const;
   void erase_note(Name name);
   void forget(Name name);
+  void forget_the_ended();
 
   const std::filesystem::path notes_;
   std::map<Name, Entry> known_;
-  std::deque<Name> departed_;  // Oldest first.
-  bool has_complained_ = false;
+  size_t next_sweep_ = 0;  // At this many.
 };
 
 }  // namespace larch::gateway

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "base/time.h"
+#include "gateway/common/freezer.h"
 
 namespace larch::gateway {
 namespace {
@@ -142,7 +143,7 @@ ProcessStatus status_of(uint32_t process) {
   return {stat.substr(name_start, name_end - name_start), activity, column};
 }
 
-StoppedProcesses::StoppedProcesses() : thread_([this] { watch(); }) {}
+StoppedProcesses::StoppedProcesses(fs::path root_for_freezers) : root_for_freezers_(std::move(root_for_freezers)), thread_([this] { watch(); }) {}
 
 StoppedProcesses::~StoppedProcesses() {
   {
@@ -174,14 +175,16 @@ bool StoppedProcesses::Unlisted::may_hold(const FarEnd& end) const {
   return started <= end.last_heard && end.last_heard < stopped + kLongestReadDelay;
 }
 
-StoppedProcesses::Scan StoppedProcesses::scan(const Scan& previous) {
+StoppedProcesses::Scan StoppedProcesses::scan(const Scan& previous) const {
+  Freezers freezers(root_for_freezers_);
   Scan found;
   std::set<uint64_t> inodes;
   std::error_code error;
   for (const fs::path& process : list("/proc", error)) {
     const auto id = number_in<uint32_t>(process.filename().native());
     const ProcessStatus status = id == 0 ? ProcessStatus() : status_of(id);
-    if (status.activity != Activity::stopped || add_sockets(process, inodes)) continue;
+    const bool is_stopped = status.activity == Activity::stopped || (id != 0 && freezers.hold(id));
+    if (!is_stopped || add_sockets(process, inodes)) continue;
     const auto user = user_of(id);
     if (!user) continue;
     Unlisted& unlisted = found.unlisted[id] = {.user = *user,

@@ -42,11 +42,11 @@ struct ProcessStatus {
 ProcessStatus status_of(uint32_t process);
 std::optional<uid_t> user_of(uint32_t process);
 
-// Watches /proc for processes stopped by a signal or a debugger, on a thread of its own so that no request
+// Watches /proc for processes stopped by a signal, a debugger or a freezer, on a thread of its own so that no request
 // waits for a scan. It scans every second, and only while somebody asks.
 class StoppedProcesses {
  public:
-  StoppedProcesses();
+  explicit StoppedProcesses(std::filesystem::path root_for_freezers = "/");
   ~StoppedProcesses();
 
   // As of the last scan.
@@ -71,9 +71,10 @@ class StoppedProcesses {
 
     bool empty() const { return connections.empty() && unlisted.empty(); }
   };
-  static Scan scan(const Scan& previous);
+  Scan scan(const Scan& previous) const;
   void watch();
 
+  const std::filesystem::path root_for_freezers_;
   std::mutex mutex_;  // Guards the four fields below.
   std::vector<std::shared_ptr<Search>> searches_;
   Scan latest_;

@@ -51,8 +51,12 @@ class Peer {
   virtual void note_client(std::string_view /*id*/) {}
   // For a protocol in which a process has a connection for each region.
   virtual void note_region(std::string_view /*name*/) {}
-  // Before a request that takes a lock or makes an update.
-  virtual void note_stake() {}
+  // Before a request that takes a lock or makes an update, which must be refused if this returns false.
+  // For a protocol that names no process it notes the session, which must have opened.
+  virtual bool note_stake() { return true; }
+  // For such a protocol: whether an update whose connection has gone may yet apply. This program may be the
+  // one that sent it.
+  virtual bool has_stray_updates() const { return false; }
   // The program has said goodbye after it was told of its expiry.
   virtual void note_exit() {}
 };
@@ -70,7 +74,8 @@ class Translator {
   // While this is false, an urgent byte is delivered as an ordinary one, which saves two system calls a read.
   virtual bool expects_urgent() const { return false; }
   virtual void on_urgent(uint8_t /*byte*/) {}
-  // Whether it may hold locks, or has an update unanswered. Asked only after Peer::note_stake().
+  // Whether the next connection must know of it: it has an update unanswered or, if its process has a name,
+  // may hold locks. Asked only after Peer::note_stake().
   virtual bool has_stake() const { return false; }
 };
 

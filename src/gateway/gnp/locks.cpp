@@ -42,7 +42,6 @@ Locks::Locks(gateway::Peer& peer, AsyncSession& session, Finish finish)
     : peer_(peer), session_(session), finish_(std::move(finish)) {}
 
 void Locks::handle(LockRequest request) {
-  peer_.note_stake();
   attempt_.reset();
   add_part(request.names);
   if (request.kind == LockRequest::Kind::more_follow) return finish_({});

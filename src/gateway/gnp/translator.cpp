@@ -28,6 +28,11 @@ bool is_refused_at_once_after_expiry(const Request& request) {
          !std::holds_alternative<CancelLock>(request);
 }
 
+bool is_stake(const Request& request) {
+  return std::holds_alternative<UpdateRequest>(request) ||
+         (std::holds_alternative<LockRequest>(request) && expects_reply(request));
+}
+
 // The reply to $QUERY has a key and a value. If they overrun GT.M's buffer, it drops the connection.
 std::string within_buffer(std::string reply) {
   if (reply.size() <= kLengthBytes + kMaxFrame) return reply;
@@ -131,6 +136,10 @@ class Translator final : public gateway::Translator {
       return peer_.at(peer_.now() + kLookAgainAtOtherRegions,
                       [this, request = std::move(request)] { dispatch(request); });
     }
+    if (is_stake(request) && !peer_.note_stake()) {
+      locks_->settle();
+      return finish(error_reply(Result::failure(Status::unavailable, "the agent can't write beside its socket")));
+    }
     std::visit([this](auto& held) { this->handle(std::move(held)); }, request);
   }
 
@@ -145,6 +154,7 @@ class Translator final : public gateway::Translator {
   }
 
   void handle(Hello hello) {
+    if (hello.owner.machine.empty()) hello.owner.machine = "unnamed";  // Or it would name no process.
     session_ = peer_.open_session(std::move(hello.owner), hello.started);
     locks_.emplace(peer_, *session_, [this](const std::string& reply) { finish(reply); });
     finish(hello_reply());
@@ -168,7 +178,6 @@ class Translator final : public gateway::Translator {
 
   void handle(UpdateRequest request) {
     locks_->settle();
-    peer_.note_stake();
     updating_ = true;
     session_->execute(std::move(request.update), [this, kind = request.kind](const Result& result) {
       updating_ = false;

@@ -9,6 +9,8 @@
 namespace larch::omi {
 namespace {
 
+constexpr Duration kLookAgainAtStrayUpdates = 20ms;
+
 class Translator final : public gateway::Translator {
  public:
   explicit Translator(gateway::Peer& peer) : peer_(peer) {}
@@ -25,6 +27,7 @@ class Translator final : public gateway::Translator {
   bool mid_request() const override { return !input_.empty() && !busy_; }
   bool answering() const override { return busy_; }
   bool holds_locks() const override { return !locks_.empty(); }
+  bool has_stake() const override { return updating_; }
 
  private:
   void serve() {
@@ -97,7 +100,15 @@ class Translator final : public gateway::Translator {
     });
   }
 
+  // A program that lost its connection in an update must find that settled. None says which program it is.
+  template <class Operation>
+  void handle_later(Operation operation) {
+    peer_.at(peer_.now() + kLookAgainAtStrayUpdates,
+             [this, operation = std::move(operation)]() mutable { handle(std::move(operation)); });
+  }
+
   void handle(Read read) {
+    if (peer_.has_stray_updates()) return handle_later(std::move(read));
     reading_ = std::move(read);
     gateway::read_soonest(*session_, reading_, [this](const Result& result) {
       if (!result.ok()) return fail(result.status);
@@ -110,8 +121,17 @@ class Translator final : public gateway::Translator {
   }
 
   void handle(Update update) {
+    if (peer_.has_stray_updates()) return handle_later(std::move(update));
+    if (session_->state() == SessionState::opening) {
+      return session_->await_turn([this, update = std::move(update)](const Result& /*open, or ended*/) {
+        if (!peer_.closing()) handle(update);
+      });
+    }
+    if (!peer_.note_stake()) return fail(Status::unavailable);
+    updating_ = true;
     const bool is_increment = std::holds_alternative<Increment>(update);
     session_->execute(std::move(update), [this, is_increment](const Result& result) {
+      updating_ = false;
       if (result.ok()) return succeed(is_increment ? sum_fields(result.value.value_or("")) : "");
       if (result.status == Status::limit && !is_increment) return refuse(Refusal(Failure::value_too_long));
       fail(result.status);
@@ -168,6 +188,7 @@ class Translator final : public gateway::Translator {
   // Of the request in progress.
   bool busy_ = false;
   bool locking_ = false;
+  bool updating_ = false;
   Tag tag_;
   std::string environment_;
   Read reading_;

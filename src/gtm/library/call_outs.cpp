@@ -113,7 +113,7 @@ void prepare_call(const Process& process, Call& call) {
   for (int index = 0; index < std::min(references, call.argument<int>(kCount)); ++index) {
     is_elsewhere.at(index) =
         !name(index).empty() &&
-        (process.settings().is_local(name(index)) || !is_sent_to_library(process.interpreter(), name(index)));
+        (process.settings().is_local(name(index)) || !is_sent_to_library(process.interpreter(), process.settings(), name(index)));
   }
   is_in_step = false;
   const SignalsPostponed postponed;

@@ -39,7 +39,7 @@ void guard_views(const Interpreter& interpreter) {
   });
 }
 
-bool is_sent_to_library(const Interpreter& interpreter, std::string_view name) {
+bool is_sent_to_library(const Interpreter& interpreter, const Settings& settings, std::string_view name) {
   if (name.starts_with("%Y")) return false;  // The engine keeps these for itself.
   const std::string_view regions = view(interpreter, "REGION", "^", name);
   if (regions.find(',') != std::string_view::npos) return false;  // A remote global has only one.
@@ -47,7 +47,7 @@ bool is_sent_to_library(const Interpreter& interpreter, std::string_view name) {
   const SignalsPostponed postponed;
   const std::string variable = fmt::format("GTCM_{}", file.substr(0, file.find(':')));
   const char* address = std::getenv(variable.c_str());  // NOLINT(concurrency-mt-unsafe)
-  return address != nullptr && address == kInProcessAddress;
+  return address != nullptr && (address == kInProcessAddress || address == settings.address());
 }
 
 }  // namespace larch::gtm

@@ -11,6 +11,6 @@ void guard_views(const Interpreter& interpreter);
 
 // Whether the present $ZGBLDIR sends all of that global to the library. `name` has no caret. It opens the
 // global's region, and so may raise an error of the engine's.
-bool is_sent_to_library(const Interpreter& interpreter, std::string_view name);
+bool is_sent_to_library(const Interpreter& interpreter, const Settings& settings, std::string_view name);
 
 }  // namespace larch::gtm

@@ -186,11 +186,9 @@ std::string write_global_directory(DirectoryOptions options) {
   if (!settings.local_globals.empty() && !settings.defer_writes) prepare_scratch(gtm, shared, settings);
 
   settings.databases.emplace_back(gateway::kDefaultDatabase);
-  const bool by_port = settings.port != 0;
-  Environment environment = (by_port ? prepare_port : prepare_socket)(gtm, shared, settings);
-  environment.emplace("GTCM_0",
-                      by_port ? fmt::format("[127.0.0.1]:{}", settings.port) : std::string(kInProcessAddress));
-  environment.insert({{"gtm_dist", gtm.folder()}, {kScratchVariable, folder / kScratchFile}});
+  Environment environment = (settings.port != 0 ? prepare_port : prepare_socket)(gtm, shared, settings);
+  environment.insert(
+      {{"gtm_dist", gtm.folder()}, {"GTCM_0", settings.address()}, {kScratchVariable, folder / kScratchFile}});
   // Until this last command, kShellGuard holds.
   std::string commands =
       shell_commands(environment, gtm.routines(is_utf8_mode())) +

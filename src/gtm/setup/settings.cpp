@@ -54,6 +54,10 @@ bool Settings::is_local(std::string_view global) const {
   });
 }
 
+std::string Settings::address() const {
+  return port != 0 ? fmt::format("[127.0.0.1]:{}", port) : std::string(kInProcessAddress);
+}
+
 bool is_utf8_mode() {
   const char* character_set = std::getenv("gtm_chset");  // NOLINT(concurrency-mt-unsafe)
   return character_set != nullptr && upper_case(character_set) == "UTF-8";

@@ -91,6 +91,7 @@ struct Settings {
   std::vector<std::string> passing_reads;
 
   bool is_local(std::string_view global) const;
+  std::string address() const;  // For a GTCM_ variable.
   Environment environment() const;
   static Settings from_environment();  // Throws std::runtime_error.
 };

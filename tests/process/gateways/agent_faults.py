@@ -30,12 +30,12 @@ class LateLinks:
         agent.argv = [str(config) if word == str(cluster.config) else word for word in agent.argv]
         start_agent(cluster)
 
-    def lose_agent_during(self, send_long_update):
+    def lose_agent_during(self, send_long_update, end="kill"):
         """The update is held back, and a new agent starts with links of its own."""
         self.flowing.clear()
         send_long_update()
         wait_for(lambda: self.held > 4000, what="the update to leave the agent")
-        self.cluster.agents[0].kill()
+        getattr(self.cluster.agents[0], end)()
         self.cluster.agents[0].argv = self.plain_argv
         start_agent(self.cluster)
 

@@ -14,16 +14,19 @@ def gnp_port():
 
 @pytest.fixture
 def cluster(make_cluster, gnp_port):
-    return make_cluster(options=["--gnp", gnp_port, "--omi", gnp_port + 1,
+    return make_cluster(options=["--gnp", gnp_port, "--omi", gnp_port + 1, "--admit-unguarded",
                                  "--database", "/other.dat", "--database", "/db/live.gld"])
 
 
 @pytest.fixture
 def make_directory(folder, gnp_port):
+    """Only a process without the guards sends its requests to the port."""
     directories = []
 
-    def make():
+    def make(guarded=False):
         directories.append(Directory(LARCH, ["--gnp", gnp_port], folder / f"gtm-{len(directories)}"))
+        if not guarded:
+            directories[-1].environment["larch_gtm_library"] = ""
         return directories[-1]
 
     yield make

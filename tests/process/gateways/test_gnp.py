@@ -1,4 +1,4 @@
-"""Unmodified GT.M processes against Larch."""
+"""GT.M processes on the port itself, with none of the guards."""
 
 import os
 import signal
@@ -47,9 +47,10 @@ def test_random_programs_see_the_same_data_as_on_a_local_file(twins):
     assert run_both(0, m_programs.DUMP).count("=") > 50
 
 
-def test_random_programs_get_the_same_locks_as_on_a_local_file(twins):
+def test_random_programs_get_the_same_locks_as_on_a_local_file(gtm, twins):
     random, run_both = twins
-    outcomes = [run_both(random.randrange(3), m_programs.lock_line(random)) for _ in range(500)]
+    guarded = bool(gtm.environment["larch_gtm_library"])
+    outcomes = [run_both(random.randrange(3), m_programs.lock_line(random, guarded)) for _ in range(500)]
     assert outcomes.count("0") > 30 and outcomes.count("1") > 30
 
 
@@ -197,7 +198,6 @@ def test_an_untimed_lock_in_a_cycle_raises_a_deadlock_after_10_seconds(gtm):
 
 
 def test_the_timer_of_a_lock_that_failed_cannot_let_a_later_one_through(gtm):
-    gtm.environment["larch_gtm_library"] = ""  # With the library's guards, the later one just waits.
     holder, waiter = gtm.mumps(), gtm.mumps()
     holder.run("lock +^A")
     assert "%LARCH-E-LIMIT" in waiter.run(f"lock +({many_names(1025)}):1")
@@ -207,7 +207,8 @@ def test_the_timer_of_a_lock_that_failed_cannot_let_a_later_one_through(gtm):
     assert waiter.run("lock +^A:5 write $test") == "1"
 
 
-def test_with_the_guards_a_lock_outwaits_the_timer_of_one_that_failed(gtm):
+def test_with_the_guards_a_lock_outwaits_the_timer_of_one_that_failed(cluster, make_directory):
+    gtm = make_directory(guarded=True)
     holder, waiter = gtm.mumps(), gtm.mumps()
     holder.run("lock +^A")
     assert "%LARCH-E-LIMIT" in waiter.run(f"lock +({many_names(1025)}):1")

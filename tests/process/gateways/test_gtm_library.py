@@ -338,7 +338,7 @@ def test_no_process_keeps_a_dictionary_of_its_own(gtm, dictionary):
 
 
 def test_a_region_on_a_real_connection_works_beside_the_library(make_cluster, gtm, gnp_port):
-    other = make_cluster(options=["--gnp", gnp_port])
+    other = make_cluster(options=["--gnp", gnp_port, "--admit-unguarded"])
     gtm.tool("mumps", "-run", "GDE", commands=(
         "add -segment FAR -file=0.0:/larch.dat\nadd -region FAR -dynamic=FAR -stdnullcoll\n"
         "add -name Far -region=FAR\nexit\n"))
@@ -373,7 +373,7 @@ def test_a_broken_environment_fails_clearly(gtm, variable, value, complaint):
 
 
 def test_gtm_env_needs_one_way_to_the_agent_and_its_library(folder):
-    for options in [[], ["--agent", "a", "--gnp", 1], ["--agent", ""], ["--gnp", 1, "--ignore-transactions"]]:
+    for options in [[], ["--agent", "a", "--gnp", 1], ["--agent", ""], ["--gnp", 1, "--defer-writes"]]:
         assert larch("gtm-env", *options, folder / "gtm", check=False).returncode != 0
     alone = shutil.copy(LARCH, folder)
     refused = larch("gtm-env", "--agent", "a", folder / "gtm", program=alone, check=False)

@@ -11,6 +11,7 @@ from pathlib import Path
 import pytest
 
 from cluster import LARCH, Process, wait_for
+from known_issues import known_issue, promised
 from omi_client import Agent
 
 pytestmark = pytest.mark.skipif(os.getuid() != 0, reason="only root can run programs as other users")
@@ -153,3 +154,17 @@ def test_another_users_frozen_program_loses_its_locks_and_its_neighbours_do_not(
         frozen.process.send_signal(signal.SIGCONT)
         assert "error 6, modifier 9" in frozen('omi.set(["^A"], "late")')
     assert quiet('omi.define(["^A"])') == stranger('omi.define(["^A"])') == "0"
+
+
+@known_issue("Linux doesn't tell the agent which of another user's processes has a socket")
+def test_a_neighbours_stop_costs_a_silent_program_no_lock(unprivileged_agent, start_program):
+    neighbour, quiet = start_program(), start_program()
+    timer, rival = start_program(user=2), start_program(user=2)
+    for program, name in [(neighbour, "^N"), (quiet, "^Q"), (timer, "^T")]:
+        assert program(f'omi.lock(["{name}"], client=0)') == "True"
+    neighbour.process.send_signal(signal.SIGSTOP)
+    # Two leases in a row, by the cluster's own clock.
+    wait_for(lambda: rival('omi.lock(["^N"], client=0)') == "True", timeout=300)
+    timer.process.kill()
+    wait_for(lambda: rival('omi.lock(["^T"], client=0)') == "True", timeout=300)
+    promised(rival('omi.lock(["^Q"], client=0)') == "False")

@@ -55,8 +55,8 @@ struct Session {
   const Process* process = nullptr;
   std::string name;
   std::vector<Call> calls;
-  std::string
-      gateway;  // "gtm", "gnp" or "omi", or empty for the client library. Its grants have no fencing numbers.
+  // "gtm", "gnp", "unguarded" or "omi", or empty for the client library. Its grants have no fencing numbers.
+  std::string gateway;
   Time connected = 0;  // To a gateway, at the earliest.
   Time first_live = kForever;
   Time last_live = 0;  // By the library's word, or by a call that succeeded.

@@ -52,14 +52,7 @@ void check_answers(const Session& session, Verdict& verdict) {
 
 bool freezes_client(const Fault& fault) { return fault.name.starts_with("freeze_client"); }
 
-// A fault of GT.M's client, which docs/gtm.md lists: it wakes to find both its grant and its timeout.
-bool slept_through_timeout(const Call& call, const Fault& fault) {
-  if (!freezes_client(fault) || !call.is("lock") || !call.answer.ends_with("BADSRVRNETMSG")) return false;
-  const Time timeout = std::atoll(split(call.text).at(3).c_str()) * 1000;
-  return timeout > 0 && fault.period.from <= call.answered && fault.period.to >= call.start + timeout;
-}
-
-bool uses_port(const Session& session) { return session.gateway == "gnp" || session.gateway == "omi"; }
+bool uses_port(const Session& session) { return session.gateway == "unguarded" || session.gateway == "omi"; }
 
 // Every fault is only a delay, but for the end of the agent whose port a program uses.
 void check_connection(const History& history, const Session& session, Verdict& verdict) {
@@ -70,9 +63,7 @@ void check_connection(const History& history, const Session& session, Verdict& v
       if (!uses_port(session)) return false;
       const bool ends_agent = (fault.name == "crash_agent" || fault.name == "stop_agent") &&
                               fault.agent == session.process->agents.at(0);
-      return slept_through_timeout(call, fault) ||
-             (ends_agent && fault.period.from <= call.answered + ahead &&
-              fault.period.to >= session.connected + ahead);
+      return ends_agent && fault.period.from <= call.answered + ahead && fault.period.to >= session.connected + ahead;
     };
     if (call.status == "outcome_unknown" &&
         std::none_of(history.faults.begin(), history.faults.end(), explains)) {

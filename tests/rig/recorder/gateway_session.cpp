@@ -13,12 +13,15 @@ namespace {
 using namespace std::chrono_literals;
 using larch::Status;
 
-// No wait can be cancelled. OMI never waits, and through the port GT.M is safe only with whole seconds.
+bool has_guards(const std::string& protocol) { return protocol == "gtm" || protocol == "gnp"; }
+
+// No wait can be cancelled. OMI never waits, and without the guards GT.M can't take a grant at its timeout.
 std::string nearest_timeout(const std::string& protocol, const std::string& timeout,
                             larch::Timeout cancel_after) {
-  if (protocol == "gtm" && timeout != "ever") return timeout;
-  if (protocol == "omi" || timeout == "0" || timeout == "5") return "0";
-  return timeout == "ever" && cancel_after > 1s ? "ever" : "1000";
+  const bool may_wait_for_ever = timeout == "ever" && cancel_after > 1s && protocol != "omi";
+  if (may_wait_for_ever) return timeout;
+  if (!has_guards(protocol)) return "0";
+  return timeout == "ever" ? "1000" : timeout;
 }
 
 // Only the library has these.
@@ -57,7 +60,7 @@ GatewaySession::GatewaySession(const std::string& command, Record& record, std::
     : RecordedSession(record, std::move(tag)),
       relay_(command),
       protocol_(relay_.read_line().value_or("")),
-      connected_(protocol_ == "gtm" || protocol_ == "gnp" || protocol_ == "omi") {
+      connected_(has_guards(protocol_) || protocol_ == "unguarded" || protocol_ == "omi") {
   if (connected_) {
     record_.add(began_, number_, "through " + protocol_);
   } else {
@@ -81,8 +84,8 @@ std::vector<Outcome> GatewaySession::run_together(const std::vector<Step>& steps
 Outcome GatewaySession::call(const Step& step) {
   const int64_t number = record_call(step);
   record_.flush();
-  // Through the port an interrupt ends a wait, which is a fault of GT.M's client.
-  const bool interrupted = protocol_ == "gtm" && number % 8 == 0;
+  // Without the guards an interrupt ends a wait, which is a fault of GT.M's client.
+  const bool interrupted = has_guards(protocol_) && number % 8 == 0;
   const auto interrupt_after = interrupted ? std::optional(number % 3 * 1ms) : std::nullopt;
   std::string reply =
       relay_

@@ -73,6 +73,15 @@ TEST_F(GnpDoubts, NoReplyToAQueryOverrunsGtmsBuffer) {
   EXPECT_THAT(peer.exchange(query), HasSubstr("%LARCH-E-LIMIT"));
 }
 
+TEST_F(GnpDoubts, AProcessWithNoGuardsIsTurnedAwayWhateverItAsks) {
+  peer.port.admit_unguarded = false;
+  for (const std::string& request : {frames::put(Key::of("a"), "x"), frames::get(Key::of("a")),
+                                     frames::lock_list(kLock, kPlus, 1, names(0, 1))}) {
+    EXPECT_THAT(peer.exchange(request), HasSubstr("larch gtm-env"));
+  }
+  EXPECT_EQ(cluster.calls_answered, 0);
+}
+
 TEST(OmiDoubts, NothingSucceedsAfterAnExpiryThatTheAgentHasYetToHearOf) {
   namespace messages = omi::messages;
   for (const std::string& request : {messages::request(2), messages::unlock({"^a"}, "1"),

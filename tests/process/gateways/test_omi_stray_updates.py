@@ -1,0 +1,59 @@
+"""An OMI update whose connection has gone is settled before any later request."""
+
+import os
+import socket
+
+import pytest
+
+from agent_faults import LateLinks
+from cluster import wait_for
+from omi_client import SET, ls, message, ref
+
+
+def send_set(agent, node, value):
+    agent.socket.sendall(message(SET, b"\0" + ref(node) + ls(value)))
+
+
+def connected(dial):
+    agent = dial()
+    agent.connect()
+    return agent
+
+
+@pytest.mark.parametrize("end", ["kill", "stop"])
+def test_an_update_that_failed_with_its_agent_never_applies_over_a_later_one(cluster, dial, end):
+    links, old = LateLinks(cluster), connected(dial)
+    old.set(["^A"], "first")
+    links.lose_agent_during(lambda: send_set(old, ["^A"], "o" * 5000), end)
+    new = connected(dial)
+    new.set(["^A"], "new")
+    links.flowing.set()
+    wait_for(lambda: new.get(["^A"]) != b"new" or len(cluster.listing("sessions")) == 1)
+    assert new.get(["^A"]) == b"new"
+
+
+def test_an_update_whose_program_gave_up_in_a_failover_never_applies_over_a_later_one(cluster, dial):
+    pairs = [(connected(dial), connected(dial)) for _ in range(20)]
+    for old, new in pairs:
+        assert old.define(["^A"]) == new.define(["^A"]) == 0
+    for server in cluster.servers.values():
+        server.pause()
+    for number, (old, new) in enumerate(pairs):
+        send_set(old, ["^A", number], "old")
+        old.socket.shutdown(socket.SHUT_WR)
+        assert old.closed_by_server()
+        send_set(new, ["^A", number], "new")
+    for server in cluster.servers.values():
+        server.kill()
+    for server in cluster.servers.values():
+        server.start()
+    for _, new in pairs:
+        new.reply(1)
+    wait_for(lambda: len(cluster.listing("sessions")) == len(pairs))
+    assert {new.get(["^A", number]) for number, (_, new) in enumerate(pairs)} == {b"new"}
+
+
+def test_an_agents_restart_delays_nobody_for_updates_that_were_answered(cluster, dial):
+    connected(dial).set(["^A"], "answered")
+    cluster.agents[0].restart()
+    assert not os.listdir(cluster.agents[0].socket + ".writers")
