@@ -139,13 +139,10 @@ class LineChecker {
   void check_argument(std::string_view word, const Tokens& argument) {
     const Token& first = argument.front();
     if (abbreviates(word, "XECUTE", 1)) {
-      const auto start = std::ranges::find_if_not(argument, [](const Token& token) { return token.is('('); });
-      for (const Token& token : argument) {
-        // A later part of the text may begin in the middle of a command.
-        if (start != argument.end() && token.depth <= start->depth &&
-            (&token == &*start || token.text.starts_with(' ')))
-          check_code_in(token);
-      }
+      check_code_from(argument, 0);
+    } else if (abbreviates(word, "ZBREAK", 2) || abbreviates(word, "ZSTEP", 3)) {
+      const auto colon = std::ranges::find_if(argument, [](const Token& token) { return token.depth == 0 && token.is(':'); });
+      check_code_from(argument, colon - argument.begin() + 1);
     } else if (abbreviates(word, "SET", 1)) {
       check_assignment(argument);
     } else if (abbreviates(word, "OPEN", 1) || abbreviates(word, "USE", 1) || abbreviates(word, "CLOSE", 1)) {
@@ -169,13 +166,34 @@ class LineChecker {
       if (target.depth != depth) continue;
       if (is_special(target, "$ZGBLDIR", 3)) note(target.column, Concern::other_database, "SET $ZGBLDIR");
       is_trap |= is_special(target, "$ETRAP", 3) || is_special(target, "$ZTRAP", 3) ||
-                 is_special(target, "$ZINTERRUPT", 5);
-      is_timed |= is_special(target, "$ZTIMEOUT", 9);
+                 is_special(target, "$ZINTERRUPT", 5) || is_special(target, "$ZSTEP", 5) ||
+                 is_special(target, "$ZTEXIT", 5);
+      is_timed |= is_special(target, "$ZTIMEOUT", 5);
     }
     for (Token token : std::span(value, argument.end())) {
       // The code follows a number of seconds and a colon.
-      if (is_timed) token.text.erase(0, token.text.find(':') + 1);
+      const size_t colon = token.text.find_first_not_of("0123456789.+-E ");
+      if (is_timed && colon != std::string::npos && token.text[colon] == ':') token.text.erase(0, colon + 1);
       if (is_trap || is_timed) check_code_in(token);
+    }
+  }
+
+  // In an expression whose value is code. A string after `_` may begin in the middle of a command, and one in a
+  // subscript or in most functions is no code at all.
+  void check_code_from(const Tokens& tokens, size_t start) {
+    std::vector<bool> yields{true};  // For each open parenthesis, whether what is in it may be the value.
+    for (size_t at = start; at < tokens.size(); ++at) {
+      const Token& token = tokens[at];
+      const Token* const before = at > start ? &tokens[at - 1] : nullptr;
+      if (token.is('(')) {
+        yields.push_back(yields.back() && (before == nullptr || before->kind == Kind::symbol ||
+                                           is_special(*before, "$SELECT", 2) || is_special(*before, "$GET", 2)));
+      } else if (token.is(')') && yields.size() > 1) {
+        yields.pop_back();
+      } else if (yields.back() && (before == nullptr || before->is('(') || before->is(':') || before->is(',') ||
+                                   token.text.starts_with(' '))) {
+        check_code_in(token);
+      }
     }
   }
 

@@ -12,6 +12,7 @@
 #include "gtm/library/interrupts.h"
 #include "gtm/library/jobs.h"
 #include "gtm/library/lock_commands.h"
+#include "gtm/library/merges.h"
 #include "gtm/library/signals.h"
 #include "gtm/library/sockets.h"
 #include "gtm/library/views.h"
@@ -67,6 +68,7 @@ extern "C" void larch_attach(int is_mumps) try {
   process->engine().redirect("exit", exit_process);
   process->engine().redirect("_exit", exit_at_once);
   intercept_sockets(*process);
+  intercept_merges(*process);
   intercept_jobs(*process);
   enable_call_outs(*process);
 } catch (const std::exception& error) {

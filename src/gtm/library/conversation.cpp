@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "gtm/library/lock_commands.h"
+#include "gtm/library/merges.h"
 
 namespace larch::gtm {
 
@@ -13,11 +14,9 @@ using gnp::LockReply;
 namespace {
 
 // GT.M counts a name's repeats in one byte.
-void check_repeats(const std::vector<gnp::LockName>& names) {
+void check_repeats() {
   constexpr size_t kMost = 256;
-  size_t sent = 0;
-  for (const gnp::LockName& name : names) sent += name.times;
-  if (lock_names_given() > sent && (lock_names_given() - sent) % kMost == 0)
+  if (most_repeats_of_a_name() > kMost)
     throw Error(Status::limit, "one command may give a name at most 256 times");
 }
 
@@ -34,10 +33,7 @@ std::string Conversation::answer(std::string_view frame) {
   if (!gnp::is_lock_list(frame) && !gnp::may_be_timed(frame)) return reply;
   // GT.M asks the command's other regions all the same, and takes nothing back.
   locks_.error = reply;
-  try {
-    undo_grants();
-  } catch (const Error&) {  // NOLINT(bugprone-empty-catch): the session has ended, and its locks with it.
-  }
+  undo_grants();
   return reply;
 }
 
@@ -64,12 +60,16 @@ std::string Conversation::handle(const gnp::OpenRegion& request) {
 }
 
 std::string Conversation::handle(const gnp::ReadRequest& request) {
-  return gnp::read_reply(request, process_.read(request.read));
+  Merging* const merging = running_merge();
+  return gnp::read_reply(request,
+                         merging != nullptr ? merging->read(request.read) : process_.read(request.read));
 }
 
 std::string Conversation::handle(gnp::UpdateRequest& request) {
   if (const auto refusal = process_.refusal_in_transaction()) return gnp::error_reply(*refusal);
-  return gnp::update_reply(request.kind, process_.execute(std::move(request.update)));
+  Merging* const merging = running_merge();
+  return gnp::update_reply(request.kind, merging != nullptr ? merging->update(std::move(request.update))
+                                                            : process_.execute(std::move(request.update)));
 }
 
 std::string Conversation::handle(gnp::LockRequest& request) {
@@ -78,7 +78,7 @@ std::string Conversation::handle(gnp::LockRequest& request) {
     return {};
   }
   request.names = whole_list(request.names);
-  check_repeats(request.names);
+  check_repeats();
   if (const auto refusal = process_.refusal_in_transaction()) return gnp::error_reply(*refusal);
   if (!locks_.error.empty()) return locks_.error;
   request_ = std::move(request);
@@ -90,17 +90,15 @@ std::vector<gnp::LockName> Conversation::whole_list(const std::vector<gnp::LockN
   return std::exchange(parts_, {});
 }
 
-// Only a LOCK that has a timeout is ever refused.
 bool Conversation::acquire() {
   std::vector<Key> lacking = locks_.holds.lacking(request_.names);
-  if (!lacking.empty()) {
-    Result result = process_.lock(std::move(lacking), LockMode::exclusive, lock_has_timed_out);
-    if (result.status == Status::lock_timeout) return false;
-    or_throw(std::move(result));
-  } else if (process_.session().state() != SessionState::live) {
-    // The names are held only if the session still is, and any read finds that out.
-    or_throw(process_.read(Get{Key::of("%")}));
+  Result result = lacking.empty() ? process_.confirm_locks(lock_must_end)
+                                  : process_.lock(std::move(lacking), LockMode::exclusive, lock_must_end);
+  if (result.status == Status::lock_timeout) {
+    on_lock_refused();
+    return false;
   }
+  or_throw(std::move(result));
   locks_.grants.push_back(locks_.holds.grant(request_.claim, request_.names));
   return true;
 }
@@ -115,27 +113,27 @@ std::string Conversation::handle(gnp::SuspendLock /*request*/) {
   return lock_reply(LockReply::suspended);
 }
 
-std::string Conversation::handle(gnp::ResumeLock /*request*/) {
-  if (!locks_.error.empty()) return locks_.error;
-  if (!is_lock_failing() && acquire()) return lock_reply(LockReply::granted);
-  undo_grants();
-  // Only a refusal makes GT.M give back what another server has granted.
-  return lock_reply(!locks_.has_real_link && fail_after_local_names() ? LockReply::granted
-                                                                      : LockReply::refused);
+std::string Conversation::handle(gnp::ResumeLock /*request*/) try {
+  if (locks_.error.empty() && acquire()) return lock_reply(LockReply::granted);
+  on_failure_after_local_wait();
+  return locks_.error.empty() ? lock_reply(LockReply::refused) : locks_.error;
+} catch (const Error&) {
+  on_failure_after_local_wait();
+  throw;
 }
 
+// An error here would leave the engine with some of its local names.
 void Conversation::undo_grants() {
   if (locks_.grants.empty()) return;
-  process_.session().cancel_lock();  // Passes on any warning that came with them.
   std::vector<Key> dropped;
   for (; !locks_.grants.empty(); locks_.grants.pop_back())
     std::ranges::move(locks_.holds.undo(locks_.grants.back()), std::back_inserter(dropped));
-  unlock(dropped);
+  process_.give_back(dropped);
 }
 
 std::string Conversation::handle(const gnp::Release& request) {
   const std::vector<gnp::LockName> names = whole_list(request.names);
-  check_repeats(names);
+  check_repeats();
   check_may_unlock();
   locks_.grants.clear();
   unlock(locks_.holds.release(request.claim, names));
@@ -161,7 +159,7 @@ void Conversation::check_may_unlock() const {
 
 void Conversation::unlock(const std::vector<Key>& names) {
   if (process_.is_exiting()) return;  // Closing the session frees them all at once.
-  if (names.empty() && process_.session().state() == SessionState::expired) or_throw(gnp::expiry());
+  if (names.empty() && process_.state() == SessionState::expired) or_throw(gnp::expiry());
   for (auto part = names.begin(); part != names.end();) {
     const auto end = part + std::min<ptrdiff_t>(names.end() - part, kMaxLockNames);
     or_throw(process_.execute(Unlock{{std::exchange(part, end), end}}));

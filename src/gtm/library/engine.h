@@ -45,6 +45,10 @@ class Engine {
 
   // Functions, too, are named by offsets into its image. This gives the one that has that address in it.
   std::optional<size_t> function_around(void* address) const;
+  template <class Code>
+  Code* function_at(size_t offset) const {
+    return reinterpret_cast<Code*>(base_ + offset);  // NOLINT(performance-no-int-to-ptr)
+  }
   bool is_code(uintptr_t address) const;
   bool is_sealed(const uint8_t* variable) const { return variable < sealed_.data() + sealed_.size(); }
   // Changes one function's code, so that it reads `replacement` where it read one of the engine's variables.
@@ -66,6 +70,7 @@ class Engine {
 // An M value inside the engine.
 struct Value {
   static constexpr uint16_t kNumber = 1;
+  static constexpr uint16_t kThousandths = 2;
   static constexpr uint16_t kOnlyText = 4;
 
   uint16_t kinds;
@@ -82,6 +87,7 @@ struct Value {
     return {kOnlyText, 0, 0, 0, size, size, const_cast<char*>(text.data())};
   }
   bool is_number() const { return (kinds & kNumber) != 0; }
+  bool is_in_thousandths() const { return (kinds & kThousandths) != 0; }
   // Of a number under a million, that is its thousandths. Of another, it is the first nine digits.
   uint32_t high_digits() const { return static_cast<uint32_t>(digits >> 32); }
   // Empty if it is undefined, or a number that the engine has yet to spell.

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <utility>
+
 #include "gtm/library/engine.h"
 #include "gtm/setup/settings.h"
 
@@ -15,6 +17,9 @@ class Interpreter {
 
   bool is_in_transaction() const { return variable<volatile uint8_t>(layout_.transaction_level) != 0; }
   uint8_t event() const { return variable<volatile uint8_t>(layout_.event); }
+  bool has_job_interrupt() const { return event() == layout_.job_interrupt; }
+  // It doesn't return if there is one. The engine then starts the present command again, or ends it.
+  void serve_event() const { engine_.function_at<void(int)>(layout_.serve_event)(0); }
   volatile uint8_t& out_of_time() const { return variable<volatile uint8_t>(layout_.out_of_time); }
   Value& job() const { return variable<Value>(layout_.job); }
   uint16_t& local_names() const { return variable<uint16_t>(layout_.local_names); }
@@ -27,6 +32,11 @@ class Interpreter {
   }
   // Runs the hook whenever M code is about to do that, and before any hook that it had already.
   void before(Operation operation, Hook hook) const;
+  // Has M code call the replacement instead. Returns what it called, with its hooks.
+  template <class Code>
+  Code* replace(Operation operation, Code* replacement) const {
+    return std::exchange(variable<Code*>(layout_.operations[static_cast<size_t>(operation)]), replacement);
+  }
 
  private:
   template <class T>

@@ -14,40 +14,50 @@ const Interpreter* interpreter = nullptr;
 StartTimer* start_timer = nullptr;
 void (*cancel_timer)(uintptr_t name) = nullptr;
 
-// What MERGE and ZWRITE read in place of the pending event. It still shows them Ctrl-C and a hang-up, which
-// end a command for good. The others are served at the start of the next line.
+// What MERGE and ZWRITE read in place of the pending event. It still shows them those that end a command for
+// good, such as Ctrl-C and $ZMAXTPTIME. The others are served at the start of the next line.
 volatile int32_t final_event = 0;
+constexpr std::array kReadersOfFinalEvent{Operation::merge, Operation::zwrite_local, Operation::zwrite_global,
+                                          Operation::zwrite_pattern, Operation::zshow, Operation::job_exam};
 
 // The engine has room for one pending event, and a second replaces it. So a job interrupt makes way, and is
-// sent again once the other has been served.
+// sent again once the other has gone.
 volatile bool had_interrupt = false;  // As the present handler began.
 volatile bool owes_interrupt = false;
+
+uintptr_t restart_point = 0;
+void (*set_special)(int variable, Value* value) = nullptr;
 
 bool resumes(uint8_t event) {
   return event == interpreter->layout().job_interrupt || event == interpreter->layout().timer_event;
 }
 
-bool before_handler(int signal) {
+// The engine also changes its event with no signal, so this is done before each reader as well.
+void look_at_event() {
+  const SignalsPostponed postponed;
   const uint8_t event = interpreter->event();
-  had_interrupt = event == interpreter->layout().job_interrupt;
-  if (signal != SIGUSR1 || event != interpreter->layout().timer_event) return true;
+  final_event = resumes(event) ? 0 : event;
+  if (!owes_interrupt || event != 0) return;
+  owes_interrupt = false;
+  (void)std::raise(SIGUSR1);
+}
+
+bool before_handler(int signal) {
+  had_interrupt = interpreter->has_job_interrupt();
+  if (signal != SIGUSR1 || had_interrupt || interpreter->event() == 0) return true;
   owes_interrupt = true;
   return false;
 }
 
-void after_handler(int signal) {
-  const uint8_t event = interpreter->event();
-  if (had_interrupt && event != 0 && event != interpreter->layout().job_interrupt) owes_interrupt = true;
-  const bool is_final = signal == SIGINT || signal == SIGHUP ? !resumes(event) : event == final_event;
-  final_event = is_final ? event : 0;
+void after_handler(int /*signal*/) {
+  if (had_interrupt && !interpreter->has_job_interrupt()) owes_interrupt = true;
+  look_at_event();
 }
 
-// The engine serves an event by raising an error, which ends in a long jump.
-void on_jump(Call& /*call*/) {
-  final_event = 0;
-  if (!owes_interrupt || interpreter->event() != 0) return;
-  owes_interrupt = false;
-  (void)std::raise(SIGUSR1);
+// SET $ZTIMEOUT takes back an event that has yet to be served.
+void set_special_and_look(int variable, Value* value) {
+  set_special(variable, value);
+  look_at_event();
 }
 
 // The engine looks for an event only once a signal has broken its wait. Any timer's will do, but it may ring
@@ -61,6 +71,15 @@ void nudge(uintptr_t /*name*/, int /*size*/, const int* milliseconds) {
   start_timer(name, next, nudge, sizeof next, &next);
 }
 
+// LOCK and ZALLOCATE mark where to go back to, perhaps free all locks, and only then begin their arguments.
+// ZDEALLOCATE has no mark of its own, so it is told by the code that has run since the last.
+bool follows_restart_point(const Call& call) {
+  constexpr uintptr_t kLongestCall = 11;
+  const bool follows = call.return_address - restart_point <= kLongestCall;
+  restart_point = follows ? call.return_address : 0;
+  return follows;
+}
+
 }  // namespace
 
 void guard_interrupts(const Interpreter& this_interpreter) {
@@ -72,10 +91,21 @@ void guard_interrupts(const Interpreter& this_interpreter) {
     interpreter->engine().redirect_variable(function, layout.event, &final_event);
   before_each_handler(before_handler);
   after_each_handler(after_handler);
-  interpreter->engine().before("__longjmp_chk", on_jump);
+  const Hook look = [](Call&) { look_at_event(); };
+  interpreter->engine().before("__longjmp_chk", look);  // The engine serves an event by raising an error.
+  for (const Operation operation : kReadersOfFinalEvent) interpreter->before(operation, look);
+  set_special = interpreter->replace(Operation::set_special, set_special_and_look);
+  interpreter->before(Operation::restart_point, [](Call& call) { restart_point = call.return_address; });
+  interpreter->before(Operation::unlock_all, follows_restart_point);
+  // A wait for the names would serve it, and then work them out again.
+  interpreter->before(Operation::begin_locks, [](Call& call) {
+    if (follows_restart_point(call) && interpreter->has_job_interrupt()) interpreter->serve_event();
+    restart_point = 0;
+  });
   for (const Operation operation : kWaits) {
     interpreter->before(operation, [](Call&) {
       constexpr int kFirst = 1;
+      look_at_event();
       nudge(0, 0, &kFirst);
     });
   }

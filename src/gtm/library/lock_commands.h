@@ -10,13 +10,13 @@ void guard_lock_commands(const Interpreter& interpreter);
 
 // Changes with each such command.
 uint64_t lock_command_number();
-// How many names the one that is running gave, repeats included, less one for each local name.
-size_t lock_names_given();
-// Whether it has a timeout, and that has passed.
-bool lock_has_timed_out();
-// Refused after it has waited for a local name, a command would keep that name for good. If this returns
-// true, tell the engine that it has its remote names. It then gives back the local ones, and fails.
-bool fail_after_local_names();
-bool is_lock_failing();  // Whether that has been settled for this command.
+// How often the one that is running gave its most frequent name, in any regions.
+size_t most_repeats_of_a_name();
+// Whether its timeout has passed, or a job interrupt is to be served. Then refuse it, unless it needn't wait.
+bool lock_must_end();
+// If it was refused for an interrupt, it then starts again with the time that is left, as on a local file.
+void on_lock_refused();
+// Call it if a command that has waited for a local name is refused or gets an error. It then frees that name.
+void on_failure_after_local_wait();
 
 }  // namespace larch::gtm

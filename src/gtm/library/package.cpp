@@ -97,7 +97,7 @@ long Package::open_walk(std::string_view root) {
 // Sees that the walk is on a node, unless there are no more.
 bool Package::advance(long walk, OpenWalk& open) {
   while (open.place == Nodes::end() && open.page.flag) {
-    open.page = process_.await(open.walk.start_next_page());
+    open.page = process_.read_page(open.walk);
     if (!open.page.ok()) or_throw(std::move(walks_.extract(walk).mapped().page));
     open.place = open.page.nodes.begin();
   }

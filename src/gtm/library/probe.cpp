@@ -114,6 +114,7 @@ void find_restarting(Probe& probe) {
   };
   std::ranges::transform(stacks, probe.found.restarting.begin(), [&](const std::vector<void*>& stack) {
     const auto caller = std::find_if(stack.rbegin(), stack.rend(), is_shared).base();
+    probe.found.serve_event = probe.engine.function_around(*std::prev(caller)).value();
     return probe.engine.function_around(stack.at(caller - stack.begin())).value();
   });
 }

@@ -19,6 +19,8 @@ constexpr Duration kLongestWait = 100ms;
 constexpr Duration kLongestGoodbye = 5s;
 // A failover or an agent's restart raises no error. By now it is an outage.
 constexpr Duration kLongestDelay = 10s;
+// How long a lock call that is to end waits for its outcome. Most failovers are over by then.
+constexpr Duration kLongestCancel = 2s;
 // There may be hundreds of processes, and what they keep is mostly an index of the agent's shared ranges.
 constexpr size_t kCacheBytes = 4 << 20;
 
@@ -31,6 +33,8 @@ Duration time_to_next_look() {
   return left > 0s ? std::min<Duration>(left + 100us, kLongestWait) : kLongestWait;
 }
 
+Result interrupted() { return Result::failure(Status::cancelled, "the wait for the cluster was interrupted"); }
+
 }  // namespace
 
 std::optional<Result> Process::refusal_in_transaction() const {
@@ -40,6 +44,7 @@ std::optional<Result> Process::refusal_in_transaction() const {
 }
 
 Session& Process::session() {
+  settle({});
   if (!session_) {
     session_ = Client({.agents = {settings_.agent}, .cache_bytes = kCacheBytes}).start_session();
     if (deferring_) deferring_session_ = session_->deferring(settings_.passing_reads);
@@ -48,61 +53,139 @@ Session& Process::session() {
 }
 
 Result Process::read(const Read& read) {
+  if (!abandoned_.empty() && !settle(ends_read())) return interrupted();
   if (std::optional<Result> cached = session().try_read(read)) return std::move(*cached);
-  return await(session().start(read), {}, kLongestDelay);
+  return await_read(session().start(read));
 }
 
-Result Process::execute(Command command, const std::function<void()>& meanwhile) {
+Result Process::read_page(Walk& walk) {
+  return settle(ends_read()) ? await_read(walk.start_next_page()) : interrupted();
+}
+
+Result Process::execute(Command command) {
   may_have_deferred_ = deferring_;
   if (std::optional<Result> result = session().try_execute(command)) return std::move(*result);
-  return await(session().start(std::move(command)), meanwhile);
+  return await(session().start(std::move(command)));
 }
 
 // A job interrupt can wait, as the program is to go on afterwards as if nothing had happened.
 bool Process::must_stop_waiting() const {
-  const uint8_t event = interpreter_.event();
-  return event != 0 && event != settings_.layout.job_interrupt;
+  return interpreter_.event() != 0 && !interpreter_.has_job_interrupt();
 }
 
-Result Process::lock(std::vector<Key> names, LockMode mode, const std::function<bool()>& has_timed_out) {
-  const auto is_over = [&] { return has_timed_out() || must_stop_waiting(); };
+Process::Condition Process::ends_read() const {
+  return [this, earliest = BootClock::now() + kLongestDelay] {
+    return must_stop_waiting() && BootClock::now() >= earliest;
+  };
+}
+
+// A deferred write is awaited to its end, as it would be without deferral. Its barrier could not pass a call
+// that has been abandoned.
+Process::Condition Process::ends_lock(const Condition& must_end) const {
+  return [this, &must_end, last = kNever]() mutable {
+    if (last == kNever && (must_end() || must_stop_waiting())) last = BootClock::now() + kLongestCancel;
+    return BootClock::now() >= last && !session_->has_deferred();
+  };
+}
+
+Result Process::unfinished_lock(const Condition& must_end) {
+  return must_end() ? Result::failure(Status::lock_timeout, "the time ran out")
+                    : Result::failure(Status::cancelled, "the wait for the lock was interrupted");
+}
+
+Result Process::lock(std::vector<Key> names, LockMode mode, const Condition& must_end) {
+  const auto is_over = [&] { return must_end() || must_stop_waiting(); };
+  const Condition gives_up = ends_lock(must_end);
+  if (!settle(gives_up)) return unfinished_lock(must_end);
+  may_have_deferred_ = deferring_;
   for (std::optional<Instant> deadlocked_since;; run_postponed_handlers()) {
     bool over = is_over();
-    Result result = execute(Lock{names, mode, over ? Timeout(0ms) : Timeout()}, [&] {
-      if (!over && (over = is_over())) session().cancel_lock();
+    Command command = Lock{names, mode, over ? Timeout(0ms) : Timeout()};
+    if (std::optional<Result> covered = session().try_execute(command)) return std::move(*covered);
+    Ticket ticket = session().start(std::move(command));
+    std::optional<Result> result = await_until(ticket, [&] {
+      if (!over && (over = is_over())) session_->cancel_lock();
+      return gives_up();
     });
-    const Status status = result.status;
+    if (!result) {
+      // It may have been granted. If not, the client drops the unlock.
+      session_->cancel_lock(ticket.call());
+      abandoned_.push_back(std::move(ticket));
+      abandon(session_->start(Unlock{std::move(names), mode}));
+      return unfinished_lock(must_end);
+    }
+    const Status status = result->status;
     if (status != Status::deadlock && status != Status::cancelled && status != Status::lock_timeout)
-      return result;
-    if (has_timed_out()) return Result::failure(Status::lock_timeout, "the time ran out");
-    if (over) return Result::failure(Status::cancelled, "the wait for the lock was interrupted");
+      return std::move(*result);
+    if (over || must_end()) return unfinished_lock(must_end);
     deadlocked_since = deadlocked_since.value_or(BootClock::now());
-    if (BootClock::now() - *deadlocked_since >= gnp::kDeadlockPatience) return result;
+    if (BootClock::now() - *deadlocked_since >= gnp::kDeadlockPatience) return std::move(*result);
     std::this_thread::sleep_for(gnp::kDeadlockRetry);
   }
 }
 
-Result Process::await(Ticket ticket, const std::function<void()>& meanwhile, Duration may_cancel) {
-  const Instant began = BootClock::now();
+// They are held only if the session still is, and any read finds that out.
+Result Process::confirm_locks(const Condition& must_end) {
+  if (state() == SessionState::live) return {};
+  const Condition gives_up = ends_lock(must_end);
+  if (!settle(gives_up)) return unfinished_lock(must_end);
+  Ticket ticket = session().start(Read(Get{Key::of("%")}));
+  std::optional<Result> result = await_until(ticket, gives_up);
+  return result ? std::move(*result) : unfinished_lock(must_end);
+}
+
+void Process::give_back(const std::vector<Key>& names) {
+  if (abandoned_.empty()) session_->cancel_lock();  // Passes on any warning that came with them.
+  for (auto part = names.begin(); part != names.end();) {
+    const auto end = part + std::min<ptrdiff_t>(names.end() - part, kMaxLockNames);
+    abandoned_.push_back(session_->give_back(Unlock{{std::exchange(part, end), end}}));
+  }
+  const Condition at_once = [] { return true; };
+  if (!settle(ends_lock(at_once))) abandoned_.back().notify([] {});
+}
+
+// Nobody will wait for it soon, so the client's thread has to send it.
+void Process::abandon(Ticket ticket) {
+  ticket.notify([] {});
+  abandoned_.push_back(std::move(ticket));
+}
+
+// A call that is made behind a lock call would fail with it.
+bool Process::settle(const Condition& gives_up) {
+  for (; !abandoned_.empty(); abandoned_.pop_front()) {
+    if (!await_until(abandoned_.front(), gives_up)) return false;
+  }
+  return true;
+}
+
+Result Process::await(Ticket ticket, const std::function<void()>& meanwhile) {
+  return *await_until(ticket, [&] {
+    if (meanwhile) meanwhile();
+    return false;
+  });
+}
+
+Result Process::await_read(Ticket ticket) {
+  std::optional<Result> result = await_until(ticket, ends_read());
+  return result ? std::move(*result) : interrupted();
+}
+
+std::optional<Result> Process::await_until(Ticket& ticket, const Condition& gives_up) {
   for (Duration patience = kFirstWait;;) {
     if (std::optional<Result> result = ticket.take(patience)) {
       // A lost write must not surface as an M error at this later line.
       if (!result->ok()) barrier();
-      return std::move(*result);
+      return result;
     }
     if (is_told_to_stop()) {
-      session().cancel_lock();
+      session_->cancel_lock();
       return Result::failure(Status::outcome_unknown, "the process is being stopped");
     }
     // The alarm may ring just after the handlers have run, and they may set another.
     patience = time_to_next_look();
     run_postponed_handlers();
     patience = std::min(patience, time_to_next_look());
-    if (meanwhile) meanwhile();
-    if (must_stop_waiting() && BootClock::now() - began >= may_cancel) {
-      barrier();
-      return Result::failure(Status::cancelled, "the wait for the cluster was interrupted");
-    }
+    if (gives_up && gives_up()) return std::nullopt;
   }
 }
 

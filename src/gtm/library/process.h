@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <list>
 #include <optional>
 #include <string_view>
 
@@ -31,17 +32,23 @@ class Process {
   bool is_exiting() const { return exiting_; }
   void on_exit() { exiting_ = true; }
 
-  Session& session();  // Opened at first use.
+  using Condition = std::function<bool()>;
+
+  Session& session();  // Opened at first use. It waits for the outcome of any abandoned lock call.
+  SessionState state() { return (session_ ? *session_ : session()).state(); }
+  // In an outage, Ctrl-C and $ZTIMEOUT end either as `cancelled`.
   Result read(const Read& read);
-  Result execute(Command command, const std::function<void()>& meanwhile = {});
-  // Waits until the lock is granted or `has_timed_out`, and then ends as `lock_timeout`. Ctrl-C and
-  // $ZTIMEOUT end it as `cancelled`.
-  Result lock(std::vector<Key> names, LockMode mode, const std::function<bool()>& has_timed_out);
+  Result read_page(Walk& walk);
+  Result execute(Command command);
+  // Waits until the lock is granted or it `must_end`, and then ends as `lock_timeout`. Ctrl-C and $ZTIMEOUT
+  // end it as `cancelled`. If the cluster doesn't soon confirm either, a later grant is given back.
+  Result lock(std::vector<Key> names, LockMode mode, const Condition& must_end);
+  // The same, for names that it has already.
+  Result confirm_locks(const Condition& must_end);
+  // Frees what a command that has failed was granted. That fails only once the session has ended.
+  void give_back(const std::vector<Key>& names);
   // Lets the engine's signal handlers run while it waits, and calls `meanwhile` after them.
-  // Once it has lasted for `may_cancel`, Ctrl-C and $ZTIMEOUT end the wait as `cancelled`. That is for reads
-  // alone.
-  Result await(Ticket ticket, const std::function<void()>& meanwhile = {},
-               Duration may_cancel = Duration::max());
+  Result await(Ticket ticket, const std::function<void()>& meanwhile = {});
 
   bool is_deferring() const { return deferring_; }
   void stop_deferring(std::string_view reason);
@@ -59,12 +66,20 @@ class Process {
 
  private:
   bool must_stop_waiting() const;
+  Condition ends_read() const;
+  Condition ends_lock(const Condition& must_end) const;
+  static Result unfinished_lock(const Condition& must_end);
+  void abandon(Ticket ticket);
+  bool settle(const Condition& gives_up);
+  std::optional<Result> await_until(Ticket& ticket, const Condition& gives_up);
+  Result await_read(Ticket ticket);
   void await_deferred();
 
   const Interpreter& interpreter_;
   const Settings settings_;
   std::optional<Session> session_;
   std::optional<Session> deferring_session_;
+  std::list<Ticket> abandoned_;  // Lock calls and their unlocks, for which the program didn't wait.
   std::filesystem::path private_scratch_;
   bool deferring_ = settings_.defer_writes;
   bool may_have_deferred_ = false;

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <cstdlib>
 
 #include "gtm/library/signals.h"
@@ -22,21 +23,83 @@ std::string_view view(const Interpreter& interpreter, std::string_view keyword, 
   return result.string();
 }
 
+// That is known only once the region is open, which this sees to.
+bool is_remote(const Interpreter& interpreter, std::string_view region) {
+  return view(interpreter, "GVACCESS_METHOD", "", region) == "CM";
+}
+
+// The engine takes any start of a keyword that no other has.
+bool is_keyword(const Value* given, std::string_view keyword, size_t least) {
+  const SignalsPostponed postponed;
+  return given->string().size() >= least && keyword.starts_with(upper_case(given->string()));
+}
+
+// Each of these works on a region's file, and crashes if it has none.
+constexpr auto kFileKeywords = std::to_array<std::pair<std::string_view, size_t>>(
+    {{"DBFLUSH", 3}, {"DBSYNC", 3}, {"EPOCH", 1}, {"FLUSH", 2}, {"GVSRESET", 4}, {"JNLERROR", 4},
+     {"JNLFLUSH", 5}, {"NOSTATSHARE", 3}, {"POOLLIMIT", 2}, {"STATSHARE", 3}});
+
+// The arguments are their count, the keyword, and perhaps a list of regions.
+void leave_out_remote_regions(const Interpreter& interpreter, Call& call) {
+  // An error of the engine's runs no destructor.
+  static std::string& listed = *new std::string;
+  static std::string& kept = *new std::string;
+  static Value local_regions;
+  {
+    const SignalsPostponed postponed;
+    listed = call.argument<int>(0) > 1 ? call.argument<Value*>(2)->string() : "";
+    kept.clear();
+  }
+  if (listed.empty() || listed == "*") {
+    // The engine itself leaves out those that are open.
+    for (std::string_view next = view(interpreter, "GVNEXT", "", ""); !next.empty();
+         next = view(interpreter, "GVNEXT", "", listed)) {
+      {
+        const SignalsPostponed postponed;
+        listed = next;
+      }
+      is_remote(interpreter, listed);
+    }
+    return;
+  }
+  for (std::string_view rest = listed; !rest.empty();) {
+    const std::string_view region = rest.substr(0, rest.find(','));
+    rest.remove_prefix(std::min(region.size() + 1, rest.size()));
+    if (is_remote(interpreter, region)) continue;
+    const SignalsPostponed postponed;
+    kept.append(kept.empty() ? "" : ",").append(region);
+  }
+  if (kept.empty()) return call.skip();
+  call.argument<Value*>(2) = &(local_regions = Value::of(kept));
+}
+
+// It would crash too. With no caret, the engine raises NOTGBL and shows this text.
+void refuse_remote_tree(const Interpreter& interpreter, Call& call, int keyword) {
+  static Value refusal = Value::of("YDIRTREE needs a global in a local file");
+  if (call.argument<int>(0) <= keyword || !is_keyword(call.argument<Value*>(keyword), "YDIRTREE", 6)) return;
+  Value*& global = call.argument<Value*>(keyword + 1);
+  const std::string_view regions =
+      view(interpreter, "REGION", "", global->string().substr(0, global->string().find('(')));
+  if (regions.find(',') == std::string_view::npos && is_remote(interpreter, regions)) global = &refusal;
+}
+
 }  // namespace
 
 void guard_views(const Interpreter& interpreter) {
-  interpreter.before(Operation::view, [](Call& call) {
-    const SignalsPostponed postponed;
+  interpreter.before(Operation::view, [&interpreter](Call& call) {
     static Value flush = Value::of("JNLFLUSH");
-    const std::string keyword = upper_case(call.argument<Value*>(1)->string());
-    const auto is = [&](std::string_view whole, size_t least) {
-      return keyword.size() >= least && whole.starts_with(keyword);
-    };
+    Value*& keyword = call.argument<Value*>(1);
     // It would keep each SET in a buffer that a halt drops. On a local file it does nothing.
-    if (is("ZDEFER", 5)) call.skip();
+    if (is_keyword(keyword, "ZDEFER", 5)) call.skip();
     // It would read the header of a remote region's file. A flush waits for the journals too.
-    if (is("JNLWAIT", 4)) call.argument<Value*>(1) = &flush;
+    if (is_keyword(keyword, "JNLWAIT", 4)) keyword = &flush;
+    if (std::ranges::any_of(kFileKeywords,
+                            [&](const auto& each) { return is_keyword(keyword, each.first, each.second); }))
+      leave_out_remote_regions(interpreter, call);
+    refuse_remote_tree(interpreter, call, 1);
   });
+  interpreter.before(Operation::view_function,
+                     [&interpreter](Call& call) { refuse_remote_tree(interpreter, call, 2); });
 }
 
 bool is_sent_to_library(const Interpreter& interpreter, std::string_view name) {

@@ -54,7 +54,7 @@ constexpr std::string_view kProgram = R"(probe
  do &probe.restart merge b=^A
  do &probe.restart zwrite a
  do &probe.restart zwrite ^A
- do &probe.next("- begin_locks name_lock add_lock call_out") lock +a do &probe.next("")
+ do &probe.next("restart_point begin_locks name_lock add_lock call_out") lock +a do &probe.next("")
  do &probe.next("- begin_locks name_lock unlock call_out") lock -a do &probe.next("")
  do &probe.next("- unlock_all begin_locks name_lock lock call_out") lock a do &probe.next("")
  do &probe.next("- begin_locks name_lock zallocate call_out") zallocate a do &probe.next("")
@@ -69,6 +69,16 @@ constexpr std::string_view kProgram = R"(probe
  do &probe.next("close call_out") close "/dev/null" do &probe.next("")
  do &probe.next("- !job call_out") job probe do &probe.next("")
  do &probe.next("- !control call_out") write /wait do &probe.next("")
+ do &probe.next("- - - merge call_out") merge b=a do &probe.next("")
+ do &probe.next("- data call_out") set i=$data(^A) do &probe.next("")
+ do &probe.next("- zwrite_local call_out") zwrite a do &probe.next("")
+ do &probe.next("- zwrite_global call_out") zwrite ^A do &probe.next("")
+ do &probe.next("- zwrite_pattern call_out") zwrite ?1"a" do &probe.next("")
+ do &probe.next("- !zshow call_out") zshow "v" do &probe.next("")
+ do &probe.next("job_exam call_out") set i=$zjobexam("/dev/null") do &probe.next("")
+ do &probe.next("set_special call_out") set $ztimeout=-1 do &probe.next("")
+ do &probe.next("!zgoto_level call_out") zgoto 1 do &probe.next("")
+ do &probe.next("!zgoto_label call_out") zgoto 1:probe do &probe.next("")
  do &probe.guard set n=0
  do &probe.interrupt merge b($increment(n))=^A zwrite a($increment(n),*),^A($increment(n)#2,*)
  if n'=3 zhalt 1

@@ -62,6 +62,9 @@ bool SharedFolder::give_access(const fs::path& path, Access access) const {
     if (has_group && (folder.st_mode & S_IWGRP) != 0) mode |= S_IRWXG;
     if ((folder.st_mode & S_IWOTH) != 0) mode |= S_IRWXG | S_IRWXO;
     mode = S_ISDIR(status.st_mode) ? mode | S_ISGID : mode & 0666;
+    // Debian's GT.M gives a file's shared memory to the file's group only if the owner is a member, or if the
+    // file is for the group alone. Root needs no permission.
+    if (mode == 0660 && ::fstat(entry.get(), &status) == 0 && status.st_uid == 0) mode = 0060;
   }
   return ::fchmod(entry.get(), mode) == 0;
 }
