@@ -54,6 +54,8 @@ extern "C" void larch_attach(int is_mumps) try {
   log::set_level(log::Level::error);  // Standard error is a clerk's terminal.
   Settings settings = Settings::from_environment();
   const Interpreter& interpreter = *new Interpreter(settings.layout);
+  // Its C API takes locks where no hook sees them, and from many threads.
+  if (interpreter.engine().is_yottadb() && is_mumps == 0) return;
   intercept_signal_handlers(interpreter.engine());
   guard_interrupts(interpreter);
   guard_lock_commands(interpreter);

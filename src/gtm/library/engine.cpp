@@ -26,7 +26,8 @@ T* at(uintptr_t address) {
 dl_phdr_info find_image() {
   std::optional<dl_phdr_info> found;
   const auto look = [](dl_phdr_info* image, size_t /*size*/, void* result) {
-    if (!std::string_view(image->dlpi_name).ends_with("/libgtmshr.so")) return 0;
+    const std::string_view name = image->dlpi_name;
+    if (!name.ends_with("/libgtmshr.so") && !name.ends_with("/libyottadb.so")) return 0;
     *static_cast<std::optional<dl_phdr_info>*>(result) = *image;
     return 1;
   };
@@ -73,6 +74,7 @@ Engine::Engine() {
   const dl_phdr_info image = find_image();
   handle_ = ::dlopen(image.dlpi_name, RTLD_NOW | RTLD_NOLOAD);
   base_ = image.dlpi_addr;
+  is_yottadb_ = ::dlsym(handle_, "ydb_init") != nullptr;
   const auto page = static_cast<uintptr_t>(::getpagesize());
   for (const Elf64_Phdr& part : std::span(image.dlpi_phdr, image.dlpi_phnum)) {
     const uintptr_t start = image.dlpi_addr + part.p_vaddr;
@@ -92,6 +94,11 @@ void Engine::cancel_timer(size_t name) const { function<void(uintptr_t)>("gtm_ca
 std::optional<size_t> Engine::timer_named(uintptr_t address) const {
   if (address < base_ || at<uint8_t>(address) > &variables_.back()) return std::nullopt;
   return address - base_;
+}
+
+// A build that checks its buffers calls the first.
+std::string_view Engine::long_jump() const {
+  return std::ranges::count(imports_, "__longjmp_chk", &Import::name) != 0 ? "__longjmp_chk" : "longjmp";
 }
 
 void Engine::before(std::string_view name, Hook hook) const {

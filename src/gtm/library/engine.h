@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cmath>
 #include <cstdint>
 #include <optional>
 #include <span>
@@ -11,7 +12,7 @@
 
 namespace larch::gtm {
 
-// GT.M's engine, libgtmshr.so, as it is loaded in this process.
+// GT.M's engine, libgtmshr.so, or YottaDB's, as it is loaded in this process.
 class Engine {
  public:
   // A function of another library, and the word through which the engine calls it.
@@ -22,6 +23,7 @@ class Engine {
 
   Engine();  // Throws std::runtime_error if it isn't loaded.
 
+  bool is_yottadb() const { return is_yottadb_; }
   const std::string& build() const { return build_; }
   std::span<uint8_t> variables() const { return variables_; }
   const std::vector<Import>& imports() const { return imports_; }
@@ -40,6 +42,8 @@ class Engine {
   Code* redirect(std::string_view name, Code* replacement) const {
     return reinterpret_cast<Code*>(redirect_address(name, reinterpret_cast<void*>(replacement)));
   }
+  // The import by which it leaves after each error.
+  std::string_view long_jump() const;
   // Runs the hook whenever the engine is about to call that import.
   void before(std::string_view name, Hook hook) const;
 
@@ -60,6 +64,7 @@ class Engine {
 
   void* handle_ = nullptr;
   uintptr_t base_ = 0;
+  bool is_yottadb_ = false;
   std::string build_;
   std::span<uint8_t> code_;
   std::span<uint8_t> variables_;
@@ -90,6 +95,14 @@ struct Value {
   bool is_in_thousandths() const { return (kinds & kThousandths) != 0; }
   // Of a number under a million, that is its thousandths. Of another, it is the first nine digits.
   uint32_t high_digits() const { return static_cast<uint32_t>(digits >> 32); }
+  // Of a number, and true to nine digits.
+  double number() const {
+    constexpr int kNineDigits = 71;
+    constexpr uint16_t kMinus = 0x80;
+    if (is_in_thousandths()) return static_cast<int32_t>(high_digits()) / 1000.0;
+    const double size = high_digits() * std::pow(10, (exponent & (kMinus - 1)) - kNineDigits);
+    return (exponent & kMinus) != 0 ? -size : size;
+  }
   // Empty if it is undefined, or a number that the engine has yet to spell.
   std::string_view string() const { return (kinds & kOnlyText) != 0 ? std::string_view(text, size) : ""; }
 

@@ -92,7 +92,7 @@ void guard_interrupts(const Interpreter& this_interpreter) {
   before_each_handler(before_handler);
   after_each_handler(after_handler);
   const Hook look = [](Call&) { look_at_event(); };
-  interpreter->engine().before("__longjmp_chk", look);  // The engine serves an event by raising an error.
+  interpreter->engine().before(interpreter->engine().long_jump(), look);  // The engine serves an event by raising an error.
   for (const Operation operation : kReadersOfFinalEvent) interpreter->before(operation, look);
   set_special = interpreter->replace(Operation::set_special, set_special_and_look);
   interpreter->before(Operation::restart_point, [](Call& call) { restart_point = call.return_address; });

@@ -35,6 +35,7 @@ int to_parent = -1;
 int (*next_sigaction)(int, const struct sigaction*, struct sigaction*) = nullptr;
 pid_t (*next_fork)() = nullptr;
 ssize_t (*next_read)(int, void*, size_t) = nullptr;
+int (*next_execute)(const char*, char* const*, char* const*) = nullptr;
 int (*next_kill)(pid_t, int) = nullptr;
 
 void close_if_open(int& descriptor) {
@@ -96,7 +97,7 @@ int run_job(const char* program, char* const* arguments, char* const* variables)
   do {
     all.push_back(*variables);
   } while (*variables++ != nullptr);
-  return ::execve(program, arguments, all.data());
+  return next_execute(program, arguments, all.data());
 }
 
 // JOB ends by reading the id of the new process, which becomes $ZJOB.
@@ -169,7 +170,7 @@ void intercept_jobs(Process& this_process) {
   next_fork = engine.redirect("fork", fork_process);
   next_read = engine.redirect("read", read_bytes);
   next_kill = engine.redirect("kill", send_signal);
-  engine.redirect("execve", run_job);
+  next_execute = engine.redirect(engine.is_yottadb() ? "execvpe" : "execve", run_job);
   process->interpreter().before(Operation::control, name_peer);
 }
 

@@ -200,7 +200,7 @@ void guard_lock_commands(const Interpreter& this_interpreter) {
       call.target = reinterpret_cast<void*>(finish);
     });
   }
-  interpreter->engine().before("__longjmp_chk", on_jump);
+  interpreter->engine().before(interpreter->engine().long_jump(), on_jump);
   for (const Operation operation : {Operation::zgoto_level, Operation::zgoto_label})
     interpreter->before(operation, [](Call&) { interrupted.reset(); });
   after_each_handler([](int /*signal*/) {
@@ -214,7 +214,14 @@ uint64_t lock_command_number() { return number; }
 
 size_t most_repeats_of_a_name() { return running.most_repeats; }
 
+Instant lock_deadline() {
+  constexpr double kLongest = 1e9;
+  if (!interpreter->engine().is_yottadb() || running.timeout == nullptr) return kNever;
+  return running.began + duration_of(std::clamp(running.timeout->number(), 0.0, kLongest));
+}
+
 bool lock_must_end() {
+  if (BootClock::now() >= lock_deadline()) interpreter->out_of_time() = 1;
   return (!running.is_untimed && interpreter->out_of_time() != 0) || interpreter->has_job_interrupt();
 }
 

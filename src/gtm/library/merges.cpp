@@ -88,7 +88,7 @@ Result Merging::send_group() {
 void intercept_merges(Process& this_process) {
   process = &this_process;
   next_merge = process->interpreter().replace(Operation::merge, merge);
-  process->engine().before("__longjmp_chk", [](Call&) { has_jumped = true; });
+  process->engine().before(process->engine().long_jump(), [](Call&) { has_jumped = true; });
 }
 
 // An error ends the command with a jump, but the engine also jumps within it, to read a local file again.

@@ -126,7 +126,8 @@ Layout layout_of(const Probe& probe) {
   layout.out_of_time = only(probe.timeout, "the end of a timeout");
   layout.event = only(probe.event, "an interrupt");
   layout.job = only(probe.job, "$JOB");
-  layout.lock_timer = only({probe.lock_timer.begin(), probe.lock_timer.end()}, "the name of a timer");
+  if (!probe.engine.is_yottadb())
+    layout.lock_timer = only({probe.lock_timer.begin(), probe.lock_timer.end()}, "the name of a timer");
   layout.local_names = only(probe.local_names, "the count of a LOCK's names");
   layout.local_locks = only(probe.local_locks, "the list of locks");
   return layout;
@@ -158,6 +159,7 @@ extern "C" void larch_probe_interrupt(int /*count*/) {
 // A timer's data follows its name in one record, which is the first to be used again once it has rung.
 extern "C" void larch_probe_timer(int /*count*/) {
   take([](Probe& probe) {
+    if (probe.engine.is_yottadb()) return;  // Its LOCK reads the clock.
     constexpr uintptr_t kName = 0x4c41'5243'5449'4d45;
     constexpr int kWordsToSearch = 4;
     static std::atomic<const uintptr_t*> data;
@@ -173,6 +175,7 @@ extern "C" void larch_probe_timer(int /*count*/) {
 
 extern "C" void larch_probe_locked(int /*count*/) {
   take([](Probe& probe) {
+    if (probe.engine.is_yottadb()) return;
     const std::optional<size_t> name = probe.engine.timer_named(*probe.timers_name);
     if (!name) throw std::runtime_error("the timer of LOCK has no fixed name");
     probe.lock_timer.insert(*name);
@@ -206,7 +209,7 @@ extern "C" void larch_probe_restart(int /*count*/) {
   take([](Probe& probe) {
     if (probe.restarts.empty()) {
       static void (*const jump)(void*, int) = probe.engine.redirect(
-          "__longjmp_chk", +[](void* place, int value) {
+          probe.engine.long_jump(), +[](void* place, int value) {
             take([](Probe& jumping) {
               if (!std::exchange(jumping.awaits_restart, false)) return;
               std::vector<void*>& stack = jumping.restarts.emplace_back(64);

@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "gateway/gnp/holds.h"
+#include "gtm/library/lock_commands.h"
 #include "gtm/library/signals.h"
 
 namespace larch::gtm {
@@ -26,6 +27,7 @@ constexpr size_t kCacheBytes = 4 << 20;
 
 // All the engine's timers share one alarm, and its signal doesn't end the client's wait.
 Duration time_to_next_look() {
+  if (const Duration left = lock_deadline() - BootClock::now(); left > 0s && left < kLongestWait) return left;
   itimerval alarm{};
   ::getitimer(ITIMER_REAL, &alarm);
   const Duration left =

@@ -15,9 +15,9 @@ struct DirectoryOptions {
 
 // Shell commands to print before anything can fail. Unless others follow, `eval` fails, and M finds no
 // database at all, rather than the one that the shell had named before. The `!` keeps `set -e` from stopping
-// there.
+// there. YottaDB would heed its own names for three of the variables first.
 inline constexpr std::string_view kShellGuard =
-    "export gtmgbldir=/dev/null/larch-gtm-env-failed.gld; ! true\n";
+    "unset ydb_gbldir ydb_cm_0 ydb_xc_larch; export gtmgbldir=/dev/null/larch-gtm-env-failed.gld; ! true\n";
 
 // Has GT.M write a global directory that sends every global but the local ones to Larch, and make a database
 // file for those unless there is one. Returns the shell commands that set a program's environment.

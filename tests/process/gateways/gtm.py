@@ -91,7 +91,8 @@ class Directory:
     def __init__(self, larch, options, folder, variables=None):
         self.folder = folder
         self.processes = []
-        given = {"PATH": os.environ["PATH"], "gtm_tmp": str(folder), **(variables or {})}
+        given = {"PATH": os.environ["PATH"], "gtm_tmp": str(folder),
+                 "gtm_dist": os.environ.get("gtm_dist", ""), **(variables or {})}
         command = [larch, "gtm-env", *map(str, options), folder]
         printed = subprocess.check_output(command, env=given, text=True)
         listed = subprocess.check_output(["sh", "-c", printed + "env -0"], env=given, text=True)
