@@ -108,6 +108,14 @@ std::optional<size_t> Engine::function_around(void* address) const {
   return is_code(start) ? std::optional(start - base_) : std::nullopt;
 }
 
+std::optional<size_t> Engine::function_called_before(void* return_address) const {
+  constexpr uint8_t kCall = 0xe8;
+  auto* const end = static_cast<uint8_t*>(return_address);
+  int32_t distance = 0;
+  std::memcpy(&distance, end - sizeof distance, sizeof distance);
+  return *(end - sizeof distance - 1) == kCall ? function_around(end + distance + 1) : std::nullopt;
+}
+
 // An instruction names a variable by its last four bytes, as a distance from its own end.
 void Engine::redirect_variable(size_t function, size_t variable, const volatile void* replacement) const {
   constexpr size_t kLongestFunction = 32 << 10;

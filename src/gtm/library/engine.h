@@ -45,6 +45,7 @@ class Engine {
 
   // Functions, too, are named by offsets into its image. This gives the one that has that address in it.
   std::optional<size_t> function_around(void* address) const;
+  std::optional<size_t> function_called_before(void* return_address) const;
   template <class Code>
   Code* function_at(size_t offset) const {
     return reinterpret_cast<Code*>(base_ + offset);  // NOLINT(performance-no-int-to-ptr)

@@ -104,7 +104,7 @@ void on_operation(Probe& probe, size_t entry, Call& call) {
   known = entry;
 }
 
-// Each restart came through one function that serves events, and the outermost frame that they share is its.
+// Each restart called one function that serves events, and the frames that they share lie within that call.
 void find_restarting(Probe& probe) {
   const auto& stacks = probe.restarts;
   if (stacks.size() != probe.found.restarting.size()) throw std::runtime_error("a command was not restarted");
@@ -114,8 +114,9 @@ void find_restarting(Probe& probe) {
   };
   std::ranges::transform(stacks, probe.found.restarting.begin(), [&](const std::vector<void*>& stack) {
     const auto caller = std::find_if(stack.rbegin(), stack.rend(), is_shared).base();
-    probe.found.serve_event = probe.engine.function_around(*std::prev(caller)).value();
-    return probe.engine.function_around(stack.at(caller - stack.begin())).value();
+    void* const place = stack.at(caller - stack.begin());
+    probe.found.serve_event = probe.engine.function_called_before(place).value();
+    return probe.engine.function_around(place).value();
   });
 }
 

@@ -47,7 +47,8 @@ void leave_out_remote_regions(const Interpreter& interpreter, Call& call) {
   static Value local_regions;
   {
     const SignalsPostponed postponed;
-    listed = call.argument<int>(0) > 1 ? call.argument<Value*>(2)->string() : "";
+    const bool has_list = call.argument<int>(0) > 1 && !is_keyword(call.argument<Value*>(1), "JNLERROR", 4);
+    listed = has_list ? call.argument<Value*>(2)->string() : "";
     kept.clear();
   }
   if (listed.empty() || listed == "*") {
@@ -73,14 +74,13 @@ void leave_out_remote_regions(const Interpreter& interpreter, Call& call) {
   call.argument<Value*>(2) = &(local_regions = Value::of(kept));
 }
 
-// It would crash too. With no caret, the engine raises NOTGBL and shows this text.
-void refuse_remote_tree(const Interpreter& interpreter, Call& call, int keyword) {
-  static Value refusal = Value::of("YDIRTREE needs a global in a local file");
-  if (call.argument<int>(0) <= keyword || !is_keyword(call.argument<Value*>(keyword), "YDIRTREE", 6)) return;
-  Value*& global = call.argument<Value*>(keyword + 1);
-  const std::string_view regions =
-      view(interpreter, "REGION", "", global->string().substr(0, global->string().find('(')));
-  if (regions.find(',') == std::string_view::npos && is_remote(interpreter, regions)) global = &refusal;
+// ^%GBLDEF uses it, and it would crash too. The engine's error quotes the keyword that it doesn't know.
+void refuse_remote_tree(const Interpreter& interpreter, Call& call, int place) {
+  static Value refusal = Value::of("YDIRTREE of a global that is in no local file");
+  Value*& keyword = call.argument<Value*>(place);
+  if (call.argument<int>(0) <= place || !is_keyword(keyword, "YDIRTREE", 6)) return;
+  const std::string_view regions = view(interpreter, "REGION", "^", call.argument<Value*>(place + 1)->string());
+  if (regions.find(',') == std::string_view::npos && is_remote(interpreter, regions)) keyword = &refusal;
 }
 
 }  // namespace

@@ -82,6 +82,8 @@ constexpr std::string_view kProgram = R"(probe
  do &probe.guard set n=0
  do &probe.interrupt merge b($increment(n))=^A zwrite a($increment(n),*),^A($increment(n)#2,*)
  if n'=3 zhalt 1
+ set $zinterrupt="set n=n*2" do &probe.interrupt lock +a($increment(n))
+ if n'=7 zhalt 1
  do &probe.report("layout")
  quit
 names(count) do &probe.names(count) quit 1

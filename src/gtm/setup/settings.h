@@ -80,7 +80,7 @@ struct Layout {
   uint32_t no_timeout = 0;     // The digits of the timeout of a LOCK that has none.
   std::array<size_t, kOperationNames.size()> operations{};  // Each one's entry in the table.
   std::array<size_t, 3> restarting{};  // The functions in which MERGE and the two ZWRITEs look for an event.
-  size_t serve_event = 0;  // The function that they then call.
+  size_t serve_event = 0;  // The function that serves one.
 
   std::string text() const;
   static Layout parse(const std::string& text);  // Throws std::runtime_error.

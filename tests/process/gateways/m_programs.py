@@ -57,3 +57,67 @@ def lock_line(random):
         f"lock {names}:{timeout} write $test", f"zallocate {name}:{timeout} write $test",
         f"lock -{name}", f"lock -{name}", f"lock -{names}", f"zdeallocate {name}", "lock", "zdeallocate",
     ])
+
+
+# For the programs below. `second.gld` is a copy of the directory, and so leads to the same data and locks.
+DIRECTORIES = ['""', '"larch.gld"', '"second.gld"']
+MIXED_LOCKS = [*LOCKS, *OTHER_LOCKS, "^TMP", "^TMP(1)", "^TMP(2)", "^UTILITY", '^|"second.gld"|A(1)',
+               '^|"second.gld"|TMP(1)']
+INTERRUPT = "set x=$zsigproc($job,10)"
+# The guards move the place at which an interrupt is served, so these change nothing that a line can see.
+HANDLERS = ["quit", "if $get(^A(1))", "if $increment(^Served)", "merge handled=^A(1)",
+            "lock +^Handler($job):0 lock -^Handler($job)", "set ^UTILITY(9)=1"]
+FAULTS = ["write 1/0", "write undefined", "write ^Absent", 'set $ecode=",U1,"', "merge ^A(1)=^A(1,2)",
+          "lock +^B(undefined)", "merge ^A(undefined)=v"]
+
+
+def variable(random):
+    subscripts = [random.choice(SUBSCRIPTS[:random.choice([3, 20])]) for _ in range(random.randrange(3))]
+    return random.choice("vw") + (f"({','.join(subscripts)})" if subscripts else "")
+
+
+def variable_line(random):
+    v = variable(random)
+    return random.choice([
+        f"set {v}={random.choice(VALUES)}", f"set {v}={random.choice(VALUES)}",
+        f"merge {node(random, '1')}={v} write $reference", f"merge {node(random)}={v} write $data(^(1))",
+        f"kill {v} merge {v}={node(random, '1')} write $reference,$data({v})",
+        f"merge {node(random, '1')}={node(random, '2')} write $reference",
+        f'set x="{random.choice(GLOBALS)}(0)" merge @x={v} write $data(@x)',
+        f"kill {v}",
+    ])
+
+
+def mixed_lock_line(random):
+    """Any list of names, in any regions. But GT.M itself can crash in a ZALLOCATE of several."""
+    names = f"({','.join(random.choices(MIXED_LOCKS, k=random.randrange(1, 5)))})"
+    name = random.choice(MIXED_LOCKS)
+    timeout = random.choice(["0", "0", "0", ".02"])
+    return random.choice([
+        f"lock +{name}:{timeout} write $test", f"lock +{names}:{timeout} write $test",
+        f"lock {names}:{timeout} write $test", f"zallocate {name}:{timeout} write $test",
+        f"lock -{name}", f"lock -{names}", f"zdeallocate {name}", "lock ", "zdeallocate ",
+    ])
+
+
+def plain_line(random):
+    return random.choice([data_line, data_line, variable_line, mixed_lock_line])(random)
+
+
+def eventful_line(random):
+    """Perhaps with an interrupt, a timeout, a trap or another directory. Its output has no line ends."""
+    first, second = plain_line(random), plain_line(random)
+    trap = f'new $etrap set $etrap="write $piece($ecode,"","",2) set $ecode="""" {quoted(second)}"'
+    return random.choice([
+        first, first, f"{first} {second}",
+        f"{INTERRUPT} {first}", f"{first} {INTERRUPT} {second}",
+        f'set $zinterrupt="set served=served+1 {random.choice(HANDLERS)}" write served',
+        f'set $ztimeout="0:set rang=rang+1" {data_line(random)} hang .001',
+        f'set $ztimeout="60:set rang=rang+1" {first} set $ztimeout=-1 write rang',
+        f'xecute "{quoted(f"{trap} {first} {random.choice(FAULTS)}")}"',
+        f"set $zgbldir={random.choice(DIRECTORIES)} {first}",
+    ])
+
+
+def quoted(code):
+    return code.replace('"', '""')

@@ -125,3 +125,25 @@ def test_scratch_globals_work_after_their_machine_has_crashed(folder):
     gtm = Directory(LARCH, ["--gnp", 1], folder)
     assert gtm.mumps().run("write $increment(^TMP)") == "2"
     gtm.close()
+
+
+@needs_root
+def test_two_users_share_the_local_globals_though_root_ran_gtm_env_first(cluster, folder, shared):
+    agent = cluster.agents[0].socket
+    cluster.folder.chmod(0o755)
+    os.chown(agent, 0, GROUP)
+    (folder / "sockets").mkdir()
+    (folder / "sockets").chmod(0o777)
+    script = f"""
+        log_in='eval "$({folder}/larch gtm-env --agent {agent} {shared})" && $gtm_dist/mumps -run %XCMD "$0"'
+        run() {{ setpriv --reuid=$1 --regid=$1 --groups={GROUP} sh -c "$log_in" "$2" 2>&1; }}
+        run 0 quit && mkfifo ready || exit
+        run {ANN} 'write $increment(^TMP),! hang 600' > ready &
+        head -n 1 ready
+        run {BOB} 'write $increment(^TMP),!'
+    """
+    # The namespaces take the first user, the shared memory and any gtmsecshr with them.
+    alone = ["unshare", "--ipc", "--pid", "--fork", "--mount-proc", "--kill-child"]
+    said = subprocess.run([*alone, "sh", "-c", script], cwd=folder, text=True, stdout=subprocess.PIPE,
+                          env={"PATH": os.environ["PATH"], "gtm_tmp": folder / "sockets"}, timeout=60).stdout
+    assert said == "1\n2\n"

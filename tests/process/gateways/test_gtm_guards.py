@@ -85,6 +85,119 @@ def test_an_interrupt_and_ztimeout_in_one_wait_are_both_served(cluster, gtm, int
     assert m.run("write ^N,served") == "11"
 
 
+def test_an_interrupt_in_a_merge_is_served_though_ztimeout_is_cancelled(cluster, gtm):
+    m = gtm.mumps()
+    m.run('set $zinterrupt="set served=served+1",served=0,^NEW(1)=1')
+    with outage(cluster):
+        # The empty line says that the timer runs.
+        assert m.run('set $ztimeout=".5:set rang=1" write ! merge ^ORD=^NEW set $ztimeout=-1') == ""
+        assert not m.finished(within=1)
+        m.process.send_signal(signal.SIGUSR1)
+        assert not m.finished(within=0.5)
+    assert m.result() == ""
+    assert m.run("write served") == "1"
+
+
+@pytest.mark.parametrize("command", ["merge b=a", "zwrite a"])
+def test_zmaxtptime_ends_a_transaction_in_a_merge_or_a_zwrite(gtm, command):
+    m = gtm.mumps()
+    m.run('for i=1:1:100000 set a(i)=i')
+    m.run('set f="/dev/null" open f')
+    busy = " ".join([command] * 700)
+    said = m.run(f'set $etrap="use $p "_$etrap,$zmaxtptime=1 use f tstart () set ^TMP=1 {busy} tcommit  use $p')
+    assert "TPTIMEOUT" in said
+
+
+def test_a_timeout_that_a_commit_has_taken_back_ends_no_later_zwrite(cluster, gtm):
+    m = gtm.mumps()
+    m.run("set a(1,1)=1,a(1,2)=2,a(2,1)=3,x=$data(^B)")
+    with outage(cluster):
+        m.start("set $zmaxtptime=1 tstart () set x=$data(^A) tcommit  zwrite a(2,*)")
+        assert not m.finished(within=2)
+    assert m.result().strip() == "a(2,1)=3"
+
+
+def test_an_interrupt_in_a_wait_for_larch_never_repeats_a_lock_that_follows(cluster, gtm):
+    holder, m = gtm.mumps(), gtm.mumps()
+    m.run('set $zinterrupt="set ^SERVED=1"')
+    for command in ["lock +^TMP({}):20", "lock ^PAT({})", "zallocate ^TMP({})", "lock +@name"]:
+        holder.run("lock (^PAT,^TMP) kill ^SERVED")
+        m.run('set n=0,name="^PAT($increment(n))"')
+        with outage(cluster):
+            assert m.run("write ! set ^A=1 " + command.format("$increment(n)")) == ""
+            m.process.send_signal(signal.SIGUSR1)
+            assert not m.finished(within=0.2)
+        wait_for(lambda: holder.run("write $data(^SERVED)") == "1")
+        holder.run("lock")
+        assert m.result() == ""
+        assert m.run("lock  zdeallocate  write n") == "1", command
+
+
+def test_an_interrupt_before_a_zdeallocate_repeats_nothing(gtm):
+    m = gtm.mumps()
+    line = 'set n=0 lock +a set n=n+1 if $zsigproc($job,10)=0 lock  zdeallocate a write n'
+    assert m.run('set $zinterrupt="quit" ' + line) == "1"
+
+
+def test_interrupts_are_served_in_a_lock_wait_and_its_time_runs_on(cluster, gtm):
+    holder, m = gtm.mumps(), gtm.mumps()
+    holder.run("lock +^A")
+    m.run('set $zinterrupt="set served=served+1 lock +^B:5 lock -^B",served=0')
+    m.start("set t=$zut lock +^A:2 write $test,$zut-t>1990000,served>1")
+    deadline = time.monotonic() + 30
+    while not m.finished(within=0.2):
+        assert time.monotonic() < deadline
+        m.process.send_signal(signal.SIGUSR1)
+    assert m.result() == "011"
+
+
+def test_a_lock_that_an_interrupt_left_has_its_whole_time_when_it_next_runs(cluster, gtm):
+    (gtm.folder / "again.m").write_text(
+        'again set $zinterrupt="hang 3 zgoto "_$zlevel_":try"\n'
+        "try set t=$zut lock +^A:3 write $test,$zut-t>2990000\n")
+    holder, m = gtm.mumps(), gtm.mumps()
+    holder.run("lock +^A")
+    m.start("do ^again")
+    await_waiter(cluster, "^A")
+    m.process.send_signal(signal.SIGUSR1)
+    assert m.result() == "01"
+
+
+@pytest.mark.parametrize("options", [[], ["--defer-writes"]])
+def test_a_timed_lock_ends_in_an_outage_and_a_late_grant_is_given_back(cluster, make_directory, options):
+    gtm = make_directory(*options)
+    holder, free, busy, sharer = (gtm.mumps() for _ in range(4))
+    holder.run("lock +^BUSY")
+    lines = {free: "lock +^A:.2 write $test", busy: "lock +^BUSY:0 write $test",
+             sharer: 'do &larch.share("^S",.2,.granted) write granted'}
+    for m in lines:
+        m.run("lock +^KEPT($job)")
+    with outage(cluster):
+        for _ in range(2):
+            for m, line in lines.items():
+                m.start(line)
+            assert [m.result(within=4) for m in lines] == ["0"] * 3
+    assert holder.run("lock +(^A,^S):30 write $test lock") == "1"
+    for m in lines:
+        assert m.run("set ^N($job)=1 lock +^A:30 write $test,^N($job) lock -^A") == "11"
+    assert len(cluster.listing("locks", "^KEPT")) == 3
+
+
+def test_an_interrupt_is_served_in_a_lock_wait_in_an_outage(cluster, gtm):
+    m, rival = gtm.mumps(), gtm.mumps()
+    m.run('set $zinterrupt="write ""served"",!",x=$data(^A)')
+    with outage(cluster):
+        assert m.run("write ! lock +^A") == ""
+        assert not m.finished(within=0.5)
+        m.process.send_signal(signal.SIGUSR1)
+        assert m.result(within=5) == "served"
+        assert not m.finished(within=0.5)
+    assert m.result() == ""
+    assert not is_free(rival, "^A")
+    m.run("lock -^A")
+    assert is_free(rival, "^A")
+
+
 def test_a_merge_ends_in_a_storm_of_interrupts(open_either):
     m = open_either().mumps()
     m.run('set $zinterrupt="quit" for i=1:1:100 set ^NEW(i)=i')
@@ -126,6 +239,26 @@ def test_ztimeout_ends_a_read_once_the_agent_has_been_away_for_a_lease(cluster, 
     cluster.agents[0].kill()
     assert "%LARCH-E-CANCELLED" in m.run('set $ztimeout=".2:quit" write $data(^B)')
     cluster.agents[0].start()
+
+
+def test_ztimeout_in_an_outage_ends_a_walk_and_a_read_behind_a_deferred_write(cluster, make_directory):
+    readers = {'set x=$&larch.walk("^W",.walk)': make_directory().mumps(),
+               "set ^A=1 set x=$get(^NEW)": make_directory("--defer-writes").mumps()}
+    for m in readers.values():
+        m.run("set x=$data(^A)")
+    for server in cluster.servers.values():  # So no lease runs.
+        server.pause()
+    try:
+        for read, m in readers.items():
+            m.start(f'set $ztimeout=".2:set rang=$zut" {read}')
+        time.sleep(13)  # A read may be ended once it has waited for 10 s, but output awaits the write.
+        ended = time.time()
+    finally:
+        for server in cluster.servers.values():
+            server.resume()
+    for read, m in readers.items():
+        assert m.result().startswith("error"), read
+        assert int(m.run("write rang")) < ended * 1e6, read
 
 
 def test_a_timed_read_starts_its_time_after_the_barrier(cluster, make_directory):
@@ -221,11 +354,31 @@ def test_a_lock_that_times_out_after_a_local_wait_keeps_no_name(gtm, command):
     assert is_free(holder, "(^TMP,^C)") and not is_free(holder, "^B")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="GT.M keeps the local name that it waited for")
-def test_a_lock_that_is_cancelled_after_a_local_wait_keeps_no_name(gtm):
-    m, holder = wait_twice(gtm, 'set $ztimeout="5:quit" lock +(^TMP,^A)')
-    m.result()
-    assert is_free(holder, "^TMP")
+# GT.M crashes, also on a local file, if a ZALLOCATE gets its last local name and must wait for another.
+@pytest.mark.parametrize("command, ending", [
+    ("zallocate (^TMP(1),^TMP(2),^A):4 write $test", "0"),
+    ("zallocate (^UTILITY,^TMP(1),^A):4 write $test", "0"),
+    ('set $ztimeout="4:quit" zallocate (^UTILITY,^TMP(1),^A)', "CANCELLED"),
+    ('set $ztimeout="4:quit" lock +(^TMP(1),^TMP(1),^A)', "CANCELLED"),
+    ('set $ztimeout="4:quit" lock +(^TMP(1),^UTILITY,^A)', "CANCELLED")])
+def test_a_lock_that_fails_after_a_local_wait_keeps_just_what_it_had(gtm, command, ending):
+    m, holder = wait_twice(gtm, "zallocate ^UTILITY " + command)
+    assert ending in m.result()
+    assert is_free(holder, "^TMP") and not is_free(holder, "^UTILITY")
+    assert m.run("zdeallocate ^UTILITY lock +^TMP(1):0 write $test lock -^TMP(1)") == "1"
+    assert is_free(holder, "(^TMP,^UTILITY)")
+
+
+def test_an_interrupt_after_a_local_wait_frees_that_name_until_the_lock_starts_again(cluster, gtm):
+    m, holder = wait_twice(gtm, 'set $zinterrupt="set ^IN=1 for  quit:$data(^OUT)  hang .05" lock +(^A,^TMP)')
+    await_waiter(cluster, "^A")
+    m.process.send_signal(signal.SIGUSR1)
+    wait_for(lambda: holder.run("write $data(^IN)") == "1")
+    assert holder.run("lock +^TMP:0 write $test lock  set ^OUT=1") == "1"
+    assert m.result() == ""
+    assert not is_free(holder, "^TMP") and not is_free(holder, "^A")
+    m.run("lock -(^A,^TMP)")
+    assert is_free(holder, "(^A,^TMP)")
 
 
 def test_a_lock_that_raises_an_error_keeps_no_name_and_fails_no_later_lock(gtm):
@@ -246,6 +399,19 @@ def test_a_name_that_one_lock_gives_257_times_is_never_counted_once(request, ope
     assert is_free(gtm.mumps(), "^A")
 
 
+@pytest.mark.parametrize("others", ["^TMP,^TMP", '^|"copy.gld"|B'], ids=["local", "region"])
+def test_a_name_may_be_given_256_times_and_no_more_beside_any_others(gtm, others):
+    shutil.copy(gtm.folder / "larch.gld", gtm.folder / "copy.gld")
+    m, rival = gtm.mumps(), gtm.mumps()
+    same = ["^A(1)", '^A("1")', "^A(one)", '^|""|A(1)'] * 64
+    assert "%LARCH-E-LIMIT" in m.run(f"set one=2/2 lock +({','.join(same)},^A(1),{others})")
+    assert is_free(rival, "(^A,^B,^TMP)")
+    assert m.run(f"lock +({','.join(same)},{others}) for i=1:1:255 lock -^A(1)") == ""
+    assert not is_free(rival, "^A")
+    m.run("lock -^A(1)")
+    assert is_free(rival, "^A")
+
+
 def test_a_lock_is_the_same_through_every_global_directory(gtm):
     shutil.copy(gtm.folder / "larch.gld", gtm.folder / "copy.gld")
     m, rival = gtm.mumps(), gtm.mumps()
@@ -262,6 +428,21 @@ def test_views_of_journals_and_buffers_lose_nothing(cluster, open_either):
     assert m.run('view "zdefer" set ^A=1,^Local=2 view "JNLWAIT","ZFLUSH" set ^B=3 write ^A,^Local') == "12"
     m.halt()
     assert cluster.client("get", "^B") == "3"
+
+
+@pytest.mark.parametrize("regions", ["", ':"*"', ':"DEFAULT"', ':"default,Scratch"'])
+def test_a_view_of_files_passes_over_larch_even_before_the_first_reference(gtm, regions):
+    for keyword in ["DBFLUSH", "DBSYNC", "EPOCH", "fl", "GVSRESET", "JNLERROR", "JNLFLUSH", "JNLWAIT",
+                    "NOSTATSHARE", "POOLLIMIT", "STATSHARE"]:
+        assert gtm.mumps().run(f'view "{keyword}"{regions} write "done"') == "done", keyword
+
+
+def test_a_view_of_files_still_reaches_the_local_ones(gtm):
+    m = gtm.mumps()
+    assert m.run('view "POOLLIMIT":"DEFAULT,SCRATCH":64 write $view("POOLLIMIT","SCRATCH")') == "64"
+    assert "NOREGION" in m.run('view "FLUSH":"DEFAULT,OTHER"')
+    assert "local file" in m.run('write $view("YDIRTREE","A")')
+    assert m.run('set ^TMP=1 write $length($view("YDIRTREE","TMP"))>0') == "1"
 
 
 def test_call_outs_follow_the_global_directory(cluster, gtm, make_directory):
