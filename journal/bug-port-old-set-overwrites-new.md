@@ -8,7 +8,7 @@
 
 **Fix.** An unanswered update now counts as a held lock does: it is noted in `SOCKET.lockers`, and a process that loses its connection with one is refused for good.
 Waiting out a lease was rejected, since cluster time can stand still and a late ping renews the lease. Resetting the agent's sockets at its death misses bytes that have already left.
-OMI has the same bug, and it is [still open](ports-next-steps.md).
+OMI had [the same bug](bug-omi-old-update-overwrites-new.md).
 
 **Test.** `test_no_update_is_acknowledged_while_an_earlier_one_may_yet_apply`, and `GnpDoubts`.
 

@@ -1,31 +1,26 @@
-# What the ports still get wrong, and how to go on
+# What the ports still get wrong
 
-The expected failures are in `tests/process/gateways/test_port_known_issues.py` and `tests/unit/gateways/known_issues_test.cpp`. The plans here come from reading the code, and none has been tried.
+The expected failures are in `test_port_guards.py` and `test_users.py` of `tests/process/gateways`, and in `tests/unit/gateways/known_issues_test.cpp`.
 
-## What needs guards inside the process
+## Programs without the guards
 
-| Bug | Why the agent can't see it |
+These need `admit_unguarded`. In each row, two programs that deserve different answers send the server the same bytes at the same times.
+
+| Bug | Why no server can see it |
 |---|---|
-| Transactions do nothing | They send no message. |
-| An interrupt or a stray timer ends a wait | Its cancel is the same as a timeout's, and no request carries the timeout. |
-| A grant crosses a cancel | GT.M can't read it, and an interrupt can come at any moment. |
-| A list of 256 names | What arrives is a well-formed short list. `take_lock_list` needs GT.M's whole buffer. |
-| A `LOCK` over two regions ignores its timeout | GT.M doesn't look at its timer after it resumes. |
-| Two machines share a `$JOB` | The agent could refuse the second, but can't give it another number. |
-| Another user poses as the agent | The agent is down. The process must ask who listens, as `user_at_far_end` does. |
+| Transactions do nothing | `TSTART`, `TROLLBACK` and a restart send no message, so a set that is rolled back is the same as one that stands. |
+| An interrupt or a stray timer ends a wait | Its cancel is the same as a timeout's, and no request carries the timeout. An error for each cancel would fail every `LOCK` that times out. A `READ` that is cut short sends nothing. |
+| A grant crosses a cancel | The interrupt can come after the grant has been sent, and then GT.M can't read that. |
+| A list of 256 names | What arrives is a well-formed short list. |
+| A name given 257 times | The count is one byte, so it is the same as a name given once. |
+| A `LOCK` over two regions ignores its timeout | GT.M doesn't look at its timer after it resumes, and the server was never told the timeout. A refusal would let an untimed `LOCK` through. |
+| A cycle over two regions, and a write just after another region's lease has ended | One session for each process would end both. But a hello has only a host name, an id and a start time, which two containers can share, and the agent's user may not list a process's sockets. Two processes in one session would both get the same lock. |
+| Another user poses as the agent | The agent is down, and sees nothing. This holds for OMI too. |
+| Two machines share a `$JOB` | A subscript from `$JOB` is the same as any other number. A server could see that two ids are equal and refuse the second process. That was not built, as it would turn away many that never use `$JOB`: about one in six, with 6,000 processes and 32,768 ids. |
 
-- The library mends most of these by answering GT.M itself, in `Conversation`, so that no wait ever crosses a socket. Guards that leave the real connection in place get only transactions, the
-  256 names and the timer cheaply. For the waits, the hook on sending would have to do the waiting, and hand GT.M only the outcome.
-- To turn unguarded processes away, the guards can mark the hello's banner, of which `parse_hello` reads only bytes 12 to 17. Refuse at `OpenRegion`, whose errors
-  already reach the program as text. The expected failures run unguarded, so each needs a guarded twin that passes.
-- A guarded hello could also carry a random number for the process, which would replace families and namesakes.
+## OMI
 
-## What the agent or the client library could still mend
+**Stopping another process of its user can end a silent program's lease.** The agent may not list that user's files, so it can't tell which of two processes has the socket, and the kernel answers for a stopped one as for a live one.
+It must risk either a stuck lock or an expiry, and an expiry at least gives a clear error. A program avoids it by using its process id as its client id.
 
-- **An OMI update that failed can apply over a later one.** A new connection names no process, so there is nobody to refuse. The note should hold the session's id and secret, and the next start should
-  close that session before it serves OMI. `AsyncClient` can't yet close a session that it didn't open. That would also let a GNP process with no locks carry on.
-- **A cycle through two regions** is not detected, and **a write on its way can apply just after another region's lease has ended.** One session for each process would end both.
-- **A refused process is forgotten** after 16,384 others. One that is seen in `/proc` could be kept for as long as it runs.
-- **A frozen cgroup** counts as running. The scan could read `cgroup.events` and `freezer.state`. There is no test, since it needs a cgroup of its own.
-- **Stopping another process of its user** can end a silent OMI program's lease, if the agent may not list their files.
-- **A stopped program that the agent can't see** is renewed while it waits for a lock, and so keeps its others until that wait ends.
+An earlier test of this waited for 40 s by the wall clock, and once saw no expiry on a busy machine. The cause was not found. The test now waits for two other leases to end in turn.

@@ -21,7 +21,8 @@ std::unique_ptr<gateway::Listeners> start_gateways(const config::Agent& agent) {
   if (agent.gnp_port) services.push_back({"GNP", *agent.gnp_port, gnp::make_translator});
   if (agent.omi_port) services.push_back({"OMI", *agent.omi_port, omi::make_translator});
   if (services.empty()) return nullptr;
-  return std::make_unique<gateway::Listeners>(services, gateway::PortSettings{agent.socket, agent.databases, agent.admit_unguarded});
+  return std::make_unique<gateway::Listeners>(
+      services, gateway::PortSettings{agent.socket, agent.databases, agent.admit_unguarded});
 }
 
 metrics::Source metrics_of(const Counters& counters, std::shared_ptr<net::Tls> tls) {

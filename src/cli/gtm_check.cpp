@@ -88,7 +88,7 @@ void add(CLI::App& larch) {
       ->allow_extra_args(false)
       ->capture_default_str();
   command.add_flag("--gnp", arguments->options.through_port,
-                   "The programs will use the GNP port, and not the library");
+                   "Also list what goes wrong on the GNP port in an M that lacks the guards");
   command.footer("Exits 0 if it finds nothing, and 4 if it finds anything.");
   command.callback([arguments] { check(*arguments); });
 }

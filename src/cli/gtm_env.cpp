@@ -38,7 +38,8 @@ void add(CLI::App& larch) {
       way->add_option("--agent", settings.agent, "Its socket. The session then runs inside each M process")
           ->type_name("SOCKET")
           ->check([](const std::string& path) { return path.empty() ? "the path is empty" : ""; });
-  way->add_option("--gnp", settings.port, "The port given to `larch agent --gnp`, which is asked for the socket")
+  way->add_option("--gnp", settings.port,
+                  "The port given to `larch agent --gnp`, which is asked for the socket")
       ->type_name("PORT")
       ->check(CLI::Range(1, 65535));
 
@@ -51,9 +52,8 @@ void add(CLI::App& larch) {
   add_names(*command, "--database", settings.databases,
             "Other files that mean Larch, in a directory of your own")
       ->needs(agent);
-  command
-      ->add_flag("--ignore-transactions", settings.ignore_transactions,
-                 "Apply updates after TSTART at once, with no isolation and no rollback");
+  command->add_flag("--ignore-transactions", settings.ignore_transactions,
+                    "Apply updates after TSTART at once, with no isolation and no rollback");
   CLI::Option* defer =
       command
           ->add_flag("--defer-writes", settings.defer_writes,

@@ -33,7 +33,8 @@ struct Agent {
   std::optional<uint16_t> omi_port;
   std::vector<std::string> databases;  // More names by which programs on those ports may call the tree.
   // Lets in an M in which the library can't run. It is off because such a process can get wrong answers in
-  // silence. Turn it on only for programs that keep to docs/gtm-port.md. See journal/bug-port-without-guards.md.
+  // silence. Turn it on only for programs that keep to docs/gtm-port.md. See
+  // journal/bug-port-without-guards.md.
   bool admit_unguarded = false;
   std::string metrics;
 };

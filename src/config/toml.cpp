@@ -138,7 +138,9 @@ Server read_server(const fs::path& file, const toml::node& node, const std::vect
 }
 
 Agent read_agent(const fs::path& file, const toml::node& node) {
-  const Section section(file, node, {"socket", "socket_mode", "cache", "gnp", "omi", "databases", "admit_unguarded", "metrics"});
+  const Section section(
+      file, node,
+      {"socket", "socket_mode", "cache", "gnp", "omi", "databases", "admit_unguarded", "metrics"});
   Agent agent;
   agent.socket = section.path("socket").value_or(agent.socket);
   agent.socket_mode = section.mode("socket_mode").value_or(agent.socket_mode);

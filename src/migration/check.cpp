@@ -31,11 +31,11 @@ constexpr std::array kAdvice = std::to_array<Advice>({
     {"lock-across-regions",
      "A LOCK that names both local and shared globals may wait past its timeout. Take them in two commands."},
     {"lock-timeout",
-     "Through the port, an interrupt ends an untimed LOCK as if it were granted, and a timeout with a "
+     "Without the guards, an interrupt ends an untimed LOCK as if it were granted, and a timeout with a "
      "fraction "
      "may fail. Give it whole seconds, and check $TEST."},
     {"shared-job",
-     "Through the port, two machines can have the same $JOB. Use the library, or make this global local."},
+     "Without the guards, two machines can have the same $JOB. Use them, or make this global local."},
 });
 static_assert(kAdvice.size() == static_cast<size_t>(Concern::shared_job) + 1);
 
@@ -251,7 +251,7 @@ class LineChecker {
     const bool signals =
         !tool.empty() && (token.text.ends_with(" stop ") || token.text.ends_with(" intrpt "));
     const bool wants_id = signals || !program_named_in(token.text, kProcessTools).empty();
-    if (is_continued && wants_id && !options_.through_port)
+    if (is_continued && wants_id)
       note(token.column, Concern::process_id, "a process id for the operating system");
   }
 

@@ -34,7 +34,7 @@ struct Finding {
 
 struct CheckOptions {
   std::vector<std::string> local_globals;  // As `larch gtm-env` takes them.
-  bool through_port = false;               // The programs will use --gnp, and not the library.
+  bool through_port = false;               // The programs may lack the guards.
 };
 
 // In the order of the source. Accepts any text.

@@ -151,9 +151,10 @@ void Connection::join_process(const wire::Owner& owner, uint64_t started) {
   machine_and_id_ = fmt::format("{} {}", owner.machine, owner.process);
   process_name_ = std::hash<std::string>()(
       fmt::format("{} {}", machine_and_id_, is_visible_mumps_ ? status.started : std::to_string(started)));
-  process_ = is_visible_mumps_ ? host_.processes.find_or_add(*process_name_, Processes::kNoFamily,
-                                                             {owner.process, std::stoull(status.started)})
-                               : host_.processes.find_or_add(*process_name_, std::hash<std::string>()(machine_and_id_));
+  process_ = is_visible_mumps_
+                 ? host_.processes.find_or_add(*process_name_, Processes::kNoFamily,
+                                               {owner.process, std::stoull(status.started)})
+                 : host_.processes.find_or_add(*process_name_, std::hash<std::string>()(machine_and_id_));
 }
 
 void Connection::leave_process() {

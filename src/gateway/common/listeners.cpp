@@ -29,7 +29,12 @@ class Listeners::Shell {
   Shell(const std::vector<Service>& services, const PortSettings& settings)
       : agent_socket_(settings.socket),
         client_(loop_, {.agents = {agent_socket_}}),
-        host_{loop_, client_, asio::ip::host_name(), settings, Processes(agent_socket_ + ".lockers"), EarlierWriters(loop_, client_, agent_socket_ + ".writers")} {
+        host_{loop_,
+              client_,
+              asio::ip::host_name(),
+              settings,
+              Processes(agent_socket_ + ".lockers"),
+              EarlierWriters(loop_, client_, agent_socket_ + ".writers")} {
     for (const Service& service : services) listen(service);
     loop_.every(kEraseNotesEvery, [this] {
       for (const auto& connection : host_.connections) connection->note_if_no_stake();

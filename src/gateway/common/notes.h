@@ -4,8 +4,8 @@
 
 namespace larch::gateway {
 
-// An empty file, whose name tells the agent's next start something. Only the agent's user may list its folder.
-// Logs the first failure.
+// An empty file, whose name tells the agent's next start something. Only the agent's user may list its
+// folder. Logs the first failure.
 bool make_note(const std::filesystem::path& note);
 
 }  // namespace larch::gateway

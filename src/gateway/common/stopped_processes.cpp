@@ -143,7 +143,8 @@ ProcessStatus status_of(uint32_t process) {
   return {stat.substr(name_start, name_end - name_start), activity, column};
 }
 
-StoppedProcesses::StoppedProcesses(fs::path root_for_freezers) : root_for_freezers_(std::move(root_for_freezers)), thread_([this] { watch(); }) {}
+StoppedProcesses::StoppedProcesses(fs::path root_for_freezers)
+    : root_for_freezers_(std::move(root_for_freezers)), thread_([this] { watch(); }) {}
 
 StoppedProcesses::~StoppedProcesses() {
   {

@@ -42,8 +42,8 @@ struct ProcessStatus {
 ProcessStatus status_of(uint32_t process);
 std::optional<uid_t> user_of(uint32_t process);
 
-// Watches /proc for processes stopped by a signal, a debugger or a freezer, on a thread of its own so that no request
-// waits for a scan. It scans every second, and only while somebody asks.
+// Watches /proc for processes stopped by a signal, a debugger or a freezer, on a thread of its own so that no
+// request waits for a scan. It scans every second, and only while somebody asks.
 class StoppedProcesses {
  public:
   explicit StoppedProcesses(std::filesystem::path root_for_freezers = "/");

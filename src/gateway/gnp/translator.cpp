@@ -42,9 +42,10 @@ std::string within_buffer(std::string reply) {
 }
 
 Result unguarded() {
-  return Result::failure(Status::invalid,
-                         "this process lacks Larch's guards. Start it in the environment from `larch gtm-env`, "
-                         "or, if they can't run in this M, see `admit_unguarded` in docs/gtm-port.md");
+  return Result::failure(
+      Status::invalid,
+      "this process lacks Larch's guards. Start it in the environment from `larch gtm-env`, "
+      "or, if they can't run in this M, see `admit_unguarded` in docs/gtm-port.md");
 }
 
 class Translator final : public gateway::Translator {
@@ -138,7 +139,8 @@ class Translator final : public gateway::Translator {
     }
     if (is_stake(request) && !peer_.note_stake()) {
       locks_->settle();
-      return finish(error_reply(Result::failure(Status::unavailable, "the agent can't write beside its socket")));
+      return finish(
+          error_reply(Result::failure(Status::unavailable, "the agent can't write beside its socket")));
     }
     std::visit([this](auto& held) { this->handle(std::move(held)); }, request);
   }

@@ -112,8 +112,8 @@ void prepare_call(const Process& process, Call& call) {
   const auto name = [&](int index) { return global_named(call.argument<Value*>(kFirst + index)->string()); };
   for (int index = 0; index < std::min(references, call.argument<int>(kCount)); ++index) {
     is_elsewhere.at(index) =
-        !name(index).empty() &&
-        (process.settings().is_local(name(index)) || !is_sent_to_library(process.interpreter(), process.settings(), name(index)));
+        !name(index).empty() && (process.settings().is_local(name(index)) ||
+                                 !is_sent_to_library(process.interpreter(), process.settings(), name(index)));
   }
   is_in_step = false;
   const SignalsPostponed postponed;

@@ -81,15 +81,16 @@ void check_has_all_names(uintptr_t frame) {
   interpreter->original<void()>(Operation::begin_locks)();
 }
 
-// The arguments are their count, a global directory or null, one more after a directory, and the name's parts.
-// The engine goes first, as it spells out those that are numbers.
+// The arguments are their count, a global directory or null, one more after a directory, and the name's
+// parts. The engine goes first, as it spells out those that are numbers.
 void add_name(Call& call) {
   check_has_all_names(call.frame);
   std::array<Value*, 2 * kMaxSubscripts> values{};
   const int count = call.argument<int>(0);
   LARCH_CHECK(count <= std::ssize(values));
   for (int index = 0; index < count; ++index) values[index] = call.argument<Value*>(index + 1);
-  std::apply([&](auto... each) { reinterpret_cast<void (*)(int, ...)>(call.target)(count, each...); }, values);
+  std::apply([&](auto... each) { reinterpret_cast<void (*)(int, ...)>(call.target)(count, each...); },
+             values);
   call.skip();
   size_t hash = 0;
   for (int index = values[0] == nullptr ? 1 : 2; index < count; ++index)
@@ -154,7 +155,8 @@ Value* time_left(Instant deadline) {
 
 int finish(Value* timeout) {
   // With no local name, the engine takes it for the command that frees every ZALLOCATE.
-  if (running.operation == Operation::zdeallocate && running.most_repeats > 0 && interpreter->local_names() == 0)
+  if (running.operation == Operation::zdeallocate && running.most_repeats > 0 &&
+      interpreter->local_names() == 0)
     hide_local_locks();
   const bool is_untimed = timeout->is_number() && timeout->high_digits() == interpreter->layout().no_timeout;
   running.is_untimed = is_untimed;

@@ -35,7 +35,9 @@ Duration time_to_next_look() {
   return left > 0s ? std::min<Duration>(left + 100us, kLongestWait) : kLongestWait;
 }
 
-Result interrupted() { return Result::failure(Status::cancelled, "the wait for the cluster was interrupted"); }
+Result interrupted() {
+  return Result::failure(Status::cancelled, "the wait for the cluster was interrupted");
+}
 
 }  // namespace
 

@@ -87,8 +87,8 @@ Environment prepare_library(const SharedFolder& shared, const Settings& settings
   replace_file(shared.workplace() / kCallOutFile, kCallOutTable);
   shared.replace(kCallOutFile);
   Environment environment = settings.environment();
-  environment.insert({{"larch_gtm_library", find_library(kLibrary)},
-                      {"GTMXC_larch", settings.folder / kCallOutFile}});
+  environment.insert(
+      {{"larch_gtm_library", find_library(kLibrary)}, {"GTMXC_larch", settings.folder / kCallOutFile}});
   return environment;
 }
 
@@ -116,8 +116,7 @@ Environment prepare_port(const Installation& gtm, const SharedFolder& shared, Se
   try {
     find_agent_by_port(settings);
   } catch (const std::runtime_error& error) {
-    fmt::print(stderr, "larch: {}. Each program will try again as it starts\n",
-               error.what());
+    fmt::print(stderr, "larch: {}. Each program will try again as it starts\n", error.what());
   }
   return prepare_library(shared, settings);
 }
@@ -187,8 +186,9 @@ std::string write_global_directory(DirectoryOptions options) {
 
   settings.databases.emplace_back(gateway::kDefaultDatabase);
   Environment environment = (settings.port != 0 ? prepare_port : prepare_socket)(gtm, shared, settings);
-  environment.insert(
-      {{"gtm_dist", gtm.folder()}, {"GTCM_0", settings.address()}, {kScratchVariable, folder / kScratchFile}});
+  environment.insert({{"gtm_dist", gtm.folder()},
+                      {"GTCM_0", settings.address()},
+                      {kScratchVariable, folder / kScratchFile}});
   // Until this last command, kShellGuard holds.
   std::string commands =
       shell_commands(environment, gtm.routines(is_utf8_mode())) +

@@ -9,7 +9,7 @@
 namespace larch::gtm {
 
 struct DirectoryOptions {
-  Settings settings;  // But for the layout, and with either the agent or its port.
+  Settings settings;               // But for the layout, and with either the agent or its port.
   std::filesystem::path gtm_dist;  // Empty to look for Debian's package.
 };
 

@@ -63,12 +63,13 @@ gnp::Directions directions_from(uint16_t port, const fs::path& folder) {
   const std::optional<uid_t> user = gateway::user_at_far_end(socket);
   if (!user) throw std::runtime_error("it hung up");
   if (!is_trusted(*user, folder))
-    throw std::runtime_error(fmt::format("user {} listens there; if that is the agent's, use --agent", *user));
+    throw std::runtime_error(
+        fmt::format("user {} listens there; if that is the agent's, use --agent", *user));
   gnp::Directions directions = gnp::parse_directions(reply);
   std::error_code unseen;
   if (!fs::is_socket(directions.socket, unseen)) {
-    throw std::runtime_error(
-        fmt::format("its socket {:?} can't be seen from here; mount that folder", directions.socket.string()));
+    throw std::runtime_error(fmt::format("its socket {:?} can't be seen from here; mount that folder",
+                                         directions.socket.string()));
   }
   return directions;
 }

@@ -147,3 +147,8 @@ def test_two_users_share_the_local_globals_though_root_ran_gtm_env_first(cluster
     said = subprocess.run([*alone, "sh", "-c", script], cwd=folder, text=True, stdout=subprocess.PIPE,
                           env={"PATH": os.environ["PATH"], "gtm_tmp": folder / "sockets"}, timeout=60).stdout
     assert said == "1\n2\n"
+
+
+def test_none_of_yottadbs_own_variables_is_left_to_name_another_database(folder):
+    given = dict.fromkeys(["ydb_gbldir", "ydb_cm_0", "ydb_xc_larch"], "elsewhere")
+    assert not given.keys() & Directory(LARCH, ["--gnp", 1], folder, given).environment.keys()

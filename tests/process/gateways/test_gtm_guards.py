@@ -391,9 +391,7 @@ def test_a_lock_that_raises_an_error_keeps_no_name_and_fails_no_later_lock(gtm):
         assert m.run("lock +^C:0 write $test") == "1"
 
 
-def test_a_name_that_one_lock_gives_257_times_is_never_counted_once(request, open_either):
-    if "port" in request.node.name:
-        request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason="the count wraps"))
+def test_a_name_that_one_lock_gives_257_times_is_never_counted_once(open_either):
     gtm = open_either()
     assert "%LARCH-E-LIMIT" in gtm.mumps().run(f"lock +({','.join(['^A'] * 257)})")
     assert is_free(gtm.mumps(), "^A")

@@ -104,6 +104,12 @@ def test_a_lock_of_256_names_holds_all_or_fails(gtm):
         m.halt()
 
 
+@needs_guards("GT.M counts a name's repeats in one byte")
+def test_one_unlock_never_frees_a_name_that_was_given_257_times(gtm):
+    said = gtm.mumps().run(f"lock +({','.join(['^A'] * 257)}),-^A")
+    promised("%LARCH-E-LIMIT" in said or gtm.mumps().run("lock +^A:0 write $test") == "0")
+
+
 @needs_guards("on the port, $JOB is the process id")
 def test_two_machines_have_different_jobs(gtm):
     contain = ["unshare", "--user", "--map-current-user", "--pid", "--fork", "--kill-child"]

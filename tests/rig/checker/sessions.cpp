@@ -63,7 +63,8 @@ void check_connection(const History& history, const Session& session, Verdict& v
       if (!uses_port(session)) return false;
       const bool ends_agent = (fault.name == "crash_agent" || fault.name == "stop_agent") &&
                               fault.agent == session.process->agents.at(0);
-      return ends_agent && fault.period.from <= call.answered + ahead && fault.period.to >= session.connected + ahead;
+      return ends_agent && fault.period.from <= call.answered + ahead &&
+             fault.period.to >= session.connected + ahead;
     };
     if (call.status == "outcome_unknown" &&
         std::none_of(history.faults.begin(), history.faults.end(), explains)) {
