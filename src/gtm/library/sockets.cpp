@@ -51,13 +51,16 @@ bool is_loopback(const sockaddr* address, uint16_t port) {
          ntohl(internet->sin_addr.s_addr) == INADDR_LOOPBACK;
 }
 
+// GT.M crashes if the call itself fails. Nobody can listen on port 0.
+int connect_in_vain(int socket) {
+  const sockaddr_in nowhere{.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
+  return next_connect(socket, reinterpret_cast<const sockaddr*>(&nowhere), sizeof nowhere);
+}
+
 int connect_socket(int socket, const sockaddr* address, socklen_t size) {
   if (!is_loopback(address, kStandInPort) && !is_loopback(address, process->settings().port))
     return next_connect(socket, address, size);
-  if (socket >= FD_SETSIZE) {
-    errno = EMFILE;
-    return -1;
-  }
+  if (socket >= FD_SETSIZE) return connect_in_vain(socket);
   const SignalsPostponed postponed;
   links[socket] = new Link{Conversation(*process, *locks)};
   return 0;
@@ -139,10 +142,11 @@ void refuse_connections(const Engine& engine, uint16_t port, std::string_view ca
   next_connect = engine.redirect(
       "connect", +[](int socket, const sockaddr* address, socklen_t size) {
         if (!is_loopback(address, kPort)) return next_connect(socket, address, size);
-        const SignalsPostponed postponed;
-        tell_user("E-SETUP", text);
-        errno = ECONNREFUSED;
-        return -1;
+        {
+          const SignalsPostponed postponed;
+          tell_user("E-SETUP", text);
+        }
+        return connect_in_vain(socket);
       });
 }
 
