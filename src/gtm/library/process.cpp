@@ -167,6 +167,7 @@ Result Process::await(Ticket ticket, const std::function<void()>& meanwhile) {
 
 Result Process::await_read(Ticket ticket) {
   std::optional<Result> result = await_until(ticket, ends_read());
+  if (!result) barrier();
   return result ? std::move(*result) : interrupted();
 }
 

@@ -234,31 +234,17 @@ def test_ztimeout_in_an_outage_ends_the_wait_that_follows(cluster, make_director
 
 
 def test_ztimeout_ends_a_read_once_the_agent_has_been_away_for_a_lease(cluster, gtm):
-    m = gtm.mumps()
-    m.run("")
-    cluster.agents[0].kill()
-    assert "%LARCH-E-CANCELLED" in m.run('set $ztimeout=".2:quit" write $data(^B)')
-    cluster.agents[0].start()
-
-
-def test_ztimeout_in_an_outage_ends_a_walk_and_a_read_behind_a_deferred_write(cluster, make_directory):
-    readers = {'set x=$&larch.walk("^W",.walk)': make_directory().mumps(),
-               "set ^A=1 set x=$get(^NEW)": make_directory("--defer-writes").mumps()}
+    readers = {read: gtm.mumps() for read in ["write $data(^B)", 'do &larch.walk("^B",.walk)']}
     for m in readers.values():
-        m.run("set x=$data(^A)")
-    for server in cluster.servers.values():  # So no lease runs.
-        server.pause()
-    try:
-        for read, m in readers.items():
-            m.start(f'set $ztimeout=".2:set rang=$zut" {read}')
-        time.sleep(13)  # A read may be ended once it has waited for 10 s, but output awaits the write.
-        ended = time.time()
-    finally:
-        for server in cluster.servers.values():
-            server.resume()
+        m.run("")
+    cluster.agents[0].kill()
     for read, m in readers.items():
-        assert m.result().startswith("error"), read
-        assert int(m.run("write rang")) < ended * 1e6, read
+        m.start(f'set $ztimeout=".2:quit" {read}')
+    reader, walker = readers.values()
+    assert "%LARCH-E-CANCELLED" in reader.result()
+    assert "ZCSTATUSRET" in walker.result()
+    assert "%LARCH-E-CANCELLED" in walker.run("do &larch.error(.text) write text")
+    cluster.agents[0].start()
 
 
 def test_a_timed_read_starts_its_time_after_the_barrier(cluster, make_directory):

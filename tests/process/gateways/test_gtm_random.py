@@ -22,12 +22,14 @@ def test_eventful_programs_get_what_they_would_from_a_local_file(make_directory,
     local.make_local()
     for directory in gtm, local:
         shutil.copy(directory.folder / "larch.gld", directory.folder / "second.gld")
-    # With deferral each process has its own local globals and their locks, so only one may use them.
-    pairs = [(gtm.mumps(), local.mumps()) for _ in range(3)]
+    pairs = []
+    for process in range(3):
+        if options:  # With deferral each process has its own local globals, and their locks.
+            local.environment["larch_scratch"] = str(local.folder / f"scratch{process}.dat")
+            local.tool("mupip", "create", "-region=SCRATCH")
+        pairs.append((gtm.mumps(), local.mumps()))
 
     def run_both(process, line):
-        if options and process > 0:
-            line = line.replace("TMP", "Temp").replace("UTILITY", "Utility")
         for twin in pairs[process]:
             twin.start(line)
         ours, theirs = (twin.result() for twin in pairs[process])
