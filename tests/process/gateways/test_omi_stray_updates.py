@@ -33,7 +33,7 @@ def test_an_update_that_failed_with_its_agent_never_applies_over_a_later_one(clu
 
 
 def test_an_update_whose_program_gave_up_in_a_failover_never_applies_over_a_later_one(cluster, dial):
-    pairs = [(connected(dial), connected(dial)) for _ in range(20)]
+    pairs = [(connected(dial), connected(dial))[::-1 if number % 2 else 1] for number in range(20)]
     for old, new in pairs:
         assert old.define(["^A"]) == new.define(["^A"]) == 0
     for server in cluster.servers.values():
