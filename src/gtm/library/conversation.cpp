@@ -16,7 +16,7 @@ namespace {
 // GT.M counts a name's repeats in one byte.
 void check_repeats() {
   constexpr size_t kMost = 256;
-  if (most_repeats_of_a_name() > kMost)
+  if (lock_repeats_a_name_over(kMost))
     throw Error(Status::limit, "one command may give a name at most 256 times");
 }
 
@@ -82,7 +82,7 @@ std::string Conversation::handle(gnp::LockRequest& request) {
   if (const auto refusal = process_.refusal_in_transaction()) return gnp::error_reply(*refusal);
   if (!locks_.error.empty()) return locks_.error;
   request_ = std::move(request);
-  return lock_reply(acquire() ? LockReply::granted : LockReply::refused);
+  return lock_reply(acquire(lock_must_end) ? LockReply::granted : LockReply::refused);
 }
 
 std::vector<gnp::LockName> Conversation::whole_list(const std::vector<gnp::LockName>& last_part) {
@@ -90,10 +90,10 @@ std::vector<gnp::LockName> Conversation::whole_list(const std::vector<gnp::LockN
   return std::exchange(parts_, {});
 }
 
-bool Conversation::acquire() {
+bool Conversation::acquire(const Process::Condition& must_end) {
   std::vector<Key> lacking = locks_.holds.lacking(request_.names);
-  Result result = lacking.empty() ? process_.confirm_locks(lock_must_end)
-                                  : process_.lock(std::move(lacking), LockMode::exclusive, lock_must_end);
+  Result result = lacking.empty() ? process_.confirm_locks(must_end)
+                                  : process_.lock(std::move(lacking), LockMode::exclusive, must_end);
   if (result.status == Status::lock_timeout) {
     on_lock_refused();
     return false;
@@ -113,8 +113,9 @@ std::string Conversation::handle(gnp::SuspendLock /*request*/) {
   return lock_reply(LockReply::suspended);
 }
 
+// The engine may hold a local name by now, which the holder of these may want. So it is not to wait.
 std::string Conversation::handle(gnp::ResumeLock /*request*/) try {
-  if (locks_.error.empty() && acquire()) return lock_reply(LockReply::granted);
+  if (locks_.error.empty() && acquire([] { return true; })) return lock_reply(LockReply::granted);
   on_failure_after_local_wait();
   return locks_.error.empty() ? lock_reply(LockReply::refused) : locks_.error;
 } catch (const Error&) {
@@ -125,6 +126,7 @@ std::string Conversation::handle(gnp::ResumeLock /*request*/) try {
 // An error here would leave the engine with some of its local names.
 void Conversation::undo_grants() {
   if (locks_.grants.empty()) return;
+  process_.pass_on_warning();
   std::vector<Key> dropped;
   for (; !locks_.grants.empty(); locks_.grants.pop_back())
     std::ranges::move(locks_.holds.undo(locks_.grants.back()), std::back_inserter(dropped));
@@ -144,7 +146,11 @@ std::string Conversation::handle(const gnp::Release& request) {
 std::string Conversation::handle(gnp::ReleaseAll request) try {
   if (request.answered) check_may_unlock();
   locks_.grants.clear();
-  unlock(locks_.holds.release_all(request.claim));
+  std::vector<Key> names = locks_.holds.release_all(request.claim);
+  // The timeout of that LOCK has yet to start.
+  if (request.claim != gnp::Claim::mark && is_unlock_before_lock() && !process_.is_exiting())
+    process_.give_back(std::exchange(names, {}));
+  unlock(names);
   return request.answered ? lock_reply(LockReply::released) : "";
 } catch (const Error&) {
   if (request.answered) throw;

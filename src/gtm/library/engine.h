@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cmath>
 #include <cstdint>
 #include <optional>
 #include <span>
@@ -88,9 +89,13 @@ struct Value {
     return {kOnlyText, 0, 0, 0, size, size, const_cast<char*>(text.data())};
   }
   bool is_number() const { return (kinds & kNumber) != 0; }
-  bool is_in_thousandths() const { return (kinds & kThousandths) != 0; }
   // Of a number under a million, that is its thousandths. Of another, it is the first nine digits.
   uint32_t high_digits() const { return static_cast<uint32_t>(digits >> 32); }
+  // Of a positive number, to nine digits.
+  double magnitude() const {
+    constexpr int kBias = 71;
+    return high_digits() * std::pow(10.0, (kinds & kThousandths) != 0 ? -3 : (exponent & 0x7f) - kBias);
+  }
   // Empty if it is undefined, or a number that the engine has yet to spell.
   std::string_view string() const { return (kinds & kOnlyText) != 0 ? std::string_view(text, size) : ""; }
 

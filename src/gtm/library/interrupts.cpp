@@ -25,7 +25,6 @@ constexpr std::array kReadersOfFinalEvent{Operation::merge, Operation::zwrite_lo
 volatile bool had_interrupt = false;  // As the present handler began.
 volatile bool owes_interrupt = false;
 
-uintptr_t restart_point = 0;
 void (*set_special)(int variable, Value* value) = nullptr;
 
 bool resumes(uint8_t event) {
@@ -71,15 +70,6 @@ void nudge(uintptr_t /*name*/, int /*size*/, const int* milliseconds) {
   start_timer(name, next, nudge, sizeof next, &next);
 }
 
-// LOCK and ZALLOCATE mark where to go back to, perhaps free all locks, and only then begin their arguments.
-// ZDEALLOCATE has no mark of its own, so it is told by the code that has run since the last.
-bool follows_restart_point(const Call& call) {
-  constexpr uintptr_t kLongestCall = 11;
-  const bool follows = call.return_address - restart_point <= kLongestCall;
-  restart_point = follows ? call.return_address : 0;
-  return follows;
-}
-
 }  // namespace
 
 void guard_interrupts(const Interpreter& this_interpreter) {
@@ -95,13 +85,6 @@ void guard_interrupts(const Interpreter& this_interpreter) {
   interpreter->engine().before("__longjmp_chk", look);  // The engine serves an event by raising an error.
   for (const Operation operation : kReadersOfFinalEvent) interpreter->before(operation, look);
   set_special = interpreter->replace(Operation::set_special, set_special_and_look);
-  interpreter->before(Operation::restart_point, [](Call& call) { restart_point = call.return_address; });
-  interpreter->before(Operation::unlock_all, follows_restart_point);
-  // A wait for the names would serve it, and then work them out again.
-  interpreter->before(Operation::begin_locks, [](Call& call) {
-    if (follows_restart_point(call) && interpreter->has_job_interrupt()) interpreter->serve_event();
-    restart_point = 0;
-  });
   for (const Operation operation : kWaits) {
     interpreter->before(operation, [](Call&) {
       constexpr int kFirst = 1;

@@ -4,14 +4,12 @@
 
 #include <algorithm>
 #include <optional>
-#include <tuple>
 #include <utility>
 #include <vector>
 
-#include "base/check.h"
 #include "base/time.h"
+#include "gtm/library/lock_names.h"
 #include "gtm/library/signals.h"
-#include "tree/key.h"
 
 namespace larch::gtm {
 namespace {
@@ -21,7 +19,7 @@ using Finish = int(Value* timeout);
 // A command whose arguments are being worked out, which may take any M code. An error may have abandoned it.
 struct Unfinished {
   uintptr_t frame = 0;
-  std::vector<size_t> names;  // A hash of each.
+  LockNames names;
   bool lost_names = false;
 };
 
@@ -32,7 +30,7 @@ using Place = std::pair<uintptr_t, uintptr_t>;
 struct Running {
   Operation operation = Operation::lock;
   Place place;
-  size_t most_repeats = 0;
+  LockNames names;
   const Value* timeout = nullptr;  // Until it leaves.
   Instant began;
   bool is_untimed = false;
@@ -49,10 +47,11 @@ struct Interrupted {
 
 const Interpreter* interpreter = nullptr;
 std::vector<Unfinished>& unfinished = *new std::vector<Unfinished>;  // The innermost is last.
-Running running;
+Running& running = *new Running;
 std::optional<Interrupted> interrupted;
 bool has_returned = true;
 uint64_t number = 0;
+uintptr_t restart_point = 0;
 void* hidden_locks = nullptr;
 
 void forget_deeper_than(uintptr_t frame) {
@@ -81,31 +80,13 @@ void check_has_all_names(uintptr_t frame) {
   interpreter->original<void()>(Operation::begin_locks)();
 }
 
-// The arguments are their count, a global directory or null, one more after a directory, and the name's parts.
-// The engine goes first, as it spells out those that are numbers.
-void add_name(Call& call) {
-  check_has_all_names(call.frame);
-  std::array<Value*, 2 * kMaxSubscripts> values{};
-  const int count = call.argument<int>(0);
-  LARCH_CHECK(count <= std::ssize(values));
-  for (int index = 0; index < count; ++index) values[index] = call.argument<Value*>(index + 1);
-  std::apply([&](auto... each) { reinterpret_cast<void (*)(int, ...)>(call.target)(count, each...); }, values);
-  call.skip();
-  size_t hash = 0;
-  for (int index = values[0] == nullptr ? 1 : 2; index < count; ++index)
-    hash = hash * 31 + std::hash<std::string_view>()(values[index]->string());
-  const SignalsPostponed postponed;
-  if (!unfinished.empty()) unfinished.back().names.push_back(hash);
-}
-
-size_t most_repeats(std::vector<size_t>& names) {
-  std::ranges::sort(names);
-  size_t most = 0;
-  for (auto first = names.begin(); first != names.end();) {
-    const auto end = std::upper_bound(first, names.end(), *first);
-    most = std::max<size_t>(most, end - std::exchange(first, end));
-  }
-  return most;
+// LOCK and ZALLOCATE mark where to go back to, perhaps free all locks, and only then begin their arguments.
+// ZDEALLOCATE and LOCK alone have no mark of their own, so they are told by the code since the last.
+bool follows_restart_point(const Call& call) {
+  constexpr uintptr_t kLongestCall = 11;
+  const bool follows = call.return_address - restart_point <= kLongestCall;
+  restart_point = follows ? call.return_address : 0;
+  return follows;
 }
 
 void hide_local_locks() {
@@ -133,35 +114,35 @@ void on_leaving() {
   if (std::exchange(running.may_keep_local_name, false)) free_uncounted_name();
 }
 
+// Only once the engine has read the timeout, which makes a number of it.
+Instant deadline() {
+  constexpr double kLongest = 2e6;
+  return running.began + duration_of(std::min(running.timeout->magnitude(), kLongest));
+}
+
 // How each error leaves, and each interrupt. Any other jump may have left an interrupted command for good.
 void on_jump(Call& /*call*/) {
   interrupted.reset();
-  const Value* timeout = std::exchange(running.timeout, nullptr);
   const bool serves_interrupt = running.has_interrupt && !interpreter->has_job_interrupt();
-  if (timeout != nullptr && serves_interrupt && timeout->is_in_thousandths())
-    interrupted = {running.place, running.began + std::chrono::milliseconds(timeout->high_digits())};
+  if (running.timeout != nullptr && serves_interrupt) interrupted = {running.place, deadline()};
+  running.timeout = nullptr;
   on_leaving();
 }
 
 // Never zero, for which the engine would overlook its own note of an interrupted wait, and use that later.
-Value* time_left(Instant deadline) {
+Value* time_left(Instant end) {
   static std::array<char, 32> text;
   static Value value;
-  const auto left = std::chrono::ceil<std::chrono::milliseconds>(deadline - running.began);
+  const auto left = std::chrono::ceil<std::chrono::milliseconds>(end - BootClock::now());
   value = Value::of({text.data(), fmt::format_to(text.data(), "{}E-3", std::max<int64_t>(left.count(), 1))});
   return &value;
 }
 
-int finish(Value* timeout) {
-  // With no local name, the engine takes it for the command that frees every ZALLOCATE.
-  if (running.operation == Operation::zdeallocate && running.most_repeats > 0 && interpreter->local_names() == 0)
-    hide_local_locks();
-  const bool is_untimed = timeout->is_number() && timeout->high_digits() == interpreter->layout().no_timeout;
+int attempt(Value* timeout, bool is_untimed) {
   running.is_untimed = is_untimed;
+  running.is_refused = false;
   if (!is_untimed) {
     running.began = BootClock::now();
-    if (interrupted && interrupted->place == running.place)
-      timeout = time_left(std::exchange(interrupted, std::nullopt)->deadline);
     running.timeout = timeout;
     running.has_interrupt = interpreter->has_job_interrupt();
   }
@@ -169,9 +150,22 @@ int finish(Value* timeout) {
   const int granted = interpreter->original<Finish>(running.operation)(timeout);
   has_returned = true;
   on_leaving();
-  if (running.is_refused && (is_untimed || interpreter->out_of_time() == 0)) {
-    interpreter->serve_event();
-    LARCH_CHECK(!is_untimed);  // It would go on without its names.
+  return granted;
+}
+
+// The engine takes any refusal for the end of the timeout, and a command that has none for granted.
+int finish(Value* timeout) {
+  // With no local name, the engine takes it for the command that frees every ZALLOCATE.
+  if (running.operation == Operation::zdeallocate && !running.names.empty() && interpreter->local_names() == 0)
+    hide_local_locks();
+  const bool is_untimed = timeout->is_number() && timeout->high_digits() == interpreter->layout().no_timeout;
+  if (interrupted && interrupted->place == running.place && !is_untimed)
+    timeout = time_left(std::exchange(interrupted, std::nullopt)->deadline);
+  int granted = attempt(timeout, is_untimed);
+  while (running.is_refused && (is_untimed || interpreter->out_of_time() == 0)) {
+    if (interpreter->has_job_interrupt()) interpreter->serve_event();
+    running.names.give_again(*interpreter);
+    granted = attempt(is_untimed ? timeout : time_left(deadline()), is_untimed);
   }
   running.timeout = nullptr;
   return granted;
@@ -181,21 +175,31 @@ int finish(Value* timeout) {
 
 void guard_lock_commands(const Interpreter& this_interpreter) {
   interpreter = &this_interpreter;
-  interpreter->before(Operation::unlock_all, [](Call& call) { begin(call.frame); });
+  interpreter->before(Operation::restart_point, [](Call& call) { restart_point = call.return_address; });
+  interpreter->before(Operation::unlock_all, [](Call& call) {
+    follows_restart_point(call);
+    begin(call.frame);
+  });
   interpreter->before(Operation::begin_locks, [](Call& call) {
+    // It may have come in a wait for Larch. A wait for the names would serve it, and work them out again.
+    if (follows_restart_point(call) && interpreter->has_job_interrupt()) interpreter->serve_event();
+    restart_point = 0;
     const SignalsPostponed postponed;
     begin(call.frame);
     unfinished.push_back({.frame = call.frame});
   });
-  interpreter->before(Operation::name_lock, add_name);
+  interpreter->before(Operation::name_lock, [](Call& call) {
+    check_has_all_names(call.frame);
+    if (!unfinished.empty()) unfinished.back().names.take(call);
+  });
   for (const Operation operation : {Operation::lock, Operation::add_lock, Operation::unlock,
                                     Operation::zallocate, Operation::zdeallocate}) {
     interpreter->before(operation, [operation](Call& call) {
       check_has_all_names(call.frame);
       const SignalsPostponed postponed;
-      const size_t repeats = unfinished.empty() ? 0 : most_repeats(unfinished.back().names);
+      running = {.operation = operation, .place = {call.frame, call.return_address}};
+      if (!unfinished.empty() && unfinished.back().frame == call.frame) running.names = std::move(unfinished.back().names);
       forget_deeper_than(call.frame + 1);
-      running = {.operation = operation, .place = {call.frame, call.return_address}, .most_repeats = repeats};
       ++number;
       call.target = reinterpret_cast<void*>(finish);
     });
@@ -212,7 +216,9 @@ void guard_lock_commands(const Interpreter& this_interpreter) {
 
 uint64_t lock_command_number() { return number; }
 
-size_t most_repeats_of_a_name() { return running.most_repeats; }
+bool lock_repeats_a_name_over(size_t most) { return running.names.repeats_one_over(most); }
+
+bool is_unlock_before_lock() { return restart_point != 0; }
 
 bool lock_must_end() {
   return (!running.is_untimed && interpreter->out_of_time() != 0) || interpreter->has_job_interrupt();

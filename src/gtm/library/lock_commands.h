@@ -10,11 +10,13 @@ void guard_lock_commands(const Interpreter& interpreter);
 
 // Changes with each such command.
 uint64_t lock_command_number();
-// How often the one that is running gave its most frequent name, in any regions.
-size_t most_repeats_of_a_name();
+// Of the one that is running, in any regions.
+bool lock_repeats_a_name_over(size_t most);
+// Whether all locks are being freed by a LOCK that goes on to take others.
+bool is_unlock_before_lock();
 // Whether its timeout has passed, or a job interrupt is to be served. Then refuse it, unless it needn't wait.
 bool lock_must_end();
-// If it was refused for an interrupt, it then starts again with the time that is left, as on a local file.
+// Unless its time is up, it then serves any interrupt and tries again, as on a local file.
 void on_lock_refused();
 // Call it if a command that has waited for a local name is refused or gets an error. It then frees that name.
 void on_failure_after_local_wait();

@@ -15,6 +15,7 @@
 
 #include "base/file.h"
 #include "gtm/library/interrupts.h"
+#include "gtm/library/lock_commands.h"
 
 namespace larch::gtm {
 namespace {
@@ -239,7 +240,9 @@ extern "C" void larch_probe_next(int /*count*/, const char* names) {
 extern "C" void larch_probe_guard(int /*count*/) {
   take([](Probe& probe) {
     find_restarting(probe);
-    guard_interrupts(*new Interpreter(layout_of(probe)));
+    const Interpreter& interpreter = *new Interpreter(layout_of(probe));
+    guard_interrupts(interpreter);
+    guard_lock_commands(interpreter);
   });
 }
 

@@ -134,14 +134,20 @@ Result Process::confirm_locks(const Condition& must_end) {
   return result ? std::move(*result) : unfinished_lock(must_end);
 }
 
+void Process::pass_on_warning() {
+  if (abandoned_.empty()) session().cancel_lock();
+}
+
 void Process::give_back(const std::vector<Key>& names) {
-  if (abandoned_.empty()) session_->cancel_lock();  // Passes on any warning that came with them.
+  may_have_deferred_ |= deferring_ && !names.empty();
   for (auto part = names.begin(); part != names.end();) {
     const auto end = part + std::min<ptrdiff_t>(names.end() - part, kMaxLockNames);
-    abandoned_.push_back(session_->give_back(Unlock{{std::exchange(part, end), end}}));
+    Command unlock = Unlock{{std::exchange(part, end), end}};
+    if (abandoned_.empty() && session().try_execute(unlock)) continue;
+    abandoned_.push_back(session_->give_back(std::get<Unlock>(std::move(unlock))));
   }
   const Condition at_once = [] { return true; };
-  if (!settle(ends_lock(at_once))) abandoned_.back().notify([] {});
+  if (!names.empty() && !settle(ends_lock(at_once))) abandoned_.back().notify([] {});
 }
 
 // Nobody will wait for it soon, so the client's thread has to send it.

@@ -45,7 +45,9 @@ class Process {
   Result lock(std::vector<Key> names, LockMode mode, const Condition& must_end);
   // The same, for names that it has already.
   Result confirm_locks(const Condition& must_end);
-  // Frees what a command that has failed was granted. That fails only once the session has ended.
+  // For the grant that it is about to give back: see that the next holder is warned of a dead one.
+  void pass_on_warning();
+  // Unlocks, and in an outage returns before that is done. It fails only once the session has ended.
   void give_back(const std::vector<Key>& names);
   // Lets the engine's signal handlers run while it waits, and calls `meanwhile` after them.
   Result await(Ticket ticket, const std::function<void()>& meanwhile = {});

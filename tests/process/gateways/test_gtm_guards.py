@@ -139,11 +139,12 @@ def test_an_interrupt_before_a_zdeallocate_repeats_nothing(gtm):
     assert m.run('set $zinterrupt="quit" ' + line) == "1"
 
 
-def test_interrupts_are_served_in_a_lock_wait_and_its_time_runs_on(cluster, gtm):
+@pytest.mark.parametrize("timeout", ["2", '"2s"', "7/3"])
+def test_interrupts_are_served_in_a_lock_wait_and_its_time_runs_on(gtm, timeout):
     holder, m = gtm.mumps(), gtm.mumps()
     holder.run("lock +^A")
     m.run('set $zinterrupt="set served=served+1 lock +^B:5 lock -^B",served=0')
-    m.start("set t=$zut lock +^A:2 write $test,$zut-t>1990000,served>1")
+    m.start(f"set t=$zut lock +^A:{timeout} write $test,$zut-t>1990000,served>1")
     deadline = time.monotonic() + 30
     while not m.finished(within=0.2):
         assert time.monotonic() < deadline
@@ -181,6 +182,15 @@ def test_a_timed_lock_ends_in_an_outage_and_a_late_grant_is_given_back(cluster, 
     for m in lines:
         assert m.run("set ^N($job)=1 lock +^A:30 write $test,^N($job) lock -^A") == "11"
     assert len(cluster.listing("locks", "^KEPT")) == 3
+
+
+def test_a_timed_lock_that_first_frees_others_ends_in_an_outage(cluster, gtm):
+    m, rival = gtm.mumps(), gtm.mumps()
+    m.run("lock ^OLD")
+    with outage(cluster):
+        m.start("lock ^NEW:.2 write $test")
+        assert m.result(within=7) == "0"
+    assert rival.run("lock +(^OLD,^NEW):30 write $test") == "1"
 
 
 def test_an_interrupt_is_served_in_a_lock_wait_in_an_outage(cluster, gtm):
@@ -355,15 +365,16 @@ def test_a_lock_that_fails_after_a_local_wait_keeps_just_what_it_had(gtm, comman
     assert is_free(holder, "(^TMP,^UTILITY)")
 
 
-def test_an_interrupt_after_a_local_wait_frees_that_name_until_the_lock_starts_again(cluster, gtm):
-    m, holder = wait_twice(gtm, 'set $zinterrupt="set ^IN=1 for  quit:$data(^OUT)  hang .05" lock +(^A,^TMP)')
+@pytest.mark.parametrize("timeout", ["", ":60"])
+def test_a_lock_holds_no_local_name_while_it_waits_for_larch(cluster, gtm, timeout):
+    names = '(^|"larch.gld"|A($increment(n)),^TMP,^TMP)'
+    m, holder = wait_twice(gtm, f"lock +{names}{timeout} write n")
     await_waiter(cluster, "^A")
-    m.process.send_signal(signal.SIGUSR1)
-    wait_for(lambda: holder.run("write $data(^IN)") == "1")
-    assert holder.run("lock +^TMP:0 write $test lock  set ^OUT=1") == "1"
-    assert m.result() == ""
-    assert not is_free(holder, "^TMP") and not is_free(holder, "^A")
-    m.run("lock -(^A,^TMP)")
+    assert holder.run("lock +^TMP:5 write $test lock") == "1"
+    assert m.result() == "1"
+    m.run("lock -^TMP")
+    assert not is_free(holder, "^TMP") and not is_free(holder, "^A(1)")
+    m.run("lock -(^A(1),^TMP)")
     assert is_free(holder, "(^A,^TMP)")
 
 

@@ -69,8 +69,8 @@ def test_a_merge_into_its_own_source_through_another_directory_changes_nothing(g
 def test_a_trigger_on_a_local_destination_may_use_larch(folder, make_directory):
     gtm = make_directory("--ignore-transactions", gtm_tmp=str(folder))  # Triggers need a path with no space.
     (gtm.folder / "copy.trg").write_text(
-        '+^TMP(n=:) -commands=set -xecute="set ^SEEN(n)=$data(^PAT(8)) merge ^LOG(n)=^PAT(8)"\n')
+        '+^TMP(n=:) -commands=set -xecute="set ^SEEN(n)=$data(^PAT(8)) set ^LOG(n,1)=$query(^PAT(7,2))"\n')
     gtm.tool("mupip", "trigger", "-triggerfile=copy.trg")
     m = gtm.mumps()
     assert m.run("set ^PAT(7,1)=1,^PAT(7,2)=2,^PAT(8,1)=3 merge ^TMP=^PAT(7)") == ""
-    assert m.run("write ^TMP(1),^TMP(2),^SEEN(2),^LOG(1,1),^LOG(2,1)") == "121033"
+    assert m.run("write ^TMP(1),^TMP(2),^SEEN(2),^LOG(1,1),^LOG(2,1)") == "1210^PAT(8,1)^PAT(8,1)"

@@ -1,6 +1,8 @@
 """Random programs with interrupts, traps, local names and changes of $ZGBLDIR, beside a local file."""
 
 import shutil
+import signal
+import time
 from random import Random
 
 import pytest
@@ -45,3 +47,35 @@ def test_eventful_programs_get_what_they_would_from_a_local_file(make_directory,
     assert all(int(run_both(process, f"write {count}")) > 10
                for process in range(3) for count in ["served", "rang"])
     assert "NODEFER" not in capfd.readouterr().err
+
+
+# Each list has ^A or ^TMP, whose holders count under it. A count that two shared would come out short.
+CONTENDER = """\
+contend(rounds) set $zinterrupt="if $increment(served)",(a,t)=0
+ for i=1:1:rounds do
+ . set names=$piece("^A ^TMP ^A,^TMP ^TMP,^A(1),^A ^Other,^TMP,^A"," ",i#5+1),list="("_names_")"
+ . if i#3 lock @("+"_list)
+ . else  for  lock @("+"_list_":.01") quit:$test
+ . if names["^A" set a=a+1,n=$get(^A) hang .001 set ^A=n+1
+ . if names["^TMP" set t=t+1,n=$get(^TMP) hang .001 set ^TMP=n+1
+ . lock @("-"_list)
+ write a," ",t," ",$get(served)>0
+"""
+
+
+def test_locks_over_all_regions_exclude_each_other_in_a_storm_of_interrupts(make_directory):
+    gtm = make_directory()
+    gtm.add_remote_region("Other")
+    (gtm.folder / "contend.m").write_text(CONTENDER)
+    gtm.tool("mumps", "contend.m")
+    workers = [gtm.mumps() for _ in range(4)]
+    for m in workers:
+        m.run('set $zinterrupt="quit"')
+        m.start("do contend^contend(100)")
+    deadline = time.monotonic() + 240
+    while busy := [m for m in workers if not m.finished(within=0.005)]:
+        assert time.monotonic() < deadline
+        for m in busy:
+            m.process.send_signal(signal.SIGUSR1)
+    assert [m.result() for m in workers] == ["80 80 1"] * 4
+    assert gtm.mumps().run('lock +(^A,^TMP,^Other):0 write $test," ",^A," ",^TMP') == "1 320 320"
