@@ -82,7 +82,7 @@ std::string Conversation::handle(gnp::LockRequest& request) {
   if (const auto refusal = process_.refusal_in_transaction()) return gnp::error_reply(*refusal);
   if (!locks_.error.empty()) return locks_.error;
   request_ = std::move(request);
-  return lock_reply(acquire(lock_must_end) ? LockReply::granted : LockReply::refused);
+  return lock_reply(acquire(/*may_wait=*/true) ? LockReply::granted : LockReply::refused);
 }
 
 std::vector<gnp::LockName> Conversation::whole_list(const std::vector<gnp::LockName>& last_part) {
@@ -90,10 +90,11 @@ std::vector<gnp::LockName> Conversation::whole_list(const std::vector<gnp::LockN
   return std::exchange(parts_, {});
 }
 
-bool Conversation::acquire(const Process::Condition& must_end) {
+bool Conversation::acquire(bool may_wait) {
+  const LockWait wait{lock_has_timed_out, [&] { return !may_wait || process_.interpreter().has_job_interrupt(); }};
   std::vector<Key> lacking = locks_.holds.lacking(request_.names);
-  Result result = lacking.empty() ? process_.confirm_locks(must_end)
-                                  : process_.lock(std::move(lacking), LockMode::exclusive, must_end);
+  Result result = lacking.empty() ? process_.confirm_locks(wait)
+                                  : process_.lock(std::move(lacking), LockMode::exclusive, wait);
   if (result.status == Status::lock_timeout) {
     on_lock_refused();
     return false;
@@ -115,7 +116,7 @@ std::string Conversation::handle(gnp::SuspendLock /*request*/) {
 
 // The engine may hold a local name by now, which the holder of these may want. So it is not to wait.
 std::string Conversation::handle(gnp::ResumeLock /*request*/) try {
-  if (locks_.error.empty() && acquire([] { return true; })) return lock_reply(LockReply::granted);
+  if (locks_.error.empty() && acquire(/*may_wait=*/false)) return lock_reply(LockReply::granted);
   on_failure_after_local_wait();
   return locks_.error.empty() ? lock_reply(LockReply::refused) : locks_.error;
 } catch (const Error&) {

@@ -42,7 +42,7 @@ class Conversation {
   std::string handle(gnp::ReleaseAll request);
 
   std::vector<gnp::LockName> whole_list(const std::vector<gnp::LockName>& last_part);
-  bool acquire(const Process::Condition& must_end);
+  bool acquire(bool may_wait);
   void undo_grants();
   void check_may_unlock() const;
   void unlock(const std::vector<Key>& names);

@@ -220,9 +220,7 @@ bool lock_repeats_a_name_over(size_t most) { return running.names.repeats_one_ov
 
 bool is_unlock_before_lock() { return restart_point != 0; }
 
-bool lock_must_end() {
-  return (!running.is_untimed && interpreter->out_of_time() != 0) || interpreter->has_job_interrupt();
-}
+bool lock_has_timed_out() { return !running.is_untimed && interpreter->out_of_time() != 0; }
 
 void on_lock_refused() { running.is_refused = true; }
 

@@ -14,9 +14,9 @@ uint64_t lock_command_number();
 bool lock_repeats_a_name_over(size_t most);
 // Whether all locks are being freed by a LOCK that goes on to take others.
 bool is_unlock_before_lock();
-// Whether its timeout has passed, or a job interrupt is to be served. Then refuse it, unless it needn't wait.
-bool lock_must_end();
-// Unless its time is up, it then serves any interrupt and tries again, as on a local file.
+// Whether it has a timeout, and that has passed.
+bool lock_has_timed_out();
+// Unless that is so, a command that is refused serves any job interrupt and tries again, as on a local file.
 void on_lock_refused();
 // Call it if a command that has waited for a local name is refused or gets an error. It then frees that name.
 void on_failure_after_local_wait();

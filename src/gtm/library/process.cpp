@@ -19,8 +19,8 @@ constexpr Duration kLongestWait = 100ms;
 constexpr Duration kLongestGoodbye = 5s;
 // A failover or an agent's restart raises no error. By now it is an outage.
 constexpr Duration kLongestDelay = 10s;
-// How long a lock call that is to end waits for its outcome. Most failovers are over by then.
-constexpr Duration kLongestCancel = 2s;
+// In an outage, a lock call that is to end waits this long for its outcome.
+constexpr Duration kLongestCancel = 1s;
 // There may be hundreds of processes, and what they keep is mostly an index of the agent's shared ranges.
 constexpr size_t kCacheBytes = 4 << 20;
 
@@ -34,6 +34,18 @@ Duration time_to_next_look() {
 }
 
 Result interrupted() { return Result::failure(Status::cancelled, "the wait for the cluster was interrupted"); }
+
+Result not_granted(const LockWait& wait) {
+  return wait.has_timed_out() || wait.must_yield()
+             ? Result::failure(Status::lock_timeout, "the time ran out")
+             : Result::failure(Status::cancelled, "the wait for the lock was interrupted");
+}
+
+// A timeout would tell the program that somebody has the lock.
+Result unanswered(const LockWait& wait) {
+  return wait.has_timed_out() ? Result::failure(Status::cancelled, "the time ran out while the cluster was away")
+                              : not_granted(wait);
+}
 
 }  // namespace
 
@@ -79,32 +91,31 @@ Process::Condition Process::ends_read() const {
   };
 }
 
-// A deferred write is awaited to its end, as it would be without deferral. Its barrier could not pass a call
-// that has been abandoned.
-Process::Condition Process::ends_lock(const Condition& must_end) const {
-  return [this, &must_end, last = kNever]() mutable {
-    if (last == kNever && (must_end() || must_stop_waiting())) last = BootClock::now() + kLongestCancel;
-    return BootClock::now() >= last && !session_->has_deferred();
+// A failover is only a delay, so the lease must be in doubt too. A deferred write is awaited to its end, as it
+// would be without deferral, and its barrier could not pass a call that has been abandoned.
+Process::Condition Process::ends_lock(Condition is_over) const {
+  return [this, is_over = std::move(is_over), last = kNever]() mutable {
+    if (last == kNever && is_over()) last = BootClock::now() + kLongestCancel;
+    return BootClock::now() >= last && session_->state() == SessionState::in_doubt && !session_->has_deferred();
   };
 }
 
-Result Process::unfinished_lock(const Condition& must_end) {
-  return must_end() ? Result::failure(Status::lock_timeout, "the time ran out")
-                    : Result::failure(Status::cancelled, "the wait for the lock was interrupted");
+Process::Condition Process::is_over(const LockWait& wait) const {
+  return [this, &wait] { return wait.has_timed_out() || wait.must_yield() || must_stop_waiting(); };
 }
 
-Result Process::lock(std::vector<Key> names, LockMode mode, const Condition& must_end) {
-  const auto is_over = [&] { return must_end() || must_stop_waiting(); };
+Result Process::lock(std::vector<Key> names, LockMode mode, const LockWait& wait) {
+  const Condition must_end = is_over(wait);
   const Condition gives_up = ends_lock(must_end);
-  if (!settle(gives_up)) return unfinished_lock(must_end);
+  if (!settle(gives_up)) return unanswered(wait);
   may_have_deferred_ = deferring_;
   for (std::optional<Instant> deadlocked_since;; run_postponed_handlers()) {
-    bool over = is_over();
+    bool over = must_end();
     Command command = Lock{names, mode, over ? Timeout(0ms) : Timeout()};
     if (std::optional<Result> covered = session().try_execute(command)) return std::move(*covered);
     Ticket ticket = session().start(std::move(command));
     std::optional<Result> result = await_until(ticket, [&] {
-      if (!over && (over = is_over())) session_->cancel_lock();
+      if (!over && (over = must_end())) session_->cancel_lock();
       return gives_up();
     });
     if (!result) {
@@ -112,12 +123,12 @@ Result Process::lock(std::vector<Key> names, LockMode mode, const Condition& mus
       session_->cancel_lock(ticket.call());
       abandoned_.push_back(std::move(ticket));
       abandon(session_->start(Unlock{std::move(names), mode}));
-      return unfinished_lock(must_end);
+      return unanswered(wait);
     }
     const Status status = result->status;
     if (status != Status::deadlock && status != Status::cancelled && status != Status::lock_timeout)
       return std::move(*result);
-    if (over || must_end()) return unfinished_lock(must_end);
+    if (over || wait.has_timed_out()) return not_granted(wait);
     deadlocked_since = deadlocked_since.value_or(BootClock::now());
     if (BootClock::now() - *deadlocked_since >= gnp::kDeadlockPatience) return std::move(*result);
     std::this_thread::sleep_for(gnp::kDeadlockRetry);
@@ -125,13 +136,13 @@ Result Process::lock(std::vector<Key> names, LockMode mode, const Condition& mus
 }
 
 // They are held only if the session still is, and any read finds that out.
-Result Process::confirm_locks(const Condition& must_end) {
+Result Process::confirm_locks(const LockWait& wait) {
   if (state() == SessionState::live) return {};
-  const Condition gives_up = ends_lock(must_end);
-  if (!settle(gives_up)) return unfinished_lock(must_end);
+  const Condition gives_up = ends_lock(is_over(wait));
+  if (!settle(gives_up)) return unanswered(wait);
   Ticket ticket = session().start(Read(Get{Key::of("%")}));
   std::optional<Result> result = await_until(ticket, gives_up);
-  return result ? std::move(*result) : unfinished_lock(must_end);
+  return result ? std::move(*result) : unanswered(wait);
 }
 
 void Process::pass_on_warning() {
@@ -146,8 +157,7 @@ void Process::give_back(const std::vector<Key>& names) {
     if (abandoned_.empty() && session().try_execute(unlock)) continue;
     abandoned_.push_back(session_->give_back(std::get<Unlock>(std::move(unlock))));
   }
-  const Condition at_once = [] { return true; };
-  if (!names.empty() && !settle(ends_lock(at_once))) abandoned_.back().notify([] {});
+  if (!names.empty() && !settle(ends_lock([] { return true; }))) abandoned_.back().notify([] {});
 }
 
 // Nobody will wait for it soon, so the client's thread has to send it.

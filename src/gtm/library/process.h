@@ -10,6 +10,11 @@
 
 namespace larch::gtm {
 
+struct LockWait {
+  std::function<bool()> has_timed_out;
+  std::function<bool()> must_yield = [] { return false; };  // The caller will ask again.
+};
+
 // This M process: its one session, and what the engine is in the middle of. It is never destroyed, since the
 // engine uses it until the very end. Except for the questions about the engine, call it with signals
 // postponed.
@@ -32,19 +37,17 @@ class Process {
   bool is_exiting() const { return exiting_; }
   void on_exit() { exiting_ = true; }
 
-  using Condition = std::function<bool()>;
-
   Session& session();  // Opened at first use. It waits for the outcome of any abandoned lock call.
   SessionState state() { return (session_ ? *session_ : session()).state(); }
   // In an outage, Ctrl-C and $ZTIMEOUT end either as `cancelled`.
   Result read(const Read& read);
   Result read_page(Walk& walk);
   Result execute(Command command);
-  // Waits until the lock is granted or it `must_end`, and then ends as `lock_timeout`. Ctrl-C and $ZTIMEOUT
-  // end it as `cancelled`. If the cluster doesn't soon confirm either, a later grant is given back.
-  Result lock(std::vector<Key> names, LockMode mode, const Condition& must_end);
+  // Waits until the lock is granted or the wait is over, and then ends as `lock_timeout`. Ctrl-C and $ZTIMEOUT
+  // end it as `cancelled`, and so does a timeout in an outage. A grant that comes after that is given back.
+  Result lock(std::vector<Key> names, LockMode mode, const LockWait& wait);
   // The same, for names that it has already.
-  Result confirm_locks(const Condition& must_end);
+  Result confirm_locks(const LockWait& wait);
   // For the grant that it is about to give back: see that the next holder is warned of a dead one.
   void pass_on_warning();
   // Unlocks, and in an outage returns before that is done. It fails only once the session has ended.
@@ -67,10 +70,12 @@ class Process {
   void close();
 
  private:
+  using Condition = std::function<bool()>;
+
   bool must_stop_waiting() const;
   Condition ends_read() const;
-  Condition ends_lock(const Condition& must_end) const;
-  static Result unfinished_lock(const Condition& must_end);
+  Condition ends_lock(Condition is_over) const;
+  Condition is_over(const LockWait& wait) const;
   void abandon(Ticket ticket);
   bool settle(const Condition& gives_up);
   std::optional<Result> await_until(Ticket& ticket, const Condition& gives_up);

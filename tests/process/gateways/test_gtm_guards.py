@@ -1,5 +1,6 @@
 """Paths on which GT.M would treat Larch's regions otherwise than a local file."""
 
+import contextlib
 import shutil
 import signal
 import socket
@@ -164,48 +165,67 @@ def test_a_lock_that_an_interrupt_left_has_its_whole_time_when_it_next_runs(clus
     assert m.result() == "01"
 
 
+@contextlib.contextmanager
+def standstill(cluster):
+    """An outage in which no lease runs."""
+    for server in cluster.servers.values():
+        server.pause()
+    try:
+        yield
+    finally:
+        for server in cluster.servers.values():
+            server.resume()
+
+
 @pytest.mark.parametrize("options", [[], ["--defer-writes"]])
 def test_a_timed_lock_ends_in_an_outage_and_a_late_grant_is_given_back(cluster, make_directory, options):
     gtm = make_directory(*options)
-    holder, free, busy, sharer = (gtm.mumps() for _ in range(4))
+    holder = gtm.mumps()
     holder.run("lock +^BUSY")
-    lines = {free: "lock +^A:.2 write $test", busy: "lock +^BUSY:0 write $test",
-             sharer: 'do &larch.share("^S",.2,.granted) write granted'}
-    for m in lines:
+    lines = ["lock +^A:.2", "lock +^BUSY:0", 'do &larch.share("^S",.2,.granted)', "lock +(^B,^TMP):1"]
+    waiters = {gtm.mumps(): line for line in lines}
+    for m in waiters:
         m.run("lock +^KEPT($job)")
-    with outage(cluster):
-        for _ in range(2):
-            for m, line in lines.items():
+    with standstill(cluster):
+        for patience in 30, 5:  # At first it might be only a failover.
+            for m, line in waiters.items():
                 m.start(line)
-            assert [m.result(within=4) for m in lines] == ["0"] * 3
-    assert holder.run("lock +(^A,^S):30 write $test lock") == "1"
-    for m in lines:
+            for m, line in waiters.items():
+                assert ("ZCSTATUSRET" if "share" in line else "cluster was away") in m.result(patience), line
+    assert holder.run("lock +(^A,^B,^S,^TMP):30 write $test lock") == "1"
+    for m in waiters:
         assert m.run("set ^N($job)=1 lock +^A:30 write $test,^N($job) lock -^A") == "11"
-    assert len(cluster.listing("locks", "^KEPT")) == 3
+    assert len(cluster.listing("locks", "^KEPT")) == len(lines)
 
 
-def test_a_timed_lock_that_first_frees_others_ends_in_an_outage(cluster, gtm):
-    m, rival = gtm.mumps(), gtm.mumps()
-    m.run("lock ^OLD")
-    with outage(cluster):
-        m.start("lock ^NEW:.2 write $test")
-        assert m.result(within=7) == "0"
-    assert rival.run("lock +(^OLD,^NEW):30 write $test") == "1"
-
-
-def test_an_interrupt_is_served_in_a_lock_wait_in_an_outage(cluster, gtm):
-    m, rival = gtm.mumps(), gtm.mumps()
-    m.run('set $zinterrupt="write ""served"",!",x=$data(^A)')
-    with outage(cluster):
+def test_an_outage_keeps_no_lock_from_its_timeout_or_an_interrupt(cluster, gtm):
+    replacer, owner, m, rival = (gtm.mumps() for _ in range(4))
+    replacer.run("lock ^OLD")
+    owner.run("lock ^OWN")
+    m.run('set $zinterrupt="write ""served"",!"')
+    with standstill(cluster):
+        replacer.start("lock ^NEW:.2")
         assert m.run("write ! lock +^A") == ""
-        assert not m.finished(within=0.5)
+        assert not m.finished(within=1)
         m.process.send_signal(signal.SIGUSR1)
-        assert m.result(within=5) == "served"
-        assert not m.finished(within=0.5)
+        assert m.result(within=30) == "served"
+        assert "cluster was away" in replacer.result(within=30)
+        assert "cluster was away" in owner.run("hang 2 lock +^OWN:0")
+        assert not m.finished(within=0)
     assert m.result() == ""
-    assert not is_free(rival, "^A")
+    assert not is_free(rival, "^A") and not is_free(rival, "^OWN")
     m.run("lock -^A")
-    assert is_free(rival, "^A")
+    owner.run("lock -^OWN")
+    assert rival.run("lock +(^A,^OLD,^NEW,^OWN):30 write $test") == "1"
+
+
+def test_a_short_outage_only_delays_a_timed_lock(cluster, gtm):
+    m = gtm.mumps()
+    m.run("")
+    with outage(cluster):
+        m.start("lock +^A:0 write $test")
+        assert not m.finished(within=3)
+    assert m.result() == "1"
 
 
 def test_a_merge_ends_in_a_storm_of_interrupts(open_either):
