@@ -4,7 +4,7 @@
 
 **Cause.** GT.M looks for a pending event inside the loops of `MERGE` and `ZWRITE`. It serves it, and goes back to the last restart point, which is before the arguments, or even in an earlier command. On a file the window is microseconds. With Larch it is every wait on the line.
 
-**Fix.** The three functions that look are made to read a word of the library's instead, which shows only Ctrl-C and a hang-up. The event is then served at the next line. The probe finds them from the stacks of three restarts, and then tries the result.
+**Fix.** The three functions that look are made to read a word of the library's instead, which shows only [the events that end a command](bug-merge-misses-events.md). The event is then served at the next line. The probe finds them from the stacks of three restarts, and then tries the result.
 Since events now wait longer, two can meet, and GT.M has room for one. So a job interrupt makes way for `$ZTIMEOUT`, and is sent again after it.
 
 **Test.** `test_an_interrupt_in_a_lock_wait_never_repeats_what_follows`, `test_ztimeout_in_an_outage_never_repeats_a_merge`, `test_an_interrupt_and_ztimeout_in_one_wait_are_both_served`, `test_ctrl_c_still_ends_a_merge`.

@@ -1,16 +1,17 @@
-# M's `MERGE` can leave part of a copy
+# M's `MERGE` left part of a copy
 
-**Open.** **Found by** the developers of the GT.M connector, who put it in the manual.
+**Found by** the developers of the GT.M connector. A crash, an expired session or an error at one node kept the nodes before it. It also failed if the node *after* its source was too long for GT.M.
 
-**How it shows.** A `MERGE` that ends midway keeps the nodes that it had copied. A crash of the program, an expired session or an error at one node ends it so. A failover only delays it.
+**Cause.** GT.M sends `$DATA` of the source, and then a `$QUERY` and a set for each node. It stops at the first node outside the source, whose value it is sent too.
 
-**Cause.** GT.M sends a `$QUERY` and a set for each node. Each request is whole, and Larch's own merge is atomic, but the engine never asks for one. A local GT.M file behaves alike.
-Still, a programmer who reads that a merge is never half-applied will think of this command.
+**Fix.** The library wraps the operation, and reads its operands from those requests. The first set, less the subscripts below the source, is the destination. It sends one merge, and says that no node follows.
+Sets from a variable or a file are gathered into an atomic group. That is sent inside one more `$DATA`, since only a reply can raise an error. The node after the source comes with no value.
 
-**Test.** `test_a_merge_that_ends_midway_copies_nothing`, an expected failure. It ends the command with a key that is too long, since a kill would be a race.
+**Test.** `tests/process/gateways/test_gtm_merge.py`.
 
-**On the port no fix is possible.** GNP has no message for a merge, and nothing marks where its sets begin or end.
+**What stays.** A copy from elsewhere of over 4,096 nodes or 2 MiB takes several groups. A local file leaves a part at any size (`test_on_a_local_file_it_leaves_a_part`), and a refusal would stop programs that work.
+Without the library no fix is possible: GNP has no message for a merge, and nothing marks where its sets begin or end.
 
-**In the library one is.** The probe already finds the engine's function for `MERGE`, for [the guard on interrupts](bug-interrupt-reruns-merge.md). It would also have to find the two saved operands.
-Between globals in Larch, the library would then send one merge, skip the engine's loop, and set the naked indicator as the engine does. From a local variable or file it would gather the sets into one atomic group,
-and refuse a copy that is too large for one. That last part would stop programs that work today. It was not tried. Until then the call-out `merge` is atomic.
+**Cost.** Ctrl-C can't end a merge within Larch, which is one request. With deferral that request is awaited.
+
+**Wrong guesses.** The operands need no probe. And a long jump doesn't mean that the command has ended, as the engine also jumps to read a local file again. Dropping the gathered sets there would lose them, so after a jump the library looks for the command on the stack.

@@ -11,10 +11,6 @@ No fix has been tried for these. The causes are the finders', mostly from readin
 | Links | A far, thin link is taken for a dead one | The agent's limit on silence is a fixed 800 ms. |
 | | *New:* a link that falls to 1 Mbit/s starves pings, and the client stays with that agent | The allowance has let out 2 MB at the old pace, and `Alive` renews the client's patience without bound. |
 | | A new attachment waits behind the old one's calls | `Attach` and `Detached` drain the whole queue first. |
-| M | *New:* `MERGE` misses `$ZMAXTPTIME`, and can drop an interrupt | The guard removes the engine's look for any pending event, and a `$ZTIMEOUT` that is cancelled on that line takes the others along. |
-| | An interrupt reruns a `LOCK` of a local name | A wait for Larch holds it back until the engine's own wait. |
-| | Repeated names beside other regions' are miscounted, or (*new*) refused | The count is compared for the whole list. |
-| | `$ZTIMEOUT` misses walks and reads behind deferred writes; root's first `gtm-env` locks users out; `gtm-check` misses some strings | Each fix covered only the reported path. |
 | The tools | An unreadable manifest blocks the rest | Only checksum damage is passed over. |
 | | Root's first backup blocks the service, and (*new*) fails under a private parent | Root makes `files` before it looks at the owner, and then uses the whole path as that user. |
 | | `restore --check` calls a gap damage | It reads on from a newest backup that lies in the gap. |
