@@ -141,7 +141,8 @@ class LineChecker {
     if (abbreviates(word, "XECUTE", 1)) {
       check_code_from(argument, 0);
     } else if (abbreviates(word, "ZBREAK", 2) || abbreviates(word, "ZSTEP", 3)) {
-      const auto colon = std::ranges::find_if(argument, [](const Token& token) { return token.depth == 0 && token.is(':'); });
+      const auto colon = std::ranges::find_if(
+          argument, [](const Token& token) { return token.depth == 0 && token.is(':'); });
       check_code_from(argument, colon - argument.begin() + 1);
     } else if (abbreviates(word, "SET", 1)) {
       check_assignment(argument);
@@ -178,20 +179,21 @@ class LineChecker {
     }
   }
 
-  // In an expression whose value is code. A string after `_` may begin in the middle of a command, and one in a
-  // subscript or in most functions is no code at all.
+  // In an expression whose value is code. A string after `_` may begin in the middle of a command, and one in
+  // a subscript or in most functions is no code at all.
   void check_code_from(const Tokens& tokens, size_t start) {
     std::vector<bool> yields{true};  // For each open parenthesis, whether what is in it may be the value.
     for (size_t at = start; at < tokens.size(); ++at) {
       const Token& token = tokens[at];
       const Token* const before = at > start ? &tokens[at - 1] : nullptr;
       if (token.is('(')) {
-        yields.push_back(yields.back() && (before == nullptr || before->kind == Kind::symbol ||
-                                           is_special(*before, "$SELECT", 2) || is_special(*before, "$GET", 2)));
+        yields.push_back(yields.back() &&
+                         (before == nullptr || before->kind == Kind::symbol ||
+                          is_special(*before, "$SELECT", 2) || is_special(*before, "$GET", 2)));
       } else if (token.is(')') && yields.size() > 1) {
         yields.pop_back();
-      } else if (yields.back() && (before == nullptr || before->is('(') || before->is(':') || before->is(',') ||
-                                   token.text.starts_with(' '))) {
+      } else if (yields.back() && (before == nullptr || before->is('(') || before->is(':') ||
+                                   before->is(',') || token.text.starts_with(' '))) {
         check_code_in(token);
       }
     }

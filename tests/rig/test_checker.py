@@ -114,7 +114,8 @@ def gateway_holder():
 
 
 def gave_up(outcome):
-    return [gateway("gtm").call(1, 3, "lock exclusive /1 1000", outcome), taker(4, outcome="lock_timeout")]
+    return [gateway("gtm").call(0, 1, "get /1").call(1, 3, "lock exclusive /1 1000", outcome),
+            taker(4, outcome="lock_timeout")]
 
 
 def gateway_taker(time):
@@ -258,7 +259,7 @@ PAIRS = {
                                 [holder(), Client().writes(0, 20), taker(15, outcome="lock_timeout")]),
     "lock kept after its unlock": ("locks-come-free", [holder_until_5(), taker(4, outcome="lock_timeout")],
                                    [holder_until_5(), taker(6, outcome="lock_timeout")]),
-    "lock kept after a timeout": ("locks-come-free", gave_up("cancelled"), gave_up("unavailable")),
+    "lock kept after a timeout": ("locks-come-free", gave_up("cancelled"), gave_up("lock_timeout")),
     "early timeout": ("timeouts-never-early",
                       [holder(), Client().call(2, 3, "lock shared /1 1000", "lock_timeout")],
                       [holder(), Client().call(2, 2.9, "lock shared /1 1000", "lock_timeout")]),

@@ -91,7 +91,8 @@ std::vector<gnp::LockName> Conversation::whole_list(const std::vector<gnp::LockN
 }
 
 bool Conversation::acquire(bool may_wait) {
-  const LockWait wait{lock_has_timed_out, [&] { return !may_wait || process_.interpreter().has_job_interrupt(); }};
+  const LockWait wait{lock_has_timed_out,
+                      [&] { return !may_wait || process_.interpreter().has_job_interrupt(); }};
   std::vector<Key> lacking = locks_.holds.lacking(request_.names);
   Result result = lacking.empty() ? process_.confirm_locks(wait)
                                   : process_.lock(std::move(lacking), LockMode::exclusive, wait);

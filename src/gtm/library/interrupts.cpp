@@ -17,8 +17,9 @@ void (*cancel_timer)(uintptr_t name) = nullptr;
 // What MERGE and ZWRITE read in place of the pending event. It still shows them those that end a command for
 // good, such as Ctrl-C and $ZMAXTPTIME. The others are served at the start of the next line.
 volatile int32_t final_event = 0;
-constexpr std::array kReadersOfFinalEvent{Operation::merge, Operation::zwrite_local, Operation::zwrite_global,
-                                          Operation::zwrite_pattern, Operation::zshow, Operation::job_exam};
+constexpr std::array kReadersOfFinalEvent{Operation::merge,         Operation::zwrite_local,
+                                          Operation::zwrite_global, Operation::zwrite_pattern,
+                                          Operation::zshow,         Operation::job_exam};
 
 // The engine has room for one pending event, and a second replaces it. So a job interrupt makes way, and is
 // sent again once the other has gone.

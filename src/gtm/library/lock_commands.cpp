@@ -156,7 +156,8 @@ int attempt(Value* timeout, bool is_untimed) {
 // The engine takes any refusal for the end of the timeout, and a command that has none for granted.
 int finish(Value* timeout) {
   // With no local name, the engine takes it for the command that frees every ZALLOCATE.
-  if (running.operation == Operation::zdeallocate && !running.names.empty() && interpreter->local_names() == 0)
+  if (running.operation == Operation::zdeallocate && !running.names.empty() &&
+      interpreter->local_names() == 0)
     hide_local_locks();
   const bool is_untimed = timeout->is_number() && timeout->high_digits() == interpreter->layout().no_timeout;
   if (interrupted && interrupted->place == running.place && !is_untimed)
@@ -198,7 +199,8 @@ void guard_lock_commands(const Interpreter& this_interpreter) {
       check_has_all_names(call.frame);
       const SignalsPostponed postponed;
       running = {.operation = operation, .place = {call.frame, call.return_address}};
-      if (!unfinished.empty() && unfinished.back().frame == call.frame) running.names = std::move(unfinished.back().names);
+      if (!unfinished.empty() && unfinished.back().frame == call.frame)
+        running.names = std::move(unfinished.back().names);
       forget_deeper_than(call.frame + 1);
       ++number;
       call.target = reinterpret_cast<void*>(finish);

@@ -31,8 +31,10 @@ void LockNames::take(Call& call) {
   call.skip();
   const SignalsPostponed postponed;
   Name& name = names_.emplace_back();
-  if (values[0] != nullptr) name.directory = {std::string(values[0]->string()), std::string(values[1]->string())};
-  for (int index = name.directory ? 2 : 1; index < count; ++index) name.parts.emplace_back(values[index]->string());
+  if (values[0] != nullptr)
+    name.directory = {std::string(values[0]->string()), std::string(values[1]->string())};
+  for (int index = name.directory ? 2 : 1; index < count; ++index)
+    name.parts.emplace_back(values[index]->string());
 }
 
 void LockNames::give_again(const Interpreter& interpreter) const {

@@ -33,7 +33,9 @@ Duration time_to_next_look() {
   return left > 0s ? std::min<Duration>(left + 100us, kLongestWait) : kLongestWait;
 }
 
-Result interrupted() { return Result::failure(Status::cancelled, "the wait for the cluster was interrupted"); }
+Result interrupted() {
+  return Result::failure(Status::cancelled, "the wait for the cluster was interrupted");
+}
 
 Result not_granted(const LockWait& wait) {
   return wait.has_timed_out() || wait.must_yield()
@@ -43,8 +45,9 @@ Result not_granted(const LockWait& wait) {
 
 // A timeout would tell the program that somebody has the lock.
 Result unanswered(const LockWait& wait) {
-  return wait.has_timed_out() ? Result::failure(Status::cancelled, "the time ran out while the cluster was away")
-                              : not_granted(wait);
+  return wait.has_timed_out()
+             ? Result::failure(Status::cancelled, "the time ran out while the cluster was away")
+             : not_granted(wait);
 }
 
 }  // namespace
@@ -91,12 +94,13 @@ Process::Condition Process::ends_read() const {
   };
 }
 
-// A failover is only a delay, so the lease must be in doubt too. A deferred write is awaited to its end, as it
-// would be without deferral, and its barrier could not pass a call that has been abandoned.
+// A failover is only a delay, so the lease must be in doubt too. A deferred write is awaited to its end, as
+// it would be without deferral, and its barrier could not pass a call that has been abandoned.
 Process::Condition Process::ends_lock(Condition is_over) const {
   return [this, is_over = std::move(is_over), last = kNever]() mutable {
     if (last == kNever && is_over()) last = BootClock::now() + kLongestCancel;
-    return BootClock::now() >= last && session_->state() == SessionState::in_doubt && !session_->has_deferred();
+    return BootClock::now() >= last && session_->state() == SessionState::in_doubt &&
+           !session_->has_deferred();
   };
 }
 

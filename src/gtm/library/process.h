@@ -43,8 +43,9 @@ class Process {
   Result read(const Read& read);
   Result read_page(Walk& walk);
   Result execute(Command command);
-  // Waits until the lock is granted or the wait is over, and then ends as `lock_timeout`. Ctrl-C and $ZTIMEOUT
-  // end it as `cancelled`, and so does a timeout in an outage. A grant that comes after that is given back.
+  // Waits until the lock is granted or the wait is over, and then ends as `lock_timeout`. Ctrl-C and
+  // $ZTIMEOUT end it as `cancelled`, and so does a timeout in an outage. A grant that comes after that is
+  // given back.
   Result lock(std::vector<Key> names, LockMode mode, const LockWait& wait);
   // The same, for names that it has already.
   Result confirm_locks(const LockWait& wait);

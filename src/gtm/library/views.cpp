@@ -35,9 +35,16 @@ bool is_keyword(const Value* given, std::string_view keyword, size_t least) {
 }
 
 // Each of these works on a region's file, and crashes if it has none.
-constexpr auto kFileKeywords = std::to_array<std::pair<std::string_view, size_t>>(
-    {{"DBFLUSH", 3}, {"DBSYNC", 3}, {"EPOCH", 1}, {"FLUSH", 2}, {"GVSRESET", 4}, {"JNLERROR", 4},
-     {"JNLFLUSH", 5}, {"NOSTATSHARE", 3}, {"POOLLIMIT", 2}, {"STATSHARE", 3}});
+constexpr auto kFileKeywords = std::to_array<std::pair<std::string_view, size_t>>({{"DBFLUSH", 3},
+                                                                                   {"DBSYNC", 3},
+                                                                                   {"EPOCH", 1},
+                                                                                   {"FLUSH", 2},
+                                                                                   {"GVSRESET", 4},
+                                                                                   {"JNLERROR", 4},
+                                                                                   {"JNLFLUSH", 5},
+                                                                                   {"NOSTATSHARE", 3},
+                                                                                   {"POOLLIMIT", 2},
+                                                                                   {"STATSHARE", 3}});
 
 // The arguments are their count, the keyword, and perhaps a list of regions.
 void leave_out_remote_regions(const Interpreter& interpreter, Call& call) {
@@ -79,7 +86,8 @@ void refuse_remote_tree(const Interpreter& interpreter, Call& call, int place) {
   static Value refusal = Value::of("YDIRTREE of a global that is in no local file");
   Value*& keyword = call.argument<Value*>(place);
   if (call.argument<int>(0) <= place || !is_keyword(keyword, "YDIRTREE", 6)) return;
-  const std::string_view regions = view(interpreter, "REGION", "^", call.argument<Value*>(place + 1)->string());
+  const std::string_view regions =
+      view(interpreter, "REGION", "^", call.argument<Value*>(place + 1)->string());
   if (regions.find(',') == std::string_view::npos && is_remote(interpreter, regions)) keyword = &refusal;
 }
 

@@ -30,8 +30,8 @@ std::vector<std::string> split(const std::string& list) {
 }  // namespace
 
 std::string Layout::text() const {
-  return fmt::format("{} {} {} {} {} {} {} {} {} {} {} {} {} {}", build, transaction_level, out_of_time, event,
-                     job_interrupt, job, lock_timer, timer_event, local_names, local_locks, no_timeout,
+  return fmt::format("{} {} {} {} {} {} {} {} {} {} {} {} {} {}", build, transaction_level, out_of_time,
+                     event, job_interrupt, job, lock_timer, timer_event, local_names, local_locks, no_timeout,
                      fmt::join(operations, " "), fmt::join(restarting, " "), serve_event);
 }
 

@@ -57,9 +57,11 @@ enum class Operation : uint8_t {
   restart_point,
 };
 inline constexpr auto kOperationNames = std::to_array<std::string_view>(
-    {"begin_locks", "name_lock", "lock", "add_lock", "unlock", "unlock_all", "zallocate", "zdeallocate",
-     "hang", "read", "read_length", "read_character", "open", "close", "job", "control", "view",
-     "view_function", "call_out", "merge", "data", "zwrite_local", "zwrite_global", "zwrite_pattern", "zshow", "job_exam", "set_special", "zgoto_level", "zgoto_label", "restart_point"});
+    {"begin_locks", "name_lock",   "lock",        "add_lock",     "unlock",        "unlock_all",
+     "zallocate",   "zdeallocate", "hang",        "read",         "read_length",   "read_character",
+     "open",        "close",       "job",         "control",      "view",          "view_function",
+     "call_out",    "merge",       "data",        "zwrite_local", "zwrite_global", "zwrite_pattern",
+     "zshow",       "job_exam",    "set_special", "zgoto_level",  "zgoto_label",   "restart_point"});
 // Those that may start a timer, and then wait for the world. `control` is WRITE /WAIT and its like.
 inline constexpr std::array kWaits{
     Operation::hang, Operation::read,  Operation::read_length, Operation::read_character,
@@ -80,7 +82,7 @@ struct Layout {
   uint32_t no_timeout = 0;     // The digits of the timeout of a LOCK that has none.
   std::array<size_t, kOperationNames.size()> operations{};  // Each one's entry in the table.
   std::array<size_t, 3> restarting{};  // The functions in which MERGE and the two ZWRITEs look for an event.
-  size_t serve_event = 0;  // The function that serves one.
+  size_t serve_event = 0;              // The function that serves one.
 
   std::string text() const;
   static Layout parse(const std::string& text);  // Throws std::runtime_error.

@@ -105,7 +105,8 @@ def test_zmaxtptime_ends_a_transaction_in_a_merge_or_a_zwrite(gtm, command):
     m.run('for i=1:1:100000 set a(i)=i')
     m.run('set f="/dev/null" open f')
     busy = " ".join([command] * 700)
-    said = m.run(f'set $etrap="use $p "_$etrap,$zmaxtptime=1 use f tstart () set ^TMP=1 {busy} tcommit  use $p')
+    said = m.run('set $etrap="use $p "_$etrap,$zmaxtptime=1 use f'
+                 f" tstart () set ^TMP=1 {busy} tcommit  use $p")
     assert "TPTIMEOUT" in said
 
 
@@ -140,11 +141,12 @@ def test_an_interrupt_before_a_zdeallocate_repeats_nothing(gtm):
     assert m.run('set $zinterrupt="quit" ' + line) == "1"
 
 
-@pytest.mark.parametrize("timeout", ["2", '"2s"', "7/3"])
-def test_interrupts_are_served_in_a_lock_wait_and_its_time_runs_on(gtm, timeout):
+@pytest.mark.parametrize("timeout, handler", [("2", "lock +^B:5 lock -^B"), ('"2s"', "if $zjobexam()"),
+                                              ("7/3", "merge copy=^B hang .01")])
+def test_interrupts_are_served_in_a_lock_wait_and_its_time_runs_on(gtm, timeout, handler):
     holder, m = gtm.mumps(), gtm.mumps()
     holder.run("lock +^A")
-    m.run('set $zinterrupt="set served=served+1 lock +^B:5 lock -^B",served=0')
+    m.run(f'set $zinterrupt="set served=served+1 {handler}",served=0')
     m.start(f"set t=$zut lock +^A:{timeout} write $test,$zut-t>1990000,served>1")
     deadline = time.monotonic() + 30
     while not m.finished(within=0.2):

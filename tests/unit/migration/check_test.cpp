@@ -35,13 +35,15 @@ TEST(GtmCheck, TransactionsAreFoundInEverySpelling) {
 TEST(GtmCheck, CodeIsFoundInEveryKindOfTrap) {
   for (const char* line :
        {R"( open f:(readonly:exception="tro"))", R"( u f:exc="tro")", R"( c f:EXCEPTION="tro")",
-        R"( s $ztimeout="5:tro")", R"( s $ztimeout=n_":tro")", R"( s (old,$et)="tro")", R"( x ("tro"))", R"( s $ztim="5:tro")", R"x( s $ztimeout=n_":"_"tro:$tlevel")x", R"( x $s(a:"tro",1:""))",
- R"( x $g(code,"tro"))", R"( x "w 1"_$s(a:" tro",1:""))", R"( s $zstep="tro")", R"( zstep into:"tro")", R"( zb a^b:"tro":2)", R"( s $ztexit="tro")"}) {
+        R"( s $ztimeout="5:tro")", R"( s $ztimeout=n_":tro")", R"( s (old,$et)="tro")", R"( x ("tro"))",
+        R"( s $ztim="5:tro")", R"x( s $ztimeout=n_":"_"tro:$tlevel")x", R"( x $s(a:"tro",1:""))",
+        R"( x $g(code,"tro"))", R"( x "w 1"_$s(a:" tro",1:""))", R"( s $zstep="tro")", R"( zstep into:"tro")",
+        R"( zb a^b:"tro":2)", R"( s $ztexit="tro")"}) {
     EXPECT_EQ(found(line), "transaction: TROLLBACK") << line;
   }
   EXPECT_EQ(found(" s (old,$zgbldir)=g"), "other-database: SET $ZGBLDIR");
-  for (const char* line :
-       {R"( o "tro":(exc="q":command="tro"))", R"( s a($et)="tro",(b,c)=$zgbldir)", " x (", R"( x code("tro"))", R"( x $p(a,"tro"))", R"( x "s a="_"tro")", " zb a^b"})
+  for (const char* line : {R"( o "tro":(exc="q":command="tro"))", R"( s a($et)="tro",(b,c)=$zgbldir)", " x (",
+                           R"( x code("tro"))", R"( x $p(a,"tro"))", R"( x "s a="_"tro")", " zb a^b"})
     EXPECT_EQ(found(line), "") << line;
 }
 
