@@ -58,7 +58,7 @@ uint16_t port_of(std::string_view address) {
 }
 
 void add_connections(const char* table, const std::set<uint64_t>& inodes,
-                     std::set<std::pair<uint16_t, uint16_t>>& connections) {
+                     Connections& connections) {
   constexpr int kColumnsBeforeInode = 6;
   std::ifstream file(table);
   for (std::string line; std::getline(file, line);) {
@@ -69,11 +69,11 @@ void add_connections(const char* table, const std::set<uint64_t>& inodes,
     uint64_t inode = 0;
     columns >> skipped >> local >> remote;
     for (int i = 0; i < kColumnsBeforeInode; ++i) columns >> skipped;
-    if (columns >> inode && inodes.contains(inode)) connections.emplace(port_of(local), port_of(remote));
+    if (columns >> inode && inodes.contains(inode)) connections[{port_of(local), port_of(remote)}] = inode;
   }
 }
 
-void add_connections(const std::set<uint64_t>& inodes, std::set<std::pair<uint16_t, uint16_t>>& connections) {
+void add_connections(const std::set<uint64_t>& inodes, Connections& connections) {
   if (inodes.empty()) return;
   for (const char* table : {"/proc/net/tcp", "/proc/net/tcp6"}) add_connections(table, inodes, connections);
 }
@@ -112,7 +112,7 @@ void carry_out(const std::vector<std::shared_ptr<Search>>& searches) {
     unlisted.emplace(*user, number_in<uint32_t>(last_word_of(id, "NSpid:")));
     unlisted.emplace(*user, 0);
   }
-  std::set<std::pair<uint16_t, uint16_t>> connections;
+  Connections connections;
   add_connections(inodes, connections);
   for (const auto& search : searches) {
     const FarEnd& end = search->end;
@@ -198,6 +198,10 @@ StoppedProcesses::Scan StoppedProcesses::scan(const Scan& previous) const {
       unlisted.stopped = before->second.stopped;
   }
   add_connections(inodes, found.connections);
+  // The kernel's table can skip lines while other sockets close, and one miss would renew a lease.
+  for (const auto& [ports, inode] : previous.connections) {
+    if (inodes.contains(inode)) found.connections.emplace(ports, inode);
+  }
   return found;
 }
 

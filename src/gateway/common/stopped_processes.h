@@ -28,6 +28,9 @@ struct FarEnd {
   Instant last_heard;
 };
 
+// From a socket's own port and the other end's, to its inode.
+using Connections = std::map<std::pair<uint16_t, uint16_t>, uint64_t>;
+
 // For the process at a far end, stopped or not.
 struct Search {
   FarEnd end;
@@ -66,7 +69,7 @@ class StoppedProcesses {
     bool may_hold(const FarEnd& end) const;
   };
   struct Scan {
-    std::set<std::pair<uint16_t, uint16_t>> connections;  // Own port, then the other end's.
+    Connections connections;
     std::map<uint32_t, Unlisted> unlisted;
 
     bool empty() const { return connections.empty() && unlisted.empty(); }

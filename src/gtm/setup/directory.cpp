@@ -142,7 +142,7 @@ void prepare_scratch(const Installation& gtm, const SharedFolder& shared, const 
   }
   environment[kScratchVariable] = scratch;
   if (!has_running_programs(settings.folder) &&
-      !gtm.succeeds({"mumps", "-run", "%XCMD", R"(if $view("GVFILE","SCRATCH"))"}, environment))
+      !gtm.succeeds({"mumps", "-run", "%XCMD", R"(if $view("GVACCESS_METHOD","SCRATCH"))"}, environment))
     gtm.succeeds({"mupip", "rundown", "-region", "SCRATCH"}, environment);
 }
 

@@ -1,5 +1,6 @@
 """Paths on which GT.M would treat Larch's regions otherwise than a local file."""
 
+import contextlib
 import shutil
 import signal
 import socket
@@ -104,7 +105,8 @@ def test_zmaxtptime_ends_a_transaction_in_a_merge_or_a_zwrite(gtm, command):
     m.run('for i=1:1:100000 set a(i)=i')
     m.run('set f="/dev/null" open f')
     busy = " ".join([command] * 700)
-    said = m.run(f'set $etrap="use $p "_$etrap,$zmaxtptime=1 use f tstart () set ^TMP=1 {busy} tcommit  use $p')
+    said = m.run('set $etrap="use $p "_$etrap,$zmaxtptime=1 use f'
+                 f" tstart () set ^TMP=1 {busy} tcommit  use $p")
     assert "TPTIMEOUT" in said
 
 
@@ -139,11 +141,13 @@ def test_an_interrupt_before_a_zdeallocate_repeats_nothing(gtm):
     assert m.run('set $zinterrupt="quit" ' + line) == "1"
 
 
-def test_interrupts_are_served_in_a_lock_wait_and_its_time_runs_on(cluster, gtm):
+@pytest.mark.parametrize("timeout, handler", [("2", "lock +^B:5 lock -^B"), ('"2s"', "if $zjobexam()"),
+                                              ("7/3", "merge copy=^B hang .01")])
+def test_interrupts_are_served_in_a_lock_wait_and_its_time_runs_on(gtm, timeout, handler):
     holder, m = gtm.mumps(), gtm.mumps()
     holder.run("lock +^A")
-    m.run('set $zinterrupt="set served=served+1 lock +^B:5 lock -^B",served=0')
-    m.start("set t=$zut lock +^A:2 write $test,$zut-t>1990000,served>1")
+    m.run(f'set $zinterrupt="set served=served+1 {handler}",served=0')
+    m.start(f"set t=$zut lock +^A:{timeout} write $test,$zut-t>1990000,served>1")
     deadline = time.monotonic() + 30
     while not m.finished(within=0.2):
         assert time.monotonic() < deadline
@@ -163,39 +167,67 @@ def test_a_lock_that_an_interrupt_left_has_its_whole_time_when_it_next_runs(clus
     assert m.result() == "01"
 
 
+@contextlib.contextmanager
+def standstill(cluster):
+    """An outage in which no lease runs."""
+    for server in cluster.servers.values():
+        server.pause()
+    try:
+        yield
+    finally:
+        for server in cluster.servers.values():
+            server.resume()
+
+
 @pytest.mark.parametrize("options", [[], ["--defer-writes"]])
 def test_a_timed_lock_ends_in_an_outage_and_a_late_grant_is_given_back(cluster, make_directory, options):
     gtm = make_directory(*options)
-    holder, free, busy, sharer = (gtm.mumps() for _ in range(4))
+    holder = gtm.mumps()
     holder.run("lock +^BUSY")
-    lines = {free: "lock +^A:.2 write $test", busy: "lock +^BUSY:0 write $test",
-             sharer: 'do &larch.share("^S",.2,.granted) write granted'}
-    for m in lines:
+    lines = ["lock +^A:.2", "lock +^BUSY:0", 'do &larch.share("^S",.2,.granted)', "lock +(^B,^TMP):1"]
+    waiters = {gtm.mumps(): line for line in lines}
+    for m in waiters:
         m.run("lock +^KEPT($job)")
-    with outage(cluster):
-        for _ in range(2):
-            for m, line in lines.items():
+    with standstill(cluster):
+        for patience in 30, 5:  # At first it might be only a failover.
+            for m, line in waiters.items():
                 m.start(line)
-            assert [m.result(within=4) for m in lines] == ["0"] * 3
-    assert holder.run("lock +(^A,^S):30 write $test lock") == "1"
-    for m in lines:
+            for m, line in waiters.items():
+                assert ("ZCSTATUSRET" if "share" in line else "cluster was away") in m.result(patience), line
+    assert holder.run("lock +(^A,^B,^S,^TMP):30 write $test lock") == "1"
+    for m in waiters:
         assert m.run("set ^N($job)=1 lock +^A:30 write $test,^N($job) lock -^A") == "11"
-    assert len(cluster.listing("locks", "^KEPT")) == 3
+    assert len(cluster.listing("locks", "^KEPT")) == len(lines)
 
 
-def test_an_interrupt_is_served_in_a_lock_wait_in_an_outage(cluster, gtm):
-    m, rival = gtm.mumps(), gtm.mumps()
-    m.run('set $zinterrupt="write ""served"",!",x=$data(^A)')
-    with outage(cluster):
+def test_an_outage_keeps_no_lock_from_its_timeout_or_an_interrupt(cluster, gtm):
+    replacer, owner, m, rival = (gtm.mumps() for _ in range(4))
+    replacer.run("lock ^OLD")
+    owner.run("lock ^OWN")
+    m.run('set $zinterrupt="write ""served"",!"')
+    with standstill(cluster):
+        replacer.start("lock ^NEW:.2")
         assert m.run("write ! lock +^A") == ""
-        assert not m.finished(within=0.5)
+        assert not m.finished(within=1)
         m.process.send_signal(signal.SIGUSR1)
-        assert m.result(within=5) == "served"
-        assert not m.finished(within=0.5)
+        assert m.result(within=30) == "served"
+        assert "cluster was away" in replacer.result(within=30)
+        assert "cluster was away" in owner.run("hang 2 lock +^OWN:0")
+        assert not m.finished(within=0)
     assert m.result() == ""
-    assert not is_free(rival, "^A")
+    assert not is_free(rival, "^A") and not is_free(rival, "^OWN")
     m.run("lock -^A")
-    assert is_free(rival, "^A")
+    owner.run("lock -^OWN")
+    assert rival.run("lock +(^A,^OLD,^NEW,^OWN):30 write $test") == "1"
+
+
+def test_a_short_outage_only_delays_a_timed_lock(cluster, gtm):
+    m = gtm.mumps()
+    m.run("")
+    with outage(cluster):
+        m.start("lock +^A:0 write $test")
+        assert not m.finished(within=3)
+    assert m.result() == "1"
 
 
 def test_a_merge_ends_in_a_storm_of_interrupts(open_either):
@@ -355,15 +387,16 @@ def test_a_lock_that_fails_after_a_local_wait_keeps_just_what_it_had(gtm, comman
     assert is_free(holder, "(^TMP,^UTILITY)")
 
 
-def test_an_interrupt_after_a_local_wait_frees_that_name_until_the_lock_starts_again(cluster, gtm):
-    m, holder = wait_twice(gtm, 'set $zinterrupt="set ^IN=1 for  quit:$data(^OUT)  hang .05" lock +(^A,^TMP)')
+@pytest.mark.parametrize("timeout", ["", ":60"])
+def test_a_lock_holds_no_local_name_while_it_waits_for_larch(cluster, gtm, timeout):
+    names = '(^|"larch.gld"|A($increment(n)),^TMP,^TMP)'
+    m, holder = wait_twice(gtm, f"lock +{names}{timeout} write n")
     await_waiter(cluster, "^A")
-    m.process.send_signal(signal.SIGUSR1)
-    wait_for(lambda: holder.run("write $data(^IN)") == "1")
-    assert holder.run("lock +^TMP:0 write $test lock  set ^OUT=1") == "1"
-    assert m.result() == ""
-    assert not is_free(holder, "^TMP") and not is_free(holder, "^A")
-    m.run("lock -(^A,^TMP)")
+    assert holder.run("lock +^TMP:5 write $test lock") == "1"
+    assert m.result() == "1"
+    m.run("lock -^TMP")
+    assert not is_free(holder, "^TMP") and not is_free(holder, "^A(1)")
+    m.run("lock -(^A(1),^TMP)")
     assert is_free(holder, "(^A,^TMP)")
 
 
