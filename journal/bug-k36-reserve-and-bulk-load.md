@@ -1,17 +1,14 @@
-# The reserve doesn't cover what a backup keeps, and is untried at size
+# The reserve didn't cover what a backup keeps
 
-**Open.** **Found by** the developers, in [a bulk load onto disks of 25 GB](full-disks.md).
+**Found by** the developers, in [a bulk load onto disks of 25 GB](full-disks.md).
 
-**The load is still owed.** It filled a disk and stopped that server at each start. The fix was tried on disks of 400 and 1,200 MiB. We could not spare three disks of 25 GB, so nothing shows that it holds there.
+**How it showed.** A backup or rebuild holds a checkpoint, which links to the store's tables, so a table that is replaced meanwhile frees nothing. A short server compacted to win room, and so lost it, until it stopped.
 
-**How the rest shows.** A backup, or a replica that is being rebuilt, holds a checkpoint on one server. That links to the store's tables, so a table that is replaced meanwhile frees nothing.
-A server that is short of space compacts to win room, and so loses it: twelve kills of one node each copy most of a store. That eats the reserve on which kills, locks and reads go on.
-No write is lost by it. We showed the copying in the store alone, and did not fill a real server's disk this way.
+**Cause.** The store didn't know which tables a checkpoint keeps. And nothing made a reader let go.
 
-**Cause.** The store doesn't know which tables a checkpoint keeps.
+**Fix.** `CheckpointLinks` counts them, and compactions for kills wait for those as they do for walks. RocksDB's own compactions can't wait, so a server with under half its reserve drops the checkpoints and revokes the views that keep replaced tables.
+A new checkpoint keeps none, so a rebuild can always begin again.
 
-**Test.** `KnownIssuesOfReserve.AShortDiskDoesNotRewriteTableAfterTableThatABackupKeeps`, an expected failure.
+**Tests.** `Room.NorThoseThatABackupKeeps`, `test_a_backup_is_ended_before_its_old_tables_fill_the_disk` and `test_a_walk_is_ended_before_its_old_tables_fill_the_disk`.
 
-**How it could be fixed.** The store would remember its checkpoints, and put off compactions for kills on a short disk while they keep replaced tables. RocksDB's own compactions can't wait like that.
-So a server whose reserve is half gone should also drop its checkpoints, and revoke its oldest walks. Their readers would get `view_lost`.
-The catch is a rebuild, which must not be dropped for ever when the cluster needs that replica. It was not tried.
+**Cost.** Such a backup, walk or `verify` fails with `view_lost`.

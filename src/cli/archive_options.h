@@ -87,7 +87,10 @@ struct ArchiveOptions {
 
   replica::Point point() const { return point(backups()); }
   replica::Point point(const std::vector<replica::Backup>& among) const {
-    if (!moment) return replica::Point::of(among.back());
+    if (!moment) {
+      replica::check_that_newest_is_known(among);
+      return replica::Point::of(among.back());
+    }
     replica::Point point = replica::find_point(replica::Archive(folder), among, *moment);
     if (std::holds_alternative<state::WallTime>(*moment)) replica::warn_of_setbacks(point);
     return point;

@@ -24,31 +24,44 @@ void write(std::ostream& out, std::string_view text) {
     throw std::system_error(errno, std::generic_category(), "can't write the extract");
 }
 
+void for_each_page(Session& session, ViewId view, const std::vector<Key>& roots, bool values,
+                   const std::function<void(const Result&)>& visit) {
+  for (const Key& root : roots) {
+    const auto fetch = [&](Key after) {
+      return submit(session,
+                    Read(Page{.root = root, .after = std::move(after), .values = values, .view = view}));
+    };
+    for (auto pending = fetch({}); pending.valid();) {
+      const Result page = or_throw(pending.get());
+      if (page.flag) pending = fetch(page.key);
+      visit(page);
+    }
+  }
+}
+
 }  // namespace
 
 uint64_t dump(Session& session, std::vector<Key> roots, Dialect dialect, std::ostream& out,
               const OnProgress& on_progress) {
   roots = outermost(std::move(roots));
   const ViewId view{or_throw(session.execute(OpenView{})).number};
-  write(out, extract::zwr_header(dialect));
+  // The count must come first, since `mupip load` takes no trailer and a pipe can't be rewound.
+  uint64_t total = 0;
+  for_each_page(session, view, roots, /*values=*/false, [&](const Result& page) {
+    for ([[maybe_unused]] const NodeView& node : page.nodes) ++total;
+  });
+  write(out, extract::zwr_header(dialect, total));
   uint64_t nodes = 0;
   std::string text;
-  for (const Key& root : roots) {
-    const auto fetch = [&](Key after) {
-      return submit(session, Read(Page{.root = root, .after = std::move(after), .view = view}));
-    };
-    for (auto pending = fetch({}); pending.valid();) {
-      const Result page = or_throw(pending.get());
-      if (page.flag) pending = fetch(page.key);
-      text.clear();
-      for (const NodeView& node : page.nodes) {
-        extract::append_zwr_line(node, text, dialect);
-        ++nodes;
-      }
-      write(out, text);
-      on_progress(nodes);
+  for_each_page(session, view, roots, /*values=*/true, [&](const Result& page) {
+    text.clear();
+    for (const NodeView& node : page.nodes) {
+      extract::append_zwr_line(node, text, dialect);
+      ++nodes;
     }
-  }
+    write(out, text);
+    on_progress(nodes);
+  });
   session.execute(CloseView{view});  // The extract is whole even if this fails.
   return nodes;
 }

@@ -83,20 +83,22 @@ void store(Session& session, Part part, std::chrono::milliseconds lock_timeout, 
 Refilled load_missing(Session& session, extract::Parser parser, std::chrono::milliseconds lock_timeout,
                       const OnConflict& on_conflict) {
   Refilled counts;
+  Part part;
+  const auto store_part = [&] { store(session, std::exchange(part, {}), lock_timeout, on_conflict, counts); };
   const auto next_node = [&] {
     try {
       return parser.next();
     } catch (const std::runtime_error& error) {
+      store_part();
       throw Error(Status::invalid, fmt::format("line {}: {}. Stored {} nodes, and none after it.",
                                                parser.line_number(), error.what(), counts.stored));
     }
   };
-  Part part;
   while (std::optional<Set> node = next_node()) {
     part.add(std::move(*node));
-    if (part.is_full()) store(session, std::exchange(part, {}), lock_timeout, on_conflict, counts);
+    if (part.is_full()) store_part();
   }
-  store(session, std::move(part), lock_timeout, on_conflict, counts);
+  store_part();
   return counts;
 }
 

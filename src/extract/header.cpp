@@ -86,10 +86,20 @@ bool has_date(std::string_view line) {
   return holds(line, kDate);
 }
 
-// The forms in which MUPIP and %GO write the time of an export.
+// The time of an export with the name of its exporter or format, as MUPIP and %GO write it. A time alone
+// could as well be a node's value.
 bool is_exporters_stamp(std::string_view line) {
-  static const std::regex kStamp(R"(^(GT\.M |YOTTADB )? ?\d\d?[- ][A-Z]{3}[- ]\d\d(\d\d)? +\d\d?:\d\d)");
-  return holds(line, kStamp);
+  static const std::string kTime = R"( ?\d\d?[- ][A-Z]{3}[- ]\d\d(\d\d)? +\d\d?:\d\d(:\d\d)?)";
+  static const std::regex kStamp("^((GT\\.M|YOTTADB) " + kTime + "( GL?O)?|" + kTime +
+                                 "( [AP]M)? +(GL?O|CACH.*|IRIS))$");
+  return holds(trim_end(line), kStamp);
+}
+
+uint64_t nodes_in_label(const std::string& line) {
+  static const std::regex kLabel(R"(^Larch extract of (\d{1,19}) nodes\b)");
+  std::smatch match;
+  const bool counts = line.size() <= kLongestDateLine && std::regex_search(line, match, kLabel);
+  return counts ? std::stoull(match[1]) : 0;
 }
 
 // Where the header ends, if it ends with a line that names the ZWR format. Its label may then be anything.
@@ -137,6 +147,10 @@ std::string_view trim_end(std::string_view line) {
   return line.substr(0, line.find_last_not_of(" \t\r\x1a") + 1);
 }
 
+std::string label_of_extract(uint64_t nodes) {
+  return "Larch extract of " + std::to_string(nodes) + " nodes";
+}
+
 bool is_end_marker(std::string_view line) { return line.starts_with('*') && line.ends_with('*'); }
 
 void check_kind(const Lines& first) {
@@ -165,6 +179,7 @@ Header find_header(const Lines& first) {
   for (size_t at = 0; at < header.lines; ++at) {
     header.names_utf8 |= trim_end(first[at]).ends_with("UTF-8");
     dated |= has_date(first[at]);
+    header.nodes += nodes_in_label(first[at]);
   }
   header.names_zwr = header.lines > 0 && trim_end(first[header.lines - 1]).ends_with("ZWR");
   header.is_certain = header.names_zwr || (dated && header.lines >= kUsualHeaderLines);

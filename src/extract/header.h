@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstdint>
 #include <deque>
 #include <string>
 #include <string_view>
@@ -15,6 +16,7 @@ struct Header {
   size_t lines = 0;
   bool names_zwr = false;
   bool names_utf8 = false;
+  uint64_t nodes = 0;       // How many follow, if `larch extract` wrote it.
   bool is_certain = false;  // An exporter wrote it, so the file is an extract even if no node follows.
 };
 
@@ -23,6 +25,8 @@ struct Header {
 void check_kind(const Lines& first);
 // Throws if the lines could be either a header or a node.
 Header find_header(const Lines& first);
+
+std::string label_of_extract(uint64_t nodes);
 
 bool is_end_marker(std::string_view line);  // Such as ***DONE***.
 

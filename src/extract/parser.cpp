@@ -9,13 +9,18 @@ namespace {
 
 constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
 
-// Such as *, ** and ***DONE***, with which DSM, MSM and VistA's own tools end a global or a file.
 }  // namespace
 
 void Parser::skip_header() {
   while (lookahead_.size() < kMaxHeaderLines) {
     line_number_ = lookahead_.size() + 1;
-    auto line = lines_.next();
+    std::optional<std::string_view> line;
+    try {
+      line = lines_.next();
+    } catch (const Error&) {
+      if (lookahead_.empty()) throw;
+      bad_line_after_lookahead_ = std::current_exception();
+    }
     if (!line) break;
     if (lookahead_.empty() && line->starts_with(kByteOrderMark)) line->remove_prefix(kByteOrderMark.size());
     lookahead_.emplace_back(*line);
@@ -26,6 +31,7 @@ void Parser::skip_header() {
   const Header header = hints_.no_header ? Header{} : find_header(lookahead_);
   if (header.names_zwr) format_ = Format::zwr;
   is_extract_ = header.is_certain;
+  nodes_promised_ = header.nodes;
   const Dialect unnamed = header.is_certain ? Dialect::extract : Dialect::either_extract;
   dialect_ = hints_.dialect.value_or(header.names_utf8 ? Dialect::utf8_extract : unnamed);
   for (line_number_ = 0; line_number_ < header.lines; ++line_number_) lookahead_.pop_front();
@@ -34,6 +40,7 @@ void Parser::skip_header() {
 std::optional<std::string_view> Parser::next_line() {
   ++line_number_;
   if (lookahead_.empty()) {
+    if (bad_line_after_lookahead_) std::rethrow_exception(bad_line_after_lookahead_);
     const auto line = lines_.next();
     if (!line) --line_number_;
     return line;
@@ -47,7 +54,16 @@ std::optional<Set> Parser::next() {
   if (line_number_ == 0) skip_header();
   while (const auto line = next_line()) {
     const std::string_view text = trim_end(*line);
-    if (!text.empty() && !is_end_marker(text)) return parse_node(*line);
+    if (text.empty() || is_end_marker(text)) continue;
+    ++nodes_;
+    return parse_node(*line);
+  }
+  if (nodes_ < nodes_promised_) {
+    ++line_number_;
+    throw Error(Status::invalid,
+                fmt::format("the extract is cut short: its first line counts {} nodes, and it has {}. If you "
+                            "took nodes out on purpose, correct that count",
+                            nodes_promised_, nodes_));
   }
   if (!is_extract_)
     throw Error(Status::invalid,
@@ -88,10 +104,10 @@ Set Parser::parse_node(std::string_view line) {
 }
 
 // `mupip load` refuses a file whose label names another character set than its own.
-std::string zwr_header(Dialect dialect) {
+std::string zwr_header(Dialect dialect, uint64_t nodes) {
   const std::string now = fmt::format("{:%d-%b-%Y  %H:%M:%S}", fmt::localtime(std::time(nullptr)));
-  return fmt::format("Larch extract{}\n{} ZWR\n", dialect == Dialect::utf8_extract ? " UTF-8" : "",
-                     upper_case(now));
+  return fmt::format("{}{}\n{} ZWR\n", label_of_extract(nodes),
+                     dialect == Dialect::utf8_extract ? " UTF-8" : "", upper_case(now));
 }
 
 void append_zwr_line(const NodeView& node, std::string& out, Dialect dialect) {

@@ -40,6 +40,26 @@ std::string copy_and_checksum(const File& from, const Path& path) {
   return checksum.text();
 }
 
+std::string read_manifest(const Path& path) {
+  try {
+    return storage::read_sealed(path);
+  } catch (const std::system_error& error) {
+    throw Damaged(error.what());
+  }
+}
+
+// By a manifest that is damaged. One that can't be read at all can name only files that are no newer.
+void spare_what_may_be_named(const Path& manifest, std::set<Path>& files) {
+  try {
+    const std::string text = read_file(manifest);
+    std::erase_if(files,
+                  [&](const Path& file) { return text.find(file.filename().native()) != std::string::npos; });
+  } catch (const std::system_error&) {
+    const fs::file_time_type written = fs::last_write_time(manifest);
+    std::erase_if(files, [&](const Path& file) { return fs::last_write_time(file) <= written; });
+  }
+}
+
 nlohmann::json json_of(const Fingerprint& print) {
   return {{"term", print.term.value},
           {"timed", print.timed.value},
@@ -84,6 +104,16 @@ void warn_of_rivals(const std::vector<Backup>& backups) {
 
 }  // namespace
 
+void check_that_newest_is_known(const std::vector<Backup>& backups) {
+  const Backup& last = backups.back();
+  const Backup furthest = std::ranges::max(backups, {}, [](const Backup& one) { return one.listing.index; });
+  if (last.says_if_stale || furthest.listing.index == last.listing.index) return;
+  throw std::runtime_error(
+      fmt::format("backup {} doesn't say whether it was stale, so it or backup {} may be the newest; choose "
+                  "with --backup",
+                  last.number, furthest.number));
+}
+
 // Terms and entries order only the backups of one history. One that has less log and yet later writes is from
 // after a loss, unless the archived log has both, and so shows that it was the clocks that went back.
 bool Archive::is_behind(const Backup& backup, const Backup& earlier) const {
@@ -120,7 +150,7 @@ Backup Archive::read(uint64_t number) const {
   if (!fs::exists(manifest_path(number))) {
     throw std::runtime_error(fmt::format("{} holds no backup {}", folder_.string(), number));
   }
-  const nlohmann::json manifest = nlohmann::json::parse(storage::read_sealed(manifest_path(number)));
+  const nlohmann::json manifest = nlohmann::json::parse(read_manifest(manifest_path(number)));
   if (const nlohmann::json& format = manifest.at("format"); format < kOldestFormat || format > kFormat) {
     throw std::runtime_error(
         fmt::format("backup {} is in format {}, and this version of Larch reads up to format {}", number,
@@ -131,7 +161,8 @@ Backup Archive::read(uint64_t number) const {
                 .cluster = manifest.at("cluster"),
                 .source = {manifest.at("source")},
                 .listing = manifest.get<Listing>(),
-                .may_be_stale = manifest.value("may_be_stale", false)};
+                .may_be_stale = manifest.value("may_be_stale", false),
+                .says_if_stale = manifest.contains("may_be_stale")};
   if (manifest.contains("fingerprint")) backup.fingerprint = fingerprint_in(manifest.at("fingerprint"));
   return backup;
 }
@@ -260,11 +291,7 @@ void Archive::drop_unneeded_files(const Listing& coming) const {
   const Manifests manifests = read_all();
   for (const Backup& backup : manifests.sound) spare(backup.listing);
   // It may be another cluster's only backup, which somebody could yet mend.
-  for (const uint64_t number : manifests.damaged) {
-    const std::string text = read_file(manifest_path(number));
-    std::erase_if(unneeded,
-                  [&](const Path& path) { return text.find(path.filename().native()) != std::string::npos; });
-  }
+  for (const uint64_t number : manifests.damaged) spare_what_may_be_named(manifest_path(number), unneeded);
   for (const Path& path : unneeded) {
     if (path.filename().native().size() == storage::Checksum::kDigits) fs::remove(path);
   }

@@ -18,11 +18,16 @@ struct Backup {
   Listing listing;
   // As of its entry. None in format 1, or if its server had just been rebuilt and so had no log.
   std::optional<Fingerprint> fingerprint;
-  bool may_be_stale = false;  // It was allowed to lack acknowledged writes. Format 1 doesn't say.
+  bool may_be_stale = false;  // It was allowed to lack acknowledged writes.
+  bool says_if_stale = true;  // Format 1 doesn't.
 
   // The first entry of the log that it takes to compare the two.
   Index log_needed_from() const { return fingerprint ? fingerprint->timed : listing.index; }
 };
+
+// Throws std::runtime_error if the last of these may be stale without saying so, and another is further
+// along.
+void check_that_newest_is_known(const std::vector<Backup>& backups);
 
 // A folder of backups. Each is one small manifest; the files that they name are stored once, by checksum.
 // It may hold those of several clusters, since a restore makes a new one.
@@ -32,6 +37,8 @@ class Archive {
 
   const storage::Path& folder() const { return folder_; }
   storage::Path files_folder() const { return folder_ / "files"; }
+  // Its owner is the backups'. A folder that several users share may belong to none of them.
+  storage::Path owned_folder() const { return exists(files_folder()) ? files_folder() : folder_; }
   storage::Path place_of(const storage::CheckpointFile& file) const { return files_folder() / file.checksum; }
   storage::Path log_folder(const std::string& cluster) const { return folder_ / ("log-" + cluster); }
 

@@ -149,8 +149,8 @@ BackupReport take_backup(const config::Config& config, const Archive& archive, c
                 .may_be_stale = options.allow_stale};
   admin::Client client(config);
   storage::make_folder(archive.folder());
+  const storage::AsOwner as_owner(archive.owned_folder());
   storage::make_folder(archive.files_folder());
-  const storage::AsOwner as_owner(archive.files_folder());
   const storage::File lock = storage::lock_folder(archive.folder());
   remove_abandoned_scratch(archive.folder());
 

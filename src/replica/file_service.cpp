@@ -17,6 +17,8 @@ using storage::Path;
 
 namespace {
 
+constexpr Duration kSpacePeriod = 250ms;
+
 // A running store never reads its MANIFEST back, and RocksDB takes some damage there for a torn tail.
 storage::Checkpoint describe(const Path& folder, Index applied) {
   storage::Checkpoint checkpoint = storage::describe_checkpoint(folder);
@@ -81,7 +83,9 @@ std::string FileService::answer(const wire::AdminCall& call) {
   if (call.verb != "files_read" && call.verb != "files_doubt") throw Error(Status::invalid, "unknown verb");
 
   const std::shared_ptr<const Offer> offer = find(number);
-  if (!offer) throw Error(Status::view_lost, "the checkpoint has expired, or the server has restarted");
+  if (!offer)
+    throw Error(Status::view_lost,
+                "the checkpoint has expired, or the server has restarted or run out of disk");
   const storage::CheckpointFile& listed = offer->file(arguments.at("name"));
   const storage::File file(offer->folder / listed.name, O_RDONLY);
   if (call.verb == "files_doubt") {
@@ -168,9 +172,10 @@ void FileService::expire(const std::stop_token& stop) {
   while (!stop.stop_requested()) {
     {
       std::unique_lock lock(mutex_);
-      stopped.wait_for(lock, stop, idle_limit_ / 4, [] { return false; });
+      stopped.wait_for(lock, stop, std::min(idle_limit_ / 4, kSpacePeriod), [] { return false; });
+      if (offers_.empty()) continue;
     }
-    close_idle(idle_limit_);
+    close_idle(folder_.store()->checkpoints_eat_the_reserve() ? 0s : idle_limit_);
   }
 }
 

@@ -25,7 +25,8 @@ class FileService {
   static constexpr size_t kMaxCheckpoints = 4;
 
   // A checkpoint keeps old files from being deleted, so one that nobody reads for `idle_limit` is dropped.
-  // After a quarter of that, it gives way to a new one that finds no room.
+  // After a quarter of that, it gives way to a new one that finds no room. All are dropped before they fill
+  // the disk.
   explicit FileService(storage::DataFolder& folder, Duration idle_limit = 60s);
 
   static bool serves(std::string_view verb) { return verb.starts_with("files_") || verb == "log_read"; }

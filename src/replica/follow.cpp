@@ -236,7 +236,7 @@ class Follower {
 }  // namespace
 
 void follow_log(const config::Config& config, const Archive& archive, const BackupOptions& options) {
-  if (storage::is_root_in_anothers(archive.files_folder())) {
+  if (storage::is_root_in_anothers(archive.owned_folder())) {
     throw std::runtime_error(
         archive.folder().string() +
         " is another user's, who could not read a log that root had archived; follow as that user");

@@ -128,11 +128,13 @@ uint64_t recover_subtree(const Archive& archive, const Point& point, const Key& 
   Replay replay(store.store());
   replay.run_to(archive, point);
   uint64_t nodes = 0;
-  std::string text = extract::zwr_header(dialect);
+  std::string text;
   replay.machine().read_tree([&](Reader& tree) {
     const Span subtree = Span::subtree(root);
     const auto cursor = tree.cursor(subtree);
-    for (bool found = cursor->seek(subtree.begin); found; found = cursor->next(), ++nodes) {
+    for (bool found = cursor->seek(subtree.begin); found; found = cursor->next()) ++nodes;
+    text = extract::zwr_header(dialect, nodes);
+    for (bool found = cursor->seek(subtree.begin); found; found = cursor->next()) {
       extract::append_zwr_line({cursor->key(), true, cursor->value()}, text, dialect);
       if (text.size() >= kOutputBytes) write(out, text);
     }

@@ -246,6 +246,14 @@ void LogReader::read_frame() {
 void LogReader::open_segment() {
   const auto later = segments_.upper_bound(next_);
   if (later == segments_.begin()) {
+    for (const Gap& gap : head_ ? head_->gaps : std::vector<Gap>()) {
+      if (!gap.has(next_)) continue;
+      throw Missing(
+          fmt::format("the archive has a gap: entries {} to {} are missing, as they were never archived. "
+                      "Only a later backup "
+                      "leads past it. Until there is one, restore a backup alone, or a moment before the gap",
+                      gap.after.value + 1, gap.resumes.value - 1));
+    }
     const Index through = later == segments_.end() ? head().last.index : later->first - 1;
     throw Missing(damage_at(
         next_, fmt::format("entries {} to {} are missing, which would be {}{}", next_.value, through.value,

@@ -24,6 +24,8 @@ struct Gap {
   Index after;  // None if a head in format 1 told of it, and then see gaps_in().
   Index resumes;
   LARCH_FIELDS(after, resumes)
+
+  bool has(Index index) const { return after && after < index && index < resumes; }
 };
 
 // How far the archive reaches. It is replaced after each append, so a file that was lost or cut short can be

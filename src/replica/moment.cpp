@@ -309,7 +309,13 @@ std::vector<Point> points_up_to(const Archive& archive, const std::vector<Stretc
 }
 
 void check_that_log_leads_to(const Archive& archive, const Backup& backup) {
-  log_from(archive, backup);
+  const std::vector<Gap> gaps = gaps_in(archive.log_folder(backup.cluster));
+  if (std::ranges::any_of(gaps, [&](const Gap& gap) { return gap.has(backup.listing.index); })) {
+    log::warning("backup {} lies in a gap of the archive, so no log can be replayed on it; take another",
+                 backup.number);
+  } else {
+    log_from(archive, backup);
+  }
   if (!has_parted(archive.log_folder(backup.cluster))) return;
   const char* parted = "the archive has stopped, since it may hold writes that the cluster has lost";
   if (archive.is_in_log(backup)) return log::warning("{}", parted);

@@ -24,6 +24,8 @@ struct DiskSpace {
   // Whether compactions must run one at a time. RocksDB deletes no table until every compaction that was
   // running during its life has ended, so what others discard beside a long one has no bound.
   bool is_tight() const { return free < 2 * reserve(); }
+  // Whether readers must let go of replaced tables, before those fill the disk and stop the server.
+  bool is_desperate() const { return free < reserve() / 2; }
 };
 
 }  // namespace larch::storage

@@ -22,6 +22,9 @@ constexpr size_t kMostWaitingSurveys = 64;
 constexpr size_t kMostWaitingReclaims = 1 << 16;
 constexpr uint64_t kTablesBetweenJoins = 32;
 constexpr uint64_t kMostTablesTidied = 48;
+constexpr uint64_t kTablesInSlice = 2;
+// One small table of deletes takes along all that it overlaps, which RocksDB keeps to about this many.
+constexpr uint64_t kTablesThatASliceDrags = 26;
 constexpr Duration kReclaimRetry = 5s;
 
 // Notes for the next start. They only say where to look, so an old one costs a little work and is never
@@ -55,7 +58,7 @@ class Engine::Listener final : public rocksdb::EventListener {
     engine_.flushed_bytes_ += flush.table_properties.data_size;
     engine_.measure_backlog(*db);
     engine_.pins_.revoke_oldest_while(
-        [&] { return engine_.pinned_memtable_bytes() > engine_.most_pinned_bytes_; });
+        [&] { return engine_.pinned_memtable_bytes() > engine_.most_pinned_bytes_; }, Pins::Spare::some);
   }
   void OnCompactionCompleted(rocksdb::DB* db, const rocksdb::CompactionJobInfo& compaction) override {
     engine_.compacted_bytes_ += compaction.stats.total_output_bytes;
@@ -292,7 +295,8 @@ void Engine::reclaim() {
   const std::vector<std::string> ended = killed_.sweep([this](const KilledSpans::Stretch& stretch) {
     // What a huge kill rewrites is little beside what it may free.
     const bool is_huge = stretch.killed_bytes > kMostTablesTidied * table_bytes_;
-    if (!is_huge && space().is_short(/*was_short=*/true) && !has_room_to_rewrite(stretch.live_bytes)) {
+    if (!is_huge && space().is_short(/*was_short=*/true) &&
+        !has_room_for_copy(2 * (stretch.live_bytes + table_bytes_))) {
       next_reclaim_ = BootClock::now() + kReclaimRetry;
       return false;
     }
@@ -305,13 +309,17 @@ void Engine::reclaim() {
   write(batch);
 }
 
-// For a disk that is short. While views keep replaced tables, each rewrite is likely to add to those, and
-// the reserve has room for only one.
-bool Engine::has_room_to_rewrite(uint64_t bytes) const {
+uint64_t Engine::bytes_that_views_keep() const {
+  const uint64_t all = property(rocksdb::DB::Properties::kTotalSstFilesSize);
+  return all - std::min(all, property(rocksdb::DB::Properties::kLiveSstFilesSize));
+}
+
+// For a disk that is short. While views or checkpoints keep replaced tables, each rewrite is likely to add to
+// those. It must never ask for more than the reserve has for compactions, or a short disk would stay short.
+bool Engine::has_room_for_copy(uint64_t bytes) {
   const DiskSpace disk = space();
-  const bool keeps_replaced =
-      property(rocksdb::DB::Properties::kTotalSstFilesSize) > disk.stored + table_bytes_;
-  return !keeps_replaced && disk.free > disk.unflushed + 2 * (bytes + table_bytes_);
+  return std::max(bytes_that_views_keep(), checkpoint_links_.bytes_of_replaced(*db_)) <= table_bytes_ &&
+         disk.free > disk.unflushed + std::min(disk.stored, bytes);
 }
 
 uint64_t Engine::bytes_in(const Span& span) const {
@@ -336,28 +344,44 @@ void Engine::join_small_tables_if_due() {
   reclaimer_->submit([this] { join_small_tables(*db_, table_bytes_, closing_); });
 }
 
-void Engine::note_deleted(const Span& span) {
-  const std::lock_guard lock(deleted_mutex_);
-  Span& around = deleted_.try_emplace(std::string(ancestor_of(span.begin, 0)), span).first->second;
-  around = {std::min(span.begin, around.begin), std::max(span.end, around.end)};
+std::string Engine::last_key_of_slice(const std::string& begin) const {
+  std::vector<rocksdb::LiveFileMetaData> tables;
+  db_->GetLiveFilesMetaData(&tables);
+  std::erase_if(tables, [&](const auto& table) { return table.largestkey < begin; });
+  std::ranges::sort(tables, {}, &rocksdb::LiveFileMetaData::largestkey);
+  uint64_t bytes = 0;
+  for (const rocksdb::LiveFileMetaData& table : tables) {
+    bytes += table.size;
+    if (bytes >= kTablesInSlice * table_bytes_) return table.largestkey;
+  }
+  return std::max(begin, all_keys().end);
 }
 
 void Engine::tidy() {
   start_flush();
   if (reclaimer_->queued() > 0) return;
-  const std::lock_guard lock(deleted_mutex_);
-  for (auto& [global, span] : std::exchange(deleted_, {})) {
-    // Small kills all over a huge global would keep a large kill's space waiting for hours.
-    reclaimer_->submit([this, around = std::move(span)] {
-      const uint64_t bytes = bytes_in(around);
-      if (bytes > kMostTablesTidied * table_bytes_) return;
-      if (has_room_to_rewrite(bytes)) {
-        compact(around);
-      } else {
-        note_deleted(around);
+  reclaimer_->submit([this] {
+    uint64_t tidied = 0;  // A large kill's space may be waiting behind this chore.
+    const auto compact_if_room = [&](const Span& slice) {
+      if (closing_ || tidied > kMostTablesTidied * table_bytes_ ||
+          !has_room_for_copy(top_levels_bytes_ + kTablesThatASliceDrags * table_bytes_)) {
+        return false;
       }
-    });
-  }
+      tidied += std::max(bytes_in(slice), table_bytes_);
+      compact(slice);
+      return true;
+    };
+    deleted_.sweep(std::bind_front(&Engine::last_key_of_slice, this), compact_if_room);
+  });
+}
+
+void Engine::revoke_views_that_eat_the_reserve() {
+  pins_.revoke_oldest_while([&] { return space().is_desperate() && bytes_that_views_keep() > table_bytes_; },
+                            Pins::Spare::none);
+}
+
+bool Engine::checkpoints_eat_the_reserve() {
+  return space().is_desperate() && checkpoint_links_.bytes_of_replaced(*db_) > table_bytes_;
 }
 
 DiskSpace Engine::space() const {

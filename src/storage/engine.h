@@ -8,7 +8,9 @@
 #include <mutex>
 
 #include "base/workers.h"
+#include "storage/checkpoint_links.h"
 #include "storage/damage_watch.h"
+#include "storage/deleted_spans.h"
 #include "storage/disk_space.h"
 #include "storage/gap_cache.h"
 #include "storage/killed_spans.h"
@@ -41,6 +43,7 @@ class Engine {
   Trails& trails() { return trails_; }
   WritePace& pace() { return pace_; }
   Pins& pins() { return pins_; }
+  CheckpointLinks& checkpoint_links() { return checkpoint_links_; }
   uint64_t most_skips() const { return most_skips_; }
   // Stops the process unless the status is ok.
   void check(const rocksdb::Status& status) const;
@@ -65,8 +68,10 @@ class Engine {
   void resume_reclaiming_if_due(Instant now);
   // Point deletes free nothing until a compaction happens to reach them. tidy() has those compacted that
   // have been noted since the last time.
-  void note_deleted(const Span& span);
+  void note_deleted(const Span& span) { deleted_.add(span); }
   void tidy();
+  void revoke_views_that_eat_the_reserve();
+  bool checkpoints_eat_the_reserve();
   void join_small_tables_if_due();
   DiskSpace space() const;
   void compact_one_at_a_time(bool singly) { compaction_limit_->SetMaxOutstandingTask(singly ? 1 : -1); }
@@ -84,7 +89,9 @@ class Engine {
   void measure_backlog(rocksdb::DB& db);
   uint64_t pinned_memtable_bytes() const;
   void reclaim();
-  bool has_room_to_rewrite(uint64_t bytes) const;
+  uint64_t bytes_that_views_keep() const;
+  bool has_room_for_copy(uint64_t bytes);
+  std::string last_key_of_slice(const std::string& begin) const;
   void compact(const Span& span);
   uint64_t bytes_in(const Span& span) const;
 
@@ -113,9 +120,8 @@ class Engine {
   KilledSpans killed_;          // The reclaiming thread's.
   std::atomic<Instant> next_reclaim_ = kNever;
   Pins pins_;
-  std::mutex deleted_mutex_;
-  // By global, around what has been deleted since the last tidy(). Guarded by that mutex.
-  std::map<std::string, Span> deleted_;
+  CheckpointLinks checkpoint_links_;
+  DeletedSpans deleted_;
   std::unique_ptr<rocksdb::DB> db_;
   std::optional<Chores> surveyor_;
   std::optional<Chores> reclaimer_;

@@ -21,10 +21,11 @@ bool Pins::is_spared(const Pin* pin) const {
          (!whole_scans_.empty() && (pin == whole_scans_.front() || pin == whole_scans_.back()));
 }
 
-void Pins::revoke_oldest_while(absl::FunctionRef<bool()> too_much) {
+void Pins::revoke_oldest_while(absl::FunctionRef<bool()> too_much, Spare spare) {
   while (too_much()) {
     const std::lock_guard lock(mutex_);
-    const auto oldest = std::ranges::find_if_not(pins_, [this](const Pin* pin) { return is_spared(pin); });
+    const auto oldest = std::ranges::find_if_not(
+        pins_, [&](const Pin* pin) { return spare == Spare::some && is_spared(pin); });
     if (oldest == pins_.end()) return;
     (*oldest)->revoke();
     std::erase(whole_scans_, *oldest);

@@ -22,9 +22,10 @@ class Pins {
 
   void add(Pin& pin, state::Grip grip);
   void remove(Pin& pin);
-  // Spares the newest. Of whole scans it spares the oldest, so that one ends however often they are begun,
-  // and the newest, since the oldest may have been abandoned.
-  void revoke_oldest_while(absl::FunctionRef<bool()> too_much);
+  // `some` spares the newest. Of whole scans it spares the oldest, so that one ends however often they are
+  // begun, and the newest, since the oldest may have been abandoned.
+  enum class Spare { some, none };
+  void revoke_oldest_while(absl::FunctionRef<bool()> too_much, Spare spare);
   uint64_t revoked() const { return revoked_; }
 
  private:

@@ -56,7 +56,7 @@ class PinnedReader final : public Reader,
     std::unique_lock<std::mutex> hold() {
       std::unique_lock lock(mutex);
       if (!view.iterator)
-        throw Error(Status::view_lost, "open views held too much memory, and this was the oldest");
+        throw Error(Status::view_lost, "open views held too much memory or disk, and this was the oldest");
       return lock;
     }
 

@@ -106,6 +106,7 @@ void RocksStore::checkpoint(const Path& folder) {
   rocksdb::Checkpoint* made = nullptr;
   throw_if_failed(rocksdb::Checkpoint::Create(&engine_->db(), &made));
   throw_if_failed(std::unique_ptr<rocksdb::Checkpoint>(made)->CreateCheckpoint(folder));
+  engine_->checkpoint_links().add(folder);
 }
 
 void RocksStore::check_tables() const {
@@ -146,6 +147,10 @@ DiskSpace RocksStore::space() const { return engine_->space(); }
 void RocksStore::compact_one_at_a_time(bool singly) { engine_->compact_one_at_a_time(singly); }
 
 void RocksStore::free_space() { engine_->tidy(); }
+
+void RocksStore::revoke_views_that_eat_the_reserve() { engine_->revoke_views_that_eat_the_reserve(); }
+
+bool RocksStore::checkpoints_eat_the_reserve() { return engine_->checkpoints_eat_the_reserve(); }
 
 const Path& RocksStore::folder() const { return engine_->folder(); }
 

@@ -66,6 +66,9 @@ class RocksStore final : public state::Store {
   // and has what was killed compacted away.
   void set_short_of_space(bool is_short) { short_of_space_ = is_short; }
   void free_space();
+  // For a disk that is desperate. The checkpoints are their maker's to delete.
+  void revoke_views_that_eat_the_reserve();
+  bool checkpoints_eat_the_reserve();
   void delete_when_closed();
   const Path& folder() const;
 

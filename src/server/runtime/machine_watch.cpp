@@ -61,6 +61,7 @@ void MachineWatch::check_space() {
       log::info("the disk has room again");
     }
   }
+  if (is_short) store->revoke_views_that_eat_the_reserve();
   if (is_short && BootClock::now() >= next_freeing_) {
     next_freeing_ = BootClock::now() + kFreeingPeriod;
     store->free_space();

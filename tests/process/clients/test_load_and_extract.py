@@ -6,7 +6,7 @@ import threading
 
 import pytest
 
-from cluster import LARCH
+from cluster import LARCH, larch
 
 
 def icu_version():
@@ -148,6 +148,25 @@ def test_a_bad_line_leaves_exactly_the_nodes_before_it(run, folder):
         "bad.zwr: line 25003: expected ',' or ')' at column 12. Loaded the 25000 nodes before it" in message
     )
     assert body(run("extract").stdout) == [*lines[:25000], b""]
+
+
+def load(cluster, text, *options):
+    return larch("load", *options, "-", input=text, env=cluster.environment(), check=False)
+
+
+@pytest.mark.parametrize("options, length", [(["--missing-only"], 1), ([], 17 << 20)])
+def test_the_nodes_that_were_read_ahead_of_a_bad_line_are_stored(shared, options, length):
+    done = load(shared, f'label\nZWR\n^A(1)=1\n^A(2)="{"x" * length}\n', *options)
+    assert done.returncode == 1 and "line 4" in done.stderr
+    assert shared.client("data", "^A(1)") == "1"
+
+
+def test_an_extract_that_is_cut_at_a_lines_end_is_refused(shared):
+    shared.client("shell", input="set ^A(1)=1,^A(2)=2,^A(3)=3\n")
+    lines = (shared.client("extract") + "\n").splitlines(keepends=True)
+    assert load(shared, "".join(lines)).returncode == 0
+    done = load(shared, "".join(lines[:-1]))
+    assert done.returncode == 1 and "counts 3 nodes, and it has 2" in done.stderr
 
 
 def test_a_misspelt_file_name_loads_nothing(run, folder):

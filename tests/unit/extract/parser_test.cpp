@@ -93,8 +93,9 @@ TEST(Parser, AUtf8ExtractHoldsOnlyCharactersThatGtmCanRead) {
 TEST(Parser, ALabelThatLooksLikeANodeIsStillALabel) {
   const std::string go = "^A(1)\none\n^A(2,\"b\")\n22\n";
   for (const std::string header :
-       {"^A\n09-FEB-2021  08:15:00\n", "^A(1)\r\n9 Feb 2021   8:15 AM   Cache\r\n", "ward=7\n2021-02-09\n",
-        "^A and ^B\n9 February 2021\n", "^A=1\nFeb 9, 2021\n", " 8:15 AM  9-FEB-21\n^A\n"}) {
+       {"^A\n09-FEB-2021  08:15:00 GO\n", "^A\nGT.M 09-FEB-2021 08:15:00\n",
+        "^A(1)\r\n9 Feb 2021   8:15 AM   Cache\r\n", "ward=7\n2021-02-09\n", "^A and ^B\n9 February 2021\n",
+        "^A=1\nFeb 9, 2021\n", " 8:15 AM  9-FEB-21\n^A\n"}) {
     EXPECT_EQ(parsed(header + go), kNodes) << header;
   }
   for (const std::string header : {"^A(1)\n09-FEB-2021 08:15:00 ZWR\n", "^A=1\n2021-02-09 ZWR\n"}) {
@@ -107,6 +108,21 @@ TEST(Parser, AFirstValueThatMayBeAHeadersDateNeedsTheUsersWord) {
   EXPECT_THAT(parsed(file), StartsWith("line 1: the first two lines may be a label and a date"));
   EXPECT_EQ(parsed(file, 3, {.no_header = true}), "^DUE=\"2021-02-09\"\n");
   EXPECT_EQ(parsed("^DUE\nrent^2021-02-09\n"), "^DUE=\"rent^2021-02-09\"\n");
+}
+
+TEST(Parser, SoDoesATimeInMupipsFormThatNamesNoExporter) {
+  for (const std::string value : {"09-FEB-2021  08:15:00", "09-FEB-2021 08:15 seen"}) {
+    EXPECT_THAT(parsed("^VISIT(1)\n" + value + "\n^VISIT(2)\nsecond\n"),
+                HasSubstr("may be a label and a date"));
+  }
+}
+
+TEST(Parser, OurOwnExtractMayGainNodesButNotLoseThem) {
+  const std::string header = zwr_header(Dialect::utf8_extract, 2);
+  EXPECT_EQ(parsed(header + "^A=1\n^B=2\n^C=3\n"), parsed("^A=1\n^B=2\n^C=3\n"));
+  EXPECT_THAT(parsed(header + "^A=1\n"), HasSubstr("line 4: the extract is cut short"));
+  EXPECT_THAT(parsed(header), HasSubstr("cut short"));
+  EXPECT_THAT(parsed(header.substr(0, header.find('\n') + 1)), HasSubstr("cut short"));
 }
 
 TEST(Parser, ALineAfterTheDateThatMayBeALabelOrANodeIsNotGuessedAt) {

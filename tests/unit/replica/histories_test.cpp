@@ -149,6 +149,13 @@ TEST_F(Histories, AreReplayedOnBothSidesOfEachGap) {
   EXPECT_THROW(replays_up_to(Latest{}), storage::Damaged) << "a lost file is no gap";
 }
 
+TEST_F(Histories, ABackupInAGapIsNoDamage) {
+  const Backup backup = back_up(archive_after_a_gap(10, 13), 8);
+  EXPECT_NO_THROW(check_that_log_leads_to(archive_, backup));
+  EXPECT_THAT([&] { find_point(archive_, {backup}, Latest{}); },
+              ThrowsMessage<std::runtime_error>(HasSubstr("has a gap: entries 7 to 9")));
+}
+
 TEST_F(Histories, AHeadInFormatOneTellsOfItsLastGap) {
   const History whole = archive_after_a_gap(10, 13);
   for (const uint64_t index : {2, 11}) back_up(whole, index);
@@ -219,6 +226,15 @@ TEST_F(Histories, BackupsInFormatOneStayInTheirOrderWithAWarning) {
   testing::internal::CaptureStderr();
   EXPECT_EQ(archive_.backups_of_one("c").back().number, 2);
   EXPECT_THAT(testing::internal::GetCapturedStderr(), HasSubstr("backup 1 has entry 6"));
+}
+
+TEST_F(Histories, OneInFormatOneThatMayBeStaleIsNotRestoredAsTheNewest) {
+  put_in_format_one(back_up(archived_, 6));
+  put_in_format_one(back_up(archived_, 2));
+  EXPECT_THAT([&] { check_that_newest_is_known(archive_.backups_of("c")); },
+              ThrowsMessage<std::runtime_error>(HasSubstr("choose with --backup")));
+  put_in_format_one(back_up(archived_, 6));
+  EXPECT_NO_THROW(check_that_newest_is_known(archive_.backups_of("c")));
 }
 
 TEST_F(Histories, AStaleBackupIsComparedWithWhenOneInFormatOneBegan) {

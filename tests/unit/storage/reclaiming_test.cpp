@@ -15,6 +15,8 @@ class Room : public testing::Test {
   // A day is killed by a range delete, and is too small to be reclaimed by itself.
   static constexpr int64_t kNodesInDay = 100;
   static constexpr uint64_t kDayBytes = kNodesInDay * 1000;
+  static constexpr int64_t kDays = 60;
+  static constexpr std::array kGlobals{"A", "B", "C", "D", "E", "F"};
 
   Room() { reopen(); }
 
@@ -40,6 +42,25 @@ class Room : public testing::Test {
   void flush() { store->checkpoint(scratch / std::to_string(++flushes_)); }
   void kill_day(int64_t day) {
     store->write({.cleared = {Span::subtree(Key::of("DAY", day))}});
+    store->wait_for_chores();
+  }
+  void fill_the_disk() {
+    for (const char* global : kGlobals) write(global, kDays);
+    store.reset();
+    {
+      const Engine engine(scratch / "store", {.memory_bytes = kMemoryBytes});
+      engine.check(engine.db().CompactRange({}, nullptr, nullptr));  // So that no other compaction is due.
+    }
+    reopen();
+    store->set_short_of_space(true);
+  }
+  void kill_the_ends_of_each_global() {
+    state::Changes kills;
+    for (const char* global : kGlobals) {
+      for (const int64_t day : {int64_t{0}, kDays - 1}) kills.nodes[Key::of(global, day, 0).bytes] = {};
+    }
+    store->write(kills);
+    store->free_space();
     store->wait_for_chores();
   }
   uint64_t stored() const { return store->space().stored; }
@@ -80,25 +101,9 @@ TEST_F(Room, TheyDoSoBetweenLiveNodesAndAcrossRestarts) {
 }
 
 TEST_F(Room, AShortDiskDoesNotRewriteTableAfterTableThatAWalkKeeps) {
-  const std::vector<std::string> globals{"A", "B", "C", "D", "E", "F"};
-  constexpr int64_t kDays = 60;
-  for (const std::string& global : globals) write(global, kDays);
-  store.reset();
-  {
-    const Engine engine(scratch / "store", {.memory_bytes = kMemoryBytes});
-    engine.check(engine.db().CompactRange({}, nullptr, nullptr));  // So that no other compaction is due.
-  }
-  reopen();
-  store->set_short_of_space(true);
-
+  fill_the_disk();
   std::shared_ptr<Reader> walk = store->pin(state::Grip::walk);
-  state::Changes kills;
-  for (const std::string& global : globals) {
-    for (const int64_t day : {int64_t{0}, kDays - 1}) kills.nodes[Key::of(global, day, 0).bytes] = {};
-  }
-  store->write(kills);
-  store->free_space();
-  store->wait_for_chores();
+  kill_the_ends_of_each_global();
   EXPECT_LT(bytes_of_table_files(), stored() * 7 / 4);
 
   const uint64_t compacted = store->counters().at("compacted_bytes");
@@ -107,6 +112,38 @@ TEST_F(Room, AShortDiskDoesNotRewriteTableAfterTableThatAWalkKeeps) {
   const Instant deadline = BootClock::now() + 60s;
   while (store->counters().at("compacted_bytes") < compacted + kDays * kDayBytes) {
     ASSERT_LT(BootClock::now(), deadline) << "the kills that had to wait were forgotten";
+    store->free_space();
+    store->wait_for_chores();
+  }
+}
+
+TEST_F(Room, NorThoseThatABackupKeeps) {
+  fill_the_disk();
+  store->checkpoint(scratch / "backup");
+  kill_the_ends_of_each_global();
+  uint64_t replaced = 0;
+  for (const Path& table : files_ending(scratch / "backup", ".sst")) {
+    if (std::filesystem::hard_link_count(table) == 1) replaced += std::filesystem::file_size(table);
+  }
+  EXPECT_LT(replaced, stored() / 2);
+}
+
+TEST_F(Room, KillsAllOverALargeGlobalAreCompactedToo) {
+  store.reset();
+  store.emplace(scratch / "store", StoreOptions{.memory_bytes = 16 << 20});  // Its tables have 1 MiB.
+  constexpr int64_t kDocuments = 600;
+  write("DOC", kDocuments, 1, kDayBytes);
+  store->set_short_of_space(true);
+  state::Changes kills;
+  // Among more sets, so that RocksDB sees no reason of its own to compact.
+  for (int64_t day = 0; day < kDocuments; ++day) {
+    kills.nodes[Key::of("DOC", day, 1).bytes] = "";
+    if (day % 2 == 0) kills.nodes[Key::of("DOC", day, 0).bytes] = {};
+  }
+  store->write(kills);
+  const Instant deadline = BootClock::now() + 60s;
+  while (stored() > kDocuments * kDayBytes * 11 / 20) {
+    ASSERT_LT(BootClock::now(), deadline);
     store->free_space();
     store->wait_for_chores();
   }

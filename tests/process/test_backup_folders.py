@@ -1,11 +1,10 @@
-"""Open bugs of backups."""
+"""Folders of backups that have bad sectors, or belong to another user."""
 
 import os
 
 import pytest
 
 from cluster import LARCH, larch
-from known_issues import known_issue, promised
 
 NOBODY = 65534
 
@@ -23,50 +22,41 @@ def with_bad_sector(path, *words):
     return done
 
 
-def promised_success(done, known_error):
-    """Any other error is a real failure."""
-    assert done.returncode == 0 or known_error in done.stderr, done.stderr
-    promised(done.returncode == 0, done.stderr)
-
-
 def owners(backups):
     return {path.stat().st_uid for path in backups.rglob("*")}
 
 
-@known_issue("A manifest is left out only if it fails its checksum, and not if it can't be read")
 def test_an_unreadable_old_manifest_does_not_block_a_sound_backup(cluster, folder):
     backups = folder / "backups"
     for _ in range(2):
         cluster.admin("backup", backups)
     done = with_bad_sector(backups / "backup-000001", "restore", backups, "--check")
-    promised_success(done, "Input/output error")
+    assert done.returncode == 0, done.stderr
     assert "backup 2" in done.stdout
 
 
-@known_issue("A manifest is left out only if it fails its checksum, and not if it can't be read")
 def test_an_unreadable_old_manifest_does_not_block_retention(cluster, folder):
     backups = folder / "backups"
     for _ in range(2):
         cluster.admin("backup", backups)
     done = with_bad_sector(backups / "backup-000001", "backup", backups, "--keep", 1, "--dir", cluster.folder)
     assert (backups / "backup-000003").exists(), done.stderr
-    promised_success(done, "Input/output error")
+    assert done.returncode == 0, done.stderr
     assert not (backups / "backup-000002").exists()
+    larch("restore", backups, "--check", "--backup", 1)
 
 
 @needs_root
-@known_issue("Root makes files/ first, and then takes its owner for the folder's")
 def test_roots_first_backup_in_another_users_folder_is_that_users(cluster, folder):
     folder.chmod(0o755)
     backups = folder / "backups"
     backups.mkdir()
     os.chown(backups, NOBODY, NOBODY)
     cluster.admin("backup", backups)
-    promised(owners(backups) == {NOBODY}, owners(backups))
+    assert owners(backups) == {NOBODY}
 
 
 @needs_root
-@known_issue("Root becomes the folder's owner before it has passed through the folder's parents")
 def test_root_backs_up_into_another_users_folder_under_a_private_parent(cluster, folder):
     folder.chmod(0o755)
     backups = folder / "private" / "backups"
@@ -74,5 +64,5 @@ def test_root_backs_up_into_another_users_folder_under_a_private_parent(cluster,
     cluster.admin("backup", backups)
     for path in (backups, *backups.rglob("*")):
         os.chown(path, NOBODY, NOBODY)
-    promised_success(cluster.admin("backup", backups, check=False), "Permission denied")
+    cluster.admin("backup", backups)
     assert owners(backups) == {NOBODY}
