@@ -39,7 +39,10 @@ class Room : public testing::Test {
     }
     flush();
   }
-  void flush() { store->checkpoint(scratch / std::to_string(++flushes_)); }
+  void flush() {
+    store->checkpoint(scratch / "flushed");
+    std::filesystem::remove_all(scratch / "flushed");
+  }
   void kill_day(int64_t day) {
     store->write({.cleared = {Span::subtree(Key::of("DAY", day))}});
     store->wait_for_chores();
@@ -79,7 +82,6 @@ class Room : public testing::Test {
 
  private:
   std::mt19937_64 random_{1};
-  int flushes_ = 0;
 };
 
 TEST_F(Room, SmallKillsAddUpUntilTheyAreWorthACompaction) {
