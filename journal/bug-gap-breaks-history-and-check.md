@@ -10,4 +10,4 @@
 
 **Test.** `AreReplayedOnBothSidesOfEachGap`, `AHeadInFormatOneTellsOfItsLastGap` and `test_the_archives_record_begins_before_its_oldest_backup`.
 
-**Cost.** A head in format 1 knows only its last gap, so an earlier one is still reported as damage.
+**Cost.** None.

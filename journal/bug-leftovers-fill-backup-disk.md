@@ -6,8 +6,10 @@
 
 **Cause.** Unneeded files were deleted only after a backup that succeeded.
 
-**Fix.** With `--keep`, files that neither a manifest nor the new listing names are deleted before the copy.
+**Fix.** Files that neither a manifest nor the new listing names are deleted before the copy.
 
-**Test.** `test_keep_drops_what_an_interrupted_backup_left_before_it_copies`.
+**Test.** `test_a_backup_drops_what_an_interrupted_one_left_before_it_copies`.
+
+**Wrong guess.** That `--keep` was enough. The next tester of the tools showed that the archive's own backups have none.
 
 **Cost.** None.

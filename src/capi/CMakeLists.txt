@@ -6,10 +6,12 @@ file(GLOB sources CONFIGURE_DEPENDS *.cpp)
 add_library(larch_capi OBJECT ${sources})
 target_link_libraries(larch_capi PUBLIC larch_client)
 
+# The file's name stays while the interface does. Else a tarball would leave another release's file beside its own,
+# and ldconfig would choose the higher.
 add_library(larch_c SHARED)
 set_target_properties(larch_c PROPERTIES
   OUTPUT_NAME larch EXPORT_NAME larch PUBLIC_HEADER larch.h LIBRARY_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}
-  VERSION ${PROJECT_VERSION} SOVERSION ${PROJECT_VERSION_MAJOR})
+  VERSION 0.6.0 SOVERSION 0)
 target_link_libraries(larch_c PRIVATE larch_capi)
 target_link_options(larch_c PRIVATE LINKER:--version-script=${CMAKE_CURRENT_SOURCE_DIR}/exports.map)
 

@@ -98,7 +98,7 @@ void restore_local_cluster(const replica::Archive& archive, const replica::Point
       replica::restore_server(archive, point, config, server.id);
   } catch (const std::exception&) {
     std::error_code ignored;
-    remove_all(local.folder, ignored);
+    remove_all(canonical(local.folder, ignored), ignored);
     throw;
   }
 }

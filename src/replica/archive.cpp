@@ -24,6 +24,7 @@ using storage::Path;
 
 constexpr int kOldestFormat = 1;  // It has no "fingerprint" or "may_be_stale".
 constexpr int kFormat = 2;
+constexpr const char* kSourcePrefix = "source-";
 constexpr uint64_t kCopyStepBytes = 1 << 20;
 constexpr std::chrono::minutes kLongestStart{1};  // From when a backup began to its checkpoint.
 
@@ -249,6 +250,17 @@ void Archive::lend(const Backup& backup, const Path& folder) const {
       check(backup, file, folder);
     }
   }
+}
+
+ServerId Archive::last_source(const std::string& cluster) const {
+  if (const Path note = folder_ / (kSourcePrefix + cluster); fs::exists(note))
+    return {std::stoull(storage::read_sealed(note))};
+  const std::vector<Backup> backups = backups_of(cluster);
+  return backups.empty() ? ServerId{} : backups.back().source;
+}
+
+void Archive::note_source(const Backup& begun) const {
+  storage::write_sealed(folder_ / (kSourcePrefix + begun.cluster), std::to_string(begun.source.value));
 }
 
 void Archive::add(Backup& backup) const {

@@ -61,6 +61,9 @@ class Archive {
   void lend(const Backup& backup, const storage::Path& folder) const;
 
   // The rest is for whoever holds the lock on the folder.
+  // The server whose files a backup of that cluster last began to copy, if any.
+  ServerId last_source(const std::string& cluster) const;
+  void note_source(const Backup& begun) const;
   // Gives the backup its number. Its files must be in place and synced.
   void add(Backup& backup) const;
   // Deletes all but that cluster's newest `count` backups and the last taken, its log before them, and every

@@ -25,6 +25,7 @@ namespace {
 // A server that has only just been rebuilt has no log up to its checkpoint, but will have for the next.
 constexpr int kTriesForAFingerprint = 3;
 constexpr Duration kLeastPatience = 5s;
+constexpr uint64_t kRoomForLog = 32 << 20;
 
 struct Source {
   ServerId id;
@@ -41,20 +42,21 @@ Index least_entry_of_a_backup(const std::vector<admin::Answer>& answers) {
 // Trouble with earlier backups must not keep this one from being taken, here or in make_room.
 ServerId last_source(const Archive& archive, const std::string& cluster) {
   try {
-    const std::vector<Backup> backups = archive.backups_of(cluster);
-    return backups.empty() ? ServerId{} : backups.back().source;
+    return archive.last_source(cluster);
   } catch (const std::runtime_error&) {
     return {};
   }
 }
 
-// What an interrupted backup left may be what keeps this one from fitting.
-void make_room(const Archive& archive, const Listing& coming) {
+// What an interrupted backup left may be what keeps this one from fitting. One that can't fit must not begin,
+// since a full disk would stop the archive.
+void make_room(const Archive& archive, const Download& coming) {
   try {
-    archive.drop_unneeded_files(coming);
+    archive.drop_unneeded_files(coming.listing());
   } catch (const std::runtime_error& error) {
     log::warning("{}", error.what());
   }
+  coming.check_room([&](const storage::CheckpointFile& file) { return archive.place_of(file); }, kRoomForLog);
 }
 
 // The best first, and at least one. Each server has files of its own, so only a backup from the same one as
@@ -118,18 +120,25 @@ std::unique_ptr<Download> open_on(admin::Client& client, Source source, const Fe
   return download;
 }
 
-// A server may look sound, and yet be cut off from the others, or be copying the leader's store.
+// A server may look sound, and yet be cut off from the others, or be copying the leader's store. And only the
+// last source's files may fit.
 std::unique_ptr<Download> open_first(admin::Client& client, std::span<const Source> sources,
-                                     const FetchOptions& options, Backup& backup) {
+                                     const FetchOptions& options, const Archive& archive, Backup& backup) {
+  const auto open_next = [&] {
+    backup.fingerprint.reset();
+    std::unique_ptr<Download> download = open_on(client, sources.front(), options, backup);
+    make_room(archive, *download);
+    return download;
+  };
   for (; sources.size() > 1; sources = sources.subspan(1)) {
     try {
-      return open_on(client, sources.front(), options, backup);
+      return open_next();
     } catch (const std::runtime_error& error) {
       if (options.stop.stop_requested()) throw;
       log::warning("{}, so server {} is tried", error.what(), sources[1].id.value);
     }
   }
-  return open_on(client, sources.front(), options, backup);
+  return open_next();
 }
 
 // The old cluster, or another restore, may have given out any number of fences since the point, and only time
@@ -147,7 +156,7 @@ BackupReport take_backup(const config::Config& config, const Archive& archive, c
   Backup backup{.began = fmt::format("{:%FT%TZ}", fmt::gmtime(std::time(nullptr))),
                 .cluster = config.cluster_id(),
                 .may_be_stale = options.allow_stale};
-  admin::Client client(config);
+  admin::Client client(options.members.empty() ? config.addresses() : options.members, config.admin_tls());
   storage::make_folder(archive.folder());
   const storage::AsOwner as_owner(archive.owned_folder());
   storage::make_folder(archive.files_folder());
@@ -164,8 +173,8 @@ BackupReport take_backup(const config::Config& config, const Archive& archive, c
                            .allow_stale = options.allow_stale,
                            .stop = options.stop};
   const std::unique_ptr<Download> download = open_first(
-      client, sources_among(answers, last_source(archive, backup.cluster), options), fetch, backup);
-  if (options.keep) make_room(archive, backup.listing);
+      client, sources_among(answers, last_source(archive, backup.cluster), options), fetch, archive, backup);
+  archive.note_source(backup);
   for (const storage::CheckpointFile& file : backup.listing.files)
     download->copy(file, archive.place_of(file));
   archive.add(backup);

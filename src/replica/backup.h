@@ -13,9 +13,10 @@ struct BackupOptions {
   ServerId
       source;  // None: the last backup's source if it is a sound follower, else another, else the leader.
   uint64_t bytes_per_second = 100 << 20;
-  std::chrono::seconds patience{30};  // With a source that is silent, or behind.
-  std::optional<size_t> keep;         // Then delete all but this many of this cluster's.
-  bool allow_stale = false;           // Take what the source has, even if the cluster has no leader.
+  std::chrono::seconds patience{30};         // With a source that is silent, or behind.
+  std::optional<size_t> keep;                // Then delete all but this many of this cluster's.
+  bool allow_stale = false;                  // Take what the source has, even if the cluster has no leader.
+  std::vector<wire::ServerAddress> members;  // If they are known better than the configuration has them.
   std::stop_token stop;
 };
 

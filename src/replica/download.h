@@ -33,6 +33,9 @@ class Download {
   const Listing& listing() const { return listing_; }
   uint64_t bytes_received() const { return bytes_received_; }
 
+  // Throws NoRoomForCopy unless what is still missing at these places would leave that much of the disk free.
+  void check_room(const std::function<storage::Path(const storage::CheckpointFile&)>& place_of,
+                  uint64_t keep_free) const;
   // Leaves the file whole, checked and synced at `path`. Right bytes that are on disk already aren't fetched,
   // and wrong ones stay until the whole has arrived. The caller syncs the folder.
   void copy(const storage::CheckpointFile& file, const storage::Path& path);
@@ -52,7 +55,6 @@ class Download {
   std::string call(const std::string& verb, const nlohmann::json& arguments);
   std::optional<std::string> body_of(admin::Answer answer, Instant deadline);
   void keep_open();
-  void check_room(const storage::Path& folder, uint64_t keep_free) const;
 
   const Ask ask_;
   const FetchOptions options_;

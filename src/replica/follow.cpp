@@ -7,6 +7,7 @@
 #include "admin/last_resort.h"
 #include "admin/times.h"
 #include "base/log.h"
+#include "replica/download.h"
 #include "replica/log_archive.h"
 #include "replica/log_source.h"
 #include "replica/secrets.h"
@@ -20,7 +21,9 @@ namespace {
 constexpr Duration kAppendPeriod = 200ms;
 constexpr Duration kReportPeriod = 500ms;
 constexpr Duration kReportPatience = 2s;
-constexpr Duration kBackupRetryPause = 5s;
+// Each try has its source flush, and goes on the operators' record.
+constexpr Duration kFirstBackupPause = 5s;
+constexpr Duration kLongestBackupPause = 5min;
 // For a silent server, which may still have entries that the others have dropped.
 constexpr Duration kPatienceBeforeGap = 60s;
 constexpr const char* kReady = "the log carries on from a backup, so restores can begin";
@@ -194,8 +197,11 @@ class Follower {
     backer_ = std::jthread([this](const std::stop_token& stop) {
       BackupOptions options = options_;
       options.stop = stop;
-      for (; !stop.stop_requested(); std::this_thread::sleep_for(kBackupRetryPause)) {
+      for (Duration pause{}; !stop.stop_requested();
+           pause = std::clamp(2 * pause, kFirstBackupPause, kLongestBackupPause)) {
         try {
+          pause_until(BootClock::now() + pause, stop);
+          options.members = members();
           take_backup(config_, archive_, options);
           return log::info(kReady);
         } catch (const std::exception& error) {
@@ -203,6 +209,11 @@ class Follower {
         }
       }
     });
+  }
+
+  std::vector<wire::ServerAddress> members() {
+    const std::lock_guard lock(mutex_);
+    return members_;
   }
 
   // Every server then keeps the log that the archive lacks, and shows its age.
@@ -215,6 +226,8 @@ class Follower {
       lock.unlock();
       try {
         reports_.call_leader("log_archived", report.dump(), kReportPatience);
+        lock.lock();
+        members_ = reports_.servers();
       } catch (const std::exception& error) {
         log::warning("can't tell the cluster how far the archive is: {}", error.what());
       }
@@ -228,8 +241,9 @@ class Follower {
   LogWriter writer_;
   LogSource source_;
   admin::Client reports_{config_};
-  std::mutex mutex_;  // Guards reported_.
+  std::mutex mutex_;  // Guards the next two.
   LogHead reported_;
+  std::vector<wire::ServerAddress> members_;
   std::jthread backer_;
 };
 

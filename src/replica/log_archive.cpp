@@ -103,18 +103,26 @@ Index first_archived(const Path& folder) {
   return segments.empty() ? Index{1} : segments.begin()->first;
 }
 
+// A head in format 1 tells only where its last gap ends. Before that, a file was left short only at a gap.
 std::vector<Gap> gaps_in(const Path& folder) {
   std::vector<Gap> gaps = read_log_head(folder).gaps;
   if (gaps.empty() || gaps.front().after) return gaps;
-  Gap& gap = gaps.front();
+  const Index told = gaps.front().resumes;
   const std::map<Index, Path> segments = segments_in(folder);
-  const auto later = segments.lower_bound(gap.resumes);
-  if (later == segments.begin()) return gaps;
-  LogReader log(folder, std::prev(later)->first);
-  try {
-    while (const std::optional<DatedEntry> dated = log.next()) gap.after = dated->entry.index;
-  } catch (const Missing&) {  // NOLINT(bugprone-empty-catch): That is the gap.
+  std::vector<Gap> found;
+  for (auto file = segments.begin(); file != segments.end() && file->first < told; ++file) {
+    const Index next = std::next(file) == segments.end() ? told : std::min(told, std::next(file)->first);
+    if (next != told && fs::file_size(file->second) >= kSegmentBytes) continue;
+    Index last = file->first;
+    LogReader log(folder, last);
+    try {
+      while (last + 1 < next) last = log.next().value().entry.index;
+    } catch (const Missing&) {
+      found.push_back({last, next});
+    }
   }
+  if (!found.empty() && found.back().resumes == told) gaps.erase(gaps.begin());
+  gaps.insert(gaps.begin(), found.begin(), found.end());
   return gaps;
 }
 

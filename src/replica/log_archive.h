@@ -13,6 +13,8 @@
 // One cluster's committed log, in a folder of its own beside the backups. docs/disk-format.md specifies it.
 namespace larch::replica {
 
+inline constexpr uint64_t kSegmentBytes = 64 << 20;
+
 struct DatedEntry {
   state::WallTime time{};
   consensus::Entry entry;
@@ -68,7 +70,7 @@ class LogWriter {
  public:
   // Makes the folder, locks it, and drops what a crash left beyond the head. A folder that has been copied or
   // moved gets a new id, since the servers would else keep the log only for whichever copy is ahead.
-  explicit LogWriter(storage::Path folder, uint64_t segment_bytes = 64 << 20);
+  explicit LogWriter(storage::Path folder, uint64_t segment_bytes = kSegmentBytes);
 
   const LogHead& head() const { return head_; }
   // Durable when it returns. They are consecutive, and later than the last; if not right after it, a gap

@@ -1,15 +1,18 @@
 """Backups, `verify` and the operators' record, on a bad day."""
 
+import fcntl
 import os
 import re
 import resource
 import shutil
 import subprocess
+import time
 
 import pytest
 
-from archiving import archiving
+from archiving import Archiver, archiving
 from cluster import LARCH, larch, wait_for
+from test_disks import faulty_disk
 
 NOBODY = 65534
 
@@ -127,15 +130,61 @@ def test_an_archive_that_has_moved_too_often_says_that_no_log_is_kept_for_it(clu
         wait_for(lambda: "no log is kept for this one" in ninth.log.read_text(), what="its warning")
 
 
-def test_keep_drops_what_an_interrupted_backup_left_before_it_copies(cluster, folder):
+def test_a_backup_drops_what_an_interrupted_one_left_before_it_copies(cluster, folder):
     cluster.admin("bench", "clinic", "--phase", "load", "--patients", 20)
     files = folder / "backups" / "files"
     files.mkdir(parents=True)
     leftover = files / ("0" * 32)
     leftover.write_text("part of another server's table")
-    failed = larch("backup", folder / "backups", "--keep", 1, "--dir", cluster.folder, check=False,
-                   **without_room(1000))
+    failed = larch("backup", folder / "backups", "--dir", cluster.folder, check=False, **without_room(1000))
     assert "File too large" in failed.stderr and not leftover.exists()
+
+
+def test_the_next_backup_keeps_to_the_server_of_an_interrupted_one(cluster, folder):
+    cluster.admin("bench", "clinic", "--phase", "load", "--patients", 20)
+    for source in cluster.followers():
+        failed = larch("backup", folder / "backups", "--server", source.id, "--dir", cluster.folder,
+                       check=False, **without_room(1000))
+        assert "File too large" in failed.stderr
+        assert back_up(cluster) is source
+        shutil.rmtree(folder / "backups")
+
+
+def test_a_backup_that_would_fill_its_disk_takes_a_source_that_fits_or_does_not_begin(cluster, folder):
+    backups = folder / "backups"
+
+    def on_a_small_disk(*options):
+        return cluster.admin("backup", backups, *options, check=False, env=faulty_disk(folder / "fault"))
+
+    images = (f'^IMAGE({n})="{os.urandom(400_000).hex()}"\n' for n in range(25))
+    cluster.client("load", "-", input="".join(images))
+    source = back_up(cluster)
+    cluster.admin("member", "transfer", source.id)
+    files = set(backups.glob("files/*"))
+    used = sum(path.stat().st_size for path in files) >> 20
+    (folder / "fault").symlink_to(f"size:{used + 40}:{backups}")
+    assert "the copy needs" in on_a_small_disk("--server", cluster.followers()[0].id).stderr
+    assert set(backups.glob("files/*")) == files
+    assert f"of server {source.id}" in on_a_small_disk().stdout
+
+
+def test_an_archive_takes_its_backup_from_servers_that_its_file_never_had(cluster, folder):
+    backups = folder / "backups"
+    backups.mkdir()
+    busy = os.open(backups, os.O_RDONLY)
+    fcntl.flock(busy, fcntl.LOCK_EX)  # As another backup would, so that the archive's has to wait.
+    archiver = Archiver(cluster, backups).start()
+    try:
+        wait_for(lambda: "still needs a backup" in archiver.log.read_text(), what="a first try")
+        for old in (1, 2, 3):
+            cluster.start_newcomer(old + 3)
+            cluster.admin("member", "replace", old, old + 3)
+            time.sleep(1)  # Longer than between the archive's reports.
+            cluster.servers[old].stop()
+        os.close(busy)
+        wait_for(lambda: "restores can begin" in archiver.log.read_text(), 200, what="the backup")
+    finally:
+        archiver.stop()
 
 
 def without_room(size):

@@ -33,6 +33,12 @@ def test_the_library_exports_only_its_own_names():
     assert names and [name for name in names if not name.lower().startswith("larch_")] == []
 
 
+def test_the_c_library_has_the_file_name_of_the_last_release(prefix):
+    """So that either tarball, unpacked over the other, leaves only its own."""
+    files = [path.name for path in prefix.rglob("liblarch.so.*") if not path.is_symlink()]
+    assert files == ["liblarch.so.0.6.0"]
+
+
 def test_pkg_config_builds_a_c99_program(shared, prefix, folder):
     library = next(prefix.rglob("liblarch.so")).parent
     flags = output(

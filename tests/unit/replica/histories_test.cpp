@@ -163,6 +163,14 @@ TEST_F(Histories, AHeadInFormatOneTellsOfItsLastGap) {
   EXPECT_THAT(replays_up_to(Latest{}), ElementsAre(2, 6, 11, 13));
 }
 
+TEST_F(Histories, ItsEarlierGapsAreToldByFilesThatEndShort) {
+  archive_after_a_gap(10, 13);
+  const History whole = archive_after_a_gap(20, 23);
+  for (const uint64_t index : {2, 11, 21}) back_up(whole, index);
+  put_head_in_format_one();
+  EXPECT_THAT(replays_up_to(Latest{}), ElementsAre(2, 6, 11, 13, 21, 23));
+}
+
 TEST_F(Histories, ABackupIsDatedByTheServersClocks) {
   Backup backup = back_up(archived_, 2);
   backup.began = admin::format_time(1h);

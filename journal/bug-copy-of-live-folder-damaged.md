@@ -1,0 +1,13 @@
+# The upgrade's copy of the backups could be damaged
+
+**Found by** the third tester of the operator's tools.
+
+**How it showed.** 3 of 26 copies refused `--at latest`.
+
+**Cause.** The changelog had the folder copied before the archive was stopped, so `cp` could take a head that was newer than its log.
+
+**Fix.** The step stops the archive first, and the folder's page says so. A copy of a running archive would also lack its last writes.
+
+**Test.** None, as only the manual changed.
+
+**Cost.** None.

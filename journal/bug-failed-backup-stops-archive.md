@@ -1,0 +1,13 @@
+# A backup that didn't fit stopped the archive
+
+**Found by** the third tester of the operator's tools.
+
+**How it showed.** The last source became the leader, so the nightly backup was a full one. It filled the disk, and `--follow` exited at each append.
+
+**Cause.** A backup never compared its listing with the free space.
+
+**Fix.** It does, as a rebuild does, and tries the next server, which may be the last source. The archive's own tries grow further apart, since each goes on the operators' record.
+
+**Test.** `test_a_backup_that_would_fill_its_disk_takes_a_source_that_fits_or_does_not_begin`.
+
+**Cost.** A backup needs 32 MiB to spare. The archive may wait five minutes between tries.
