@@ -8,6 +8,8 @@
 
 **Fix.** The step stops the archive first, and the folder's page says so. A copy of a running archive would also lack its last writes.
 
+The finder's script still copies a live folder, and so still gets that error. A restore must give it, since such a copy looks like a log that was cut short.
+
 **Test.** None, as only the manual changed.
 
 **Cost.** None.

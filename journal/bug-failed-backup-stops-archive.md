@@ -8,6 +8,6 @@
 
 **Fix.** It does, as a rebuild does, and tries the next server, which may be the last source. The archive's own tries grow further apart, since each goes on the operators' record.
 
-**Test.** `test_a_backup_that_would_fill_its_disk_takes_a_source_that_fits_or_does_not_begin`.
+**Test.** `test_a_backup_that_would_fill_its_disk_does_not_begin_and_tries_the_other_servers`.
 
 **Cost.** A backup needs 32 MiB to spare. The archive may wait five minutes between tries.

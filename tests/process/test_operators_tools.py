@@ -150,7 +150,7 @@ def test_the_next_backup_keeps_to_the_server_of_an_interrupted_one(cluster, fold
         shutil.rmtree(folder / "backups")
 
 
-def test_a_backup_that_would_fill_its_disk_takes_a_source_that_fits_or_does_not_begin(cluster, folder):
+def test_a_backup_that_would_fill_its_disk_does_not_begin_and_tries_the_other_servers(cluster, folder):
     backups = folder / "backups"
 
     def on_a_small_disk(*options):
@@ -165,7 +165,7 @@ def test_a_backup_that_would_fill_its_disk_takes_a_source_that_fits_or_does_not_
     (folder / "fault").symlink_to(f"size:{used + 40}:{backups}")
     assert "the copy needs" in on_a_small_disk("--server", cluster.followers()[0].id).stderr
     assert set(backups.glob("files/*")) == files
-    assert f"of server {source.id}" in on_a_small_disk().stdout
+    assert f"so server {source.id} is tried" in on_a_small_disk().stderr
 
 
 def test_an_archive_takes_its_backup_from_servers_that_its_file_never_had(cluster, folder):
