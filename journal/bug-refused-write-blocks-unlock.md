@@ -12,7 +12,7 @@ The lease then frees the locks, and their next holders are warned. A lock call t
 **Tests.** `RefusedUnheard.*`.
 
 **The checkers.** The earlier fix excused a live session's end whenever any call was pipelined behind such a write. The rig now asks for a call that can have been sent and can have applied,
-or an unlock that timed out, and for disks that were full before the end. The simulator asks for the refusals themselves, and for an error that names them.
+or an unlock that timed out in a session that had locked, and for disks that were full before the end. The simulator asks for the refusals themselves, and for an error that names them.
 A record doesn't say whether a call of unknown outcome applied, so the rig takes it that it may have.
 
 **Cost.** Such a session's locks pass on a lease after its close, not at once. Its reads still wait for the write.

@@ -24,10 +24,6 @@ No fix has been tried for these. The causes are the finders', mostly from readin
 
 The expected failure for a neighbour's stop on the OMI port (K10) didn't show its bug in one run on a busy machine, and so failed as a strict one must. The cause is not known, and that bug needs a surer test.
 
-## Doubts about the checkers
-
-The rig and the simulator excuse a session's end when an unlock or close is held up behind a write that full disks refused. The excuse for an unlock doesn't ask for a held lock, though the library does.
-
 ## Doubts about the limits
 
 The checker of the arguments for K18 to K46 agreed with each, with two doubts. K31's covers only a follower: a leader that is put back before any election might reuse an index with no second failure.

@@ -36,7 +36,7 @@ typedef enum larch_status {
   LARCH_EXPIRED = 9, /* The session's lease ran out, or it was closed. Its locks are gone. */
   LARCH_UNKNOWN_SESSION = 10,
   LARCH_VIEW_LOST = 11,      /* The instant that a walk was reading is no longer kept. */
-  LARCH_UNAVAILABLE = 12,    /* The time ran out, and the request did not apply. Safe to retry. */
+  LARCH_UNAVAILABLE = 12,    /* The time ran out, or the disks are full. It did not apply, so retry. */
   LARCH_OUTCOME_UNKNOWN = 13 /* The time ran out, and the request may have applied or may yet. */
 } larch_status;
 
@@ -155,7 +155,7 @@ larch_call* larch_commit(larch_session* block);
 
 typedef enum larch_lock_mode { LARCH_EXCLUSIVE, LARCH_SHARED } larch_lock_mode;
 
-/* Locks all of the names or none. larch_number: a fencing number, which rises with each grant.
+/* Locks all of the names or none. larch_number: a fencing number, above any earlier holder's.
  * larch_flag: the last holder's session expired, so its work may be half done. */
 larch_call* larch_lock(larch_session* session, const larch_ref* names, size_t count, larch_lock_mode mode,
                        int64_t timeout_ms);

@@ -21,7 +21,7 @@ enum class Status : uint8_t {
   expired,          // The session's lease ran out, or it was closed.
   unknown_session,  // Never opened, forgotten, or the wrong secret.
   view_lost,
-  unavailable,      // The caller's time ran out, and the request certainly did not apply. Safe to retry.
+  unavailable,      // The caller's time ran out, or the disks are full. It did not apply, so retry.
   outcome_unknown,  // The caller's time ran out, and the request may have applied or may yet.
 };
 constexpr Status last_value(Status /*any*/) { return Status::outcome_unknown; }

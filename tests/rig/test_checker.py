@@ -136,9 +136,10 @@ def passed_write(last_outcome, fault="nearly_full"):
     return [client.call(3, 4, "set /3 c", last_outcome).beats(0, 20), getter(9, ""), f"fault 1 2 - {fault}\n"]
 
 
-def ended_after(*calls, start=1.5, fault="1 2"):
+def ended_after(*calls, start=1.5, fault="1 2", locks=False):
     """A write of unknown outcome, these calls, and then the session's end."""
-    client = setter("outcome_unknown")
+    client = Client().call(0.5, 0.6, "lock exclusive /1 0", "ok 1") if locks else Client()
+    client.call(1, 2, "set /1 a", "outcome_unknown")
     for text, outcome in calls:
         client.call(start, start + 0.5, text, outcome)
     client.call(6, 6, "set /3 c", "expired").beats(0, 20)
@@ -188,8 +189,12 @@ PAIRS = {
                                        ended_after(("get /2", "unavailable"), UNKNOWN_KILL)),
     "ended before the disks filled": ("no-live-session-expires", ended_after(UNKNOWN_KILL, fault="5 8"),
                                       ended_after(UNKNOWN_KILL, fault="7 8")),
-    "ended with no unlock held up": ("no-live-session-expires", ended_after(UNKNOWN_UNLOCK, start=3),
-                                     ended_after(UNKNOWN_KILL, start=3)),
+    "ended with no unlock held up": ("no-live-session-expires",
+                                     ended_after(UNKNOWN_UNLOCK, start=3, locks=True),
+                                     ended_after(UNKNOWN_KILL, start=3, locks=True)),
+    "ended with no lock to free": ("no-live-session-expires",
+                                   ended_after(UNKNOWN_UNLOCK, start=3, locks=True),
+                                   ended_after(UNKNOWN_UNLOCK, start=3)),
     "left to its lease by a close": ("locks-never-overlap", closed_behind_write("nearly_full"),
                                      closed_behind_write("crash")),
     "skipped before the disks filled": ("linearizable", lost_write("3 5 - nearly_full"),

@@ -18,7 +18,7 @@ class Retryable(Error):
 
 
 class Unavailable(Retryable):
-    """The cluster gave no answer in time, and the request certainly did not apply."""
+    """The cluster gave no answer in time, or its disks are nearly full. The request did not apply."""
 
 
 class ConditionFailed(Retryable):

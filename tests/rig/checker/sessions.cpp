@@ -133,7 +133,8 @@ bool may_be_passed(const Call& call) {
   return false;
 }
 
-// Whether an unlock timed out behind it, and it can have been sent again and refused.
+// Whether an unlock timed out behind it while a lock can have been held, and it can have been sent again and
+// refused.
 bool may_have_held_up_unlock(const History& history, const Call& call) {
   const std::vector<Call>& calls = call.session->calls;
   const Time told = call.session->told_expired;
@@ -141,7 +142,11 @@ bool may_have_held_up_unlock(const History& history, const Call& call) {
   const auto timed_out = [&](const Call& later) {
     return later.unlocks() && later.status == "outcome_unknown" && later.answered <= told;
   };
+  const auto was_granted = [&](const Call& other) {
+    return other.is("lock") && other.start <= told && (other.carried_out() || other.unknown());
+  };
   return call.end == kForever && std::any_of(next, calls.end(), timed_out) &&
+         std::any_of(calls.begin(), calls.end(), was_granted) &&
          may_lack_room(history, {call.answered, told});
 }
 
