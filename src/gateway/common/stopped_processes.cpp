@@ -57,8 +57,7 @@ uint16_t port_of(std::string_view address) {
   return number_in<uint16_t>(address.substr(address.find(':') + 1), 16);
 }
 
-void add_connections(const char* table, const std::set<uint64_t>& inodes,
-                     Connections& connections) {
+void add_connections(const char* table, const std::set<uint64_t>& inodes, Connections& connections) {
   constexpr int kColumnsBeforeInode = 6;
   std::ifstream file(table);
   for (std::string line; std::getline(file, line);) {

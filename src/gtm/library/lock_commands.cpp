@@ -229,7 +229,8 @@ Instant lock_deadline() {
 
 bool lock_has_timed_out() {
   if (BootClock::now() >= lock_deadline()) interpreter->out_of_time() = 1;
-  return !running.is_untimed && interpreter->out_of_time() != 0; }
+  return !running.is_untimed && interpreter->out_of_time() != 0;
+}
 
 void on_lock_refused() { running.is_refused = true; }
 
