@@ -16,9 +16,6 @@ No fix has been tried for these. The causes are the finders', mostly from readin
 | | A block takes an outside task's write, and loses it | `_waiters` can't see who waits behind `TaskGroup` or `as_completed`. |
 | | One lock call over 6,000 waiting shared holders stalls for 7 s | `may_close_cycle` goes over the same holders for every name. |
 
-## A test that was taken out
-
-
 ## Doubts about the limits
 
 The checker of the arguments for K18 to K46 agreed with each, with two doubts. K31's covers only a follower: a leader that is put back before any election might reuse an index with no second failure.

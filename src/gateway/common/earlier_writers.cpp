@@ -37,7 +37,9 @@ void EarlierWriters::watch(AsyncSession& session) {
   });
 }
 
-bool EarlierWriters::note(const wire::Credentials& session) const { return make_note(note_of(session)); }
+bool EarlierWriters::note(const wire::Credentials& session) const {
+  return !session.id || make_note(note_of(session));  // One that never opened sends nothing.
+}
 
 void EarlierWriters::erase_note(const wire::Credentials& session) const {
   std::error_code never_made;

@@ -67,6 +67,9 @@ extern "C" void larch_attach(int is_mumps) try {
       // It may need no global of Larch's. If it does, it is too late for a $JOB of its own.
       return refuse_connections(interpreter.engine(), settings.port, error.what());
     }
+    // So that a process that JOB starts waits for that agent, and has a number to tell its parent.
+    for (const auto& [name, value] : settings.environment())
+      ::setenv(name.c_str(), value.c_str(), 1);  // NOLINT(concurrency-mt-unsafe)
   }
 
   process = new Process(interpreter, std::move(settings));

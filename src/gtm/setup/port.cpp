@@ -46,8 +46,9 @@ std::string ask(asio::io_context& context, tcp::socket& socket, uint16_t port) {
 
 // While the agent is down, anybody may listen in its place. These users could mislead the program anyway.
 bool is_trusted(uid_t user, const fs::path& folder) {
-  struct stat status {};
-  if (user == 0 || user == ::geteuid() || (::stat(folder.c_str(), &status) == 0 && user == status.st_uid))
+  constexpr uid_t kNobody = 65534;  // And whoever has no id in this container.
+  if (user == 0 || user == ::geteuid()) return true;
+  if (struct stat status{}; user != kNobody && ::stat(folder.c_str(), &status) == 0 && user == status.st_uid)
     return true;
   passwd entry{};
   passwd* found = nullptr;

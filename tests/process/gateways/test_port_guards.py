@@ -212,6 +212,7 @@ def test_a_program_looks_for_an_agent_that_was_away_at_its_login(cluster, make_d
     assert "NETDBOPNERR" in early.run("set ^A=1")
     late = gtm.mumps()
     assert late.run("set ^Other=1 write $length($job),$data(^A)") == "80"
+    assert late.run('write $ztrnlnm("larch_gtm_agent")') == cluster.agents[0].socket
     assert "%LARCH-E-INVALID" in late.run("tstart  set ^A=1")
 
 
