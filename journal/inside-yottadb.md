@@ -21,6 +21,6 @@
 - **A `MERGE` inside a trigger ends the outer `MERGE`** after one node. It does so on a local file with no Larch too.
 - **A call-out on a region whose file is missing** is refused as not in Larch, where GT.M raises `DBFILERR`.
 
-Without the guards, it has no stray timer, but a grant that meets a timeout raises `BADSRVRNETMSG` even for whole seconds. After an agent's restart, it raises a network error before the first `EXPIRED`.
+Without the guards, it has no stray timer, but a grant that meets a timeout raises `BADSRVRNETMSG` even for whole seconds. After an agent's restart, a new region raises a network error where GT.M raises `EXPIRED`.
 
 CI has no YottaDB, so nothing guards this against later changes. Run the tests with `gtm_dist` set to its folder.
