@@ -28,6 +28,7 @@ struct Probe {
     event = timeout = local_names = level;
     for (size_t offset = 0; offset + sizeof(void*) <= variables.size(); offset += sizeof(void*))
       local_locks.push_back(offset);
+    frame = local_locks;
     const std::string process = std::to_string(::getpid());
     for (size_t offset = 0; offset + sizeof(Value) <= variables.size(); offset += alignof(Value)) {
       const Value& value = value_at(offset);
@@ -50,6 +51,7 @@ struct Probe {
   Offsets event;
   Offsets local_names;
   Offsets local_locks;
+  Offsets frame;
   Offsets job;
   const uintptr_t* timers_name = nullptr;  // In the record that the engine will use for its next timer.
   std::set<size_t> lock_timer;
@@ -90,6 +92,7 @@ Offsets find_table(const Probe& probe) {
 
 void on_operation(Probe& probe, size_t entry, Call& call) {
   if (probe.next.empty()) return;
+  std::erase_if(probe.frame, [&](size_t at) { return probe.word_at(at) != call.frame; });
   std::string name = std::move(probe.next.front());
   probe.next.pop_front();
   if (name == "-") return;
@@ -131,6 +134,7 @@ Layout layout_of(const Probe& probe) {
   layout.lock_timer = only({probe.lock_timer.begin(), probe.lock_timer.end()}, "the name of a timer");
   layout.local_names = only(probe.local_names, "the count of a LOCK's names");
   layout.local_locks = only(probe.local_locks, "the list of locks");
+  layout.frame = only(probe.frame, "the present frame");
   return layout;
 }
 
