@@ -5,7 +5,7 @@
 **Cause.** A `LOCK` waits inside its request, where the engine can't serve an interrupt. And the wait ended only when the cluster said how, since the lock might have been granted.
 
 **Fix for interrupts.** The library refuses the lock, and calls the engine's function that serves events before the command returns. The engine then starts the command again, as it does for a file.
-The library keeps the deadline, and forgets it at a `ZGOTO` or an error, after which the same `LOCK` is a new one.
+The library keeps the deadline, and forgets it at a `ZGOTO` or an error that leaves the handler, after which the same `LOCK` is a new one.
 
 **Fix for timeouts.** Once the lease is in doubt, a call that is to end gets 1 s more. Then an unlock is queued behind it, and the program gets `CANCELLED`. The session's next call waits for both, or it would be aborted with the lock.
 The unlock with which `LOCK ^A:1` begins is left behind in the same way.

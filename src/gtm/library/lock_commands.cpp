@@ -59,9 +59,9 @@ void forget_deeper_than(uintptr_t frame) {
 }
 
 // The engine has one list of names, and each command empties it.
-void begin(uintptr_t frame) {
+void begin() {
   const SignalsPostponed postponed;
-  forget_deeper_than(frame + 1);
+  forget_deeper_than(interpreter->frame() + 1);
   for (Unfinished& outer : unfinished) outer.lost_names = !outer.names.empty();
   // After an error from a server, the engine would take this command for a nested one.
   if (!std::exchange(has_returned, true)) interpreter->local_names() = 0;
@@ -69,10 +69,10 @@ void begin(uintptr_t frame) {
 }
 
 // Raises BADLOCKNEST, as the engine does for local names.
-void check_has_all_names(uintptr_t frame) {
+void check_has_all_names() {
   {
     const SignalsPostponed postponed;
-    forget_deeper_than(frame);
+    forget_deeper_than(interpreter->frame());
     if (unfinished.empty() || !unfinished.back().lost_names) return;
     unfinished.pop_back();
   }
@@ -120,9 +120,10 @@ Instant deadline() {
   return running.began + duration_of(std::min(running.timeout->magnitude(), kLongest));
 }
 
-// How each error leaves, and each interrupt. Any other jump may have left an interrupted command for good.
+// How each error leaves, and each interrupt. An interrupted command outlasts only the errors that its
+// handler traps by itself.
 void on_jump(Call& /*call*/) {
-  interrupted.reset();
+  if (interrupted && interpreter->frame() >= interrupted->place.first) interrupted.reset();
   const bool serves_interrupt = running.has_interrupt && !interpreter->has_job_interrupt();
   if (running.timeout != nullptr && serves_interrupt) interrupted = {running.place, deadline()};
   running.timeout = nullptr;
@@ -179,29 +180,28 @@ void guard_lock_commands(const Interpreter& this_interpreter) {
   interpreter->before(Operation::restart_point, [](Call& call) { restart_point = call.return_address; });
   interpreter->before(Operation::unlock_all, [](Call& call) {
     follows_restart_point(call);
-    begin(call.frame);
+    begin();
   });
   interpreter->before(Operation::begin_locks, [](Call& call) {
     // It may have come in a wait for Larch. A wait for the names would serve it, and work them out again.
     if (follows_restart_point(call) && interpreter->has_job_interrupt()) interpreter->serve_event();
     restart_point = 0;
     const SignalsPostponed postponed;
-    begin(call.frame);
-    unfinished.push_back({.frame = call.frame});
+    begin();
+    unfinished.push_back({.frame = interpreter->frame()});
   });
   interpreter->before(Operation::name_lock, [](Call& call) {
-    check_has_all_names(call.frame);
+    check_has_all_names();
     if (!unfinished.empty()) unfinished.back().names.take(call);
   });
   for (const Operation operation : {Operation::lock, Operation::add_lock, Operation::unlock,
                                     Operation::zallocate, Operation::zdeallocate}) {
     interpreter->before(operation, [operation](Call& call) {
-      check_has_all_names(call.frame);
+      check_has_all_names();
       const SignalsPostponed postponed;
-      running = {.operation = operation, .place = {call.frame, call.return_address}};
-      if (!unfinished.empty() && unfinished.back().frame == call.frame)
-        running.names = std::move(unfinished.back().names);
-      forget_deeper_than(call.frame + 1);
+      running = {.operation = operation, .place = {interpreter->frame(), call.return_address}};
+      if (!unfinished.empty()) running.names = std::move(unfinished.back().names);
+      forget_deeper_than(interpreter->frame() + 1);
       ++number;
       call.target = reinterpret_cast<void*>(finish);
     });

@@ -79,6 +79,7 @@ constexpr std::string_view kProgram = R"(probe
  do &probe.next("set_special call_out") set $ztimeout=-1 do &probe.next("")
  do &probe.next("!zgoto_level call_out") zgoto 1 do &probe.next("")
  do &probe.next("!zgoto_label call_out") zgoto 1:probe do &probe.next("")
+ set i=$$deeper
  do &probe.guard set n=0
  do &probe.interrupt merge b($increment(n))=^A zwrite a($increment(n),*),^A($increment(n)#2,*)
  if n'=3 zhalt 1
@@ -87,6 +88,7 @@ constexpr std::string_view kProgram = R"(probe
  do &probe.report("layout")
  quit
 names(count) do &probe.names(count) quit 1
+deeper() do &probe.next("view call_out") view "NOUNDEF" do &probe.next("") quit 1
 level do &probe.level($tlevel) quit
 timeout(passed) if test
  do &probe.timeout(passed) quit

@@ -83,6 +83,7 @@ struct Layout {
   std::array<size_t, kOperationNames.size()> operations{};  // Each one's entry in the table.
   std::array<size_t, 3> restarting{};  // The functions in which MERGE and the two ZWRITEs look for an event.
   size_t serve_event = 0;              // The function that serves one.
+  size_t frame = 0;                    // Points to the present frame of M's own stack.
 
   std::string text() const;
   static Layout parse(const std::string& text);  // Throws std::runtime_error.

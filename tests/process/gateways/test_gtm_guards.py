@@ -142,12 +142,15 @@ def test_an_interrupt_before_a_zdeallocate_repeats_nothing(gtm):
 
 
 @pytest.mark.parametrize("timeout, handler", [("2", "lock +^B:5 lock -^B"), ('"2s"', "if $zjobexam()"),
-                                              ("7/3", "merge copy=^B hang .01")])
+                                              ("7/3", "new $etrap set $etrap=quiet write 1/0")])
 def test_interrupts_are_served_in_a_lock_wait_and_its_time_runs_on(gtm, timeout, handler):
     holder, m = gtm.mumps(), gtm.mumps()
     holder.run("lock +^A")
-    m.run(f'set $zinterrupt="set served=served+1 {handler}",served=0')
-    m.start(f"set t=$zut lock +^A:{timeout} write $test,$zut-t>1990000,served>1")
+    m.run(f'set $zinterrupt="set served=served+1 {handler}",served=0,quiet="set $ecode="""""')
+    (gtm.folder / "wait.m").write_text(
+        "wait do try quit\none() quit 1\n"
+        f"try set t=$zut lock +^A($$one):{timeout} write $test,$zut-t>1990000,served>1 quit\n")
+    m.start("do ^wait")
     deadline = time.monotonic() + 30
     while not m.finished(within=0.2):
         assert time.monotonic() < deadline
@@ -155,10 +158,13 @@ def test_interrupts_are_served_in_a_lock_wait_and_its_time_runs_on(gtm, timeout,
     assert m.result() == "011"
 
 
-def test_a_lock_that_an_interrupt_left_has_its_whole_time_when_it_next_runs(cluster, gtm):
+@pytest.mark.parametrize("leave", ["zgoto level", "write 1/0"])
+def test_a_lock_that_an_interrupt_left_has_its_whole_time_when_it_next_runs(cluster, gtm, leave):
     (gtm.folder / "again.m").write_text(
-        'again set $zinterrupt="hang 3 zgoto "_$zlevel_":try"\n'
-        "try set t=$zut lock +^A:3 write $test,$zut-t>2990000\n")
+        f'again set $zinterrupt="hang 3 {leave}",level=$zlevel,t=0\n'
+        ' for  set $ecode="" do try quit:$data(took)\n write took quit\n'
+        'try new $etrap set $etrap="set:$zlevel=(level+1) $ecode="""""\n'
+        " set t=$zut lock +^A:3 set took=$test_($zut-t>2990000) quit\n")
     holder, m = gtm.mumps(), gtm.mumps()
     holder.run("lock +^A")
     m.start("do ^again")
@@ -389,8 +395,10 @@ def test_a_lock_that_fails_after_a_local_wait_keeps_just_what_it_had(gtm, comman
 
 @pytest.mark.parametrize("timeout", ["", ":60"])
 def test_a_lock_holds_no_local_name_while_it_waits_for_larch(cluster, gtm, timeout):
-    names = '(^|"larch.gld"|A($increment(n)),^TMP,^TMP)'
-    m, holder = wait_twice(gtm, f"lock +{names}{timeout} write n")
+    (gtm.folder / "both.m").write_text(
+        "both do try quit\nnext() quit $increment(n)\n"
+        f'try lock +(^|"larch.gld"|A($$next),^TMP,^TMP){timeout} write n quit\n')
+    m, holder = wait_twice(gtm, "do ^both")
     await_waiter(cluster, "^A")
     assert holder.run("lock +^TMP:5 write $test lock") == "1"
     assert m.result() == "1"
