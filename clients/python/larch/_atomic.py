@@ -4,7 +4,7 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 
 from . import _native
-from ._scopes import Scope, handle_in, using
+from ._scopes import Block, SessionKey, block_of, using
 from ._types import ABSENT, EQUALS, EXISTS, NO_VALUE, Number, Ref, Value
 from .errors import Invalid
 
@@ -16,7 +16,7 @@ class PendingSum:
 class Atomic:
     """Writes that apply together, and the conditions under which they do."""
 
-    def __init__(self, scope: Scope) -> None:
+    def __init__(self, scope: Block) -> None:
         self.sums: list[Number] = []  # Of each increment, in order, once the block has ended.
         self._scope = scope
 
@@ -36,7 +36,7 @@ class Atomic:
 
 
 @contextmanager
-def failing(block: Scope | None) -> Iterator[None]:
+def failing(block: Block | None) -> Iterator[None]:
     """An exception fails the block too, so that its other writes never apply without this one."""
     try:
         yield
@@ -47,12 +47,19 @@ def failing(block: Scope | None) -> Iterator[None]:
 
 
 @contextmanager
-def gathering(session: _native.Session) -> Iterator[tuple[Atomic, _native.Session]]:
-    if handle_in("atomic", session):
+def gathering(key: SessionKey, session: _native.Session) -> Iterator[tuple[Atomic, _native.Session]]:
+    if block_of(key):
         raise Invalid("atomic blocks don't nest")
     handle = session.atomic_block()
-    with using("atomic", session, handle) as scope:
-        yield Atomic(scope), handle
-    if scope.refusal is not None:
-        kind = type(scope.refusal) if isinstance(scope.refusal, Invalid) else Invalid
-        raise kind(f"a write of the atomic block was refused: {scope.refusal}") from scope.refusal
+    block = Block(key, handle)
+    try:
+        with using(block):
+            yield Atomic(block), handle
+        if block.refusal is not None:
+            kind = type(block.refusal) if isinstance(block.refusal, Invalid) else Invalid
+            raise kind(f"a call of the atomic block was refused: {block.refusal}") from block.refusal
+        if block.unstarted:
+            raise Invalid("a call that was made in the atomic block was not awaited in it")
+    except BaseException:
+        block.failed = True
+        raise

@@ -12,7 +12,7 @@ from typing import Any, Generic, Literal, Self, TypeVar
 
 from . import _native
 from ._atomic import PendingSum, failing
-from ._scopes import handle_in, open_scopes, scope_of
+from ._scopes import SessionKey, block_of, handle_in, open_scopes
 from ._types import WALK_CHILDREN, WALK_NO_VALUES, WALK_REVERSE
 from ._types import Call, Ref, Subscript, Update, Value
 from .errors import Error, Unavailable
@@ -70,6 +70,7 @@ class BaseSession:
     def __init__(self, socket: Socket, timeout: float | None) -> None:
         agents = os.fsencode(os.environ.get("LARCH_AGENT", "") if socket is None else socket)
         self._handle = _client_for(agents).open_session(milliseconds(timeout))
+        self._key = SessionKey()
         _sessions.add(self)
 
     @property
@@ -84,27 +85,26 @@ class BaseSession:
 
     def _here(self) -> _native.Session:
         """The handle for a read or an update: that of this thread's or task's scope, if it has one."""
-        plain = self._handle
         if not open_scopes.get():
-            return plain
-        return handle_in("atomic", plain) or handle_in("deferred", plain) or plain
+            return self._handle
+        return handle_in("atomic", self._key) or handle_in("deferred", self._key) or self._handle
 
     def _deferring(self, passing_reads: Iterable[str]) -> _native.Session:
         names = passing_reads if isinstance(passing_reads, str) else ",".join(passing_reads)
         return self._handle.deferring(names.encode())
 
     def _barrier(self) -> Call[None]:
-        return (handle_in("deferred", self._handle) or self._handle).barrier()
+        return (handle_in("deferred", self._key) or self._handle).barrier()
 
     def _writing(self) -> AbstractContextManager[None]:
         """For the conversion of a write's arguments, which can fail before the library sees the write."""
-        return failing(scope_of("atomic", self._handle))
+        return failing(block_of(self._key))
 
     def _get(self, ref: Ref) -> Call[bytes | None]:
         return self._here().get(ref)
 
     def _apply(self, update: Update) -> Call[Any]:
-        if not open_scopes.get() or not scope_of("atomic", self._handle):
+        if not open_scopes.get() or not block_of(self._key):
             return self._here().apply(update)
         with self._writing():
             return self._here().apply(update)

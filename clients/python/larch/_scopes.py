@@ -4,61 +4,92 @@ import threading
 from collections.abc import Iterator
 from contextlib import contextmanager
 from contextvars import ContextVar
-from typing import Literal
+from typing import Literal, NoReturn
 
 from . import _native
-from ._tasks import Team, current_task
+from ._tasks import Task, current_task, may_be_part_of
 from .errors import Invalid
 
 Kind = Literal["atomic", "deferred"]
 
 
+class SessionKey:
+    """Stands for a session, which a task that outlives a scope must not keep open."""
+
+
 class Scope:
     """Tasks and `asyncio.to_thread` copy the context that holds this, so it says itself whom it covers."""
 
-    def __init__(self, kind: Kind, session: _native.Session, handle: _native.Session) -> None:
+    def __init__(self, kind: Kind, session: SessionKey, handle: _native.Session) -> None:
         self.kind = kind
-        self.session: _native.Session | None = session  # Both are None once it has ended.
-        self.handle: _native.Session | None = handle
-        self.refusal: Exception | None = None  # Of a write that never reached the library.
+        self.session = session
+        self.handle: _native.Session | None = handle  # None once it has ended.
         self._thread = threading.get_ident()
-        task = current_task()
-        self._team = Team(task) if kind == "atomic" and task is not None else None  # Else the whole thread.
 
     def covers_caller(self) -> bool:
-        if self._thread != threading.get_ident():
+        return self.handle is not None and self._thread == threading.get_ident()
+
+
+class Block(Scope):
+    """An atomic block. It has the calls that its own task makes, or with no task its own thread."""
+
+    def __init__(self, session: SessionKey, handle: _native.Session) -> None:
+        super().__init__("atomic", session, handle)
+        self.refusal: Exception | None = None  # Of a call that never reached the library.
+        self.failed = False  # It ended without trying to commit.
+        self.unstarted = 0  # Its calls that nothing has awaited yet.
+        self.runners: list[Task | None] = []  # The tasks that are running one of its calls.
+        self._task = current_task()
+
+    def covers_caller(self) -> bool:
+        task = current_task()
+        if task in self.runners:
+            return self.handle is not None or self._refuse("the atomic block that made this call has ended")
+        if self.handle is None and not self.failed:
             return False
-        covered = self._team is None or self._team.has(current_task())
-        if covered is None:
-            self.refusal = Invalid(
-                "this task was started in an atomic block that may not be waiting for it: "
-                "await it there with gather() or wait_for(), or start it before the block")
-            raise self.refusal
-        return covered
+        if self._thread != threading.get_ident():
+            self._refuse("an atomic block can't have the calls of a thread that it starts: "
+                         "put the whole block in that thread, or give the thread its own session")
+        if self._task is None or task is self._task:
+            return self.handle is not None
+        if task is not None and may_be_part_of(task, self._task):
+            self._refuse("an atomic block can't have the calls of a coroutine that runs as another task: "
+                         "await the coroutine directly, or start it outside the block")
+        return False
+
+    def _refuse(self, reason: str) -> NoReturn:
+        error = Invalid(reason)
+        if self.handle is not None and self.refusal is None:
+            self.refusal = error
+        raise error
 
 
 # Innermost first.
 open_scopes: ContextVar[tuple[Scope, ...]] = ContextVar("larch_scopes", default=())
 
 
-def scope_of(kind: Kind, session: _native.Session) -> Scope | None:
+def blocks_of(session: SessionKey) -> list[Block]:
+    """Those that the caller is in, or was started in."""
+    return [each for each in open_scopes.get() if isinstance(each, Block) and each.session is session]
+
+
+def block_of(session: SessionKey) -> Block | None:
+    """Raises Invalid if the caller is neither surely in a block nor surely outside it."""
+    return next((block for block in blocks_of(session) if block.covers_caller()), None)
+
+
+def handle_in(kind: Kind, session: SessionKey) -> _native.Session | None:
     for scope in open_scopes.get():
         if scope.session is session and scope.kind == kind and scope.covers_caller():
-            return scope
+            return scope.handle
     return None
 
 
-def handle_in(kind: Kind, session: _native.Session) -> _native.Session | None:
-    scope = scope_of(kind, session)
-    return None if scope is None else scope.handle
-
-
 @contextmanager
-def using(kind: Kind, session: _native.Session, handle: _native.Session) -> Iterator[Scope]:
-    scope = Scope(kind, session, handle)
+def using(scope: Scope) -> Iterator[None]:
     token = open_scopes.set((scope, *open_scopes.get()))
     try:
-        yield scope
+        yield
     finally:
-        scope.session = scope.handle = None
+        scope.handle = None
         open_scopes.reset(token)

@@ -13,7 +13,8 @@ from ._atomic import Atomic, gathering
 from ._base import DEFAULT_TIMEOUT, BaseNode, BaseSession, Names, Socket, as_ref, as_sum, as_text, walk_flags
 from ._grant import Grant, LockCall
 from ._inbox import answer, answer_to_read, until_ended, until_told
-from ._scopes import using
+from ._placing import placed
+from ._scopes import Scope, SessionKey, using
 from ._trees import batches, flatten, nest
 from ._types import INCREMENT, KILL, SET, SET_EXTRACT, SET_PIECE, ZKILL
 from ._types import Call, Number, Ref, Subscript, Tree, Value
@@ -29,18 +30,23 @@ async def connect(socket: Socket = None, *, timeout: float | None = DEFAULT_TIME
 
 
 class Session(BaseSession):
+    @placed
     async def get(self, ref: Ref) -> bytes | None:
         return await answer_to_read(self._get(ref))
 
+    @placed
     async def get_many(self, refs: Iterable[Ref]) -> list[bytes | None]:
         return [await answer(call) for call in [self._get(ref) for ref in refs]]
 
+    @placed
     async def data(self, ref: Ref) -> int:
         return await answer_to_read(self._here().data(ref))
 
+    @placed
     async def order(self, ref: Ref, reverse: bool = False) -> Subscript | None:
         return await answer_to_read(self._here().order(ref, reverse))
 
+    @placed
     async def query(self, ref: Ref, reverse: bool = False) -> tuple[Subscript, ...] | None:
         return await answer_to_read(self._here().query(ref, reverse))
 
@@ -60,33 +66,40 @@ class Session(BaseSession):
             for node in nodes:
                 yield node
 
+    @placed
     async def set(self, ref: Ref, value: Value) -> None:
         await answer(self._apply((SET, ref, value)))
 
+    @placed
     async def set_piece(
         self, ref: Ref, value: Value, delimiter: Value, first: int, last: int | None = None
     ) -> None:
         await answer(self._apply((SET_PIECE, ref, value, delimiter, first, first if last is None else last)))
 
+    @placed
     async def set_extract(self, ref: Ref, value: Value, first: int, last: int | None = None) -> None:
         await answer(self._apply((SET_EXTRACT, ref, value, b"", first, first if last is None else last)))
 
+    @placed
     async def increment(self, ref: Ref, by: Value = 1) -> Number:
         total: Number = as_sum(await answer(self._apply((INCREMENT, ref, by))))
         return total
 
+    @placed
     async def kill(self, ref: Ref) -> None:
         await answer(self._apply((KILL, ref)))
 
+    @placed
     async def zkill(self, ref: Ref) -> None:
         await answer(self._apply((ZKILL, ref)))
 
+    @placed
     async def merge(self, dst: Ref, src: Ref) -> None:
         await answer(self._merge(dst, src))
 
     @asynccontextmanager
     async def atomic(self) -> AsyncIterator[Atomic]:
-        with gathering(self._handle) as (block, handle):
+        with gathering(self._key, self._handle) as (block, handle):
             yield block
         block.sums = await answer(handle.commit())
 
@@ -94,7 +107,7 @@ class Session(BaseSession):
     async def deferred(self, passing_reads: Iterable[str] = ()) -> AsyncIterator[None]:
         handle = self._deferring(passing_reads)
         try:
-            with using("deferred", self._handle, handle):
+            with using(Scope("deferred", self._key, handle)):
                 yield
         except (asyncio.CancelledError, KeyboardInterrupt, GeneratorExit):
             raise  # These must not wait for a cluster that is away.
@@ -111,6 +124,7 @@ class Session(BaseSession):
         wait = self._wait_for_lock(names, timeout, shared)
         return LockCall(wait, lambda: answer(self._give_back(names, shared)), timeout)
 
+    @placed
     async def _wait_for_lock(self, ref: Names, timeout: float | None, shared: bool) -> Grant | Literal[False]:
         try:
             call = self._lock(ref, timeout, shared)
@@ -138,9 +152,11 @@ class Session(BaseSession):
             raise
         self._undo_lock(call, ref, shared)
 
+    @placed
     async def unlock(self, ref: Names, *, shared: bool = False) -> None:
         await answer(self._unlock(ref, shared))
 
+    @placed
     async def unlock_all(self) -> None:
         await answer(self._here().unlock_all())
 
@@ -168,15 +184,23 @@ class Node(BaseNode[Session]):
 
     __slots__ = ()
 
+    @property
+    def _key(self) -> SessionKey:
+        return self._session._key
+
+    @placed
     async def get(self) -> bytes | None:
         return await self._session.get(self._ref)
 
+    @placed
     async def get_text(self) -> str | None:
         return as_text(await self.get())
 
+    @placed
     async def set(self, value: Value) -> None:
         await self._session.set(self._ref, value)
 
+    @placed
     async def exists(self) -> bool:
         """Whether the node has a value or descendants."""
         return await self._session.data(self._ref) != 0
@@ -184,18 +208,23 @@ class Node(BaseNode[Session]):
     def __bool__(self) -> bool:
         raise TypeError("an asyncio node has no truth value: await node.exists()")
 
+    @placed
     async def has_value(self) -> bool:
         return await self._session.data(self._ref) % 10 == 1
 
+    @placed
     async def has_children(self) -> bool:
         return await self._session.data(self._ref) >= 10
 
+    @placed
     async def increment(self, by: Value = 1) -> Number:
         return await self._session.increment(self._ref, by)
 
+    @placed
     async def kill(self) -> None:
         await self._session.kill(self._ref)
 
+    @placed
     async def merge(self, source: "Node") -> None:
         await self._session.merge(self._ref, source._ref)
 
@@ -213,14 +242,17 @@ class Node(BaseNode[Session]):
     def walk(self, reverse: bool = False) -> AsyncIterator[tuple[tuple[Subscript, ...], bytes]]:
         return self._session.walk(self._ref, reverse=reverse)
 
+    @placed
     async def to_dict(self) -> dict[Any, Any]:
         return nest(len(self._ref), [node async for node in self.walk()])
 
+    @placed
     async def update(self, tree: Tree, *, atomic: bool = True) -> None:
         with self._session._writing():
             for batch in [flatten(self._ref, tree)] if atomic else batches(self._ref, tree):
                 await answer(self._session._apply_together(batch))
 
+    @placed
     async def replace(self, tree: Tree) -> None:
         await answer(self._session._apply_together(chain([(KILL, self._ref)], flatten(self._ref, tree))))
 

@@ -8,7 +8,7 @@ from typing import Any, Literal, Self, overload
 from ._atomic import Atomic, gathering
 from ._base import DEFAULT_TIMEOUT, BaseSession, Names, Socket, as_ref, as_sum, walk_flags
 from ._grant import Grant, is_subject_of_with, timed_out
-from ._scopes import using
+from ._scopes import Scope, using
 from ._types import INCREMENT, KILL, SET, SET_EXTRACT, SET_PIECE, ZKILL
 from ._types import Call, Number, Ref, Subscript, Tree, Value
 from .errors import Expired, LockTimeout
@@ -98,7 +98,7 @@ class Session(BaseSession):
     @contextmanager
     def atomic(self) -> Iterator[Atomic]:
         """Apply the block's writes together at its end, unless anything that it read has changed by then."""
-        with gathering(self._handle) as (block, handle):
+        with gathering(self._key, self._handle) as (block, handle):
             yield block
         block.sums = handle.commit().result()
 
@@ -110,7 +110,7 @@ class Session(BaseSession):
         """
         handle = self._deferring(passing_reads)
         try:
-            with using("deferred", self._handle, handle):
+            with using(Scope("deferred", self._key, handle)):
                 yield
         except KeyboardInterrupt:  # It must not wait for a cluster that is away.
             raise

@@ -1,5 +1,6 @@
 """The tests of a file share one cluster, which each of them finds empty."""
 
+import asyncio
 import importlib
 import shutil
 import subprocess
@@ -65,3 +66,16 @@ def db(larch, shared):
 def other(larch, shared):
     with larch.connect(shared.agents[0].socket) as session:
         yield session
+
+
+@pytest.fixture
+def in_asyncio(larch, shared):
+    def run(work):
+        async def main():
+            async with await larch.aio.connect(shared.agents[0].socket) as db:
+                async with asyncio.timeout(60):
+                    return await work(db)
+
+        return asyncio.run(main())
+
+    return run

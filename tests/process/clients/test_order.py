@@ -1,7 +1,6 @@
-"""The rules of the client's queue, and whom Python's scopes cover."""
+"""The rules of the client's queue."""
 
 import asyncio
-import inspect
 import os
 import subprocess
 import sys
@@ -10,19 +9,6 @@ from contextlib import suppress
 import pytest
 
 from cluster import LARCH
-
-
-@pytest.fixture
-def in_asyncio(larch, shared):
-    def run(work):
-        async def main():
-            async with await larch.aio.connect(shared.agents[0].socket) as db:
-                async with asyncio.timeout(60):
-                    return await work(db)
-
-        return asyncio.run(main())
-
-    return run
 
 
 @pytest.mark.parametrize("names", [("BUSY",), ("not a name",), ("A", float("nan"))])
@@ -69,93 +55,6 @@ def test_a_long_walk_is_read_before_the_kill_behind_it(in_asyncio, db):
     db["Q"].update(dict.fromkeys(range(400), "x" * 1000))
     tree, _ = in_asyncio(lambda session: asyncio.gather(session["Q"].to_dict(), session["Q"].kill()))
     assert len(tree) == 400 and not db["Q"]
-
-
-def test_a_block_has_the_calls_that_its_task_gathers_and_not_those_of_other_tasks(larch, in_asyncio, other):
-    async def work(db):
-        async def audit():
-            await db.set(("TASK", 1), 1)
-            await asyncio.wait_for(db.set(("TASK", 2), 1), 60)
-
-        with suppress(larch.ConditionFailed):
-            async with db.atomic() as block:
-                await asyncio.gather(db.set(("OWN", 1), 1), db["OWN"].update({2: 2}))
-                background = asyncio.create_task(audit())
-                background.add_done_callback(lambda task: None)
-                await background
-                assert await asyncio.wait_for(db["OWN"].to_dict(), 60) == {1: b"1", 2: b"2"}
-                block.expect_exists(("NOTHING",))
-
-    in_asyncio(work)
-    assert [node.subscript for node in other] == ["TASK"]
-    assert other["TASK"].to_dict() == {1: b"1", 2: b"1"}
-
-
-HANDED_TO = {
-    "gather": asyncio.gather,
-    "wait_for": lambda work: asyncio.wait_for(work, 60),
-    "wait": lambda work: asyncio.wait([asyncio.create_task(work)]),
-    "nested": lambda work: asyncio.wait_for(asyncio.shield(asyncio.gather(work)), 60),
-}
-
-
-@pytest.mark.parametrize("how", HANDED_TO)
-def test_what_a_block_waits_for_is_in_it_wherever_that_was_written(larch, in_asyncio, other, how):
-    async def work(db):
-        async def save():
-            await db.set(("A", 2), 2)
-            await asyncio.gather(db.set(("A", 3), 3))
-
-        prepared = [db.set(("A", 1), 1), save()]
-        with pytest.raises(larch.ConditionFailed):
-            async with db.atomic() as block:
-                for call in prepared:
-                    await HANDED_TO[how](call)
-                assert await db["A"].to_dict() == {1: b"1", 2: b"2", 3: b"3"}
-                block.expect_exists(("NOTHING",))
-
-    in_asyncio(work)
-    assert not other["A"]
-
-
-def test_a_task_that_may_or_may_not_be_in_a_block_fails_it(larch, in_asyncio, other):
-    async def work(db):
-        async def save():
-            with pytest.raises(larch.Invalid, match="atomic block"):
-                await db.set(("A", 2), 2)
-
-        with pytest.raises(larch.Invalid, match="atomic block"):
-            async with db.atomic(), asyncio.TaskGroup() as group:
-                group.create_task(db.set(("A", 1), 1))
-                group.create_task(save())
-
-    in_asyncio(work)
-    assert not other["A"]
-
-
-def test_asyncio_methods_are_coroutine_functions(in_asyncio):
-    async def work(db):
-        return [inspect.iscoroutinefunction(method) for method in (db.set, db["A"].set)]
-
-    assert in_asyncio(work) == [True, True]
-
-
-def test_no_scope_covers_another_thread(shared, db, other):
-    async def main():
-        with db.atomic():
-            await asyncio.to_thread(db.set, ("A",), 1)
-            assert other["A"]
-        with db.deferred():
-            shared.agents[0].pause()
-            try:
-                write = asyncio.create_task(asyncio.to_thread(db.set, ("B",), 1))
-                done, _ = await asyncio.wait([write], timeout=0.2)
-            finally:
-                shared.agents[0].resume()
-            await write
-            assert not done
-
-    asyncio.run(main())
 
 
 REFUSED = {

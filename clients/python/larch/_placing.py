@@ -1,0 +1,55 @@
+"""Ties an asyncio call to the atomic block in which it is written, whichever task comes to run it."""
+
+import functools
+from collections.abc import Callable, Coroutine
+from contextlib import suppress
+from types import MethodType
+from typing import Any, TypeVar, cast
+
+from ._scopes import Block, block_of, blocks_of, open_scopes
+from ._tasks import current_task
+
+Method = TypeVar("Method", bound=Callable[..., Coroutine[Any, Any, Any]])
+
+
+def placed(method: Method) -> Method:
+    return cast(Method, _Placed(method))
+
+
+class _Placed:
+    """Not a function, since `inspect.iscoroutinefunction` is false for one that runs when it is called."""
+
+    def __init__(self, method: Callable[..., Coroutine[Any, Any, Any]]) -> None:
+        self._method = method
+        looks = ("__code__", "__defaults__", "__kwdefaults__", *functools.WRAPPER_ASSIGNMENTS)
+        functools.update_wrapper(self, method, looks)
+
+    def __get__(self, owner: object, kind: type | None = None) -> Any:
+        return self if owner is None else MethodType(self, owner)
+
+    def __call__(self, owner: Any, /, *args: Any, **options: Any) -> Coroutine[Any, Any, Any]:
+        around = blocks_of(owner._key) if open_scopes.get() else None
+        if not around:
+            return self._method(owner, *args, **options)
+        block = block_of(owner._key)
+        if block is not None:
+            block.unstarted += 1
+        return _run(functools.partial(self._method, owner, *args, **options), block, around)
+
+
+async def _run(call: Callable[[], Coroutine[Any, Any, Any]], block: Block | None, around: list[Block]) -> Any:
+    """Runs the call in `block`, and in none of the others that were `around` when it was made."""
+    task = current_task()
+    scopes = tuple(scope for scope in open_scopes.get() if scope not in around)
+    if block is not None:
+        block.unstarted -= 1
+        block.runners.append(task)
+        scopes = (block, *scopes)
+    token = open_scopes.set(scopes)
+    try:
+        return await call()
+    finally:
+        if block is not None:
+            block.runners.remove(task)
+        with suppress(ValueError):  # The collector closes a dropped task's call in some other context.
+            open_scopes.reset(token)

@@ -1,0 +1,180 @@
+"""Whose calls Python's atomic blocks and deferred scopes have."""
+
+import asyncio
+import inspect
+from contextlib import suppress
+
+import pytest
+
+
+async def in_group(work):
+    async with asyncio.TaskGroup() as group:
+        task = group.create_task(work)
+    return task.result()
+
+
+async def waited_for(work):
+    task = asyncio.create_task(work)
+    await asyncio.wait([task])
+    return task.result()
+
+
+HANDED_TO = {
+    "gather": asyncio.gather,
+    "wait": waited_for,
+    "nested": lambda work: asyncio.wait_for(asyncio.shield(asyncio.gather(work)), 60),
+    "group": in_group,
+    "as_completed": lambda work: next(asyncio.as_completed([work])),
+}
+RUN_BY = {**HANDED_TO, "wait_for": lambda work: asyncio.wait_for(work, 60), "task": asyncio.create_task}
+
+
+@pytest.mark.parametrize("how", RUN_BY)
+@pytest.mark.parametrize("commits", [False, True])
+def test_a_call_that_the_blocks_task_makes_is_in_it_whoever_runs_it(larch, in_asyncio, other, how, commits):
+    async def work(db):
+        with suppress(larch.ConditionFailed):
+            async with db.atomic() as block:
+                await RUN_BY[how](db.set(("A", 1), 1))
+                await RUN_BY[how](db["A"].update({2: 2}))
+                assert await asyncio.gather(db["A"].to_dict()) == [{1: b"1", 2: b"2"}] and not other["A"]
+                block.expect_exists(("NOTHING",), not commits)
+
+    in_asyncio(work)
+    assert other["A"].to_dict() == ({1: b"1", 2: b"2"} if commits else {})
+
+
+@pytest.mark.parametrize("how", RUN_BY)
+def test_a_background_tasks_call_is_outside_whoever_runs_it(larch, in_asyncio, other, how):
+    async def work(db):
+        async def audit():
+            await db.set(("AUDIT", 1), 1)
+            await RUN_BY[how](db.set(("AUDIT", 2), 2))
+
+        with pytest.raises(larch.ConditionFailed):
+            async with db.atomic() as block:
+                await db.set(("A",), 1)
+                await asyncio.create_task(audit())
+                block.expect_exists(("NOTHING",))
+
+    in_asyncio(work)
+    assert other["AUDIT"].to_dict() == {1: b"1", 2: b"2"} and not other["A"]
+
+
+@pytest.mark.parametrize("how", HANDED_TO)
+def test_a_coroutine_that_asyncio_runs_for_a_block_is_refused_and_fails_it(larch, in_asyncio, other, how):
+    async def work(db):
+        async def save(prepared):
+            with pytest.raises(larch.Invalid, match="another task"):
+                await prepared
+            with pytest.raises(larch.Invalid, match="another task"):
+                await db.set(("A", 3), 3)
+
+        prepared = db.set(("A", 2), 2)
+        with pytest.raises(larch.Invalid, match="atomic block"):
+            async with db.atomic():
+                await db.set(("A", 1), 1)
+                await HANDED_TO[how](save(prepared))
+
+    in_asyncio(work)
+    assert not other["A"]
+
+
+def test_a_call_from_before_a_block_is_refused_as_a_task_of_it(larch, in_asyncio, other):
+    async def work(db):
+        prepared = db.set(("A",), 1)
+        with pytest.raises(larch.Invalid, match="another task"):
+            async with db.atomic():
+                await asyncio.create_task(prepared)
+
+    in_asyncio(work)
+    assert not other["A"]
+
+
+def test_a_gathered_coroutine_changes_nothing_after_its_block_has_failed(larch, in_asyncio, other):
+    async def work(db):
+        failed, over = asyncio.Event(), asyncio.get_running_loop().create_future()
+
+        async def fail():
+            raise KeyError
+
+        async def save():
+            await failed.wait()
+            try:
+                over.set_result(await db.set(("A",), 1))
+            except larch.Invalid as error:
+                over.set_result(error)
+
+        with pytest.raises(KeyError):
+            async with db.atomic():
+                await asyncio.gather(save(), fail())
+        failed.set()
+        assert isinstance(await over, larch.Invalid)
+        await asyncio.gather(db.set(("B",), 1))
+
+    in_asyncio(work)
+    assert not other["A"] and other["B"]
+
+
+def test_a_call_that_its_block_did_not_wait_for_fails_with_it(larch, in_asyncio, other):
+    async def work(db):
+        with pytest.raises(larch.Invalid, match="not awaited"):
+            async with db.atomic():
+                await db.set(("A", 1), 1)
+                late = asyncio.create_task(db.set(("A", 2), 2))
+        with pytest.raises(larch.Invalid, match="has ended"):
+            await late
+
+    in_asyncio(work)
+    assert not other["A"]
+
+
+def test_tasks_that_began_before_a_block_or_outlive_it_are_free_of_it(in_asyncio, other):
+    async def work(db):
+        async def edit(number):
+            async with db.atomic():
+                await asyncio.gather(db.increment(("N",)), db.get(("A", number)), db.set(("A", number), 1))
+                later = asyncio.create_task(go_on(number))
+            await later
+
+        async def go_on(number):
+            async with db.atomic():
+                await asyncio.gather(db.set(("B", number), 1))
+
+        await asyncio.gather(*map(edit, range(5)))
+
+    in_asyncio(work)
+    assert other.get(("N",)) == b"5" and len(other["A"].to_dict()) == len(other["B"].to_dict()) == 5
+
+
+def test_asyncio_methods_are_coroutine_functions(in_asyncio):
+    async def work(db):
+        return [inspect.iscoroutinefunction(method) for method in (db.set, db["A"].set)]
+
+    assert in_asyncio(work) == [True, True]
+
+
+def test_a_thread_that_a_block_hands_its_work_to_is_refused_and_fails_it(larch, db):
+    async def main():
+        with pytest.raises(larch.Invalid, match="atomic block"), db.atomic():
+            db.set(("A", 1), 1)
+            with pytest.raises(larch.Invalid, match="thread"):
+                await asyncio.to_thread(db.set, ("A", 2), 2)
+
+    asyncio.run(main())
+    assert not db["A"]
+
+
+def test_a_deferred_scope_covers_no_other_thread(shared, db):
+    async def main():
+        with db.deferred():
+            shared.agents[0].pause()
+            try:
+                write = asyncio.create_task(asyncio.to_thread(db.set, ("B",), 1))
+                done, _ = await asyncio.wait([write], timeout=0.2)
+            finally:
+                shared.agents[0].resume()
+            await write
+            assert not done
+
+    asyncio.run(main())
