@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Times a queue's consumer, a header lock and a contended file, with writes awaited, deferred, or passed.
+"""Times a queue's consumer, a header lock and a contended file, with writes awaited or deferred.
 
 The servers are 2 ms from each other and from the agents. The programs are Python, one call at a time, and
 each run checks what it read and what it left.
@@ -14,51 +14,24 @@ import random
 import sys
 import tempfile
 import time
-import urllib.request
-from collections import Counter
 from collections.abc import Callable, Iterator
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
-from machines import BenchError, Machines, free_ports, run, wait_until
+from machines import BenchError, Machines
 from systems import Larch, Programs
 
 BUILD = Path(os.environ.get("LARCH_BUILD", Path(__file__).resolve().parents[1] / "build"))
 sys.path.insert(0, str(BUILD / "python"))
 import larch  # noqa: E402
 
-WAYS = ["awaited", "deferred", "passing"]
+WAYS = ["awaited", "deferred"]
 BACKLOG = 100_000
 PRODUCED_PER_SECOND = 2000
-COUNTS = ["passing_reads", "batches_passed", "passes_overtaken", "passes_lapsed"]
-
-
-class Cluster(Larch):
-    """Its agents serve metrics."""
-    def __init__(self, machines: Machines):
-        super().__init__(machines, Programs(BUILD, BUILD / "larch", BUILD / "peer-bench"))
-        self._metrics: list[int] = []
-
-    def start_agent(self, agent: int) -> None:
-        self._metrics.append(next(port for port in free_ports() if port > 20000 + agent))
-        options = ["--socket", self.socket(agent), "--metrics", f"127.0.0.1:{self._metrics[-1]}"]
-        self.machines.start(f"agent-{agent}", self.machines.cores.clients, self._command("agent", *options))
-        probe = [self.programs.larch, "data", "--agent", self.socket(agent), "^Z"]
-        wait_until("an agent", lambda: run(probe))
-
-    def counts(self) -> Counter[str]:
-        time.sleep(1.5)  # Clients report with their pings.
-        counts: Counter[str] = Counter()
-        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-        for port in self._metrics:
-            page = opener.open(f"http://127.0.0.1:{port}/metrics").read().decode()
-            samples = dict(line.split() for line in page.splitlines() if not line.startswith("#"))
-            counts.update({name: int(samples[f"larch_{name}_total"]) for name in COUNTS})
-        return counts
 
 
 def scope(db: larch.Session, way: str) -> contextlib.AbstractContextManager[None]:
-    return contextlib.nullcontext() if way == "awaited" else db.deferred(["*"] if way == "passing" else [])
+    return contextlib.nullcontext() if way == "awaited" else db.deferred()
 
 
 def require(condition: object, what: str) -> None:
@@ -92,7 +65,7 @@ def consume(socket: Path, name: str, way: str, end: float) -> int:
     return taken
 
 
-def queue(cluster: Cluster, pool: ProcessPoolExecutor, name: str, way: str, seconds: float) -> float:
+def queue(cluster: Larch, pool: ProcessPoolExecutor, name: str, way: str, seconds: float) -> float:
     """One consumer takes the head of a long queue, which a producer on another machine extends."""
     with larch.connect(cluster.socket(0)) as db:
         db[name].update({number: f"message {number}" for number in range(1, BACKLOG + 1)}, atomic=False)
@@ -140,12 +113,11 @@ def repeat(action: Action, socket: Path, name: str, way: str, end: float) -> int
             with scope(db, way):
                 action(db, name, chooser)
             done += 1
-        time.sleep(1.2)  # Its last counts go with a ping.
     return done
 
 
 def contend(action: Action, programs: int, failover: bool = False) -> Callable[..., float]:
-    def measure(cluster: Cluster, pool: ProcessPoolExecutor, name: str, way: str, seconds: float) -> float:
+    def measure(cluster: Larch, pool: ProcessPoolExecutor, name: str, way: str, seconds: float) -> float:
         end = time.time() + seconds
         runs = [pool.submit(repeat, action, cluster.socket(each), name, way, end) for each in range(programs)]
         if failover:
@@ -180,7 +152,7 @@ def main() -> None:
     with contextlib.ExitStack() as stack:
         machines = Machines(Path(stack.enter_context(tempfile.TemporaryDirectory())), BUILD / "delay-relay")
         stack.callback(machines.close)
-        cluster = Cluster(machines)
+        cluster = Larch(machines, Programs(BUILD, BUILD / "larch", BUILD / "peer-bench"))
         cluster.start_trip_servers()
         cluster.start()
         os.sched_setaffinity(0, machines.cores.clients)
@@ -190,14 +162,10 @@ def main() -> None:
         with larch.connect(cluster.socket(0)) as db:
             db["DD"] = dict.fromkeys(range(5), "field")
         print(f"A trip is {trip_ms:.2f} ms.")
-        print(f"| Case | Writes | A second | Trips each | {' | '.join(COUNTS)} |")
-        before = cluster.counts()
+        print("| Case | Writes | A second | Trips each |")
         for number, (case, way) in enumerate((case, way) for case in options.cases for way in options.ways):
             rate = CASES[case](cluster, pool, f"F{number}", way, options.seconds)
-            after = cluster.counts() if way == "passing" else before
-            counts = " | ".join(str(after[name] - before[name]) for name in COUNTS)
-            print(f"| {case} | {way} | {rate:.0f} | {1000 / rate / trip_ms:.2f} | {counts} |", flush=True)
-            before = after
+            print(f"| {case} | {way} | {rate:.0f} | {1000 / rate / trip_ms:.2f} |", flush=True)
 
 
 if __name__ == "__main__":

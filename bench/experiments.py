@@ -123,10 +123,8 @@ class Experiments:
                 lambda: self.clinic(LIGHT_RATE, "--style", style, seconds=4 * self.seconds, light=True))
 
     def deferred(self) -> None:
-        ways = {"deferred": ["--defer-writes"], "passing": ["--defer-writes", "--passing-reads"]}
-        for name in ways if self.name == "larch" else ["deferred"]:
-            self.repeat(name,
-                        lambda: self.clinic(LIGHT_RATE, *ways[name], seconds=4 * self.seconds, light=True))
+        self.repeat("deferred",
+                    lambda: self.clinic(LIGHT_RATE, "--defer-writes", seconds=4 * self.seconds, light=True))
 
     def shaped_clinic(self, name: str, *shape: object) -> None:
         assert isinstance(self.system, Larch)

@@ -23,7 +23,7 @@ from systems import Larch, Programs, Report
 from table import trips_a_call
 
 GNP_PORT = 6330
-WAYS = ["local", "gtcm", "gnp", "library", "deferred", "passing"]
+WAYS = ["local", "gtcm", "gnp", "library", "deferred"]
 Environment = dict[str, str]
 
 
@@ -53,19 +53,17 @@ class Databases:
             [servers, "agent", "--config", self.cluster.config, "--socket", self.socket, "--gnp", GNP_PORT])
         wait_until("the agent", lambda: socket.create_connection(("127.0.0.1", GNP_PORT)))
 
-    def environment(self, way: str, passing_reads: str) -> Environment:
+    def environment(self, way: str) -> Environment:
         if way == "local":
             return self.files[way]
         if way == "gtcm":
             environment = self._gtm_env("gtcm-client", "--gnp", self._gtcm.public)
             self._gde(environment, f"change -segment DEFAULT -file=0:{self.folder}/gtcm.dat")
             return environment
-        deferred = ["--agent", self.socket, "--defer-writes"]
         options: dict[str, list[object]] = {
             "gnp": ["--gnp", GNP_PORT],
             "library": ["--agent", self.socket],
-            "deferred": [*deferred],
-            "passing": [*deferred, "--passing-reads", passing_reads],
+            "deferred": ["--agent", self.socket, "--defer-writes"],
         }
         return self._gtm_env(way, *options[way])
 
@@ -108,7 +106,7 @@ def measure(databases: Databases, way: str, options: list[str]) -> Report:
     result = databases.folder / "result.json"
     bench("clinic", *options, "--phase", "load", environment=databases.files.get(way))
     bench("clinic", *options, "--phase", "run", "--json", result, *databases.cluster.trip_servers,
-          environment=databases.environment(way, "ZBDD,ZBPAT,ZBOR"))
+          environment=databases.environment(way))
     bench("merge", result, environment=databases.files.get(way))
     report: Report = json.loads(result.read_text())
     return report

@@ -62,7 +62,6 @@ LINES = [
     Line("Deferred save against their serial: p99 ms", "deferred", wait("save"), False, 10, 10, "serial"),
     Line("Deferred save against their pipelined: p99 ms", "deferred", wait("save"), False, 2),
     Line("Deferred save: p99 trips", "deferred", wait("save", "p99_trips")),
-    Line("The same with passing reads: p99 trips", "passing", wait("save", "p99_trips")),
     Line("A trip, 2 ms apart: p50 ms", "serial", wait("trip", "p50_ms")),
     *lines_in_trips("The plain clinic", "serial"),
     *(Line(f"Records at subscript {depth}, {title}", f"depth-{depth}", figure)

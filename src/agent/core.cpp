@@ -252,14 +252,6 @@ void Core::on_client_message(Instant now, Client& client, wire::Message& message
     counters_.reads_on_copies += hits->reads;
     return;
   }
-  if (const auto* passes = std::get_if<wire::Passes>(&message)) {
-    counters_.passing_reads += passes->reads;
-    counters_.batches_passed += passes->batches;
-    counters_.passes_overtaken += passes->overtaken;
-    counters_.passes_lapsed += passes->lapsed;
-    return;
-  }
-  if (const auto* borrow = std::get_if<wire::Borrow>(&message)) return on_borrow(now, client, *borrow);
   if (std::holds_alternative<wire::Resend>(message)) {
     if (client.resends_unechoed > 0) --client.resends_unechoed;
     return;
@@ -331,13 +323,6 @@ void Core::on_reads(Instant now, Client& client, wire::Message& message) {
   if (cache_) cache_->before_forwarding(now, reads);
   if (reads.allow_cached) fill_holes(now, reads.session);
   forward(client, message);
-}
-
-void Core::on_borrow(Instant now, const Client& client, const wire::Borrow& borrow) {
-  const bool is_reading = transport_.backlog(connection_of(client.route)) <= kMaxUnreadBytes;
-  if (!cache_ || !is_reading || client.resends_unechoed > 0) return;
-  if (std::optional<wire::Lent> lent = cache_->lend(now, borrow, client.largest_copy))
-    send_to(client.route, std::move(*lent));
 }
 
 bool Core::answer_from_cache(Instant now, const Client& client, const wire::Reads& reads) {

@@ -76,7 +76,6 @@ class Core final : public wire::Endpoint, private Uplink::Listener {
   void on_client_message(Instant now, Client& client, wire::Message& message);
   void on_request(Instant now, Client& client, wire::Message& message);
   void on_reads(Instant now, Client& client, wire::Message& message);
-  void on_borrow(Instant now, const Client& client, const wire::Borrow& borrow);
   bool answer_from_cache(Instant now, const Client& client, const wire::Reads& reads);
   bool admits(Client& client);
   bool admits_reads(Client& client, const wire::Reads& reads);

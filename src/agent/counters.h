@@ -31,11 +31,6 @@ struct Counters {
   uint64_t recalls = 0;
   uint64_t copies = 0;
   uint64_t copy_bytes = 0;
-  uint64_t loans = 0;
-  uint64_t passing_reads = 0;
-  uint64_t batches_passed = 0;
-  uint64_t passes_overtaken = 0;
-  uint64_t passes_lapsed = 0;
 
   uint64_t clients = 0;
   uint64_t attached = 0;
@@ -74,12 +69,6 @@ inline constexpr std::array kTotals = {
     Metric{"recalls", &Counters::recalls, "Ranges given up for another agent's write."},
     Metric{"copies", &Counters::copies, "Ranges copied to clients."},
     Metric{"copy_bytes", &Counters::copy_bytes, "Bytes of ranges copied to clients."},
-    Metric{"loans", &Counters::loans, "Ranges lent to one session, for reads that pass its deferred writes."},
-    Metric{"passing_reads", &Counters::passing_reads, "Reads answered ahead of deferred writes."},
-    Metric{"batches_passed", &Counters::batches_passed, "Batches of deferred writes that a read passed."},
-    Metric{"passes_overtaken", &Counters::passes_overtaken,
-           "Those before whose reply a range that was read was revoked."},
-    Metric{"passes_lapsed", &Counters::passes_lapsed, "Those before whose reply the cache's lease ended."},
 };
 
 inline constexpr std::array kGauges = {

@@ -40,7 +40,6 @@ bool planted(Bug bug) {
       "skip_barrier",
       "outlive_failed_batch",
       "orphan_covered_lock",
-      "keep_loan",
       "count_old_process",
       "unguarded_output",
   });

@@ -35,7 +35,6 @@ enum class Bug {
   skip_barrier,
   outlive_failed_batch,
   orphan_covered_lock,
-  keep_loan,
   count_old_process,
   unguarded_output,
 };

@@ -368,7 +368,7 @@ Report run_clinic(Target& target, const ClinicOptions& options) {
                      {"parts", std::to_string(run.part.count)},
                      {"run", std::to_string(clinic.run)}};
   if (own) report.settings["style"] = "m";
-  if (run.deferring != Deferring::no) report.settings["deferred"] = name_of(run.deferring);
+  if (run.deferring == Deferral::yes) report.settings["deferred"] = "writes";
   ClinicMix mix = options.mix;
   mix.layout = data.layout();
   report.settings.merge(mix.settings());

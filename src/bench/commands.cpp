@@ -184,15 +184,11 @@ void add_mix_options(CLI::App& command, ClinicMix& mix) {
   }
 }
 
-void add_deferring_flags(CLI::App& command, Deferring& deferring) {
-  CLI::Option* writes = command.add_flag_callback(
-      "--defer-writes", [&deferring] { deferring = std::max(deferring, Deferring::writes); },
+void add_deferring_flags(CLI::App& command, Deferral& deferring) {
+  command.add_flag_callback(
+      "--defer-writes", [&deferring] { deferring = Deferral::yes; },
       "Await writes with no result only at the end of each action");
-  command
-      .add_flag_callback(
-          "--passing-reads", [&deferring] { deferring = Deferring::and_passing_reads; },
-          "Let cached reads pass those writes")
-      ->needs(writes);
+  command.add_flag("--passing-reads", "Ignored: a read always waits for the writes before it");
 }
 
 void add_trip_server(CLI::App& parent) {

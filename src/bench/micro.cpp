@@ -70,7 +70,7 @@ class MicroRun {
     Random random(
         hash_of(BootClock::now().time_since_epoch().count(), options_.run.part.number, ++sessions_));
     co_await worker.sleep_until(meter.schedule().start);
-    terminal.defer_writes(takes_turns(options_.kind) ? options_.run.deferring : Deferring::no);
+    terminal.defer_writes(takes_turns(options_.kind) ? options_.run.deferring : Deferral::no);
     terminal.begin(BootClock::now());
     try {
       for (int step = 1; terminal.last_end() < meter.schedule().end; ++step) {
@@ -236,8 +236,7 @@ Report run_micro(Target& target, const MicroOptions& options) {
   report.settings = {{"sessions", std::to_string(run.sessions)},
                      {"patients", std::to_string(options.patients)},
                      {"parts", std::to_string(run.part.count)}};
-  if (takes_turns(options.kind) && run.deferring != Deferring::no)
-    report.settings["deferred"] = name_of(run.deferring);
+  if (takes_turns(options.kind) && run.deferring != Deferral::no) report.settings["deferred"] = "writes";
   return report;
 }
 

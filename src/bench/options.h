@@ -17,7 +17,7 @@ struct RunOptions {
   uint64_t seed = 1;
   Part part;
   double start_at = 0;  // Unix time at which the warm-up starts. Zero for at once.
-  Deferring deferring = Deferring::no;
+  Deferral deferring = Deferral::no;
   std::vector<std::string> trip_servers;  // Two, or none.
 
   int64_t own_sessions() const { return share_of(sessions, part.number, part.count); }

@@ -77,19 +77,13 @@ void Terminal::ran(size_t reads, size_t commands) {
   commands_ += commands;
 }
 
-std::optional<Result> Terminal::try_at_once(const Read& read) {
-  return deferring_ == Deferring::and_passing_reads ? session_->try_pass(read) : session_->try_read(read);
-}
+std::optional<Result> Terminal::try_at_once(const Read& read) { return session_->try_read(read); }
 
 std::optional<Result> Terminal::try_at_once(Command& command) {
-  return session_->try_execute(command, deferring_ == Deferring::no ? Deferral::no : Deferral::yes);
+  return session_->try_execute(command, deferring_);
 }
 
-void Terminal::send(Read read, Callback done) {
-  if (deferring_ == Deferring::and_passing_reads)
-    return session_->read_passing(std::move(read), std::move(done));
-  session_->read(std::move(read), std::move(done));
-}
+void Terminal::send(Read read, Callback done) { session_->read(std::move(read), std::move(done)); }
 
 Task<> Terminal::barrier() {
   if (session_->has_deferred()) co_await Call<Barrier>(*this, {});

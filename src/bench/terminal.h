@@ -28,9 +28,6 @@ inline void expect(bool holds, std::string_view what, const Key& key) {
 int64_t leading_number(std::string_view text);
 inline int64_t number_in(const Result& result) { return result.value ? leading_number(*result.value) : 0; }
 
-enum class Deferring : uint8_t { no, writes, and_passing_reads };
-constexpr std::string_view name_of(Deferring how) { return how == Deferring::writes ? "writes" : "passing"; }
-
 // A session whose calls are awaited and timed. Each request is timed from the end of the one before, and the
 // first from the intended start, so an action's waits add up. Only a lock's timeout is returned as a failure;
 // any other is thrown.
@@ -97,7 +94,7 @@ class Terminal {
   Terminal(Connection& connection, Meter& meter)
       : connection_(connection), meter_(meter), session_(connection.open()) {}
 
-  void defer_writes(Deferring how) { deferring_ = how; }
+  void defer_writes(Deferral how) { deferring_ = how; }
   void begin(Instant intended) { intended_ = last_end_ = intended; }
   Instant last_end() const { return last_end_; }
   uint64_t commands() const { return commands_; }  // Writes and lock calls so far.
@@ -156,7 +153,7 @@ class Terminal {
   Instant intended_;
   Instant last_end_;
   uint64_t commands_ = 0;
-  Deferring deferring_ = Deferring::no;
+  Deferral deferring_ = Deferral::no;
   std::vector<std::function<void()>> after_barrier_;
 };
 

@@ -16,7 +16,6 @@ namespace larch::cache {
 class LeaseTable {
  public:
   static constexpr uint32_t kSlots = 1 << 16;
-  static constexpr uint32_t kLoanSlots = 1 << 14;  // These follow the others.
 
   // For cores that share an address space, as in the simulator.
   static LeaseTable in_memory(size_t room_bytes = 0);
@@ -43,7 +42,7 @@ class LeaseTable {
   using Words = std::shared_ptr<Word[]>;  // NOLINT(modernize-avoid-c-arrays)
   static_assert(Word::is_always_lock_free);
   static constexpr size_t kFirstSlot = 8;  // The lease has a cache line of its own.
-  static constexpr size_t kBytes = (kFirstSlot + kSlots + kLoanSlots) * sizeof(Word);
+  static constexpr size_t kBytes = (kFirstSlot + kSlots) * sizeof(Word);
 
   LeaseTable(Words words, size_t bytes);
   static LeaseTable map(const net::Descriptor& descriptor, size_t bytes, int protection);

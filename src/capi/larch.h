@@ -175,8 +175,7 @@ void larch_cancel(larch_session* session, const larch_call* lock); /* The same, 
 /* A handle on the same session, to be freed with larch_session_free(). On it, a set, kill or unlock is mostly
  * answered at once, and then LARCH_OK means only that it was accepted. Tell nobody of it before a barrier. */
 larch_session* larch_deferring(larch_session* session);
-/* The same, and its cached reads in these globals need not wait for those writes. `globals` is names
- * separated by commas, or "*". If one is no name it returns null, and larch_open_error() says why. */
+/* The same. `globals` is ignored: a read always waits for the writes before it. */
 larch_session* larch_deferring_with_passing_reads(larch_session* session, const char* globals);
 /* LARCH_OK once every write made so far on such handles is on two disks, but for those whose failure has been
  * read from their calls, and groups whose conditions failed. Give it the deferring handle, and it reports

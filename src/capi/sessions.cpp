@@ -1,5 +1,3 @@
-#include <sstream>
-
 #include "capi/handles.h"
 
 namespace {
@@ -8,13 +6,6 @@ static_assert(LARCH_STATE_IN_DOUBT == static_cast<int>(larch::SessionState::in_d
               LARCH_STATE_CLOSED == static_cast<int>(larch::SessionState::closed));
 
 thread_local std::string open_error;
-
-std::vector<std::string> items_of(const char* list) {
-  std::vector<std::string> items;
-  std::istringstream stream(list == nullptr ? "" : list);
-  for (std::string item; std::getline(stream, item, ',');) items.push_back(item);
-  return items;
-}
 
 }  // namespace
 
@@ -43,17 +34,12 @@ larch_session* larch_atomic_block(larch_session* session) {
 }
 
 larch_session* larch_deferring(larch_session* session) {
-  return larch_deferring_with_passing_reads(session, nullptr);
+  if (session->origin.inherited()) return new larch_session{{}, session->origin};
+  return new larch_session{session->session->deferring()};
 }
 
-larch_session* larch_deferring_with_passing_reads(larch_session* session, const char* globals) {
-  if (session->origin.inherited()) return new larch_session{{}, session->origin};
-  try {
-    return new larch_session{session->session->deferring(items_of(globals))};
-  } catch (const larch::Error& error) {
-    open_error = error.what();
-    return nullptr;
-  }
+larch_session* larch_deferring_with_passing_reads(larch_session* session, const char* /*globals*/) {
+  return larch_deferring(session);
 }
 
 void larch_session_free(larch_session* session) { delete session; }

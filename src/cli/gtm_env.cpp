@@ -55,14 +55,13 @@ void add(CLI::App& larch) {
       ->add_flag("--ignore-transactions", settings.ignore_transactions,
                  "Apply updates after TSTART at once, with no isolation and no rollback")
       ->needs(agent);
-  CLI::Option* defer =
-      command
-          ->add_flag("--defer-writes", settings.defer_writes,
-                     "Run ahead of each write until the next output; makes the local globals private")
-          ->needs(agent);
-  add_names(*command, "--passing-reads", settings.passing_reads,
-            "The globals in which cached reads may pass deferred writes, or * for all")
-      ->needs(defer);
+  command
+      ->add_flag("--defer-writes", settings.defer_writes,
+                 "Run ahead of each write until the next output; makes the local globals private")
+      ->needs(agent);
+  command->add_option("--passing-reads", "Ignored: a read always waits for the writes before it")
+      ->type_name("NAMES")
+      ->multi_option_policy(CLI::MultiOptionPolicy::TakeAll);
   command->add_option("--gtm-dist", options->gtm_dist, "The folder of `mumps`; by default, Debian's")
       ->type_name("DIR")
       ->envname("gtm_dist");

@@ -81,9 +81,6 @@ class AsyncSession {
   virtual std::optional<Result> try_execute(Command& /*command*/, Deferral /*deferral*/) {
     return std::nullopt;
   }
-  // As try_read() and read(), but a cached answer may come ahead of deferred writes. See PassingReads.
-  virtual std::optional<Result> try_pass(const Read& read) { return try_read(read); }
-  virtual void read_passing(Read read, Callback done) { this->read(std::move(read), std::move(done)); }
   // Answers ok once every write deferred so far is acknowledged. It waits for no other call.
   virtual void barrier(Callback done) { done({}); }
   virtual DeferredState deferred_state() const { return DeferredState::acknowledged; }

@@ -6,7 +6,6 @@
 
 #include "client/atomic_block.h"
 #include "client/driver.h"
-#include "client/passing_reads.h"
 #include "client/walk.h"
 
 namespace larch {
@@ -138,7 +137,7 @@ Session Client::open(SessionOptions options) {
 
 std::optional<Result> Session::answer_at_once(const Read& read) {
   if (block_) return std::nullopt;
-  return passing_ && passing_->covers(read) ? link_->handle().try_pass(read) : link_->handle().try_read(read);
+  return link_->handle().try_read(read);
 }
 
 std::optional<Result> Session::answer_at_once(Command& command) {
@@ -156,8 +155,6 @@ client::Receipt Session::begin(Call call, Callback done, std::optional<std::weak
   if (auto* read = std::get_if<Read>(&call)) {
     if (block_) {
       block_->read(std::move(*read), std::move(done));
-    } else if (passing_ && passing_->covers(*read)) {
-      queue.add_passing(std::move(*read), std::move(done));
     } else {
       queue.add(std::move(*read), std::move(done));
     }
@@ -193,10 +190,9 @@ std::optional<Result> Session::try_execute(Command& command) {
   return answer_at_once(command);
 }
 
-Session Session::deferring(const std::vector<std::string>& passing_reads) const {
+Session Session::deferring(const std::vector<std::string>& /*passing_reads*/) const {
   Session handle = *this;
   handle.scope_ = std::make_shared<client::MissedWrites>();
-  if (!passing_reads.empty()) handle.passing_ = std::make_shared<PassingReads>(passing_reads);
   return handle;
 }
 
@@ -219,8 +215,8 @@ DeferredState Session::deferred_state() const {
 }
 
 void Session::deferred(const std::function<void(Session&)>& work,
-                       const std::vector<std::string>& passing_reads) {
-  Session handle = deferring(passing_reads);
+                       const std::vector<std::string>& /*passing_reads*/) {
+  Session handle = deferring();
   work(handle);
   handle.barrier();
 }

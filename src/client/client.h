@@ -21,7 +21,6 @@ struct Receipt;
 
 class AtomicBlock;
 class Connection;
-class PassingReads;
 class SessionLink;
 
 using Timeout = std::optional<std::chrono::milliseconds>;  // None waits for ever, and zero not at all.
@@ -98,7 +97,7 @@ class Session {
 
   // A handle on this session whose sets, kills and unlocks return before they are acknowledged. Tell nobody
   // of them until barrier() has returned. Writes on other handles are awaited as ever.
-  // Its reads wait for them, except cached ones in the listed globals: see client/passing_reads.h.
+  // Its reads wait for them. `passing_reads` is ignored.
   Session deferring(const std::vector<std::string>& passing_reads = {}) const;
   // Returns once every write deferred so far is on two disks. If an accepted one has failed, the session has
   // ended. It also throws for an awaited write of this handle whose ticket has not told of its failure. On a
@@ -160,7 +159,6 @@ class Session {
   std::shared_ptr<SessionLink> link_;
   std::shared_ptr<AtomicBlock> block_;
   std::shared_ptr<client::MissedWrites> scope_;  // If it defers.
-  std::shared_ptr<const PassingReads> passing_;
 };
 
 // Unlocks when it goes out of scope.

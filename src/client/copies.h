@@ -24,10 +24,6 @@ class Copies {
   bool empty() const { return ranges_.size() == 0; }
   // `now` must have been read after the call was made.
   std::optional<Result> answer(Instant now, const Read& read);
-  // The table, while what it says may be relied on.
-  const cache::LeaseTable* leased_table(Instant now) const {
-    return table_ && now >= trusted_from_ && now < table_.lease_end() ? &table_ : nullptr;
-  }
   uint64_t take_hits() { return std::exchange(hits_, 0); }
 
  private:

@@ -63,9 +63,6 @@ void Core::on_message(Instant now, wire::ConnectionId /*connection*/, wire::Mess
                         },
                         [&](const wire::Opened& opened) { on_opened(now, opened); },
                         [&](wire::Copy& copy) { copies_.add(now, std::move(copy)); },
-                        [&](wire::Lent& lent) {
-                          if (Session* session = find(lent.session)) session->on_lent(now, std::move(lent));
-                        },
                         [&](const wire::Pong& pong) { on_pong(pong); },
                         [&](const wire::Alive& /*alive*/) {
                           if (unheard_since_ != kNever) unheard_since_ = now;
@@ -222,7 +219,6 @@ void Core::ping(Instant now) {
     expect_to_hear(now);
   }
   if (const uint64_t hits = copies_.take_hits(); hits > 0) send(wire::CopyHits{hits});
-  if (passes_.reads + passes_.batches > 0) send(std::exchange(passes_, {}));
   if (sessions_.empty()) unheard_since_ = kNever;
 }
 

@@ -106,7 +106,6 @@ class Core final : public wire::Endpoint {
   std::priority_queue<Timer, std::vector<Timer>, std::greater<>> timers_;
   bool poll_due_ = false;
   size_t batches_ = 0;
-  wire::Passes passes_;
 
   bool pings_in_step_ = false;
   Instant ping_at_;

@@ -242,8 +242,6 @@ void Session::on_ended() {
 }
 
 void Session::on_lost() {
-  loans_.clear();
-  for (size_t i = 0; i < batches_; ++i) calls_[i].outlived_attachment = true;
   open_in_flight_ = false;
   open_repeated_ = false;
   reads_in_flight_ = 0;
@@ -283,7 +281,6 @@ void Session::run(Instant now) {
   if (abandoning_) drop_calls();
   report_state(now);
   const bool more = deliver(now);
-  pass_waiting_read();
   const bool overdue = now >= give_up_time(now);
   if (overdue) give_up();
   runnable_ = false;
@@ -358,7 +355,7 @@ void Session::answer_locally(Instant now, Call& call) {
   } else if (call.behind_failure && !call.stands_alone && locks_.empty() && call.is_unlock()) {
     call.result = aborted();
   } else if (const auto* read = std::get_if<Read>(&call.work); read != nullptr && reads_in_flight_ == 0) {
-    call.result = read_loans(*read);
+    call.result = read_copy(*read);
   } else if (call.scope != InScope::accepted) {
     answer_if_covered(now, call);
   }

@@ -10,9 +10,7 @@
 #include "client/batching.h"
 #include "client/failed_locks.h"
 #include "client/held_locks.h"
-#include "client/loans.h"
 #include "client/missed_writes.h"
-#include "wire/loan_messages.h"
 
 namespace larch::client {
 
@@ -49,8 +47,6 @@ class Session {
   void follow_up(larch::Call step, Place place, Callback done);
   std::optional<Result> try_read(const Read& read);
   std::optional<Result> try_execute(Command& command, Deferral deferral, const DeferredScope& scope = {});
-  std::optional<Result> try_pass(const Read& read);
-  void add_passing(Read read, Callback done);
   void barrier(DeferredScope scope, Callback done);  // With no scope, it reports for them all.
   DeferredState deferred_state() const;
   void check_room(size_t calls) const;
@@ -69,7 +65,6 @@ class Session {
   void on_opened(Instant now, const wire::Opened& opened);
   void on_reply(Instant now, wire::Reply&& reply);
   void on_answers(Instant now, wire::Answers&& answers);
-  void on_lent(Instant now, wire::Lent&& lent);
   void on_renewed(Instant ping_sent);
   void on_pause(Duration length);  // Which the clock didn't count.
   void on_ended();
@@ -110,9 +105,6 @@ class Session {
     bool stands_alone = false;
     bool behind_failure = false;
     bool failure_noted = false;  // A lock that has been put in `failed_locks_`.
-    bool may_pass = false;
-    std::vector<Loans::Stamp> passed_on;  // What the reads that passed this batch relied on.
-    bool outlived_attachment = false;
 
     template <class Kind>
     const Kind* command() const {
@@ -176,11 +168,6 @@ class Session {
   bool must_let_go() const;
   bool resend_refused_writes(Instant now);
 
-  // In session_passing.cpp.
-  std::optional<Result> read_loans(const Read& read, std::optional<cache::Miss>* miss = nullptr);
-  void pass_waiting_read();
-  void count_passes(const Call& batch);
-
   void transmit(Instant now);
   void send_reads(Instant now);
   void send_requests(Instant now);
@@ -209,9 +196,7 @@ class Session {
 
   HeldLocks locks_;
   FailedLocks failed_locks_;
-  Loans loans_;
-  std::optional<std::string> borrowed_at_;  // The last position asked for, for the read that waits to pass.
-  size_t batches_ = 0;                      // Accepted calls.
+  size_t batches_ = 0;  // Accepted calls.
   Load unacknowledged_;
   Instant hold_until_;  // Of the last batch, if nothing is behind it.
   uint64_t last_serial_ = 0;
@@ -261,10 +246,6 @@ class SessionHandle final : public AsyncSession {
   void await_turn(Callback done) override { session_.add(Session::Turn{}, std::move(done)); }
   std::optional<Result> try_execute(Command& command, Deferral deferral) override {
     return session_.try_execute(command, deferral);
-  }
-  std::optional<Result> try_pass(const Read& read) override { return session_.try_pass(read); }
-  void read_passing(Read read, Callback done) override {
-    session_.add_passing(std::move(read), std::move(done));
   }
   void barrier(Callback done) override { session_.barrier({}, std::move(done)); }
   DeferredState deferred_state() const override { return session_.deferred_state(); }

@@ -50,7 +50,6 @@ void Session::accept(Instant now, Batch&& batch) {
   const Load load = Load::of(batch);
   const bool frees = batch.unlock_all || !batch.unlocks.empty();
   unacknowledged_ = unacknowledged_ + load;
-  loans_.apply(batch.updates);
   Call* last = calls_.empty() || calls_.back().number ? nullptr : &calls_.back();
   Batch* open = last == nullptr ? nullptr : &std::get<Batch>(std::get<Command>(last->work));
   if (open != nullptr && (last->load + load).fits_one_batch() && may_append(*open, batch)) {
@@ -114,7 +113,6 @@ void Session::on_scoped_call_ended(const Call& call, const Result& result) {
     missed_.on_failed(call.serial, result);
   }
   if (call.scope != InScope::accepted) return;
-  count_passes(call);
   unacknowledged_ = unacknowledged_ - call.load;
   --batches_;
   --core_.batches_;

@@ -25,7 +25,6 @@ def test_python_programs_and_their_archive_have_one_history_under_faults(folder)
 @pytest.mark.parametrize("bug, jobs, faults, verdict", [
     ("forget_deposits", ["tickets"], ["strand_leader"], "places-are-unique|copies-are-instants"),
     ("preview_past_write", ["blocks", "tickets"], [], "places-are-unique"),
-    ("keep_loan", ["turns"], [], "steps-replay"),
     ("outlive_failed_batch", ["turns"], [], "steps-replay|copies-are-states|next-holder-is-warned"),
 ])
 def test_the_replay_catches_a_planted_bug(folder, bug, jobs, faults, verdict):

@@ -52,7 +52,7 @@ LEFT_TO_THE_SIMULATOR += ["keep_conflicts", "preview_past_lock", "fence_too_low"
                           "answer_out_of_turn"]
 # The rig moves no name.
 LEFT_TO_THE_SIMULATOR += ["count_old_process"]
-LEFT_TO_THE_LEDGER = ["preview_past_write", "outlive_failed_batch", "keep_loan"]
+LEFT_TO_THE_LEDGER = ["preview_past_write", "outlive_failed_batch"]
 LEFT_TO_THE_OBSERVER = ["unguarded_output"]
 
 

@@ -34,7 +34,7 @@ void Actor::defer_calls(const std::optional<Key>& hot, uint64_t calls, const Tas
       counted([this, rest](const Result& /*checked*/) { random_.one_in(4) ? pause(20ms, rest) : rest(); });
   if (random_.one_in(2)) {
     const Read read = hot ? draw_hot_read(*hot) : draw_read();
-    return random_.one_in(4) ? caller_->read(read, next) : caller_->read_passing(read, next);
+    return caller_->read(read, next);
   }
   constexpr int64_t kBeyondAnyValue = 2 * kMaxValueBytes;
   const Command failing = Update(SetExtract{draw_key(), "x", kBeyondAnyValue, kBeyondAnyValue});

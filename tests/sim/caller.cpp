@@ -60,23 +60,6 @@ void Caller::read(const Read& read, const Callback& done) {
   session_->read(read, checked);
 }
 
-void Caller::read_passing(const Read& read, const Callback& done) {
-  if (timeline_.tracing()) timeline_.trace("session #{} asks {}, passing", diary_.number, describe(read));
-  const Callback checked = [this, start = history_.begin_read(), writes = diary_.writes.size(), read,
-                            done](Result result) {
-    check_status(result);
-    if (session_->has_deferred()) {
-      history_.end_passing_read(diary_, start, writes, read, result);
-    } else {
-      acknowledge(writes);
-      history_.end_read(diary_, start, read, result);
-    }
-    done(std::move(result));
-  };
-  if (std::optional<Result> cached = session_->try_pass(read)) return checked(std::move(*cached));
-  session_->read_passing(read, checked);
-}
-
 void Caller::execute(const Command& command, const Callback& done) { send(command, Deferral::no, done); }
 
 void Caller::defer(const Command& command, const Callback& done) { send(command, Deferral::yes, done); }

@@ -21,7 +21,6 @@ class Caller {
   void execute(const Command& command, const Callback& done);
   // As in a deferred scope. `done` runs inside the call if the library accepts it.
   void defer(const Command& command, const Callback& done);
-  void read_passing(const Read& read, const Callback& done);
   void barrier(const Callback& done);
   AsyncSession& session() { return *session_; }
   const Diary& diary() const { return diary_; }

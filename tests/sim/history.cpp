@@ -334,38 +334,6 @@ void History::end_read(Diary& diary, const Start& start, const Read& read, const
   add_check({settle, complaint});
 }
 
-void History::end_passing_read(Diary& diary, const Start& start, size_t writes, const Read& read,
-                               const Result& result) {
-  if (!result.ok()) return;
-  timeline_.tally("reads that passed deferred writes");
-  const auto least = [this, &diary, start] { return std::max(floors_.at(start.moment), diary.seen); };
-  const auto complaint = [=, &diary] {
-    return fmt::format("stale or wrong read: session #{} asked {} past its writes, and got {} at version {}",
-                       diary.number, describe(read), describe(result), least());
-  };
-  const auto fits = [=, this, &diary](Version version) {
-    Model tree = *versions_[version].tree;
-    for (size_t i = 0; i < writes; ++i) {
-      const Diary::Write& write = diary.writes[i];
-      if (!write.refused && (!write.effect || write.version > version)) apply(tree, write.command);
-    }
-    MapReader reader(tree);
-    return evaluate(reader, read) == result;
-  };
-  const auto settle = [=, this, &diary, ended = moment()] {
-    Version version = least();
-    for (; version < versions_.size() && versions_[version].began <= ended; ++version) {
-      if (!fits(version)) continue;
-      floor_ = std::max(floor_, version);  // Not `seen`, which the writes that it passed must come after.
-      return true;
-    }
-    if (version == versions_.size() && has_unapplied_small_write(ended)) return false;
-    timeline_.fail("{}", complaint());
-    return true;
-  };
-  add_check({settle, complaint});
-}
-
 bool History::has_unapplied_small_write(Moment began_by) const {
   return std::ranges::any_of(diaries_, [&](const Diary& diary) {
     return diary.expired == Time::max() &&

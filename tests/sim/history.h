@@ -44,9 +44,6 @@ class History {
   Diary& open_diary();
   Start begin_read() const { return {moment(), timeline_.now()}; }
   void end_read(Diary& diary, const Start& start, const Read& read, const Result& result);
-  // For one that may have passed the session's first `writes` writes, and must see them all the same.
-  void end_passing_read(Diary& diary, const Start& start, size_t writes, const Read& read,
-                        const Result& result);
   size_t begin_write(Diary& diary, const Command& command) const;
   void end_write(Diary& diary, size_t write, const Result& result);
   GrantWatch::Start begin_lock(const Diary& diary) const { return grants_.begin_lock(diary); }

@@ -38,7 +38,6 @@ SYMPTOMS = {
     "skip_barrier": "it never applied|overtaken by a later call|stale or wrong read",
     "outlive_failed_batch": "applied after its session expired|renewal|wrong word on the last holder",
     "orphan_covered_lock": "hold conflicting locks",
-    "keep_loan": "stale or wrong read",
     "count_old_process": "committed another entry|has two leaders|during the lease",
 }
 # Those that random seeds reach too seldom, and the scripted story that catches each.
@@ -76,7 +75,7 @@ def test_random_faults_break_no_promise_and_reach_the_rare_paths():
                  "locks told from escrow", "sums and conditions told before their commit", "deposits refused",
                  "writes told before their commit", "reads behind receipts",
                  "barriers", "batches of several writes", "batches that failed", "covered locks",
-                 "covered locks that outlived their cover", "reads that passed deferred writes",
+                 "covered locks that outlived their cover",
                  "sessions closed after a failed batch",
                  "agents called back from a silent follower",
                  "requests recovered after a receipt", "requests recovered without a receipt"]:

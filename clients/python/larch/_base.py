@@ -89,10 +89,6 @@ class BaseSession:
             return self._handle
         return handle_in("atomic", self._key) or handle_in("deferred", self._key) or self._handle
 
-    def _deferring(self, passing_reads: Iterable[str]) -> _native.Session:
-        names = passing_reads if isinstance(passing_reads, str) else ",".join(passing_reads)
-        return self._handle.deferring(names.encode())
-
     def _barrier(self) -> Call[None]:
         return (handle_in("deferred", self._key) or self._handle).barrier()
 

@@ -105,7 +105,7 @@ class Session(BaseSession):
 
     @asynccontextmanager
     async def deferred(self, passing_reads: Iterable[str] = ()) -> AsyncIterator[None]:
-        handle = self._deferring(passing_reads)
+        handle = self._handle.deferring()
         try:
             with using(Scope("deferred", self._key, handle)):
                 yield

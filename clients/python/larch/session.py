@@ -106,9 +106,9 @@ class Session(BaseSession):
     def deferred(self, passing_reads: Iterable[str] = ()) -> Iterator[None]:
         """Let the block's sets, kills and unlocks return at once. They are acknowledged when it ends.
 
-        Its reads wait for them, except cached ones in the globals that `passing_reads` names.
+        Its reads wait for them. `passing_reads` is ignored.
         """
-        handle = self._deferring(passing_reads)
+        handle = self._handle.deferring()
         try:
             with using(Scope("deferred", self._key, handle)):
                 yield

@@ -37,12 +37,8 @@ Object atomic_block(PyObject* self, Args /*none*/) {
   return Boxed<Session>::make(Session(larch_atomic_block(session_of(self))));
 }
 
-Object deferring(PyObject* self, Args args) {
-  const char* globals = PyBytes_AsString(args[0]);
-  if (globals == nullptr) throw Raised();
-  larch_session* handle = larch_deferring_with_passing_reads(session_of(self), globals);
-  if (handle == nullptr) call_hook("fail", "(iy)", LARCH_INVALID, larch_open_error());
-  return Boxed<Session>::make(Session(handle));
+Object deferring(PyObject* self, Args /*none*/) {
+  return Boxed<Session>::make(Session(larch_deferring(session_of(self))));
 }
 
 Object canonical(PyObject* /*module*/, Args args) {
@@ -158,7 +154,7 @@ Object make_module() {
                              function<2, atomic>("atomic"),
                              function<0, atomic_block>("atomic_block"),
                              function<0, commit>("commit"),
-                             function<1, deferring>("deferring"),
+                             function<0, deferring>("deferring"),
                              function<0, plain_request<larch_barrier>>("barrier"),
                              function<3, lock>("lock"),
                              function<2, unlock<larch_unlock>>("unlock"),

@@ -121,11 +121,8 @@ void Cache::on_request(Instant now, const wire::Request& request) {
   std::erase_if(write.spans, [](const Span& span) { return span.empty(); });
   if (write.spans.empty()) return;
   write.command = request.command;
-  // A session has laid its own batch over its loans already.
-  const SessionId spared = std::holds_alternative<Batch>(request.command) ? request.session.id : SessionId{};
   for (const Span& span : write.spans) {
     being_written_.insert(span, exchange);
-    if (!planted(Bug::keep_loan)) holdings_.loans().revoke(span, spared);
     holdings_.ranges().for_overlapping(span,
                                        [&](Holdings::Iterator at) { holdings_.revoke_copies(at->second); });
     policy_.on_write(now, request.session.id, policy_.place_of(span.begin));
@@ -164,7 +161,7 @@ void Cache::patch(const Update& update) {
     Holdings::Entry& entry = at->second;
     if (!entry.id) return;
     // Each patch copies the range, which is a waste for one that is written and no longer read.
-    const bool is_read = ++entry.patches <= kMaxUnreadPatches || holdings_.loans().any(entry.range->span());
+    const bool is_read = ++entry.patches <= kMaxUnreadPatches;
     const bool keep = is_read && entry.range->bytes() <= kMaxPatchedBytes;
     if (auto patched = keep ? entry.range->updated(update) : nullptr) {
       holdings_.replace(at, std::move(patched));

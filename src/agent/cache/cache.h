@@ -32,9 +32,6 @@ class Cache {
     return fetcher_.on_answers(now, answers);
   }
 
-  // None unless the range is here, and only the borrower's own batches are writing to it.
-  std::optional<wire::Lent> lend(Instant now, const wire::Borrow& borrow, size_t largest_copy);
-
   bool has_requests_in_flight() const { return !writes_.empty(); }
   bool is_in_flight(const wire::Request& request) const;
   // Before the request leaves this process.
@@ -72,7 +69,6 @@ class Cache {
   void on_hit(Instant now, Holdings::Entry& entry, uint32_t streak, size_t largest_copy,
               std::vector<wire::Copy>& copies);
   bool copy(Instant now, Holdings::Entry& entry, size_t largest_copy, std::vector<wire::Copy>& copies);
-  bool may_lend(const Holdings::Entry& entry, SessionId borrower) const;
   bool is_being_written(const Span& span) const;
   void patch(const Update& update);
 

@@ -47,7 +47,6 @@ void Holdings::release(Iterator at) {
 }
 
 void Holdings::make_stale(Iterator at) {
-  loans_.revoke(at->second.range->span());
   revoke_copies(at->second);
   by_id_.erase(std::exchange(at->second.id, {}));
 }

@@ -6,7 +6,6 @@
 #include <vector>
 
 #include "agent/cache/fill_policy.h"
-#include "agent/cache/loans.h"
 #include "cache/lease_table.h"
 #include "cache/range_map.h"
 #include "cache/shared_ranges.h"
@@ -58,7 +57,6 @@ class Holdings {
   Instant lease_end() const { return lease_end_; }
   void set_lease_end(Instant end);
 
-  Loans& loans() { return loans_; }  // They outlast a patch of their range, and end with it.
   bool can_copy() const { return static_cast<bool>(table_); }
   wire::Copy copy(Instant now, Entry& entry);
   void revoke_copies(Entry& entry);
@@ -74,7 +72,6 @@ class Holdings {
   Instant lease_end_;
 
   cache::LeaseTable table_;
-  Loans loans_{table_};
   cache::SharedRanges shared_{table_};
   uint64_t last_generation_ = 0;
   uint32_t slots_ever_used_ = 0;

@@ -42,7 +42,7 @@ std::optional<Result> Process::refusal_in_transaction() const {
 Session& Process::session() {
   if (!session_) {
     session_ = Client({.agents = {settings_.agent}, .cache_bytes = kCacheBytes}).start_session();
-    if (deferring_) deferring_session_ = session_->deferring(settings_.passing_reads);
+    if (deferring_) deferring_session_ = session_->deferring();
   }
   return deferring_ ? *deferring_session_ : *session_;
 }

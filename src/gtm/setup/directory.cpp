@@ -167,11 +167,6 @@ std::string shell_commands(const Environment& environment, const fs::path& routi
 std::string write_global_directory(DirectoryOptions options) {
   Settings& settings = options.settings;
   normalize("--local", settings.local_globals);
-  for (std::string& name : settings.passing_reads) {
-    if (name == "*") continue;
-    if (name.ends_with('*')) throw std::runtime_error("--passing-reads takes whole names, or * alone");
-    name = name_pattern("--passing-reads", name);
-  }
   const fs::path folder = settings.folder = fs::weakly_canonical(fs::absolute(settings.folder));
   const fs::path gtm_dist = find_gtm(options.gtm_dist);
   const SharedFolder shared(folder);

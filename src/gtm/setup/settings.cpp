@@ -67,8 +67,7 @@ Environment Settings::environment() const {
           {"larch_gtm_databases", joined(databases)},
           {"larch_gtm_local", joined(local_globals)},
           {"larch_gtm_transactions", ignore_transactions ? "ignore" : "refuse"},
-          {"larch_gtm_writes", defer_writes ? "defer" : "await"},
-          {"larch_gtm_passing", joined(passing_reads)}};
+          {"larch_gtm_writes", defer_writes ? "defer" : "await"}};
 }
 
 Settings Settings::from_environment() {
@@ -78,8 +77,7 @@ Settings Settings::from_environment() {
           .databases = split(variable("larch_gtm_databases")),
           .local_globals = split(variable("larch_gtm_local")),
           .ignore_transactions = variable("larch_gtm_transactions") == "ignore",
-          .defer_writes = variable("larch_gtm_writes") == "defer",
-          .passing_reads = split(variable("larch_gtm_passing"))};
+          .defer_writes = variable("larch_gtm_writes") == "defer"};
 }
 
 }  // namespace larch::gtm

@@ -87,7 +87,6 @@ struct Settings {
   bool defer_writes = false;
   // Without these, each read still waits for the writes before it. None are listed by default, because such a
   // read may take effect before those writes. List the globals that programs change only under locks.
-  std::vector<std::string> passing_reads;
 
   bool is_local(std::string_view global) const;
   Environment environment() const;

@@ -81,13 +81,13 @@ static void a_barrier_covers_writes_that_were_made_while_the_session_opened(larc
                                                                             larch_session* other) {
   larch_session* db = larch_session_open(client, 60000);
   larch_session* scope = larch_deferring(db);
+  larch_session_free(larch_deferring_with_passing_reads(db, "A,B"));
   const larch_ref node = LARCH_REF(TEXT("D"));
   larch_call_free(larch_set(scope, node, TEXT("early")));
   assert(larch_finish(larch_barrier(scope)) == LARCH_OK && answers(larch_get(other, node), TEXT("early")));
   larch_call* accepted = larch_set(scope, node, TEXT("late"));
   assert(larch_ready(accepted) && larch_finish(accepted) == LARCH_OK);
   assert(larch_finish(larch_barrier(scope)) == LARCH_OK && answers(larch_get(other, node), TEXT("late")));
-  assert(larch_deferring_with_passing_reads(db, "A,not a name") == NULL);
   larch_session_free(scope);
   larch_session_free(db);
 }

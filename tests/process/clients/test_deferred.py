@@ -1,4 +1,4 @@
-"""Deferred writes, covered locks and passing reads, through Python and so through C and C++."""
+"""Deferred writes and covered locks, through Python and so through C and C++."""
 
 import asyncio
 import threading
@@ -86,9 +86,7 @@ def test_a_covered_lock_outlives_its_cover(db, other):
     assert other.lock(("PAT", 7), timeout=0)
 
 
-def test_passing_reads_see_their_own_writes_and_every_acknowledged_one(larch, db, other):
-    with pytest.raises(larch.Invalid), db.deferred(passing_reads=["not a name"]):
-        pass
+def test_reads_see_their_own_writes_and_every_acknowledged_one(db, other):
     db["DD"][1] = {"mine": 0, "theirs": 0}
     both = [("DD", 1, "mine"), ("DD", 1, "theirs")]
     with db.deferred(passing_reads=["^DD"]):
@@ -98,6 +96,14 @@ def test_passing_reads_see_their_own_writes_and_every_acknowledged_one(larch, db
                 db.set(both[0], mine)
                 assert [int(db.get(ref)) for ref in both] == [mine, theirs]
                 assert db.order(("DD", 1, "")) == "mine"
+
+
+def test_no_read_takes_effect_before_its_sessions_write_whatever_the_scope_lists(db, other):
+    db.set(("RUN",), 1)
+    with db.deferred(passing_reads=["RUN"]):
+        for job in range(200):
+            db.set(("Q", job), "job")
+            assert db.data(("RUN",)) and other.data(("Q", job))
 
 
 def test_a_scope_in_asyncio(larch, shared, other):

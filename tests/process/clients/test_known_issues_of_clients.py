@@ -2,15 +2,13 @@
 
 import asyncio
 import contextlib
-import re
 import subprocess
 import sys
-import urllib.request
 from pathlib import Path
 
 import pytest
 
-from cluster import LARCH, ROOT, free_ports, larch as run_larch, wait_for
+from cluster import LARCH, ROOT, larch as run_larch, wait_for
 from known_issues import known_issue, promised
 from load import lock_holder
 
@@ -88,26 +86,3 @@ def test_a_cancelled_thread_harms_no_other_session_of_its_client(make_cluster, f
     status = subprocess.run(folder / "program", env=make_cluster().environment(), timeout=120).returncode
     assert status in (0, 1)
     promised(status == 0)
-
-
-@known_issue("A client reports its passing reads only with its next ping")
-def test_the_passing_reads_of_a_short_program_are_counted(make_cluster):
-    port = free_ports(4)
-    package = Path(LARCH).parent / "python"
-    cluster = make_cluster(options=["--metrics", port], env={"PYTHONPATH": str(package)})
-    script = """if True:
-        import larch
-        with larch.connect() as db, db.deferred(passing_reads=["RUN"]):
-            for _ in range(50):
-                db.barrier(), db.set(("Q",), 1), db.data(("RUN",))
-    """
-
-    def counted():
-        with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(
-                f"http://127.0.0.1:{port + 3}/metrics") as page:
-            return float(re.search(r"^larch_passing_reads_total\S* (\S+)", page.read().decode(), re.M)[1])
-
-    for _ in range(10):
-        before = counted()
-        subprocess.run([sys.executable, "-c", script], env=cluster.environment(), check=True)
-        promised(counted() > before)

@@ -210,10 +210,3 @@ def test_an_unknown_import_switches_deferral_off(cluster, gtm, make_directory, f
     m = make_directory("--defer-writes", gtm_dist=str(changed)).mumps()
     assert not runs_ahead(cluster, m)
     assert "this GT.M calls lrand48" in capfd.readouterr().err
-
-
-@pytest.mark.parametrize("options", [["--passing-reads", "A"], ["--defer-writes", "--passing-reads", "A*"],
-                                     ["--defer-writes", "--passing-reads", "1"]])
-def test_gtm_env_refuses_bad_passing_reads(folder, options):
-    refused = larch("gtm-env", "--agent", "a", *options, folder, check=False)
-    assert refused.returncode != 0 and "--passing-reads" in refused.stderr

@@ -101,8 +101,6 @@ void History::load(const std::string& path) {
           ++reads_of_copies;
         } else if (words[2] == "deferred") {
           ++deferred_calls;
-        } else if (words[2] == "passed") {
-          ++passing_reads;
         } else {
           Session*& session = own[words[1]];
           if (session == nullptr)

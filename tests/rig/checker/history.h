@@ -78,7 +78,6 @@ struct History {
   std::vector<Fault> faults;
   size_t reads_of_copies = 0;
   size_t deferred_calls = 0;
-  size_t passing_reads = 0;
   std::vector<Time> ahead;  // If known, what load() takes off each clock's times.
 
   // Throws if the file makes no sense. A last line that was cut short is passed over.

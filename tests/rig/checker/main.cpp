@@ -54,7 +54,6 @@ int main(int argc, char** argv) {
   }
   verdict.counts["reads_of_copies"] = history.reads_of_copies;
   verdict.counts["deferred_calls"] = history.deferred_calls;
-  verdict.counts["passing_reads"] = history.passing_reads;
   fmt::print("{}", verdict.broken.empty() ? "PASSED" : "FAILED");
   for (const auto& [name, count] : verdict.counts) fmt::print(" {}={}", name, count);
   fmt::print("\n");

@@ -63,7 +63,7 @@ std::vector<Outcome> NativeSession::run_deferred(const std::vector<Step>& steps,
     Outcome outcome;
     bool awaited = false;  // If not, its outcome stands only if the barrier succeeds.
   };
-  Session deferring = session_.deferring({"*"});
+  Session deferring = session_.deferring();
   std::vector<Made> calls;
   for (const Step& step : steps) {
     const Key root = step.cell.root(tag_);
@@ -75,7 +75,6 @@ std::vector<Outcome> NativeSession::run_deferred(const std::vector<Step>& steps,
     };
     if (const auto* read = std::get_if<Read>(&call)) {
       made.outcome = outcome_of(deferring.read(*read));
-      if (made.outcome.ok() && deferring.has_deferred()) note("passed");
     } else if (deferring.try_execute(std::get<Command>(call))) {
       note("deferred");
     } else {

@@ -32,7 +32,7 @@ class RecordedSession {
     return run_together(steps, cancel_after);
   }
   virtual Outcome run_one(const Step& step) { return run({step}).front(); }
-  // Makes the calls in a deferred scope, where reads may pass, `gap` apart. Their answers are recorded at its
+  // Makes the calls in a deferred scope, `gap` apart. Their answers are recorded at its
   // barrier.
   virtual std::vector<Outcome> run_deferred(const std::vector<Step>& steps,
                                             std::chrono::microseconds /*gap*/) {

@@ -209,7 +209,6 @@ void Workload::queue_for_hot_lock(RecordedSession& session) {
     const std::vector<Outcome> outcomes = session.run({lock, read, work, unlock}, cancel_after);
     freed = !outcomes.front().ok() || outcomes.back().ok();
   } else if (!shared && node == "/" && hot.number % 3 != 1 && one_in(4)) {
-    // Nobody writes in this cell without the lock, so even a read that passes a write must keep its place.
     if (!session.run({lock}, cancel_after).front().ok()) return;
     freed = defer(session, {read, work, read, {hot, write_of(node)}, read, unlock}).back().ok();
   } else {

@@ -1,5 +1,4 @@
 #include "sim/scenarios/scenario.h"
-#include "support/known_issue.h"
 
 namespace larch::sim {
 namespace {
@@ -12,7 +11,7 @@ class Deferred : public Scenario {
     setup.weather.latency = 2ms;
     begin(setup);
     for (AgentProcess& each : world().agents()) {
-      while (!each.lease_table()) {  // Some start without one, and so lend nothing.
+      while (!each.lease_table()) {  // Some start without one, and so give no copies.
         each.kill();
         each.start();
       }
@@ -35,16 +34,10 @@ class Deferred : public Scenario {
     caller.barrier(into(pending));
     return pending;
   }
-  static Pending start_passing(Caller& caller, const Read& read) {
-    Pending pending = std::make_shared<std::optional<Result>>();
-    caller.read_passing(read, into(pending));
-    return pending;
-  }
-  void borrow(Caller& caller, const Read& read) {
+  void make_cached(Caller& caller, const Read& read) {
     for (int i = 0; i < 8; ++i) {
       is_accepted(caller, Update(Set{chart, ""}));
-      await(start_passing(caller, read));
-      await(start_barrier(caller));
+      await(start(caller, read));
     }
   }
   uint64_t requests() { return leader().core().counters().requests; }
@@ -110,48 +103,18 @@ TEST_P(Deferred, AHolderThatNeverHearsOfItsFailedWriteDoubtsItsLockBeforeAnother
   EXPECT_EQ(first->diary().session->state(), SessionState::in_doubt);
 }
 
-TEST_P(Deferred, AConsumerTakesTheHeadOfAQueueManyTimesForEachReadOfTheLeaders) {
-  constexpr int kMessages = 300;
-  const std::string text(200, 'x');
-  const Key messages = Key::of("MESSAGES");
-  Atomic backlog;
-  for (int number = 1; number <= kMessages; ++number)
-    backlog.updates.emplace_back(Set{messages.child(number), text});
-  ASSERT_TRUE(call(*second, backlog).ok());
-  const uint64_t before = leader().core().counters().reads;
-  for (int number = 1; number <= kMessages; ++number) {
-    const Key head = await(start_passing(*first, Order{messages.child("")})).key;
-    ASSERT_EQ(head, messages.child(number));
-    ASSERT_EQ(await(start_passing(*first, Get{head})).value, text);
-    ASSERT_TRUE(is_accepted(*first, Update(Kill{head})));
-  }
-  EXPECT_TRUE(await(start_barrier(*first)).ok());
-  EXPECT_LT(leader().core().counters().reads - before, kMessages / 50);
-}
-
 // One queues work and looks for a worker, while the worker resigns and looks for work.
-TEST_P(Deferred, OnlyWithPassingReadsCanTwoSessionsEachMissTheOthersWrite) {
+TEST_P(Deferred, TwoSessionsNeverEachMissTheOthersWrite) {
   const Read worker = Data{running};
   const Read work = Data{queue.child(1)};
-  for (const bool passes : {false, true}) {
-    call(*first, Kill{queue.child(1)});
-    call(*first, Set{running, ""});
-    run(1s);
-    borrow(*first, worker);
-    borrow(*second, work);
-    ASSERT_TRUE(is_accepted(*first, Update(Set{queue.child(1), "job"})));
-    ASSERT_TRUE(is_accepted(*second, Update(Kill{running})));
-    const Pending sees_worker = passes ? start_passing(*first, worker) : start(*first, worker);
-    const Pending sees_work = passes ? start_passing(*second, work) : start(*second, work);
-    const bool is_in_order = await(sees_worker).number == 0 || await(sees_work).number == 1;
-    if (passes) {
-      EXPECT_KNOWN_ISSUE(is_in_order, "a passing read overtakes its session's write");
-    } else {
-      EXPECT_TRUE(is_in_order);
-    }
-    await(start_barrier(*first));
-    await(start_barrier(*second));
-  }
+  run(1s);
+  make_cached(*first, worker);
+  make_cached(*second, work);
+  ASSERT_TRUE(is_accepted(*first, Update(Set{queue.child(1), "job"})));
+  ASSERT_TRUE(is_accepted(*second, Update(Kill{running})));
+  const Pending sees_worker = start(*first, worker);
+  const Pending sees_work = start(*second, work);
+  EXPECT_TRUE(await(sees_worker).number == 0 || await(sees_work).number == 1);
 }
 
 }  // namespace

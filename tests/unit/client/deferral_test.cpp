@@ -18,16 +18,8 @@ class Deferring : public ClientTest {
     reply(sent<wire::Request>().at(0).number.value, {.number = fence, .flag = after_expiry});
   }
   Batch batch_sent() { return std::get<Batch>(sent<wire::Request>().at(0).command); }
-  wire::Copy loan(uint64_t generation) {
-    table_.set_lease_end(now_ + 1s);
-    table_.set_generation(kSlot, generation);
-    return {.slot = kSlot, .generation = generation, .span = Span::subtree(Key::of("A"))};
-  }
-
-  static constexpr uint32_t kSlot = cache::LeaseTable::kSlots;
 };
 using CoveredLocks = Deferring;
-using PassingReads = Deferring;
 
 TEST_F(Deferring, WritesThatAreMadeTogetherLeaveTogetherWithinAMillisecond) {
   start();
@@ -154,41 +146,6 @@ TEST_F(CoveredLocks, TheUnlockOfTheCoverAcquiresThoseThatOutliveIt) {
   reply(2);
   EXPECT_TRUE(attempt(Unlock{{child, child.child(2)}}, Deferral::no));
   EXPECT_FALSE(attempt(Unlock{{child}}, Deferral::no));
-}
-
-TEST_F(PassingReads, OneSeesTheSessionsWritesOverALoanUntilThatIsRevoked) {
-  start();
-  defer_set("first");
-  table_.set_lease_end(now_ + 1s);
-  session_->read_passing(Get{key_}, record());
-  ASSERT_THAT(sent<wire::Borrow>(), SizeIs(1));
-  receive(wire::Lent{kSession, loan(1)});
-  EXPECT_EQ(results_.at(0).value, "first");
-
-  defer_set("second");
-  EXPECT_EQ(session_->try_pass(Get{key_}).value().value, "second");
-  EXPECT_FALSE(session_->try_read(Get{key_}));
-  table_.set_lease_end(now_);
-  EXPECT_FALSE(session_->try_pass(Get{key_}));
-  loan(2);
-  EXPECT_FALSE(session_->try_pass(Get{key_}));
-}
-
-TEST_F(PassingReads, NonePassesACallThatIsAwaited) {
-  start();
-  receive(wire::Lent{kSession, loan(1)});
-  ASSERT_TRUE(session_->try_pass(Get{key_}));
-  session_->execute(Increment{Key::of("B")}, nullptr);
-  EXPECT_FALSE(session_->try_pass(Get{key_}));
-}
-
-TEST_F(PassingReads, AWriteThatWasSentAgainIsNotLaidOverALoan) {
-  start();
-  defer_set();
-  run(1ms);
-  receive(wire::Resend{});
-  receive(wire::Lent{kSession, loan(1)});
-  EXPECT_FALSE(session_->try_pass(Get{key_}));
 }
 
 }  // namespace
