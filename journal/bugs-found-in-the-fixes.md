@@ -19,9 +19,6 @@ No fix has been tried for these. The causes are the finders', mostly from readin
 | | Root's first backup blocks the service, and (*new*) fails under a private parent | Root makes `files` before it looks at the owner, and then uses the whole path as that user. |
 | | `restore --check` calls a gap damage | It reads on from a newest backup that lies in the gap. |
 | Load and the clients | *New:* on nearly full disks, small kills free nothing, and writes stay refused | `Engine::tidy` gives `has_room_to_rewrite` a size that counts the killed data. It asks for up to 98 tables of room, and the reserve has 48. Seen with 300 KB documents, killed in no set order. The bug that this fix ended stopped all three servers. |
-| | *New:* a task from `create_task` that is gathered later escapes its block | `Team._judge` fixes a task as outside at its first call. Raise an error where it can't be known. |
-| | A gathered task's calls apply after its block has failed | They go straight to the cluster, and should raise `Invalid`. |
-| | A block takes an outside task's write, and loses it | `_waiters` can't see who waits behind `TaskGroup` or `as_completed`. |
 | | One lock call over 6,000 waiting shared holders stalls for 7 s | `may_close_cycle` goes over the same holders for every name. |
 
 ## A test that was taken out

@@ -3,6 +3,7 @@
 #include <cstdio>
 
 #include "cli/subcommand.h"
+#include "client/async_client.h"
 #include "gtm/setup/directory.h"
 
 namespace larch::cli {
@@ -37,7 +38,10 @@ void add(CLI::App& larch) {
   CLI::Option* agent =
       way->add_option("--agent", settings.agent, "Its socket. The session then runs inside each M process")
           ->type_name("SOCKET")
-          ->check([](const std::string& path) { return path.empty() ? "the path is empty" : ""; });
+          ->check([](const std::string& path) {
+            if (path.empty()) return "the path is empty";
+            return sockets_in(path) == std::vector{path} ? "" : "it takes one socket, and not a list";
+          });
   way->add_option("--gnp", options->port, "The port given to `larch agent --gnp`")
       ->type_name("PORT")
       ->check(CLI::Range(1, 65535));

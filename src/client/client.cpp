@@ -1,11 +1,11 @@
 #include "client/client.h"
 
 #include <algorithm>
-#include <csignal>
 #include <thread>
 
 #include "client/atomic_block.h"
 #include "client/driver.h"
+#include "client/undisturbed.h"
 #include "client/walk.h"
 
 namespace larch {
@@ -26,13 +26,9 @@ void check_room_for(const client::Session& queue, const Call& call) {
 class Connection {
  public:
   explicit Connection(ClientOptions options) : driver_(std::make_shared<Driver>(std::move(options))) {
-    // The thread inherits a full mask, so that the program's signals go to the program's own threads.
-    sigset_t all;
-    sigset_t before;
-    sigfillset(&all);
-    pthread_sigmask(SIG_SETMASK, &all, &before);
+    // The thread inherits the mask, so that the program's signals go to the program's own threads.
+    const client::SignalsHeld held;
     thread_ = std::thread([driver = driver_] { driver->serve(); });
-    pthread_sigmask(SIG_SETMASK, &before, nullptr);
   }
   ~Connection() {
     if (driver_->inherited()) {
@@ -44,6 +40,7 @@ class Connection {
     if (thread_.get_id() == std::this_thread::get_id()) {
       thread_.detach();  // A callback let go of the last session.
     } else {
+      const client::CancelsHeld uncancelled;
       thread_.join();
     }
   }

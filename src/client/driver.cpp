@@ -1,12 +1,17 @@
 #include "client/driver.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "client/exit_gate.h"
+#include "client/undisturbed.h"
 
 namespace larch::client {
 namespace {
 
 // The client's thread leaves the loop to a lone caller until the caller has been away this long.
 constexpr Duration kNap = 50ms;
+// How long a caller runs the loop, with its signals held back, before it leaves that to the client's thread.
+constexpr Duration kLongestDrive = 10ms;
 constexpr Duration kLongestGoodbye = 1s;
 
 }  // namespace
@@ -45,27 +50,49 @@ void Driver::check_may_block() const {
   }
 }
 
-void Driver::wait(Guard& guard, Waiter& waiter, Instant deadline) {
+void Driver::wait(Guard& guard, Waiter& waiter) {
+  const CancelsHeld uncancelled;
+  wait_cancellably(guard, waiter, kNever);
+}
+
+void Driver::wait_cancellably(Guard& guard, Waiter& waiter, Instant deadline) {
   const bool alone = runner_ == Runner::nobody && !has_background_work();
   if (waiter.unanswered == 0) return;
   ++waiters_;
   waiter.counted = true;
-  if (alone) {
-    waiter.driving = true;
-    caller_deadline_ = deadline;
-    while (waiter.unanswered > 0 && tasks_.empty() && BootClock::now() < deadline) {
-      run_loop(guard, Runner::caller);
-    }
-    waiter.driving = false;
-  }
-  if (runner_ == Runner::nobody && (has_background_work() || hurried_)) roused_.notify_one();
+  const absl::Cleanup leave = [&] {
+    if (waiter.unanswered == 0) return;
+    --waiters_;
+    waiter.counted = false;
+  };
+  alone ? drive(guard, waiter, deadline) : rouse_if_needed();
   const auto answered = [&] { return waiter.unanswered == 0; };
   if (deadline == kNever) {
     waiter.woken.wait(guard, answered);
-  } else if (!waiter.woken.wait_for(guard, deadline - BootClock::now(), answered)) {
-    --waiters_;
-    waiter.counted = false;
+  } else {
+    waiter.woken.wait_for(guard, deadline - BootClock::now(), answered);
   }
+}
+
+// Every session's lease depends on whoever runs the loop, so nothing may take the caller away meanwhile.
+void Driver::drive(Guard& guard, Waiter& waiter, Instant deadline) {
+  const CancelsHeld uncancelled;
+  {
+    const SignalsHeld uninterrupted;
+    waiter.driving = true;
+    caller_deadline_ = std::min(deadline, BootClock::now() + kLongestDrive);
+    while (waiter.unanswered > 0 && tasks_.empty() && BootClock::now() < caller_deadline_) {
+      run_loop(guard, Runner::caller);
+    }
+    waiter.driving = false;
+    rouse_if_needed();
+    guard.unlock();  // The handlers that were held back run now.
+  }
+  guard.lock();
+}
+
+void Driver::rouse_if_needed() {
+  if (runner_ == Runner::nobody && (has_background_work() || hurried_)) roused_.notify_one();
 }
 
 void Driver::answer(Waiter& waiter) {

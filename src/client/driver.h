@@ -13,7 +13,8 @@
 namespace larch::client {
 
 // Lets many threads share a core. One thread at a time runs the loop. A caller that blocks alone runs it
-// itself, so that its answer wakes it and no other thread. Otherwise the client's own thread does.
+// itself at first, so that a quick answer wakes it and no other thread. Otherwise the client's own thread
+// does.
 class Driver final : private wire::Endpoint {
  public:
   using Guard = std::unique_lock<std::mutex>;
@@ -44,7 +45,9 @@ class Driver final : private wire::Endpoint {
 
   // Before a call that is to be waited for. Throws inside a callback, where waiting would never end.
   void check_may_block() const;
-  void wait(Guard& guard, Waiter& waiter, Instant deadline = kNever);
+  void wait(Guard& guard, Waiter& waiter);
+  // A cancellation point, so the waiter and all that its callbacks touch must outlive the thread.
+  void wait_cancellably(Guard& guard, Waiter& waiter, Instant deadline);
   void answer(Waiter& waiter);
 
   // Has the client's thread run the task, without the guard.
@@ -62,6 +65,8 @@ class Driver final : private wire::Endpoint {
   void on_close(Instant now, wire::ConnectionId connection, const std::string& reason) override;
   Instant poll(Instant now) override;
 
+  void drive(Guard& guard, Waiter& waiter, Instant deadline);
+  void rouse_if_needed();
   void run_loop(Guard& guard, Runner runner);
   bool has_background_work() {
     return waiters_ > 0 || submitted_ > 0 || !tasks_.empty() || core().has_batches();

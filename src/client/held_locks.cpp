@@ -12,14 +12,36 @@ constexpr size_t kMostNamesWhileCovering =
 
 }  // namespace
 
-void HeldLocks::on_granted(const Lock& lock, const Result* grant) {
+void HeldLocks::on_granted(const Lock& lock, const Result* grant, uint64_t call) {
   for (const Key& name : lock.names) {
     Hold& hold = holds(lock.mode)[name.bytes];
     ++hold.in_cluster;
     if (grant == nullptr) continue;
     hold.fence = {grant->number};
     hold.after_expiry = grant->flag && lock.mode == LockMode::shared;
+    if (grant->flag) hold.warned_call = call;
   }
+}
+
+std::vector<Key> HeldLocks::take_warned(uint64_t call) {
+  std::vector<Key> names;
+  if (call == 0) return names;
+  for (auto& [name, hold] : exclusive_) {
+    if (hold.warned_call != call) continue;
+    hold.warned_call = 0;
+    names.push_back({name});
+  }
+  return names;
+}
+
+bool HeldLocks::would_pass_count_limit(const Lock& lock) const {
+  return std::ranges::any_of(lock.names, [&](const Key& name) {
+    const auto found = holds(lock.mode).find(name.bytes);
+    const size_t count =
+        found == holds(lock.mode).end() ? 0 : found->second.in_cluster + found->second.covered;
+    return count + lock.names.size() > kMaxLockCount &&
+           count + static_cast<size_t>(std::ranges::count(lock.names, name)) > kMaxLockCount;
+  });
 }
 
 const HeldLocks::Hold* HeldLocks::cover_of(std::string_view name, LockMode mode) const {
@@ -37,6 +59,7 @@ std::optional<Result> HeldLocks::take_covered(const Lock& lock) {
   // So that one call can always hand them all to the cluster.
   if (covered_ + lock.names.size() > kMaxLockNames) return std::nullopt;
   if (exclusive_.size() + shared_.size() > kMostNamesWhileCovering) return std::nullopt;
+  if (would_pass_count_limit(lock)) return std::nullopt;
   Result grant;
   Fence fence;
   for (const Key& name : lock.names) {

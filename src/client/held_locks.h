@@ -13,7 +13,10 @@ namespace larch::client {
 class HeldLocks {
  public:
   // Without `grant`, its caller has given up, and it is about to be given back.
-  void on_granted(const Lock& lock, const Result* grant);
+  void on_granted(const Lock& lock, const Result* grant, uint64_t call);
+  // The names still held of that call's exclusive grant, if it warned of an expiry. It tells only once.
+  std::vector<Key> take_warned(uint64_t call);
+  bool would_pass_count_limit(const Lock& lock) const;  // Which the cluster can't see, for covered counts.
   // Counts the lock and returns its grant, if all its names are covered. The lease must be certain.
   std::optional<Result> take_covered(const Lock& lock);
 
@@ -29,6 +32,7 @@ class HeldLocks {
     size_t in_cluster = 0;
     size_t covered = 0;
     Fence fence;
+    uint64_t warned_call = 0;
     bool after_expiry = false;  // An exclusive grant settles that, so it lasts only for a shared one.
   };
   using Holds = std::map<std::string, Hold, std::less<>>;

@@ -2,6 +2,7 @@
 #include <utility>
 
 #include "client/client.h"
+#include "client/undisturbed.h"
 
 namespace larch {
 namespace {
@@ -85,6 +86,7 @@ ScopedLock::~ScopedLock() {
 }
 
 void ScopedLock::unlock() {
+  const client::CancelsHeld uncancelled;  // A destructor calls this.
   if (auto held = std::exchange(unlock_, {})) or_throw(session_.give_back(std::move(*held)).take({}).value());
 }
 

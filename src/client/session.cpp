@@ -316,7 +316,8 @@ bool Session::deliver(Instant now) {
       end(Phase::closed, closed());
     on_scoped_call_ended(call, *call.result);
     const bool granted = call.number && call.command<Lock>() != nullptr && call.result->ok();
-    if (granted) locks_.on_granted(*call.command<Lock>(), orphans_ > 0 ? nullptr : &*call.result);
+    if (granted)
+      locks_.on_granted(*call.command<Lock>(), orphans_ > 0 ? nullptr : &*call.result, call.serial);
     const bool warns = granted && call.result->flag;
     if (orphans_ > 0) {
       --orphans_;
@@ -354,11 +355,18 @@ void Session::answer_locally(Instant now, Call& call) {
     call.result.emplace();
   } else if (call.behind_failure && !call.stands_alone && locks_.empty() && call.is_unlock()) {
     call.result = aborted();
+  } else if (passes_count_limit(call)) {
+    call.result = Result::failure(Status::limit, fmt::format("a lock's count is at most {}", kMaxLockCount));
   } else if (const auto* read = std::get_if<Read>(&call.work); read != nullptr && reads_in_flight_ == 0) {
     call.result = read_copy(*read);
   } else if (call.scope != InScope::accepted) {
     answer_if_covered(now, call);
   }
+}
+
+bool Session::passes_count_limit(const Call& call) const {
+  const auto* lock = call.command<Lock>();
+  return lock != nullptr && !call.number && locks_.would_pass_count_limit(*lock);
 }
 
 // Nothing is sent behind a lock call, so this is the next request.
@@ -506,6 +514,7 @@ void Session::send_requests(Instant now) {
     if (!call.number && (!std::holds_alternative<Command>(call.work) || call.result || is_refused(call)))
       return;
     if (i > 0 && (is_close || (call.behind_failure && !call.number))) return;
+    if (passes_count_limit(call)) return;  // It fails in its turn.
     // A write whose caller has gone may be refused, and must then still come first.
     if (orphans_ > 0 && !call.number && i > 0 && calls_[i - 1].command<PassOnWarning>() == nullptr) return;
     if (call.scope == InScope::accepted && !call.number && i + 1 == calls_.size() && now < hold_until_)
@@ -519,7 +528,7 @@ void Session::send_requests(Instant now) {
       core_.send(wire::Cancel{credentials_, call.number});
       cancel_at_ = now + kCancelPeriod;
     }
-    if (is_close || call.command<Lock>() != nullptr) return;
+    if (is_close || call.command<Lock>() != nullptr || call.command<RestoreWarning>() != nullptr) return;
   }
 }
 

@@ -136,6 +136,7 @@ class Session {
   bool deliver(Instant now);
   void answer_locally(Instant now, Call& call);
   std::optional<Result> read_copy(const Read& read);
+  bool passes_count_limit(const Call& call) const;
   void pass_on_warning();
   void undo_orphan(const Call& call);
   Instant give_up_time(Instant now);

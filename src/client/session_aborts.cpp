@@ -50,7 +50,8 @@ bool Session::gives_back(Call& call) {
   }
   if (call.command<UnlockAll>() != nullptr) failed_locks_.on_unlock_all(call.asker.thread, call.serial);
   return call.command<UnlockAll>() != nullptr || call.command<CloseSession>() != nullptr ||
-         call.command<CloseView>() != nullptr || call.command<PassOnWarning>() != nullptr;
+         call.command<CloseView>() != nullptr || call.command<PassOnWarning>() != nullptr ||
+         call.command<RestoreWarning>() != nullptr;
 }
 
 void Session::hear(const Receipt& receipt, Status status, bool waited) {
@@ -82,7 +83,10 @@ void Session::cancel_lock() {
 }
 
 void Session::cancel_lock(uint64_t serial) {
+  std::vector<Key> warned = locks_.take_warned(serial);
   if (just_warned_ && serial == last_serial_) return cancel_lock();
+  // Other calls have followed the grant, and the cluster may have taken them to mean that it was heard.
+  if (!warned.empty()) add(Command(RestoreWarning{std::move(warned)}), {}, {.stands_alone = true});
   failed_locks_.on_cancelled(core_.thread(), serial);
   const auto lock = std::find_if(
       calls_.begin() + static_cast<ptrdiff_t>(orphans_), calls_.end(),

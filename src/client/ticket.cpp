@@ -1,5 +1,7 @@
 #include "client/ticket.h"
 
+#include <pthread.h>
+
 #include "client/driver.h"
 
 namespace larch {
@@ -43,7 +45,8 @@ std::optional<Result> Ticket::take(std::optional<Duration> patience) {
     driver_.hurry();
   } else if (!state_->result) {
     driver_.check_may_block();
-    driver_.wait(guard, state_->waiter, patience ? BootClock::now() + *patience : kNever);
+    ::pthread_testcancel();  // A quick answer leaves no other point.
+    driver_.wait_cancellably(guard, state_->waiter, patience ? BootClock::now() + *patience : kNever);
   }
   if (state_->result && !state_->result->ok())
     session_.hear(state_->receipt, state_->result->status, patience != Duration::zero());

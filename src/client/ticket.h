@@ -23,6 +23,7 @@ class Ticket {
   ~Ticket();
 
   // The result, if it comes within this time. None waits for ever. It can be taken only once.
+  // Its wait is a cancellation point, and the call goes on.
   std::optional<Result> take(std::optional<Duration> patience);
   // Has the client's thread run the task once the result has come, even if the ticket is gone by then.
   void notify(std::function<void()> task);

@@ -184,6 +184,10 @@ std::optional<Result> Executor::execute_checked(Session& session, Command&& comm
                                  tables_.locks.pass_on_warning(session.id);
                                  return Result{};
                                },
+                               [&](RestoreWarning& warning) -> Answer {
+                                 tables_.locks.restore_warning(session.id, warning.names);
+                                 return Result{};
+                               },
                                [&](OpenView& /*command*/) -> Answer {
                                  return tables_.views.open(session.id, tables_.now, tables_.store,
                                                            tables_.tree.pending(), tables_.merges.running());

@@ -118,6 +118,15 @@ void LockTable::unlock(SessionId session, const Unlock& request) {
   }
 }
 
+void LockTable::restore_warning(SessionId session, const std::vector<Key>& names) {
+  abandoned_.settle(session);
+  if (freed_.contains(session)) return;
+  for (const Key& name : names) {
+    if (index_.find_hold(session, LockMode::exclusive, name.bytes) != nullptr)
+      abandoned_.add(LockMode::exclusive, name.bytes);
+  }
+}
+
 void LockTable::unlock_all(SessionId session, Freeing why) {
   touched_.push_back(session);
   abandoned_.settle(session);

@@ -40,6 +40,7 @@ class LockTable {
   void drop_wait(SessionId session);
   // The session's caller never saw that its last grant followed an expiry.
   void pass_on_warning(SessionId session) { abandoned_.pass_on(session); }
+  void restore_warning(SessionId session, const std::vector<Key>& names);
   void begin_entry() { work_left_in_entry_ = options_.freeing_per_entry; }
   void remove_freed_holds(ClusterTime elapsed);
 

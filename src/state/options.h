@@ -5,6 +5,7 @@
 #include <cstdint>
 
 #include "base/time.h"
+#include "wire/commands.h"
 
 namespace larch::state {
 
@@ -34,7 +35,7 @@ struct Options {
   size_t max_session_locks = 20'000;
   // Of all waiting calls, beyond the first 16 of each. One entry may have to grant them all, or drop them.
   size_t max_names_in_long_waits = 16'384;
-  uint32_t max_lock_count = 65'535;
+  uint32_t max_lock_count = kMaxLockCount;
   size_t max_abandoned_locks = 100'000;
   size_t marks_erased_at_once = 64;  // Of those, under a name that is taken over. The rest are overruled.
 

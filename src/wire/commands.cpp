@@ -45,7 +45,9 @@ void check(const Command& command) {
                      throw Error(Status::invalid, "a lock's timeout can't be negative");
                    }
                  },
-                 [](const Unlock& unlock) { check_names(unlock.names); }, [](const auto& /*plain*/) {}},
+                 [](const Unlock& unlock) { check_names(unlock.names); },
+                 [](const RestoreWarning& warning) { check_names(warning.names); },
+                 [](const auto& /*plain*/) {}},
       command);
 }
 

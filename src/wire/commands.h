@@ -14,6 +14,7 @@ namespace larch {
 
 inline constexpr Duration kSessionLease = 10s;
 inline constexpr size_t kMaxLockNames = 1024;  // In one request.
+inline constexpr uint32_t kMaxLockCount = 65'535;
 
 enum class LockMode : uint8_t { exclusive, shared };
 constexpr LockMode last_value(LockMode /*any*/) { return LockMode::shared; }
@@ -52,6 +53,13 @@ struct PassOnWarning {
   LARCH_FIELDS()
 };
 
+// The same for an earlier exclusive grant, of which these names are still held. Send nothing behind it until
+// it is answered, or an heir might be told of its grant with no warning.
+struct RestoreWarning {
+  std::vector<Key> names;
+  LARCH_FIELDS(names)
+};
+
 // Deferred writes and unlocks, which take effect at one instant or not at all. Its caller has run ahead, so
 // any failure dooms the session: nothing more of it applies, and its locks end with its close or its lease.
 struct Batch {
@@ -63,7 +71,7 @@ struct Batch {
 };
 
 using Command = std::variant<Update, Merge, Atomic, Lock, Unlock, UnlockAll, OpenView, CloseView,
-                             CloseSession, PassOnWarning, Batch>;
+                             CloseSession, PassOnWarning, Batch, RestoreWarning>;
 
 // Throws Error, `invalid` or `limit`, if the command can't be carried out on any database.
 void check(const Command& command);

@@ -113,8 +113,10 @@ class BaseSession:
         with self._writing():
             return self._here().merge(dst, src)
 
-    def _lock(self, ref: Names, timeout: float | None, shared: bool) -> Call[tuple[int, bool]]:
-        return self._here().lock(_names(ref), shared, milliseconds(timeout))
+    def _lock_into(self, calls: list[Call[tuple[int, bool]]], ref: Names, timeout: float | None,
+                   shared: bool) -> None:
+        """A signal's handler can raise between a call and the store of its result, but not inside C's `map`."""
+        calls.extend(map(self._here().lock, [_names(ref)], [shared], [milliseconds(timeout)]))
 
     def _unlock(self, ref: Names, shared: bool) -> Call[None]:
         return self._here().unlock(_names(ref), shared)

@@ -126,22 +126,22 @@ class Session(BaseSession):
 
     @placed
     async def _wait_for_lock(self, ref: Names, timeout: float | None, shared: bool) -> Grant | Literal[False]:
+        calls: list[Call[tuple[int, bool]]] = []
         try:
-            call = self._lock(ref, timeout, shared)
-        except (Invalid, TypeError):
-            # The library never saw it, so a list that it refuses has to stop the calls behind.
-            with suppress(Error):
-                await self._wait_for_lock([], 0, shared)
-            raise
-        try:
-            await until_told(call)
-        except asyncio.CancelledError:
-            await self._withdraw(call, ref, shared)
-            raise
-        try:
-            return Grant(*call.result())
+            self._lock_into(calls, ref, timeout, shared)
+            await until_told(calls[0])
+            return Grant(*calls[0].result())
         except LockTimeout:
             return False
+        except (Invalid, TypeError):
+            if not calls:  # The library never saw it, so a list that it refuses has to stop the calls behind.
+                with suppress(Error):
+                    await self._wait_for_lock([], 0, shared)
+            raise
+        except (asyncio.CancelledError, KeyboardInterrupt):
+            for call in calls:
+                await self._withdraw(call, ref, shared)
+            raise
 
     async def _withdraw(self, call: Call[tuple[int, bool]], ref: Names, shared: bool) -> None:
         self._handle.cancel(call)

@@ -139,15 +139,17 @@ class Session(BaseSession):
         `with db.lock(...):` holds it for the block, and raises LockTimeout in place of False.
         """
         names: Names = list(ref) if isinstance(ref, list) else ref
-        call = self._lock(ref, timeout, shared)
+        calls: list[Call[tuple[int, bool]]] = []
         try:
-            return Grant(*call.result(), lambda: self._give_back(names, shared).result())
+            self._lock_into(calls, ref, timeout, shared)
+            return Grant(*calls[0].result(), lambda: self._give_back(names, shared).result())
         except LockTimeout:
             if is_subject_of_with(sys._getframe(1)):
                 raise timed_out(timeout) from None
             return False
         except BaseException:  # Such as Ctrl-C, after which the lock must not be granted unseen.
-            self._withdraw(call, ref, shared)
+            for call in calls:
+                self._withdraw(call, ref, shared)
             raise
 
     def _withdraw(self, call: Call[tuple[int, bool]], ref: Names, shared: bool) -> None:

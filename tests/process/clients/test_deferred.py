@@ -86,6 +86,17 @@ def test_a_covered_lock_outlives_its_cover(db, other):
     assert other.lock(("PAT", 7), timeout=0)
 
 
+@pytest.mark.parametrize("last", [[], [("OTHER",)]], ids=["covered", "sent"])
+def test_a_locks_count_stops_at_its_limit(larch, db, other, last):
+    for times in [1, *[1024] * 63, 1022]:  # That makes 65,535.
+        db.lock([("PAT", 7)] * times)
+    with pytest.raises(larch.LimitExceeded):
+        db.lock([("PAT", 7), *last])
+    assert other.lock(("OTHER",), timeout=0)
+    db.unlock(("PAT", 7))
+    assert db.lock(("PAT", 7))
+
+
 def test_reads_see_their_own_writes_and_every_acknowledged_one(db, other):
     db["DD"][1] = {"mine": 0, "theirs": 0}
     both = [("DD", 1, "mine"), ("DD", 1, "theirs")]

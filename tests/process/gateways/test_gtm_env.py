@@ -125,3 +125,10 @@ def test_scratch_globals_work_after_their_machine_has_crashed(folder):
     gtm = Directory(LARCH, ["--gnp", 1], folder)
     assert gtm.mumps().run("write $increment(^TMP)") == "2"
     gtm.close()
+
+
+def test_a_list_of_sockets_is_refused_and_a_comma_in_a_name_is_not(folder):
+    refused = larch("gtm-env", "--agent", f"{folder}/a,{folder}/b", folder / "gtm", check=False)
+    assert refused.returncode != 0 and "not a list" in refused.stderr and not (folder / "gtm").exists()
+    (folder / "ward,3").mkdir()
+    larch("gtm-env", "--agent", folder / "ward,3" / "agent", folder / "gtm")

@@ -159,6 +159,20 @@ TEST_F(Locks, AWarningThatNobodyHeardPassesToTheNextHolderOfThatPartAlone) {
   EXPECT_FALSE(driver.call(b, exclusive(patient())).flag);
 }
 
+TEST_F(Locks, AWarningIsRestoredAfterLaterLockCallsOnlyOnNamesThatAreHeld) {
+  driver.apply({{kAttachment, RaiseFormat{kFormat4}}});
+  driver.call(a, exclusive(patient(1)));
+  driver.pass(kSessionLease, {b, c});
+  ASSERT_TRUE(driver.call(b, exclusive(patient(1))).flag);
+  driver.call(b, exclusive(patient(2)));
+  driver.call(b, RestoreWarning{{patient(1), patient(3)}});
+  driver.restart();
+  driver.call(b, UnlockAll{});
+  EXPECT_FALSE(driver.call(c, exclusive(patient(2))).flag);
+  EXPECT_FALSE(driver.call(c, exclusive(patient(3))).flag);
+  EXPECT_TRUE(driver.call(c, exclusive(patient(1))).flag);
+}
+
 TEST_F(Locks, NoneIsGrantedOnAnExpiredLease) {
   const uint64_t fence = driver.call(a, exclusive(patient(1))).number;
   ASSERT_TRUE(waits(b, exclusive(patient(1, 2))));
