@@ -115,7 +115,7 @@ class BaseSession:
 
     def _lock_into(self, calls: list[Call[tuple[int, bool]]], ref: Names, timeout: float | None,
                    shared: bool) -> None:
-        """A signal's handler can raise between a call and the store of its result, but not inside C's `map`."""
+        """A signal's handler can raise between a call and the store of its result, but not in `map`."""
         calls.extend(map(self._here().lock, [_names(ref)], [shared], [milliseconds(timeout)]))
 
     def _unlock(self, ref: Names, shared: bool) -> Call[None]:

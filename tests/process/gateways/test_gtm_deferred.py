@@ -14,7 +14,7 @@ import pytest
 import m_programs
 import test_gnp
 import test_gtm_library
-from cluster import larch, wait_for
+from cluster import wait_for
 
 cluster = test_gtm_library.cluster
 make_directory = test_gtm_library.make_directory
