@@ -20,3 +20,4 @@ The refusal reads a future's private `_callbacks`, and has run only on Python 3.
 **Still open.** `await create_task(save())` writes outside the block with no error, and so does such a task until it is gathered. It is, line for line, the program of
 [the first bug](bug-atomic-takes-other-tasks-write.md), whose write must be stored though the block fails, as 0.6.0's manual says. No rule serves both readings.
 Refusing every task that begins in a block would end the silence, by dropping `may_be_part_of`, but would break that program.
+`test_a_task_that_a_block_gathers_later...` is the expected failure.

@@ -6,6 +6,8 @@ from contextlib import suppress
 
 import pytest
 
+from known_issues import known_issue, promised
+
 
 async def in_group(work):
     async with asyncio.TaskGroup() as group:
@@ -114,6 +116,23 @@ def test_a_gathered_coroutine_changes_nothing_after_its_block_has_failed(larch, 
 
     in_asyncio(work)
     assert not other["A"] and other["B"]
+
+
+@known_issue("Until it is gathered, such a task looks like a background one, whose write must be stored")
+def test_a_task_that_a_block_gathers_later_changes_nothing_if_the_block_fails(larch, in_asyncio, other):
+    async def work(db):
+        async def save():
+            await db.set(("A",), 1)
+
+        with pytest.raises((larch.ConditionFailed, larch.Invalid)):
+            async with db.atomic() as block:
+                task = asyncio.create_task(save())
+                await asyncio.sleep(0)
+                await asyncio.gather(task)
+                block.expect_exists(("NOTHING",))
+
+    in_asyncio(work)
+    promised(not other["A"])
 
 
 def test_a_call_that_its_block_did_not_wait_for_fails_with_it(larch, in_asyncio, other):
