@@ -15,11 +15,7 @@ No fix has been tried for these. The causes are the finders', mostly from readin
 | | An interrupt reruns a `LOCK` of a local name | A wait for Larch holds it back until the engine's own wait. |
 | | Repeated names beside other regions' are miscounted, or (*new*) refused | The count is compared for the whole list. |
 | | `$ZTIMEOUT` misses walks and reads behind deferred writes; root's first `gtm-env` locks users out; `gtm-check` misses some strings | Each fix covered only the reported path. |
-| The tools | An unreadable manifest blocks the rest | Only checksum damage is passed over. |
-| | Root's first backup blocks the service, and (*new*) fails under a private parent | Root makes `files` before it looks at the owner, and then uses the whole path as that user. |
-| | `restore --check` calls a gap damage | It reads on from a newest backup that lies in the gap. |
-| Load and the clients | *New:* on nearly full disks, small kills free nothing, and writes stay refused | `Engine::tidy` gives `has_room_to_rewrite` a size that counts the killed data. It asks for up to 98 tables of room, and the reserve has 48. Seen with 300 KB documents, killed in no set order. The bug that this fix ended stopped all three servers. |
-| | One lock call over 6,000 waiting shared holders stalls for 7 s | `may_close_cycle` goes over the same holders for every name. |
+| Load | One lock call over 6,000 waiting shared holders stalls for 7 s | `may_close_cycle` goes over the same holders for every name. |
 
 ## A test that was taken out
 
