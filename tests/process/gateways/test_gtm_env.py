@@ -152,3 +152,10 @@ def test_two_users_share_the_local_globals_though_root_ran_gtm_env_first(cluster
 def test_none_of_yottadbs_own_variables_is_left_to_name_another_database(folder):
     given = dict.fromkeys(["ydb_gbldir", "ydb_cm_0", "ydb_xc_larch"], "elsewhere")
     assert not given.keys() & Directory(LARCH, ["--gnp", 1], folder, given).environment.keys()
+
+
+def test_a_list_of_sockets_is_refused_and_a_comma_in_a_name_is_not(folder):
+    refused = larch("gtm-env", "--agent", f"{folder}/a,{folder}/b", folder / "gtm", check=False)
+    assert refused.returncode != 0 and "not a list" in refused.stderr and not (folder / "gtm").exists()
+    (folder / "ward,3").mkdir()
+    larch("gtm-env", "--agent", folder / "ward,3" / "agent", folder / "gtm")
