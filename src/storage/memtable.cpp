@@ -1,6 +1,9 @@
 #include "storage/memtable.h"
 
 #include <rocksdb/memtablerep.h>
+#ifdef __SANITIZE_THREAD__
+#include <sanitizer/tsan_interface.h>
+#endif
 
 #include <array>
 #include <cstddef>
@@ -9,6 +12,16 @@
 
 namespace larch::storage {
 namespace {
+
+// RocksDB passes a new memtable to its users, and the turn to write from thread to thread, by atomics that
+// ThreadSanitizer can't see. These tell it of those alone, so it still sees a race of a reader with a writer.
+#ifdef __SANITIZE_THREAD__
+void hand_on(const void* thing) { __tsan_release(const_cast<void*>(thing)); }
+void take_over(const void* thing) { __tsan_acquire(const_cast<void*>(thing)); }
+#else
+void hand_on(const void* /*thing*/) {}
+void take_over(const void* /*thing*/) {}
+#endif
 
 VersionedKey key_of(const rocksdb::Slice& internal) { return VersionedKey::of(internal.ToStringView()); }
 
@@ -65,24 +78,36 @@ class Memtable final : public rocksdb::MemTableRep {
           char* memory = nullptr;
           Allocate(bytes, &memory);
           return memory;
-        }) {}
+        }) {
+    hand_on(&tree_);
+  }
 
-  void Insert(rocksdb::KeyHandle entry) override { tree_.insert(static_cast<const char*>(entry)); }
+  void Insert(rocksdb::KeyHandle entry) override {
+    take_over(&tree_);
+    take_over(this);
+    tree_.insert(static_cast<const char*>(entry));
+    hand_on(this);
+  }
   bool Contains(const char* entry) const override {
     const VersionedKey key = VersionedKey::of_entry(entry);
-    const char* found = tree_.first_from(key).entry;
-    return found != nullptr && found == tree_.last_up_to(key).entry;
+    const char* found = tree().first_from(key).entry;
+    return found != nullptr && found == tree().last_up_to(key).entry;
   }
   uint64_t ApproximateNumEntries(const rocksdb::Slice& from, const rocksdb::Slice& to) override {
-    return tree_.estimate_between(key_of(from), key_of(to));
+    return tree().estimate_between(key_of(from), key_of(to));
   }
   size_t ApproximateMemoryUsage() override { return 0; }  // The allocator counts it all.
-  Iterator* GetIterator(rocksdb::Arena* /*arena*/) override { return TreeIterator::make(tree_); }
+  Iterator* GetIterator(rocksdb::Arena* /*arena*/) override { return TreeIterator::make(tree()); }
   Iterator* GetDynamicPrefixIterator(rocksdb::Arena* arena) override {
-    return arena == nullptr ? TreeIterator::make_for_one_get(tree_) : TreeIterator::make(tree_);
+    return arena == nullptr ? TreeIterator::make_for_one_get(tree()) : TreeIterator::make(tree());
   }
 
  private:
+  const EntryTree& tree() const {
+    take_over(&tree_);
+    return tree_;
+  }
+
   EntryTree tree_;
 };
 
