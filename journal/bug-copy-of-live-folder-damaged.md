@@ -8,7 +8,7 @@
 
 **Fix.** The step stops the archive first, and the folder's page says so. A copy of a running archive would also lack its last writes.
 
-The finder's script still copies a live folder, and so still gets that error. A restore must give it, since such a copy looks like a log that was cut short.
+The finder's script still copies a live folder, and so still gets that error. A restore must give it, since such a copy looks like a log that was cut short. The tester of this change agreed.
 
 **Test.** None, as only the manual changed.
 

@@ -11,4 +11,7 @@ A new checkpoint keeps none, so a rebuild can always begin again.
 
 **Tests.** `Room.NorThoseThatABackupKeeps`, `test_a_backup_is_ended_before_its_old_tables_fill_the_disk` and `test_a_walk_is_ended_before_its_old_tables_fill_the_disk`.
 
+**The bulk load.** The tester of this fix ran it on three disks of 11 GB in memory, with tables of 64 MiB, since 25 GB could not be spared. Writes stayed refused at 6.5 GB. Through three rounds of kills no server stopped by itself,
+and the least free was 2,796 MiB. Writes resumed 2 s after 2.2 GB had been killed in small pieces, and `verify` passed.
+
 **Cost.** Such a backup, walk or `verify` fails with `view_lost`.

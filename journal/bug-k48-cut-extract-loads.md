@@ -6,6 +6,8 @@
 
 **Fix.** The label counts the nodes, and `larch load` fails if fewer follow. The extract counts them in the same view first, without values.
 
+The tester of this fix cut the last line between two parts of its value, so that line now needs its line feed.
+
 **Rejected.** A trailer would differ from MUPIP's extract. A hash of the last key needs no second pass, but fails a file in which a global was renamed.
 
 **Tests.** `Parser.OurOwnExtractMayGainNodesButNotLoseThem` and `test_an_extract_that_is_cut_at_a_lines_end_is_refused`.

@@ -10,4 +10,4 @@
 
 **Test.** `Histories.ItsEarlierGapsAreToldByFilesThatEndShort`.
 
-**Cost.** An earlier gap right after a full file still counts as damage, since a lost file would look the same.
+**Cost.** An earlier gap right after a full file still counts as damage, since a lost file would look the same. And a file that is lost between two gaps is reported as part of one, as the tester of this fix showed. Format 1 keeps nothing that could tell those apart.

@@ -6,8 +6,10 @@
 
 **Cause.** [The first fix](bug-damaged-old-manifest.md) passed over only a failed checksum.
 
-**Fix.** A failed read counts as damage too. Since the error may pass, `--keep` spares every file that is no newer than that manifest.
+**Fix.** A failed read counts as damage too. Since the error may pass, no table is deleted meanwhile.
+
+**Wrong guess.** That a manifest names only files that are older than itself. The tester of this fix copied a folder without its times, and lost a backup.
 
 **Tests.** `test_an_unreadable_old_manifest_does_not_block_a_sound_backup` and `..._retention`.
 
-**Cost.** Those files stay until the operator deletes the manifest.
+**Cost.** `--keep` frees no table until the operator deletes the manifest.

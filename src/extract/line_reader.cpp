@@ -24,6 +24,7 @@ std::optional<std::string_view> LineReader::next() {
   if (line.size() > kMaxLineBytes) {
     throw Error(Status::limit, fmt::format("the line is longer than {} bytes", kMaxLineBytes));
   }
+  unended_ = end == std::string::npos;
   start_ = std::min(start_ + line.size() + 1, buffer_.size());
   return line;
 }

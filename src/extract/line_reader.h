@@ -22,12 +22,14 @@ class LineReader {
 
   // The line lasts until the next call. Throws Error (`limit`) if it is longer than kMaxLineBytes.
   std::optional<std::string_view> next();
+  bool has_given_a_line_with_no_end() const { return unended_; }
 
  private:
   Source source_;
   std::string buffer_;
   size_t start_ = 0;
   bool ended_ = false;
+  bool unended_ = false;
 };
 
 }  // namespace larch::extract

@@ -55,7 +55,11 @@ std::optional<Set> Parser::next() {
   while (const auto line = next_line()) {
     const std::string_view text = trim_end(*line);
     if (text.empty() || is_end_marker(text)) continue;
-    ++nodes_;
+    // Half of a value that is joined from parts would still parse.
+    if (++nodes_ <= nodes_promised_ && lookahead_.empty() && lines_.has_given_a_line_with_no_end()) {
+      throw Error(Status::invalid,
+                  "the line has no end, so the extract may be cut short. If it is whole, add a line feed");
+    }
     return parse_node(*line);
   }
   if (nodes_ < nodes_promised_) {

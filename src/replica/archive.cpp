@@ -49,15 +49,15 @@ std::string read_manifest(const Path& path) {
   }
 }
 
-// By a manifest that is damaged. One that can't be read at all can name only files that are no newer.
+// By a manifest that is damaged. One that can't be read at all may name any.
 void spare_what_may_be_named(const Path& manifest, std::set<Path>& files) {
   try {
     const std::string text = read_file(manifest);
     std::erase_if(files,
                   [&](const Path& file) { return text.find(file.filename().native()) != std::string::npos; });
-  } catch (const std::system_error&) {
-    const fs::file_time_type written = fs::last_write_time(manifest);
-    std::erase_if(files, [&](const Path& file) { return fs::last_write_time(file) <= written; });
+  } catch (const std::system_error& error) {
+    log::warning("{}, so no file is deleted while that one is there", error.what());
+    files.clear();
   }
 }
 

@@ -39,7 +39,7 @@ Index least_entry_of_a_backup(const std::vector<admin::Answer>& answers) {
       "--allow-stale takes one all the same");
 }
 
-// Trouble with earlier backups must not keep this one from being taken, here or in make_room.
+// Trouble with earlier backups must not keep this one from being taken, here or in drop_leftovers.
 ServerId last_source(const Archive& archive, const std::string& cluster) {
   try {
     return archive.last_source(cluster);
@@ -48,15 +48,34 @@ ServerId last_source(const Archive& archive, const std::string& cluster) {
   }
 }
 
-// What an interrupted backup left may be what keeps this one from fitting. One that can't fit must not begin,
-// since a full disk would stop the archive.
-void make_room(const Archive& archive, const Download& coming) {
+// What interrupted backups left, unless `coming` has a use for it.
+void drop_leftovers(const Archive& archive, const Listing& coming) {
   try {
-    archive.drop_unneeded_files(coming.listing());
+    archive.drop_unneeded_files(coming);
   } catch (const std::runtime_error& error) {
     log::warning("{}", error.what());
   }
-  coming.check_room([&](const storage::CheckpointFile& file) { return archive.place_of(file); }, kRoomForLog);
+}
+
+// A full disk would stop the archive.
+void check_room(const Archive& archive, std::span<const storage::CheckpointFile> files) {
+  Download::check_room(files, std::bind_front(&Archive::place_of, &archive), kRoomForLog);
+}
+
+// The log grows meanwhile, and needs the room more than half a backup does.
+void copy_files(Download& download, const Archive& archive) {
+  try {
+    for (const storage::CheckpointFile& file : download.listing().files) {
+      check_room(archive, {&file, 1});
+      download.copy(file, archive.place_of(file));
+    }
+  } catch (const NoRoomForCopy&) {
+    drop_leftovers(archive, {});
+    throw;
+  } catch (const std::system_error& error) {
+    if (error.code() == std::errc::no_space_on_device) drop_leftovers(archive, {});
+    throw;
+  }
 }
 
 // The best first, and at least one. Each server has files of its own, so only a backup from the same one as
@@ -127,7 +146,8 @@ std::unique_ptr<Download> open_first(admin::Client& client, std::span<const Sour
   const auto open_next = [&] {
     backup.fingerprint.reset();
     std::unique_ptr<Download> download = open_on(client, sources.front(), options, backup);
-    make_room(archive, *download);
+    drop_leftovers(archive, backup.listing);
+    check_room(archive, backup.listing.files);
     return download;
   };
   for (; sources.size() > 1; sources = sources.subspan(1)) {
@@ -175,8 +195,7 @@ BackupReport take_backup(const config::Config& config, const Archive& archive, c
   const std::unique_ptr<Download> download = open_first(
       client, sources_among(answers, last_source(archive, backup.cluster), options), fetch, archive, backup);
   archive.note_source(backup);
-  for (const storage::CheckpointFile& file : backup.listing.files)
-    download->copy(file, archive.place_of(file));
+  copy_files(*download, archive);
   archive.add(backup);
   if (options.keep) archive.keep_newest(backup.cluster, *options.keep);
   return {backup, download->bytes_received()};

@@ -76,7 +76,8 @@ void Download::copy_all(const Path& folder, const Listing& checked) {
   for (const CheckpointFile& file : listing_.files) strays.erase(folder / file.name);
   for (const Path& stray : strays) fs::remove_all(stray);
   if (options_.keep_free)
-    check_room([&](const CheckpointFile& file) { return folder / file.name; }, *options_.keep_free);
+    check_room(
+        listing_.files, [&](const CheckpointFile& file) { return folder / file.name; }, *options_.keep_free);
   std::set<std::pair<std::string, std::string>> present;
   for (const CheckpointFile& file : checked.files) present.emplace(file.name, file.checksum);
   for (const CheckpointFile& file : listing_.files) {
@@ -85,14 +86,14 @@ void Download::copy_all(const Path& folder, const Listing& checked) {
   storage::sync_folder(folder);
 }
 
-void Download::check_room(const std::function<Path(const CheckpointFile&)>& place_of,
-                          uint64_t keep_free) const {
+void Download::check_room(std::span<const CheckpointFile> files,
+                          const std::function<Path(const CheckpointFile&)>& place_of, uint64_t keep_free) {
   uint64_t needed = keep_free;
-  for (const CheckpointFile& file : listing_.files) {
+  for (const CheckpointFile& file : files) {
     const Path path = place_of(file);
     needed += file.size - (fs::exists(path) ? std::min<uint64_t>(fs::file_size(path), file.size) : 0);
   }
-  const uint64_t free = fs::space(place_of(listing_.files.at(0)).parent_path()).available;
+  const uint64_t free = fs::space(place_of(files.front()).parent_path()).available;
   if (free >= needed) return;
   throw NoRoomForCopy(
       fmt::format("the copy needs {} MiB, and the disk has {} MiB free", needed >> 20, free >> 20));

@@ -3,6 +3,7 @@
 #include <deque>
 #include <functional>
 #include <optional>
+#include <span>
 #include <stdexcept>
 
 #include "admin/client.h"
@@ -34,8 +35,9 @@ class Download {
   uint64_t bytes_received() const { return bytes_received_; }
 
   // Throws NoRoomForCopy unless what is still missing at these places would leave that much of the disk free.
-  void check_room(const std::function<storage::Path(const storage::CheckpointFile&)>& place_of,
-                  uint64_t keep_free) const;
+  static void check_room(std::span<const storage::CheckpointFile> files,
+                         const std::function<storage::Path(const storage::CheckpointFile&)>& place_of,
+                         uint64_t keep_free);
   // Leaves the file whole, checked and synced at `path`. Right bytes that are on disk already aren't fetched,
   // and wrong ones stay until the whole has arrived. The caller syncs the folder.
   void copy(const storage::CheckpointFile& file, const storage::Path& path);

@@ -23,13 +23,13 @@ void DeletedSpans::add(const Span& span) {
   }
 }
 
-void DeletedSpans::sweep(const LastKey& last_key, const std::function<bool(const Span&)>& compact) {
-  if (!finish_round(last_key, compact)) return;
+bool DeletedSpans::sweep(const LastKey& last_key, const std::function<bool(const Span&)>& compact) {
+  if (!finish_round(last_key, compact)) return false;
   {
     const std::lock_guard lock(mutex_);
     round_.swap(added_);
   }
-  finish_round(last_key, compact);
+  return finish_round(last_key, compact);
 }
 
 bool DeletedSpans::finish_round(const LastKey& last_key, const std::function<bool(const Span&)>& compact) {

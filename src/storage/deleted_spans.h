@@ -19,8 +19,8 @@ class DeletedSpans {
   // Any thread may call.
   void add(const Span& span);
   // Offers slices in the order of their keys until `compact` declines one, with which the next sweep starts.
-  // A slice includes its end.
-  void sweep(const LastKey& last_key, const std::function<bool(const Span&)>& compact);
+  // A slice includes its end. Says whether none was declined.
+  bool sweep(const LastKey& last_key, const std::function<bool(const Span&)>& compact);
 
  private:
   using Ends = std::map<std::string, std::string>;  // By their starts.

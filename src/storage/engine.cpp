@@ -31,6 +31,7 @@ constexpr Duration kReclaimRetry = 5s;
 // wrong.
 constexpr std::string_view kGapsKey{"\0\0gaps", 6};
 constexpr std::string_view kReclaimPrefix{"\0\0reclaim", 9};
+constexpr std::string_view kUntidyKey{"\0\0untidy", 8};
 constexpr Duration kNoteInterval = 1s;
 
 std::string reclaim_key(const std::string& begin) { return std::string(kReclaimPrefix) + begin; }
@@ -119,6 +120,9 @@ void Engine::resume_chores() {
     reclaim_later({notes->key().ToString().substr(kReclaimPrefix.size()), notes->value().ToString()});
   }
   throw_if_failed(notes->status());
+  notes->Seek(kUntidyKey);
+  is_untidy_ = notes->Valid() && notes->key() == kUntidyKey;
+  if (is_untidy_) deleted_before_start_.add(Span::subtree({}));
 
   const rocksdb::Status status = db_->Get({}, kGapsKey, &noted_gaps_);
   if (status.IsNotFound()) {
@@ -357,22 +361,44 @@ std::string Engine::last_key_of_slice(const std::string& begin) const {
   return std::max(begin, all_keys().end);
 }
 
+void Engine::note_deleted(const std::vector<Span>& spans) {
+  if (spans.empty()) return;
+  for (const Span& span : spans) deleted_.add(span);
+  const std::lock_guard lock(untidy_mutex_);
+  has_new_kills_ = true;
+  if (std::exchange(is_untidy_, true)) return;
+  rocksdb::WriteBatch batch;
+  check(batch.Put(kUntidyKey, {}));
+  write(batch);
+}
+
 void Engine::tidy() {
   start_flush();
-  if (reclaimer_->queued() > 0) return;
-  reclaimer_->submit([this] {
-    uint64_t tidied = 0;  // A large kill's space may be waiting behind this chore.
-    const auto compact_if_room = [&](const Span& slice) {
-      if (closing_ || tidied > kMostTablesTidied * table_bytes_ ||
-          !has_room_for_copy(top_levels_bytes_ + kTablesThatASliceDrags * table_bytes_)) {
-        return false;
-      }
-      tidied += std::max(bytes_in(slice), table_bytes_);
-      compact(slice);
-      return true;
-    };
-    deleted_.sweep(std::bind_front(&Engine::last_key_of_slice, this), compact_if_room);
-  });
+  if (reclaimer_->queued() == 0) reclaimer_->submit([this] { compact_deleted(); });
+}
+
+void Engine::compact_deleted() {
+  uint64_t tidied = 0;  // A large kill's space may be waiting behind this chore.
+  const auto compact_if_room = [&](const Span& slice) {
+    if (closing_ || tidied > kMostTablesTidied * table_bytes_ ||
+        !has_room_for_copy(top_levels_bytes_ + kTablesThatASliceDrags * table_bytes_)) {
+      return false;
+    }
+    tidied += std::max(bytes_in(slice), table_bytes_);
+    compact(slice);
+    return !closing_;
+  };
+  const auto last_key = std::bind_front(&Engine::last_key_of_slice, this);
+  std::unique_lock lock(untidy_mutex_);
+  has_new_kills_ = false;
+  lock.unlock();
+  if (!deleted_.sweep(last_key, compact_if_room) || !deleted_before_start_.sweep(last_key, compact_if_room))
+    return;
+  lock.lock();
+  if (has_new_kills_ || !std::exchange(is_untidy_, false)) return;
+  rocksdb::WriteBatch batch;
+  check(batch.Delete(kUntidyKey));
+  write(batch);
 }
 
 void Engine::revoke_views_that_eat_the_reserve() {

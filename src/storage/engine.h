@@ -68,7 +68,7 @@ class Engine {
   void resume_reclaiming_if_due(Instant now);
   // Point deletes free nothing until a compaction happens to reach them. tidy() has those compacted that
   // have been noted since the last time.
-  void note_deleted(const Span& span) { deleted_.add(span); }
+  void note_deleted(const std::vector<Span>& spans);
   void tidy();
   void revoke_views_that_eat_the_reserve();
   bool checkpoints_eat_the_reserve();
@@ -91,6 +91,7 @@ class Engine {
   void reclaim();
   uint64_t bytes_that_views_keep() const;
   bool has_room_for_copy(uint64_t bytes);
+  void compact_deleted();
   std::string last_key_of_slice(const std::string& begin) const;
   void compact(const Span& span);
   uint64_t bytes_in(const Span& span) const;
@@ -122,6 +123,10 @@ class Engine {
   Pins pins_;
   CheckpointLinks checkpoint_links_;
   DeletedSpans deleted_;
+  DeletedSpans deleted_before_start_;
+  std::mutex untidy_mutex_;
+  bool is_untidy_ = false;  // As the store's note has it. Guarded by that mutex, as is the next.
+  bool has_new_kills_ = false;
   std::unique_ptr<rocksdb::DB> db_;
   std::optional<Chores> surveyor_;
   std::optional<Chores> reclaimer_;

@@ -18,14 +18,16 @@ namespace {
 
 constexpr Duration kStall = 100ms;
 
-void note_deleted(const state::Changes& changes, Engine& engine) {
+std::vector<Span> kills_in(const state::Changes& changes) {
+  std::vector<Span> kills;
   const Span tree = Span::subtree({});
   for (const Span& span : changes.cleared) {
-    if (span.overlaps(tree)) engine.note_deleted(span);
+    if (span.overlaps(tree)) kills.push_back(span);
   }
   for (const auto& [key, value] : changes.nodes) {
-    if (!value && tree.contains(key)) engine.note_deleted(Span::node({key}));
+    if (!value && tree.contains(key)) kills.push_back(Span::node({key}));
   }
+  return kills;
 }
 
 }  // namespace
@@ -87,7 +89,7 @@ void RocksStore::write(const state::Changes& changes) {
 
   for (const std::string_view position : to_survey) engine_->survey_later(position);
   for (const Span* span : range_deleted) engine_->reclaim_later(*span);
-  if (short_of_space_) note_deleted(changes, *engine_);
+  if (short_of_space_) engine_->note_deleted(kills_in(changes));
   engine_->resume_reclaiming_if_due(start);
   engine_->join_small_tables_if_due();
 

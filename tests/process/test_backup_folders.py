@@ -39,6 +39,7 @@ def test_an_unreadable_old_manifest_does_not_block_retention(cluster, folder):
     backups = folder / "backups"
     for _ in range(2):
         cluster.admin("backup", backups)
+    os.utime(backups / "backup-000001", (0, 0))  # As in a copy of the folder, the files are newer.
     done = with_bad_sector(backups / "backup-000001", "backup", backups, "--keep", 1, "--dir", cluster.folder)
     assert (backups / "backup-000003").exists(), done.stderr
     assert done.returncode == 0, done.stderr

@@ -90,8 +90,8 @@ def test_small_kills_in_no_order_give_room_back(disks):
     wait_for(lambda: not disks.take_writes(), what="a shortage")
     ends_first = [0, DOCUMENTS - 1, *random.Random(1).sample(range(DOCUMENTS), DOCUMENTS * 2 // 3)]
     assert disks.python(KILL, *ends_first).wait(120) == 0
+    wait_for(lambda: disks.most_mebibytes("*.sst") < 100, what="every store to shrink")
     wait_for(lambda: "nearly full" not in disks.cluster.admin("status", check=False).stdout, what="room")
-    assert disks.most_mebibytes("*.sst") < 100
     wait_for(disks.take_writes)
 
 

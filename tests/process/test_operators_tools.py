@@ -11,7 +11,7 @@ import time
 import pytest
 
 from archiving import Archiver, archiving
-from cluster import LARCH, larch, wait_for
+from cluster import LARCH, Process, larch, wait_for
 from test_disks import faulty_disk
 
 NOBODY = 65534
@@ -166,6 +166,23 @@ def test_a_backup_that_would_fill_its_disk_does_not_begin_and_tries_the_other_se
     assert "the copy needs" in on_a_small_disk("--server", cluster.followers()[0].id).stderr
     assert set(backups.glob("files/*")) == files
     assert f"so server {source.id} is tried" in on_a_small_disk().stderr
+
+
+def test_a_backup_gives_its_room_back_if_the_disk_fills_while_it_copies(cluster, folder):
+    backups = folder / "backups"
+    for part in range(3):  # A backup flushes, so there are several tables.
+        cluster.client("load", "-", input=f'^IMAGE({part})="{os.urandom(400_000).hex()}"\n')
+        source = cluster.leader()
+        cluster.admin("backup", folder / "other", "--server", source.id)
+    copy = Process([LARCH, "backup", backups, "--server", source.id, "--rate", "100KiB", "--dir",
+                    cluster.folder], folder / "backup.log").start(faulty_disk(folder / "fault"))
+    try:
+        wait_for(lambda: list(backups.glob("files/*")), what="the backup to begin")
+        (folder / "fault").symlink_to(f"size:20:{backups}")
+        wait_for(lambda: not copy.running, what="the backup to end")
+    finally:
+        copy.stop()
+    assert "the copy needs" in copy.log.read_text() and not list(backups.glob("files/*"))
 
 
 def test_an_archive_takes_its_backup_from_servers_that_its_file_never_had(cluster, folder):

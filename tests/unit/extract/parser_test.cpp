@@ -121,6 +121,7 @@ TEST(Parser, OurOwnExtractMayGainNodesButNotLoseThem) {
   const std::string header = zwr_header(Dialect::utf8_extract, 2);
   EXPECT_EQ(parsed(header + "^A=1\n^B=2\n^C=3\n"), parsed("^A=1\n^B=2\n^C=3\n"));
   EXPECT_THAT(parsed(header + "^A=1\n"), HasSubstr("line 4: the extract is cut short"));
+  EXPECT_THAT(parsed(header + "^A=1\n^B=\"give 5 mg\""), HasSubstr("line 4: the line has no end"));
   EXPECT_THAT(parsed(header), HasSubstr("cut short"));
   EXPECT_THAT(parsed(header.substr(0, header.find('\n') + 1)), HasSubstr("cut short"));
 }

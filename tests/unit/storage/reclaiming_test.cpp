@@ -130,9 +130,11 @@ TEST_F(Room, NorThoseThatABackupKeeps) {
   EXPECT_LT(replaced, stored() / 2);
 }
 
-TEST_F(Room, KillsAllOverALargeGlobalAreCompactedToo) {
-  store.reset();
-  store.emplace(scratch / "store", StoreOptions{.memory_bytes = 16 << 20});  // Its tables have 1 MiB.
+class RoomAfterRestarts : public Room, public testing::WithParamInterface<int> {};
+
+TEST_P(RoomAfterRestarts, KillsAllOverALargeGlobalAreCompactedToo) {
+  const StoreOptions small_tables{.memory_bytes = 16 << 20};
+  store.emplace(scratch / "store", small_tables);
   constexpr int64_t kDocuments = 600;
   write("DOC", kDocuments, 1, kDayBytes);
   store->set_short_of_space(true);
@@ -143,6 +145,7 @@ TEST_F(Room, KillsAllOverALargeGlobalAreCompactedToo) {
     if (day % 2 == 0) kills.nodes[Key::of("DOC", day, 0).bytes] = {};
   }
   store->write(kills);
+  for (int restarts = 0; restarts < GetParam(); ++restarts) store.emplace(scratch / "store", small_tables);
   const Instant deadline = BootClock::now() + 60s;
   while (stored() > kDocuments * kDayBytes * 11 / 20) {
     ASSERT_LT(BootClock::now(), deadline);
@@ -150,6 +153,8 @@ TEST_F(Room, KillsAllOverALargeGlobalAreCompactedToo) {
     store->wait_for_chores();
   }
 }
+
+INSTANTIATE_TEST_SUITE_P(NoneOrTwo, RoomAfterRestarts, testing::Values(0, 2));
 
 size_t heap_bytes() {
   const struct mallinfo2 heap = ::mallinfo2();
