@@ -62,7 +62,7 @@ Session& Process::session() {
   settle({});
   if (!session_) {
     session_ = Client({.agents = {settings_.agent}, .cache_bytes = kCacheBytes}).start_session();
-    if (deferring_) deferring_session_ = session_->deferring(settings_.passing_reads);
+    if (deferring_) deferring_session_ = session_->deferring();
   }
   return deferring_ ? *deferring_session_ : *session_;
 }

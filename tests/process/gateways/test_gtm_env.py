@@ -147,3 +147,10 @@ def test_two_users_share_the_local_globals_though_root_ran_gtm_env_first(cluster
     said = subprocess.run([*alone, "sh", "-c", script], cwd=folder, text=True, stdout=subprocess.PIPE,
                           env={"PATH": os.environ["PATH"], "gtm_tmp": folder / "sockets"}, timeout=60).stdout
     assert said == "1\n2\n"
+
+
+def test_a_list_of_sockets_is_refused_and_a_comma_in_a_name_is_not(folder):
+    refused = larch("gtm-env", "--agent", f"{folder}/a,{folder}/b", folder / "gtm", check=False)
+    assert refused.returncode != 0 and "not a list" in refused.stderr and not (folder / "gtm").exists()
+    (folder / "ward,3").mkdir()
+    larch("gtm-env", "--agent", folder / "ward,3" / "agent", folder / "gtm")
