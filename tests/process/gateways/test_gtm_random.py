@@ -16,8 +16,7 @@ make_directory = test_gtm_library.make_directory
 
 
 @pytest.mark.parametrize("seed", test_gnp.SEEDS)
-@pytest.mark.parametrize("options", [[], ["--defer-writes", "--passing-reads", "*"]],
-                         ids=["awaited", "deferred"])
+@pytest.mark.parametrize("options", [[], ["--defer-writes"]], ids=["awaited", "deferred"])
 def test_eventful_programs_get_what_they_would_from_a_local_file(make_directory, options, seed, capfd):
     gtm, local = make_directory(*options), make_directory()
     if seed % 2:
