@@ -11,10 +11,6 @@ No fix has been tried for these. The causes are the finders', mostly from readin
 | Links | A far, thin link is taken for a dead one | The agent's limit on silence is a fixed 800 ms. |
 | | *New:* a link that falls to 1 Mbit/s starves pings, and the client stays with that agent | The allowance has let out 2 MB at the old pace, and `Alive` renews the client's patience without bound. |
 | | A new attachment waits behind the old one's calls | `Attach` and `Detached` drain the whole queue first. |
-| M | *New:* `MERGE` misses `$ZMAXTPTIME`, and can drop an interrupt | The guard removes the engine's look for any pending event, and a `$ZTIMEOUT` that is cancelled on that line takes the others along. |
-| | An interrupt reruns a `LOCK` of a local name | A wait for Larch holds it back until the engine's own wait. |
-| | Repeated names beside other regions' are miscounted, or (*new*) refused | The count is compared for the whole list. |
-| | `$ZTIMEOUT` misses walks and reads behind deferred writes; root's first `gtm-env` locks users out; `gtm-check` misses some strings | Each fix covered only the reported path. |
 | Load | One lock call over 6,000 waiting shared holders stalls for 7 s | `may_close_cycle` goes over the same holders for every name. |
 
 ## A test that was taken out

@@ -11,7 +11,7 @@ struct Call {
   void* target;
   std::array<uintptr_t, 6> registers;
   std::array<uintptr_t, 2> scratch;
-  uintptr_t frame;  // If M code made the call, its place in M's own stack, which grows down.
+  uintptr_t frame;  // If M code made the call, its place in M's own stack, but stale after a plain DO.
   uintptr_t return_address;
 
   // Of those that are integers or pointers, from 0.
