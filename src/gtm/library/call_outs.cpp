@@ -28,6 +28,8 @@ struct Text {
 
 Package* package = nullptr;
 std::string* last_error = nullptr;
+// The engine jumps out of a step if it can't open a region, or rejects an argument. That must fail the group.
+bool is_in_step = false;
 
 void expect_arguments(int given, int wanted) {
   if (given != wanted) throw Error(Status::invalid, fmt::format("this call takes {} arguments", wanted));
@@ -49,6 +51,7 @@ int call(int given, int wanted, const std::function<void()>& work) {
 
 // A step's failure is kept for the commit, so that no trap can let the group go on without it.
 int step(int given, int wanted, const std::function<void(Atomic&)>& add) {
+  is_in_step = false;
   return call(0, 0, [&] {
     package->add_step([&](Atomic& group) {
       expect_arguments(given, wanted);
@@ -100,8 +103,6 @@ void prepare_call(const Process& process, Call& call) {
   if (call.argument<Value*>(kResult) == nullptr) call.argument<Value*>(kResult) = &unused;
 
   const std::string_view function = call.argument<Value*>(kFunction)->string();
-  // The engine jumps out of here if it can't open a global's region. That step must still fail its group.
-  static bool is_in_step = false;
   if (std::exchange(is_in_step, is_step(function))) {
     const SignalsPostponed postponed;
     package->add_step([](Atomic&) { throw Error(Status::invalid, "a step of the group raised an error"); });
@@ -115,7 +116,6 @@ void prepare_call(const Process& process, Call& call) {
         !name(index).empty() &&
         (process.settings().is_local(name(index)) || !is_sent_to_library(process.interpreter(), name(index)));
   }
-  is_in_step = false;
   const SignalsPostponed postponed;
   std::vector<std::string> globals;
   for (int index = 0; index < references; ++index) {

@@ -109,6 +109,15 @@ def test_references_are_read_and_written_as_utf8_mode_does(make_directory):
     assert m.run(f'set x=$&larch.walk("^U",.walk) {WALK}write @name,@node') == "11"
 
 
+def test_a_step_whose_arguments_the_engine_rejects_fails_its_group(gtm):
+    m = gtm.mumps()
+    debit = 'do &larch.begin(),&larch.increment("^STOCK",-10)'
+    for arguments, error in [('"^WARD",nothing', "UNDEF"), ('"^WARD",10,11', "ZCARGMSMTCH")]:
+        assert error in m.run(f"{debit},&larch.increment({arguments})")
+        assert m.run("set x=$&larch.commit(.applied) write applied").startswith("error")
+        assert m.run("write $data(^STOCK)") == "0"
+
+
 def test_a_step_whose_region_cannot_be_opened_fails_its_group(gtm):
     gtm.tool("mumps", "-run", "GDE", commands=(
         "add -name OLD -region=OLD\nadd -region OLD -dynamic=OLD\nadd -segment OLD -file=absent.dat\nexit\n"))
