@@ -25,4 +25,9 @@ size_t descriptor_limit() {
   return limit.rlim_cur;
 }
 
+size_t reserved_descriptors() { return descriptor_limit() / 4; }
+
+// A new descriptor has the lowest free number, so all below it are in use.
+bool is_reserved(int descriptor) { return descriptor + reserved_descriptors() >= descriptor_limit(); }
+
 }  // namespace larch::net

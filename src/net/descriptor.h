@@ -32,5 +32,9 @@ class Descriptor {
 // Lets this process open as many descriptors as it is allowed to ask for. Listening does this by itself.
 void raise_descriptor_limit();
 size_t descriptor_limit();
+// How many are kept for files and dials.
+size_t reserved_descriptors();
+// Whether a connection that has just been accepted took one of those, and so must be closed.
+bool is_reserved(int descriptor);
 
 }  // namespace larch::net

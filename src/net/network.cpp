@@ -24,9 +24,7 @@ constexpr size_t kParcelsAtATime = 16;
 constexpr Duration kWatchTime = 1ms;
 constexpr Duration kReloadPeriod = 1s;
 constexpr Duration kComplaintPeriod = 1s;
-// One part in so many of the descriptors is kept for files and dials, and peers that have yet to show a
-// certificate get at most another.
-constexpr size_t kDescriptorParts = 4;
+// Peers that have yet to show a certificate get at most as many descriptors as are reserved.
 constexpr size_t kMostStrangers = 8192;  // Each takes memory too.
 
 enum class Way : uint8_t { in, out };
@@ -76,15 +74,13 @@ class Network::Hub final : public Loop::Poller, public Connection::Owner {
   }
 
   void admit(Socket socket, bool local, int descriptor_to_pass) {
-    const size_t limit = descriptor_limit();
-    const size_t part = limit / kDescriptorParts;
-    // A new descriptor has the lowest free number, so all below this one are in use.
-    if (static_cast<size_t>(socket.native_handle()) >= limit - part) {
+    if (is_reserved(socket.native_handle())) {
       if (may_complain(BootClock::now()))
-        log::warning("refusing connections: this process is near its limit of {} open files", limit);
+        log::warning("refusing connections: this process is near its limit of {} open files",
+                     descriptor_limit());
       return;
     }
-    if (!local && strangers_.size() >= std::min(part, kMostStrangers)) {
+    if (!local && strangers_.size() >= std::min(reserved_descriptors(), kMostStrangers)) {
       if (may_complain(BootClock::now()))
         log::warning("{} connections have shown no certificate yet: closing the oldest", strangers_.size());
       close(*strangers_.begin());

@@ -11,6 +11,7 @@
 #include "base/log.h"
 #include "gateway/common/admission.h"
 #include "gateway/common/connection.h"
+#include "net/descriptor.h"
 
 namespace larch::gateway {
 namespace {
@@ -74,7 +75,10 @@ class Listeners::Shell {
         log::warning("can't accept a program's connection: {}", error.message());
         return loop_.after(kAcceptAgainAfter, [this, &acceptor, make] { accept(acceptor, make); });
       }
-      if (host_.connections.size() + being_checked_ < kMaxConnections) {
+      if (net::is_reserved(socket.native_handle())) {
+        log::warning("refused a program's connection: this agent is near its limit of {} open files",
+                     net::descriptor_limit());
+      } else if (host_.connections.size() + being_checked_ < kMaxConnections) {
         check_user(std::make_shared<tcp::socket>(std::move(socket)), make);
       } else {
         log::warning("refused a program's connection: {} are open", kMaxConnections);
