@@ -92,6 +92,11 @@ class AsyncSession {
   virtual void abandon() = 0;
   virtual SessionId id() const = 0;  // None while opening.
   virtual SessionState state() const = 0;
+
+  // For a block, whose commit must go on though this handle is destroyed meanwhile. Calls on the result are
+  // called back even then, and it lasts until they are.
+  virtual AsyncSession& lasting() { return *this; }
+  virtual bool is_silenced() const { return false; }  // Destroyed or abandoned.
 };
 
 struct ClientOptions {

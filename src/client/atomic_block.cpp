@@ -40,7 +40,13 @@ void AtomicBlock::add(Command command) {
 
 void AtomicBlock::read_after(size_t writes, Read read, Callback done) {
   if (ended_) return done(has_ended());
-  pursue(writes, std::move(read), std::move(done), true);
+  pursue(writes, std::move(read), unless_silenced(std::move(done)), true);
+}
+
+Callback AtomicBlock::unless_silenced(Callback done) {
+  return [&session = session_, done = std::move(done)](Result result) {
+    if (done && !session.is_silenced()) done(std::move(result));
+  };
 }
 
 // One read may need several answers of the database. Each time that one arrives, it is evaluated afresh.
@@ -96,9 +102,10 @@ void AtomicBlock::learn(const Read& read, Result answer) {
 }
 
 void AtomicBlock::commit(Callback done) {
+  done = unless_silenced(std::move(done));
   if (std::exchange(ended_, true)) return done(has_ended());
   if (failure_) return done(*failure_);
-  if (!is_reading()) return session_.execute(group(), std::move(done));
+  if (unanswered_ == 0) return session_.execute(group(), std::move(done));
   session_.await_turn([this, self = shared_from_this(), done = std::move(done)](Result turn) mutable {
     if (failure_ || !turn.ok()) return done(failure_.value_or(std::move(turn)));
     session_.follow_up(group(), Place::kept, std::move(done));

@@ -10,11 +10,11 @@ namespace larch {
 
 // Reads and writes that take effect as if at one instant. The writes are held back until commit(). Each read
 // sees those made before it, and all that it learns from the database becomes a condition of the commit.
-// Make it with std::make_shared. It is used on the client's loop, and the session must outlive it.
+// Make it with std::make_shared. It is used on the client's loop, and only while the session exists.
 // A callback may run inside the call that it answers.
 class AtomicBlock : public std::enable_shared_from_this<AtomicBlock> {
  public:
-  explicit AtomicBlock(AsyncSession& session) : session_(session) {}
+  explicit AtomicBlock(AsyncSession& session) : session_(session.lasting()) {}
 
   // Takes an Update, or an Atomic, whose conditions are about the database before the block.
   // One that is refused also fails the commit, so that the others never apply without it.
@@ -25,10 +25,9 @@ class AtomicBlock : public std::enable_shared_from_this<AtomicBlock> {
   // Sees only the block's first `writes` updates, as each page of one walk must.
   void read_after(size_t writes, Read read, Callback done);
 
-  bool is_reading() const { return unanswered_ > 0; }
-
   // Takes its place in the session's order now. Once every read is answered, it sends the block as one
-  // Atomic, and gives its result. It fails if the session failed a read. This ends the block.
+  // Atomic, and gives its result. It fails if the session failed a read. This ends the block. Like any call,
+  // it goes on with no callback if the session is destroyed meanwhile.
   void commit(Callback done);
 
  private:
@@ -36,6 +35,7 @@ class AtomicBlock : public std::enable_shared_from_this<AtomicBlock> {
     Read read;
   };
 
+  Callback unless_silenced(Callback done);
   std::variant<Result, Unasked> evaluate(size_t writes, const Read& read);
   void pursue(size_t writes, Read read, Callback done, bool is_first);
   void learn(const Read& read, Result answer);

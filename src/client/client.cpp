@@ -231,16 +231,7 @@ Ticket Session::start_commit() {
   const Driver::Guard guard = link_->driver().guard();
   if (!block_) throw Error(Status::invalid, "only an atomic block can be committed");
   link_->queue().check_room(1);
-  Callback done = ticket.completion();
-  if (block_->is_reading()) {
-    // A callback is to send it, and none runs once the session has been let go.
-    Callback let_go = link_->driver().deferred([link = link_](const Result& /*none*/) {});
-    done = [answer = std::move(done), let_go = std::move(let_go)](Result result) {
-      answer(std::move(result));
-      let_go({});
-    };
-  }
-  block_->commit(std::move(done));
+  block_->commit(ticket.completion());
   ticket.set_receipt(link_->receipt());
   return ticket;
 }

@@ -50,8 +50,8 @@ void Core::on_open(Instant now, wire::ConnectionId connection, wire::Role /*peer
   resend_everything(now);
 }
 
-void Core::on_message(Instant now, wire::ConnectionId /*connection*/, wire::Message&& message) {
-  note_any_pause(now);
+void Core::on_message(Instant /*earlier*/, wire::ConnectionId /*connection*/, wire::Message&& message) {
+  const Instant now = this->now();
   std::visit(Overloaded{[&](wire::Reply& reply) {
                           if (Session* session = find(reply.session))
                             session->on_reply(now, std::move(reply));
@@ -83,9 +83,9 @@ void Core::on_close(Instant now, wire::ConnectionId /*connection*/, const std::s
   disconnect(now);
 }
 
-Instant Core::poll(Instant now) {
+Instant Core::poll(Instant /*earlier*/) {
   poll_due_ = true;
-  note_any_pause(now);
+  const Instant now = this->now();
   keep_connected(now);
   for (; resends_to_echo_ > 0; --resends_to_echo_) send(wire::Resend{});
   if (connected_ && now >= ping_at_) ping(now);
@@ -235,7 +235,7 @@ void Core::run_sessions(Instant now) {
   running_.clear();
   running_.swap(runnable_);
   for (Session* session : running_) {
-    session->run(now);
+    session->run();
     if (session->finished()) {
       if (find(session->id()) == session) by_id_.erase(session->id());
       sessions_.erase(session->nonce());

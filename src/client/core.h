@@ -12,7 +12,7 @@
 #include "base/backoff.h"
 #include "client/async_client.h"
 #include "client/copies.h"
-#include "client/session.h"
+#include "client/session_handle.h"
 #include "wire/transport.h"
 
 namespace larch::client {
@@ -25,6 +25,7 @@ class Host {
   // The time since the last call that now() may have failed to count.
   virtual Duration uncounted(Instant /*now*/) { return {}; }
   virtual void wake() = 0;                         // Asks for a poll soon, but not inside this call.
+  virtual void check_process() const {}            // Throws in a forked child.
   virtual std::thread::id thread() { return {}; }  // That which is making a call.
   // That of the agent which has just been connected. Without one, every read goes to the agent.
   virtual cache::LeaseTable lease_table(wire::ConnectionId /*connection*/) { return {}; }
@@ -32,6 +33,7 @@ class Host {
 
 // The logic of a client: one connection to an agent, the pings of all its sessions, and their turns to run.
 // It sends and calls back only from poll(). It must outlive its handles.
+// It judges no lease by the time that an event brings, which may be from before a callback or a mutex.
 class Core final : public wire::Endpoint {
  public:
   // `owner` is for sessions that name none. `seed` makes the sessions' secrets, so it must be unguessable.

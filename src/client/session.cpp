@@ -42,7 +42,11 @@ Result no_room() {
 }  // namespace
 
 Session::Session(Core& core, SessionOptions options, uint64_t nonce, uint64_t secret)
-    : core_(core), options_(std::move(options)), nonce_(nonce), credentials_{.secret = secret} {
+    : core_(core),
+      lasting_calls_(std::make_unique<SessionCalls>(*this, /*lasting=*/true)),
+      options_(std::move(options)),
+      nonce_(nonce),
+      credentials_{.secret = secret} {
   const wire::Owner& owner = *options_.owner;
   if (std::max({owner.machine.size(), owner.user.size(), owner.program.size()}) > wire::kMaxOwnerText) {
     phase_ = Phase::expired;
@@ -62,6 +66,8 @@ std::optional<Result> Session::refusal_of(const Command& command) {
     return Result::failure(Status::invalid, "only the library makes batches");
   return failed_check(command);
 }
+
+void Session::check_process() const { core_.host_.check_process(); }
 
 void Session::check_room(size_t calls) const {
   if (calls_.size() + calls > kMaxQueuedCalls) throw Error(Status::limit, no_room().value.value());
@@ -84,6 +90,7 @@ void Session::add(Work work, Callback done, Terms terms) {
   Call& call = calls_.emplace_back(Call{std::move(work), std::move(done), std::move(refusal)});
   call.serial = ++last_serial_;
   call.stands_alone = terms.stands_alone;
+  call.lasting = terms.lasting;
   if (terms.scope) join_scope(call, std::move(terms.scope));
   if (is_lock || call.is_unlock()) call.asker = {core_.thread(), std::move(terms.ticket)};
   if (is_lock) failed_locks_.before_lock(call.asker.thread);
@@ -91,10 +98,10 @@ void Session::add(Work work, Callback done, Terms terms) {
   core_.schedule(*this);
 }
 
-void Session::follow_up(larch::Call step, Place place, Callback done) {
+void Session::follow_up(larch::Call step, Place place, Callback done, bool lasting) {
   Work work = std::visit([](auto& held) { return Work(std::move(held)); }, step);
   if (place == Place::last || !open_place_)
-    return add(std::move(work), std::move(done), {.stands_alone = true});
+    return add(std::move(work), std::move(done), {.stands_alone = true, .lasting = lasting});
   if (std::holds_alternative<Command>(work)) {
     // The reads that were answered along with the last one must not be of an earlier instant than this.
     for (Call& later : calls_) {
@@ -105,6 +112,7 @@ void Session::follow_up(larch::Call step, Place place, Callback done) {
   std::optional<Result> refusal = refusal_of(work);
   calls_.push_front({std::move(work), std::move(done), std::move(refusal)});
   calls_.front().serial = *std::exchange(open_place_, {});
+  calls_.front().lasting = lasting;
   core_.schedule(*this);
 }
 
@@ -128,15 +136,14 @@ void Session::abandon() {
 void Session::release() {
   silence();
   released_ = true;
-  // Nobody is left to use a lock that has nothing behind it.
-  if (!calls_.empty() && calls_.back().command<Lock>() != nullptr) {
-    Call& lock = calls_.back();
-    lock.cancelling = true;
-    cancel_at_ = {};
-    if (!lock.number) calls_.pop_back();
+  // Nobody is left to use a lock that has no write behind it.
+  for (size_t i = calls_.size(); i > orphans_; --i) {
+    Call& call = calls_[i - 1];
+    if (call.is_write() || call.holds_place_of_commit()) break;
+    if (call.command<Lock>() != nullptr) cancel(call);
   }
   const bool has_commands = std::any_of(calls_.begin(), calls_.end(), [](const Call& call) {
-    return std::holds_alternative<Command>(call.work);
+    return !call.result && (std::holds_alternative<Command>(call.work) || call.holds_place_of_commit());
   });
   // A session that never answered holds nothing. If it did open, its lease ends it.
   if (phase_ == Phase::opening && !has_commands) abandon();
@@ -229,6 +236,8 @@ void Session::on_renewed(Instant ping_sent) {
 }
 
 void Session::on_pause(Duration length) {
+  sure_before_pause_ =
+      std::max(sure_before_pause_, phase_ == Phase::opening ? open_sent_ + kSureLease : sure_until_);
   sure_until_ -= length;
   open_sent_ -= length;
   core_.schedule(*this);
@@ -276,13 +285,17 @@ void Session::back_off(Instant now) {
   if (resume_at_ <= now) resume_at_ = now + backoff_.next(core_.random_);
 }
 
-void Session::run(Instant now) {
+void Session::run() {
   // Stays marked as runnable meanwhile, since calls that its callbacks make are sent below.
   if (abandoning_) drop_calls();
-  report_state(now);
-  const bool more = deliver(now);
+  report_state();
+  const bool more = deliver();
+  Instant now = core_.now();
   const bool overdue = now >= give_up_time(now);
-  if (overdue) give_up();
+  if (overdue) {
+    give_up();
+    now = core_.now();
+  }
   runnable_ = false;
   if (more || overdue || (abandoning_ && !calls_.empty()) || state_at(now) != reported_)
     core_.schedule(*this);
@@ -290,27 +303,28 @@ void Session::run(Instant now) {
   set_timer(now);
 }
 
-void Session::report_state(Instant now) {
-  const SessionState state = state_at(now);
-  if (std::exchange(reported_, state) != state && options_.on_state && !silent_) options_.on_state(state);
+void Session::report_state() {
+  const SessionState before = std::exchange(reported_, state());
+  if (before != reported_ && options_.on_state && !silent_) options_.on_state(reported_);
 }
 
 // Returns whether it stopped short.
-bool Session::deliver(Instant now) {
+bool Session::deliver() {
   for (size_t count = 0; count < kMaxAnswersInTurn; ++count) {
     answer_barriers();
     if (calls_.empty() || abandoning_) return false;
     const bool goes_again = calls_.front().refused_unheard && calls_.front().result && !ended();
-    if (goes_again && !resend_refused_writes(now)) return false;
-    if (!calls_.front().result) answer_locally(now, calls_.front());
+    if (goes_again && !resend_refused_writes()) return false;
+    if (!calls_.front().result) answer_locally(calls_.front());
     if (!calls_.front().result) return false;
 
     Call call = std::move(calls_.front());
     calls_.pop_front();
+    waiting_since_ = kNever;
     if (call.number) confirmed_ = call.number;
     if (call.number && wire::is_large(*call.result)) {
       had_large_reply_ = true;
-      confirm_at_ = std::min(confirm_at_, now + kConfirmDelay);
+      confirm_at_ = std::min(confirm_at_, core_.now() + kConfirmDelay);
     }
     if (call.number && call.result->ok() && call.command<CloseSession>() != nullptr)
       end(Phase::closed, closed());
@@ -321,7 +335,6 @@ bool Session::deliver(Instant now) {
     const bool warns = granted && call.result->flag;
     if (orphans_ > 0) {
       --orphans_;
-      waiting_since_ = kNever;
       undo_orphan(call);
       if (warns) {
         pass_on_warning();
@@ -331,7 +344,6 @@ bool Session::deliver(Instant now) {
     }
     if (warns && (call.cancelling || silent_)) pass_on_warning();
     just_warned_ = warns && calls_.empty();
-    waiting_since_ = calls_.empty() ? kNever : now;
     if (call.command<Lock>() != nullptr && !call.result->ok()) {
       if (!call.failure_noted && !ended()) {
         note_failure(call);
@@ -340,13 +352,13 @@ bool Session::deliver(Instant now) {
       failed_locks_.on_called_back(call.serial);
     }
     if (!std::holds_alternative<Command>(call.work)) open_place_ = call.serial;
-    if (call.done && !silent_) call.done(std::move(*call.result));
+    if (call.done && (call.lasting || !silent_)) call.done(std::move(*call.result));
     open_place_.reset();
   }
   return true;
 }
 
-void Session::answer_locally(Instant now, Call& call) {
+void Session::answer_locally(Call& call) {
   // What has a number may have applied before the end, and only the cluster knows.
   if (call.number) return;
   if (is_refused(call)) {
@@ -360,7 +372,7 @@ void Session::answer_locally(Instant now, Call& call) {
   } else if (const auto* read = std::get_if<Read>(&call.work); read != nullptr && reads_in_flight_ == 0) {
     call.result = read_copy(*read);
   } else if (call.scope != InScope::accepted) {
-    answer_if_covered(now, call);
+    answer_if_covered(call);
   }
 }
 
@@ -397,7 +409,8 @@ Instant Session::give_up_time(Instant now) {
   if (lock != nullptr && lock->timeout && *lock->timeout < kLongestTimedWait) {
     start += *lock->timeout;
   } else if (lock != nullptr) {
-    start = std::max(start, sure_until_);  // It may be waiting its turn for as long as the cluster is heard.
+    // It may be waiting its turn for as long as the cluster is heard.
+    start = std::max({start, sure_until_, sure_before_pause_});
   }
   return start + std::min<Duration>(*options_.give_up_after, kLongestTimedWait);
 }
@@ -408,23 +421,26 @@ void Session::give_up() {
     abandon();
     return;
   }
-  std::vector<std::pair<Callback, Result>> answers;
+  struct Answer {
+    Callback done;
+    Result result;
+    std::optional<uint64_t> failed_lock;
+  };
+  std::vector<Answer> answers;
   std::deque<Call> kept;
-  std::vector<uint64_t> locks;
   for (size_t i = 0; i < calls_.size(); ++i) {
     Call& call = calls_[i];
     const bool is_lock = call.command<Lock>() != nullptr;
-    if (is_lock && i >= orphans_) {
-      note_failure(call);
-      locks.push_back(call.serial);
-    }
+    const bool fails_as_lock = is_lock && i >= orphans_;
+    if (fails_as_lock) note_failure(call);
     const bool keep =
         i < orphans_ || call.number || call.scope == InScope::accepted || (!call.result && gives_back(call));
     if (!keep) on_scoped_call_ended(call, call.result.value_or(given_up(false)));
-    if (call.done) {
+    if (call.done || fails_as_lock) {
       const bool granted = is_lock || call.command<OpenView>() != nullptr;  // And so about to be undone.
-      answers.emplace_back(std::exchange(call.done, {}),
-                           call.result && !granted ? *call.result : given_up(keep));
+      answers.push_back({std::exchange(call.done, {}),
+                         call.result && !granted ? *call.result : given_up(keep),
+                         fails_as_lock ? std::optional(call.serial) : std::nullopt});
     }
     if (keep && is_lock) {
       call.cancelling = true;
@@ -432,17 +448,17 @@ void Session::give_up() {
     }
     if (keep) kept.push_back(std::move(call));
   }
-  for (const uint64_t serial : locks) failed_locks_.on_called_back(serial);
   for (Barrier& barrier : std::exchange(barriers_, {})) {
     (barrier.scope ? *barrier.scope : missed_).on_barrier_given_up(barrier.after, missed_);
-    answers.emplace_back(std::move(barrier.done), given_up(true));
+    answers.push_back({std::move(barrier.done), given_up(true)});
   }
   calls_ = std::move(kept);
   orphans_ = calls_.size();
   reads_in_flight_ = 0;
   waiting_since_ = kNever;
-  for (auto& [done, result] : answers) {
-    if (!silent_) done(std::move(result));
+  for (auto& [done, result, failed_lock] : answers) {
+    if (failed_lock) failed_locks_.on_called_back(*failed_lock);
+    if (done && !silent_) done(std::move(result));
   }
 }
 

@@ -37,14 +37,17 @@ class Session {
     DeferredScope scope;  // Of a command that try_execute() didn't take. The next barrier covers a write too.
     std::optional<std::weak_ptr<const void>> ticket;  // As in Asker. Then call hear() on taking a failure.
     bool stands_alone = false;                        // As Place::last.
+    bool lasting = false;                             // Made on AsyncSession::lasting().
   };
 
   Session(Core& core, SessionOptions options, uint64_t nonce, uint64_t secret);
 
   // From the handle.
+  void check_process() const;  // Throws in a forked child.
+  AsyncSession& lasting_calls() { return *lasting_calls_; }
   void add(Work work, Callback done, Terms terms);
   void add(Work work, Callback done) { add(std::move(work), std::move(done), Terms()); }
-  void follow_up(larch::Call step, Place place, Callback done);
+  void follow_up(larch::Call step, Place place, Callback done, bool lasting);
   std::optional<Result> try_read(const Read& read);
   std::optional<Result> try_execute(Command& command, Deferral deferral, const DeferredScope& scope = {});
   void barrier(DeferredScope scope, Callback done);  // With no scope, it reports for them all.
@@ -56,12 +59,13 @@ class Session {
   void cancel_lock();
   void cancel_lock(uint64_t serial);  // If that was never sent, its callback runs inside this call.
   void abandon();
-  void silence() { silent_ = true; }  // No callback follows.
+  void silence() { silent_ = true; }  // No callback of the program's follows.
+  bool is_silenced() const { return silent_; }
   void release();
   SessionId id() const { return credentials_.id; }
   SessionState state() const;
 
-  // From the core. Only run() sends or calls back.
+  // From the core. Only run() sends or calls back. It reads the clock itself, as callbacks may take any time.
   void on_opened(Instant now, const wire::Opened& opened);
   void on_reply(Instant now, wire::Reply&& reply);
   void on_answers(Instant now, wire::Answers&& answers);
@@ -71,7 +75,7 @@ class Session {
   void on_lost();  // Whatever was in flight.
   void on_timer(Instant now);
   void on_uncongested();
-  void run(Instant now);
+  void run();
 
   bool mark_runnable() { return !std::exchange(runnable_, true); }
   bool mark_congested() { return !std::exchange(congested_, true); }
@@ -103,6 +107,7 @@ class Session {
     uint64_t serial = 0;
     Asker asker;
     bool stands_alone = false;
+    bool lasting = false;
     bool behind_failure = false;
     bool failure_noted = false;  // A lock that has been put in `failed_locks_`.
 
@@ -112,6 +117,10 @@ class Session {
       return held == nullptr ? nullptr : std::get_if<Kind>(held);
     }
     bool is_unlock() const { return command<Unlock>() != nullptr || command<UnlockAll>() != nullptr; }
+    bool is_write() const {
+      return command<Update>() != nullptr || command<Merge>() != nullptr || command<Atomic>() != nullptr;
+    }
+    bool holds_place_of_commit() const { return lasting && std::holds_alternative<Turn>(work); }
   };
   struct Barrier {
     uint64_t after = 0;  // The serial of the last call that it covers.
@@ -132,9 +141,9 @@ class Session {
   void end(Phase phase, Result refusal);
   void back_off(Instant now);
 
-  void report_state(Instant now);
-  bool deliver(Instant now);
-  void answer_locally(Instant now, Call& call);
+  void report_state();
+  bool deliver();
+  void answer_locally(Call& call);
   std::optional<Result> read_copy(const Read& read);
   bool passes_count_limit(const Call& call) const;
   void pass_on_warning();
@@ -161,13 +170,13 @@ class Session {
   void join_scope(Call& call, DeferredScope scope);
   void on_new_write(const DeferredScope& scope);
   void settle(Call& call);
-  void answer_if_covered(Instant now, Call& call);
+  void answer_if_covered(Call& call);
   void on_scoped_call_ended(const Call& call, const Result& result);
   void answer_barriers();
 
   // In session_refusals.cpp.
   bool must_let_go() const;
-  bool resend_refused_writes(Instant now);
+  bool resend_refused_writes();
 
   void transmit(Instant now);
   void send_reads(Instant now);
@@ -178,6 +187,7 @@ class Session {
   void set_timer(Instant now);
 
   Core& core_;
+  const std::unique_ptr<AsyncSession> lasting_calls_;
   SessionOptions options_;
   const uint64_t nonce_;
   wire::Credentials credentials_;
@@ -185,6 +195,8 @@ class Session {
   Result refusal_;  // What calls get once the session has ended.
   SessionState reported_ = SessionState::opening;
   Instant sure_until_;  // The lease certainly lasts until then.
+  // What that was before a pause shortened it. The wall clock may merely have been set, which ends no wait.
+  Instant sure_before_pause_;
 
   std::deque<Call> calls_;
   // The first calls of the queue, whose callers have been told `outcome_unknown`. A number can't be taken
@@ -228,43 +240,6 @@ class Session {
   bool abandoning_ = false;
   bool silent_ = false;
   bool released_ = false;
-};
-
-// The caller's end of a Session, which outlives it for as long as closing takes.
-class SessionHandle final : public AsyncSession {
- public:
-  explicit SessionHandle(Session& session) : session_(session) {}
-  ~SessionHandle() override { session_.release(); }
-  SessionHandle(const SessionHandle&) = delete;
-  SessionHandle& operator=(const SessionHandle&) = delete;
-
-  void read(Read read, Callback done) override { session_.add(std::move(read), std::move(done)); }
-  std::optional<Result> try_read(const Read& read) override { return session_.try_read(read); }
-  void execute(Command command, Callback done) override { session_.add(std::move(command), std::move(done)); }
-  void follow_up(Call step, Place place, Callback done) override {
-    session_.follow_up(std::move(step), place, std::move(done));
-  }
-  void await_turn(Callback done) override { session_.add(Session::Turn{}, std::move(done)); }
-  std::optional<Result> try_execute(Command& command, Deferral deferral) override {
-    return session_.try_execute(command, deferral);
-  }
-  void barrier(Callback done) override { session_.barrier({}, std::move(done)); }
-  DeferredState deferred_state() const override { return session_.deferred_state(); }
-  void cancel_lock() override { session_.cancel_lock(); }
-  void abandon() override {
-    session_.silence();
-    session_.abandon();
-  }
-  SessionId id() const override { return session_.id(); }
-  SessionState state() const override { return session_.state(); }
-
-  // For the blocking client, which has scopes and tickets.
-  Session& queue() { return session_; }
-  // As abandon(), but unanswered calls end as `unavailable` or `outcome_unknown`.
-  void abandon_with_callbacks() { session_.abandon(); }
-
- private:
-  Session& session_;
 };
 
 }  // namespace larch::client

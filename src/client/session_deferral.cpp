@@ -72,9 +72,7 @@ void Session::send_batch_now() {
 }
 
 void Session::join_scope(Call& call, DeferredScope scope) {
-  const bool is_write = call.is_unlock() || call.command<Update>() != nullptr ||
-                        call.command<Merge>() != nullptr || call.command<Atomic>() != nullptr;
-  if (!is_write || call.result) return;
+  if ((!call.is_write() && !call.is_unlock()) || call.result) return;
   if (!call.is_unlock()) on_new_write(scope);
   call.scope = InScope::awaited;
   call.awaited_in = std::move(scope);
@@ -97,11 +95,13 @@ void Session::settle(Call& call) {
   }
 }
 
-void Session::answer_if_covered(Instant now, Call& call) {
-  if (call.settled || state_at(now) != SessionState::live) return;
-  if (const auto* lock = call.command<Lock>()) {
+void Session::answer_if_covered(Call& call) {
+  const auto* lock = call.command<Lock>();
+  const auto* unlock = call.command<Unlock>();
+  if (call.settled || (lock == nullptr && unlock == nullptr) || state() != SessionState::live) return;
+  if (lock != nullptr) {
     call.result = locks_.take_covered(*lock);
-  } else if (const auto* unlock = call.command<Unlock>(); unlock != nullptr && locks_.is_covered(*unlock)) {
+  } else if (locks_.is_covered(*unlock)) {
     locks_.release(*unlock);
     call.result.emplace();
   }

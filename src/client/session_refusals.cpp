@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "client/core.h"
 #include "client/session.h"
 
 namespace larch::client {
@@ -32,7 +33,7 @@ bool Session::must_let_go() const {
 
 // The refusals used up their numbers, so the writes go again under new ones. Returns false until every call
 // that was sent has its reply.
-bool Session::resend_refused_writes(Instant now) {
+bool Session::resend_refused_writes() {
   const auto after_sent = calls_.begin() + static_cast<ptrdiff_t>(last_number_ - confirmed_);
   if (!std::all_of(calls_.begin(), after_sent, [](const Call& call) { return call.result.has_value(); }))
     return false;
@@ -54,7 +55,7 @@ bool Session::resend_refused_writes(Instant now) {
     call.number = {};
     if (call.refused_unheard) call.result.reset();
   });
-  resume_at_ = now + kWaitForRoom;
+  resume_at_ = core_.now() + kWaitForRoom;
   return true;
 }
 

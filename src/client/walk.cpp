@@ -116,7 +116,7 @@ class AsyncWalk::FromBlock final : public Source, public std::enable_shared_from
   }
 
   void take(Callback done) override {
-    if (finished_) return done({});
+    if (end_) return done(*end_);
     block_->read_after(writes_, next_, [self = shared_from_this(), done = std::move(done)](Result page) {
       if (self->stopped_) return;
       self->advance(page);
@@ -130,8 +130,7 @@ class AsyncWalk::FromBlock final : public Source, public std::enable_shared_from
   static constexpr uint32_t kFirstPage = 16;
 
   void advance(const Result& page) {
-    if (!page.ok()) return;
-    finished_ = !page.flag;
+    if (!page.ok() || !page.flag) end_ = page.ok() ? Result{} : page;
     next_.after = page.key;
     next_.limit = std::min(longest_, next_.limit * 4);
   }
@@ -140,7 +139,7 @@ class AsyncWalk::FromBlock final : public Source, public std::enable_shared_from
   const size_t writes_;
   const uint32_t longest_;
   Page next_;
-  bool finished_ = false;
+  std::optional<Result> end_;  // The failure, or an empty last page.
   bool stopped_ = false;
 };
 

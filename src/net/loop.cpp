@@ -24,6 +24,11 @@ void keep_waiting(asio::signal_set& signals, std::function<void()> task) {
   });
 }
 
+// Keeps the place of a removed Poller until the next turn, since the list may be in use.
+struct Vacancy final : Loop::Poller {
+  Instant poll(Instant /*now*/) override { return kNever; }
+};
+
 }  // namespace
 
 struct Loop::State {
@@ -33,9 +38,16 @@ struct Loop::State {
     woken = false;
     run_posted_tasks();
     Instant due = kNever;
-    for (Poller* poller : pollers) due = std::min(due, poller->poll(BootClock::now()));
-    for (Poller* poller : pollers) poller->flush();
+    std::erase(pollers, &vacancy);
+    for_each_poller([&](Poller& poller) { due = std::min(due, poller.poll(BootClock::now())); });
+    for_each_poller([](Poller& poller) { poller.flush(); });
     return due;
+  }
+
+  template <class Visit>
+  void for_each_poller(const Visit& visit) {
+    // NOLINTNEXTLINE(modernize-loop-convert): a visit may add more.
+    for (size_t i = 0; i < pollers.size(); ++i) visit(*pollers[i]);
   }
 
   void run_posted_tasks() {
@@ -67,7 +79,7 @@ struct Loop::State {
 
   bool look() {
     bool found = false;
-    for (Poller* poller : pollers) found |= poller->look();
+    for_each_poller([&](Poller& poller) { found |= poller.look(); });
     return found;
   }
 
@@ -93,6 +105,7 @@ struct Loop::State {
   Instant alarm_time = kNever;
   std::list<asio::signal_set> signal_sets;
   std::vector<Poller*> pollers;
+  Vacancy vacancy;
 
   Spinner spinner;
   Instant last_spin = kNever;
@@ -157,7 +170,7 @@ void Loop::on_signals(std::initializer_list<int> signals, std::function<void()> 
 
 void Loop::add(Poller& poller) { state_->pollers.push_back(&poller); }
 
-void Loop::remove(Poller& poller) { std::erase(state_->pollers, &poller); }
+void Loop::remove(Poller& poller) { std::ranges::replace(state_->pollers, &poller, &state_->vacancy); }
 
 bool Loop::may_spin() const { return state_->spinner.may_spin(); }
 

@@ -56,7 +56,7 @@ class Loop {
   void every(Duration period, std::function<void()> task);
   void on_signals(std::initializer_list<int> signals, std::function<void()> task);
 
-  // Not during a poll or flush. A Network adds and removes itself.
+  // Also from inside a poll. A Network adds and removes itself.
   void add(Poller& poller);
   void remove(Poller& poller);
 

@@ -8,6 +8,7 @@
 #include "base/check.h"
 #include "capi/larch.h"
 #include "client/client.h"
+#include "client/walk.h"
 #include "net/loop.h"
 
 namespace larch {
@@ -45,7 +46,19 @@ bool fork_with_loop() {
     return sum.value;
   };
   LARCH_CHECK(increment() == "1");
+  session->execute(Lock{{Key::of("Looped")}}, nullptr);
+  for (int number = 0; number < 9; ++number) session->execute(Set{Key::of("Paged", number), "1"}, nullptr);
+  AsyncWalk walk(*session, {.root = Key::of("Paged"), .limit = 1});
+  walk.next([&](const Result& /*page*/) { loop.stop(); });
+  loop.run();
   const bool in_child = fork_and_wait();
+  if (in_child) {
+    Command covered = Lock{{Key::of("Looped")}};
+    LARCH_CHECK(is_refused([&] { session->try_execute(covered, Deferral::yes); }));
+    LARCH_CHECK(is_refused([&] { session->try_read(Get{Key::of("Looped")}); }));
+    LARCH_CHECK(is_refused([&] { session->execute(Set{Key::of("Wrong"), "1"}, nullptr); }));
+    LARCH_CHECK(is_refused([&] { session->state(); }));
+  }
   std::this_thread::sleep_for(10ms);  // So that the loop's next turn would touch the rings.
   LARCH_CHECK(in_child ? is_refused(increment) && is_refused([&] { client.open(); }) : increment() == "2");
   return in_child;

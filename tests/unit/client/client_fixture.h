@@ -29,7 +29,7 @@ class ClientTest : public testing::Test, public Host {
   void run(Duration span = {}) {
     const Instant end = now_ + span;
     for (Instant due = core_->poll(now_); due <= end; due = core_->poll(now_)) now_ = std::max(now_, due);
-    now_ = end;
+    now_ = std::max(now_, end);  // A callback may have taken time.
   }
   void receive(wire::Message message) {
     core_->on_message(now_, agent_, std::move(message));

@@ -75,6 +75,17 @@ TEST_F(Paused, AShortPauseLeavesTheSessionLiveAndALongOnePutsItInDoubt) {
   EXPECT_EQ(session_->state(), SessionState::in_doubt);
 }
 
+TEST_F(Paused, AStepOfTheWallClockDoesNotEndAnUntimedLockWait) {
+  start({.give_up_after = 200ms});
+  lock();
+  run(2s);
+  pause_ = 1min;
+  run(100ms);
+  EXPECT_TRUE(statuses_.empty());
+  run(8s);
+  EXPECT_THAT(statuses_, testing::ElementsAre(Status::outcome_unknown));
+}
+
 TEST_F(Paused, OnlyAPingFromAfterThePauseEndsTheDoubt) {
   start();
   run(1s);

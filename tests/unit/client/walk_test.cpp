@@ -1,5 +1,6 @@
 #include "client/walk.h"
 
+#include "client/atomic_block.h"
 #include "unit/client/client_fixture.h"
 
 namespace larch::client {
@@ -53,6 +54,16 @@ TEST_F(Walks, ALostViewIsFinal) {
   walk_->next(record());
   EXPECT_THAT(statuses_, ElementsAre(Status::view_lost, Status::view_lost));
   EXPECT_THAT(sent<wire::Reads>(), IsEmpty());
+}
+
+TEST_F(Walks, AFailureInABlockIsFinal) {
+  answer_page({});
+  walk_.emplace(std::make_shared<AtomicBlock>(*session_), Page{.root = key_});
+  walk_->next(record());
+  answer_page({Status::unavailable});
+  walk_->next(record());
+  EXPECT_THAT(sent<wire::Reads>(), IsEmpty());
+  EXPECT_THAT(statuses_, ElementsAre(Status::ok, Status::unavailable, Status::unavailable));
 }
 
 TEST_F(Walks, AViewThatOpensAfterTheWalkEndedIsClosed) {

@@ -34,6 +34,28 @@ TEST(Loop, TasksPostedBeforeAStopStillRun) {
   EXPECT_TRUE(ran);
 }
 
+TEST(Loop, APollMayAddAndRemovePollers) {
+  struct Counter : Loop::Poller {
+    Instant poll(Instant /*now*/) override {
+      if (++polls == 1 && first_poll) first_poll();
+      return kNever;
+    }
+    int polls = 0;
+    std::function<void()> first_poll;
+  };
+  Loop loop;
+  std::vector<Counter> pollers(40);
+  for (size_t i = 0; i < 4; ++i) loop.add(pollers[i]);
+  pollers[1].first_poll = [&] {
+    loop.remove(pollers[0]);
+    loop.remove(pollers[3]);
+    for (size_t i = 4; i < pollers.size(); ++i) loop.add(pollers[i]);
+  };
+  loop.stop();
+  loop.run();
+  for (size_t i = 0; i < pollers.size(); ++i) EXPECT_EQ(pollers[i].polls, i == 3 ? 0 : 1) << i;
+}
+
 TEST(Loop, APollerIsPolledAtItsDeadlineAndNotInABusyLoop) {
   struct Sleeper : Loop::Poller {
     Instant poll(Instant now) override {

@@ -1,0 +1,65 @@
+#pragma once
+
+#include "client/session.h"
+
+namespace larch::client {
+
+// The public calls of a Session. Each throws in a forked child.
+class SessionCalls : public AsyncSession {
+ public:
+  SessionCalls(Session& session, bool lasting) : session_(session), lasting_(lasting) {}
+
+  void read(Read read, Callback done) override { add(std::move(read), std::move(done)); }
+  std::optional<Result> try_read(const Read& read) override { return queue().try_read(read); }
+  void execute(Command command, Callback done) override { add(std::move(command), std::move(done)); }
+  void follow_up(Call step, Place place, Callback done) override {
+    // A walk's destructor closes its view, and must not throw.
+    (done ? queue() : session_).follow_up(std::move(step), place, std::move(done), lasting_);
+  }
+  void await_turn(Callback done) override { add(Session::Turn{}, std::move(done)); }
+  std::optional<Result> try_execute(Command& command, Deferral deferral) override {
+    return queue().try_execute(command, deferral);
+  }
+  void barrier(Callback done) override { queue().barrier({}, std::move(done)); }
+  DeferredState deferred_state() const override { return queue().deferred_state(); }
+  void cancel_lock() override { queue().cancel_lock(); }
+  void abandon() override {
+    queue().silence();
+    queue().abandon();
+  }
+  SessionId id() const override { return queue().id(); }
+  SessionState state() const override { return queue().state(); }
+  AsyncSession& lasting() override { return queue().lasting_calls(); }
+  bool is_silenced() const override { return queue().is_silenced(); }
+
+  // For the blocking client, which has scopes and tickets.
+  Session& queue() const {
+    session_.check_process();
+    return session_;
+  }
+
+ protected:
+  void release() { session_.release(); }
+
+ private:
+  void add(Session::Work work, Callback done) const {
+    queue().add(std::move(work), std::move(done), {.lasting = lasting_});
+  }
+
+  Session& session_;
+  const bool lasting_;
+};
+
+// The caller's end of a Session, which outlives it for as long as closing takes.
+class SessionHandle final : public SessionCalls {
+ public:
+  explicit SessionHandle(Session& session) : SessionCalls(session, /*lasting=*/false) {}
+  ~SessionHandle() override { release(); }
+  SessionHandle(const SessionHandle&) = delete;
+  SessionHandle& operator=(const SessionHandle&) = delete;
+
+  // As abandon(), but unanswered calls end as `unavailable` or `outcome_unknown`.
+  void abandon_with_callbacks() { queue().abandon(); }
+};
+
+}  // namespace larch::client

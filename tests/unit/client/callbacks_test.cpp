@@ -1,0 +1,153 @@
+// Callbacks that run inside the client's turn, where they may take time, make calls, or let go of the
+// session.
+#include "client/atomic_block.h"
+#include "unit/client/client_fixture.h"
+
+namespace larch::client {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+class Callbacks : public ClientTest {
+ protected:
+  Callback after(Duration slow_work, std::function<void()> then) {
+    return [this, slow_work, then = std::move(then)](const Result& /*result*/) {
+      now_ += slow_work;
+      then();
+    };
+  }
+};
+
+TEST_F(Callbacks, NoLockIsCoveredOnceASlowCallbackHasOutlastedTheLease) {
+  start();
+  session_->execute(Lock{{key_}}, after(12s, [this] { lock(); }));
+  run();
+  reply(1);
+  EXPECT_THAT(statuses_, IsEmpty());
+  reply(2, {Status::expired});
+  EXPECT_THAT(statuses_, ElementsAre(Status::expired));
+}
+
+TEST_F(Callbacks, AnotherSessionsSlowCallbackCountsAgainstTheLeaseToo) {
+  std::vector<SessionState> states;
+  start({.on_state = [&](SessionState state) { states.push_back(state); }});
+  session_->execute(Lock{{key_}}, nullptr);
+  run();
+  reply(1);
+  const auto other = core_->open();
+  other->execute(Batch{}, after(12s, [] {}));  // Refused with no message.
+  lock();
+  core_->poll(now_);
+  EXPECT_THAT(statuses_, IsEmpty());
+  EXPECT_EQ(states.back(), SessionState::in_doubt);
+}
+
+TEST_F(Callbacks, ATimeFromBeforeAWaitForTheMutexJudgesNoLease) {
+  start();
+  session_->execute(Lock{{key_}}, nullptr);
+  run();
+  reply(1);
+  get();
+  const wire::Reads reads = sent<wire::Reads>().at(0);
+  lock();
+  const Instant stale = std::exchange(now_, now_ + 12s);
+  core_->on_message(stale, agent_,
+                    wire::Answers{.session = kSession, .tag = reads.tag, .cached = true, .results = {{}}});
+  core_->poll(stale);
+  EXPECT_THAT(statuses_, IsEmpty());
+  EXPECT_FALSE(sent<wire::Reads>().at(0).allow_cached);
+}
+
+TEST_F(Callbacks, ACallMadeAfterSlowWorkHasItsWholeTimeout) {
+  start({.give_up_after = 3s});
+  session_->execute(Set{key_, ""}, after(4s, [this] { set(); }));
+  run();
+  reply(1);
+  run(2900ms);
+  EXPECT_THAT(statuses_, IsEmpty());
+  run(200ms);
+  EXPECT_THAT(statuses_, ElementsAre(Status::outcome_unknown));
+}
+
+TEST_F(Callbacks, AtAGiveUpALockAbortsWhatIsMadeBeforeItsCallback) {
+  start({.give_up_after = 1s});
+  session_->read(Get{key_}, after({}, [this] { set(); }));
+  session_->execute(Lock{{key_}}, after({}, [this] { set(); }));
+  run(1s);
+  EXPECT_THAT(statuses_, ElementsAre(Status::aborted));
+  EXPECT_THAT(numbers_sent(), ElementsAre(1));
+}
+
+class LettingGo : public ClientTest {
+ protected:
+  void commit_with_a_read_unanswered() {
+    const auto block = std::make_shared<AtomicBlock>(*session_);
+    block->read(Get{key_}, record());
+    block->write(Set{key_, ""});
+    block->commit(record());
+  }
+  template <class Kind>
+  void expect_next(uint64_t number) {
+    const auto requests = sent<wire::Request>();
+    ASSERT_EQ(requests.size(), 1U);
+    EXPECT_TRUE(std::holds_alternative<Kind>(requests[0].command));
+    reply(number);
+  }
+};
+
+TEST_F(LettingGo, ACommitKeepsItsPlaceAndCallsNobodyBack) {
+  start();
+  commit_with_a_read_unanswered();
+  set();
+  session_.reset();
+  answer(sent<wire::Reads>().at(0), {{}});
+  const auto requests = sent<wire::Request>();
+  ASSERT_EQ(requests.size(), 2U);
+  EXPECT_EQ(std::get<Atomic>(requests[0].command).conditions.size(), 1U);
+  reply(1);
+  reply(2);
+  expect_next<CloseSession>(3);
+  EXPECT_THAT(statuses_, IsEmpty());
+  EXPECT_FALSE(core_->has_sessions());
+}
+
+TEST_F(LettingGo, ACommitIsCarriedOutThoughTheSessionHasYetToOpen) {
+  start();
+  session_->abandon();
+  session_ = core_->open();
+  commit_with_a_read_unanswered();
+  session_.reset();
+  receive(wire::Opened{.nonce = sent<wire::Open>().at(0).nonce, .session = kSession});
+  answer(sent<wire::Reads>().at(0), {{}});
+  expect_next<Atomic>(1);
+}
+
+TEST_F(LettingGo, EveryLockCallWithNoWriteBehindItIsCancelled) {
+  start();
+  lock();
+  session_->execute(Lock{{Key::of("B")}}, record());
+  get();
+  session_->execute(Lock{{Key::of("C")}}, record());
+  session_->execute(UnlockAll{}, record());
+  EXPECT_THAT(numbers_sent(), ElementsAre(1));
+  session_.reset();
+  EXPECT_EQ(sent<wire::Cancel>().size(), 1U);
+  reply(1, {Status::cancelled});
+  expect_next<CloseSession>(2);
+}
+
+TEST_F(LettingGo, ALockCallWithACommitBehindItGoesOnWaiting) {
+  start();
+  lock();
+  commit_with_a_read_unanswered();
+  EXPECT_THAT(numbers_sent(), ElementsAre(1));
+  session_.reset();
+  EXPECT_THAT(sent<wire::Cancel>(), IsEmpty());
+  reply(1);
+  answer(sent<wire::Reads>().at(0), {{}});
+  expect_next<Atomic>(2);
+}
+
+}  // namespace
+}  // namespace larch::client
