@@ -14,12 +14,14 @@ namespace {
 std::atomic<bool> tally_destroyed = false;
 std::atomic<int> callbacks = 0;
 Duration rest_of_exit = 300ms;
+bool exit_joins = false;
 
 struct Tally {
   ~Tally() {
     tally_destroyed = true;
     marks = {};
-    std::this_thread::sleep_for(rest_of_exit);
+    const auto rest = [] { std::this_thread::sleep_for(rest_of_exit); };
+    exit_joins ? std::thread(rest).join() : rest();
   }
   std::vector<int> marks;
 };
@@ -61,6 +63,16 @@ struct Flusher {
   std::promise<void> last;
 };
 
+// Waits for a callback by sleeping, which is all that the library can see of a slow destructor too.
+struct Sleeper {
+  ~Sleeper() {
+    session.submit(any_call(), [this](const Result& /*result*/) { answered = true; });
+    while (!answered) std::this_thread::sleep_for(1s);
+  }
+  Session session = Client().open();
+  std::atomic<bool> answered = false;
+};
+
 // NOLINTBEGIN(concurrency-mt-unsafe): exit() is what is tested.
 void run(std::string_view way) {
   if (way == "flush") {
@@ -69,7 +81,12 @@ void run(std::string_view way) {
     flusher.session.submit(any_call(), [](const Result& /*result*/) { flusher.last.set_value(); });
     return;
   }
-  if (way == "slow") rest_of_exit = 9s;
+  if (way == "sleep") {
+    static Sleeper sleeper;
+    return;
+  }
+  exit_joins = way == "join";
+  if (way == "slow" || exit_joins) rest_of_exit = 9s;
   if (way == "thread") tally();
   Session session = Client().open();
   if (way == "c") {

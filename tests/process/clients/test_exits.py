@@ -25,8 +25,9 @@ def test_no_callback_runs_while_statics_are_destroyed(shared, way):
 
 
 @known_issue("Callbacks are held back for only 5 s of an exit")
-def test_no_callback_runs_however_long_the_exit_takes(shared):
-    status = subprocess.run([PROGRAM, "slow"], env=shared.environment(), timeout=60).returncode
+@pytest.mark.parametrize("way", ["slow", "join"])
+def test_no_callback_runs_however_long_the_exit_takes(shared, way):
+    status = subprocess.run([PROGRAM, way], env=shared.environment(), timeout=60).returncode
     assert status in (0, -signal.SIGABRT)
     promised(status == 0)
 
@@ -35,6 +36,10 @@ def test_no_callback_runs_however_long_the_exit_takes(shared):
 def test_a_statics_destructor_may_use_its_session_and_wait_for_callbacks(shared):
     exits_cleanly(shared, PROGRAM, "flush")
     assert (shared.client("get", "^N"), shared.client("get", "^Flushed")) == ("1001", "1")
+
+
+def test_a_statics_destructor_may_sleep_until_its_callback_has_run(shared):
+    exits_cleanly(shared, PROGRAM, "sleep")
 
 
 def test_a_forked_child_is_refused_its_parents_client_and_leaves_it_unharmed(shared):

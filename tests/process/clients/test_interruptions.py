@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+import signal
 import subprocess
 import sys
 from pathlib import Path
@@ -9,6 +10,7 @@ from pathlib import Path
 import pytest
 
 from cluster import LARCH, ROOT, wait_for
+from known_issues import known_issue, promised
 from load import lock_holder
 
 
@@ -64,9 +66,20 @@ def test_a_grant_that_no_task_saw_passes_on_the_warning(larch, shared, other):
         other.unlock_all()
 
 
+def run_c_program(name, cluster, folder, *argv):
+    build = Path(LARCH).parent
+    subprocess.run(["cc", f"-I{ROOT}/src/capi", Path(__file__).with_name(name),
+                    f"-L{build}", f"-Wl,-rpath,{build}", "-llarch", "-o", folder / "program"], check=True)
+    return subprocess.run([folder / "program", *argv], env=cluster.environment(), timeout=120).returncode
+
+
 @pytest.mark.parametrize("way", ["cancel", "signal"])
 def test_a_thread_that_is_taken_from_its_wait_harms_no_other_session(make_cluster, folder, way):
-    build = Path(LARCH).parent
-    subprocess.run(["cc", f"-I{ROOT}/src/capi", Path(__file__).with_name("cancelled_waiter.c"),
-                    f"-L{build}", f"-Wl,-rpath,{build}", "-llarch", "-o", folder / "program"], check=True)
-    subprocess.run([folder / "program", way], env=make_cluster().environment(), timeout=120, check=True)
+    assert run_c_program("cancelled_waiter.c", make_cluster(), folder, way) == 0
+
+
+@known_issue("A handler that lands inside a call holds the client's mutex")
+def test_a_handler_that_stays_inside_a_call_harms_no_other_session(make_cluster, folder):
+    status = run_c_program("staying_handler.c", make_cluster(), folder)
+    assert status in (0, -signal.SIGALRM)
+    promised(status == 0)
