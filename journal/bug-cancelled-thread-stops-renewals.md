@@ -13,4 +13,4 @@ Only a ticket's wait can be cancelled, since the other calls keep their results 
 
 **Cost.** Two system calls for each lone wait, and one more wake-up for an answer that takes over 10 ms.
 
-**Still open.** A handler that lands in the microseconds in which a call is being made, and stays for seconds, holds the client's mutex meanwhile. Holding signals back there would add two system calls to each cached read.
+**Still open.** [A handler that lands while a call is being made](bug-handler-inside-call.md).

@@ -8,8 +8,8 @@ read that had been aborted didn't fail it either.
 **Cause.** The commit joined the queue only when the last read ended.
 
 **Fix.** The commit queues a turn at once, and takes that turn's place (`Place::kept`). A read that needs a second answer keeps its place in
-the same way. A read that the session fails now fails the commit. The blocking client keeps the session until the commit is answered, so
-freeing every handle doesn't lose it.
+the same way. A read that the session fails now fails the commit. Freeing every handle
+[doesn't lose it](bug-async-close-drops-commit.md).
 
 **Test.** `QueueModel`, in `tests/unit/client/queue_model_test.cpp`; `ABlocksReadThatWasAbortedFailsItsCommit`, in
 `tests/unit/client/queue_test.cpp`; `a_commit_keeps_its_place_when_every_handle_is_freed`, in `c_api_check.c`.

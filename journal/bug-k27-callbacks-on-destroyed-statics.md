@@ -2,9 +2,19 @@
 
 **Found by** reasoning, when [the hold on callbacks](language-bindings.md#exiting-with-callbacks-unanswered) was built.
 
-**How it shows.** `exit_check slow` aborts. `test_no_callback_runs_however_long_the_exit_takes` is its expected failure.
+**How it shows.** `exit_check slow` and `exit_check join` abort. `test_no_callback_runs_however_long_the_exit_takes` is their expected failure.
 
-**Why it is open.** To the library, two programs look the same: a callback is due, and the exiting thread has been silent for 5 s. In one, a slow destructor has destroyed what the callback uses.
-In the other, which 0.6.0's manual allows, a destructor is waiting for that callback. Holding callbacks for good mends the first, and hangs the second for ever while its sessions keep their locks.
+**Tried.** After the 5 s, callbacks were let go only while `/proc/self/task/*/syscall` showed the exiting thread in a futex wait with no timeout.
 
-**Weighed, and not built.** Releasing callbacks when the exiting thread makes a call misses a destructor that only waits. Looking in `/proc` for a wait with no timeout can't tell a wait for a callback from a `join`.
+| `exit_check` | A static's destructor | With the hold of 5 s | With the look into `/proc` |
+|---|---|---|---|
+| `slow` | sleeps for 9 s | aborts | passes |
+| `join` | joins a thread that takes 9 s | aborts | aborts |
+| `flush` | waits for a callback on a future | passes | passes |
+| `sleep` | sleeps until a callback has run | passes | hangs |
+
+It mends one program, and hangs another that 0.6.0's manual allows, while that one's sessions keep their locks. So it was not kept.
+
+**No rule can serve both.** Suppose that the library lets a callback go after a destructor has slept for a time T, as it must for `sleep` to end. Take the same program, but with a destructor that first destroys what the callback uses, and then sleeps in the same way for longer than T.
+Until T both make the same calls to the library and the kernel. They differ only in the program's own memory, whose meaning the library can't know. So it lets the callback go in the second too.
+One of the two promises must give way, and the released one is kept.

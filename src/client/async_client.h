@@ -62,7 +62,8 @@ struct SessionOptions {
 };
 
 // An ordered, exactly-once session. Calls may be made at once, and any number may be unanswered.
-// Destroying it closes it after the calls already made, without calling back.
+// Destroying it closes it after the calls already made, without calling back. A lock call with no write
+// behind it is cancelled. In a forked child, its calls throw `invalid`.
 class AsyncSession {
  public:
   virtual ~AsyncSession() = default;

@@ -153,7 +153,7 @@ client::Receipt Session::begin(Call call, Callback done, std::optional<std::weak
     if (block_) {
       block_->read(std::move(*read), std::move(done));
     } else {
-      queue.add(std::move(*read), std::move(done));
+      link_->handle().read(std::move(*read), std::move(done));
     }
   } else if (std::optional<Result> result = answer_at_once(std::get<Command>(call))) {
     done(std::move(*result));

@@ -139,7 +139,7 @@ void Session::release() {
   // Nobody is left to use a lock that has no write behind it.
   for (size_t i = calls_.size(); i > orphans_; --i) {
     Call& call = calls_[i - 1];
-    if (call.is_write() || call.holds_place_of_commit()) break;
+    if (!call.result && (call.is_write() || call.holds_place_of_commit())) break;
     if (call.command<Lock>() != nullptr) cancel(call);
   }
   const bool has_commands = std::any_of(calls_.begin(), calls_.end(), [](const Call& call) {

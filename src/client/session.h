@@ -46,7 +46,6 @@ class Session {
   void check_process() const;  // Throws in a forked child.
   AsyncSession& lasting_calls() { return *lasting_calls_; }
   void add(Work work, Callback done, Terms terms);
-  void add(Work work, Callback done) { add(std::move(work), std::move(done), Terms()); }
   void follow_up(larch::Call step, Place place, Callback done, bool lasting);
   std::optional<Result> try_read(const Read& read);
   std::optional<Result> try_execute(Command& command, Deferral deferral, const DeferredScope& scope = {});
