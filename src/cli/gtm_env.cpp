@@ -42,7 +42,8 @@ void add(CLI::App& larch) {
             if (path.empty()) return "the path is empty";
             return sockets_in(path) == std::vector{path} ? "" : "it takes one socket, and not a list";
           });
-  way->add_option("--gnp", options->port, "The port given to `larch agent --gnp`")
+  way->add_option("--gnp", settings.port,
+                  "The port given to `larch agent --gnp`, which is asked for the socket")
       ->type_name("PORT")
       ->check(CLI::Range(1, 65535));
 
@@ -55,10 +56,8 @@ void add(CLI::App& larch) {
   add_names(*command, "--database", settings.databases,
             "Other files that mean Larch, in a directory of your own")
       ->needs(agent);
-  command
-      ->add_flag("--ignore-transactions", settings.ignore_transactions,
-                 "Apply updates after TSTART at once, with no isolation and no rollback")
-      ->needs(agent);
+  command->add_flag("--ignore-transactions", settings.ignore_transactions,
+                    "Apply updates after TSTART at once, with no isolation and no rollback");
   command
       ->add_flag("--defer-writes", settings.defer_writes,
                  "Run ahead of each write until the next output; makes the local globals private")

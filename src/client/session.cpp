@@ -47,6 +47,10 @@ Session::Session(Core& core, SessionOptions options, uint64_t nonce, uint64_t se
       options_(std::move(options)),
       nonce_(nonce),
       credentials_{.secret = secret} {
+  if (options_.watch) {
+    credentials_ = *options_.watch;
+    phase_ = Phase::open;
+  }
   const wire::Owner& owner = *options_.owner;
   if (std::max({owner.machine.size(), owner.user.size(), owner.program.size()}) > wire::kMaxOwnerText) {
     phase_ = Phase::expired;
@@ -146,7 +150,7 @@ void Session::release() {
     return !call.result && (std::holds_alternative<Command>(call.work) || call.holds_place_of_commit());
   });
   // A session that never answered holds nothing. If it did open, its lease ends it.
-  if (phase_ == Phase::opening && !has_commands) abandon();
+  if (options_.watch || (phase_ == Phase::opening && !has_commands)) abandon();
   if (!ended() || doomed_) calls_.push_back({Command{CloseSession{}}});
   core_.schedule(*this);
 }
@@ -160,7 +164,7 @@ SessionState Session::state_at(Instant now) const {
 }
 
 bool Session::wants_renewal() const {
-  return phase_ == Phase::open && (silent_ || !options_.is_alive || options_.is_alive());
+  return phase_ == Phase::open && !options_.watch && (silent_ || !options_.is_alive || options_.is_alive());
 }
 
 void Session::on_opened(Instant now, const wire::Opened& opened) {

@@ -28,6 +28,9 @@ struct FarEnd {
   Instant last_heard;
 };
 
+// From a socket's own port and the other end's, to its inode.
+using Connections = std::map<std::pair<uint16_t, uint16_t>, uint64_t>;
+
 // For the process at a far end, stopped or not.
 struct Search {
   FarEnd end;
@@ -42,11 +45,11 @@ struct ProcessStatus {
 ProcessStatus status_of(uint32_t process);
 std::optional<uid_t> user_of(uint32_t process);
 
-// Watches /proc for processes stopped by a signal or a debugger, on a thread of its own so that no request
-// waits for a scan. It scans every second, and only while somebody asks.
+// Watches /proc for processes stopped by a signal, a debugger or a freezer, on a thread of its own so that no
+// request waits for a scan. It scans every second, and only while somebody asks.
 class StoppedProcesses {
  public:
-  StoppedProcesses();
+  explicit StoppedProcesses(std::filesystem::path root_for_freezers = "/");
   ~StoppedProcesses();
 
   // As of the last scan.
@@ -66,14 +69,15 @@ class StoppedProcesses {
     bool may_hold(const FarEnd& end) const;
   };
   struct Scan {
-    std::set<std::pair<uint16_t, uint16_t>> connections;  // Own port, then the other end's.
+    Connections connections;
     std::map<uint32_t, Unlisted> unlisted;
 
     bool empty() const { return connections.empty() && unlisted.empty(); }
   };
-  static Scan scan(const Scan& previous);
+  Scan scan(const Scan& previous) const;
   void watch();
 
+  const std::filesystem::path root_for_freezers_;
   std::mutex mutex_;  // Guards the four fields below.
   std::vector<std::shared_ptr<Search>> searches_;
   Scan latest_;

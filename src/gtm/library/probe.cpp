@@ -15,6 +15,7 @@
 
 #include "base/file.h"
 #include "gtm/library/interrupts.h"
+#include "gtm/library/lock_commands.h"
 
 namespace larch::gtm {
 namespace {
@@ -27,6 +28,7 @@ struct Probe {
     event = timeout = local_names = level;
     for (size_t offset = 0; offset + sizeof(void*) <= variables.size(); offset += sizeof(void*))
       local_locks.push_back(offset);
+    frame = local_locks;
     const std::string process = std::to_string(::getpid());
     for (size_t offset = 0; offset + sizeof(Value) <= variables.size(); offset += alignof(Value)) {
       const Value& value = value_at(offset);
@@ -49,6 +51,7 @@ struct Probe {
   Offsets event;
   Offsets local_names;
   Offsets local_locks;
+  Offsets frame;
   Offsets job;
   const uintptr_t* timers_name = nullptr;  // In the record that the engine will use for its next timer.
   std::set<size_t> lock_timer;
@@ -89,6 +92,7 @@ Offsets find_table(const Probe& probe) {
 
 void on_operation(Probe& probe, size_t entry, Call& call) {
   if (probe.next.empty()) return;
+  std::erase_if(probe.frame, [&](size_t at) { return probe.word_at(at) != call.frame; });
   std::string name = std::move(probe.next.front());
   probe.next.pop_front();
   if (name == "-") return;
@@ -104,7 +108,7 @@ void on_operation(Probe& probe, size_t entry, Call& call) {
   known = entry;
 }
 
-// Each restart came through one function that serves events, and the outermost frame that they share is its.
+// Each restart called one function that serves events, and the frames that they share lie within that call.
 void find_restarting(Probe& probe) {
   const auto& stacks = probe.restarts;
   if (stacks.size() != probe.found.restarting.size()) throw std::runtime_error("a command was not restarted");
@@ -114,7 +118,9 @@ void find_restarting(Probe& probe) {
   };
   std::ranges::transform(stacks, probe.found.restarting.begin(), [&](const std::vector<void*>& stack) {
     const auto caller = std::find_if(stack.rbegin(), stack.rend(), is_shared).base();
-    return probe.engine.function_around(stack.at(caller - stack.begin())).value();
+    void* const place = stack.at(caller - stack.begin());
+    probe.found.serve_event = probe.engine.function_called_before(place).value();
+    return probe.engine.function_around(place).value();
   });
 }
 
@@ -125,9 +131,11 @@ Layout layout_of(const Probe& probe) {
   layout.out_of_time = only(probe.timeout, "the end of a timeout");
   layout.event = only(probe.event, "an interrupt");
   layout.job = only(probe.job, "$JOB");
-  layout.lock_timer = only({probe.lock_timer.begin(), probe.lock_timer.end()}, "the name of a timer");
+  if (!probe.engine.is_yottadb())
+    layout.lock_timer = only({probe.lock_timer.begin(), probe.lock_timer.end()}, "the name of a timer");
   layout.local_names = only(probe.local_names, "the count of a LOCK's names");
   layout.local_locks = only(probe.local_locks, "the list of locks");
+  layout.frame = only(probe.frame, "the present frame");
   return layout;
 }
 
@@ -157,6 +165,7 @@ extern "C" void larch_probe_interrupt(int /*count*/) {
 // A timer's data follows its name in one record, which is the first to be used again once it has rung.
 extern "C" void larch_probe_timer(int /*count*/) {
   take([](Probe& probe) {
+    if (probe.engine.is_yottadb()) return;  // Its LOCK reads the clock.
     constexpr uintptr_t kName = 0x4c41'5243'5449'4d45;
     constexpr int kWordsToSearch = 4;
     static std::atomic<const uintptr_t*> data;
@@ -172,6 +181,7 @@ extern "C" void larch_probe_timer(int /*count*/) {
 
 extern "C" void larch_probe_locked(int /*count*/) {
   take([](Probe& probe) {
+    if (probe.engine.is_yottadb()) return;
     const std::optional<size_t> name = probe.engine.timer_named(*probe.timers_name);
     if (!name) throw std::runtime_error("the timer of LOCK has no fixed name");
     probe.lock_timer.insert(*name);
@@ -205,7 +215,7 @@ extern "C" void larch_probe_restart(int /*count*/) {
   take([](Probe& probe) {
     if (probe.restarts.empty()) {
       static void (*const jump)(void*, int) = probe.engine.redirect(
-          "__longjmp_chk", +[](void* place, int value) {
+          probe.engine.long_jump(), +[](void* place, int value) {
             take([](Probe& jumping) {
               if (!std::exchange(jumping.awaits_restart, false)) return;
               std::vector<void*>& stack = jumping.restarts.emplace_back(64);
@@ -237,7 +247,9 @@ extern "C" void larch_probe_next(int /*count*/, const char* names) {
 extern "C" void larch_probe_guard(int /*count*/) {
   take([](Probe& probe) {
     find_restarting(probe);
-    guard_interrupts(*new Interpreter(layout_of(probe)));
+    const Interpreter& interpreter = *new Interpreter(layout_of(probe));
+    guard_interrupts(interpreter);
+    guard_lock_commands(interpreter);
   });
 }
 
