@@ -3,6 +3,8 @@ import os
 
 import pytest
 
+from cluster import wait_for
+
 
 @pytest.fixture
 def connect(larch, shared):
@@ -97,7 +99,8 @@ def test_one_process_holds_thousands_of_sessions(connect):
         first = await connect()
         resources = threads_and_descriptors()
         sessions = await asyncio.gather(*map(edit, range(3000)))
-        assert threads_and_descriptors() <= resources
+        # Earlier tests' clients redial their dead agents, and each try has a socket for a moment.
+        wait_for(lambda: threads_and_descriptors() <= resources)
         assert await first.get(("N",)) == b"3000"
         assert await first.lock(("PAT",), timeout=0) is False
         await asyncio.gather(*(db.close() for db in sessions))

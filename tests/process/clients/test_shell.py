@@ -3,6 +3,7 @@ import re
 import select
 import signal
 import subprocess
+import termios
 
 import pytest
 
@@ -34,7 +35,10 @@ class Terminal:
 
     def prompt(self):
         """What is shown until the next prompt."""
-        return self.read_until(b"\n.*larch> ")
+        shown = self.read_until(b"\n.*larch> ")
+        # libedit prompts before it leaves line mode, in which the terminal takes a Ctrl-D for itself.
+        wait_for(lambda: not termios.tcgetattr(self._screen)[3] & termios.ICANON, what="the line editor")
+        return shown
 
     def press(self, keys):
         os.write(self._screen, keys.encode())
