@@ -36,13 +36,14 @@ class Connection {
       leak(thread_);
       return;
     }
+    const client::CancelsHeld uncancelled;  // Unwinding from a destructor would end the process.
     driver_->stop();
     if (thread_.get_id() == std::this_thread::get_id()) {
       thread_.detach();  // A callback let go of the last session.
     } else {
-      const client::CancelsHeld uncancelled;
       thread_.join();
     }
+    driver_.reset();
   }
   Connection(const Connection&) = delete;
   Connection& operator=(const Connection&) = delete;
@@ -73,6 +74,7 @@ class SessionLink {
       leak(handle_);
       return;
     }
+    const client::CancelsHeld uncancelled;
     const Driver::Guard guard = driver().guard();
     handle_.reset();
     driver().hurry();
@@ -118,9 +120,13 @@ Result or_throw(Result result) {
   return result;
 }
 
-Client::Client(ClientOptions options) : connection_(std::make_shared<Connection>(std::move(options))) {}
+Client::Client(ClientOptions options) {
+  const client::CancelsHeld uncancelled;
+  connection_ = std::make_shared<Connection>(std::move(options));
+}
 
 Session Client::start_session(SessionOptions options) {
+  const client::CancelsHeld uncancelled;
   return Session(std::make_shared<SessionLink>(connection_, std::move(options)));
 }
 
@@ -267,6 +273,9 @@ void Session::submit(Call call, Callback done) {
         if (done && !result.ok()) {
           const Driver::Guard held = link->driver().guard();
           link->queue().hear(*receipt, result.status, false);
+        } else if (done && result.flag) {
+          const Driver::Guard held = link->driver().guard();
+          if (receipt->is_own) link->queue().hear_warning(receipt->serial);
         }
         // First, so that a program that ends on this result waits for the client's thread.
         link.reset();

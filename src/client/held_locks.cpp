@@ -31,7 +31,22 @@ std::vector<Key> HeldLocks::take_warned(uint64_t call) {
     hold.warned_call = 0;
     names.push_back({name});
   }
+  if (auto unheard = unheard_.extract(call)) names = std::move(unheard.mapped());
+  for (const Key& name : names) unheard_[kRefused].push_back(name);
   return names;
+}
+
+void HeldLocks::on_unheard(const Lock& lock, uint64_t call) {
+  if (lock.mode == LockMode::exclusive) unheard_[call] = lock.names;
+}
+
+bool HeldLocks::overlaps_unheard(const Lock& lock) const {
+  const auto overlaps = [&](const Key& warned) {
+    return std::ranges::any_of(
+        lock.names, [&](const Key& name) { return warned.contains(name) || name.contains(warned); });
+  };
+  return std::ranges::any_of(unheard_,
+                             [&](const auto& grant) { return std::ranges::any_of(grant.second, overlaps); });
 }
 
 bool HeldLocks::would_pass_count_limit(const Lock& lock) const {
@@ -61,6 +76,7 @@ std::optional<Result> HeldLocks::take_covered(const Lock& lock) {
   if (exclusive_.size() + shared_.size() > kMostNamesWhileCovering) return std::nullopt;
   if (would_pass_count_limit(lock)) return std::nullopt;
   Result grant;
+  grant.flag = overlaps_unheard(lock);
   Fence fence;
   for (const Key& name : lock.names) {
     const Hold* cover = cover_of(name.bytes, lock.mode);
@@ -103,6 +119,9 @@ Batch HeldLocks::release(const Unlock& unlock) {
     }
     if (hold.covered + hold.in_cluster == 0) held.erase(found);
   }
+  for (auto& [call, names] : unheard_)
+    std::erase_if(names, [this](const Key& name) { return !exclusive_.contains(name.bytes); });
+  std::erase_if(unheard_, [](const auto& grant) { return grant.second.empty(); });
 
   Batch batch;
   if (unlock.mode == LockMode::exclusive && covered_ > 0 && !planted(Bug::orphan_covered_lock)) {

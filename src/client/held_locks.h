@@ -15,7 +15,15 @@ class HeldLocks {
   // Without `grant`, its caller has given up, and it is about to be given back.
   void on_granted(const Lock& lock, const Result* grant, uint64_t call);
   // The names still held of that call's exclusive grant, if it warned of an expiry. It tells only once.
+  // Nobody will hear that warning now.
   std::vector<Key> take_warned(uint64_t call);
+  // Until a grant's warning is heard, every grant that overlaps its names has to repeat it.
+  void on_unheard(const Lock& lock, uint64_t call);
+  void on_heard(uint64_t call) {
+    if (call != kRefused) unheard_.erase(call);
+  }
+  bool overlaps_unheard(const Lock& lock) const;
+  uint64_t last_unheard() const { return unheard_.empty() ? kRefused : unheard_.rbegin()->first; }
   bool would_pass_count_limit(const Lock& lock) const;  // Which the cluster can't see, for covered counts.
   // Counts the lock and returns its grant, if all its names are covered. The lease must be certain.
   std::optional<Result> take_covered(const Lock& lock);
@@ -28,6 +36,8 @@ class HeldLocks {
   Batch release_all();
 
  private:
+  static constexpr uint64_t kRefused = 0;  // No call has this serial.
+
   struct Hold {
     size_t in_cluster = 0;
     size_t covered = 0;
@@ -45,6 +55,7 @@ class HeldLocks {
   Holds exclusive_;
   Holds shared_;
   size_t covered_ = 0;
+  std::map<uint64_t, std::vector<Key>> unheard_;  // Exclusive names that are still held, by their call.
 };
 
 }  // namespace larch::client

@@ -346,6 +346,7 @@ bool Session::deliver() {
       }
       continue;
     }
+    if (call.command<Lock>() != nullptr && call.result->ok()) note_warning(call);
     if (warns && (call.cancelling || silent_)) pass_on_warning();
     just_warned_ = warns && calls_.empty();
     if (call.command<Lock>() != nullptr && !call.result->ok()) {
@@ -527,6 +528,7 @@ void Session::send_reads(Instant now) {
 }
 
 void Session::send_requests(Instant now) {
+  restore_warnings_before_close();
   const size_t window = std::min(orphans_ > 0 ? orphans_ : calls_.size(), static_cast<size_t>(window_));
   for (size_t i = 0; i < window; ++i) {
     Call& call = calls_[i];

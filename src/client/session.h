@@ -35,7 +35,7 @@ class Session {
 
   struct Terms {
     DeferredScope scope;  // Of a command that try_execute() didn't take. The next barrier covers a write too.
-    std::optional<std::weak_ptr<const void>> ticket;  // As in Asker. Then call hear() on taking a failure.
+    std::optional<std::weak_ptr<const void>> ticket;  // As in Asker. Then call hear() or hear_warning().
     bool stands_alone = false;                        // As Place::last.
     bool lasting = false;                             // Made on AsyncSession::lasting().
   };
@@ -55,6 +55,7 @@ class Session {
   void check_room_for(const Command& command) const;
   uint64_t last_serial() const { return last_serial_; }
   void hear(const Receipt& receipt, Status status, bool waited);
+  void hear_warning(uint64_t serial) { locks_.on_heard(serial); }
   void cancel_lock();
   void cancel_lock(uint64_t serial);  // If that was never sent, its callback runs inside this call.
   void abandon();
@@ -160,6 +161,9 @@ class Session {
   void abort(Call& call);
   bool gives_back(Call& call);
   void cancel(Call& lock);
+  void note_warning(Call& granted);
+  void restore_warning(std::vector<Key> names);
+  void restore_warnings_before_close();
 
   // In session_deferral.cpp.
   bool has_only_batches() const { return orphans_ == 0 && batches_ == calls_.size(); }

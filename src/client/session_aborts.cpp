@@ -86,7 +86,7 @@ void Session::cancel_lock(uint64_t serial) {
   std::vector<Key> warned = locks_.take_warned(serial);
   if (just_warned_ && serial == last_serial_) return cancel_lock();
   // Other calls have followed the grant, and the cluster may have taken them to mean that it was heard.
-  if (!warned.empty()) add(Command(RestoreWarning{std::move(warned)}), {}, {.stands_alone = true});
+  if (!warned.empty()) restore_warning(std::move(warned));
   failed_locks_.on_cancelled(core_.thread(), serial);
   const auto lock = std::find_if(
       calls_.begin() + static_cast<ptrdiff_t>(orphans_), calls_.end(),
@@ -108,13 +108,38 @@ void Session::cancel_lock(uint64_t serial) {
 void Session::cancel(Call& lock) {
   core_.schedule(*this);
   lock.asker.withdrawn |= lock.asker.thread == core_.thread();
-  if (lock.result) return;
   if (lock.number) {
-    lock.cancelling = true;
-    cancel_at_ = {};
-  } else {
+    lock.cancelling = true;  // Also with its answer here, since a grant's warning is yet to be passed on.
+    if (!lock.result) cancel_at_ = {};
+  } else if (!lock.result) {
     lock.result = cancelled();
   }
+}
+
+// A warning counts as heard only once the program has taken its grant, which from a ticket may be never.
+void Session::note_warning(Call& granted) {
+  const Lock& lock = *granted.command<Lock>();
+  bool& warns = granted.result.value().flag;
+  warns = warns || locks_.overlaps_unheard(lock);
+  if (!warns || (!granted.asker.ticket && !granted.cancelling)) return;
+  locks_.on_unheard(lock, granted.serial);
+  if (granted.cancelling) locks_.take_warned(granted.serial);
+}
+
+void Session::restore_warning(std::vector<Key> names) {
+  Command restore = RestoreWarning{std::move(names)};
+  const auto close = std::ranges::find_if(
+      calls_, [](const Call& call) { return !call.number && call.command<CloseSession>() != nullptr; });
+  if (close == calls_.end()) return add(std::move(restore), {}, {.stands_alone = true});
+  if (close - calls_.begin() < static_cast<ptrdiff_t>(orphans_)) ++orphans_;
+  calls_.insert(close, {std::move(restore)});
+  core_.schedule(*this);
+}
+
+// The cluster takes a close to mean that every grant was heard.
+void Session::restore_warnings_before_close() {
+  if (calls_.empty() || calls_.front().number || calls_.front().command<CloseSession>() == nullptr) return;
+  while (const uint64_t serial = locks_.last_unheard()) restore_warning(locks_.take_warned(serial));
 }
 
 }  // namespace larch::client

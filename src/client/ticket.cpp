@@ -50,6 +50,7 @@ std::optional<Result> Ticket::take(std::optional<Duration> patience) {
   }
   if (state_->result && !state_->result->ok())
     session_.hear(state_->receipt, state_->result->status, patience != Duration::zero());
+  if (state_->result && state_->result->flag) session_.hear_warning(call());
   return std::move(state_->result);
 }
 

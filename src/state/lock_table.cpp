@@ -119,6 +119,7 @@ void LockTable::unlock(SessionId session, const Unlock& request) {
 }
 
 void LockTable::restore_warning(SessionId session, const std::vector<Key>& names) {
+  touched_.push_back(session);  // Its heirs can no longer be told early.
   abandoned_.settle(session);
   if (freed_.contains(session)) return;
   for (const Key& name : names) {

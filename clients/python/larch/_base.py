@@ -89,8 +89,12 @@ class BaseSession:
             return self._handle
         return handle_in("atomic", self._key) or handle_in("deferred", self._key) or self._handle
 
+    def _outside_blocks(self) -> _native.Session:
+        """The handle for what no atomic block may hold back or refuse."""
+        return handle_in("deferred", self._key) or self._handle
+
     def _barrier(self) -> Call[None]:
-        return (handle_in("deferred", self._key) or self._handle).barrier()
+        return self._outside_blocks().barrier()
 
     def _writing(self) -> AbstractContextManager[None]:
         """For the conversion of a write's arguments, which can fail before the library sees the write."""
@@ -122,7 +126,10 @@ class BaseSession:
         return self._here().unlock(_names(ref), shared)
 
     def _give_back(self, ref: Names, shared: bool) -> Call[None]:
-        return self._here().give_back(_names(ref), shared)
+        return self._outside_blocks().give_back(_names(ref), shared)
+
+    def _give_back_into(self, ref: Names, shared: bool, calls: list[Call[None]]) -> None:
+        calls.extend(map(self._outside_blocks().give_back, [_names(ref)], [shared]))
 
     def _undo_lock(self, cancelled: Call[tuple[int, bool]], ref: Names, shared: bool) -> None:
         """Give back a lock that was granted before the cancellation reached it."""

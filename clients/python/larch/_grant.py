@@ -5,29 +5,25 @@ import functools
 from collections.abc import Awaitable, Callable, Coroutine, Generator
 from dataclasses import InitVar, dataclass
 from types import CodeType, FrameType
-from typing import Any, Literal, Self
+from typing import Any, Literal
 
+from . import _native
+from ._types import Call
 from .errors import LockTimeout
+
+GiveBack = Callable[[list[Call[None]]], None]  # Makes the call, and puts it in the list.
 
 
 @dataclass(frozen=True)
-class Grant:
+class Grant(_native.Held):
     """A lock that was granted. `with` unlocks it at the end of the block."""
 
     fence: int  # Rises with each grant.
     after_expiry: bool  # The last holder's session expired, so its work may be half done.
-    on_exit: InitVar[Callable[[], None] | None] = None
+    on_exit: InitVar[GiveBack | None] = None
 
-    def __post_init__(self, on_exit: Callable[[], None] | None) -> None:
+    def __post_init__(self, on_exit: GiveBack | None) -> None:
         vars(self)["_unlock"] = on_exit  # Not a field, so that a grant compares and converts as its numbers.
-
-    def __enter__(self) -> Self:
-        if vars(self)["_unlock"] is None:
-            raise TypeError("an asyncio session's lock needs `async with db.lock(...)`")
-        return self
-
-    def __exit__(self, *exception: object) -> None:
-        vars(self)["_unlock"]()
 
     def __reduce__(self) -> tuple[Any, ...]:
         """A copy, or a pickle for another process, is only the numbers."""

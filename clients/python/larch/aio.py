@@ -50,6 +50,7 @@ class Session(BaseSession):
     async def query(self, ref: Ref, reverse: bool = False) -> tuple[Subscript, ...] | None:
         return await answer_to_read(self._here().query(ref, reverse))
 
+    @placed
     async def walk(
         self,
         ref: Ref = (),
@@ -231,10 +232,12 @@ class Node(BaseNode[Session]):
     def lock(self, timeout: float | None = None, *, shared: bool = False) -> LockCall:
         return self._session.lock(self._ref, timeout, shared=shared)
 
+    @placed
     async def children(self, reverse: bool = False) -> AsyncIterator["Node"]:
         async for ref, _ in self._session.walk(self._ref, children=True, reverse=reverse, values=False):
             yield Node(self._session, ref)
 
+    @placed
     async def items(self, reverse: bool = False) -> AsyncIterator[tuple[Subscript, bytes | None]]:
         async for ref, value in self._session.walk(self._ref, children=True, reverse=reverse):
             yield ref[-1], value

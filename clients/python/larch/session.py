@@ -3,6 +3,7 @@
 import sys
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager, suppress
+from functools import partial
 from typing import Any, Literal, Self, overload
 
 from ._atomic import Atomic, gathering
@@ -142,7 +143,7 @@ class Session(BaseSession):
         calls: list[Call[tuple[int, bool]]] = []
         try:
             self._lock_into(calls, ref, timeout, shared)
-            return Grant(*calls[0].result(), lambda: self._give_back(names, shared).result())
+            return Grant(*calls[0].result(), partial(self._give_back_into, names, shared))
         except LockTimeout:
             if is_subject_of_with(sys._getframe(1)):
                 raise timed_out(timeout) from None

@@ -34,6 +34,31 @@ def test_a_lock_call_holds_nothing_wherever_an_interrupt_meets_it(db, other):
     assert place > 3
 
 
+def test_a_with_holds_nothing_wherever_an_interrupt_meets_it(db, other):
+    def interrupt(frame, event, function):
+        # No handler runs between `with` and its body, or once the lock has been given back.
+        is_here = frame.f_code is edit.__code__
+        if event in ("call", "c_return") and not is_here and next(events) == place:
+            raise KeyboardInterrupt
+
+    def edit():
+        with db.lock(("PAT", place)):
+            pass
+
+    for place in itertools.count():
+        events = itertools.count()
+        try:
+            sys.setprofile(interrupt)
+            edit()
+            break
+        except KeyboardInterrupt:
+            db.set(("LATER",), 1)
+            assert other.lock(("PAT", place), timeout=0)
+        finally:
+            sys.setprofile(None)
+    assert place > 6
+
+
 BEHIND = {
     "read": lambda db: db.get(("DRUG",)),
     "write": lambda db: db.set(("DRUG",), 1),
@@ -66,6 +91,46 @@ def test_a_grant_that_no_task_saw_passes_on_the_warning(larch, shared, other):
         other.unlock_all()
 
 
+def test_a_warning_counts_as_heard_only_once_a_task_has_its_grant(larch, shared, other):
+    def connect():
+        return larch.aio.connect(shared.agents[0].socket)
+
+    async def granted_unseen(db, name, *behind):
+        tasks = [asyncio.create_task(db.lock(each)) for each in (name, *behind)]
+        await asyncio.sleep(0)
+        wait_for(lambda: any(lock["process"] != dead.pid and lock["count"]
+                             for lock in shared.listing("locks", f"^{name[0]}")), what="the grant")
+        for _ in range(3):  # Their answers come behind the grant.
+            other.set(("LATER",), 1)
+        tasks[0].cancel()
+        return tasks
+
+    async def main():
+        for name, behind in [(("PAT", 1), ("PAT", 1)), (("PAT", 2), ("PAT", 2, 1)), (("PAT", 3, 1), ("PAT", 3))]:
+            async with await connect() as db:
+                first, second = await granted_unseen(db, name, behind)
+                await asyncio.wait([first, second])
+                assert first.cancelled() and second.result().after_expiry, behind
+
+        for turns in range(2):  # The task's own cancel comes after the close, or just before.
+            async with await connect() as db:
+                first, = await granted_unseen(db, ("PAT", "closed", turns))
+                for _ in range(turns):
+                    await asyncio.sleep(0)
+            await asyncio.wait([first])
+            assert first.cancelled() and other.lock(("PAT", "closed", turns), timeout=30).after_expiry
+            other.unlock_all()
+
+        async with await connect() as db:
+            assert (await db.lock(("PAT", "heard"))).after_expiry
+            assert not (await db.lock(("PAT", "heard", 1))).after_expiry
+        assert not other.lock(("PAT", "heard"), timeout=30).after_expiry
+
+    with lock_holder(shared, "^PAT") as (dead, _):
+        pass
+    asyncio.run(main())
+
+
 def run_c_program(name, cluster, folder, *argv):
     build = Path(LARCH).parent
     subprocess.run(["cc", f"-I{ROOT}/src/capi", Path(__file__).with_name(name),
@@ -76,6 +141,10 @@ def run_c_program(name, cluster, folder, *argv):
 @pytest.mark.parametrize("way", ["cancel", "signal"])
 def test_a_thread_that_is_taken_from_its_wait_harms_no_other_session(make_cluster, folder, way):
     assert run_c_program("cancelled_waiter.c", make_cluster(), folder, way) == 0
+
+
+def test_a_thread_with_a_cancel_pending_can_let_go_of_its_client(shared, folder):
+    assert run_c_program("cancelled_owner.c", shared, folder) == 0
 
 
 @known_issue("A handler that lands inside a call holds the client's mutex")

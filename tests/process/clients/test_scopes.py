@@ -2,6 +2,7 @@
 
 import asyncio
 import inspect
+import sys
 from contextlib import suppress
 
 import pytest
@@ -25,10 +26,11 @@ HANDED_TO = {
     "gather": asyncio.gather,
     "wait": waited_for,
     "nested": lambda work: asyncio.wait_for(asyncio.shield(asyncio.gather(work)), 60),
+    "wait_for": lambda work: asyncio.wait_for(work, 60),
     "group": in_group,
     "as_completed": lambda work: next(asyncio.as_completed([work])),
 }
-RUN_BY = {**HANDED_TO, "wait_for": lambda work: asyncio.wait_for(work, 60), "task": asyncio.create_task}
+RUN_BY = {**HANDED_TO, "task": asyncio.create_task}
 
 
 @pytest.mark.parametrize("how", RUN_BY)
@@ -63,7 +65,8 @@ def test_a_background_tasks_call_is_outside_whoever_runs_it(larch, in_asyncio, o
     assert other["AUDIT"].to_dict() == {1: b"1", 2: b"2"} and not other["A"]
 
 
-@pytest.mark.parametrize("how", HANDED_TO)
+# From Python 3.12, `wait_for` runs a coroutine in its caller's task.
+@pytest.mark.parametrize("how", [how for how in HANDED_TO if how != "wait_for" or sys.version_info < (3, 12)])
 def test_a_coroutine_that_asyncio_runs_for_a_block_is_refused_and_fails_it(larch, in_asyncio, other, how):
     async def work(db):
         async def save(prepared):
@@ -133,6 +136,62 @@ def test_a_task_that_a_block_gathers_later_changes_nothing_if_the_block_fails(la
 
     in_asyncio(work)
     promised(not other["A"])
+
+
+@known_issue("Once `shield` is cancelled, its task looks like a background one, whose write must be stored")
+def test_a_shielded_coroutine_changes_nothing_after_a_timeout_has_failed_its_block(larch, in_asyncio, other):
+    async def work(db):
+        failed, over = asyncio.Event(), asyncio.Event()
+
+        async def save():
+            await failed.wait()
+            with suppress(larch.Invalid):
+                await db.set(("A",), 1)
+            over.set()
+
+        with pytest.raises(TimeoutError):
+            async with db.atomic():
+                await asyncio.wait_for(asyncio.shield(save()), 0.01)
+        failed.set()
+        await over.wait()
+
+    in_asyncio(work)
+    promised(not other["A"])
+
+
+def test_a_task_that_a_failed_block_refuses_still_gives_back_its_lock(in_asyncio, other):
+    async def work(db):
+        locked, gathered = asyncio.Event(), asyncio.Event()
+
+        async def notify():
+            async with db.lock(("PAT",)):
+                locked.set()
+                await gathered.wait()
+
+        with pytest.raises(KeyError):
+            async with db.atomic():
+                task = asyncio.create_task(notify())
+                raise KeyError
+        await locked.wait()
+        gathered.set()
+        await asyncio.gather(task)
+        assert other.lock(("PAT",), timeout=0)
+
+    in_asyncio(work)
+
+
+@pytest.mark.parametrize("how", ["task", "wait_for"])
+def test_a_walk_that_a_block_makes_reads_in_it_whoever_runs_it(larch, in_asyncio, other, how):
+    async def work(db):
+        with pytest.raises(larch.ConditionFailed):
+            async with db.atomic():
+                await db.set(("A", 2), 2)
+                assert await RUN_BY[how](anext(db["A"].items(), None)) == (2, b"2")
+                assert await RUN_BY[how](anext(db["A"].children(), None)) == db["A", 2]
+                assert await RUN_BY[how](anext(db["A"].walk(), None)) == (("A", 2), b"2")
+                other.set(("A", 1), 1)
+
+    in_asyncio(work)
 
 
 def test_a_call_that_its_block_did_not_wait_for_fails_with_it(larch, in_asyncio, other):

@@ -28,6 +28,13 @@ TEST_F(UnheardWarning, IsPassedOnIfACancelCrossedTheGrant) {
   expect_next<PassOnWarning>(2);
 }
 
+TEST_F(UnheardWarning, IsPassedOnIfTheCancelCameBetweenTheReplyAndItsDelivery) {
+  send_lock();
+  core_->on_message(now_, agent_, wire::Reply{.session = kSession, .number = {1}, .result = kWarningGrant});
+  session_->cancel_lock();
+  expect_next<PassOnWarning>(2);
+}
+
 TEST_F(UnheardWarning, IsPassedOnIfTheCancelCameJustAfter) {
   send_lock();
   reply(1, kWarningGrant);

@@ -55,6 +55,15 @@ TEST_F(Heirs, TheFirstWaiterIsOneUntilTheEarliestOfThreeDeadlines) {
   EXPECT_EQ(driver.outcome().successions.front().heirs.front().time_left, kSessionLease - 3s);
 }
 
+TEST_F(Heirs, ARestoredWarningWithdrawsThem) {
+  raise_format();
+  wait(heir, exclusive(name));
+  ASSERT_EQ(heirs(), std::vector{heir.id()});
+  driver.call(holder, RestoreWarning{{name}});
+  EXPECT_EQ(driver.outcome().successions.size(), 1U);
+  EXPECT_TRUE(heirs().empty());
+}
+
 TEST_F(Heirs, NoneWaitsForMoreThanThatOneCount) {
   raise_format();
   wait(heir, exclusive(name));
