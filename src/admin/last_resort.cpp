@@ -5,11 +5,10 @@
 #include <algorithm>
 
 #include "admin/table.h"
+#include "consensus/disk.h"
 
 namespace larch::admin {
 namespace {
-
-constexpr uint64_t kMostElectionsMissed = 1'000'000;
 
 using Servers = std::vector<const ServerStatus*>;
 
@@ -109,22 +108,19 @@ LastResort plan_last_resort(const ClusterStatus& cluster) {
     return (!is_present(server) || server.lost_data) &&
            (is_voter(server) || best.known_voters.size() % 2 == 0);
   });
-  plan.account += fmt::format("The cluster would go on from the log of server {}. {}", best.id.value,
+  plan.account += fmt::format("The cluster would go on from the log of server {}. {}Every open session would end.\n", best.id.value,
                               risk(best, gone, quorum));
   return plan;
 }
 
-// Elections are far rarer than seconds, so the clock puts this beyond an earlier forcing that nobody here
-// saw.
+// The clock outruns elections and leaps alike, so this is beyond any earlier forcing, also one that nobody here saw.
 Term term_beyond_reach(const ClusterStatus& cluster, std::chrono::system_clock::time_point now) {
   constexpr std::chrono::sys_days kEpoch = std::chrono::year(2025) / 1 / 1;
-  Term term{static_cast<uint64_t>(std::clamp<int64_t>((now - kEpoch) / 1s, 0, INT32_MAX))};
-  for (const ServerStatus& server : cluster.servers)
-    term = std::max(term, server.term + kMostElectionsMissed);
-  return term;
+  const Term by_clock{static_cast<uint64_t>(std::clamp<int64_t>((now - kEpoch) / 1us, 0, int64_t{1} << 52))};
+  Term least;
+  for (const ServerStatus& server : cluster.servers) least = std::max(least, server.term + consensus::kForcedLeap);
+  // A clock that is behind can't put forcings in order, but still keeps them apart.
+  return by_clock >= least ? by_clock : least + static_cast<uint64_t>(now.time_since_epoch() / 1us) % consensus::kForcedLeap;
 }
-
-// The leap is from a term that the forced servers knew, and `earlier` may be beyond that.
-bool was_forced_between(Term earlier, Term later) { return later > earlier + kMostElectionsMissed / 2; }
 
 }  // namespace larch::admin

@@ -18,7 +18,5 @@ LastResort plan_last_resort(const ClusterStatus& cluster);
 // For the forced election: one that the missing servers have not reached, even by a forced election of
 // theirs.
 Term term_beyond_reach(const ClusterStatus& cluster, std::chrono::system_clock::time_point now);
-// Whether the terms show such a leap.
-bool was_forced_between(Term earlier, Term later);
 
 }  // namespace larch::admin

@@ -40,7 +40,19 @@ void RaftImpl::bar_forerunners(ServerId server, Index entry) {
 }
 
 void RaftImpl::force(Forcing forcing) {
-  if (!leader()) forcing_ = std::move(forcing);
+  // The others may have been told first, and have held the election already.
+  if (forcing.term == writes_.forcing().term || (leader() && forcing.term != term()) || leading() != nullptr) return;
+  if (leader()) forcing.heirs = {leader()};
+  writes_.set_forcing(std::move(forcing));
+}
+
+// That server leads, or may do so with our vote. Unless it holds our forcing, the cluster has gone on without it.
+void RaftImpl::note_heir(ServerId server, Term forced) {
+  if (!writes_.forcing().term) return;
+  Forcing forcing = writes_.forcing();
+  if (forced != forcing.term || std::ranges::count(forcing.present, server) == 0) return writes_.set_forcing({});
+  if (std::ranges::count(forcing.heirs, server) == 0) forcing.heirs.push_back(server);
+  writes_.set_forcing(std::move(forcing));
 }
 
 bool RaftImpl::has_trusted_quorum(const Tally& tally) const {
@@ -48,8 +60,7 @@ bool RaftImpl::has_trusted_quorum(const Tally& tally) const {
 }
 
 bool RaftImpl::may_admit_anew(const Tally& tally) const {
-  return tally.unanimous(log_.membership()) ||
-         (forcing_ && tally.has_quorum_with(log_.membership(), forcing_->present));
+  return tally.unanimous(log_.membership()) || tally.satisfies(log_.membership(), writes_.forcing());
 }
 
 }  // namespace larch::consensus

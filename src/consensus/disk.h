@@ -121,6 +121,22 @@ struct Deposits {
   bool operator==(const Deposits&) const = default;
 };
 
+// An operator's word that the cluster is to go on with the disks of these servers.
+struct Forcing {
+  // All must vote, so that the winner has the best log and every deposit among them.
+  std::vector<ServerId> present;
+  Term term;  // Beyond any that the other servers may have reached. Zero if there is no forcing.
+  // Those that may have led since. Each must vote while it still holds the forcing, and so has committed nothing.
+  std::vector<ServerId> heirs;
+  LARCH_FIELDS(present, term, heirs)
+  bool operator==(const Forcing&) const = default;
+};
+
+// A forced term is at least this far beyond those that the forced servers knew.
+inline constexpr uint64_t kForcedLeap = 1'000'000;
+// `earlier` may be of a lost history, and so be beyond what they knew.
+inline bool was_forced_between(Term earlier, Term later) { return later > earlier + kForcedLeap / 2; }
+
 // The promises that a verified server has made. It is kept outside the data folder, is never synced, and
 // must not outlive the machine's boot.
 struct Witness {
@@ -131,7 +147,8 @@ struct Witness {
   Index committed;  // Every leader of `term` or later must have the log up to here.
   Admission admission;
   Roll roll;
-  LARCH_FIELDS(term, vote, last, deposited, committed, admission, roll)
+  Forcing forcing;
+  LARCH_FIELDS(term, vote, last, deposited, committed, admission, roll, forcing)
   bool operator==(const Witness&) const = default;
 };
 

@@ -39,7 +39,7 @@ void RaftImpl::start_poll() {
 }
 
 void RaftImpl::start_election(Ballot ballot, bool admits_anew) {
-  enter_term(std::max(term() + 1, admits_anew && forcing_ ? forcing_->term : Term{}), self_);
+  enter_term(std::max(term() + 1, admits_anew ? writes_.forcing().term : Term{}), self_);
   // The rolls may all be lost, and with them the word on some process that still runs.
   if (admits_anew) raise_roll({.everyone = {term()}});
   role_ = Candidate{.closes = now_ + options_.vote_window,
@@ -94,6 +94,7 @@ void RaftImpl::on(const Message& message, const VoteRequest& request) {
     // Never granted twice, even to the same server: it may have forgotten that it led this term.
     reply.granted = true;
     writes_.set_state({term(), message.from, trust_ == Trust::known_bad});
+    note_heir(message.from, message.forced);
     reply.since_leases = shortened_for_drift(std::max(now_ - leases_end_, Duration{}));
     reply.deposits = deposits_for(request.ballot, request.last);
     follower->vote = envelope(message.from, std::move(reply));
@@ -107,7 +108,7 @@ void RaftImpl::on(const Message& message, const VoteRequest& request) {
 void RaftImpl::on(const Message& message, const VoteReply& reply) {
   if (!reply.granted || reply.candidate != nonce_ || log_.membership().find_any(message.from) == nullptr)
     return;
-  const Tally::Vote vote{message.from, message.nonce, message.trust, message.admission};
+  const Tally::Vote vote{message.from, message.nonce, message.trust, message.admission, message.forced};
   if (reply.ballot == Ballot::poll) {
     if (!poll_ || reply.term != term() + 1) return;
     poll_->add(vote);

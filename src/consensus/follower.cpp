@@ -30,7 +30,7 @@ Follower* RaftImpl::follow(const Message& message, Duration sent) {
   leases_end_ = now_ + lengthened_for_drift(options_.lease);
   postpone_standing();
   poll_.reset();
-  forcing_.reset();
+  note_heir(message.from, message.forced);
   failed_elections_ = 0;
   return &follower;
 }

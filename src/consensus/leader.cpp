@@ -30,7 +30,7 @@ void RaftImpl::become_leader(Candidate winner) {
   const Tally& tally = winner.tally;
   Payload recovered = recover_deposits(winner);
   poll_.reset();
-  forcing_.reset();
+  note_heir(self_, winner.admits_anew ? writes_.forcing().term : Term{});
   failed_elections_ = 0;
   Leader& leader = role_.emplace<Leader>(Leader{
       .term_start = log_.last().index + 1, .elected = now_, .earlier_leases_ended = winner.leases_ended});
@@ -128,6 +128,7 @@ void RaftImpl::advance_commit(Leader& leader) {
   commit_ = agreed;
   tell_keepers_of_commit(leader);
   writes_.note_committed(agreed);
+  if (writes_.forcing().term) writes_.set_forcing({});  // A quorum is verified.
   // If we were not, a quorum has just committed an entry of this start without us.
   become_verified({term(), leader.term_start});
   if (settles_membership) track_members(leader);

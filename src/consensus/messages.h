@@ -90,7 +90,8 @@ struct Message {
   std::variant<Append, AppendReply, VoteRequest, VoteReply, TakeOver, Beat> body;
   Admission admission;  // The sender's. It is verified only if the receiver's roll admits that.
   Roll roll;
-  LARCH_OPEN_FIELDS(from, to, term, nonce, trust, address, body, admission, roll)
+  Term forced;  // Of the forcing that the sender holds, if any.
+  LARCH_OPEN_FIELDS(from, to, term, nonce, trust, address, body, admission, roll, forced)
 };
 
 }  // namespace larch::consensus

@@ -63,13 +63,6 @@ struct Escrow {
   std::vector<Nonce> starts;  // Of the keepers. No other process with the same id will do.
 };
 
-// An operator's word that the cluster is to go on with the disks of these servers.
-struct Forcing {
-  // All must vote, so that the winner has the best log and every deposit among them.
-  std::vector<ServerId> present;
-  Term term;  // Beyond any that the other servers may have reached.
-};
-
 // What a new leader does with the deposits that the votes brought.
 struct Recovery {
   std::function<Payload(const std::vector<Deposit>&)> join;  // Into the first entry of its term.
@@ -166,7 +159,7 @@ class Raft {
   // Without a target, picks the best follower. Succeeds or ends with this server stepping down, unless the
   // target never catches up. `ok`: the target leads, or with no target some other server does.
   Change transfer_leadership(Instant now, ServerId target = {});
-  // Lets this server win without the absent, until there is a leader. It can lose acknowledged writes.
+  // Lets this server win without the absent, until a leader has committed. It can lose acknowledged writes.
   void force(Forcing forcing);
 
   ServerId self() const;

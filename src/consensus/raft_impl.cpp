@@ -34,6 +34,7 @@ RaftImpl::RaftImpl(ServerId self, const Options& options, const Recovered& disk,
   writes_.set_state({term(), disk.hard_state.vote, bad});
   if (disk.witness && !bad) {
     writes_.set_roll(disk.witness->roll);
+    writes_.set_forcing(disk.witness->forcing);
     writes_.start_witnessing(disk.witness->admission);  // Even if that no longer counts.
     writes_.note_committed(disk.witness->committed);
     become_verified(disk.witness->admission);
@@ -158,7 +159,7 @@ Message RaftImpl::envelope(ServerId to, decltype(Message::body) body) const {
           term(),          nonce_,
           trust_,          request ? own_address_ : std::string(),
           std::move(body), writes_.admission(),
-          writes_.roll()};
+          writes_.roll(), writes_.forcing().term};
 }
 
 void RaftImpl::send(ServerId to, decltype(Message::body) body) {

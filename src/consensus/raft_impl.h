@@ -177,6 +177,7 @@ class RaftImpl {
   void heed_roll_of(const Message& message);
   void raise_roll(const Roll& roll);
   void bar_forerunners(ServerId server, Index entry);
+  void note_heir(ServerId server, Term forced);
   bool has_trusted_quorum(const Tally& tally) const;
   bool may_admit_anew(const Tally& tally) const;
 
@@ -189,7 +190,7 @@ class RaftImpl {
   const Member* own_seat() const;
   bool may_stand() const;
   void start_poll();
-  Tally::Vote own_vote() const { return {self_, nonce_, trust_, writes_.admission()}; }
+  Tally::Vote own_vote() const { return {self_, nonce_, trust_, writes_.admission(), writes_.forcing().term}; }
   void start_election(Ballot ballot, bool admits_anew = false);
   void request_votes(Ballot ballot, Term term);
   void count_own_vote(Candidate& candidate);
@@ -265,7 +266,6 @@ class RaftImpl {
 
   Trust trust_ = Trust::unverified;
   Instant forgotten_votes_end_;  // An election that an earlier start voted in may run until then.
-  std::optional<Forcing> forcing_;
 
   Instant promised_until_;  // No vote before this, except in a transfer. Leases rest on it.
   Instant leases_end_;      // Of all those leases.

@@ -35,11 +35,12 @@ bool Tally::has_trusted_quorum(const Membership& membership, const Roll& roll) c
   return trusted >= membership.quorum();
 }
 
-bool Tally::has_quorum_with(const Membership& membership, const std::vector<ServerId>& needed) const {
+bool Tally::satisfies(const Membership& membership, const Forcing& forcing) const {
   const size_t voters =
       std::ranges::count_if(votes_, [&](const Vote& vote) { return membership.is_voter(vote.voter); });
-  return voters >= membership.quorum() && std::ranges::all_of(needed, [&](ServerId id) {
-           return std::ranges::count(votes_, id, &Vote::voter);
+  return forcing.term && voters >= membership.quorum() && std::ranges::all_of(forcing.present, [&](ServerId id) {
+           const auto vote = std::ranges::find(votes_, id, &Vote::voter);
+           return vote != votes_.end() && (vote->forced == forcing.term || std::ranges::count(forcing.heirs, id) == 0);
          });
 }
 

@@ -17,6 +17,7 @@ class Tally {
     Nonce nonce;
     Trust trust = Trust::verified;
     Admission admission;
+    Term forced;
   };
 
   void add(const Vote& vote);
@@ -28,7 +29,7 @@ class Tally {
   // Any quorum that ever promised something includes a voter here who remembers it.
   bool has_trusted_quorum(const Membership& membership, const Roll& roll) const;
   // Whatever the state of their disks.
-  bool has_quorum_with(const Membership& membership, const std::vector<ServerId>& needed) const;
+  bool satisfies(const Membership& membership, const Forcing& forcing) const;
 
  private:
   std::vector<Vote> votes_;

@@ -71,6 +71,12 @@ void WriteQueue::set_roll(Roll roll) {
   roll_sequence_ = open().sequence;
 }
 
+void WriteQueue::set_forcing(Forcing forcing) {
+  if (forcing == forcing_) return;
+  forcing_ = std::move(forcing);
+  open();
+}
+
 // A crash between cutting the log and updating the witness would make a good disk look like an old one.
 void WriteQueue::lower_witness(EntryId last) { barriers_.push_back(seal(last)); }
 
@@ -86,7 +92,7 @@ WriteQueue::Sealed WriteQueue::seal(EntryId last) {
   if (std::exchange(deposits_changed_, false)) sealed.batch.deposits = deposits_;
   if (witnessing_)
     sealed.batch.witness = Witness{
-        state_.term, state_.vote, last, deposits_.last, std::min(committed_, last.index), admission_, roll_};
+        state_.term, state_.vote, last, deposits_.last, std::min(committed_, last.index), admission_, roll_, forcing_};
   return sealed;
 }
 

@@ -38,6 +38,9 @@ class WriteQueue {
   const Roll& roll() const { return roll_; }
   void set_roll(Roll roll);
   bool roll_witnessed() const { return roll_sequence_ <= written_; }
+  // In the witness too: the operator's word is for this boot's disk, and no copy of the disk may bring it back.
+  const Forcing& forcing() const { return forcing_; }
+  void set_forcing(Forcing forcing);
   // Known to be committed in this term or before, unlike what a store holds. It goes into the witness.
   Index committed() const { return committed_; }
   void note_committed(Index index) { committed_ = std::max(committed_, index); }
@@ -76,6 +79,7 @@ class WriteQueue {
   Admission admission_;
   Roll roll_;
   uint64_t roll_sequence_ = 0;
+  Forcing forcing_;
   std::optional<WriteBatch> open_;
   // Each of these lowers the witness, and must be written before any later batch begins.
   std::deque<Sealed> barriers_;

@@ -4,7 +4,6 @@
 #include <nlohmann/json.hpp>
 #include <thread>
 
-#include "admin/last_resort.h"
 #include "admin/times.h"
 #include "base/log.h"
 #include "replica/log_archive.h"
@@ -144,7 +143,7 @@ class Follower {
     const std::vector<consensus::Entry> recent = recent_entries();
     const Term archived = writer_.head().last.term;
     if (recent.back().term < archived) stop_at_loss("the cluster's term is lower than the archive's");
-    if (admin::was_forced_between(archived, recent.back().term)) {
+    if (consensus::was_forced_between(archived, recent.back().term)) {
       stop_at_loss("an election has been forced, and no server still has the archive's last entry",
                    /*is_sure=*/false);
     }

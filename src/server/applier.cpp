@@ -27,6 +27,7 @@ Applied Applier::apply(const std::vector<consensus::Entry>& entries) {
   for (const consensus::Entry& entry : entries) {
     LARCH_CHECK(entry.index == position_.index + 1);
     const bool starts_term = entry.term != position_.term;
+    const bool follows_forcing = consensus::was_forced_between(position_.term, entry.term);
     if (starts_term) inherited_clear_caches_ = caches_clear_;
     position_.index = entry.index;
     position_.term = entry.term;
@@ -35,6 +36,7 @@ Applied Applier::apply(const std::vector<consensus::Entry>& entries) {
     state::Entry decoded = contents_of(entry);
     if (!entry.payload.empty()) caches_clear_ = decoded.caches_clear;
     decoded.starts_term = starts_term;
+    decoded.follows_forcing = follows_forcing;
     machine_.apply(std::move(decoded), {entry.index, codec::encode(position_)});
     bytes += weight_of(entry);
   }

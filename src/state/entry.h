@@ -86,7 +86,9 @@ struct Entry {
   std::vector<Input> inputs;
   LARCH_FIELDS(elapsed, caches_clear, inputs)
 
-  bool starts_term = false;  // Not in the payload: the log knows it.
+  // Not in the payload: the log knows these.
+  bool starts_term = false;
+  bool follows_forcing = false;
 
   // The encoding of an Entry whose inputs were each encoded as they came.
   static std::string encode(std::chrono::microseconds elapsed, bool caches_clear, size_t count,

@@ -12,7 +12,7 @@ namespace {
 constexpr size_t kMaxEscrowedSetInFormat3 = 4096;
 
 Result ended(const Session& session) {
-  if (session.doomed()) return Result::failure(Status::expired, "a deferred write or unlock failed");
+  if (session.doomed()) return Result::failure(Status::expired, "a deferred write or unlock failed, or an election was forced");
   return Result::failure(Status::expired, session.progress.phase == Phase::closed
                                               ? "the session was closed"
                                               : "the session's lease ran out");
@@ -252,6 +252,12 @@ void Executor::doom(Session& session) {
   if (tables_.ledger.format() < kFormat5) return end_session(session, Phase::expired);
   tables_.sessions.doom(session);
   outcome_.doomed.push_back(session.id);
+}
+
+void Executor::doom_all() {
+  for (const auto& [id, session] : tables_.sessions.live()) {
+    if (session->is_served()) doom(*tables_.sessions.find(id));
+  }
 }
 
 void Executor::end_session(Session& session, Phase how) {

@@ -22,6 +22,8 @@ class Executor {
   void handle(AttachmentId attachment, const wire::Ping& ping);
   void handle(AttachmentId attachment, const wire::Open& open);
   void handle(const wire::Cancel& cancel);
+  // Any session may have been told of a write, lock or unlock that a forced election has lost.
+  void doom_all();
 
   // The answers, and the sessions opened and ended, since the last call.
   Outcome take_outcome() { return std::exchange(outcome_, {}); }

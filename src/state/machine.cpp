@@ -116,6 +116,8 @@ void Machine::apply(Entry&& entry, const Bookmark& bookmark) {
                    [&](Fenced& fenced) { executor.handle(input.attachment, std::move(fenced)); }},
         input.what);
   }
+  // After the inputs, which are acknowledged writes that the keepers had.
+  if (entry.follows_forcing && tables.ledger.format() >= kFormat5) executor.doom_all();
   parts_->unwritten = bookmark;
 
   if (!marks.empty() || tables.tree.pending().bytes() >= tables.options.max_pending_bytes) {

@@ -11,6 +11,7 @@
 
 #include "base/check.h"
 #include "base/log.h"
+#include "consensus/options.h"
 
 namespace larch::storage {
 namespace {
@@ -61,6 +62,23 @@ struct Admissions {
   std::array<consensus::Roll::Line, consensus::Roll::kMostLines> lines;  // The unused are zero.
 };
 
+using Servers = std::array<ServerId, consensus::kMaxMembers>;  // The unused are zero.
+
+struct Forced {
+  Term term;
+  Servers present;
+  Servers heirs;
+};
+
+Servers packed(const std::vector<ServerId>& ids) {
+  Servers servers{};
+  LARCH_CHECK(ids.size() <= servers.size());
+  std::ranges::copy(ids, servers.begin());
+  return servers;
+}
+
+std::vector<ServerId> unpacked(const Servers& servers) { return {servers.begin(), std::ranges::find(servers, ServerId{})}; }
+
 }  // namespace
 
 struct WitnessFile::Layout {
@@ -69,6 +87,7 @@ struct WitnessFile::Layout {
   TwoSlots<Index> committed;
   TwoSlots<OutsideClocks> clocks;
   TwoSlots<Admissions> admissions;
+  TwoSlots<Forced> forced;
 };
 
 WitnessFile::WitnessFile(const Path& path, const std::string& boot_id, const OutsideClocks& now)
@@ -90,6 +109,7 @@ WitnessFile::WitnessFile(const Path& path, const std::string& boot_id, const Out
     file_->committed = {};
     file_->clocks = {};
     file_->admissions = {};
+    file_->forced = {};
     still_counts(now);
   }
   const auto [sequence, log, checksum] = file_->log.newest(seed_);
@@ -98,6 +118,8 @@ WitnessFile::WitnessFile(const Path& path, const std::string& boot_id, const Out
   found_ = {log.term, log.vote, log.last, file_->deposited.newest(seed_).record,
             std::min(file_->committed.newest(seed_).record, log.last.index)};
   const Admissions admissions = file_->admissions.newest(seed_).record;
+  const Forced forced = file_->forced.newest(seed_).record;
+  found_->forcing = {unpacked(forced.present), forced.term, unpacked(forced.heirs)};
   found_->admission = admissions.own;
   found_->roll = {admissions.everyone,
                   {admissions.lines.begin(),
@@ -120,6 +142,8 @@ void WitnessFile::write(const consensus::Witness& witness) {
   LARCH_CHECK(witness.roll.lines.size() <= admissions.lines.size());
   std::ranges::copy(witness.roll.lines, admissions.lines.begin());
   file_->admissions.write(++sequence_, admissions, seed_);
+  const consensus::Forcing& forcing = witness.forcing;
+  file_->forced.write(sequence_, {forcing.term, packed(forcing.present), packed(forcing.heirs)}, seed_);
   file_->deposited.write(sequence_, witness.deposited, seed_);
   file_->log.write(sequence_, {witness.term, witness.vote, witness.last}, seed_);
   file_->committed.write(sequence_, witness.committed, seed_);

@@ -10,7 +10,7 @@ namespace {
 constexpr size_t kMaxAwaited = 1024;
 constexpr uint64_t kMaxTransferLag = 10'000;  // Entries.
 constexpr size_t kMaxCertificateName = 64;
-constexpr Term kHighestForcedTerm{3U << 30};  // An attachment's id has 32 bits for the term.
+constexpr Term kHighestForcedTerm{uint64_t{1} << 53};  // Readers of JSON may take it as a double.
 const char* const kDone = "{}";
 
 std::string outcome_of(consensus::Change change) {
@@ -51,6 +51,7 @@ consensus::Forcing forcing_in(const nlohmann::json& arguments) {
   consensus::Forcing forcing{.term = {arguments.at("term").get<uint64_t>()}};
   for (const uint64_t id : arguments.at("present")) forcing.present.push_back({id});
   if (forcing.term > kHighestForcedTerm) throw Error(Status::invalid, "that term is too high");
+  if (forcing.present.size() > consensus::kMaxMembers) throw Error(Status::invalid, "no cluster has so many members");
   return forcing;
 }
 
