@@ -61,7 +61,7 @@ std::string risk(const ServerStatus& best, const std::vector<uint64_t>& gone, si
 
 }  // namespace
 
-LastResort plan_last_resort(const ClusterStatus& cluster) {
+LastResort plan_last_resort(const ClusterStatus& cluster, const std::vector<wire::ServerAddress>& listed) {
   if (cluster.leader) return {"The cluster has a leader, from which every server will catch up safely.\n"};
   Servers members;
   for (const ServerStatus& server : cluster.servers) members.push_back(&server);
@@ -94,6 +94,16 @@ LastResort plan_last_resort(const ClusterStatus& cluster) {
         "Enough disks are current for an election. If none follows, check the network between them.\n";
     return plan;
   }
+  // If the disks that knew of a removal are gone, only the operator's file still shows it.
+  const auto unlisted = ids_of(members, [&](const auto& server) {
+    return is_present(server) && std::ranges::count(listed, server.id, &wire::ServerAddress::id) == 0;
+  });
+  if (!unlisted.empty()) {
+    plan.account += fmt::format(
+        "These servers answer but are not in your larch.toml, and the disks here may have missed their removal: {}. "
+        "Stop each that was removed, and add any other to the file.\n", fmt::join(unlisted, ", "));
+    return plan;
+  }
   // Even one with a short log may be the only keeper of some write.
   for (const ServerStatus* server : members) {
     if (is_present(*server)) plan.forced.push_back(server->id);
@@ -103,13 +113,13 @@ LastResort plan_last_resort(const ClusterStatus& cluster) {
         fmt::format("It is safer to start every server, on an empty folder if the disk is lost: {}.\n",
                     fmt::join(absent, ", "));
   }
-  // With an even number of voters, a learner may since have become one without making the quorum larger.
+  // With an even number of voters, a learner may since have become one, or one have been removed.
   const auto gone = ids_of(members, [&](const auto& server) {
     return (!is_present(server) || server.lost_data) &&
            (is_voter(server) || best.known_voters.size() % 2 == 0);
   });
   plan.account += fmt::format("The cluster would go on from the log of server {}. {}Every open session would end.\n", best.id.value,
-                              risk(best, gone, quorum));
+                              risk(best, gone, consensus::least_quorum(best.known_voters.size())));
   return plan;
 }
 

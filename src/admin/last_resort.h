@@ -14,7 +14,8 @@ struct LastResort {
   std::vector<ServerId> forced;  // All must vote. Empty if that would not help, or isn't needed.
 };
 
-LastResort plan_last_resort(const ClusterStatus& cluster);
+// `listed` are the servers in the operator's file.
+LastResort plan_last_resort(const ClusterStatus& cluster, const std::vector<wire::ServerAddress>& listed);
 // For the forced election: one that the missing servers have not reached, even by a forced election of
 // theirs.
 Term term_beyond_reach(const ClusterStatus& cluster, std::chrono::system_clock::time_point now);

@@ -135,7 +135,7 @@ void transfer(Invocation& run) {
 
 void force_verified(Invocation& run) {
   const admin::ClusterStatus cluster = admin::summarize(run.client.survey());
-  const admin::LastResort plan = admin::plan_last_resort(cluster);
+  const admin::LastResort plan = admin::plan_last_resort(cluster, run.config.addresses());
   if (plan.forced.empty()) throw std::runtime_error("nothing was changed.\n" + plan.account);
   fmt::print("{}", plan.account);
   if (!run.arguments.yes) {
@@ -143,7 +143,7 @@ void force_verified(Invocation& run) {
               << std::flush;
     if (std::string answer; !std::getline(std::cin, answer) || answer != "yes")
       throw std::runtime_error("nothing was changed");
-    if (admin::plan_last_resort(admin::summarize(run.client.survey())).account != plan.account)
+    if (admin::plan_last_resort(admin::summarize(run.client.survey()), run.config.addresses()).account != plan.account)
       throw std::runtime_error("the servers have changed meanwhile, so nothing was done; run this again");
   }
   nlohmann::json forcing = {

@@ -50,7 +50,7 @@ Change RaftImpl::add_member(ServerId id, const std::string& address) {
   if (leader->transfer) return Change::pending;
   // Whatever answers at the new address may have no data, and can't count again without a commit.
   if (current.is_voter(id) && !has_sound_quorum_without(*leader, current, id)) return Change::unsafe;
-  const Index entry = append({}, with_member(current, {id, address, current.is_voter(id)}));
+  const Index entry = append({}, with_member(current, {id, address, current.is_voter(id), member == nullptr || member->is_new}));
   if (member == nullptr) bar_forerunners(id, entry);
   return Change::pending;
 }
@@ -115,7 +115,7 @@ std::optional<Successor> RaftImpl::readiest_successor() const {
   return best;
 }
 
-// Drops the one that is leaving, or promotes a learner that has caught up.
+// Drops the one that is leaving, or takes a learner that has caught up one step towards its vote.
 void RaftImpl::finish_changes(Leader& leader) {
   if (leader.transfer || !membership_settled(leader)) return;
   const Membership& current = log_.membership();
@@ -126,7 +126,7 @@ void RaftImpl::finish_changes(Leader& leader) {
   if (current.leaving) {
     append({}, Membership{current.members});
   } else if (ready != current.members.end()) {
-    append({}, with_member(current, {ready->id, ready->address, true}));
+    append({}, with_member(current, {ready->id, ready->address, /*voter=*/!ready->is_new}));
   }
 }
 

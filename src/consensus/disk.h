@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <memory>
 #include <optional>
 #include <string>
@@ -12,12 +13,30 @@
 // What Raft keeps on disk, and what it asks of the disk.
 namespace larch::consensus {
 
+enum class Seat : uint8_t { learner, voter, new_learner };
+constexpr Seat last_value(Seat /*tag*/) { return Seat::new_learner; }
+
 struct Member {
   ServerId id;
   std::string address;  // host:port
   bool voter = true;    // Else a learner.
-  LARCH_FIELDS(id, address, voter)
+  // A learner that can't be promoted until a committed entry has taken this mark away. So whoever still has the
+  // mark knows that it has never voted.
+  bool is_new = false;
   bool operator==(const Member&) const = default;
+
+  // The two flags share a byte, of which earlier formats used only the first bit.
+  void fields(auto visit) const { visit(id, address, seat()); }
+  void fields(auto visit) {
+    Seat stored = seat();
+    visit(id, address, stored);
+    voter = stored == Seat::voter;
+    is_new = stored == Seat::new_learner;
+  }
+  Seat seat() const {
+    if (voter) return Seat::voter;
+    return is_new ? Seat::new_learner : Seat::learner;
+  }
 };
 
 struct Membership {
@@ -36,6 +55,9 @@ struct Membership {
   // A majority of the voters, and never fewer than two.
   size_t quorum() const;
 };
+
+// The quorum once one of so many voters is removed. That is enough to commit the removal, and all that follows.
+constexpr size_t least_quorum(size_t voters) { return std::max<size_t>(2, (voters + 1) / 2); }
 
 // Immutable bytes, shared by the log, the disk thread, messages and the state machine. Encodes as a string.
 class Payload {

@@ -5,11 +5,19 @@
 namespace larch::consensus {
 
 bool could_be_quorum(const Membership& membership, const std::vector<ServerId>& bad) {
-  // With an even number of voters, one more would not have made the quorum larger.
-  const bool even = membership.voters() % 2 == 0;
-  const size_t count =
-      std::ranges::count_if(bad, [&](ServerId id) { return even || membership.is_voter(id); });
-  return count >= membership.quorum();
+  // The quorum may be of a membership that is one change further on. From an even number of voters, a promotion
+  // leaves it as large as it was, and a removal makes it smaller.
+  size_t voters = 0;
+  size_t learners = 0;
+  for (const Member& member : membership.everyone()) {
+    if (std::ranges::count(bad, member.id) == 0) continue;
+    if (membership.is_voter(member.id)) {
+      ++voters;
+    } else if (!member.is_new && membership.voters() % 2 == 0) {
+      ++learners;
+    }
+  }
+  return voters >= least_quorum(membership.voters()) || voters + learners >= membership.quorum();
 }
 
 void Tally::add(const Vote& vote) {

@@ -1,22 +1,14 @@
 #include "replica/secrets.h"
 
-#include <openssl/sha.h>
-
-#include <array>
-
 #include "base/parts.h"
 #include "state/session_table.h"
 
 namespace larch::replica {
 namespace {
 
-void mask(uint64_t& secret) {
-  const std::string bytes = codec::encode(secret);
-  std::array<unsigned char, SHA256_DIGEST_LENGTH> digest{};
-  SHA256(reinterpret_cast<const unsigned char*>(bytes.data()), bytes.size(), digest.data());
-  secret = 0;
-  for (size_t i = 0; i < sizeof(uint32_t); ++i) secret = secret << 8 | digest[i];
-}
+constexpr int kDroppedBits = 32;
+
+void mask(uint64_t& secret) { secret = state::digest_of(secret) >> kDroppedBits; }
 
 }  // namespace
 
@@ -30,10 +22,13 @@ void mask_secrets(state::Store& store) {
   const state::Options options;
   const state::Rows rows(store);
   state::Ledger ledger(options, rows);
-  rows.for_each<SessionId, Identity>(state::Table::identities, [&](SessionId id, Identity identity) {
-    mask(identity.secret);
-    ledger.put(state::Table::identities, id, identity);
-  });
+  for (const state::Table table : {state::Table::plain_identities, state::Table::identities}) {
+    rows.for_each<SessionId, Identity>(table, [&](SessionId id, Identity row) {
+      const uint64_t masked = state::digest_in(table, row) >> kDroppedBits;
+      row.digest = table == state::Table::identities ? state::digest_of(masked) : masked;
+      ledger.put(table, id, row);
+    });
+  }
   state::Changes changes{.bookmark = store.bookmark()};
   ledger.write_into(changes);
   store.write(changes);

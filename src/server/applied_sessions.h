@@ -28,7 +28,7 @@ class AppliedSessions {
   }
   bool admits(const wire::Credentials& session) const {
     const auto found = open_.find(session.id);
-    return found != open_.end() && found->second.secret == session.secret;
+    return found != open_.end() && found->second.secret.accepts(session.secret);
   }
   bool contains(SessionId session) const { return open_.contains(session); }
   // False for one that an unapplied entry may open, and after a reset for those newer than every open one.

@@ -27,7 +27,7 @@ struct Applied {
 
 inline size_t weight_of(const consensus::Entry& entry) { return entry.payload.size() + sizeof entry; }
 
-// What the state machine is given for an entry, but for `starts_term`.
+// What the state machine is given for an entry, but for what the terms say.
 state::Entry contents_of(const consensus::Entry& entry);
 
 // Feeds committed entries to the state machine, on the applying thread.

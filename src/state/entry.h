@@ -25,7 +25,7 @@ inline constexpr uint64_t kFencesSkippedEachTerm = 1 << 24;
 // hold.
 inline constexpr size_t kBytesAheadOfSureLock = 256 << 10;
 
-// The leader's name for an agent's attachment. No two leaders use the same one.
+// The leader's name for an agent's attachment. It holds the term's low half, so leaders share none.
 using AttachmentId = Id<struct AttachmentTag>;
 // The operator's name for one comparison of the replicas.
 using VerifyToken = Id<struct VerifyTag>;

@@ -22,7 +22,8 @@ enum class Table : char {
   freed_holders = 'f',
   freeing_cursor = 'F',
   holds = 'h',
-  identities = 'i',
+  plain_identities = 'i',  // Of sessions opened before format 5, with the secret itself.
+  identities = 'I',
   lock_counters = 'L',
   merges = 'm',
   merge_detours = 'M',

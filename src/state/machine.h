@@ -7,6 +7,7 @@
 
 #include "state/entry.h"
 #include "state/options.h"
+#include "state/secret.h"
 #include "state/store.h"
 #include "wire/message.h"
 
@@ -37,7 +38,9 @@ struct Counts {
 // Stands for the process that opened a session.
 using ClientHash = uint64_t;
 
-struct OpenSession : wire::Credentials {
+struct OpenSession {
+  SessionId id;
+  SecretCheck secret;
   ClientHash client = 0;
   RequestNumber used;
 };

@@ -29,17 +29,23 @@ bool by_deadline(const Session* left, const Session* right) {
 
 }  // namespace
 
+uint64_t digest_in(Table table, const Session::Identity& row) {
+  return table == Table::plain_identities ? digest_of(row.digest) : row.digest;
+}
+
 OpenSession Session::summary() const {
   const wire::Owner& owner = identity.owner;
-  return {{id, identity.secret},
+  return {id, secret,
           XXH3_64bits_withSeed(owner.machine.data(), owner.machine.size(), owner.process),
           progress.used};
 }
 
 SessionTable::SessionTable(const Options& options, Ledger& ledger, const Rows& rows)
     : options_(options), ledger_(ledger), counters_(rows.only<Counters>(Table::session_counters)) {
-  rows.for_each<SessionId, Session::Identity>(
-      Table::identities, [this](SessionId id, Session::Identity identity) { add(id, std::move(identity)); });
+  for (const Table table : {Table::plain_identities, Table::identities}) {
+    rows.for_each<SessionId, Session::Identity>(
+        table, [&](SessionId id, Session::Identity identity) { add(id, std::move(identity), table); });
+  }
   rows.for_each<SessionId, Session::Progress>(Table::progress,
                                               [this](SessionId id, Session::Progress progress) {
                                                 Session& session = *sessions_.at(id);
@@ -76,11 +82,11 @@ Session* SessionTable::find(SessionId id) {
 
 Session* SessionTable::find(const wire::Credentials& credentials) {
   Session* session = find(credentials.id);
-  return session != nullptr && session->identity.secret == credentials.secret ? session : nullptr;
+  return session != nullptr && session->secret.accepts(credentials.secret) ? session : nullptr;
 }
 
 Session* SessionTable::find(const wire::Open& open) {
-  const auto found = by_nonce_and_secret_.find({open.nonce, open.secret});
+  const auto found = by_nonce_and_secret_.find({open.nonce, digest_of(open.secret)});
   return found == by_nonce_and_secret_.end() ? nullptr : found->second;
 }
 
@@ -90,12 +96,14 @@ void SessionTable::begin_anew(SessionId last_used) {
 }
 
 Session& SessionTable::open(const wire::Open& open, ClusterTime now) {
-  Session& session = add(++counters_.last_id, {open.secret, open.nonce, now, open.owner});
+  const Table table = ledger_.format() >= kFormat5 ? Table::identities : Table::plain_identities;
+  const Session::Identity row{table == Table::identities ? digest_of(open.secret) : open.secret, open.nonce, now, open.owner};
+  Session& session = add(++counters_.last_id, row, table);
   session.progress.deadline = now + lease_length();
   session.lease = leases_.insert(leases_.end(), &session);
   live_[session.id] = &session;
   ledger_.put(Table::session_counters, OnlyRow{}, counters_);
-  ledger_.insert(Table::identities, session.id, session.identity);
+  ledger_.insert(table, session.id, row);
   ledger_.insert(Table::progress, session.id, session.progress);
   return session;
 }
@@ -231,11 +239,14 @@ void SessionTable::check_invariants() const {
   }
 }
 
-Session& SessionTable::add(SessionId id, Session::Identity identity) {
+Session& SessionTable::add(SessionId id, Session::Identity identity, Table table) {
   Session& session = *(sessions_[id] = std::make_unique<Session>());
   session.id = id;
+  identity.digest = digest_in(table, identity);
+  session.secret = SecretCheck(identity.digest);
+  session.identity_table = table;
   session.identity = std::move(identity);
-  by_nonce_and_secret_[{session.identity.nonce, session.identity.secret}] = &session;
+  by_nonce_and_secret_[{session.identity.nonce, session.identity.digest}] = &session;
   return session;
 }
 
@@ -250,9 +261,9 @@ Session::Progress& SessionTable::change(Session& session) {
 void SessionTable::forget(Session& session) {
   const SessionId id = session.id;
   confirm(session, session.progress.used);
-  ledger_.erase(Table::identities, id);
+  ledger_.erase(session.identity_table, id);
   ledger_.erase(Table::progress, id);
-  by_nonce_and_secret_.erase({session.identity.nonce, session.identity.secret});
+  by_nonce_and_secret_.erase({session.identity.nonce, session.identity.digest});
   if (session.progress_changed)
     changed_.erase(std::find(changed_.rbegin(), changed_.rend(), &session).base() - 1);
   sessions_.erase(id);

@@ -41,11 +41,11 @@ struct alignas(kCacheLineBytes) Session {
     LARCH_FIELDS(phase, deadline, used, confirmed, waiting)
   };
   struct Identity {
-    uint64_t secret = 0;
+    uint64_t digest = 0;  // Of the secret.
     uint64_t nonce = 0;
     ClusterTime opened{};
     wire::Owner owner;
-    LARCH_FIELDS(secret, nonce, opened, owner)
+    LARCH_FIELDS(digest, nonce, opened, owner)
   };
 
   bool ended() const { return progress.phase == Phase::expired || progress.phase == Phase::closed; }
@@ -59,8 +59,13 @@ struct alignas(kCacheLineBytes) Session {
   size_t place_in_ledger = 0;
   std::list<Session*>::iterator lease;
   std::map<RequestNumber, Result> replies;  // The unconfirmed ones, but for plain successes.
+  SecretCheck secret;
+  Table identity_table = Table::identities;
   Identity identity;
 };
+
+// Of the secret, in a row of either table of identities.
+uint64_t digest_in(Table table, const Session::Identity& row);
 
 // Sessions, their leases and their stored replies.
 class SessionTable {
@@ -108,7 +113,8 @@ class SessionTable {
   };
   using EndedQueue = absl::btree_set<std::pair<ClusterTime, SessionId>>;
 
-  Session& add(SessionId id, Session::Identity identity);
+  // From a row of that table.
+  Session& add(SessionId id, Session::Identity identity, Table table);
   Session::Progress& change(Session& session);
   EndedQueue& queue_of(Phase phase) { return phase == Phase::expired ? expired_ : closed_; }
   void forget(Session& session);

@@ -119,23 +119,6 @@ std::string World::survey() {
   return text;
 }
 
-// Two voters and a new learner: if one voter's disk is lost, the other can't rule out that the two empty
-// servers were once a quorum. That is the only doubt within the assumptions that needs an operator.
-void World::settle_doubt() {
-  for (ServerProcess& each : servers_) {
-    if (!each.running() || !each.in_service() || each.raft().membership().voters() != 2 ||
-        each.raft().report(each.now()).advice.find("have lost data") == std::string::npos) {
-      continue;
-    }
-    timeline_.tally("doubts settled by the operator");
-    consensus::Forcing forcing{.term = each.raft().term() + 1000};
-    for (const consensus::Member& member : each.raft().membership().members) {
-      if (server(member.id).running()) forcing.present.push_back(member.id);
-    }
-    each.post([&each, forcing] { each.raft().force(forcing); });
-  }
-}
-
 void World::demand(const char* what, Duration limit, const std::function<bool()>& done) {
   const Time end = timeline_.now() + limit;
   while (timeline_.failure().empty() && !done()) {
@@ -143,7 +126,6 @@ void World::demand(const char* what, Duration limit, const std::function<bool()>
       demand_proofs();  // A session whose write was lost is stuck, and that is the better explanation.
       timeline_.fail("no progress: {}{}", what, survey());
     }
-    if (leader() == nullptr) settle_doubt();
     timeline_.run_for(kAuditPeriod);
   }
 }

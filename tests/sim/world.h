@@ -44,7 +44,6 @@ class World {
  private:
   void demand(const char* what, Duration limit, const std::function<bool()>& done);
   std::string survey();
-  void settle_doubt();
   void demand_proofs();
   void audit_tree();
   void audit_replicas();

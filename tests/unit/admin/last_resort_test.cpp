@@ -24,10 +24,16 @@ ClusterStatus rebooted(const std::vector<uint64_t>& lengths) {
   return cluster;
 }
 
+LastResort plan_for(const ClusterStatus& cluster) {
+  std::vector<wire::ServerAddress> listed;
+  for (const ServerStatus& server : cluster.servers) listed.push_back({server.id});
+  return plan_last_resort(cluster, listed);
+}
+
 TEST(LastResort, EveryServerThatAnswersMustVoteSinceAnyMayKeepADeposit) {
   ClusterStatus cluster = rebooted({0, 90, 80, 70, 60});
   cluster.servers[1].lost_data = true;
-  const LastResort plan = plan_last_resort(cluster);
+  const LastResort plan = plan_for(cluster);
   EXPECT_THAT(plan.forced, ElementsAre(ServerId{2}, ServerId{3}, ServerId{4}, ServerId{5}));
   EXPECT_THAT(plan.account, HasSubstr("Nothing acknowledged is lost"));
 }
@@ -36,7 +42,7 @@ TEST(LastResort, ARemovedServerWithTheLongestLogCountsAsGone) {
   ClusterStatus cluster = rebooted({50, 40, 90});
   cluster.servers[1].lost_data = true;
   cluster.servers[2].known_members = cluster.servers[2].known_voters = {{1}, {2}};
-  const LastResort plan = plan_last_resort(cluster);
+  const LastResort plan = plan_for(cluster);
   EXPECT_THAT(plan.forced, ElementsAre(ServerId{1}, ServerId{2}));
   EXPECT_THAT(plan.account, HasSubstr("after entry 50 is LOST"));
 }
@@ -45,7 +51,7 @@ TEST(LastResort, TheLossMayBeginBeforeTheEndOfADeposedLeadersLog) {
   ClusterStatus cluster = rebooted({79, 1, 0});
   cluster.servers[0].applied_index = {60};
   cluster.servers[1].lost_data = true;
-  EXPECT_THAT(plan_last_resort(cluster).account, HasSubstr("after entry 60 is LOST"));
+  EXPECT_THAT(plan_for(cluster).account, HasSubstr("after entry 60 is LOST"));
 }
 
 TEST(LastResort, ItsTermIsBeyondMissedElectionsAndEarlierForcings) {
@@ -53,6 +59,27 @@ TEST(LastResort, ItsTermIsBeyondMissedElectionsAndEarlierForcings) {
   const std::chrono::sys_days day = std::chrono::year(2027) / 1 / 1;
   EXPECT_GT(term_beyond_reach(cluster, {}), Term{1'000'000});
   EXPECT_GT(term_beyond_reach(cluster, day + 1h), term_beyond_reach(cluster, day) + 1000);
+}
+
+TEST(LastResort, ItsTermIsBeyondForcingsThatItMissedSecondsAgo) {
+  const ClusterStatus stale = rebooted({0, 90, 80});
+  std::chrono::system_clock::time_point now = std::chrono::sys_days(std::chrono::year(2027) / 1 / 1);
+  ClusterStatus ahead = stale;
+  for (int i = 0; i < 3; ++i) ahead.servers[1].term = term_beyond_reach(ahead, now += 2s) + 100;
+  EXPECT_GT(term_beyond_reach(stale, now + 2s), ahead.servers[1].term);
+}
+
+TEST(LastResort, AClockThatIsBehindStillLeapsAndKeepsForcingsApart) {
+  const ClusterStatus cluster = rebooted({0, 90, 80});
+  const std::chrono::sys_days day = std::chrono::year(1999) / 1 / 1;
+  EXPECT_GT(term_beyond_reach(cluster, day), Term{1'000'000});
+  EXPECT_NE(term_beyond_reach(cluster, day), term_beyond_reach(cluster, day + 4321ms));
+}
+
+TEST(LastResort, TwoOfFourVotersMayHaveRemovedAThirdAndGoneOn) {
+  ClusterStatus cluster = rebooted({0, 90, 80, 1});
+  cluster.servers[3].lost_data = true;
+  EXPECT_THAT(plan_for(cluster).account, HasSubstr("after entry 90 is LOST"));
 }
 
 }  // namespace
