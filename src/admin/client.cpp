@@ -142,7 +142,7 @@ class Client::Caller final : public wire::Endpoint {
   }
 
  private:
-  // False if that settles it. Any other certificate might be a revoked one, which a tool can't know.
+  // False if that settles it. Any other certificate might be a revoked one that this tool has not heard of.
   bool send(Call& call) {
     const wire::Peer* peer = network_.peer(call.connection);
     if (peer == nullptr) return true;  // on_open sends it.

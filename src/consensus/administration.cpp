@@ -63,10 +63,27 @@ Change RaftImpl::remove_member(ServerId id) {
   if (rest.find(id) == nullptr) return Change::ok;
   rest.leaving = *rest.find(id);
   std::erase(rest.members, rest.leaving);
+  rest.passwords.is_spent = !rest.passwords.all.empty();
   if (rest.voters() < 2) return Change::refused;
   // A change that leaves no live quorum could be neither committed nor undone.
   if (!leader->transfer && has_sound_quorum_without(*leader, rest, id)) append({}, rest);
   return Change::pending;
+}
+
+// Only once a removed server is sent no more entries.
+bool RaftImpl::wants_password() const {
+  const Leader* leader = leading();
+  if (leader == nullptr) return false;
+  const Membership& current = log_.membership();
+  return (current.passwords.all.empty() || current.passwords.is_spent) && !current.leaving && current.find(self_) != nullptr && !leader->transfer &&
+         membership_settled(*leader);
+}
+
+void RaftImpl::add_password(uint64_t password) {
+  Membership next = log_.membership();
+  next.passwords.all.push_back(password);
+  next.passwords.is_spent = false;
+  append({}, next);
 }
 
 bool RaftImpl::keeps_up(const Progress& progress, size_t lag_bytes) const {
@@ -124,7 +141,7 @@ void RaftImpl::finish_changes(Leader& leader) {
            (member.id == self_ || keeps_up(leader.followers.at(member.id), options_.append_bytes));
   });
   if (current.leaving) {
-    append({}, Membership{current.members});
+    append({}, Membership{.members = current.members, .passwords = current.passwords});
   } else if (ready != current.members.end()) {
     append({}, with_member(current, {ready->id, ready->address, /*voter=*/!ready->is_new}));
   }

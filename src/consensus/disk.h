@@ -39,12 +39,36 @@ struct Member {
   }
 };
 
+// Random numbers that only members learn. By them a server that was away knows the members that were added since.
+struct Passwords {
+  std::vector<uint64_t> all;  // Oldest first.
+  bool is_spent = false;      // A server that knows the last has been removed.
+  LARCH_FIELDS(all, is_spent)
+  bool operator==(const Passwords&) const = default;
+};
+
 struct Membership {
   std::vector<Member> members;
   // Removed by this entry. It counts for no quorum, and a further entry drops it once this one is committed.
   std::optional<Member> leaving;
-  LARCH_FIELDS(members, leaving)
+  Passwords passwords;
   bool operator==(const Membership&) const = default;
+
+  // Earlier formats had no passwords, and so used only the first bit of `parts`.
+  void fields(auto visit) const { visit_fields(*this, visit); }
+  void fields(auto visit) { visit_fields(*this, visit); }
+  template <class Self>
+  static void visit_fields(Self& self, auto visit) {
+    constexpr uint8_t kLeaving = 1;
+    constexpr uint8_t kPasswords = 2;
+    uint8_t parts = (self.leaving ? kLeaving : 0) | (self.passwords.all.empty() ? 0 : kPasswords);
+    visit(self.members, parts);
+    if ((parts & kLeaving) != 0) {
+      if constexpr (!std::is_const_v<Self>) self.leaving = self.leaving.value_or(Member{});
+      visit(*self.leaving);
+    }
+    if ((parts & kPasswords) != 0) visit(self.passwords);
+  }
 
   const Member* find(ServerId id) const;
   // These two include the one that is leaving.

@@ -97,6 +97,15 @@ Change Raft::transfer_leadership(Instant now, ServerId target) {
   return impl_->transfer_leadership(now, target);
 }
 
+bool Raft::wants_password() const { return impl_->wants_password(); }
+
+void Raft::add_password(uint64_t password) { impl_->add_password(password); }
+
+std::optional<uint64_t> Raft::password() const {
+  const std::vector<uint64_t>& all = impl_->log().membership_at(impl_->commit()).passwords.all;
+  return all.empty() ? std::nullopt : std::optional(all.back());
+}
+
 void Raft::force(Forcing forcing) { impl_->force(std::move(forcing)); }
 
 ServerId Raft::self() const { return impl_->self(); }

@@ -159,6 +159,11 @@ class Raft {
   // Without a target, picks the best follower. Succeeds or ends with this server stepping down, unless the
   // target never catches up. `ok`: the target leads, or with no target some other server does.
   Change transfer_leadership(Instant now, ServerId target = {});
+  // A leader wants a password at first, and after each removal. It must be unguessable.
+  bool wants_password() const;
+  void add_password(uint64_t password);
+  // The last that is known to be committed. Every log that could win this server's vote has it.
+  std::optional<uint64_t> password() const;
   // Lets this server win without the absent, until a leader has committed. It can lose acknowledged writes.
   void force(Forcing forcing);
 

@@ -124,6 +124,8 @@ class RaftImpl {
   Change add_member(ServerId id, const std::string& address);
   Change remove_member(ServerId id);
   Change transfer_leadership(Instant now, ServerId target);
+  bool wants_password() const;
+  void add_password(uint64_t password);
   bool has_room_to_grow() const;
   std::optional<Successor> readiest_successor() const;
 

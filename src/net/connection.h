@@ -71,6 +71,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   bool is_known() const { return dialled_ || was_open_; }
   // A probe of the port says nothing.
   bool has_spoken() const { return has_spoken_; }
+  // Closes it, and tells the owner.
+  void fail(const std::string& reason);
   bool tls_failed() const { return tls_failed_; }
   // If it reached one of a name's addresses and never opened, the next dial should try the others first.
   void report_failure(Names& names) const {
@@ -123,7 +125,6 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void write();
   void wait_for_room();
   void shut();
-  void fail(const std::string& reason);
 
   Owner& owner_;
   const NetworkOptions& options_;

@@ -153,12 +153,33 @@ class Network::Hub final : public Loop::Poller, public Connection::Owner {
   void opened(Instant now, Connection& connection) override {
     LARCH_CHECK(endpoint_ != nullptr);
     strangers_.erase(connection.id());
-    endpoint_->on_open(now, connection.id(), connection.peer().role);
+    if (!refuse_if_revoked(connection)) endpoint_->on_open(now, connection.id(), connection.peer().role);
   }
 
   void received(Instant now, Connection& connection, wire::Message&& message) override {
     loop_.note_occasion(occasion_of(message, Way::in));
+    const auto* revoked = std::get_if<wire::RevokedServers>(&message);
+    if (revoked != nullptr && revocations_for(connection) != nullptr) return heed(*revoked);
     endpoint_->on_message(now, connection.id(), std::move(message));
+  }
+
+  Revocations* revocations_for(const Connection& connection) const {
+    return options_.tls && connection.peer().role == wire::Role::server ? options_.tls->revocations() : nullptr;
+  }
+
+  bool refuse_if_revoked(Connection& connection) const {
+    const Revocations* revocations = revocations_for(connection);
+    if (revocations == nullptr || !revocations->covers(connection.peer())) return false;
+    const std::string& name = connection.peer().name;
+    connection.fail(fmt::format("the certificate {} is revoked ({})", name, revocations->mark_of(name).string()));
+    return true;
+  }
+
+  void heed(const wire::RevokedServers& revoked) {
+    for (const ServerId id : revoked.servers) options_.tls->revocations()->add(id);
+    for (const auto& [id, connection] : decltype(connections_)(connections_)) {
+      if (connection->is_open()) refuse_if_revoked(*connection);
+    }
   }
 
   void failed(Connection& connection, const std::string& reason) override {

@@ -49,7 +49,10 @@ void check_renewal(const TlsFiles& files, X509& in_use, const X509& authority, c
 
 }  // namespace
 
-Tls::Tls(TlsFiles files) : files_(std::move(files)), seen_(contents_of(files_)) { load(); }
+Tls::Tls(TlsFiles files) : files_(std::move(files)), seen_(contents_of(files_)) {
+  load();
+  if (openssl::role_of(*SSL_CTX_get0_certificate(context_.get())) != wire::Role::server) revocations_.emplace(files_.authority);
+}
 
 void Tls::load() {
   const std::string identity = files_.identity;

@@ -4,7 +4,10 @@
 #include <filesystem>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <string>
+
+#include "net/revocations.h"
 
 struct ssl_ctx_st;
 
@@ -29,11 +32,14 @@ class Tls {
   std::chrono::system_clock::time_point expiry() const;
 
   std::shared_ptr<ssl_ctx_st> context() const;
+  // Null in a server, which believes only its members about that.
+  Revocations* revocations() { return revocations_ ? &*revocations_ : nullptr; }
 
  private:
   void load();
 
   const TlsFiles files_;
+  std::optional<Revocations> revocations_;
   mutable std::mutex mutex_;  // Guards the rest.
   std::shared_ptr<ssl_ctx_st> context_;
   std::chrono::system_clock::time_point expiry_;

@@ -31,7 +31,7 @@ Core::Core(consensus::Raft& raft, wire::Transport& transport, Host& host, const 
       host_(host),
       options_(options),
       peers_(transport_, raft, options_),
-      gatekeeper_(raft, transport_, peers_, resumed.standing),
+      gatekeeper_(raft, transport_, host, peers_, resumed.standing),
       relay_(transport_, host, options_, counters_),
       admin_(raft, transport_, host, sessions_, gatekeeper_, scribe_,
              [this](Instant now) { return health(now); }),
@@ -111,7 +111,7 @@ void Core::dispatch(Instant now, wire::ConnectionId connection, wire::Role peer,
              !gatekeeper_.is_member(gatekeeper_.server_of(connection))) {
     turn_away(now, connection, gatekeeper_.certificate_of(connection) + " is not a member");
   } else if (peer == wire::Role::server &&
-             is_one_of<wire::RaftFrame, wire::Relayed, wire::PeerHello, wire::AdminReply>(message)) {
+             is_one_of<wire::RaftFrame, wire::Relayed, wire::PeerHello>(message)) {
     from_server(now, connection, std::move(message));
   } else if (call != nullptr && AdminService::permits(peer, call->verb)) {
     admin_.on_call(now, connection, std::move(*call), leader_.get());
@@ -125,8 +125,6 @@ void Core::from_server(Instant now, wire::ConnectionId connection, wire::Message
     on_raft_frame(now, connection, *frame);
   } else if (const auto* relayed = std::get_if<wire::Relayed>(&message)) {
     on_relayed(now, connection, *relayed);
-  } else if (const auto* reply = std::get_if<wire::AdminReply>(&message)) {
-    gatekeeper_.on_reply(now, connection, *reply);
   } else if (const auto& hello = std::get<wire::PeerHello>(message);
              hello.from == gatekeeper_.server_of(connection)) {
     peers_.on_hello(now, connection, hello);
@@ -142,7 +140,7 @@ void Core::on_raft_frame(Instant now, wire::ConnectionId connection, const wire:
   const ServerId from = message.from;
   if (message.to != raft_.self()) return turn_away(now, connection, "that server is not at this address");
   if (from != gatekeeper_.server_of(connection)) return turn_away(now, connection, kImpostor);
-  if (!gatekeeper_.hears_raft_from(now, from, applied_) ||
+  if (!gatekeeper_.hears_raft_from(now, from) ||
       !gatekeeper_.shares_origin(now, from, frame.origin))
     return;
   if (!peers_.leads_to(connection, from)) return raft_.on_unproven(message);
@@ -301,6 +299,7 @@ Instant Core::poll(Instant now) {
   feed_applier(now);
   Instant wake = scribe_.poll(now, leader_.get());
   if (leader_) wake = std::min(wake, leader_->poll(now));
+  if (raft_.wants_password()) raft_.add_password(host_.draw_secret());
   watch_disk(now);
   const Index committed = raft_.commit_index();
   const bool could_propose = raft_.can_propose();

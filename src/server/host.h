@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <set>
 #include <vector>
 
 #include "consensus/raft.h"
@@ -40,6 +41,11 @@ class Host {
   virtual void keep_acts(const std::vector<state::Act>& /*unlogged*/) {}
   // What the last start kept.
   virtual std::vector<state::Act> kept_acts() const { return {}; }
+  // All that are known. Those of an applied entry are durable before Core::on_applied. Nothing follows.
+  virtual void keep_revocations(const std::set<std::string>& /*certificates*/) {}
+  virtual std::set<std::string> kept_revocations() const { return {}; }
+  // Unguessable.
+  virtual uint64_t draw_secret() = 0;
   // Ends the process, and leaves its disk as it is.
   virtual void stop(const std::string& why) = 0;
   // Lets go of something that is slow to destroy. Nothing follows.

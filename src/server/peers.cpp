@@ -47,8 +47,17 @@ void Peers::greet_everywhere(const Peer& peer) {
   greet(peer, peer.caller.connection);
 }
 
+void Peers::tell_passwords(ServerId id, Peer& peer) {
+  static const std::vector<uint64_t> kNone;
+  const consensus::Membership& membership = raft_.membership();
+  const std::vector<uint64_t>& told = membership.find_any(id) != nullptr ? membership.passwords.all : kNone;
+  if (peer.passwords == told) return;
+  peer.passwords = told;
+  if (!told.empty()) greet_everywhere(peer);
+}
+
 void Peers::greet(const Peer& peer, wire::ConnectionId connection) {
-  if (connection) transport_.send(connection, wire::PeerHello{raft_.self(), peer.own_call, revoked_});
+  if (connection) transport_.send(connection, wire::PeerHello{raft_.self(), peer.own_call, revoked_, peer.passwords});
 }
 
 void Peers::on_hello(Instant now, wire::ConnectionId connection, const wire::PeerHello& hello) {
@@ -141,6 +150,7 @@ void Peers::send(Instant now, const consensus::Message& message, uint64_t origin
     peer.silences = std::min(peer.silences + 1, kMaxDoublings);
   }
   dial(now, message.to, peer);
+  tell_passwords(message.to, peer);
 
   const bool appends = std::holds_alternative<consensus::Append>(message.body);
   if (!send(message.to, wire::RaftFrame{codec::encode(message), appends, origin, clock})) return;

@@ -44,6 +44,7 @@ class Peers {
 
   struct Peer {
     std::string address;
+    std::vector<uint64_t> passwords;  // That it is told.
     wire::ConnectionId dialled;
     bool dialled_open = false;
     uint64_t own_call = 0;
@@ -62,6 +63,7 @@ class Peers {
   void look_up_again(Instant now, ServerId id, Peer& peer);
   void greet(const Peer& peer, wire::ConnectionId connection);
   void greet_everywhere(const Peer& peer);
+  void tell_passwords(ServerId id, Peer& peer);
   void on_call(Instant now, wire::ConnectionId connection, Peer& peer, uint64_t call);
 
   wire::Outbox& transport_;

@@ -21,6 +21,7 @@ constexpr int kFormat = 3;
 static_assert(state::kNewestFormat == state::kFormat5, "a new state format needs a new disk format");
 constexpr const char* kIdentity = "identity";  // Written last and removed first: it vouches for the rest.
 constexpr const char* kLog = "log";
+constexpr const char* kRevocations = "revoked";
 constexpr const char* kSetAside = "damaged";
 constexpr const char* kReplaced =
     "REPLACED";  // Among those files, once the server has caught up without them.
@@ -108,6 +109,7 @@ File claim_for_forming(const Path& folder) {
   if (!server_data_in(folder).empty()) {
     throw std::runtime_error(fmt::format("{} holds a server's data already", folder.string()));
   }
+  fs::remove(folder / kRevocations);  // Another cluster's.
   return lock;
 }
 
@@ -155,6 +157,7 @@ DataFolder::DataFolder(Path folder, const Identity& identity, FolderOptions opti
       options_.witness_folder / fmt::format("{}-{}.witness", identity.cluster, identity.server.value));
   if (server_data_in(folder_).empty()) {
     log::warning("{} is empty: this server will get its data from the others", folder_.string());
+    fs::remove(revocations_file());
     start_empty(identity);
   } else {
     try {
@@ -209,6 +212,8 @@ void DataFolder::start_empty(const Identity& identity) {
   recovered_ = {.known_bad = true};
   open_parts();
 }
+
+Path DataFolder::revocations_file() const { return folder_ / kRevocations; }
 
 std::shared_ptr<RocksStore> DataFolder::store() {
   const std::lock_guard lock(mutex_);

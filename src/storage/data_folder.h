@@ -52,6 +52,7 @@ class DataFolder {
   // For the checkpoints that others copy. Emptied at each start.
   Path checkpoints_folder() const { return folder_ / "checkpoints"; }
   // For the operators' actions that are not yet in the log.
+  Path revocations_file() const;
   Path acts_file() const { return folder_ / "acts"; }
   // Where a checkpoint from another server is gathered. It survives a restart, so that the copy can resume.
   Path incoming_folder() const { return folder_ / kIncoming; }

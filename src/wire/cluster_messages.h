@@ -134,7 +134,13 @@ struct PeerHello {
   ServerId from;
   uint64_t call = 0;  // Names the newest connection that the sender has dialled to the receiver.
   std::vector<std::string> revoked;  // Every revoked certificate that the sender knows of.
-  LARCH_OPEN_FIELDS(from, call, revoked)
+  std::vector<uint64_t> passwords;   // Those in the sender's log, if that has the receiver as a member.
+  LARCH_OPEN_FIELDS(from, call, revoked, passwords)
+};
+// From a server to each agent and tool, if there are any: when it connects, and whenever there is one more.
+struct RevokedServers {
+  std::vector<ServerId> servers;
+  LARCH_OPEN_FIELDS(servers)
 };
 // The sender's wall clock, as it was after the receiver's steady clock had shown `echo`.
 struct ClockReading {

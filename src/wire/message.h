@@ -24,7 +24,7 @@ using Message =
                  Attach, Attached, Detached, Heartbeat, HeartbeatReply, Recall, Recalled, Release, PeerHello,
                  RaftFrame, Relayed, AdminCall, AdminReply, WantCopies, Copy, CopyHits, Reroute, Draft,
                  Verdict, Escrow, Escrowed, Deposit, Receipt, Bringing, Brought, TurnReport, Borrow, Lent,
-                 Passes, Soon, Alive, Unknown>;
+                 Passes, Soon, Alive, RevokedServers, Unknown>;
 
 // The memory that it takes, roughly.
 size_t weight_of(const Reads& reads);

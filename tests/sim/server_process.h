@@ -73,6 +73,7 @@ class ServerProcess final : public Process, private server::Host {
   void scout(server::Scouting scouting) override;
   void read(std::vector<server::ReadJobPtr> jobs) override;
   void fetch_snapshot(const consensus::FetchSnapshot& fetch) override;
+  uint64_t draw_secret() override { return random().next(); }
   void stop(const std::string& why) override { timeline().fail("{} stops: {}", name(), why); }
   void run_admin(wire::ConnectionId connection, wire::AdminCall call) override;
 

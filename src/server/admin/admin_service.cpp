@@ -72,7 +72,7 @@ std::string words_for(const std::string& verb, const nlohmann::json& arguments) 
 }  // namespace
 
 bool AdminService::permits(wire::Role role, const std::string& verb) {
-  if (verb == "record" || verb == "vouch") return role == wire::Role::server;
+  if (verb == "record") return role == wire::Role::server;
   return role == wire::Role::admin ||
          (role == wire::Role::server && (verb == "status" || verb.starts_with("files_")));
 }
@@ -102,10 +102,6 @@ std::optional<std::string> AdminService::serve(Instant now, wire::ConnectionId c
     scribe_.record(now, connection, fmt::format("trust the disk of server {} as it is", raft_.self().value),
                    leader);
     raft_.force(std::move(forcing));
-    return kDone;
-  }
-  if (verb == "vouch") {
-    vouch(call.arguments);
     return kDone;
   }
   if (!raft_.verified() && (gatekeeper_.server_of(connection) || !takes_what_there_is(call)))
@@ -209,15 +205,6 @@ void AdminService::pass_to_host(Instant now, wire::ConnectionId connection, wire
     call.arguments = nlohmann::json{{"first", (first ? first : last).value}, {"last", last.value}}.dump();
   }
   host_.run_admin(connection, std::move(call));
-}
-
-// That a server is a member, to one that has applied its removal. So this log must reach further than that.
-void AdminService::vouch(const std::string& arguments) const {
-  const auto question = nlohmann::json::parse(arguments);
-  if (raft_.membership().find({id_in(question)}) == nullptr)
-    throw Error(Status::invalid, "it is not known here to be a member");
-  if (raft_.commit_index() < Index{question.at("after")})
-    throw Error(Status::retry, "this server may not have heard of the removal");
 }
 
 // The caller asks again until the target itself answers. Without a target, it is told that the transfer

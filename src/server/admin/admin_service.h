@@ -41,7 +41,6 @@ class AdminService {
   std::optional<std::string> serve_as_leader(Instant now, wire::ConnectionId connection,
                                              const wire::AdminCall& call, LeaderTerm& leader);
   void pass_to_host(Instant now, wire::ConnectionId connection, wire::AdminCall& call, LeaderTerm* leader);
-  void vouch(const std::string& arguments) const;
   // What a verb that goes through the log puts there.
   state::Input input_for(Instant now, wire::ConnectionId connection, const wire::AdminCall& call);
   void transfer(Instant now, ServerId target, LeaderTerm& leader);

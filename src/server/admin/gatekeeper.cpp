@@ -1,6 +1,6 @@
 #include "server/admin/gatekeeper.h"
 
-#include <algorithm>
+#include <utility>
 
 #include "base/log.h"
 
@@ -8,9 +8,8 @@ namespace larch::server {
 namespace {
 
 constexpr uint64_t kFormedEmpty = 1;
-constexpr Duration kInquiryPeriod = 200ms;
-constexpr Duration kInquiryPatience = 2s;
-constexpr Duration kMemory = 3s;  // Of an inquiry, of an answer to it, or of a foreign server.
+constexpr Duration kMemory = 3s;  // Of a foreign server.
+constexpr Duration kComplaintPeriod = 1min;
 
 bool lasts(const std::map<ServerId, Instant>& ends, ServerId id, Instant now) {
   const auto end = ends.find(id);
@@ -19,17 +18,30 @@ bool lasts(const std::map<ServerId, Instant>& ends, ServerId id, Instant now) {
 
 }  // namespace
 
-template <class Names>
-std::vector<Path> Gatekeeper::revoke(const Names& certificates) {
+std::vector<Path> Gatekeeper::revoke(const std::set<std::string>& certificates) {
   const size_t before = revoked_.size();
   revoked_.insert(certificates.begin(), certificates.end());
   std::vector<Path> ended;
   if (revoked_.size() == before) return ended;
   peers_.set_revoked(revoked_);
+  host_.keep_revocations(revoked_);
+  const size_t servers_before = std::exchange(revoked_servers_, {}).servers.size();
+  for (const std::string& name : revoked_) {
+    if (const ServerId id = server_named(name)) revoked_servers_.servers.push_back(id);
+  }
   for (const auto& [path, holder] : holders_) {
-    if (is_revoked(holder.certificate)) ended.push_back(path);
+    if (is_revoked(holder.certificate)) {
+      ended.push_back(path);
+    } else if (!path.channel && !holder.server && revoked_servers_.servers.size() > servers_before) {
+      transport_.send(path.connection, revoked_servers_);
+    }
   }
   return ended;
+}
+
+void Gatekeeper::on_hello(const wire::PeerHello& hello) {
+  unheeded_[hello.from] = {hello.revoked.begin(), hello.revoked.end()};
+  passwords_shown_[hello.from].insert(hello.passwords.begin(), hello.passwords.end());
 }
 
 std::vector<Path> Gatekeeper::update(std::shared_ptr<const state::Standing> standing) {
@@ -48,7 +60,9 @@ bool Gatekeeper::on_open(wire::ConnectionId connection) {
   const wire::Peer& peer = *transport_.peer(connection);
   holders_[{connection}] = {peer.name,
                             peer.role == wire::Role::server ? server_named(peer.name) : ServerId{}};
-  return !is_revoked(peer.name);
+  if (is_revoked(peer.name)) return false;
+  if (peer.role != wire::Role::server && !revoked_servers_.servers.empty()) transport_.send(connection, revoked_servers_);
+  return true;
 }
 
 void Gatekeeper::on_close(wire::ConnectionId connection) {
@@ -74,43 +88,16 @@ bool Gatekeeper::is_member(ServerId id) const {
   return id && (raft_.membership().find_any(id) != nullptr || id == raft_.leader());
 }
 
-bool Gatekeeper::hears_raft_from(Instant now, ServerId id, Index applied) {
+bool Gatekeeper::hears_raft_from(Instant now, ServerId id) {
   if (is_member(id)) return true;
   if (raft_.leader()) return false;
-  if (!standing_->removed.contains(id)) return true;
-  // It may have been added again while this server was away.
-  Inquiry& inquiry = inquiries_[id];
-  if (now < inquiry.vouched_until) return true;
-  if (now >= inquiry.next_question + kMemory) inquiry.began = now;
-  if (now >= inquiry.next_question) {
-    inquiry.next_question = now + kInquiryPeriod;
-    ask_members_about(id, applied);
+  const std::optional<uint64_t> password = raft_.password();
+  if (!password || passwords_shown_[id].contains(*password)) return true;
+  if (now >= next_complaint_) {
+    next_complaint_ = now + kComplaintPeriod;
+    log::warning("ignoring server {}, which is no member by this server's log, and lacks that log's password", id.value);
   }
-  // All who know of its return may be gone, and then no quorum can form without it.
-  return now >= inquiry.began + kInquiryPatience && !quorum_denies(now, inquiry);
-}
-
-void Gatekeeper::ask_members_about(ServerId id, Index applied) {
-  const wire::AdminCall question{wire::CallId{id.value}, "vouch",
-                                 fmt::format(R"({{"id":{},"after":{}}})", id.value, applied.value)};
-  for (const consensus::Member& member : raft_.membership().members) {
-    if (member.id != raft_.self()) peers_.send(member.id, question);
-  }
-}
-
-bool Gatekeeper::quorum_denies(Instant now, const Inquiry& inquiry) const {
-  const consensus::Membership& membership = raft_.membership();
-  const auto denies = [&](const consensus::Member& member) {
-    return member.voter && (member.id == raft_.self() || lasts(inquiry.denied_until, member.id, now));
-  };
-  return static_cast<size_t>(std::ranges::count_if(membership.members, denies)) >= membership.quorum();
-}
-
-void Gatekeeper::on_reply(Instant now, wire::ConnectionId connection, const wire::AdminReply& reply) {
-  const auto inquiry = inquiries_.find(ServerId{reply.tag.value});
-  if (inquiry == inquiries_.end()) return;
-  if (reply.status == Status::ok) inquiry->second.vouched_until = now + kMemory;
-  if (reply.status == Status::invalid) inquiry->second.denied_until[server_of(connection)] = now + kMemory;
+  return false;
 }
 
 uint64_t Gatekeeper::origin() const {

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "consensus/raft.h"
+#include "server/host.h"
 #include "server/leader/path.h"
 #include "server/peers.h"
 #include "state/notes.h"
@@ -16,9 +17,10 @@ namespace larch::server {
 // Decides who, of those that the cluster's authority has signed for, may still be heard.
 class Gatekeeper {
  public:
-  Gatekeeper(const consensus::Raft& raft, const wire::Transport& transport, Peers& peers,
+  Gatekeeper(const consensus::Raft& raft, wire::Transport& transport, Host& host, Peers& peers,
              std::shared_ptr<const state::Standing> standing)
-      : raft_(raft), transport_(transport), peers_(peers) {
+      : raft_(raft), transport_(transport), host_(host), peers_(peers) {
+    revoke(host.kept_revocations());
     update(std::move(standing));
   }
 
@@ -26,7 +28,7 @@ class Gatekeeper {
   // Returns the open connections and relayed channels whose certificates this revokes.
   std::vector<Path> update(std::shared_ptr<const state::Standing> standing);
   // This server's store may be hours behind, and it may even lead meanwhile. So servers tell each other.
-  void on_hello(const wire::PeerHello& hello) { unheeded_[hello.from] = hello.revoked; }
+  void on_hello(const wire::PeerHello& hello);
   // Like update(), for what that server has told, once it is known to be a member.
   std::vector<Path> heed(ServerId id);
   bool is_revoked(const std::string& certificate) const { return revoked_.contains(certificate); }
@@ -42,10 +44,8 @@ class Gatekeeper {
 
   // Only a member may relay, copy files or ask anything.
   bool is_member(ServerId id) const;
-  // A server that has fallen behind must also hear members that it doesn't know of yet.
-  bool hears_raft_from(Instant now, ServerId id, Index applied);
-  // Another member's answer to what that asked.
-  void on_reply(Instant now, wire::ConnectionId connection, const wire::AdminReply& reply);
+  // A server that has fallen behind must also hear members that it doesn't know of yet. They know its password.
+  bool hears_raft_from(Instant now, ServerId id);
 
   // Servers whose logs don't begin with the same data must never exchange entries. Zero, on a server with no
   // data yet, goes with any.
@@ -58,27 +58,20 @@ class Gatekeeper {
     std::string certificate;
     ServerId server;
   };
-  // Into whether a removed server is a member again.
-  struct Inquiry {
-    Instant began;
-    Instant next_question;
-    Instant vouched_until;
-    std::map<ServerId, Instant> denied_until;
-  };
 
-  template <class Names>
-  std::vector<Path> revoke(const Names& certificates);
-  void ask_members_about(ServerId id, Index applied);
-  bool quorum_denies(Instant now, const Inquiry& inquiry) const;
+  std::vector<Path> revoke(const std::set<std::string>& certificates);
 
   const consensus::Raft& raft_;
-  const wire::Transport& transport_;
+  wire::Transport& transport_;
+  Host& host_;
   Peers& peers_;
   std::shared_ptr<const state::Standing> standing_;
   std::set<std::string> revoked_;  // By the standing, or on a member's word.
-  std::map<ServerId, std::vector<std::string>> unheeded_;
+  wire::RevokedServers revoked_servers_;
+  std::map<ServerId, std::set<std::string>> unheeded_;
+  std::map<ServerId, std::set<uint64_t>> passwords_shown_;
   std::map<Path, Holder> holders_;
-  std::map<ServerId, Inquiry> inquiries_;
+  Instant next_complaint_;
   std::map<ServerId, Instant> foreign_until_;
 };
 

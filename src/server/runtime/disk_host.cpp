@@ -101,7 +101,12 @@ void DiskHost::apply_jobs(std::vector<ApplyJob>& jobs) {
   const auto apply_joined = [&] {
     if (joined.empty()) return;
     const Instant began = BootClock::now();
-    loop_.post([this, applied = replica_->applier.apply(joined)]() mutable {
+    Applied applied = replica_->applier.apply(joined);
+    if (standing_ != applied.outcome.standing) {
+      standing_ = applied.outcome.standing;
+      write_revocations(standing_->revoked);
+    }
+    loop_.post([this, applied = std::move(applied)]() mutable {
       core_->on_applied(BootClock::now(), std::move(applied));
     });
     commit_size_.learn(bytes, BootClock::now() - began);
@@ -244,6 +249,30 @@ std::vector<state::Act> DiskHost::kept_acts() const {
     return codec::decode<std::vector<state::Act>>(storage::read_sealed(folder_.acts_file()));
   } catch (const std::runtime_error& error) {
     log::warning("some operators' actions may be missing from the record: {}", error.what());
+    return {};
+  }
+}
+
+void DiskHost::keep_revocations(const std::set<std::string>& certificates) {
+  applier_.submit(Task([this, certificates] { write_revocations(certificates); }));
+}
+
+// The store has them only after its next flush, and without a leader a restarted server can't replay its log.
+void DiskHost::write_revocations(const std::set<std::string>& certificates) {
+  if (std::ranges::includes(revoked_, certificates)) return;
+  revoked_.insert(certificates.begin(), certificates.end());
+  storage::or_stop(folder_.revocations_file(), [this] {
+    storage::write_sealed(folder_.revocations_file(), codec::encode(std::vector(revoked_.begin(), revoked_.end())));
+  });
+}
+
+std::set<std::string> DiskHost::kept_revocations() const {
+  if (!exists(folder_.revocations_file())) return {};
+  try {
+    const auto kept = codec::decode<std::vector<std::string>>(storage::read_sealed(folder_.revocations_file()));
+    return {kept.begin(), kept.end()};
+  } catch (const std::runtime_error& error) {
+    log::warning("this server may not know of recent revocations until it reaches a member: {}", error.what());
     return {};
   }
 }

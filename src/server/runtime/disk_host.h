@@ -4,6 +4,7 @@
 #include <span>
 #include <variant>
 
+#include "base/random.h"
 #include "base/workers.h"
 #include "config/config.h"
 #include "net/loop.h"
@@ -37,6 +38,9 @@ class DiskHost final : public Host, private net::Loop::Poller {
   void run_admin(wire::ConnectionId connection, wire::AdminCall call) override;
   void keep_acts(const std::vector<state::Act>& unlogged) override;
   std::vector<state::Act> kept_acts() const override;
+  void keep_revocations(const std::set<std::string>& certificates) override;
+  std::set<std::string> kept_revocations() const override;
+  uint64_t draw_secret() override { return random_number(); }
   void stop(const std::string& why) override;
   void discard(std::shared_ptr<void> garbage) override {
     chores_.submit([garbage = std::move(garbage)] {});
@@ -64,6 +68,7 @@ class DiskHost final : public Host, private net::Loop::Poller {
   void prefetch(std::span<const consensus::Entry> entries);
   void prefetch_all(const Entries& entries);
   void note_disk_reads();
+  void write_revocations(const std::set<std::string>& certificates);
   void install_snapshot();
   void send_reply(wire::ConnectionId connection, wire::AdminReply reply);
   void reply(wire::ConnectionId connection, wire::CallId tag, const std::function<std::string()>& body);
@@ -82,7 +87,10 @@ class DiskHost final : public Host, private net::Loop::Poller {
   std::atomic<Instant> prefetch_until_{};
   std::atomic<ServerId> leader_;        // The last that was known.
   std::optional<Index> first_written_;  // Earlier entries are replayed from the log of the last start.
-  CommitSize commit_size_;              // The applying thread's.
+  // The applying thread's.
+  CommitSize commit_size_;
+  std::shared_ptr<const state::Standing> standing_;
+  std::set<std::string> revoked_ = DiskHost::kept_revocations();
 
   // Each stops before those above it, which it may hand work to.
   Chores chores_;

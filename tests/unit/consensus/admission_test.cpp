@@ -207,5 +207,114 @@ TEST(Forcing, EndsOnceThereIsALeader) {
   EXPECT_FALSE(elects(story));
 }
 
+// Server 1 is down, and server 3 leads by force, but has yet to reach the empty server 2 with any entry.
+void force_and_stall(Story& story) {
+  ASSERT_TRUE(story.write(1, "chart"));
+  story.run(100ms);
+  story.kill(1);
+  story.reboot(2, Story::Folder{});
+  story.reboot(3);
+  story.drop = [](const Message& message) { return std::holds_alternative<Append>(message.body); };
+  for (const uint64_t id : {2, 3}) story.raft(id).force({{{2}, {3}}, Term{1000}});
+  ASSERT_TRUE(elects(story));
+  story.run(20ms);
+}
+
+TEST(Forcing, OutlastsACutOrRestartOfEitherServerUntilAQuorumIsVerified) {
+  for (const uint64_t restarted : {0, 2, 3}) {
+    Story story(3);
+    force_and_stall(story);
+    story.isolate({3});
+    if (restarted != 0) story.restart(restarted);
+    story.run(2s);
+    story.heal();
+    EXPECT_TRUE(story.run_until([&] { return story.has(2, "chart"); })) << restarted;
+  }
+}
+
+TEST(Forcing, DoesNotComeBackWithAnOldDiskOfItsLeader) {
+  Story story(3);
+  force_and_stall(story);
+  const Story::Folder old = story.server(3).folder;
+  // Server 2 hears of nothing after the forced leader's first entry, so it still holds the forcing.
+  story.drop = [](const Message& message) { return message.to.value == 2 && !message.forced; };
+  ASSERT_TRUE(story.run_until([&] { return story.raft(3).commit_index() == story.raft(3).last_index(); }));
+  story.reboot(3, old);
+  story.heal();
+  EXPECT_FALSE(elects(story));
+}
+
+TEST(Forcing, EndsWithTheFirstCommit) {
+  Story story(3);
+  force_and_stall(story);
+  story.heal();
+  ASSERT_TRUE(story.write(3, "after"));
+  story.run(100ms);
+  story.restart(3);
+  story.reboot(2, Story::Folder{});
+  EXPECT_FALSE(elects(story));
+}
+
+// Servers 1 and 2 vote, and server 4 is being added.
+void add_to_two_voters(Story& story) {
+  ASSERT_TRUE(story.run_until([&] { return story.raft(1).remove_member({3}) == Change::ok; }));
+  story.kill(3);
+  story.raft(1).add_member({4}, "host4");
+  ASSERT_TRUE(story.write(1, "chart"));
+}
+
+TEST(Promotion, TwoVotersSurviveALostDiskWhileAThirdIsBeingAdded) {
+  Story story(3);
+  add_to_two_voters(story);
+  story.kill(2);
+  story.run(3s);
+  story.reboot(2, Story::Folder{});
+  story.start(4);
+  EXPECT_TRUE(story.run_until([&] { return story.has(2, "chart"); }, 30s));
+}
+
+TEST(Promotion, AVoterThatMayHaveMissedItDoesNotLeadTwoEmptyServers) {
+  Story story(3);
+  add_to_two_voters(story);
+  story.drop = [&](const Message& message) {
+    return message.to.value == 2 && story.raft(1).membership().is_voter({4});
+  };
+  story.start(4);
+  ASSERT_TRUE(story.run_until([&] { return story.raft(1).add_member({4}, "host4") == Change::ok; }));
+  ASSERT_TRUE(story.write(1, "on 1 and 4"));
+  ASSERT_FALSE(story.raft(2).membership().is_voter({4}));
+  story.reboot(1, Story::Folder{});
+  story.reboot(4, Story::Folder{});
+  story.heal();
+  EXPECT_FALSE(elects(story));
+}
+
+TEST(Removal, TwoOfFourDoNotLeadTwoEmptyServersThatMayHaveGoneOn) {
+  Story story(4);
+  story.isolate({2, 3});
+  story.raft(1).remove_member({3});
+  ASSERT_TRUE(story.write(1, "on 1 and 4"));
+  story.reboot(1, Story::Folder{});
+  story.reboot(4, Story::Folder{});
+  story.heal();
+  EXPECT_FALSE(elects(story));
+}
+
+TEST(Passwords, AServerThatWasRemovedIsNotSentTheNext) {
+  Story story(3);
+  const auto renews = [&](uint64_t password) {
+    if (!story.run_until([&] { return story.raft(1).wants_password(); })) return false;
+    story.raft(1).add_password(password);
+    return story.run_until([&] { return story.raft(2).password() == password; });
+  };
+  ASSERT_TRUE(renews(71));
+  EXPECT_FALSE(story.raft(1).wants_password());
+  story.raft(1).remove_member({3});
+  ASSERT_TRUE(renews(72));
+  story.run(1s);
+  EXPECT_EQ(story.raft(2).membership().passwords.all, (std::vector<uint64_t>{71, 72}));
+  EXPECT_EQ(story.raft(3).membership().passwords.all, std::vector<uint64_t>{71});
+}
+
 }  // namespace
 }  // namespace larch::consensus

@@ -14,6 +14,7 @@ struct IdleHost final : Host {
   void scout(Scouting /*scouting*/) override {}
   void read(std::vector<ReadJobPtr> /*jobs*/) override {}
   void fetch_snapshot(const consensus::FetchSnapshot& /*fetch*/) override {}
+  uint64_t draw_secret() override { return 1; }
   void preview(Preview /*preview*/) override {}
   void run_admin(wire::ConnectionId /*connection*/, wire::AdminCall /*call*/) override {}
   void stop(const std::string& /*why*/) override {}

@@ -72,7 +72,7 @@ class Recording {
     if (marked) entry.inputs.push_back({kAttachment, MarkForVerify{{log.size()}}});
     const Outcome& outcome = driver_.apply_entry(entry);
     count_replies(outcome);
-    for (const wire::Credentials& opened : outcome.opened) clients_[opened.id] = {opened};
+    for (const OpenSession& opened : outcome.opened) clients_[opened.id] = {{opened.id, 1}};
     while (clients_.size() > 10) clients_.erase(clients_.begin());
     log.push_back({entry, answers_in(outcome), summary_of(outcome),
                    marked ? driver_.machine().take_digest_job({log.size()})() : ""});
