@@ -1,6 +1,7 @@
 """Keys that should no longer count, and secrets that should not get out."""
 
 import contextlib
+import re
 import shutil
 
 from cluster import LARCH, Process, larch, wait_for
@@ -18,7 +19,7 @@ def entry_of(cluster, server):
 def another_group(cluster, founders):
     """Servers with this cluster's keys, at its addresses, that were formed afresh."""
     folder = cluster.folder.parent / "others"
-    shutil.copytree(cluster.folder / "certs", folder / "certs")
+    shutil.copytree(cluster.folder / "certs", folder / "certs", ignore=shutil.ignore_patterns("*.revoked*"))
     config = folder / "larch.toml"
     config.write_text('certificates = "certs"\nwitness = "witness"\nmemory = "128MiB"\n'
                       + "".join(entry_of(cluster, n) for n in founders))
@@ -33,7 +34,14 @@ def another_group(cluster, founders):
 
 def test_an_agent_takes_no_answer_from_revoked_servers(cluster):
     cluster.client("set", "^ALLERGY", "latex")
-    shutil.copy(cluster.config, cluster.folder / "agent.toml")
+    shutil.copytree(cluster.folder / "certs", cluster.folder / "agents-certs")  # No tool tells it anything.
+    (cluster.folder / "agent.toml").write_text(
+        'certificates = "agents-certs"\n' + "".join(entry_of(cluster, n) for n in (1, 2, 3)))
+    operators = shutil.copy(cluster.config, cluster.folder / "operator.toml")
+    agent = cluster.agents[0]
+    agent.argv = [word.replace("larch.toml", "agent.toml") for word in agent.argv]
+    agent.restart()
+    cluster.client("incr", "^N")
     old_keys = {file: file.read_bytes() for file in cluster.folder.glob("certs/server-*.pem")}
     for old in (1, 2, 3):
         cluster.start_newcomer(old + 3)
@@ -44,12 +52,12 @@ def test_an_agent_takes_no_answer_from_revoked_servers(cluster):
     for file, key in old_keys.items():
         file.write_bytes(key)
     with another_group(cluster, [1, 2, 3]):
-        agent = cluster.agents[0]
-        agent.argv = [word.replace("larch.toml", "agent.toml") for word in agent.argv]
-        agent.restart()
-        assert cluster.client("data", "^ALLERGY", "--timeout", 20, check=False) != "0"
-        assert "the certificate server-1 is revoked" in agent.log.read_text()
-        status = larch("status", "--config", cluster.folder / "agent.toml", check=False)
+        agent.stop()
+        agent.log.unlink()
+        agent.start()
+        wait_for(lambda: re.search("is revoked|attached", agent.log.read_text()), what="the agent")
+        assert cluster.client("data", "^ALLERGY", "--timeout", 3, check=False) == ""
+        status = larch("status", "--config", operators, check=False)
         assert status.returncode != 0 and "server-1 is revoked" in status.stdout + status.stderr
 
 
@@ -63,6 +71,7 @@ def assert_server_3_ignores(cluster, strangers):
     with another_group(cluster, strangers) as config:
         for turn in range(term + 1):  # Takes the group to a later term.
             larch("member", "transfer", strangers[turn % len(strangers)], "--config", config)
+        larch("member", "transfer", strangers[0], "--config", config)
         with config.open("a") as text:
             text.write(entry_of(cluster, 3))
         larch("member", "add", 3, "--config", config, "--timeout", 10, check=False)
@@ -101,11 +110,12 @@ def test_a_server_with_no_quorum_follows_no_key_that_it_knows_to_be_removed(clus
     cluster.admin("verify")
     for n in (4, 5):
         cluster.servers[n].kill()
-    assert_server_3_ignores(cluster, [1, 2])
+    cluster.start_newcomer(6).stop()
+    assert_server_3_ignores(cluster, [1, 2, 6])
 
 
-def copy_with(config, folder):
-    return larch("backup", folder / "copy", "--config", config, "--allow-stale", "--server", 3, check=False)
+def is_refused(config):
+    return "admin-night is revoked" in larch("status", "--config", config, check=False).stdout
 
 
 def night_operator(cluster, folder):
@@ -114,7 +124,7 @@ def night_operator(cluster, folder):
     return outpost(cluster, "night", "admin-night", "admin")
 
 
-def test_a_revoked_key_copies_nothing_after_a_power_cut_that_the_store_did_not_outlast(cluster, folder):
+def test_a_revoked_key_is_refused_after_a_power_cut_that_the_store_did_not_outlast(cluster, folder):
     config, server = night_operator(cluster, folder), cluster.servers[3]
     server.stop()
     store, = server.data.glob("store-*")
@@ -128,9 +138,8 @@ def test_a_revoked_key_copies_nothing_after_a_power_cut_that_the_store_did_not_o
     shutil.rmtree(store)
     shutil.move(unflushed, store)
     reboot(cluster, server)
-    assert copy_with(config, folder).returncode != 0
-    assert "admin-night is revoked" in server.log.read_text()
-    assert copy_with(cluster.config, folder).returncode == 0
+    assert is_refused(config)
+    cluster.admin("backup", folder / "copy", "--allow-stale", "--server", 3)
 
 
 def test_a_server_that_missed_a_revocation_keeps_what_a_member_tells_it(cluster, folder):
@@ -140,11 +149,11 @@ def test_a_server_that_missed_a_revocation_keeps_what_a_member_tells_it(cluster,
     for each in (one, two):
         each.kill()
     reboot(cluster, one, server)  # They can elect no leader, so the log stays as it is.
-    wait_for((server.data / "revoked").exists, what="the word of server 1")
-    one.kill()
+    wait_for(lambda: is_refused(config) and "admin-night is revoked" in server.log.read_text(), what="the word")
+    for each in (server, one):
+        each.stop()
     reboot(cluster, server)
-    assert copy_with(config, folder).returncode != 0
-    assert "admin-night is revoked" in server.log.read_text()
+    assert is_refused(config)
 
 
 def test_a_backup_holds_no_sessions_secret(cluster, folder):

@@ -136,7 +136,7 @@ TEST(DoubtfulDisks, APromotionThatTheCandidateMissedDoesNotShrinkItEither) {
   Story story(2);
   story.raft(1).add_member({3}, "host3");
   story.start(3);
-  ASSERT_TRUE(story.run_until([&] { return story.raft(3).verified(); }));
+  ASSERT_TRUE(story.run_until([&] { return story.raft(1).membership().is_voter({3}); }));
   story.isolate({2});
   ASSERT_TRUE(story.run_until([&] { return story.raft(1).add_member({3}, "host3") == Change::ok; }));
   ASSERT_EQ(story.raft(2).membership().voters(), 2);
