@@ -1,1 +1,1 @@
-larch_library(consensus larch_base)
+larch_library(consensus larch_base dep_xxhash)

@@ -1,5 +1,7 @@
 #include "consensus/disk.h"
 
+#include <xxhash.h>
+
 #include <algorithm>
 
 #include "base/check.h"
@@ -38,9 +40,15 @@ WriteBatch formation(const Membership& founders) {
           .witness = Witness{.term = first.term, .last = first.id()}};
 }
 
+Recovered::Summary Recovered::Summary::of(const Entry& entry) {
+  const std::string_view payload = entry.payload.view();
+  return {entry.term, static_cast<uint32_t>(payload.size()),
+          static_cast<uint32_t>(XXH3_64bits(payload.data(), payload.size())) | 1};
+}
+
 void Recovered::add(const Entry& entry) {
   LARCH_CHECK(entry.index == start.index + entries.size() + 1);
-  entries.push_back({entry.term, static_cast<uint32_t>(entry.payload.size())});
+  entries.push_back(Summary::of(entry));
   if (entry.membership) memberships.push_back(entry);
 }
 

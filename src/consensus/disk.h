@@ -232,6 +232,9 @@ struct Recovered {
   struct Summary {
     Term term;
     uint32_t payload_bytes = 0;
+    uint32_t checksum = 0;  // Of the payload, and never zero.
+
+    static Summary of(const Entry& entry);
   };
 
   HardState hard_state;

@@ -46,7 +46,7 @@ void RaftImpl::on(const Message& message, const Append& append) {
 
   if (contradicts_commit(append.previous, append.commit)) return;
   if (!log_.contains(append.previous)) return refuse(message, append, follower);
-  if (!store_entries(append)) return;
+  if (has_twin(append.previous.index, append.checksum) || !store_entries(append)) return;
   follower.accepted = std::max(follower.accepted, append.previous.index + append.entries.size());
   writes_.note_committed(std::min(append.commit, follower.accepted));
   commit_ = std::max(commit_, std::min(append.commit, follower.accepted));
@@ -73,9 +73,21 @@ bool RaftImpl::contradicts_commit(EntryId theirs, Index their_commit) {
   return true;
 }
 
+// A leader that was put back to a snapshot of its memory makes a second entry with the same index and term.
+bool RaftImpl::has_twin(Index index, uint32_t their_checksum) {
+  const uint32_t own = log_.checksum_at(index);
+  if (own == 0 || their_checksum == 0 || own == their_checksum) return false;
+  effects_.contradicted = index;
+  effects_.by_twin = true;
+  return true;
+}
+
 bool RaftImpl::store_entries(const Append& append) {
   for (const Entry& entry : append.entries) {
-    if (log_.contains(entry.id())) continue;
+    if (log_.contains(entry.id())) {
+      if (has_twin(entry.index, Recovered::Summary::of(entry).checksum)) return false;
+      continue;
+    }
     if (contradicts_commit(entry.id(), append.commit) || entry.index <= commit_) return false;
     if (entry.index <= log_.last().index) {
       log_.cut_from(entry.index);

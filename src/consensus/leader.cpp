@@ -209,7 +209,8 @@ void RaftImpl::send_append(ServerId id, Progress& progress, std::vector<Entry> e
                 .entries = std::move(entries),
                 .commit = commit_,
                 .sent = now_.time_since_epoch(),
-                .oldest = progress.probing && progress.next == log_.start().index + 1};
+                .oldest = progress.probing && progress.next == log_.start().index + 1,
+ .checksum = log_.checksum_at(progress.next - 1)};
   if (!progress.verified && has_voucher(progress))
     append.voucher = Voucher{progress.nonce, progress.voucher_entry};
   progress.next = progress.next + append.entries.size();

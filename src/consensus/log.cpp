@@ -7,7 +7,7 @@
 namespace larch::consensus {
 
 Log::Log(const Recovered& disk) : start_(disk.start) {
-  for (const Recovered::Summary& entry : disk.entries) add_slot(entry.term, entry.payload_bytes);
+  for (const Recovered::Summary& entry : disk.entries) add_slot(entry);
   memberships_[disk.store.index] = disk.store.membership;
   for (const Entry& entry : disk.memberships) {
     if (entry.membership && entry.index > disk.store.index) memberships_[entry.index] = *entry.membership;
@@ -22,6 +22,10 @@ EntryId Log::id_at(Index index) const {
 
 bool Log::contains(EntryId id) const {
   return id.index >= start_.index && id.index <= last().index && id_at(id.index) == id;
+}
+
+uint32_t Log::checksum_at(Index index) const {
+  return index == start_.index ? 0 : slots_.at(index - start_.index - 1).checksum;
 }
 
 EntryId Log::last_within(EntryId bound) const {
@@ -79,13 +83,13 @@ const Membership& Log::membership_at(Index index) const {
   return std::prev(after)->second;
 }
 
-void Log::add_slot(Term term, size_t payload_bytes) {
-  slots_.push_back({term, end_of(last().index) + payload_bytes + kEntryOverhead});
+void Log::add_slot(const Recovered::Summary& entry) {
+  slots_.push_back({entry.term, end_of(last().index) + entry.payload_bytes + kEntryOverhead, entry.checksum});
 }
 
 void Log::append(const Entry& entry) {
   LARCH_CHECK(entry.index == last().index + 1 && entry.term >= last().term);
-  add_slot(entry.term, entry.payload.size());
+  add_slot(Recovered::Summary::of(entry));
   payloads_.push_back(entry.payload);
   if (entry.membership) memberships_[entry.index] = *entry.membership;
 }

@@ -22,6 +22,7 @@ class Log {
   // `index` is from start() to last().
   EntryId id_at(Index index) const;
   bool contains(EntryId id) const;
+  uint32_t checksum_at(Index index) const;  // Of the payload. Zero at start().
   // The last entry with neither a higher index nor a higher term than `bound`, or else start().
   EntryId last_within(EntryId bound) const;
 
@@ -53,9 +54,10 @@ class Log {
   struct Slot {
     Term term;
     uint64_t end = 0;  // The running total of sizes.
+    uint32_t checksum = 0;
   };
 
-  void add_slot(Term term, size_t payload_bytes);
+  void add_slot(const Recovered::Summary& entry);
   uint64_t end_of(Index index) const;
   Index last_ending_by(uint64_t total) const;
 

@@ -51,7 +51,8 @@ struct Append {
   Duration sent{};      // On the leader's clock.
   bool oldest = false;  // The leader has nothing before `previous`: who lacks that needs a snapshot.
   std::optional<Voucher> voucher;
-  LARCH_OPEN_FIELDS(previous, entries, commit, sent, oldest, voucher)
+  uint32_t checksum = 0;  // Of the payload of `previous`. Zero if the leader has dropped that.
+  LARCH_OPEN_FIELDS(previous, entries, commit, sent, oldest, voucher, checksum)
 };
 
 // A heartbeat that says nothing of the log, so that it may pass entries which are slow to arrive.

@@ -29,6 +29,7 @@ struct Effects {
   std::optional<FetchSnapshot> fetch;
   // The leader lacks this committed entry, so acknowledged writes are lost. The server must stop.
   std::optional<Index> contradicted;
+  bool by_twin = false;  // Or rather, it has another with the same index and term.
   Instant wake = kNever;  // Poll again no later than this.
 };
 

@@ -203,6 +203,7 @@ class RaftImpl {
   bool contradicts_commit(EntryId theirs, Index their_commit);
   void on(const Message& message, const Beat& beat);
   Follower* follow(const Message& message, Duration sent);
+  bool has_twin(Index index, uint32_t their_checksum);
   bool store_entries(const Append& append);
   void refuse(const Message& message, const Append& append, Follower& follower);
   void answer_leader(Follower& follower);

@@ -276,6 +276,14 @@ void Core::watch_disk(Instant now) {
 }
 
 Instant Core::carry_out(Instant now, consensus::Effects effects) {
+  if (effects.contradicted && effects.by_twin) {
+    host_.stop(fmt::format(
+        "server {} leads with another entry {} than this server has, in the same term, as when a leader was put "
+        "back to a snapshot of its memory. Keep a copy of this data folder, and see \"A server that contradicts the "
+        "leader\" in the runbook",
+        raft_.leader().value, effects.contradicted->value));
+    return kNever;
+  }
   if (effects.contradicted) {
     host_.stop(
         fmt::format("server {} leads without entry {}, which was committed, so the cluster has lost "

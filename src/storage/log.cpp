@@ -26,7 +26,7 @@ class Summaries {
     if (frame.entries.empty()) return;
     cut_from(frame.entries.front().index);
     for (const Entry& entry : frame.entries) {
-      entries_.push_back({entry.term, static_cast<uint32_t>(entry.payload.size())});
+      entries_.push_back(Recovered::Summary::of(entry));
       if (entry.membership) memberships_.push_back(entry);
     }
   }

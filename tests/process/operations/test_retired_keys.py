@@ -41,7 +41,7 @@ def test_an_agent_takes_no_answer_from_revoked_servers(cluster):
     agent = cluster.agents[0]
     agent.argv = [word.replace("larch.toml", "agent.toml") for word in agent.argv]
     agent.restart()
-    cluster.client("incr", "^N")
+    wait_for(lambda: cluster.client("incr", "^N", check=False), what="the agent")
     old_keys = {file: file.read_bytes() for file in cluster.folder.glob("certs/server-*.pem")}
     for old in (1, 2, 3):
         cluster.start_newcomer(old + 3)

@@ -300,6 +300,35 @@ TEST(Removal, TwoOfFourDoNotLeadTwoEmptyServersThatMayHaveGoneOn) {
   EXPECT_FALSE(elects(story));
 }
 
+// Both stories are the same until the snapshot, so the second's server 1 is the first's, put back.
+void put_leader_back(Story& story, bool after_an_election) {
+  Story snapshot(3);
+  ASSERT_TRUE(story.write(1, "acknowledged"));
+  story.run(after_an_election ? 100ms : 0ms);
+  story.kill(1);
+  story.in_flight.clear();
+  if (after_an_election) {
+    ASSERT_TRUE(elects(story));
+  }
+  story.server(1) = std::move(snapshot.server(1));
+  story.raft(1).propose(Payload("in its place"));
+}
+
+TEST(SnapshotOfMemory, ALeaderThatReusedAnIndexStopsRatherThanKeepItsOwnEntry) {
+  Story story(3);
+  put_leader_back(story, /*after_an_election=*/true);
+  EXPECT_TRUE(story.run_until([&] { return story.server(1).contradicted; }));
+  EXPECT_FALSE(story.has(1, "in its place"));
+  EXPECT_FALSE(story.server(2).contradicted || story.server(3).contradicted);
+  EXPECT_TRUE(story.has(2, "acknowledged"));
+}
+
+TEST(SnapshotOfMemory, FollowersDoNotTakeItsNewEntryForARepeat) {
+  Story story(3);
+  put_leader_back(story, /*after_an_election=*/false);
+  EXPECT_TRUE(story.run_until([&] { return story.server(2).contradicted && story.server(3).contradicted; }));
+}
+
 TEST(Passwords, AServerThatWasRemovedIsNotSentTheNext) {
   Story story(3);
   const auto renews = [&](uint64_t password) {

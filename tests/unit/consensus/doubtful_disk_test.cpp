@@ -136,8 +136,9 @@ TEST(DoubtfulDisks, APromotionThatTheCandidateMissedDoesNotShrinkItEither) {
   Story story(2);
   story.raft(1).add_member({3}, "host3");
   story.start(3);
-  ASSERT_TRUE(story.run_until([&] { return story.raft(1).membership().is_voter({3}); }));
-  story.isolate({2});
+  story.drop = [&](const Message& message) {
+    return message.to.value == 2 && story.raft(1).membership().is_voter({3});
+  };
   ASSERT_TRUE(story.run_until([&] { return story.raft(1).add_member({3}, "host3") == Change::ok; }));
   ASSERT_EQ(story.raft(2).membership().voters(), 2);
   ASSERT_TRUE(story.write(1, "a"));
