@@ -9,9 +9,8 @@
 **Fix.** Forcing no longer verifies anybody. It lets a server win one election with the votes of all the members that answered the tool, in a term beyond reach (`admin/last_resort.cpp`).
 Like a unanimous election, it [bars every earlier process](bug-repointed-name-two-leaders.md).
 
-A fixed leap is too little: two forcings from the same stale disk would meet in one term. So the term is also at least the seconds since 2025. Milliseconds would be safer, but an
-attachment's id has 32 bits for the term.
+A fixed leap is too little: two forcings from the same stale disk would meet in one term. So the term also came from the clock, at first in seconds, which were [too coarse](bug-third-forcing-reuses-term.md).
 
 **Tests.** `Forcing.*`, `LastResort.*`, `test_a_server_that_returns_with_the_lost_writes_stops_and_the_rest_go_on`.
 
-**Cost.** Terms have eight digits afterwards. If a server that answered dies before the election, the tool must be run again. The `force_verified` call has two arguments.
+**Cost.** Terms are long afterwards. If a server that answered dies before the election, the tool must be run again. The `force_verified` call has two arguments.

@@ -10,6 +10,15 @@ The guard misses this if the snapshot is under 10 s old, or if every clock goes 
 **No whole fix is possible with three servers.** Take a second run, in which server 1 crashes at the instant of the snapshot, and the write is never made. If the clocks went back too, servers 2 and 3 hold the same in both runs.
 In the second they must elect a leader, or one crash would stop the cluster. So they do in the first. Putting each write on all three would prevent it, and would also stop writes at one crash.
 
+**A leader is worse, and that was a bug.** The checker of this argument saw that it covered only a follower. A leader that is put back goes on in its term, and makes a second entry with an index that it had used.
+Raft takes the two for one. So with no second failure, and even after the others had elected a new leader, it kept its own entry in place of an acknowledged write, and said nothing.
+Now each `Append` has a checksum of the entry before it, and a follower whose own differs stops with code 65. After an election that is the server that was put back, and nothing is lost.
+If it is back within the election timeout, its followers stop instead, with their logs whole. The cost is one XXH3 of each entry on each server, and 8 bytes of memory.
+`SnapshotOfMemory.*` shows both on the shipped Raft. We can't put a real process back here.
+
+What is left has the same proof. Let server 1 lead, commit with server 2, be put back, and reach server 3 first. Servers 1 and 3 hold the same as if server 2 had crashed at the snapshot, so they must go on, and use the index again.
+Server 2 need only be slow. It stops when it next hears the leader, and so the loss is known.
+
 **What could narrow it.** A threshold under 10 s would catch younger snapshots. But each pause or step of the clock beyond it counts as a reboot, and [that can stop a cluster](bug-k34-every-server-must-return.md) with one server down.
 No threshold catches all. A hypervisor's generation id would, where there is one and the server can read it. We have no hypervisor to try that on.
 

@@ -1,11 +1,17 @@
-# Two voters and an empty learner can't survive one lost disk (open)
+# Two voters and an empty learner couldn't survive one lost disk
 
 **Found by** the simulator's random seeds.
 
-**How it shows.** All three servers run, one has all the data, and there is no leader until an operator uses `force-verified`.
+**How it showed.** All three servers ran, one had all the data, and there was no leader until an operator used `force-verified`.
 
-**Cause.** With an even number of voters, `could_be_quorum` counts empty learners among the lost disks. The learner might have been promoted in an entry that the survivor never saw, and then the two empty servers were a quorum.
+**Cause.** With an even number of voters, `could_be_quorum` counted empty learners among the lost disks. The learner might have been promoted in an entry that the survivor never saw, and then the two empty servers were a quorum.
 
-**Not fixed.** Leaving learners out of that count could lose acknowledged writes. A safe fix must first make every promotion known to the survivor, and was not tried.
+**Fix.** A learner starts as *new*. Once it has caught up, one entry takes that mark away, and only after that has committed does a second promote it. Both of two voters have the first entry, so a survivor that still
+sees the mark knows that the learner never voted. Learners in old logs have no mark, and count as before.
 
-**Test.** The expected failure `KnownIssues.TwoVotersSurviveALostDiskWhileAThirdIsBeingAdded`.
+**Not taken.** Making the promotion itself need the old quorum too would stop a sound cluster after a restart, when nobody knows that it committed.
+
+**Tests.** `Promotion.*`. The simulator's operator no longer forces anything, so every seed must recover by itself.
+`DoubtfulDisks.APromotionThatTheCandidateMissedDoesNotShrinkItEither` now cuts its voter off at the second entry, since the first needs it.
+
+**Cost.** One more entry for each new member.

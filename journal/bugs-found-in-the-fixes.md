@@ -4,10 +4,7 @@ No fix has been tried for these. The causes are the finders', mostly from readin
 
 | Found by the tester of | Bug | Cause, and a way out |
 |---|---|---|
-| Membership | A third forcing reuses a term, and a returning server undoes a write | For 11.5 days `term_beyond_reach` takes the highest term plus a million, and not the clock. Let the clock always choose the remainder. |
-| | *New:* no leader if the forced one is lost during a catch-up | A forcing ends as soon as there is a leader. Keep it, on disk, until a quorum is verified. |
-| | A session whose write a forcing lost is deaf, and keeps its locks | Probably a gap in its request numbers. End such sessions. |
-| | An agent doesn't follow a moved name if its file has a numeric address | `stands_for` ties the member's name to the configured address for good. |
+| Membership | An agent doesn't follow a moved name if its file has a numeric address | `stands_for` ties the member's name to the configured address for good. |
 | Links | A far, thin link is taken for a dead one | The agent's limit on silence is a fixed 800 ms. |
 | | *New:* a link that falls to 1 Mbit/s starves pings, and the client stays with that agent | The allowance has let out 2 MB at the old pace, and `Alive` renews the client's patience without bound. |
 | | A new attachment waits behind the old one's calls | `Attach` and `Detached` drain the whole queue first. |
@@ -30,5 +27,5 @@ The rig and the simulator excuse a session's end when an unlock or close is held
 
 ## Doubts about the limits
 
-The checker of the arguments for K18 to K46 agreed with each, with two doubts. K31's covers only a follower: a leader that is put back before any election might reuse an index with no second failure.
+The checker of the arguments for K18 to K46 agreed with each, with one doubt that is left.
 K39's replay of 20 to 30 s has not been measured again.

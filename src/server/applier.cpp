@@ -45,7 +45,7 @@ Applied Applier::apply(const std::vector<consensus::Entry>& entries) {
   const uint32_t format_before = std::exchange(format_, outcome.format);
   if (format_before != 0 && format_before != format_) store_.start_flush();
   // A restarted server must know whom to refuse before it has replayed its log.
-  const size_t barred = outcome.standing->revoked.size() + outcome.standing->removed.size() + position_.membership.passwords.all.size();
+  const size_t barred = outcome.standing->revoked.size() + position_.membership.passwords.all.size();
   if (std::exchange(barred_, barred) != barred) store_.start_flush();
   pace_flushes(entries.size(), bytes);
   return {position_.index, durable_, bytes, inherited_clear_caches_, std::move(outcome)};

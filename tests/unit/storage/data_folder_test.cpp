@@ -241,11 +241,12 @@ TEST(Witness, IsVoidOnceAnOutsideClockHasLeaptAhead) {
   EXPECT_FALSE(counts_at({101s, 5060s, 9001s}));
 }
 
-TEST(Witness, HoldsTheRoll) {
+TEST(Witness, HoldsTheRollAndAForcing) {
   const Scratch scratch;
   const Witness witness{.term = Term{9},
                         .admission = {Term{5}, Index{40}},
-                        .roll = {{Term{5}}, {{ServerId{2}, {Term{8}, Index{70}}}}}};
+                        .roll = {{Term{5}}, {{ServerId{2}, {Term{8}, Index{70}}}}},
+ .forcing = {{{2}, {3}}, Term{9}, {{3}}}};
   WitnessFile(scratch / "witness", "boot").write(witness);
   EXPECT_EQ(WitnessFile(scratch / "witness", "boot").found(), witness);
 }
