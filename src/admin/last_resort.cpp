@@ -100,8 +100,10 @@ LastResort plan_last_resort(const ClusterStatus& cluster, const std::vector<wire
   });
   if (!unlisted.empty()) {
     plan.account += fmt::format(
-        "These servers answer but are not in your larch.toml, and the disks here may have missed their removal: {}. "
-        "Stop each that was removed, and add any other to the file.\n", fmt::join(unlisted, ", "));
+        "These servers answer but are not in your larch.toml, and the disks here may have missed their "
+        "removal: {}. "
+        "Stop each that was removed, and add any other to the file.\n",
+        fmt::join(unlisted, ", "));
     return plan;
   }
   // Even one with a short log may be the only keeper of some write.
@@ -118,19 +120,24 @@ LastResort plan_last_resort(const ClusterStatus& cluster, const std::vector<wire
     return (!is_present(server) || server.lost_data) &&
            (is_voter(server) || best.known_voters.size() % 2 == 0);
   });
-  plan.account += fmt::format("The cluster would go on from the log of server {}. {}Every open session would end.\n", best.id.value,
-                              risk(best, gone, consensus::least_quorum(best.known_voters.size())));
+  plan.account +=
+      fmt::format("The cluster would go on from the log of server {}. {}Every open session would end.\n",
+                  best.id.value, risk(best, gone, consensus::least_quorum(best.known_voters.size())));
   return plan;
 }
 
-// The clock outruns elections and leaps alike, so this is beyond any earlier forcing, also one that nobody here saw.
+// The clock outruns elections and leaps alike, so this is beyond any earlier forcing, also one that nobody
+// here saw.
 Term term_beyond_reach(const ClusterStatus& cluster, std::chrono::system_clock::time_point now) {
   constexpr std::chrono::sys_days kEpoch = std::chrono::year(2025) / 1 / 1;
   const Term by_clock{static_cast<uint64_t>(std::clamp<int64_t>((now - kEpoch) / 1us, 0, int64_t{1} << 52))};
   Term least;
-  for (const ServerStatus& server : cluster.servers) least = std::max(least, server.term + consensus::kForcedLeap);
+  for (const ServerStatus& server : cluster.servers)
+    least = std::max(least, server.term + consensus::kForcedLeap);
   // A clock that is behind can't put forcings in order, but still keeps them apart.
-  return by_clock >= least ? by_clock : least + static_cast<uint64_t>(now.time_since_epoch() / 1us) % consensus::kForcedLeap;
+  return by_clock >= least
+             ? by_clock
+             : least + static_cast<uint64_t>(now.time_since_epoch() / 1us) % consensus::kForcedLeap;
 }
 
 }  // namespace larch::admin

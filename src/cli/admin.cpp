@@ -143,7 +143,8 @@ void force_verified(Invocation& run) {
               << std::flush;
     if (std::string answer; !std::getline(std::cin, answer) || answer != "yes")
       throw std::runtime_error("nothing was changed");
-    if (admin::plan_last_resort(admin::summarize(run.client.survey()), run.config.addresses()).account != plan.account)
+    if (admin::plan_last_resort(admin::summarize(run.client.survey()), run.config.addresses()).account !=
+        plan.account)
       throw std::runtime_error("the servers have changed meanwhile, so nothing was done; run this again");
   }
   nlohmann::json forcing = {

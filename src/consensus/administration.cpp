@@ -50,7 +50,8 @@ Change RaftImpl::add_member(ServerId id, const std::string& address) {
   if (leader->transfer) return Change::pending;
   // Whatever answers at the new address may have no data, and can't count again without a commit.
   if (current.is_voter(id) && !has_sound_quorum_without(*leader, current, id)) return Change::unsafe;
-  const Index entry = append({}, with_member(current, {id, address, current.is_voter(id), member == nullptr || member->is_new}));
+  const Index entry = append(
+      {}, with_member(current, {id, address, current.is_voter(id), member == nullptr || member->is_new}));
   if (member == nullptr) bar_forerunners(id, entry);
   return Change::pending;
 }
@@ -75,8 +76,8 @@ bool RaftImpl::wants_password() const {
   const Leader* leader = leading();
   if (leader == nullptr) return false;
   const Membership& current = log_.membership();
-  return (current.passwords.all.empty() || current.passwords.is_spent) && !current.leaving && current.find(self_) != nullptr && !leader->transfer &&
-         membership_settled(*leader);
+  return (current.passwords.all.empty() || current.passwords.is_spent) && !current.leaving &&
+         current.find(self_) != nullptr && !leader->transfer && membership_settled(*leader);
 }
 
 void RaftImpl::add_password(uint64_t password) {

@@ -41,16 +41,19 @@ void RaftImpl::bar_forerunners(ServerId server, Index entry) {
 
 void RaftImpl::force(Forcing forcing) {
   // The others may have been told first, and have held the election already.
-  if (forcing.term == writes_.forcing().term || (leader() && forcing.term != term()) || leading() != nullptr) return;
+  if (forcing.term == writes_.forcing().term || (leader() && forcing.term != term()) || leading() != nullptr)
+    return;
   if (leader()) forcing.heirs = {leader()};
   writes_.set_forcing(std::move(forcing));
 }
 
-// That server leads, or may do so with our vote. Unless it holds our forcing, the cluster has gone on without it.
+// That server leads, or may do so with our vote. Unless it holds our forcing, the cluster has gone on without
+// it.
 void RaftImpl::note_heir(ServerId server, Term forced) {
   if (!writes_.forcing().term) return;
   Forcing forcing = writes_.forcing();
-  if (forced != forcing.term || std::ranges::count(forcing.present, server) == 0) return writes_.set_forcing({});
+  if (forced != forcing.term || std::ranges::count(forcing.present, server) == 0)
+    return writes_.set_forcing({});
   if (std::ranges::count(forcing.heirs, server) == 0) forcing.heirs.push_back(server);
   writes_.set_forcing(std::move(forcing));
 }

@@ -20,8 +20,8 @@ struct Member {
   ServerId id;
   std::string address;  // host:port
   bool voter = true;    // Else a learner.
-  // A learner that can't be promoted until a committed entry has taken this mark away. So whoever still has the
-  // mark knows that it has never voted.
+  // A learner that can't be promoted until a committed entry has taken this mark away. So whoever still has
+  // the mark knows that it has never voted.
   bool is_new = false;
   bool operator==(const Member&) const = default;
 
@@ -39,7 +39,8 @@ struct Member {
   }
 };
 
-// Random numbers that only members learn. By them a server that was away knows the members that were added since.
+// Random numbers that only members learn. By them a server that was away knows the members that were added
+// since.
 struct Passwords {
   std::vector<uint64_t> all;  // Oldest first.
   bool is_spent = false;      // A server that knows the last has been removed.
@@ -80,7 +81,8 @@ struct Membership {
   size_t quorum() const;
 };
 
-// The quorum once one of so many voters is removed. That is enough to commit the removal, and all that follows.
+// The quorum once one of so many voters is removed. That is enough to commit the removal, and all that
+// follows.
 constexpr size_t least_quorum(size_t voters) { return std::max<size_t>(2, (voters + 1) / 2); }
 
 // Immutable bytes, shared by the log, the disk thread, messages and the state machine. Encodes as a string.
@@ -172,7 +174,8 @@ struct Forcing {
   // All must vote, so that the winner has the best log and every deposit among them.
   std::vector<ServerId> present;
   Term term;  // Beyond any that the other servers may have reached. Zero if there is no forcing.
-  // Those that may have led since. Each must vote while it still holds the forcing, and so has committed nothing.
+  // Those that may have led since. Each must vote while it still holds the forcing, and so has committed
+  // nothing.
   std::vector<ServerId> heirs;
   LARCH_FIELDS(present, term, heirs)
   bool operator==(const Forcing&) const = default;

@@ -159,7 +159,7 @@ Message RaftImpl::envelope(ServerId to, decltype(Message::body) body) const {
           term(),          nonce_,
           trust_,          request ? own_address_ : std::string(),
           std::move(body), writes_.admission(),
-          writes_.roll(), writes_.forcing().term};
+          writes_.roll(),  writes_.forcing().term};
 }
 
 void RaftImpl::send(ServerId to, decltype(Message::body) body) {

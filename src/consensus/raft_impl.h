@@ -192,7 +192,9 @@ class RaftImpl {
   const Member* own_seat() const;
   bool may_stand() const;
   void start_poll();
-  Tally::Vote own_vote() const { return {self_, nonce_, trust_, writes_.admission(), writes_.forcing().term}; }
+  Tally::Vote own_vote() const {
+    return {self_, nonce_, trust_, writes_.admission(), writes_.forcing().term};
+  }
   void start_election(Ballot ballot, bool admits_anew = false);
   void request_votes(Ballot ballot, Term term);
   void count_own_vote(Candidate& candidate);

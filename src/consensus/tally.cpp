@@ -5,8 +5,8 @@
 namespace larch::consensus {
 
 bool could_be_quorum(const Membership& membership, const std::vector<ServerId>& bad) {
-  // The quorum may be of a membership that is one change further on. From an even number of voters, a promotion
-  // leaves it as large as it was, and a removal makes it smaller.
+  // The quorum may be of a membership that is one change further on. From an even number of voters, a
+  // promotion leaves it as large as it was, and a removal makes it smaller.
   size_t voters = 0;
   size_t learners = 0;
   for (const Member& member : membership.everyone()) {
@@ -46,9 +46,11 @@ bool Tally::has_trusted_quorum(const Membership& membership, const Roll& roll) c
 bool Tally::satisfies(const Membership& membership, const Forcing& forcing) const {
   const size_t voters =
       std::ranges::count_if(votes_, [&](const Vote& vote) { return membership.is_voter(vote.voter); });
-  return forcing.term && voters >= membership.quorum() && std::ranges::all_of(forcing.present, [&](ServerId id) {
+  return forcing.term && voters >= membership.quorum() &&
+         std::ranges::all_of(forcing.present, [&](ServerId id) {
            const auto vote = std::ranges::find(votes_, id, &Vote::voter);
-           return vote != votes_.end() && (vote->forced == forcing.term || std::ranges::count(forcing.heirs, id) == 0);
+           return vote != votes_.end() &&
+                  (vote->forced == forcing.term || std::ranges::count(forcing.heirs, id) == 0);
          });
 }
 

@@ -91,8 +91,9 @@ WriteQueue::Sealed WriteQueue::seal(EntryId last) {
   open_.reset();
   if (std::exchange(deposits_changed_, false)) sealed.batch.deposits = deposits_;
   if (witnessing_)
-    sealed.batch.witness = Witness{
-        state_.term, state_.vote, last, deposits_.last, std::min(committed_, last.index), admission_, roll_, forcing_};
+    sealed.batch.witness =
+        Witness{state_.term, state_.vote, last,    deposits_.last, std::min(committed_, last.index),
+                admission_,  roll_,       forcing_};
   return sealed;
 }
 

@@ -164,14 +164,16 @@ class Network::Hub final : public Loop::Poller, public Connection::Owner {
   }
 
   Revocations* revocations_for(const Connection& connection) const {
-    return options_.tls && connection.peer().role == wire::Role::server ? options_.tls->revocations() : nullptr;
+    return options_.tls && connection.peer().role == wire::Role::server ? options_.tls->revocations()
+                                                                        : nullptr;
   }
 
   bool refuse_if_revoked(Connection& connection) const {
     const Revocations* revocations = revocations_for(connection);
     if (revocations == nullptr || !revocations->covers(connection.peer())) return false;
     const std::string& name = connection.peer().name;
-    connection.fail(fmt::format("the certificate {} is revoked ({})", name, revocations->mark_of(name).string()));
+    connection.fail(
+        fmt::format("the certificate {} is revoked ({})", name, revocations->mark_of(name).string()));
     return true;
   }
 

@@ -21,14 +21,16 @@ void Revocations::add(ServerId server) {
   try {
     if (told_.insert(name).second && !exists(mark_of(name))) replace_file(mark_of(name), "");
   } catch (const std::system_error& error) {
-    log::warning("{} is revoked, but the next start won't know until a member says so: {}", name, error.what());
+    log::warning("{} is revoked, but the next start won't know until a member says so: {}", name,
+                 error.what());
   }
 }
 
 bool Revocations::covers(const wire::Peer& peer) const {
   const std::lock_guard lock(mutex_);
   std::error_code unreadable;
-  return peer.role == wire::Role::server && (told_.contains(peer.name) || exists(mark_of(peer.name), unreadable));
+  return peer.role == wire::Role::server &&
+         (told_.contains(peer.name) || exists(mark_of(peer.name), unreadable));
 }
 
 }  // namespace larch::net

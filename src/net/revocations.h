@@ -10,9 +10,9 @@
 
 namespace larch::net {
 
-// The servers that an agent or tool has been told are revoked. Each leaves an empty file beside the authority's
-// certificate, so that the next start knows too. The file names the cluster, as a restore's may take its place.
-// Thread-safe.
+// The servers that an agent or tool has been told are revoked. Each leaves an empty file beside the
+// authority's certificate, so that the next start knows too. The file names the cluster, as a restore's may
+// take its place. Thread-safe.
 class Revocations {
  public:
   explicit Revocations(const std::filesystem::path& authority);
@@ -24,7 +24,7 @@ class Revocations {
  private:
   const std::filesystem::path folder_;
   const std::string cluster_;
-  mutable std::mutex mutex_;  // Guards told_.
+  mutable std::mutex mutex_;    // Guards told_.
   std::set<std::string> told_;  // The folder may be read-only.
 };
 

@@ -140,9 +140,7 @@ void Core::on_raft_frame(Instant now, wire::ConnectionId connection, const wire:
   const ServerId from = message.from;
   if (message.to != raft_.self()) return turn_away(now, connection, "that server is not at this address");
   if (from != gatekeeper_.server_of(connection)) return turn_away(now, connection, kImpostor);
-  if (!gatekeeper_.hears_raft_from(now, from) ||
-      !gatekeeper_.shares_origin(now, from, frame.origin))
-    return;
+  if (!gatekeeper_.hears_raft_from(now, from) || !gatekeeper_.shares_origin(now, from, frame.origin)) return;
   if (!peers_.leads_to(connection, from)) return raft_.on_unproven(message);
   peers_.heard_from(from);
   if (frame.clock) clocks_.on_reading(from, *frame.clock);
@@ -277,11 +275,13 @@ void Core::watch_disk(Instant now) {
 
 Instant Core::carry_out(Instant now, consensus::Effects effects) {
   if (effects.contradicted && effects.by_twin) {
-    host_.stop(fmt::format(
-        "server {} leads with another entry {} than this server has, in the same term, as when a leader was put "
-        "back to a snapshot of its memory. Keep a copy of this data folder, and see \"A server that contradicts the "
-        "leader\" in the runbook",
-        raft_.leader().value, effects.contradicted->value));
+    host_.stop(
+        fmt::format("server {} leads with another entry {} than this server has, in the same term, as when a "
+                    "leader was put "
+                    "back to a snapshot of its memory. Keep a copy of this data folder, and see \"A server "
+                    "that contradicts the "
+                    "leader\" in the runbook",
+                    raft_.leader().value, effects.contradicted->value));
     return kNever;
   }
   if (effects.contradicted) {

@@ -57,7 +57,8 @@ void Peers::tell_passwords(ServerId id, Peer& peer) {
 }
 
 void Peers::greet(const Peer& peer, wire::ConnectionId connection) {
-  if (connection) transport_.send(connection, wire::PeerHello{raft_.self(), peer.own_call, revoked_, peer.passwords});
+  if (connection)
+    transport_.send(connection, wire::PeerHello{raft_.self(), peer.own_call, revoked_, peer.passwords});
 }
 
 void Peers::on_hello(Instant now, wire::ConnectionId connection, const wire::PeerHello& hello) {

@@ -12,7 +12,8 @@ namespace {
 constexpr size_t kMaxEscrowedSetInFormat3 = 4096;
 
 Result ended(const Session& session) {
-  if (session.doomed()) return Result::failure(Status::expired, "a deferred write or unlock failed, or an election was forced");
+  if (session.doomed())
+    return Result::failure(Status::expired, "a deferred write or unlock failed, or an election was forced");
   return Result::failure(Status::expired, session.progress.phase == Phase::closed
                                               ? "the session was closed"
                                               : "the session's lease ran out");

@@ -35,8 +35,7 @@ uint64_t digest_in(Table table, const Session::Identity& row) {
 
 OpenSession Session::summary() const {
   const wire::Owner& owner = identity.owner;
-  return {id, secret,
-          XXH3_64bits_withSeed(owner.machine.data(), owner.machine.size(), owner.process),
+  return {id, secret, XXH3_64bits_withSeed(owner.machine.data(), owner.machine.size(), owner.process),
           progress.used};
 }
 
@@ -97,7 +96,8 @@ void SessionTable::begin_anew(SessionId last_used) {
 
 Session& SessionTable::open(const wire::Open& open, ClusterTime now) {
   const Table table = ledger_.format() >= kFormat5 ? Table::identities : Table::plain_identities;
-  const Session::Identity row{table == Table::identities ? digest_of(open.secret) : open.secret, open.nonce, now, open.owner};
+  const Session::Identity row{table == Table::identities ? digest_of(open.secret) : open.secret, open.nonce,
+                              now, open.owner};
   Session& session = add(++counters_.last_id, row, table);
   session.progress.deadline = now + lease_length();
   session.lease = leases_.insert(leases_.end(), &session);

@@ -77,7 +77,9 @@ Servers packed(const std::vector<ServerId>& ids) {
   return servers;
 }
 
-std::vector<ServerId> unpacked(const Servers& servers) { return {servers.begin(), std::ranges::find(servers, ServerId{})}; }
+std::vector<ServerId> unpacked(const Servers& servers) {
+  return {servers.begin(), std::ranges::find(servers, ServerId{})};
+}
 
 }  // namespace
 

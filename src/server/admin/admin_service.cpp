@@ -51,7 +51,8 @@ consensus::Forcing forcing_in(const nlohmann::json& arguments) {
   consensus::Forcing forcing{.term = {arguments.at("term").get<uint64_t>()}};
   for (const uint64_t id : arguments.at("present")) forcing.present.push_back({id});
   if (forcing.term > kHighestForcedTerm) throw Error(Status::invalid, "that term is too high");
-  if (forcing.present.size() > consensus::kMaxMembers) throw Error(Status::invalid, "no cluster has so many members");
+  if (forcing.present.size() > consensus::kMaxMembers)
+    throw Error(Status::invalid, "no cluster has so many members");
   return forcing;
 }
 

@@ -61,7 +61,8 @@ bool Gatekeeper::on_open(wire::ConnectionId connection) {
   holders_[{connection}] = {peer.name,
                             peer.role == wire::Role::server ? server_named(peer.name) : ServerId{}};
   if (is_revoked(peer.name)) return false;
-  if (peer.role != wire::Role::server && !revoked_servers_.servers.empty()) transport_.send(connection, revoked_servers_);
+  if (peer.role != wire::Role::server && !revoked_servers_.servers.empty())
+    transport_.send(connection, revoked_servers_);
   return true;
 }
 
@@ -95,7 +96,8 @@ bool Gatekeeper::hears_raft_from(Instant now, ServerId id) {
   if (!password || passwords_shown_[id].contains(*password)) return true;
   if (now >= next_complaint_) {
     next_complaint_ = now + kComplaintPeriod;
-    log::warning("ignoring server {}, which is no member by this server's log, and lacks that log's password", id.value);
+    log::warning("ignoring server {}, which is no member by this server's log, and lacks that log's password",
+                 id.value);
   }
   return false;
 }

@@ -44,7 +44,8 @@ class Gatekeeper {
 
   // Only a member may relay, copy files or ask anything.
   bool is_member(ServerId id) const;
-  // A server that has fallen behind must also hear members that it doesn't know of yet. They know its password.
+  // A server that has fallen behind must also hear members that it doesn't know of yet. They know its
+  // password.
   bool hears_raft_from(Instant now, ServerId id);
 
   // Servers whose logs don't begin with the same data must never exchange entries. Zero, on a server with no

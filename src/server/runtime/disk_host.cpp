@@ -262,17 +262,20 @@ void DiskHost::write_revocations(const std::set<std::string>& certificates) {
   if (std::ranges::includes(revoked_, certificates)) return;
   revoked_.insert(certificates.begin(), certificates.end());
   storage::or_stop(folder_.revocations_file(), [this] {
-    storage::write_sealed(folder_.revocations_file(), codec::encode(std::vector(revoked_.begin(), revoked_.end())));
+    storage::write_sealed(folder_.revocations_file(),
+                          codec::encode(std::vector(revoked_.begin(), revoked_.end())));
   });
 }
 
 std::set<std::string> DiskHost::kept_revocations() const {
   if (!exists(folder_.revocations_file())) return {};
   try {
-    const auto kept = codec::decode<std::vector<std::string>>(storage::read_sealed(folder_.revocations_file()));
+    const auto kept =
+        codec::decode<std::vector<std::string>>(storage::read_sealed(folder_.revocations_file()));
     return {kept.begin(), kept.end()};
   } catch (const std::runtime_error& error) {
-    log::warning("this server may not know of recent revocations until it reaches a member: {}", error.what());
+    log::warning("this server may not know of recent revocations until it reaches a member: {}",
+                 error.what());
     return {};
   }
 }

@@ -132,7 +132,7 @@ def test_a_removed_server_is_not_forced_to_lead_when_no_disk_remembers_its_remov
     cluster.admin("member", "replace", 3, 4)
     operators = cluster.folder / "operator.toml"
     tables = cluster.config.read_text().split("[[server]]")
-    operators.write_text("[[server]]".join(table for table in tables if not re.search(r"^id = 3$", table, re.M)))
+    operators.write_text("[[server]]".join(each for each in tables if "id = 3\n" not in each))
     power_cut(cluster)
     shutil.rmtree(two.data)
     old_disk.rename(two.data)

@@ -149,7 +149,7 @@ def test_a_server_that_missed_a_revocation_keeps_what_a_member_tells_it(cluster,
     for each in (one, two):
         each.kill()
     reboot(cluster, one, server)  # They can elect no leader, so the log stays as it is.
-    wait_for(lambda: is_refused(config) and "admin-night is revoked" in server.log.read_text(), what="the word")
+    wait_for(lambda: is_refused(config) and "admin-night is revoked" in server.log.read_text())
     for each in (server, one):
         each.stop()
     reboot(cluster, server)
