@@ -9,6 +9,8 @@
 **Fix.** A learner starts as *new*. Once it has caught up, one entry takes that mark away, and only after that has committed does a second promote it. Both of two voters have the first entry, so a survivor that still
 sees the mark knows that the learner never voted. Learners in old logs have no mark, and count as before.
 
+One seed of 25,000 then found a learner that was promoted while its disk was stalled, so that a crash left a voter with an empty folder. Each step now waits until the learner has synced the last membership while verified.
+
 **Not taken.** Making the promotion itself need the old quorum too would stop a sound cluster after a restart, when nobody knows that it committed.
 
 **Tests.** `Promotion.*`. The simulator's operator no longer forces anything, so every seed must recover by itself.

@@ -138,8 +138,10 @@ void RaftImpl::finish_changes(Leader& leader) {
   if (leader.transfer || !membership_settled(leader)) return;
   const Membership& current = log_.membership();
   const auto ready = std::ranges::find_if(current.members, [&](const Member& member) {
-    return !member.voter &&
-           (member.id == self_ || keeps_up(leader.followers.at(member.id), options_.append_bytes));
+    if (member.voter || member.id == self_) return !member.voter;
+    // Until it has synced something while verified, a crash would leave it a lost disk.
+    const Progress& progress = leader.followers.at(member.id);
+    return keeps_up(progress, options_.append_bytes) && progress.counted >= log_.membership_index();
   });
   if (current.leaving) {
     append({}, Membership{.members = current.members, .passwords = current.passwords});

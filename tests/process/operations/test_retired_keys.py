@@ -35,8 +35,9 @@ def another_group(cluster, founders):
 def test_an_agent_takes_no_answer_from_revoked_servers(cluster):
     cluster.client("set", "^ALLERGY", "latex")
     shutil.copytree(cluster.folder / "certs", cluster.folder / "agents-certs")  # No tool tells it anything.
-    (cluster.folder / "agent.toml").write_text(
-        'certificates = "agents-certs"\n' + "".join(entry_of(cluster, n) for n in (1, 2, 3)))
+    text, changes = re.subn(r"certificates = .*", 'certificates = "agents-certs"', cluster.config.read_text())
+    assert changes == 1
+    (cluster.folder / "agent.toml").write_text(text)
     operators = shutil.copy(cluster.config, cluster.folder / "operator.toml")
     agent = cluster.agents[0]
     agent.argv = [word.replace("larch.toml", "agent.toml") for word in agent.argv]

@@ -273,6 +273,19 @@ TEST(Promotion, TwoVotersSurviveALostDiskWhileAThirdIsBeingAdded) {
   EXPECT_TRUE(story.run_until([&] { return story.has(2, "chart"); }, 30s));
 }
 
+TEST(Promotion, WaitsUntilACrashWouldNotLeaveTheLearnerEmpty) {
+  Story story(3);
+  add_to_two_voters(story);
+  story.start(4);
+  story.server(4).disk_stalled = true;
+  story.run(500ms);
+  ASSERT_TRUE(story.raft(4).verified());
+  story.restart(4);
+  story.server(4).disk_stalled = false;
+  story.reboot(2, Story::Folder{});
+  EXPECT_TRUE(story.run_until([&] { return story.has(2, "chart"); }));
+}
+
 TEST(Promotion, AVoterThatMayHaveMissedItDoesNotLeadTwoEmptyServers) {
   Story story(3);
   add_to_two_voters(story);

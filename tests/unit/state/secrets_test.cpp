@@ -1,3 +1,4 @@
+#include "state/ledger.h"
 #include "unit/state/driver.h"
 
 namespace larch::state {
