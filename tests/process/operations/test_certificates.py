@@ -140,8 +140,10 @@ def test_a_name_that_was_revoked_unlisted_is_not_given_out_again(cluster):
 def test_a_revoked_server_cannot_answer_a_tool_in_a_members_place(cluster):
     cluster.start_newcomer(4)
     config = outpost(cluster, "misled", "admin", "admin")
-    cluster.admin("revoke", "server-4")
     third, fourth = (f":{cluster.port + offset}" for offset in (2, 3))
     text = config.read_text().replace(third, ":swap").replace(fourth, third)
     config.write_text(text.replace(":swap", fourth))
     assert "server-4 answers at this address" in larch("status", "--config", config, check=False).stdout
+    cluster.admin("revoke", "server-4")
+    larch("status", "--config", config, check=False)  # The members tell it.
+    assert "server-4 is revoked" in larch("status", "--config", config, check=False).stdout
