@@ -10,10 +10,6 @@ No fix has been tried for these. The causes are the finders', mostly from readin
 | | A new attachment waits behind the old one's calls | `Attach` and `Detached` drain the whole queue first. |
 | Load | One lock call over 6,000 waiting shared holders stalls for 7 s | `may_close_cycle` goes over the same holders for every name. |
 
-## A test that was taken out
-
-The expected failure for a neighbour's stop on the OMI port (K10) didn't show its bug in one run on a busy machine, and so failed as a strict one must. The cause is not known, and that bug needs a surer test.
-
 ## Doubts about the limits
 
 The checker of the arguments for K18 to K46 agreed with each, with one doubt that is left.

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "base/time.h"
+#include "gateway/common/freezer.h"
 
 namespace larch::gateway {
 namespace {
@@ -56,8 +57,7 @@ uint16_t port_of(std::string_view address) {
   return number_in<uint16_t>(address.substr(address.find(':') + 1), 16);
 }
 
-void add_connections(const char* table, const std::set<uint64_t>& inodes,
-                     std::set<std::pair<uint16_t, uint16_t>>& connections) {
+void add_connections(const char* table, const std::set<uint64_t>& inodes, Connections& connections) {
   constexpr int kColumnsBeforeInode = 6;
   std::ifstream file(table);
   for (std::string line; std::getline(file, line);) {
@@ -68,11 +68,11 @@ void add_connections(const char* table, const std::set<uint64_t>& inodes,
     uint64_t inode = 0;
     columns >> skipped >> local >> remote;
     for (int i = 0; i < kColumnsBeforeInode; ++i) columns >> skipped;
-    if (columns >> inode && inodes.contains(inode)) connections.emplace(port_of(local), port_of(remote));
+    if (columns >> inode && inodes.contains(inode)) connections[{port_of(local), port_of(remote)}] = inode;
   }
 }
 
-void add_connections(const std::set<uint64_t>& inodes, std::set<std::pair<uint16_t, uint16_t>>& connections) {
+void add_connections(const std::set<uint64_t>& inodes, Connections& connections) {
   if (inodes.empty()) return;
   for (const char* table : {"/proc/net/tcp", "/proc/net/tcp6"}) add_connections(table, inodes, connections);
 }
@@ -111,7 +111,7 @@ void carry_out(const std::vector<std::shared_ptr<Search>>& searches) {
     unlisted.emplace(*user, number_in<uint32_t>(last_word_of(id, "NSpid:")));
     unlisted.emplace(*user, 0);
   }
-  std::set<std::pair<uint16_t, uint16_t>> connections;
+  Connections connections;
   add_connections(inodes, connections);
   for (const auto& search : searches) {
     const FarEnd& end = search->end;
@@ -142,7 +142,8 @@ ProcessStatus status_of(uint32_t process) {
   return {stat.substr(name_start, name_end - name_start), activity, column};
 }
 
-StoppedProcesses::StoppedProcesses() : thread_([this] { watch(); }) {}
+StoppedProcesses::StoppedProcesses(fs::path root_for_freezers)
+    : root_for_freezers_(std::move(root_for_freezers)), thread_([this] { watch(); }) {}
 
 StoppedProcesses::~StoppedProcesses() {
   {
@@ -174,14 +175,16 @@ bool StoppedProcesses::Unlisted::may_hold(const FarEnd& end) const {
   return started <= end.last_heard && end.last_heard < stopped + kLongestReadDelay;
 }
 
-StoppedProcesses::Scan StoppedProcesses::scan(const Scan& previous) {
+StoppedProcesses::Scan StoppedProcesses::scan(const Scan& previous) const {
+  Freezers freezers(root_for_freezers_);
   Scan found;
   std::set<uint64_t> inodes;
   std::error_code error;
   for (const fs::path& process : list("/proc", error)) {
     const auto id = number_in<uint32_t>(process.filename().native());
     const ProcessStatus status = id == 0 ? ProcessStatus() : status_of(id);
-    if (status.activity != Activity::stopped || add_sockets(process, inodes)) continue;
+    const bool is_stopped = status.activity == Activity::stopped || (id != 0 && freezers.hold(id));
+    if (!is_stopped || add_sockets(process, inodes)) continue;
     const auto user = user_of(id);
     if (!user) continue;
     Unlisted& unlisted = found.unlisted[id] = {.user = *user,
@@ -194,6 +197,10 @@ StoppedProcesses::Scan StoppedProcesses::scan(const Scan& previous) {
       unlisted.stopped = before->second.stopped;
   }
   add_connections(inodes, found.connections);
+  // The kernel's table can skip lines while other sockets close, and one miss would renew a lease.
+  for (const auto& [ports, inode] : previous.connections) {
+    if (inodes.contains(inode)) found.connections.emplace(ports, inode);
+  }
   return found;
 }
 

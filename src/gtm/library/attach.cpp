@@ -16,6 +16,7 @@
 #include "gtm/library/signals.h"
 #include "gtm/library/sockets.h"
 #include "gtm/library/views.h"
+#include "gtm/setup/port.h"
 
 namespace larch::gtm {
 namespace {
@@ -53,11 +54,23 @@ extern "C" void larch_attach(int is_mumps) try {
   log::set_level(log::Level::error);  // Standard error is a clerk's terminal.
   Settings settings = Settings::from_environment();
   const Interpreter& interpreter = *new Interpreter(settings.layout);
+  // Its C API takes locks where no hook sees them, and from many threads.
+  if (interpreter.engine().is_yottadb() && is_mumps == 0) return;
   intercept_signal_handlers(interpreter.engine());
   guard_interrupts(interpreter);
   guard_lock_commands(interpreter);
   guard_views(interpreter);
-  if (settings.agent.empty()) return;
+  if (settings.agent.empty()) {
+    try {
+      find_agent_by_port(settings);
+    } catch (const std::runtime_error& error) {
+      // It may need no global of Larch's. If it does, it is too late for a $JOB of its own.
+      return refuse_connections(interpreter.engine(), settings.port, error.what());
+    }
+    // So that a process that JOB starts waits for that agent, and has a number to tell its parent.
+    for (const auto& [name, value] : settings.environment())
+      ::setenv(name.c_str(), value.c_str(), 1);  // NOLINT(concurrency-mt-unsafe)
+  }
 
   process = new Process(interpreter, std::move(settings));
   check_admitted(process->settings().agent);

@@ -12,7 +12,7 @@
 
 namespace larch::gtm {
 
-// GT.M's engine, libgtmshr.so, as it is loaded in this process.
+// GT.M's engine, libgtmshr.so, or YottaDB's, as it is loaded in this process.
 class Engine {
  public:
   // A function of another library, and the word through which the engine calls it.
@@ -23,6 +23,7 @@ class Engine {
 
   Engine();  // Throws std::runtime_error if it isn't loaded.
 
+  bool is_yottadb() const { return is_yottadb_; }
   const std::string& build() const { return build_; }
   std::span<uint8_t> variables() const { return variables_; }
   const std::vector<Import>& imports() const { return imports_; }
@@ -41,6 +42,8 @@ class Engine {
   Code* redirect(std::string_view name, Code* replacement) const {
     return reinterpret_cast<Code*>(redirect_address(name, reinterpret_cast<void*>(replacement)));
   }
+  // The import by which it leaves after each error.
+  std::string_view long_jump() const;
   // Runs the hook whenever the engine is about to call that import.
   void before(std::string_view name, Hook hook) const;
 
@@ -62,6 +65,7 @@ class Engine {
 
   void* handle_ = nullptr;
   uintptr_t base_ = 0;
+  bool is_yottadb_ = false;
   std::string build_;
   std::span<uint8_t> code_;
   std::span<uint8_t> variables_;

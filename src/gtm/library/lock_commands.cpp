@@ -206,7 +206,7 @@ void guard_lock_commands(const Interpreter& this_interpreter) {
       call.target = reinterpret_cast<void*>(finish);
     });
   }
-  interpreter->engine().before("__longjmp_chk", on_jump);
+  interpreter->engine().before(interpreter->engine().long_jump(), on_jump);
   for (const Operation operation : {Operation::zgoto_level, Operation::zgoto_label})
     interpreter->before(operation, [](Call&) { interrupted.reset(); });
   after_each_handler([](int /*signal*/) {
@@ -222,7 +222,15 @@ bool lock_repeats_a_name_over(size_t most) { return running.names.repeats_one_ov
 
 bool is_unlock_before_lock() { return restart_point != 0; }
 
-bool lock_has_timed_out() { return !running.is_untimed && interpreter->out_of_time() != 0; }
+Instant lock_deadline() {
+  if (!interpreter->engine().is_yottadb() || running.timeout == nullptr) return kNever;
+  return deadline();
+}
+
+bool lock_has_timed_out() {
+  if (BootClock::now() >= lock_deadline()) interpreter->out_of_time() = 1;
+  return !running.is_untimed && interpreter->out_of_time() != 0;
+}
 
 void on_lock_refused() { running.is_refused = true; }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/time.h"
 #include "gtm/library/interpreter.h"
 
 namespace larch::gtm {
@@ -16,6 +17,8 @@ bool lock_repeats_a_name_over(size_t most);
 bool is_unlock_before_lock();
 // Whether it has a timeout, and that has passed.
 bool lock_has_timed_out();
+// When that ends, if no timer will say so. YottaDB sets none.
+Instant lock_deadline();
 // Unless that is so, a command that is refused serves any job interrupt and tries again, as on a local file.
 void on_lock_refused();
 // Call it if a command that has waited for a local name is refused or gets an error. It then frees that name.
