@@ -5,11 +5,10 @@
 #include <algorithm>
 
 #include "admin/table.h"
+#include "consensus/disk.h"
 
 namespace larch::admin {
 namespace {
-
-constexpr uint64_t kMostElectionsMissed = 1'000'000;
 
 using Servers = std::vector<const ServerStatus*>;
 
@@ -62,7 +61,7 @@ std::string risk(const ServerStatus& best, const std::vector<uint64_t>& gone, si
 
 }  // namespace
 
-LastResort plan_last_resort(const ClusterStatus& cluster) {
+LastResort plan_last_resort(const ClusterStatus& cluster, const std::vector<wire::ServerAddress>& listed) {
   if (cluster.leader) return {"The cluster has a leader, from which every server will catch up safely.\n"};
   Servers members;
   for (const ServerStatus& server : cluster.servers) members.push_back(&server);
@@ -95,6 +94,18 @@ LastResort plan_last_resort(const ClusterStatus& cluster) {
         "Enough disks are current for an election. If none follows, check the network between them.\n";
     return plan;
   }
+  // If the disks that knew of a removal are gone, only the operator's file still shows it.
+  const auto unlisted = ids_of(members, [&](const auto& server) {
+    return is_present(server) && std::ranges::count(listed, server.id, &wire::ServerAddress::id) == 0;
+  });
+  if (!unlisted.empty()) {
+    plan.account += fmt::format(
+        "These servers answer but are not in your larch.toml, and the disks here may have missed their "
+        "removal: {}. "
+        "Stop each that was removed, and add any other to the file.\n",
+        fmt::join(unlisted, ", "));
+    return plan;
+  }
   // Even one with a short log may be the only keeper of some write.
   for (const ServerStatus* server : members) {
     if (is_present(*server)) plan.forced.push_back(server->id);
@@ -104,27 +115,29 @@ LastResort plan_last_resort(const ClusterStatus& cluster) {
         fmt::format("It is safer to start every server, on an empty folder if the disk is lost: {}.\n",
                     fmt::join(absent, ", "));
   }
-  // With an even number of voters, a learner may since have become one without making the quorum larger.
+  // With an even number of voters, a learner may since have become one, or one have been removed.
   const auto gone = ids_of(members, [&](const auto& server) {
     return (!is_present(server) || server.lost_data) &&
            (is_voter(server) || best.known_voters.size() % 2 == 0);
   });
-  plan.account += fmt::format("The cluster would go on from the log of server {}. {}", best.id.value,
-                              risk(best, gone, quorum));
+  plan.account +=
+      fmt::format("The cluster would go on from the log of server {}. {}Every open session would end.\n",
+                  best.id.value, risk(best, gone, consensus::least_quorum(best.known_voters.size())));
   return plan;
 }
 
-// Elections are far rarer than seconds, so the clock puts this beyond an earlier forcing that nobody here
-// saw.
+// The clock outruns elections and leaps alike, so this is beyond any earlier forcing, also one that nobody
+// here saw.
 Term term_beyond_reach(const ClusterStatus& cluster, std::chrono::system_clock::time_point now) {
   constexpr std::chrono::sys_days kEpoch = std::chrono::year(2025) / 1 / 1;
-  Term term{static_cast<uint64_t>(std::clamp<int64_t>((now - kEpoch) / 1s, 0, INT32_MAX))};
+  const Term by_clock{static_cast<uint64_t>(std::clamp<int64_t>((now - kEpoch) / 1us, 0, int64_t{1} << 52))};
+  Term least;
   for (const ServerStatus& server : cluster.servers)
-    term = std::max(term, server.term + kMostElectionsMissed);
-  return term;
+    least = std::max(least, server.term + consensus::kForcedLeap);
+  // A clock that is behind can't put forcings in order, but still keeps them apart.
+  return by_clock >= least
+             ? by_clock
+             : least + static_cast<uint64_t>(now.time_since_epoch() / 1us) % consensus::kForcedLeap;
 }
-
-// The leap is from a term that the forced servers knew, and `earlier` may be beyond that.
-bool was_forced_between(Term earlier, Term later) { return later > earlier + kMostElectionsMissed / 2; }
 
 }  // namespace larch::admin

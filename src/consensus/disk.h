@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <memory>
 #include <optional>
 #include <string>
@@ -12,20 +13,63 @@
 // What Raft keeps on disk, and what it asks of the disk.
 namespace larch::consensus {
 
+enum class Seat : uint8_t { learner, voter, new_learner };
+constexpr Seat last_value(Seat /*tag*/) { return Seat::new_learner; }
+
 struct Member {
   ServerId id;
   std::string address;  // host:port
   bool voter = true;    // Else a learner.
-  LARCH_FIELDS(id, address, voter)
+  // A learner that can't be promoted until a committed entry has taken this mark away. So whoever still has
+  // the mark knows that it has never voted.
+  bool is_new = false;
   bool operator==(const Member&) const = default;
+
+  // The two flags share a byte, of which earlier formats used only the first bit.
+  void fields(auto visit) const { visit(id, address, seat()); }
+  void fields(auto visit) {
+    Seat stored = seat();
+    visit(id, address, stored);
+    voter = stored == Seat::voter;
+    is_new = stored == Seat::new_learner;
+  }
+  Seat seat() const {
+    if (voter) return Seat::voter;
+    return is_new ? Seat::new_learner : Seat::learner;
+  }
+};
+
+// Random numbers that only members learn. By them a server that was away knows the members that were added
+// since.
+struct Passwords {
+  std::vector<uint64_t> all;  // Oldest first.
+  bool is_spent = false;      // A server that knows the last has been removed.
+  LARCH_FIELDS(all, is_spent)
+  bool operator==(const Passwords&) const = default;
 };
 
 struct Membership {
   std::vector<Member> members;
   // Removed by this entry. It counts for no quorum, and a further entry drops it once this one is committed.
   std::optional<Member> leaving;
-  LARCH_FIELDS(members, leaving)
+  Passwords passwords;
   bool operator==(const Membership&) const = default;
+
+  // Earlier formats had no passwords, and so used only the first bit of `parts`.
+  void fields(auto visit) const { visit_fields(*this, visit); }
+  void fields(auto visit) { visit_fields(*this, visit); }
+  template <class Self>
+  static void visit_fields(Self& self, auto visit) {
+    constexpr uint8_t kLeaving = 1;
+    constexpr uint8_t kPasswords = 2;
+    uint8_t parts = (self.leaving ? kLeaving : 0) | (self.passwords.all.empty() ? 0 : kPasswords);
+    visit(self.members, parts);
+    if ((parts & kLeaving) != 0) {
+      if constexpr (!std::is_const_v<Self>) self.leaving = self.leaving.value_or(Member{});
+      visit(*self.leaving);
+    }
+    if ((parts & kPasswords) != 0) visit(self.passwords);
+  }
 
   const Member* find(ServerId id) const;
   // These two include the one that is leaving.
@@ -36,6 +80,10 @@ struct Membership {
   // A majority of the voters, and never fewer than two.
   size_t quorum() const;
 };
+
+// The quorum once one of so many voters is removed. That is enough to commit the removal, and all that
+// follows.
+constexpr size_t least_quorum(size_t voters) { return std::max<size_t>(2, (voters + 1) / 2); }
 
 // Immutable bytes, shared by the log, the disk thread, messages and the state machine. Encodes as a string.
 class Payload {
@@ -121,6 +169,23 @@ struct Deposits {
   bool operator==(const Deposits&) const = default;
 };
 
+// An operator's word that the cluster is to go on with the disks of these servers.
+struct Forcing {
+  // All must vote, so that the winner has the best log and every deposit among them.
+  std::vector<ServerId> present;
+  Term term;  // Beyond any that the other servers may have reached. Zero if there is no forcing.
+  // Those that may have led since. Each must vote while it still holds the forcing, and so has committed
+  // nothing.
+  std::vector<ServerId> heirs;
+  LARCH_FIELDS(present, term, heirs)
+  bool operator==(const Forcing&) const = default;
+};
+
+// A forced term is at least this far beyond those that the forced servers knew.
+inline constexpr uint64_t kForcedLeap = 1'000'000;
+// `earlier` may be of a lost history, and so be beyond what they knew.
+inline bool was_forced_between(Term earlier, Term later) { return later > earlier + kForcedLeap / 2; }
+
 // The promises that a verified server has made. It is kept outside the data folder, is never synced, and
 // must not outlive the machine's boot.
 struct Witness {
@@ -131,7 +196,8 @@ struct Witness {
   Index committed;  // Every leader of `term` or later must have the log up to here.
   Admission admission;
   Roll roll;
-  LARCH_FIELDS(term, vote, last, deposited, committed, admission, roll)
+  Forcing forcing;
+  LARCH_FIELDS(term, vote, last, deposited, committed, admission, roll, forcing)
   bool operator==(const Witness&) const = default;
 };
 
@@ -169,6 +235,9 @@ struct Recovered {
   struct Summary {
     Term term;
     uint32_t payload_bytes = 0;
+    uint32_t checksum = 0;  // Of the payload, and never zero.
+
+    static Summary of(const Entry& entry);
   };
 
   HardState hard_state;

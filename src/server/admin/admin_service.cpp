@@ -10,7 +10,7 @@ namespace {
 constexpr size_t kMaxAwaited = 1024;
 constexpr uint64_t kMaxTransferLag = 10'000;  // Entries.
 constexpr size_t kMaxCertificateName = 64;
-constexpr Term kHighestForcedTerm{3U << 30};  // An attachment's id has 32 bits for the term.
+constexpr Term kHighestForcedTerm{uint64_t{1} << 53};  // Readers of JSON may take it as a double.
 const char* const kDone = "{}";
 
 std::string outcome_of(consensus::Change change) {
@@ -51,6 +51,8 @@ consensus::Forcing forcing_in(const nlohmann::json& arguments) {
   consensus::Forcing forcing{.term = {arguments.at("term").get<uint64_t>()}};
   for (const uint64_t id : arguments.at("present")) forcing.present.push_back({id});
   if (forcing.term > kHighestForcedTerm) throw Error(Status::invalid, "that term is too high");
+  if (forcing.present.size() > consensus::kMaxMembers)
+    throw Error(Status::invalid, "no cluster has so many members");
   return forcing;
 }
 
@@ -71,7 +73,7 @@ std::string words_for(const std::string& verb, const nlohmann::json& arguments) 
 }  // namespace
 
 bool AdminService::permits(wire::Role role, const std::string& verb) {
-  if (verb == "record" || verb == "vouch") return role == wire::Role::server;
+  if (verb == "record") return role == wire::Role::server;
   return role == wire::Role::admin ||
          (role == wire::Role::server && (verb == "status" || verb.starts_with("files_")));
 }
@@ -101,10 +103,6 @@ std::optional<std::string> AdminService::serve(Instant now, wire::ConnectionId c
     scribe_.record(now, connection, fmt::format("trust the disk of server {} as it is", raft_.self().value),
                    leader);
     raft_.force(std::move(forcing));
-    return kDone;
-  }
-  if (verb == "vouch") {
-    vouch(call.arguments);
     return kDone;
   }
   if (!raft_.verified() && (gatekeeper_.server_of(connection) || !takes_what_there_is(call)))
@@ -208,15 +206,6 @@ void AdminService::pass_to_host(Instant now, wire::ConnectionId connection, wire
     call.arguments = nlohmann::json{{"first", (first ? first : last).value}, {"last", last.value}}.dump();
   }
   host_.run_admin(connection, std::move(call));
-}
-
-// That a server is a member, to one that has applied its removal. So this log must reach further than that.
-void AdminService::vouch(const std::string& arguments) const {
-  const auto question = nlohmann::json::parse(arguments);
-  if (raft_.membership().find({id_in(question)}) == nullptr)
-    throw Error(Status::invalid, "it is not known here to be a member");
-  if (raft_.commit_index() < Index{question.at("after")})
-    throw Error(Status::retry, "this server may not have heard of the removal");
 }
 
 // The caller asks again until the target itself answers. Without a target, it is told that the transfer
