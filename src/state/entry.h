@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/codec.h"
+#include "state/conditions.h"
 #include "state/notes.h"
 #include "wire/session_messages.h"
 
@@ -65,15 +66,27 @@ struct NoRoom {
   LARCH_FIELDS(emptied)
 };
 
+// What the leader knows, and the state can't.
+struct Advice {
+  std::vector<Finding> findings;  // Of a group's conditions, in order. Those that are known aren't read.
+  LARCH_FIELDS(findings)
+};
+struct Advised {
+  wire::Request request;
+  Advice advice;
+  LARCH_FIELDS(request, advice)
+};
+
 struct Input {
   AttachmentId attachment;  // Where the answer goes.
   std::variant<wire::Request, wire::Ping, wire::Open, wire::Cancel, EndSession, MarkForVerify, MergeStep,
-               RaiseFormat, Fenced, NoRoom, Note>
+               RaiseFormat, Fenced, NoRoom, Note, Advised>
       what;
   LARCH_FIELDS(attachment, what)
 };
 
 inline const wire::Request* request_in(const Input& input) {
+  if (const auto* advised = std::get_if<Advised>(&input.what)) return &advised->request;
   const auto* fenced = std::get_if<Fenced>(&input.what);
   return fenced != nullptr ? &fenced->request : std::get_if<wire::Request>(&input.what);
 }

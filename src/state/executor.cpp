@@ -44,7 +44,8 @@ void Executor::begin_entry(ClusterTime elapsed) {
   tables_.merges.drop_unclaimed_verdicts(now);
 }
 
-void Executor::handle(AttachmentId attachment, wire::Request&& request, std::optional<Result> verdict) {
+void Executor::handle(AttachmentId attachment, wire::Request&& request, std::optional<Result> verdict,
+                      const Advice& advice) {
   const Caller caller{attachment, request.route};
   const auto refuse = [&](Result why) { reply(caller, request.session.id, request.number, std::move(why)); };
   Session* session = tables_.sessions.find(request.session);
@@ -75,7 +76,8 @@ void Executor::handle(AttachmentId attachment, wire::Request&& request, std::opt
   const bool is_batch = std::holds_alternative<Batch>(request.command);
   // A full disk must not end a session, so deferred writes wait for room.
   if (is_batch && verdict) verdict->status = Status::retry;
-  std::optional<Result> result = verdict ? std::move(verdict) : execute(*session, std::move(request.command));
+  std::optional<Result> result =
+      verdict ? std::move(verdict) : execute(*session, std::move(request.command), advice);
   if (!result) {
     tables_.sessions.set_waiting(*session, caller);
     outcome_.queued.emplace_back(session->id, request.number);
@@ -150,24 +152,25 @@ void Executor::answer_repeat(const Caller& caller, Session& session, wire::Reque
   reply(caller, session.id, request.number, std::move(result), true);
 }
 
-std::optional<Result> Executor::execute(Session& session, Command&& command) {
+std::optional<Result> Executor::execute(Session& session, Command&& command, const Advice& advice) {
   try {
     check(command);
-    return execute_checked(session, std::move(command));
+    return execute_checked(session, std::move(command), advice);
   } catch (const Error& error) {
     return Result::failure(error.status(), error.what());
   }
 }
 
-std::optional<Result> Executor::execute_checked(Session& session, Command&& command) {
+std::optional<Result> Executor::execute_checked(Session& session, Command&& command, const Advice& advice) {
   using Answer = std::optional<Result>;
   if (is_entry_too_full_for(command)) return Result::failure(Status::retry, "the server is busy writing");
-  const auto write = [this](auto&& what) -> Answer {
-    return tables_.merges.apply(std::forward<decltype(what)>(what), tables_.now).value_or(behind_merge());
+  const auto write = [this](auto&& what, const auto&... more) -> Answer {
+    return tables_.merges.apply(std::forward<decltype(what)>(what), tables_.now, more...)
+        .value_or(behind_merge());
   };
   return std::visit(Overloaded{[&](Update& update) { return write(std::move(update)); },
                                [&](Merge& merge) { return write(merge); },
-                               [&](Atomic& atomic) { return write(std::move(atomic)); },
+                               [&](Atomic& atomic) { return write(std::move(atomic), advice); },
                                [&](Batch& batch) -> Answer { return apply(session, std::move(batch)); },
                                [&](Lock& lock) -> Answer {
                                  return tables_.locks.lock(session.id, std::move(lock), tables_.now);

@@ -16,7 +16,8 @@ class Executor {
 
   void begin_entry(ClusterTime elapsed);
   // With `verdict`, that is the answer, unless the request has had one already.
-  void handle(AttachmentId attachment, wire::Request&& request, std::optional<Result> verdict = {});
+  void handle(AttachmentId attachment, wire::Request&& request, std::optional<Result> verdict = {},
+              const Advice& advice = {});
   void handle(AttachmentId attachment, NoRoom&& refused);
   void handle(AttachmentId attachment, Fenced&& fenced);
   void handle(AttachmentId attachment, const wire::Ping& ping);
@@ -29,8 +30,8 @@ class Executor {
  private:
   void answer_repeat(const Caller& caller, Session& session, wire::Request&& request);
   // None: it waits. `retry`: it can't be carried out yet.
-  std::optional<Result> execute(Session& session, Command&& command);
-  std::optional<Result> execute_checked(Session& session, Command&& command);
+  std::optional<Result> execute(Session& session, Command&& command, const Advice& advice = {});
+  std::optional<Result> execute_checked(Session& session, Command&& command, const Advice& advice);
   Result apply(const Session& session, Batch&& batch);
   bool is_skipped(AttachmentId attachment, const Session& session, const Command& command) const;
   bool is_entry_too_full_for(const Command& command);

@@ -55,13 +55,13 @@ std::optional<std::string> LiveTree::get(std::string_view key) {
   return found->seek(key) ? std::optional<std::string>(found->value()) : std::nullopt;
 }
 
-std::unique_ptr<Cursor> LiveTree::cursor(Span span) {
+std::unique_ptr<Cursor> LiveTree::cursor(Span span, Reader& store) {
   for (uint64_t version = version_; version % 2 == 0 || !is_watched(span); version = version_) {
-    std::unique_ptr<Cursor> plain = store_.cursor(span);
+    std::unique_ptr<Cursor> plain = store.cursor(span);
     if (version == version_) return plain;
   }
   const std::lock_guard lock(write_mutex_);
-  return MergedReader(store_, merges_).cursor(std::move(span));
+  return MergedReader(store, merges_).cursor(std::move(span));
 }
 
 }  // namespace larch::state

@@ -20,7 +20,9 @@ class LiveTree final : public Reader {
   void write(const Changes& changes, std::optional<std::vector<RunningMerge>> merges);
 
   std::optional<std::string> get(std::string_view key) override;
-  std::unique_ptr<Cursor> cursor(Span span) override;
+  std::unique_ptr<Cursor> cursor(Span span) override { return cursor(std::move(span), store_); }
+  // The same, by the cursors of another reader of that store.
+  std::unique_ptr<Cursor> cursor(Span span, Reader& store);
   std::vector<RunningMerge> merges();
 
  private:

@@ -29,6 +29,17 @@ class ScoutingReader final : public Reader {
   Store& store_;
 };
 
+class ScoutedTree final : public Reader {
+ public:
+  ScoutedTree(LiveTree& live, ScoutingReader& store) : live_(live), store_(store) {}
+  std::optional<std::string> get(std::string_view key) override { return live_.get(key); }
+  std::unique_ptr<Cursor> cursor(Span span) override { return live_.cursor(std::move(span), store_); }
+
+ private:
+  LiveTree& live_;
+  ScoutingReader& store_;
+};
+
 bool opens_view(const Input& input) {
   const auto* request = std::get_if<wire::Request>(&input.what);
   return request != nullptr && std::holds_alternative<OpenView>(request->command);
@@ -112,6 +123,9 @@ void Machine::apply(Entry&& entry, const Bookmark& bookmark) {
                    [&](RaiseFormat& raise) {
                      LARCH_CHECK(raise.to <= kNewestFormat);
                      tables.ledger.raise_format(raise.to);
+                   },
+                   [&](Advised& advised) {
+                     executor.handle(input.attachment, std::move(advised.request), {}, advised.advice);
                    },
                    [&](Fenced& fenced) { executor.handle(input.attachment, std::move(fenced)); }},
         input.what);
@@ -219,16 +233,16 @@ void Machine::read_ahead(SessionId session, ViewId view) const {
 
 void Machine::read_tree(const std::function<void(Reader&)>& scan) const { scan(parts_->live); }
 
-size_t Machine::scout(const Command& command, size_t steps) const {
+Report Machine::scout(const Errand& errand, size_t steps) const {
   ScoutingReader store(parts_->tables.store);
-  return state::scout(store, parts_->live.merges(), command, parts_->tables.options,
-                      parts_->tables.merges.reach_of(steps));
+  ScoutedTree tree(parts_->live, store);
+  return state::scout({store, tree, parts_->live.merges(), parts_->tables.merges.reach_of(steps)}, errand,
+                      parts_->tables.options);
 }
 
 std::string Machine::scout(const Span& span, size_t steps) const {
   ScoutingReader store(parts_->tables.store);
-  const std::vector<RunningMerge> merges = parts_->live.merges();
-  MergedReader tree(store, merges);
+  ScoutedTree tree(parts_->live, store);
   return state::scout(tree, span, parts_->tables.merges.reach_of(steps));
 }
 
@@ -236,6 +250,9 @@ void Machine::prefetch(const Entry& entry, Reader& store) const {
   for (const Input& input : entry.inputs) {
     if (const auto* request = std::get_if<wire::Request>(&input.what)) {
       state::prefetch(store, request->command, parts_->tables.options);
+    } else if (const auto* advised = std::get_if<Advised>(&input.what)) {
+      const std::span<const Update> updates = updates_of(advised->request.command);
+      state::prefetch(store, Atomic{.updates = {updates.begin(), updates.end()}}, parts_->tables.options);
     }
   }
 }

@@ -7,6 +7,7 @@
 
 #include "state/entry.h"
 #include "state/options.h"
+#include "state/scout.h"
 #include "state/store.h"
 #include "wire/message.h"
 
@@ -165,9 +166,8 @@ class Machine {
   // Reads from `store` what applying the entry will read, to bring it into memory.
   void prefetch(const Entry& entry, Reader& store) const;
   // Each goes through the ranges that the applying thread is going to read, by Store::scout, and as far as so
-  // many hurried steps of a merge can. The first returns the command's weight, as bytes of plain writes, and
-  // the second where it stopped.
-  size_t scout(const Command& command, size_t steps) const;
+  // many hurried steps of a merge can. The second returns where it stopped.
+  Report scout(const Errand& errand, size_t steps) const;
   std::string scout(const Span& span, size_t steps) const;
 
  private:

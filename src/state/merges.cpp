@@ -57,13 +57,13 @@ std::optional<Result> Merges::apply(Update&& update, ClusterTime now) {
   return writer_.apply(std::move(update));
 }
 
-std::optional<Result> Merges::apply(Atomic&& atomic, ClusterTime now) {
-  if (jobs_.empty()) return writer_.apply(std::move(atomic), writer_.pending());
+std::optional<Result> Merges::apply(Atomic&& atomic, ClusterTime now, const Advice& advice) {
+  if (jobs_.empty()) return writer_.apply(std::move(atomic), writer_.pending(), advice.findings);
   if (!make_way(atomic.updates, now)) return std::nullopt;
   const std::vector<Span> killed = killed_by(atomic.updates);
   const std::vector<RunningMerge> merges = running();
   MergedReader tree(writer_.pending(), merges);
-  Result result = writer_.apply(std::move(atomic), tree);
+  Result result = writer_.apply(std::move(atomic), tree, advice.findings);
   if (result.ok()) forget_killed(killed);
   return result;
 }

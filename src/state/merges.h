@@ -24,7 +24,7 @@ class Merges {
   // Each takes a checked command. None: it must be sent again, once steps have copied what is in its way.
   std::optional<Result> apply(const Merge& merge, ClusterTime now);
   std::optional<Result> apply(Update&& update, ClusterTime now);
-  std::optional<Result> apply(Atomic&& atomic, ClusterTime now);
+  std::optional<Result> apply(Atomic&& atomic, ClusterTime now, const Advice& advice = {});
   // If this is true, an Atomic of those updates that comes next is not refused.
   bool make_way(std::span<const Update> updates, ClusterTime now);
   void step(ClusterTime now);

@@ -5,49 +5,9 @@
 #include <utility>
 
 #include "state/entry.h"
-#include "tree/range_condition.h"
 
 namespace larch::state {
 namespace {
-
-// Fails the group once its gets have read too much, since a short request can name a long value many times.
-class MeteredReader final : public Reader {
- public:
-  MeteredReader(Reader& base, size_t most_bytes) : base_(base), most_bytes_(most_bytes) {}
-
-  std::optional<std::string> get(std::string_view key) override {
-    std::optional<std::string> value = base_.get(key);
-    if (value && (bytes_read_ += value->size()) > most_bytes_)
-      throw Error(Status::limit,
-                  fmt::format("an atomic group's conditions read at most {} bytes", most_bytes_));
-    return value;
-  }
-  std::unique_ptr<Cursor> cursor(Span span) override { return base_.cursor(std::move(span)); }
-
- private:
-  Reader& base_;
-  const size_t most_bytes_;
-  size_t bytes_read_ = 0;
-};
-
-bool holds(const Condition& condition, Reader& tree, size_t& bytes_read) {
-  const std::string& key = condition.key.bytes;
-  switch (condition.test) {
-    case Test::equals:
-      return tree.get(key) == condition.value;
-    case Test::has_value:
-      return tree.get(key).has_value();
-    case Test::no_value:
-      return !tree.get(key).has_value();
-    case Test::exists:
-      return tree.cursor(Span::subtree(condition.key))->seek(key);
-    case Test::absent:
-      return !tree.cursor(Span::subtree(condition.key))->seek(key);
-    case Test::same_answer:
-      return RangeCondition::of(condition).holds(tree, bytes_read);
-  }
-  return false;
-}
 
 // Returns the sum, if it is an Increment.
 std::optional<std::string> apply_to(Overlay& overlay, Update&& update, Sums sums) {
@@ -75,11 +35,24 @@ Result TreeWriter::apply(Update&& update) {
   return {Status::ok, apply_to(pending_, std::move(update), sums())};
 }
 
-Result TreeWriter::stage(Atomic&& atomic, Reader& tree, Overlay& staged) const {
-  MeteredReader metered(tree, ledger_.format() >= kFormat4 ? options_.max_atomic_output : SIZE_MAX);
-  size_t bytes_read = 0;
+// An update that leaves its value as long as it was meets the limit on output first.
+MeteredReader TreeWriter::meter_updates(Reader& base) const {
+  const size_t most = ledger_.format() >= kFormat5 ? 2 * options_.max_atomic_output : SIZE_MAX;
+  return {base, {most, most}, "an atomic group's updates"};
+}
+
+Result TreeWriter::stage(Atomic&& atomic, Reader& tree, std::span<const Finding> findings,
+                         Overlay& staged) const {
+  const auto most_from = [this](uint32_t format) {
+    return ledger_.format() >= format ? options_.max_atomic_output : SIZE_MAX;
+  };
+  MeteredReader metered(tree, {most_from(kFormat4), most_from(kFormat5)}, "an atomic group's conditions");
+  size_t answer_bytes = 0;
   for (size_t position = 0; position < atomic.conditions.size(); ++position) {
-    if (holds(atomic.conditions[position], metered, bytes_read)) continue;
+    const Finding finding = position < findings.size() ? findings[position] : Finding::unknown;
+    if (finding == Finding::unknown ? holds(atomic.conditions[position], metered, answer_bytes)
+                                    : finding == Finding::holds)
+      continue;
     return {Status::condition_failed, fmt::format("condition {} does not hold", position), position};
   }
   Result result;
@@ -95,14 +68,16 @@ Result TreeWriter::stage(Atomic&& atomic, Reader& tree, Overlay& staged) const {
 }
 
 Result TreeWriter::rehearse(Atomic atomic, Reader& tree) const {
-  Overlay staged(tree);
-  return stage(std::move(atomic), tree, staged);
+  MeteredReader metered = meter_updates(tree);
+  Overlay staged(metered);
+  return stage(std::move(atomic), tree, {}, staged);
 }
 
-Result TreeWriter::apply(Atomic&& atomic, Reader& tree) {
+Result TreeWriter::apply(Atomic&& atomic, Reader& tree, std::span<const Finding> findings) {
+  MeteredReader metered = meter_updates(pending_);
   // Apart at first, since a later update may yet pass a limit.
-  Overlay staged(static_cast<Reader&>(pending_));
-  Result result = stage(std::move(atomic), tree, staged);
+  Overlay staged(metered);
+  Result result = stage(std::move(atomic), tree, findings, staged);
   if (!result.ok()) return result;
   Changes changes = staged.take();
   for (Span& span : changes.cleared) pending_.clear(std::move(span));

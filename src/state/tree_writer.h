@@ -1,8 +1,10 @@
 #pragma once
 
 #include <optional>
+#include <span>
 #include <string>
 
+#include "state/conditions.h"
 #include "state/key_extents.h"
 #include "state/overlay.h"
 
@@ -15,8 +17,8 @@ class TreeWriter {
       : options_(options), ledger_(ledger), pending_(store), extents_(ledger, rows) {}
 
   Result apply(Update&& update);
-  // The conditions are tested on `tree`.
-  Result apply(Atomic&& atomic, Reader& tree);
+  // The conditions are tested on `tree`, but for those with a finding.
+  Result apply(Atomic&& atomic, Reader& tree, std::span<const Finding> findings);
   // The same, but it changes nothing, and increments read `tree` too.
   Result rehearse(Atomic atomic, Reader& tree) const;
   void put(std::string key, std::optional<std::string> value);
@@ -26,7 +28,8 @@ class TreeWriter {
 
  private:
   Sums sums() const;
-  Result stage(Atomic&& atomic, Reader& tree, Overlay& staged) const;
+  MeteredReader meter_updates(Reader& base) const;
+  Result stage(Atomic&& atomic, Reader& tree, std::span<const Finding> findings, Overlay& staged) const;
 
   const Options& options_;
   const Ledger& ledger_;

@@ -38,6 +38,11 @@ std::unique_ptr<Cursor> WriteBehind::cursor(Span span) {
   return below_.cursor(std::move(span));
 }
 
+std::unique_ptr<Cursor> WriteBehind::scout(Span span) {
+  if (const Batch batch = pending(); batch && batch->touches(span)) wait_for(batch);
+  return below_.scout(std::move(span));
+}
+
 void WriteBehind::write(const state::Changes& changes) {
   if (changes.nodes.size() + changes.cleared.size() < least_changes_) {
     wait_for(pending());

@@ -25,7 +25,7 @@ class WriteBehind final : public state::Store {
   void start_flush() override;
   std::shared_ptr<Reader> pin(state::Grip grip) override;
   size_t room_for_views() const override { return below_.room_for_views(); }
-  std::unique_ptr<Cursor> scout(Span span) override { return below_.scout(std::move(span)); }
+  std::unique_ptr<Cursor> scout(Span span) override;
 
  private:
   using Batch = std::shared_ptr<const state::Changes>;

@@ -24,7 +24,11 @@ std::string splice(std::string_view before, std::string_view padding, size_t cou
   std::string result;
   result.reserve(size);
   result.append(before);
-  for (; count > 0; --count) result.append(padding);
+  // By doubling, since a byte at a time takes milliseconds.
+  const size_t padded = before.size() + padding.size() * count;
+  if (count > 0) result.append(padding);
+  while (result.size() < padded)
+    result.append(result, before.size(), std::min(result.size() - before.size(), padded - result.size()));
   return result.append(value).append(after);
 }
 

@@ -49,6 +49,15 @@ void check(const Command& command) {
       command);
 }
 
+bool is_valid(const Command& command) {
+  try {
+    check(command);
+    return true;
+  } catch (const Error&) {
+    return false;
+  }
+}
+
 bool frees_locks(const Command& command) {
   return std::holds_alternative<Unlock>(command) || std::holds_alternative<UnlockAll>(command) ||
          std::holds_alternative<CloseSession>(command);

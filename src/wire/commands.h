@@ -67,6 +67,7 @@ using Command = std::variant<Update, Merge, Atomic, Lock, Unlock, UnlockAll, Ope
 
 // Throws Error, `invalid` or `limit`, if the command can't be carried out on any database.
 void check(const Command& command);
+bool is_valid(const Command& command);  // Whether it passes that check.
 
 // Such commands go first under overload.
 bool frees_locks(const Command& command);

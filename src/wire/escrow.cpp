@@ -32,15 +32,8 @@ bool rewrites_value(const Update& update) {
 
 bool fits_escrow(const Command& command) {
   const std::optional<size_t> steps = steps_in(command);
-  if (!steps || *steps > kMaxEscrowedSteps || std::ranges::any_of(updates_of(command), rewrites_value) ||
-      codec::size_of(command) > kMaxEscrowedBytes)
-    return false;
-  try {
-    check(command);
-    return true;
-  } catch (const Error&) {
-    return false;
-  }
+  return steps && *steps <= kMaxEscrowedSteps && std::ranges::none_of(updates_of(command), rewrites_value) &&
+         codec::size_of(command) <= kMaxEscrowedBytes && is_valid(command);
 }
 
 bool needs_preview(const Command& command) {

@@ -31,6 +31,9 @@ void vary_server(Random& random, server::Options& server) {
   vary(random, server.max_held_requests, {1, 4});
   vary(random, server.large_write, {0, 35});
   vary(random, server.large_write_window, {1, 200});
+  vary(random, server.light_work_window, {1, 5000});
+  server.max_unweighed_reads = random.one_of<size_t>({0, 20, 4096});
+  server.costly_conditions = random.one_of<size_t>({0, 64 << 10});
   vary(random, server.max_reads, {2, 4});
   vary(random, server.max_running_reads, {1, 2});
   vary(random, server.ranges_recalled_at_once, {1, 2});

@@ -45,10 +45,15 @@ class RecentWrites {
   }
   // Whether that would find any.
   bool may_touch(InputNumber input, const Span& span) const {
+    size_t steps_left = kMostSearched;
+    return may_touch(input, span, steps_left);
+  }
+  // The same, where many searches share one bound.
+  bool may_touch(InputNumber input, const Span& span, size_t& steps_left) const {
     bool found = false;
-    size_t searched = 0;
     search(input, span, [&](InputNumber /*later*/, const Span& write) {
-      found = found || write.overlaps(span) || ++searched > kMostSearched;
+      found = found || write.overlaps(span) || steps_left == 0;
+      if (!found) --steps_left;
       return !found;
     });
     return found;

@@ -38,6 +38,7 @@ class WriteGate {
   void open_early(Instant now) { opens_at_ = std::min(opens_at_, now); }
   bool is_open() const { return open_; }
   Instant poll(Instant now);
+  bool holds(SessionId session) const { return held_.contains(session); }
   size_t held() const { return held_count_; }
   void check(Invariants& rules) const;
 

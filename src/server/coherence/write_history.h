@@ -37,6 +37,10 @@ class WriteHistory {
   // Those, and the reserved spans that overlap it.
   std::vector<Span> unfit_to_lease(const Span& span, InputNumber since) const;
   bool has_unapplied_write(const Span& span) const;
+  // Whether a write that was logged since that pinned input touches it, or it takes more steps to tell.
+  bool may_have_written(const Span& span, InputNumber since, size_t& steps_left) const {
+    return written_.may_touch(since, span, steps_left);
+  }
 
  private:
   const Proposer& proposer_;

@@ -27,11 +27,11 @@ bool EscrowLeader::on_request(const wire::Request& request) {
   return true;
 }
 
-void EscrowLeader::choose_escrow(Instant now, bool is_short_of_packets) {
+void EscrowLeader::choose_escrow(Instant now, bool is_short_of_packets, bool deposits_are_heavy) {
   consensus::Raft& raft = parts_.raft;
   const bool pays =
       policy_.poll(now, {raft.last_index(), raft.synced_index(), raft.commit_index()}, is_short_of_packets);
-  raft.want_escrow(pays && parts_.proposer.first_entry_applied());
+  raft.want_escrow(pays && !deposits_are_heavy && parts_.proposer.first_entry_applied());
 }
 
 void EscrowLeader::on_logged(InputNumber input, const Submission& submission) {

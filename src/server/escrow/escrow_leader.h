@@ -43,7 +43,7 @@ class EscrowLeader {
   void on_applied(const state::Outcome& outcome);
   void poll(Instant now);
   // Has Raft open or close the escrow.
-  void choose_escrow(Instant now, bool is_short_of_packets);
+  void choose_escrow(Instant now, bool is_short_of_packets, bool deposits_are_heavy);
 
   // Callers may know of every input up to this one, so a read must not miss any.
   InputNumber last_told() const { return last_told_; }

@@ -5,10 +5,12 @@
 #include <deque>
 #include <functional>
 #include <list>
+#include <memory>
 
 #include "server/leader/attachments.h"
-#include "server/leader/proposer.h"
+#include "server/leader/findings.h"
 #include "server/leader/scouting.h"
+#include "server/leader/unapplied_work.h"
 
 namespace larch::server {
 
@@ -18,55 +20,71 @@ namespace larch::server {
 // that is only a slower network.
 class LargeWrites {
  public:
+  struct Parts {
+    Attachments& attachments;
+    const Proposer& proposer;
+    const WriteGate& gate;
+    WriteHistory& history;
+    const Options& options;
+    Counters& counters;
+  };
   using Scout = std::function<void(Scouting::OfRequest)>;
-  using OnTurn = std::function<void(Instant, AttachmentId, wire::Message&&)>;
+  // Only a group with costly conditions has Findings.
+  using OnTurn = std::function<void(Instant, AttachmentId, wire::Message&&, std::unique_ptr<Findings>)>;
 
-  LargeWrites(Attachments& attachments, const Proposer& proposer, const Options& options, Counters& counters,
-              Scout scout, OnTurn on_turn)
-      : attachments_(attachments),
-        proposer_(proposer),
-        options_(options),
-        counters_(counters),
-        scout_(std::move(scout)),
-        on_turn_(std::move(on_turn)) {}
+  LargeWrites(const Parts& parts, Scout scout, OnTurn on_turn)
+      : parts_(parts), scout_(std::move(scout)), on_turn_(std::move(on_turn)) {}
 
   // Any message of an agent's has its turn now or later, unless it is a request that finds no room.
   void submit(Instant now, AttachmentId attachment, wire::Message&& message);
   void on_applied(const state::Outcome& outcome) { merging_ = outcome.merging; }
-  void on_scouted(Instant now, const Scouting::OfRequest& scouted);
+  void on_scouted(Instant now, const Scouting::OfRequest& scouted, Duration took);
   // While followers lag, large writes only trickle.
   void poll(Instant now, bool followers_lag);
+  // Keepers have taken heavy requests that are kept waiting here. A new leader would apply them all at once.
+  bool holds_heavy_deposits(Instant now) const { return now < deposits_heavy_until_; }
 
  private:
   struct Held {
     AttachmentId attachment;
     wire::Message message;
     size_t bytes = 0;
-    size_t weight = bytes;  // More, if a scout finds that it is heavy.
+    // What a scout has found.
     bool is_scouted = false;
+    bool is_large_merge = false;
+    size_t weight = 0;        // Beyond its bytes.
+    size_t timed_weight = 0;  // The same, judged by the clock. Too unsure to make it take turns.
+    std::unique_ptr<Findings> findings;
   };
 
-  bool is_shut(Instant now) const {
-    return unapplied_bytes_ >= options_.large_write_window || (followers_lag_ && now < next_trickle_);
-  }
-  void pass(Instant now, Held&& held);
-  void pass_first(Instant now, std::list<Held>& queue);
+  bool is_shut(Instant now) const;
+  bool must_await_term(const Command& command) const;
+  bool needs_scout(Instant now, const Command& command) const;
+  bool takes_turns(const Held& held) const;
+  void send_scout(SessionId session, size_t patience);
+  void weigh(Instant now, Held& held, const state::Report& report, Duration took);
   void advance(Instant now, SessionId session);
+  void pass_first(Instant now, std::list<Held>& queue);
+  void pass(Instant now, Held&& held);
 
-  Attachments& attachments_;
-  const Proposer& proposer_;
-  const Options& options_;
-  Counters& counters_;
+  const Parts parts_;
   const Scout scout_;
   const OnTurn on_turn_;
   std::vector<Span> merging_;
+  UnappliedWork unapplied_{parts_.proposer, parts_.gate};
+
   absl::flat_hash_map<SessionId, std::list<Held>> held_;
-  std::deque<SessionId> turns_;  // Each of those once, unless it waits for a scout.
   size_t held_bytes_ = 0;
-  std::deque<std::pair<InputNumber, size_t>> unapplied_;
-  size_t unapplied_bytes_ = 0;
+  // Each of those sessions is in one of these, unless its scout is out.
+  std::deque<SessionId> awaiting_term_;
+  std::deque<SessionId> awaiting_long_scout_;
+  std::deque<SessionId> turns_;
+  size_t long_scouts_ = 0;
+
   bool followers_lag_ = false;
   Instant next_trickle_;
+  Instant wary_until_ = Instant::min();  // No read goes unweighed until then.
+  Instant deposits_heavy_until_ = Instant::min();
 };
 
 }  // namespace larch::server

@@ -33,12 +33,15 @@ void LeaderTerm::on_message(Instant now, Path path, wire::Message&& message) {
     large_writes_.submit(now, attachment, std::move(message));
 }
 
-void LeaderTerm::dispatch(Instant now, AttachmentId attachment, wire::Message&& message) {
+void LeaderTerm::dispatch(Instant now, AttachmentId attachment, wire::Message&& message,
+                          std::unique_ptr<Findings> findings) {
   std::visit(Overloaded{
-                 [&](wire::Request& request) { intake_.on_request(now, attachment, std::move(request)); },
+                 [&](wire::Request& request) {
+                   intake_.on_request(now, attachment, std::move(request), {}, std::move(findings));
+                 },
                  [&](wire::Escrowed& escrowed) {
                    intake_.on_request(now, attachment, std::move(escrowed.request),
-                                      Claim{escrowed.escrow, escrowed.tag});
+                                      Claim{escrowed.escrow, escrowed.tag}, std::move(findings));
                  },
                  [&](wire::Open& open) { intake_.on_open(now, attachment, std::move(open)); },
                  [&](wire::Ping& ping) { intake_.on_ping(now, attachment, std::move(ping)); },
@@ -130,7 +133,7 @@ void LeaderTerm::send_outcome(Instant now, const state::Outgoing& outgoing) {
 void LeaderTerm::on_scouted(Instant now, Scouting&& scouting) {
   if (auto* steps = std::get_if<Scouting::OfSteps>(&scouting.what))
     return merges_.on_scouted(std::move(*steps), scouting.took);
-  large_writes_.on_scouted(now, std::get<Scouting::OfRequest>(scouting.what));
+  large_writes_.on_scouted(now, std::get<Scouting::OfRequest>(scouting.what), scouting.took);
 }
 
 void LeaderTerm::on_read(ReadJobPtr job) {
@@ -193,7 +196,7 @@ Instant LeaderTerm::poll(Instant now) {
   // Then the entry that holds them.
   wake = std::min(wake, proposer_.poll(now));
   // Then those that time that entry.
-  escrow_.choose_escrow(now, router_.is_short_of_packets());
+  escrow_.choose_escrow(now, router_.is_short_of_packets(), large_writes_.holds_heavy_deposits(now));
   router_.poll(now);
   // After the proposer, so that what waited for a failed transfer is logged before the next try stops the
   // log.

@@ -71,7 +71,8 @@ class LeaderTerm {
 
  private:
   void scout(Scouting::What what) { parts_.host.scout({term_, std::move(what)}); }
-  void dispatch(Instant now, AttachmentId attachment, wire::Message&& message);
+  void dispatch(Instant now, AttachmentId attachment, wire::Message&& message,
+                std::unique_ptr<Findings> findings);
   void on_attach(Instant now, Path path, const wire::Attach& attach);
   void detach(Instant now, AttachmentId attachment, bool gave_up_ranges);
   void on_reads(AttachmentId attachment, wire::Reads&& reads);
@@ -101,10 +102,7 @@ class LeaderTerm {
   RequestIntake intake_;
   ReadService reads_;
   AgentRouter router_;
-  LargeWrites large_writes_{attachments_,
-                            proposer_,
-                            parts_.options,
-                            parts_.counters,
+  LargeWrites large_writes_{{attachments_, proposer_, gate_, history_, parts_.options, parts_.counters},
                             std::bind_front(&LeaderTerm::scout, this),
                             std::bind_front(&LeaderTerm::dispatch, this)};
 

@@ -8,13 +8,22 @@ namespace {
 // Load must not cost a live session its locks, nor keep a lock from being freed.
 constexpr size_t kUrgentShare = 8;
 
+// Only as it is logged, since a write may pass it on its way there.
+void advise(Submission& submission) {
+  auto* request = std::get_if<wire::Request>(&submission.input.what);
+  if (request == nullptr || !submission.findings) return;
+  state::Advice advice{submission.findings->still_known(std::get<Atomic>(request->command))};
+  submission.input.what = state::Advised{std::move(*request), std::move(advice)};
+}
+
 }  // namespace
 
 void RequestIntake::on_request(Instant now, AttachmentId attachment, wire::Request&& request,
-                               std::optional<Claim> claim) {
+                               std::optional<Claim> claim, std::unique_ptr<Findings> findings) {
   ++parts_.counters.requests;
   const bool is_open = parts_.sessions.admits(request.session);
-  if (!parts_.escrow.on_request(request) || !is_open) claim.reset();
+  // A Receipt needs a preview, which would read costly conditions on the applying thread.
+  if (!parts_.escrow.on_request(request) || !is_open || findings) claim.reset();
   const wire::Reply refusal{request.route, request.session.id, request.number, false, {Status::retry}};
   if (has_room_for(now, request)) {
     const Haste haste = parts_.lock_prefetch.would_wait(request) ? Haste::with_next : Haste::at_once;
@@ -25,20 +34,23 @@ void RequestIntake::on_request(Instant now, AttachmentId attachment, wire::Reque
         parts_.early_recalls.on_locking(now, attachment, std::get<Lock>(request.command));
       if (grant_early(now, attachment, request, claim)) return;
     }
-    if (parts_.gate.submit(now, submission_of(attachment, std::move(request), haste, claim))) return;
+    if (parts_.gate.submit(now,
+                           submission_of(attachment, std::move(request), haste, claim, std::move(findings))))
+      return;
   }
   parts_.lock_prefetch.on_reply(refusal);
   refuse(attachment, refusal);
 }
 
 Submission RequestIntake::submission_of(AttachmentId attachment, wire::Request&& request, Haste haste,
-                                        const std::optional<Claim>& claim) const {
+                                        const std::optional<Claim>& claim,
+                                        std::unique_ptr<Findings> findings) const {
   const SessionId session = request.session.id;
   if (!parts_.raft.has_room_to_grow() && may_grow(request.command))
     return {session, {attachment, refuse_growth(std::move(request))}};
   std::vector<Span> writes = spans_written(request.command);
   std::erase_if(writes, [](const Span& span) { return span.empty(); });
-  return {session, {attachment, std::move(request)}, std::move(writes), haste, claim};
+  return {session, {attachment, std::move(request)}, std::move(writes), haste, claim, std::move(findings)};
 }
 
 bool RequestIntake::has_room_for(Instant now, const wire::Request& request) {
@@ -103,6 +115,7 @@ void RequestIntake::fence_if_lock(Submission& submission) {
 
 void RequestIntake::log(Instant now, Submission&& submission) {
   if (submission.claim) fence_if_lock(submission);
+  advise(submission);
   const InputNumber input = parts_.proposer.add(now, submission.input, submission.haste);
   if (const wire::Request* request = state::request_in(submission.input))
     parts_.fences.on_logged(input, request->command);

@@ -8,13 +8,13 @@ namespace larch::server {
 
 // A store steps over deleted keys one by one, and each replica has different ones, so the state machine can't
 // limit that work. Instead the leader logs nothing that steps through a range until another thread has gone
-// that way, and shown its store where to jump. That also tells how heavy a short request is. No answer
-// depends on it.
+// that way, and shown its store where to jump. That also tells how heavy a short request is, and what its
+// conditions are.
 struct Scouting {
   struct OfRequest {
     SessionId session;
-    Command command;
-    size_t weight = 0;  // As bytes of plain writes.
+    state::Errand errand;
+    state::Report report;
   };
   struct OfSteps {
     state::Front front;
@@ -35,7 +35,7 @@ struct Scouting {
       steps->reached = machine.scout(steps->front.unread, kSteps);
     } else {
       auto& request = std::get<OfRequest>(what);
-      request.weight = machine.scout(request.command, kSteps);
+      request.report = machine.scout(request.errand, kSteps);
     }
   }
 };

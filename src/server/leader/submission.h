@@ -1,9 +1,11 @@
 #pragma once
 
+#include <memory>
 #include <optional>
 #include <vector>
 
 #include "server/escrow/claim.h"
+#include "server/leader/findings.h"
 #include "server/leader/proposer.h"
 
 namespace larch::server {
@@ -15,6 +17,7 @@ struct Submission {
   std::vector<Span> writes;  // None is empty.
   Haste haste = Haste::at_once;
   std::optional<Claim> claim;
+  std::unique_ptr<Findings> findings;
 };
 
 }  // namespace larch::server

@@ -99,7 +99,7 @@ class PurgedCharts : public testing::TestWithParam<int64_t> {
     return rocksdb::get_perf_context()->internal_delete_skipped_count;
   }
   uint64_t steps_to_apply(const Command& command, Status expected = Status::ok) {
-    driver_.machine().scout(command, 1);
+    driver_.machine().scout({command}, 1);
     return steps_in([&] { EXPECT_EQ(driver_.status(client_, command), expected); });
   }
 

@@ -69,6 +69,19 @@ TEST(WriteBehind, AnswersAsAPlainStoreDoes) {
   }
 }
 
+TEST(WriteBehind, AScoutSeesEveryEarlierWrite) {
+  Layers layers;
+  const Key first = Key::of("a", 0);
+  for (int round = 0; round < 200; ++round) {
+    Changes changes;
+    for (int node = 0; node < 100; ++node) changes.nodes[Key::of("a", node).bytes] = std::to_string(round);
+    layers.behind.write(changes);
+    const auto scout = layers.behind.scout(Span::node(first));
+    ASSERT_TRUE(scout->seek(first.bytes));
+    ASSERT_EQ(scout->value(), std::to_string(round));
+  }
+}
+
 // Each write raises every counter, so no later read may see less.
 TEST(WriteBehind, NeverLetsARacingReaderGoBackInTime) {
   Layers layers;

@@ -1,29 +1,24 @@
 #include "driver.h"
-#include "state/prefetch.h"
 #include "support/known_issue.h"
 #include "tree/range_condition.h"
 
 namespace larch::state {
 namespace {
 
-// Counts the bytes of the values that cursors come to, which a real store has to unpack, and those written.
+// Counts the bytes of the values that cursors come to, which a real store has to unpack.
 class CountingStore final : public Store {
  public:
   std::optional<std::string> get(std::string_view key) override { return below_.get(key); }
   std::unique_ptr<Cursor> cursor(Span span) override {
     return std::make_unique<CountingCursor>(below_.cursor(std::move(span)), bytes_passed);
   }
-  void write(const Changes& changes) override {
-    for (const auto& [key, value] : changes.nodes) bytes_written += value ? value->size() : 0;
-    below_.write(changes);
-  }
+  void write(const Changes& changes) override { below_.write(changes); }
   Bookmark bookmark() override { return below_.bookmark(); }
   Index durable_index() override { return below_.durable_index(); }
   void start_flush() override { below_.start_flush(); }
   std::shared_ptr<Reader> pin(Grip grip) override { return below_.pin(grip); }
 
   size_t bytes_passed = 0;
-  size_t bytes_written = 0;
 
  private:
   class CountingCursor final : public Cursor {
@@ -49,27 +44,28 @@ class CountingStore final : public Store {
   MemoryStore below_;
 };
 
-class KnownIssuesOfLoad : public testing::Test {
+class HiddenWork : public testing::Test {
  protected:
   static constexpr int64_t kDocuments = 64;
   static constexpr size_t kDocumentBytes = 256 << 10;
   static constexpr size_t kBound = 2 << 20;  // On the work of a group, and of an entry.
 
-  KnownIssuesOfLoad() {
+  HiddenWork() {
     driver.apply({{kAttachment, RaiseFormat{kNewestFormat}}});
     for (int64_t number = 0; number < kDocuments; ++number)
       driver.call(client, Set{document(number), std::string(kDocumentBytes, 'd')});
   }
 
   static Key document(int64_t number) { return Key::of("DOC", number); }
-  // What the leader takes its work for, beyond its size.
   size_t weight_of(const Command& command) {
-    return needs_scout(command, driver.outcome().merging) ? driver.machine().scout(command, 1) : 0;
+    const Report report = driver.machine().scout({command}, 1);
+    size_t weight = report.weight;
+    for (const Report::OfCondition& condition : report.conditions) weight += condition.weight;
+    return weight;
   }
   size_t bytes_passed_by(const Atomic& group) {
     store.bytes_passed = 0;
-    const Status status = driver.status(client, group);
-    EXPECT_TRUE(status == Status::ok || status == Status::limit);
+    EXPECT_EQ(driver.status(client, group), Status::limit);
     return store.bytes_passed;
   }
   void begin_large_merge() {
@@ -82,59 +78,94 @@ class KnownIssuesOfLoad : public testing::Test {
   Client client = driver.open();
 };
 
-TEST_F(KnownIssuesOfLoad, AShortGroupIsWeighedByWhatItPads) {
+TEST_F(HiddenWork, AShortGroupIsWeighedByWhatItPads) {
   Atomic group;
   for (int64_t number = 0; number < 17; ++number)
     group.updates.emplace_back(SetExtract{Key::of("NEW", number), "x", 1'000'000, 1'000'000});
   ASSERT_EQ(driver.status(client, group), Status::limit);
-  EXPECT_KNOWN_ISSUE(weight_of(group) >= kBound, "a burst of them is logged ahead of everybody's writes");
+  EXPECT_GE(weight_of(group), kBound);
 }
 
-TEST_F(KnownIssuesOfLoad, AShortGroupIsWeighedByTheValuesThatItTests) {
+TEST_F(HiddenWork, AShortGroupIsWeighedByTheValuesThatItTests) {
   Atomic group{.updates = {Set{Key::of("SEEN"), "1"}}};
   for (int64_t number = 0; number < 7; ++number)
     group.conditions.push_back({document(number), larch::Test::has_value});
   ASSERT_EQ(driver.status(client, group), Status::ok);
-  EXPECT_KNOWN_ISSUE(weight_of(group) >= 7 * kDocumentBytes,
-                     "a burst of them is logged ahead of everybody's writes");
+  EXPECT_GE(weight_of(group), 7 * kDocumentBytes);
 }
 
-TEST_F(KnownIssuesOfLoad, ConditionsOfExistenceReadABoundedAmount) {
+TEST_F(HiddenWork, ConditionsOfExistenceReadABoundedAmount) {
   Atomic group{.updates = {Set{Key::of("SEEN"), "1"}}};
   for (int64_t number = 0; number < kDocuments; ++number)
     group.conditions.push_back({document(number), larch::Test::exists});
-  EXPECT_KNOWN_ISSUE(bytes_passed_by(group) <= 2 * kBound, "only gets are metered");
+  EXPECT_LE(bytes_passed_by(group), 2 * kBound);
 }
 
-TEST_F(KnownIssuesOfLoad, AConditionOnAListOfChildrenReadsABoundedAmount) {
+TEST_F(HiddenWork, AConditionOnAListOfChildrenReadsABoundedAmount) {
   const Page children{.root = Key::of("DOC"), .values = false};
   const Atomic group{.conditions = {same_answer(children, driver.machine().read({}, children))},
                      .updates = {Set{Key::of("COUNT"), "64"}}};
-  EXPECT_KNOWN_ISSUE(bytes_passed_by(group) <= 2 * kBound, "only the bytes of the answer are metered");
+  EXPECT_LE(bytes_passed_by(group), 2 * kBound);
 }
 
-TEST_F(KnownIssuesOfLoad, ShortSetsIntoARunningMergeCopyABoundedAmountInOneEntry) {
-  begin_large_merge();
-  const bool takes_turns = weight_of(Set{document(kDocuments - 1), "short"}) >= kDocumentBytes;
-  std::vector<Input> sets;
+TEST_F(HiddenWork, AGroupsUpdatesReadABoundedAmount) {
+  Atomic group;
   for (int64_t number = 0; number < kDocuments; ++number)
-    sets.push_back({kAttachment, client.request(Set{document(number), "short"}, number + 1)});
-  store.bytes_written = 0;
-  driver.apply(std::move(sets));
-  ASSERT_EQ(driver.get(document(0)), "short");
-  EXPECT_KNOWN_ISSUE(takes_turns || store.bytes_written <= 2 * kBound,
-                     "each copies the old value first, and is neither weighed nor refused");
+    group.updates.emplace_back(Increment{document(number)});
+  EXPECT_EQ(driver.status(client, group), Status::limit);
+}
+
+TEST_F(HiddenWork, ConditionsThatTheLeaderHasTestedAreNotRead) {
+  Atomic group{.updates = {Set{Key::of("SEEN"), "1"}}};
+  for (int64_t number = 0; number < kDocuments; ++number)
+    group.conditions.push_back({document(number), larch::Test::exists});
+  Advice advice{std::vector(kDocuments, Finding::holds)};
+  advice.findings.front() = Finding::unknown;
+  store.bytes_passed = 0;
+  driver.apply({{kAttachment, Advised{client.request(group), advice}}});
+  EXPECT_TRUE(driver.receive(client).value().ok());
+  EXPECT_EQ(store.bytes_passed, kDocumentBytes);
+}
+
+TEST_F(HiddenWork, AnImpatientScoutSoonGivesUp) {
+  const Page children{.root = Key::of("DOC"), .values = false};
+  const Atomic group{.conditions = {same_answer(children, driver.machine().read({}, children))}};
+  store.bytes_passed = 0;
+  EXPECT_TRUE(driver.machine().scout({.command = group, .patience = kDocumentBytes}, 1).gave_up);
+  EXPECT_LE(store.bytes_passed, 2 * kDocumentBytes);
+  EXPECT_EQ(driver.machine().scout({group}, 1).conditions.at(0).finding, Finding::holds);
+}
+
+TEST_F(HiddenWork, AShortSetIsWeighedByWhatItCopiesForEachMerge) {
+  begin_large_merge();
+  ASSERT_EQ(driver.status(client, Merge{Key::of("OLDER"), Key::of("DOC")}), Status::ok);
+  const Set set{document(kDocuments - 1), "short"};
+  EXPECT_TRUE(needs_scout(set, driver.outcome().merging));
+  EXPECT_GE(weight_of(set), 2 * kDocumentBytes);
+  EXPECT_GE(weight_of(Set{Key::of("OLD", 9), "short"}), kDocumentBytes);
+  driver.call(client, set);
+  EXPECT_EQ(weight_of(set), 0U);
+}
+
+TEST(OldEntries, ReadAnyAmountByCursorsAndUpdates) {
+  Driver driver({.max_atomic_output = 100});
+  driver.apply({{kAttachment, RaiseFormat{kFormat4}}});
+  Client client = driver.open();
+  const Key document = Key::of("DOC");
+  driver.call(client, Set{document, std::string(1000, 'd')});
+  EXPECT_EQ(driver.status(client, Atomic{{{document, larch::Test::exists}}, {Increment{document}}}),
+            Status::ok);
 }
 
 // A leader logs no step of a merge while the disks are nearly full.
-TEST_F(KnownIssuesOfLoad, AKillOfAMergesSourceNeedsNoStepOfTheMerge) {
+TEST_F(HiddenWork, AKillOfAMergesSourceNeedsNoStepOfTheMerge) {
   begin_large_merge();
   const Status status = driver.status(client, Kill{Key::of("DOC")});
   ASSERT_TRUE(status == Status::ok || status == Status::retry);
   EXPECT_KNOWN_ISSUE(status == Status::ok, "it waits until the source has been copied");
 }
 
-TEST_F(KnownIssuesOfLoad, ALockAboveManyOthersIsGrantedWhenTheirLeaseEnds) {
+TEST_F(HiddenWork, ALockAboveManyOthersIsGrantedWhenTheirLeaseEnds) {
   driver.stop_checking();
   Client hoarder = driver.open();
   for (int64_t call = 0; call < 10; ++call) {

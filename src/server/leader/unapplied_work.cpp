@@ -1,0 +1,36 @@
+#include "server/leader/unapplied_work.h"
+
+#include <utility>
+
+namespace larch::server {
+
+void UnappliedWork::add(SessionId session, Work work, std::optional<Merge> large_merge) {
+  if (work.heavy == 0 && work.light == 0 && work.unweighed == 0 && !large_merge) return;
+  Share& share =
+      gate_.holds(session) ? at_gate_[session] : logged_.emplace_back(proposer_.last_added(), Share{}).second;
+  for (Work* sum : {&share.work, &total_}) {
+    sum->heavy += work.heavy;
+    sum->light += work.light;
+    sum->unweighed += work.unweighed;
+  }
+  if (large_merge)
+    share.large_merges.push_back(large_merges_.insert(large_merges_.end(), *std::move(large_merge)));
+}
+
+void UnappliedWork::forget_applied() {
+  for (auto at = at_gate_.begin(); at != at_gate_.end();) {
+    const auto each = at++;
+    if (gate_.holds(each->first)) continue;
+    logged_.emplace_back(proposer_.last_added(), std::move(each->second));
+    at_gate_.erase(each);
+  }
+  for (; !logged_.empty() && proposer_.has_applied(logged_.front().first); logged_.pop_front()) {
+    const Share& share = logged_.front().second;
+    total_.heavy -= share.work.heavy;
+    total_.light -= share.work.light;
+    total_.unweighed -= share.work.unweighed;
+    for (const auto merge : share.large_merges) large_merges_.erase(merge);
+  }
+}
+
+}  // namespace larch::server

@@ -1,0 +1,117 @@
+#include <algorithm>
+
+#include "sim/scenarios/scenario.h"
+
+// Short requests that are much work to apply.
+namespace larch::sim {
+namespace {
+
+class HiddenWork : public Scenario {
+ protected:
+  static constexpr int64_t kSessions = 24;
+
+  void SetUp() override {
+    sim::Setup setup = quiet();
+    setup.server.large_write_window = 512 << 10;
+    setup.server.light_work_window = 256 << 10;
+    setup.server.max_unweighed_reads = 32;
+    setup.state.max_atomic_output = 1 << 20;
+    setup.state.small_merge.nodes = 1;
+    setup.state.merge_step.nodes = 1;
+    setup.server.merge_pause = 1s;
+    begin(setup);
+    clerk = &open(0);
+    for (int64_t session = 0; session < kSessions; ++session) burst.push_back(&open(1));
+    run(1s);
+  }
+  static Key document(int64_t number) { return Key::of("DOC", number); }
+  void store_documents(int64_t count, size_t bytes) {
+    for (int64_t number = 0; number < count; ++number)
+      ASSERT_TRUE(call(*clerk, Update(Set{document(number), std::string(bytes, 'd')})).ok());
+    run(100ms);
+  }
+  // How many of a burst are logged ahead of a later call, while the store is slow.
+  int64_t logged_ahead(const std::function<Command(int64_t)>& command_of) {
+    leader().stall_store(300ms);
+    const auto requests = [&] { return leader().core().counters().requests; };
+    const uint64_t before = requests();
+    std::vector<Pending> calls;
+    for (int64_t session = 0; session < kSessions; ++session)
+      calls.push_back(start(*burst.at(static_cast<size_t>(session)), command_of(session)));
+    run(200ms);
+    const auto logged = static_cast<int64_t>(requests() - before);
+    for (const Pending& pending : calls) EXPECT_NE(await(pending).status, Status::unavailable);
+    return logged;
+  }
+  static Atomic all_exist(int64_t count) {
+    Atomic group{.updates = {Set{Key::of("SEEN"), "1"}}};
+    for (int64_t number = 0; number < count; ++number)
+      group.conditions.push_back({document(number), larch::Test::exists});
+    return group;
+  }
+
+  Caller* clerk = nullptr;
+  std::vector<Caller*> burst;
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, HiddenWork, some_seeds());
+
+TEST_P(HiddenWork, GroupsThatPadMuchTakeTurns) {
+  const auto pads = [](int64_t session) {
+    Atomic group;
+    for (int64_t number = 0; number < 2; ++number)
+      group.updates.emplace_back(SetExtract{Key::of("NEW", session, number), "x", 300'000, 300'000});
+    return group;
+  };
+  EXPECT_LE(logged_ahead(pads), 2);
+}
+
+TEST_P(HiddenWork, SoDoManyThatAreEachALittleLighter) {
+  const auto pads = [](int64_t session) {
+    return Update(SetExtract{Key::of("NEW", session), "x", 200'000, 200'000});
+  };
+  EXPECT_LE(logged_ahead(pads), 6);
+}
+
+TEST_P(HiddenWork, AndGroupsThatTestALongValueWhichTheyAllChange) {
+  store_documents(1, 300'000);
+  const auto tests = [](int64_t /*session*/) {
+    return Atomic{{{document(0), larch::Test::no_value}}, {Set{document(0), "short"}}};
+  };
+  EXPECT_LE(logged_ahead(tests), 6);
+}
+
+TEST_P(HiddenWork, AndShortSetsIntoARunningMerge) {
+  store_documents(kSessions, 300'000);
+  ASSERT_TRUE(call(*clerk, Merge{Key::of("OLD"), Key::of("DOC")}).ok());
+  EXPECT_LE(logged_ahead([](int64_t session) { return Update(Set{document(session), "short"}); }), 6);
+}
+
+TEST_P(HiddenWork, EvenIfThatMergeHasYetToApply) {
+  store_documents(kSessions, 300'000);
+  leader().stall_store(300ms);
+  start(*clerk, Merge{Key::of("OLD"), Key::of("DOC")});
+  run(50ms);
+  EXPECT_LE(logged_ahead([](int64_t session) { return Update(Set{document(session), "short"}); }), 6);
+}
+
+// The applying thread would refuse to read that much.
+TEST_P(HiddenWork, OnlyTheScoutReadsCostlyConditions) {
+  store_documents(8, 300'000);
+  EXPECT_TRUE(call(*clerk, all_exist(8)).ok());
+  const Result failed = call(*clerk, all_exist(9));
+  EXPECT_EQ(failed.status, Status::condition_failed);
+  EXPECT_EQ(failed.number, 8U);
+}
+
+TEST_P(HiddenWork, ButAWriteThatTheScoutMissedCounts) {
+  store_documents(8, 300'000);
+  leader().stall_store(300ms);
+  const Pending kill = start(*burst[0], Update(Kill{document(5)}));
+  run(50ms);
+  const Result failed = call(*clerk, all_exist(8));
+  EXPECT_EQ(failed.status, Status::condition_failed);
+  EXPECT_EQ(failed.number, 5U);
+}
+
+}  // namespace
+}  // namespace larch::sim
