@@ -6,8 +6,9 @@
 
 namespace larch::state {
 
-AbandonedLocks::AbandonedLocks(const Options& options, Ledger& ledger, const Rows& rows)
-    : options_(options), ledger_(ledger) {
+AbandonedLocks::AbandonedLocks(const Options& options, Ledger& ledger, const Rows& rows,
+                               ExpiredHolds& unmarked)
+    : options_(options), ledger_(ledger), unmarked_(unmarked) {
   rows.for_each<Name, Mark>(Table::abandoned_locks,
                             [this](const Name& name, Mark mark) { remember(name, mark); });
   rows.for_each<SessionId, std::vector<Key>>(
@@ -19,11 +20,13 @@ void AbandonedLocks::add(LockMode mode, const std::string& name) { mark_subtree(
 
 bool AbandonedLocks::any_against(LockMode mode, const std::string& name) const {
   const auto modes = modes_against(mode);
-  return std::any_of(modes.begin(), modes.end(), [&](LockMode held) { return is_any_abandoned(held, name); });
+  return std::any_of(modes.begin(), modes.end(), [&](LockMode held) {
+    return is_any_abandoned(held, name) || unmarked_.owes_overlapping(held, name);
+  });
 }
 
 bool AbandonedLocks::on_grant(SessionId session, LockMode mode, const std::vector<Key>& names) {
-  if (by_sequence_.empty()) return false;
+  if (by_sequence_.empty() && unmarked_.empty()) return false;
   const Key* cover = nullptr;
   const bool warns = std::ranges::any_of(names, [&](const Key& name) {
     if (cover != nullptr && cover->contains(name)) return false;
@@ -52,8 +55,23 @@ void AbandonedLocks::pass_on(SessionId session) {
 
 void AbandonedLocks::take_over(const std::vector<Key>& names) {
   for (const Key& name : names) {
-    for (const LockMode mode : kLockModes) mark_subtree({mode, name.bytes}, false);
+    for (const LockMode mode : kLockModes) {
+      speak_for_unmarked(mode, name.bytes);
+      mark_subtree({mode, name.bytes}, false);
+    }
   }
+}
+
+// Their own marks would come later, and overrule the one that takes this name over.
+void AbandonedLocks::speak_for_unmarked(LockMode mode, const std::string& name) {
+  if (!unmarked_.owes_overlapping(mode, name)) return;
+  for (size_t end = name.find('\0'); end + 1 < name.size(); end = name.find('\0', end + 1)) {
+    const std::string ancestor = name.substr(0, end + 1);
+    if (!unmarked_.owes_at(mode, ancestor)) continue;
+    add(mode, ancestor);
+    return unmarked_.speak_for(mode, ancestor);
+  }
+  unmarked_.speak_for(mode, name);
 }
 
 const AbandonedLocks::Mark* AbandonedLocks::ruling_mark(LockMode mode, const std::string& name) const {

@@ -6,6 +6,7 @@
 #include <utility>
 #include <vector>
 
+#include "state/expired_holds.h"
 #include "state/ledger.h"
 #include "state/lock_names.h"
 
@@ -15,7 +16,7 @@ namespace larch::state {
 // work. Past a bound, old ones are remembered only by their global, so more is warned of but never less.
 class AbandonedLocks {
  public:
-  AbandonedLocks(const Options& options, Ledger& ledger, const Rows& rows);
+  AbandonedLocks(const Options& options, Ledger& ledger, const Rows& rows, ExpiredHolds& unmarked);
 
   void add(LockMode mode, const std::string& name);
   bool any_against(LockMode mode, const std::string& name) const;
@@ -47,6 +48,7 @@ class AbandonedLocks {
   const Mark* ruling_mark(LockMode mode, const std::string& name) const;
   bool is_any_abandoned(LockMode mode, const std::string& name) const;
   void take_over(const std::vector<Key>& names);
+  void speak_for_unmarked(LockMode mode, const std::string& name);
   void mark_subtree(const Name& name, bool abandoned);
   void make_room();
   void remember(const Name& name, Mark mark);
@@ -56,6 +58,7 @@ class AbandonedLocks {
 
   const Options& options_;
   Ledger& ledger_;
+  ExpiredHolds& unmarked_;
   ByModeAndName<Mark> marks_;
   std::map<uint64_t, Name> by_sequence_;
   std::map<Family, std::set<uint64_t>> families_;  // The sequences of each.

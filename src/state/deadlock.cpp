@@ -43,6 +43,8 @@ class Dependents {
     for (const LockMode held : kLockModes) {
       for (const auto& hold : index_.holds_of(holder)[held]) {
         ++index_.steps();
+        // Thousands may share a name, and the first of them has found all its waiters.
+        if (held == LockMode::shared && !shared_names_.insert(hold.first).second) continue;
         for (const LockMode mode : modes_against(held)) {
           any_overlapping(index_.queues()[mode], hold.first, add_all);
         }
@@ -71,6 +73,7 @@ class Dependents {
   void scan(const LockIndex::Queue& queue, Ticket after, absl::FunctionRef<bool(Wait&)> offer) {
     constexpr Ticket kLast{std::numeric_limits<uint64_t>::max()};
     Ticket& all_found_after = all_found_after_.try_emplace(&queue, kLast).first->second;
+    ++index_.steps();
     Ticket last_missing = std::min(after, all_found_after);
     for (auto at = queue.upper_bound(after); at != queue.end() && at->first <= all_found_after; ++at) {
       ++index_.steps();
@@ -89,6 +92,7 @@ class Dependents {
   std::vector<SessionId> pending_;
   size_t next_ = 0;
   absl::flat_hash_map<SessionId, Wait*> yielders_;
+  absl::flat_hash_set<std::string_view> shared_names_;
   absl::flat_hash_map<const LockIndex::Queue*, Ticket> all_found_after_;
 };
 
@@ -99,6 +103,7 @@ bool may_close_cycle(const LockIndex& index, const Wait& root) {
   std::vector<const Key*> pending;
   absl::flat_hash_set<std::string_view> seen;
   absl::flat_hash_set<const Wait*> followed;
+  LockIndex::Searched searched;
   const auto follow = [&](const Wait& wait) {
     if (!followed.insert(&wait).second) return false;
     for (const Key& name : wait.names) {
@@ -111,7 +116,7 @@ bool may_close_cycle(const LockIndex& index, const Wait& root) {
     const Wait widest{.session = root.session, .names = {*pending.back()}};
     pending.pop_back();
     if (index.waits_for_holds_of(widest, root.session)) return true;
-    index.any_waiting_holder_against(widest, follow);
+    index.any_waiting_holder_against(widest, follow, &searched);
     index.any_list_below(widest.names.front().bytes, follow);
   }
   return false;
@@ -157,6 +162,7 @@ std::vector<Wait*> all_yielders(const LockIndex& index, const Wait& root, const 
   std::vector<const Wait*> pending{&root};
   absl::flat_hash_set<SessionId> reached;
   absl::flat_hash_set<std::pair<LockMode, std::string_view>> searched;
+  LockIndex::Searched holders_searched;
   const auto reach = [&](const Wait& other) {
     if (!dependents.contains(other.session) || !reached.insert(other.session).second) return false;
     if (Wait* yielder = dependents.yielder(other.session)) found.emplace(yielder->ticket, yielder);
@@ -168,8 +174,8 @@ std::vector<Wait*> all_yielders(const LockIndex& index, const Wait& root, const 
     pending.pop_back();
     for (const Key& name : wait.names) {
       if (searched.emplace(wait.mode, name.bytes).second)
-        index.any_waiting_holder_against({.session = wait.session, .names = {name}, .mode = wait.mode},
-                                         reach);
+        index.any_waiting_holder_against({.session = wait.session, .names = {name}, .mode = wait.mode}, reach,
+                                         &holders_searched);
     }
   }
   std::vector<Wait*> yielders;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/check.h"
 #include "base/overloaded.h"
 #include "base/planted.h"
 #include "wire/escrow.h"
@@ -139,6 +140,14 @@ void Executor::handle(const wire::Cancel& cancel) {
   Session* session = tables_.sessions.find(cancel.session);
   if (session == nullptr || !session->progress.waiting || cancel.number != session->progress.used + 1) return;
   fail_wait(*session, Result::failure(Status::cancelled, "the wait was cancelled"));
+  grant_waits();
+}
+
+void Executor::handle(const RaiseFormat& raise) {
+  LARCH_CHECK(raise.to <= kNewestFormat);
+  const bool reaches_5 = tables_.ledger.format() < kFormat5 && raise.to >= kFormat5;
+  tables_.ledger.raise_format(raise.to);
+  if (reaches_5) tables_.locks.begin_format_5();
   grant_waits();
 }
 

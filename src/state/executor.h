@@ -23,6 +23,7 @@ class Executor {
   void handle(AttachmentId attachment, const wire::Ping& ping);
   void handle(AttachmentId attachment, const wire::Open& open);
   void handle(const wire::Cancel& cancel);
+  void handle(const RaiseFormat& raise);
 
   // The answers, and the sessions opened and ended, since the last call.
   Outcome take_outcome() { return std::exchange(outcome_, {}); }

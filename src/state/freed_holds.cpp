@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "state/entry.h"
+
 namespace larch::state {
 namespace {
 
@@ -44,8 +46,11 @@ void FreedHolds::add(SessionId session, Freeing why, Work& work) {
 
 void FreedHolds::remove_some(Work work) {
   if (empty()) return;
-  Work for_waits = work / 2;
-  work -= for_waits;
+  if (ledger_.format() < kFormat5) work -= work / 2 - help_waits(work / 2);
+  while (work > 0 && !empty()) remove_of(in_order_.begin()->second, work);
+}
+
+FreedHolds::Work FreedHolds::help_waits(Work for_waits) {
   const Ticket before = last_helped_;
   auto next = index_.waits().upper_bound(last_helped_);
   for (; next != index_.waits().end() && for_waits > 0; ++next) {
@@ -55,8 +60,7 @@ void FreedHolds::remove_some(Work work) {
   }
   if (next == index_.waits().end()) last_helped_ = {};
   if (last_helped_ != before) ledger_.put(Table::freeing_cursor, OnlyRow{}, last_helped_);
-
-  for (work += for_waits; work > 0 && !empty();) remove_of(in_order_.begin()->second, work);
+  return for_waits;
 }
 
 void FreedHolds::remove_of(SessionId session, Work& work) {
@@ -75,7 +79,7 @@ void FreedHolds::remove_in_way_of(const Wait& wait, Work& work) {
 }
 
 Hold* FreedHolds::first_in_way_of(const Wait& wait) const {
-  if (empty()) return nullptr;
+  if (empty() || ledger_.format() >= kFormat5) return nullptr;
   Hold* first = nullptr;
   index_.any_holder_against(wait, [&](SessionId holder, Hold& hold) {
     if (contains(holder)) first = &hold;

@@ -15,9 +15,10 @@ enum class Freeing : uint8_t { unlocked, closed, expired };
 constexpr Freeing last_value(Freeing /*any*/) { return Freeing::expired; }
 
 // Holds that have ended, but were too many to remove from the index at once. They stay there, and are removed
-// in bounded steps. Meanwhile they can delay a lock call, but never make one fail.
+// in bounded steps. From format 5 the index overlooks them meanwhile. Before, they can delay a lock call, but
+// never make one fail.
 //
-// The order of removal decides when waits are granted, so it depends on replicated state alone.
+// The order of removal decides answers, so it depends on replicated state alone.
 class FreedHolds {
  public:
   // Must take the hold out of the index.
@@ -29,7 +30,7 @@ class FreedHolds {
 
   // Ends all the session's holds, and removes them now if that takes no more than `work`.
   void add(SessionId session, Freeing why, Work& work);
-  // Begins with those that keep somebody waiting.
+  // Before format 5, it begins with those that keep somebody waiting.
   void remove_some(Work work);
   void remove_of(SessionId session, Work& work);
   // Stops at the first hold that has not ended.
@@ -38,10 +39,12 @@ class FreedHolds {
   bool empty() const { return why_.empty(); }
   bool contains(SessionId session) const { return why_.contains(session); }
   size_t hold_count() const { return hold_count_; }
-  // The first hold in its way, if that has ended.
+  const absl::btree_map<SessionId, Freeing>& sessions() const { return why_; }
+  // The first hold in its way, if that has ended. From format 5, there is none.
   Hold* first_in_way_of(const Wait& wait) const;
 
  private:
+  Work help_waits(Work for_waits);  // Returns what is left.
   Hold* any_hold_of(SessionId session) const;
   void remember(SessionId session, Freeing why);
   void remove(Hold& hold, Work& work);

@@ -18,6 +18,15 @@ void remove_member(Names& names, const std::string& name, Member member) {
   if (found->second.empty()) names.erase(found);
 }
 
+bool overlaps_any(const std::vector<Key>& sorted, std::string_view name) {
+  const auto bytes = [](const Key& key) { return std::string_view(key.bytes); };
+  for (size_t end = name.find('\0'); end + 1 < name.size(); end = name.find('\0', end + 1)) {
+    if (std::ranges::binary_search(sorted, name.substr(0, end + 1), {}, bytes)) return true;
+  }
+  const auto first = std::ranges::lower_bound(sorted, name, {}, bytes);
+  return first != sorted.end() && first->bytes.starts_with(name);
+}
+
 }  // namespace
 
 Hold& LockIndex::add_hold(SessionId session, LockMode mode, const std::string& name, ClusterTime since) {
@@ -27,6 +36,8 @@ Hold& LockIndex::add_hold(SessionId session, LockMode mode, const std::string& n
     hold.since = since;
     hold.place_by_age = by_age_.insert(by_age_.end(), {session, mode, &place->first, &hold});
     holders_[mode][name][session] = &hold;
+    hold.watchers.holder = session;
+    sieve_.on_counting(mode, name);
     name_bytes_ += name.size();
   }
   return hold;
@@ -41,7 +52,9 @@ void LockIndex::remove_hold(const Hold& hold) {
   const auto holds = holds_.find(gone.session);
   auto& names = holds->second[gone.mode];
   names.erase(names.find(*gone.name));
-  if (holds->second.size() == 0) holds_.erase(holds);
+  if (holds->second.size() > 0) return;
+  holds_.erase(holds);
+  if (overlooked_.erase(gone.session) > 0 && overlooked_.empty()) sieve_.forget_all();
 }
 
 void LockIndex::sort_by_age() {
@@ -99,8 +112,38 @@ Wait* LockIndex::find_wait(SessionId session) const {
   return found == wait_of_.end() ? nullptr : found->second;
 }
 
-bool LockIndex::any_holder_against(const Wait& wait, absl::FunctionRef<bool(SessionId, Hold&)> test) const {
+Hold* LockIndex::obstacle_to(const Wait& wait, const Hold* but_for) const {
+  Hold* found = nullptr;
+  if (overlooked_.empty()) {
+    any_holder_against(wait, [&](SessionId /*holder*/, Hold& hold) {
+      if (&hold != but_for) found = &hold;
+      return found != nullptr;
+    });
+    return found;
+  }
+  const auto sift = [this](const Hold& hold) {
+    return overlooked_.contains(hold.place_by_age->session) ? std::optional<std::string_view>("")
+                                                            : std::nullopt;
+  };
+  const auto skip = [&](const Hold& hold) {
+    return &hold == but_for || hold.place_by_age->session == wait.session;
+  };
+  const Key* cover = nullptr;
+  for (const Key& name : wait.names) {
+    if (cover != nullptr && cover->contains(name)) continue;
+    cover = &name;
+    for (const LockMode mode : modes_against(wait.mode)) {
+      found = sieve_.find_overlapping(*this, mode, name.bytes, sift, skip);
+      if (found != nullptr) return found;
+    }
+  }
+  return nullptr;
+}
+
+bool LockIndex::any_holder_against(const Wait& wait, absl::FunctionRef<bool(SessionId, Hold&)> test,
+                                   Searched* searched) const {
   const auto any_other = [&](const std::string& /*name*/, const Holders& holders) {
+    if (searched != nullptr && holders.size() > 1 && !searched->insert(&holders).second) return false;
     return std::any_of(holders.begin(), holders.end(), [&](const auto& holder) {
       ++steps_;
       return holder.first != wait.session && test(holder.first, *holder.second);
@@ -117,22 +160,20 @@ bool LockIndex::any_holder_against(const Wait& wait, absl::FunctionRef<bool(Sess
   return false;
 }
 
-bool LockIndex::any_session_against(const Wait& wait, absl::FunctionRef<bool(SessionId)> test) const {
-  return std::ranges::any_of(holds_, [&](const auto& holds) {
-    return holds.first != wait.session && waits_for_holds_of(wait, holds.first) && test(holds.first);
-  });
-}
-
-bool LockIndex::any_waiting_holder_against(const Wait& wait,
-                                           absl::FunctionRef<bool(const Wait&)> test) const {
+bool LockIndex::any_waiting_holder_against(const Wait& wait, absl::FunctionRef<bool(const Wait&)> test,
+                                           Searched* searched) const {
+  Searched by_these_names;  // All of a long list may have one ancestor.
   // Whichever list is shorter is walked: the holds in the way, or the holders that wait.
   size_t steps_left = waiting_holders_.size();
   bool found = false;
-  const bool stopped = any_holder_against(wait, [&](SessionId holder, Hold& /*hold*/) {
-    const Wait* other = find_wait(holder);
-    found = other != nullptr && test(*other);
-    return found || steps_left-- == 0;
-  });
+  const bool stopped = any_holder_against(
+      wait,
+      [&](SessionId holder, Hold& /*hold*/) {
+        const Wait* other = find_wait(holder);
+        found = other != nullptr && test(*other);
+        return found || steps_left-- == 0;
+      },
+      searched != nullptr ? searched : &by_these_names);
   if (found || !stopped) return found;
   return std::ranges::any_of(waiting_holders_, [&](const auto& place) {
     const Wait& other = *place.second;
@@ -173,7 +214,10 @@ bool LockIndex::any_wait_ahead(const Wait& wait, absl::FunctionRef<bool(Wait&)> 
 std::optional<SessionId> LockIndex::exclusive_holder(const std::string& name) const {
   const auto holders = holders_[LockMode::exclusive].find(name);
   if (holders == holders_[LockMode::exclusive].end()) return std::nullopt;
-  return holders->second.begin()->first;
+  for (const auto& [session, hold] : holders->second) {
+    if (!overlooked_.contains(session)) return session;
+  }
+  return std::nullopt;
 }
 
 Wait* LockIndex::heir_to(const std::string& name) const {
@@ -184,8 +228,7 @@ Wait* LockIndex::heir_to(const std::string& name) const {
   if (first->names.size() != 1 || !holder || holder == first->session) return nullptr;
 
   const Hold* hold = find_hold(*holder, LockMode::exclusive, name);
-  const auto is_another = [&](SessionId /*session*/, const Hold& each) { return &each != hold; };
-  if (hold->count != 1 || any_holder_against(*first, is_another)) return nullptr;
+  if (hold->count != 1 || obstacle_to(*first, hold) != nullptr) return nullptr;
   const auto is_earlier = [&](const std::string& /*name*/, const Queue& each) {
     return each.begin()->first < first->ticket;
   };
@@ -202,6 +245,15 @@ const Wait* LockIndex::behind(const Wait& heir) const {
 }
 
 bool LockIndex::waits_for_holds_of(const Wait& wait, SessionId session) const {
+  // Whichever list is shorter is walked: its holds, or the names.
+  if (const ByModeAndName<Hold>& holds = holds_of(session); holds.size() < wait.names.size()) {
+    return std::ranges::any_of(modes_against(wait.mode), [&](LockMode held) {
+      return std::ranges::any_of(holds[held], [&](const auto& hold) {
+        ++steps_;
+        return overlaps_any(wait.names, hold.first);
+      });
+    });
+  }
   return std::ranges::any_of(wait.names, [&](const Key& name) {
     ++steps_;
     return holds_against(session, wait.mode, name.bytes);
@@ -226,7 +278,10 @@ void LockIndex::check_invariants() const {
       for (const auto& [session, hold] : holders) {
         LARCH_CHECK(hold == &holds_of(session)[mode].at(name) && hold->count > 0);
         const Wait same{.session = session, .names = {Key{name}}, .mode = mode};
-        LARCH_CHECK(!any_holder_against(same, [](SessionId /*other*/, Hold& /*hold*/) { return true; }));
+        const auto is_live = [this](SessionId holder, Hold& /*hold*/) {
+          return !overlooked_.contains(holder);
+        };
+        LARCH_CHECK(overlooked_.contains(session) || !any_holder_against(same, is_live));
       }
     }
     for (const auto& queue : queues_[mode]) {

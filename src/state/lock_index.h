@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 #include <absl/functional/function_ref.h>
 
 #include <algorithm>
@@ -11,6 +12,7 @@
 #include <string>
 #include <vector>
 
+#include "state/hold_sieve.h"
 #include "state/lock_names.h"
 #include "state/options.h"
 
@@ -19,7 +21,9 @@ namespace larch::state {
 using Ticket = Id<struct TicketTag>;  // A place in the order of arrival.
 
 // The waits to look at again when a hold or a wait ends. Not stored.
-using Watchers = std::set<Ticket>;
+struct Watchers : std::set<Ticket> {
+  SessionId holder;  // If it is a hold that they watch.
+};
 
 struct Hold;
 
@@ -65,14 +69,19 @@ class LockIndex {
  public:
   using Holders = std::map<SessionId, Hold*>;
   using Queue = std::map<Ticket, Wait*>;
+  // The names whose holders a series of searches has been through.
+  using Searched = absl::flat_hash_set<const Holders*>;
 
   // A new one has a count of zero. Holds and waits keep their addresses.
   Hold& add_hold(SessionId session, LockMode mode, const std::string& name, ClusterTime since);
   void remove_hold(const Hold& hold);
+  // The session's holds have ended. They stay here until they are removed, but are in nobody's way.
+  void overlook(SessionId session) { overlooked_.insert(session); }
   void sort_by_age();  // After holds were added out of order.
   Wait& add_wait(Wait wait);
   void remove_wait(const Wait& wait);
 
+  const std::map<SessionId, ByModeAndName<Hold>>& holds() const { return holds_; }
   const ByModeAndName<Holders>& holders() const { return holders_; }
   const ByModeAndName<Queue>& queues() const { return queues_; }
   const std::map<Ticket, Wait>& waits() const { return waits_; }
@@ -86,14 +95,18 @@ class LockIndex {
   size_t names_in_long_waits() const { return names_in_long_waits_; }
   size_t name_bytes() const { return name_bytes_; }  // Of both.
 
+  // Any conflicting hold of another session that is not overlooked, but for that one.
+  Hold* obstacle_to(const Wait& wait, const Hold* but_for = nullptr) const;
+
   // These call `test` until it returns true, and say whether it did. `wait` need not have been added.
-  // Other sessions' holds that conflict with it.
-  bool any_holder_against(const Wait& wait, absl::FunctionRef<bool(SessionId, Hold&)> test) const;
+  // Other sessions' holds that conflict with it, overlooked or not.
+  bool any_holder_against(const Wait& wait, absl::FunctionRef<bool(SessionId, Hold&)> test,
+                          Searched* searched = nullptr) const;
   // The waits of those sessions, in no set order, and perhaps more than once. It costs no more than there are
-  // sessions that both hold and wait, however many locks are in the way.
-  bool any_waiting_holder_against(const Wait& wait, absl::FunctionRef<bool(const Wait&)> test) const;
-  // Those sessions. It costs as many steps as there are sessions with locks.
-  bool any_session_against(const Wait& wait, absl::FunctionRef<bool(SessionId)> test) const;
+  // sessions that both hold and wait, however many locks are in the way. It may leave out those that
+  // a search with the same `searched` has offered.
+  bool any_waiting_holder_against(const Wait& wait, absl::FunctionRef<bool(const Wait&)> test,
+                                  Searched* searched = nullptr) const;
   // The waits for several names, of which one is this name or a descendant.
   bool any_list_below(const std::string& name, absl::FunctionRef<bool(const Wait&)> test) const;
   // The earlier waits that it must let go first, the nearest of each queue first.
@@ -115,6 +128,8 @@ class LockIndex {
 
   std::map<SessionId, ByModeAndName<Hold>> holds_;
   ByModeAndName<Holders> holders_;
+  absl::flat_hash_set<SessionId> overlooked_;
+  mutable HoldSieve sieve_;  // For the holds that are not overlooked.
   std::list<HoldRef> by_age_;
   std::map<Ticket, Wait> waits_;
   absl::flat_hash_map<SessionId, Wait*> wait_of_;

@@ -54,8 +54,12 @@ LockTable::LockTable(const Options& options, Ledger& ledger, const Rows& rows)
       ledger_(ledger),
       counters_(rows.only<Counters>(Table::lock_counters)),
       index_(index_of_holds(rows)),
-      abandoned_(options, ledger, rows),
+      expired_(ledger, rows, index_),
+      abandoned_(options, ledger, rows, expired_),
       freed_(ledger, rows, index_, [this](Hold& hold, Freeing why) { release(hold, why); }) {
+  if (ledger.format() >= kFormat5) {
+    for (const auto& [session, why] : freed_.sessions()) index_.overlook(session);
+  }
   rows.for_each<SessionId, Wait>(
       Table::waits, [this](SessionId /*session*/, Wait wait) { wake(enqueue(std::move(wait))); });
   rows.for_each<SessionId, bool>(Table::doubted_waits, [this](SessionId session, bool /*doubted*/) {
@@ -75,7 +79,6 @@ std::optional<Result> LockTable::lock(SessionId session, Lock request, ClusterTi
   if (freed_.contains(session)) return behind_freed_holds();
   freed_.remove_in_way_of(wait, work);
   const bool may_wait = request.timeout != 0ms;
-  if (auto refusal = yield_to_freed_waiters(wait, may_wait)) return refusal;
   if (auto refusal = exceeded_limit(wait, limits)) return refusal;
   if (anything_in_the_way(wait) == nullptr) return grant(wait, now);
 
@@ -129,14 +132,21 @@ void LockTable::unlock_all(SessionId session, Freeing why) {
   const bool may_hand_over =
       why == Freeing::unlocked && index_.holds_of(session).size() <= kMostHoldsWithHeirs;
   FreedHolds::Work unlimited = std::numeric_limits<FreedHolds::Work>::max();
+  const bool were_freed = freed_.contains(session);
   freed_.add(session, why, may_hand_over || ledger_.format() < kFormat4 ? unlimited : work_left_in_entry_);
+  if (!were_freed && freed_.contains(session) && ledger_.format() >= kFormat5) overlook(session, why);
 
   if (!maybe_granted) return;
   if (const auto holder = index_.exclusive_holder(maybe_granted->bytes)) abandoned_.settle(*holder);
   abandoned_.add(LockMode::exclusive, maybe_granted->bytes);
 }
 
+void LockTable::begin_format_5() {
+  for (const auto& [session, why] : freed_.sessions()) overlook(session, why);
+}
+
 void LockTable::remove_freed_holds(ClusterTime elapsed) {
+  expired_.forget_needless(options_.freeing_per_entry);
   const size_t earned = options_.freeing_per_millisecond * static_cast<size_t>(elapsed.count()) / 1000;
   freed_.remove_some(std::min(earned, options_.freeing_per_entry));
 }
@@ -321,41 +331,24 @@ std::optional<Result> LockTable::exceeded_limit(const Wait& wait, Limits limits)
                                                     options_.max_lock_name_bytes));
 }
 
-// Had the freed holds gone at once, their waiters would be holders now, and an heir may have been told that
-// it is. A call yields to no waiter on an ancestor, so it must not be judged until those have had their turn.
-std::optional<Result> LockTable::yield_to_freed_waiters(const Wait& wait, bool may_wait) const {
-  if (ledger_.format() < kFormat5) return std::nullopt;
-  if (!woken_.empty()) return behind_freed_holds();
-  if (freed_.empty()) return std::nullopt;
-  std::set<const Wait*> held_up;
-  size_t names = 0;
-  // A call that can't wait is told now how it would end, unless that is too much work.
-  const auto must_retry = [&](const std::string& /*name*/, const LockIndex::Queue& queue) {
-    const Wait& first = *queue.begin()->second;
-    if (freed_.first_in_way_of(first) == nullptr || index_.waits_for_holds_of(first, wait.session))
-      return false;
-    if (held_up.insert(&first).second) names += first.names.size();
-    return may_wait || names > Wait::kShortList;
-  };
-  for (const Key& name : wait.names) {
-    for (const LockMode mode : modes_against(wait.mode)) {
-      if (any_above(index_.queues()[mode], name.bytes, must_retry)) return behind_freed_holds();
+void LockTable::overlook(SessionId session, Freeing why) {
+  index_.overlook(session);
+  if (why == Freeing::expired) expired_.add(session);
+  // Whichever list is shorter is walked: its holds, or the waits.
+  if (const ByModeAndName<Hold>& holds = index_.holds_of(session); holds.size() < index_.waits().size()) {
+    for (const LockMode mode : kLockModes) {
+      for (const auto& [name, hold] : holds[mode]) wake_all(hold.place_by_age->hold->watchers);
     }
+    return;
   }
-  const auto would_hold = [&](const Wait* first) {
-    return !index_.any_wait_ahead(*first, [](Wait& /*ahead*/) { return true; }) &&
-           !index_.any_session_against(*first, [&](SessionId holder) { return !freed_.contains(holder); });
-  };
-  return std::ranges::any_of(held_up, would_hold) ? std::optional(timed_out()) : std::nullopt;
+  for (const auto& [ticket, wait] : index_.waits()) {
+    if (wait.watching != nullptr && wait.watching->holder == session) wake_all(*wait.watching);
+  }
 }
 
 Watchers* LockTable::holder_in_the_way(const Wait& wait) const {
-  Watchers* watchers = nullptr;
-  index_.any_holder_against(wait, [&](SessionId /*holder*/, Hold& hold) {
-    watchers = &hold.watchers;
-    return true;
-  });
-  return watchers;
+  Hold* hold = index_.obstacle_to(wait);
+  return hold == nullptr ? nullptr : &hold->watchers;
 }
 
 Watchers* LockTable::anything_in_the_way(const Wait& wait) const {
@@ -399,7 +392,7 @@ Result LockTable::grant(const Wait& wait, ClusterTime now) {
 
 void LockTable::release(Hold& hold, Freeing why) {
   const HoldRef& held = *hold.place_by_age;
-  if (why == Freeing::expired) abandoned_.add(held.mode, *held.name);
+  if (why == Freeing::expired && expired_.remove(hold)) abandoned_.add(held.mode, *held.name);
   wake_all(hold.watchers);
   ledger_.erase(Table::holds, HoldKey{held.session, held.mode, *held.name});
   index_.remove_hold(hold);

@@ -40,6 +40,7 @@ class LockTable {
   void drop_wait(SessionId session);
   // The session's caller never saw that its last grant followed an expiry.
   void pass_on_warning(SessionId session) { abandoned_.pass_on(session); }
+  void begin_format_5();
   void begin_entry() { work_left_in_entry_ = options_.freeing_per_entry; }
   void remove_freed_holds(ClusterTime elapsed);
 
@@ -82,7 +83,7 @@ class LockTable {
   };
 
   std::optional<Result> exceeded_limit(const Wait& wait, Limits limits = Limits::usual) const;
-  std::optional<Result> yield_to_freed_waiters(const Wait& wait, bool may_wait) const;
+  void overlook(SessionId session, Freeing why);
   Watchers* holder_in_the_way(const Wait& wait) const;
   Watchers* anything_in_the_way(const Wait& wait) const;
   void untangle_queues(Wait& wait);
@@ -98,6 +99,7 @@ class LockTable {
   Ledger& ledger_;
   Counters counters_;
   LockIndex index_;
+  ExpiredHolds expired_;
   AbandonedLocks abandoned_;
   FreedHolds freed_;
   FreedHolds::Work work_left_in_entry_ = 0;

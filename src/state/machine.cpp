@@ -120,10 +120,7 @@ void Machine::apply(Entry&& entry, const Bookmark& bookmark) {
                    [&](NoRoom& refused) { executor.handle(input.attachment, std::move(refused)); },
                    [&](Note& note) { tables.notebook.apply(note); },
                    [&](MergeStep& /*step*/) { tables.merges.step(tables.now); },
-                   [&](RaiseFormat& raise) {
-                     LARCH_CHECK(raise.to <= kNewestFormat);
-                     tables.ledger.raise_format(raise.to);
-                   },
+                   [&](RaiseFormat& raise) { executor.handle(raise); },
                    [&](Advised& advised) {
                      executor.handle(input.attachment, std::move(advised.request), {}, advised.advice);
                    },

@@ -59,8 +59,10 @@ TEST(AbandonedLocks, ASmallTableWarnsWheneverAnUnboundedOneDoes) {
     const Options tight{.max_abandoned_locks = 2 + dice.below(10), .marks_erased_at_once = 1};
     Ledger ledger(roomy, rows);
     ledger.raise_format(kFormat5);
-    AbandonedLocks exact(roomy, ledger, rows);
-    AbandonedLocks small(tight, ledger, rows);
+    const LockIndex index;
+    ExpiredHolds none(ledger, rows, index);
+    AbandonedLocks exact(roomy, ledger, rows, none);
+    AbandonedLocks small(tight, ledger, rows, none);
     for (int step = 0; step < 100; ++step) {
       const Key name = random_name(dice, 3);
       const LockMode mode = dice.pick(kLockModes);

@@ -1,5 +1,4 @@
 #include "driver.h"
-#include "support/known_issue.h"
 
 namespace larch::state {
 namespace {
@@ -22,11 +21,6 @@ class FreedWaiters : public testing::TestWithParam<bool> {
     }
     ASSERT_GT(driver.outcome().counts.freed_locks, 0U);
   }
-  Status persist(Client& client, const Command& command) {
-    for (;; driver.pass(10ms)) {
-      if (const Status status = driver.status(client, command); status != Status::retry) return status;
-    }
-  }
 
   const Key chart = Key::of("PAT", 7);
   Driver driver{{.freeing_per_entry = 2}};
@@ -43,33 +37,39 @@ TEST_P(FreedWaiters, NoCallOnADescendantPassesAnHeir) {
   ASSERT_FALSE(driver.send(waiter, exclusive(chart)));
   driver.begin_term();
   end_holder();
-  ASSERT_FALSE(driver.receive(waiter));
-  EXPECT_EQ(persist(newcomer, within(0ms, exclusive(chart.child("ORD")))), Status::lock_timeout);
+  EXPECT_EQ(driver.status(newcomer, within(0ms, exclusive(chart.child("ORD")))), Status::lock_timeout);
   EXPECT_TRUE(driver.receive(waiter).value_or(Result{Status::retry}).ok());
 }
 
-TEST_P(FreedWaiters, NorAWaiterThatOnlyFreedLocksHoldUp) {
-  hold_many_under_chart();
-  ASSERT_FALSE(driver.send(waiter, exclusive(chart)));
-  end_holder();
-  EXPECT_EQ(persist(newcomer, within(0ms, shared(chart.child(19)))), Status::lock_timeout);
-  EXPECT_EQ(driver.status(newcomer, shared(chart.child(19))), Status::retry);
-  for (int step = 0; step < 100 && driver.outcome().counts.freed_locks > 0; ++step) {
-    EXPECT_EQ(driver.status(newcomer, within(0ms, shared(chart.child(19)))), Status::lock_timeout);
-    driver.pass(10ms);
-  }
-  EXPECT_TRUE(driver.receive(waiter).value_or(Result{Status::retry}).ok());
-}
-
-TEST_P(FreedWaiters, NorDoesALaterWaiterOnADescendant) {
+TEST_P(FreedWaiters, AWaiterAboveThemIsGrantedAtOnceAndNoLaterOnePassesIt) {
   hold_many_under_chart();
   ASSERT_FALSE(driver.send(waiter, exclusive(chart)));
   ASSERT_FALSE(driver.send(newcomer, exclusive(chart.child(10))));
   end_holder();
+  const Result grant = driver.receive(waiter).value_or(Result{Status::retry});
+  EXPECT_TRUE(grant.ok());
+  EXPECT_EQ(grant.flag, !GetParam());
   driver.pass(5s, {waiter, newcomer});
+  EXPECT_FALSE(driver.receive(newcomer));
+}
+
+TEST_P(FreedWaiters, SoIsANewCallAboveThemWithAnyTimeout) {
+  hold_many_under_chart();
+  end_holder();
+  const Result grant = driver.call(newcomer, within(0ms, exclusive(chart)));
+  EXPECT_TRUE(grant.ok());
+  EXPECT_EQ(grant.flag, !GetParam());
+}
+
+TEST_P(FreedWaiters, TheirRemovalBringsBackNoWarningThatHasBeenGiven) {
+  hold_many_under_chart();
+  end_holder();
+  ASSERT_EQ(driver.status(newcomer, within(0ms, exclusive(chart))), Status::ok);
+  driver.call(newcomer, UnlockAll{});
+  driver.restart();
+  driver.pass(5s, {newcomer});
   ASSERT_EQ(driver.outcome().counts.freed_locks, 0U);
-  ASSERT_EQ(driver.outcome().counts.waits, 1U);
-  EXPECT_KNOWN_ISSUE(driver.receive(waiter).has_value(), "the descendant's turn comes with an earlier step");
+  EXPECT_FALSE(driver.call(newcomer, exclusive(chart)).flag);
 }
 
 TEST_P(FreedWaiters, AZeroTimeoutIsRefusedAtOnceBehindSuchAWaiter) {
@@ -96,6 +96,19 @@ TEST_P(FreedWaiters, OrAnEarlierWaiter) {
   end_holder();
   EXPECT_EQ(driver.status(newcomer, within(0ms, exclusive(chart.child(99)))), Status::ok);
   EXPECT_GT(driver.outcome().counts.freed_locks, 0U);
+}
+
+TEST(FreedInFormat4, TheyAreOutOfTheWayOnceTheFormatIsRaised) {
+  Driver driver{{.freeing_per_entry = 1}};
+  driver.apply({{kAttachment, RaiseFormat{kFormat4}}});
+  Client holder = driver.open();
+  Client waiter = driver.open();
+  driver.call(holder, Lock{{Key::of("H", 1), Key::of("H", 2), Key::of("H", 3)}});
+  ASSERT_FALSE(driver.send(waiter, exclusive(Key::of("H"))));
+  driver.pass(kSessionLease, {waiter});
+  ASSERT_FALSE(driver.receive(waiter));
+  driver.apply({{kAttachment, RaiseFormat{kFormat5}}});
+  EXPECT_TRUE(driver.receive(waiter).value().flag);
 }
 
 }  // namespace

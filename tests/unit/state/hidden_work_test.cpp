@@ -165,24 +165,5 @@ TEST_F(HiddenWork, AKillOfAMergesSourceNeedsNoStepOfTheMerge) {
   EXPECT_KNOWN_ISSUE(status == Status::ok, "it waits until the source has been copied");
 }
 
-TEST_F(HiddenWork, ALockAboveManyOthersIsGrantedWhenTheirLeaseEnds) {
-  driver.stop_checking();
-  Client hoarder = driver.open();
-  for (int64_t call = 0; call < 10; ++call) {
-    Lock lock;
-    for (int64_t name = 0; name < 1000; ++name)
-      lock.names.push_back(Key::of("H", call, name, std::string(900, 'n')));
-    ASSERT_EQ(driver.status(hoarder, lock), Status::ok);
-  }
-  ASSERT_FALSE(driver.send(client, exclusive(Key::of("H"))));
-  driver.pass(kSessionLease, {client});
-  Duration late{};
-  for (; !driver.receive(client); late += 4ms) {
-    ASSERT_LT(late, 10s);
-    driver.pass(4ms, {client});
-  }
-  EXPECT_KNOWN_ISSUE(late <= 100ms, "it waits until the expired locks have been removed one by one");
-}
-
 }  // namespace
 }  // namespace larch::state

@@ -85,5 +85,48 @@ TEST_F(LongLists, AreEachSearchedAFewTimesForACycle) {
   EXPECT_LT(steps_of(2, list, /*has_to_wait=*/true), 10U * kNames * kWaiters);
 }
 
+class WaitingSharers : public LockWork {
+ protected:
+  static constexpr int64_t kSharers = 500;
+  static constexpr int64_t kNames = 200;
+
+  // They share `x` and wait for session 1. Session 2 keeps somebody waiting, so its calls need a search.
+  WaitingSharers() {
+    EXPECT_FALSE(waits(1, exclusive(y)));
+    EXPECT_FALSE(waits(2, exclusive(Key::of("Z"))));
+    EXPECT_TRUE(waits(3, exclusive(Key::of("Z"))));
+    for (int64_t session = 10; session < 10 + kSharers; ++session) {
+      EXPECT_FALSE(waits(session, shared(x)));
+      EXPECT_TRUE(waits(session, shared(y)));
+    }
+    for (int64_t name = 0; name < kNames; ++name) below.names.push_back(x.child(name));
+  }
+
+  Lock below;
+};
+
+TEST_F(WaitingSharers, AreSearchedOnceForAllTheNamesOfACall) {
+  EXPECT_LT(steps_of(2, below, /*has_to_wait=*/true), 20U * (kSharers + kNames));
+}
+
+TEST_F(WaitingSharers, AlsoIfTheSearchFindsADeadlock) {
+  for (int64_t name = 0; name < kNames; ++name)
+    ASSERT_TRUE(waits(1000 + name, exclusive(x.child(name).child(1))));
+  EXPECT_LT(steps_of(1, below, /*has_to_wait=*/false), 20U * (kSharers + kNames));
+}
+
+TEST_F(LockWork, ManyWaitersAboveManyFreedLocksCostOneShortSearch) {
+  constexpr int64_t kWaiters = 500;
+  for (int64_t name = 0; name < 10'000; ++name) ASSERT_FALSE(waits(1, exclusive(x.child(name))));
+  for (int64_t session = 10; session < 10 + kWaiters; ++session) {
+    ASSERT_FALSE(waits(session, exclusive(y.child(session))));
+    ASSERT_TRUE(waits(session, shared(x)));
+  }
+  table.index().steps() = 0;
+  table.unlock_all({1}, Freeing::expired);
+  EXPECT_EQ(take_grants(), kWaiters);
+  EXPECT_LT(table.index().steps(), 10U * kWaiters);
+}
+
 }  // namespace
 }  // namespace larch::state

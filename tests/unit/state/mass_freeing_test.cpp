@@ -197,6 +197,54 @@ TEST(MassFreeingReplicas, AgreeHoweverOftenOneRestarts) {
   EXPECT_GT(entries_with_freed_locks, 20U);
 }
 
+// From format 5, one table leaves freed locks for later, and another removes them at once.
+TEST(MassFreeingReplicas, NoAnswerShowsThatFreedLocksAreStillThere) {
+  size_t grants_beside_freed_locks = 0;
+  for (uint64_t seed = 1; seed <= 60; ++seed) {
+    const auto run = [&](size_t freeing_per_entry, bool restarts) {
+      Dice dice(seed);
+      Driver driver(
+          {.marks_erased_at_once = 1, .freeing_per_entry = freeing_per_entry, .freeing_per_call = 0});
+      driver.apply({{kAttachment, RaiseFormat{kFormat5}}});
+      std::vector<Client> clients;
+      std::string replies;
+      for (int step = 0; step < 300; ++step) {
+        if (step % 3 == 0) clients.push_back(driver.open());
+        Client& client = clients[clients.size() - 1 - dice.below(std::min<size_t>(clients.size(), 4))];
+        for (const OpenSession& open : driver.machine().open_sessions()) {
+          if (open.id == client.id()) client.answered = open.used;
+        }
+        Lock lock = random_lock(dice);
+        if (dice.one_in(3)) {
+          const Key parent = random_name(dice, 2);
+          for (int64_t child = 0; child < 12; ++child) lock.names.push_back(parent.child(child));
+        }
+        // A failed batch dooms its session, whose close then counts as an expiry.
+        std::vector<Input> inputs{{kAttachment, client.request(lock)}};
+        if (dice.one_in(4)) {
+          inputs = {{kAttachment, client.request(Batch{.updates = {Set{}}})},
+                    {kAttachment, client.request(CloseSession{}, 2)}};
+        } else if (dice.one_in(8)) {
+          inputs = {
+              {kAttachment, client.request(dice.one_in(2) ? Command(CloseSession{}) : PassOnWarning{})}};
+        }
+        const Outcome& outcome = driver.apply(std::move(inputs), dice.one_in(4) ? kMaxTick : 0ms);
+        for (const Outgoing& outgoing : outcome.outgoing) {
+          replies += codec::encode(outgoing.message);
+          grants_beside_freed_locks +=
+              outcome.counts.freed_locks > 0 && std::get<wire::Reply>(outgoing.message).result.flag ? 1 : 0;
+        }
+        if (restarts) driver.restart();
+      }
+      return std::pair(replies, digest_of(driver.memory()));
+    };
+    const auto slowly = run(1, false);
+    ASSERT_TRUE(slowly.first == run(1 << 20, false).first) << seed;
+    ASSERT_TRUE(slowly == run(1, true)) << seed;
+  }
+  EXPECT_GT(grants_beside_freed_locks, 500U);
+}
+
 class DeadlockSearch : public testing::Test {
  protected:
   bool waits(uint64_t session, const Lock& lock) { return !table.lock({session}, lock, {}); }
