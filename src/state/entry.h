@@ -68,8 +68,9 @@ struct NoRoom {
 
 // What the leader knows, and the state can't.
 struct Advice {
-  std::vector<Finding> findings;  // Of a group's conditions, in order. Those that are known aren't read.
-  LARCH_FIELDS(findings)
+  std::vector<Finding> findings;   // Of a group's conditions, in order. Those that are known aren't read.
+  bool is_short_of_space = false;  // So no merge goes on, and a kill must not wait for one.
+  LARCH_FIELDS(findings, is_short_of_space)
 };
 struct Advised {
   wire::Request request;

@@ -42,7 +42,7 @@ void Executor::begin_entry(ClusterTime elapsed) {
   grant_waits();
   tables_.sessions.forget_ended(now);
   tables_.views.close_old(now);
-  tables_.merges.drop_unclaimed_verdicts(now);
+  tables_.merges.begin_entry(now);
 }
 
 void Executor::handle(AttachmentId attachment, wire::Request&& request, std::optional<Result> verdict,
@@ -177,42 +177,42 @@ std::optional<Result> Executor::execute_checked(Session& session, Command&& comm
     return tables_.merges.apply(std::forward<decltype(what)>(what), tables_.now, more...)
         .value_or(behind_merge());
   };
-  return std::visit(Overloaded{[&](Update& update) { return write(std::move(update)); },
-                               [&](Merge& merge) { return write(merge); },
-                               [&](Atomic& atomic) { return write(std::move(atomic), advice); },
-                               [&](Batch& batch) -> Answer { return apply(session, std::move(batch)); },
-                               [&](Lock& lock) -> Answer {
-                                 return tables_.locks.lock(session.id, std::move(lock), tables_.now);
-                               },
-                               [&](Unlock& unlock) -> Answer {
-                                 tables_.locks.unlock(session.id, unlock);
-                                 return Result{};
-                               },
-                               [&](UnlockAll& /*command*/) -> Answer {
-                                 tables_.locks.unlock_all(session.id);
-                                 return Result{};
-                               },
-                               [&](PassOnWarning& /*command*/) -> Answer {
-                                 tables_.locks.pass_on_warning(session.id);
-                                 return Result{};
-                               },
-                               [&](OpenView& /*command*/) -> Answer {
-                                 return tables_.views.open(session.id, tables_.now, tables_.store,
-                                                           tables_.tree.pending(), tables_.merges.running());
-                               },
-                               [&](CloseView& close) -> Answer {
-                                 tables_.views.close(session.id, close.view);
-                                 return Result{};
-                               },
-                               [&](CloseSession& /*command*/) -> Answer {
-                                 end_session(session, Phase::closed);
-                                 return Result{};
-                               }},
-                    command);
+  return std::visit(
+      Overloaded{
+          [&](Update& update) { return write(std::move(update), advice); },
+          [&](Merge& merge) { return write(merge); },
+          [&](Atomic& atomic) { return write(std::move(atomic), advice); },
+          [&](Batch& batch) -> Answer { return apply(session, std::move(batch), advice); },
+          [&](Lock& lock) -> Answer { return tables_.locks.lock(session.id, std::move(lock), tables_.now); },
+          [&](Unlock& unlock) -> Answer {
+            tables_.locks.unlock(session.id, unlock);
+            return Result{};
+          },
+          [&](UnlockAll& /*command*/) -> Answer {
+            tables_.locks.unlock_all(session.id);
+            return Result{};
+          },
+          [&](PassOnWarning& /*command*/) -> Answer {
+            tables_.locks.pass_on_warning(session.id);
+            return Result{};
+          },
+          [&](OpenView& /*command*/) -> Answer {
+            return tables_.views.open(session.id, tables_.now, tables_.store, tables_.tree.pending(),
+                                      tables_.merges.running());
+          },
+          [&](CloseView& close) -> Answer {
+            tables_.views.close(session.id, close.view);
+            return Result{};
+          },
+          [&](CloseSession& /*command*/) -> Answer {
+            end_session(session, Phase::closed);
+            return Result{};
+          }},
+      command);
 }
 
-Result Executor::apply(const Session& session, Batch&& batch) {
-  if (!tables_.merges.make_way(batch.updates, tables_.now)) return behind_merge();
+Result Executor::apply(const Session& session, Batch&& batch, const Advice& advice) {
+  if (!tables_.merges.make_way(batch.updates, tables_.now, advice)) return behind_merge();
   // Once it has its first lock it can't be tried again, so it waits now for the room that is being made.
   if (!batch.locks.empty() && tables_.ledger.format() >= kFormat5 && tables_.locks.is_full_with_freed_holds())
     return Result::failure(Status::retry, "the lock table is full of freed locks");
@@ -225,7 +225,8 @@ Result Executor::apply(const Session& session, Batch&& batch) {
     if (grant.status == Status::retry && !is_first) grant.status = Status::limit;
     if (!grant.ok()) return grant;
   }
-  Result result = tables_.merges.apply(Atomic{.updates = std::move(batch.updates)}, tables_.now).value();
+  Result result =
+      tables_.merges.apply(Atomic{.updates = std::move(batch.updates)}, tables_.now, advice).value();
   if (!result.ok()) return result;
   for (const Unlock& unlock : batch.unlocks) tables_.locks.unlock(session.id, unlock);
   if (batch.unlock_all) tables_.locks.unlock_all(session.id);

@@ -33,7 +33,7 @@ class Executor {
   // None: it waits. `retry`: it can't be carried out yet.
   std::optional<Result> execute(Session& session, Command&& command, const Advice& advice = {});
   std::optional<Result> execute_checked(Session& session, Command&& command, const Advice& advice);
-  Result apply(const Session& session, Batch&& batch);
+  Result apply(const Session& session, Batch&& batch, const Advice& advice);
   bool is_skipped(AttachmentId attachment, const Session& session, const Command& command) const;
   bool is_entry_too_full_for(const Command& command);
   Status resume_or_open(const wire::Open& open, SessionId& id);

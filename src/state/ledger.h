@@ -25,6 +25,7 @@ enum class Table : char {
   freeing_cursor = 'F',
   holds = 'h',
   identities = 'i',
+  running_kills = 'k',
   lock_counters = 'L',
   merges = 'm',
   merge_detours = 'M',

@@ -3,45 +3,46 @@
 #include <algorithm>
 #include <utility>
 
+#include "tree/spans.h"
+
 namespace larch::state {
 
-LiveTree::LiveTree(Store& store, std::vector<RunningMerge> merges)
-    : store_(store), merges_(std::move(merges)) {
-  watch(merges_, {});
+LiveTree::LiveTree(Store& store, Running running) : store_(store), running_(std::move(running)) {
+  watch(running_, {});
 }
 
-void LiveTree::write(const Changes& changes, std::optional<std::vector<RunningMerge>> merges) {
-  if (!merges && merges_.empty()) return store_.write(changes);
+void LiveTree::write(const Changes& changes, std::optional<Running> running) {
+  if (!running && running_.empty()) return store_.write(changes);
   const std::lock_guard lock(write_mutex_);
-  if (merges) watch(merges_, *merges);
+  if (running) watch(running_, *running);
   store_.write(changes);
-  if (!merges) return;
-  merges_ = *std::move(merges);
-  watch(merges_, {});
+  if (!running) return;
+  running_ = *std::move(running);
+  watch(running_, {});
 }
 
-void LiveTree::watch(const std::vector<RunningMerge>& some, const std::vector<RunningMerge>& more) {
-  std::vector<Key> destinations;
-  for (const auto* merges : {&some, &more}) {
-    for (const RunningMerge& running : *merges) destinations.push_back(running.merge.destination);
+void LiveTree::watch(const Running& some, const Running& more) {
+  std::vector<Span> spans;
+  for (const Running* running : {&some, &more}) {
+    for (const RunningMerge& each : running->merges) spans.push_back(Span::subtree(each.merge.destination));
+    for (const RunningKill& kill : running->kills) spans.push_back(kill.left);
   }
-  std::ranges::sort(destinations);
-  destinations.erase(std::unique(destinations.begin(), destinations.end()), destinations.end());
-  if (destinations == watched_) return;
+  spans = united(std::move(spans));
+  if (spans == watched_) return;
   const std::lock_guard lock(watched_mutex_);
-  watched_.swap(destinations);
+  watched_.swap(spans);
   version_ = (version_ | 1) + (watched_.empty() ? 1 : 2);
 }
 
 std::vector<RunningMerge> LiveTree::merges() {
   if (version_ % 2 == 0) return {};
   const std::lock_guard lock(write_mutex_);
-  return merges_;
+  return running_.merges;
 }
 
 bool LiveTree::is_watched(const Span& span) const {
   const std::lock_guard lock(watched_mutex_);
-  return std::ranges::any_of(watched_, [&](const Key& root) { return overlaps_subtree(span, root); });
+  return std::ranges::any_of(watched_, [&](const Span& each) { return each.overlaps(span); });
 }
 
 std::optional<std::string> LiveTree::get(std::string_view key) {
@@ -61,7 +62,7 @@ std::unique_ptr<Cursor> LiveTree::cursor(Span span, Reader& store) {
     if (version == version_) return plain;
   }
   const std::lock_guard lock(write_mutex_);
-  return MergedReader(store, merges_).cursor(std::move(span));
+  return MergedReader(store, running_).cursor(std::move(span));
 }
 
 }  // namespace larch::state

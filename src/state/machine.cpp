@@ -75,13 +75,13 @@ class Machine::Parts {
   void write_pending() {
     if (!unwritten) return;
     tables.sessions.save();
-    std::optional<std::vector<RunningMerge>> merges = tables.merges.save();
+    std::optional<Running> running = tables.merges.save();
     tables.ledger.put(Table::clock, OnlyRow{}, tables.now);
     Changes changes = tables.tree.pending().take();
     tables.ledger.write_into(changes);
     changes.bookmark = std::move(*unwritten);
     unwritten.reset();
-    live.write(changes, std::move(merges));
+    live.write(changes, std::move(running));
   }
 
   Tables tables;

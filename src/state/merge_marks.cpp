@@ -59,4 +59,11 @@ const Span* Marks::covering(std::string_view key) {
   return next_.begin <= key ? &next_ : nullptr;
 }
 
+Span Marks::gap_around(std::string_view key) {
+  if (!cursor_) return {"", std::string(kAfterEveryKey)};
+  covering(key);
+  const bool follows_one = cursor_->seek_before(prefix_ + std::string(key) + '\0');
+  return {follows_one ? std::string(cursor_->key().substr(prefix_.size())) : "", next_.begin};
+}
+
 }  // namespace larch::state

@@ -26,6 +26,8 @@ class Marks {
   // The mark that holds this key of the source, or null. It lasts until the next call. Rising keys are
   // cheapest.
   const Span* covering(std::string_view key);
+  // The most that lies under no mark, around a key that does.
+  Span gap_around(std::string_view key);
 
  private:
   const std::string prefix_;

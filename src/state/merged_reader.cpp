@@ -47,6 +47,41 @@ class MovedCursor final : public Cursor {
   std::string key_;
 };
 
+// Over the nodes that no running kill hides.
+class SurvivorsCursor final : public Cursor {
+ public:
+  explicit SurvivorsCursor(std::unique_ptr<Cursor> all) : all_(std::move(all)) {}
+  void hide(Reader& base, const RunningKill& kill) {
+    kills_.emplace_back(kill.left, Marks(base, kill.marks));
+  }
+
+  bool seek(std::string_view position) override { return arrive(all_->seek(position), true); }
+  bool seek_before(std::string_view position) override { return arrive(all_->seek_before(position), false); }
+  bool next() override { return arrive(all_->next(), true); }
+  bool previous() override { return arrive(all_->previous(), false); }
+  std::string_view key() const override { return all_->key(); }
+  std::string_view value() const override { return all_->value(); }
+
+ private:
+  std::optional<Span> hidden_around(std::string_view key) {
+    for (auto& [left, marks] : kills_) {
+      if (left.contains(key) && marks.covering(key) == nullptr) return common(left, marks.gap_around(key));
+    }
+    return std::nullopt;
+  }
+  bool arrive(bool found, bool forward) {
+    while (found) {
+      const std::optional<Span> hidden = hidden_around(all_->key());
+      if (!hidden) break;
+      found = forward ? all_->seek(hidden->end) : all_->seek_before(hidden->begin);
+    }
+    return found;
+  }
+
+  const std::unique_ptr<Cursor> all_;
+  std::vector<std::pair<Span, Marks>> kills_;
+};
+
 }  // namespace
 
 Span source_of(const Merge& merge, const Span& span) {
@@ -60,18 +95,29 @@ std::array<Span, 3> in_way_of(const Merge& merge, const Merge& running) {
 }
 
 std::optional<std::string> MergedReader::get(std::string_view key) {
-  for (const auto& [merge, position, marks] : merges_) {
+  for (const auto& [merge, position, marks] : running_.merges) {
     if (!key.starts_with(merge.destination.bytes)) continue;
     const std::string source = moved(key, merge.destination, merge.source);
     if (source < position || Marks(base_, marks).covering(source) != nullptr) continue;
     if (auto value = base_.get(source)) return value;
+  }
+  for (const auto& [left, marks] : running_.kills) {
+    if (left.contains(key) && Marks(base_, marks).covering(key) == nullptr) return std::nullopt;
   }
   return base_.get(key);
 }
 
 std::unique_ptr<Cursor> MergedReader::cursor(Span span) {
   std::unique_ptr<Cursor> cursor = base_.cursor(span);
-  for (const RunningMerge& running : merges_) {
+  const auto is_in_span = [&](const RunningKill& kill) { return kill.left.overlaps(span); };
+  if (std::ranges::any_of(running_.kills, is_in_span)) {
+    auto survivors = std::make_unique<SurvivorsCursor>(std::move(cursor));
+    for (const RunningKill& kill : running_.kills) {
+      if (is_in_span(kill)) survivors->hide(base_, kill);
+    }
+    cursor = std::move(survivors);
+  }
+  for (const RunningMerge& running : running_.merges) {
     if (!overlaps_subtree(span, running.merge.destination)) continue;
     Span left = source_of(running.merge, span);
     left.begin = std::max(left.begin, running.position);

@@ -38,17 +38,32 @@ struct RunningMerge {
   MarksId marks;
 };
 
-// The tree as it will be once these merges have been copied. A cursor outlasts the reader and the list.
+// A kill that has taken effect, though the store keeps its nodes for a merge. They are those in `left` that
+// lie under no mark.
+struct RunningKill {
+  Span left;
+  MarksId marks;
+  LARCH_FIELDS(left, marks)
+};
+
+struct Running {
+  std::vector<RunningMerge> merges;
+  std::vector<RunningKill> kills;
+
+  bool empty() const { return merges.empty() && kills.empty(); }
+};
+
+// The tree as it will be once these have all ended. A cursor outlasts the reader and the list.
 class MergedReader final : public Reader {
  public:
-  MergedReader(Reader& base, const std::vector<RunningMerge>& merges) : base_(base), merges_(merges) {}
+  MergedReader(Reader& base, const Running& running) : base_(base), running_(running) {}
 
   std::optional<std::string> get(std::string_view key) override;
   std::unique_ptr<Cursor> cursor(Span span) override;
 
  private:
   Reader& base_;
-  const std::vector<RunningMerge>& merges_;
+  const Running& running_;
 };
 
 }  // namespace larch::state

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "tree/spans.h"
 
 namespace larch::state {
 namespace {
@@ -31,6 +32,10 @@ std::vector<Span> killed_by(std::span<const Update> updates) {
   return killed;
 }
 
+bool only_removes(const Update& update) {
+  return std::holds_alternative<Kill>(update) || std::holds_alternative<Zkill>(update);
+}
+
 }  // namespace
 
 Merges::Merges(const Options& options, Ledger& ledger, const Rows& rows, TreeWriter& writer)
@@ -38,6 +43,7 @@ Merges::Merges(const Options& options, Ledger& ledger, const Rows& rows, TreeWri
       ledger_(ledger),
       writer_(writer),
       jobs_(rows.only<Jobs>(Table::merges)),
+      kills_(ledger, rows, writer.pending()),
       paid_until_(rows.only<ClusterTime>(Table::copy_ration)) {
   const auto detours = rows.only<std::vector<Detours>>(Table::merge_detours);
   for (size_t job = 0; job < detours.size(); ++job) jobs_.at(job).detours = detours[job];
@@ -46,25 +52,32 @@ Merges::Merges(const Options& options, Ledger& ledger, const Rows& rows, TreeWri
 std::optional<Result> Merges::apply(const Merge& merge, ClusterTime now) {
   if (merge.source == merge.destination) return Result{};
   if (freezes()) return apply_freezing(merge);
+  if (kills_.any_in(merge.source) || kills_.any_in(merge.destination)) return std::nullopt;
   if (const auto checked = find(merge, false); checked != jobs_.end()) return claim_verdict(checked, now);
   return make_way(merge, now) ? start(merge, now) : std::nullopt;
 }
 
-std::optional<Result> Merges::apply(Update&& update, ClusterTime now) {
-  if (jobs_.empty()) return writer_.apply(std::move(update));
-  if (!make_way({&update, 1}, now)) return std::nullopt;
+std::optional<Result> Merges::apply(Update&& update, ClusterTime now, const Advice& advice) {
+  if (jobs_.empty() && kills_.all().empty()) return writer_.apply(std::move(update));
+  if (advice.is_short_of_space && std::holds_alternative<Kill>(update))
+    return apply(Atomic{.updates = {std::move(update)}}, now, advice);
+  if (!make_way({&update, 1}, now, advice)) return std::nullopt;
   forget_killed(killed_by({&update, 1}));
   return writer_.apply(std::move(update));
 }
 
 std::optional<Result> Merges::apply(Atomic&& atomic, ClusterTime now, const Advice& advice) {
-  if (jobs_.empty()) return writer_.apply(std::move(atomic), writer_.pending(), advice.findings);
-  if (!make_way(atomic.updates, now)) return std::nullopt;
+  if (jobs_.empty() && kills_.all().empty())
+    return writer_.apply(std::move(atomic), writer_.pending(), advice.findings, {});
+  std::optional<std::vector<Span>> spared = make_way(atomic.updates, now, advice);
+  if (!spared) return std::nullopt;
   const std::vector<Span> killed = killed_by(atomic.updates);
-  const std::vector<RunningMerge> merges = running();
+  const Running merges = running();
   MergedReader tree(writer_.pending(), merges);
-  Result result = writer_.apply(std::move(atomic), tree, advice.findings);
-  if (result.ok()) forget_killed(killed);
+  Result result = writer_.apply(std::move(atomic), tree, advice.findings, *spared);
+  if (!result.ok()) return result;
+  for (Span& span : *spared) kills_.add(std::move(span));
+  forget_killed(killed);
   return result;
 }
 
@@ -138,7 +151,7 @@ std::optional<Result> Merges::claim_verdict(Jobs::iterator job, ClusterTime now)
   jobs_changed_ = true;
   const Merge merge = job->merge;
   if (job->stage == Stage::too_long) {
-    const std::vector<RunningMerge> merges = running();
+    const Running merges = running();
     if (fits_after(merge, job->position) || !MergedReader(writer_.pending(), merges).get(job->position)) {
       *job = {merge, Stage::checking, merge.source.bytes};
       return std::nullopt;
@@ -154,7 +167,7 @@ std::optional<Result> Merges::claim_verdict(Jobs::iterator job, ClusterTime now)
 }
 
 void Merges::check_more(Job& job, ClusterTime now) {
-  const std::vector<RunningMerge> merges = running();
+  const Running merges = running();
   MergedReader tree(writer_.pending(), merges);
   const std::string end = Span::subtree(job.merge.source).end;
   const Part part = read_part(tree, {job.position, end}, {}, options_.merge_step);
@@ -193,8 +206,11 @@ void Merges::charge(Budget used, ClusterTime now) {
   paid_changed_ = true;
 }
 
-bool Merges::make_way(std::span<const Update> updates, ClusterTime now) {
-  if (freezes()) return !is_frozen(updates);
+std::optional<std::vector<Span>> Merges::make_way(std::span<const Update> updates, ClusterTime now,
+                                                  const Advice& advice) {
+  std::vector<Span> spared;
+  if (freezes()) return is_frozen(updates) ? std::nullopt : std::optional(spared);
+  const bool may_spare = advice.is_short_of_space && std::ranges::all_of(updates, only_removes);
   Budget for_kills = allowance(now);
   Budget for_nodes = options_.small_merge;
   const auto kills_copy_of = [&](const Job& job) {
@@ -210,7 +226,13 @@ bool Merges::make_way(std::span<const Update> updates, ClusterTime now) {
       const Key& key = key_of(update);
       if (std::holds_alternative<Kill>(update)) {
         if (copy_is_killed || (!key.contains(job.merge.source) && !job.merge.source.contains(key))) continue;
-        clear = settle_or_want(job, common(span_of(update), Span::subtree(job.merge.source)), for_kills, now);
+        Span killed = common(span_of(update), Span::subtree(job.merge.source));
+        if (may_spare && kills_.all().size() + spared.size() < options_.max_running_kills) {
+          settle_for_request(job, killed, for_kills, now);
+          if (!killed.empty()) spared.push_back(std::move(killed));
+        } else {
+          clear = settle_or_want(job, std::move(killed), for_kills, now);
+        }
       } else if (job.merge.source.contains(key) || job.merge.destination.contains(key)) {
         if (updates.size() == 1) for_nodes = options_.small_merge;  // A lone update is never refused.
         const Span node = Span::node(key);
@@ -222,10 +244,13 @@ bool Merges::make_way(std::span<const Update> updates, ClusterTime now) {
     if (!clear) break;
   }
   drop_copied();
+  if (!clear) return std::nullopt;
   for (const Update& update : updates) {
-    if (clear && !std::holds_alternative<Kill>(update)) check_again(Span::node(key_of(update)), true);
+    if (std::holds_alternative<Kill>(update)) continue;
+    check_again(Span::node(key_of(update)), true);
+    kills_.uncover(key_of(update));
   }
-  return clear;
+  return united(std::move(spared));
 }
 
 bool Merges::make_way(const Merge& merge, ClusterTime now) {
@@ -240,10 +265,14 @@ bool Merges::make_way(const Merge& merge, ClusterTime now) {
   return clear;
 }
 
-bool Merges::settle_or_want(Job& job, Span span, Budget& budget, ClusterTime now) {
+void Merges::settle_for_request(Job& job, Span& span, Budget& budget, ClusterTime now) {
   const Budget before = budget;
   settle(job, span, budget);
   if (budget.nodes != before.nodes) charge({before.nodes - budget.nodes, before.bytes - budget.bytes}, now);
+}
+
+bool Merges::settle_or_want(Job& job, Span span, Budget& budget, ClusterTime now) {
+  settle_for_request(job, span, budget, now);
   if (span.empty()) return true;
   if (job.detours.wanted.empty()) job.detours.wanted = std::move(span);
   jobs_changed_ = true;
@@ -320,22 +349,30 @@ void Merges::step(ClusterTime now) {
   }
 }
 
-void Merges::drop_unclaimed_verdicts(ClusterTime now) {
+void Merges::begin_entry(ClusterTime now) {
+  kills_.sweep([this](const Span& killed) {
+    return std::ranges::any_of(jobs_, [&](const Job& job) {
+      return job.stage == Stage::copying &&
+             killed.overlaps({job.position, Span::subtree(job.merge.source).end});
+    });
+  });
+  // Verdicts that nobody has claimed.
   if (std::erase_if(jobs_, [&](const Job& job) { return !job.needs_steps() && job.deadline <= now; }) > 0)
     jobs_changed_ = true;
 }
 
-std::vector<RunningMerge> Merges::running() const {
-  std::vector<RunningMerge> merges;
+Running Merges::running() const {
+  Running all{.kills = kills_.all()};
   for (const Job& job : jobs_) {
-    if (job.stage == Stage::copying) merges.push_back({job.merge, job.position, job.detours.marks});
+    if (job.stage == Stage::copying) all.merges.push_back({job.merge, job.position, job.detours.marks});
   }
-  return merges;
+  return all;
 }
 
-std::optional<std::vector<RunningMerge>> Merges::save() {
+std::optional<Running> Merges::save() {
   if (std::exchange(paid_changed_, false)) ledger_.put(Table::copy_ration, OnlyRow{}, paid_until_);
-  if (!std::exchange(jobs_changed_, false)) return std::nullopt;
+  const bool kills_changed = kills_.save();
+  if (!std::exchange(jobs_changed_, false)) return kills_changed ? std::optional(running()) : std::nullopt;
   ledger_.put(Table::merges, OnlyRow{}, jobs_);
   std::vector<Detours> detours;
   // A span that has been served is empty but not blank, and only a restart would blank it.
@@ -378,7 +415,7 @@ Budget Merges::reach_of(size_t hurried_steps) const {
 
 bool Merges::is_hurried() const {
   return jobs_.size() >= std::min(kJobsThatHurry, options_.max_large_merges) ||
-         std::ranges::any_of(jobs_, &Job::is_awaited);
+         std::ranges::any_of(jobs_, &Job::is_awaited) || !kills_.all().empty();
 }
 
 void Merges::check_invariants() const {

@@ -9,6 +9,7 @@
 #include "state/ledger.h"
 #include "state/machine.h"
 #include "state/merged_reader.h"
+#include "state/running_kills.h"
 #include "state/tree_writer.h"
 
 namespace larch::state {
@@ -23,16 +24,18 @@ class Merges {
 
   // Each takes a checked command. None: it must be sent again, once steps have copied what is in its way.
   std::optional<Result> apply(const Merge& merge, ClusterTime now);
-  std::optional<Result> apply(Update&& update, ClusterTime now);
-  std::optional<Result> apply(Atomic&& atomic, ClusterTime now, const Advice& advice = {});
-  // If this is true, an Atomic of those updates that comes next is not refused.
-  bool make_way(std::span<const Update> updates, ClusterTime now);
+  std::optional<Result> apply(Update&& update, ClusterTime now, const Advice& advice);
+  std::optional<Result> apply(Atomic&& atomic, ClusterTime now, const Advice& advice);
+  // Unless this is none, an Atomic of those updates that comes next is not refused. It is what the kills
+  // among them must leave in the store.
+  std::optional<std::vector<Span>> make_way(std::span<const Update> updates, ClusterTime now,
+                                            const Advice& advice);
   void step(ClusterTime now);
-  void drop_unclaimed_verdicts(ClusterTime now);
+  void begin_entry(ClusterTime now);
 
-  std::vector<RunningMerge> running() const;
+  Running running() const;
   // Writes the rows that have changed. Returns running(), if that may have changed since the last call.
-  std::optional<std::vector<RunningMerge>> save();
+  std::optional<Running> save();
   std::vector<Span> spans_needing_steps() const;
   std::vector<Front> fronts() const;
   Budget reach_of(size_t hurried_steps) const;  // Any thread's call.
@@ -85,6 +88,7 @@ class Merges {
   Budget allowance(ClusterTime now) const;
   void charge(Budget used, ClusterTime now);
   bool make_way(const Merge& merge, ClusterTime now);
+  void settle_for_request(Job& job, Span& span, Budget& budget, ClusterTime now);
   bool settle_or_want(Job& job, Span span, Budget& budget, ClusterTime now);
   void settle(Job& job, Span& span, Budget& budget);
   void mark_done(Job& job, const Span& span);
@@ -102,6 +106,7 @@ class Merges {
   Ledger& ledger_;
   TreeWriter& writer_;
   Jobs jobs_;
+  RunningKills kills_;
   ClusterTime paid_until_;  // For what requests have copied themselves.
   bool jobs_changed_ = false;
   bool paid_changed_ = false;

@@ -14,7 +14,7 @@ std::optional<Result> preview(Tables& tables, const wire::Request& request, bool
                                                                       : std::nullopt;
 
   const auto* update = std::get_if<Update>(&request.command);
-  const std::vector<RunningMerge> merges = tables.merges.running();
+  const Running merges = tables.merges.running();
   MergedReader tree(tables.tree.pending(), merges);
   try {
     Result result = tables.tree.rehearse(

@@ -12,8 +12,8 @@ constexpr uint64_t kFencesPerSessionId = 64;
 
 bool outlives_sessions(Table table) {
   return table == Table::clock || table == Table::key_extents || table == Table::merges ||
-         table == Table::merge_detours || table == Table::lock_counters || table == Table::view_counter ||
-         table == Table::abandoned_locks || table == Table::acts;
+         table == Table::merge_detours || table == Table::running_kills || table == Table::lock_counters ||
+         table == Table::view_counter || table == Table::abandoned_locks || table == Table::acts;
 }
 
 void let_sessions_expire(Store& store, const Bookmark& bookmark) {

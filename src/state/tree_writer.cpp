@@ -73,14 +73,22 @@ Result TreeWriter::rehearse(Atomic atomic, Reader& tree) const {
   return stage(std::move(atomic), tree, {}, staged);
 }
 
-Result TreeWriter::apply(Atomic&& atomic, Reader& tree, std::span<const Finding> findings) {
+Result TreeWriter::apply(Atomic&& atomic, Reader& tree, std::span<const Finding> findings,
+                         std::span<const Span> spared) {
   MeteredReader metered = meter_updates(pending_);
   // Apart at first, since a later update may yet pass a limit.
   Overlay staged(metered);
   Result result = stage(std::move(atomic), tree, findings, staged);
   if (!result.ok()) return result;
   Changes changes = staged.take();
-  for (Span& span : changes.cleared) pending_.clear(std::move(span));
+  for (Span& span : changes.cleared) {
+    for (const Span& kept : spared) {
+      if (span.empty() || !kept.overlaps(span)) continue;
+      if (span.begin < kept.begin) pending_.clear({span.begin, kept.begin});
+      span.begin = kept.end;
+    }
+    if (!span.empty()) pending_.clear(std::move(span));
+  }
   for (auto& [key, value] : changes.nodes) put(key, std::move(value));
   return result;
 }

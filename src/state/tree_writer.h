@@ -17,8 +17,10 @@ class TreeWriter {
       : options_(options), ledger_(ledger), pending_(store), extents_(ledger, rows) {}
 
   Result apply(Update&& update);
-  // The conditions are tested on `tree`, but for those with a finding.
-  Result apply(Atomic&& atomic, Reader& tree, std::span<const Finding> findings);
+  // The conditions are tested on `tree`, but for those with a finding. Its kills leave `spared`, which are
+  // in order, in the store.
+  Result apply(Atomic&& atomic, Reader& tree, std::span<const Finding> findings,
+               std::span<const Span> spared);
   // The same, but it changes nothing, and increments read `tree` too.
   Result rehearse(Atomic atomic, Reader& tree) const;
   void put(std::string key, std::optional<std::string> value);

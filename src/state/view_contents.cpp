@@ -4,7 +4,7 @@
 
 namespace larch::state {
 
-ViewContents::ViewContents(Store& store, const Overlay& pending, std::vector<RunningMerge> merges, Room room)
+ViewContents::ViewContents(Store& store, const Overlay& pending, Running merges, Room room)
     : pinned_(store.pin(Grip::walk)),
       changed_(pending, *pinned_),
       merges_(std::move(merges)),

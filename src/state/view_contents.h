@@ -21,7 +21,7 @@ class ViewContents {
   using Room = std::shared_ptr<std::atomic<int>>;
 
   // Shows the store with `pending` and then `merges` laid over it.
-  ViewContents(Store& store, const Overlay& pending, std::vector<RunningMerge> merges, Room room);
+  ViewContents(Store& store, const Overlay& pending, Running merges, Room room);
   ViewContents(const ViewContents&) = delete;
   ViewContents& operator=(const ViewContents&) = delete;
   ~ViewContents() { take_ahead(); }
@@ -36,7 +36,7 @@ class ViewContents {
 
   const std::shared_ptr<Reader> pinned_;
   Overlay changed_;
-  const std::vector<RunningMerge> merges_;
+  const Running merges_;
   MergedReader merged_;
   const Room room_;
   std::mutex mutex_;

@@ -23,7 +23,7 @@ Views::Views(const Options& options, Ledger& ledger, const Rows& rows)
 }
 
 Result Views::open(SessionId session, ClusterTime now, Store& store, const Overlay& pending,
-                   const std::vector<RunningMerge>& merges) {
+                   const Running& merges) {
   const auto own =
       std::distance(by_session_.lower_bound({session, {}}), by_session_.lower_bound({session + 1, {}}));
   const bool may_wait = ledger_.format() >= kFormat4;

@@ -21,7 +21,7 @@ class Views {
   // The view shows the store with `pending` and then `merges` laid over it. It keeps a copy of `pending`,
   // and while such copies pass the store's room for them, this replica loses the oldest of the largest.
   Result open(SessionId session, ClusterTime now, Store& store, const Overlay& pending,
-              const std::vector<RunningMerge>& merges);
+              const Running& merges);
   void close(SessionId session, ViewId view);
   void close_all(SessionId session);
   void close_old(ClusterTime now);

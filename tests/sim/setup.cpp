@@ -60,6 +60,7 @@ void vary_state(Random& random, state::Options& state) {
   state.small_merge.nodes = random.one_of({1, 2, 1024});
   state.merge_step.nodes = random.one_of({1, 2, 512});
   vary(random, state.max_large_merges, {1, 2});
+  vary(random, state.max_running_kills, {1});
   vary(random, state.copy_cost, {20ms});
   vary(random, state.max_views, {1, 2});
   vary(random, state.freeing_per_entry, {1, 2});

@@ -9,10 +9,13 @@ namespace {
 constexpr size_t kUrgentShare = 8;
 
 // Only as it is logged, since a write may pass it on its way there.
-void advise(Submission& submission) {
+void advise(Submission& submission, bool has_room_to_grow) {
   auto* request = std::get_if<wire::Request>(&submission.input.what);
-  if (request == nullptr || !submission.findings) return;
-  state::Advice advice{submission.findings->still_known(std::get<Atomic>(request->command))};
+  if (request == nullptr) return;
+  state::Advice advice{.is_short_of_space = !has_room_to_grow && !submission.writes.empty()};
+  if (!advice.is_short_of_space && !submission.findings) return;
+  if (submission.findings)
+    advice.findings = submission.findings->still_known(std::get<Atomic>(request->command));
   submission.input.what = state::Advised{std::move(*request), std::move(advice)};
 }
 
@@ -115,7 +118,7 @@ void RequestIntake::fence_if_lock(Submission& submission) {
 
 void RequestIntake::log(Instant now, Submission&& submission) {
   if (submission.claim) fence_if_lock(submission);
-  advise(submission);
+  advise(submission, parts_.raft.has_room_to_grow());
   const InputNumber input = parts_.proposer.add(now, submission.input, submission.haste);
   if (const wire::Request* request = state::request_in(submission.input))
     parts_.fences.on_logged(input, request->command);

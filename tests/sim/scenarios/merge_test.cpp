@@ -61,6 +61,16 @@ TEST_P(RunningMerge, ANewLeaderKnowsWhatWasWrittenIntoIt) {
   EXPECT_EQ(call(*clerk, Data{Key::of("COPY", 299)}).number, 0);
 }
 
+TEST_P(RunningMerge, AKillOfItsSourceGoesThroughWhileTheDisksAreNearlyFull) {
+  merge();
+  for (ServerProcess& server : world().servers()) server.set_short_of_space(true);
+  run(500ms);
+  EXPECT_TRUE(await(start(*clerk, Update(Kill{Key::of("PAT")})), 200ms).ok());
+  EXPECT_EQ(call(*clinician, Data{Key::of("PAT")}).number, 0);
+  EXPECT_EQ(call(*clinician, Get{Key::of("COPY", kCharts - 1)}).value, "1");
+  for (ServerProcess& server : world().servers()) server.set_short_of_space(false);
+}
+
 TEST_P(RunningMerge, OnlyItsOwnSessionWaitsWhileARequestIsScouted) {
   const Duration usual = time_of_saves("PAT", 0);
   for (const Command& command :

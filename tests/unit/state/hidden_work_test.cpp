@@ -1,5 +1,4 @@
 #include "driver.h"
-#include "support/known_issue.h"
 #include "tree/range_condition.h"
 
 namespace larch::state {
@@ -155,14 +154,6 @@ TEST(OldEntries, ReadAnyAmountByCursorsAndUpdates) {
   driver.call(client, Set{document, std::string(1000, 'd')});
   EXPECT_EQ(driver.status(client, Atomic{{{document, larch::Test::exists}}, {Increment{document}}}),
             Status::ok);
-}
-
-// A leader logs no step of a merge while the disks are nearly full.
-TEST_F(HiddenWork, AKillOfAMergesSourceNeedsNoStepOfTheMerge) {
-  begin_large_merge();
-  const Status status = driver.status(client, Kill{Key::of("DOC")});
-  ASSERT_TRUE(status == Status::ok || status == Status::retry);
-  EXPECT_KNOWN_ISSUE(status == Status::ok, "it waits until the source has been copied");
 }
 
 }  // namespace

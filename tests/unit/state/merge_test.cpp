@@ -51,6 +51,46 @@ TEST_F(LargeMerge, IsAcknowledgedAtOnceAndWholeAtEveryStepAndRestart) {
   EXPECT_EQ(count_in(evaluate(driver.memory(), Page{merge.destination})), kNodes);
 }
 
+// A leader logs no step while the disks are nearly full.
+class KilledSource : public LargeMerge {
+ protected:
+  KilledSource() {
+    driver.call(client, Set{Key::of("FROM", 2), "beside it"});
+    driver.call(client, merge);
+    driver.apply(
+        {{kAttachment, Advised{client.request(Kill{Key::of("FROM")}), {.is_short_of_space = true}}}});
+    EXPECT_TRUE(driver.receive(client).value().ok());
+    driver.restart();
+  }
+  size_t seen() { return count_in(driver.machine().read({}, Page{Key::of("FROM")})); }
+  size_t stored() { return count_in(evaluate(driver.memory(), Page{Key::of("FROM")})); }
+};
+
+TEST_F(KilledSource, IsGoneAtOnceAndItsCopyIsWhole) {
+  EXPECT_EQ(seen(), 0U);
+  EXPECT_EQ(merged_nodes(), kNodes);
+  EXPECT_LT(stored(), size_t{kNodes});
+}
+
+TEST_F(KilledSource, LeavesTheStoreWithNoStepIfTheCopyIsKilledToo) {
+  driver.call(client, Kill{merge.destination});
+  driver.apply({});
+  EXPECT_EQ(stored(), 0U);
+}
+
+TEST_F(KilledSource, TakesNewWritesWhichOutliveIt) {
+  const Key counter = merge.source.child(kNodes - 2);
+  EXPECT_EQ(driver.call(client, Increment{counter}).value, "1");
+  EXPECT_EQ(seen(), 1U);
+  EXPECT_EQ(driver.status(client, Merge{Key::of("X"), merge.source}), Status::retry);
+  driver.finish_merges();
+  driver.apply({});
+  EXPECT_EQ(stored(), 1U);
+  EXPECT_EQ(driver.get(counter), "1");
+  EXPECT_EQ(driver.get(merge.destination.child(kNodes - 2)), "copied");
+  EXPECT_EQ(driver.status(client, Merge{Key::of("X"), merge.source}), Status::ok);
+}
+
 // How the entries of earlier releases replay.
 class FreezingMerge : public LargeMerge {
  protected:

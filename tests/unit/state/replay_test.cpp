@@ -104,6 +104,7 @@ class Recording {
     unanswered_.emplace(attachment, request.route);
     if (frees_locks(request.command) && dice_.one_in(2))
       return {attachment, Fenced{std::move(request), driver_.outcome().last_fence + 1 + dice_.below(5)}};
+    if (dice_.one_in(2)) return {attachment, Advised{std::move(request), {.is_short_of_space = true}}};
     return {attachment, std::move(request)};
   }
 

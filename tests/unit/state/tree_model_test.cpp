@@ -2,6 +2,7 @@
 #include <filesystem>
 
 #include "driver.h"
+#include "state/ledger.h"
 #include "state/merge_marks.h"
 #include "storage/rocks_store.h"
 #include "tree/map_reader.h"
@@ -73,6 +74,7 @@ Result run_whole_or_not_at_all(Tree& tree, const Command& command) {
 
 struct Seen {
   size_t steps_amid_merges = 0;
+  size_t steps_amid_kills = 0;
   size_t retries = 0;
   size_t steps_with_marks = 0;
   size_t merges_over_limit = 0;
@@ -92,7 +94,9 @@ class Comparison {
       if (dice_.one_in(step_odds_)) inputs.push_back({kAttachment, MergeStep{}});
       if (dice_.one_in(2)) continue;
       if (!writer.refused || dice_.one_in(30)) writer.command = next_command(writer);
-      inputs.push_back({kAttachment, writer.client.request(writer.command)});
+      const wire::Request request = writer.client.request(writer.command);
+      inputs.push_back(dice_.one_in(2) ? Input{kAttachment, request}
+                                       : Input{kAttachment, Advised{request, {.is_short_of_space = true}}});
     }
     wire::Ping ping;
     for (const Writer& writer : clients_) ping.sessions.push_back(writer.client.credentials);
@@ -104,11 +108,13 @@ class Comparison {
     if (dice_.one_in(20)) driver_.apply({{kAttachment, RaiseFormat{kNewestFormat}}});
     if (dice_.one_in(40)) restart();
     if (store_.cursor(all_marks())->seek("")) ++seen_.steps_with_marks;
+    if (!Rows(store_).only<std::vector<RunningKill>>(Table::running_kills).empty()) ++seen_.steps_amid_kills;
     compare_reads();
   }
 
   void compare_store(Store& store) {
     driver_.finish_merges();
+    driver_.pass(1s);
     EXPECT_EQ(evaluate(store, Page{}), expected(tree_, Page{}));
     EXPECT_FALSE(store.cursor(all_marks())->seek(""));
   }
@@ -128,6 +134,8 @@ class Comparison {
   }
 
   Command next_command(const Writer& writer) {
+    if (dice_.one_in(12)) return Merge{random_name(dice_, 3), random_name(dice_, 1)};
+    if (dice_.one_in(30)) return Kill{random_name(dice_, 1)};
     if (!dice_.one_in(15)) return random_write(dice_);
     return writer.view ? Command(CloseView{writer.view}) : Command(OpenView{});
   }
@@ -212,6 +220,7 @@ TEST(TreeModel, TheMachineAgreesWithItInMemory) {
     compare(seed, store, seen);
   }
   expect_every_path_taken(seen);
+  EXPECT_GT(seen.steps_amid_kills, 20U);
 }
 
 TEST(TreeModel, TheMachineAgreesWithItOnRocksDb) {
