@@ -99,7 +99,9 @@ class Dependents {
 // False only if no chain of waits leads from this one to a lock of its own session. It goes from name to name
 // and walks no queue: a wait yields only to waits for its names or their descendants, so whatever holds up
 // one of those overlaps its names too. Only a wait for a list of names can lead elsewhere.
-bool may_close_cycle(const LockIndex& index, const Wait& root) {
+bool may_close_cycle(const LockIndex& index, const Wait& root, size_t most_steps = SIZE_MAX) {
+  const uint64_t steps_before = index.steps();
+  const auto gives_up = [&] { return index.steps() - steps_before > most_steps; };
   std::vector<const Key*> pending;
   absl::flat_hash_set<std::string_view> seen;
   absl::flat_hash_set<const Wait*> followed;
@@ -110,7 +112,7 @@ bool may_close_cycle(const LockIndex& index, const Wait& root) {
       ++index.steps();
       if (seen.insert(name.bytes).second) pending.push_back(&name);
     }
-    return false;
+    return gives_up();
   };
   for (follow(root); !pending.empty();) {
     const Wait widest{.session = root.session, .names = {*pending.back()}};
@@ -118,6 +120,7 @@ bool may_close_cycle(const LockIndex& index, const Wait& root) {
     if (index.waits_for_holds_of(widest, root.session)) return true;
     index.any_waiting_holder_against(widest, follow, &searched);
     index.any_list_below(widest.names.front().bytes, follow);
+    if (gives_up()) return true;
   }
   return false;
 }
@@ -185,6 +188,10 @@ std::vector<Wait*> all_yielders(const LockIndex& index, const Wait& root, const 
 }
 
 }  // namespace
+
+bool needs_longer_search(const LockIndex& index, const Wait& wait, size_t steps) {
+  return !keeps_nobody_waiting(index, wait.session) && may_close_cycle(index, wait, steps);
+}
 
 bool closes_cycle_of_holders(const LockIndex& index, const Wait& wait) {
   if (keeps_nobody_waiting(index, wait.session)) return false;

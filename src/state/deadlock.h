@@ -8,6 +8,9 @@
 // has against another doesn't change while both wait. So these look at one wait, before it is added.
 namespace larch::state {
 
+// False if about this many steps show that it closes no cycle of either kind.
+bool needs_longer_search(const LockIndex& index, const Wait& wait, size_t steps);
+
 // Whether `wait` would complete a ring of sessions that each wait for a lock that the next one holds.
 bool closes_cycle_of_holders(const LockIndex& index, const Wait& wait);
 

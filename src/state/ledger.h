@@ -33,6 +33,7 @@ enum class Table : char {
   progress = 'p',
   replies = 'r',
   session_counters = 'S',
+  search_ration = 'D',
   spoken_for = 's',
   warned_grants = 'u',
   views = 'v',

@@ -53,6 +53,7 @@ LockTable::LockTable(const Options& options, Ledger& ledger, const Rows& rows)
     : options_(options),
       ledger_(ledger),
       counters_(rows.only<Counters>(Table::lock_counters)),
+      searches_paid_until_(rows.only<ClusterTime>(Table::search_ration)),
       index_(index_of_holds(rows)),
       expired_(ledger, rows, index_),
       abandoned_(options, ledger, rows, expired_),
@@ -84,10 +85,16 @@ std::optional<Result> LockTable::lock(SessionId session, Lock request, ClusterTi
 
   if (!may_wait && freed_.first_in_way_of(wait) != nullptr) return behind_freed_holds();
   if (!may_wait && holder_in_the_way(wait) != nullptr) return timed_out();
-  if (closes_cycle_of_holders(index_, wait)) {
+  // A batch can't be tried again once it has a lock.
+  if (searches_paid_until_ > now + options_.search_burst && limits == Limits::usual &&
+      needs_longer_search(index_, wait, options_.short_search))
+    return Result::failure(Status::retry, "the server is busy searching for deadlocks");
+  const uint64_t steps_before = index_.steps();
+  const bool is_deadlock = closes_cycle_of_holders(index_, wait);
+  if (!is_deadlock) untangle_queues(wait);
+  charge_search(index_.steps() - steps_before, now);
+  if (is_deadlock)
     return Result::failure(Status::deadlock, "the lock's holder is waiting for this session's locks");
-  }
-  untangle_queues(wait);
   Watchers* obstacle = anything_in_the_way(wait);
   if (obstacle == nullptr) return grant(wait, now);
   if (!may_wait) return timed_out();
@@ -358,6 +365,13 @@ Watchers* LockTable::anything_in_the_way(const Wait& wait) const {
     return true;
   });
   return watchers != nullptr ? watchers : holder_in_the_way(wait);
+}
+
+void LockTable::charge_search(uint64_t steps, ClusterTime now) {
+  if (steps <= options_.short_search || ledger_.format() < kFormat5) return;
+  const auto cost = std::chrono::floor<ClusterTime>(static_cast<int64_t>(steps) * options_.search_step_cost);
+  searches_paid_until_ = std::max(searches_paid_until_, now) + cost;
+  ledger_.put(Table::search_ration, OnlyRow{}, searches_paid_until_);
 }
 
 // Queue order is our own rule, not the program's doing, so it gives way rather than fail anybody.

@@ -33,7 +33,8 @@ class LockTable {
   LockTable(const Options& options, Ledger& ledger, const Rows& rows);
 
   // After any of these, call next_grant() until it has no more.
-  // Takes a checked request. None: it waits. `retry`: freed holds must be removed first.
+  // Takes a checked request. None: it waits. `retry`: freed holds must be removed first, or
+  // other calls have searched too much.
   std::optional<Result> lock(SessionId session, Lock request, ClusterTime now, Limits limits = Limits::usual);
   void unlock(SessionId session, const Unlock& request);
   void unlock_all(SessionId session, Freeing why = Freeing::unlocked);  // And drops its wait.
@@ -86,6 +87,7 @@ class LockTable {
   void overlook(SessionId session, Freeing why);
   Watchers* holder_in_the_way(const Wait& wait) const;
   Watchers* anything_in_the_way(const Wait& wait) const;
+  void charge_search(uint64_t steps, ClusterTime now);
   void untangle_queues(Wait& wait);
   Result grant(const Wait& wait, ClusterTime now);
   void release(Hold& hold, Freeing why);
@@ -98,6 +100,7 @@ class LockTable {
   const Options& options_;
   Ledger& ledger_;
   Counters counters_;
+  ClusterTime searches_paid_until_;
   LockIndex index_;
   ExpiredHolds expired_;
   AbandonedLocks abandoned_;

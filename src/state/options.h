@@ -43,6 +43,12 @@ struct Options {
   size_t freeing_per_millisecond = 128;  // Of cluster time, for what didn't fit.
   size_t freeing_per_call = 64;          // That a lock call may do for itself.
 
+  // Each step of a long search for a deadlock uses this much cluster time. Once `search_burst` has been used
+  // in advance, calls that may need one get `retry`.
+  size_t short_search = 256;
+  std::chrono::nanoseconds search_step_cost = 100ns;
+  ClusterTime search_burst = 20ms;
+
   size_t max_views_before_format_4 = 1024;
   size_t max_views =
       8192;  // Then a session's first view waits for room, and further ones have twice as much.

@@ -35,7 +35,8 @@ size_t size_at(Reader& tree, std::string_view key) {
 }
 
 // It goes on past a condition that fails, since a write that is ahead in the log may yet make it hold.
-void test(Reader& tree, const Atomic& group, size_t patience, const Options& options, Report& report) {
+void test(Reader& tree, const Atomic& group, const Errand& errand, const Options& options, Report& report) {
+  const size_t patience = errand.patience;
   size_t weight = 0;
   for (const Condition& condition : group.conditions) {
     const size_t nodes = condition.test == Test::same_answer ? RangeCondition::of(condition).nodes() : 0;
@@ -50,6 +51,10 @@ void test(Reader& tree, const Atomic& group, size_t patience, const Options& opt
     for (size_t position = 0; position < group.conditions.size(); ++position) {
       const size_t before = metered.bytes();
       Report::OfCondition& found = report.conditions[position];
+      if (position < errand.known.size() && errand.known[position] != Finding::unknown) {
+        found = {errand.known[position]};
+        continue;
+      }
       found.finding =
           holds(group.conditions[position], metered, answer_bytes) ? Finding::holds : Finding::fails;
       found.weight += metered.bytes() - before;
@@ -119,7 +124,7 @@ Report scout(const Terrain& terrain, const Errand& errand, const Options& option
   Report report;
   if (!is_valid(command)) return report;
   if (const auto* atomic = std::get_if<Atomic>(&command))
-    test(terrain.tree, *atomic, errand.patience, options, report);
+    test(terrain.tree, *atomic, errand, options, report);
   if (report.gave_up) return report;
 
   // A request copies no more than this itself, and steps have their own pace.

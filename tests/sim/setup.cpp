@@ -62,6 +62,8 @@ void vary_state(Random& random, state::Options& state) {
   vary(random, state.max_large_merges, {1, 2});
   vary(random, state.max_running_kills, {1});
   vary(random, state.copy_cost, {20ms});
+  vary(random, state.short_search, {0});
+  vary(random, state.search_step_cost, {2ms});
   vary(random, state.max_views, {1, 2});
   vary(random, state.freeing_per_entry, {1, 2});
   vary(random, state.freeing_per_call, {0, 1});

@@ -14,6 +14,12 @@ constexpr size_t kHeavy = 256 << 10;
 constexpr size_t kWeightOfMicrosecond = kHeavy / 1000;
 // A read also unpacks the values that lie beside its key, which only the clock shows.
 constexpr Duration kSlowConditions = 2ms;
+// Conditions that were written meanwhile are scouted again, rather than hold the applying thread this long.
+constexpr Duration kLongConditions = 20ms;
+constexpr size_t kMostScoutsRepeated = 3;
+// Beyond these there is no last time, since the applying thread's limit on bytes doesn't bound its seeks.
+constexpr Duration kLongestConditions = 200ms;
+constexpr size_t kManyConditions = 128;
 // Half of the threads, so that the others stay free for ordinary saves.
 constexpr size_t kMostLongScouts = 4;
 // An increment leaves a short value, so a long one is read only once unless it fails.
@@ -89,10 +95,12 @@ bool LargeWrites::takes_turns(const Held& held) const {
 void LargeWrites::send_scout(SessionId session, size_t patience) {
   Held& first = held_.at(session).front();
   const Command& command = request_in(first.message)->command;
+  std::vector<state::Finding> known;
+  if (first.findings) known = first.findings->still_known(std::get<Atomic>(command));
   if (conditions_in(command) > 0)
     first.findings = std::make_unique<Findings>(parts_.history, parts_.proposer.last_applied());
   const std::list<Merge>& starting = unapplied_.large_merges();
-  scout_({session, {command, {starting.begin(), starting.end()}, patience}});
+  scout_({session, {command, {starting.begin(), starting.end()}, std::move(known), patience}});
 }
 
 void LargeWrites::on_scouted(Instant now, const Scouting::OfRequest& scouted, Duration took) {
@@ -102,11 +110,12 @@ void LargeWrites::on_scouted(Instant now, const Scouting::OfRequest& scouted, Du
     first.findings.reset();
     return awaiting_long_scout_.push_back(scouted.session);
   }
-  weigh(now, first, scouted.report, took);
-  advance(now, scouted.session);
+  if (weigh(now, first, scouted.report, took)) return advance(now, scouted.session);
+  ++first.scouts_repeated;
+  awaiting_writes_.emplace_back(parts_.proposer.last_added(), scouted.session);
 }
 
-void LargeWrites::weigh(Instant now, Held& held, const state::Report& report, Duration took) {
+bool LargeWrites::weigh(Instant now, Held& held, const state::Report& report, Duration took) {
   held.is_scouted = true;
   held.is_large_merge = report.is_large_merge;
   held.weight = report.weight;
@@ -115,21 +124,32 @@ void LargeWrites::weigh(Instant now, Held& held, const state::Report& report, Du
   const Command& command = request_in(held.message)->command;
   if (report.weight + of_conditions > kHeavy && !state::needs_scout(command, merging_))
     wary_until_ = now + kWariness;
-  if (report.conditions.empty()) return held.findings.reset();
+  if (report.conditions.empty()) took = {};
+  const bool is_costly =
+      of_conditions > parts_.options.costly_conditions || took > kSlowConditions || held.scouts_repeated > 0;
 
-  held.timed_weight = static_cast<size_t>(took / 1us) * kWeightOfMicrosecond;
-  if (of_conditions <= parts_.options.costly_conditions && took <= kSlowConditions) {
-    held.weight += of_conditions;
-    return held.findings.reset();
+  size_t of_unknown = of_conditions;
+  size_t overtaken = 0;
+  if (is_costly) {
+    for (const state::Report::OfCondition& condition : report.conditions)
+      held.findings->add(condition.finding);
+    const std::vector<state::Finding>& known = held.findings->still_known(std::get<Atomic>(command));
+    for (size_t position = 0; position < known.size(); ++position) {
+      const state::Report::OfCondition& condition = report.conditions[position];
+      if (known[position] != state::Finding::unknown) of_unknown -= condition.weight;
+      if (known[position] != condition.finding) ++overtaken;
+    }
+  } else {
+    held.findings.reset();
   }
-  for (const state::Report::OfCondition& condition : report.conditions) held.findings->add(condition.finding);
-  const std::vector<state::Finding>& known = held.findings->still_known(std::get<Atomic>(command));
-  size_t of_unknown = 0;
-  for (size_t position = 0; position < known.size(); ++position) {
-    if (known[position] == state::Finding::unknown) of_unknown += report.conditions[position].weight;
-  }
+  const auto microseconds = static_cast<size_t>(took / 1us) * of_unknown / std::max<size_t>(of_conditions, 1);
   held.weight += of_unknown;
-  held.timed_weight = held.timed_weight * of_unknown / of_conditions;
+  held.timed_weight = microseconds * kWeightOfMicrosecond;
+
+  const Duration time = static_cast<int64_t>(microseconds) * 1us;
+  if (overtaken == 0 || time <= kLongConditions) return true;
+  return held.scouts_repeated >= kMostScoutsRepeated &&
+         (time <= kLongestConditions || overtaken <= kManyConditions);
 }
 
 // Passes a session's requests until one has to wait.
@@ -182,6 +202,9 @@ void LargeWrites::poll(Instant now, bool followers_lag) {
   unapplied_.forget_applied();
   while (!awaiting_term_.empty() && parts_.proposer.first_entry_applied())
     advance(now, take_first(awaiting_term_));
+  for (; !awaiting_writes_.empty() && parts_.proposer.has_applied(awaiting_writes_.front().first);
+       awaiting_writes_.pop_front())
+    awaiting_long_scout_.push_back(awaiting_writes_.front().second);
   while (!awaiting_long_scout_.empty() && long_scouts_ < kMostLongScouts) {
     const SessionId session = take_first(awaiting_long_scout_);
     if (parts_.attachments.attached(held_.at(session).front().attachment)) {

@@ -55,6 +55,7 @@ class LargeWrites {
     size_t weight = 0;        // Beyond its bytes.
     size_t timed_weight = 0;  // The same, judged by the clock. Too unsure to make it take turns.
     std::unique_ptr<Findings> findings;
+    size_t scouts_repeated = 0;
   };
 
   bool is_shut(Instant now) const;
@@ -62,7 +63,8 @@ class LargeWrites {
   bool needs_scout(Instant now, const Command& command) const;
   bool takes_turns(const Held& held) const;
   void send_scout(SessionId session, size_t patience);
-  void weigh(Instant now, Held& held, const state::Report& report, Duration took);
+  // False if writes have overtaken so much of the report that the scout must go again.
+  bool weigh(Instant now, Held& held, const state::Report& report, Duration took);
   void advance(Instant now, SessionId session);
   void pass_first(Instant now, std::list<Held>& queue);
   void pass(Instant now, Held&& held);
@@ -77,6 +79,7 @@ class LargeWrites {
   size_t held_bytes_ = 0;
   // Each of those sessions is in one of these, unless its scout is out.
   std::deque<SessionId> awaiting_term_;
+  std::deque<std::pair<InputNumber, SessionId>> awaiting_writes_;
   std::deque<SessionId> awaiting_long_scout_;
   std::deque<SessionId> turns_;
   size_t long_scouts_ = 0;

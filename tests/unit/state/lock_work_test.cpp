@@ -115,6 +115,22 @@ TEST_F(WaitingSharers, AlsoIfTheSearchFindsADeadlock) {
   EXPECT_LT(steps_of(1, below, /*has_to_wait=*/false), 20U * (kSharers + kNames));
 }
 
+TEST_F(WaitingSharers, ABurstOfCallsThatEachSearchThemIsRationed) {
+  constexpr int64_t kFirst = 1000;
+  for (int64_t session = kFirst; session < 2 * kFirst; ++session)
+    ASSERT_FALSE(waits(session, exclusive(Key::of("OWN", session))));
+  ASSERT_TRUE(waits(4, exclusive(Key::of("OWN"))));
+  table.index().steps() = 0;
+  int64_t session = kFirst;
+  while (session < 2 * kFirst && waits(session, exclusive(x.child(session)))) ++session;
+  ASSERT_LT(session, 2 * kFirst);
+  EXPECT_LT(table.index().steps(), 250'000U);
+  const SessionId refused{static_cast<uint64_t>(session)};
+  EXPECT_EQ(table.lock(refused, exclusive(x), {}).value().status, Status::retry);
+  EXPECT_TRUE(waits(2, exclusive(y))) << "a short search goes ahead";
+  EXPECT_FALSE(table.lock(refused, exclusive(x), 10ms));
+}
+
 TEST_F(LockWork, ManyWaitersAboveManyFreedLocksCostOneShortSearch) {
   constexpr int64_t kWaiters = 500;
   for (int64_t name = 0; name < 10'000; ++name) ASSERT_FALSE(waits(1, exclusive(x.child(name))));
