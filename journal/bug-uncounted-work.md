@@ -1,13 +1,32 @@
-# Short requests that hide much work (open)
+# Short requests hid much work
 
-**Found by** the tester of heavy use and the tester of the state machine and the store. The last two were known before.
+**Found by** the tester of heavy use and the tester of the state machine and the store.
 
-`KnownIssuesOfLoad.*` show each by counting bytes or cluster time.
+**How it showed.** A burst of 2 KB groups that padded or tested 1 MiB values stopped all writes for 145 s. One group of 4,000 `exists` conditions beside such values, or one block
+that listed 3,000 of them, held the applying thread for up to 2 s and changed the leader.
 
-| How it shows | Cause | Why the obvious fix is not enough |
-|---|---|---|
-| A burst of 2 KB groups stops all writes for over a minute. Since [time stands still](bug-long-stall-expires-all.md), no session expires. | The scout weighs neither padding nor the values that `has_value` reads, and a failed group counts for nothing in its entry. | Scouting every conditional group slows ordinary saves, and groups just under `kHeavy` still fill the queue with many seconds of work. The queue needs a bound on work. |
-| One group of `exists` conditions, or a block that lists children, takes seconds over large values. | Only gets and answers are metered. | A meter on cursors misses a seek that lands beside a large value, and unpacks its block. |
-| Short sets into a running merge stall everybody, and take gigabytes. | Each copies the old value first, once for each merge. | Escrow may have answered them, so the state machine can't refuse them, and the leader learns of a merge only once it has applied. |
-| A kill of a merge's source waits while the disks are nearly full. | It needs the copy, and no step is logged without room. | Steps would fill the disks, unless they deleted the source as they went. |
-| A lock above very many expired ones is granted late. | It waits until they have been removed, at a set pace. | A grant over freed locks must still give the warning of each. |
+**Cause.** The scout weighed neither padding nor the values that `has_value` read. Nothing bounded the sum of weights under `kHeavy`, and a request that waited at the gate counted
+as applied. The state machine metered only gets and answers.
+
+**Fix.**
+
+- `UnappliedWork` sums heavy, light and unweighed work from `LargeWrites` until it applies, and each sum has [a bound](../docs/overload.md#the-queues). So ordinary increments and conditions still skip the scout.
+- The scout tests conditions. If they are costly, the leader logs its findings for those that no write has touched since (`Findings`, `Advised`), and no replica reads them.
+  That leans on `WriteHistory`, as cache fills do. Scouts now read through `LiveTree`, and wait for `WriteBehind`'s batch, since an answer depends on them.
+- Only four scouts at a time go on past 256 KiB, so a flood leaves threads for ordinary saves.
+- The state machine meters cursors and updates too, from format 5.
+- Padding doubles instead of going byte by byte. A value of 32 KiB or more gets a block to itself, so a get of a short neighbour doesn't unpack it.
+
+**Tests.** `HiddenWork.*` in the simulator and the unit tests, `WriteBehind.AScoutSeesEveryEarlierWrite`, `LargeNeighbours.*`.
+
+**Cost.** A hop between threads for increments and conditions beyond the window. A group with costly conditions gets no escrow. A new leader logs no write until its first entry has applied.
+
+**Rejected.** A meter alone refuses blocks that the documents allow, and misses a seek that lands beside a large value. No replica can count that, since each has other blocks.
+
+**Wrong guess.** I first left every touched condition to the applying thread. A group that tested 4,000 keys just after setting them still stalled it for 2 s, so now the scout goes again.
+A write that comes between the scout's return and the log still leaves its conditions to that thread.
+
+## Still open
+
+A kill seeks to its first key, and for a missing node that lands on the next value. `Clearing` charges only for what it deletes, so thousands of such kills unpack thousands of large values.
+The next key is outside the span, so `Seeker` doesn't show it. Sending them all to range deletes instead would slow every reader. `LargeNeighbours.NorDoManyKillsOfMissingNodes` is the expected failure.

@@ -6,7 +6,7 @@
 
 **Cause.** A call that would pass a waiter whom freed locks hold up got `retry`, whatever its timeout, until they were all removed.
 
-**Fix.** With a zero timeout, `LockTable::yield_to_freed_waiters` works out whether the waiter would be a holder by now: no earlier wait and no live session is in its way.
+**Fix.** [Freed locks are now in nobody's way](bug-k38-lock-above-expired-locks.md), which replaced this first fix and its cost. With a zero timeout, the table worked out whether the waiter would be a holder by now: no earlier wait and no live session is in its way.
 If so, the call is refused at once. If not, it is judged as usual. The search goes by sessions, since the locks may be very many.
 
 **Tests.** `FreedWaiters.AZeroTimeoutIsRefusedAtOnceBehindSuchAWaiter` and the two after it.

@@ -18,7 +18,6 @@ No fix has been tried for these. The causes are the finders', mostly from readin
 | | *New:* a task from `create_task` that is gathered later escapes its block | `Team._judge` fixes a task as outside at its first call. Raise an error where it can't be known. |
 | | A gathered task's calls apply after its block has failed | They go straight to the cluster, and should raise `Invalid`. |
 | | A block takes an outside task's write, and loses it | `_waiters` can't see who waits behind `TaskGroup` or `as_completed`. |
-| | One lock call over 6,000 waiting shared holders stalls for 7 s | `may_close_cycle` goes over the same holders for every name. |
 
 ## A test that was taken out
 

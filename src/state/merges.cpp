@@ -129,12 +129,21 @@ Merges::Jobs::iterator Merges::find(const Merge& merge, bool with_copying) {
   });
 }
 
+bool Merges::has_place_for(const Merge& merge) const {
+  const auto shares_source = [&](const Job& job) {
+    return job.merge.source.contains(merge.source) || merge.source.contains(job.merge.source);
+  };
+  const auto sharers = static_cast<size_t>(std::ranges::count_if(jobs_, shares_source));
+  return jobs_.size() < options_.max_large_merges &&
+         (ledger_.format() < kFormat5 || sharers < options_.max_merges_of_one_source);
+}
+
 std::optional<Result> Merges::start(const Merge& merge, ClusterTime now) {
   const Span source = Span::subtree(merge.source);
   Part first = read_part(writer_.pending(), source, {}, allowance(now));
   if (!all_fit(merge, first)) return too_long();
   charge(first.used, now);
-  if (first.rest && jobs_.size() >= options_.max_large_merges) return std::nullopt;
+  if (first.rest && !has_place_for(merge)) return std::nullopt;
   const bool fits = !first.rest || writer_.extents().surely_fits(merge);
   if (fits) check_again(Span::subtree(merge.destination), false);
   if (first.rest) {

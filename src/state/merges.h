@@ -80,6 +80,7 @@ class Merges {
   static bool all_fit(const Merge& merge, const Part& part);
   void copy(const Merge& merge, Part& part);
   Jobs::iterator find(const Merge& merge, bool with_copying);
+  bool has_place_for(const Merge& merge) const;
   std::optional<Result> start(const Merge& merge, ClusterTime now);
   std::optional<Result> claim_verdict(Jobs::iterator job, ClusterTime now);
   void check_more(Job& job, ClusterTime now);

@@ -64,6 +64,7 @@ struct Options {
   Budget small_merge{1024, 1 << 20};
   Budget merge_step{512, 512 << 10};
   size_t max_large_merges = 64;
+  size_t max_merges_of_one_source = 8;  // A write there copies its node for each.
   size_t max_running_kills = 256;
   // Each node that a request copies uses this much cluster time. Once `copy_burst` has been used in advance,
   // requests get only a share of `small_merge`, and leave the rest to steps.

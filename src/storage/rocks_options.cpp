@@ -3,11 +3,13 @@
 #include <rocksdb/cache.h>
 #include <rocksdb/file_checksum.h>
 #include <rocksdb/filter_policy.h>
+#include <rocksdb/flush_block_policy.h>
 #include <rocksdb/table.h>
 #include <rocksdb/write_buffer_manager.h>
 
 #include <algorithm>
 #include <system_error>
+#include <utility>
 
 #include "storage/checksum.h"
 #include "storage/memtable.h"
@@ -45,10 +47,35 @@ struct TableChecksums final : rocksdb::FileChecksumGenFactory {
   const char* Name() const override { return "LarchTableChecksums"; }
 };
 
+// A block is read whole, so a long value gets one to itself. Else it would share that of the keys before it.
+struct LongValuesApart final : rocksdb::FlushBlockPolicy {
+  static constexpr size_t kLong = 32 << 10;
+
+  explicit LongValuesApart(rocksdb::FlushBlockPolicy* usual) : by_size(usual) {}
+  bool Update(const rocksdb::Slice& key, const rocksdb::Slice& value) override {
+    const bool block_has_keys = std::exchange(has_begun, true);
+    return by_size->Update(key, value) || (block_has_keys && value.size() >= kLong);
+  }
+
+  std::unique_ptr<rocksdb::FlushBlockPolicy> by_size;
+  bool has_begun = false;
+};
+
+struct BlockEnds final : rocksdb::FlushBlockPolicyFactory {
+  rocksdb::FlushBlockPolicy* NewFlushBlockPolicy(const rocksdb::BlockBasedTableOptions& table,
+                                                 const rocksdb::BlockBuilder& block) const override {
+    return std::make_unique<LongValuesApart>(
+               rocksdb::FlushBlockBySizePolicyFactory().NewFlushBlockPolicy(table, block))
+        .release();
+  }
+  const char* Name() const override { return "LarchBlockEnds"; }
+};
+
 rocksdb::BlockBasedTableOptions table_options(std::shared_ptr<rocksdb::Cache> cache) {
   rocksdb::BlockBasedTableOptions table;
   table.block_cache = std::move(cache);
   table.block_size = 8 << 10;
+  table.flush_block_policy_factory = std::make_shared<BlockEnds>();
   table.checksum = rocksdb::kXXH3;
   table.filter_policy.reset(rocksdb::NewBloomFilterPolicy(10));
   table.optimize_filters_for_memory = true;

@@ -146,6 +146,14 @@ TEST_F(HiddenWork, AShortSetIsWeighedByWhatItCopiesForEachMerge) {
   EXPECT_EQ(weight_of(set), 0U);
 }
 
+TEST_F(HiddenWork, OnlyAFewMergesShareASource) {
+  const auto merge_to = [&](int64_t copy) {
+    return driver.status(client, Merge{Key::of("OLD", copy), Key::of("DOC")});
+  };
+  for (int64_t copy = 0; copy < 8; ++copy) ASSERT_EQ(merge_to(copy), Status::ok);
+  EXPECT_EQ(merge_to(8), Status::retry);
+}
+
 TEST(OldEntries, ReadAnyAmountByCursorsAndUpdates) {
   Driver driver({.max_atomic_output = 100});
   driver.apply({{kAttachment, RaiseFormat{kFormat4}}});

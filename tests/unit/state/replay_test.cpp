@@ -15,6 +15,8 @@ Options with_small_tables(Options options) {
   options.max_views = options.max_views_before_format_4 = 4;
   options.entry_output_for_writes = 40;
   options.entry_output_for_views = 10;
+  options.short_search = 0;
+  options.search_step_cost = 20ms;
   options.max_view_age = 5s;
   return options;
 }

@@ -1,0 +1,61 @@
+#include <gtest/gtest.h>
+#include <rocksdb/perf_context.h>
+
+#include <algorithm>
+#include <functional>
+#include <random>
+
+#include "storage/rocks_store.h"
+#include "support/known_issue.h"
+#include "unit/storage/scratch.h"
+
+namespace larch::storage {
+namespace {
+
+class LargeNeighbours : public testing::Test {
+ protected:
+  static constexpr int64_t kDocuments = 100;
+  static constexpr size_t kTextBytes = 256 << 10;
+
+  LargeNeighbours() {
+    std::string text(kTextBytes, ' ');
+    std::ranges::generate(text, std::minstd_rand(kDocuments));  // So that it doesn't compress.
+    state::Changes changes;
+    for (int64_t number = 0; number < kDocuments; ++number) {
+      changes.nodes[Key::of("DOC", number, "count").bytes] = "1";
+      changes.nodes[Key::of("DOC", number, "text").bytes] = text;
+    }
+    store.write(changes);
+    store.checkpoint(scratch / "flushed");
+  }
+
+  // By this thread, of tables.
+  static uint64_t bytes_read_by(const std::function<void()>& work) {
+    rocksdb::SetPerfLevel(rocksdb::PerfLevel::kEnableCount);
+    rocksdb::get_perf_context()->Reset();
+    work();
+    return rocksdb::get_perf_context()->block_read_byte;
+  }
+
+  Scratch scratch;
+  RocksStore store{scratch / "store", {.memory_bytes = 8 << 20, .create = true}};
+};
+
+TEST_F(LargeNeighbours, AGetOfAShortValueDoesNotReadThem) {
+  const auto get_counts = [&] {
+    for (int64_t number = 0; number < kDocuments; ++number)
+      ASSERT_EQ(store.get(Key::of("DOC", number, "count").bytes), "1");
+  };
+  EXPECT_LT(bytes_read_by(get_counts), 4 * kTextBytes);
+}
+
+TEST_F(LargeNeighbours, NorDoManyKillsOfMissingNodes) {
+  state::Changes kills;
+  for (int64_t number = 0; number < kDocuments; ++number)
+    kills.cleared.push_back(Span::subtree(Key::of("DOC", number, "signature")));
+  EXPECT_KNOWN_ISSUE(bytes_read_by([&] { store.write(kills); }) < kDocuments * kTextBytes / 2,
+                     "each seeks to the next key, and is charged only for what it deletes");
+}
+
+}  // namespace
+}  // namespace larch::storage
