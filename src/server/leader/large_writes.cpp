@@ -147,7 +147,8 @@ bool LargeWrites::weigh(Instant now, Held& held, const state::Report& report, Du
   held.timed_weight = microseconds * kWeightOfMicrosecond;
 
   const Duration time = static_cast<int64_t>(microseconds) * 1us;
-  if (overtaken == 0 || time <= kLongConditions) return true;
+  if (overtaken == 0 || (time <= kLongConditions && of_unknown <= parts_.options.large_write_window))
+    return true;
   return held.scouts_repeated >= kMostScoutsRepeated &&
          (time <= kLongestConditions || overtaken <= kManyConditions);
 }

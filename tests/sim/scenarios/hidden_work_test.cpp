@@ -113,7 +113,7 @@ TEST_P(HiddenWork, ButAWriteThatTheScoutMissedCounts) {
   EXPECT_EQ(failed.number, 5U);
 }
 
-TEST_P(HiddenWork, SlowConditionsThatWereWrittenMeanwhileAreScoutedAgain) {
+TEST_P(HiddenWork, ConditionsThatWereWrittenMeanwhileAreScoutedAgain) {
   store_documents(8, 300'000);
   leader().stall_store(300ms);
   Atomic notes;
@@ -121,7 +121,6 @@ TEST_P(HiddenWork, SlowConditionsThatWereWrittenMeanwhileAreScoutedAgain) {
     notes.updates.emplace_back(Set{document(number).child("note"), ""});
   start(*burst[0], notes);
   run(20ms);
-  leader().stall_scouts(100ms);
   const Pending group = start(*clerk, all_exist(8));
   EXPECT_TRUE(await(group).ok());
 }

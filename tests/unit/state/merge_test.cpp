@@ -232,7 +232,7 @@ TEST_F(LargeMerge, ACheckHoldsUpNoWriteAndMissesNone) {
 // With the product's limits.
 TEST(ManyMerges, NoEntryCopiesMoreThanAFewThousandNodes) {
   constexpr size_t kChartNodes = 1000;
-  Driver driver;
+  Driver driver({.max_merges_of_one_source = 64});
   driver.apply({{kAttachment, RaiseFormat{kNewestFormat}}});
   std::vector<Client> clients(60);
   for (Client& client : clients) client = driver.open();
