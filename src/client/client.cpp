@@ -1,12 +1,11 @@
 #include "client/client.h"
 
 #include <algorithm>
-#include <csignal>
 #include <thread>
 
 #include "client/atomic_block.h"
 #include "client/driver.h"
-#include "client/passing_reads.h"
+#include "client/undisturbed.h"
 #include "client/walk.h"
 
 namespace larch {
@@ -27,13 +26,9 @@ void check_room_for(const client::Session& queue, const Call& call) {
 class Connection {
  public:
   explicit Connection(ClientOptions options) : driver_(std::make_shared<Driver>(std::move(options))) {
-    // The thread inherits a full mask, so that the program's signals go to the program's own threads.
-    sigset_t all;
-    sigset_t before;
-    sigfillset(&all);
-    pthread_sigmask(SIG_SETMASK, &all, &before);
+    // The thread inherits the mask, so that the program's signals go to the program's own threads.
+    const client::SignalsHeld held;
     thread_ = std::thread([driver = driver_] { driver->serve(); });
-    pthread_sigmask(SIG_SETMASK, &before, nullptr);
   }
   ~Connection() {
     if (driver_->inherited()) {
@@ -45,6 +40,7 @@ class Connection {
     if (thread_.get_id() == std::this_thread::get_id()) {
       thread_.detach();  // A callback let go of the last session.
     } else {
+      const client::CancelsHeld uncancelled;
       thread_.join();
     }
   }
@@ -138,7 +134,7 @@ Session Client::open(SessionOptions options) {
 
 std::optional<Result> Session::answer_at_once(const Read& read) {
   if (block_) return std::nullopt;
-  return passing_ && passing_->covers(read) ? link_->handle().try_pass(read) : link_->handle().try_read(read);
+  return link_->handle().try_read(read);
 }
 
 std::optional<Result> Session::answer_at_once(Command& command) {
@@ -156,8 +152,6 @@ client::Receipt Session::begin(Call call, Callback done, std::optional<std::weak
   if (auto* read = std::get_if<Read>(&call)) {
     if (block_) {
       block_->read(std::move(*read), std::move(done));
-    } else if (passing_ && passing_->covers(*read)) {
-      queue.add_passing(std::move(*read), std::move(done));
     } else {
       queue.add(std::move(*read), std::move(done));
     }
@@ -193,10 +187,9 @@ std::optional<Result> Session::try_execute(Command& command) {
   return answer_at_once(command);
 }
 
-Session Session::deferring(const std::vector<std::string>& passing_reads) const {
+Session Session::deferring(const std::vector<std::string>& /*passing_reads*/) const {
   Session handle = *this;
   handle.scope_ = std::make_shared<client::MissedWrites>();
-  if (!passing_reads.empty()) handle.passing_ = std::make_shared<PassingReads>(passing_reads);
   return handle;
 }
 
@@ -219,8 +212,8 @@ DeferredState Session::deferred_state() const {
 }
 
 void Session::deferred(const std::function<void(Session&)>& work,
-                       const std::vector<std::string>& passing_reads) {
-  Session handle = deferring(passing_reads);
+                       const std::vector<std::string>& /*passing_reads*/) {
+  Session handle = deferring();
   work(handle);
   handle.barrier();
 }

@@ -8,7 +8,7 @@ from typing import Any, Literal, Self, overload
 from ._atomic import Atomic, gathering
 from ._base import DEFAULT_TIMEOUT, BaseSession, Names, Socket, as_ref, as_sum, walk_flags
 from ._grant import Grant, is_subject_of_with, timed_out
-from ._scopes import using
+from ._scopes import Scope, using
 from ._types import INCREMENT, KILL, SET, SET_EXTRACT, SET_PIECE, ZKILL
 from ._types import Call, Number, Ref, Subscript, Tree, Value
 from .errors import Expired, LockTimeout
@@ -98,7 +98,7 @@ class Session(BaseSession):
     @contextmanager
     def atomic(self) -> Iterator[Atomic]:
         """Apply the block's writes together at its end, unless anything that it read has changed by then."""
-        with gathering(self._handle) as (block, handle):
+        with gathering(self._key, self._handle) as (block, handle):
             yield block
         block.sums = handle.commit().result()
 
@@ -106,11 +106,11 @@ class Session(BaseSession):
     def deferred(self, passing_reads: Iterable[str] = ()) -> Iterator[None]:
         """Let the block's sets, kills and unlocks return at once. They are acknowledged when it ends.
 
-        Its reads wait for them, except cached ones in the globals that `passing_reads` names.
+        Its reads wait for them. `passing_reads` is ignored.
         """
-        handle = self._deferring(passing_reads)
+        handle = self._handle.deferring()
         try:
-            with using("deferred", self._handle, handle):
+            with using(Scope("deferred", self._key, handle)):
                 yield
         except KeyboardInterrupt:  # It must not wait for a cluster that is away.
             raise
@@ -139,15 +139,17 @@ class Session(BaseSession):
         `with db.lock(...):` holds it for the block, and raises LockTimeout in place of False.
         """
         names: Names = list(ref) if isinstance(ref, list) else ref
-        call = self._lock(ref, timeout, shared)
+        calls: list[Call[tuple[int, bool]]] = []
         try:
-            return Grant(*call.result(), lambda: self._give_back(names, shared).result())
+            self._lock_into(calls, ref, timeout, shared)
+            return Grant(*calls[0].result(), lambda: self._give_back(names, shared).result())
         except LockTimeout:
             if is_subject_of_with(sys._getframe(1)):
                 raise timed_out(timeout) from None
             return False
         except BaseException:  # Such as Ctrl-C, after which the lock must not be granted unseen.
-            self._withdraw(call, ref, shared)
+            for call in calls:
+                self._withdraw(call, ref, shared)
             raise
 
     def _withdraw(self, call: Call[tuple[int, bool]], ref: Names, shared: bool) -> None:
