@@ -15,6 +15,6 @@ Escrow never answers such a call. The count of steps now decides answers, so cha
 
 **Cost.** While the ration is spent, such calls are late, and may lose their order among themselves.
 
-**Wrong guess.** With 256 free steps, the refused calls' own short searches still held a bystander for 1.75 s.
+**Wrong guess.** At 100 ns a step the burst still held a bystander for 1.5 s on a busy machine, and fewer free steps hardly helped. At 250 ns it was 0.3 s.
 
 **Rejected.** A budget for each entry bounds nothing, since a leader makes many small ones.

@@ -47,7 +47,7 @@ struct Options {
   // Each step of a long search for a deadlock uses this much cluster time. Once `search_burst` has been used
   // in advance, calls that may need one get `retry`.
   size_t short_search = 48;
-  std::chrono::nanoseconds search_step_cost = 100ns;
+  std::chrono::nanoseconds search_step_cost = 250ns;
   ClusterTime search_burst = 20ms;
 
   size_t max_views_before_format_4 = 1024;

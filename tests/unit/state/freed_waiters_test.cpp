@@ -23,7 +23,7 @@ class FreedWaiters : public testing::TestWithParam<bool> {
   }
 
   const Key chart = Key::of("PAT", 7);
-  Driver driver{{.freeing_per_entry = 2}};
+  Driver driver{{.freeing_per_entry = 2, .freeing_per_call = 2}};
   Client holder = driver.open();
   Client earlier = driver.open();
   Client waiter = driver.open();
