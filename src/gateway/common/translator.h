@@ -17,10 +17,18 @@ inline constexpr size_t kMaxBufferedBytes = 1 << 20;
 // What `larch gtm-env` calls the tree.
 inline constexpr std::string_view kDefaultDatabase = "/larch.dat";
 
+// The agent's settings, as far as its ports need them.
+struct PortSettings {
+  std::string socket;
+  std::vector<std::string> databases;  // The tree's names beside kDefaultDatabase.
+  bool admit_unguarded = false;
+};
+
 // One program's connection.
 class Peer {
  public:
   virtual ~Peer() = default;
+  virtual const PortSettings& settings() const = 0;
   virtual void send(std::string_view bytes) = 0;
   // Nothing more is sent or delivered, and the Translator is soon destroyed.
   virtual void close() = 0;
@@ -43,8 +51,12 @@ class Peer {
   virtual void note_client(std::string_view /*id*/) {}
   // For a protocol in which a process has a connection for each region.
   virtual void note_region(std::string_view /*name*/) {}
-  // Before a request that takes a lock or makes an update.
-  virtual void note_stake() {}
+  // Before a request that takes a lock or makes an update, which must be refused if this returns false.
+  // For a protocol that names no process it notes the session, which must have opened.
+  virtual bool note_stake() { return true; }
+  // For such a protocol: whether an update whose connection has gone may yet apply. This program may be the
+  // one that sent it.
+  virtual bool has_stray_updates() const { return false; }
   // The program has said goodbye after it was told of its expiry.
   virtual void note_exit() {}
 };
@@ -62,7 +74,8 @@ class Translator {
   // While this is false, an urgent byte is delivered as an ordinary one, which saves two system calls a read.
   virtual bool expects_urgent() const { return false; }
   virtual void on_urgent(uint8_t /*byte*/) {}
-  // Whether it may hold locks, or has an update unanswered. Asked only after Peer::note_stake().
+  // Whether the next connection must know of it: it has an update unanswered or, if its process has a name,
+  // may hold locks. Asked only after Peer::note_stake().
   virtual bool has_stake() const { return false; }
 };
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cmath>
 #include <cstdint>
 #include <optional>
 #include <span>
@@ -11,7 +12,7 @@
 
 namespace larch::gtm {
 
-// GT.M's engine, libgtmshr.so, as it is loaded in this process.
+// GT.M's engine, libgtmshr.so, or YottaDB's, as it is loaded in this process.
 class Engine {
  public:
   // A function of another library, and the word through which the engine calls it.
@@ -22,6 +23,7 @@ class Engine {
 
   Engine();  // Throws std::runtime_error if it isn't loaded.
 
+  bool is_yottadb() const { return is_yottadb_; }
   const std::string& build() const { return build_; }
   std::span<uint8_t> variables() const { return variables_; }
   const std::vector<Import>& imports() const { return imports_; }
@@ -40,11 +42,18 @@ class Engine {
   Code* redirect(std::string_view name, Code* replacement) const {
     return reinterpret_cast<Code*>(redirect_address(name, reinterpret_cast<void*>(replacement)));
   }
+  // The import by which it leaves after each error.
+  std::string_view long_jump() const;
   // Runs the hook whenever the engine is about to call that import.
   void before(std::string_view name, Hook hook) const;
 
   // Functions, too, are named by offsets into its image. This gives the one that has that address in it.
   std::optional<size_t> function_around(void* address) const;
+  std::optional<size_t> function_called_before(void* return_address) const;
+  template <class Code>
+  Code* function_at(size_t offset) const {
+    return reinterpret_cast<Code*>(base_ + offset);  // NOLINT(performance-no-int-to-ptr)
+  }
   bool is_code(uintptr_t address) const;
   bool is_sealed(const uint8_t* variable) const { return variable < sealed_.data() + sealed_.size(); }
   // Changes one function's code, so that it reads `replacement` where it read one of the engine's variables.
@@ -56,6 +65,7 @@ class Engine {
 
   void* handle_ = nullptr;
   uintptr_t base_ = 0;
+  bool is_yottadb_ = false;
   std::string build_;
   std::span<uint8_t> code_;
   std::span<uint8_t> variables_;
@@ -66,6 +76,7 @@ class Engine {
 // An M value inside the engine.
 struct Value {
   static constexpr uint16_t kNumber = 1;
+  static constexpr uint16_t kThousandths = 2;
   static constexpr uint16_t kOnlyText = 4;
 
   uint16_t kinds;
@@ -84,6 +95,11 @@ struct Value {
   bool is_number() const { return (kinds & kNumber) != 0; }
   // Of a number under a million, that is its thousandths. Of another, it is the first nine digits.
   uint32_t high_digits() const { return static_cast<uint32_t>(digits >> 32); }
+  // Of a positive number, to nine digits.
+  double magnitude() const {
+    constexpr int kBias = 71;
+    return high_digits() * std::pow(10.0, (kinds & kThousandths) != 0 ? -3 : (exponent & 0x7f) - kBias);
+  }
   // Empty if it is undefined, or a number that the engine has yet to spell.
   std::string_view string() const { return (kinds & kOnlyText) != 0 ? std::string_view(text, size) : ""; }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/time.h"
 #include "gtm/library/interpreter.h"
 
 namespace larch::gtm {
@@ -10,13 +11,17 @@ void guard_lock_commands(const Interpreter& interpreter);
 
 // Changes with each such command.
 uint64_t lock_command_number();
-// How many names the one that is running gave, repeats included, less one for each local name.
-size_t lock_names_given();
+// Of the one that is running, in any regions.
+bool lock_repeats_a_name_over(size_t most);
+// Whether all locks are being freed by a LOCK that goes on to take others.
+bool is_unlock_before_lock();
 // Whether it has a timeout, and that has passed.
 bool lock_has_timed_out();
-// Refused after it has waited for a local name, a command would keep that name for good. If this returns
-// true, tell the engine that it has its remote names. It then gives back the local ones, and fails.
-bool fail_after_local_names();
-bool is_lock_failing();  // Whether that has been settled for this command.
+// When that ends, if no timer will say so. YottaDB sets none.
+Instant lock_deadline();
+// Unless that is so, a command that is refused serves any job interrupt and tries again, as on a local file.
+void on_lock_refused();
+// Call it if a command that has waited for a local name is refused or gets an error. It then frees that name.
+void on_failure_after_local_wait();
 
 }  // namespace larch::gtm

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <list>
 #include <optional>
 #include <string_view>
 
@@ -8,6 +9,11 @@
 #include "gtm/library/interpreter.h"
 
 namespace larch::gtm {
+
+struct LockWait {
+  std::function<bool()> has_timed_out;
+  std::function<bool()> must_yield = [] { return false; };  // The caller will ask again.
+};
 
 // This M process: its one session, and what the engine is in the middle of. It is never destroyed, since the
 // engine uses it until the very end. Except for the questions about the engine, call it with signals
@@ -31,17 +37,24 @@ class Process {
   bool is_exiting() const { return exiting_; }
   void on_exit() { exiting_ = true; }
 
-  Session& session();  // Opened at first use.
+  Session& session();  // Opened at first use. It waits for the outcome of any abandoned lock call.
+  SessionState state() { return (session_ ? *session_ : session()).state(); }
+  // In an outage, Ctrl-C and $ZTIMEOUT end either as `cancelled`.
   Result read(const Read& read);
-  Result execute(Command command, const std::function<void()>& meanwhile = {});
-  // Waits until the lock is granted or `has_timed_out`, and then ends as `lock_timeout`. Ctrl-C and
-  // $ZTIMEOUT end it as `cancelled`.
-  Result lock(std::vector<Key> names, LockMode mode, const std::function<bool()>& has_timed_out);
+  Result read_page(Walk& walk);
+  Result execute(Command command);
+  // Waits until the lock is granted or the wait is over, and then ends as `lock_timeout`. Ctrl-C and
+  // $ZTIMEOUT end it as `cancelled`, and so does a timeout in an outage. A grant that comes after that is
+  // given back.
+  Result lock(std::vector<Key> names, LockMode mode, const LockWait& wait);
+  // The same, for names that it has already.
+  Result confirm_locks(const LockWait& wait);
+  // For the grant that it is about to give back: see that the next holder is warned of a dead one.
+  void pass_on_warning();
+  // Unlocks, and in an outage returns before that is done. It fails only once the session has ended.
+  void give_back(const std::vector<Key>& names);
   // Lets the engine's signal handlers run while it waits, and calls `meanwhile` after them.
-  // Once it has lasted for `may_cancel`, Ctrl-C and $ZTIMEOUT end the wait as `cancelled`. That is for reads
-  // alone.
-  Result await(Ticket ticket, const std::function<void()>& meanwhile = {},
-               Duration may_cancel = Duration::max());
+  Result await(Ticket ticket, const std::function<void()>& meanwhile = {});
 
   bool is_deferring() const { return deferring_; }
   void stop_deferring(std::string_view reason);
@@ -58,13 +71,23 @@ class Process {
   void close();
 
  private:
+  using Condition = std::function<bool()>;
+
   bool must_stop_waiting() const;
+  Condition ends_read() const;
+  Condition ends_lock(Condition is_over) const;
+  Condition is_over(const LockWait& wait) const;
+  void abandon(Ticket ticket);
+  bool settle(const Condition& gives_up);
+  std::optional<Result> await_until(Ticket& ticket, const Condition& gives_up);
+  Result await_read(Ticket ticket);
   void await_deferred();
 
   const Interpreter& interpreter_;
   const Settings settings_;
   std::optional<Session> session_;
   std::optional<Session> deferring_session_;
+  std::list<Ticket> abandoned_;  // Lock calls and their unlocks, for which the program didn't wait.
   std::filesystem::path private_scratch_;
   bool deferring_ = settings_.defer_writes;
   bool may_have_deferred_ = false;

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <cstdint>
 #include <filesystem>
 #include <string>
 #include <string_view>
@@ -10,16 +9,15 @@
 namespace larch::gtm {
 
 struct DirectoryOptions {
-  Settings settings;  // But for the layout. Without an agent, only the folder and the local globals count.
-  uint16_t port = 0;  // The agent's for GNP, if it is not reached through its socket.
+  Settings settings;               // But for the layout, and with either the agent or its port.
   std::filesystem::path gtm_dist;  // Empty to look for Debian's package.
 };
 
 // Shell commands to print before anything can fail. Unless others follow, `eval` fails, and M finds no
 // database at all, rather than the one that the shell had named before. The `!` keeps `set -e` from stopping
-// there.
+// there. YottaDB would heed its own names for three of the variables first.
 inline constexpr std::string_view kShellGuard =
-    "export gtmgbldir=/dev/null/larch-gtm-env-failed.gld; ! true\n";
+    "unset ydb_gbldir ydb_cm_0 ydb_xc_larch; export gtmgbldir=/dev/null/larch-gtm-env-failed.gld; ! true\n";
 
 // Has GT.M write a global directory that sends every global but the local ones to Larch, and make a database
 // file for those unless there is one. Returns the shell commands that set a program's environment.

@@ -44,11 +44,24 @@ enum class Operation : uint8_t {
   view,
   view_function,
   call_out,
+  merge,
+  data,
+  zwrite_local,
+  zwrite_global,
+  zwrite_pattern,
+  zshow,
+  job_exam,
+  set_special,
+  zgoto_level,
+  zgoto_label,
+  restart_point,
 };
 inline constexpr auto kOperationNames = std::to_array<std::string_view>(
-    {"begin_locks", "name_lock", "lock", "add_lock", "unlock", "unlock_all", "zallocate", "zdeallocate",
-     "hang", "read", "read_length", "read_character", "open", "close", "job", "control", "view",
-     "view_function", "call_out"});
+    {"begin_locks", "name_lock",   "lock",        "add_lock",     "unlock",        "unlock_all",
+     "zallocate",   "zdeallocate", "hang",        "read",         "read_length",   "read_character",
+     "open",        "close",       "job",         "control",      "view",          "view_function",
+     "call_out",    "merge",       "data",        "zwrite_local", "zwrite_global", "zwrite_pattern",
+     "zshow",       "job_exam",    "set_special", "zgoto_level",  "zgoto_label",   "restart_point"});
 // Those that may start a timer, and then wait for the world. `control` is WRITE /WAIT and its like.
 inline constexpr std::array kWaits{
     Operation::hang, Operation::read,  Operation::read_length, Operation::read_character,
@@ -69,6 +82,8 @@ struct Layout {
   uint32_t no_timeout = 0;     // The digits of the timeout of a LOCK that has none.
   std::array<size_t, kOperationNames.size()> operations{};  // Each one's entry in the table.
   std::array<size_t, 3> restarting{};  // The functions in which MERGE and the two ZWRITEs look for an event.
+  size_t serve_event = 0;              // The function that serves one.
+  size_t frame = 0;                    // Points to the present frame of M's own stack.
 
   std::string text() const;
   static Layout parse(const std::string& text);  // Throws std::runtime_error.
@@ -76,7 +91,8 @@ struct Layout {
 
 struct Settings {
   std::filesystem::path folder;
-  std::filesystem::path agent;  // Empty if M uses the port. The library then only guards the engine.
+  std::filesystem::path agent;  // Empty until the port has named it.
+  uint16_t port = 0;            // The agent's for GNP, if that is how it was given.
   Layout layout;
   std::vector<std::string> databases;      // The file names that mean Larch in a global directory.
   std::vector<std::string> local_globals;  // Names, each of which may end in `*`.
@@ -89,6 +105,7 @@ struct Settings {
   // read may take effect before those writes. List the globals that programs change only under locks.
 
   bool is_local(std::string_view global) const;
+  std::string address() const;  // For a GTCM_ variable.
   Environment environment() const;
   static Settings from_environment();  // Throws std::runtime_error.
 };
