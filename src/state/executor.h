@@ -16,12 +16,14 @@ class Executor {
 
   void begin_entry(ClusterTime elapsed);
   // With `verdict`, that is the answer, unless the request has had one already.
-  void handle(AttachmentId attachment, wire::Request&& request, std::optional<Result> verdict = {});
+  void handle(AttachmentId attachment, wire::Request&& request, std::optional<Result> verdict = {},
+              const Advice& advice = {});
   void handle(AttachmentId attachment, NoRoom&& refused);
   void handle(AttachmentId attachment, Fenced&& fenced);
   void handle(AttachmentId attachment, const wire::Ping& ping);
   void handle(AttachmentId attachment, const wire::Open& open);
   void handle(const wire::Cancel& cancel);
+  void handle(const RaiseFormat& raise);
   // Any session may have been told of a write, lock or unlock that a forced election has lost.
   void doom_all();
 
@@ -31,9 +33,9 @@ class Executor {
  private:
   void answer_repeat(const Caller& caller, Session& session, wire::Request&& request);
   // None: it waits. `retry`: it can't be carried out yet.
-  std::optional<Result> execute(Session& session, Command&& command);
-  std::optional<Result> execute_checked(Session& session, Command&& command);
-  Result apply(const Session& session, Batch&& batch);
+  std::optional<Result> execute(Session& session, Command&& command, const Advice& advice = {});
+  std::optional<Result> execute_checked(Session& session, Command&& command, const Advice& advice);
+  Result apply(const Session& session, Batch&& batch, const Advice& advice);
   bool is_skipped(AttachmentId attachment, const Session& session, const Command& command) const;
   bool is_entry_too_full_for(const Command& command);
   Status resume_or_open(const wire::Open& open, SessionId& id);

@@ -29,6 +29,17 @@ class ScoutingReader final : public Reader {
   Store& store_;
 };
 
+class ScoutedTree final : public Reader {
+ public:
+  ScoutedTree(LiveTree& live, ScoutingReader& store) : live_(live), store_(store) {}
+  std::optional<std::string> get(std::string_view key) override { return live_.get(key); }
+  std::unique_ptr<Cursor> cursor(Span span) override { return live_.cursor(std::move(span), store_); }
+
+ private:
+  LiveTree& live_;
+  ScoutingReader& store_;
+};
+
 bool opens_view(const Input& input) {
   const auto* request = std::get_if<wire::Request>(&input.what);
   return request != nullptr && std::holds_alternative<OpenView>(request->command);
@@ -64,13 +75,13 @@ class Machine::Parts {
   void write_pending() {
     if (!unwritten) return;
     tables.sessions.save();
-    std::optional<std::vector<RunningMerge>> merges = tables.merges.save();
+    std::optional<Running> running = tables.merges.save();
     tables.ledger.put(Table::clock, OnlyRow{}, tables.now);
     Changes changes = tables.tree.pending().take();
     tables.ledger.write_into(changes);
     changes.bookmark = std::move(*unwritten);
     unwritten.reset();
-    live.write(changes, std::move(merges));
+    live.write(changes, std::move(running));
   }
 
   Tables tables;
@@ -109,9 +120,9 @@ void Machine::apply(Entry&& entry, const Bookmark& bookmark) {
                    [&](NoRoom& refused) { executor.handle(input.attachment, std::move(refused)); },
                    [&](Note& note) { tables.notebook.apply(note); },
                    [&](MergeStep& /*step*/) { tables.merges.step(tables.now); },
-                   [&](RaiseFormat& raise) {
-                     LARCH_CHECK(raise.to <= kNewestFormat);
-                     tables.ledger.raise_format(raise.to);
+                   [&](RaiseFormat& raise) { executor.handle(raise); },
+                   [&](Advised& advised) {
+                     executor.handle(input.attachment, std::move(advised.request), {}, advised.advice);
                    },
                    [&](Fenced& fenced) { executor.handle(input.attachment, std::move(fenced)); }},
         input.what);
@@ -221,16 +232,16 @@ void Machine::read_ahead(SessionId session, ViewId view) const {
 
 void Machine::read_tree(const std::function<void(Reader&)>& scan) const { scan(parts_->live); }
 
-size_t Machine::scout(const Command& command, size_t steps) const {
+Report Machine::scout(const Errand& errand, size_t steps) const {
   ScoutingReader store(parts_->tables.store);
-  return state::scout(store, parts_->live.merges(), command, parts_->tables.options,
-                      parts_->tables.merges.reach_of(steps));
+  ScoutedTree tree(parts_->live, store);
+  return state::scout({store, tree, parts_->live.merges(), parts_->tables.merges.reach_of(steps)}, errand,
+                      parts_->tables.options);
 }
 
 std::string Machine::scout(const Span& span, size_t steps) const {
   ScoutingReader store(parts_->tables.store);
-  const std::vector<RunningMerge> merges = parts_->live.merges();
-  MergedReader tree(store, merges);
+  ScoutedTree tree(parts_->live, store);
   return state::scout(tree, span, parts_->tables.merges.reach_of(steps));
 }
 
@@ -238,6 +249,9 @@ void Machine::prefetch(const Entry& entry, Reader& store) const {
   for (const Input& input : entry.inputs) {
     if (const auto* request = std::get_if<wire::Request>(&input.what)) {
       state::prefetch(store, request->command, parts_->tables.options);
+    } else if (const auto* advised = std::get_if<Advised>(&input.what)) {
+      const std::span<const Update> updates = updates_of(advised->request.command);
+      state::prefetch(store, Atomic{.updates = {updates.begin(), updates.end()}}, parts_->tables.options);
     }
   }
 }

@@ -44,6 +44,12 @@ struct Options {
   size_t freeing_per_millisecond = 128;  // Of cluster time, for what didn't fit.
   size_t freeing_per_call = 64;          // That a lock call may do for itself.
 
+  // Each step of a long search for a deadlock uses this much cluster time. Once `search_burst` has been used
+  // in advance, calls that may need one get `retry`.
+  size_t short_search = 48;
+  std::chrono::nanoseconds search_step_cost = 250ns;
+  ClusterTime search_burst = 20ms;
+
   size_t max_views_before_format_4 = 1024;
   size_t max_views =
       8192;  // Then a session's first view waits for room, and further ones have twice as much.
@@ -59,6 +65,8 @@ struct Options {
   Budget small_merge{1024, 1 << 20};
   Budget merge_step{512, 512 << 10};
   size_t max_large_merges = 64;
+  size_t max_merges_of_one_source = 8;  // A write there copies its node for each.
+  size_t max_running_kills = 256;
   // Each node that a request copies uses this much cluster time. Once `copy_burst` has been used in advance,
   // requests get only a share of `small_merge`, and leave the rest to steps.
   ClusterTime copy_cost = 4us;

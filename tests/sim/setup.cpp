@@ -31,6 +31,9 @@ void vary_server(Random& random, server::Options& server) {
   vary(random, server.max_held_requests, {1, 4});
   vary(random, server.large_write, {0, 35});
   vary(random, server.large_write_window, {1, 200});
+  vary(random, server.light_work_window, {1, 5000});
+  server.max_unweighed_reads = random.one_of<size_t>({0, 20, 4096});
+  server.costly_conditions = random.one_of<size_t>({0, 64 << 10});
   vary(random, server.max_reads, {2, 4});
   vary(random, server.max_running_reads, {1, 2});
   vary(random, server.ranges_recalled_at_once, {1, 2});
@@ -57,7 +60,10 @@ void vary_state(Random& random, state::Options& state) {
   state.small_merge.nodes = random.one_of({1, 2, 1024});
   state.merge_step.nodes = random.one_of({1, 2, 512});
   vary(random, state.max_large_merges, {1, 2});
+  vary(random, state.max_running_kills, {1});
   vary(random, state.copy_cost, {20ms});
+  vary(random, state.short_search, {0});
+  vary(random, state.search_step_cost, {2ms});
   vary(random, state.max_views, {1, 2});
   vary(random, state.freeing_per_entry, {1, 2});
   vary(random, state.freeing_per_call, {0, 1});
