@@ -29,6 +29,7 @@ struct Effects {
   std::optional<FetchSnapshot> fetch;
   // The leader lacks this committed entry, so acknowledged writes are lost. The server must stop.
   std::optional<Index> contradicted;
+  bool by_twin = false;   // Or rather, it has another with the same index and term.
   Instant wake = kNever;  // Poll again no later than this.
 };
 
@@ -61,13 +62,6 @@ struct Escrow {
   EscrowId id;  // None, if none is open.
   std::vector<ServerId> keepers;
   std::vector<Nonce> starts;  // Of the keepers. No other process with the same id will do.
-};
-
-// An operator's word that the cluster is to go on with the disks of these servers.
-struct Forcing {
-  // All must vote, so that the winner has the best log and every deposit among them.
-  std::vector<ServerId> present;
-  Term term;  // Beyond any that the other servers may have reached.
 };
 
 // What a new leader does with the deposits that the votes brought.
@@ -166,7 +160,12 @@ class Raft {
   // Without a target, picks the best follower. Succeeds or ends with this server stepping down, unless the
   // target never catches up. `ok`: the target leads, or with no target some other server does.
   Change transfer_leadership(Instant now, ServerId target = {});
-  // Lets this server win without the absent, until there is a leader. It can lose acknowledged writes.
+  // A leader wants a password at first, and after each removal. It must be unguessable.
+  bool wants_password() const;
+  void add_password(uint64_t password);
+  // The last that is known to be committed. Every log that could win this server's vote has it.
+  std::optional<uint64_t> password() const;
+  // Lets this server win without the absent, until a leader has committed. It can lose acknowledged writes.
   void force(Forcing forcing);
 
   ServerId self() const;

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/codec.h"
+#include "state/conditions.h"
 #include "state/notes.h"
 #include "wire/session_messages.h"
 
@@ -25,7 +26,7 @@ inline constexpr uint64_t kFencesSkippedEachTerm = 1 << 24;
 // hold.
 inline constexpr size_t kBytesAheadOfSureLock = 256 << 10;
 
-// The leader's name for an agent's attachment. No two leaders use the same one.
+// The leader's name for an agent's attachment. It holds the term's low half, so leaders share none.
 using AttachmentId = Id<struct AttachmentTag>;
 // The operator's name for one comparison of the replicas.
 using VerifyToken = Id<struct VerifyTag>;
@@ -65,15 +66,28 @@ struct NoRoom {
   LARCH_FIELDS(emptied)
 };
 
+// What the leader knows, and the state can't.
+struct Advice {
+  std::vector<Finding> findings;   // Of a group's conditions, in order. Those that are known aren't read.
+  bool is_short_of_space = false;  // So no merge goes on, and a kill must not wait for one.
+  LARCH_FIELDS(findings, is_short_of_space)
+};
+struct Advised {
+  wire::Request request;
+  Advice advice;
+  LARCH_FIELDS(request, advice)
+};
+
 struct Input {
   AttachmentId attachment;  // Where the answer goes.
   std::variant<wire::Request, wire::Ping, wire::Open, wire::Cancel, EndSession, MarkForVerify, MergeStep,
-               RaiseFormat, Fenced, NoRoom, Note>
+               RaiseFormat, Fenced, NoRoom, Note, Advised>
       what;
   LARCH_FIELDS(attachment, what)
 };
 
 inline const wire::Request* request_in(const Input& input) {
+  if (const auto* advised = std::get_if<Advised>(&input.what)) return &advised->request;
   const auto* fenced = std::get_if<Fenced>(&input.what);
   return fenced != nullptr ? &fenced->request : std::get_if<wire::Request>(&input.what);
 }
@@ -86,7 +100,9 @@ struct Entry {
   std::vector<Input> inputs;
   LARCH_FIELDS(elapsed, caches_clear, inputs)
 
-  bool starts_term = false;  // Not in the payload: the log knows it.
+  // Not in the payload: the log knows these.
+  bool starts_term = false;
+  bool follows_forcing = false;
 
   // The encoding of an Entry whose inputs were each encoded as they came.
   static std::string encode(std::chrono::microseconds elapsed, bool caches_clear, size_t count,
