@@ -10,4 +10,4 @@
 
 **Test.** `test_a_lock_call_holds_nothing_wherever_an_interrupt_meets_it`, in `tests/process/clients/test_interruptions.py`.
 
-**Cost.** None. An interrupt that comes after `lock()` has returned is the program's to handle, as with any resource.
+**Cost.** None. An interrupt that comes after `lock()` has returned is the program's to handle, as with any resource, [unless it uses `with`](bug-ctrl-c-in-with-leaves-lock.md).

@@ -106,9 +106,9 @@ def test_a_warning_counts_as_heard_only_once_a_task_has_its_grant(larch, shared,
         return tasks
 
     async def main():
-        for name, behind in [(("PAT", 1), ("PAT", 1)), (("PAT", 2), ("PAT", 2, 1)), (("PAT", 3, 1), ("PAT", 3))]:
+        for name, behind in [((1,), (1,)), ((2,), (2, 1)), ((3, 1), (3,))]:
             async with await connect() as db:
-                first, second = await granted_unseen(db, name, behind)
+                first, second = await granted_unseen(db, ("PAT", *name), ("PAT", *behind))
                 await asyncio.wait([first, second])
                 assert first.cancelled() and second.result().after_expiry, behind
 
