@@ -6,7 +6,8 @@
 namespace larch::consensus {
 namespace {
 
-constexpr unsigned kMostLeaselessTerms = 3;  // That lengthen the patience.
+constexpr unsigned kMostLeaselessTerms = 3;    // That lengthen the patience.
+constexpr Duration kLongestWaitForSyncs = 3s;  // In a transfer.
 
 Membership with_member(Membership membership, const Member& member) {
   std::erase_if(membership.members, [&](const Member& other) { return other.id == member.id; });
@@ -150,7 +151,9 @@ void RaftImpl::begin_transfer(Leader& leader, ServerId target) {
     const bool eligible = (!target || id == target) && log_.membership().is_voter(id);
     if (!eligible || !keeps_up(progress, options_.in_flight_bytes) || progress.counted <= best) continue;
     best = progress.counted;
-    leader.transfer = Transfer{.target = id, .deadline = now_ + options_.transfer_timeout};
+    // The last entry may just miss one of its syncs.
+    const Duration syncs = std::min(2 * progress.answers.usual(), kLongestWaitForSyncs);
+    leader.transfer = Transfer{.target = id, .deadline = now_ + options_.transfer_timeout + syncs};
   }
 }
 
@@ -189,7 +192,7 @@ bool RaftImpl::is_too_far_to_lead(Leader& leader) {
 bool RaftImpl::stays_in_office(Leader& leader) {
   if (is_too_far_to_lead(leader)) return false;
   if (due(quorum_lost_at(leader, log_.membership()))) return false;
-  return own_seat() != nullptr && !disk_stalled() && continue_transfer(leader);
+  return own_seat() != nullptr && !stalls_alone(leader) && continue_transfer(leader);
 }
 
 }  // namespace larch::consensus

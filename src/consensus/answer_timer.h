@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+
 #include "base/id.h"
 #include "base/time.h"
 
@@ -12,6 +14,8 @@ class AnswerTimer {
   void on_sent(Instant now, Index last);
   void on_synced(Instant now, Index synced);
   Duration usual() const { return usual_; }
+  // The same, unless the entry that is being timed has already taken longer.
+  Duration at_least(Instant now) const { return timed_ ? std::max(usual_, now - sent_) : usual_; }
 
  private:
   Index timed_;

@@ -39,10 +39,12 @@ void RaftImpl::start_poll() {
 }
 
 void RaftImpl::start_election(Ballot ballot, bool admits_anew) {
+  Tally polled = poll_.value_or(Tally{});
   enter_term(std::max(term() + 1, admits_anew && forcing_ ? forcing_->term : Term{}), self_);
   // The rolls may all be lost, and with them the word on some process that still runs.
   if (admits_anew) raise_roll({.everyone = {term()}});
   role_ = Candidate{.closes = now_ + options_.vote_window,
+                    .polled = std::move(polled),
                     .admits_anew = admits_anew,
                     .leases_ended = std::min(leases_end_, now_),
                     .deposits = {{self_, deposits_for(ballot, log_.last())}}};
@@ -69,7 +71,7 @@ void RaftImpl::count_own_vote(Candidate& candidate) {
 }
 
 void RaftImpl::conclude(const Candidate& candidate) {
-  if (!candidate.own_vote_synced || now_ >= candidate.closes) return;
+  if (!candidate.own_vote_synced) return;
   if (candidate.admits_anew ? may_admit_anew(candidate.tally) : has_trusted_quorum(candidate.tally))
     become_leader(candidate);
 }
@@ -114,6 +116,10 @@ void RaftImpl::on(const Message& message, const VoteReply& reply) {
     const bool trusted = has_trusted_quorum(*poll_);
     if ((trusted || may_admit_anew(*poll_)) && may_stand()) start_election(Ballot::election, !trusted);
   } else if (auto* candidate = std::get_if<Candidate>(&role_); candidate != nullptr && reply.term == term()) {
+    // A slow disk makes any vote late. Only a start that is younger than the election may have forgotten it.
+    const bool was_polled =
+        std::ranges::count(candidate->polled.votes(), vote.nonce, &Tally::Vote::nonce) > 0;
+    if (now_ >= candidate->closes && vote.trust != Trust::verified && !was_polled) return;
     candidate->tally.add(vote);
     candidate->leases_ended = std::max(candidate->leases_ended, now_ - reply.since_leases);
     candidate->deposits[message.from] = reply.deposits;

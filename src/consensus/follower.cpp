@@ -100,6 +100,7 @@ void RaftImpl::answer_leader(Follower& follower) {
   if (follower.vote && writes_.state_synced()) {
     effects_.messages.push_back(std::move(*follower.vote));
     follower.vote.reset();
+    postpone_standing();  // However long the sync took, the candidate gets its chance.
   }
   if (!follower.leader) return;
   // An entry may vouch for a server, so it counts only with the roll that came with it.

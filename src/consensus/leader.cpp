@@ -7,6 +7,8 @@
 namespace larch::consensus {
 namespace {
 
+constexpr int kFollowersSyncsInAStall = 4;
+
 // The highest value that a quorum of the voters has reached, or else `none`.
 template <class T, class ValueOf>
 T reached_by_quorum(const Membership& membership, const Leader& leader, T none, T own, ValueOf value_of) {
@@ -147,6 +149,18 @@ bool RaftImpl::hears_verified_quorum(const Leader& leader) const {
       log_.membership(), leader, kLongAgo, verified() ? now_ : kLongAgo,
       [](const Progress& progress) { return progress.verified ? progress.last_reply : kLongAgo; });
   return heard > now_ - options_.election_timeout;
+}
+
+// Leaving office helps only if the others are a quorum whose disks do far better.
+bool RaftImpl::stalls_alone(const Leader& leader) const {
+  if (!disk_stalled()) return false;
+  const Duration quick = (now_ - writes_.busy_since()) / kFollowersSyncsInAStall;
+  return reached_by_quorum(log_.membership(), leader, false, false, [&](const Progress& progress) {
+    // One with nothing to sync may be waiting for entries from our disk.
+    const Duration takes =
+        progress.accepted > progress.synced ? progress.answers.at_least(now_) : progress.answers.usual();
+    return progress.verified && progress.last_reply > now_ - options_.election_timeout && takes <= quick;
+  });
 }
 
 bool RaftImpl::has_voucher(const Progress& progress) const {

@@ -19,14 +19,15 @@ struct Options {
   Duration election_jitter = 150ms;
   // A failed election is tried again after once to twice this, and later each time.
   Duration election_retry = 40ms;
-  // Votes count for this long after an election starts, so an unverified server outwaits those it forgot.
+  // An unverified server outwaits the elections that it forgot: this long after one starts, its vote counts
+  // only if it answered the poll.
   Duration vote_window = 1s;
-  // A server with a write outstanding for this long neither leads nor stands.
+  // A server with a write outstanding for this long doesn't stand, and leaves the lead to quicker disks.
   Duration disk_stall = 1s;
   // A leader whose quorum answers too late for a lease steps down after this long, and lets the others stand
   // first. It grows fourfold each time, since every server may be as far.
   Duration lease_patience = 1s;
-  // The longest that a transfer holds up proposals.
+  // The longest that a transfer holds up proposals, besides the time that its target's syncs take.
   Duration transfer_timeout = 300ms;
   // The log is held for a follower until it has been silent for this long.
   Duration hold_grace = 10s;

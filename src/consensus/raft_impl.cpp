@@ -105,7 +105,7 @@ bool RaftImpl::knows_better(const Contact& contact) const {
 
 void RaftImpl::on_written(Instant now, uint64_t sequence) {
   now_ = now;
-  writes_.on_written(sequence);
+  writes_.on_written(now, sequence);
   if (auto* leader = std::get_if<Leader>(&role_)) advance_commit(*leader);
   if (auto* candidate = std::get_if<Candidate>(&role_)) count_own_vote(*candidate);
 }

@@ -85,7 +85,8 @@ struct Follower {
 };
 
 struct Candidate {
-  Instant closes;
+  Instant closes;  // To the unverified starts that are not in `polled`.
+  Tally polled;
   Tally tally;
   bool admits_anew = false;  // There is no verified quorum, so all earlier admissions end.
   bool own_vote_synced = false;
@@ -213,6 +214,7 @@ class RaftImpl {
   void extend_lease(Leader& leader);
   Instant quorum_lost_at(const Leader& leader, const Membership& membership) const;
   bool hears_verified_quorum(const Leader& leader) const;
+  bool stalls_alone(const Leader& leader) const;
   bool has_voucher(const Progress& progress) const;
   void replicate(const Leader& leader, ServerId id, Progress& progress);
   void send_append(ServerId id, Progress& progress, std::vector<Entry> entries);

@@ -49,7 +49,8 @@ std::string RaftImpl::role_name() const {
 
 std::string RaftImpl::advice(Instant now) const {
   if (disk_stalled())
-    return "A write to the log has stalled. This server won't lead until it ends: check its disk.";
+    return "A write to the log has stalled. This server leaves the lead to any that do better: check its "
+           "disk.";
   const bool misses_lease = leading() != nullptr && leading()->lease_missed_since < now - options_.lease;
   if (misses_lease || (!leader() && gave_way_at_ > now - options_.lease_patience)) {
     return fmt::format(

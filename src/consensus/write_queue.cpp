@@ -104,11 +104,13 @@ std::optional<WriteBatch> WriteQueue::take(Instant now, EntryId last) {
   return std::move(next.batch);
 }
 
-void WriteQueue::on_written(uint64_t sequence) {
+void WriteQueue::on_written(Instant now, uint64_t sequence) {
   for (; !issued_.empty() && issued_.front().sequence <= sequence; issued_.pop_front()) {
     written_ = issued_.front().sequence;
     synced_ = issued_.front().last;
   }
+  // Until now it only waited its turn.
+  if (!issued_.empty()) issued_.front().began = now;
 }
 
 }  // namespace larch::consensus

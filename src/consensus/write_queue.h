@@ -44,7 +44,7 @@ class WriteQueue {
 
   // `last` is the end of the log.
   std::optional<WriteBatch> take(Instant now, EntryId last);
-  void on_written(uint64_t sequence);
+  void on_written(Instant now, uint64_t sequence);
 
   // The log is on disk up to here, and may be promised.
   Index synced() const { return synced_; }

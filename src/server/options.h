@@ -68,6 +68,7 @@ struct Options {
 
   Duration merge_pause = 2ms;       // Between the steps of a large merge, for the sake of other sessions.
   Duration transfer_patience = 1s;  // Then any follower will do.
+  Duration longest_transfer = 5s;   // Then it begins no further try.
   Duration redial = 100ms;
   Duration peer_silence = 2s;  // A connection that brings no answers for this long is replaced.
 

@@ -10,6 +10,7 @@
 #include "base/log.h"
 #include "state/entry.h"
 #include "storage/checkpoint.h"
+#include "storage/torn_manifest.h"
 
 namespace larch::storage {
 namespace fs = std::filesystem;
@@ -190,8 +191,10 @@ void DataFolder::open_parts() {
   std::set<Path> stores = stores_in(folder_);
   if (stores.empty()) throw Damaged("it has no store");
   make_private(stores);
-  store_ = std::make_shared<RocksStore>(stores.extract(std::prev(stores.end())).value(), options_.store);
+  const Path newest = stores.extract(std::prev(stores.end())).value();
   log_ = std::make_unique<Log>(folder_ / kLog, options_.log, witness_.get(), recovered_);
+  cut_torn_manifest(newest, recovered_.start.index, checkpoints_folder() / "trial");
+  store_ = std::make_shared<RocksStore>(newest, options_.store);
   recovered_.store = position_of(store_->bookmark());
   if (recovered_.store.index < recovered_.start.index) {
     throw Damaged(fmt::format("its store ends at entry {}, but its log begins after entry {}",

@@ -152,7 +152,8 @@ void ServerProcess::write_log(consensus::WriteBatch batch) {
 }
 
 void ServerProcess::start_sync() {
-  after(disk_delay_ + work_time(setup_.sync_time, log_stalled_until_), [this, count = unsynced_.size()] {
+  const Duration takes = disk_delay_ + sync_delay_ + work_time(setup_.sync_time, log_stalled_until_);
+  after(takes, [this, count = unsynced_.size()] {
     uint64_t sequence = 0;
     for (size_t i = 0; i < count; ++i, unsynced_.pop_front()) {
       const consensus::WriteBatch& batch = unsynced_.front();

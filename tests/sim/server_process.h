@@ -46,6 +46,7 @@ class ServerProcess final : public Process, private server::Host {
   void withhold_revocations() { withholds_revocations_ = true; }
   // Each sync, and each turn of the applier, takes this much longer.
   void slow_disk(Duration delay) { disk_delay_ = delay; }
+  void slow_syncs(Duration delay) { sync_delay_ = delay; }  // Those alone.
   // Until its next start.
   void set_short_of_space(bool is_short) {
     if (running()) post([this, is_short] { raft_->set_short_of_space(is_short); });
@@ -100,6 +101,7 @@ class ServerProcess final : public Process, private server::Host {
   Time store_stalled_until_{};
   Time scouts_stalled_until_{};
   Duration disk_delay_{};
+  Duration sync_delay_{};
   bool withholds_revocations_ = false;
   uint64_t snapshots_ = 0;
   uint64_t early_grants_ = 0;

@@ -95,6 +95,7 @@ void World::heal() {
     each.stall_log({});
     each.stall_store({});
     each.slow_disk({});
+    each.slow_syncs({});
     each.set_short_of_space(false);
     // A leader that it still answers has no cause to look for the other.
     if (&each != &server(each.id())) each.kill();

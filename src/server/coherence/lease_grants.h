@@ -20,8 +20,7 @@ class LeaseGrants {
         counters_(counters) {}
 
   void on_heartbeat(Instant now, AttachmentId attachment, const wire::Heartbeat& heartbeat);
-  // For the rest of the term.
-  void stop() { stopped_ = true; }
+  void allow(bool allowed) { stopped_ = !allowed; }
   Instant poll(Instant now);
 
  private:

@@ -141,11 +141,15 @@ void LeaderTerm::on_read(ReadJobPtr job) {
 }
 
 void LeaderTerm::transfer_leadership(Instant now, ServerId target) {
-  if (transfer_) return;
-  lease_grants_.stop();
-  reads_.stop_fills();
-  grant_fills_.stop();
+  if (transfer_ && !transfer_->has_given_up()) return;
+  allow_caching(false);
   transfer_.emplace(now, target, parts_.raft, proposer_, leases_, gate_, parts_.options);
+}
+
+void LeaderTerm::allow_caching(bool allowed) {
+  lease_grants_.allow(allowed);
+  reads_.allow_fills(allowed);
+  grant_fills_.allow(allowed);
 }
 
 void LeaderTerm::check(Instant now, std::span<const state::Input> unapplied, Invariants& rules) const {
@@ -168,6 +172,10 @@ void LeaderTerm::check(Instant now, std::span<const state::Input> unapplied, Inv
 }
 
 Instant LeaderTerm::poll(Instant now) {
+  if (transfer_ && transfer_->is_over()) {
+    transfer_.reset();
+    allow_caching(true);
+  }
   // Receipts first: callers await them, and the reads below must know what has been told.
   escrow_.poll(now);
   // Then all that may add inputs, or want an entry.

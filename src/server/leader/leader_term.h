@@ -73,6 +73,7 @@ class LeaderTerm {
   void scout(Scouting::What what) { parts_.host.scout({term_, std::move(what)}); }
   void dispatch(Instant now, AttachmentId attachment, wire::Message&& message);
   void on_attach(Instant now, Path path, const wire::Attach& attach);
+  void allow_caching(bool allowed);
   void detach(Instant now, AttachmentId attachment, bool gave_up_ranges);
   void on_reads(AttachmentId attachment, wire::Reads&& reads);
   void on_draft(Instant now, AttachmentId attachment, wire::Draft&& draft);

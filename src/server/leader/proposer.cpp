@@ -16,6 +16,9 @@ constexpr Duration kTimeToPingAgain = 2s;
 // A session can't be renewed until its Open has applied, so time must not run far ahead of that.
 constexpr Duration kMostUnappliedTime = 3s;
 
+// For a distant agent to attach to a new leader, and for its clients to ping.
+constexpr Duration kTimeToFindLeader = 3s;
+
 // This clock may be 1% fast, and cluster time must not be.
 constexpr Duration cluster_time_in(Duration measured) { return measured - measured / 100; }
 
@@ -23,7 +26,12 @@ constexpr Duration cluster_time_in(Duration measured) { return measured - measur
 
 Proposer::Proposer(consensus::Raft& raft, const Options& options, Counters& counters, WallClocks& clocks,
                    Instant now)
-    : raft_(raft), options_(options), counters_(counters), clocks_(clocks), counted_until_(now) {}
+    : raft_(raft),
+      options_(options),
+      counters_(counters),
+      clocks_(clocks),
+      counted_until_(now),
+      found_by_(now + kTimeToFindLeader) {}
 
 bool Proposer::has_room(size_t share) const {
   return added_.inputs - applied_.inputs < share * options_.max_unapplied_inputs &&
@@ -51,8 +59,8 @@ InputNumber Proposer::add(Instant now, const state::Input& input, Haste haste) {
   return added_.inputs;
 }
 
-void Proposer::declare_caches_clear(Instant now) {
-  caches_clear_ = true;
+void Proposer::declare_caches_clear(Instant now, bool are_clear) {
+  caches_clear_ = are_clear;
   propose_full_batches(now);
   if (raft_.can_propose()) propose_gathered(now);
 }
@@ -61,7 +69,11 @@ void Proposer::on_renewal_dropped(Instant now) { renewals_due_ = now + kTimeToPi
 
 // No time may count against a lease while its renewals can't be logged.
 bool Proposer::time_stands_still(Instant now) const {
-  return now < renewals_due_ || proposed_.time - applied_.time >= kMostUnappliedTime;
+  // Or a run of short terms would use up the leases of those who reach none of them in time.
+  const bool may_end_a_lease =
+      !first_entry_applied() || (next_lapse_ && proposed_.time + state::kMaxTick >= *next_lapse_);
+  return (now < found_by_ && may_end_a_lease) || now < renewals_due_ ||
+         proposed_.time - applied_.time >= kMostUnappliedTime;
 }
 
 void Proposer::propose_full_batches(Instant now) {

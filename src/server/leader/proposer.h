@@ -33,7 +33,7 @@ class Proposer {
   // Whether an input that is added now goes into the very next entry.
   bool is_flowing() const { return raft_.can_propose() && full_batches_.empty(); }
   // Sets Entry::caches_clear, from the next entry on, and proposes that entry.
-  void declare_caches_clear(Instant now);
+  void declare_caches_clear(Instant now, bool are_clear);
   // Makes sure that the next poll proposes an entry, if the pipe has room for it.
   void want_entry() { entry_wanted_ = true; }
   // Cluster time stands still until that client has had the time to ping again.
@@ -46,6 +46,7 @@ class Proposer {
   InputNumber last_added() const { return added_.inputs; }
   InputNumber last_applied() const { return applied_.inputs; }
   bool has_applied(InputNumber input) const { return input <= applied_.inputs; }
+  Index applied_index() const { return applied_.index; }
   bool has_unapplied_cancel() const { return last_cancel_ > applied_.inputs; }
   uint64_t unapplied_bytes() const { return added_.bytes - applied_.bytes; }
   // The last input in the entries up to that one, or that has applied.
@@ -91,6 +92,7 @@ class Proposer {
   bool caches_clear_ = false;
   InputNumber last_cancel_;
   Instant counted_until_;
+  const Instant found_by_;
   Instant renewals_due_ = Instant::min();
   Totals added_;
   Totals proposed_;

@@ -30,7 +30,7 @@ class GrantFills final : public LockPrefetch::Listener {
   void unreserve(const Span& span) override { parts_.history.unreserve(span); }
 
   void on_read(ReadJobPtr job) { finished_.push_back(std::move(job)); }
-  void stop() { stopped_ = true; }
+  void allow(bool allowed) { stopped_ = !allowed; }
   void poll(Instant now);
 
  private:

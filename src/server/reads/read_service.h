@@ -35,7 +35,7 @@ class ReadService {
   void on_draft(Instant now, AttachmentId attachment, wire::Draft&& draft);
   void on_applied(Instant now, Index index);
   void on_read(ReadJobPtr job);
-  void stop_fills() { fills_allowed_ = false; }
+  void allow_fills(bool allowed) { fills_allowed_ = allowed; }
   void poll(Instant now, Index applied);
   size_t outstanding() const { return outstanding_; }
 

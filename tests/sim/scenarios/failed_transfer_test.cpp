@@ -53,5 +53,57 @@ TEST_P(FailedTransfer, WritesWaitNoLongerThanTheTransfer) {
   EXPECT_EQ(world().log().terms_led(), 1);
 }
 
+// No follower can sync the end of the log in time, so every try fails.
+class HopelessTransfer : public Scenario {
+ protected:
+  void fail_to_transfer() {
+    ServerProcess& first = leader();
+    for (size_t which = 0; which < 2; ++which) follower(which).stall_log(6s);
+    first.post([&first] { first.core().transfer_leadership(first.now()); });
+    run(5900ms);
+  }
+  bool reads_from_cache(Caller& reader) {
+    const uint64_t before = agent(1).counters().reads_cached;
+    for (int read = 0; read < 20; ++read, run(20ms)) EXPECT_TRUE(call(reader, Get{dose}).ok());
+    return agent(1).counters().reads_cached > before;
+  }
+
+  const Key dose = Key::of("P", 1);
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, HopelessTransfer, some_seeds());
+
+TEST_P(HopelessTransfer, ItIsGivenUpAndCachesWorkAgain) {
+  begin();
+  Caller& reader = open(1);
+  ASSERT_TRUE(reads_from_cache(reader));
+  fail_to_transfer();
+  EXPECT_FALSE(run_until([&] { return !leader().raft().can_propose(); }, 2s));
+  EXPECT_TRUE(reads_from_cache(reader));
+  EXPECT_EQ(world().log().terms_led(), 1);
+}
+
+TEST_P(HopelessTransfer, TheNextLeaderWaitsForTheLeasesThatWereGrantedAfterIt) {
+  begin();
+  Caller& writer = open(0);
+  Caller& reader = open(1);
+  ASSERT_TRUE(call(writer, Set{dose, "5 mg"}).ok());
+  fail_to_transfer();
+  run(1s);
+  ASSERT_TRUE(reads_from_cache(reader));
+  isolate(agent(1));
+  leader().kill();
+  ASSERT_TRUE(call(writer, Set{dose, "10 mg"}).ok());
+  EXPECT_NE(await(start(reader, Get{dose}), 10ms).value, "5 mg");
+}
+
+TEST_P(HopelessTransfer, AnotherCanSucceed) {
+  begin();
+  fail_to_transfer();
+  ServerProcess& first = leader();
+  run(GetParam() * 40ms);
+  first.post([&first] { first.core().transfer_leadership(first.now()); });
+  EXPECT_TRUE(run_until([&] { return !first.leads(); }, 3s));
+}
+
 }  // namespace
 }  // namespace larch::sim

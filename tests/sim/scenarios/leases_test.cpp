@@ -59,6 +59,26 @@ TEST_P(Leases, AnElectionEveryFourSecondsNeitherSavesADeadHolderNorEndsALiveOne)
   EXPECT_EQ(call(open(1), lock_now(Key::of("P", 2))).status, Status::lock_timeout);
 }
 
+TEST_P(Leases, TermsTooShortForADistantAgentToRenewInExpireNobody) {
+  begin();
+  Caller& distant = open(0);
+  ASSERT_TRUE(call(distant, lock_now(patient)).ok());
+  for (ServerProcess& server : world().servers()) {
+    world().network().shape(server, agent(0), {.delay = 300ms});
+    world().network().shape(agent(0), server, {.delay = 300ms});
+  }
+  run(5s);
+  for (int term = 0; term < 40; ++term) {
+    ServerProcess& victim = leader();
+    run(700ms);
+    victim.kill();
+    victim.start();
+  }
+  run(5s);
+  EXPECT_EQ(tally("sessions expired"), 0);
+  EXPECT_EQ(call(open(1), lock_now(patient)).status, Status::lock_timeout);
+}
+
 TEST_P(Leases, AWaiterWhoseLeaseEndedIsNotGranted) {
   begin();
   Caller& first = open(0);

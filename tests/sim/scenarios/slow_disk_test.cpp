@@ -11,6 +11,14 @@ class SlowDisk : public Scenario {
     keep_writing(*writer, 100ms);
   }
 
+  void slow_all_syncs(Duration delay) {
+    for (ServerProcess& server : world().servers()) server.slow_syncs(delay);
+  }
+  void expect_writes_within(Duration limit) {
+    for (int write = 0; write < 8; ++write)
+      ASSERT_EQ(await(start(*writer, Increment{Key::of("N")}), limit).status, Status::ok);
+  }
+
   Caller* writer = nullptr;
 };
 INSTANTIATE_TEST_SUITE_P(Seeds, SlowDisk, some_seeds());
@@ -62,6 +70,67 @@ TEST_P(SlowDisk, SlownessThatFollowsTheLeadMovesItOncePerServerInAMinute) {
   }
   EXPECT_GE(world().log().terms_led(), 3);
   EXPECT_LE(world().log().terms_led(), 4);
+}
+
+TEST_P(SlowDisk, ALeaderStaysAndAnswersHoweverSlowAllDisksAre) {
+  begin_writing();
+  for (const Duration sync : {700ms, 3000ms, 1200ms, 6000ms}) {
+    slow_all_syncs(sync);
+    run(7s);
+    expect_writes_within(2 * sync + 200ms);
+  }
+  slow_all_syncs(0s);
+  run(15s);
+  EXPECT_EQ(tally("sessions expired"), 0);
+  EXPECT_LE(world().log().terms_led(), 2);  // One disk may recover seconds before another.
+}
+
+TEST_P(SlowDisk, ALeaderWhoseSlowDiskEveryQuorumNeedsStays) {
+  begin_writing();
+  follower().kill();
+  leader().slow_syncs(2s);
+  expect_writes_within(4200ms);
+  EXPECT_EQ(world().log().terms_led(), 1);
+}
+
+TEST_P(SlowDisk, ALeaderWhoseDiskHangsLeavesThoughTheOthersAreSlow) {
+  begin_writing();
+  ServerProcess& hung = leader();
+  slow_all_syncs(1500ms);
+  hung.stall_log(40s);
+  run(30s);
+  EXPECT_NE(&leader(), &hung);
+  expect_writes_within(3200ms);
+}
+
+TEST_P(SlowDisk, ALeaderIsElectedThoughEachVoteTakesSecondsToSync) {
+  begin_writing();
+  follower(0).slow_syncs(2s);
+  follower(1).slow_syncs(3s);
+  leader().kill();
+  expect_writes_within(20s);
+  EXPECT_EQ(tally("sessions expired"), 0);
+}
+
+TEST_P(SlowDisk, ALeaderIsElectedAfterAPowerCutThoughEachVoteTakesSecondsToSync) {
+  begin_writing();
+  Duration sync = 1s;
+  for (ServerProcess& server : world().servers()) {
+    server.slow_syncs(sync += 700ms);
+    server.cut_power();
+    server.start();
+  }
+  expect_writes_within(30s);
+}
+
+TEST_P(SlowDisk, TheLeadCanBePassedOnWhileAllDisksAreSlow) {
+  begin_writing();
+  slow_all_syncs(700ms);
+  run(5s);
+  ServerProcess& first = leader();
+  ServerProcess& next = follower();
+  first.post([&] { first.core().transfer_leadership(first.now(), next.id()); });
+  EXPECT_TRUE(run_until([&] { return next.leads(); }, 5s));
 }
 
 }  // namespace

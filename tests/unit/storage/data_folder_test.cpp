@@ -4,6 +4,8 @@
 #include <gtest/gtest.h>
 #include <unistd.h>
 
+#include <thread>
+
 #include "base/codec.h"
 #include "storage/stop.h"
 #include "storage/stopping_file_system.h"
@@ -104,6 +106,89 @@ TEST_F(DataFolderTest, AnyMissingOrGarbledPartSetsTheRestAside) {
     expect_empty_and_bad();
     EXPECT_TRUE(fs::exists(path() / "damaged/log"));
   }
+}
+
+// The store has flushed entry 1 and then entry 2, whose records are the last in its MANIFEST.
+class TornManifest : public DataFolderTest {
+ protected:
+  void begin(bool log_keeps_both = true) {
+    fs::remove_all(path());
+    form();
+    DataFolder folder = open();
+    const std::shared_ptr<RocksStore> store = folder.store();
+    const std::string current = read_file(store->folder() / "CURRENT");
+    manifest_ = store->folder() / current.substr(0, current.size() - 1);
+    const std::vector<consensus::WriteBatch> batches = {
+        {.entries = {{Index{2}, Term{1}, consensus::Payload("two")}}},
+        {.discard_through = consensus::EntryId{Index{log_keeps_both ? 1U : 2U}, Term{1}}}};
+    folder.write_log(batches);
+    store->write(changes_at(1));
+    store->start_flush();
+    while (store->durable_index() < Index{1}) std::this_thread::sleep_for(1ms);
+    synced_ = fs::file_size(manifest_);
+    state::Changes second = changes_at(2);
+    second.nodes[std::string(900, 'z')] = "makes the record span sectors";
+    store->write(second);
+  }
+  void overwrite_sector(uint64_t number, char fill) {
+    const uint64_t begin = std::max(synced_, (synced_ / kSector + number) * kSector);
+    const uint64_t end = std::min(fs::file_size(manifest_), (begin / kSector + 1) * kSector);
+    ASSERT_LT(begin, end);
+    File(manifest_, O_WRONLY).write(begin, std::string(end - begin, fill));
+  }
+
+  static constexpr uint64_t kSector = 512;
+  Path manifest_;
+  uint64_t synced_ = 0;
+};
+
+TEST_F(TornManifest, TheStoreGoesBackToTheFlushBeforeWhicheverSectorIsLost) {
+  for (uint64_t harm = 0; harm < 6; ++harm) {
+    SCOPED_TRACE(harm);
+    begin();
+    overwrite_sector(harm / 2, harm % 2 == 0 ? '\0' : '\1');
+    for (int start = 0; start < 2; ++start) {
+      DataFolder folder = open();
+      const Recovered recovered = folder.take_recovered();
+      EXPECT_FALSE(recovered.known_bad || recovered.hard_state.known_bad);
+      EXPECT_EQ(recovered.store.index, Index{1});
+      EXPECT_EQ(recovered.entries.size(), 1);
+      EXPECT_EQ(folder.store()->get("key"), "1");
+    }
+  }
+}
+
+TEST_F(TornManifest, ItIsDamageIfTheLogHasMovedOnAndThenEveryFileIsKeptAsItWas) {
+  for (const uint64_t sector : {0, 1}) {
+    begin(/*log_keeps_both=*/false);
+    overwrite_sector(sector, '\0');
+    const std::string bytes = read_file(manifest_);
+    expect_empty_and_bad();
+    EXPECT_EQ(files_ending(path() / "damaged", ".sst").size(), 2);
+    EXPECT_TRUE(read_file(path() / "damaged/store-00000001" / manifest_.filename()) == bytes);
+  }
+}
+
+TEST_F(TornManifest, ItIsDamageIfAnEarlierTableIsGone) {
+  begin();
+  overwrite_sector(1, '\0');
+  fs::remove(files_ending(path(), ".sst").at(0));
+  expect_empty_and_bad();
+}
+
+TEST_F(TornManifest, ASoundOneOfManyBlocksIsLeftWhole) {
+  form();
+  {
+    DataFolder folder = open();
+    for (uint64_t index = 1; index <= 3; ++index) {
+      state::Changes changes = changes_at(index);
+      changes.nodes[std::string(30'000 * index, 'z')] = "";
+      folder.store()->write(changes);
+      folder.store()->start_flush();
+      while (folder.store()->durable_index() < Index{index}) std::this_thread::sleep_for(1ms);
+    }
+  }
+  EXPECT_EQ(open().take_recovered().store.index, Index{3});
 }
 
 TEST_F(DataFolderTest, AFailedReadIsNotDamage) {
