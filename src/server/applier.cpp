@@ -35,6 +35,7 @@ Applied Applier::apply(const std::vector<consensus::Entry>& entries) {
     state::Entry decoded = contents_of(entry);
     if (!entry.payload.empty()) caches_clear_ = decoded.caches_clear;
     decoded.starts_term = starts_term;
+    short_terms_.on_entry(starts_term, decoded.elapsed);
     machine_.apply(std::move(decoded), {entry.index, codec::encode(position_)});
     bytes += weight_of(entry);
   }
@@ -46,7 +47,8 @@ Applied Applier::apply(const std::vector<consensus::Entry>& entries) {
   const size_t barred = outcome.standing->revoked.size() + outcome.standing->removed.size();
   if (std::exchange(barred_, barred) != barred) store_.start_flush();
   pace_flushes(entries.size(), bytes);
-  return {position_.index, durable_, bytes, inherited_clear_caches_, std::move(outcome)};
+  return {position_.index,   durable_, bytes, inherited_clear_caches_, short_terms_.endanger_leases(),
+          std::move(outcome)};
 }
 
 void Applier::pace_flushes(size_t entries, size_t bytes) {

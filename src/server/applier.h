@@ -4,6 +4,7 @@
 
 #include "consensus/disk.h"
 #include "server/options.h"
+#include "server/short_terms.h"
 #include "state/machine.h"
 
 namespace larch::server {
@@ -22,6 +23,7 @@ struct Applied {
   size_t bytes = 0;  // weight_of() the entries.
   // Entry::caches_clear, of the last one known from a term before that of `index`.
   bool inherited_clear_caches = false;
+  bool after_short_terms = false;  // ShortTerms::endanger_leases().
   state::Outcome outcome;
 };
 
@@ -49,6 +51,7 @@ class Applier {
   consensus::SnapshotPosition position_;
   bool caches_clear_ = false;
   bool inherited_clear_caches_ = false;
+  ShortTerms short_terms_;
   uint32_t format_ = 0;  // As of the last batch.
   size_t barred_ = 0;    // Certificates and servers, likewise.
   Index durable_;

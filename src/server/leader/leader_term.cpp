@@ -102,6 +102,7 @@ void LeaderTerm::on_applied(Instant now, Applied&& applied) {
   applied_ = applied.index;
   // First, since all the rest ask it what has applied.
   proposer_.on_applied(now, applied.index, outcome.next_timeout, outcome.next_lapse);
+  if (proposer_.first_entry_applied()) proposer_.set_after_short_terms(applied.after_short_terms);
   merges_.on_applied(now, outcome);
   large_writes_.on_applied(outcome);
   if (applied.index >= parts_.raft.term_start() && applied.inherited_clear_caches) gate_.open_early(now);

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/codec.h"
+#include "server/short_terms.h"
 
 namespace larch::server {
 namespace {
@@ -15,9 +16,6 @@ constexpr size_t kLongPipe = 16;
 constexpr Duration kTimeToPingAgain = 2s;
 // A session can't be renewed until its Open has applied, so time must not run far ahead of that.
 constexpr Duration kMostUnappliedTime = 3s;
-
-// For a distant agent to attach to a new leader, and for its clients to ping.
-constexpr Duration kTimeToFindLeader = 3s;
 
 // This clock may be 1% fast, and cluster time must not be.
 constexpr Duration cluster_time_in(Duration measured) { return measured - measured / 100; }
@@ -69,11 +67,9 @@ void Proposer::on_renewal_dropped(Instant now) { renewals_due_ = now + kTimeToPi
 
 // No time may count against a lease while its renewals can't be logged.
 bool Proposer::time_stands_still(Instant now) const {
-  // Or a run of short terms would use up the leases of those who reach none of them in time.
-  const bool may_end_a_lease =
-      !first_entry_applied() || (next_lapse_ && proposed_.time + state::kMaxTick >= *next_lapse_);
-  return (now < found_by_ && may_end_a_lease) || now < renewals_due_ ||
-         proposed_.time - applied_.time >= kMostUnappliedTime;
+  const bool lease_ends = next_lapse_ && proposed_.time + state::kMaxTick >= *next_lapse_;
+  if (now < found_by_ && after_short_terms_ && (lease_ends || !first_entry_applied())) return true;
+  return now < renewals_due_ || proposed_.time - applied_.time >= kMostUnappliedTime;
 }
 
 void Proposer::propose_full_batches(Instant now) {

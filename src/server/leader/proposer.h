@@ -38,6 +38,8 @@ class Proposer {
   void want_entry() { entry_wanted_ = true; }
   // Cluster time stands still until that client has had the time to ping again.
   void on_renewal_dropped(Instant now);
+  // After those, cluster time stops short of any lease's end until every agent has had the time to find us.
+  void set_after_short_terms(bool is_after) { after_short_terms_ = is_after; }
   // Proposes what is due, and returns when more will be.
   Instant poll(Instant now);
   void on_applied(Instant now, Index index, std::optional<Duration> next_timeout,
@@ -93,6 +95,7 @@ class Proposer {
   InputNumber last_cancel_;
   Instant counted_until_;
   const Instant found_by_;
+  bool after_short_terms_ = true;  // For all we know, until an entry of this term has applied.
   Instant renewals_due_ = Instant::min();
   Totals added_;
   Totals proposed_;

@@ -79,6 +79,19 @@ TEST_P(Leases, TermsTooShortForADistantAgentToRenewInExpireNobody) {
   EXPECT_EQ(call(open(1), lock_now(patient)).status, Status::lock_timeout);
 }
 
+TEST_P(Leases, OneChangeOfLeaderJustBeforeALeaseEndsDoesNotPutThatOff) {
+  begin();
+  Caller& dead = open(0);
+  ASSERT_TRUE(call(dead, lock_now(patient)).ok());
+  agent(0).kill();
+  run(dead.diary().renewed + 9700ms - now());
+  ServerProcess& first = leader();
+  first.post([&first] { first.core().transfer_leadership(first.now()); });
+  run(1s);
+  EXPECT_NE(&leader(), &first);
+  EXPECT_EQ(tally("sessions expired"), 1);
+}
+
 TEST_P(Leases, AWaiterWhoseLeaseEndedIsNotGranted) {
   begin();
   Caller& first = open(0);

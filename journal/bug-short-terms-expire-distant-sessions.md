@@ -1,0 +1,17 @@
+# A run of short terms expired a distant agent's sessions
+
+**Found by** the tester of the recorded history, as a lead. The simulator showed it.
+
+**How it showed.** Each leader was killed after 0.7 s. An agent 300 ms away each way never got a ping to one in time, and its live sessions lost their locks.
+
+**Cause.** Every term logged its time, and none logged that agent's renewals.
+
+**Fix.** `ShortTerms` adds up the cluster time of successive terms of under 2 s. From 5 s on, a new leader stops cluster time short of any lease's end for its first 2 s. Any leader logs no time until its first entry has applied, for up to those 2 s, since it can't yet know.
+
+**A wrong turn.** At first every new leader held back like that. One ordinary failover could then keep a dead holder's lock for seconds longer.
+
+**What stands.** The sum is not stored, so a restarted server knows only the terms since its store's last flush. An agent that needs over 2 s to attach and ping is not covered.
+
+**Tests.** `Leases.TermsTooShortForADistantAgentToRenewInExpireNobody`, and `OneChangeOfLeaderJustBeforeALeaseEndsDoesNotPutThatOff` for the wrong turn.
+
+**Cost.** While such a run lasts, a dead holder keeps its locks, and once its lease is nearly over lock timeouts wait too, as they do without a leader.

@@ -1,0 +1,27 @@
+#pragma once
+
+#include "base/time.h"
+
+namespace larch::server {
+
+// For a distant agent to attach to a new leader, and for its clients to ping.
+inline constexpr Duration kTimeToFindLeader = 2s;
+
+// Notices when terms that some agents may never have reached have used up half a lease.
+class ShortTerms {
+ public:
+  void on_entry(bool starts_term, Duration elapsed) {
+    if (starts_term) {
+      in_a_row_ = this_term_ < kTimeToFindLeader ? in_a_row_ + this_term_ : Duration{};
+      this_term_ = {};
+    }
+    this_term_ += elapsed;
+  }
+  bool endanger_leases() const { return in_a_row_ >= 5s; }
+
+ private:
+  Duration in_a_row_{};  // Cluster time in those just before this term.
+  Duration this_term_{};
+};
+
+}  // namespace larch::server
