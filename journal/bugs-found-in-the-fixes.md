@@ -15,10 +15,7 @@ No fix has been tried for these. The causes are the finders', mostly from readin
 | | An interrupt reruns a `LOCK` of a local name | A wait for Larch holds it back until the engine's own wait. |
 | | Repeated names beside other regions' are miscounted, or (*new*) refused | The count is compared for the whole list. |
 | | `$ZTIMEOUT` misses walks and reads behind deferred writes; root's first `gtm-env` locks users out; `gtm-check` misses some strings | Each fix covered only the reported path. |
-| | *New:* a task from `create_task` that is gathered later escapes its block | `Team._judge` fixes a task as outside at its first call. Raise an error where it can't be known. |
-| | A gathered task's calls apply after its block has failed | They go straight to the cluster, and should raise `Invalid`. |
-| | A block takes an outside task's write, and loses it | `_waiters` can't see who waits behind `TaskGroup` or `as_completed`. |
-| | One lock call over 6,000 waiting shared holders stalls for 7 s | `may_close_cycle` goes over the same holders for every name. |
+| Load | One lock call over 6,000 waiting shared holders stalls for 7 s | `may_close_cycle` goes over the same holders for every name. |
 
 ## A test that was taken out
 
