@@ -8,6 +8,8 @@
 
 **Fix.** After 5 s the leader logs an entry without that flag. Once it has applied, every later leader has it, and leases are granted again.
 
+**A wrong turn.** The wire's `transfer` without an `id` is answered yes as it begins, and the simulator caught us giving such a one up. That one still goes on until it succeeds. Our own tools always name a server, and ask again while they wait.
+
 **Tests.** `HopelessTransfer.*`.
 
 **Cost.** The leader still lists the ranges that the transfer took back, until a write meets them or the agent detaches. They count towards that agent's limit.

@@ -223,7 +223,7 @@ void AdminService::vouch(const std::string& arguments) const {
 // began.
 void AdminService::transfer(Instant now, ServerId target, LeaderTerm& leader) {
   if (target == raft_.self()) return;
-  if (!target) return leader.transfer_leadership(now, {});
+  if (!target) return leader.promise_to_leave(now);
   if (!raft_.membership().is_voter(target)) {
     throw Error(Status::invalid, fmt::format("server {} is not a voter", target.value));
   }

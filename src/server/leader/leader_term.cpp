@@ -147,6 +147,11 @@ void LeaderTerm::transfer_leadership(Instant now, ServerId target) {
   transfer_.emplace(now, target, parts_.raft, proposer_, leases_, gate_, parts_.options);
 }
 
+void LeaderTerm::promise_to_leave(Instant now) {
+  transfer_leadership(now, {});
+  if (transfer_) transfer_->never_give_up();
+}
+
 void LeaderTerm::allow_caching(bool allowed) {
   lease_grants_.allow(allowed);
   reads_.allow_fills(allowed);

@@ -58,6 +58,8 @@ class LeaderTerm {
 
   // It can't be undone: if the target doesn't take over, another server will.
   void transfer_leadership(Instant now, ServerId target);
+  // A transfer to anyone that is never given up, for a caller that won't ask again.
+  void promise_to_leave(Instant now);
   void detach_all();
 
   bool ready() const { return proposer_.first_entry_applied(); }

@@ -13,6 +13,7 @@ class LeadershipTransfer {
                      RangeLeases& leases, const WriteGate& gate, const Options& options);
 
   void poll(Instant now);
+  void never_give_up() { gives_up_at_ = kNever; }
   bool has_given_up() const { return bool{retraction_}; }
   // Every later leader will then know that there may be leases again.
   bool is_over() const { return has_given_up() && proposer_.applied_index() >= retraction_; }
@@ -24,7 +25,7 @@ class LeadershipTransfer {
   const WriteGate& gate_;
   const ServerId target_;
   const Instant any_will_do_from_;
-  const Instant gives_up_at_;
+  Instant gives_up_at_;
   bool caches_clear_ = false;
   Index retraction_;  // The entry that says that caches may be in use after all.
 };

@@ -96,6 +96,17 @@ TEST_P(HopelessTransfer, TheNextLeaderWaitsForTheLeasesThatWereGrantedAfterIt) {
   EXPECT_NE(await(start(reader, Get{dose}), 10ms).value, "5 mg");
 }
 
+TEST_P(HopelessTransfer, OneThatTheOperatorWasPromisedGoesOn) {
+  begin();
+  ServerProcess& first = leader();
+  for (size_t which = 0; which < 2; ++which) follower(which).stall_log(8s);
+  run(200ms);
+  world().admin().give({"transfer"});
+  run(7s);
+  ASSERT_TRUE(first.leads());
+  EXPECT_TRUE(run_until([&] { return !first.leads(); }, 3s));
+}
+
 TEST_P(HopelessTransfer, AnotherCanSucceed) {
   begin();
   fail_to_transfer();
