@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/overloaded.h"
+#include "gateway/gnp/directions.h"
 #include "gateway/gnp/locks.h"
 #include "gateway/gnp/protocol.h"
 #include "net/byte_queue.h"
@@ -27,12 +28,24 @@ bool is_refused_at_once_after_expiry(const Request& request) {
          !std::holds_alternative<CancelLock>(request);
 }
 
+bool is_stake(const Request& request) {
+  return std::holds_alternative<UpdateRequest>(request) ||
+         (std::holds_alternative<LockRequest>(request) && expects_reply(request));
+}
+
 // The reply to $QUERY has a key and a value. If they overrun GT.M's buffer, it drops the connection.
 std::string within_buffer(std::string reply) {
   if (reply.size() <= kLengthBytes + kMaxFrame) return reply;
   return error_reply(Result::failure(
       Status::limit,
       "the next node's key and value are together too long for $QUERY on the port; use $ORDER"));
+}
+
+Result unguarded() {
+  return Result::failure(
+      Status::invalid,
+      "this process lacks Larch's guards. Start it in the environment from `larch gtm-env`, "
+      "or, if they can't run in this M, see `admit_unguarded` in docs/gtm-port.md");
 }
 
 class Translator final : public gateway::Translator {
@@ -72,6 +85,12 @@ class Translator final : public gateway::Translator {
   void serve() {
     if (std::exchange(serving_, true)) return;
     while (const auto frame = peer_.closing() ? std::nullopt : first_frame(input_.view())) {
+      if (!session_ && *frame == kWhereIsTheAgent) {
+        input_.take(kLengthBytes + frame->size());
+        const gateway::PortSettings& settings = peer_.settings();
+        peer_.send(directions_reply({std::filesystem::absolute(settings.socket), settings.databases}));
+        continue;
+      }
       if (busy_ && locks_) locks_->interrupt();
       std::optional<Request> request;
       Result refusal;
@@ -106,6 +125,9 @@ class Translator final : public gateway::Translator {
     if (std::holds_alternative<Hello>(request) == (session_ != nullptr)) {
       return finish(error_reply(Result::failure(Status::invalid, "INITPROC must come first, and only once")));
     }
+    // A process with the guards sends no request here. An error to its hello would lose its text.
+    if (!peer_.settings().admit_unguarded && !std::holds_alternative<Hello>(request))
+      return finish(expects_reply(request) ? error_reply(unguarded()) : "");
     // Closing instead would make GT.M reconnect by itself, and the program would go on without its locks.
     if (peer_.process().expired && is_refused_at_once_after_expiry(request)) {
       told_of_expiry_ |= expects_reply(request);
@@ -114,6 +136,11 @@ class Translator final : public gateway::Translator {
     if (must_wait_for_other_regions(request)) {
       return peer_.at(peer_.now() + kLookAgainAtOtherRegions,
                       [this, request = std::move(request)] { dispatch(request); });
+    }
+    if (is_stake(request) && !peer_.note_stake()) {
+      locks_->settle();
+      return finish(
+          error_reply(Result::failure(Status::unavailable, "the agent can't write beside its socket")));
     }
     std::visit([this](auto& held) { this->handle(std::move(held)); }, request);
   }
@@ -129,6 +156,7 @@ class Translator final : public gateway::Translator {
   }
 
   void handle(Hello hello) {
+    if (hello.owner.machine.empty()) hello.owner.machine = "unnamed";  // Or it would name no process.
     session_ = peer_.open_session(std::move(hello.owner), hello.started);
     locks_.emplace(peer_, *session_, [this](const std::string& reply) { finish(reply); });
     finish(hello_reply());
@@ -152,7 +180,6 @@ class Translator final : public gateway::Translator {
 
   void handle(UpdateRequest request) {
     locks_->settle();
-    peer_.note_stake();
     updating_ = true;
     session_->execute(std::move(request.update), [this, kind = request.kind](const Result& result) {
       updating_ = false;

@@ -12,9 +12,11 @@
 #include "gtm/library/interrupts.h"
 #include "gtm/library/jobs.h"
 #include "gtm/library/lock_commands.h"
+#include "gtm/library/merges.h"
 #include "gtm/library/signals.h"
 #include "gtm/library/sockets.h"
 #include "gtm/library/views.h"
+#include "gtm/setup/port.h"
 
 namespace larch::gtm {
 namespace {
@@ -52,11 +54,23 @@ extern "C" void larch_attach(int is_mumps) try {
   log::set_level(log::Level::error);  // Standard error is a clerk's terminal.
   Settings settings = Settings::from_environment();
   const Interpreter& interpreter = *new Interpreter(settings.layout);
+  // Its C API takes locks where no hook sees them, and from many threads.
+  if (interpreter.engine().is_yottadb() && is_mumps == 0) return;
   intercept_signal_handlers(interpreter.engine());
   guard_interrupts(interpreter);
   guard_lock_commands(interpreter);
   guard_views(interpreter);
-  if (settings.agent.empty()) return;
+  if (settings.agent.empty()) {
+    try {
+      find_agent_by_port(settings);
+    } catch (const std::runtime_error& error) {
+      // It may need no global of Larch's. If it does, it is too late for a $JOB of its own.
+      return refuse_connections(interpreter.engine(), settings.port, error.what());
+    }
+    // So that a process that JOB starts waits for that agent, and has a number to tell its parent.
+    for (const auto& [name, value] : settings.environment())
+      ::setenv(name.c_str(), value.c_str(), 1);  // NOLINT(concurrency-mt-unsafe)
+  }
 
   process = new Process(interpreter, std::move(settings));
   check_admitted(process->settings().agent);
@@ -67,6 +81,7 @@ extern "C" void larch_attach(int is_mumps) try {
   process->engine().redirect("exit", exit_process);
   process->engine().redirect("_exit", exit_at_once);
   intercept_sockets(*process);
+  intercept_merges(*process);
   intercept_jobs(*process);
   enable_call_outs(*process);
 } catch (const std::exception& error) {

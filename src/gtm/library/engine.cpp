@@ -26,7 +26,8 @@ T* at(uintptr_t address) {
 dl_phdr_info find_image() {
   std::optional<dl_phdr_info> found;
   const auto look = [](dl_phdr_info* image, size_t /*size*/, void* result) {
-    if (!std::string_view(image->dlpi_name).ends_with("/libgtmshr.so")) return 0;
+    const std::string_view name = image->dlpi_name;
+    if (!name.ends_with("/libgtmshr.so") && !name.ends_with("/libyottadb.so")) return 0;
     *static_cast<std::optional<dl_phdr_info>*>(result) = *image;
     return 1;
   };
@@ -73,6 +74,7 @@ Engine::Engine() {
   const dl_phdr_info image = find_image();
   handle_ = ::dlopen(image.dlpi_name, RTLD_NOW | RTLD_NOLOAD);
   base_ = image.dlpi_addr;
+  is_yottadb_ = ::dlsym(handle_, "ydb_init") != nullptr;
   const auto page = static_cast<uintptr_t>(::getpagesize());
   for (const Elf64_Phdr& part : std::span(image.dlpi_phdr, image.dlpi_phnum)) {
     const uintptr_t start = image.dlpi_addr + part.p_vaddr;
@@ -94,6 +96,11 @@ std::optional<size_t> Engine::timer_named(uintptr_t address) const {
   return address - base_;
 }
 
+// A build that checks its buffers calls the first.
+std::string_view Engine::long_jump() const {
+  return std::ranges::count(imports_, "__longjmp_chk", &Import::name) != 0 ? "__longjmp_chk" : "longjmp";
+}
+
 void Engine::before(std::string_view name, Hook hook) const {
   const auto import = std::ranges::find(imports_, name, &Import::name);
   redirect_address(name, import != imports_.end() ? detour(*import->slot, std::move(hook)) : nullptr);
@@ -106,6 +113,14 @@ bool Engine::is_code(uintptr_t address) const {
 std::optional<size_t> Engine::function_around(void* address) const {
   const auto start = reinterpret_cast<uintptr_t>(::_Unwind_FindEnclosingFunction(address));
   return is_code(start) ? std::optional(start - base_) : std::nullopt;
+}
+
+std::optional<size_t> Engine::function_called_before(void* return_address) const {
+  constexpr uint8_t kCall = 0xe8;
+  auto* const end = static_cast<uint8_t*>(return_address);
+  int32_t distance = 0;
+  std::memcpy(&distance, end - sizeof distance, sizeof distance);
+  return *(end - sizeof distance - 1) == kCall ? function_around(end + distance + 1) : std::nullopt;
 }
 
 // An instruction names a variable by its last four bytes, as a distance from its own end.

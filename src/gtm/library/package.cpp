@@ -75,7 +75,7 @@ void Package::merge(std::string_view destination, std::string_view source) {
 bool Package::share(std::string_view name, Instant deadline) {
   check_outside_transaction();
   Result result = process_.lock({parse(name, &Scanner::lock_name)}, LockMode::shared,
-                                [deadline] { return BootClock::now() >= deadline; });
+                                {[deadline] { return BootClock::now() >= deadline; }});
   return result.status != Status::lock_timeout && or_throw(std::move(result)).ok();
 }
 
@@ -97,7 +97,7 @@ long Package::open_walk(std::string_view root) {
 // Sees that the walk is on a node, unless there are no more.
 bool Package::advance(long walk, OpenWalk& open) {
   while (open.place == Nodes::end() && open.page.flag) {
-    open.page = process_.await(open.walk.start_next_page());
+    open.page = process_.read_page(open.walk);
     if (!open.page.ok()) or_throw(std::move(walks_.extract(walk).mapped().page));
     open.place = open.page.nodes.begin();
   }
