@@ -33,9 +33,9 @@ Applied Applier::apply(const std::vector<consensus::Entry>& entries) {
     if (entry.membership) position_.membership = *entry.membership;
 
     state::Entry decoded = contents_of(entry);
+    short_terms_.on_entry(starts_term, decoded.elapsed);
     if (!entry.payload.empty()) caches_clear_ = decoded.caches_clear;
     decoded.starts_term = starts_term;
-    short_terms_.on_entry(starts_term, decoded.elapsed);
     machine_.apply(std::move(decoded), {entry.index, codec::encode(position_)});
     bytes += weight_of(entry);
   }
