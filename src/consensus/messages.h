@@ -51,7 +51,8 @@ struct Append {
   Duration sent{};      // On the leader's clock.
   bool oldest = false;  // The leader has nothing before `previous`: who lacks that needs a snapshot.
   std::optional<Voucher> voucher;
-  LARCH_OPEN_FIELDS(previous, entries, commit, sent, oldest, voucher)
+  uint32_t checksum = 0;  // Of the payload of `previous`. Zero if the leader has dropped that.
+  LARCH_OPEN_FIELDS(previous, entries, commit, sent, oldest, voucher, checksum)
 };
 
 // A heartbeat that says nothing of the log, so that it may pass entries which are slow to arrive.
@@ -90,7 +91,8 @@ struct Message {
   std::variant<Append, AppendReply, VoteRequest, VoteReply, TakeOver, Beat> body;
   Admission admission;  // The sender's. It is verified only if the receiver's roll admits that.
   Roll roll;
-  LARCH_OPEN_FIELDS(from, to, term, nonce, trust, address, body, admission, roll)
+  Term forced;  // Of the forcing that the sender holds, if any.
+  LARCH_OPEN_FIELDS(from, to, term, nonce, trust, address, body, admission, roll, forced)
 };
 
 }  // namespace larch::consensus

@@ -24,9 +24,7 @@ constexpr size_t kParcelsAtATime = 16;
 constexpr Duration kWatchTime = 1ms;
 constexpr Duration kReloadPeriod = 1s;
 constexpr Duration kComplaintPeriod = 1s;
-// One part in so many of the descriptors is kept for files and dials, and peers that have yet to show a
-// certificate get at most another.
-constexpr size_t kDescriptorParts = 4;
+// Peers that have yet to show a certificate get at most as many descriptors as are reserved.
 constexpr size_t kMostStrangers = 8192;  // Each takes memory too.
 
 enum class Way : uint8_t { in, out };
@@ -76,15 +74,13 @@ class Network::Hub final : public Loop::Poller, public Connection::Owner {
   }
 
   void admit(Socket socket, bool local, int descriptor_to_pass) {
-    const size_t limit = descriptor_limit();
-    const size_t part = limit / kDescriptorParts;
-    // A new descriptor has the lowest free number, so all below this one are in use.
-    if (static_cast<size_t>(socket.native_handle()) >= limit - part) {
+    if (is_reserved(socket.native_handle())) {
       if (may_complain(BootClock::now()))
-        log::warning("refusing connections: this process is near its limit of {} open files", limit);
+        log::warning("refusing connections: this process is near its limit of {} open files",
+                     descriptor_limit());
       return;
     }
-    if (!local && strangers_.size() >= std::min(part, kMostStrangers)) {
+    if (!local && strangers_.size() >= std::min(reserved_descriptors(), kMostStrangers)) {
       if (may_complain(BootClock::now()))
         log::warning("{} connections have shown no certificate yet: closing the oldest", strangers_.size());
       close(*strangers_.begin());
@@ -153,12 +149,35 @@ class Network::Hub final : public Loop::Poller, public Connection::Owner {
   void opened(Instant now, Connection& connection) override {
     LARCH_CHECK(endpoint_ != nullptr);
     strangers_.erase(connection.id());
-    endpoint_->on_open(now, connection.id(), connection.peer().role);
+    if (!refuse_if_revoked(connection)) endpoint_->on_open(now, connection.id(), connection.peer().role);
   }
 
   void received(Instant now, Connection& connection, wire::Message&& message) override {
     loop_.note_occasion(occasion_of(message, Way::in));
+    const auto* revoked = std::get_if<wire::RevokedServers>(&message);
+    if (revoked != nullptr && revocations_for(connection) != nullptr) return heed(*revoked);
     endpoint_->on_message(now, connection.id(), std::move(message));
+  }
+
+  Revocations* revocations_for(const Connection& connection) const {
+    return options_.tls && connection.peer().role == wire::Role::server ? options_.tls->revocations()
+                                                                        : nullptr;
+  }
+
+  bool refuse_if_revoked(Connection& connection) const {
+    const Revocations* revocations = revocations_for(connection);
+    if (revocations == nullptr || !revocations->covers(connection.peer())) return false;
+    const std::string& name = connection.peer().name;
+    connection.fail(
+        fmt::format("the certificate {} is revoked ({})", name, revocations->mark_of(name).string()));
+    return true;
+  }
+
+  void heed(const wire::RevokedServers& revoked) {
+    for (const ServerId id : revoked.servers) options_.tls->revocations()->add(id);
+    for (const auto& [id, connection] : decltype(connections_)(connections_)) {
+      if (connection->is_open()) refuse_if_revoked(*connection);
+    }
   }
 
   void failed(Connection& connection, const std::string& reason) override {

@@ -25,7 +25,7 @@ inline constexpr uint64_t kFencesSkippedEachTerm = 1 << 24;
 // hold.
 inline constexpr size_t kBytesAheadOfSureLock = 256 << 10;
 
-// The leader's name for an agent's attachment. No two leaders use the same one.
+// The leader's name for an agent's attachment. It holds the term's low half, so leaders share none.
 using AttachmentId = Id<struct AttachmentTag>;
 // The operator's name for one comparison of the replicas.
 using VerifyToken = Id<struct VerifyTag>;
@@ -86,7 +86,9 @@ struct Entry {
   std::vector<Input> inputs;
   LARCH_FIELDS(elapsed, caches_clear, inputs)
 
-  bool starts_term = false;  // Not in the payload: the log knows it.
+  // Not in the payload: the log knows these.
+  bool starts_term = false;
+  bool follows_forcing = false;
 
   // The encoding of an Entry whose inputs were each encoded as they came.
   static std::string encode(std::chrono::microseconds elapsed, bool caches_clear, size_t count,
