@@ -17,10 +17,13 @@ class ShortTerms {
     }
     this_term_ += elapsed;
   }
-  bool endanger_leases() const { return in_a_row_ >= 5s; }
+  bool endanger_leases() const { return in_a_row_ >= kHalfALease; }
 
  private:
-  Duration in_a_row_{};  // Cluster time in those just before this term.
+  static constexpr Duration kHalfALease = 5s;
+
+  // Cluster time in those just before this term. A start has forgotten them, and assumes the worst.
+  Duration in_a_row_ = kHalfALease;
   Duration this_term_{};
 };
 
