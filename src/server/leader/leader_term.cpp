@@ -105,6 +105,7 @@ void LeaderTerm::on_applied(Instant now, Applied&& applied) {
   applied_ = applied.index;
   // First, since all the rest ask it what has applied.
   proposer_.on_applied(now, applied.index, outcome.next_timeout, outcome.next_lapse);
+  if (proposer_.first_entry_applied()) proposer_.set_after_short_terms(applied.after_short_terms);
   merges_.on_applied(now, outcome);
   large_writes_.on_applied(outcome);
   if (applied.index >= parts_.raft.term_start() && applied.inherited_clear_caches) gate_.open_early(now);
@@ -144,11 +145,20 @@ void LeaderTerm::on_read(ReadJobPtr job) {
 }
 
 void LeaderTerm::transfer_leadership(Instant now, ServerId target) {
-  if (transfer_) return;
-  lease_grants_.stop();
-  reads_.stop_fills();
-  grant_fills_.stop();
+  if (transfer_ && !transfer_->has_given_up()) return;
+  allow_caching(false);
   transfer_.emplace(now, target, parts_.raft, proposer_, leases_, gate_, parts_.options);
+}
+
+void LeaderTerm::promise_to_leave(Instant now) {
+  transfer_leadership(now, {});
+  if (transfer_) transfer_->never_give_up();
+}
+
+void LeaderTerm::allow_caching(bool allowed) {
+  lease_grants_.allow(allowed);
+  reads_.allow_fills(allowed);
+  grant_fills_.allow(allowed);
 }
 
 void LeaderTerm::check(Instant now, std::span<const state::Input> unapplied, Invariants& rules) const {
@@ -171,6 +181,10 @@ void LeaderTerm::check(Instant now, std::span<const state::Input> unapplied, Inv
 }
 
 Instant LeaderTerm::poll(Instant now) {
+  if (transfer_ && transfer_->is_over()) {
+    transfer_.reset();
+    allow_caching(true);
+  }
   // Receipts first: callers await them, and the reads below must know what has been told.
   escrow_.poll(now);
   // Then all that may add inputs, or want an entry.

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/codec.h"
+#include "server/short_terms.h"
 
 namespace larch::server {
 namespace {
@@ -23,7 +24,12 @@ constexpr Duration cluster_time_in(Duration measured) { return measured - measur
 
 Proposer::Proposer(consensus::Raft& raft, const Options& options, Counters& counters, WallClocks& clocks,
                    Instant now)
-    : raft_(raft), options_(options), counters_(counters), clocks_(clocks), counted_until_(now) {}
+    : raft_(raft),
+      options_(options),
+      counters_(counters),
+      clocks_(clocks),
+      counted_until_(now),
+      found_by_(now + kTimeToFindLeader) {}
 
 bool Proposer::has_room(size_t share) const {
   return added_.inputs - applied_.inputs < share * options_.max_unapplied_inputs &&
@@ -51,8 +57,8 @@ InputNumber Proposer::add(Instant now, const state::Input& input, Haste haste) {
   return added_.inputs;
 }
 
-void Proposer::declare_caches_clear(Instant now) {
-  caches_clear_ = true;
+void Proposer::declare_caches_clear(Instant now, bool are_clear) {
+  caches_clear_ = are_clear;
   propose_full_batches(now);
   if (raft_.can_propose()) propose_gathered(now);
 }
@@ -61,6 +67,8 @@ void Proposer::on_renewal_dropped(Instant now) { renewals_due_ = now + kTimeToPi
 
 // No time may count against a lease while its renewals can't be logged.
 bool Proposer::time_stands_still(Instant now) const {
+  const bool lease_ends = next_lapse_ && proposed_.time + state::kMaxTick >= *next_lapse_;
+  if (now < found_by_ && after_short_terms_ && (lease_ends || !first_entry_applied())) return true;
   return now < renewals_due_ || proposed_.time - applied_.time >= kMostUnappliedTime;
 }
 
