@@ -15,6 +15,7 @@ namespace {
 
 constexpr Duration kSearchTimeout = 1s;
 constexpr Duration kLeaderTimeout = 3s;
+constexpr int kTripsOfFirstCall = 4;  // TCP, TLS, the preamble, and the call itself.
 
 bool says_it_leads(const Answer& status) {
   return status.status == Status::ok && nlohmann::json::parse(status.body).value("role", "") == "leader";
@@ -133,15 +134,23 @@ class Client::Caller final : public wire::Endpoint {
   }
 
   Instant poll(Instant now) override {
-    if (deadline_ != kNever &&
-        (had_enough_ || std::ranges::all_of(awaited_, &Call::settled) || now >= deadline_)) {
-      deadline_ = kNever;
-      loop_.stop();
-    }
-    return deadline_;
+    if (deadline_ == kNever) return kNever;
+    const Instant deadline = deadline_ + time_for_distance();
+    if (!had_enough_ && !std::ranges::all_of(awaited_, &Call::settled) && now < deadline) return deadline;
+    loop_.stop();
+    return deadline_ = kNever;
   }
 
  private:
+  // A timeout is for the server, however far away it is.
+  Duration time_for_distance() const {
+    Duration trip{};
+    for (const auto& call : awaited_) {
+      if (!call->settled) trip = std::max(trip, network_.dial_trip(call->connection).value_or(0s));
+    }
+    return kTripsOfFirstCall * trip;
+  }
+
   // False if that settles it. Any other certificate might be a revoked one, which a tool can't know.
   bool send(Call& call) {
     const wire::Peer* peer = network_.peer(call.connection);

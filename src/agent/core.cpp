@@ -24,6 +24,8 @@ constexpr size_t kBytesPerReads = 128;
 // With a heartbeat's period, under the two seconds after which a client tries another agent.
 constexpr Duration kLongWait = 500ms;
 constexpr Duration kReassurancePeriod = 100ms;
+// A client that runs has sent another by then. An older one would lengthen the lease of one that hangs.
+constexpr Duration kOldestPing = 1200ms;
 
 wire::ConnectionId connection_of(wire::Route route) { return {route.value}; }
 
@@ -86,9 +88,9 @@ Instant Core::poll(Instant now) {
 }
 
 // A Pong is as late as the log is. A client that moved for that would send all its calls again, and so make
-// the log later still.
+// the log later still. But if this agent's own link is to blame, another's may be better.
 void Core::reassure_clients(Instant now) {
-  if (!uplink_.attached() || heard_at_ < next_reassurance_) return;
+  if (!uplink_.attached() || heard_at_ < next_reassurance_ || uplink_.is_choked(now)) return;
   next_reassurance_ = heard_at_ + kReassurancePeriod;
   for (auto& [connection, client] : clients_) {
     if (client.waits_since > heard_at_ - kLongWait) continue;
@@ -128,8 +130,16 @@ void Core::shut_down(Instant now) {
   uplink_.leave(now);
 }
 
+// After a long cut, the leases may not last for another round trip.
+void Core::on_attaching(Instant now) {
+  for (const auto& [connection, client] : clients_) {
+    if (client.ping && client.pinged_at > now - kOldestPing) uplink_.forward_ping(now, *client.ping);
+  }
+}
+
 void Core::on_attached(Instant /*now*/) {
   for (auto& [connection, client] : clients_) {
+    client.ping.reset();
     client.reading.clear();
     client.reading_bytes = 0;
     client.waits_since = kNever;
@@ -268,6 +278,8 @@ void Core::on_client_message(Instant now, Client& client, wire::Message& message
     dismiss(client, *fault);
     return;
   }
+  if (auto* ping = std::get_if<wire::Ping>(&message); ping != nullptr && !uplink_.attached())
+    return on_ping_while_detached(now, client, std::move(*ping));
   if (!uplink_.attached() || client.resends_unechoed > 0) return;
 
   if (std::holds_alternative<wire::Request>(message)) {
@@ -291,6 +303,13 @@ void Core::on_client_message(Instant now, Client& client, wire::Message& message
       forward(client, message);
     }
   }
+}
+
+void Core::on_ping_while_detached(Instant now, Client& client, wire::Ping&& ping) {
+  ping.route = client.route;
+  if (uplink_.takes_pings() && uplink_.backlog() < kFullBytes) uplink_.forward_ping(now, ping);
+  client.ping = std::move(ping);
+  client.pinged_at = now;
 }
 
 void Core::on_request(Instant now, Client& client, wire::Message& message) {

@@ -20,8 +20,9 @@ struct Options {
   bool clients_spin = false;       // Else one that is woken ahead of its reply would only sleep again.
 };
 
-// The logic of an agent: it carries all its clients on one attachment to the leader. It queues nothing of its
-// own. Without an attachment it drops what clients send, and with each new one it has them send it again.
+// The logic of an agent: it carries all its clients on one attachment to the leader. It queues no calls of its
+// own. Without an attachment it drops what clients send, and with each new one it has them send it again. Only
+// pings go ahead, right behind the Attach.
 class Core final : public wire::Endpoint, private Uplink::Listener {
  public:
   Core(wire::Transport& transport, const Options& options);
@@ -47,11 +48,15 @@ class Core final : public wire::Endpoint, private Uplink::Listener {
     size_t spell_bytes = 0;
     size_t largest_copy = 0;
     Instant waits_since = kNever;  // For a Pong or an Opened, with no word from here.
+    // Its last since the last attachment, and when that came.
+    std::optional<wire::Ping> ping;
+    Instant pinged_at;
     // The weight of each session's one Reads that the leader has yet to answer, and their sum.
     absl::flat_hash_map<SessionId, size_t> reading;
     size_t reading_bytes = 0;
   };
 
+  void on_attaching(Instant now) override;
   void on_attached(Instant now) override;
   void on_detached() override;
   bool wants_lease() override { return cache_ && cache_->wants_lease(); }
@@ -74,6 +79,7 @@ class Core final : public wire::Endpoint, private Uplink::Listener {
   void pass_on_grant(std::optional<wire::Reply> grant);
   void on_answers(Instant now, wire::Message& message);
   void on_client_message(Instant now, Client& client, wire::Message& message);
+  void on_ping_while_detached(Instant now, Client& client, wire::Ping&& ping);
   void on_request(Instant now, Client& client, wire::Message& message);
   void on_reads(Instant now, Client& client, wire::Message& message);
   void on_borrow(Instant now, const Client& client, const wire::Borrow& borrow);

@@ -172,7 +172,7 @@ bool RaftImpl::continue_transfer(Leader& leader) {
   return true;
 }
 
-// Without a lease it can answer no read, yet its heartbeats keep the others from standing.
+// Without a lease its reads are late and no cache works, yet its heartbeats keep the others from standing.
 bool RaftImpl::is_too_far_to_lead(Leader& leader) {
   if (leader.lease > now_) leaseless_terms_ = 0;
   if (leader.lease > now_ || !hears_verified_quorum(leader)) {

@@ -53,7 +53,7 @@ std::string RaftImpl::advice(Instant now) const {
   const bool misses_lease = leading() != nullptr && leading()->lease_missed_since < now - options_.lease;
   if (misses_lease || (!leader() && gave_way_at_ > now - options_.lease_patience)) {
     return fmt::format(
-        "The other servers' answers take over {} ms to reach this one, so as leader it can answer no read. "
+        "The other servers' answers take over {} ms to reach this one, so as leader it answers reads late. "
         "Check the network between them.",
         options_.lease / 1ms);
   }

@@ -80,12 +80,13 @@ void Connection::connect(const std::vector<SocketAddress>& addresses) {
   const Duration head_starts = Race::kHeadStart * (std::ssize(addresses) - 1);
   set_deadline(local_ ? options_.handshake_timeout : options_.connect_timeout + head_starts,
                "connecting timed out");
-  const auto on_done = [this](asio::error_code error, Socket& winner, const SocketAddress& address) {
+  const auto on_done = [this, began = BootClock::now()](asio::error_code error, Socket& winner, const SocketAddress& address) {
     const auto self = shared_from_this();
     race_.reset();
     if (error) return fail(error.message());
     socket_ = std::move(winner);
     reached_ = address;
+    dial_trip_ = BootClock::now() - began;
     attempt([this] { start(-1); });
   };
   race_ = std::make_shared<Race>(socket_.get_executor(), addresses, on_done);

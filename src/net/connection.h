@@ -77,6 +77,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
     if (reached_ && !was_open_) names.shun(name_, *reached_);
   }
   const Peer& peer() const { return peer_; }
+  std::optional<Duration> dial_trip() const { return dial_trip_; }
   Instant last_progress() const { return multiplexer_.last_progress(); }
   bool is_congested() const { return multiplexer_.is_congested(); }
   size_t backlog() const { return ready_bytes() + multiplexer_.waiting_bytes(); }
@@ -131,6 +132,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   Socket socket_;
   asio::steady_timer deadline_;
   std::shared_ptr<Race> race_;            // While connecting.
+  std::optional<Duration> dial_trip_;
   std::string name_;                      // What was dialled,
   std::optional<SocketAddress> reached_;  // and which of its addresses answered.
   std::optional<TlsSession> tls_;

@@ -100,9 +100,14 @@ class Network::Hub final : public Loop::Poller, public Connection::Owner {
     return connection;
   }
 
-  Connection* find_open(wire::ConnectionId id) const {
+  Connection* find(wire::ConnectionId id) const {
     const auto found = connections_.find(id);
-    return found != connections_.end() && found->second->is_open() ? found->second.get() : nullptr;
+    return found != connections_.end() ? found->second.get() : nullptr;
+  }
+
+  Connection* find_open(wire::ConnectionId id) const {
+    Connection* const found = find(id);
+    return found != nullptr && found->is_open() ? found : nullptr;
   }
 
   void send(wire::ConnectionId id, const wire::Message& message) {
@@ -270,6 +275,11 @@ wire::ConnectionId Network::dial(const std::string& address) {
   const auto connection = hub_->add(Socket(hub_->context()));
   connection->dial(hub_->names(), address);
   return connection->id();
+}
+
+std::optional<Duration> Network::dial_trip(wire::ConnectionId connection) const {
+  const Connection* found = hub_->find(connection);
+  return found != nullptr ? found->dial_trip() : std::nullopt;
 }
 
 void Network::send(wire::ConnectionId connection, const wire::Message& message) {

@@ -65,6 +65,7 @@ class Network final : public wire::Transport {
   size_t backlog(wire::ConnectionId connection) const override;
   bool is_congested(wire::ConnectionId connection) const override;
   const Peer* peer(wire::ConnectionId connection) const override;
+  std::optional<Duration> dial_trip(wire::ConnectionId connection) const override;
   Instant last_progress(wire::ConnectionId connection) const override;
   void close(wire::ConnectionId connection) override;
 

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
+#include <cstdint>
 #include <deque>
 
 #include "base/time.h"
@@ -26,7 +28,9 @@ class Allowance {
  public:
   explicit Allowance(size_t least_bytes) : least_(least_bytes) {}
 
-  bool is_open() const { return on_the_way_ < least_ + delivered_.total(); }
+  bool is_open() const { return on_the_way_ < std::min(least_ + delivered_.total(), most_); }
+  // It grows no further than this.
+  void limit_to(size_t bytes) { most_ = bytes; }
   // Returns whether a mark must follow, to ask for an acknowledgement.
   bool on_sent(size_t bytes);
   // Of the oldest mark. False if there is none.
@@ -36,6 +40,7 @@ class Allowance {
 
  private:
   const size_t least_;
+  size_t most_ = SIZE_MAX;
   size_t on_the_way_ = 0;
   size_t unmarked_ = 0;
   std::deque<size_t> marks_;  // The bytes that each covers.

@@ -22,7 +22,13 @@ Lane lane_in_relay(const Relayed& relayed) {
 
 }  // namespace
 
+bool divides_attachments(const Message& message) {
+  return std::holds_alternative<Attach>(message) || std::holds_alternative<Attached>(message) ||
+         std::holds_alternative<Detached>(message);
+}
+
 std::optional<Lane> lane_of(const Message& message) {
+  if (divides_attachments(message)) return std::nullopt;
   using Kind = Lane::Kind;
   using Found = std::optional<Lane>;
   const auto of = [](SessionId session) -> Found { return Lane{Kind::session, session.value}; };
@@ -37,11 +43,9 @@ std::optional<Lane> lane_of(const Message& message) {
           [&](const Answers& answers) { return answers.fill ? Lane{} : of(answers.session); },
           [](const Ping& /*ping*/) -> Found { return Lane{Kind::renewals}; },
           [](const Pong& /*pong*/) -> Found { return Lane{Kind::renewals}; },
+          [](const Directory& /*directory*/) -> Found { return Lane{Kind::renewals}; },
           [](const RaftFrame& frame) -> Found { return Lane{frame.in_log_order ? Kind::log : Kind::common}; },
           [](const Relayed& relayed) -> Found { return lane_in_relay(relayed); },
-          [](const Attach& /*attach*/) { return Found(); },
-          [](const Attached& /*attached*/) { return Found(); },
-          [](const Detached& /*detached*/) { return Found(); },
           [](const Goodbye& /*goodbye*/) { return Found(); },
           [](const auto& /*other*/) -> Found { return Lane{}; }},
       message);

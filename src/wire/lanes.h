@@ -12,7 +12,7 @@ struct Lane {
   enum class Kind {
     common,   // Also for all that touches an agent's ranges or their lease.
     session,  // Its calls, and the answers to its reads.
-    renewals,
+    renewals,  // And a server's word of who leads.
     log,
     channel,        // One relayed attachment,
     channel_calls,  // but for its sessions' calls.
@@ -25,5 +25,7 @@ struct Lane {
 
 // None for a message that keeps its place among all, as the start and the end of an attachment do.
 std::optional<Lane> lane_of(const Message& message);
+// Whether all that came before it on an agent's connection is void, but for the renewals' lane.
+bool divides_attachments(const Message& message);
 
 }  // namespace larch::wire

@@ -22,8 +22,15 @@ constexpr uint8_t kMarkSeen = 0x83;
 constexpr uint8_t kIsLast = 1;
 constexpr uint8_t kWantsAcknowledgement = 2;
 
-constexpr size_t kPiecesInRange = 64;            // At most.
-constexpr size_t kUncongestedBytes = 128 << 10;  // A second at 1 Mbit/s.
+constexpr size_t kPiecesInRange = 64;  // At most.
+
+// A second's bytes on the thinnest links that docs/network.md allows.
+constexpr size_t kSecondToAnAgent = 128 << 10;
+constexpr size_t kSecondBetweenServers = 10 * kSecondToAnAgent;
+// Nothing can pass what is on its way, and a link may fall to its thinnest at any moment. So however fast it
+// has been, a renewal must find no more ahead of it than half a lease would carry then.
+constexpr size_t kSecondsOfSmallFrames = 2;
+constexpr size_t kSecondsOfPieces = 3;
 
 // No sender queues more.
 constexpr size_t kMostUnfinishedBytes = 256 << 20;
@@ -46,6 +53,8 @@ bool is_metered(Lane lane) { return lane.kind != Lane::Kind::renewals && lane.ki
 
 void Multiplexer::send(const Message& message, std::string& out) {
   const std::optional<Lane> lane = lane_of(message);
+  note_kind_of_link(message);
+  if (divides_attachments(message)) drop_all_but_renewals();
   if (!lane) drain(out);
   const size_t start = out.size();
   append_frame(out, message);
@@ -80,7 +89,31 @@ void Multiplexer::drain(std::string& out) {
 }
 
 bool Multiplexer::is_congested() const {
-  return waiting_bytes_ > kUncongestedBytes + pieces_delivered_.total() + allowance_.delivered();
+  return waiting_bytes_ > kSecondToAnAgent + pieces_delivered_.total() + allowance_.delivered();
+}
+
+// An agent's connection begins with a Directory, and one that relays agents has nothing but Relayed. No other
+// carries renewals.
+void Multiplexer::note_kind_of_link(const Message& message) {
+  const bool is_agents = std::holds_alternative<Directory>(message);
+  if (!is_agents && !std::holds_alternative<Relayed>(message)) return;
+  const size_t second = is_agents ? kSecondToAnAgent : kSecondBetweenServers;
+  allowance_.limit_to(kSecondsOfSmallFrames * second);
+  window_.limit_to(kSecondsOfPieces * second);
+}
+
+// As if the connection had broken: clients send their calls again, and ranges end with their attachment.
+void Multiplexer::drop_all_but_renewals() {
+  const auto is_void = [](Lane lane) { return lane.kind != Lane::Kind::renewals; };
+  turns_.remove_if(is_void);
+  small_turns_.remove_if(is_void);
+  std::erase_if(queues_, [&](const auto& entry) {
+    const auto& [lane, queue] = entry;
+    if (!is_void(lane)) return false;
+    waiting_bytes_ += queue.sent;
+    for (const std::string& frame : queue.frames) waiting_bytes_ -= frame.size();
+    return true;
+  });
 }
 
 void Multiplexer::count_small(Lane lane, size_t bytes, std::string& out) {
@@ -163,7 +196,13 @@ std::optional<Message> Multiplexer::take(Instant now, std::string_view& in, std:
     } else if (const auto body = take_frame_body(in)) {
       message = decode(*body);
     }
-    if (message && !std::holds_alternative<Unknown>(*message)) return message;
+    if (!message || std::holds_alternative<Unknown>(*message)) continue;
+    note_kind_of_link(*message);
+    if (divides_attachments(*message)) {
+      unfinished_.clear();
+      unfinished_bytes_ = 0;
+    }
+    return message;
   }
   return std::nullopt;
 }

@@ -22,6 +22,7 @@ class Multiplexer {
   explicit Multiplexer(size_t piece_bytes = kPieceBytes)
       : piece_bytes_(piece_bytes), window_(2 * piece_bytes), allowance_(16 * piece_bytes) {}
 
+  // The start or the end of an attachment drops what still waits of the one before.
   void send(const Message& message, std::string& out);
   // Adds what may leave now. Call it after a turn's sends and takes.
   void pump(Instant now, std::string& out);
@@ -45,6 +46,8 @@ class Multiplexer {
   };
 
   bool is_large(std::string_view frame) const { return frame.size() > 2 * piece_bytes_; }
+  void note_kind_of_link(const Message& message);
+  void drop_all_but_renewals();
   void count_small(Lane lane, size_t bytes, std::string& out);
   // Gives the lane its next turn, if it has anything left.
   void line_up(Lane lane);

@@ -10,7 +10,6 @@ constexpr Duration kBearableQueue = 20ms;
 // A busy host delays some acknowledgements, but only a queue delays all for this long.
 constexpr Duration kLateFor = 200ms;
 constexpr size_t kMarksInWindow = 4;
-constexpr size_t kLargest = 16 << 20;
 // On a fast link the receiver sets the pace, and that varies so much that a queue which is bearable now may
 // take several times as long a moment later. So beyond this, the window grows only to fill the link itself.
 constexpr size_t kLargestQueue = 1 << 20;
@@ -54,8 +53,8 @@ void PieceWindow::adjust(Instant now, Duration trip, size_t on_the_way) {
   const Duration bearable = least_trip_ + std::max(kBearableQueue, least_trip_ / 2);
   if (trip <= bearable) {
     late_since_ = kNever;
-    const size_t useful = std::clamp(2 * scaled(on_the_way, least_trip_, trip), kLargestQueue, kLargest);
-    size_ = std::max(size_, std::min({2 * on_the_way, scaled(on_the_way, bearable, trip), useful}));
+    const size_t useful = std::max(2 * scaled(on_the_way, least_trip_, trip), kLargestQueue);
+    size_ = std::max(size_, std::min({2 * on_the_way, scaled(on_the_way, bearable, trip), useful, most_}));
     return;
   }
   least_late_trip_ = late_since_ == kNever ? trip : std::min(least_late_trip_, trip);

@@ -15,6 +15,8 @@ class PieceWindow {
   explicit PieceWindow(size_t least_bytes) : least_(least_bytes), size_(4 * least_bytes) {}
 
   bool is_open() const { return on_the_way_ < size_; }
+  // It grows no further than this.
+  void limit_to(size_t bytes) { most_ = bytes; }
   // Returns whether the piece must ask for an acknowledgement. `to_follow` is all that still waits.
   bool on_sent(Instant now, size_t bytes, size_t to_follow);
   // Of the oldest piece that asked. Returns the bytes that this covers, or zero if none has asked.
@@ -30,6 +32,7 @@ class PieceWindow {
   void adjust(Instant now, Duration trip, size_t on_the_way);
 
   const size_t least_;
+  size_t most_ = 16 << 20;
   size_t size_;
   size_t on_the_way_ = 0;
   size_t unmarked_ = 0;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <string>
 
 #include "base/time.h"
@@ -28,6 +29,8 @@ class Transport {
   virtual ~Transport() = default;
   // `address` is host:port, or a socket's path. on_open or on_close follows within a bounded time.
   virtual ConnectionId dial(const std::string& address) = 0;
+  // How long the other machine took to answer that dial, before any handshake. None until it has.
+  virtual std::optional<Duration> dial_trip(ConnectionId connection) const = 0;
   // Queues the message; all that is queued leaves together after the next poll. Ignored unless open.
   // A connection whose queue passes its limit is closed.
   virtual void send(ConnectionId connection, const Message& message) = 0;

@@ -24,7 +24,7 @@ wire::ConnectionId Network::dial(Process& from, const std::string& address) {
   const bool local = from.role() == wire::Role::local;
   const wire::Multiplexer fresh(weather_.piece_bytes);
   ends_.push_back(
-      {.owner = &from, .peer = near + 1, .state = State::dialling, .local = local, .multiplexer = fresh});
+      {.owner = &from, .peer = near + 1, .state = State::dialling, .local = local, .multiplexer = fresh, .dialled = timeline_.now()});
   ends_.push_back({.owner = listeners_.at(address), .peer = near, .local = local, .multiplexer = fresh});
   emit(near, Kind::syn);
   from.after(kConnectTimeout, [this, near] {
@@ -186,6 +186,7 @@ void Network::arrive(wire::ConnectionId to, Packet packet) {
     if (packet.kind == Kind::data) return receive(to, packet.bytes);
     if (packet.kind == Kind::fin) return lose(to, "closed by the peer");
     if (packet.kind == Kind::syn) emit(to, Kind::accepted);
+    if (packet.kind == Kind::accepted) self.dial_trip = timeline_.now() - self.dialled;
     accept(to);
   });
 }

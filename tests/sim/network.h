@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <map>
+#include <optional>
 #include <set>
 #include <string>
 #include <vector>
@@ -41,6 +42,7 @@ class Network {
   void set_weather(const Weather& weather) { weather_ = weather; }
 
   wire::ConnectionId dial(Process& from, const std::string& address);
+  std::optional<Duration> dial_trip(wire::ConnectionId connection) const { return end(connection).dial_trip; }
   void send(wire::ConnectionId connection, const wire::Message& message);
   void flush(wire::ConnectionId connection);
   size_t backlog(wire::ConnectionId connection) const;
@@ -77,6 +79,8 @@ class Network {
     bool told_peer = false;  // Of its closing.
     wire::Peer other;        // From opening.
     wire::Multiplexer multiplexer;
+    Time dialled;
+    std::optional<Duration> dial_trip;
     std::string outbox;
     std::string partial_frame;
     std::deque<Packet> inbound;

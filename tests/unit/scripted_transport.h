@@ -13,7 +13,13 @@ namespace larch {
 // Records what an Endpoint does, so that a test can play every peer.
 class ScriptedTransport : public wire::Transport {
  public:
-  wire::ConnectionId dial(const std::string& address) override { return dialled[address] = accept(); }
+  wire::ConnectionId dial(const std::string& address) override {
+    if (unreachable.contains(address)) unanswered.insert(last_ + 1);
+    return dialled[address] = accept();
+  }
+  std::optional<Duration> dial_trip(wire::ConnectionId connection) const override {
+    return unanswered.contains(connection) ? std::nullopt : std::optional(Duration{});
+  }
   void send(wire::ConnectionId connection, const wire::Message& message) override {
     sent[connection].push_back(message);
     if (clogged.contains(connection)) clogged[connection] += wire::encode(message).size();
@@ -45,6 +51,8 @@ class ScriptedTransport : public wire::Transport {
   }
 
   std::map<std::string, wire::ConnectionId> dialled;  // The latest to each address.
+  std::set<std::string> unreachable;
+  std::set<wire::ConnectionId> unanswered;  // The dials to those.
   std::map<wire::ConnectionId, std::vector<wire::Message>> sent;
   std::map<wire::ConnectionId, size_t> clogged;  // The backlogs of connections on which nothing leaves.
   std::set<wire::ConnectionId> congested;

@@ -33,6 +33,7 @@ std::optional<wire::Heartbeat> Pulse::poll(const Moment& moment) {
 std::optional<Instant> Pulse::on_reply(Instant now, const wire::HeartbeatReply& reply) {
   if (reply.tag != tag_ || unanswered_since_ == kNever) return std::nullopt;
   unanswered_since_ = kNever;
+  trips_ = {trips_[1], now - beat_at_};
   if (keeps_lease_) {
     const Duration margin = kLeaseMargin + kRoundTripsOfMargin * (now - beat_at_);
     const Duration period = std::max(reply.lease * 2 / 5, reply.lease - margin);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <optional>
 #include <random>
@@ -23,7 +24,8 @@ class Pulse {
     bool lets_lapse = false;
   };
 
-  Pulse(Instant first_beat, uint64_t seed) : random_(seed), due_(first_beat) {}
+  Pulse(Instant first_beat, Duration attach_trip, uint64_t seed)
+      : random_(seed), trips_{attach_trip, attach_trip}, due_(first_beat) {}
 
   std::optional<wire::Heartbeat> poll(const Moment& moment);
   // The end of the lease that it gives, if any.
@@ -36,12 +38,15 @@ class Pulse {
   void on_heard() { answer_due_ = kNever; }
   Instant next_poll() const { return unanswered_since_ == kNever ? std::min(due_, answer_due_) : kNever; }
   Instant unanswered_since() const { return unanswered_since_; }
+  // One late answer says more of the leader than of the link.
+  Duration round_trip() const { return std::min(trips_[0], trips_[1]); }
 
  private:
   Duration jittered(Duration period);
 
   std::minstd_rand random_;
   std::array<Instant, 4> recalled_at_{};  // Oldest first.
+  std::array<Duration, 2> trips_;         // Likewise.
   wire::HeartbeatId tag_;
   Instant beat_at_;
   bool lease_asked_ = false;  // These two by the last heartbeat.

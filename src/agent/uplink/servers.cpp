@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/log.h"
+#include "net/address.h"
 
 namespace larch::agent {
 namespace {
@@ -12,6 +13,10 @@ namespace {
 constexpr Duration kSoundAfter = 5s;
 // While no server names a leader, every client waits for the next dial.
 constexpr int kLeaderlessHaste = 4;
+// TCP would repeat a lost first packet only after a second, and a cut may end with no more left of a lease
+// than a far agent needs to connect.
+constexpr Duration kSpareDialPeriod = 200ms;
+constexpr size_t kMostSpares = 8;
 constexpr Duration kDirectoryPatience = 10s;
 constexpr Duration kAstrayPatience = 2s;  // Well beyond an election.
 
@@ -25,6 +30,7 @@ Servers::Servers(wire::Transport& transport, const std::vector<wire::ServerAddre
 }
 
 void Servers::on_directory(wire::ConnectionId connection, wire::Directory directory) {
+  for (Link& link : links_) keep_answered_dial(link);
   Link* link = find(connection);
   if (link == nullptr) return;
   link->directory = std::move(directory);
@@ -39,10 +45,17 @@ void Servers::on_detached(wire::ConnectionId connection) {
 }
 
 void Servers::on_close(Instant now, wire::ConnectionId connection, const std::string& reason) {
+  for (Link& link : links_) std::erase(link.spares, connection);
   Link* link = find(connection);
   if (link == nullptr) return;
   if (!std::exchange(link->failure_logged, true)) {
     log::warning("no connection to server {} at {}: {}", link->server.id.value, link->server.address, reason);
+  }
+  if (!link->spares.empty()) {
+    link->connection = link->spares.front();
+    link->spares.erase(link->spares.begin());
+    link->since = now;
+    return;
   }
   if (link->directory && now - link->since > kSoundAfter) link->backoff.reset();
   if (link->server.id == preferred_.second) preferred_ = {};
@@ -64,21 +77,43 @@ void Servers::redial_stalest(Instant now) {
   if (stalest != nullptr) redial(now, stalest->connection, "it names no leader");
 }
 
-Instant Servers::poll(Instant now, wire::ConnectionId in_use) {
+Instant Servers::poll(Instant now, wire::ConnectionId in_use, bool in_haste) {
   if (now >= review_at_) review_at_ = review(now, in_use);
   Instant next = review_at_;
   for (Link& link : links_) {
+    keep_answered_dial(link);
     if (link.connection && !link.directory && now >= link.since + kDirectoryPatience) {
       redial(now, link.connection, "it says nothing");
     }
-    if (!link.connection && now >= link.dial_at) {
-      link.connection = transport_.dial(link.server.address);
-      link.since = now;
-    }
-    if (!link.directory)
-      next = std::min(next, link.connection ? link.since + kDirectoryPatience : link.dial_at);
+    if (link.directory) continue;
+    const bool wants_dial = !link.connection || (in_haste && !transport_.dial_trip(link.connection));
+    if (wants_dial && now >= link.dial_at) dial(now, link);
+    if (link.connection) next = std::min(next, link.since + kDirectoryPatience);
+    if (wants_dial) next = std::min(next, link.dial_at);
   }
   return next;
+}
+
+void Servers::dial(Instant now, Link& link) {
+  link.dial_at = now + kSpareDialPeriod;
+  if (!link.connection) {
+    link.connection = transport_.dial(link.server.address);
+    link.since = now;
+  } else if (link.spares.size() < kMostSpares) {
+    link.spares.push_back(transport_.dial(link.server.address));
+  }
+}
+
+// The others end before they can cost the server a handshake.
+void Servers::keep_answered_dial(Link& link) {
+  if (link.spares.empty()) return;
+  const auto is_answered = [this](wire::ConnectionId dial) { return transport_.dial_trip(dial).has_value(); };
+  if (!is_answered(link.connection)) {
+    const auto answered = std::ranges::find_if(link.spares, is_answered);
+    if (answered == link.spares.end()) return;
+    std::swap(link.connection, *answered);
+  }
+  for (const wire::ConnectionId spare : std::exchange(link.spares, {})) transport_.close(spare);
 }
 
 std::optional<Way> Servers::best_way() const {
@@ -167,17 +202,22 @@ Instant Servers::review(Instant now, wire::ConnectionId in_use) {
   return is_settled ? kNever : next_look_up_;
 }
 
+// Whether a configured address makes it needless to dial the member's own. A number that it has stood for
+// still leads to the same machine, but a name may have moved.
+bool Servers::stands_in(Instant now, const Link& link, const wire::ServerAddress& member) {
+  if (!link.configured || link.server.id != member.id) return false;
+  if (link.server.address == member.address) return true;
+  const bool is_astray = link.astray_since <= now - kAstrayPatience;
+  if (link.stands_for.empty()) return !is_astray;
+  return link.stands_for == member.address && (!is_astray || net::is_numeric(member.address));
+}
+
 void Servers::follow_membership(Instant now, wire::ConnectionId in_use) {
   std::vector<wire::ServerAddress> wanted = members();
   if (wanted.empty()) return;
   const bool is_sure = newest_directory() != nullptr;
   std::erase_if(wanted, [&](const wire::ServerAddress& member) {
-    return std::ranges::any_of(links_, [&](const Link& link) {
-      if (!link.configured || link.server.id != member.id) return false;
-      if (link.server.address == member.address) return true;
-      return link.stands_for.empty() ? link.astray_since > now - kAstrayPatience
-                                     : link.stands_for == member.address;
-    });
+    return std::ranges::any_of(links_, [&](const Link& link) { return stands_in(now, link, member); });
   });
   // The list may be a hung server's. So it overrules no server of a later term, nor of its own unless it
   // leads.
@@ -190,8 +230,10 @@ void Servers::follow_membership(Instant now, wire::ConnectionId in_use) {
   std::erase_if(links_, [&](const Link& link) {
     const bool keep = link.configured || !is_sure || may_know_better(link) ||
                       (in_use && link.connection == in_use) || std::ranges::count(wanted, link.server) > 0;
-    if (!keep && link.connection) transport_.close(link.connection);
-    return !keep;
+    if (keep) return false;
+    if (link.connection) transport_.close(link.connection);
+    for (const wire::ConnectionId spare : link.spares) transport_.close(spare);
+    return true;
   });
   for (const wire::ServerAddress& member : wanted) {
     if (std::ranges::count(links_, member, &Link::server) == 0) links_.push_back({.server = member});

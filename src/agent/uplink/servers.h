@@ -31,8 +31,8 @@ class Servers {
   // Closes the connection and dials again. The server is passed over until it has answered on the new one.
   void redial(Instant now, wire::ConnectionId connection, const std::string& reason);
   void redial_stalest(Instant now);
-  // It leaves the connection `in_use` open.
-  Instant poll(Instant now, wire::ConnectionId in_use);
+  // It leaves the connection `in_use` open. In haste, dials that nothing answers overlap.
+  Instant poll(Instant now, wire::ConnectionId in_use, bool in_haste);
 
   // The best way to the newest leader that any server names.
   std::optional<Way> best_way() const;
@@ -50,7 +50,9 @@ class Servers {
     wire::ConnectionId connection;
     std::optional<wire::Directory> directory;  // From this connection.
     Instant since;                             // When it was dialled.
-    Instant dial_at;
+    // Dials that began after `connection`, while nothing had answered any. The first to be answered is kept.
+    std::vector<wire::ConnectionId> spares;
+    Instant dial_at;  // The next, or the next spare.
     Backoff backoff{20ms, 1s};
     bool failure_logged = false;
     bool refused = false;  // An attachment, since its last directory.
@@ -61,9 +63,12 @@ class Servers {
   };
 
   Link* find(wire::ConnectionId connection);
+  void dial(Instant now, Link& link);
+  void keep_answered_dial(Link& link);
   const wire::Directory* newest_directory() const;
   std::vector<wire::ServerAddress> members() const;
   bool is_in_step(const Link& link) const;
+  static bool stands_in(Instant now, const Link& link, const wire::ServerAddress& member);
   Instant review(Instant now, wire::ConnectionId in_use);
   void follow_membership(Instant now, wire::ConnectionId in_use);
 

@@ -12,6 +12,12 @@ namespace {
 constexpr Duration kPromptPings = 1s;
 // After a heartbeat. With the wait for that, under the two seconds that a silent loss may cost.
 constexpr Duration kSilence = 800ms;
+// TCP takes several round trips to open its window, or to mend a loss, and delivers nothing meanwhile.
+constexpr int kRoundTripsOfSilence = 4;
+constexpr Duration kLongestRoundTrip = 500ms;  // That a link may have.
+// Beyond this, a new connection takes so long that no ping can spare the time to wait for company.
+constexpr Duration kFarRoundTrip = 250ms;
+constexpr Duration kChoked = 2s;
 constexpr Duration kFirstBeatWait = 50ms;  // For what the clients are about to send again.
 constexpr Duration kDetourWait = 500ms;
 // The word of a new leader can be lost with a connection that broke silently.
@@ -65,6 +71,7 @@ void Uplink::on_message(Instant now, wire::ConnectionId connection, wire::Messag
     return;  // The tail of an earlier attachment.
   } else if (const auto* reply = std::get_if<wire::HeartbeatReply>(&message)) {
     if (const std::optional<Instant> end = pulse_->on_reply(now, *reply)) listener_.on_lease(*end);
+    round_trip_ = pulse_->round_trip();
   } else if (const auto* reroute = std::get_if<wire::Reroute>(&message)) {
     on_reroute(now, reroute->through);
   } else {
@@ -96,8 +103,8 @@ Instant Uplink::poll(Instant now) {
   company_ = Pulse::Company::none;
 
   const Instant next = !way_ ? attach_at_ : pulse_ ? pulse_->next_poll() : kNever;
-  return std::min(
-      {next, silence_deadline(), servers_.poll(now, way_ ? way_->connection : wire::ConnectionId{})});
+  const wire::ConnectionId in_use = way_ ? way_->connection : wire::ConnectionId{};
+  return std::min({next, silence_deadline(), servers_.poll(now, in_use, /*in_haste=*/!pulse_)});
 }
 
 void Uplink::leave(Instant now) {
@@ -125,7 +132,7 @@ void Uplink::attach(Instant now) {
     send(wire::Attach{++epoch_, way_->term == attached_term_ ? attached_epoch_ : wire::Epoch{}});
     attach_sent_ = now;
     lost_since_ = kNever;
-    return;
+    return listener_.on_attaching(now);
   }
   lost_since_ = std::min(lost_since_, now);
   if (now >= lost_since_ + kLeaderlessPatience) {
@@ -140,7 +147,8 @@ void Uplink::on_attached(Instant now) {
             way_->direct() ? "" : fmt::format(", through server {}", way_->through.value));
   attached_term_ = way_->term;
   attached_epoch_ = epoch_;
-  pulse_.emplace(saves_packets() ? now + kFirstBeatWait : now, random_());
+  round_trip_ = now - attach_sent_;
+  pulse_.emplace(saves_packets() ? now + kFirstBeatWait : now, round_trip_, random_());
   attach_backoff_.reset();
   ++counters_.attachments;
   counters_.attached = 1;
@@ -172,7 +180,7 @@ void Uplink::answer_recall(const wire::Recalled& answer) {
 }
 
 void Uplink::forward_ping(Instant now, wire::Ping ping) {
-  if (saves_packets() && now >= attach_sent_ + kPromptPings)
+  if (saves_packets() && pulse_ && now >= attach_sent_ + kPromptPings && round_trip_ < kFarRoundTrip)
     return outbox_.send(now, way_->connection, std::move(ping), wire::Patience::renewal);
   company_ = std::max(company_, Pulse::Company::pings);
   send(std::move(ping));
@@ -188,10 +196,12 @@ void Uplink::beat(Instant now) {
   send(*heartbeat);
 }
 
+bool Uplink::is_choked(Instant now) const { return pulse_->unanswered_since() <= now - kChoked; }
+
 Instant Uplink::silence_deadline() const {
   const Instant asked = pulse_ ? pulse_->unanswered_since() : way_ ? attach_sent_ : kNever;
   if (asked == kNever) return kNever;
-  return std::max({asked, heard_at_, outbox_.last_progress(way_->connection)}) + kSilence;
+  return std::max({asked, heard_at_, outbox_.last_progress(way_->connection)}) + kSilence + kRoundTripsOfSilence * std::min(round_trip_, kLongestRoundTrip);
 }
 
 }  // namespace larch::agent

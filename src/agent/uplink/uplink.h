@@ -16,6 +16,8 @@ class Uplink {
   class Listener {
    public:
     virtual ~Listener() = default;
+    // An Attach has left, and pings may follow it.
+    virtual void on_attaching(Instant now) = 0;
     virtual void on_attached(Instant now) = 0;
     // Nothing more of the attachment will arrive. Called before the server is told.
     virtual void on_detached() = 0;
@@ -38,10 +40,15 @@ class Uplink {
 
   const Servers& servers() const { return servers_; }
   bool attached() const { return pulse_.has_value(); }
+  bool takes_pings() const { return way_.has_value(); }
+  // These two only while it does.
+  size_t backlog() const { return outbox_.backlog(way_->connection); }
+  // A near leader with a packet budget gets it with the next packet, or within half a second.
+  void forward_ping(Instant now, wire::Ping ping);
   // Whether anything was sent since the last call. A heartbeat makes it so at least once a second.
   bool take_sent() { return std::exchange(sent_, false); }
 
-  // These four only while attached.
+  // The rest only while attached.
   void send(const wire::Message& message);
   // For what a client sent. A heartbeat that went along with a recall's answer would be in step with every
   // agent's.
@@ -49,11 +56,10 @@ class Uplink {
     company_ = Pulse::Company::call;
     send(message);
   }
-  // A leader with a packet budget gets it with the next packet, or within half a second.
   bool should_end_lease(Instant now);  // Call at each recall.
   void answer_recall(const wire::Recalled& answer);
-  void forward_ping(Instant now, wire::Ping ping);
-  size_t backlog() const { return outbox_.backlog(way_->connection); }
+  // Whether the link is so far behind that a heartbeat takes longer than on the worst that is allowed.
+  bool is_choked(Instant now) const;
 
  private:
   bool saves_packets() const { return outbox_.budget() != 0; }
@@ -84,6 +90,7 @@ class Uplink {
   Pulse::Company company_ = Pulse::Company::none;  // Since the last poll.
   uint64_t hits_reported_ = 0;
   Instant heard_at_;
+  Duration round_trip_{};  // To the leader, when last measured.
 };
 
 }  // namespace larch::agent

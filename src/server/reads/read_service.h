@@ -12,8 +12,9 @@
 
 namespace larch::server {
 
-// A leader's reads. They skip the log: each runs on the store, and is answered only if afterwards this
-// server still holds its lease, and the session its own.
+// A leader's reads. They skip the log: each runs on the store, and is answered only once this server's lease
+// reaches beyond the moment when it had run, and if the session still holds its own. So a leader whose leases
+// have all ended by the time that it hears of them answers too, only later.
 class ReadService {
  public:
   struct Parts {
@@ -43,6 +44,7 @@ class ReadService {
   struct Finished {
     ReadJobPtr job;
     Index awaited;
+    Instant seen_at = kNever;  // By the first poll after it had run.
   };
 
   struct Parked {
@@ -57,6 +59,7 @@ class ReadService {
 
   bool could_miss_told_write(const wire::Reads& reads) const;
   void line_up(ReadJobPtr job);
+  bool is_confirmed(const Finished& finished) const;
   void answer_finished(Instant now, Index applied);
   void start_jobs();
   bool is_large_and_out_of_turn(const ReadJob& job) const;

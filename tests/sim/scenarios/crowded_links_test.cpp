@@ -61,6 +61,27 @@ class CrowdedLinks : public Scenario {
     EXPECT_TRUE(call(*holder, Get{Key::of("P", 7)}).ok());
   }
 
+  // The link is long and fast, and thins between one burst and the next.
+  void thin_between_bursts(size_t programs, size_t bytes, uint64_t bits_per_second) {
+    while (crowd.size() < programs) crowd.push_back(&open(0));
+    thin(agent(0), {1000 * kMegabit, 20ms});
+    run(1s);
+    for (int burst = 0; burst < 3; ++burst) {
+      each_sets(bytes);
+      expect_all_done_within(10s);
+    }
+    thin(agent(0), {bits_per_second, 20ms});
+    each_sets(bytes);
+  }
+  void pass_the_lead_and_take_it_back() {
+    for (ServerProcess* next : {&follower(), &leader()}) {
+      ServerProcess& old = leader();
+      old.post([&old, next] { old.core().transfer_leadership(old.now(), next->id()); });
+      ASSERT_TRUE(run_until([&] { return world().leader() == next; }, 5s));
+      run(500ms);
+    }
+  }
+
   // Forty sessions each get a short name from a chart of 150 KB.
   void expect_names_and_a_write_to_pass_the_charts() {
     Caller& writer = open(1);
@@ -92,6 +113,56 @@ TEST_P(CrowdedLinks, RenewalsPassABurstOfSmallWrites) {
   each_sets(8000);
   expect_all_done_within(25s);
   EXPECT_EQ(agent(0).counters().attachments, 1);
+}
+
+TEST_P(CrowdedLinks, RenewalsPassSmallWritesOnALinkThatHasJustThinned) {
+  begin_with(0);
+  thin_between_bursts(250, 8000, kMegabit);
+  expect_all_done_within(25s);
+}
+
+TEST_P(CrowdedLinks, AProgramLeavesAnAgentWhoseLinkIsTooThinForItsRenewals) {
+  begin_with(0, with_two_agents_each());
+  thin_between_bursts(250, 1000, kMegabit / 10);
+  expect_all_done_within(15s);
+}
+
+TEST_P(CrowdedLinks, AFarLinkThatStallsAsTcpRecoversIsNotTakenForDead) {
+  begin_with(250);
+  thin(agent(0), {kMegabit, 245ms});
+  run(3s);
+  each_sets(8000);
+  for (int loss = 0; loss < 4; ++loss, run(3s)) {
+    world().network().cut(agent(0), leader());
+    run(1s);
+    world().network().mend(agent(0), leader());
+  }
+  expect_all_done_within(25s);
+  EXPECT_EQ(agent(0).counters().silences, 0);
+}
+
+TEST_P(CrowdedLinks, ANewAttachmentWaitsForNoCallsOfAnOldOne) {
+  begin_with(0);
+  while (crowd.size() < 250) crowd.push_back(&open(0));
+  run(1s);
+  thin(agent(0), {kMegabit, 5ms});
+  each_sets(8000);
+  run(1s);
+  pass_the_lead_and_take_it_back();
+  expect_all_done_within(25s);
+}
+
+TEST_P(CrowdedLinks, ANewAttachmentWaitsForNoAnswersOfAnOldOne) {
+  sim::Setup setup = quiet();
+  setup.agent.cache_bytes = 0;
+  begin_with(250, setup);
+  each_sets(7000);
+  expect_all_done_within(5s);
+  thin(agent(0), {kMegabit, 5ms});
+  each_starts([](int each) { return Get{Key::of("Note", each)}; });
+  run(1s);
+  pass_the_lead_and_take_it_back();
+  expect_all_done_within(20s);
 }
 
 TEST_P(CrowdedLinks, RenewalsPassTheWritesThatAFollowerRelays) {

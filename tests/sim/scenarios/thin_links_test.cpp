@@ -162,6 +162,16 @@ TEST_P(ThinLinks, ServersThatAreAllTooFarApartStillWriteAndChangeLeaderEverMoreR
   EXPECT_LT(terms, 16);
 }
 
+TEST_P(ThinLinks, ServersThatAreAllTooFarApartForALeaseAnswerReads) {
+  Caller& reader = open(1);
+  for (ServerProcess& server : world().servers()) shape_from_servers(server, {.delay = 150ms});
+  run(3s);
+  for (int dose = 1; dose <= 10; ++dose) {
+    ASSERT_TRUE(await(start(*worker, Set{large, std::to_string(dose)}), 20s).ok());
+    ASSERT_EQ(await(start(reader, Get{large}), 10s).value, std::to_string(dose));
+  }
+}
+
 TEST_P(ThinLinks, ALeaderThatCanHoldItsLeaseFromAfarStays) {
   shape_from_servers(leader(), {.delay = 75ms});
   for (int round = 0; round < 10; ++round) edit();

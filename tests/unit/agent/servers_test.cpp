@@ -13,7 +13,7 @@ class AgentsServers : public testing::Test {
 
   void run(Duration span) {
     const Instant end = now_ + span;
-    for (Instant due = servers_.poll(now_, {}); due <= end; due = servers_.poll(now_, {}))
+    for (Instant due = servers_.poll(now_, {}, in_haste_); due <= end; due = servers_.poll(now_, {}, in_haste_))
       now_ = std::max(now_, due);
     now_ = end;
   }
@@ -30,6 +30,7 @@ class AgentsServers : public testing::Test {
 
   std::vector<wire::ServerAddress> members_{{{1}, "one:1"}, {{2}, "two:1"}, {{3}, "three:1"}};
   Instant now_{1000s};
+  bool in_haste_ = false;
   ScriptedTransport transport_;
   Servers servers_{transport_, members_, 1};
 };
@@ -50,11 +51,43 @@ TEST_F(AgentsServers, AMemberThatMovedBeforeTheAgentStartedIsDialledToo) {
 }
 
 TEST_F(AgentsServers, AnotherAddressForTheSameMemberIsKeptThroughAnOutage) {
-  members_[1].address = "inside:1";
+  members_[1].address = "10.0.0.2:1";
   all_follow_the_first();
   servers_.on_close(now_, at("two:1"), "reset");
   run(60s);
+  EXPECT_FALSE(transport_.dialled.contains("10.0.0.2:1"));
+}
+
+TEST_F(AgentsServers, AMembersNameIsDialledWhileAnotherAddressForItLeadsNowhere) {
+  members_[1].address = "inside:1";
+  all_follow_the_first();
+  run(60s);
   EXPECT_FALSE(transport_.dialled.contains("inside:1"));
+  servers_.on_close(now_, at("two:1"), "reset");
+  run(5s);
+  ASSERT_TRUE(transport_.dialled.contains("inside:1"));
+  tell("inside:1", 2, 2, 2);
+  EXPECT_EQ(servers_.best_way().value_or(Way{}).connection, at("inside:1"));
+
+  tell("two:1", 2, 2, 2);
+  EXPECT_TRUE(transport_.closed.contains(at("inside:1")));
+}
+
+TEST_F(AgentsServers, InHasteDialsOverlapUntilOneIsAnswered) {
+  all_follow_the_first();
+  transport_.unreachable = {"two:1"};
+  servers_.on_close(now_, at("two:1"), "reset");
+  run(1s);
+  EXPECT_EQ(transport_.unanswered.size(), 1);
+  in_haste_ = true;
+  run(500ms);
+  EXPECT_EQ(transport_.unanswered.size(), 4);
+
+  transport_.unreachable = {};
+  run(1s);
+  EXPECT_EQ(transport_.closed, transport_.unanswered);
+  tell("two:1", 2, 2, 2);
+  EXPECT_EQ(servers_.best_way().value_or(Way{}).connection, at("two:1"));
 }
 
 TEST_F(AgentsServers, AProcessThatWasLeftBehindIsNotTakenForTheLeader) {

@@ -40,6 +40,7 @@ class Recalls : public testing::Test, wire::Transport {
   size_t backlog(wire::ConnectionId /*connection*/) const override { return 0; }
   const wire::Peer* peer(wire::ConnectionId /*connection*/) const override { return nullptr; }
   bool is_congested(wire::ConnectionId /*connection*/) const override { return false; }
+  std::optional<Duration> dial_trip(wire::ConnectionId /*connection*/) const override { return {}; }
   Instant last_progress(wire::ConnectionId /*connection*/) const override { return {}; }
   void close(wire::ConnectionId /*connection*/) override {}
 };

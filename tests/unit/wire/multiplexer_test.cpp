@@ -69,6 +69,22 @@ class MultiplexerTest : public testing::Test {
     return longest;
   }
 
+  // The link is long and fast, and full of messages small and large. Returns how long a ping takes.
+  Duration renewal_after_a_fall_to(uint64_t thinnest) {
+    bits_per_second = 2'000'000'000;
+    round_trip = 100ms;
+    for (uint64_t number = 1; number <= 80; ++number) send(write_by(0, number, 1 << 20));
+    for (uint64_t number = 1; number <= 8000; ++number) send(write_by(1, number, 8000));
+    run(1200ms);
+    bits_per_second = thinnest;
+    run(100ms);
+    const Instant sent = now;
+    send(Ping{});
+    const auto is_ping = [](const Arrival& each) { return std::holds_alternative<Ping>(each.message); };
+    for (; std::ranges::none_of(arrivals, is_ping) && now < sent + 10s; run(10ms)) arrivals.clear();
+    return now - sent;
+  }
+
   std::vector<size_t> kinds_in_order_of_arrival(const std::vector<Message>& messages) {
     for (const Message& message : messages) send(message);
     run(2s);
@@ -149,9 +165,25 @@ TEST_F(MultiplexerTest, SmallMessagesFillALinkThatIsLongAndFast) {
   EXPECT_EQ(arrivals.size(), 10'000);
 }
 
-TEST_F(MultiplexerTest, NothingCrossesTheEndOfAnAttachment) {
-  EXPECT_THAT(kinds_in_order_of_arrival({write_by(1, 1, 100'000), Detached{}, Attach{}, Heartbeat{}}),
-              ElementsAre(kind<Request>(), kind<Detached>(), kind<Attach>(), kind<Heartbeat>()));
+TEST_F(MultiplexerTest, RenewalsTakeAboutHalfALeaseOnAnAgentsFastLinkThatFallsToItsThinnest) {
+  send(Directory{});
+  EXPECT_LT(renewal_after_a_fall_to(1'000'000), 5700ms);
+}
+
+TEST_F(MultiplexerTest, SoTheyDoOnALinkThatRelaysAgents) {
+  send(Relayed{});
+  EXPECT_LT(renewal_after_a_fall_to(10'000'000), 5700ms);
+}
+
+TEST_F(MultiplexerTest, WhatWaitsAtTheEndOfAnAttachmentIsDroppedButForRenewals) {
+  send(write_by(1, 1, 100'000));
+  send(write_by(1, 2, 10));
+  run(10ms);
+  EXPECT_THAT(kinds_in_order_of_arrival({Ping{.sessions = std::vector<Credentials>(5000)}, Directory{}, Detached{},
+                                         Attach{}, Heartbeat{}, write_by(1, 1, 100'000)}),
+              ElementsAre(kind<Ping>(), kind<Directory>(), kind<Detached>(), kind<Attach>(), kind<Heartbeat>(),
+                          kind<Request>()));
+  EXPECT_EQ(sender.waiting_bytes(), 0);
 }
 
 TEST_F(MultiplexerTest, OnAnyLinkALargeMessageTakesUnderTwiceItsTimeAndDelaysOthersLittle) {

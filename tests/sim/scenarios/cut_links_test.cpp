@@ -1,16 +1,16 @@
 #include "sim/scenarios/scenario.h"
-#include "support/known_issue.h"
 
 namespace larch::sim {
 namespace {
 
-class KnownLinkIssues : public Scenario {
+class CutLinks : public Scenario {
  protected:
   // Each agent has one idle holder, and is cut off at another moment of the second between two pings.
-  size_t sessions_lost_in_a_cut(Duration cut, Duration round_trip) {
+  size_t sessions_lost_in_a_cut(Duration cut, Duration round_trip, uint32_t packet_budget = 0) {
     constexpr size_t kAgents = 20;
     sim::Setup setup = quiet();
     setup.agents = kAgents;
+    setup.server.packet_budget = packet_budget;
     begin(setup);
     std::vector<Caller*> holders;
     for (size_t each = 0; each < kAgents; ++each) {
@@ -37,16 +37,17 @@ class KnownLinkIssues : public Scenario {
                                  [&](Caller* holder) { return !call(*holder, Get{Key::of("P")}).ok(); });
   }
 };
-INSTANTIATE_TEST_SUITE_P(Seeds, KnownLinkIssues, one_seed());
+INSTANTIATE_TEST_SUITE_P(Seeds, CutLinks, some_seeds());
 
-TEST_P(KnownLinkIssues, ANearAgentsSessionsOutliveACutOfUnderSevenSeconds) {
+TEST_P(CutLinks, ANearAgentsSessionsOutliveACutOfUnderSevenSeconds) {
   EXPECT_EQ(sessions_lost_in_a_cut(6970ms, 10ms), 0);
 }
 
-TEST_P(KnownLinkIssues, AFarAgentsSessionsOutliveACutOfUnderSevenSeconds) {
-  EXPECT_KNOWN_ISSUE(sessions_lost_in_a_cut(6970ms, 495ms) == 0,
-                     "a new connection takes four and a half round trips to bring a ping");
+TEST_P(CutLinks, AFarAgentsSessionsOutliveACutOfUnderSevenSeconds) {
+  EXPECT_EQ(sessions_lost_in_a_cut(6970ms, 495ms), 0);
 }
+
+TEST_P(CutLinks, TheyDoSoUnderAPacketBudgetToo) { EXPECT_EQ(sessions_lost_in_a_cut(6970ms, 495ms, 20'000), 0); }
 
 }  // namespace
 }  // namespace larch::sim
