@@ -36,7 +36,7 @@ typedef enum larch_status {
   LARCH_EXPIRED = 9, /* The session's lease ran out, or it was closed. Its locks are gone. */
   LARCH_UNKNOWN_SESSION = 10,
   LARCH_VIEW_LOST = 11,      /* The instant that a walk was reading is no longer kept. */
-  LARCH_UNAVAILABLE = 12,    /* The time ran out, and the request did not apply. Safe to retry. */
+  LARCH_UNAVAILABLE = 12,    /* The time ran out, or the disks are full. It did not apply, so retry. */
   LARCH_OUTCOME_UNKNOWN = 13 /* The time ran out, and the request may have applied or may yet. */
 } larch_status;
 
@@ -155,7 +155,7 @@ larch_call* larch_commit(larch_session* block);
 
 typedef enum larch_lock_mode { LARCH_EXCLUSIVE, LARCH_SHARED } larch_lock_mode;
 
-/* Locks all of the names or none. larch_number: a fencing number, which rises with each grant.
+/* Locks all of the names or none. larch_number: a fencing number, above any earlier holder's.
  * larch_flag: the last holder's session expired, so its work may be half done. */
 larch_call* larch_lock(larch_session* session, const larch_ref* names, size_t count, larch_lock_mode mode,
                        int64_t timeout_ms);
@@ -175,8 +175,7 @@ void larch_cancel(larch_session* session, const larch_call* lock); /* The same, 
 /* A handle on the same session, to be freed with larch_session_free(). On it, a set, kill or unlock is mostly
  * answered at once, and then LARCH_OK means only that it was accepted. Tell nobody of it before a barrier. */
 larch_session* larch_deferring(larch_session* session);
-/* The same, and its cached reads in these globals need not wait for those writes. `globals` is names
- * separated by commas, or "*". If one is no name it returns null, and larch_open_error() says why. */
+/* The same. `globals` is ignored: a read always waits for the writes before it. */
 larch_session* larch_deferring_with_passing_reads(larch_session* session, const char* globals);
 /* LARCH_OK once every write made so far on such handles is on two disks, but for those whose failure has been
  * read from their calls, and groups whose conditions failed. Give it the deferring handle, and it reports

@@ -3,6 +3,7 @@
 #include <cstdio>
 
 #include "cli/subcommand.h"
+#include "client/async_client.h"
 #include "gtm/setup/directory.h"
 
 namespace larch::cli {
@@ -37,7 +38,10 @@ void add(CLI::App& larch) {
   CLI::Option* agent =
       way->add_option("--agent", settings.agent, "Its socket. The session then runs inside each M process")
           ->type_name("SOCKET")
-          ->check([](const std::string& path) { return path.empty() ? "the path is empty" : ""; });
+          ->check([](const std::string& path) {
+            if (path.empty()) return "the path is empty";
+            return sockets_in(path) == std::vector{path} ? "" : "it takes one socket, and not a list";
+          });
   way->add_option("--gnp", options->port, "The port given to `larch agent --gnp`")
       ->type_name("PORT")
       ->check(CLI::Range(1, 65535));
@@ -55,14 +59,13 @@ void add(CLI::App& larch) {
       ->add_flag("--ignore-transactions", settings.ignore_transactions,
                  "Apply updates after TSTART at once, with no isolation and no rollback")
       ->needs(agent);
-  CLI::Option* defer =
-      command
-          ->add_flag("--defer-writes", settings.defer_writes,
-                     "Run ahead of each write until the next output; makes the local globals private")
-          ->needs(agent);
-  add_names(*command, "--passing-reads", settings.passing_reads,
-            "The globals in which cached reads may pass deferred writes, or * for all")
-      ->needs(defer);
+  command
+      ->add_flag("--defer-writes", settings.defer_writes,
+                 "Run ahead of each write until the next output; makes the local globals private")
+      ->needs(agent);
+  command->add_option("--passing-reads", "Ignored: a read always waits for the writes before it")
+      ->type_name("NAMES")
+      ->multi_option_policy(CLI::MultiOptionPolicy::TakeAll);
   command->add_option("--gtm-dist", options->gtm_dist, "The folder of `mumps`; by default, Debian's")
       ->type_name("DIR")
       ->envname("gtm_dist");
