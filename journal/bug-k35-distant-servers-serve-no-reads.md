@@ -1,14 +1,15 @@
-# Servers that are all far apart serve no reads
+# Servers that were all far apart served no reads
 
-**Open.** **Found by** the developers, in their work on [bad links](bad-links.md#a-distant-leader).
+**Found by** the developers, in their work on [bad links](bad-links.md#a-distant-leader).
 
-**How it shows.** With round trips of about 300 ms between all servers, writes go on, but no read is answered until the links improve. Nothing is lost or stale.
-The brief allows delays in overload and failover. This is neither, and a quorum is in touch, so we count it as a bug.
+**How it showed.** With round trips of about 300 ms between all servers, writes went on, but no read was answered until the links improved. Nothing was lost or stale.
 
-**Cause.** A read needs the leader's lease, which is counted from when a heartbeat was sent. It has run out by the time that the answer is back.
+**Cause.** A read was answered only while the leader's lease ran. That is counted from when a heartbeat was sent, and had run out by the time that the answer was back.
 
-**Test.** `KnownIssuesOfDistance.ServersThatAreAll300MsApartAnswerReads`, an expected failure.
+**Fix.** A read need only have *run* before the lease's end, since no later leader can have been elected by then. So the leader notes when each had run, and answers once the lease has reached past that. With a running lease this is the old rule.
 
-**How it could be fixed.** A leader with no lease notes its commit index as a read arrives, and answers once a quorum has acknowledged a heartbeat that was sent after that. The read must still wait for what is in escrow,
-and must grant no cache lease. A leader would then give way for want of a lease only if another could hold one. That is a second path for reads through Raft, the leader and the agents, and was not tried.
-A longer lease would only move the limit, and slow every failover.
+**Wrong guess.** We had twice put this off as a second path for reads, with a round of messages of its own. The heartbeats are that round.
+
+**Test.** `ThinLinks.ServersThatAreAllTooFarApartForALeaseAnswerReads`.
+
+**Cost.** None on links within the limits. Beyond them caches still get no lease, and leaders still give way, in the end about once a minute each.

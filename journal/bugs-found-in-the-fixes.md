@@ -7,10 +7,6 @@ No fix has been tried for these. The causes are the finders', mostly from readin
 | Membership | A third forcing reuses a term, and a returning server undoes a write | For 11.5 days `term_beyond_reach` takes the highest term plus a million, and not the clock. Let the clock always choose the remainder. |
 | | *New:* no leader if the forced one is lost during a catch-up | A forcing ends as soon as there is a leader. Keep it, on disk, until a quorum is verified. |
 | | A session whose write a forcing lost is deaf, and keeps its locks | Probably a gap in its request numbers. End such sessions. |
-| | An agent doesn't follow a moved name if its file has a numeric address | `stands_for` ties the member's name to the configured address for good. |
-| Links | A far, thin link is taken for a dead one | The agent's limit on silence is a fixed 800 ms. |
-| | *New:* a link that falls to 1 Mbit/s starves pings, and the client stays with that agent | The allowance has let out 2 MB at the old pace, and `Alive` renews the client's patience without bound. |
-| | A new attachment waits behind the old one's calls | `Attach` and `Detached` drain the whole queue first. |
 | M | *New:* `MERGE` misses `$ZMAXTPTIME`, and can drop an interrupt | The guard removes the engine's look for any pending event, and a `$ZTIMEOUT` that is cancelled on that line takes the others along. |
 | | An interrupt reruns a `LOCK` of a local name | A wait for Larch holds it back until the engine's own wait. |
 | | Repeated names beside other regions' are miscounted, or (*new*) refused | The count is compared for the whole list. |

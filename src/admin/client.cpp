@@ -73,7 +73,8 @@ class Client::Caller final : public wire::Endpoint {
   };
   using Calls = std::vector<std::shared_ptr<Call>>;
 
-  explicit Caller(std::shared_ptr<net::Tls> tls) : network_(loop_, {.tls = std::move(tls)}) {
+  Caller(std::shared_ptr<net::Tls> tls, net::LookUp look_up)
+      : network_(loop_, {.tls = std::move(tls), .look_up = std::move(look_up)}) {
     network_.serve(*this);
   }
 
@@ -190,8 +191,8 @@ class Client::Caller final : public wire::Endpoint {
 Client::Client(std::vector<wire::ServerAddress> servers, const net::TlsFiles& files)
     : Client(std::move(servers), std::make_shared<net::Tls>(files)) {}
 
-Client::Client(std::vector<wire::ServerAddress> servers, std::shared_ptr<net::Tls> tls)
-    : servers_(std::move(servers)), caller_(std::make_unique<Caller>(std::move(tls))) {}
+Client::Client(std::vector<wire::ServerAddress> servers, std::shared_ptr<net::Tls> tls, net::LookUp look_up)
+    : servers_(std::move(servers)), caller_(std::make_unique<Caller>(std::move(tls), std::move(look_up))) {}
 
 Client::Client(const config::Config& config) : Client(config.addresses(), config.admin_tls()) {}
 

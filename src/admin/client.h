@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "config/config.h"
+#include "net/address.h"
 
 namespace larch::admin {
 
@@ -36,7 +37,8 @@ class Client {
  public:
   Client(std::vector<wire::ServerAddress> servers, const net::TlsFiles& files);
   // For a process that is running already, and may have kept its certificate in spite of the files.
-  Client(std::vector<wire::ServerAddress> servers, std::shared_ptr<net::Tls> tls);
+  Client(std::vector<wire::ServerAddress> servers, std::shared_ptr<net::Tls> tls,
+         net::LookUp look_up = net::ask_the_system);
   // With the admin certificate.
   explicit Client(const config::Config& config);
   ~Client();

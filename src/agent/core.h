@@ -20,9 +20,9 @@ struct Options {
   bool clients_spin = false;       // Else one that is woken ahead of its reply would only sleep again.
 };
 
-// The logic of an agent: it carries all its clients on one attachment to the leader. It queues no calls of its
-// own. Without an attachment it drops what clients send, and with each new one it has them send it again. Only
-// pings go ahead, right behind the Attach.
+// The logic of an agent: it carries all its clients on one attachment to the leader. It queues no calls of
+// its own. Without an attachment it drops what clients send, and with each new one it has them send it again.
+// Only pings go ahead, right behind the Attach.
 class Core final : public wire::Endpoint, private Uplink::Listener {
  public:
   Core(wire::Transport& transport, const Options& options);

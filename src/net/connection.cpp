@@ -80,7 +80,8 @@ void Connection::connect(const std::vector<SocketAddress>& addresses) {
   const Duration head_starts = Race::kHeadStart * (std::ssize(addresses) - 1);
   set_deadline(local_ ? options_.handshake_timeout : options_.connect_timeout + head_starts,
                "connecting timed out");
-  const auto on_done = [this, began = BootClock::now()](asio::error_code error, Socket& winner, const SocketAddress& address) {
+  const auto on_done = [this, began = BootClock::now()](asio::error_code error, Socket& winner,
+                                                        const SocketAddress& address) {
     const auto self = shared_from_this();
     race_.reset();
     if (error) return fail(error.message());

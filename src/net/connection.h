@@ -131,7 +131,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   const wire::ConnectionId id_;
   Socket socket_;
   asio::steady_timer deadline_;
-  std::shared_ptr<Race> race_;            // While connecting.
+  std::shared_ptr<Race> race_;  // While connecting.
   std::optional<Duration> dial_trip_;
   std::string name_;                      // What was dialled,
   std::optional<SocketAddress> reached_;  // and which of its addresses answered.

@@ -10,8 +10,8 @@ namespace larch::wire {
 // docs/wire-format.md says why no protocol needs more.
 struct Lane {
   enum class Kind {
-    common,   // Also for all that touches an agent's ranges or their lease.
-    session,  // Its calls, and the answers to its reads.
+    common,    // Also for all that touches an agent's ranges or their lease.
+    session,   // Its calls, and the answers to its reads.
     renewals,  // And a server's word of who leads.
     log,
     channel,        // One relayed attachment,

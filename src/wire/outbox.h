@@ -43,7 +43,9 @@ class Outbox final : public Transport {
   size_t backlog(ConnectionId connection) const override;
   bool is_congested(ConnectionId connection) const override { return network_.is_congested(connection); }
   const Peer* peer(ConnectionId connection) const override { return network_.peer(connection); }
-  std::optional<Duration> dial_trip(ConnectionId connection) const override { return network_.dial_trip(connection); }
+  std::optional<Duration> dial_trip(ConnectionId connection) const override {
+    return network_.dial_trip(connection);
+  }
   Instant last_progress(ConnectionId connection) const override { return network_.last_progress(connection); }
   void close(ConnectionId connection) override;
 

@@ -23,8 +23,12 @@ wire::ConnectionId Network::dial(Process& from, const std::string& address) {
   const wire::ConnectionId near{ends_.size() + 1};
   const bool local = from.role() == wire::Role::local;
   const wire::Multiplexer fresh(weather_.piece_bytes);
-  ends_.push_back(
-      {.owner = &from, .peer = near + 1, .state = State::dialling, .local = local, .multiplexer = fresh, .dialled = timeline_.now()});
+  ends_.push_back({.owner = &from,
+                   .peer = near + 1,
+                   .state = State::dialling,
+                   .local = local,
+                   .multiplexer = fresh,
+                   .dialled = timeline_.now()});
   ends_.push_back({.owner = listeners_.at(address), .peer = near, .local = local, .multiplexer = fresh});
   emit(near, Kind::syn);
   from.after(kConnectTimeout, [this, near] {

@@ -42,7 +42,9 @@ class Process : public wire::Transport {
     return network_.is_congested(connection);
   }
   const wire::Peer* peer(wire::ConnectionId connection) const override { return network_.peer(connection); }
-  std::optional<Duration> dial_trip(wire::ConnectionId connection) const override { return network_.dial_trip(connection); }
+  std::optional<Duration> dial_trip(wire::ConnectionId connection) const override {
+    return network_.dial_trip(connection);
+  }
   Instant last_progress(wire::ConnectionId connection) const override {
     return network_.last_progress(connection);
   }

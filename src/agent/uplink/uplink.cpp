@@ -201,7 +201,8 @@ bool Uplink::is_choked(Instant now) const { return pulse_->unanswered_since() <=
 Instant Uplink::silence_deadline() const {
   const Instant asked = pulse_ ? pulse_->unanswered_since() : way_ ? attach_sent_ : kNever;
   if (asked == kNever) return kNever;
-  return std::max({asked, heard_at_, outbox_.last_progress(way_->connection)}) + kSilence + kRoundTripsOfSilence * std::min(round_trip_, kLongestRoundTrip);
+  return std::max({asked, heard_at_, outbox_.last_progress(way_->connection)}) + kSilence +
+         kRoundTripsOfSilence * std::min(round_trip_, kLongestRoundTrip);
 }
 
 }  // namespace larch::agent

@@ -127,14 +127,16 @@ void ReadService::poll(Instant now, Index applied) {
   }
 }
 
-// No later leader had been elected when it ran, so it has missed no write that was acknowledged before it began.
+// No later leader had been elected when it ran, so it has missed no write that was acknowledged before it
+// began.
 bool ReadService::is_confirmed(const Finished& finished) const {
   return finished.seen_at < parts_.raft.lease_until() || planted(Bug::read_when_deposed);
 }
 
 void ReadService::answer_finished(Instant now, Index applied) {
   size_t sent = 0;
-  for (; !finished_.empty() && finished_.front().awaited <= applied && is_confirmed(finished_.front()); finished_.pop_front()) {
+  for (; !finished_.empty() && finished_.front().awaited <= applied && is_confirmed(finished_.front());
+       finished_.pop_front()) {
     const bool window_full = window_bytes_ + sent >= parts_.options.answer_window;
     ReadJob& job = *finished_.front().job;
     if (is_large_and_out_of_turn(job) && (window_full || !pages_.is_clear(job.attachment))) {

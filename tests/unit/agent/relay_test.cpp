@@ -29,6 +29,20 @@ TEST_F(Relay, DropsWhatAClientSentBeforeItSawTheResend) {
   EXPECT_THAT(sent<wire::Request>(uplink_), SizeIs(1));
 }
 
+TEST_F(Relay, SendsOnlyARecentPingBehindAnAttach) {
+  const wire::ConnectionId hung = add_client();
+  for (const uint64_t id : {2, 3, 1}) tell(id, 2, 0);
+  receive(server(1), wire::Detached{epoch_});
+  receive(hung, wire::Ping{.tag = {1}});
+  run(1500ms);
+  receive(client_, wire::Ping{.tag = {2}});
+  run(500ms);
+  tell(2, 3, 2);
+  receive(client_, wire::Ping{.tag = {3}});
+  const auto tag = [](uint64_t value) { return testing::Field(&wire::Ping::tag, wire::PingId{value}); };
+  EXPECT_THAT(sent<wire::Ping>(server(2)), testing::ElementsAre(tag(2), tag(3)));
+}
+
 TEST_F(Relay, GoesRoundASilentLeaderAndComesBack) {
   const wire::ConnectionId silent = server(1);
   run(1s);

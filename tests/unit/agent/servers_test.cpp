@@ -13,7 +13,8 @@ class AgentsServers : public testing::Test {
 
   void run(Duration span) {
     const Instant end = now_ + span;
-    for (Instant due = servers_.poll(now_, {}, in_haste_); due <= end; due = servers_.poll(now_, {}, in_haste_))
+    for (Instant due = servers_.poll(now_, {}, in_haste_); due <= end;
+         due = servers_.poll(now_, {}, in_haste_))
       now_ = std::max(now_, due);
     now_ = end;
   }

@@ -1,6 +1,3 @@
-#include <netinet/in.h>
-#include <sys/socket.h>
-
 #include <atomic>
 #include <future>
 
@@ -11,28 +8,6 @@ namespace {
 
 using testing::HasSubstr;
 using wire::Role;
-
-// A loopback port whose connections nobody accepts.
-class DeafPort {
- public:
-  // Once its queue is full, the kernel doesn't even answer.
-  explicit DeafPort(bool is_full) {
-    sockaddr_in address{.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
-    auto* generic = reinterpret_cast<sockaddr*>(&address);
-    socklen_t size = sizeof address;
-    EXPECT_EQ(bind(listener_.get(), generic, size), 0);
-    EXPECT_EQ(::listen(listener_.get(), is_full ? 0 : 8), 0);
-    EXPECT_EQ(getsockname(listener_.get(), generic, &size), 0);
-    EXPECT_TRUE(!is_full || ::connect(filler_.get(), generic, size) == 0);
-    where = {"127.0.0.1", ntohs(address.sin_port)};
-  }
-
-  HostPort where;
-
- private:
-  Descriptor listener_{socket(AF_INET, SOCK_STREAM, 0)};
-  Descriptor filler_{socket(AF_INET, SOCK_STREAM, 0)};
-};
 
 class Dialling : public NetworkFixture {
  protected:

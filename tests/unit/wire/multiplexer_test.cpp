@@ -179,10 +179,10 @@ TEST_F(MultiplexerTest, WhatWaitsAtTheEndOfAnAttachmentIsDroppedButForRenewals) 
   send(write_by(1, 1, 100'000));
   send(write_by(1, 2, 10));
   run(10ms);
-  EXPECT_THAT(kinds_in_order_of_arrival({Ping{.sessions = std::vector<Credentials>(5000)}, Directory{}, Detached{},
-                                         Attach{}, Heartbeat{}, write_by(1, 1, 100'000)}),
-              ElementsAre(kind<Ping>(), kind<Directory>(), kind<Detached>(), kind<Attach>(), kind<Heartbeat>(),
-                          kind<Request>()));
+  EXPECT_THAT(kinds_in_order_of_arrival({Ping{.sessions = std::vector<Credentials>(5000)}, Directory{},
+                                         Detached{}, Attach{}, Heartbeat{}, write_by(1, 1, 100'000)}),
+              ElementsAre(kind<Ping>(), kind<Directory>(), kind<Detached>(), kind<Attach>(),
+                          kind<Heartbeat>(), kind<Request>()));
   EXPECT_EQ(sender.waiting_bytes(), 0);
 }
 
