@@ -10,4 +10,7 @@
 
 **Test.** `CrowdedLinks.AFarLinkThatStallsAsTcpRecoversIsNotTakenForDead`. The simulator loses no packets, so short cuts stand for the losses.
 
+**What remains.** With 20,000-byte values at 350 to 500 ms, a router's buffer of 100 ms and BBR, a burst took up to four times its time on the wire. In 3 of 6 such runs
+Linux also ended the moving connection once, by `TCP_USER_TIMEOUT`, and the agent attached again in half a second. No call failed, and no session expired.
+
 **Cost.** An agent 500 ms away takes 2.8 s to give up on a silent leader, unless another server names a new one first. At 2 ms it takes 8 ms longer.

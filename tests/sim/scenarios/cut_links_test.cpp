@@ -6,11 +6,9 @@ namespace {
 class CutLinks : public Scenario {
  protected:
   // Each agent has one idle holder, and is cut off at another moment of the second between two pings.
-  size_t sessions_lost_in_a_cut(Duration cut, Duration round_trip, uint32_t packet_budget = 0) {
+  size_t sessions_lost_in_a_cut(Duration cut, Duration round_trip, sim::Setup setup = quiet()) {
     constexpr size_t kAgents = 20;
-    sim::Setup setup = quiet();
     setup.agents = kAgents;
-    setup.server.packet_budget = packet_budget;
     begin(setup);
     std::vector<Caller*> holders;
     for (size_t each = 0; each < kAgents; ++each) {
@@ -47,7 +45,17 @@ TEST_P(CutLinks, AFarAgentsSessionsOutliveACutOfUnderSevenSeconds) {
   EXPECT_EQ(sessions_lost_in_a_cut(6970ms, 495ms), 0);
 }
 
-TEST_P(CutLinks, TheyDoSoUnderAPacketBudgetToo) { EXPECT_EQ(sessions_lost_in_a_cut(6970ms, 495ms, 20'000), 0); }
+TEST_P(CutLinks, TheyDoSoUnderAPacketBudget) {
+  sim::Setup setup = quiet();
+  setup.server.packet_budget = 20'000;
+  EXPECT_EQ(sessions_lost_in_a_cut(6970ms, 495ms, setup), 0);
+}
+
+TEST_P(CutLinks, TheyDoSoWhileTheirClientsGoFromAgentToAgent) {
+  sim::Setup setup = quiet();
+  setup.clients_know_two_agents = true;
+  EXPECT_EQ(sessions_lost_in_a_cut(6970ms, 495ms, setup), 0);
+}
 
 }  // namespace
 }  // namespace larch::sim

@@ -75,7 +75,8 @@ class MultiplexerTest : public testing::Test {
     round_trip = 100ms;
     for (uint64_t number = 1; number <= 80; ++number) send(write_by(0, number, 1 << 20));
     for (uint64_t number = 1; number <= 8000; ++number) send(write_by(1, number, 8000));
-    run(1200ms);
+    const size_t total = sender.waiting_bytes();
+    for (const Instant end = now + 2s; now < end && sender.waiting_bytes() > total * 2 / 3;) run(10ms);
     bits_per_second = thinnest;
     run(100ms);
     const Instant sent = now;
