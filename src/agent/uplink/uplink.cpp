@@ -14,6 +14,8 @@ constexpr Duration kPromptPings = 1s;
 constexpr Duration kSilence = 800ms;
 // TCP takes several round trips to open its window, or to mend a loss, and delivers nothing meanwhile.
 constexpr int kRoundTripsOfSilence = 4;
+// An Attach has fewer, so that a far agent can try every follower within a lease.
+constexpr int kRoundTripsForAttach = 1;
 constexpr Duration kLongestRoundTrip = 500ms;  // That a link may have.
 // Beyond this, a new connection takes so long that no ping can spare the time to wait for company.
 constexpr Duration kFarRoundTrip = 250ms;
@@ -201,8 +203,9 @@ bool Uplink::is_choked(Instant now) const { return pulse_->unanswered_since() <=
 Instant Uplink::silence_deadline() const {
   const Instant asked = pulse_ ? pulse_->unanswered_since() : way_ ? attach_sent_ : kNever;
   if (asked == kNever) return kNever;
-  return std::max({asked, heard_at_, outbox_.last_progress(way_->connection)}) + kSilence +
-         kRoundTripsOfSilence * std::min(round_trip_, kLongestRoundTrip);
+  const int trips = pulse_ ? kRoundTripsOfSilence : kRoundTripsForAttach;
+  const Duration patience = kSilence + trips * std::min(round_trip_, kLongestRoundTrip);
+  return std::max({asked, heard_at_, outbox_.last_progress(way_->connection)}) + patience;
 }
 
 }  // namespace larch::agent

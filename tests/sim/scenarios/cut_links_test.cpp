@@ -5,13 +5,10 @@ namespace {
 
 class CutLinks : public Scenario {
  protected:
-  // Each agent has one idle holder, and is cut off at another moment of the second between two pings.
-  size_t sessions_lost_in_a_cut(Duration cut, Duration round_trip, sim::Setup setup = quiet()) {
-    constexpr size_t kAgents = 20;
-    setup.agents = kAgents;
-    begin(setup);
+  // One on each agent, and idle.
+  std::vector<Caller*> holders_at(Duration round_trip) {
     std::vector<Caller*> holders;
-    for (size_t each = 0; each < kAgents; ++each) {
+    for (size_t each = 0; each < world().agents().size(); ++each) {
       holders.push_back(&open(each));
       EXPECT_TRUE(call(*holders.back(), Lock{{Key::of("P", static_cast<int>(each))}}).ok());
       for (ServerProcess& server : world().servers()) {
@@ -20,6 +17,19 @@ class CutLinks : public Scenario {
       }
     }
     run(4s);
+    return holders;
+  }
+  size_t sessions_lost(const std::vector<Caller*>& holders) {
+    return std::ranges::count_if(holders,
+                                 [&](Caller* holder) { return !call(*holder, Get{Key::of("P")}).ok(); });
+  }
+
+  // Each agent is cut off at another moment of the second between two pings.
+  size_t sessions_lost_in_a_cut(Duration cut, Duration round_trip, sim::Setup setup = quiet()) {
+    constexpr size_t kAgents = 20;
+    setup.agents = kAgents;
+    begin(setup);
+    const std::vector<Caller*> holders = holders_at(round_trip);
     for (AgentProcess& each : world().agents()) {
       for (ServerProcess& server : world().servers()) {
         cut_both_ways(each, server);
@@ -31,8 +41,7 @@ class CutLinks : public Scenario {
       run(Duration(1s) / kAgents);
     }
     run(cut + 6s);
-    return std::ranges::count_if(holders,
-                                 [&](Caller* holder) { return !call(*holder, Get{Key::of("P")}).ok(); });
+    return sessions_lost(holders);
   }
 };
 INSTANTIATE_TEST_SUITE_P(Seeds, CutLinks, some_seeds());
@@ -55,6 +64,23 @@ TEST_P(CutLinks, TheyDoSoWhileTheirClientsGoFromAgentToAgent) {
   sim::Setup setup = quiet();
   setup.clients_know_two_agents = true;
   EXPECT_EQ(sessions_lost_in_a_cut(6970ms, 495ms, setup), 0);
+}
+
+TEST_P(CutLinks, AFarAgentFindsTheOneServerOfFiveThatItStillReaches) {
+  sim::Setup setup = quiet();
+  setup.servers = 5;
+  setup.agents = 12;
+  begin(setup);
+  const std::vector<Caller*> holders = holders_at(500ms);
+  const ServerProcess* reached = &follower();
+  for (AgentProcess& each : world().agents()) {
+    for (ServerProcess& server : world().servers()) {
+      if (&server != reached) cut_both_ways(each, server);
+    }
+    run(Duration(1s) / setup.agents);
+  }
+  run(15s);
+  EXPECT_EQ(sessions_lost(holders), 0);
 }
 
 }  // namespace
