@@ -139,6 +139,11 @@ class Agent(Process):
         super().__init__(record["argv"], log, record["pid"])
         self.socket = record["socket"]
 
+    def is_listening(self):
+        """The file alone may be the last process's, which this one is about to remove."""
+        with socket.socket(socket.AF_UNIX) as probe:
+            return probe.connect_ex(self.socket) == 0
+
 
 class Cluster:
     """`servers` maps ids to Servers, and `agents` is a list. `options` are more words for `larch up`."""

@@ -31,10 +31,10 @@ def finish(floods):
     assert all(json.loads(output)["calls_per_s"] > 0 for output in outputs)
 
 
-def withstand(make_cluster, flood):
-    cluster = make_cluster(agents=2, options=["--cache", "0"])
+def withstand(make_cluster, flood, agents=2):
+    cluster = make_cluster(agents=agents, options=["--cache", "0"])
     bystanders = [start_flood(cluster, f"{kind} --rate 20 --bytes 40") for kind in ("writes", "gets")]
-    finish([start_flood(cluster, flood, agent) for agent in (0, 1)] + bystanders)
+    finish([start_flood(cluster, flood, agent) for agent in range(agents)] + bystanders)
     assert counter(cluster, "expiries_total") == 0
     assert max(map(peak_mb, cluster.servers.values())) < MOST_SERVER_MB
     assert max(map(peak_mb, cluster.agents)) < MOST_AGENT_MB
@@ -42,7 +42,8 @@ def withstand(make_cluster, flood):
 
 
 def test_a_flood_of_writes_is_refused_retried_and_applied_once_and_no_session_expires(make_cluster):
-    cluster = withstand(make_cluster, "writes --sessions 100 --depth 64 --bytes 20000")  # 256 MB at once.
+    # 256 MB at once. Two agents' links would hold most of that back, and the leader might refuse nothing.
+    cluster = withstand(make_cluster, "writes --sessions 25 --depth 64 --bytes 20000", agents=8)
     assert counter(cluster, "refusals_total") > 0
 
 

@@ -1,6 +1,5 @@
 """Planned work under load costs clients no error, session or lock."""
 
-from pathlib import Path
 
 import pytest
 
@@ -29,7 +28,7 @@ def test_every_server_and_agent_restarts_in_turn(make_cluster):
             for number, agent in enumerate(cluster.agents):
                 agent.restart()
                 # A command refuses a socket that doesn't exist yet. The load's clients don't wait for this.
-                wait_for(Path(agent.socket).exists, what="the agent's socket")
+                wait_for(agent.is_listening, what="the agent's socket")
                 cluster.client("incr", "^RESTARTS", agent=number)
         assert still_holds(cluster, shell, session)
 
