@@ -1,6 +1,5 @@
 """Planned work under load costs clients no error, session or lock."""
 
-
 import pytest
 
 from cluster import larch, wait_for
