@@ -7,15 +7,7 @@ No fix has been tried for these. The causes are the finders', mostly from readin
 | Membership | A third forcing reuses a term, and a returning server undoes a write | For 11.5 days `term_beyond_reach` takes the highest term plus a million, and not the clock. Let the clock always choose the remainder. |
 | | *New:* no leader if the forced one is lost during a catch-up | A forcing ends as soon as there is a leader. Keep it, on disk, until a quorum is verified. |
 | | A session whose write a forcing lost is deaf, and keeps its locks | Probably a gap in its request numbers. End such sessions. |
-| M | *New:* `MERGE` misses `$ZMAXTPTIME`, and can drop an interrupt | The guard removes the engine's look for any pending event, and a `$ZTIMEOUT` that is cancelled on that line takes the others along. |
-| | An interrupt reruns a `LOCK` of a local name | A wait for Larch holds it back until the engine's own wait. |
-| | Repeated names beside other regions' are miscounted, or (*new*) refused | The count is compared for the whole list. |
-| | `$ZTIMEOUT` misses walks and reads behind deferred writes; root's first `gtm-env` locks users out; `gtm-check` misses some strings | Each fix covered only the reported path. |
 | Load | One lock call over 6,000 waiting shared holders stalls for 7 s | `may_close_cycle` goes over the same holders for every name. |
-
-## A test that was taken out
-
-The expected failure for a neighbour's stop on the OMI port (K10) didn't show its bug in one run on a busy machine, and so failed as a strict one must. The cause is not known, and that bug needs a surer test.
 
 ## Doubts about the limits
 

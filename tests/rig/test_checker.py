@@ -113,6 +113,11 @@ def gateway_holder():
     return gateway().call(1, 1.1, "lock exclusive /1 0").call(5, 5.1, "unlock exclusive /1")
 
 
+def gave_up(outcome):
+    return [gateway("gtm").call(0, 1, "get /1").call(1, 3, "lock exclusive /1 1000", outcome),
+            taker(4, outcome="lock_timeout")]
+
+
 def gateway_taker(time):
     return gateway().call(time, time + 0.1, "lock exclusive /1/2 0")
 
@@ -156,7 +161,7 @@ UNKNOWN_UNLOCK = ("unlock exclusive /1", "outcome_unknown")
 
 
 def confused_gtm(fault):
-    return [gateway("gnp").call(0, 1, "set /1 a")
+    return [gateway("unguarded").call(0, 1, "set /1 a")
             .call(2, 5, "lock exclusive /1 1000", "outcome_unknown %GTM-E-BADSRVRNETMSG"), f"fault {fault}\n"]
 
 
@@ -235,10 +240,12 @@ PAIRS = {
                               dropped("2 4 - crash")),
     "dropped in a partition": ("gateways-only-delay", dropped("2 4 socket stop_agent"),
                                dropped("2 4 socket cut_agent")),
-    "dropped in spite of the library": ("gateways-only-delay", dropped("2 4 socket crash_agent", "gnp"),
+    "dropped in spite of the library": ("gateways-only-delay", dropped("2 4 socket crash_agent", "unguarded"),
                                         dropped("2 4 socket crash_agent", "gtm")),
-    "grant at the timeout": ("gateways-only-delay", confused_gtm("2.5 5 - freeze_client"),
-                             confused_gtm("2.5 2.8 - freeze_client")),
+    "dropped in spite of the guards": ("gateways-only-delay", dropped("2 4 socket crash_agent", "unguarded"),
+                                       dropped("2 4 socket crash_agent", "gnp")),
+    "grant at the timeout": ("gateways-only-delay", confused_gtm("2.5 5 socket crash_agent"),
+                             confused_gtm("2.5 5 - freeze_client")),
     "renewed while frozen": ("frozen-sessions-expire", waking_after(9), waking_after(15)),
     "shared with exclusive": ("locks-never-overlap", [holder_until_5("shared"), taker(3, mode="shared")],
                               [holder_until_5("shared"), taker(3)]),
@@ -259,6 +266,7 @@ PAIRS = {
                                 [holder(), Client().writes(0, 20), taker(15, outcome="lock_timeout")]),
     "lock kept after its unlock": ("locks-come-free", [holder_until_5(), taker(4, outcome="lock_timeout")],
                                    [holder_until_5(), taker(6, outcome="lock_timeout")]),
+    "lock kept after a timeout": ("locks-come-free", gave_up("cancelled"), gave_up("lock_timeout")),
     "early timeout": ("timeouts-never-early",
                       [holder(), Client().call(2, 3, "lock shared /1 1000", "lock_timeout")],
                       [holder(), Client().call(2, 2.9, "lock shared /1 1000", "lock_timeout")]),

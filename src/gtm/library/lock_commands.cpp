@@ -1,9 +1,14 @@
 #include "gtm/library/lock_commands.h"
 
+#include <fmt/core.h>
+
 #include <algorithm>
+#include <optional>
 #include <utility>
 #include <vector>
 
+#include "base/time.h"
+#include "gtm/library/lock_names.h"
 #include "gtm/library/signals.h"
 
 namespace larch::gtm {
@@ -14,23 +19,39 @@ using Finish = int(Value* timeout);
 // A command whose arguments are being worked out, which may take any M code. An error may have abandoned it.
 struct Unfinished {
   uintptr_t frame = 0;
-  size_t names = 0;
+  LockNames names;
   bool lost_names = false;
 };
+
+// Tells one command from all others that have begun and not ended.
+using Place = std::pair<uintptr_t, uintptr_t>;
 
 // The command that has its names, and is taking or freeing them.
 struct Running {
   Operation operation = Operation::lock;
-  size_t remote_names = 0;
+  Place place;
+  LockNames names;
+  const Value* timeout = nullptr;  // Until it leaves.
+  Instant began;
   bool is_untimed = false;
-  bool must_fail = false;
+  bool has_interrupt = false;  // As of the last signal.
+  bool is_refused = false;
+  bool may_keep_local_name = false;
+};
+
+// A timed command that the engine will start again, once it has served an interrupt.
+struct Interrupted {
+  Place place;
+  Instant deadline;
 };
 
 const Interpreter* interpreter = nullptr;
 std::vector<Unfinished>& unfinished = *new std::vector<Unfinished>;  // The innermost is last.
-Running running;
+Running& running = *new Running;
+std::optional<Interrupted> interrupted;
 bool has_returned = true;
 uint64_t number = 0;
+uintptr_t restart_point = 0;
 void* hidden_locks = nullptr;
 
 void forget_deeper_than(uintptr_t frame) {
@@ -38,90 +59,185 @@ void forget_deeper_than(uintptr_t frame) {
 }
 
 // The engine has one list of names, and each command empties it.
-void begin(uintptr_t frame) {
-  forget_deeper_than(frame + 1);
-  for (Unfinished& outer : unfinished) outer.lost_names = outer.names > 0;
+void begin() {
+  const SignalsPostponed postponed;
+  forget_deeper_than(interpreter->frame() + 1);
+  for (Unfinished& outer : unfinished) outer.lost_names = !outer.names.empty();
   // After an error from a server, the engine would take this command for a nested one.
   if (!std::exchange(has_returned, true)) interpreter->local_names() = 0;
   ++number;
 }
 
 // Raises BADLOCKNEST, as the engine does for local names.
-void check_has_all_names(uintptr_t frame) {
-  forget_deeper_than(frame);
-  if (unfinished.empty() || !unfinished.back().lost_names) return;
-  unfinished.pop_back();
+void check_has_all_names() {
+  {
+    const SignalsPostponed postponed;
+    forget_deeper_than(interpreter->frame());
+    if (unfinished.empty() || !unfinished.back().lost_names) return;
+    unfinished.pop_back();
+  }
   interpreter->local_names() = 1;
   interpreter->original<void()>(Operation::begin_locks)();
+}
+
+// LOCK and ZALLOCATE mark where to go back to, perhaps free all locks, and only then begin their arguments.
+// ZDEALLOCATE and LOCK alone have no mark of their own, so they are told by the code since the last.
+bool follows_restart_point(const Call& call) {
+  constexpr uintptr_t kLongestCall = 11;
+  const bool follows = call.return_address - restart_point <= kLongestCall;
+  restart_point = follows ? call.return_address : 0;
+  return follows;
+}
+
+void hide_local_locks() {
+  if (hidden_locks == nullptr) hidden_locks = std::exchange(interpreter->local_locks(), nullptr);
+}
+
+// If the engine has waited for the first of its list, it holds that name but has yet to count it. To add to
+// the count and take that away again frees it, and changes nothing for any other name.
+void free_uncounted_name() {
+  const bool was_out_of_time = interpreter->out_of_time() != 0;
+  Value at_once = Value::of("0");
+  interpreter->local_names() = 0;
+  interpreter->original<void()>(Operation::begin_locks)();  // Forgets the remote names.
+  interpreter->local_names() = 1;
+  if (interpreter->original<Finish>(Operation::add_lock)(&at_once) != 0) {
+    interpreter->local_names() = 1;
+    interpreter->original<Finish>(Operation::unlock)(&at_once);
+  }
+  interpreter->out_of_time() = was_out_of_time ? 1 : 0;
 }
 
 void on_leaving() {
   running.is_untimed = false;
   if (hidden_locks != nullptr) interpreter->local_locks() = std::exchange(hidden_locks, nullptr);
+  if (std::exchange(running.may_keep_local_name, false)) free_uncounted_name();
 }
 
-int finish(Value* timeout) {
-  const uint16_t local_names = interpreter->local_names();
-  // With no local name, the engine takes it for the command that frees every ZALLOCATE.
-  if (running.operation == Operation::zdeallocate && running.remote_names > 0 && local_names == 0)
-    hidden_locks = std::exchange(interpreter->local_locks(), nullptr);
-  running.is_untimed = timeout->is_number() && timeout->high_digits() == interpreter->layout().no_timeout;
+// Only once the engine has read the timeout, which makes a number of it.
+Instant deadline() {
+  constexpr double kLongest = 2e6;
+  return running.began + duration_of(std::min(running.timeout->magnitude(), kLongest));
+}
+
+// How each error leaves, and each interrupt. An interrupted command outlasts only the errors that its
+// handler traps by itself.
+void on_jump(Call& /*call*/) {
+  if (interrupted && interpreter->frame() >= interrupted->place.first) interrupted.reset();
+  const bool serves_interrupt = running.has_interrupt && !interpreter->has_job_interrupt();
+  if (running.timeout != nullptr && serves_interrupt) interrupted = {running.place, deadline()};
+  running.timeout = nullptr;
+  on_leaving();
+}
+
+// Never zero, for which the engine would overlook its own note of an interrupted wait, and use that later.
+Value* time_left(Instant end) {
+  static std::array<char, 32> text;
+  static Value value;
+  const auto left = std::chrono::ceil<std::chrono::milliseconds>(end - BootClock::now());
+  value = Value::of({text.data(), fmt::format_to(text.data(), "{}E-3", std::max<int64_t>(left.count(), 1))});
+  return &value;
+}
+
+int attempt(Value* timeout, bool is_untimed) {
+  running.is_untimed = is_untimed;
+  running.is_refused = false;
+  if (!is_untimed) {
+    running.began = BootClock::now();
+    running.timeout = timeout;
+    running.has_interrupt = interpreter->has_job_interrupt();
+  }
   has_returned = false;
   const int granted = interpreter->original<Finish>(running.operation)(timeout);
   has_returned = true;
   on_leaving();
-  if (!running.must_fail || granted == 0) return granted;
-  interpreter->local_names() = local_names;
-  const bool marks = running.operation == Operation::zallocate;
-  interpreter->original<Finish>(marks ? Operation::zdeallocate : Operation::unlock)(timeout);
-  return 0;
+  return granted;
+}
+
+// The engine takes any refusal for the end of the timeout, and a command that has none for granted.
+int finish(Value* timeout) {
+  // With no local name, the engine takes it for the command that frees every ZALLOCATE.
+  if (running.operation == Operation::zdeallocate && !running.names.empty() &&
+      interpreter->local_names() == 0)
+    hide_local_locks();
+  const bool is_untimed = timeout->is_number() && timeout->high_digits() == interpreter->layout().no_timeout;
+  if (interrupted && interrupted->place == running.place && !is_untimed)
+    timeout = time_left(std::exchange(interrupted, std::nullopt)->deadline);
+  int granted = attempt(timeout, is_untimed);
+  while (running.is_refused && (is_untimed || interpreter->out_of_time() == 0)) {
+    if (interpreter->has_job_interrupt()) interpreter->serve_event();
+    running.names.give_again(*interpreter);
+    granted = attempt(is_untimed ? timeout : time_left(deadline()), is_untimed);
+  }
+  running.timeout = nullptr;
+  return granted;
 }
 
 }  // namespace
 
 void guard_lock_commands(const Interpreter& this_interpreter) {
   interpreter = &this_interpreter;
-  interpreter->before(Operation::unlock_all, [](Call& call) { begin(call.frame); });
+  interpreter->before(Operation::restart_point, [](Call& call) { restart_point = call.return_address; });
+  interpreter->before(Operation::unlock_all, [](Call& call) {
+    follows_restart_point(call);
+    begin();
+  });
   interpreter->before(Operation::begin_locks, [](Call& call) {
+    // It may have come in a wait for Larch. A wait for the names would serve it, and work them out again.
+    if (follows_restart_point(call) && interpreter->has_job_interrupt()) interpreter->serve_event();
+    restart_point = 0;
     const SignalsPostponed postponed;
-    begin(call.frame);
-    unfinished.push_back({.frame = call.frame});
+    begin();
+    unfinished.push_back({.frame = interpreter->frame()});
   });
   interpreter->before(Operation::name_lock, [](Call& call) {
-    check_has_all_names(call.frame);
-    if (!unfinished.empty()) ++unfinished.back().names;
+    check_has_all_names();
+    if (!unfinished.empty()) unfinished.back().names.take(call);
   });
   for (const Operation operation : {Operation::lock, Operation::add_lock, Operation::unlock,
                                     Operation::zallocate, Operation::zdeallocate}) {
     interpreter->before(operation, [operation](Call& call) {
-      check_has_all_names(call.frame);
-      const size_t names = unfinished.empty() ? 0 : unfinished.back().names;
-      forget_deeper_than(call.frame + 1);
-      running = {.operation = operation,
-                 .remote_names = names - std::min<size_t>(names, interpreter->local_names())};
+      check_has_all_names();
+      const SignalsPostponed postponed;
+      running = {.operation = operation, .place = {interpreter->frame(), call.return_address}};
+      if (!unfinished.empty()) running.names = std::move(unfinished.back().names);
+      forget_deeper_than(interpreter->frame() + 1);
       ++number;
       call.target = reinterpret_cast<void*>(finish);
     });
   }
-  interpreter->engine().before("__longjmp_chk", [](Call&) { on_leaving(); });  // How each error leaves.
-  // A timer that an earlier command left running would end the wait, and the program would go on.
+  interpreter->engine().before(interpreter->engine().long_jump(), on_jump);
+  for (const Operation operation : {Operation::zgoto_level, Operation::zgoto_label})
+    interpreter->before(operation, [](Call&) { interrupted.reset(); });
   after_each_handler([](int /*signal*/) {
+    running.has_interrupt = interpreter->has_job_interrupt();
+    // A timer that an earlier command left running would end the wait, and the program would go on.
     if (running.is_untimed) interpreter->out_of_time() = 0;
   });
 }
 
 uint64_t lock_command_number() { return number; }
 
-size_t lock_names_given() { return running.remote_names; }
+bool lock_repeats_a_name_over(size_t most) { return running.names.repeats_one_over(most); }
 
-bool lock_has_timed_out() { return !running.is_untimed && interpreter->out_of_time() != 0; }
+bool is_unlock_before_lock() { return restart_point != 0; }
 
-bool is_lock_failing() { return running.must_fail; }
+Instant lock_deadline() {
+  if (!interpreter->engine().is_yottadb() || running.timeout == nullptr) return kNever;
+  return deadline();
+}
 
-// One local name must be the one that it waited for. Of several, ZDEALLOCATE might free one that it had
-// before.
-bool fail_after_local_names() {
-  return running.must_fail = running.operation != Operation::zallocate || interpreter->local_names() == 1;
+bool lock_has_timed_out() {
+  if (BootClock::now() >= lock_deadline()) interpreter->out_of_time() = 1;
+  return !running.is_untimed && interpreter->out_of_time() != 0;
+}
+
+void on_lock_refused() { running.is_refused = true; }
+
+// The engine would drop its record of that name, and so the only way to free it.
+void on_failure_after_local_wait() {
+  running.may_keep_local_name = true;
+  hide_local_locks();
 }
 
 }  // namespace larch::gtm

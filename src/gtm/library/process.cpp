@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "gateway/gnp/holds.h"
+#include "gtm/library/lock_commands.h"
 #include "gtm/library/signals.h"
 
 namespace larch::gtm {
@@ -19,16 +20,36 @@ constexpr Duration kLongestWait = 100ms;
 constexpr Duration kLongestGoodbye = 5s;
 // A failover or an agent's restart raises no error. By now it is an outage.
 constexpr Duration kLongestDelay = 10s;
+// In an outage, a lock call that is to end waits this long for its outcome.
+constexpr Duration kLongestCancel = 1s;
 // There may be hundreds of processes, and what they keep is mostly an index of the agent's shared ranges.
 constexpr size_t kCacheBytes = 4 << 20;
 
 // All the engine's timers share one alarm, and its signal doesn't end the client's wait.
 Duration time_to_next_look() {
+  if (const Duration left = lock_deadline() - BootClock::now(); left > 0s && left < kLongestWait) return left;
   itimerval alarm{};
   ::getitimer(ITIMER_REAL, &alarm);
   const Duration left =
       std::chrono::seconds(alarm.it_value.tv_sec) + std::chrono::microseconds(alarm.it_value.tv_usec);
   return left > 0s ? std::min<Duration>(left + 100us, kLongestWait) : kLongestWait;
+}
+
+Result interrupted() {
+  return Result::failure(Status::cancelled, "the wait for the cluster was interrupted");
+}
+
+Result not_granted(const LockWait& wait) {
+  return wait.has_timed_out() || wait.must_yield()
+             ? Result::failure(Status::lock_timeout, "the time ran out")
+             : Result::failure(Status::cancelled, "the wait for the lock was interrupted");
+}
+
+// A timeout would tell the program that somebody has the lock.
+Result unanswered(const LockWait& wait) {
+  return wait.has_timed_out()
+             ? Result::failure(Status::cancelled, "the time ran out while the cluster was away")
+             : not_granted(wait);
 }
 
 }  // namespace
@@ -40,6 +61,7 @@ std::optional<Result> Process::refusal_in_transaction() const {
 }
 
 Session& Process::session() {
+  settle({});
   if (!session_) {
     session_ = Client({.agents = {settings_.agent}, .cache_bytes = kCacheBytes}).start_session();
     if (deferring_) deferring_session_ = session_->deferring();
@@ -48,61 +70,145 @@ Session& Process::session() {
 }
 
 Result Process::read(const Read& read) {
+  if (!abandoned_.empty() && !settle(ends_read())) return interrupted();
   if (std::optional<Result> cached = session().try_read(read)) return std::move(*cached);
-  return await(session().start(read), {}, kLongestDelay);
+  return await_read(session().start(read));
 }
 
-Result Process::execute(Command command, const std::function<void()>& meanwhile) {
+Result Process::read_page(Walk& walk) {
+  return settle(ends_read()) ? await_read(walk.start_next_page()) : interrupted();
+}
+
+Result Process::execute(Command command) {
   may_have_deferred_ = deferring_;
   if (std::optional<Result> result = session().try_execute(command)) return std::move(*result);
-  return await(session().start(std::move(command)), meanwhile);
+  return await(session().start(std::move(command)));
 }
 
 // A job interrupt can wait, as the program is to go on afterwards as if nothing had happened.
 bool Process::must_stop_waiting() const {
-  const uint8_t event = interpreter_.event();
-  return event != 0 && event != settings_.layout.job_interrupt;
+  return interpreter_.event() != 0 && !interpreter_.has_job_interrupt();
 }
 
-Result Process::lock(std::vector<Key> names, LockMode mode, const std::function<bool()>& has_timed_out) {
-  const auto is_over = [&] { return has_timed_out() || must_stop_waiting(); };
+Process::Condition Process::ends_read() const {
+  return [this, earliest = BootClock::now() + kLongestDelay] {
+    return must_stop_waiting() && BootClock::now() >= earliest;
+  };
+}
+
+// A failover is only a delay, so the lease must be in doubt too. A deferred write is awaited to its end, as
+// it would be without deferral, and its barrier could not pass a call that has been abandoned.
+Process::Condition Process::ends_lock(Condition is_over) const {
+  return [this, is_over = std::move(is_over), last = kNever]() mutable {
+    if (last == kNever && is_over()) last = BootClock::now() + kLongestCancel;
+    return BootClock::now() >= last && session_->state() == SessionState::in_doubt &&
+           !session_->has_deferred();
+  };
+}
+
+Process::Condition Process::is_over(const LockWait& wait) const {
+  return [this, &wait] { return wait.has_timed_out() || wait.must_yield() || must_stop_waiting(); };
+}
+
+Result Process::lock(std::vector<Key> names, LockMode mode, const LockWait& wait) {
+  const Condition must_end = is_over(wait);
+  const Condition gives_up = ends_lock(must_end);
+  if (!settle(gives_up)) return unanswered(wait);
+  may_have_deferred_ = deferring_;
   for (std::optional<Instant> deadlocked_since;; run_postponed_handlers()) {
-    bool over = is_over();
-    Result result = execute(Lock{names, mode, over ? Timeout(0ms) : Timeout()}, [&] {
-      if (!over && (over = is_over())) session().cancel_lock();
+    bool over = must_end();
+    Command command = Lock{names, mode, over ? Timeout(0ms) : Timeout()};
+    if (std::optional<Result> covered = session().try_execute(command)) return std::move(*covered);
+    Ticket ticket = session().start(std::move(command));
+    std::optional<Result> result = await_until(ticket, [&] {
+      if (!over && (over = must_end())) session_->cancel_lock();
+      return gives_up();
     });
-    const Status status = result.status;
+    if (!result) {
+      // It may have been granted. If not, the client drops the unlock.
+      session_->cancel_lock(ticket.call());
+      abandoned_.push_back(std::move(ticket));
+      abandon(session_->start(Unlock{std::move(names), mode}));
+      return unanswered(wait);
+    }
+    const Status status = result->status;
     if (status != Status::deadlock && status != Status::cancelled && status != Status::lock_timeout)
-      return result;
-    if (has_timed_out()) return Result::failure(Status::lock_timeout, "the time ran out");
-    if (over) return Result::failure(Status::cancelled, "the wait for the lock was interrupted");
+      return std::move(*result);
+    if (over || wait.has_timed_out()) return not_granted(wait);
     deadlocked_since = deadlocked_since.value_or(BootClock::now());
-    if (BootClock::now() - *deadlocked_since >= gnp::kDeadlockPatience) return result;
+    if (BootClock::now() - *deadlocked_since >= gnp::kDeadlockPatience) return std::move(*result);
     std::this_thread::sleep_for(gnp::kDeadlockRetry);
   }
 }
 
-Result Process::await(Ticket ticket, const std::function<void()>& meanwhile, Duration may_cancel) {
-  const Instant began = BootClock::now();
+// They are held only if the session still is, and any read finds that out.
+Result Process::confirm_locks(const LockWait& wait) {
+  if (state() == SessionState::live) return {};
+  const Condition gives_up = ends_lock(is_over(wait));
+  if (!settle(gives_up)) return unanswered(wait);
+  Ticket ticket = session().start(Read(Get{Key::of("%")}));
+  std::optional<Result> result = await_until(ticket, gives_up);
+  return result ? std::move(*result) : unanswered(wait);
+}
+
+void Process::pass_on_warning() {
+  if (abandoned_.empty()) session().cancel_lock();
+}
+
+void Process::give_back(const std::vector<Key>& names) {
+  may_have_deferred_ |= deferring_ && !names.empty();
+  for (auto part = names.begin(); part != names.end();) {
+    const auto end = part + std::min<ptrdiff_t>(names.end() - part, kMaxLockNames);
+    Command unlock = Unlock{{std::exchange(part, end), end}};
+    if (abandoned_.empty() && session().try_execute(unlock)) continue;
+    abandoned_.push_back(session_->give_back(std::get<Unlock>(std::move(unlock))));
+  }
+  if (!names.empty() && !settle(ends_lock([] { return true; }))) abandoned_.back().notify([] {});
+}
+
+// Nobody will wait for it soon, so the client's thread has to send it.
+void Process::abandon(Ticket ticket) {
+  ticket.notify([] {});
+  abandoned_.push_back(std::move(ticket));
+}
+
+// A call that is made behind a lock call would fail with it.
+bool Process::settle(const Condition& gives_up) {
+  for (; !abandoned_.empty(); abandoned_.pop_front()) {
+    if (!await_until(abandoned_.front(), gives_up)) return false;
+  }
+  return true;
+}
+
+Result Process::await(Ticket ticket, const std::function<void()>& meanwhile) {
+  return *await_until(ticket, [&] {
+    if (meanwhile) meanwhile();
+    return false;
+  });
+}
+
+Result Process::await_read(Ticket ticket) {
+  std::optional<Result> result = await_until(ticket, ends_read());
+  if (!result) barrier();
+  return result ? std::move(*result) : interrupted();
+}
+
+std::optional<Result> Process::await_until(Ticket& ticket, const Condition& gives_up) {
   for (Duration patience = kFirstWait;;) {
     if (std::optional<Result> result = ticket.take(patience)) {
       // A lost write must not surface as an M error at this later line.
       if (!result->ok()) barrier();
-      return std::move(*result);
+      return result;
     }
     if (is_told_to_stop()) {
-      session().cancel_lock();
+      session_->cancel_lock();
       return Result::failure(Status::outcome_unknown, "the process is being stopped");
     }
     // The alarm may ring just after the handlers have run, and they may set another.
     patience = time_to_next_look();
     run_postponed_handlers();
     patience = std::min(patience, time_to_next_look());
-    if (meanwhile) meanwhile();
-    if (must_stop_waiting() && BootClock::now() - began >= may_cancel) {
-      barrier();
-      return Result::failure(Status::cancelled, "the wait for the cluster was interrupted");
-    }
+    if (gives_up && gives_up()) return std::nullopt;
   }
 }
 

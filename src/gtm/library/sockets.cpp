@@ -45,12 +45,22 @@ char* get_variable(const char* name) noexcept {
   return ours ? const_cast<char*>(kStandInAddress) : value;
 }
 
-int connect_socket(int socket, const sockaddr* address, socklen_t size) {
+bool is_loopback(const sockaddr* address, uint16_t port) {
   const auto* internet = reinterpret_cast<const sockaddr_in*>(address);
-  if (address->sa_family != AF_INET || ntohs(internet->sin_port) != kStandInPort ||
-      ntohl(internet->sin_addr.s_addr) != INADDR_LOOPBACK || socket >= FD_SETSIZE) {
+  return address->sa_family == AF_INET && port != 0 && ntohs(internet->sin_port) == port &&
+         ntohl(internet->sin_addr.s_addr) == INADDR_LOOPBACK;
+}
+
+// GT.M crashes if the call itself fails. Nobody can listen on port 0.
+int connect_in_vain(int socket) {
+  const sockaddr_in nowhere{.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
+  return next_connect(socket, reinterpret_cast<const sockaddr*>(&nowhere), sizeof nowhere);
+}
+
+int connect_socket(int socket, const sockaddr* address, socklen_t size) {
+  if (!is_loopback(address, kStandInPort) && !is_loopback(address, process->settings().port))
     return next_connect(socket, address, size);
-  }
+  if (socket >= FD_SETSIZE) return connect_in_vain(socket);
   const SignalsPostponed postponed;
   links[socket] = new Link{Conversation(*process, *locks)};
   return 0;
@@ -125,6 +135,20 @@ int change_mask(int how, const sigset_t* set, sigset_t* old) noexcept {
 }
 
 }  // namespace
+
+void refuse_connections(const Engine& engine, uint16_t port, std::string_view cause) {
+  static const uint16_t kPort = port;
+  static const std::string& text = *new std::string(std::string(cause) + ". Start this program again");
+  next_connect = engine.redirect(
+      "connect", +[](int socket, const sockaddr* address, socklen_t size) {
+        if (!is_loopback(address, kPort)) return next_connect(socket, address, size);
+        {
+          const SignalsPostponed postponed;
+          tell_user("E-SETUP", text);
+        }
+        return connect_in_vain(socket);
+      });
+}
 
 void intercept_sockets(Process& this_process) {
   process = &this_process;
