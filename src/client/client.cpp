@@ -153,7 +153,7 @@ client::Receipt Session::begin(Call call, Callback done, std::optional<std::weak
     if (block_) {
       block_->read(std::move(*read), std::move(done));
     } else {
-      queue.add(std::move(*read), std::move(done));
+      link_->handle().read(std::move(*read), std::move(done));
     }
   } else if (std::optional<Result> result = answer_at_once(std::get<Command>(call))) {
     done(std::move(*result));
@@ -231,16 +231,7 @@ Ticket Session::start_commit() {
   const Driver::Guard guard = link_->driver().guard();
   if (!block_) throw Error(Status::invalid, "only an atomic block can be committed");
   link_->queue().check_room(1);
-  Callback done = ticket.completion();
-  if (block_->is_reading()) {
-    // A callback is to send it, and none runs once the session has been let go.
-    Callback let_go = link_->driver().deferred([link = link_](const Result& /*none*/) {});
-    done = [answer = std::move(done), let_go = std::move(let_go)](Result result) {
-      answer(std::move(result));
-      let_go({});
-    };
-  }
-  block_->commit(std::move(done));
+  block_->commit(ticket.completion());
   ticket.set_receipt(link_->receipt());
   return ticket;
 }

@@ -50,7 +50,8 @@ Change RaftImpl::add_member(ServerId id, const std::string& address) {
   if (leader->transfer) return Change::pending;
   // Whatever answers at the new address may have no data, and can't count again without a commit.
   if (current.is_voter(id) && !has_sound_quorum_without(*leader, current, id)) return Change::unsafe;
-  const Index entry = append({}, with_member(current, {id, address, current.is_voter(id)}));
+  const Index entry = append(
+      {}, with_member(current, {id, address, current.is_voter(id), member == nullptr || member->is_new}));
   if (member == nullptr) bar_forerunners(id, entry);
   return Change::pending;
 }
@@ -63,10 +64,27 @@ Change RaftImpl::remove_member(ServerId id) {
   if (rest.find(id) == nullptr) return Change::ok;
   rest.leaving = *rest.find(id);
   std::erase(rest.members, rest.leaving);
+  rest.passwords.is_spent = !rest.passwords.all.empty();
   if (rest.voters() < 2) return Change::refused;
   // A change that leaves no live quorum could be neither committed nor undone.
   if (!leader->transfer && has_sound_quorum_without(*leader, rest, id)) append({}, rest);
   return Change::pending;
+}
+
+// Only once a removed server is sent no more entries.
+bool RaftImpl::wants_password() const {
+  const Leader* leader = leading();
+  if (leader == nullptr) return false;
+  const Membership& current = log_.membership();
+  return (current.passwords.all.empty() || current.passwords.is_spent) && !current.leaving &&
+         current.find(self_) != nullptr && !leader->transfer && membership_settled(*leader);
+}
+
+void RaftImpl::add_password(uint64_t password) {
+  Membership next = log_.membership();
+  next.passwords.all.push_back(password);
+  next.passwords.is_spent = false;
+  append({}, next);
 }
 
 bool RaftImpl::keeps_up(const Progress& progress, size_t lag_bytes) const {
@@ -115,18 +133,20 @@ std::optional<Successor> RaftImpl::readiest_successor() const {
   return best;
 }
 
-// Drops the one that is leaving, or promotes a learner that has caught up.
+// Drops the one that is leaving, or takes a learner that has caught up one step towards its vote.
 void RaftImpl::finish_changes(Leader& leader) {
   if (leader.transfer || !membership_settled(leader)) return;
   const Membership& current = log_.membership();
   const auto ready = std::ranges::find_if(current.members, [&](const Member& member) {
-    return !member.voter &&
-           (member.id == self_ || keeps_up(leader.followers.at(member.id), options_.append_bytes));
+    if (member.voter || member.id == self_) return !member.voter;
+    // Until it has synced something while verified, a crash would leave it a lost disk.
+    const Progress& progress = leader.followers.at(member.id);
+    return keeps_up(progress, options_.append_bytes) && progress.counted >= log_.membership_index();
   });
   if (current.leaving) {
-    append({}, Membership{current.members});
+    append({}, Membership{.members = current.members, .passwords = current.passwords});
   } else if (ready != current.members.end()) {
-    append({}, with_member(current, {ready->id, ready->address, true}));
+    append({}, with_member(current, {ready->id, ready->address, /*voter=*/!ready->is_new}));
   }
 }
 

@@ -30,7 +30,7 @@ void RaftImpl::become_leader(Candidate winner) {
   const Tally& tally = winner.tally;
   Payload recovered = recover_deposits(winner);
   poll_.reset();
-  forcing_.reset();
+  note_heir(self_, winner.admits_anew ? writes_.forcing().term : Term{});
   failed_elections_ = 0;
   Leader& leader = role_.emplace<Leader>(Leader{
       .term_start = log_.last().index + 1, .elected = now_, .earlier_leases_ended = winner.leases_ended});
@@ -128,6 +128,7 @@ void RaftImpl::advance_commit(Leader& leader) {
   commit_ = agreed;
   tell_keepers_of_commit(leader);
   writes_.note_committed(agreed);
+  if (writes_.forcing().term) writes_.set_forcing({});  // A quorum is verified.
   // If we were not, a quorum has just committed an entry of this start without us.
   become_verified({term(), leader.term_start});
   if (settles_membership) track_members(leader);
@@ -208,7 +209,8 @@ void RaftImpl::send_append(ServerId id, Progress& progress, std::vector<Entry> e
                 .entries = std::move(entries),
                 .commit = commit_,
                 .sent = now_.time_since_epoch(),
-                .oldest = progress.probing && progress.next == log_.start().index + 1};
+                .oldest = progress.probing && progress.next == log_.start().index + 1,
+                .checksum = log_.checksum_at(progress.next - 1)};
   if (!progress.verified && has_voucher(progress))
     append.voucher = Voucher{progress.nonce, progress.voucher_entry};
   progress.next = progress.next + append.entries.size();

@@ -5,11 +5,19 @@
 namespace larch::consensus {
 
 bool could_be_quorum(const Membership& membership, const std::vector<ServerId>& bad) {
-  // With an even number of voters, one more would not have made the quorum larger.
-  const bool even = membership.voters() % 2 == 0;
-  const size_t count =
-      std::ranges::count_if(bad, [&](ServerId id) { return even || membership.is_voter(id); });
-  return count >= membership.quorum();
+  // The quorum may be of a membership that is one change further on. From an even number of voters, a
+  // promotion leaves it as large as it was, and a removal makes it smaller.
+  size_t voters = 0;
+  size_t learners = 0;
+  for (const Member& member : membership.everyone()) {
+    if (std::ranges::count(bad, member.id) == 0) continue;
+    if (membership.is_voter(member.id)) {
+      ++voters;
+    } else if (!member.is_new && membership.voters() % 2 == 0) {
+      ++learners;
+    }
+  }
+  return voters >= least_quorum(membership.voters()) || voters + learners >= membership.quorum();
 }
 
 void Tally::add(const Vote& vote) {
@@ -35,11 +43,14 @@ bool Tally::has_trusted_quorum(const Membership& membership, const Roll& roll) c
   return trusted >= membership.quorum();
 }
 
-bool Tally::has_quorum_with(const Membership& membership, const std::vector<ServerId>& needed) const {
+bool Tally::satisfies(const Membership& membership, const Forcing& forcing) const {
   const size_t voters =
       std::ranges::count_if(votes_, [&](const Vote& vote) { return membership.is_voter(vote.voter); });
-  return voters >= membership.quorum() && std::ranges::all_of(needed, [&](ServerId id) {
-           return std::ranges::count(votes_, id, &Vote::voter);
+  return forcing.term && voters >= membership.quorum() &&
+         std::ranges::all_of(forcing.present, [&](ServerId id) {
+           const auto vote = std::ranges::find(votes_, id, &Vote::voter);
+           return vote != votes_.end() &&
+                  (vote->forced == forcing.term || std::ranges::count(forcing.heirs, id) == 0);
          });
 }
 

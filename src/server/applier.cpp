@@ -27,6 +27,7 @@ Applied Applier::apply(const std::vector<consensus::Entry>& entries) {
   for (const consensus::Entry& entry : entries) {
     LARCH_CHECK(entry.index == position_.index + 1);
     const bool starts_term = entry.term != position_.term;
+    const bool follows_forcing = consensus::was_forced_between(position_.term, entry.term);
     if (starts_term) inherited_clear_caches_ = caches_clear_;
     position_.index = entry.index;
     position_.term = entry.term;
@@ -35,6 +36,7 @@ Applied Applier::apply(const std::vector<consensus::Entry>& entries) {
     state::Entry decoded = contents_of(entry);
     if (!entry.payload.empty()) caches_clear_ = decoded.caches_clear;
     decoded.starts_term = starts_term;
+    decoded.follows_forcing = follows_forcing;
     machine_.apply(std::move(decoded), {entry.index, codec::encode(position_)});
     bytes += weight_of(entry);
   }
@@ -43,7 +45,7 @@ Applied Applier::apply(const std::vector<consensus::Entry>& entries) {
   const uint32_t format_before = std::exchange(format_, outcome.format);
   if (format_before != 0 && format_before != format_) store_.start_flush();
   // A restarted server must know whom to refuse before it has replayed its log.
-  const size_t barred = outcome.standing->revoked.size() + outcome.standing->removed.size();
+  const size_t barred = outcome.standing->revoked.size() + position_.membership.passwords.all.size();
   if (std::exchange(barred_, barred) != barred) store_.start_flush();
   pace_flushes(entries.size(), bytes);
   return {position_.index, durable_, bytes, inherited_clear_caches_, std::move(outcome)};

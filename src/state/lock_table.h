@@ -33,7 +33,8 @@ class LockTable {
   LockTable(const Options& options, Ledger& ledger, const Rows& rows);
 
   // After any of these, call next_grant() until it has no more.
-  // Takes a checked request. None: it waits. `retry`: freed holds must be removed first.
+  // Takes a checked request. None: it waits. `retry`: freed holds must be removed first, or
+  // other calls have searched too much.
   std::optional<Result> lock(SessionId session, Lock request, ClusterTime now, Limits limits = Limits::usual);
   void unlock(SessionId session, const Unlock& request);
   void unlock_all(SessionId session, Freeing why = Freeing::unlocked);  // And drops its wait.
@@ -41,6 +42,7 @@ class LockTable {
   // The session's caller never saw that its last grant followed an expiry.
   void pass_on_warning(SessionId session) { abandoned_.pass_on(session); }
   void restore_warning(SessionId session, const std::vector<Key>& names);
+  void begin_format_5();
   void begin_entry() { work_left_in_entry_ = options_.freeing_per_entry; }
   void remove_freed_holds(ClusterTime elapsed);
 
@@ -83,9 +85,10 @@ class LockTable {
   };
 
   std::optional<Result> exceeded_limit(const Wait& wait, Limits limits = Limits::usual) const;
-  std::optional<Result> yield_to_freed_waiters(const Wait& wait, bool may_wait) const;
+  void overlook(SessionId session, Freeing why);
   Watchers* holder_in_the_way(const Wait& wait) const;
   Watchers* anything_in_the_way(const Wait& wait) const;
+  void charge_search(uint64_t steps, ClusterTime now);
   void untangle_queues(Wait& wait);
   Result grant(const Wait& wait, ClusterTime now);
   void release(Hold& hold, Freeing why);
@@ -98,7 +101,9 @@ class LockTable {
   const Options& options_;
   Ledger& ledger_;
   Counters counters_;
+  ClusterTime searches_paid_until_;
   LockIndex index_;
+  ExpiredHolds expired_;
   AbandonedLocks abandoned_;
   FreedHolds freed_;
   FreedHolds::Work work_left_in_entry_ = 0;
