@@ -15,6 +15,7 @@ namespace {
 
 constexpr Duration kSearchTimeout = 1s;
 constexpr Duration kLeaderTimeout = 3s;
+constexpr int kTripsOfFirstCall = 4;  // TCP, TLS, the preamble, and the call itself.
 
 bool says_it_leads(const Answer& status) {
   return status.status == Status::ok && nlohmann::json::parse(status.body).value("role", "") == "leader";
@@ -72,7 +73,8 @@ class Client::Caller final : public wire::Endpoint {
   };
   using Calls = std::vector<std::shared_ptr<Call>>;
 
-  explicit Caller(std::shared_ptr<net::Tls> tls) : network_(loop_, {.tls = std::move(tls)}) {
+  Caller(std::shared_ptr<net::Tls> tls, net::LookUp look_up)
+      : network_(loop_, {.tls = std::move(tls), .look_up = std::move(look_up)}) {
     network_.serve(*this);
   }
 
@@ -133,15 +135,23 @@ class Client::Caller final : public wire::Endpoint {
   }
 
   Instant poll(Instant now) override {
-    if (deadline_ != kNever &&
-        (had_enough_ || std::ranges::all_of(awaited_, &Call::settled) || now >= deadline_)) {
-      deadline_ = kNever;
-      loop_.stop();
-    }
-    return deadline_;
+    if (deadline_ == kNever) return kNever;
+    const Instant deadline = deadline_ + time_for_distance();
+    if (!had_enough_ && !std::ranges::all_of(awaited_, &Call::settled) && now < deadline) return deadline;
+    loop_.stop();
+    return deadline_ = kNever;
   }
 
  private:
+  // A timeout is for the server, however far away it is.
+  Duration time_for_distance() const {
+    Duration trip{};
+    for (const auto& call : awaited_) {
+      if (!call->settled) trip = std::max(trip, network_.dial_trip(call->connection).value_or(0s));
+    }
+    return kTripsOfFirstCall * trip;
+  }
+
   // False if that settles it. Any other certificate might be a revoked one that this tool has not heard of.
   bool send(Call& call) {
     const wire::Peer* peer = network_.peer(call.connection);
@@ -181,8 +191,8 @@ class Client::Caller final : public wire::Endpoint {
 Client::Client(std::vector<wire::ServerAddress> servers, const net::TlsFiles& files)
     : Client(std::move(servers), std::make_shared<net::Tls>(files)) {}
 
-Client::Client(std::vector<wire::ServerAddress> servers, std::shared_ptr<net::Tls> tls)
-    : servers_(std::move(servers)), caller_(std::make_unique<Caller>(std::move(tls))) {}
+Client::Client(std::vector<wire::ServerAddress> servers, std::shared_ptr<net::Tls> tls, net::LookUp look_up)
+    : servers_(std::move(servers)), caller_(std::make_unique<Caller>(std::move(tls), std::move(look_up))) {}
 
 Client::Client(const config::Config& config) : Client(config.addresses(), config.admin_tls()) {}
 
