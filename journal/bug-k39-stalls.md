@@ -10,3 +10,5 @@
 | [A bystander's longest wait of 107 or 167 ms](../docs/stalls.md) | One was beside 16 writers of 1 MiB values, and one in 15 minutes of scratch tables. They miss our own target of 100 ms. Neither is a freeze, or a wait for another's lock. | Probably. It is a matter of speed. |
 
 Nothing was changed or measured anew. This covers these four only. One legal request that stops everybody for seconds is a bug, as is any stall that expires a live session.
+
+The checker of this argument agreed with it, but noted that the replay of 20 to 30 s has not been measured again.
