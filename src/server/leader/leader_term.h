@@ -58,6 +58,8 @@ class LeaderTerm {
 
   // It can't be undone: if the target doesn't take over, another server will.
   void transfer_leadership(Instant now, ServerId target);
+  // A transfer to anyone that is never given up, for a caller that won't ask again.
+  void promise_to_leave(Instant now);
   void detach_all();
 
   bool ready() const { return proposer_.first_entry_applied(); }
@@ -74,6 +76,7 @@ class LeaderTerm {
   void dispatch(Instant now, AttachmentId attachment, wire::Message&& message,
                 std::unique_ptr<Findings> findings);
   void on_attach(Instant now, Path path, const wire::Attach& attach);
+  void allow_caching(bool allowed);
   void detach(Instant now, AttachmentId attachment, bool gave_up_ranges);
   void on_reads(AttachmentId attachment, wire::Reads&& reads);
   void on_draft(Instant now, AttachmentId attachment, wire::Draft&& draft);
