@@ -15,5 +15,8 @@ The unlock with which `LOCK ^A:1` begins is left behind in the same way.
 
 **Why not at the timeout itself.** The expected failure asked for an answer within 3 s of it, and a first fix gave `$TEST=0` after 2 s. But that says of a free name that somebody has it, which is a wrong answer, and which the rig's `locks-come-free` forbids.
 An error that early would end programs in a slow failover or an agent's restart, which are promised to be only a delay (`test_a_short_outage_only_delays_a_timed_lock`). So in the first 10 s of an outage the answer is late and right.
+That was at first true only of `:0`. A longer timeout [still gave `$TEST=0`](bug-agent-restart-times-out-free-lock.md) while the agent was dead.
+
+**What stays.** A `LOCK` behind an unanswered deferred write waits for it, as the program would have waited at the write itself.
 
 **Cost.** An interrupted `LOCK` loses its place in the queue, and works out its arguments again, as on a local file.

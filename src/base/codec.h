@@ -32,9 +32,22 @@ concept Record = requires(T& record) {
 template <class T>
 concept Open = T::kOpen;
 
-class Encoder {
+// Stands in for a string, and keeps only its size.
+class Tally {
  public:
-  explicit Encoder(std::string& out) : out_(out) {}
+  void push_back(char /*byte*/) { ++size_; }
+  void append(std::string_view bytes) { size_ += bytes.size(); }
+  void replace(size_t /*start*/, size_t length, std::string_view bytes) { size_ += bytes.size() - length; }
+  size_t size() const { return size_; }
+
+ private:
+  size_t size_ = 0;
+};
+
+template <class Out>
+class BasicEncoder {
+ public:
+  explicit BasicEncoder(Out& out) : out_(out) {}
 
   template <std::unsigned_integral T>
   void put(T number) {
@@ -84,16 +97,18 @@ class Encoder {
   void put_length_at(size_t start) {
     const size_t length = out_.size() - start - 1;
     if (length < 0x80) {
-      out_[start] = static_cast<char>(length);
+      if constexpr (!std::same_as<Out, Tally>) out_[start] = static_cast<char>(length);
       return;
     }
     std::string bytes;
-    Encoder(bytes).put(length);
+    BasicEncoder<std::string>(bytes).put(length);
     out_.replace(start, 1, bytes);
   }
 
-  std::string& out_;
+  Out& out_;
 };
+
+using Encoder = BasicEncoder<std::string>;
 
 // Throws Malformed on any input that an Encoder could not have written.
 class Decoder {
@@ -190,10 +205,9 @@ std::string encode(const T& value) {
 
 template <class T>
 size_t size_of(const T& value) {
-  thread_local std::string scratch;
-  scratch.clear();
-  Encoder(scratch).put(value);
-  return scratch.size();
+  Tally tally;
+  BasicEncoder<Tally>(tally).put(value);
+  return tally.size();
 }
 
 template <class T>

@@ -1,3 +1,6 @@
+#include <array>
+#include <string_view>
+
 #include "capi/handles.h"
 
 namespace {
@@ -5,7 +8,8 @@ namespace {
 static_assert(LARCH_STATE_IN_DOUBT == static_cast<int>(larch::SessionState::in_doubt) &&
               LARCH_STATE_CLOSED == static_cast<int>(larch::SessionState::closed));
 
-thread_local std::string open_error;
+// It has no destructor, since an exit handler may open a client.
+thread_local std::array<char, 512> open_error;
 
 }  // namespace
 
@@ -13,12 +17,12 @@ larch_client* larch_client_open(const char* agents) {
   try {
     return new larch_client{larch::Client({.agents = larch::sockets_in(agents == nullptr ? "" : agents)})};
   } catch (const std::exception& error) {
-    open_error = error.what();
+    open_error[std::string_view(error.what()).copy(open_error.data(), open_error.size() - 1)] = '\0';
     return nullptr;
   }
 }
 
-const char* larch_open_error() { return open_error.c_str(); }
+const char* larch_open_error() { return open_error.data(); }
 
 void larch_client_free(larch_client* client) { delete client; }
 

@@ -168,7 +168,7 @@ class LineChecker {
       if (is_special(target, "$ZGBLDIR", 3)) note(target.column, Concern::other_database, "SET $ZGBLDIR");
       is_trap |= is_special(target, "$ETRAP", 3) || is_special(target, "$ZTRAP", 3) ||
                  is_special(target, "$ZINTERRUPT", 5) || is_special(target, "$ZSTEP", 5) ||
-                 is_special(target, "$ZTEXIT", 5);
+                 is_special(target, "$ZTEXIT", 4);
       is_timed |= is_special(target, "$ZTIMEOUT", 5);
     }
     for (Token token : std::span(value, argument.end())) {

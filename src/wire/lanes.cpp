@@ -1,5 +1,8 @@
 #include "wire/lanes.h"
 
+#include <algorithm>
+#include <array>
+
 #include "base/overloaded.h"
 
 namespace larch::wire {
@@ -8,8 +11,8 @@ namespace {
 // An encoded message starts with its type.
 template <class... Types>
 bool carries(const Relayed& relayed) {
-  static const std::string types{static_cast<char>(Message(Types{}).index())...};
-  return !relayed.message.empty() && types.find(relayed.message.front()) != std::string::npos;
+  static const std::array kTypes{static_cast<char>(Message(Types{}).index())...};
+  return !relayed.message.empty() && std::ranges::count(kTypes, relayed.message.front()) != 0;
 }
 
 // A call follows its channel's Attached, so it can't pass the Attach. The leader drops one that the channel's

@@ -23,10 +23,22 @@ namespace {
 
 Process* process = nullptr;
 
-void exit_process(int status) {
+void begin_exit() {
   process->barrier();
   process->on_exit();
+}
+
+void exit_process(int status) {
+  begin_exit();
   std::exit(status);  // NOLINT(concurrency-mt-unsafe)
+}
+
+// A last QUIT returns from main, and libc then destroys this before it runs any exit handler.
+void watch_for_last_quit() {
+  struct Watch {
+    ~Watch() { begin_exit(); }
+  };
+  thread_local const Watch kWatch;
 }
 
 // Registered before the engine's own exit handler, and so run after it.
@@ -78,6 +90,7 @@ extern "C" void larch_attach(int is_mumps) try {
   if (std::atexit(close_session) != 0) throw std::bad_alloc();
   if (is_mumps == 0) process->stop_deferring("a program that calls in to M does its own output");
   if (process->is_deferring()) defer_behind_barriers(*process);
+  if (is_mumps != 0) watch_for_last_quit();
   process->engine().redirect("exit", exit_process);
   process->engine().redirect("_exit", exit_at_once);
   intercept_sockets(*process);

@@ -15,6 +15,12 @@ Interpreter::Interpreter(Layout layout) : layout_(std::move(layout)) {
                          [&](size_t at) { return variable<void*>(at); });
 }
 
+int Interpreter::level() const {
+  Value level{};
+  original<void(int, Value*)>(Operation::get_special)(layout_.level_special, &level);
+  return static_cast<int>(std::lround(level.magnitude()));
+}
+
 void Interpreter::before(Operation operation, Hook hook) const {
   void*& entry = variable<void*>(layout_.operations[static_cast<size_t>(operation)]);
   entry = detour(entry, std::move(hook));

@@ -22,6 +22,7 @@ class Interpreter {
   void serve_event() const { engine_.function_at<void(int)>(layout_.serve_event)(0); }
   volatile uint8_t& out_of_time() const { return variable<volatile uint8_t>(layout_.out_of_time); }
   uintptr_t frame() const { return variable<uintptr_t>(layout_.frame); }  // In M's stack, which grows down.
+  int level() const;                                                      // $ZLEVEL
   Value& job() const { return variable<Value>(layout_.job); }
   uint16_t& local_names() const { return variable<uint16_t>(layout_.local_names); }
   void*& local_locks() const { return variable<void*>(layout_.local_locks); }

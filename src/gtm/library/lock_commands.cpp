@@ -33,6 +33,7 @@ struct Running {
   LockNames names;
   const Value* timeout = nullptr;  // Until it leaves.
   Instant began;
+  int level = 0;
   bool is_untimed = false;
   bool has_interrupt = false;  // As of the last signal.
   bool is_refused = false;
@@ -42,6 +43,7 @@ struct Running {
 // A timed command that the engine will start again, once it has served an interrupt.
 struct Interrupted {
   Place place;
+  int level = 0;
   Instant deadline;
 };
 
@@ -125,9 +127,16 @@ Instant deadline() {
 void on_jump(Call& /*call*/) {
   if (interrupted && interpreter->frame() >= interrupted->place.first) interrupted.reset();
   const bool serves_interrupt = running.has_interrupt && !interpreter->has_job_interrupt();
-  if (running.timeout != nullptr && serves_interrupt) interrupted = {running.place, deadline()};
+  if (running.timeout != nullptr && serves_interrupt)
+    interrupted = {running.place, running.level, deadline()};
   running.timeout = nullptr;
   on_leaving();
+}
+
+// The handler runs one level deeper than the command. A negative level counts from the present one.
+void on_zgoto(int level) {
+  if (interrupted && (level < 0 ? interpreter->level() + level : level) <= interrupted->level)
+    interrupted.reset();
 }
 
 // Never zero, for which the engine would overlook its own note of an interrupted wait, and use that later.
@@ -144,6 +153,7 @@ int attempt(Value* timeout, bool is_untimed) {
   running.is_refused = false;
   if (!is_untimed) {
     running.began = BootClock::now();
+    running.level = interpreter->level();
     running.timeout = timeout;
     running.has_interrupt = interpreter->has_job_interrupt();
   }
@@ -207,8 +217,8 @@ void guard_lock_commands(const Interpreter& this_interpreter) {
     });
   }
   interpreter->engine().before(interpreter->engine().long_jump(), on_jump);
-  for (const Operation operation : {Operation::zgoto_level, Operation::zgoto_label})
-    interpreter->before(operation, [](Call&) { interrupted.reset(); });
+  interpreter->before(Operation::zgoto_level, [](Call& call) { on_zgoto(call.argument<int>(0)); });
+  interpreter->before(Operation::zgoto_label, [](Call& call) { on_zgoto(call.argument<int>(3)); });
   after_each_handler([](int /*signal*/) {
     running.has_interrupt = interpreter->has_job_interrupt();
     // A timer that an earlier command left running would end the wait, and the program would go on.

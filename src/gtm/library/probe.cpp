@@ -101,6 +101,7 @@ void on_operation(Probe& probe, size_t entry, Call& call) {
     call.skip();
   }
   if (name == "add_lock") probe.found.no_timeout = call.argument<Value*>(0)->high_digits();
+  if (name == "get_special") probe.found.level_special = call.argument<int>(0);
   auto& entries = probe.found.operations;
   size_t& known = entries.at(std::ranges::find(kOperationNames, name) - kOperationNames.begin());
   if (known == 0 ? std::ranges::count(entries, entry) != 0 : known != entry)

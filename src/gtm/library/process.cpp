@@ -66,6 +66,7 @@ Session& Process::session() {
     session_ = Client({.agents = {settings_.agent}, .cache_bytes = kCacheBytes}).start_session();
     if (deferring_) deferring_session_ = session_->deferring();
   }
+  may_have_deferred_ |= deferring_;  // Only now, since the wait above may have had a barrier.
   return deferring_ ? *deferring_session_ : *session_;
 }
 
@@ -80,7 +81,6 @@ Result Process::read_page(Walk& walk) {
 }
 
 Result Process::execute(Command command) {
-  may_have_deferred_ = deferring_;
   if (std::optional<Result> result = session().try_execute(command)) return std::move(*result);
   return await(session().start(std::move(command)));
 }
@@ -114,8 +114,8 @@ Result Process::lock(std::vector<Key> names, LockMode mode, const LockWait& wait
   const Condition must_end = is_over(wait);
   const Condition gives_up = ends_lock(must_end);
   if (!settle(gives_up)) return unanswered(wait);
-  may_have_deferred_ = deferring_;
   for (std::optional<Instant> deadlocked_since;; run_postponed_handlers()) {
+    const bool is_last = wait.has_timed_out();
     bool over = must_end();
     Command command = Lock{names, mode, over ? Timeout(0ms) : Timeout()};
     if (std::optional<Result> covered = session().try_execute(command)) return std::move(*covered);
@@ -134,6 +134,8 @@ Result Process::lock(std::vector<Key> names, LockMode mode, const LockWait& wait
     const Status status = result->status;
     if (status != Status::deadlock && status != Status::cancelled && status != Status::lock_timeout)
       return std::move(*result);
+    // The cluster may never have seen the call, and only it can say that the names are busy.
+    if (status == Status::cancelled && !is_last && wait.has_timed_out()) continue;
     if (over || wait.has_timed_out()) return not_granted(wait);
     deadlocked_since = deadlocked_since.value_or(BootClock::now());
     if (BootClock::now() - *deadlocked_since >= gnp::kDeadlockPatience) return std::move(*result);
@@ -156,7 +158,6 @@ void Process::pass_on_warning() {
 }
 
 void Process::give_back(const std::vector<Key>& names) {
-  may_have_deferred_ |= deferring_ && !names.empty();
   for (auto part = names.begin(); part != names.end();) {
     const auto end = part + std::min<ptrdiff_t>(names.end() - part, kMaxLockNames);
     Command unlock = Unlock{{std::exchange(part, end), end}};
@@ -198,6 +199,7 @@ std::optional<Result> Process::await_until(Ticket& ticket, const Condition& give
     if (std::optional<Result> result = ticket.take(patience)) {
       // A lost write must not surface as an M error at this later line.
       if (!result->ok()) barrier();
+      may_have_deferred_ |= deferring_;  // A handler's barrier may have come before this call was deferred.
       return result;
     }
     if (is_told_to_stop()) {

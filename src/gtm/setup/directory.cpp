@@ -44,10 +44,11 @@ void normalize(std::string_view option, std::vector<std::string>& patterns) {
 
 // The node is called 0 because GT.M opens the file itself, silently, if the node's name means this machine.
 // The local file is named by a variable, which spares GDE from parsing a path.
+// GT.M would crash as it looked for the statistics of a region that has no file.
 std::string gde_commands(const Settings& settings) {
   std::string commands = fmt::format(
       "change -segment DEFAULT -file=0:{}\n"
-      "change -region DEFAULT -key_size=1019 -record_size=32767 -stdnullcoll\n",
+      "change -region DEFAULT -key_size=1019 -record_size=32767 -stdnullcoll -nostats\n",
       gateway::kDefaultDatabase);
   if (settings.local_globals.empty()) return commands + "exit\n";
   // A private file is made when its process first needs it.

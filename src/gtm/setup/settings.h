@@ -55,13 +55,15 @@ enum class Operation : uint8_t {
   zgoto_level,
   zgoto_label,
   restart_point,
+  get_special,
 };
 inline constexpr auto kOperationNames = std::to_array<std::string_view>(
     {"begin_locks", "name_lock",   "lock",        "add_lock",     "unlock",        "unlock_all",
      "zallocate",   "zdeallocate", "hang",        "read",         "read_length",   "read_character",
      "open",        "close",       "job",         "control",      "view",          "view_function",
      "call_out",    "merge",       "data",        "zwrite_local", "zwrite_global", "zwrite_pattern",
-     "zshow",       "job_exam",    "set_special", "zgoto_level",  "zgoto_label",   "restart_point"});
+     "zshow",       "job_exam",    "set_special", "zgoto_level",  "zgoto_label",   "restart_point",
+     "get_special"});
 // Those that may start a timer, and then wait for the world. `control` is WRITE /WAIT and its like.
 inline constexpr std::array kWaits{
     Operation::hang, Operation::read,  Operation::read_length, Operation::read_character,
@@ -84,6 +86,7 @@ struct Layout {
   std::array<size_t, 3> restarting{};  // The functions in which MERGE and the two ZWRITEs look for an event.
   size_t serve_event = 0;              // The function that serves one.
   size_t frame = 0;                    // Points to the present frame of M's own stack.
+  int level_special = 0;               // Names $ZLEVEL to Operation::get_special.
 
   std::string text() const;
   static Layout parse(const std::string& text);  // Throws std::runtime_error.

@@ -61,6 +61,16 @@ struct Flusher {
   std::promise<void> last;
 };
 
+// By then this thread's thread_locals, and the statics that the client made, are gone.
+void write_much_at_exit() {
+  static const auto kWork = [] {
+    if (larch_client_open(",") != nullptr || *larch_open_error() == '\0') std::abort();
+    Client().open().set(Key::of("Late"), std::string(1 << 20, 'x'));
+  };
+  if (std::atexit(+kWork) != 0) std::abort();
+  kWork();
+}
+
 // NOLINTBEGIN(concurrency-mt-unsafe): exit() is what is tested.
 void run(std::string_view way) {
   if (way == "flush") {
@@ -69,6 +79,7 @@ void run(std::string_view way) {
     flusher.session.submit(any_call(), [](const Result& /*result*/) { flusher.last.set_value(); });
     return;
   }
+  if (way == "handler") return write_much_at_exit();
   if (way == "slow") rest_of_exit = 9s;
   if (way == "thread") tally();
   Session session = Client().open();

@@ -37,6 +37,11 @@ def test_a_statics_destructor_may_use_its_session_and_wait_for_callbacks(shared)
     assert (shared.client("get", "^N"), shared.client("get", "^Flushed")) == ("1001", "1")
 
 
+@pytest.mark.sanitized
+def test_an_exit_handler_may_open_a_client_and_write(shared):
+    exits_cleanly(shared, PROGRAM, "handler")
+
+
 def test_a_forked_child_is_refused_its_parents_client_and_leaves_it_unharmed(shared):
     exits_cleanly(shared, PROGRAM.with_name("fork_check"))
     assert [shared.client("data", name) for name in ("^Child", "^Wrong")] == ["1", "0"]

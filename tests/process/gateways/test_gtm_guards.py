@@ -12,8 +12,10 @@ import pytest
 import m_programs
 import test_gnp
 import test_gtm_library
+from agent_faults import start_agent
 from cluster import LARCH, wait_for
 from gtm import Directory
+from known_issues import known_issue, promised
 from test_gtm_call_outs import COMMIT, failure
 from test_gtm_deferred import outage
 from test_gtm_library import await_waiter
@@ -173,6 +175,20 @@ def test_a_lock_that_an_interrupt_left_has_its_whole_time_when_it_next_runs(clus
     assert m.result() == "01"
 
 
+@pytest.mark.parametrize("jump", ["zgoto $zlevel:done", "do deeper", "xecute \"zgoto -1\""])
+def test_a_zgoto_within_an_interrupts_handler_leaves_the_locks_time_running(cluster, gtm, jump):
+    (gtm.folder / "status.m").write_text(f"status {jump}\ndone quit\ndeeper zgoto $zlevel-1:done\n")
+    holder, m = gtm.mumps(), gtm.mumps()
+    holder.run("lock +^A")
+    m.run('set $zinterrupt="do ^status"')
+    m.start("lock +^A:3 write $test")
+    for _ in range(60):
+        if m.finished(within=0.5):
+            break
+        m.process.send_signal(signal.SIGUSR1)
+    assert m.result(within=0) == "0"
+
+
 @contextlib.contextmanager
 def standstill(cluster):
     """An outage in which no lease runs."""
@@ -234,6 +250,65 @@ def test_a_short_outage_only_delays_a_timed_lock(cluster, gtm):
         m.start("lock +^A:0 write $test")
         assert not m.finished(within=3)
     assert m.result() == "1"
+
+
+def test_an_agents_restart_only_delays_a_timed_lock(cluster, gtm):
+    holder = gtm.mumps()
+    holder.run("lock +^BUSY")
+    lines = ["lock +^A:1 write $test", "zallocate ^B:1 write $test", 'do &larch.share("^C",1,.got) write got',
+             "lock +^BUSY:1 write $test"]
+    waiters = [gtm.mumps() for _ in lines]
+    for m in waiters:
+        m.run("set x=$data(^A)")
+    cluster.agents[0].kill()
+    for m, line in zip(waiters, lines):
+        m.start(line)
+    time.sleep(2)
+    start_agent(cluster)
+    assert [m.result() for m in waiters] == ["1", "1", "1", "0"]
+
+
+def test_output_waits_for_the_first_write_after_a_lock_that_gave_up(cluster, make_directory):
+    gtm = make_directory("--defer-writes")
+    holder, m = gtm.mumps(), gtm.mumps()
+    holder.run("lock +^BUSY")
+    m.run("set ^A=0")
+    with standstill(cluster):
+        assert "cluster was away" in m.run("lock +^BUSY:1")
+    assert holder.run("write $increment(^N)") == "1"
+    time.sleep(4)  # For the lock call to fail, which the program must not look at.
+    with outage(cluster):
+        m.start('set ^A=1 write "saved"')
+        assert not m.finished(within=2)
+    assert m.result() == "saved"
+
+
+@pytest.mark.parametrize("nodes", [300, 1000, 5000])
+def test_a_last_quit_saves_deferred_writes_and_frees_locks(cluster, make_directory, nodes):
+    gtm = make_directory("--defer-writes")
+    (gtm.folder / "job.m").write_text(
+        f"job lock +^ORD(1)\n for i=1:1:{nodes} set ^ORD(1,i)=i\n set ^DONE(1)=1\n quit\n")
+    gtm.tool("mumps", "job.m")
+    subprocess.run([gtm.environment["gtm_dist"] + "/mumps", "-run", "job"], env=gtm.environment,
+                   cwd=gtm.folder, stdin=subprocess.DEVNULL, timeout=60, check=True)
+    assert gtm.mumps().run("lock +^ORD:0 write $test,^DONE(1)") == "11"
+
+
+@pytest.mark.parametrize("options", [[], ["--no-local"], ["--defer-writes"]])
+def test_the_engines_own_globals_are_empty(make_directory, options):
+    m = make_directory(*options).mumps()
+    assert m.run('write $data(^%YGS),$data(^%YGS("DEFAULT")),$data(^%YA)') == "000"
+    assert m.run('write $$STAT^%YGBLSTAT("*","SET")') == ""
+
+
+@known_issue("GT.M looks for the statistics of a remote region that lacks -nostats")
+def test_the_engines_own_globals_are_empty_in_a_users_own_directory(make_directory):
+    gtm = make_directory()
+    gtm.tool("mumps", "-run", "GDE", commands="change -region DEFAULT -stats\nexit\n")
+    m = gtm.mumps(through=["prlimit", "--core=0"])
+    m.start("write $data(^%YGS)")
+    said = m.process.communicate(timeout=60)[0]
+    promised(said == b"0\n", said)
 
 
 def test_a_merge_ends_in_a_storm_of_interrupts(open_either):

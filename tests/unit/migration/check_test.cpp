@@ -38,7 +38,7 @@ TEST(GtmCheck, CodeIsFoundInEveryKindOfTrap) {
         R"( s $ztimeout="5:tro")", R"( s $ztimeout=n_":tro")", R"( s (old,$et)="tro")", R"( x ("tro"))",
         R"( s $ztim="5:tro")", R"x( s $ztimeout=n_":"_"tro:$tlevel")x", R"( x $s(a:"tro",1:""))",
         R"( x $g(code,"tro"))", R"( x "w 1"_$s(a:" tro",1:""))", R"( s $zstep="tro")", R"( zstep into:"tro")",
-        R"( zb a^b:"tro":2)", R"( s $ztexit="tro")"}) {
+        R"( zb a^b:"tro":2)", R"( s $ztexit="tro")", R"( s $zte="tro")"}) {
     EXPECT_EQ(found(line), "transaction: TROLLBACK") << line;
   }
   EXPECT_EQ(found(" s (old,$zgbldir)=g"), "other-database: SET $ZGBLDIR");
