@@ -8,7 +8,6 @@ No fix has been tried for these. The causes are the finders', mostly from readin
 | Links | A far, thin link is taken for a dead one | The agent's limit on silence is a fixed 800 ms. |
 | | *New:* a link that falls to 1 Mbit/s starves pings, and the client stays with that agent | The allowance has let out 2 MB at the old pace, and `Alive` renews the client's patience without bound. |
 | | A new attachment waits behind the old one's calls | `Attach` and `Detached` drain the whole queue first. |
-| Load | One lock call over 6,000 waiting shared holders stalls for 7 s | `may_close_cycle` goes over the same holders for every name. |
 
 ## Doubts about the limits
 

@@ -65,7 +65,8 @@ struct SessionOptions {
 };
 
 // An ordered, exactly-once session. Calls may be made at once, and any number may be unanswered.
-// Destroying it closes it after the calls already made, without calling back.
+// Destroying it closes it after the calls already made, without calling back. A lock call with no write
+// behind it is cancelled. In a forked child, its calls throw `invalid`.
 class AsyncSession {
  public:
   virtual ~AsyncSession() = default;
@@ -96,6 +97,11 @@ class AsyncSession {
   virtual SessionId id() const = 0;  // None while opening.
   virtual wire::Credentials credentials() const { return {id()}; }
   virtual SessionState state() const = 0;
+
+  // For a block, whose commit must go on though this handle is destroyed meanwhile. Calls on the result are
+  // called back even then, and it lasts until they are.
+  virtual AsyncSession& lasting() { return *this; }
+  virtual bool is_silenced() const { return false; }  // Destroyed or abandoned.
 };
 
 struct ClientOptions {

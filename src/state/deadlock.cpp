@@ -43,6 +43,8 @@ class Dependents {
     for (const LockMode held : kLockModes) {
       for (const auto& hold : index_.holds_of(holder)[held]) {
         ++index_.steps();
+        // Thousands may share a name, and the first of them has found all its waiters.
+        if (held == LockMode::shared && !shared_names_.insert(hold.first).second) continue;
         for (const LockMode mode : modes_against(held)) {
           any_overlapping(index_.queues()[mode], hold.first, add_all);
         }
@@ -71,6 +73,7 @@ class Dependents {
   void scan(const LockIndex::Queue& queue, Ticket after, absl::FunctionRef<bool(Wait&)> offer) {
     constexpr Ticket kLast{std::numeric_limits<uint64_t>::max()};
     Ticket& all_found_after = all_found_after_.try_emplace(&queue, kLast).first->second;
+    ++index_.steps();
     Ticket last_missing = std::min(after, all_found_after);
     for (auto at = queue.upper_bound(after); at != queue.end() && at->first <= all_found_after; ++at) {
       ++index_.steps();
@@ -89,30 +92,35 @@ class Dependents {
   std::vector<SessionId> pending_;
   size_t next_ = 0;
   absl::flat_hash_map<SessionId, Wait*> yielders_;
+  absl::flat_hash_set<std::string_view> shared_names_;
   absl::flat_hash_map<const LockIndex::Queue*, Ticket> all_found_after_;
 };
 
 // False only if no chain of waits leads from this one to a lock of its own session. It goes from name to name
 // and walks no queue: a wait yields only to waits for its names or their descendants, so whatever holds up
 // one of those overlaps its names too. Only a wait for a list of names can lead elsewhere.
-bool may_close_cycle(const LockIndex& index, const Wait& root) {
+bool may_close_cycle(const LockIndex& index, const Wait& root, size_t most_steps = SIZE_MAX) {
+  const uint64_t steps_before = index.steps();
+  const auto gives_up = [&] { return index.steps() - steps_before > most_steps; };
   std::vector<const Key*> pending;
   absl::flat_hash_set<std::string_view> seen;
   absl::flat_hash_set<const Wait*> followed;
+  LockIndex::Searched searched;
   const auto follow = [&](const Wait& wait) {
     if (!followed.insert(&wait).second) return false;
     for (const Key& name : wait.names) {
       ++index.steps();
       if (seen.insert(name.bytes).second) pending.push_back(&name);
     }
-    return false;
+    return gives_up();
   };
   for (follow(root); !pending.empty();) {
     const Wait widest{.session = root.session, .names = {*pending.back()}};
     pending.pop_back();
     if (index.waits_for_holds_of(widest, root.session)) return true;
-    index.any_waiting_holder_against(widest, follow);
+    index.any_waiting_holder_against(widest, follow, &searched);
     index.any_list_below(widest.names.front().bytes, follow);
+    if (gives_up()) return true;
   }
   return false;
 }
@@ -157,6 +165,7 @@ std::vector<Wait*> all_yielders(const LockIndex& index, const Wait& root, const 
   std::vector<const Wait*> pending{&root};
   absl::flat_hash_set<SessionId> reached;
   absl::flat_hash_set<std::pair<LockMode, std::string_view>> searched;
+  LockIndex::Searched holders_searched;
   const auto reach = [&](const Wait& other) {
     if (!dependents.contains(other.session) || !reached.insert(other.session).second) return false;
     if (Wait* yielder = dependents.yielder(other.session)) found.emplace(yielder->ticket, yielder);
@@ -168,8 +177,8 @@ std::vector<Wait*> all_yielders(const LockIndex& index, const Wait& root, const 
     pending.pop_back();
     for (const Key& name : wait.names) {
       if (searched.emplace(wait.mode, name.bytes).second)
-        index.any_waiting_holder_against({.session = wait.session, .names = {name}, .mode = wait.mode},
-                                         reach);
+        index.any_waiting_holder_against({.session = wait.session, .names = {name}, .mode = wait.mode}, reach,
+                                         &holders_searched);
     }
   }
   std::vector<Wait*> yielders;
@@ -179,6 +188,10 @@ std::vector<Wait*> all_yielders(const LockIndex& index, const Wait& root, const 
 }
 
 }  // namespace
+
+bool needs_longer_search(const LockIndex& index, const Wait& wait, size_t steps) {
+  return !keeps_nobody_waiting(index, wait.session) && may_close_cycle(index, wait, steps);
+}
 
 bool closes_cycle_of_holders(const LockIndex& index, const Wait& wait) {
   if (keeps_nobody_waiting(index, wait.session)) return false;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/check.h"
 #include "base/overloaded.h"
 #include "base/planted.h"
 #include "wire/escrow.h"
@@ -42,10 +43,11 @@ void Executor::begin_entry(ClusterTime elapsed) {
   grant_waits();
   tables_.sessions.forget_ended(now);
   tables_.views.close_old(now);
-  tables_.merges.drop_unclaimed_verdicts(now);
+  tables_.merges.begin_entry(now);
 }
 
-void Executor::handle(AttachmentId attachment, wire::Request&& request, std::optional<Result> verdict) {
+void Executor::handle(AttachmentId attachment, wire::Request&& request, std::optional<Result> verdict,
+                      const Advice& advice) {
   const Caller caller{attachment, request.route};
   const auto refuse = [&](Result why) { reply(caller, request.session.id, request.number, std::move(why)); };
   Session* session = tables_.sessions.find(request.session);
@@ -76,7 +78,8 @@ void Executor::handle(AttachmentId attachment, wire::Request&& request, std::opt
   const bool is_batch = std::holds_alternative<Batch>(request.command);
   // A full disk must not end a session, so deferred writes wait for room.
   if (is_batch && verdict) verdict->status = Status::retry;
-  std::optional<Result> result = verdict ? std::move(verdict) : execute(*session, std::move(request.command));
+  std::optional<Result> result =
+      verdict ? std::move(verdict) : execute(*session, std::move(request.command), advice);
   if (!result) {
     tables_.sessions.set_waiting(*session, caller);
     outcome_.queued.emplace_back(session->id, request.number);
@@ -141,6 +144,14 @@ void Executor::handle(const wire::Cancel& cancel) {
   grant_waits();
 }
 
+void Executor::handle(const RaiseFormat& raise) {
+  LARCH_CHECK(raise.to <= kNewestFormat);
+  const bool reaches_5 = tables_.ledger.format() < kFormat5 && raise.to >= kFormat5;
+  tables_.ledger.raise_format(raise.to);
+  if (reaches_5) tables_.locks.begin_format_5();
+  grant_waits();
+}
+
 void Executor::answer_repeat(const Caller& caller, Session& session, wire::Request&& request) {
   Result result = request.number > session.progress.confirmed
                       ? SessionTable::stored_reply(session, request.number)
@@ -151,61 +162,62 @@ void Executor::answer_repeat(const Caller& caller, Session& session, wire::Reque
   reply(caller, session.id, request.number, std::move(result), true);
 }
 
-std::optional<Result> Executor::execute(Session& session, Command&& command) {
+std::optional<Result> Executor::execute(Session& session, Command&& command, const Advice& advice) {
   try {
     check(command);
-    return execute_checked(session, std::move(command));
+    return execute_checked(session, std::move(command), advice);
   } catch (const Error& error) {
     return Result::failure(error.status(), error.what());
   }
 }
 
-std::optional<Result> Executor::execute_checked(Session& session, Command&& command) {
+std::optional<Result> Executor::execute_checked(Session& session, Command&& command, const Advice& advice) {
   using Answer = std::optional<Result>;
   if (is_entry_too_full_for(command)) return Result::failure(Status::retry, "the server is busy writing");
-  const auto write = [this](auto&& what) -> Answer {
-    return tables_.merges.apply(std::forward<decltype(what)>(what), tables_.now).value_or(behind_merge());
+  const auto write = [this](auto&& what, const auto&... more) -> Answer {
+    return tables_.merges.apply(std::forward<decltype(what)>(what), tables_.now, more...)
+        .value_or(behind_merge());
   };
-  return std::visit(Overloaded{[&](Update& update) { return write(std::move(update)); },
-                               [&](Merge& merge) { return write(merge); },
-                               [&](Atomic& atomic) { return write(std::move(atomic)); },
-                               [&](Batch& batch) -> Answer { return apply(session, std::move(batch)); },
-                               [&](Lock& lock) -> Answer {
-                                 return tables_.locks.lock(session.id, std::move(lock), tables_.now);
-                               },
-                               [&](Unlock& unlock) -> Answer {
-                                 tables_.locks.unlock(session.id, unlock);
-                                 return Result{};
-                               },
-                               [&](UnlockAll& /*command*/) -> Answer {
-                                 tables_.locks.unlock_all(session.id);
-                                 return Result{};
-                               },
-                               [&](PassOnWarning& /*command*/) -> Answer {
-                                 tables_.locks.pass_on_warning(session.id);
-                                 return Result{};
-                               },
-                               [&](RestoreWarning& warning) -> Answer {
-                                 tables_.locks.restore_warning(session.id, warning.names);
-                                 return Result{};
-                               },
-                               [&](OpenView& /*command*/) -> Answer {
-                                 return tables_.views.open(session.id, tables_.now, tables_.store,
-                                                           tables_.tree.pending(), tables_.merges.running());
-                               },
-                               [&](CloseView& close) -> Answer {
-                                 tables_.views.close(session.id, close.view);
-                                 return Result{};
-                               },
-                               [&](CloseSession& /*command*/) -> Answer {
-                                 end_session(session, Phase::closed);
-                                 return Result{};
-                               }},
-                    command);
+  return std::visit(
+      Overloaded{
+          [&](Update& update) { return write(std::move(update), advice); },
+          [&](Merge& merge) { return write(merge); },
+          [&](Atomic& atomic) { return write(std::move(atomic), advice); },
+          [&](Batch& batch) -> Answer { return apply(session, std::move(batch), advice); },
+          [&](Lock& lock) -> Answer { return tables_.locks.lock(session.id, std::move(lock), tables_.now); },
+          [&](Unlock& unlock) -> Answer {
+            tables_.locks.unlock(session.id, unlock);
+            return Result{};
+          },
+          [&](UnlockAll& /*command*/) -> Answer {
+            tables_.locks.unlock_all(session.id);
+            return Result{};
+          },
+          [&](PassOnWarning& /*command*/) -> Answer {
+            tables_.locks.pass_on_warning(session.id);
+            return Result{};
+          },
+          [&](RestoreWarning& warning) -> Answer {
+            tables_.locks.restore_warning(session.id, warning.names);
+            return Result{};
+          },
+          [&](OpenView& /*command*/) -> Answer {
+            return tables_.views.open(session.id, tables_.now, tables_.store, tables_.tree.pending(),
+                                      tables_.merges.running());
+          },
+          [&](CloseView& close) -> Answer {
+            tables_.views.close(session.id, close.view);
+            return Result{};
+          },
+          [&](CloseSession& /*command*/) -> Answer {
+            end_session(session, Phase::closed);
+            return Result{};
+          }},
+      command);
 }
 
-Result Executor::apply(const Session& session, Batch&& batch) {
-  if (!tables_.merges.make_way(batch.updates, tables_.now)) return behind_merge();
+Result Executor::apply(const Session& session, Batch&& batch, const Advice& advice) {
+  if (!tables_.merges.make_way(batch.updates, tables_.now, advice)) return behind_merge();
   // Once it has its first lock it can't be tried again, so it waits now for the room that is being made.
   if (!batch.locks.empty() && tables_.ledger.format() >= kFormat5 && tables_.locks.is_full_with_freed_holds())
     return Result::failure(Status::retry, "the lock table is full of freed locks");
@@ -218,7 +230,8 @@ Result Executor::apply(const Session& session, Batch&& batch) {
     if (grant.status == Status::retry && !is_first) grant.status = Status::limit;
     if (!grant.ok()) return grant;
   }
-  Result result = tables_.merges.apply(Atomic{.updates = std::move(batch.updates)}, tables_.now).value();
+  Result result =
+      tables_.merges.apply(Atomic{.updates = std::move(batch.updates)}, tables_.now, advice).value();
   if (!result.ok()) return result;
   for (const Unlock& unlock : batch.unlocks) tables_.locks.unlock(session.id, unlock);
   if (batch.unlock_all) tables_.locks.unlock_all(session.id);

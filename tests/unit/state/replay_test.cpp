@@ -15,6 +15,8 @@ Options with_small_tables(Options options) {
   options.max_views = options.max_views_before_format_4 = 4;
   options.entry_output_for_writes = 40;
   options.entry_output_for_views = 10;
+  options.short_search = 0;
+  options.search_step_cost = 20ms;
   options.max_view_age = 5s;
   return options;
 }
@@ -104,6 +106,7 @@ class Recording {
     unanswered_.emplace(attachment, request.route);
     if (frees_locks(request.command) && dice_.one_in(2))
       return {attachment, Fenced{std::move(request), driver_.outcome().last_fence + 1 + dice_.below(5)}};
+    if (dice_.one_in(2)) return {attachment, Advised{std::move(request), {.is_short_of_space = true}}};
     return {attachment, std::move(request)};
   }
 
