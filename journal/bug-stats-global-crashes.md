@@ -1,12 +1,11 @@
-# A read of `^%YGS` crashed the process
+# A read of `^%YGS` crashes the process (partly open)
 
 **Found by** the tester of the second fixes to M. With `--no-local`, so did any `^%Y` global.
 
-**Cause.** GT.M finds a region's statistics through its shared memory, and a remote region has none.
+**First cause, fixed.** GT.M finds a region's statistics through its shared memory, and a remote region has none. `gtm-env` now gives Larch's region `-nostats`, which a user's own directory needs too.
+`test_the_engines_own_globals_are_empty_where_larch_is_the_only_region` shows it.
 
-**Fix.** `gtm-env` gives Larch's region `-nostats`.
+**Second cause, open.** GDE maps a part of `^%YGS` to every region. So beside a local region it spans a remote one, and GT.M crashes as it treats that part as a file.
+`test_the_engines_statistics_are_empty_beside_a_local_region` is the expected failure.
 
-**Test.** `test_the_engines_own_globals_are_empty`.
-
-**Still open** in a user's own directory whose remote region lacks `-nostats`. The library would have to set that flag in the engine's record of the region, which the probe doesn't find. That was not tried.
-`test_the_engines_own_globals_are_empty_in_a_users_own_directory` is the expected failure.
+**Tried.** `-nostats` on the local region too, which doesn't help. What is left is to refuse the name in each operation that binds a global, none of which has a hook yet.

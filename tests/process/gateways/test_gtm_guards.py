@@ -261,6 +261,7 @@ def test_an_agents_restart_only_delays_a_timed_lock(cluster, gtm):
     for m in waiters:
         m.run("set x=$data(^A)")
     cluster.agents[0].kill()
+    time.sleep(0.5)  # So that the clients know, and send nothing.
     for m, line in zip(waiters, lines):
         m.start(line)
     time.sleep(2)
@@ -294,17 +295,14 @@ def test_a_last_quit_saves_deferred_writes_and_frees_locks(cluster, make_directo
     assert gtm.mumps().run("lock +^ORD:0 write $test,^DONE(1)") == "11"
 
 
-@pytest.mark.parametrize("options", [[], ["--no-local"], ["--defer-writes"]])
-def test_the_engines_own_globals_are_empty(make_directory, options):
-    m = make_directory(*options).mumps()
+def test_the_engines_own_globals_are_empty_where_larch_is_the_only_region(make_directory):
+    m = make_directory("--no-local").mumps()
     assert m.run('write $data(^%YGS),$data(^%YGS("DEFAULT")),$data(^%YA)') == "000"
     assert m.run('write $$STAT^%YGBLSTAT("*","SET")') == ""
 
 
-@known_issue("GT.M looks for the statistics of a remote region that lacks -nostats")
-def test_the_engines_own_globals_are_empty_in_a_users_own_directory(make_directory):
-    gtm = make_directory()
-    gtm.tool("mumps", "-run", "GDE", commands="change -region DEFAULT -stats\nexit\n")
+@known_issue("^%YGS spans every region, and GT.M takes each part of a spanning global for a file")
+def test_the_engines_statistics_are_empty_beside_a_local_region(gtm):
     m = gtm.mumps(through=["prlimit", "--core=0"])
     m.start("write $data(^%YGS)")
     said = m.process.communicate(timeout=60)[0]
