@@ -63,16 +63,6 @@ struct Flusher {
   std::promise<void> last;
 };
 
-// By then this thread's thread_locals, and the statics that the client made, are gone.
-void write_much_at_exit() {
-  static const auto kWork = [] {
-    if (larch_client_open(",") != nullptr || *larch_open_error() == '\0') std::abort();
-    Client().open().set(Key::of("Late"), std::string(1 << 20, 'x'));
-  };
-  if (std::atexit(+kWork) != 0) std::abort();
-  kWork();
-}
-
 // Waits for a callback by sleeping, which is all that the library can see of a slow destructor too.
 struct Sleeper {
   ~Sleeper() {
@@ -84,6 +74,18 @@ struct Sleeper {
 };
 
 // NOLINTBEGIN(concurrency-mt-unsafe): exit() is what is tested.
+// The second time, this thread's thread_locals, and the statics that the client made, are gone.
+void write_much_at_exit() {
+  static const char* const kAgent = std::getenv("LARCH_AGENT");
+  ::unsetenv("LARCH_AGENT");
+  const auto work = [] {
+    if (larch_client_open(nullptr) != nullptr || *larch_open_error() == '\0') std::abort();
+    Client({.agents = {kAgent}}).open().set(Key::of("Late"), std::string(1 << 20, 'x'));
+  };
+  if (std::atexit(work) != 0) std::abort();
+  work();
+}
+
 void run(std::string_view way) {
   if (way == "flush") {
     static Flusher flusher;
