@@ -56,6 +56,13 @@ TEST(Wire, AMessageMayHaveMoreOrFewerFieldsThanItsReaderKnows) {
   EXPECT_EQ(shorter.verb, "");
 }
 
+TEST(Wire, TheCountedSizeIsTheEncodedSize) {
+  for (const size_t size : {0, 120, 127, 128, 20'000}) {
+    const AdminCall call{{7}, std::string(size, 'v'), "{}"};
+    EXPECT_EQ(codec::size_of(call), codec::encode(call).size()) << size;
+  }
+}
+
 TEST(Wire, ImpossibleCountsAreMalformed) {
   std::string release = encode(Release{});
   release.back() = '\x7f';
