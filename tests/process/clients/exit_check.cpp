@@ -74,6 +74,18 @@ struct Sleeper {
 };
 
 // NOLINTBEGIN(concurrency-mt-unsafe): exit() is what is tested.
+// The second time, this thread's thread_locals, and the statics that the client made, are gone.
+void write_much_at_exit() {
+  static const char* const kAgent = std::getenv("LARCH_AGENT");
+  ::unsetenv("LARCH_AGENT");
+  const auto work = [] {
+    if (larch_client_open(nullptr) != nullptr || *larch_open_error() == '\0') std::abort();
+    Client({.agents = {kAgent}}).open().set(Key::of("Late"), std::string(1 << 20, 'x'));
+  };
+  if (std::atexit(work) != 0) std::abort();
+  work();
+}
+
 void run(std::string_view way) {
   if (way == "flush") {
     static Flusher flusher;
@@ -81,6 +93,7 @@ void run(std::string_view way) {
     flusher.session.submit(any_call(), [](const Result& /*result*/) { flusher.last.set_value(); });
     return;
   }
+  if (way == "handler") return write_much_at_exit();
   if (way == "sleep") {
     static Sleeper sleeper;
     return;
