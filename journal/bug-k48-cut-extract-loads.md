@@ -12,4 +12,4 @@ The tester of this fix cut the last line between two parts of its value, so that
 
 **Tests.** `Parser.OurOwnExtractMayGainNodesButNotLoseThem` and `test_an_extract_that_is_cut_at_a_lines_end_is_refused`.
 
-**Cost.** The keys are read twice. Extracts of MUPIP and of earlier releases have no count.
+**Cost.** The keys are read twice, which [doubles the time](../CHANGELOG.md#costs) for short values. Extracts of MUPIP and of earlier releases have no count.
