@@ -9,10 +9,11 @@
 **Fix.** It now ends with the first commit, and the witness keeps it over a restart.
 
 **Not taken.** In the data folder, it would come back with an old copy of the disk, and lose writes with nobody asked. Nor is it enough that the candidate holds it: a follower may never hear of the commit.
-So each server lists those that it has voted for or followed since, and each of those must vote while it still holds the forcing.
+So every forced server must vote while it still holds the forcing. Asking that only of those that may have led [lost writes](bug-unfinished-forcing-returns.md).
 
-**What stays.** After a reboot of the forced leader, its disk is unproven again, and so the operator must force again.
+**Still open.** A server that is catching up has no witness, so its restart ends the forcing, and the operator must force again. So does a reboot of the forced leader.
 
-**Tests.** `test_a_forced_leader_may_restart_while_the_empty_server_catches_up`, and `Forcing.OutlastsACutOrRestartOfEitherServerUntilAQuorumIsVerified`. `Forcing.DoesNotComeBackWithAnOldDiskOfItsLeader` and `Forcing.EndsWithTheFirstCommit` guard the other side.
+**Tests.** `test_a_forced_leader_may_restart_while_the_empty_server_catches_up`, and `Forcing.OutlastsACutOrARestartOfItsLeaderUntilAQuorumIsVerified`. `Forcing.DoesNotComeBackWithAnOldDiskOfItsLeader` and `Forcing.EndsWithTheFirstCommit` guard the other side.
+`Forcing.OutlastsARestartOfTheServerThatCatchesUp` is the expected failure.
 
 **Cost.** A byte in each Raft message, and a pair of slots in the witness.

@@ -17,7 +17,8 @@ If it is back within the election timeout, its followers stop instead, with thei
 `SnapshotOfMemory.*` shows both on the shipped Raft. We can't put a real process back here.
 
 What is left has the same proof. Let server 1 lead, commit with server 2, be put back, and reach server 3 first. Servers 1 and 3 hold the same as if server 2 had crashed at the snapshot, so they must go on, and use the index again.
-Server 2 need only be slow. It stops when it next hears the leader, and so the loss is known.
+Server 2 need only be slow. It usually stops when it next hears the leader, but the loss can go unseen.
+A follower that needs a snapshot never compares checksums. And a checksum covers one payload alone, so twins with empty payloads match. The tester of the fixes to forcing and keys read both in the code, and neither has been run.
 
 **What could narrow it.** A threshold under 10 s would catch younger snapshots. But each pause or step of the clock beyond it counts as a reboot, and [that can stop a cluster](bug-k34-every-server-must-return.md) with one server down.
 No threshold catches all. A hypervisor's generation id would, where there is one and the server can read it. We have no hypervisor to try that on.

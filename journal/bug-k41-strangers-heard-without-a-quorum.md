@@ -15,6 +15,9 @@ A server hears a stranger only if it shows the last password that the server kno
 
 **What no system can keep.** A server with no data can't tell a stranger from the cluster that it is to join. One that missed a removal, or the moment after it in which the next password commits, knows only what the removed server knows too.
 
+**What this fix leaves.** After a start, a server takes only its store's entries for committed. So after a power cut between a new password's commit and the store's flush, it accepts the older password until it learns of that commit again.
+The tester of the fixes to forcing and keys read this in the code, and it has not been run.
+
 **Tests.** `test_a_server_follows_no_key_that_was_never_added`, `test_a_server_with_no_quorum_follows_no_key_that_it_knows_to_be_removed`, `Passwords.*`. `test_a_server_that_was_away_follows_members_that_it_never_knew` and the simulator's
 changes of members guard against a lockout.
 

@@ -63,3 +63,7 @@ One of 12,000 new seeds (7102554 at `f96e7bd`) ended with two live voters that e
 
 Seed 7501346 at `99045cf` wanted a warning that the log didn't give. The log was right. One session had passed on the warning of a shared grant, and the model then restored
 the dead holder's whole subtree, although another session had meanwhile been warned of a sibling and taken it over. It now restores only what that grant took over.
+
+## Two failures that nobody has checked
+
+At an earlier commit of 0.7.0, seed 24371 failed on the order of recovered receipts, and seed 40644 with three bad disks of five. Both were judged to be the simulator's faults, but that judgment was never checked.

@@ -40,22 +40,15 @@ void RaftImpl::bar_forerunners(ServerId server, Index entry) {
 }
 
 void RaftImpl::force(Forcing forcing) {
-  // The others may have been told first, and have held the election already.
-  if (forcing.term == writes_.forcing().term || (leader() && forcing.term != term()) || leading() != nullptr)
-    return;
-  if (leader()) forcing.heirs = {leader()};
-  writes_.set_forcing(std::move(forcing));
+  if (!leader() && leading() == nullptr) writes_.set_forcing(std::move(forcing));
 }
 
 // That server leads, or may do so with our vote. Unless it holds our forcing, the cluster has gone on without
 // it.
 void RaftImpl::note_heir(ServerId server, Term forced) {
-  if (!writes_.forcing().term) return;
-  Forcing forcing = writes_.forcing();
-  if (forced != forcing.term || std::ranges::count(forcing.present, server) == 0)
-    return writes_.set_forcing({});
-  if (std::ranges::count(forcing.heirs, server) == 0) forcing.heirs.push_back(server);
-  writes_.set_forcing(std::move(forcing));
+  const Forcing& forcing = writes_.forcing();
+  if (forcing.term && (forced != forcing.term || std::ranges::count(forcing.present, server) == 0))
+    writes_.set_forcing({});
 }
 
 bool RaftImpl::has_trusted_quorum(const Tally& tally) const {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <chrono>
 #include <memory>
 #include <optional>
 #include <string>
@@ -171,17 +172,17 @@ struct Deposits {
 
 // An operator's word that the cluster is to go on with the disks of these servers.
 struct Forcing {
-  // All must vote, so that the winner has the best log and every deposit among them.
+  // All must vote, so that the winner has the best log and every deposit among them. Each must still hold the
+  // forcing, or it may have taken part in a commit since, or have another disk than the operator was shown.
   std::vector<ServerId> present;
   Term term;  // Beyond any that the other servers may have reached. Zero if there is no forcing.
-  // Those that may have led since. Each must vote while it still holds the forcing, and so has committed
-  // nothing.
-  std::vector<ServerId> heirs;
-  LARCH_FIELDS(present, term, heirs)
+  LARCH_FIELDS(present, term)
   bool operator==(const Forcing&) const = default;
 };
 
-// A forced term is at least this far beyond those that the forced servers knew.
+// A forced term counts the microseconds since this day, by the operator's clock.
+inline constexpr std::chrono::sys_days kForcedEpoch = std::chrono::year(2025) / 1 / 1;
+// But it is at least this far beyond those that the forced servers knew.
 inline constexpr uint64_t kForcedLeap = 1'000'000;
 // `earlier` may be of a lost history, and so be beyond what they knew.
 inline bool was_forced_between(Term earlier, Term later) { return later > earlier + kForcedLeap / 2; }

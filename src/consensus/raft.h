@@ -165,7 +165,8 @@ class Raft {
   void add_password(uint64_t password);
   // The last that is known to be committed. Every log that could win this server's vote has it.
   std::optional<uint64_t> password() const;
-  // Lets this server win without the absent, until a leader has committed. It can lose acknowledged writes.
+  // Once all the present hold it, they can elect without the absent, until a leader has committed. It can
+  // lose acknowledged writes.
   void force(Forcing forcing);
 
   ServerId self() const;

@@ -49,8 +49,7 @@ bool Tally::satisfies(const Membership& membership, const Forcing& forcing) cons
   return forcing.term && voters >= membership.quorum() &&
          std::ranges::all_of(forcing.present, [&](ServerId id) {
            const auto vote = std::ranges::find(votes_, id, &Vote::voter);
-           return vote != votes_.end() &&
-                  (vote->forced == forcing.term || std::ranges::count(forcing.heirs, id) == 0);
+           return vote != votes_.end() && vote->forced == forcing.term;
          });
 }
 

@@ -16,6 +16,7 @@
 #include "replica/log_source.h"
 #include "replica/replay.h"
 #include "state/ledger.h"
+#include "state/lost_numbers.h"
 #include "state/restore.h"
 #include "storage/as_owner.h"
 
@@ -161,13 +162,10 @@ std::unique_ptr<Download> open_first(admin::Client& client, std::span<const Sour
   return open_next();
 }
 
-// The old cluster, or another restore, may have given out any number of fences since the point, and only time
-// bounds that. The new authority's date is a time on which all founders agree. A second is worth four
-// elections.
+// The new authority's date is a time on which all founders agree.
 Fence fence_after_every_earlier_cluster(const config::Config& config) {
-  constexpr std::chrono::sys_days kEpoch = std::chrono::year(2020) / 1 / 1;
-  const int64_t seconds = (net::issue_time_of(config.admin_tls().authority) - kEpoch) / 1s;
-  return {static_cast<uint64_t>(std::max<int64_t>(seconds, 0)) * 4 * state::kFencesSkippedEachTerm};
+  return state::fence_beyond(
+      std::chrono::floor<std::chrono::seconds>(net::issue_time_of(config.admin_tls().authority)));
 }
 
 }  // namespace

@@ -37,7 +37,10 @@ Applied Applier::apply(const std::vector<consensus::Entry>& entries) {
     short_terms_.on_entry(starts_term, decoded.elapsed);
     if (!entry.payload.empty()) caches_clear_ = decoded.caches_clear;
     decoded.starts_term = starts_term;
-    decoded.follows_forcing = follows_forcing;
+    if (follows_forcing) {
+      decoded.forced_at = std::chrono::floor<std::chrono::seconds>(
+          consensus::kForcedEpoch + std::chrono::microseconds(entry.term.value));
+    }
     machine_.apply(std::move(decoded), {entry.index, codec::encode(position_)});
     bytes += weight_of(entry);
   }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <chrono>
+#include <optional>
 #include <variant>
 #include <vector>
 
@@ -102,7 +103,7 @@ struct Entry {
 
   // Not in the payload: the log knows these.
   bool starts_term = false;
-  bool follows_forcing = false;
+  std::optional<std::chrono::sys_seconds> forced_at;  // Of the first entry after a forced election.
 
   // The encoding of an Entry whose inputs were each encoded as they came.
   static std::string encode(std::chrono::microseconds elapsed, bool caches_clear, size_t count,

@@ -8,6 +8,7 @@
 #include "state/executor.h"
 #include "state/listings.h"
 #include "state/live_tree.h"
+#include "state/lost_numbers.h"
 #include "state/prefetch.h"
 #include "state/preview.h"
 #include "state/successions.h"
@@ -128,7 +129,10 @@ void Machine::apply(Entry&& entry, const Bookmark& bookmark) {
         input.what);
   }
   // After the inputs, which are acknowledged writes that the keepers had.
-  if (entry.follows_forcing && tables.ledger.format() >= kFormat5) executor.doom_all();
+  if (entry.forced_at && tables.ledger.format() >= kFormat5) {
+    executor.doom_all();
+    skip_lost_numbers(tables, fence_beyond(*entry.forced_at));
+  }
   parts_->unwritten = bookmark;
 
   if (!marks.empty() || tables.tree.pending().bytes() >= tables.options.max_pending_bytes) {

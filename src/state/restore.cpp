@@ -1,14 +1,10 @@
 #include "state/restore.h"
 
+#include "state/lost_numbers.h"
 #include "state/tables.h"
 
 namespace larch::state {
 namespace {
-
-constexpr uint64_t kFencesSkippedWithoutAClock = uint64_t{1} << 40;
-// The old cluster went on giving out session ids after the point, as it did fences, and programs may still
-// have them. So they leap with the fences, by about a million for each second.
-constexpr uint64_t kFencesPerSessionId = 64;
 
 bool outlives_sessions(Table table) {
   return table == Table::clock || table == Table::key_extents || table == Table::merges ||
@@ -32,10 +28,8 @@ void begin_anew(Store& store, const Bookmark& bookmark, const Beginning& beginni
   for (const auto& [key, value] : rows.all()) {
     if (!outlives_sessions(static_cast<Table>(key[0]))) tables.ledger.erase_row(key);
   }
-  const Fence last = tables.locks.last_fence();
-  tables.locks.use_fences_through(beginning.least_fence > last ? beginning.least_fence
-                                                               : last + kFencesSkippedWithoutAClock);
-  tables.sessions.begin_anew(SessionId{tables.locks.last_fence().value / kFencesPerSessionId});
+  tables.sessions.begin_anew();
+  skip_lost_numbers(tables, beginning.least_fence);
   tables.ledger.put(Table::origin, OnlyRow{}, beginning.origin);
   Changes changes{.bookmark = bookmark};
   tables.ledger.write_into(changes);

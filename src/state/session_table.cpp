@@ -89,8 +89,13 @@ Session* SessionTable::find(const wire::Open& open) {
   return found == by_nonce_and_secret_.end() ? nullptr : found->second;
 }
 
-void SessionTable::begin_anew(SessionId last_used) {
-  counters_ = {.last_id = std::max(counters_.last_id, last_used)};
+void SessionTable::begin_anew() {
+  counters_.expiries = 0;
+  ledger_.put(Table::session_counters, OnlyRow{}, counters_);
+}
+
+void SessionTable::use_ids_through(SessionId id) {
+  counters_.last_id = std::max(counters_.last_id, id);
   ledger_.put(Table::session_counters, OnlyRow{}, counters_);
 }
 

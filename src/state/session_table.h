@@ -83,7 +83,8 @@ class SessionTable {
   uint64_t expiries() const { return counters_.expiries; }
 
   // For a new cluster, which has seen no expiry.
-  void begin_anew(SessionId last_used);
+  void begin_anew();
+  void use_ids_through(SessionId id);
   Session& open(const wire::Open& open, ClusterTime now);
   void renew(Session& session, ClusterTime now);
   void refuse_renewals(Session& session);

@@ -67,7 +67,6 @@ using Servers = std::array<ServerId, consensus::kMaxMembers>;  // The unused are
 struct Forced {
   Term term;
   Servers present;
-  Servers heirs;
 };
 
 Servers packed(const std::vector<ServerId>& ids) {
@@ -121,7 +120,7 @@ WitnessFile::WitnessFile(const Path& path, const std::string& boot_id, const Out
             std::min(file_->committed.newest(seed_).record, log.last.index)};
   const Admissions admissions = file_->admissions.newest(seed_).record;
   const Forced forced = file_->forced.newest(seed_).record;
-  found_->forcing = {unpacked(forced.present), forced.term, unpacked(forced.heirs)};
+  found_->forcing = {unpacked(forced.present), forced.term};
   found_->admission = admissions.own;
   found_->roll = {admissions.everyone,
                   {admissions.lines.begin(),
@@ -145,7 +144,7 @@ void WitnessFile::write(const consensus::Witness& witness) {
   std::ranges::copy(witness.roll.lines, admissions.lines.begin());
   file_->admissions.write(++sequence_, admissions, seed_);
   const consensus::Forcing& forcing = witness.forcing;
-  file_->forced.write(sequence_, {forcing.term, packed(forcing.present), packed(forcing.heirs)}, seed_);
+  file_->forced.write(sequence_, {forcing.term, packed(forcing.present)}, seed_);
   file_->deposited.write(sequence_, witness.deposited, seed_);
   file_->log.write(sequence_, {witness.term, witness.vote, witness.last}, seed_);
   file_->committed.write(sequence_, witness.committed, seed_);

@@ -27,6 +27,16 @@ except larch.Error as error:
     print(type(error).__name__)
 """
 
+NUMBERS = """
+import larch
+with larch.connect() as db:
+    print(db.lock(("PAT", 7)).fence, db.id)
+"""
+
+
+def python_environment(cluster):
+    return {**cluster.environment(), "PYTHONPATH": str(Path(LARCH).parent / "python")}
+
 
 def term_of(cluster, server):
     return wait_for(lambda: cluster.status()["servers"][server.id - 1].get("term"), what="its term")
@@ -74,8 +84,7 @@ def test_a_forced_leader_may_restart_while_the_empty_server_catches_up(cluster):
 
 def test_a_session_that_lost_a_write_in_a_forcing_can_unlock_or_is_ended(cluster):
     wiped, behind = cluster.followers()
-    environment = {**cluster.environment(), "PYTHONPATH": str(Path(LARCH).parent / "python")}
-    with subprocess.Popen([sys.executable, "-c", HOLDER], env=environment, text=True,
+    with subprocess.Popen([sys.executable, "-c", HOLDER], env=python_environment(cluster), text=True,
                           stdin=subprocess.PIPE, stdout=subprocess.PIPE) as holder:
         def next_step():
             print(file=holder.stdin, flush=True)
@@ -95,6 +104,24 @@ def test_a_session_that_lost_a_write_in_a_forcing_can_unlock_or_is_ended(cluster
             holder.kill()
     assert outcome
     assert outcome in ("unlocked", "Expired"), outcome
+
+
+def test_fences_and_session_ids_rise_beyond_those_that_a_forcing_lost(cluster):
+    def fence_and_id():
+        printed = subprocess.check_output([sys.executable, "-c", NUMBERS], env=python_environment(cluster),
+                                          timeout=60)
+        return [int(word) for word in printed.split()]
+
+    wiped, behind = cluster.followers()
+    cluster.admin("verify")
+    behind.kill()
+    cluster.admin("member", "transfer", wiped.id)
+    lost_fence, lost_id = [fence_and_id() for _ in range(3)][-1]
+    power_cut(cluster)
+    shutil.rmtree(wiped.data)
+    force(cluster, wiped, behind)
+    fence, session = fence_and_id()
+    assert fence > lost_fence and session > lost_id
 
 
 def test_a_forcing_takes_a_term_beyond_that_of_a_forcing_that_it_missed(cluster):

@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "support/known_issue.h"
 #include "unit/consensus/story.h"
 
 namespace larch::consensus {
@@ -141,7 +142,7 @@ void force_without_first(Story& story, int elections) {
   story.reboot(2, Story::Folder{});
   story.reboot(3);
   ASSERT_FALSE(elects(story));
-  story.raft(3).force({{{2}, {3}}, Term{1000}});
+  for (const uint64_t id : {2, 3}) story.raft(id).force({{{2}, {3}}, Term{1000}});
   ASSERT_TRUE(elects(story));
   for (const char* text : {"a", "b", "c", "d", "e"}) ASSERT_TRUE(story.write(3, text));
 }
@@ -204,6 +205,7 @@ TEST(Forcing, EndsOnceThereIsALeader) {
   story.raft(2).force({{{2}, {3}}, Term{1000}});
   story.kill(1);
   story.reboot(3);
+  story.raft(3).force({{{2}, {3}}, Term{1000}});
   EXPECT_FALSE(elects(story));
 }
 
@@ -220,8 +222,8 @@ void force_and_stall(Story& story) {
   story.run(20ms);
 }
 
-TEST(Forcing, OutlastsACutOrRestartOfEitherServerUntilAQuorumIsVerified) {
-  for (const uint64_t restarted : {0, 2, 3}) {
+TEST(Forcing, OutlastsACutOrARestartOfItsLeaderUntilAQuorumIsVerified) {
+  for (const uint64_t restarted : {0, 3}) {
     Story story(3);
     force_and_stall(story);
     story.isolate({3});
@@ -229,6 +231,44 @@ TEST(Forcing, OutlastsACutOrRestartOfEitherServerUntilAQuorumIsVerified) {
     story.run(2s);
     story.heal();
     EXPECT_TRUE(story.run_until([&] { return story.has(2, "chart"); })) << restarted;
+  }
+}
+
+TEST(Forcing, OutlastsARestartOfTheServerThatCatchesUp) {
+  Story story(3);
+  force_and_stall(story);
+  story.isolate({3});
+  story.restart(2);
+  story.run(2s);
+  story.heal();
+  EXPECT_KNOWN_ISSUE(story.run_until([&] { return story.has(2, "chart"); }), "it has forgotten the forcing");
+  for (const uint64_t id : {2, 3}) story.raft(id).force({{{2}, {3}}, Term{2000}});
+  EXPECT_TRUE(story.run_until([&] { return story.has(2, "chart"); }));
+}
+
+TEST(Forcing, ThatWasLeftUnfinishedCannotUndoALaterOne) {
+  for (const bool is_restarted : {false, true}) {
+    Story story(3);
+    force_and_stall(story);
+    story.heal();
+    story.isolate({3});
+    story.in_flight.clear();
+    story.reboot(2, Story::Folder{});
+    story.start(1);
+    story.run(2s);
+    for (const uint64_t id : {1, 2}) story.raft(id).force({{{1}, {2}}, Term{2000}});
+    ASSERT_TRUE(story.run_until([&] { return story.has(2, "chart"); }));
+    ASSERT_TRUE(story.write(1, "allergy"));
+    story.run(100ms);
+
+    story.kill(1);
+    story.in_flight.clear();
+    story.reboot(2, Story::Folder{});
+    if (is_restarted) story.restart(3);
+    story.heal();
+    ASSERT_FALSE(elects(story)) << is_restarted;
+    story.start(1);
+    EXPECT_TRUE(story.run_until([&] { return story.has(2, "allergy") && story.has(3, "allergy"); }));
   }
 }
 

@@ -89,7 +89,7 @@ TEST(DoubtfulDisks, AMajorityOfEmptyDisksWaitsForTheOperator) {
   story.restart(1);  // Its folder is no longer empty, but it must remember that it was.
   EXPECT_FALSE(elects(story));
   EXPECT_THAT(advice(story, 3), HasSubstr("Servers 1, 2 have lost data"));
-  story.raft(3).force({{{1}, {2}, {3}}, Term{1000}});
+  for (const uint64_t id : {1, 2, 3}) story.raft(id).force({{{1}, {2}, {3}}, Term{1000}});
   ASSERT_TRUE(elects(story));
   EXPECT_TRUE(story.write(3, "a"));
 }

@@ -331,7 +331,7 @@ TEST(Witness, HoldsTheRollAndAForcing) {
   const Witness witness{.term = Term{9},
                         .admission = {Term{5}, Index{40}},
                         .roll = {{Term{5}}, {{ServerId{2}, {Term{8}, Index{70}}}}},
-                        .forcing = {{{2}, {3}}, Term{9}, {{3}}}};
+                        .forcing = {{{2}, {3}}, Term{9}}};
   WitnessFile(scratch / "witness", "boot").write(witness);
   EXPECT_EQ(WitnessFile(scratch / "witness", "boot").found(), witness);
 }
