@@ -14,9 +14,12 @@ These need `admit_unguarded`. In each row, two programs that deserve different a
 | A list of 256 names | What arrives is a well-formed short list. |
 | A name given 257 times | The count is one byte, so it is the same as a name given once. |
 | A `LOCK` over two regions ignores its timeout | GT.M doesn't look at its timer after it resumes, and the server was never told the timeout. A refusal would let an untimed `LOCK` through. |
-| A cycle over two regions, and a write just after another region's lease has ended | One session for each process would end both. But a hello has only a host name, an id and a start time, which two containers can share, and the agent's user may not list a process's sockets. Two processes in one session would both get the same lock. |
 | Another user poses as the agent | The agent is down, and sees nothing. This holds for OMI too. |
 | Two machines share a `$JOB` | A subscript from `$JOB` is the same as any other number. A server could see that two ids are equal and refuse the second process. That was not built, as it would turn away many that never use `$JOB`: about one in six, with 6,000 processes and 32,768 ids. |
+
+**Not built: a cycle over two regions, and a write just after another region's lease has ended.** A server can see these, as the tester of the fixes to the ports showed. One session for each process would end both,
+and the agent already groups the sessions of a process that it can see. For the rest, a hello has only a host name, an id and a start time, which two containers can share,
+and two processes in one session would both get the same lock. The agent could refuse those a second region.
 
 ## OMI
 

@@ -62,6 +62,10 @@ void add(CLI::App& larch) {
       ->add_flag("--defer-writes", settings.defer_writes,
                  "Run ahead of each write until the next output; makes the local globals private")
       ->needs(agent);
+  command
+      ->add_flag("--unguarded", options->unguarded,
+                 "With --gnp, leave out the library; only an agent with `admit_unguarded` then serves M")
+      ->excludes(agent);
   command->add_option("--passing-reads", "Ignored: a read always waits for the writes before it")
       ->type_name("NAMES")
       ->multi_option_policy(CLI::MultiOptionPolicy::TakeAll);

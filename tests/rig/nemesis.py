@@ -479,12 +479,15 @@ class Nemesis:
         with self._noted(recorder), self._down([recorder]):
             pass
 
+    def _client_to_freeze(self):
+        return self.random.choice([each for each in self.recorders if each.may_freeze])
+
     def freeze_client(self):
-        self._freeze([self.random.choice(self.recorders)])
+        self._freeze([self._client_to_freeze()])
 
     def freeze_client_long(self):
         """For so long that its sessions must expire meanwhile."""
-        self._freeze([self.random.choice(self.recorders)], seconds=17)
+        self._freeze([self._client_to_freeze()], seconds=17)
 
     def bounce(self):
         """Lands amid the other faults, and the recovery from them."""

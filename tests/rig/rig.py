@@ -33,7 +33,7 @@ PATIENCE = 20  # Seconds for a sound cluster to answer the last calls.
 RELAYS = Path(__file__).resolve().with_name("relays")
 SECOND_REGION = ("add -segment SECOND -file=0:/second.dat\n"
                  "add -region SECOND -dynamic=SECOND -key_size=1019 -record_size=32767 -stdnullcoll\n")
-CLIENTS = ["library", "gtm", "gnp", "omi"]
+CLIENTS = ["library", "gtm", "gnp", "omi", "unguarded"]
 DISTANCE = 0.002  # Seconds between servers that are far apart, so that a commit is much slower than a sync.
 
 
@@ -160,14 +160,18 @@ class Round:
         reaches = [[agent] for agent in agents] + [agents[::-1]] * (not self.bed.in_guests)
         recorders = [self._start_recorder(f"client{number}", reach, *words)
                      for number, reach in enumerate(reaches, 1) if "library" in self.options.clients]
+        # Frozen in a timed wait, an unguarded program may wake to both its grant and its timeout, and fail.
+        freezes = any(name.startswith("freeze_client") for name in self.options.faults)
         for protocol, exposed in [("gtm", agents[-1]), ("gnp", agents[1]), ("omi", agents[-1]),
                                   ("unguarded", agents[1])]:
             for agent in [agents[0], exposed] if protocol in self.options.clients else []:
+                awake = protocol == "unguarded" and (agent is exposed or not freezes)
                 recorders.append(self._start_recorder(f"{agent}-{protocol}", [agent], *words, "--sessions", 4,
-                                                      "--through", self._relay(protocol, agent)))
+                                                      "--through", self._relay(protocol, agent, awake)))
+                recorders[-1].may_freeze = not awake
         return recorders
 
-    def _relay(self, protocol, agent):
+    def _relay(self, protocol, agent, awake=False):
         """Returns the command that starts one."""
         if protocol == "omi":
             words = [sys.executable, "-S", RELAYS / "omi_calls.py", agent.ports["omi"]]
@@ -183,7 +187,7 @@ class Round:
             subprocess.run(f"{mumps} -run GDE", shell=True, check=True, capture_output=True, text=True,
                            input=SECOND_REGION + names + "exit\n")
         subprocess.run(f"{mumps} {shlex.quote(str(RELAYS / 'gtmcalls.m'))}", shell=True, check=True)
-        return f"{mumps} -run gtmcalls {protocol}"
+        return f"{mumps} -run gtmcalls {protocol}{'_awake' * awake}"
 
     @contextlib.contextmanager
     def _beside(self, wanted, task, subjects):
@@ -299,8 +303,7 @@ def make_parser(description):
                         help="faults to choose from beside those")
     parser.add_argument("--clinic-rate", type=int, default=3000, help="requests/s, or 0 for no clinic load")
     parser.add_argument("--pause", type=int, default=6, help="mean milliseconds between a session's actions")
-    parser.add_argument("--clients", nargs="+", choices=[*CLIENTS, "unguarded"], default=CLIENTS,
-                        help="the kinds to record")
+    parser.add_argument("--clients", nargs="+", choices=CLIENTS, default=CLIENTS, help="the kinds to record")
     parser.add_argument("--through-followers", action="store_true",
                         help="keep all agents but the first from the leader, in place of hide_leader")
     parser.add_argument("--crowded", action="store_true",

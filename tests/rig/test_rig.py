@@ -83,7 +83,7 @@ def test_random_faults_break_no_promise(folder, servers, seed):
         assert any(counts[name] for name in names), names
     for name in ["grants", "lock_timeout", "condition_failed", "reads_of_copies", "gnp_ok", "gnp_grants",
                  "omi_ok", "omi_grants", "gtm_ok", "gtm_grants", "gtm_condition_failed", "deferred_calls",
-                 "covered_grants"]:
+                 "covered_grants", "unguarded_ok", "unguarded_grants"]:
         assert counts[name], name
 
 
@@ -91,6 +91,7 @@ def test_hot_locks_change_hands_soundly_among_every_kind_of_client(folder):
     counts = counts_of_a_good_run(folder, "--seed", 3, "--seconds", 15, "--clinic-rate", 0, "--hot-locks",
                                   "--faults", "crash", "transfer", "reset_connections", "crash_agent")
     assert counts["grants"] and counts["gnp_grants"] and counts["cancelled"] and counts["early_grants"]
+    assert counts["unguarded_grants"]
 
 
 def test_m_programs_with_the_library_outlive_their_agents_and_bear_forks_and_interrupts(folder):
@@ -184,6 +185,7 @@ def test_agents_that_nap_beside_a_busy_leader_break_no_promise(folder):
                                   "--crowded", "--faults", "crash", "freeze", "transfer", "cut_agent_5s",
                                   "crash_client")
     assert counts["cut_agent_5s"] and counts["recalls_lapsed"] and counts["gnp_ok"] and counts["omi_ok"]
+    assert counts["unguarded_ok"]
 
 
 def test_every_planted_bug_has_its_faults_here():
@@ -224,7 +226,7 @@ def test_a_planted_bug_is_caught(folder, bug):
 
 
 @pytest.mark.planted
-@pytest.mark.parametrize("protocol", ["gtm", "gnp", "omi"])
+@pytest.mark.parametrize("protocol", ["gtm", "gnp", "omi", "unguarded"])
 @pytest.mark.parametrize("bug", ["forget_replies", "lose_recall", "lose_lapsed_recall"])
 def test_the_calls_of_one_gateway_are_enough_to_catch_a_bug(folder, protocol, bug):
     assert_caught(folder, bug, PLANTS[bug][0], "--clients", protocol)

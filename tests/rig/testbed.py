@@ -47,6 +47,8 @@ def crowding(crowd, folder, busy=BUSY):
 class Node(Process):
     """A process that must run until the rig ends it."""
 
+    may_freeze = True  # If it is a client.
+
     def __init__(self, name, argv, folder, address=None):
         super().__init__(argv, folder / f"{name}.log")
         self.name = name

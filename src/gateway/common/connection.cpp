@@ -1,6 +1,7 @@
 #include "gateway/common/connection.h"
 
 #include <netinet/tcp.h>
+#include <poll.h>
 #include <sys/socket.h>
 
 #include <algorithm>
@@ -49,6 +50,7 @@ void Connection::finish() {
   if (has_nameless_update()) has_noted_stake_ = false;  // The agent is stopping, and leaves the note.
   if (!process_name_) note_if_no_stake();
   if (lingering_) --host_.lingering;
+  host_.writers.erase(this);
   translator_.reset();
   note_if_no_stake();
   leave_process();
@@ -211,7 +213,23 @@ bool Connection::note_stake() {
     has_noted_stake_ = process_name_ ? host_.processes.note_stake(*process_name_)
                                      : host_.earlier_writers.note(session_->credentials());
   }
+  if (!process_name_) host_.writers.insert(this);
   return has_noted_stake_;
+}
+
+// The kernel is asked, since the loop may come to a close only after a request that was sent later.
+bool Connection::has_stray_updates() const {
+  if (host_.lingering > 0 || host_.earlier_writers.any()) return true;
+  std::erase_if(host_.writers, [](const Connection* writer) { return !writer->has_nameless_update(); });
+  std::vector<pollfd> sockets;
+  sockets.reserve(host_.writers.size());
+  for (const Connection* writer : host_.writers) sockets.push_back({writer->descriptor_, POLLRDHUP, 0});
+  return !sockets.empty() && ::poll(sockets.data(), sockets.size(), 0) != 0;
+}
+
+bool Connection::has_hung_up() const {
+  pollfd socket{descriptor_, POLLRDHUP, 0};
+  return ::poll(&socket, 1, 0) > 0;
 }
 
 void Connection::note_if_no_stake() {

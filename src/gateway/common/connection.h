@@ -22,7 +22,8 @@ struct Host {
   PortSettings settings;
   Processes processes;
   EarlierWriters earlier_writers;
-  size_t lingering = 0;  // Connections that have closed, and await the end of an update.
+  size_t lingering = 0;                   // Connections that have closed, and await the end of an update.
+  std::set<const Connection*> writers{};  // Those that name no process, and may have an update on its way.
   StoppedProcesses stopped{};
   std::array<char, 64 << 10> read_buffer{};
   std::set<std::shared_ptr<Connection>> connections;
@@ -50,7 +51,8 @@ class Connection final : public Peer, public std::enable_shared_from_this<Connec
   void note_client(std::string_view id) override;
   void note_region(std::string_view name) override;
   bool note_stake() override;
-  bool has_stray_updates() const override { return host_.lingering > 0 || host_.earlier_writers.any(); }
+  bool has_stray_updates() const override;
+  bool has_hung_up() const override;
   void note_exit() override;
   void note_if_no_stake();
 
@@ -67,6 +69,7 @@ class Connection final : public Peer, public std::enable_shared_from_this<Connec
 
   Host& host_;
   asio::ip::tcp::socket socket_;
+  const int descriptor_ = socket_.native_handle();
   asio::steady_timer timer_;
   uint64_t timers_set_ = 0;
   FarEnd far_end_;

@@ -127,6 +127,8 @@ class Translator final : public gateway::Translator {
         if (!peer_.closing()) handle(update);
       });
     }
+    // The program has given up on it, and may already have seen on another connection that it didn't apply.
+    if (peer_.has_hung_up()) return peer_.close();
     if (!peer_.note_stake()) return fail(Status::unavailable);
     updating_ = true;
     const bool is_increment = std::holds_alternative<Increment>(update);

@@ -55,7 +55,8 @@ extern "C" void larch_attach(int is_mumps) try {
   Settings settings = Settings::from_environment();
   const Interpreter& interpreter = *new Interpreter(settings.layout);
   // Its C API takes locks where no hook sees them, and from many threads.
-  if (interpreter.engine().is_yottadb() && is_mumps == 0) return;
+  if (interpreter.engine().is_yottadb() && is_mumps == 0)
+    return refuse_call_outs(interpreter, "the library stays out of programs that call in to YottaDB");
   intercept_signal_handlers(interpreter.engine());
   guard_interrupts(interpreter);
   guard_lock_commands(interpreter);
@@ -64,6 +65,7 @@ extern "C" void larch_attach(int is_mumps) try {
     try {
       find_agent_by_port(settings);
     } catch (const std::runtime_error& error) {
+      refuse_call_outs(interpreter, error.what());
       // It may need no global of Larch's. If it does, it is too late for a $JOB of its own.
       return refuse_connections(interpreter.engine(), settings.port, error.what());
     }

@@ -37,6 +37,9 @@ void expect_arguments(int given, int wanted) {
 
 // Returns GT.M's status, for which it raises ZCSTATUSRET unless it is 0.
 int call(int given, int wanted, const std::function<void()>& work) {
+  // Nothing has hooked the engine, which would ignore a failure after DO.
+  if (last_error == nullptr)
+    give_up("F-SETUP", "Larch is not preloaded: set LD_PRELOAD as `larch gtm-env` does");
   if (package == nullptr) return 1;
   const SignalsPostponed postponed;
   try {
@@ -94,14 +97,20 @@ bool is_step(std::string_view function) {
   return std::ranges::count(kSteps, function) != 0;
 }
 
+enum Argument : uint8_t { kResult = 1, kPackage, kFunction, kCount = 5, kFirst };
+
+bool is_ours(Call& call) { return call.argument<Value*>(kPackage)->string() == "larch"; }
+
+// GT.M looks at the status only if something is to get the result, which is not so after DO.
+void heed_status(Call& call) {
+  static Value unused;
+  if (is_ours(call) && call.argument<Value*>(kResult) == nullptr) call.argument<Value*>(kResult) = &unused;
+}
+
 // What only the engine can do for a call, before it leaves the engine.
 void prepare_call(const Process& process, Call& call) {
-  enum Argument : uint8_t { kResult = 1, kPackage, kFunction, kCount = 5, kFirst };
-  if (call.argument<Value*>(kPackage)->string() != "larch") return;
-  // GT.M looks at the status only if something is to get the result, which is not so after DO.
-  static Value unused;
-  if (call.argument<Value*>(kResult) == nullptr) call.argument<Value*>(kResult) = &unused;
-
+  if (!is_ours(call)) return;
+  heed_status(call);
   const std::string_view function = call.argument<Value*>(kFunction)->string();
   if (std::exchange(is_in_step, is_step(function))) {
     const SignalsPostponed postponed;
@@ -125,6 +134,11 @@ void prepare_call(const Process& process, Call& call) {
 }
 
 }  // namespace
+
+void refuse_call_outs(const Interpreter& interpreter, std::string_view cause) {
+  last_error = new std::string(fmt::format("%LARCH-E-SETUP, {}", cause));
+  interpreter.before(Operation::call_out, heed_status);
+}
 
 void enable_call_outs(Process& process) {
   process.interpreter().before(Operation::call_out, [&process](Call& call) { prepare_call(process, call); });

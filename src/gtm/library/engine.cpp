@@ -147,6 +147,8 @@ void Engine::redirect_variable(size_t function, size_t variable, const volatile 
   if (!found) throw std::runtime_error("this GT.M looks for interrupts in an unknown way");
 }
 
+bool Engine::exports(const char* function) const { return ::dlsym(handle_, function) != nullptr; }
+
 void* Engine::address_of(const char* function) const {
   void* address = ::dlsym(handle_, function);
   if (address == nullptr) throw std::runtime_error(fmt::format("this GT.M has no {}", function));

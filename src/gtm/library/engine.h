@@ -31,6 +31,7 @@ class Engine {
   // The engine names each of its timers by an address of its own. These give it as an offset into its image.
   void cancel_timer(size_t name) const;
   std::optional<size_t> timer_named(uintptr_t address) const;
+  bool exports(const char* function) const;
   // One of the few functions that it exports.
   template <class Code>
   Code* function(const char* name) const {
@@ -49,6 +50,7 @@ class Engine {
 
   // Functions, too, are named by offsets into its image. This gives the one that has that address in it.
   std::optional<size_t> function_around(void* address) const;
+  size_t function_starting_at(void* address) const { return reinterpret_cast<uintptr_t>(address) - base_; }
   std::optional<size_t> function_called_before(void* return_address) const;
   template <class Code>
   Code* function_at(size_t offset) const {

@@ -71,6 +71,20 @@ void nudge(uintptr_t /*name*/, int /*size*/, const int* milliseconds) {
   start_timer(name, next, nudge, sizeof next, &next);
 }
 
+// YottaDB's ZYENCODE and ZYDECODE work through its C API, each function of which looks for an event too.
+void guard_coding(const Hook& look) {
+  const Engine& engine = interpreter->engine();
+  const Layout& layout = interpreter->layout();
+  for (const size_t function : layout.coding) engine.redirect_variable(function, layout.event, &final_event);
+  for (const char* name : {"ydb_encode_s", "ydb_decode_s", "ydb_data_s", "ydb_get_s", "ydb_set_s",
+                           "ydb_node_next_s", "ydb_subscript_next_s"})
+    engine.redirect_variable(engine.function_starting_at(engine.function<void>(name)), layout.event,
+                             &final_event);
+  // A call-out may use that API.
+  for (const Operation operation : {Operation::encode, Operation::decode, Operation::call_out})
+    interpreter->before(operation, look);
+}
+
 }  // namespace
 
 void guard_interrupts(const Interpreter& this_interpreter) {
@@ -86,6 +100,7 @@ void guard_interrupts(const Interpreter& this_interpreter) {
   interpreter->engine().before(interpreter->engine().long_jump(),
                                look);  // The engine serves an event by raising an error.
   for (const Operation operation : kReadersOfFinalEvent) interpreter->before(operation, look);
+  if (layout.coding.front() != 0) guard_coding(look);
   set_special = interpreter->replace(Operation::set_special, set_special_and_look);
   for (const Operation operation : kWaits) {
     interpreter->before(operation, [](Call&) {

@@ -96,6 +96,8 @@ void on_operation(Probe& probe, size_t entry, Call& call) {
   std::string name = std::move(probe.next.front());
   probe.next.pop_front();
   if (name == "-") return;
+  if (name == "!encode" || name == "!decode")
+    probe.found.coding.at(name == "!encode" ? 0 : 1) = probe.engine.function_starting_at(call.target);
   if (name.starts_with('!')) {
     name.erase(0, 1);
     call.skip();
@@ -241,6 +243,13 @@ extern "C" void larch_probe_next(int /*count*/, const char* names) {
           detour(code, [entry](Call& call) { take([&](Probe& same) { on_operation(same, entry, call); }); });
     }
   });
+}
+
+// Whether this M has ZYENCODE and ZYDECODE.
+extern "C" long larch_probe_codes(int /*count*/) {
+  bool found = false;
+  take([&](Probe& probe) { found = probe.engine.exports("ydb_encode_s"); });
+  return found ? 1 : 0;
 }
 
 // From here on, the program tries out what was found.

@@ -92,31 +92,26 @@ Environment prepare_library(const SharedFolder& shared, const Settings& settings
   return environment;
 }
 
-Environment prepare_socket(const Installation& gtm, const SharedFolder& shared, Settings& settings) {
-  settings.agent = fs::absolute(settings.agent);
-  try {
-    settings.layout = probe_layout(gtm, find_library(kLibrary));
-  } catch (const std::runtime_error& error) {
-    throw std::runtime_error(
-        fmt::format("Larch can't run inside this GT.M, but --gnp may work: {}", error.what()));
-  }
-  return prepare_library(shared, settings);
+// An agent that is merely away may be back before a program starts.
+void look_for_agent(Settings& settings) try {
+  find_agent_by_port(settings);
+} catch (const UntrustedListener&) {
+  throw;
+} catch (const std::runtime_error& error) {
+  fmt::print(stderr, "larch: {}. Each program will try again as it starts\n", error.what());
 }
 
-// Only an engine in which the library can't run really sends its requests to the port.
-Environment prepare_port(const Installation& gtm, const SharedFolder& shared, Settings& settings) {
+Environment prepare_guarded(const Installation& gtm, const SharedFolder& shared, Settings& settings) {
   try {
     settings.layout = probe_layout(gtm, find_library(kLibrary));
-  } catch (const std::runtime_error&) {
-    fmt::print(stderr,
-               "larch: the library can't run inside this M, so programs will lack its guards, and only an "
-               "agent with `admit_unguarded` will serve them\n");
-    return {{"larch_gtm_library", ""}};
-  }
-  try {
-    find_agent_by_port(settings);
   } catch (const std::runtime_error& error) {
-    fmt::print(stderr, "larch: {}. Each program will try again as it starts\n", error.what());
+    throw std::runtime_error(fmt::format(
+        "Larch can't run inside this GT.M, but --gnp with --unguarded may work: {}", error.what()));
+  }
+  if (settings.port != 0) {
+    look_for_agent(settings);
+  } else {
+    settings.agent = fs::absolute(settings.agent);
   }
   return prepare_library(shared, settings);
 }
@@ -180,7 +175,8 @@ std::string write_global_directory(DirectoryOptions options) {
   if (!settings.local_globals.empty() && !settings.defer_writes) prepare_scratch(gtm, shared, settings);
 
   settings.databases.emplace_back(gateway::kDefaultDatabase);
-  Environment environment = (settings.port != 0 ? prepare_port : prepare_socket)(gtm, shared, settings);
+  Environment environment =
+      options.unguarded ? Environment{{"larch_gtm_library", ""}} : prepare_guarded(gtm, shared, settings);
   environment.insert({{"gtm_dist", gtm.folder()},
                       {"GTCM_0", settings.address()},
                       {kScratchVariable, folder / kScratchFile}});

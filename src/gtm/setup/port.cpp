@@ -64,8 +64,7 @@ gnp::Directions directions_from(uint16_t port, const fs::path& folder) {
   const std::optional<uid_t> user = gateway::user_at_far_end(socket);
   if (!user) throw std::runtime_error("it hung up");
   if (!is_trusted(*user, folder))
-    throw std::runtime_error(
-        fmt::format("user {} listens there; if that is the agent's, use --agent", *user));
+    throw UntrustedListener(fmt::format("user {} listens there; if that is the agent's, use --agent", *user));
   gnp::Directions directions = gnp::parse_directions(reply);
   std::error_code unseen;
   if (!fs::is_socket(directions.socket, unseen)) {
@@ -75,6 +74,10 @@ gnp::Directions directions_from(uint16_t port, const fs::path& folder) {
   return directions;
 }
 
+std::string about(uint16_t port, const std::exception& error) {
+  return fmt::format("can't use the agent on port {}: {}", port, error.what());
+}
+
 }  // namespace
 
 void find_agent_by_port(Settings& settings) try {
@@ -82,8 +85,10 @@ void find_agent_by_port(Settings& settings) try {
   settings.agent = directions.socket;
   settings.databases.insert(settings.databases.end(), directions.databases.begin(),
                             directions.databases.end());
+} catch (const UntrustedListener& error) {
+  throw UntrustedListener(about(settings.port, error));
 } catch (const std::runtime_error& error) {
-  throw std::runtime_error(fmt::format("can't use the agent on port {}: {}", settings.port, error.what()));
+  throw std::runtime_error(about(settings.port, error));
 }
 
 }  // namespace larch::gtm

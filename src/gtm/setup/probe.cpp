@@ -19,6 +19,7 @@ names: void larch_probe_names(I:gtm_long_t)
 held: void larch_probe_held(I:gtm_long_t)
 next: void larch_probe_next(I:gtm_char_t*)
 restart: void larch_probe_restart()
+codes: gtm_long_t larch_probe_codes()
 guard: void larch_probe_guard()
 report: void larch_probe_report(I:gtm_char_t*)
 )";
@@ -70,6 +71,8 @@ constexpr std::string_view kProgram = R"(probe
  do &probe.next("- !job call_out") job probe do &probe.next("")
  do &probe.next("- !control call_out") write /wait do &probe.next("")
  do &probe.next("- - - merge call_out") merge b=a do &probe.next("")
+ if $&probe.codes() for i="encode","decode" do
+ . xecute "do &probe.next(""- - - !"_i_" call_out"") zy"_i_" b=a do &probe.next("""")"
  do &probe.next("- data call_out") set i=$data(^A) do &probe.next("")
  do &probe.next("- zwrite_local call_out") zwrite a do &probe.next("")
  do &probe.next("- zwrite_global call_out") zwrite ^A do &probe.next("")

@@ -45,6 +45,8 @@ enum class Operation : uint8_t {
   view_function,
   call_out,
   merge,
+  encode,  // These two are only in YottaDB, since r2.04.
+  decode,
   data,
   zwrite_local,
   zwrite_global,
@@ -57,11 +59,12 @@ enum class Operation : uint8_t {
   restart_point,
 };
 inline constexpr auto kOperationNames = std::to_array<std::string_view>(
-    {"begin_locks", "name_lock",   "lock",        "add_lock",     "unlock",        "unlock_all",
-     "zallocate",   "zdeallocate", "hang",        "read",         "read_length",   "read_character",
-     "open",        "close",       "job",         "control",      "view",          "view_function",
-     "call_out",    "merge",       "data",        "zwrite_local", "zwrite_global", "zwrite_pattern",
-     "zshow",       "job_exam",    "set_special", "zgoto_level",  "zgoto_label",   "restart_point"});
+    {"begin_locks",   "name_lock",      "lock",   "add_lock", "unlock",      "unlock_all",
+     "zallocate",     "zdeallocate",    "hang",   "read",     "read_length", "read_character",
+     "open",          "close",          "job",    "control",  "view",        "view_function",
+     "call_out",      "merge",          "encode", "decode",   "data",        "zwrite_local",
+     "zwrite_global", "zwrite_pattern", "zshow",  "job_exam", "set_special", "zgoto_level",
+     "zgoto_label",   "restart_point"});
 // Those that may start a timer, and then wait for the world. `control` is WRITE /WAIT and its like.
 inline constexpr std::array kWaits{
     Operation::hang, Operation::read,  Operation::read_length, Operation::read_character,
@@ -73,13 +76,14 @@ struct Layout {
   size_t transaction_level = 0;  // The low byte of $TLEVEL.
   size_t out_of_time = 0;        // A byte that is set once the timeout of the present LOCK has passed.
   size_t event = 0;  // A byte that names what is about to interrupt the program, such as Ctrl-C, or is 0.
-  unsigned job_interrupt = 0;  // Its value for MUPIP INTRPT.
-  size_t job = 0;              // The value of $JOB.
-  size_t lock_timer = 0;       // The name of the timer of LOCK, for Engine::cancel_timer.
-  unsigned timer_event = 0;    // The value of `event` for $ZTIMEOUT.
-  size_t local_names = 0;      // How many names in local regions the present LOCK has so far.
-  size_t local_locks = 0;      // The head of the list of locks in local regions.
-  uint32_t no_timeout = 0;     // The digits of the timeout of a LOCK that has none.
+  unsigned job_interrupt = 0;      // Its value for MUPIP INTRPT.
+  size_t job = 0;                  // The value of $JOB.
+  std::array<size_t, 2> coding{};  // The functions of ZYENCODE and ZYDECODE, or 0.
+  size_t lock_timer = 0;           // The name of the timer of LOCK, for Engine::cancel_timer.
+  unsigned timer_event = 0;        // The value of `event` for $ZTIMEOUT.
+  size_t local_names = 0;          // How many names in local regions the present LOCK has so far.
+  size_t local_locks = 0;          // The head of the list of locks in local regions.
+  uint32_t no_timeout = 0;         // The digits of the timeout of a LOCK that has none.
   std::array<size_t, kOperationNames.size()> operations{};  // Each one's entry in the table.
   std::array<size_t, 3> restarting{};  // The functions in which MERGE and the two ZWRITEs look for an event.
   size_t serve_event = 0;              // The function that serves one.

@@ -110,9 +110,12 @@ def test_after_a_failure_or_a_kill_eval_fails_and_m_finds_no_database(folder):
                        check=True)
 
 
-def test_the_port_is_set_up_where_the_library_cannot_run(folder):
-    done = larch("gtm-env", "--gnp", 1, folder / "gtm", program=shutil.copy(LARCH, folder))
-    assert "lack its guards" in done.stderr and "LD_PRELOAD" not in done.stdout
+def test_the_guards_are_left_out_only_on_request_where_the_library_cannot_run(folder):
+    alone = shutil.copy(LARCH, folder)
+    refused = larch("gtm-env", "--gnp", 1, folder / "gtm", program=alone, check=False)
+    assert refused.returncode != 0 and "can't find" in refused.stderr and "--unguarded" in refused.stderr
+    done = larch("gtm-env", "--gnp", 1, "--unguarded", folder / "gtm", program=alone)
+    assert "GTCM_0" in done.stdout and "LD_PRELOAD" not in done.stdout
 
 
 def test_scratch_globals_work_after_their_machine_has_crashed(folder):

@@ -246,6 +246,18 @@ def test_a_merge_ends_in_a_storm_of_interrupts(open_either):
     assert m.run("write ^N,^ORD(1,100)") == "1100"
 
 
+def test_zyencode_and_zydecode_run_once_in_a_storm_of_interrupts(open_either):
+    m = open_either().mumps()
+    if "error" in m.run('set $zinterrupt="quit",a(1)=1 xecute "zyencode json=a"').lower():
+        pytest.skip("this M has no ZYENCODE")
+    m.run("for i=1:1:100 set ^NEW(i)=i")
+    m.start("zyencode ^JSON($increment(^N))=^NEW zydecode ^ORD($increment(^N))=^JSON(1)")
+    while not m.finished(within=0.005):
+        m.process.send_signal(signal.SIGUSR1)
+    assert m.result() == ""
+    assert m.run("write ^N,^ORD(2,100)") == "2100"
+
+
 def test_ctrl_c_still_ends_a_merge(cluster, gtm):
     (gtm.folder / "copy.m").write_text(
         'copy set $etrap="set ^ENDED=$zstatus halt" use $principal:ctrap=$char(3)\n'

@@ -7,7 +7,7 @@ import pytest
 
 from agent_faults import LateLinks
 from cluster import wait_for
-from omi_client import SET, ls, message, ref
+from omi_client import GET, SET, ls, message, ref
 
 
 def send_set(agent, node, value):
@@ -51,6 +51,39 @@ def test_an_update_whose_program_gave_up_in_a_failover_never_applies_over_a_late
         new.reply(1)
     wait_for(lambda: len(cluster.listing("sessions")) == len(pairs))
     assert {new.get(["^A", number]) for number, (_, new) in enumerate(pairs)} == {b"new"}
+
+
+def test_a_read_on_a_spare_connection_settles_an_update_whose_close_the_agent_has_yet_to_read(cluster, dial):
+    pairs = [(connected(dial), connected(dial)) for _ in range(20)]
+    for old, spare in pairs:
+        assert old.define(["^A"]) == spare.define(["^A"]) == 0
+    cluster.agents[0].pause()
+    for number, (old, spare) in enumerate(pairs):
+        send_set(old, ["^A", number], "old")
+        old.socket.close()
+        spare.socket.sendall(message(GET, ref(["^A", number])))
+    cluster.agents[0].resume()
+    seen = [bool(spare.reply(1)[0]) for _, spare in pairs]
+    wait_for(lambda: len(cluster.listing("sessions")) == len(pairs))
+    assert [bool(spare.define(["^A", number])) for number, (_, spare) in enumerate(pairs)] == seen
+
+
+def test_a_read_waits_for_an_update_on_its_way_whose_close_the_agent_reads_later(cluster, dial):
+    old, spare = connected(dial), connected(dial)
+    assert old.define(["^A"]) == spare.define(["^A"]) == 0
+    for server in cluster.servers.values():
+        server.pause()
+    send_set(old, ["^A"], "old")
+    wait_for(lambda: os.listdir(cluster.agents[0].socket + ".writers"))
+    cluster.agents[0].pause()
+    read = message(GET, ref(["^A"]))
+    spare.socket.sendall(read[:1])  # So that the agent comes to this connection first.
+    old.socket.close()
+    spare.socket.sendall(read[1:])
+    cluster.agents[0].resume()
+    for server in cluster.servers.values():
+        server.resume()
+    assert spare.reply(1)[0]
 
 
 def test_an_agents_restart_delays_nobody_for_updates_that_were_answered(cluster, dial):

@@ -10,11 +10,12 @@ from pathlib import Path
 import pytest
 
 from agent_faults import start_agent
-from cluster import wait_for
+from cluster import larch, wait_for
 from known_issues import known_issue, promised
 
 # A step that must come within a LOCK's timeout is tried again with a longer one, if the machine is too busy.
 TIMEOUTS = [4, 16, 64, 256]
+LEASE = 10
 
 
 @pytest.fixture
@@ -43,8 +44,9 @@ def has_unread_reply(port):
 
 
 def stop_with_grant_unread(cluster, gtm, port, timeouts):
-    """Returns the waiter, and a time by which its timeout has passed."""
+    """Returns the waiter, a time by which its timeout has passed, and one before its lease began."""
     for timeout in timeouts:
+        born = time.monotonic()
         holder, waiter, name = gtm.mumps(), gtm.mumps(), f"^L({timeout})"
         assert holder.run(f"lock +{name}") == waiter.run('set $zinterrupt="set n=1"') == ""
         start = time.monotonic()
@@ -56,15 +58,16 @@ def stop_with_grant_unread(cluster, gtm, port, timeouts):
         if stopped < start + timeout:
             holder.run("lock")
             wait_for(lambda: gtm.environment["larch_gtm_library"] or has_unread_reply(port))
-            return waiter, stopped + timeout
+            return waiter, stopped + timeout, born
         waiter.process.kill()
         waiter.process.wait()
     raise TimeoutError
 
 
-def sets_test(waiter):
-    """On a busy machine, the stop may outlast its lease."""
-    return waiter.finished(60) and ((said := waiter.result()) in ("0", "1") or "%LARCH-E-EXPIRED" in said)
+def sets_test(waiter, born):
+    """On a busy machine the stop may outlast its lease. Only then is an expiry the right answer."""
+    said = waiter.result() if waiter.finished(60) else ""
+    return said in ("0", "1") or ("%LARCH-E-EXPIRED" in said and time.monotonic() - born >= LEASE)
 
 
 @needs_guards("GT.M tells the port nothing of a transaction")
@@ -123,18 +126,18 @@ def test_two_machines_have_different_jobs(gtm):
 
 @needs_guards("GT.M can't take a grant that crosses its cancel")
 def test_a_grant_that_meets_a_timeout_sets_test(cluster, blind_agent, gtm, gnp_port):
-    waiter, timed_out = stop_with_grant_unread(cluster, gtm, gnp_port, TIMEOUTS)
+    waiter, timed_out, born = stop_with_grant_unread(cluster, gtm, gnp_port, TIMEOUTS)
     time.sleep(max(0, timed_out - time.monotonic()) + 0.1)
     waiter.process.send_signal(signal.SIGCONT)
-    promised(sets_test(waiter))
+    promised(sets_test(waiter, born))
 
 
 @needs_guards("GT.M can't take a grant that crosses its cancel")
 def test_a_grant_that_meets_an_interrupt_sets_test(cluster, blind_agent, gtm, gnp_port):
-    waiter, _ = stop_with_grant_unread(cluster, gtm, gnp_port, [1000])
+    waiter, _, born = stop_with_grant_unread(cluster, gtm, gnp_port, [1000])
     waiter.process.send_signal(signal.SIGUSR1)
     waiter.process.send_signal(signal.SIGCONT)
-    promised(sets_test(waiter))
+    promised(sets_test(waiter, born))
 
 
 @needs_guards("GT.M ignores its timer once it has waited in another region")
@@ -181,12 +184,14 @@ print("was sent a request")
 @pytest.mark.skipif(os.getuid() != 0, reason="only root can run programs as other users")
 @needs_guards("GT.M doesn't check who listens on the port")
 def test_a_program_believes_no_other_user_on_the_port(make_cluster, make_directory, gnp_port, guarded, capfd):
-    agent = make_cluster().agents[0].socket
+    agent, gtm = make_cluster().agents[0].socket, make_directory(guarded)
     with subprocess.Popen([sys.executable, "-c", IMPOSTOR, str(gnp_port), agent], user=65534, cwd="/",
                           stdout=subprocess.PIPE, text=True) as impostor:
         try:
             assert impostor.stdout.readline() == "listening\n"
-            said = make_directory(guarded).mumps().run("set ^A=1")
+            login = larch("gtm-env", "--gnp", gnp_port, gtm.folder, check=False)
+            assert login.returncode != 0 and "user 65534 listens there" in login.stderr
+            said = gtm.mumps().run("set ^A=1")
         finally:
             impostor.kill()
         promised(impostor.stdout.read() == "")
@@ -214,6 +219,20 @@ def test_a_program_looks_for_an_agent_that_was_away_at_its_login(cluster, make_d
     assert late.run("set ^Other=1 write $length($job),$data(^A)") == "80"
     assert late.run('write $ztrnlnm("larch_gtm_agent")') == cluster.agents[0].socket
     assert "%LARCH-E-INVALID" in late.run("tstart  set ^A=1")
+
+
+def test_each_call_out_raises_an_error_in_a_program_that_found_no_agent(make_directory):
+    m = make_directory(guarded=True).mumps()
+    for call in ['merge("^B","^A")', "begin()", 'set("^A",1)', "commit(.applied)", 'share("^A","",.granted)']:
+        assert "ZCSTATUSRET" in m.run(f"do &larch.{call}"), call
+    assert "%LARCH-E-SETUP, can't use the agent" in m.run("do &larch.error(.text) write text")
+
+
+def test_a_call_out_ends_a_program_that_has_lost_the_preload(gtm, capfd):
+    del gtm.environment["LD_PRELOAD"]
+    done = subprocess.run([gtm.environment["gtm_dist"] + "/mumps", "-run", "%XCMD",
+                           'do &larch.merge("^B","^A") write "merged"'], env=gtm.environment, timeout=60)
+    assert done.returncode != 0 and "Larch is not preloaded" in capfd.readouterr().err
 
 
 def test_a_program_keeps_its_locks_through_its_agents_restart(cluster, gtm):

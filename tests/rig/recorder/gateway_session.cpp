@@ -15,11 +15,15 @@ using larch::Status;
 
 bool has_guards(const std::string& protocol) { return protocol == "gtm" || protocol == "gnp"; }
 
-// No wait can be cancelled. OMI never waits, and without the guards GT.M can't take a grant at its timeout.
+// An unguarded program that is never frozen. One that is may wake to both a grant and its timeout.
+constexpr std::string_view kUnguardedAwake = "unguarded_awake";
+
+// No wait can be cancelled. OMI never waits, and without the guards GT.M is safe only with whole seconds.
 std::string nearest_timeout(const std::string& protocol, const std::string& timeout,
                             larch::Timeout cancel_after) {
   const bool may_wait_for_ever = timeout == "ever" && cancel_after > 1s && protocol != "omi";
   if (may_wait_for_ever) return timeout;
+  if (protocol == kUnguardedAwake && timeout != "0" && timeout != "5") return "1000";
   if (!has_guards(protocol)) return "0";
   return timeout == "ever" ? "1000" : timeout;
 }
@@ -60,9 +64,10 @@ GatewaySession::GatewaySession(const std::string& command, Record& record, std::
     : RecordedSession(record, std::move(tag)),
       relay_(command),
       protocol_(relay_.read_line().value_or("")),
-      connected_(has_guards(protocol_) || protocol_ == "unguarded" || protocol_ == "omi") {
+      connected_(has_guards(protocol_) || protocol_ == "unguarded" || protocol_ == kUnguardedAwake ||
+                 protocol_ == "omi") {
   if (connected_) {
-    record_.add(began_, number_, "through " + protocol_);
+    record_.add(began_, number_, "through " + (protocol_ == kUnguardedAwake ? "unguarded" : protocol_));
   } else {
     std::this_thread::sleep_for(200ms);
   }
