@@ -95,13 +95,13 @@ void on_operation(Probe& probe, size_t entry, Call& call) {
   std::erase_if(probe.frame, [&](size_t at) { return probe.word_at(at) != call.frame; });
   std::string name = std::move(probe.next.front());
   probe.next.pop_front();
-  if (name == "-") return;
   if (name == "!encode" || name == "!decode")
     probe.found.coding.at(name == "!encode" ? 0 : 1) = probe.engine.function_starting_at(call.target);
   if (name.starts_with('!')) {
     name.erase(0, 1);
     call.skip();
   }
+  if (name == "-") return;
   if (name == "add_lock") probe.found.no_timeout = call.argument<Value*>(0)->high_digits();
   auto& entries = probe.found.operations;
   size_t& known = entries.at(std::ranges::find(kOperationNames, name) - kOperationNames.begin());

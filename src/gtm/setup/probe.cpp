@@ -26,7 +26,7 @@ report: void larch_probe_report(I:gtm_char_t*)
 
 // $TEST and the way in which a transaction ends are varied, so that nothing else follows the same course.
 // `next` names the operations that are about to run: `-` is any, and one with `!` is skipped.
-constexpr std::string_view kProgram = R"(probe
+constexpr std::string_view kProgram = R"M(probe
  set $zinterrupt="set i=i"
  do level
  for round=1:1:2 do
@@ -72,7 +72,7 @@ constexpr std::string_view kProgram = R"(probe
  do &probe.next("- !control call_out") write /wait do &probe.next("")
  do &probe.next("- - - merge call_out") merge b=a do &probe.next("")
  if $&probe.codes() for i="encode","decode" do
- . xecute "do &probe.next(""- - - !"_i_" call_out"") zy"_i_" b=a do &probe.next("""")"
+ . xecute "do &probe.next(""- !- !- !"_i_" call_out"") zy"_i_" b=a do &probe.next("""")"
  do &probe.next("- data call_out") set i=$data(^A) do &probe.next("")
  do &probe.next("- zwrite_local call_out") zwrite a do &probe.next("")
  do &probe.next("- zwrite_global call_out") zwrite ^A do &probe.next("")
@@ -95,7 +95,7 @@ deeper() do &probe.next("view call_out") view "NOUNDEF" do &probe.next("") quit 
 level do &probe.level($tlevel) quit
 timeout(passed) if test
  do &probe.timeout(passed) quit
-)";
+)M";
 
 }  // namespace
 
