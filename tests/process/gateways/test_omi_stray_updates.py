@@ -1,5 +1,6 @@
 """An OMI update whose connection has gone is settled before any later request."""
 
+import glob
 import os
 import socket
 
@@ -60,7 +61,7 @@ def test_a_read_on_a_spare_connection_settles_an_update_whose_close_the_agent_ha
     cluster.agents[0].pause()
     for number, (old, spare) in enumerate(pairs):
         send_set(old, ["^A", number], "old")
-        old.socket.close()
+        old.close()
         spare.socket.sendall(message(GET, ref(["^A", number])))
     cluster.agents[0].resume()
     seen = [bool(spare.reply(1)[0]) for _, spare in pairs]
@@ -74,11 +75,11 @@ def test_a_read_waits_for_an_update_on_its_way_whose_close_the_agent_reads_later
     for server in cluster.servers.values():
         server.pause()
     send_set(old, ["^A"], "old")
-    wait_for(lambda: os.listdir(cluster.agents[0].socket + ".writers"))
+    wait_for(lambda: glob.glob(cluster.agents[0].socket + ".writers/*"))
     cluster.agents[0].pause()
     read = message(GET, ref(["^A"]))
     spare.socket.sendall(read[:1])  # So that the agent comes to this connection first.
-    old.socket.close()
+    old.close()
     spare.socket.sendall(read[1:])
     cluster.agents[0].resume()
     for server in cluster.servers.values():
