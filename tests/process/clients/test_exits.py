@@ -38,6 +38,11 @@ def test_a_statics_destructor_may_use_its_session_and_wait_for_callbacks(shared)
     assert (shared.client("get", "^N"), shared.client("get", "^Flushed")) == ("1001", "1")
 
 
+@pytest.mark.sanitized
+def test_an_exit_handler_may_open_a_client_and_write(shared):
+    exits_cleanly(shared, PROGRAM, "handler")
+
+
 def test_a_statics_destructor_may_sleep_until_its_callback_has_run(shared):
     exits_cleanly(shared, PROGRAM, "sleep")
 
