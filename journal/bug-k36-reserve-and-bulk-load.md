@@ -11,6 +11,8 @@ A new checkpoint keeps none, so a rebuild can always begin again.
 
 **Tests.** `Room.NorThoseThatABackupKeeps`, `test_a_backup_is_ended_before_its_old_tables_fill_the_disk` and `test_a_walk_is_ended_before_its_old_tables_fill_the_disk`.
 
+Those two first left 14 MiB free, and a server once stopped. Its log was not kept, but a new file of the log takes 32 MiB, and a disk that is wholly full must stop its server. They now leave 150 MiB of a larger disk, and still fail without the fix.
+
 **The bulk load.** The tester of this fix ran it on three disks of 11 GB in memory, with tables of 64 MiB, since 25 GB could not be spared. Writes stayed refused at 6.5 GB. Through three rounds of kills no server stopped by itself,
 and the least free was 2,796 MiB. Writes resumed 2 s after 2.2 GB had been killed in small pieces, and `verify` passed.
 

@@ -62,8 +62,11 @@ class Disks:
             link.rename(control)
 
     def squeeze_until(self, condition, what):
-        """Whatever a server frees by cutting its log is taken away again."""
-        wait_for(lambda: self.leave_free(14) or condition(), 30, what=what)
+        """Leaves under half the reserve of a large disk, which is still room for a new file of the log."""
+        for server in self.controls:
+            with (server.data / "ballast").open("w") as sparse:
+                sparse.truncate(4 << 30)
+        wait_for(lambda: self.leave_free(150) or condition(), 30, what=what)
 
     def take_writes(self):
         done = subprocess.run([LARCH, "set", "^ORD(1)", "new"], env=self.cluster.environment(),
