@@ -22,8 +22,10 @@ class MeteredReader::MeteredCursor final : public Cursor {
  private:
   bool count(bool found) {
     if (found && (meter_.read_.passed += value().size()) > meter_.most_.passed) {
-      throw Error(Status::limit,
-                  fmt::format("{} step over at most {} bytes of values while those are being written",
+      // Not `limit`: the same group applies once the leader's findings reach the log with it.
+      throw Error(Status::unavailable,
+                  fmt::format("{} step over more than {} bytes of values, and a write or a change of leader "
+                              "interrupted their test; the request did not apply",
                               meter_.who_, meter_.most_.passed));
     }
     return found;

@@ -11,7 +11,8 @@ namespace larch::state {
 enum class Finding : uint8_t { unknown, holds, fails };
 constexpr Finding last_value(Finding /*any*/) { return Finding::fails; }
 
-// Throws Error (`limit`) once too much has been read, since a short request can name many long values.
+// Throws Error once too much has been read, since a short request can name many long values: `limit` for
+// gets, and `unavailable` for cursors.
 class MeteredReader final : public Reader {
  public:
   struct Bytes {

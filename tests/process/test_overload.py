@@ -53,5 +53,9 @@ def test_a_flood_of_writes_is_refused_retried_and_applied_once_and_no_session_ex
     assert refusals > 0
 
 
+def test_a_flood_of_writes_through_two_agents_fits_in_their_memory_and_no_session_expires(make_cluster):
+    withstand(make_cluster, "writes --sessions 100 --depth 64 --bytes 20000")  # 128 MB at once for each.
+
+
 def test_a_gigabyte_of_pages_asked_for_at_once_fits_in_memory_and_no_session_expires(make_cluster):
     withstand(make_cluster, "pages --sessions 1000 --depth 2")

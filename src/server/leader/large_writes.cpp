@@ -108,6 +108,9 @@ void LargeWrites::on_scouted(Instant now, const Scouting::OfRequest& scouted, Du
   Held& first = held_.at(scouted.session).front();
   if (scouted.report.gave_up) {
     first.findings.reset();
+    if (long_scouts_ + awaiting_long_scout_.size() >= kMostLongScouts &&
+        std::holds_alternative<wire::Escrowed>(first.message))
+      deposits_heavy_until_ = now + kWariness;
     return awaiting_long_scout_.push_back(scouted.session);
   }
   if (weigh(now, first, scouted.report, took)) return advance(now, scouted.session);

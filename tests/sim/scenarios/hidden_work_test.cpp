@@ -10,8 +10,8 @@ class HiddenWork : public Scenario {
  protected:
   static constexpr int64_t kSessions = 24;
 
-  void SetUp() override {
-    sim::Setup setup = quiet();
+  void SetUp() override { begin_with(quiet()); }
+  void begin_with(sim::Setup setup) {
     setup.server.large_write_window = 512 << 10;
     setup.server.light_work_window = 256 << 10;
     setup.server.max_unweighed_reads = 32;
@@ -123,6 +123,31 @@ TEST_P(HiddenWork, ConditionsThatWereWrittenMeanwhileAreScoutedAgain) {
   run(20ms);
   const Pending group = start(*clerk, all_exist(8));
   EXPECT_TRUE(await(group).ok());
+}
+
+class HiddenWorkInEscrow : public HiddenWork {
+ protected:
+  void SetUp() override {
+    sim::Setup setup = quiet();
+    setup.weather.latency = 2ms;
+    begin_with(setup);
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, HiddenWorkInEscrow, some_seeds());
+
+// A new leader would test them all in one entry.
+TEST_P(HiddenWorkInEscrow, DepositsThatQueueForLongScoutsShutIt) {
+  store_documents(3, 300'000);
+  ASSERT_TRUE(call(*clerk, Update(Set{Key::of("SEEN"), "0"})).ok());
+  run(2s);
+  ASSERT_TRUE(leader().raft().escrow().id);
+  std::vector<Pending> calls;
+  for (Caller* caller : burst) calls.push_back(start(*caller, all_exist(3)));
+  for (const Pending& pending : calls) EXPECT_TRUE(await(pending).ok());
+  run(100ms);
+  EXPECT_FALSE(leader().raft().escrow().id);
+  keep_writing(*clerk, 3s);
+  EXPECT_TRUE(leader().raft().escrow().id);
 }
 
 }  // namespace

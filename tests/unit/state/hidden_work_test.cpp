@@ -1,4 +1,5 @@
 #include "driver.h"
+#include "support/known_issue.h"
 #include "tree/range_condition.h"
 
 namespace larch::state {
@@ -64,7 +65,8 @@ class HiddenWork : public testing::Test {
   }
   size_t bytes_passed_by(const Atomic& group) {
     store.bytes_passed = 0;
-    EXPECT_EQ(driver.status(client, group), Status::limit);
+    EXPECT_EQ(driver.status(client, group), Status::unavailable);
+    EXPECT_FALSE(driver.get(key_of(group.updates.front())));
     return store.bytes_passed;
   }
   void begin_large_merge() {
@@ -124,6 +126,16 @@ TEST_F(HiddenWork, ConditionsThatTheLeaderHasTestedAreNotRead) {
   driver.apply({{kAttachment, Advised{client.request(group), advice}}});
   EXPECT_TRUE(driver.receive(client).value().ok());
   EXPECT_EQ(store.bytes_passed, kDocumentBytes);
+}
+
+// As when a new leader recovers it from escrow, or a write has overtaken its scout.
+TEST_F(HiddenWork, ALegalGroupAppliesWithoutFindingsToo) {
+  Atomic group{.updates = {Set{Key::of("SEEN"), "1"}}};
+  for (int64_t number = 0; number < kDocuments; ++number)
+    group.conditions.push_back({document(number), larch::Test::exists});
+  const Status status = driver.status(client, group);
+  ASSERT_TRUE(status == Status::ok || status == Status::retry || status == Status::unavailable);
+  EXPECT_KNOWN_ISSUE(status != Status::unavailable, "the program has to try it again");
 }
 
 TEST_F(HiddenWork, AnImpatientScoutSoonGivesUp) {

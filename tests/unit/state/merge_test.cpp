@@ -4,6 +4,7 @@
 #include "driver.h"
 #include "state/merge_marks.h"
 #include "state/verify_marks.h"
+#include "support/known_issue.h"
 
 namespace larch::state {
 namespace {
@@ -89,6 +90,31 @@ TEST_F(KilledSource, TakesNewWritesWhichOutliveIt) {
   EXPECT_EQ(driver.get(counter), "1");
   EXPECT_EQ(driver.get(merge.destination.child(kNodes - 2)), "copied");
   EXPECT_EQ(driver.status(client, Merge{Key::of("X"), merge.source}), Status::ok);
+}
+
+TEST(RunningKills, SmallKillsLeaveAPlaceForALargeOne) {
+  Options options = shrunken();
+  options.max_running_kills = 1;
+  Driver driver(options);
+  driver.apply({{kAttachment, RaiseFormat{kNewestFormat}}});
+  Client client = driver.open();
+  const Key source = Key::of("FROM");
+  for (int64_t n = 0; n < 1000; ++n) driver.call(client, Set{source.child(n), "copied"});
+  ASSERT_EQ(driver.status(client, Merge{Key::of("TO"), source}), Status::ok);
+  const auto applies_without_room = [&](const Command& command) {
+    for (int tries = 0; tries < 10; ++tries) {
+      driver.apply({{kAttachment, Advised{client.request(command), {.is_short_of_space = true}}}});
+      const Status status = driver.receive(client).value().status;
+      if (status == Status::ok) return true;
+      EXPECT_EQ(status, Status::retry);
+    }
+    return false;
+  };
+  Atomic purge;
+  for (int64_t n = 0; n <= static_cast<int64_t>(options.small_merge.nodes); ++n)
+    purge.updates.emplace_back(Kill{source.child(900 + 2 * n)});
+  ASSERT_TRUE(applies_without_room(purge));
+  EXPECT_KNOWN_ISSUE(applies_without_room(Kill{source}), "a small kill has taken the last place");
 }
 
 // How the entries of earlier releases replay.
@@ -229,7 +255,7 @@ TEST_F(LargeMerge, ACheckHoldsUpNoWriteAndMissesNone) {
   EXPECT_EQ(driver.status(client, merge), Status::limit);
 }
 
-// With the product's limits.
+// With the product's budgets. Only the limit on merges of one source is raised, so that none gets `retry`.
 TEST(ManyMerges, NoEntryCopiesMoreThanAFewThousandNodes) {
   constexpr size_t kChartNodes = 1000;
   Driver driver({.max_merges_of_one_source = 64});
