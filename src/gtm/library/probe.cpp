@@ -95,11 +95,13 @@ void on_operation(Probe& probe, size_t entry, Call& call) {
   std::erase_if(probe.frame, [&](size_t at) { return probe.word_at(at) != call.frame; });
   std::string name = std::move(probe.next.front());
   probe.next.pop_front();
-  if (name == "-") return;
+  if (name == "!encode" || name == "!decode")
+    probe.found.coding.at(name == "!encode" ? 0 : 1) = probe.engine.function_starting_at(call.target);
   if (name.starts_with('!')) {
     name.erase(0, 1);
     call.skip();
   }
+  if (name == "-") return;
   if (name == "add_lock") probe.found.no_timeout = call.argument<Value*>(0)->high_digits();
   if (name == "get_special") probe.found.level_special = call.argument<int>(0);
   auto& entries = probe.found.operations;
@@ -242,6 +244,13 @@ extern "C" void larch_probe_next(int /*count*/, const char* names) {
           detour(code, [entry](Call& call) { take([&](Probe& same) { on_operation(same, entry, call); }); });
     }
   });
+}
+
+// Whether this M has ZYENCODE and ZYDECODE.
+extern "C" long larch_probe_codes(int /*count*/) {
+  bool found = false;
+  take([&](Probe& probe) { found = probe.engine.exports("ydb_encode_s"); });
+  return found ? 1 : 0;
 }
 
 // From here on, the program tries out what was found.
