@@ -19,6 +19,6 @@ And a vote that was cast in time but arrives late makes the same leader as one t
 
 **A wrong turn.** We first meant to count a follower as quicker only if it had synced more than the leader. But one that is behind may be waiting for entries from the leader's hung disk.
 
-**Tests.** The last six of `SlowDisk.*`. `AForgottenVoteCannotCompleteAnOlderElection` is unchanged.
+**Tests.** `SlowDisk.*`, from `ALeaderStaysAndAnswersHoweverSlowAllDisksAre` on. `AForgottenVoteCannotCompleteAnOlderElection` is unchanged.
 
 **Cost.** A leader whose disk hangs stays for up to eight of its followers' syncs, if that is over a second. A transfer to a slow disk holds up writes for longer.

@@ -8,6 +8,8 @@ namespace larch::consensus {
 namespace {
 
 constexpr int kFollowersSyncsInAStall = 4;
+constexpr Duration kStallToTryTheSilent = 3s;
+constexpr Duration kBetweenTriesOfTheSilent = 60s;
 
 // The highest value that a quorum of the voters has reached, or else `none`.
 template <class T, class ValueOf>
@@ -153,15 +155,24 @@ bool RaftImpl::hears_verified_quorum(const Leader& leader) const {
 }
 
 // Leaving office helps only if the others are a quorum whose disks do far better.
-bool RaftImpl::stalls_alone(const Leader& leader) const {
+bool RaftImpl::stalls_alone(const Leader& leader) {
   if (!disk_stalled()) return false;
-  const Duration quick = (now_ - writes_.busy_since()) / kFollowersSyncsInAStall;
-  return reached_by_quorum(log_.membership(), leader, false, false, [&](const Progress& progress) {
-    // One with nothing to sync may be waiting for entries from our disk.
-    const Duration takes =
-        progress.accepted > progress.synced ? progress.answers.at_least(now_) : progress.answers.usual();
-    return progress.verified && progress.last_reply > now_ - options_.election_timeout && takes <= quick;
-  });
+  const Duration stall = now_ - writes_.busy_since();
+  const auto others_do_better = [&](bool with_the_silent) {
+    return reached_by_quorum(log_.membership(), leader, false, false, [&](const Progress& progress) {
+      if (progress.last_reply <= now_ - options_.election_timeout) return with_the_silent;
+      // One with nothing to sync may be waiting for entries from our disk.
+      const Duration takes =
+          progress.accepted > progress.synced ? progress.answers.at_least(now_) : progress.answers.usual();
+      return progress.verified && takes <= stall / kFollowersSyncsInAStall;
+    });
+  };
+  if (others_do_better(false)) return true;
+  // A silent follower may be cut off from us alone, and only leaving shows it. If it is dead, every quorum
+  // needs our disk, so this is seldom tried.
+  if (stall < kStallToTryTheSilent || now_ < tries_the_silent_from_ || !others_do_better(true)) return false;
+  tries_the_silent_from_ = now_ + kBetweenTriesOfTheSilent;
+  return true;
 }
 
 bool RaftImpl::has_voucher(const Progress& progress) const {

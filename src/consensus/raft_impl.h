@@ -220,7 +220,7 @@ class RaftImpl {
   void extend_lease(Leader& leader);
   Instant quorum_lost_at(const Leader& leader, const Membership& membership) const;
   bool hears_verified_quorum(const Leader& leader) const;
-  bool stalls_alone(const Leader& leader) const;
+  bool stalls_alone(const Leader& leader);
   bool has_voucher(const Progress& progress) const;
   void replicate(const Leader& leader, ServerId id, Progress& progress);
   void send_append(ServerId id, Progress& progress, std::vector<Entry> entries);
@@ -281,6 +281,7 @@ class RaftImpl {
   unsigned failed_elections_ = 0;
   unsigned leaseless_terms_ = 0;  // In a row, that this server gave up.
   Instant gave_way_at_ = kLongAgo;
+  Instant tries_the_silent_from_ = kLongAgo;
 
   Index commit_;
   Index delivered_;

@@ -93,6 +93,30 @@ TEST_P(SlowDisk, ALeaderWhoseSlowDiskEveryQuorumNeedsStays) {
   EXPECT_EQ(world().log().terms_led(), 1);
 }
 
+TEST_P(SlowDisk, ALeaderWhoseDiskHangsLeavesThoughItCannotHearOneFollower) {
+  begin_writing();
+  ServerProcess& hung = leader();
+  cut_both_ways(hung, follower());
+  keep_writing(*writer, 3s);
+  ASSERT_EQ(&leader(), &hung);
+  hung.stall_log(40s);
+  expect_writes_within(5s);
+  EXPECT_NE(&leader(), &hung);
+  EXPECT_EQ(tally("sessions expired"), 0);
+}
+
+TEST_P(SlowDisk, ALeaderThatLeftInVainForADeadFollowerStaysTheNextTime) {
+  begin_writing();
+  follower().kill();
+  leader().slow_syncs(4s);
+  run(25s);
+  const auto terms = world().log().terms_led();
+  for (int write = 0; write < 3; ++write)
+    ASSERT_EQ(await(start(*writer, Increment{Key::of("N")}), 8200ms).status, Status::ok);
+  EXPECT_EQ(world().log().terms_led(), terms);
+  EXPECT_EQ(tally("sessions expired"), 0);
+}
+
 TEST_P(SlowDisk, ALeaderWhoseDiskHangsLeavesThoughTheOthersAreSlow) {
   begin_writing();
   ServerProcess& hung = leader();
