@@ -1,4 +1,5 @@
 #include "sim/scenarios/scenario.h"
+#include "support/known_issue.h"
 
 namespace larch::sim {
 namespace {
@@ -22,6 +23,23 @@ class CutLinks : public Scenario {
   size_t sessions_lost(const std::vector<Caller*>& holders) {
     return std::ranges::count_if(holders,
                                  [&](Caller* holder) { return !call(*holder, Get{Key::of("P")}).ok(); });
+  }
+
+  size_t sessions_lost_reaching_one_of(size_t servers) {
+    sim::Setup setup = quiet();
+    setup.servers = servers;
+    setup.agents = 12;
+    begin(setup);
+    const std::vector<Caller*> holders = holders_at(500ms);
+    const ServerProcess* reached = &follower();
+    for (AgentProcess& each : world().agents()) {
+      for (ServerProcess& server : world().servers()) {
+        if (&server != reached) cut_both_ways(each, server);
+      }
+      run(Duration(1s) / setup.agents);
+    }
+    run(15s);
+    return sessions_lost(holders);
   }
 
   // Each agent is cut off at another moment of the second between two pings.
@@ -67,20 +85,11 @@ TEST_P(CutLinks, TheyDoSoWhileTheirClientsGoFromAgentToAgent) {
 }
 
 TEST_P(CutLinks, AFarAgentFindsTheOneServerOfFiveThatItStillReaches) {
-  sim::Setup setup = quiet();
-  setup.servers = 5;
-  setup.agents = 12;
-  begin(setup);
-  const std::vector<Caller*> holders = holders_at(500ms);
-  const ServerProcess* reached = &follower();
-  for (AgentProcess& each : world().agents()) {
-    for (ServerProcess& server : world().servers()) {
-      if (&server != reached) cut_both_ways(each, server);
-    }
-    run(Duration(1s) / setup.agents);
-  }
-  run(15s);
-  EXPECT_EQ(sessions_lost(holders), 0);
+  EXPECT_EQ(sessions_lost_reaching_one_of(5), 0);
+}
+
+TEST_P(CutLinks, AFarAgentFindsTheOneServerOfNineThatItStillReaches) {
+  EXPECT_KNOWN_ISSUE(sessions_lost_reaching_one_of(9) == 0, "a far agent tries the followers one at a time");
 }
 
 }  // namespace
