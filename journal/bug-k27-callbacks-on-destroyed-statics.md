@@ -15,6 +15,9 @@
 
 It mends one program, and hangs another that 0.6.0's manual allows, while that one's sessions keep their locks. So it was not kept.
 
-**No rule can serve both.** Suppose that the library lets a callback go after a destructor has slept for a time T, as it must for `sleep` to end. Take the same program, but with a destructor that first destroys what the callback uses, and then sleeps in the same way for longer than T.
+**No rule serves every program.** Suppose that the library lets a callback go after a destructor has slept for a time T, as it must for `sleep` to end. Take the same program, but with a destructor that first destroys what the callback uses, and then sleeps in the same way for longer than T.
 Until T both make the same calls to the library and the kernel. They differ only in the program's own memory, whose meaning the library can't know. So it lets the callback go in the second too.
-One of the two promises must give way, and the released one is kept.
+For such a pair one of the two promises must give way, and the released one is kept.
+
+**Left to try.** That does not show that nothing better exists. The tester of the fixes to `AsyncClient` agreed with it, and noted a rule that should pass all four programs of the table.
+From the `thread_local` hook, deliver the pending callbacks for a bounded time, before any destructor runs. Afterwards run only those that the exiting thread submits. Nobody has built it.

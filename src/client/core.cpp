@@ -235,7 +235,13 @@ void Core::run_sessions(Instant now) {
 
   running_.clear();
   running_.swap(runnable_);
-  for (Session* session : running_) {
+  turn_ends_ = now + kLongestTurn;
+  for (auto next = running_.begin(); next != running_.end(); ++next) {
+    if (next != running_.begin() && turn_is_over()) {
+      runnable_.insert(runnable_.begin(), next, running_.end());
+      return;
+    }
+    Session* session = *next;
     session->run();
     if (session->finished()) {
       if (find(session->id()) == session) by_id_.erase(session->id());

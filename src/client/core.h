@@ -17,6 +17,10 @@
 
 namespace larch::client {
 
+// No callback starts later than this in a turn of the loop, since pings leave only between turns. It is
+// also less than the margin by which a session doubts its lease early, so on_state is never too late.
+inline constexpr Duration kLongestTurn = 50ms;
+
 // What the core needs of its process, real or simulated, between events.
 class Host {
  public:
@@ -63,6 +67,7 @@ class Core final : public wire::Endpoint {
 
   // For sessions.
   Instant now();  // By which leases may be judged.
+  bool turn_is_over() { return now() >= turn_ends_; }
   std::thread::id thread() { return host_.thread(); }
   void schedule(Session& session);
   void set_timer(const Session& session, Instant when) { timers_.emplace(when, session.nonce()); }
@@ -106,6 +111,7 @@ class Core final : public wire::Endpoint {
   std::vector<Session*> running_;
   std::vector<uint64_t> congested_;
   std::priority_queue<Timer, std::vector<Timer>, std::greater<>> timers_;
+  Instant turn_ends_;
   bool poll_due_ = false;
   size_t batches_ = 0;
 

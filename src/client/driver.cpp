@@ -33,6 +33,8 @@ void Driver::serve() {
     if (roused || (runner_ == Runner::nobody && !caller_answered_)) {
       caller_answered_ = false;
       run_loop(held, Runner::own_thread);
+      // The loop's last turn may have left some.
+      while (!due_.empty() && BootClock::now() >= callbacks_held_until()) run_loop(held, Runner::own_thread);
     }
   }
 }
@@ -165,7 +167,11 @@ Instant Driver::poll(Instant now) {
   tasks_.clear();
   if (!due_.empty() && now >= callbacks_held_until()) {
     held.unlock();
-    while (!due_.empty() && run_unless_exiting(due_.front())) due_.pop_front();
+    const Instant turn_ends = BootClock::now() + kLongestTurn;
+    while (!due_.empty() && run_unless_exiting(due_.front())) {
+      due_.pop_front();
+      if (BootClock::now() >= turn_ends) break;
+    }
     return now;
   }
   if (done(now) || (caller_answered_ && !has_background_work() && stop_by_ == kNever)) loop_.stop();

@@ -292,30 +292,47 @@ void Session::back_off(Instant now) {
 void Session::run() {
   // Stays marked as runnable meanwhile, since calls that its callbacks make are sent below.
   if (abandoning_) drop_calls();
-  report_state();
-  const bool more = deliver();
+  if (tell_untold() || report_state() || deliver()) {
+    runnable_ = false;
+    core_.schedule(*this);
+    // No call is sent or timed yet, as the next may be one that is answered here.
+    if (!abandoning_) send_confirmation(core_.now());
+    return;
+  }
   Instant now = core_.now();
   const bool overdue = now >= give_up_time(now);
   if (overdue) {
     give_up();
+    tell_untold();
     now = core_.now();
   }
   runnable_ = false;
-  if (more || overdue || (abandoning_ && !calls_.empty()) || state_at(now) != reported_)
-    core_.schedule(*this);
+  if (overdue || (abandoning_ && !calls_.empty()) || state_at(now) != reported_) core_.schedule(*this);
   if (!abandoning_) transmit(now);
   set_timer(now);
 }
 
-void Session::report_state() {
-  const SessionState before = std::exchange(reported_, state());
-  if (before != reported_ && options_.on_state && !silent_) options_.on_state(reported_);
+bool Session::tell_untold() {
+  while (!untold_.empty()) {
+    Answer answer = std::move(untold_.front());
+    untold_.pop_front();
+    if (answer.failed_lock) failed_locks_.on_called_back(*answer.failed_lock);
+    if (answer.done && !silent_) answer.done(std::move(answer.result));
+    if (core_.turn_is_over()) return true;
+  }
+  return false;
 }
 
-// Returns whether it stopped short.
+bool Session::report_state() {
+  const SessionState before = std::exchange(reported_, state());
+  if (before == reported_ || !options_.on_state || silent_) return false;
+  options_.on_state(reported_);
+  return core_.turn_is_over();
+}
+
 bool Session::deliver() {
   for (size_t count = 0; count < kMaxAnswersInTurn; ++count) {
-    answer_barriers();
+    if (answer_barriers()) return true;
     if (calls_.empty() || abandoning_) return false;
     const bool goes_again = calls_.front().refused_unheard && calls_.front().result && !ended();
     if (goes_again && !resend_refused_writes()) return false;
@@ -359,6 +376,7 @@ bool Session::deliver() {
     if (!std::holds_alternative<Command>(call.work)) open_place_ = call.serial;
     if (call.done && (call.lasting || !silent_)) call.done(std::move(*call.result));
     open_place_.reset();
+    if (core_.turn_is_over()) break;
   }
   return true;
 }
@@ -426,12 +444,6 @@ void Session::give_up() {
     abandon();
     return;
   }
-  struct Answer {
-    Callback done;
-    Result result;
-    std::optional<uint64_t> failed_lock;
-  };
-  std::vector<Answer> answers;
   std::deque<Call> kept;
   for (size_t i = 0; i < calls_.size(); ++i) {
     Call& call = calls_[i];
@@ -443,7 +455,7 @@ void Session::give_up() {
     if (!keep) on_scoped_call_ended(call, call.result.value_or(given_up(false)));
     if (call.done || fails_as_lock) {
       const bool granted = is_lock || call.command<OpenView>() != nullptr;  // And so about to be undone.
-      answers.push_back({std::exchange(call.done, {}),
+      untold_.push_back({std::exchange(call.done, {}),
                          call.result && !granted ? *call.result : given_up(keep),
                          fails_as_lock ? std::optional(call.serial) : std::nullopt});
     }
@@ -455,16 +467,12 @@ void Session::give_up() {
   }
   for (Barrier& barrier : std::exchange(barriers_, {})) {
     (barrier.scope ? *barrier.scope : missed_).on_barrier_given_up(barrier.after, missed_);
-    answers.push_back({std::move(barrier.done), given_up(true)});
+    untold_.push_back({std::move(barrier.done), given_up(true)});
   }
   calls_ = std::move(kept);
   orphans_ = calls_.size();
   reads_in_flight_ = 0;
   waiting_since_ = kNever;
-  for (auto& [done, result, failed_lock] : answers) {
-    if (failed_lock) failed_locks_.on_called_back(*failed_lock);
-    if (done && !silent_) done(std::move(result));
-  }
 }
 
 Result Session::given_up(bool may_apply) const {
@@ -482,7 +490,7 @@ void Session::drop_calls() {
       call.result = Result::failure(Status::outcome_unknown, "the session was abandoned");
     }
     on_scoped_call_ended(call, call.result.value_or(refusal_));
-    if (call.done && !silent_) call.done(call.result.value_or(refusal_));
+    if (call.done) untold_.push_back({std::move(call.done), call.result.value_or(refusal_)});
   }
 }
 

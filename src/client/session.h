@@ -127,6 +127,11 @@ class Session {
     DeferredScope scope;
     Callback done;
   };
+  struct Answer {
+    Callback done;
+    Result result;
+    std::optional<uint64_t> failed_lock;
+  };
   enum class Phase { opening, open, expired, closed };
 
   static std::optional<Result> refusal_of(const Work& work);
@@ -141,8 +146,11 @@ class Session {
   void end(Phase phase, Result refusal);
   void back_off(Instant now);
 
-  void report_state();
+  // Each of these calls back, and returns whether it stopped short, as at the end of the turn.
+  bool tell_untold();
+  bool report_state();
   bool deliver();
+
   void answer_locally(Call& call);
   std::optional<Result> read_copy(const Read& read);
   bool passes_count_limit(const Call& call) const;
@@ -175,7 +183,7 @@ class Session {
   void settle(Call& call);
   void answer_if_covered(Call& call);
   void on_scoped_call_ended(const Call& call, const Result& result);
-  void answer_barriers();
+  bool answer_barriers();  // As deliver().
 
   // In session_refusals.cpp.
   bool must_let_go() const;
@@ -201,6 +209,7 @@ class Session {
   // What that was before a pause shortened it. The wall clock may merely have been set, which ends no wait.
   Instant sure_before_pause_;
 
+  std::deque<Answer> untold_;  // Of calls that were given up or dropped. They come before all in the queue.
   std::deque<Call> calls_;
   // The first calls of the queue, whose callers have been told `outcome_unknown`. A number can't be taken
   // back, so they are carried through, and nothing else is sent until they are.

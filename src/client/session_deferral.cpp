@@ -132,13 +132,15 @@ DeferredState Session::deferred_state() const {
   return batches_ > 0 ? DeferredState::unfinished : DeferredState::acknowledged;
 }
 
-void Session::answer_barriers() {
+bool Session::answer_barriers() {
   while (!barriers_.empty() && (calls_.empty() || calls_.front().serial > barriers_.front().after)) {
     const Barrier barrier = std::move(barriers_.front());
     barriers_.pop_front();
     const auto missed = (barrier.scope ? *barrier.scope : missed_).report(barrier.after, missed_);
     if (!silent_) barrier.done(lost_.value_or(missed.value_or(Result{})));
+    if (core_.turn_is_over()) return true;
   }
+  return false;
 }
 
 }  // namespace larch::client

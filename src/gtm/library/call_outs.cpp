@@ -13,6 +13,7 @@
 #include "gtm/library/package.h"
 #include "gtm/library/signals.h"
 #include "gtm/library/views.h"
+#include "gtm/setup/call_out_table.h"
 
 namespace larch::gtm {
 namespace {
@@ -28,7 +29,8 @@ struct Text {
 
 Package* package = nullptr;
 std::string* last_error = nullptr;
-// The engine jumps out of a step if it can't open a region, or rejects an argument. That must fail the group.
+// The engine jumps out of a step if it can't open a region, or rejects its name or an argument.
+// That must fail the group.
 bool is_in_step = false;
 
 void expect_arguments(int given, int wanted) {
@@ -89,9 +91,11 @@ std::string_view global_named(std::string_view text) {
   return std::string_view(text.begin() + 1, end).substr(0, kLongest);
 }
 
-bool is_step(std::string_view function) {
+// A name that the package lacks may be a misspelt step.
+bool may_be_step(std::string_view function) {
   constexpr std::array kSteps{"equals", "has", "set", "increment", "kill", "zkill"};
-  return std::ranges::count(kSteps, function) != 0;
+  return std::ranges::count(kSteps, function) != 0 ||
+         kCallOutTable.find(fmt::format("\n{}:", function)) == std::string_view::npos;
 }
 
 // What only the engine can do for a call, before it leaves the engine.
@@ -103,7 +107,7 @@ void prepare_call(const Process& process, Call& call) {
   if (call.argument<Value*>(kResult) == nullptr) call.argument<Value*>(kResult) = &unused;
 
   const std::string_view function = call.argument<Value*>(kFunction)->string();
-  if (std::exchange(is_in_step, is_step(function))) {
+  if (std::exchange(is_in_step, may_be_step(function))) {
     const SignalsPostponed postponed;
     package->add_step([](Atomic&) { throw Error(Status::invalid, "a step of the group raised an error"); });
   }

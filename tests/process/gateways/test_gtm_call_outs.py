@@ -118,6 +118,17 @@ def test_a_step_whose_arguments_the_engine_rejects_fails_its_group(gtm):
         assert m.run("write $data(^STOCK)") == "0"
 
 
+def test_a_misspelt_step_fails_its_group(gtm):
+    m = gtm.mumps()
+    debit = 'do &larch.begin(),&larch.increment("^STOCK",-10)'
+    commit = "set x=$&larch.commit(.applied) write applied"
+    for name in ["incr", "INCREMENT"]:
+        assert "ZCRTENOTF" in m.run(f'{debit},&larch.{name}("^WARD",10)')
+        assert m.run(commit).startswith("error")
+        assert m.run("write $data(^STOCK)") == "0"
+    assert m.run(f"{debit},&larch.error(.text) {commit},^STOCK") == "1-10"
+
+
 def test_a_step_whose_region_cannot_be_opened_fails_its_group(gtm):
     gtm.tool("mumps", "-run", "GDE", commands=(
         "add -name OLD -region=OLD\nadd -region OLD -dynamic=OLD\nadd -segment OLD -file=absent.dat\nexit\n"))

@@ -25,6 +25,7 @@ class MapAgent : public wire::Endpoint {
   }
 
   std::atomic<int> closes = 0;
+  std::atomic<int> pings = 0;
   std::promise<void> lock_waiting;
 
  private:
@@ -36,6 +37,7 @@ class MapAgent : public wire::Endpoint {
     if (const auto* open = std::get_if<wire::Open>(&message)) {
       network_.send(from, wire::Opened{.nonce = open->nonce, .session = ++last_id_});
     } else if (const auto* ping = std::get_if<wire::Ping>(&message)) {
+      ++pings;
       network_.send(from, wire::Pong{.tag = ping->tag});
     } else if (const auto* cancel = std::get_if<wire::Cancel>(&message)) {
       network_.send(from, wire::Reply{{}, cancel->session.id, cancel->number, false, {Status::cancelled}});
@@ -133,6 +135,31 @@ TEST_F(BlockingClient, ABarrierDoesNotRepeatAFailureThatAPipelineReturned) {
   Session scope = Client(options_).open().deferring();
   EXPECT_EQ(scope.pipeline({Command(Lock{}), Command(Increment{key_})}).at(1).status, Status::aborted);
   EXPECT_EQ(failure_of([&] { scope.barrier(); }), Status::ok);
+}
+
+TEST_F(BlockingClient, PingsGoOutBetweenCallbacks) {
+  constexpr int kCalls = 1000;
+  std::promise<void> holding;
+  std::promise<void> submitted;
+  std::promise<bool> pinged;
+  int enough = 0;
+  int called = 0;
+  Session session = Client(options_).open();
+  // The rest are submitted meanwhile, and refused with no message, so that they all fall due at once.
+  session.submit(Command(Batch{}), [&](const Result& /*result*/) {
+    holding.set_value();
+    submitted.get_future().wait();
+    enough = agent_.pings + 3;
+  });
+  holding.get_future().wait();
+  for (int i = 0; i < kCalls; ++i) {
+    session.submit(Command(Batch{}), [&](const Result& /*result*/) {
+      if (agent_.pings < enough) std::this_thread::sleep_for(20ms);
+      if (++called == kCalls) pinged.set_value(agent_.pings >= enough);
+    });
+  }
+  submitted.set_value();
+  EXPECT_TRUE(pinged.get_future().get());
 }
 
 TEST_F(BlockingClient, ACallbackThatIsToldOfAFailedLockMayGoOn) {

@@ -38,9 +38,75 @@ TEST_F(Callbacks, AnotherSessionsSlowCallbackCountsAgainstTheLeaseToo) {
   const auto other = core_->open();
   other->execute(Batch{}, after(12s, [] {}));  // Refused with no message.
   lock();
-  core_->poll(now_);
+  run();
   EXPECT_THAT(statuses_, IsEmpty());
   EXPECT_EQ(states.back(), SessionState::in_doubt);
+}
+
+class ShortCallbacks : public Callbacks {
+ protected:
+  static constexpr int kCalls = 100;
+
+  // Together they outlast a lease.
+  Callback short_work() {
+    return after(200ms, [this] { ++called_; });
+  }
+  void expect_pings_between_them() {
+    transport_.take<wire::Ping>(agent_);
+    Instant pinged = now_;
+    for (int turn = 0; turn < 2 * kCalls && called_ < kCalls; ++turn) {
+      core_->poll(now_);
+      ASSERT_LT(now_ - pinged, 2s);
+      if (!transport_.take<wire::Ping>(agent_).empty()) pinged = now_;
+    }
+    EXPECT_EQ(called_, kCalls);
+  }
+
+  int called_ = 0;
+};
+
+TEST_F(ShortCallbacks, OfOneSessionLetPingsOut) {
+  start();
+  for (int i = 0; i < kCalls; ++i) session_->execute(Batch{}, short_work());  // Refused with no message.
+  expect_pings_between_them();
+}
+
+TEST_F(ShortCallbacks, OfManySessionsLetPingsOut) {
+  start();
+  std::vector<std::unique_ptr<SessionHandle>> others(kCalls);
+  for (auto& other : others) {
+    other = core_->open();
+    other->execute(Batch{}, short_work());
+  }
+  expect_pings_between_them();
+}
+
+TEST_F(ShortCallbacks, OfCallsThatAreGivenUpLetPingsOut) {
+  start({.give_up_after = 500ms});
+  for (int i = 0; i < kCalls; ++i) session_->read(Get{key_}, short_work());
+  run();
+  now_ += 500ms;
+  expect_pings_between_them();
+}
+
+TEST_F(ShortCallbacks, OfAnAbandonedSessionLetPingsOut) {
+  start();
+  const auto other = core_->open();
+  for (int i = 0; i < kCalls; ++i) other->read(Get{key_}, short_work());
+  other->abandon_with_callbacks();
+  expect_pings_between_them();
+}
+
+TEST_F(Callbacks, DoubtIsReportedBeforeAGrantThatWaitedBehindASlowCallback) {
+  SessionState told = SessionState::opening;
+  std::vector<SessionState> told_at_grant;
+  start({.on_state = [&](SessionState state) { told = state; }});
+  session_->execute(Set{key_, ""}, after(13s, [] {}));
+  session_->execute(Lock{{key_}}, [&](const Result& /*result*/) { told_at_grant.push_back(told); });
+  run();
+  core_->on_message(now_, agent_, wire::Reply{.session = kSession, .number = {1}});
+  reply(2);
+  EXPECT_THAT(told_at_grant, ElementsAre(SessionState::in_doubt));
 }
 
 TEST_F(Callbacks, ATimeFromBeforeAWaitForTheMutexJudgesNoLease) {
