@@ -11,3 +11,5 @@
 **Test.** `test_a_with_holds_nothing_wherever_an_interrupt_meets_it`.
 
 **Cost.** None. A second interrupt in the microseconds of that second try still leaves the lock held.
+
+**Open.** The tester of this fix showed that Python 3.11 looks for signals after a call with `*` or `**`, before `__enter__`. So `with db.lock(**options)` left the lock held in 38 of 1,500 interrupts. No fix has been tried, and no test can yet place a signal there surely.

@@ -7,3 +7,5 @@
 **Fix.** It notes `$ZLEVEL` at each timed `LOCK`, and forgets the deadline only at a `ZGOTO` to that level or a lower one. The probe finds how to ask for `$ZLEVEL`.
 
 **Test.** `test_a_zgoto_within_an_interrupts_handler_leaves_the_locks_time_running`.
+
+**Wrong guess.** That any jump to the command's level abandons it. The tester of this fix showed that one with no label only ends the handler. The test has that case now.

@@ -12,7 +12,7 @@ from typing import Any, Generic, Literal, Self, TypeVar
 
 from . import _native
 from ._atomic import PendingSum, failing
-from ._scopes import SessionKey, block_of, handle_in, open_scopes
+from ._scopes import SessionKey, block_of, blocks_of, handle_in, open_scopes
 from ._types import WALK_CHILDREN, WALK_NO_VALUES, WALK_REVERSE
 from ._types import Call, Ref, Subscript, Update, Value
 from .errors import Error, Unavailable
@@ -125,11 +125,16 @@ class BaseSession:
     def _unlock(self, ref: Names, shared: bool) -> Call[None]:
         return self._here().unlock(_names(ref), shared)
 
+    def _giving_back(self) -> _native.Session:
+        for block in blocks_of(self._key):
+            block.note_unlock()
+        return self._outside_blocks()
+
     def _give_back(self, ref: Names, shared: bool) -> Call[None]:
-        return self._outside_blocks().give_back(_names(ref), shared)
+        return self._giving_back().give_back(_names(ref), shared)
 
     def _give_back_into(self, ref: Names, shared: bool, calls: list[Call[None]]) -> None:
-        calls.extend(map(self._outside_blocks().give_back, [_names(ref)], [shared]))
+        calls.extend(map(self._giving_back().give_back, [_names(ref)], [shared]))
 
     def _undo_lock(self, cancelled: Call[tuple[int, bool]], ref: Names, shared: bool) -> None:
         """Give back a lock that was granted before the cancellation reached it."""

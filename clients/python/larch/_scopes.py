@@ -57,6 +57,12 @@ class Block(Scope):
                          "await the coroutine directly, or start it outside the block")
         return False
 
+    def note_unlock(self) -> None:
+        """The end of a lock's `with` can't be refused, so writes that would apply after it must be."""
+        is_own = self._thread == threading.get_ident() and self._task in (None, current_task())
+        if is_own and self.handle is not None and self.refusal is None:
+            self.refusal = Invalid("a lock's `with` ended inside the block: put the block inside that `with`")
+
     def _refuse(self, reason: str) -> NoReturn:
         error = Invalid(reason)
         if self.handle is not None and self.refusal is None:
@@ -87,9 +93,11 @@ def handle_in(kind: Kind, session: SessionKey) -> _native.Session | None:
 
 @contextmanager
 def using(scope: Scope) -> Iterator[None]:
-    token = open_scopes.set((scope, *open_scopes.get()))
-    try:
+    token = None
+    try:  # A signal's handler can raise as soon as the scope is open.
+        token = open_scopes.set((scope, *open_scopes.get()))
         yield
     finally:
         scope.handle = None
-        open_scopes.reset(token)
+        if token is not None:
+            open_scopes.reset(token)

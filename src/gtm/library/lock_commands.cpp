@@ -133,10 +133,11 @@ void on_jump(Call& /*call*/) {
   on_leaving();
 }
 
-// The handler runs one level deeper than the command. A negative level counts from the present one.
-void on_zgoto(int level) {
-  if (interrupted && (level < 0 ? interpreter->level() + level : level) <= interrupted->level)
-    interrupted.reset();
+// The handler runs one level deeper than the command. A negative level counts from the present one. With no
+// label, a jump to the command's own level only ends the handler.
+void on_zgoto(int level, bool has_label) {
+  const int target = level < 0 ? interpreter->level() + level : level;
+  if (interrupted && target < interrupted->level + (has_label ? 1 : 0)) interrupted.reset();
 }
 
 // Never zero, for which the engine would overlook its own note of an interrupted wait, and use that later.
@@ -217,8 +218,10 @@ void guard_lock_commands(const Interpreter& this_interpreter) {
     });
   }
   interpreter->engine().before(interpreter->engine().long_jump(), on_jump);
-  interpreter->before(Operation::zgoto_level, [](Call& call) { on_zgoto(call.argument<int>(0)); });
-  interpreter->before(Operation::zgoto_label, [](Call& call) { on_zgoto(call.argument<int>(3)); });
+  interpreter->before(Operation::zgoto_level,
+                      [](Call& call) { on_zgoto(call.argument<int>(0), /*has_label=*/false); });
+  interpreter->before(Operation::zgoto_label,
+                      [](Call& call) { on_zgoto(call.argument<int>(3), /*has_label=*/true); });
   after_each_handler([](int /*signal*/) {
     running.has_interrupt = interpreter->has_job_interrupt();
     // A timer that an earlier command left running would end the wait, and the program would go on.

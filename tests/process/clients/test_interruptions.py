@@ -1,6 +1,8 @@
 """Callers that are interrupted or cancelled in the middle of a call."""
 
 import asyncio
+import contextvars
+import gc
 import itertools
 import signal
 import subprocess
@@ -57,6 +59,53 @@ def test_a_with_holds_nothing_wherever_an_interrupt_meets_it(db, other):
         finally:
             sys.setprofile(None)
     assert place > 6
+
+
+def interrupt_a_block_everywhere(db, in_handler, afterwards):
+    def interrupt(frame, event, function):
+        if event in ("call", "c_return") and frame.f_code is not edit.__code__ and next(events) == place:
+            raise KeyboardInterrupt
+
+    def edit():
+        with db.atomic():
+            pass
+
+    def is_interrupted():
+        try:
+            sys.setprofile(interrupt)
+            edit()
+            return False
+        except KeyboardInterrupt:
+            in_handler(place)
+        finally:
+            sys.setprofile(None)
+        gc.collect()
+        afterwards(place)
+        return True
+
+    for place in range(1000):
+        events = itertools.count()
+        if not contextvars.copy_context().run(is_interrupted):  # An ended scope that stays would add events.
+            break
+    assert 6 < place < 999
+
+
+def is_stored(db, other, place):
+    db.set(("LATER", place), 1)
+    return other.get(("LATER", place)) == b"1"
+
+
+@pytest.mark.filterwarnings("ignore::pytest.PytestUnraisableExceptionWarning")
+def test_no_block_stays_open_once_its_interrupt_has_been_handled(db, other):
+    def check(place):
+        assert is_stored(db, other, place)
+
+    interrupt_a_block_everywhere(db, lambda place: None, check)
+
+
+@known_issue("The traceback keeps the block's generator, and so the block, open")
+def test_a_write_in_the_handler_of_a_blocks_interrupt_is_stored(db, other):
+    interrupt_a_block_everywhere(db, lambda place: promised(is_stored(db, other, place)), lambda place: None)
 
 
 BEHIND = {

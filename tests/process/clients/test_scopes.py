@@ -180,6 +180,13 @@ def test_a_task_that_a_failed_block_refuses_still_gives_back_its_lock(in_asyncio
     in_asyncio(work)
 
 
+def test_a_block_that_outlasts_a_locks_with_applies_nothing(larch, db, other):
+    grant = db.lock(("PAT",))
+    with pytest.raises(larch.Invalid, match="ended inside the block"), db.atomic(), grant:
+        db.set(("PAT", 7), "too late")
+    assert other.lock(("PAT",), timeout=0) and other.get(("PAT", 7)) is None
+
+
 @pytest.mark.parametrize("how", ["task", "wait_for"])
 def test_a_walk_that_a_block_makes_reads_in_it_whoever_runs_it(larch, in_asyncio, other, how):
     async def work(db):

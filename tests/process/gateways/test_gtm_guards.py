@@ -175,7 +175,8 @@ def test_a_lock_that_an_interrupt_left_has_its_whole_time_when_it_next_runs(clus
     assert m.result() == "01"
 
 
-@pytest.mark.parametrize("jump", ["zgoto $zlevel:done", "do deeper", "xecute \"zgoto -1\""])
+@pytest.mark.parametrize("jump", ["zgoto $zlevel:done", "do deeper", "xecute \"zgoto -1\"",
+                                  "zgoto $zlevel-2"])
 def test_a_zgoto_within_an_interrupts_handler_leaves_the_locks_time_running(cluster, gtm, jump):
     (gtm.folder / "status.m").write_text(f"status {jump}\ndone quit\ndeeper zgoto $zlevel-1:done\n")
     holder, m = gtm.mumps(), gtm.mumps()
