@@ -28,7 +28,7 @@ class Bench {
   void open(size_t sessions) {
     for (uint64_t nonce = 1; nonce <= sessions; ++nonce)
       add(wire::Open{{}, nonce, nonce, {"ward", 1, "u", "p"}});
-    sessions_ = commit().opened;
+    for (const OpenSession& opened : commit().opened) sessions_.push_back({opened.id, sessions_.size() + 1});
     used_.resize(sessions);
   }
   template <class Message>
@@ -90,7 +90,7 @@ class Bench {
   Machine machine_;
   Entry entry_;
   Index index_;
-  std::vector<OpenSession> sessions_;
+  std::vector<wire::Credentials> sessions_;
   std::vector<RequestNumber> used_;
   std::vector<Duration> times_;
   std::mt19937_64 random_{1};  // NOLINT(cert-msc32-c,cert-msc51-cpp): the same keys in every run.
