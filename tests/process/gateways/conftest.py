@@ -24,9 +24,8 @@ def make_directory(folder, gnp_port):
     directories = []
 
     def make(guarded=False):
-        directories.append(Directory(LARCH, ["--gnp", gnp_port], folder / f"gtm-{len(directories)}"))
-        if not guarded:
-            directories[-1].environment["larch_gtm_library"] = ""
+        options = ["--gnp", gnp_port, *([] if guarded else ["--unguarded"])]
+        directories.append(Directory(LARCH, options, folder / f"gtm-{len(directories)}"))
         return directories[-1]
 
     yield make
