@@ -275,13 +275,12 @@ void Core::watch_disk(Instant now) {
 
 Instant Core::carry_out(Instant now, consensus::Effects effects) {
   if (effects.contradicted && effects.by_twin) {
-    host_.stop(
-        fmt::format("server {} leads with another entry {} than this server has, in the same term, as when a "
-                    "leader was put "
-                    "back to a snapshot of its memory. Keep a copy of this data folder, and see \"A server "
-                    "that contradicts the "
-                    "leader\" in the runbook",
-                    raft_.leader().value, effects.contradicted->value));
+    host_.stop(fmt::format(
+        "server {} leads with another entry {} than this server has, in the same term, so the "
+        "cluster may have lost acknowledged writes, as when a server was put back to a snapshot. "
+        "Keep a copy of this data folder, and see \"A server that contradicts the leader\" in the "
+        "runbook",
+        raft_.leader().value, effects.contradicted->value));
     return kNever;
   }
   if (effects.contradicted) {
