@@ -71,6 +71,7 @@ class Testimony:
 class Program:
     """One terminal. Each start is a new process, with a new id. The nemesis takes it for a recorder."""
 
+    may_freeze = True
     _ids = itertools.count(1)
 
     def __init__(self, exports, folder, listener):
