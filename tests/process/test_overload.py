@@ -4,11 +4,15 @@ import json
 import subprocess
 from pathlib import Path
 
-from cluster import LARCH
+import pytest
+
+from cluster import LARCH, wait_for
+from test_disks import faulty_disk
 
 SECONDS = 11  # More than a session's lease.
 MOST_SERVER_MB = 700
 MOST_AGENT_MB = 250
+UNCACHED = ["--cache", "0"]
 
 
 def peak_mb(process):
@@ -31,31 +35,35 @@ def finish(floods):
     assert all(json.loads(output)["calls_per_s"] > 0 for output in outputs)
 
 
-def withstand(make_cluster, flood, agents=2):
-    cluster = make_cluster(agents=agents, options=["--cache", "0"])
+def withstand(cluster, flood, meanwhile=lambda floods: None):
     bystanders = [start_flood(cluster, f"{kind} --rate 20 --bytes 40") for kind in ("writes", "gets")]
-    finish([start_flood(cluster, flood, agent) for agent in range(agents)] + bystanders)
+    floods = [start_flood(cluster, flood, agent) for agent in range(len(cluster.agents))]
+    meanwhile(floods)
+    finish(floods + bystanders)
     assert counter(cluster, "expiries_total") == 0
     assert max(map(peak_mb, cluster.servers.values())) < MOST_SERVER_MB
     assert max(map(peak_mb, cluster.agents)) < MOST_AGENT_MB
-    return cluster
 
 
-def test_a_flood_of_writes_is_refused_retried_and_applied_once_and_no_session_expires(make_cluster):
-    """On a busy machine the flood can arrive too slowly to fill the leader. Every try must be withstood."""
-    for _ in range(6):
-        # 256 MB at once. Two agents' links would hold most of that back from the leader.
-        cluster = withstand(make_cluster, "writes --sessions 25 --depth 64 --bytes 20000", agents=8)
-        refusals = counter(cluster, "refusals_total")
-        if refusals > 0:
-            break
-        cluster.stop()
-    assert refusals > 0
+def test_a_flood_of_writes_is_refused_retried_and_applied_once_and_no_session_expires(make_cluster, folder):
+    """Quick disks can keep up with the agents' links, so they are slow until the leader has had to refuse."""
+    control = folder / "fault"
+    cluster = make_cluster(agents=2, options=UNCACHED, env=faulty_disk(control))
+    control.symlink_to(f"slow:{cluster.folder}")
+
+    def await_refusal(floods):
+        wait_for(lambda: counter(cluster, "refusals_total") or floods[0].poll() is not None)
+        control.unlink()
+
+    withstand(cluster, "writes --sessions 100 --depth 64 --bytes 20000", await_refusal)  # 256 MB at once.
+    assert counter(cluster, "refusals_total") > 0
 
 
-def test_a_flood_of_writes_through_two_agents_fits_in_their_memory_and_no_session_expires(make_cluster):
-    withstand(make_cluster, "writes --sessions 100 --depth 64 --bytes 20000")  # 128 MB at once for each.
+@pytest.mark.parametrize("agents", [2, 8])
+def test_a_flood_of_writes_onto_quick_disks_fits_in_memory_and_no_session_expires(make_cluster, agents):
+    withstand(make_cluster(agents=agents, options=UNCACHED),
+              f"writes --sessions {200 // agents} --depth 64 --bytes 20000")
 
 
 def test_a_gigabyte_of_pages_asked_for_at_once_fits_in_memory_and_no_session_expires(make_cluster):
-    withstand(make_cluster, "pages --sessions 1000 --depth 2")
+    withstand(make_cluster(agents=2, options=UNCACHED), "pages --sessions 1000 --depth 2")

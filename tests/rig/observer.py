@@ -35,6 +35,9 @@ FAULTS = [*LANES["servers"], *LANES["network"], *LANES["clients"], *ESCROW_FAULT
 WAYS = [["--defer-writes"], ["--defer-writes", "--passing-reads", "Dictionary,Turn,Mark"]]
 # How a program may end, beside halting and being killed.
 LOST_SESSION = re.compile("%LARCH-E-EXPIRED|%LARCH-F-UNSAVED|%LARCH-F-SETUP.*(expired|lease)")
+# A timed LOCK may give up once its lease is in doubt, which no shorter outage may bring about.
+GAVE_UP = re.compile(r"error (\d+) .*%LARCH-E-CANCELLED, the time ran out while the cluster was away")
+SURVIVED_OUTAGE, LOOK_BACK = 7, 12
 
 
 class Testimony:
@@ -47,6 +50,8 @@ class Testimony:
         self.turns = {}
         self.halted = set()
         self.complaints = []
+        self.agents = {}  # By program: its agent's socket.
+        self.gave_up = {}  # By program: when it said that a LOCK had given up.
         self._unchecked = {}
         self._mutex = threading.Lock()
 
@@ -74,7 +79,8 @@ class Program:
     may_freeze = True
     _ids = itertools.count(1)
 
-    def __init__(self, exports, folder, listener):
+    def __init__(self, agent, exports, folder, listener):
+        self._agent = agent
         self._command = f'{exports}exec "$gtm_dist/mumps" -run deferring'
         self._folder = folder
         self._listener = listener
@@ -88,6 +94,7 @@ class Program:
     def start(self):
         with self._mutex:
             self.id = str(next(self._ids))
+            self._listener.testimony.agents[self.id] = self._agent.socket
             with (self._folder / f"errors-{self.id}").open("w") as errors:
                 self._process = subprocess.Popen(
                     f"{self._command} {self.id} {self._listener.port}", shell=True, cwd=self._folder,
@@ -132,7 +139,7 @@ class Listener:
 
     def __init__(self, folder, testimony):
         self._folder = folder
-        self._testimony = testimony
+        self.testimony = testimony
         self._server = socket.create_server(("127.0.0.1", 0))
         self.port = self._server.getsockname()[1]
         self._selector = selectors.DefaultSelector()
@@ -160,7 +167,7 @@ class Listener:
     def _read_files(self):
         self._next_look = time.monotonic() + 0.02
         for name in self._folder.glob("name-*"):
-            self._testimony.hear("name", name.name.removeprefix("name-"))
+            self.testimony.hear("name", name.name.removeprefix("name-"))
             name.unlink()
         for log in self._folder.glob("log-*"):
             if log.stat().st_size > self._offsets[log]:
@@ -179,9 +186,11 @@ class Listener:
         *lines, self._rest[source] = (self._rest[source] + data).split(b"\n")
         for line in filter(None, map(bytes.decode, lines)):
             if not line.startswith("error "):
-                self._testimony.hear(way, line)
+                self.testimony.hear(way, line)
+            elif found := GAVE_UP.fullmatch(line):
+                self.testimony.gave_up[found[1]] = time.time()
             elif not LOST_SESSION.search(line):
-                self._testimony.complaints.append(f"BROKEN fitting-answers: {line}")
+                self.testimony.complaints.append(f"BROKEN fitting-answers: {line}")
 
 
 def check_at_once(testimony, port, done):
@@ -226,11 +235,37 @@ def check_at_end(testimony, agent):
     testimony.counts["turns"] = len(testimony.turns)
 
 
+def seconds_cut_off(record, program, agent, moment):
+    """For how much of the time before `moment` a fault lay on the program, its agent or the servers."""
+    spans = []
+    for line in record.splitlines():
+        _, start, end, struck_agent, name, *details = line.split()
+        if name.endswith(("_client", "_client_long")):
+            is_struck = details[0].strip("[]") == f"program-{program}"
+        else:
+            is_struck = struck_agent in ("-", agent)
+        if is_struck:
+            spans.append((float(start), min(float(end), moment)))
+    seconds, reached = 0, moment - LOOK_BACK
+    for start, end in sorted(spans):
+        seconds += max(0, end - max(start, reached))
+        reached = max(reached, end)
+    return seconds
+
+
+def check_locks_given_up(testimony, record):
+    for program, moment in testimony.gave_up.items():
+        testimony.counts["locks_given_up"] += 1
+        seconds = seconds_cut_off(record.read_text(), program, testimony.agents[program], moment)
+        if seconds <= SURVIVED_OUTAGE:
+            yield f"BROKEN fitting-answers: program {program}'s LOCK gave up after {seconds:.1f} s of faults"
+
+
 def make_programs(bed, folder, listener):
     for agent, (number, way) in itertools.product(bed.agents, enumerate(WAYS)):
         home = bed.folder / f"{agent}-gtm-{number}"
         exports = larch("gtm-env", "--agent", agent.socket, "--no-local", *way, home).stdout
-        yield Program(exports, folder, listener)
+        yield Program(agent, exports, folder, listener)
     subprocess.run(f'{exports}"$gtm_dist/mumps" {shlex.quote(str(RELAYS / "deferring.m"))}', shell=True,
                    cwd=folder, check=True)
 
@@ -276,7 +311,8 @@ def observe(options, bed):
             done.set()
         for watcher in watchers:
             watcher.result()
-    complaints = [*testimony.complaints, *check_at_end(testimony, bed.agents[0])]
+    complaints = [*testimony.complaints, *check_at_end(testimony, bed.agents[0]),
+                  *check_locks_given_up(testimony, bed.folder / "faults.record")]
     assert not complaints, "\n".join(complaints[:20])
     bed.check_logs()
     print("PASSED", *(f"{name}={count}" for name, count in sorted(testimony.counts.items())))

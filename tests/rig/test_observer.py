@@ -4,6 +4,7 @@ import re
 
 import pytest
 
+import observer
 import test_rig
 
 folder = test_rig.folder
@@ -20,6 +21,17 @@ def test_deferring_programs_never_tell_of_a_write_that_is_not_stored(folder, see
     counted = {name for name, count in re.findall(r"(\w+)=(\d+)", done.stdout) if int(count)}
     assert counted >= {"checked_at_once", "turns", *(f"told_by_{way}" for way in WAYS)}
     assert counted & set(faults)
+
+
+@pytest.mark.parametrize("faults, seconds", [
+    (["89 101 mine freeze_agent [agent-2]"], 11),
+    (["89 101 other freeze_agent [agent-3]", "89 101 - freeze_client [program-12]"], 0),
+    (["70 90 mine crash_agent [agent-2]", "95 98 - freeze_client [program-1]"], 5),
+    (["90 95 - crash [server-1]", "91 92 mine cut_agent []", "94 96 mine cut_agent []"], 6),
+])
+def test_only_its_own_recent_faults_excuse_a_lock_that_gives_up(faults, seconds):
+    record = "".join(f"fault {fault}\n" for fault in faults)
+    assert observer.seconds_cut_off(record, "1", "mine", 100) == seconds
 
 
 @pytest.mark.planted

@@ -2,6 +2,7 @@
 //   full:TEXT   writes fail with ENOSPC
 //   lose:TEXT   writes vanish until the next sync, which fails; the link is then removed
 //   stall:TEXT  syncs wait until the link is removed
+//   slow:TEXT   each sync takes 0.2 s
 //   size:MIB:FOLDER  the folder is on a disk of that size
 //   leap:SECONDS     the wall clock is that far ahead, as when a snapshot is resumed
 // Only files with TEXT in their paths are affected.
@@ -84,6 +85,7 @@ ssize_t faulty_write(const char* name, int descriptor, const void* bytes, size_t
 
 int faulty_sync(const char* name, int descriptor) {
   while (shows("stall:", descriptor)) usleep(10'000);
+  if (shows("slow:", descriptor)) usleep(200'000);
   if (!shows("lose:", descriptor)) return call_real<int>(name, descriptor);
   unlink(control());
   return fail(EIO);

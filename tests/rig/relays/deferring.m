@@ -1,6 +1,6 @@
 deferring ; Writes without waiting, and tells the observer in many ways. Its arguments are its id and a port.
  set id=$piece($zcmdline," "),port=$piece($zcmdline," ",2)
- set $etrap="write ""error "",$zstatus,! zhalt 3"
+ set $etrap="write ""error "",id,"" "",$zstatus,! zhalt 3"
  open "socket":(connect="127.0.0.1:"_port_":TCP":delimiter=$char(10)):30:"SOCKET" else  zhalt 4
  set news=""
  for n=1:1 do work do:$random(6)=0 turn do:$random(6)=0 look do:$random(4)=0 tell quit:$random(400)=0
