@@ -61,14 +61,6 @@ void print(std::string_view text, bool newline = true) {
   }
 }
 
-extract::Source source_of(int descriptor) {
-  return [descriptor](std::span<char> buffer) {
-    const ssize_t size = read(descriptor, buffer.data(), buffer.size());
-    if (size < 0) throw std::system_error(errno, std::generic_category(), "can't read");
-    return static_cast<size_t>(size);
-  };
-}
-
 void get(const Arguments& arguments) {
   const Key key = arguments.key();
   Session session = arguments.open_for(Get{key});
@@ -151,7 +143,7 @@ std::string load_file(Session& session, const std::string& path, const Arguments
   const auto pace = arguments.gentle ? console::Pace::gentle : console::Pace::fast;
   const net::Descriptor file(path == "-" ? dup(STDIN_FILENO) : open(path.c_str(), O_RDONLY | O_CLOEXEC));
   if (file.get() < 0) throw std::system_error(errno, std::generic_category(), path);
-  extract::Parser parser(source_of(file.get()), arguments.hints);
+  extract::Parser parser(extract::source_of(file.get()), arguments.hints);
   console::Progress progress(path);
   try {
     if (arguments.missing_only) return load_missing(session, std::move(parser), arguments);

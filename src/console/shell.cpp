@@ -9,6 +9,7 @@
 #include <iostream>
 
 #include "console/commands.h"
+#include "extract/line_reader.h"
 
 namespace larch::console {
 namespace {
@@ -59,10 +60,12 @@ void converse(ShellState& shell) {
 }
 
 void run_script(ShellState& shell) {
-  std::string line;
-  for (uint64_t number = 1; !shell.halted && std::getline(std::cin, line); ++number) {
+  extract::LineReader lines(extract::source_of(STDIN_FILENO));
+  for (uint64_t number = 1; !shell.halted; ++number) {
     try {
-      run_line(shell, line);
+      const std::optional<std::string_view> line = lines.next();
+      if (!line) return;
+      run_line(shell, *line);
     } catch (const Error& error) {
       throw Error(error.status(), fmt::format("line {}: {}", number, error.what()));
     }

@@ -1,12 +1,22 @@
 #include "extract/line_reader.h"
 
 #include <fmt/core.h>
+#include <unistd.h>
 
+#include <system_error>
 #include <utility>
 
 #include "tree/status.h"
 
 namespace larch::extract {
+
+Source source_of(int descriptor) {
+  return [descriptor](std::span<char> buffer) {
+    const ssize_t size = read(descriptor, buffer.data(), buffer.size());
+    if (size < 0) throw std::system_error(errno, std::generic_category(), "can't read");
+    return static_cast<size_t>(size);
+  };
+}
 
 std::optional<std::string_view> LineReader::next() {
   constexpr size_t kChunkBytes = 64 << 10;

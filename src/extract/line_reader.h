@@ -14,6 +14,7 @@ inline constexpr size_t kMaxLineBytes = 16 << 20;
 
 // Fills the start of the buffer and says how much. Zero is the end.
 using Source = std::function<size_t(std::span<char> buffer)>;
+Source source_of(int descriptor);  // It throws std::system_error if a read fails.
 
 // Splits a stream at LF in bounded memory, which std::getline can't promise for a file that isn't text.
 class LineReader {

@@ -129,9 +129,10 @@ void Machine::apply(Entry&& entry, const Bookmark& bookmark) {
         input.what);
   }
   // After the inputs, which are acknowledged writes that the keepers had.
-  if (entry.forced_at && tables.ledger.format() >= kFormat5) {
-    executor.doom_all();
+  if (entry.forced_at) {
     skip_lost_numbers(tables, fence_beyond(*entry.forced_at));
+    executor.handle(RaiseFormat{kFormat5});  // The forced store may be older, but no older program forced so.
+    executor.doom_all();
   }
   parts_->unwritten = bookmark;
 

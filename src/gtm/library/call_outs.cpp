@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <cctype>
 #include <charconv>
+#include <cstdlib>
 #include <utility>
 
 #include "gateway/gnp/protocol.h"
@@ -94,16 +95,26 @@ std::string_view global_named(std::string_view text) {
   return std::string_view(text.begin() + 1, end).substr(0, kLongest);
 }
 
-// A name that the package lacks may be a misspelt step.
-bool may_be_step(std::string_view function) {
-  constexpr std::array kSteps{"equals", "has", "set", "increment", "kill", "zkill"};
-  return std::ranges::count(kSteps, function) != 0 ||
-         kCallOutTable.find(fmt::format("\n{}:", function)) == std::string_view::npos;
-}
-
 enum Argument : uint8_t { kResult = 1, kPackage, kFunction, kCount = 5, kFirst };
 
 bool is_ours(Call& call) { return call.argument<Value*>(kPackage)->string() == "larch"; }
+
+bool has_table(std::string_view name) {
+  const SignalsPostponed postponed;
+  return std::ranges::any_of(std::array{"GTMXC", "ydb_xc"}, [&](const char* prefix) {
+    const std::string variable = fmt::format("{}{}{}", prefix, name.empty() ? "" : "_", name);
+    return std::getenv(variable.c_str()) != nullptr;  // NOLINT(concurrency-mt-unsafe)
+  });
+}
+
+// A package that doesn't exist, or a name that ours lacks, may be a misspelt step.
+bool may_be_step(Call& call) {
+  constexpr std::array kSteps{"equals", "has", "set", "increment", "kill", "zkill"};
+  const std::string_view function = call.argument<Value*>(kFunction)->string();
+  if (!is_ours(call)) return !has_table(call.argument<Value*>(kPackage)->string());
+  return std::ranges::count(kSteps, function) != 0 ||
+         kCallOutTable.find(fmt::format("\n{}:", function)) == std::string_view::npos;
+}
 
 // GT.M looks at the status only if something is to get the result, which is not so after DO.
 void heed_status(Call& call) {
@@ -113,13 +124,13 @@ void heed_status(Call& call) {
 
 // What only the engine can do for a call, before it leaves the engine.
 void prepare_call(const Process& process, Call& call) {
-  if (!is_ours(call)) return;
   heed_status(call);
-  const std::string_view function = call.argument<Value*>(kFunction)->string();
-  if (std::exchange(is_in_step, may_be_step(function))) {
+  if (std::exchange(is_in_step, may_be_step(call))) {
     const SignalsPostponed postponed;
     package->add_step([](Atomic&) { throw Error(Status::invalid, "a step of the group raised an error"); });
   }
+  if (!is_ours(call)) return;
+  const std::string_view function = call.argument<Value*>(kFunction)->string();
   const int references = function == "merge" ? 2 : function == "error" ? 0 : 1;
   std::array<bool, 2> is_elsewhere{};
   // The engine moves its strings about, so each name is looked up afresh.

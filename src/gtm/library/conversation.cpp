@@ -54,9 +54,11 @@ std::string Conversation::handle(gnp::AwaitLock /*request*/) {
 }
 
 std::string Conversation::handle(const gnp::OpenRegion& request) {
-  if (std::ranges::count(process_.settings().databases, request.file) == 0)
-    return gnp::error_reply(gnp::unknown_database(request.file));
-  return gnp::region_reply(next_region_++);
+  if (process_.settings().is_own_database(request.file)) return gnp::region_reply(next_region_++);
+  if (!is_made_database_name(request.file)) return gnp::error_reply(gnp::unknown_database(request.file));
+  return gnp::error_reply(Result::failure(
+      Status::invalid,
+      "this global directory was made for another agent, and a process reaches only its own"));
 }
 
 std::string Conversation::handle(const gnp::ReadRequest& request) {

@@ -42,19 +42,42 @@ bool is_called_from_merge() {
   return found;
 }
 
+bool asks_for(const Read& read, const Key& source, const Key& first) {
+  if (const auto* get = std::get_if<Get>(&read)) return get->key == source && first == source;
+  const auto* query = std::get_if<Query>(&read);
+  return query != nullptr && query->key == source && first != source;
+}
+
 }  // namespace
 
 Result Merging::read(const Read& read) {
   if (has_ended_) return send_group();
   if (is_copied_) return {};  // No node follows.
-  if (const auto* data = std::get_if<Data>(&read); data != nullptr && !source_)
+  if (const auto* data = std::get_if<Data>(&read); data != nullptr && !source_) {
     last_read_ = *(source_ = data->key);
-  Result result = process_.read(read);
+    if (!process_.interpreter().is_in_transaction()) return read_start();
+  }
+  std::optional<Result> first = std::exchange(first_, std::nullopt);
+  Result result = first && asks_for(read, *source_, first->key) ? std::move(*first) : process_.read(read);
   if (!result.ok() || !source_ || !std::holds_alternative<Query>(read)) return result;
   last_read_ = result.key;
   // The engine stops at the node after its source, whose value may be too long for it.
   if (!source_->contains(result.key)) result.value.reset();
   return result;
+}
+
+// The engine next gets the source's value or, if $DATA says that it has none, its first descendant. If that
+// had gone meanwhile, it would raise an error or copy nothing, whatever else the source had by then.
+Result Merging::read_start() {
+  Page page{.root = *source_, .limit = 1};
+  Result found = process_.read(page);
+  for (; found.ok() && found.nodes.empty() && found.flag; found = process_.read(page)) page.after = found.key;
+  if (!found.ok()) return found;
+  if (found.nodes.empty()) return {};
+  const NodeView node = *found.nodes.begin();
+  first_ = Result{.value = std::string(node.value), .key = {std::string(node.key)}};
+  const bool has_value = first_->key == *source_;
+  return {.number = (has_value ? 1U : 0U) + (!has_value || found.flag ? 10U : 0U)};
 }
 
 Result Merging::update(Update update) {

@@ -18,11 +18,13 @@ class Merging {
   bool end();
 
  private:
+  Result read_start();
   Result send_group();
 
   Process& process_;
   std::optional<Key> source_;  // If that is in Larch.
   Key last_read_;
+  std::optional<Result> first_;  // The source's first node as $DATA found it, until the engine has read it.
   bool is_copied_ = false;
   Atomic group_;
   size_t group_bytes_ = 0;

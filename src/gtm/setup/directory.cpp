@@ -45,11 +45,11 @@ void normalize(std::string_view option, std::vector<std::string>& patterns) {
 // The node is called 0 because GT.M opens the file itself, silently, if the node's name means this machine.
 // The local file is named by a variable, which spares GDE from parsing a path.
 // GT.M would crash as it looked for the statistics of a region that has no file.
-std::string gde_commands(const Settings& settings) {
+std::string gde_commands(const Settings& settings, std::string_view database) {
   std::string commands = fmt::format(
       "change -segment DEFAULT -file=0:{}\n"
       "change -region DEFAULT -key_size=1019 -record_size=32767 -stdnullcoll -nostats\n",
-      gateway::kDefaultDatabase);
+      database);
   if (settings.local_globals.empty()) return commands + "exit\n";
   // A private file is made when its process first needs it.
   commands += fmt::format(
@@ -172,7 +172,9 @@ std::string write_global_directory(DirectoryOptions options) {
   const Installation gtm(gtm_dist, shared.workplace());
 
   const fs::path draft = shared.workplace() / kDirectoryFile;
-  gtm.run({"mumps", "-run", "GDE"}, {{"gtmgbldir", draft}}, gde_commands(settings), draft);
+  const std::string database =
+      options.unguarded ? std::string(gateway::kDefaultDatabase) : settings.database_name();
+  gtm.run({"mumps", "-run", "GDE"}, {{"gtmgbldir", draft}}, gde_commands(settings, database), draft);
   if (!settings.local_globals.empty() && !settings.defer_writes) prepare_scratch(gtm, shared, settings);
 
   settings.databases.emplace_back(gateway::kDefaultDatabase);

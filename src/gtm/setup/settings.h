@@ -107,14 +107,18 @@ struct Settings {
   // each process, and a failed write ends the process. Turn it on if no program reads another's local
   // globals, and the servers are over 0.5 ms away. See journal/gtm-deferred-writes.md.
   bool defer_writes = false;
-  // Without these, each read still waits for the writes before it. None are listed by default, because such a
-  // read may take effect before those writes. List the globals that programs change only under locks.
 
   bool is_local(std::string_view global) const;
+  // For the global directory. It tells of the folder and the agent, so that another's is not taken for it.
+  std::string database_name() const;
+  bool is_own_database(std::string_view file) const;
   std::string address() const;  // For a GTCM_ variable.
   Environment environment() const;
   static Settings from_environment();  // Throws std::runtime_error.
 };
+
+// Whether it is some folder's Settings::database_name.
+bool is_made_database_name(std::string_view file);
 
 // Whether this environment has GT.M count characters, and not bytes.
 bool is_utf8_mode();

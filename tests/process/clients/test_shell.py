@@ -94,6 +94,15 @@ def test_a_script_stops_at_a_bad_line_and_runs_none_of_it(run):
         assert run("get", "^A").stdout == b"1\n"
 
 
+def test_a_script_that_cannot_be_read_on_fails_and_runs_no_half_line(shared, run):
+    reading, writing = os.pipe2(os.O_NONBLOCK)
+    with open(reading) as script, open(writing, "wb", buffering=0) as sender:
+        sender.write(b"set ^A(8)=1\nkill ^A")  # The rest, "(7)", is late.
+        done = subprocess.run([LARCH, "shell"], stdin=script, env=shared.environment(), capture_output=True)
+    assert done.returncode == 1 and b"can't read" in done.stderr
+    assert run("get", "^A(8)").stdout == b"1\n"
+
+
 def test_lines_can_be_edited_and_recalled(terminal, run):
     terminal.enter('et ^A="é"_$increment(^N)\x01s')  # Ctrl-A goes to the start.
     assert "error: ^B has no value" in terminal.enter("write ^B")

@@ -122,8 +122,9 @@ def test_a_misspelt_step_fails_its_group(gtm):
     m = gtm.mumps()
     debit = 'do &larch.begin(),&larch.increment("^STOCK",-10)'
     commit = "set x=$&larch.commit(.applied) write applied"
-    for name in ["incr", "INCREMENT"]:
-        assert "ZCRTENOTF" in m.run(f'{debit},&larch.{name}("^WARD",10)')
+    for name, error in [("larch.incr", "ZCRTENOTF"), ("larch.INCREMENT", "ZCRTENOTF"),
+                        ("lrach.increment", "ZCCTENV"), ("increment", "ZCCTENV")]:
+        assert error in m.run(f'{debit},&{name}("^WARD",10)')
         assert m.run(commit).startswith("error")
         assert m.run("write $data(^STOCK)") == "0"
     assert m.run(f"{debit},&larch.error(.text) {commit},^STOCK") == "1-10"

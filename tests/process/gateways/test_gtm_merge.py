@@ -74,3 +74,20 @@ def test_a_trigger_on_a_local_destination_may_use_larch(folder, make_directory):
     m = gtm.mumps()
     assert m.run("set ^PAT(7,1)=1,^PAT(7,2)=2,^PAT(8,1)=3 merge ^TMP=^PAT(7)") == ""
     assert m.run("write ^TMP(1),^TMP(2),^SEEN(2),^LOG(1,1),^LOG(2,1)") == "1210^PAT(8,1)^PAT(8,1)"
+
+
+@pytest.mark.parametrize("destination", ["^COPY", "copy"])
+def test_a_merge_copies_something_of_a_source_that_is_never_empty(gtm, destination):
+    m, writer = gtm.mumps(), gtm.mumps()
+    replace = 'do &larch.begin(),&larch.kill("^LAB(7)"),&larch.set(node,1) set x=$&larch.commit(.applied)'
+    assert writer.run("set ^LAB(7)=1,^LAB(8)=1 write $increment(^READY)") == "1"
+    writer.start(f'for  for node="^LAB(7,1)","^LAB(7)" {replace}')
+    seen = set()
+
+    def has_seen_enough():
+        for _ in range(300):
+            seen.add(m.run(f"kill {destination} merge {destination}=^LAB(7) write $data({destination})"))
+        return seen >= {"1", "10"}
+
+    wait_for(has_seen_enough)
+    assert seen <= ({"1", "10"} if destination == "^COPY" else {"1", "10", "11"})  # That one is many reads.

@@ -1,4 +1,5 @@
 #include "driver.h"
+#include "state/lost_numbers.h"
 
 namespace larch::state {
 namespace {
@@ -55,6 +56,17 @@ TEST_F(DoomedSession, HasNoHeirSinceItsUnlockWillBeRefused) {
   ASSERT_FALSE(driver.send(other, exclusive(chart)));
   ASSERT_FALSE(driver.outcome().successions.empty());
   for (const Succession& succession : driver.outcome().successions) EXPECT_TRUE(succession.heirs.empty());
+}
+
+TEST(ForcedEntry, EndsTheSessionsAndSkipsTheNumbersOfAStateInAnOlderFormat) {
+  Driver driver;
+  driver.apply({{kAttachment, RaiseFormat{kFormat4}}});
+  Client old = driver.open();
+  const std::chrono::sys_days day = std::chrono::year(2027) / 1 / 1;
+  driver.apply_entry({.starts_term = true, .forced_at = day});
+  EXPECT_EQ(driver.status(old, exclusive(Key::of("A"))), Status::expired);
+  EXPECT_GE(driver.outcome().last_fence, fence_beyond(day));
+  EXPECT_GT(driver.open().id().value, uint64_t{1} << 40);
 }
 
 class FullLockTable : public testing::Test {
