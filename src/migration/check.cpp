@@ -186,16 +186,31 @@ class LineChecker {
     for (size_t at = start; at < tokens.size(); ++at) {
       const Token& token = tokens[at];
       const Token* const before = at > start ? &tokens[at - 1] : nullptr;
+      const bool begins = before == nullptr || before->is('(') || before->is(':') || before->is(',');
+      if (yields.back() && begins && (is_special(token, "$PIECE", 2) || is_special(token, "$ZPIECE", 4)))
+        check_pieces(arguments_after(tokens, at));
       if (token.is('(')) {
         yields.push_back(yields.back() &&
                          (before == nullptr || before->kind == Kind::symbol ||
                           is_special(*before, "$SELECT", 2) || is_special(*before, "$GET", 2)));
       } else if (token.is(')') && yields.size() > 1) {
         yields.pop_back();
-      } else if (yields.back() && (before == nullptr || before->is('(') || before->is(':') ||
-                                   before->is(',') || token.text.starts_with(' '))) {
+      } else if (yields.back() && (begins || token.text.starts_with(' '))) {
         check_code_in(token);
       }
+    }
+  }
+
+  // Any piece of a string may be the code.
+  void check_pieces(const std::vector<Tokens>& arguments) {
+    if (arguments.size() < 2 || !is_lone(arguments[0], Kind::string)) return;
+    const std::string& list = arguments[0].front().text;
+    const std::string delimiter = is_lone(arguments[1], Kind::string) ? arguments[1].front().text : "";
+    Token piece = arguments[0].front();
+    for (size_t start = 0, end = 0; end != std::string::npos; start = end + delimiter.size()) {
+      end = delimiter.empty() ? std::string::npos : list.find(delimiter, start);
+      piece.text = list.substr(start, end - start);
+      check_code_in(piece);
     }
   }
 

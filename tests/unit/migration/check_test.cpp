@@ -47,6 +47,17 @@ TEST(GtmCheck, CodeIsFoundInEveryKindOfTrap) {
     EXPECT_EQ(found(line), "") << line;
 }
 
+TEST(GtmCheck, CodeIsFoundInEachPieceOfAStringThatIsExecuted) {
+  for (const char* line :
+       {R"( xecute $piece("tro^w 1","^"))", R"( x $p("w 1;;tro",";;",n))",
+        R"( x $s(a:$zpi("q|tro|q","|",n),1:""))", R"( x $p("tro",d))", R"( x $p("tro",""))"}) {
+    EXPECT_EQ(found(line), "transaction: TROLLBACK") << line;
+  }
+  for (const char* line : {R"( x code($p("a^tro","^",n)))", R"( w $p("a^tro","^",n))", R"( x $p("tro"))",
+                           R"( x "s a="_$p("b^tro","^",n))", " x $p"})
+    EXPECT_EQ(found(line), "") << line;
+}
+
 TEST(GtmCheck, LabelsVariablesCommentsAndTextAreNotCode) {
   for (const char* line :
        {"TS ; TSTART", "TSTART(TC) s TS=1,TC=TS", " ;; ts  tc", " w \"TSTART ts ^A(\"\"\"\")\"", " q  ; tc",
