@@ -1,9 +1,22 @@
-# YottaDB's `ZYDECODE` and `ZYENCODE` hide Larch's errors (open)
+# YottaDB's C API, `ZYDECODE` and `ZYENCODE` hid Larch's errors (open without the library)
 
 **Found by** the tester of the second fixes to the ports, on YottaDB r2.06.
 
-**How it shows.** After `TSTART`, or once the lease has expired, `ZYDECODE` stores nothing or a part, and returns normally. `ZYENCODE` gives `""` for a value of 40,000 bytes, where a plain read raises `LIMIT`.
+**How it showed.** After `TSTART`, or once the lease had expired, `ZYDECODE` stored nothing or a part, and returned normally. `ZYENCODE` gave `""` for a value of 40,000 bytes.
+The C API's get, set, increment, delete and lock all returned `YDB_OK` for a refusal, in a call-out and in a C program that the port turned away.
 
-**Cause,** by reading. Both go through YottaDB's C API, whose handler, `ydb_simpleapi_ch`, returns its argument as the code. `gvcmz_errmsg` raises every remote error with the argument 0, which means success. So all of that API is affected.
+**Cause.** That API's handler, `ydb_simpleapi_ch`, returns its argument as the code, and `gvcmz_errmsg` raises every remote error with the argument 0. Both commands work through the API.
+No other handler that a program meets takes the error from that argument.
 
-No fix has been tried. A guard could put the error's code in that argument, but the handler is not exported, so the probe would have to find it. It has no test, since Debian has no YottaDB.
+**Fix.** The probe makes one call of the API fail, and so finds the handler and the variable that holds an error's code. The library has every instruction that takes the handler's address take that of a hook,
+which puts the code in place of a 0. It does that in C programs too, where it does nothing else.
+
+**Options that lost.** Replacing the handler in its record at each `setjmp` would cost every local update something, and the code for triggers compares that record with the handler's address.
+The probe at first left its hook on `setjmp`, and crashed at exit, when the engine has unloaded its call-outs.
+
+**Tests.** `test_yottadb_errors.py`. Its first test uses a stand-in for the engine, and the rest need YottaDB.
+
+**Cost.** Each YottaDB process searches the engine's code once as it starts. That took about 3 ms, on a busy machine. GT.M pays nothing.
+
+**Still open.** A process without the library has no hook: one after `--unguarded`, or one that loads YottaDB after it has started. `test_a_c_program_without_the_library_is_told_too` is the expected failure.
+By reading, no well-formed error reply reaches such a caller, whatever its code. But a hang-up does, and so does a reply whose first part isn't numbered 1, as `BADSRVRNETMSG`. So only the port can mend it.

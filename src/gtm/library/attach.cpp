@@ -7,6 +7,7 @@
 #include <system_error>
 
 #include "base/log.h"
+#include "gtm/library/api_errors.h"
 #include "gtm/library/barriers.h"
 #include "gtm/library/call_outs.h"
 #include "gtm/library/interrupts.h"
@@ -15,6 +16,7 @@
 #include "gtm/library/merges.h"
 #include "gtm/library/signals.h"
 #include "gtm/library/sockets.h"
+#include "gtm/library/statistics.h"
 #include "gtm/library/views.h"
 #include "gtm/setup/port.h"
 
@@ -66,6 +68,7 @@ extern "C" void larch_attach(int is_mumps) try {
   log::set_level(log::Level::error);  // Standard error is a clerk's terminal.
   Settings settings = Settings::from_environment();
   const Interpreter& interpreter = *new Interpreter(settings.layout);
+  guard_api_errors(interpreter);
   // Its C API takes locks where no hook sees them, and from many threads.
   if (interpreter.engine().is_yottadb() && is_mumps == 0)
     return refuse_call_outs(interpreter, "the library stays out of programs that call in to YottaDB");
@@ -73,6 +76,7 @@ extern "C" void larch_attach(int is_mumps) try {
   guard_interrupts(interpreter);
   guard_lock_commands(interpreter);
   guard_views(interpreter);
+  guard_statistics(interpreter.engine());
   if (settings.agent.empty()) {
     try {
       find_agent_by_port(settings);

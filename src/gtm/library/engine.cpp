@@ -68,6 +68,25 @@ void protect(std::span<uint8_t> memory, int protection) {
     throw std::system_error(errno, std::generic_category(), "can't redirect GT.M's calls");
 }
 
+// An instruction names an address by its last four bytes, as a distance from its own end.
+uintptr_t operand(uintptr_t end) {
+  int32_t distance = 0;
+  std::memcpy(&distance, at<void>(end - sizeof distance), sizeof distance);
+  return end + distance;
+}
+
+void set_operand(uintptr_t end, const volatile void* address) {
+  const auto distance = static_cast<int32_t>(reinterpret_cast<uintptr_t>(address) - end);
+  if (end + distance != reinterpret_cast<uintptr_t>(address))
+    throw std::runtime_error("this library was loaded too far from GT.M's");
+  const auto page = static_cast<uintptr_t>(::getpagesize());
+  const uintptr_t place = end - sizeof distance;
+  const std::span pages(at<uint8_t>(place / page * page), at<uint8_t>(end));
+  protect(pages, PROT_READ | PROT_WRITE);
+  std::memcpy(at<void>(place), &distance, sizeof distance);
+  protect(pages, PROT_READ | PROT_EXEC);
+}
+
 }  // namespace
 
 Engine::Engine() {
@@ -123,28 +142,35 @@ std::optional<size_t> Engine::function_called_before(void* return_address) const
   return *(end - sizeof distance - 1) == kCall ? function_around(end + distance + 1) : std::nullopt;
 }
 
-// An instruction names a variable by its last four bytes, as a distance from its own end.
 void Engine::redirect_variable(size_t function, size_t variable, const volatile void* replacement) const {
   constexpr size_t kLongestFunction = 32 << 10;
-  const auto page = static_cast<uintptr_t>(::getpagesize());
   const auto old = reinterpret_cast<uintptr_t>(&variables_[variable]);
   bool found = false;
   for (uintptr_t place = base_ + function; place < base_ + function + kLongestFunction; ++place) {
     const uintptr_t end = place + sizeof(int32_t);
     if (!is_code(end)) break;
-    int32_t distance = 0;
-    std::memcpy(&distance, at<void>(place), sizeof distance);
-    if (end + distance != old || function_around(at<void>(end)) != function) continue;
-    distance = static_cast<int32_t>(reinterpret_cast<uintptr_t>(replacement) - end);
-    if (end + distance != reinterpret_cast<uintptr_t>(replacement))
-      throw std::runtime_error("this library was loaded too far from GT.M's");
-    const std::span pages(at<uint8_t>(place / page * page), at<uint8_t>(end));
-    protect(pages, PROT_READ | PROT_WRITE);
-    std::memcpy(at<void>(place), &distance, sizeof distance);
-    protect(pages, PROT_READ | PROT_EXEC);
+    if (operand(end) != old || function_around(at<void>(end)) != function) continue;
+    set_operand(end, replacement);
     found = true;
   }
   if (!found) throw std::runtime_error("this GT.M looks for interrupts in an unknown way");
+}
+
+// Every instruction that takes its address is changed, since the engine also compares such pointers.
+void Engine::before_callback(size_t function, Hook hook) const {
+  constexpr char kLoadAddress = '\x8d';  // A byte for the register follows, and then the distance.
+  constexpr size_t kLength = 2 + sizeof(int32_t);
+  void* const replacement = detour(function_at<void>(function), std::move(hook));
+  const std::string_view code(reinterpret_cast<char*>(code_.data()), code_.size() - kLength + 1);
+  bool found = false;
+  for (size_t start = 0; (start = code.find(kLoadAddress, start)) != std::string_view::npos; ++start) {
+    const uintptr_t end = reinterpret_cast<uintptr_t>(&code_[start]) + kLength;
+    const bool is_relative = (code_[start + 1] & 0xc7) == 5;
+    if (!is_relative || operand(end) != base_ + function) continue;
+    set_operand(end, replacement);
+    found = true;
+  }
+  if (!found) throw std::runtime_error("this GT.M names its handlers in an unknown way");
 }
 
 bool Engine::exports(const char* function) const { return ::dlsym(handle_, function) != nullptr; }

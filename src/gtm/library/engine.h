@@ -60,6 +60,8 @@ class Engine {
   bool is_sealed(const uint8_t* variable) const { return variable < sealed_.data() + sealed_.size(); }
   // Changes one function's code, so that it reads `replacement` where it read one of the engine's variables.
   void redirect_variable(size_t function, size_t variable, const volatile void* replacement) const;
+  // Runs the hook whenever the engine is about to call that function through a pointer.
+  void before_callback(size_t function, Hook hook) const;
 
  private:
   void* address_of(const char* function) const;

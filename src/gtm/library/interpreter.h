@@ -23,6 +23,7 @@ class Interpreter {
   volatile uint8_t& out_of_time() const { return variable<volatile uint8_t>(layout_.out_of_time); }
   uintptr_t frame() const { return variable<uintptr_t>(layout_.frame); }  // In M's stack, which grows down.
   int level() const;                                                      // $ZLEVEL
+  int error_code() const { return variable<int>(layout_.error_code); }
   Value& job() const { return variable<Value>(layout_.job); }
   uint16_t& local_names() const { return variable<uint16_t>(layout_.local_names); }
   void*& local_locks() const { return variable<void*>(layout_.local_locks); }

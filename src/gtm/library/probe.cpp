@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <atomic>
+#include <csetjmp>
 #include <csignal>
 #include <deque>
 #include <functional>
@@ -14,6 +15,7 @@
 #include <utility>
 
 #include "base/file.h"
+#include "gtm/library/api_errors.h"
 #include "gtm/library/interrupts.h"
 #include "gtm/library/lock_commands.h"
 
@@ -253,11 +255,35 @@ extern "C" long larch_probe_codes(int /*count*/) {
   return found ? 1 : 0;
 }
 
+// Each function of YottaDB's C API sets a place to jump back to, in a record that names its handler just
+// before.
+extern "C" void larch_probe_api(int /*count*/) {
+  take([](Probe& probe) {
+    if (!probe.engine.is_yottadb()) return;
+    static void* handler = nullptr;
+    probe.engine.before("_setjmp", [](Call& call) { handler = call.argument<void**>(0)[-1]; });
+    std::array<uint64_t, 2> name{};  // An empty buffer, which is an error.
+    const auto data = probe.engine.function<int(void*, int, void*, void*)>("ydb_data_s");
+    const int status = data(name.data(), 0, nullptr, nullptr);
+    probe.engine.redirect("_setjmp",
+                          &::_setjmp);  // The engine unloads this library before its last use of that.
+    if (status >= 0 || !probe.engine.is_code(reinterpret_cast<uintptr_t>(handler)))
+      throw std::runtime_error("the C API handles errors in an unknown way");
+    probe.found.api_handler = probe.engine.function_starting_at(handler);
+    Offsets codes;
+    for (size_t at = 0; at + sizeof(int) <= probe.variables.size(); at += sizeof(int)) {
+      if (*reinterpret_cast<int*>(&probe.variables[at]) == -status) codes.push_back(at);
+    }
+    probe.found.error_code = only(codes, "an error's code");
+  });
+}
+
 // From here on, the program tries out what was found.
 extern "C" void larch_probe_guard(int /*count*/) {
   take([](Probe& probe) {
     find_restarting(probe);
     const Interpreter& interpreter = *new Interpreter(layout_of(probe));
+    guard_api_errors(interpreter);
     guard_interrupts(interpreter);
     guard_lock_commands(interpreter);
   });

@@ -20,6 +20,7 @@ held: void larch_probe_held(I:gtm_long_t)
 next: void larch_probe_next(I:gtm_char_t*)
 restart: void larch_probe_restart()
 codes: gtm_long_t larch_probe_codes()
+api: void larch_probe_api()
 guard: void larch_probe_guard()
 report: void larch_probe_report(I:gtm_char_t*)
 )";
@@ -84,6 +85,7 @@ constexpr std::string_view kProgram = R"M(probe
  do &probe.next("!zgoto_level call_out") zgoto 1 do &probe.next("")
  do &probe.next("!zgoto_label call_out") zgoto 1:probe do &probe.next("")
  set i=$$deeper
+ do &probe.api
  do &probe.guard set n=0
  do &probe.interrupt merge b($increment(n))=^A zwrite a($increment(n),*),^A($increment(n)#2,*)
  if n'=3 zhalt 1

@@ -30,10 +30,10 @@ std::vector<std::string> split(const std::string& list) {
 }  // namespace
 
 std::string Layout::text() const {
-  return fmt::format("{} {} {} {} {} {} {} {} {} {} {} {} {} {} {} {} {}", build, transaction_level,
+  return fmt::format("{} {} {} {} {} {} {} {} {} {} {} {} {} {} {} {} {} {} {}", build, transaction_level,
                      out_of_time, event, job_interrupt, job, lock_timer, timer_event, local_names,
                      local_locks, no_timeout, fmt::join(operations, " "), fmt::join(restarting, " "),
-                     fmt::join(coding, " "), serve_event, frame, level_special);
+                     fmt::join(coding, " "), serve_event, frame, level_special, api_handler, error_code);
 }
 
 Layout Layout::parse(const std::string& text) {
@@ -45,7 +45,8 @@ Layout Layout::parse(const std::string& text) {
   for (size_t& entry : layout.operations) words >> entry;
   for (size_t& function : layout.restarting) words >> function;
   for (size_t& function : layout.coding) words >> function;
-  words >> layout.serve_event >> layout.frame >> layout.level_special;
+  words >> layout.serve_event >> layout.frame >> layout.level_special >> layout.api_handler >>
+      layout.error_code;
   if (!words) throw std::runtime_error("Larch has changed since `larch gtm-env` ran: run that again");
   return layout;
 }

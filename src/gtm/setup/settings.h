@@ -90,6 +90,8 @@ struct Layout {
   size_t serve_event = 0;              // The function that serves one.
   size_t frame = 0;                    // Points to the present frame of M's own stack.
   int level_special = 0;               // Names $ZLEVEL to Operation::get_special.
+  size_t api_handler = 0;              // The function that catches errors in YottaDB's C API.
+  size_t error_code = 0;               // Of the error that is being raised. Also only in YottaDB.
 
   std::string text() const;
   static Layout parse(const std::string& text);  // Throws std::runtime_error.

@@ -15,7 +15,6 @@ import test_gtm_library
 from agent_faults import start_agent
 from cluster import LARCH, wait_for
 from gtm import Directory
-from known_issues import known_issue, promised
 from test_gtm_call_outs import COMMIT, failure
 from test_gtm_deferred import outage
 from test_gtm_library import await_waiter
@@ -302,12 +301,39 @@ def test_the_engines_own_globals_are_empty_where_larch_is_the_only_region(make_d
     assert m.run('write $$STAT^%YGBLSTAT("*","SET")') == ""
 
 
-@known_issue("^%YGS spans every region, and GT.M takes each part of a spanning global for a file")
-def test_the_engines_statistics_are_empty_beside_a_local_region(gtm):
+READ_STATISTICS = ('write $data(^%YGS),$data(^%YGS("DEFAULT")),$data(^%YGS("OTHER",1)),$data(^%YA),'
+                   '$order(^%YGS("")),$order(^%YGS(""),-1),$query(^%YGS),$$STAT^%YGBLSTAT("*","SET")')
+
+
+@pytest.mark.parametrize("options", [[], ["--defer-writes"]])
+def test_the_engines_statistics_are_empty_beside_a_local_region(make_directory, options):
+    m = make_directory(*options).mumps(through=["prlimit", "--core=0"])
+    assert m.run(READ_STATISTICS) == "0000"
+    assert m.run("set ^A=1,^TMP=2 write ^A,^TMP") == "12"
+
+
+@pytest.mark.parametrize("options", [["--no-local"], []])
+def test_the_engines_statistics_are_empty_in_a_directory_of_ones_own(make_directory, options):
+    gtm = make_directory(*options, other="0:/other.dat")
+    gtm.add_remote_region("B")
+    gtm.tool("mumps", "-run", "GDE", commands="add -segment WARD -file=$other\n"
+             "add -region WARD -dynamic=WARD -stdnullcoll\nadd -name C -region=WARD\nexit\n")
     m = gtm.mumps(through=["prlimit", "--core=0"])
-    m.start("write $data(^%YGS)")
-    said = m.process.communicate(timeout=60)[0]
-    promised(said == b"0\n", said)
+    assert m.run(READ_STATISTICS) == "0000"
+    assert m.run('set ^A=1,^B=2,^C=3 write ^A,^B,^C,$view("GVACCESS_METHOD","WARD")') == "123CM"
+
+
+def test_a_local_region_still_shares_its_statistics(gtm):
+    m = gtm.mumps(through=["prlimit", "--core=0"])
+    assert m.run('view "STATSHARE" set ^A=1,^TMP(1)=1,^TMP(2)=2') == ""
+    assert m.run('write $order(^%YGS("")),$$STAT^%YGBLSTAT("*","SET")') == "SCRATCH2"
+
+
+def test_a_global_that_spans_larch_and_a_file_is_an_error(gtm):
+    gtm.tool("mumps", "-run", "GDE", commands="add -name A(1) -region=SCRATCH\nexit\n")
+    m = gtm.mumps(through=["prlimit", "--core=0"])
+    for command in ["write $data(^A)", "set ^A(2)=1", 'write $order(^A(""))', "kill ^A", "merge a=^A"]:
+        assert "REMOTEDBNOSPGBL" in m.run(command), command
 
 
 def test_a_merge_ends_in_a_storm_of_interrupts(open_either):

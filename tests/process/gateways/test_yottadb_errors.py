@@ -1,0 +1,146 @@
+"""Larch's errors behind YottaDB's C API. All but the first need $gtm_dist to be YottaDB's folder."""
+
+import os
+import re
+import signal
+import subprocess
+from pathlib import Path
+
+import pytest
+
+import test_gtm_library
+from cluster import LARCH
+from gtm import Directory
+from known_issues import known_issue, promised
+
+make_directory = test_gtm_library.make_directory
+needs_yottadb = pytest.mark.skipif(not Path(os.environ.get("gtm_dist", "/"), "libyottadb.so").exists(),
+                                   reason="$gtm_dist is not YottaDB")
+
+# It raises an error as YottaDB does, through a pointer to the handler, which it also compares.
+STAND_IN = '''
+static int code, told, spare[16];
+static void (*volatile handler)(int);
+static void catch(int argument) { told = argument; }
+int ydb_init(void) { return spare[0]++; }
+int fail(int argument) { handler = catch; code = 77; handler(argument); return told; }
+int is_catching(void) { return handler == catch; }
+'''
+STAND_IN_HOST = '''
+int fail(int), is_catching(void), printf(const char*, ...);
+int main(void) { printf("%d ", fail(0)); printf("%d ", fail(5)); printf("%d", is_catching()); }
+'''
+
+# Prints the status of each call.
+API_CALLS = r'''
+#include <stdio.h>
+#include "libyottadb.h"
+void calls(int count) {
+  char room[100];
+  ydb_buffer_t name = {2, 2, "^A"}, big = {4, 4, "^BIG"}, value = {1, 1, "1"}, found = {100, 0, room};
+  printf("%d ", ydb_get_s(&big, 0, NULL, &found));
+  printf("%d ", ydb_set_s(&name, 0, NULL, &value));
+  printf("%d ", ydb_incr_s(&name, 0, NULL, &value, &found));
+  printf("%d ", ydb_delete_s(&name, 0, NULL, YDB_DEL_TREE));
+  printf("%d", ydb_lock_incr_s(0, &name, 0, NULL));
+  fflush(stdout);
+}
+int main(void) { calls(0); return ydb_exit(); }
+'''
+INVALID, LIMIT, EXPIRED = 200000018, 200000026, 200000074
+
+
+@pytest.fixture
+def cluster(make_cluster, gnp_port):
+    return make_cluster(options=["--gnp", gnp_port])
+
+
+def compile_c(folder, source, output, *options):
+    subprocess.run(["cc", "-xc", "-", "-o", output, *options], input=source, text=True, cwd=folder, check=True)
+
+
+def linked_with(dist):
+    return [f"-I{dist}", f"-L{dist}", f"-Wl,-rpath,{dist}", "-lyottadb"]
+
+
+def test_the_apis_handler_is_given_the_code_of_a_remote_error(folder):
+    environment = Directory(LARCH, ["--agent", folder / "agent"], folder / "gtm").environment
+    compile_c(folder, STAND_IN, "libyottadb.so", "-shared", "-fPIC", "-Wl,--build-id=0x1234")
+    (folder / "libgtmshr.so").symlink_to("libyottadb.so")
+    compile_c(folder, STAND_IN_HOST, "host", *linked_with(folder))
+
+    listing = subprocess.check_output(["readelf", "-lsW", folder / "libyottadb.so"], text=True)
+    variables = int(re.search(r"LOAD +\S+ (\S+) .* RW ", listing)[1], 16)
+    catch, code, spare = (int(re.search(rf": (\w+) .* {name}\n", listing)[1], 16)
+                          for name in ["catch", "code", "spare"])
+    others = [spare - variables] * (len(environment["larch_gtm_layout"].split()) - 3)
+    layout = " ".join(map(str, ["1234", *others, catch, code - variables]))
+    environment |= {"gtm_dist": str(folder), "larch_gtm_layout": layout}
+    assert subprocess.check_output([folder / "host"], env=environment, timeout=60) == b"77 5 1"
+
+
+def fails_with(m, command, code):
+    error = m.run(f'new $etrap set $etrap="write $ecode,$zstatus set $ecode=""""" {command}')
+    return f",Z{code}," in error
+
+
+@needs_yottadb
+def test_zydecode_in_a_transaction_is_an_error_and_stores_nothing(gtm):
+    m = gtm.mumps()
+    m.run("set a(1)=1,a(2)=2 zyencode json=a zyencode ^JSON=a")
+    for command in ["zydecode ^A=json", "zydecode ^A=^JSON", "zyencode ^A=a", "zyencode ^A=^JSON"] * 2:
+        assert fails_with(m, f"tstart  {command} tcommit", INVALID), command
+        assert m.run("trollback:$tlevel  write $data(^A)") == "0"
+    assert m.run("zydecode ^A=json write ^A(1),^A(2)") == "12"
+
+
+@needs_yottadb
+def test_zyencode_of_a_value_that_is_too_long_is_an_error(cluster, gtm):
+    m = gtm.mumps()
+    m.run('set ^A("a")=1,^A("c")=3,^C(0)=0,^D(1,"a")=1')
+    for node in ['^A("b")', "^B", "^C(1)", '^D(1,"b",1)']:
+        cluster.client("set", node, "x" * 40000)
+        assert fails_with(m, f"zyencode json={node[:2]}", LIMIT), node
+        assert m.run("write $data(json)") == "0"
+    assert m.run('kill ^A("b") zyencode json=^A write json(1)') == '{"a": 1, "c": 3}'
+
+
+@needs_yottadb
+def test_zydecode_is_an_error_once_the_lease_has_expired(gtm):
+    m, rival = gtm.mumps(), gtm.mumps()
+    m.run("set a(1)=1 zyencode json=a lock +^A")
+    m.process.send_signal(signal.SIGSTOP)
+    assert rival.run("lock +^A write $data(^A)") == "0"
+    m.process.send_signal(signal.SIGCONT)
+    assert fails_with(m, "zydecode ^A=json", EXPIRED)
+    assert fails_with(m, "zyencode json=^A", EXPIRED)
+    assert rival.run("write $data(^A)") == "0"
+
+
+@needs_yottadb
+def test_a_call_out_is_told_of_errors_by_the_c_api(cluster, make_directory, folder):
+    gtm = make_directory(GTMXC_api=str(folder / "api.xc"))
+    compile_c(folder, API_CALLS, "api.so", "-shared", "-fPIC", *linked_with(gtm.environment["gtm_dist"]))
+    (folder / "api.xc").write_text(f"{folder}/api.so\ncalls: void calls()\n")
+    cluster.client("set", "^BIG", "x" * 40000)
+    m = gtm.mumps()
+    assert m.run("do &api.calls") == f"-{LIMIT} 0 0 0 0"
+    assert m.run("tstart  do &api.calls trollback") == f"-{LIMIT}" + f" -{INVALID}" * 4
+
+
+def statuses_of_a_c_program(folder, *options):
+    environment = Directory(LARCH, options, folder / "gtm").environment
+    compile_c(folder, API_CALLS, "host", *linked_with(environment["gtm_dist"]))
+    return subprocess.check_output([folder / "host"], env=environment, text=True, timeout=60).split()
+
+
+@needs_yottadb
+def test_a_c_program_is_told_that_the_port_turns_it_away(cluster, folder, gnp_port):
+    assert statuses_of_a_c_program(folder, "--gnp", gnp_port) == [f"-{INVALID}"] * 5
+
+
+@needs_yottadb
+@known_issue("without the library, YottaDB's C API takes an error reply for success")
+def test_a_c_program_without_the_library_is_told_too(cluster, folder, gnp_port):
+    statuses = statuses_of_a_c_program(folder, "--gnp", gnp_port, "--unguarded")
+    promised("0" not in statuses, statuses)
