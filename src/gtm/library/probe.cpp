@@ -255,8 +255,7 @@ extern "C" long larch_probe_codes(int /*count*/) {
   return found ? 1 : 0;
 }
 
-// Each function of YottaDB's C API sets a place to jump back to, in a record that names its handler just
-// before.
+// Each function of YottaDB's C API sets a place to jump back to. The word before that names its handler.
 extern "C" void larch_probe_api(int /*count*/) {
   take([](Probe& probe) {
     if (!probe.engine.is_yottadb()) return;
@@ -265,8 +264,8 @@ extern "C" void larch_probe_api(int /*count*/) {
     std::array<uint64_t, 2> name{};  // An empty buffer, which is an error.
     const auto data = probe.engine.function<int(void*, int, void*, void*)>("ydb_data_s");
     const int status = data(name.data(), 0, nullptr, nullptr);
-    probe.engine.redirect("_setjmp",
-                          &::_setjmp);  // The engine unloads this library before its last use of that.
+    // The engine unloads this library before it last calls that.
+    probe.engine.redirect("_setjmp", &::_setjmp);
     if (status >= 0 || !probe.engine.is_code(reinterpret_cast<uintptr_t>(handler)))
       throw std::runtime_error("the C API handles errors in an unknown way");
     probe.found.api_handler = probe.engine.function_starting_at(handler);

@@ -56,7 +56,7 @@ def cluster(make_cluster, gnp_port):
 
 
 def compile_c(folder, source, output, *options):
-    subprocess.run(["cc", "-xc", "-", "-o", output, *options], input=source, text=True, cwd=folder, check=True)
+    subprocess.run(["cc", "-xc", "-", "-o", output, *options], input=source.encode(), cwd=folder, check=True)
 
 
 def linked_with(dist):
