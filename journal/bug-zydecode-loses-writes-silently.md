@@ -1,4 +1,4 @@
-# YottaDB's C API, `ZYDECODE` and `ZYENCODE` hid Larch's errors (open without the library)
+# YottaDB's C API, `ZYDECODE` and `ZYENCODE` hid Larch's errors
 
 **Found by** the tester of the second fixes to the ports, on YottaDB r2.06.
 
@@ -18,5 +18,6 @@ The probe at first left its hook on `setjmp`, and crashed at exit, when the engi
 
 **Cost.** Each YottaDB process searches the engine's code once as it starts. That took about 3 ms, on a busy machine. GT.M pays nothing.
 
-**Still open.** A process without the library has no hook: one after `--unguarded`, or one that loads YottaDB after it has started. `test_a_c_program_without_the_library_is_told_too` is the expected failure.
-By reading, no well-formed error reply reaches such a caller, whatever its code. But a hang-up does, and so does a reply whose first part isn't numbered 1, as `BADSRVRNETMSG`. So only the port can mend it.
+**Without the library** there is no hook: after `--unguarded`, or where a wrapper loads YottaDB late. No well-formed error reply reaches such a caller, but one whose first part isn't numbered 1 does, as `BADSRVRNETMSG`, and the connection stays.
+So the port sends that to any client of level 220, which only YottaDB speaks, and logs the cause. That costs such programs the error's text and code, in M too, since `ZYDECODE` and call-outs hide errors there.
+The tests are `GnpData.YottaDbGetsEachErrorInAFormThatItCannotTakeForSuccess` and the last two of `test_yottadb_errors.py`.

@@ -29,6 +29,7 @@ struct LockName {
 struct Hello {
   wire::Owner owner;
   uint64_t started = 0;
+  bool is_yottadb = false;
 };
 struct OpenRegion {
   std::string file;
@@ -109,6 +110,9 @@ std::string lock_reply(LockReply reply);
 std::string error_reply(const Result& failure);
 
 bool is_error(std::string_view reply);
+std::string_view text_of_error(std::string_view reply);
+// The same error, spoilt so that the engine raises BADSRVRNETMSG of its own, and keeps the connection.
+std::string spoilt_error(std::string_view reply);
 // As it appears in $ZSTATUS.
 std::string error_text(const Result& failure);
 // What every request of an expired process gets.

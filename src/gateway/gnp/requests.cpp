@@ -52,7 +52,8 @@ Hello parse_hello(ByteReader& in) {
            .process = ByteReader(process).number<uint32_t>(),
            .user = padded_text(process.substr(40, 12)),
            .program = "mumps (GNP)"},
-          ByteReader(process.substr(8)).number<uint64_t>()};
+          ByteReader(process.substr(8)).number<uint64_t>(),
+          banner.substr(15, 3) >= "220"};  // Both call themselves GTM, but GT.M has stayed at level 210.
 }
 
 struct KeyBlock {

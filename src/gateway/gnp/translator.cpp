@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/log.h"
 #include "base/overloaded.h"
 #include "gateway/gnp/directions.h"
 #include "gateway/gnp/locks.h"
@@ -112,9 +113,23 @@ class Translator final : public gateway::Translator {
 
   void finish(std::string_view reply) {
     if (may_be_timed_ && is_error(reply)) peer_.process().may_have_stray_timer = true;
-    if (!reply.empty()) peer_.send(reply);
+    if (is_yottadb_ && is_error(reply)) {
+      tell_yottadb(reply);
+    } else if (!reply.empty()) {
+      peer_.send(reply);
+    }
     busy_ = false;
     serve();
+  }
+
+  // Its C API, ZYDECODE and ZYENCODE take any well-formed error for success. So the cause goes to the log,
+  // less its details, which may name a patient.
+  void tell_yottadb(std::string_view error) {
+    peer_.send(spoilt_error(error));
+    std::string_view cause = text_of_error(error);
+    if (peer_.settings().admit_unguarded) cause = cause.substr(0, cause.find(','));
+    if (std::exchange(last_cause_, std::string(cause)) != cause)
+      log::warning("YottaDB process {} gets BADSRVRNETMSG in place of {}", process_id_, cause);
   }
 
   void dispatch(Request request) {
@@ -157,6 +172,8 @@ class Translator final : public gateway::Translator {
 
   void handle(Hello hello) {
     if (hello.owner.machine.empty()) hello.owner.machine = "unnamed";  // Or it would name no process.
+    process_id_ = hello.owner.process;
+    is_yottadb_ = hello.is_yottadb;
     session_ = peer_.open_session(std::move(hello.owner), hello.started);
     locks_.emplace(peer_, *session_, [this](const std::string& reply) { finish(reply); });
     finish(hello_reply());
@@ -197,7 +214,10 @@ class Translator final : public gateway::Translator {
   std::optional<Locks> locks_;
   net::ByteQueue input_;
   ReadRequest reading_;
+  std::string last_cause_;
+  uint32_t process_id_ = 0;
   uint8_t next_region_ = 0;
+  bool is_yottadb_ = false;
   bool may_be_timed_ = false;  // The request in progress.
   bool busy_ = false;          // A request has been started and not finished.
   bool serving_ = false;       // serve() is on the stack.

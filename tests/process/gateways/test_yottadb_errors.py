@@ -11,7 +11,6 @@ import pytest
 import test_gtm_library
 from cluster import LARCH
 from gtm import Directory
-from known_issues import known_issue, promised
 
 make_directory = test_gtm_library.make_directory
 needs_yottadb = pytest.mark.skipif(not Path(os.environ.get("gtm_dist", "/"), "libyottadb.so").exists(),
@@ -48,6 +47,7 @@ void calls(int count) {
 int main(void) { calls(0); return ydb_exit(); }
 '''
 INVALID, LIMIT, EXPIRED = 200000018, 200000026, 200000074
+BAD_MESSAGE = 150375210
 
 
 @pytest.fixture
@@ -135,12 +135,15 @@ def statuses_of_a_c_program(folder, *options):
 
 
 @needs_yottadb
-def test_a_c_program_is_told_that_the_port_turns_it_away(cluster, folder, gnp_port):
-    assert statuses_of_a_c_program(folder, "--gnp", gnp_port) == [f"-{INVALID}"] * 5
+@pytest.mark.parametrize("options", [[], ["--unguarded"]], ids=["with the library", "without"])
+def test_a_c_program_is_told_that_the_port_turns_it_away(cluster, folder, gnp_port, options):
+    assert statuses_of_a_c_program(folder, "--gnp", gnp_port, *options) == [f"-{BAD_MESSAGE}"] * 5
+    assert "lacks Larch's guards" in cluster.agents[0].log.read_text()
 
 
 @needs_yottadb
-@known_issue("without the library, YottaDB's C API takes an error reply for success")
-def test_a_c_program_without_the_library_is_told_too(cluster, folder, gnp_port):
-    statuses = statuses_of_a_c_program(folder, "--gnp", gnp_port, "--unguarded")
-    promised("0" not in statuses, statuses)
+def test_a_c_program_that_the_port_admits_is_told_of_an_error_and_goes_on(make_cluster, folder, gnp_port):
+    cluster = make_cluster(options=["--gnp", gnp_port, "--admit-unguarded"])
+    cluster.client("set", "^BIG", "x" * 40000)
+    assert statuses_of_a_c_program(folder, "--gnp", gnp_port, "--unguarded") == [f"-{BAD_MESSAGE}", *"0000"]
+    assert "in place of %LARCH-E-LIMIT\n" in cluster.agents[0].log.read_text()

@@ -64,6 +64,17 @@ TEST_F(GnpData, YottaDbsReverseQueryFindsTheLastKeyBeforeItsPosition) {
     EXPECT_EQ(before(first), frame_of({0x38, 1, 0, 0}));
 }
 
+TEST_F(GnpData, YottaDbGetsEachErrorInAFormThatItCannotTakeForSuccess) {
+  gateway::FakePeer yottadb{cluster, make_translator};
+  std::string hello = frames::hello(43);
+  yottadb.exchange(hello.replace(hello.find("GCM210"), 6, "GCM220"));
+  const std::string too_long = frames::put(Key::of("a"), std::string(32768, 'x'));
+  const auto type_and_part = [](const std::string& reply) { return std::pair(reply.at(2), reply.at(4)); };
+  EXPECT_EQ(type_and_part(peer.exchange(too_long)), std::pair('\1', '\1'));
+  EXPECT_EQ(type_and_part(yottadb.exchange(too_long)), std::pair('\1', '\0'));
+  EXPECT_EQ(yottadb.exchange(frames::put(Key::of("a"), "")), stored);
+}
+
 TEST_F(GnpData, ACachedReadIsAnsweredWithoutWaiting) {
   cluster.tree[Key::of("a").bytes] = "kept";
   cluster.cached = true;
