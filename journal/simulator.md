@@ -64,6 +64,12 @@ One of 12,000 new seeds (7102554 at `f96e7bd`) ended with two live voters that e
 Seed 7501346 at `99045cf` wanted a warning that the log didn't give. The log was right. One session had passed on the warning of a shared grant, and the model then restored
 the dead holder's whole subtree, although another session had meanwhile been warned of a sibling and taken it over. It now restores only what that grant took over.
 
-## Two failures that nobody has checked
+## Three false alarms of 0.7.0
 
-At an earlier commit of 0.7.0, seed 24371 failed on the order of recovered receipts, and seed 40644 with three bad disks of five. Both were judged to be the simulator's faults, but that judgment was never checked.
+Each was traced at its commit, and passes there with only the simulator mended.
+
+| Seed | What happened | The mistake |
+|---|---|---|
+| 24371 at `10148eb1` | A set had its leader's receipt, but reached the keeper 118 ms later, behind another session's increment of that key. The keeper may take a set that overwrites, and both were recovered in its order. | The model placed both at the leader's receipt, before the increment had begun. It now places a request at its last receipt. |
+| 40644 at `10148eb1` | A server with a bad disk caught up, and died between syncing its log and writing its new admission. Its old witness verified it, until it heard the roll and took itself for replaced. By then two more disks were spoilt, and with three bad disks of five nobody may lead. | It counted as mended once its own roll admitted it. Now every roll must. |
+| 71021367 at `496efd4b` | A lock on two names was granted with a warning as it was cancelled. The session's next lock overlapped only the other name, and the library repeated the warning. | `docs/locks.md` allows that, and the model didn't. It now does, while the session holds such a name. |

@@ -51,6 +51,7 @@ void GrantWatch::on_outcome(const Diary& diary, RequestNumber number, const Resu
     if (batch->unlock_all) session.holds.clear();
   } else if (std::holds_alternative<PassOnWarning>(command)) {
     timeline_.tally("warnings that were passed on");
+    for (const Key& name : session.call.lock.names) session.passed_on.push_back({name});
     std::ranges::move(std::exchange(last_warned_of_[diary.number], {}), std::back_inserter(remains_));
   } else if (frees_locks(command)) {
     session.holds.clear();
@@ -59,7 +60,13 @@ void GrantWatch::on_outcome(const Diary& diary, RequestNumber number, const Resu
 
 void GrantWatch::on_lock_outcome(const Diary& diary, Call& call, const Result& result, Version version) {
   const Work left = work_left_under(call.lock);
-  call.outcome = {result, version, left == Work::unfinished};
+  Session& session = sessions_[diary.number];
+  std::erase_if(session.passed_on,
+                [&](const Hold& hold) { return std::ranges::count(session.holds, hold) == 0; });
+  const auto overlaps = [](const Hold& hold, const Key& name) { return conflict(hold, {name}); };
+  call.outcome = {
+      result, version, left == Work::unfinished,
+      std::ranges::find_first_of(session.passed_on, call.lock.names, overlaps) != session.passed_on.end()};
   if (call.told) {
     --unsettled_;
     compare(diary, call);
@@ -73,7 +80,7 @@ void GrantWatch::on_lock_outcome(const Diary& diary, Call& call, const Result& r
   if (result.flag) timeline_.tally("grants after an expired holder");
   std::vector<Remains>& warned_of = last_warned_of_[diary.number] = {};
   for (const Key& name : call.lock.names) {
-    sessions_[diary.number].holds.push_back({name, call.lock.mode});
+    session.holds.push_back({name, call.lock.mode});
     if (call.lock.mode != LockMode::exclusive) continue;
     // Passing the warning on brings back just what this grant takes over. Others may take over the rest.
     for (const Remains& each : remains_) {
@@ -133,7 +140,8 @@ void GrantWatch::compare(const Diary& diary, const Call& call) {
                           describe(told), describe(logged.result));
   }
   if (told.number != logged.result.number) timeline_.tally("early grants that the log numbered otherwise");
-  const bool excused = !told.flag && !logged.after_unfinished && told.number != logged.result.number;
+  const bool excused =
+      told.flag ? logged.over_passed_on : !logged.after_unfinished && told.number != logged.result.number;
   if (told.flag != logged.result.flag && !excused) {
     timeline_.fail("wrong word on the last holder: session #{} was told {}, but the log says {}",
                    diary.number, describe(told), describe(logged.result));

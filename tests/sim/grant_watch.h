@@ -48,6 +48,7 @@ class GrantWatch {
     Result result;
     Version version = 0;
     bool after_unfinished = false;  // It took over from a holder that expired without asking to unlock.
+    bool over_passed_on = false;    // It overlaps one of Session::passed_on, so the library may warn again.
   };
   // A lock call in the log.
   struct Call {
@@ -63,6 +64,7 @@ class GrantWatch {
     Call call;  // The library sends nothing behind a lock call until it is answered.
     std::map<RequestNumber, Call> told_from_escrow;  // And not yet in the log.
     std::vector<Hold> holds;                         // As the log has it, once for each count.
+    std::vector<Hold> passed_on;                     // Those whose grant's warning was passed on.
   };
   // The latest grant of one name that a session was told.
   struct Tenure {

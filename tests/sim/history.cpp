@@ -106,12 +106,13 @@ void History::check_fences_rise(const state::Outcome& outcome) {
 }
 
 void History::on_receipt(Term term, const wire::Receipt& receipt, const std::vector<ServerId>& keepers) {
-  receipts_.try_emplace({term, receipt.session, receipt.number}, Receipt{receipts_.size(), keepers});
+  receipts_.try_emplace({term, receipt.session, receipt.number}, Receipt{++last_place_, keepers});
 }
 
 void History::on_deposits(ServerId keeper, const consensus::Deposits& deposits) {
   for (const consensus::Deposit& deposit : deposits.kept)
-    deposits_.insert({{deposits.last.escrow.term, deposit.session, deposit.number}, keeper});
+    deposits_.try_emplace({{deposits.last.escrow.term, deposit.session, deposit.number}, keeper},
+                          ++last_place_);
 }
 
 void History::on_sent(const wire::Request& request) {
@@ -142,6 +143,19 @@ void History::expect_refused_writes_again(Diary& diary) {
   }
 }
 
+// None, if the leader or a keeper gave none. Until the last, a call that began later may still get ahead.
+std::optional<size_t> History::place_of_last_receipt(const Escrowed& request) const {
+  const auto receipt = receipts_.find(request);
+  if (receipt == receipts_.end()) return std::nullopt;
+  size_t last = receipt->second.place;
+  for (const ServerId keeper : receipt->second.keepers) {
+    const auto deposit = deposits_.find({request, keeper});
+    if (deposit == deposits_.end()) return std::nullopt;
+    last = std::max(last, deposit->second);
+  }
+  return last;
+}
+
 // They apply in one entry, so nobody sees the order that it lists them in. Replies of one session, and calls
 // that conflict, keep that order all the same, so the tree and the locks end up as the servers have them.
 void History::put_in_order_of_receipts(Term term, std::vector<state::Outgoing>& recovered) {
@@ -149,13 +163,9 @@ void History::put_in_order_of_receipts(Term term, std::vector<state::Outgoing>& 
   for (const state::Outgoing& outgoing : recovered) {
     const auto& reply = std::get<wire::Reply>(outgoing.message);
     if (!state::uses_number(reply)) continue;
-    const auto receipt = receipts_.find({term, reply.session, reply.number});
-    // One that any keeper refused was never told, and may follow a call that began after its leader's
-    // receipt.
-    const auto has_taken = [&](ServerId keeper) { return deposits_.contains({receipt->first, keeper}); };
-    const bool told = receipt != receipts_.end() && std::ranges::all_of(receipt->second.keepers, has_taken);
+    const std::optional<size_t> told = place_of_last_receipt({term, reply.session, reply.number});
     timeline_.tally(told ? "requests recovered after a receipt" : "requests recovered without a receipt");
-    ranked.emplace_back(told ? receipt->second.place : receipts_.size(), reply);
+    ranked.emplace_back(told.value_or(last_place_ + 1), reply);
   }
   const auto command = [this](const wire::Reply& reply) {
     return by_id_.at(reply.session)->logged.at(reply.number);

@@ -83,6 +83,7 @@ class History {
   void run_checks();
   bool has_unapplied_small_write(Moment began_by) const;
   void check_fences_rise(const state::Outcome& outcome);
+  std::optional<size_t> place_of_last_receipt(const Escrowed& request) const;
   void put_in_order_of_receipts(Term term, std::vector<state::Outgoing>& recovered);
   void note_inputs(const state::Entry& entry);
   void note_renewals(const state::Entry& entry, Time proposed);
@@ -111,7 +112,8 @@ class History {
   std::vector<Version> floors_{0};  // The same, at each moment up to the first unchecked.
   std::deque<Check> unchecked_;
   std::map<Escrowed, Receipt> receipts_;
-  std::set<std::pair<Escrowed, ServerId>> deposits_;
+  std::map<std::pair<Escrowed, ServerId>, size_t> deposits_;  // Each one's place among the receipts.
+  size_t last_place_ = 0;
   std::deque<Diary> diaries_;
   std::map<uint64_t, Diary*> by_nonce_;
   std::map<SessionId, Diary*> by_id_;

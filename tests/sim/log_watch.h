@@ -36,6 +36,14 @@ class LogWatch {
     history_.on_deposits(keeper, deposits);
   }
 
+  // A process may not know yet that it is barred, and will then count as a lost disk.
+  void on_roll(const consensus::Roll& roll) {
+    if (roll != rolls_) rolls_ = rolls_.joined_with(roll, membership_);
+  }
+  bool every_roll_admits(ServerId server, consensus::Admission admission) const {
+    return rolls_.admits(server, admission);
+  }
+
   void after_receipts(std::function<void(ServerId)> task) { on_receipt_ = std::move(task); }
   void on_new_term(Task task) { on_new_term_ = std::move(task); }
   void after_early_grants(std::function<void(ServerId)> task) { on_early_grant_ = std::move(task); }
@@ -63,6 +71,7 @@ class LogWatch {
   std::map<std::pair<Index, Term>, std::set<ServerId>> synced_;  // Of uncommitted entries.
   std::vector<consensus::Entry> committed_;
   consensus::Membership membership_;
+  consensus::Roll rolls_;  // All of them, joined.
 };
 
 }  // namespace larch::sim

@@ -146,6 +146,7 @@ void ServerProcess::write_to_disk(const consensus::WriteBatch& batch, size_t ste
 
 void ServerProcess::write_log(consensus::WriteBatch batch) {
   if (setup_.checks_tables) invariants_.on_logged(*raft_, batch.entries);
+  if (batch.witness) watch_.on_roll(batch.witness->roll);
   if (batch.deposits) watch_.on_deposits(id_, *batch.deposits);
   unsynced_.push_back(std::move(batch));
   if (unsynced_.size() == 1) start_sync();
@@ -161,7 +162,7 @@ void ServerProcess::start_sync() {
       sequence = batch.sequence;
       if (!batch.witness) continue;
       witness_ = batch.witness;
-      if (!batch.witness->roll.admits(id_, batch.witness->admission)) continue;
+      if (!watch_.every_roll_admits(id_, batch.witness->admission)) continue;
       if (owed_ <= batch.witness->last.index && owed_term_ <= batch.witness->term) owed_.reset();
     }
     if (!unsynced_.empty()) start_sync();
