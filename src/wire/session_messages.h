@@ -168,7 +168,7 @@ struct Resend {
 };
 
 // To one that has waited long, from its agent or from the follower that relays it: the way to the leader
-// works, so another would be no quicker.
+// works, so another would be no quicker. A server also echoes an agent's.
 struct Alive {
   LARCH_OPEN_FIELDS()
 };

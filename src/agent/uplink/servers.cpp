@@ -36,6 +36,7 @@ void Servers::on_directory(wire::ConnectionId connection, wire::Directory direct
   link->directory = std::move(directory);
   link->failure_logged = false;
   link->refused = false;
+  link->probed = false;
   review_at_ = {};
 }
 
@@ -75,6 +76,16 @@ void Servers::redial_stalest(Instant now) {
     if (link.directory && (stalest == nullptr || link.since < stalest->since)) stalest = &link;
   }
   if (stalest != nullptr) redial(now, stalest->connection, "it names no leader");
+}
+
+void Servers::probe() {
+  for (Link& link : links_) {
+    if (link.directory && !std::exchange(link.probed, true)) transport_.send(link.connection, wire::Alive{});
+  }
+}
+
+void Servers::on_alive(wire::ConnectionId connection) {
+  if (Link* link = find(connection)) link->probed = false;
 }
 
 Instant Servers::poll(Instant now, wire::ConnectionId in_use, bool in_haste) {
@@ -121,6 +132,7 @@ std::optional<Way> Servers::best_way() const {
   if (newest == nullptr) return std::nullopt;
   std::optional<Way> direct;
   std::vector<Way> followers;
+  std::vector<Way> silent;
   for (const Link& link : links_) {
     if (!link.directory) continue;
     const Way way{link.connection, newest->term, newest->leader, link.directory->self};
@@ -129,11 +141,12 @@ std::optional<Way> Servers::best_way() const {
       if (is_in_step(link) || (!direct && !link.refused)) direct = way;
     } else if (is_in_step(link)) {
       if (preferred_ == std::pair(way.term, way.through)) return way;
-      followers.push_back(way);
+      (link.probed ? silent : followers).push_back(way);
     }
   }
   if (direct) return direct;
-  return followers[turn_ % followers.size()];
+  const std::vector<Way>& best = followers.empty() ? silent : followers;
+  return best[turn_ % best.size()];
 }
 
 wire::ConnectionId Servers::connection_to(uint64_t start) const {

@@ -31,6 +31,9 @@ class Servers {
   // Closes the connection and dials again. The server is passed over until it has answered on the new one.
   void redial(Instant now, wire::ConnectionId connection, const std::string& reason);
   void redial_stalest(Instant now);
+  // Asks every server at once for a sign of life. Followers that owe one come last.
+  void probe();
+  void on_alive(wire::ConnectionId connection);
   // It leaves the connection `in_use` open. In haste, dials that nothing answers overlap.
   Instant poll(Instant now, wire::ConnectionId in_use, bool in_haste);
 
@@ -56,6 +59,7 @@ class Servers {
     Backoff backoff{20ms, 1s};
     bool failure_logged = false;
     bool refused = false;  // An attachment, since its last directory.
+    bool probed = false;   // And it has yet to answer.
     // A configured address may be the only way from here to a member that the cluster knows by another. This
     // is that other, as it was when the member first answered here.
     std::string stands_for;

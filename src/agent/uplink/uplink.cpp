@@ -14,7 +14,7 @@ constexpr Duration kPromptPings = 1s;
 constexpr Duration kSilence = 800ms;
 // TCP takes several round trips to open its window, or to mend a loss, and delivers nothing meanwhile.
 constexpr int kRoundTripsOfSilence = 4;
-// An Attach has fewer, so that a far agent can try every follower within a lease.
+// An Attach has fewer, so that a far agent can try several servers within a lease.
 constexpr int kRoundTripsForAttach = 1;
 constexpr Duration kLongestRoundTrip = 500ms;  // That a link may have.
 // Beyond this, a new connection takes so long that no ping can spare the time to wait for company.
@@ -51,6 +51,7 @@ void Uplink::on_message(Instant now, wire::ConnectionId connection, wire::Messag
   // A keeper's comes from outside the attachment, and says nothing of the leader's health.
   if (std::holds_alternative<wire::Receipt>(message))
     return listener_.on_server_message(now, std::move(message));
+  if (std::holds_alternative<wire::Alive>(message)) servers_.on_alive(connection);
   if (!way_) return;
   if (connection != way_->connection) {
     // Our follower may be silent.
@@ -92,10 +93,13 @@ void Uplink::on_close(Instant now, wire::ConnectionId connection, const std::str
 Instant Uplink::poll(Instant now) {
   if (now >= silence_deadline()) {
     const wire::ConnectionId silent = way_->connection;
+    // A first silence is mostly the leader's fault, and then the election needs the followers' links.
+    const bool is_repeated = !pulse_;
     ++counters_.silences;
     leave(now);
     servers_.redial(now, silent, "the leader is silent on it");
-    attach_at_ = now;
+    attach(now);  // By the last probe's answers.
+    if (is_repeated) servers_.probe();
   }
   if (!way_ && now >= attach_at_) attach(now);
   const uint64_t packets = outbox_.packets();

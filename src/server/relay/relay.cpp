@@ -6,6 +6,7 @@ namespace larch::server {
 namespace {
 
 constexpr Duration kReassurancePeriod = 200ms;  // A quarter of the silence that an agent bears.
+constexpr Duration kUpstreamSilence = 3s;       // Beyond what any agent bears.
 
 }  // namespace
 
@@ -27,6 +28,7 @@ void Relay::end_all() {
   upstream_ = {};
   upstream_open_ = false;
   upstream_leads_ = false;
+  silent_since_ = kNever;
 }
 
 void Relay::attach(Instant now, wire::ConnectionId agent, const wire::Attach& request) {
@@ -35,6 +37,7 @@ void Relay::attach(Instant now, wire::ConnectionId agent, const wire::Attach& re
   channels_[++last_channel_] = {agent, request.epoch, now};
   channel_of_[agent] = last_channel_;
   if (!upstream_) upstream_ = outbox_.dial(address_);
+  if (upstream_open_) silent_since_ = std::min(silent_since_, now);
   pass_on_attach(last_channel_, request);
 }
 
@@ -54,6 +57,7 @@ void Relay::from_agent(Instant now, wire::ConnectionId agent, const wire::Messag
   if (std::holds_alternative<wire::Heartbeat>(message)) {
     Instant& since = channels_.at(found->second).waits_since;
     since = std::min(since, now);
+    silent_since_ = std::min(silent_since_, now);
   }
   const auto* reads = std::get_if<wire::Reads>(&message);
   if (reads != nullptr && reader_.submit(now, found->second, *reads)) return;
@@ -63,6 +67,7 @@ void Relay::from_agent(Instant now, wire::ConnectionId agent, const wire::Messag
 }
 
 void Relay::from_leader(const wire::Relayed& relayed) {
+  silent_since_ = kNever;
   const auto found = channels_.find(relayed.channel);
   if (found == channels_.end()) return;
   const wire::ConnectionId agent = found->second.agent;
@@ -128,9 +133,20 @@ void Relay::reassure_agents() {
   }
 }
 
+// This connection can die alone, while Raft's goes on. TCP would take a whole lease to notice.
+Instant Relay::close_if_silent(Instant now) {
+  if (silent_since_ == kNever) return kNever;
+  const Instant deadline = std::max(silent_since_, outbox_.last_progress(upstream_)) + kUpstreamSilence;
+  if (now < deadline) return deadline;
+  outbox_.close(upstream_);
+  end_all();
+  return kNever;
+}
+
 Instant Relay::poll(Instant now) {
   reassure_agents();
-  const Instant wake = reader_.poll(now);
+  const Instant silence_deadline = close_if_silent(now);
+  const Instant wake = std::min(silence_deadline, reader_.poll(now));
   for (const FollowerReader::Outgoing& outgoing : reader_.take_for_leader()) {
     if (channels_.contains(outgoing.channel)) pass_on(outgoing.channel, wire::encode(outgoing.message));
   }

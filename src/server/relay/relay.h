@@ -38,6 +38,7 @@ class Relay {
   void end_all();
   void hand_down(wire::ChannelId channel, wire::Answers&& answers);
   void reassure_agents();
+  Instant close_if_silent(Instant now);
   void pass_on_attach(wire::ChannelId channel, const wire::Attach& request);
   void pass_on(wire::ChannelId channel, std::string message, std::string certificate = "");
 
@@ -49,6 +50,8 @@ class Relay {
   wire::ConnectionId upstream_;
   bool upstream_open_ = false;
   bool upstream_leads_ = false;  // It has attached an agent.
+  // Since when the leader has owed an answer and sent nothing, even if the agent that asked has left.
+  Instant silent_since_ = kNever;
   wire::ChannelId last_channel_;
   Instant next_reassurance_;
   std::map<wire::ChannelId, Channel> channels_;

@@ -1,5 +1,4 @@
 #include "sim/scenarios/scenario.h"
-#include "support/known_issue.h"
 
 namespace larch::sim {
 namespace {
@@ -89,7 +88,7 @@ TEST_P(CutLinks, AFarAgentFindsTheOneServerOfFiveThatItStillReaches) {
 }
 
 TEST_P(CutLinks, AFarAgentFindsTheOneServerOfNineThatItStillReaches) {
-  EXPECT_KNOWN_ISSUE(sessions_lost_reaching_one_of(9) == 0, "a far agent tries the followers one at a time");
+  EXPECT_EQ(sessions_lost_reaching_one_of(9), 0);
 }
 
 }  // namespace

@@ -47,6 +47,35 @@ TEST(Relays, AnAgentThatAwaitsItsHeartbeatHearsThatTheLinkMoves) {
   EXPECT_EQ(words_after(900ms), 0);
 }
 
+TEST(Relays, TheLeaderIsDialledAgainIfItsConnectionFallsSilent) {
+  ScriptedTransport transport;
+  IdleHost host;
+  const Options options;
+  Counters counters;
+  wire::Outbox outbox(transport);
+  Relay relay(outbox, host, options, counters);
+  const wire::ConnectionId agent = transport.accept();
+  const wire::ConnectionId upstream = agent + 1;
+  const Instant began{1h};
+  const auto is_closed_after = [&](Duration span) {
+    relay.poll(began + span);
+    return transport.closed.contains(upstream);
+  };
+  relay.set_leader({1}, "leader:1");
+  relay.from_agent(began, agent, wire::Attach{wire::Epoch{1}});
+  relay.on_open(upstream);
+  relay.from_agent(began, agent, wire::Heartbeat{});
+  relay.from_leader({1, wire::encode(wire::HeartbeatReply{})});
+  EXPECT_FALSE(is_closed_after(10s));
+  relay.from_agent(began + 10s, agent, wire::Heartbeat{});
+  transport.heard[upstream] = began + 12s;  // A large message is ahead of it.
+  EXPECT_FALSE(is_closed_after(14s));
+  relay.from_agent(began + 14s, agent, wire::Attach{wire::Epoch{2}});
+  EXPECT_TRUE(is_closed_after(15s));
+  relay.from_agent(began + 15s, agent, wire::Attach{wire::Epoch{3}});
+  EXPECT_NE(transport.dialled.at("leader:1"), upstream);
+}
+
 TEST(Relays, AnswersDoNotPileUpForASlowAgent) {
   ScriptedTransport transport;
   IdleHost host;
