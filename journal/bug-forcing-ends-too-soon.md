@@ -11,9 +11,8 @@
 **Not taken.** In the data folder, it would come back with an old copy of the disk, and lose writes with nobody asked. Nor is it enough that the candidate holds it: a follower may never hear of the commit.
 So every forced server must vote while it still holds the forcing. Asking that only of those that may have led [lost writes](bug-unfinished-forcing-returns.md).
 
-**Still open.** A server that is catching up has no witness, so its restart ends the forcing, and the operator must force again. So does a reboot of the forced leader.
+A restart of the server that catches up needed [a later fix](bug-restart-forgets-forcing.md).
 
-**Tests.** `test_a_forced_leader_may_restart_while_the_empty_server_catches_up`, and `Forcing.OutlastsACutOrARestartOfItsLeaderUntilAQuorumIsVerified`. `Forcing.DoesNotComeBackWithAnOldDiskOfItsLeader` and `Forcing.EndsWithTheFirstCommit` guard the other side.
-`Forcing.OutlastsARestartOfTheServerThatCatchesUp` is the expected failure.
+**Tests.** `test_a_forced_server_may_restart_while_the_empty_one_catches_up`, and `Forcing.OutlastsACutOrARestartOfItsLeaderUntilAQuorumIsVerified`. `Forcing.DoesNotComeBackWithAnOldDiskOfItsLeader` and `Forcing.EndsWithTheFirstCommit` guard the other side.
 
 **Cost.** A byte in each Raft message, and a pair of slots in the witness.

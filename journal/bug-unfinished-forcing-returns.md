@@ -13,4 +13,4 @@ The list of those that may have led is gone.
 
 **Test.** `Forcing.ThatWasLeftUnfinishedCannotUndoALaterOne`, with and without a restart. Two older tests told only one server of the forcing, and now tell all, as the command does.
 
-**Cost.** If the server that is catching up restarts, the operator may have to force again. That is a known issue.
+**Cost.** A restart of the server that was catching up ended the forcing, until [a later fix](bug-restart-forgets-forcing.md).

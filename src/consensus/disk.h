@@ -187,6 +187,23 @@ inline constexpr uint64_t kForcedLeap = 1'000'000;
 // `earlier` may be of a lost history, and so be beyond what they knew.
 inline bool was_forced_between(Term earlier, Term later) { return later > earlier + kForcedLeap / 2; }
 
+// What a disk held when its server last answered for it.
+struct Promises {
+  Term term;
+  ServerId vote;
+  EntryId last;
+  DepositMark deposited;
+  bool operator==(const Promises&) const = default;
+};
+
+// Kept beside the witness, verified or not, so that no copy of a disk can bring a forcing back. It outlasts a
+// restart only on a disk that keeps these promises.
+struct HeldForcing {
+  Forcing forcing;
+  Promises disk;
+  bool operator==(const HeldForcing&) const = default;
+};
+
 // The promises that a verified server has made. It is kept outside the data folder, is never synced, and
 // must not outlive the machine's boot.
 struct Witness {
@@ -197,9 +214,10 @@ struct Witness {
   Index committed;  // Every leader of `term` or later must have the log up to here.
   Admission admission;
   Roll roll;
-  Forcing forcing;
-  LARCH_FIELDS(term, vote, last, deposited, committed, admission, roll, forcing)
+  LARCH_FIELDS(term, vote, last, deposited, committed, admission, roll)
   bool operator==(const Witness&) const = default;
+
+  Promises promises() const { return {term, vote, last, deposited}; }
 };
 
 // The disk takes batches in order, and the steps of each in the order of these fields. Several batches may
@@ -214,7 +232,8 @@ struct WriteBatch {
   std::vector<Entry> entries;
   // Entries up to this one are no longer needed. The disk may drop them late, or keep some.
   std::optional<EntryId> discard_through;
-  // Written after the sync, and before on_written. Of batches that share a sync, the last witness is enough.
+  // Both are written after the sync, and before on_written. Of batches that share a sync, the last is enough.
+  HeldForcing forcing;
   std::optional<Witness> witness;
 };
 
@@ -248,6 +267,7 @@ struct Recovered {
   std::vector<Entry> memberships;  // Filled by add().
   SnapshotPosition store;          // From the store's bookmark. It may be ahead of the log.
   std::optional<Witness> witness;  // Only one written during this boot.
+  HeldForcing forcing;             // Likewise.
   bool known_bad = false;          // The folder was empty, or damage made the server throw something away.
 
   // Call with each entry of the log, in order.

@@ -31,6 +31,7 @@ Follower* RaftImpl::follow(const Message& message, Duration sent) {
   postpone_standing();
   poll_.reset();
   note_heir(message.from, message.forced);
+  note_recovery_from_try();
   failed_elections_ = 0;
   return &follower;
 }
@@ -75,8 +76,7 @@ bool RaftImpl::contradicts_commit(EntryId theirs, Index their_commit) {
 
 // A leader that was put back to a snapshot of its memory makes a second entry with the same index and term.
 bool RaftImpl::has_twin(Index index, uint32_t their_checksum) {
-  const uint32_t own = log_.checksum_at(index);
-  if (own == 0 || their_checksum == 0 || own == their_checksum) return false;
+  if (!log_.differs_at(index, their_checksum)) return false;
   effects_.contradicted = index;
   effects_.by_twin = true;
   return true;
@@ -124,7 +124,8 @@ void RaftImpl::answer_leader(Follower& follower) {
                                     .sent = follower.latest_sent,
                                     .mismatch = std::exchange(follower.mismatch, std::nullopt),
                                     .short_of_space = short_of_space_,
-                                    .applied = applied_});
+                                    .applied = applied_,
+                                    .checksum = log_.checksum_at(on_disk)});
   follower.reported_synced = on_disk;
   follower.reply_due = kNever;
 }

@@ -72,6 +72,8 @@ void RaftImpl::on(const Message& message, const AppendReply& reply) {
   if (leader == nullptr || message.term != term() || !leader->followers.contains(message.from)) return;
   if (reply.synced > reply.accepted || reply.accepted > log_.last().index || Instant(reply.sent) > now_)
     return;
+  // We were put back to a snapshot, and it has our entry's twin. It stops at the next Append.
+  if (log_.differs_at(reply.synced, reply.checksum)) return;
 
   Progress& progress = leader->followers.at(message.from);
   if ((progress.nonce && progress.nonce != message.nonce) ||
@@ -130,6 +132,7 @@ void RaftImpl::advance_commit(Leader& leader) {
   if (agreed < leader.term_start || agreed <= commit_ || now_ < leader.commits_from) return;
   const bool settles_membership = commit_ < log_.membership_index() && agreed >= log_.membership_index();
   commit_ = agreed;
+  note_recovery_from_try();
   tell_keepers_of_commit(leader);
   writes_.note_committed(agreed);
   if (writes_.forcing().term) writes_.set_forcing({});  // A quorum is verified.
@@ -171,8 +174,13 @@ bool RaftImpl::stalls_alone(const Leader& leader) {
   // A silent follower may be cut off from us alone, and only leaving shows it. If it is dead, every quorum
   // needs our disk, so this is seldom tried.
   if (stall < kStallToTryTheSilent || now_ < tries_the_silent_from_ || !others_do_better(true)) return false;
-  tries_the_silent_from_ = now_ + kBetweenTriesOfTheSilent;
+  tries_the_silent_from_ = kNever;
   return true;
+}
+
+// On a slow disk the election after a try can outlast any fixed wait, and then nothing would ever commit.
+void RaftImpl::note_recovery_from_try() {
+  tries_the_silent_from_ = std::min(tries_the_silent_from_, now_ + kBetweenTriesOfTheSilent);
 }
 
 bool RaftImpl::has_voucher(const Progress& progress) const {

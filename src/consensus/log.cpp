@@ -25,7 +25,12 @@ bool Log::contains(EntryId id) const {
 }
 
 uint32_t Log::checksum_at(Index index) const {
-  return index == start_.index ? 0 : slots_.at(index - start_.index - 1).checksum;
+  return index <= start_.index ? 0 : slots_.at(index - start_.index - 1).checksum;
+}
+
+bool Log::differs_at(Index index, uint32_t their_checksum) const {
+  const uint32_t own = checksum_at(index);
+  return own != 0 && their_checksum != 0 && own != their_checksum;
 }
 
 EntryId Log::last_within(EntryId bound) const {

@@ -73,7 +73,8 @@ struct AppendReply {
   std::optional<Mismatch> mismatch;
   bool short_of_space = false;
   Index applied;
-  LARCH_OPEN_FIELDS(accepted, synced, sent, mismatch, short_of_space, applied)
+  uint32_t checksum = 0;  // Of the entry at `synced`, or zero if the log begins after it.
+  LARCH_OPEN_FIELDS(accepted, synced, sent, mismatch, short_of_space, applied, checksum)
 };
 
 // The leader asks the receiver to take over.

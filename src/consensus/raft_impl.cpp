@@ -28,13 +28,14 @@ RaftImpl::RaftImpl(ServerId self, const Options& options, const Recovered& disk,
 
   const bool store_behind_log = disk.store.index < log_.start().index;
   const bool bad = disk.known_bad || disk.hard_state.known_bad || !disk.hard_state.term || store_behind_log ||
-                   (disk.witness && !keeps_promises(*disk.witness, disk.store.index));
+                   (disk.witness && !keeps_promises(disk.witness->promises(), disk.store.index));
   if (bad) trust_ = Trust::known_bad;
   // Always a write, so that the recovered log counts as synced only once the witness covers it.
   writes_.set_state({term(), disk.hard_state.vote, bad});
+  if (!disk.known_bad && !store_behind_log && keeps_promises(disk.forcing.disk, disk.store.index))
+    writes_.set_forcing(disk.forcing.forcing);
   if (disk.witness && !bad) {
     writes_.set_roll(disk.witness->roll);
-    writes_.set_forcing(disk.witness->forcing);
     writes_.start_witnessing(disk.witness->admission);  // Even if that no longer counts.
     writes_.note_committed(disk.witness->committed);
     become_verified(disk.witness->admission);
@@ -43,12 +44,12 @@ RaftImpl::RaftImpl(ServerId self, const Options& options, const Recovered& disk,
   adopt_store(disk.store);
 }
 
-bool RaftImpl::keeps_promises(const Witness& witness, Index store) const {
+bool RaftImpl::keeps_promises(const Promises& made, Index store) const {
   const HardState& state = writes_.state();
-  const bool has_vote = state.term > witness.term ||
-                        (state.term == witness.term && (!witness.vote || witness.vote == state.vote));
-  return has_vote && witness.deposited <= writes_.deposits().last &&
-         (witness.last.index <= store || log_.contains(witness.last));
+  const bool has_vote =
+      state.term > made.term || (state.term == made.term && (!made.vote || made.vote == state.vote));
+  return has_vote && made.deposited <= writes_.deposits().last &&
+         (made.last.index <= store || log_.contains(made.last));
 }
 
 void RaftImpl::adopt_store(const SnapshotPosition& position) {

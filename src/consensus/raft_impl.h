@@ -162,7 +162,7 @@ class RaftImpl {
   };
 
   // raft_impl.cpp
-  bool keeps_promises(const Witness& witness, Index store) const;
+  bool keeps_promises(const Promises& made, Index store) const;
   void adopt_store(const SnapshotPosition& position);
   Contact& contact_of(ServerId id);
   bool knows_better(const Contact& contact) const;
@@ -221,6 +221,7 @@ class RaftImpl {
   Instant quorum_lost_at(const Leader& leader, const Membership& membership) const;
   bool hears_verified_quorum(const Leader& leader) const;
   bool stalls_alone(const Leader& leader);
+  void note_recovery_from_try();
   bool has_voucher(const Progress& progress) const;
   void replicate(const Leader& leader, ServerId id, Progress& progress);
   void send_append(ServerId id, Progress& progress, std::vector<Entry> entries);

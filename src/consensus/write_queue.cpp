@@ -90,10 +90,10 @@ WriteQueue::Sealed WriteQueue::seal(EntryId last) {
   Sealed sealed{std::move(open()), last.index};
   open_.reset();
   if (std::exchange(deposits_changed_, false)) sealed.batch.deposits = deposits_;
+  sealed.batch.forcing = {forcing_, {state_.term, state_.vote, last, deposits_.last}};
   if (witnessing_)
-    sealed.batch.witness =
-        Witness{state_.term, state_.vote, last,    deposits_.last, std::min(committed_, last.index),
-                admission_,  roll_,       forcing_};
+    sealed.batch.witness = Witness{
+        state_.term, state_.vote, last, deposits_.last, std::min(committed_, last.index), admission_, roll_};
   return sealed;
 }
 

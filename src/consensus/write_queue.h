@@ -38,8 +38,7 @@ class WriteQueue {
   const Roll& roll() const { return roll_; }
   void set_roll(Roll roll);
   bool roll_witnessed() const { return roll_sequence_ <= written_; }
-  // In the witness too: the operator's word is for this boot's disk, and no copy of the disk may bring it
-  // back.
+  // Every batch records it, or that there is none.
   const Forcing& forcing() const { return forcing_; }
   void set_forcing(Forcing forcing);
   // Known to be committed in this term or before, unlike what a store holds. It goes into the witness.

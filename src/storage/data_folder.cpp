@@ -173,6 +173,7 @@ DataFolder::DataFolder(Path folder, const Identity& identity, FolderOptions opti
   fs::remove_all(checkpoints_folder());
   sync_folder(folder_);  // The last start may have died before its new identity was durable.
   recovered_.witness = witness_->found();
+  recovered_.forcing = witness_->found_forcing();
   note_state(recovered_.hard_state);
 }
 

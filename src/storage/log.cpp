@@ -122,7 +122,9 @@ void Log::write(std::span<const WriteBatch> batches) {
     }
     if (frame_changed_) write_frame();
   });
-  if (witness != nullptr && witness_ != nullptr) witness_->write(*witness);
+  if (witness_ == nullptr || batches.empty()) return;
+  witness_->write_forcing(batches.back().forcing);
+  if (witness != nullptr) witness_->write(*witness);
 }
 
 void Log::gather(const WriteBatch& batch) {

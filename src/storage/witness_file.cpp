@@ -67,6 +67,7 @@ using Servers = std::array<ServerId, consensus::kMaxMembers>;  // The unused are
 struct Forced {
   Term term;
   Servers present;
+  consensus::Promises disk;
 };
 
 Servers packed(const std::vector<ServerId>& ids) {
@@ -113,14 +114,15 @@ WitnessFile::WitnessFile(const Path& path, const std::string& boot_id, const Out
     file_->forced = {};
     still_counts(now);
   }
+  const Slot<Forced> forced = file_->forced.newest(seed_);
+  forcing_sequence_ = forced.sequence;
+  found_forcing_ = {{unpacked(forced.record.present), forced.record.term}, forced.record.disk};
   const auto [sequence, log, checksum] = file_->log.newest(seed_);
   sequence_ = sequence;
   if (sequence == 0) return;
   found_ = {log.term, log.vote, log.last, file_->deposited.newest(seed_).record,
             std::min(file_->committed.newest(seed_).record, log.last.index)};
   const Admissions admissions = file_->admissions.newest(seed_).record;
-  const Forced forced = file_->forced.newest(seed_).record;
-  found_->forcing = {unpacked(forced.present), forced.term};
   found_->admission = admissions.own;
   found_->roll = {admissions.everyone,
                   {admissions.lines.begin(),
@@ -143,11 +145,14 @@ void WitnessFile::write(const consensus::Witness& witness) {
   LARCH_CHECK(witness.roll.lines.size() <= admissions.lines.size());
   std::ranges::copy(witness.roll.lines, admissions.lines.begin());
   file_->admissions.write(++sequence_, admissions, seed_);
-  const consensus::Forcing& forcing = witness.forcing;
-  file_->forced.write(sequence_, {forcing.term, packed(forcing.present)}, seed_);
   file_->deposited.write(sequence_, witness.deposited, seed_);
   file_->log.write(sequence_, {witness.term, witness.vote, witness.last}, seed_);
   file_->committed.write(sequence_, witness.committed, seed_);
+}
+
+void WitnessFile::write_forcing(const consensus::HeldForcing& held) {
+  file_->forced.write(++forcing_sequence_, {held.forcing.term, packed(held.forcing.present), held.disk},
+                      seed_);
 }
 
 }  // namespace larch::storage

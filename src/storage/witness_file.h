@@ -24,8 +24,10 @@ class WitnessFile {
 
   // What the file held when it was opened, if that still counts.
   const std::optional<consensus::Witness>& found() const { return found_; }
-  // Makes no system call. If the process dies midway, the previous witness stands.
+  const consensus::HeldForcing& found_forcing() const { return found_forcing_; }
+  // These make no system call. If the process dies midway, the previous record stands.
   void write(const consensus::Witness& witness);
+  void write_forcing(const consensus::HeldForcing& held);
   // Any one thread's call, several times a second. False if the clocks have leapt: then nothing that this
   // process remembers can be trusted, and the next to open the file finds no witness.
   bool still_counts(const OutsideClocks& now);
@@ -37,7 +39,9 @@ class WitnessFile {
   const File lock_;
   Layout* file_ = nullptr;
   uint64_t sequence_ = 0;
+  uint64_t forcing_sequence_ = 0;
   std::optional<consensus::Witness> found_;
+  consensus::HeldForcing found_forcing_;
 };
 
 }  // namespace larch::storage

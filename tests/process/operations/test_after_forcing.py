@@ -9,6 +9,7 @@ import subprocess
 import sys
 from pathlib import Path
 
+import pytest
 from cluster import LARCH, Process, larch, wait_for
 from relay import Relay
 from test_last_resort import reboot
@@ -52,7 +53,8 @@ def force(cluster, *servers):
     cluster.admin("member", "force-verified", "--yes")
 
 
-def test_a_forced_leader_may_restart_while_the_empty_server_catches_up(cluster):
+@pytest.mark.parametrize("which", ["leader", "empty server"])
+def test_a_forced_server_may_restart_while_the_empty_one_catches_up(cluster, which):
     kept, (wiped, _) = cluster.leader(), cluster.followers()
     nodes = "".join(f'^BULK({n})="{os.urandom(50_000).hex()}"\n' for n in range(60))
     cluster.client("load", "-", input="label\nZWR\n" + nodes)
@@ -73,11 +75,12 @@ def test_a_forced_leader_may_restart_while_the_empty_server_catches_up(cluster):
         argv = [LARCH, "member", "force-verified", "--yes", "--dir", cluster.folder]
         stack.callback(Process(argv, cluster.folder / "forcing.log").start().kill)
         wait_for(lambda: any(relay.has_stalled for relay in relays), what="the catching up")
-        kept.kill()
+        restarted = kept if which == "leader" else wiped
+        restarted.kill()
         for relay in relays:
             relay.limit = math.inf
-        kept.start()
-        term_of(cluster, kept)
+        restarted.start()
+        term_of(cluster, restarted)
         cluster.admin("status", "--wait", 6, check=False)
         assert cluster.status()["leader"], "no leader"
 

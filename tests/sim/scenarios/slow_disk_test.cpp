@@ -147,6 +147,16 @@ TEST_P(SlowDisk, ALeaderIsElectedAfterAPowerCutThoughEachVoteTakesSecondsToSync)
   expect_writes_within(30s);
 }
 
+TEST_P(SlowDisk, AQuorumThatNeedsAVerySlowDiskStillCommits) {
+  begin_writing();
+  follower().kill();
+  leader().slow_syncs(35s);
+  for (int write = 0; write < 3; ++write)
+    ASSERT_EQ(await(start(*writer, Increment{Key::of("N")}), 400s).status, Status::ok);
+  for (ServerProcess& server : world().servers()) server.slow_syncs(0s);
+  run(40s);
+}
+
 TEST_P(SlowDisk, TheLeadCanBePassedOnWhileAllDisksAreSlow) {
   begin_writing();
   slow_all_syncs(700ms);

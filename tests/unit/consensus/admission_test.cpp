@@ -1,6 +1,5 @@
 #include <gmock/gmock.h>
 
-#include "support/known_issue.h"
 #include "unit/consensus/story.h"
 
 namespace larch::consensus {
@@ -241,9 +240,47 @@ TEST(Forcing, OutlastsARestartOfTheServerThatCatchesUp) {
   story.restart(2);
   story.run(2s);
   story.heal();
-  EXPECT_KNOWN_ISSUE(story.run_until([&] { return story.has(2, "chart"); }), "it has forgotten the forcing");
-  for (const uint64_t id : {2, 3}) story.raft(id).force({{{2}, {3}}, Term{2000}});
   EXPECT_TRUE(story.run_until([&] { return story.has(2, "chart"); }));
+}
+
+TEST(Forcing, EndsForGoodWithARestartOnAnotherDisk) {
+  Story story(3);
+  const Story::Folder old = story.server(2).folder;
+  force_and_stall(story);
+  story.isolate({3});
+  story.in_flight.clear();
+  const Story::Folder forced = story.server(2).folder;
+  for (const Story::Folder& folder : {old, Story::Folder{}, forced}) {
+    story.server(2).folder = folder;
+    story.restart(2);
+    story.run(2s);
+    story.heal();
+    EXPECT_FALSE(elects(story));
+  }
+}
+
+// Server 2 keeps its machine throughout, and at last gets back the very disk that was forced first.
+TEST(Forcing, DoesNotComeBackWithACopyOfTheDiskThatCaughtUp) {
+  Story story(3);
+  force_and_stall(story);
+  story.isolate({3});
+  story.in_flight.clear();
+  const Story::Folder forced = story.server(2).folder;
+  story.restart(2);
+  story.start(1);
+  story.run(2s);
+  for (const uint64_t id : {1, 2}) story.raft(id).force({{{1}, {2}}, Term{2000}});
+  ASSERT_TRUE(story.run_until([&] { return story.has(2, "chart"); }));
+  ASSERT_TRUE(story.write(1, "allergy"));
+
+  story.kill(1);
+  story.in_flight.clear();
+  story.server(2).folder = forced;
+  story.restart(2);
+  story.heal();
+  ASSERT_FALSE(elects(story));
+  story.start(1);
+  EXPECT_TRUE(story.run_until([&] { return story.has(2, "allergy") && story.has(3, "allergy"); }));
 }
 
 TEST(Forcing, ThatWasLeftUnfinishedCannotUndoALaterOne) {
@@ -380,6 +417,14 @@ TEST(SnapshotOfMemory, FollowersDoNotTakeItsNewEntryForARepeat) {
   Story story(3);
   put_leader_back(story, /*after_an_election=*/false);
   EXPECT_TRUE(story.run_until([&] { return story.server(2).contradicted && story.server(3).contradicted; }));
+}
+
+TEST(SnapshotOfMemory, ItDoesNotCountTheFollowersEntryAsItsOwn) {
+  Story story(3);
+  put_leader_back(story, /*after_an_election=*/false);
+  story.drop = [](const Message& message) { return std::holds_alternative<Append>(message.body); };
+  story.run(1s);
+  EXPECT_FALSE(story.has(1, "in its place"));
 }
 
 TEST(Passwords, AServerThatWasRemovedIsNotSentTheNext) {

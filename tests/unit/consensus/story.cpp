@@ -37,6 +37,7 @@ void Story::start(uint64_t id) {
   Recovered disk = starting.folder.log.recover();
   disk.store = starting.folder.position;
   disk.witness = starting.witness;
+  disk.forcing = starting.forcing;
   starting.raft = std::make_unique<Raft>(ServerId{id}, options_, disk, ++starts_, now_);
 }
 
@@ -53,6 +54,7 @@ void Story::restart(uint64_t id) {
 
 void Story::reboot(uint64_t id, std::optional<Folder> folder) {
   server(id).witness.reset();
+  server(id).forcing = {};
   if (folder) server(id).folder = std::move(*folder);
   restart(id);
 }
@@ -68,6 +70,7 @@ void Story::finish_write(uint64_t id) {
   const WriteBatch batch = std::move(writer.writes.front());
   writer.writes.pop_front();
   writer.folder.log.write(batch);
+  writer.forcing = batch.forcing;
   if (batch.witness) writer.witness = batch.witness;
   if (writer.raft) writer.raft->on_written(now_, batch.sequence);
 }

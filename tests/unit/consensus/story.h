@@ -24,6 +24,7 @@ class Story {
   struct Server {
     Folder folder;
     std::optional<Witness> witness;
+    HeldForcing forcing;
     std::unique_ptr<Raft> raft;
     std::deque<WriteBatch> writes;
     bool disk_stalled = false;

@@ -330,10 +330,18 @@ TEST(Witness, HoldsTheRollAndAForcing) {
   const Scratch scratch;
   const Witness witness{.term = Term{9},
                         .admission = {Term{5}, Index{40}},
-                        .roll = {{Term{5}}, {{ServerId{2}, {Term{8}, Index{70}}}}},
-                        .forcing = {{{2}, {3}}, Term{9}}};
-  WitnessFile(scratch / "witness", "boot").write(witness);
-  EXPECT_EQ(WitnessFile(scratch / "witness", "boot").found(), witness);
+                        .roll = {{Term{5}}, {{ServerId{2}, {Term{8}, Index{70}}}}}};
+  const consensus::HeldForcing held{{{{2}, {3}}, Term{9}},
+                                    {Term{9}, ServerId{3}, {Index{7}, Term{2}}, {{Term{2}, 1}, 4}}};
+  const Path path = scratch / "witness";
+  WitnessFile(path, "boot").write_forcing(held);
+  EXPECT_EQ(WitnessFile(path, "boot").found(), std::nullopt);  // A forcing vouches for no disk.
+  WitnessFile(path, "boot").write(witness);
+  EXPECT_EQ(WitnessFile(path, "boot").found(), witness);
+  EXPECT_EQ(WitnessFile(path, "boot").found_forcing(), held);
+  EXPECT_EQ(WitnessFile(path, "next boot").found_forcing(), consensus::HeldForcing{});
+  WitnessFile(path, "boot").write_forcing({});
+  EXPECT_EQ(WitnessFile(path, "boot").found_forcing(), consensus::HeldForcing{});
 }
 
 TEST(Witness, BelongsToOneProcessAtATime) {
