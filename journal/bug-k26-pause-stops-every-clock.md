@@ -19,4 +19,6 @@ That breaks the promise that every read sees an acknowledged write. A program on
 | A write waits for every cache's answer, however long | One dead application machine stops writes for good. |
 | Check a clock that the host keeps, such as `/dev/ptp0`, at each read | A system call for each read, and only some hypervisors have one. |
 
-The first is the only whole fix. It needs the same round of messages as [reads between distant servers](bug-k35-distant-servers-serve-no-reads.md).
+The first is the only whole fix. [The fix for distant servers](bug-k35-distant-servers-serve-no-reads.md) doesn't give it, since that still goes by the leader's clock.
+
+**Checked by** the fixer of consensus, by reasoning alone. The argument holds for the lock, and for any read that sends no message. It doesn't show that reads can't be fixed: they stay open for the price, which is every cache.

@@ -8,6 +8,7 @@
 
 #include "admin/status.h"
 #include "base/file.h"
+#include "base/log.h"
 #include "net/authority.h"
 
 namespace larch::admin {
@@ -67,9 +68,15 @@ void check_revocable(const config::Config& config, const std::string& name, bool
 std::vector<ServerId> revoke(Client& client, const config::Config& config, const std::string& name) {
   const bool is_filed = name_filed_as(config, name) == name;
   client.call_leader("revoke", nlohmann::json{{"name", name}}.dump());
-  // Beside the authority's key, the mark keeps `larch init` from giving the name out again.
-  if (is_filed || exists(authority_key_file(config))) replace_file(revocation_mark(config, name), "");
-  if (is_filed) remove(certificate_file(config, name));
+  try {
+    // Beside the authority's key, the mark keeps `larch init` from giving the name out again.
+    if (is_filed || exists(authority_key_file(config))) replace_file(revocation_mark(config, name), "");
+    if (is_filed) remove(certificate_file(config, name));
+  } catch (const std::system_error& error) {
+    log::warning(
+        "the folder of certificates doesn't show the revocation: {}. Repeat this once it can be written",
+        error.what());
+  }
   const Index revoked{nlohmann::json::parse(client.call_leader("status")).at("commit_index")};
   const Instant deadline = BootClock::now() + kTimeToLearn;
   for (;; std::this_thread::sleep_for(20ms)) {

@@ -2,7 +2,9 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <nlohmann/json.hpp>
+#include <set>
 #include <thread>
 
 #include "admin/status.h"
@@ -12,6 +14,7 @@ namespace {
 
 constexpr Duration kElectionPatience = 10s;
 constexpr Duration kStartPatience = 3s;
+constexpr size_t kMostHandOvers = 3;
 
 std::string naming(ServerId server) { return nlohmann::json{{"id", server.value}}.dump(); }
 
@@ -105,6 +108,18 @@ void remove_member(Client& client, ServerId server, Duration patience) {
   client.call_leader("member_remove", naming(server), patience);
 }
 
+void check_replaceable(Client& client, ServerId old, ServerId successor) {
+  const ClusterStatus status = status_with_leader(client);
+  const ServerStatus& leader = *status.find(status.leader);
+  if (std::ranges::count(leader.known_members, old) > 0 ||
+      std::ranges::count(leader.known_voters, successor) > 0)
+    return;
+  throw std::runtime_error(
+      fmt::format("server {} is not a member, so nothing was changed; to add server {} all the same, use "
+                  "`larch member add`",
+                  old.value, successor.value));
+}
+
 ServerId transfer_leadership(Client& client, ServerId target, Duration patience) {
   const ClusterStatus status = status_with_leader(client);
   if (!target) target = best_successor(status);
@@ -112,7 +127,17 @@ ServerId transfer_leadership(Client& client, ServerId target, Duration patience)
   if (successor == nullptr || !successor->verified) {
     throw std::runtime_error(fmt::format("server {} is not a sound member", target.value));
   }
-  client.call_leader("transfer", naming(target), patience);
+  // Each try stops writes, and a target whose vote is slow to sync loses every election.
+  std::set<uint64_t> terms;
+  const auto next_try = [&] {
+    const nlohmann::json leader = nlohmann::json::parse(client.call_leader("status"));
+    if (leader.at("id") != target.value) terms.insert(leader.at("term").get<uint64_t>());
+    if (terms.size() <= kMostHandOvers) return naming(target);
+    throw std::runtime_error(
+        fmt::format("the lead changed {} times and did not stay with server {}; check its disk and its links",
+                    kMostHandOvers, target.value));
+  };
+  client.call_leader("transfer", next_try, patience);
   return target;
 }
 

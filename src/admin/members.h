@@ -9,6 +9,8 @@ namespace larch::admin {
 // The server must be running, on an empty folder. It copies the data as a learner, and then votes.
 void add_member(Client& client, const wire::ServerAddress& server, Duration patience);
 void remove_member(Client& client, ServerId server, Duration patience);
+// Throws if `old` may be a slip. It is missing rightly only if an earlier run has made `successor` a voter.
+void check_replaceable(Client& client, ServerId old, ServerId successor);
 
 // Without a target, to the voter that lags least. Returns the new leader.
 ServerId transfer_leadership(Client& client, ServerId target, Duration patience);

@@ -123,6 +123,7 @@ void replace_member(Invocation& run) {
     throw std::runtime_error(
         "the ids are the same; to replace only a disk, start the server on an empty folder");
   }
+  admin::check_replaceable(run.client, ServerId{run.arguments.id}, ServerId{run.arguments.new_id});
   add_member(run);
   remove_member(run);
 }

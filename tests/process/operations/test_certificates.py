@@ -137,6 +137,18 @@ def test_a_name_that_was_revoked_unlisted_is_not_given_out_again(cluster):
     assert "was revoked" in larch("init", "--config", cluster.config, "--agent", "app2", check=False).stderr
 
 
+def test_a_revocation_succeeds_though_the_folder_cannot_show_it(cluster):
+    larch("init", "--config", cluster.config, "--operator", "night")
+    config = outpost(cluster, "night", "admin-night", "admin")
+    mark = cluster.folder / "certs" / "admin-night.revoked"
+    mark.mkdir()  # Unlike a folder's mode, this stops root too.
+    assert "doesn't show the revocation" in cluster.admin("revoke", "admin-night").stderr
+    assert "admin-night is revoked" in larch("status", "--config", config, check=False).stdout
+    mark.rmdir()
+    cluster.admin("revoke", "admin-night")
+    assert mark.is_file()
+
+
 def test_a_revoked_server_cannot_answer_a_tool_in_a_members_place(cluster):
     cluster.start_newcomer(4)
     config = outpost(cluster, "misled", "admin", "admin")

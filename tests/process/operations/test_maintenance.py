@@ -75,6 +75,16 @@ def test_a_change_that_would_stop_the_cluster_is_refused(cluster):
     assert voters(cluster) == sorted({1, 2, 3, 4} - {dead.id})
 
 
+def test_a_replacement_of_no_member_is_refused_but_a_repeat_is_not(cluster):
+    cluster.start_newcomer(4)
+    refusal = cluster.admin("member", "replace", 33, 4, check=False)
+    assert refusal.returncode == 1 and "server 33 is not a member" in refusal.stderr
+    assert voters(cluster) == [1, 2, 3]
+    for _ in range(2):
+        cluster.admin("member", "replace", 3, 4)
+    assert voters(cluster) == [1, 2, 4]
+
+
 def test_certificates_are_renewed_with_no_restart(cluster):
     with clinic_load(cluster):
         larch("init", "--config", cluster.config, "--renew")
