@@ -13,4 +13,4 @@ A server tries this at most once a minute. Otherwise, beside a dead server, a di
 
 **Cost.** The new leader comes 2 s later than in 0.6.0, and up to a minute later if the same server leads and hangs again within that minute. Beside a dead server, a sync of over 3 s costs an election, and reads stop until then.
 
-**Not tried.** The follower in the middle could tell the leader that the other is polling. That needs no guess, but changes the protocol.
+**Later,** the follower in the middle came to [tell the leader that the other is polling](bug-slow-leader-stays-behind-cut-link.md).

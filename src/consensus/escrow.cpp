@@ -37,7 +37,8 @@ void RaftImpl::tend_escrow(Leader& leader) {
   }
   const size_t needed = log_.membership().quorum() - 1;
   if (keepers.size() < needed) return;
-  std::ranges::stable_sort(keepers, {}, [&](ServerId id) { return leader.followers.at(id).answers.usual(); });
+  std::ranges::stable_sort(keepers, {},
+                           [&](ServerId id) { return leader.followers.at(id).answers.unless_hung(now_); });
   keepers.resize(needed);
   leader.escrow = {{term(), ++leader.escrows}, std::move(keepers)};
   for (const ServerId id : leader.escrow.keepers)
@@ -53,9 +54,9 @@ bool RaftImpl::has_better_keepers(const Leader& leader) const {
   if (now_ < leader.escrow_opened + kShortestKeeping) return false;
   Duration slowest{};
   for (const ServerId id : leader.escrow.keepers)
-    slowest = std::max(slowest, leader.followers.at(id).answers.usual());
+    slowest = std::max(slowest, leader.followers.at(id).answers.unless_hung(now_));
   return std::ranges::any_of(leader.followers, [&](const auto& other) {
-    return other.second.answers.usual() * kSlowKeeperFactor + kSlowKeeperMargin < slowest &&
+    return other.second.answers.unless_hung(now_) * kSlowKeeperFactor + kSlowKeeperMargin < slowest &&
            std::ranges::count(leader.escrow.keepers, other.first) == 0 && can_keep(leader, other.first);
   });
 }

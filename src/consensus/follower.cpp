@@ -1,4 +1,5 @@
 #include <algorithm>
+#include <utility>
 
 #include "consensus/raft_impl.h"
 
@@ -125,7 +126,8 @@ void RaftImpl::answer_leader(Follower& follower) {
                                     .mismatch = std::exchange(follower.mismatch, std::nullopt),
                                     .short_of_space = short_of_space_,
                                     .applied = applied_,
-                                    .checksum = log_.checksum_at(on_disk)});
+                                    .checksum = log_.checksum_at(on_disk),
+                                    .poller = std::exchange(follower.poller, {})});
   follower.reported_synced = on_disk;
   follower.reply_due = kNever;
 }

@@ -9,6 +9,7 @@ namespace {
 
 constexpr int kFollowersSyncsInAStall = 4;
 constexpr Duration kStallToTryTheSilent = 3s;
+constexpr Duration kPollIsNews = 2s;
 constexpr Duration kBetweenTriesOfTheSilent = 60s;
 
 // The highest value that a quorum of the voters has reached, or else `none`.
@@ -87,6 +88,7 @@ void RaftImpl::on(const Message& message, const AppendReply& reply) {
   progress.beat_due = std::max(progress.beat_due, Instant(reply.sent) + 2 * options_.heartbeat);
   progress.short_of_space = reply.short_of_space;
   progress.applied = reply.applied;
+  if (leader->followers.contains(reply.poller)) leader->followers.at(reply.poller).seen_polling = now_;
   progress.unanswered_since = kNever;
   progress.accepted = std::max(progress.accepted, reply.accepted);
   progress.synced = std::max(progress.synced, reply.synced);
@@ -163,7 +165,9 @@ bool RaftImpl::stalls_alone(const Leader& leader) {
   const Duration stall = now_ - writes_.busy_since();
   const auto others_do_better = [&](bool with_the_silent) {
     return reached_by_quorum(log_.membership(), leader, false, false, [&](const Progress& progress) {
-      if (progress.last_reply <= now_ - options_.election_timeout) return with_the_silent;
+      if (progress.last_reply <= now_ - options_.election_timeout)
+        return with_the_silent &&
+               (stall >= kStallToTryTheSilent || progress.seen_polling > now_ - kPollIsNews);
       // One with nothing to sync may be waiting for entries from our disk.
       const Duration takes =
           progress.accepted > progress.synced ? progress.answers.at_least(now_) : progress.answers.usual();
@@ -171,9 +175,9 @@ bool RaftImpl::stalls_alone(const Leader& leader) {
     });
   };
   if (others_do_better(false)) return true;
-  // A silent follower may be cut off from us alone, and only leaving shows it. If it is dead, every quorum
-  // needs our disk, so this is seldom tried.
-  if (stall < kStallToTryTheSilent || now_ < tries_the_silent_from_ || !others_do_better(true)) return false;
+  // A silent follower may be cut off from us alone. Unless it polls another, only leaving shows that. If it
+  // is dead, every quorum needs our disk, so this is seldom tried.
+  if (now_ < tries_the_silent_from_ || !others_do_better(true)) return false;
   tries_the_silent_from_ = kNever;
   return true;
 }

@@ -37,6 +37,7 @@ struct Progress {
   Instant last_reply = kLongAgo;
   Instant beat_due = kLongAgo;        // Unless something recent is answered first.
   Instant unanswered_since = kNever;  // The first message after that reply.
+  Instant seen_polling = kLongAgo;    // By another follower.
   AnswerTimer answers;
 
   Nonce nonce;  // All above and below is about this start of the follower.
@@ -81,6 +82,7 @@ struct Follower {
   Duration latest_sent{};
   std::optional<Mismatch> mismatch;
   Instant reply_due = kNever;
+  ServerId poller;              // For the next reply.
   std::optional<Message> vote;  // Leaves once it is on disk.
 };
 

@@ -69,6 +69,14 @@ def test_a_stale_backup_is_of_the_server_that_is_furthest_along(make_cluster):
     assert back_up(cluster, "--allow-stale") is current
 
 
+def test_a_follower_that_records_a_backup_keeps_its_link_to_the_leader(cluster, folder):
+    follower = cluster.followers()[0]
+    for _ in range(2):
+        cluster.admin("backup", folder / "backups", "--server", follower.id)
+    cluster.admin("verify")  # So the follower has heard all that the leader sent before.
+    assert "does not permit" not in follower.log.read_text()
+
+
 def test_a_stale_backup_after_a_power_cut_is_taken_and_stays_on_record(cluster, folder):
     cluster.client("set", "^A", "1")
     survivor = back_up(cluster)

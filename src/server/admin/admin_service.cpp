@@ -81,6 +81,8 @@ bool AdminService::permits(wire::Role role, const std::string& verb) {
 void AdminService::on_call(Instant now, wire::ConnectionId connection, wire::AdminCall&& call,
                            LeaderTerm* leader) {
   if (leader != nullptr) archives_.on_leading(now, leader->term());
+  // A follower sends that again until it sees it in the log, and takes no reply on its link to the leader.
+  const bool wants_reply = call.verb != "record";
   wire::AdminReply reply{call.tag};
   try {
     std::optional<std::string> body = serve(now, connection, call, leader);
@@ -91,7 +93,7 @@ void AdminService::on_call(Instant now, wire::ConnectionId connection, wire::Adm
   } catch (const nlohmann::json::exception& error) {
     reply = {reply.tag, Status::invalid, error.what()};
   }
-  transport_.send(connection, std::move(reply));
+  if (wants_reply) transport_.send(connection, std::move(reply));
 }
 
 std::optional<std::string> AdminService::serve(Instant now, wire::ConnectionId connection,

@@ -181,6 +181,15 @@ TEST_P(Escrow, ASlowKeeperIsReplacedAndAQuickOneStays) {
   write_without_commit();
 }
 
+TEST_P(Escrow, AKeeperWhoseDiskHangsIsReplaced) {
+  begin_with();
+  keep_writing(*writer, 3s);
+  ServerProcess& hung = keeper();
+  hung.stall_log(60s);
+  keep_writing(*writer, 3s);
+  EXPECT_NE(&keeper(), &hung);
+}
+
 TEST_P(Escrow, AHandOverRecoversNothingAndSoWaitsForNothing) {
   begin_with();
   ServerProcess& target = keeper();

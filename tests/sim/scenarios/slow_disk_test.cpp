@@ -105,6 +105,19 @@ TEST_P(SlowDisk, ALeaderWhoseDiskHangsLeavesThoughItCannotHearOneFollower) {
   EXPECT_EQ(tally("sessions expired"), 0);
 }
 
+TEST_P(SlowDisk, ALeaderWhoseSyncsAllStallBrieflyLeavesThoughItCannotHearOneFollower) {
+  begin_writing();
+  ServerProcess& slow = leader();
+  cut_both_ways(slow, follower());
+  keep_writing(*writer, 3s);
+  ASSERT_EQ(&leader(), &slow);
+  slow.slow_syncs(1500ms);
+  keep_writing(*writer, 10s);
+  EXPECT_NE(&leader(), &slow);
+  expect_writes_within(1s);
+  EXPECT_EQ(tally("sessions expired"), 0);
+}
+
 TEST_P(SlowDisk, ALeaderThatLeftInVainForADeadFollowerStaysTheNextTime) {
   begin_writing();
   follower().kill();
