@@ -4,8 +4,8 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 
 from . import _native
-from ._scopes import Block, SessionKey, block_of, using
-from ._types import ABSENT, EQUALS, EXISTS, NO_VALUE, Number, Ref, Value
+from ._scopes import Block, Opener, block_of
+from ._types import ABSENT, EQUALS, EXISTS, NO_VALUE, Call, Number, Ref, Value
 from .errors import Invalid
 
 
@@ -46,20 +46,22 @@ def failing(block: Block | None) -> Iterator[None]:
         raise
 
 
-@contextmanager
-def gathering(key: SessionKey, session: _native.Session) -> Iterator[tuple[Atomic, _native.Session]]:
-    if block_of(key):
-        raise Invalid("atomic blocks don't nest")
-    handle = session.atomic_block()
-    block = Block(key, handle)
-    try:
-        with using(block):
-            yield Atomic(block), handle
+class BlockOpener(Opener[Block]):
+    def _begin(self) -> Atomic:
+        if block_of(self._session._key):
+            raise Invalid("atomic blocks don't nest")
+        block = Block(self._session._key, self._session._handle.atomic_block())
+        atomic = Atomic(block)
+        self._open(block)
+        self._atomic = atomic
+        return atomic
+
+    def _commit(self, handle: _native.Session) -> Call[list[Number]]:
+        block = self._scope
         if block.refusal is not None:
             kind = type(block.refusal) if isinstance(block.refusal, Invalid) else Invalid
             raise kind(f"a call of the atomic block was refused: {block.refusal}") from block.refusal
         if block.unstarted:
             raise Invalid("a call that was made in the atomic block was not awaited in it")
-    except BaseException:
-        block.failed = True
-        raise
+        block.completed = True
+        return handle.commit()

@@ -54,7 +54,7 @@ os.register_at_fork(after_in_child=_client.cache_clear)
 def _close_sessions() -> None:
     """Python may not destroy them at exit, and their locks would then last until their leases end."""
     deadline = time.monotonic() + _EXIT_WAIT
-    for call in [session._close() for session in list(_sessions)]:
+    for call in [session._end() for session in list(_sessions)]:
         call.ended(milliseconds(deadline - time.monotonic()))
 
 
@@ -144,7 +144,7 @@ class BaseSession:
             return
         self._give_back(ref, shared)
 
-    def _close(self) -> Call[None]:
+    def _end(self) -> Call[None]:
         call = self._handle.close()
         # Only now, or it would be taken for a refusal of the last grant, and pass on that one's warning.
         self._handle.cancel_lock()

@@ -2,12 +2,13 @@
 
 import dis
 import functools
-from collections.abc import Awaitable, Callable, Coroutine, Generator
+from collections.abc import Callable, Coroutine, Generator
 from dataclasses import InitVar, dataclass
-from types import CodeType, FrameType
+from types import CodeType
 from typing import Any, Literal
 
 from . import _native
+from ._inbox import answer
 from ._types import Call
 from .errors import LockTimeout
 
@@ -25,6 +26,12 @@ class Grant(_native.Held):
     def __post_init__(self, on_exit: GiveBack | None) -> None:
         vars(self)["_unlock"] = on_exit  # Not a field, so that a grant compares and converts as its numbers.
 
+    def _on_dropped_by_exception(self) -> None:
+        """After some calls, such as one with `**`, a signal's handler can raise before `with` has begun."""
+        asked_at = vars(self).get("_asked_at")
+        if asked_at is not None and is_subject_of_with(*asked_at):
+            vars(self)["_unlock"]([])
+
     def __reduce__(self) -> tuple[Any, ...]:
         """A copy, or a pickle for another process, is only the numbers."""
         return Grant, (self.fence, self.after_expiry)
@@ -34,32 +41,29 @@ def timed_out(timeout: float | None) -> LockTimeout:
     return LockTimeout(f"the lock was not granted within {timeout} s")
 
 
-def is_subject_of_with(caller: FrameType) -> bool:
-    """Whether the call that this frame is making is followed by `with`.
+@functools.lru_cache(maxsize=256)
+def is_subject_of_with(code: CodeType, offset: int) -> bool:
+    """Whether the call at this place is followed by `with`.
 
     A timeout returns False itself, since programs test it with `is`. But `with False` could only raise
     TypeError, so there the lock call raises LockTimeout instead.
     """
-    return _is_followed_by_with(caller.f_code, caller.f_lasti)
-
-
-@functools.lru_cache(maxsize=256)
-def _is_followed_by_with(code: CodeType, offset: int) -> bool:
     following = [step.opname for step in dis.get_instructions(code) if step.offset > offset]
     return following[:1] == ["BEFORE_WITH"] or following[:2] == ["COPY", "LOAD_SPECIAL"]
 
 
-class LockCall(Coroutine[Any, Any, Grant | Literal[False]]):
+class LockCall(_native.AsyncEnding, Coroutine[Any, Any, Grant | Literal[False]]):
     """An asyncio lock call. Await it, or hold the lock for a block with `async with`."""
 
     def __init__(
         self,
         call: Coroutine[Any, Any, Grant | Literal[False]],
-        unlock: Callable[[], Awaitable[None]],
+        give_back: GiveBack,
         timeout: float | None,
     ) -> None:
         self._call = call
-        self._unlock = unlock
+        self._give_back = give_back
+        self._unlocks: list[Call[None]] = []
         self._timeout = timeout
 
     async def __aenter__(self) -> Grant:
@@ -68,8 +72,13 @@ class LockCall(Coroutine[Any, Any, Grant | Literal[False]]):
             raise timed_out(self._timeout)
         return grant
 
-    async def __aexit__(self, *exception: object) -> None:
-        await self._unlock()
+    def _end(self) -> Call[None]:
+        if not self._unlocks:
+            self._give_back(self._unlocks)
+        return self._unlocks[0]
+
+    async def _finish(self, unlock: Call[None], error: BaseException | None) -> None:
+        await answer(unlock)
 
     def __bool__(self) -> bool:
         raise TypeError("an asyncio lock call has no truth value: await it, or use `async with`")

@@ -10,8 +10,23 @@ class Call(Generic[T]):
     def ready(self) -> bool: ...
 
 class Held:
+    """The base of Grant. Entering sets its `_asked_at` to None, and leaving calls its `_unlock`."""
+
     def __enter__(self) -> Self: ...
     def __exit__(self, *exception: object) -> None: ...
+
+class Ending:
+    """Leaving returns `self._finish(self._end(), error)`.
+
+    If `_end` raises, it is called again and `_finish` is not. So it must be safe to repeat, and never wait.
+    """
+
+    def __exit__(self, *exception: object) -> None: ...
+
+class AsyncEnding:
+    """As Ending. `_end` has run before anything is awaited."""
+
+    async def __aexit__(self, *exception: object) -> None: ...
 
 class Inbox:
     def watch(self, call: Any, token: int, /) -> None: ...

@@ -1,14 +1,16 @@
 """Which handle a thread or task is using, inside `with db.atomic():` or `with db.deferred():`."""
 
 import threading
-from collections.abc import Iterator
-from contextlib import contextmanager
+import weakref
 from contextvars import ContextVar
-from typing import Literal, NoReturn
+from typing import TYPE_CHECKING, Generic, Literal, NoReturn, Self, TypeVar, cast
 
 from . import _native
 from ._tasks import Task, current_task, may_be_part_of
 from .errors import Invalid
+
+if TYPE_CHECKING:
+    from ._base import BaseSession
 
 Kind = Literal["atomic", "deferred"]
 
@@ -25,6 +27,17 @@ class Scope:
         self.session = session
         self.handle: _native.Session | None = handle  # None once it has ended.
         self._thread = threading.get_ident()
+        self._opener: weakref.ref[object] | None = None
+
+    def open(self, opener: object) -> None:
+        """It also ends if `opener` is dropped, as by an `ExitStack` that is interrupted."""
+        self._opener = weakref.ref(opener, lambda _: self.end())
+        open_scopes.set((self, *open_scopes.get()))
+
+    def end(self) -> None:
+        self.handle = None
+        open_scopes.set(tuple([scope for scope in open_scopes.get() if scope is not self]))
+        self._opener = None
 
     def covers_caller(self) -> bool:
         return self.handle is not None and self._thread == threading.get_ident()
@@ -36,7 +49,7 @@ class Block(Scope):
     def __init__(self, session: SessionKey, handle: _native.Session) -> None:
         super().__init__("atomic", session, handle)
         self.refusal: Exception | None = None  # Of a call that never reached the library.
-        self.failed = False  # It ended without trying to commit.
+        self.completed = False  # It came to its end, and went on to commit.
         self.unstarted = 0  # Its calls that nothing has awaited yet.
         self.runners: list[Task | None] = []  # The tasks that are running one of its calls.
         self._task = current_task()
@@ -45,7 +58,7 @@ class Block(Scope):
         task = current_task()
         if task in self.runners:
             return self.handle is not None or self._refuse("the atomic block that made this call has ended")
-        if self.handle is None and not self.failed:
+        if self.handle is None and self.completed:
             return False
         if self._thread != threading.get_ident():
             self._refuse("an atomic block can't have the calls of a thread that it starts: "
@@ -91,13 +104,38 @@ def handle_in(kind: Kind, session: SessionKey) -> _native.Session | None:
     return None
 
 
-@contextmanager
-def using(scope: Scope) -> Iterator[None]:
-    token = None
-    try:  # A signal's handler can raise as soon as the scope is open.
-        token = open_scopes.set((scope, *open_scopes.get()))
-        yield
-    finally:
-        scope.handle = None
-        if token is not None:
-            open_scopes.reset(token)
+ScopeT = TypeVar("ScopeT", bound=Scope)
+
+
+class Opener(Generic[ScopeT]):
+    """What follows `with`, but for the waiting. A signal's handler may raise at any step of it."""
+
+    _scope: ScopeT
+
+    def __init__(self, session: "BaseSession") -> None:
+        self._session = session
+
+    def _open(self, scope: ScopeT) -> None:
+        """The caller must call nothing after this, or an interrupt there would leave the scope open."""
+        if hasattr(self, "_scope"):
+            raise Invalid(f"each `with` needs its own call of {scope.kind}()")
+        self._scope = scope
+        self._handle = cast(_native.Session, scope.handle)
+        try:
+            scope.open(self)
+        except BaseException:
+            scope.end()
+            raise
+
+    def _end(self) -> _native.Session:
+        self._scope.end()
+        return self._handle
+
+    def _recreate_cm(self) -> Self:
+        """For contextlib, when this decorates a function."""
+        return type(self)(self._session)
+
+
+class DeferredOpener(Opener[Scope]):
+    def _begin(self) -> None:
+        self._open(Scope("deferred", self._session._key, self._session._handle.deferring()))

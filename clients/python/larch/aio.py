@@ -5,16 +5,18 @@ Cancelling a task withdraws its lock wait. Any other request that was sent still
 
 import asyncio
 from collections.abc import AsyncIterator, Iterable
-from contextlib import asynccontextmanager, suppress
+from contextlib import AsyncContextDecorator, suppress
+from functools import partial
 from itertools import chain
 from typing import Any, Literal, Self
 
-from ._atomic import Atomic, gathering
+from . import _native
+from ._atomic import Atomic, BlockOpener
 from ._base import DEFAULT_TIMEOUT, BaseNode, BaseSession, Names, Socket, as_ref, as_sum, as_text, walk_flags
 from ._grant import Grant, LockCall
 from ._inbox import answer, answer_to_read, until_ended, until_told
 from ._placing import placed
-from ._scopes import Scope, SessionKey, using
+from ._scopes import DeferredOpener, SessionKey
 from ._trees import batches, flatten, nest
 from ._types import INCREMENT, KILL, SET, SET_EXTRACT, SET_PIECE, ZKILL
 from ._types import Call, Number, Ref, Subscript, Tree, Value
@@ -29,7 +31,26 @@ async def connect(socket: Socket = None, *, timeout: float | None = DEFAULT_TIME
     return session
 
 
-class Session(BaseSession):
+class AtomicContext(BlockOpener, _native.AsyncEnding, AsyncContextDecorator):
+    async def __aenter__(self) -> Atomic:
+        return self._begin()
+
+    async def _finish(self, handle: _native.Session, error: BaseException | None) -> None:
+        if error is None:
+            self._atomic.sums = await answer(self._commit(handle))
+
+
+class DeferredContext(DeferredOpener, _native.AsyncEnding, AsyncContextDecorator):
+    async def __aenter__(self) -> None:
+        self._begin()
+
+    async def _finish(self, handle: _native.Session, error: BaseException | None) -> None:
+        # These must not wait for a cluster that is away.
+        if not isinstance(error, (asyncio.CancelledError, KeyboardInterrupt, GeneratorExit)):
+            await answer(handle.barrier())
+
+
+class Session(BaseSession, _native.AsyncEnding):
     @placed
     async def get(self, ref: Ref) -> bytes | None:
         return await answer_to_read(self._get(ref))
@@ -98,24 +119,11 @@ class Session(BaseSession):
     async def merge(self, dst: Ref, src: Ref) -> None:
         await answer(self._merge(dst, src))
 
-    @asynccontextmanager
-    async def atomic(self) -> AsyncIterator[Atomic]:
-        with gathering(self._key, self._handle) as (block, handle):
-            yield block
-        block.sums = await answer(handle.commit())
+    def atomic(self) -> AtomicContext:
+        return AtomicContext(self)
 
-    @asynccontextmanager
-    async def deferred(self, passing_reads: Iterable[str] = ()) -> AsyncIterator[None]:
-        handle = self._handle.deferring()
-        try:
-            with using(Scope("deferred", self._key, handle)):
-                yield
-        except (asyncio.CancelledError, KeyboardInterrupt, GeneratorExit):
-            raise  # These must not wait for a cluster that is away.
-        except BaseException:
-            await answer(handle.barrier())
-            raise
-        await answer(handle.barrier())
+    def deferred(self, passing_reads: Iterable[str] = ()) -> DeferredContext:
+        return DeferredContext(self)
 
     async def barrier(self) -> None:
         await answer(self._barrier())
@@ -123,7 +131,7 @@ class Session(BaseSession):
     def lock(self, ref: Names, timeout: float | None = None, *, shared: bool = False) -> LockCall:
         names: Names = list(ref) if isinstance(ref, list) else ref
         wait = self._wait_for_lock(names, timeout, shared)
-        return LockCall(wait, lambda: answer(self._give_back(names, shared)), timeout)
+        return LockCall(wait, partial(self._give_back_into, names, shared), timeout)
 
     @placed
     async def _wait_for_lock(self, ref: Names, timeout: float | None, shared: bool) -> Grant | Literal[False]:
@@ -139,7 +147,9 @@ class Session(BaseSession):
                 with suppress(Error):
                     await self._wait_for_lock([], 0, shared)
             raise
-        except (asyncio.CancelledError, KeyboardInterrupt):
+        except (Error, GeneratorExit):
+            raise
+        except BaseException:  # A cancellation, or whatever a signal's handler raises.
             for call in calls:
                 await self._withdraw(call, ref, shared)
             raise
@@ -162,14 +172,14 @@ class Session(BaseSession):
         await answer(self._here().unlock_all())
 
     async def close(self) -> None:
-        with suppress(Expired):
-            await answer(self._close())
+        await self._finish(self._end(), None)
 
     async def __aenter__(self) -> Self:
         return self
 
-    async def __aexit__(self, *exception: object) -> None:
-        await self.close()
+    async def _finish(self, close: Call[None], error: BaseException | None) -> None:
+        with suppress(Expired):
+            await answer(close)
 
     def __getitem__(self, parts: Value | Ref) -> "Node":
         return Node(self, as_ref(parts))

@@ -1,5 +1,6 @@
 """Handles on the nodes of a blocking session."""
 
+import sys
 from collections.abc import Iterator, Mapping
 from itertools import chain
 from typing import TYPE_CHECKING, Any
@@ -58,7 +59,7 @@ class Node(BaseNode["Session"]):
 
     def lock(self, timeout: float | None = None, *, shared: bool = False) -> Grant:
         """Lock the subtree. `with` unlocks it again. Raises LockTimeout if `timeout` seconds pass first."""
-        grant = self._session.lock(self._ref, timeout, shared=shared)
+        grant = self._session._lock(self._ref, timeout, shared, sys._getframe(1))
         if not grant:
             raise timed_out(timeout)
         return grant

@@ -2,14 +2,16 @@
 
 import sys
 from collections.abc import Iterable, Iterator
-from contextlib import contextmanager, suppress
+from contextlib import ContextDecorator, suppress
 from functools import partial
+from types import FrameType
 from typing import Any, Literal, Self, overload
 
-from ._atomic import Atomic, gathering
+from . import _native
+from ._atomic import Atomic, BlockOpener
 from ._base import DEFAULT_TIMEOUT, BaseSession, Names, Socket, as_ref, as_sum, walk_flags
 from ._grant import Grant, is_subject_of_with, timed_out
-from ._scopes import Scope, using
+from ._scopes import DeferredOpener
 from ._types import INCREMENT, KILL, SET, SET_EXTRACT, SET_PIECE, ZKILL
 from ._types import Call, Number, Ref, Subscript, Tree, Value
 from .errors import Expired, LockTimeout
@@ -27,7 +29,25 @@ def connect(socket: Socket = None, *, timeout: float | None = DEFAULT_TIMEOUT) -
     return session
 
 
-class Session(BaseSession):
+class AtomicContext(BlockOpener, _native.Ending, ContextDecorator):
+    def __enter__(self) -> Atomic:
+        return self._begin()
+
+    def _finish(self, handle: _native.Session, error: BaseException | None) -> None:
+        if error is None:
+            self._atomic.sums = self._commit(handle).result()
+
+
+class DeferredContext(DeferredOpener, _native.Ending, ContextDecorator):
+    def __enter__(self) -> None:
+        self._begin()
+
+    def _finish(self, handle: _native.Session, error: BaseException | None) -> None:
+        if not isinstance(error, KeyboardInterrupt):  # That must not wait for a cluster that is away.
+            handle.barrier().result()
+
+
+class Session(BaseSession, _native.Ending):
     """An ordered, exactly-once session. Threads may share one, and then they share its locks."""
 
     def get(self, ref: Ref) -> bytes | None:
@@ -96,29 +116,16 @@ class Session(BaseSession):
         """Copy a subtree over another, atomically."""
         self._merge(dst, src).result()
 
-    @contextmanager
-    def atomic(self) -> Iterator[Atomic]:
+    def atomic(self) -> AtomicContext:
         """Apply the block's writes together at its end, unless anything that it read has changed by then."""
-        with gathering(self._key, self._handle) as (block, handle):
-            yield block
-        block.sums = handle.commit().result()
+        return AtomicContext(self)
 
-    @contextmanager
-    def deferred(self, passing_reads: Iterable[str] = ()) -> Iterator[None]:
+    def deferred(self, passing_reads: Iterable[str] = ()) -> DeferredContext:
         """Let the block's sets, kills and unlocks return at once. They are acknowledged when it ends.
 
         Its reads wait for them. `passing_reads` is ignored.
         """
-        handle = self._handle.deferring()
-        try:
-            with using(Scope("deferred", self._key, handle)):
-                yield
-        except KeyboardInterrupt:  # It must not wait for a cluster that is away.
-            raise
-        except BaseException:
-            handle.barrier().result()
-            raise
-        handle.barrier().result()
+        return DeferredContext(self)
 
     def barrier(self) -> None:
         """Wait until every write deferred so far is on two disks."""
@@ -139,13 +146,21 @@ class Session(BaseSession):
 
         `with db.lock(...):` holds it for the block, and raises LockTimeout in place of False.
         """
+        return self._lock(ref, timeout, shared, sys._getframe(1))
+
+    def _lock(
+        self, ref: Names, timeout: float | None, shared: bool, caller: FrameType
+    ) -> Grant | Literal[False]:
+        place = caller.f_code, caller.f_lasti
         names: Names = list(ref) if isinstance(ref, list) else ref
         calls: list[Call[tuple[int, bool]]] = []
         try:
             self._lock_into(calls, ref, timeout, shared)
-            return Grant(*calls[0].result(), partial(self._give_back_into, names, shared))
+            grant = Grant(*calls[0].result(), partial(self._give_back_into, names, shared))
+            vars(grant)["_asked_at"] = place  # Last, or both it and the code below might give the lock back.
+            return grant
         except LockTimeout:
-            if is_subject_of_with(sys._getframe(1)):
+            if is_subject_of_with(*place):
                 raise timed_out(timeout) from None
             return False
         except BaseException:  # Such as Ctrl-C, after which the lock must not be granted unseen.
@@ -170,14 +185,14 @@ class Session(BaseSession):
 
     def close(self) -> None:
         """Free every lock and end the session."""
-        with suppress(Expired):
-            self._close().result()
+        self._finish(self._end(), None)
 
     def __enter__(self) -> Self:
         return self
 
-    def __exit__(self, *exception: object) -> None:
-        self.close()
+    def _finish(self, close: Call[None], error: BaseException | None) -> None:
+        with suppress(Expired):
+            close.result()
 
     def __getitem__(self, parts: Value | Ref) -> Node:
         return Node(self, as_ref(parts))

@@ -3,6 +3,23 @@
 namespace larch::python {
 namespace {
 
+// Runs Python code. The result is null if that raised.
+template <class... Objects>
+Object try_method(PyObject* self, const char* name, const char* format = nullptr, Objects... objects) {
+  return Object(or_sleep_at_exit([&] { return PyObject_CallMethod(self, name, format, objects...); }));
+}
+
+// The exception that is being raised goes on afterwards, in place of any that the action raises.
+template <class Action>
+void during_exception(const Action& action) {
+  PyObject* kind = nullptr;
+  PyObject* error = nullptr;
+  PyObject* trace = nullptr;
+  PyErr_Fetch(&kind, &error, &trace);
+  action();
+  PyErr_Restore(kind, error, trace);
+}
+
 Object unlock_of(PyObject* grant) {
   Object unlock = own(PyObject_GetAttrString(grant, "_unlock"));
   if (unlock.get() != Py_None) return unlock;
@@ -12,6 +29,8 @@ Object unlock_of(PyObject* grant) {
 
 Object enter(PyObject* self, Args /*none*/) {
   unlock_of(self);
+  const Object name = own(PyUnicode_FromString("_asked_at"));
+  if (PyObject_GenericSetAttr(self, name.get(), Py_None) < 0) throw Raised();
   return Object(Py_NewRef(self));
 }
 
@@ -22,29 +41,41 @@ Object leave(PyObject* self, Args /*exception*/) {
     return Object(
         or_sleep_at_exit([&] { return PyObject_CallFunctionObjArgs(unlock.get(), calls.get(), nullptr); }));
   };
-  if (start()) {
-    PyObject* call = PyList_GetItem(calls.get(), 0);
-    return own(or_sleep_at_exit([&] { return PyObject_CallMethod(call, "result", nullptr); }));
-  }
+  if (start()) return own(try_method(PyList_GetItem(calls.get(), 0), "result").release());
   // If it was interrupted before it made the call, that is made now, and not waited for.
-  PyObject* kind = nullptr;
-  PyObject* error = nullptr;
-  PyObject* trace = nullptr;
-  PyErr_Fetch(&kind, &error, &trace);
-  if (PyList_Size(calls.get()) == 0) start();
-  PyErr_Restore(kind, error, trace);
+  if (PyList_Size(calls.get()) == 0) during_exception(start);
   throw Raised();
+}
+
+// A `__del__` in Python would run for every grant, and swallow an interrupt that met it.
+void finalize(PyObject* self) {
+  if (PyErr_Occurred() != nullptr) during_exception([&] { try_method(self, "_on_dropped_by_exception"); });
+}
+
+Object end_surely(PyObject* self, Args exception) {
+  if (const Object ended = try_method(self, "_end"))
+    return own(try_method(self, "_finish", "(OO)", ended.get(), exception[1]).release());
+  during_exception([&] { try_method(self, "_end"); });
+  throw Raised();
+}
+
+void add_base(PyObject* module, const char* name, std::vector<PyType_Slot> slots) {
+  slots.emplace_back();
+  PyType_Spec spec = {name, sizeof(PyObject), 0, Py_TPFLAGS_BASETYPE, slots.data()};
+  const Object type = own(PyType_FromSpec(&spec));
+  if (PyModule_AddType(module, reinterpret_cast<PyTypeObject*>(type.get())) < 0) throw Raised();
 }
 
 }  // namespace
 
-void add_held_type(PyObject* module) {
-  static std::array<PyMethodDef, 3> methods = {function<0, enter>("__enter__"),
-                                               function<3, leave>("__exit__")};
-  std::array<PyType_Slot, 2> slots = {{{Py_tp_methods, methods.data()}, {}}};
-  PyType_Spec spec = {"larch._native.Held", sizeof(PyObject), 0, Py_TPFLAGS_BASETYPE, slots.data()};
-  const Object type = own(PyType_FromSpec(&spec));
-  if (PyModule_AddType(module, reinterpret_cast<PyTypeObject*>(type.get())) < 0) throw Raised();
+void add_held_types(PyObject* module) {
+  static std::array<PyMethodDef, 3> held = {function<0, enter>("__enter__"), function<3, leave>("__exit__")};
+  static std::array<PyMethodDef, 2> ending = {function<3, end_surely>("__exit__")};
+  static std::array<PyMethodDef, 2> async_ending = {function<3, end_surely>("__aexit__")};
+  add_base(module, "larch._native.Held",
+           {{Py_tp_methods, held.data()}, {Py_tp_finalize, reinterpret_cast<void*>(finalize)}});
+  add_base(module, "larch._native.Ending", {{Py_tp_methods, ending.data()}});
+  add_base(module, "larch._native.AsyncEnding", {{Py_tp_methods, async_ending.data()}});
 }
 
 }  // namespace larch::python

@@ -4,8 +4,8 @@
 
 namespace larch::python {
 
-// The base of a Grant, with its `__enter__` and `__exit__`. In Python, a signal's handler could raise as
-// either begins, and the lock would stay held.
-void add_held_type(PyObject* module);
+// The bases of all that can follow `with`. In Python, a signal's handler could raise as `__exit__` begins, and
+// a lock would stay held or a block open. larch/_native.pyi says what their subclasses provide.
+void add_held_types(PyObject* module);
 
 }  // namespace larch::python

@@ -142,7 +142,7 @@ Object make_module() {
   static PyModuleDef definition = {PyModuleDef_HEAD_INIT, "larch._native", nullptr, -1, functions.data()};
   Object module = own(PyModule_Create(&definition));
   add_call_types(module.get());
-  add_held_type(module.get());
+  add_held_types(module.get());
   Boxed<Client>::add_to(module.get(), "larch._native.Client", {function<1, open_session>("open_session")});
   Boxed<Walk>::add_to(module.get(), "larch._native.Walk", {function<0, next_page>("next_page")});
   Boxed<Session>::add_to(module.get(), "larch._native.Session",

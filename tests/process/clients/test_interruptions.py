@@ -103,9 +103,11 @@ def test_no_block_stays_open_once_its_interrupt_has_been_handled(db, other):
     interrupt_a_block_everywhere(db, lambda place: None, check)
 
 
-@known_issue("The traceback keeps the block's generator, and so the block, open")
 def test_a_write_in_the_handler_of_a_blocks_interrupt_is_stored(db, other):
-    interrupt_a_block_everywhere(db, lambda place: promised(is_stored(db, other, place)), lambda place: None)
+    def check(place):
+        assert is_stored(db, other, place)
+
+    interrupt_a_block_everywhere(db, check, lambda place: None)
 
 
 BEHIND = {

@@ -1,0 +1,228 @@
+"""A signal arrives before each instruction of a `with` in turn, and its handler raises where Python runs it."""
+
+import _thread
+import asyncio
+import gc
+import itertools
+import signal
+import sys
+from contextlib import ExitStack
+from functools import partial
+
+import pytest
+
+# A coroutine may be interrupted between its call and its `await`.
+pytestmark = pytest.mark.filterwarnings("ignore:coroutine .* was never awaited")
+
+
+class Interrupt(BaseException):
+    pass
+
+
+class Trip:
+    """`-Trip()` leaves the signal pending. After a call, Python would run the handler at once."""
+
+    __neg__ = staticmethod(partial(_thread.interrupt_main, signal.SIGUSR1))
+
+
+@pytest.fixture(autouse=True)
+def raising_handler():
+    def handler(number, frame):
+        raise Interrupt
+
+    before = signal.signal(signal.SIGUSR1, handler)
+    gc.disable()  # A finalizer of other garbage would swallow the interrupt.
+    yield
+    gc.enable()
+    signal.signal(signal.SIGUSR1, before)
+
+
+def signal_before(place):
+    steps, trip = itertools.count(), Trip()
+
+    def trace(frame, event, argument):
+        frame.f_trace_opcodes = True
+        if event == "opcode" and next(steps) == place:
+            sys.settrace(None)
+            return -trip
+        return trace
+
+    sys.settrace(trace)
+
+
+def stop_signalling():
+    sys.settrace(None)
+
+
+def interrupt_everywhere(work, in_handler):
+    for place in itertools.count():
+        try:
+            signal_before(place)
+            work(place)
+            stop_signalling()
+            break
+        except Interrupt:
+            in_handler(place)
+    assert place > 10
+
+
+class Traced:
+    """Runs a coroutine in its caller's task. Only its own steps are interrupted, and not the loop's."""
+
+    def __init__(self, coroutine, place):
+        self.coroutine, self.place = coroutine, place
+
+    def __await__(self):
+        signal_before(self.place)
+        while True:
+            try:
+                waited_for = self.coroutine.send(None)
+                trace = sys.gettrace()
+                stop_signalling()
+            except StopIteration:
+                return stop_signalling()
+            except Interrupt as interrupt:
+                if self.coroutine.cr_frame is None:
+                    raise
+                trace, waited_for = None, self.coroutine.throw(interrupt)
+            yield waited_for
+            sys.settrace(trace)
+
+
+async def interrupt_everywhere_in_asyncio(work, in_handler):
+    for place in itertools.count():
+        try:
+            await Traced(work(place), place)
+            break
+        except Interrupt:
+            await in_handler(place)
+    assert place > 10
+
+
+@pytest.mark.parametrize("kind", ["atomic", "deferred"])
+def test_a_scope_has_ended_when_its_interrupt_is_handled(db, other, kind):
+    def work(place):
+        with getattr(db, kind)():
+            pass
+
+    def check(place):
+        assert db._here() is db._handle, place
+        db.set(("LATER",), place)
+        assert int(other.get(("LATER",))) == place
+
+    interrupt_everywhere(work, check)
+
+
+@pytest.mark.parametrize("kind", ["atomic", "deferred"])
+def test_an_asyncio_scope_has_ended_when_its_interrupt_is_handled(in_asyncio, other, kind):
+    async def main(db):
+        async def work(place):
+            async with getattr(db, kind)():
+                pass
+
+        async def check(place):
+            assert db._here() is db._handle, place
+            await asyncio.gather(db.set(("LATER",), place))
+            assert int(other.get(("LATER",))) == place
+
+        await interrupt_everywhere_in_asyncio(work, check)
+
+    in_asyncio(main)
+
+
+@pytest.mark.parametrize("how", ["plain", "starred", "node"])
+def test_a_lock_is_given_back_once(db, other, how):
+    options = {"timeout": 60}
+
+    def plain(place):
+        with db.lock(("PAT", place)):
+            pass
+
+    def starred(place):
+        with db.lock(("PAT", place), **options):
+            pass
+
+    def node(place):
+        with db["PAT", place].lock(**options):
+            pass
+
+    def check(place):
+        db.set(("LATER",), 1)
+        assert other.lock(("PAT", place), timeout=0), place
+
+    work = {"plain": plain, "starred": starred, "node": node}[how]
+    interrupt_everywhere(work, check)
+
+    # A second unlock would free the program's own hold of the name.
+    def check_still_held(place):
+        db.set(("LATER",), 1)
+        assert not other.lock(("PAT", "held"), timeout=0), place
+
+    db.lock(("PAT", "held"))
+    interrupt_everywhere(lambda place: work("held"), check_still_held)
+
+
+def test_a_grant_that_an_exception_drops_stays_held_unless_it_was_for_a_with(db, other):
+    with pytest.raises(ZeroDivisionError):
+        (db.lock(("PAT", 1)), 1 / 0)
+    with pytest.raises(TypeError), open(db.lock(("PAT", 2))):
+        pass
+    db.lock(("PAT", 3))
+    with pytest.raises(KeyError), db.lock(("PAT", 3)):
+        raise KeyError
+    db.set(("LATER",), 1)
+    assert not any(other.lock(("PAT", name), timeout=0) for name in (1, 2, 3))
+
+
+def test_an_asyncio_lock_is_given_back(in_asyncio, other):
+    async def main(db):
+        async def work(place):
+            async with db.lock(("PAT", place)):
+                pass
+
+        async def check(place):
+            await db.set(("LATER",), 1)
+            assert other.lock(("PAT", place), timeout=0), place
+
+        await interrupt_everywhere_in_asyncio(work, check)
+
+    in_asyncio(main)
+
+
+def test_a_session_that_was_entered_is_closed(larch, shared, other):
+    sessions = []
+
+    def connect():
+        sessions.append([larch.connect(shared.agents[0].socket), False])
+        sessions[-1][0].lock(("PAT", len(sessions)))
+
+    def work(place):
+        with sessions[-1][0]:
+            sessions[-1][1] = True
+
+    def check(place):
+        if sessions[-1][1]:
+            assert other.lock(("PAT", len(sessions)), timeout=30), place
+        connect()
+
+    connect()
+    interrupt_everywhere(work, check)
+
+
+def test_a_block_ends_with_a_stack_that_was_dropped(db, other):
+    ExitStack().enter_context(db.atomic())
+    db.set(("LATER",), 1)
+    assert other.get(("LATER",)) == b"1"
+
+
+def test_a_block_serves_one_with_or_each_call_of_a_function(larch, db):
+    @db.atomic()
+    def count():
+        db.increment(("N",))
+
+    count()
+    count()
+    scope = db.deferred()
+    with scope, pytest.raises(larch.Invalid, match="its own call"), scope:
+        pass
+    assert db.get(("N",)) == b"2"
