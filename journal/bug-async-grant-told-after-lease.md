@@ -5,6 +5,6 @@
 **Cause.** A session reported its state once in a turn, and then handed over replies of any age. [The earlier fix](bug-async-covered-lock-after-expiry.md) reached only covered locks.
 
 **Fix.** [A slow callback ends the turn](bug-short-callbacks-expire-sessions.md), and the next begins with the report. A turn's 50 ms are less than the margin by which a session doubts early.
-The result is still `ok`, since the lock was granted. `Client::submit` queues results and reports in the order in which they arose, so a callback that is late there must ask `state()`.
+The result is still `ok`, since the lock was granted. The blocking client [had the same fault](bug-submit-grant-told-after-lease.md).
 
 **Test.** `Callbacks.DoubtIsReportedBeforeAGrantThatWaitedBehindASlowCallback`.

@@ -17,7 +17,20 @@ Deferred scopes needed nothing: a call that one misses is only awaited.
 **Cost.** `gather(save(), save())` in a block now raises, where it worked. A worker that began in a block that failed can't hand its own coroutines to `gather`, unless it has a context of its own.
 The refusal reads a future's private `_callbacks`, and has run only on Python 3.11.
 
-**Still open.** `await create_task(save())` writes outside the block with no error, and so does such a task until it is gathered. It is, line for line, the program of
-[the first bug](bug-atomic-takes-other-tasks-write.md), whose write must be stored though the block fails, as 0.6.0's manual says. No rule serves both readings.
-Refusing every task that begins in a block would end the silence, by dropping `may_be_part_of`, but would break that program.
-`test_a_task_that_a_block_gathers_later...` is the expected failure.
+**`create_task`.** `await create_task(save())` still wrote outside the block with no error, and its reads were no conditions. Nothing tells such a task from a background one, so now the block and the task never both go ahead.
+
+| When the task makes a call | The call | The block |
+|---|---|---|
+| After a call or `expect` of the block, or after an exception has left it | Raises `Invalid`, and changes nothing | Stores nothing |
+| Before any | Applies outside | Stores nothing, and raises with word of those calls |
+| After the block has gone on to commit, and so did not wait for it | Applies outside | Is not affected |
+
+A walk that another task begins after the block's end raises too, where it read outside. The tests are `test_a_task_that_began_in_a_block_is_refused_beside_its_calls`,
+`test_a_block_whose_task_wrote_first_fails_and_says_so` and `test_only_the_blocks_own_task_can_begin_its_walk_after_its_end`.
+The cost is that a background task which a block starts needs a context of its own, if it uses the block's session.
+
+**Still open.** In the second row the error comes after the write. That is, line for line, the program of [the first bug](bug-atomic-takes-other-tasks-write.md): its task's write must be stored, as 0.6.0's manual says,
+and its block must then raise `ConditionFailed`. No rule serves both readings. But such a block fails on every run, so the mistake can't go unseen.
+Refusing that row too would let `begun`, `bypassed` and `may_be_part_of` go, but would break that program. `test_a_task_that_a_block_gathers_later...` is the expected failure.
+
+**Weighed.** Holding the task's call until the block ends would deadlock a block that awaits the task, and one that waits through an event or a queue can't be seen to.

@@ -1,12 +1,18 @@
-# An interrupt at the edge of a block left it open (half fixed)
+# An interrupt at the edge of a block left it open
 
 **Found by** the tester of the second fixes to the clients. 0.6.0 has it too.
 
 **How it showed.** After about one interrupt in a thousand, later sets returned and were never stored.
 
-**Cause.** A signal's handler can raise between the steps of a generator that serves as a `with`.
+**Cause.** A signal's handler can raise as any Python function begins, and so as `__exit__` does. The generator behind the `with` then stayed suspended while the traceback lived.
+`deferred()`, `async with db.lock()` and a session's own `with` had the same edge.
 
-**Fix.** The scope is opened inside its `try`, so no block stays open for good. `test_no_block_stays_open_once_its_interrupt_has_been_handled` shows that, and it costs nothing.
+**Fix.** They are all classes with a native `__exit__` or `__aexit__`, in `native/held.cpp`. It runs the step that ends the thing, and runs it again if that is interrupted. Only then does it wait for anything.
+`__enter__` can stay in Python, since no handler runs between its last call and the body. A scope also ends when its opener is dropped, as the generator's did.
+An asyncio lock wait is now withdrawn for whatever a handler raises, and not only for Ctrl-C.
 
-**Open.** An interrupt in `contextlib`'s own frames leaves the generator suspended while the traceback lives, so writes in the `except` are lost. `test_a_write_in_the_handler_of_a_blocks_interrupt_is_stored` is the expected failure.
-A native `__enter__` and `__exit__`, as a grant has, should end it. That has not been tried, and nor has `deferred()` been tested for it.
+**Test.** `test_a_write_in_the_handler_of_a_blocks_interrupt_is_stored`, and `tests/process/clients/test_edges_of_with.py`, which leaves a real signal pending before each instruction in turn.
+
+**What didn't work.** Opening the scope inside the generator's `try` closed it only once the traceback had gone.
+
+**Cost and limits.** None is known in speed. A second interrupt in the microseconds of the second try still leaves the thing open. `ExitStack` has edges of its own, which no context manager can mend.

@@ -12,4 +12,8 @@
 
 **Cost.** None. A second interrupt in the microseconds of that second try still leaves the lock held.
 
-**Open.** The tester of this fix showed that Python 3.11 looks for signals after a call with `*` or `**`, before `__enter__`. So `with db.lock(**options)` left the lock held in 38 of 1,500 interrupts. No fix has been tried, and no test can yet place a signal there surely.
+**A call with a star.** The tester of this fix showed that Python 3.11 looks for signals after a call with `*` or `**`, before `__enter__`. So `with db.lock(**options)` left the lock held in 38 of 1,500 interrupts.
+The exception drops the grant there and then. So a grant notes where it was asked for, until it is entered. If an exception drops it, and `with` follows that place, its native finalizer gives the lock back.
+Each lock call pays for that note. `test_a_lock_is_given_back_once` in `test_edges_of_with.py` shows it.
+
+**A wrong first try.** The note was an argument of `Grant(...)`. An interrupt just after that call then gave the lock back twice, and freed the program's outer hold of the name. The same test caught it.

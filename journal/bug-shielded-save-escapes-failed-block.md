@@ -1,13 +1,15 @@
-# A shielded coroutine writes outside its block after a timeout has failed it (open)
+# A shielded coroutine wrote outside its block after a timeout had failed it
 
 **Found by** the tester of the fixes to the clients.
 
-**How it shows.** `await wait_for(shield(save()), t)` in a block times out before `save`'s first call. That call is then stored, with no error.
+**How it showed.** `await wait_for(shield(save()), t)` in a block times out before `save`'s first call. That call is then stored, with no error.
 
 **Cause.** A cancelled `shield` takes its callback off the task, which then looks like a background one.
 
-**Why it is open.** It is [the open case of `create_task`](bug-atomic-guesses-its-tasks.md) again. The callback is gone before the block's task runs again, so the block's end can't see it,
-and the outer future keeps no link to the task. A task factory would see the task being made, but would take over the program's loop.
-Refusing every task of a block that timed out would refuse a background task's write, which must be stored. These were reasoned from asyncio's code, and none was built.
+**Fix.** Once an exception has left a block, [every task that began in it is refused](bug-atomic-guesses-its-tasks.md), whoever waits for it.
 
-**Test.** `test_a_shielded_coroutine_changes_nothing_after_a_timeout_has_failed_its_block` is the expected failure.
+**What didn't work.** The callback is gone before the block's task runs again, so the block's end can't see it. A task factory would see the task being made, but would take over the program's loop.
+
+**Test.** `test_a_shielded_coroutine_changes_nothing_after_a_timeout_has_failed_its_block`.
+
+**Cost.** A background task that began in such a block gets `Invalid` from that session for good, unless it has a context of its own.

@@ -11,6 +11,8 @@ static_assert(LARCH_INVALID == static_cast<int>(Status::invalid) &&
 
 const Result& result_of(larch_call* call) {
   larch_poll(call, LARCH_FOREVER);
+  if (call->unread && !call->origin.inherited()) call->unread->hear_warning();
+  call->unread.reset();
   return call->result;
 }
 
@@ -22,9 +24,10 @@ bool larch_poll(larch_call* call, int64_t timeout_ms) {
   if (!call->ticket) return true;
   auto result = call->origin.inherited()
                     ? Result::failure(Status::outcome_unknown, "the answer goes to the parent process")
-                    : call->ticket->take(larch::capi::timeout_of(timeout_ms));
+                    : call->ticket->fetch(larch::capi::timeout_of(timeout_ms));
   if (!result) return false;
   call->result = std::move(*result);
+  if (call->result.flag && call->ticket->call() != 0) call->unread.emplace(std::move(*call->ticket));
   call->ticket.reset();
   return true;
 }

@@ -46,6 +46,7 @@ struct larch_walk {
 struct larch_call {
   larch::Result result;
   std::optional<larch::Ticket> ticket;  // None once `result` is set.
+  std::optional<larch::Ticket> unread;  // That of a grant with a warning, until the program reads `result`.
   larch::capi::Origin origin;
   uint64_t name = 0;  // As its ticket gave it.
   larch::capi::Parts parts;

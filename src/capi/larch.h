@@ -200,7 +200,7 @@ void larch_walk_free(larch_walk* walk);
 
 /* Whether the answer is at hand, as it is at once for a cached read. This takes no lock and sends nothing. */
 bool larch_ready(const larch_call* call);
-/* Whether the call has ended, after waiting at most this long for it. */
+/* Whether the call has ended, after waiting at most this long for it. A grant's warning is still unread. */
 bool larch_poll(larch_call* call, int64_t timeout_ms);
 /* Once for a call. The function runs when it ends, even if freed by then: at once, or on the client's thread.
  * It must not block, since that thread renews the leases. */

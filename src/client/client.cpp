@@ -62,7 +62,8 @@ class SessionLink {
       : connection_(std::move(connection)) {
     if (options.on_state) {
       options.on_state = [&driver = driver(), report = std::move(options.on_state)](SessionState state) {
-        driver.defer([report, state] { report(state); });
+        // A grant that waited behind a slow callback must not be told before the doubt of its lease.
+        driver.defer([report, state] { report(state); }, /*urgent=*/state != SessionState::closed);
       };
     }
     const Driver::Guard guard = driver().guard();

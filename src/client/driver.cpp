@@ -2,6 +2,8 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include <algorithm>
+
 #include "client/exit_gate.h"
 #include "client/undisturbed.h"
 
@@ -108,8 +110,8 @@ void Driver::answer(Waiter& waiter) {
   }
 }
 
-void Driver::defer(std::function<void()> task) {
-  tasks_.push_back(std::move(task));
+void Driver::defer(std::function<void()> task, bool urgent) {
+  tasks_.push_back({std::move(task), urgent});
   if (tasks_.size() > 1) return;
   loop_.wake();
   hurry();
@@ -163,12 +165,15 @@ Instant Driver::poll(Instant now) {
     if (!tasks_.empty() || now >= caller_deadline_) loop_.stop();
     return std::min(next, caller_deadline_);
   }
-  for (auto& task : tasks_) due_.push_back(std::move(task));
+  for (Task& task : tasks_) {
+    const auto place = task.urgent ? std::ranges::partition_point(due_, &Task::urgent) : due_.end();
+    due_.insert(place, std::move(task));
+  }
   tasks_.clear();
   if (!due_.empty() && now >= callbacks_held_until()) {
     held.unlock();
     const Instant turn_ends = BootClock::now() + kLongestTurn;
-    while (!due_.empty() && run_unless_exiting(due_.front())) {
+    while (!due_.empty() && run_unless_exiting(due_.front().run)) {
       due_.pop_front();
       if (BootClock::now() >= turn_ends) break;
     }

@@ -50,8 +50,8 @@ class Driver final : private wire::Endpoint {
   void wait_cancellably(Guard& guard, Waiter& waiter, Instant deadline);
   void answer(Waiter& waiter);
 
-  // Has the client's thread run the task, without the guard.
-  void defer(std::function<void()> task);
+  // Has the client's thread run the task, without the guard. An urgent one passes all that are not.
+  void defer(std::function<void()> task, bool urgent = false);
   // Wraps a callback so that it is deferred, and keeps the loop running until then.
   Callback deferred(Callback done);
   // Sees that calls which nobody waits for leave now.
@@ -59,6 +59,10 @@ class Driver final : private wire::Endpoint {
 
  private:
   enum class Runner { nobody, caller, own_thread };
+  struct Task {
+    std::function<void()> run;
+    bool urgent = false;
+  };
 
   void on_open(Instant now, wire::ConnectionId connection, wire::Role peer) override;
   void on_message(Instant now, wire::ConnectionId connection, wire::Message&& message) override;
@@ -74,8 +78,8 @@ class Driver final : private wire::Endpoint {
   bool done(Instant now) { return stop_by_ != kNever && (now >= stop_by_ || !core().has_sessions()); }
 
   net::Loop loop_{{.spin = Spinner::kLong}};
-  std::deque<std::function<void()>> due_;  // Tasks that the client's thread has taken, and only it touches.
-  std::mutex mutex_;                       // Guards the core and all below.
+  std::deque<Task> due_;  // Those that the client's thread has taken, and only it touches.
+  std::mutex mutex_;      // Guards the core and all below.
   ProcessHost host_;
   std::condition_variable roused_;
   std::thread::id own_thread_;
@@ -85,7 +89,7 @@ class Driver final : private wire::Endpoint {
   size_t submitted_ = 0;
   bool caller_answered_ = false;  // Since the client's thread last looked.
   bool hurried_ = false;
-  std::vector<std::function<void()>> tasks_;
+  std::vector<Task> tasks_;
   Instant stop_by_ = kNever;
 };
 

@@ -40,6 +40,17 @@ void Ticket::set_receipt(client::Receipt receipt) { state_->receipt = std::move(
 uint64_t Ticket::call() const { return state_->receipt.is_own ? state_->receipt.serial : 0; }
 
 std::optional<Result> Ticket::take(std::optional<Duration> patience) {
+  std::optional<Result> result = fetch(patience);
+  if (result && result->flag) hear_warning();
+  return result;
+}
+
+void Ticket::hear_warning() {
+  const Driver::Guard guard = driver_.guard();
+  session_.hear_warning(call());
+}
+
+std::optional<Result> Ticket::fetch(std::optional<Duration> patience) {
   Driver::Guard guard = driver_.guard();
   if (!state_->result && patience == Duration::zero()) {
     driver_.hurry();
@@ -50,7 +61,6 @@ std::optional<Result> Ticket::take(std::optional<Duration> patience) {
   }
   if (state_->result && !state_->result->ok())
     session_.hear(state_->receipt, state_->result->status, patience != Duration::zero());
-  if (state_->result && state_->result->flag) session_.hear_warning(call());
   return std::move(state_->result);
 }
 

@@ -30,7 +30,7 @@ class _Placed:
 
     def __call__(self, owner: Any, /, *args: Any, **options: Any) -> Any:
         around = blocks_of(owner._key) if open_scopes.get() else None
-        if not around:
+        if not around or all(block.completed for block in around):
             return self._method(owner, *args, **options)
         block = block_of(owner._key)
         if inspect.isasyncgenfunction(self._method):
@@ -41,8 +41,8 @@ class _Placed:
 
 
 async def _walk(steps: AsyncIterator[Any], block: Block | None, around: list[Block]) -> AsyncIterator[Any]:
-    """The first step settles where a walk reads. One that begins after its block has ended is outside."""
-    if block is not None and block.handle is None:
+    """The first step settles where a walk reads. Only the block's own task can begin one after its end."""
+    if block is not None and block.handle is None and block.is_own():
         block = None
     if block is not None:
         block.unstarted += 1

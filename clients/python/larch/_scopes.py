@@ -14,6 +14,9 @@ if TYPE_CHECKING:
 
 Kind = Literal["atomic", "deferred"]
 
+_REMEDY = "await the coroutine directly, or start it outside the block or with `context=Context()`"
+BYPASSED = f"another task that began in the atomic block has made calls outside it, which stand: {_REMEDY}"
+
 
 class SessionKey:
     """Stands for a session, which a task that outlives a scope must not keep open."""
@@ -44,12 +47,17 @@ class Scope:
 
 
 class Block(Scope):
-    """An atomic block. It has the calls that its own task makes, or with no task its own thread."""
+    """An atomic block. It has the calls that its own task makes, or with no task its own thread.
+
+    Nothing tells whether a task that began in it was meant to be part of it. So the two never both go ahead.
+    """
 
     def __init__(self, session: SessionKey, handle: _native.Session) -> None:
         super().__init__("atomic", session, handle)
         self.refusal: Exception | None = None  # Of a call that never reached the library.
         self.completed = False  # It came to its end, and went on to commit.
+        self.begun = False  # It has a call or a condition.
+        self.bypassed = False  # Before that, a task that began in it made a call outside it.
         self.unstarted = 0  # Its calls that nothing has awaited yet.
         self.runners: list[Task | None] = []  # The tasks that are running one of its calls.
         self._task = current_task()
@@ -64,16 +72,22 @@ class Block(Scope):
             self._refuse("an atomic block can't have the calls of a thread that it starts: "
                          "put the whole block in that thread, or give the thread its own session")
         if self._task is None or task is self._task:
+            if self.bypassed and self.handle is not None:
+                self._refuse(BYPASSED)
+            self.begun = True
             return self.handle is not None
-        if task is not None and may_be_part_of(task, self._task):
+        if self.begun or self.handle is None or (task is not None and may_be_part_of(task, self._task)):
             self._refuse("an atomic block can't have the calls of a coroutine that runs as another task: "
-                         "await the coroutine directly, or start it outside the block")
+                         + _REMEDY)
+        self.bypassed = True
         return False
+
+    def is_own(self) -> bool:
+        return self._thread == threading.get_ident() and self._task in (None, current_task())
 
     def note_unlock(self) -> None:
         """The end of a lock's `with` can't be refused, so writes that would apply after it must be."""
-        is_own = self._thread == threading.get_ident() and self._task in (None, current_task())
-        if is_own and self.handle is not None and self.refusal is None:
+        if self.is_own() and self.handle is not None and self.refusal is None:
             self.refusal = Invalid("a lock's `with` ended inside the block: put the block inside that `with`")
 
     def _refuse(self, reason: str) -> NoReturn:

@@ -5,7 +5,7 @@ Cancelling a task withdraws its lock wait. Any other request that was sent still
 
 import asyncio
 from collections.abc import AsyncIterator, Iterable
-from contextlib import AsyncContextDecorator, suppress
+from contextlib import AbstractAsyncContextManager, AsyncContextDecorator, suppress
 from functools import partial
 from itertools import chain
 from typing import Any, Literal, Self
@@ -31,16 +31,19 @@ async def connect(socket: Socket = None, *, timeout: float | None = DEFAULT_TIME
     return session
 
 
-class AtomicContext(BlockOpener, _native.AsyncEnding, AsyncContextDecorator):
+class AtomicContext(BlockOpener, _native.AsyncEnding, AsyncContextDecorator, AbstractAsyncContextManager[Atomic]):
     async def __aenter__(self) -> Atomic:
         return self._begin()
 
     async def _finish(self, handle: _native.Session, error: BaseException | None) -> None:
         if error is None:
-            self._atomic.sums = await answer(self._commit(handle))
+            with self._committing(handle) as commit:
+                self._atomic.sums = await answer(commit)
+        else:
+            self._explain(error)
 
 
-class DeferredContext(DeferredOpener, _native.AsyncEnding, AsyncContextDecorator):
+class DeferredContext(DeferredOpener, _native.AsyncEnding, AsyncContextDecorator, AbstractAsyncContextManager[None]):
     async def __aenter__(self) -> None:
         self._begin()
 

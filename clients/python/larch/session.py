@@ -2,7 +2,7 @@
 
 import sys
 from collections.abc import Iterable, Iterator
-from contextlib import ContextDecorator, suppress
+from contextlib import AbstractContextManager, ContextDecorator, suppress
 from functools import partial
 from types import FrameType
 from typing import Any, Literal, Self, overload
@@ -29,16 +29,19 @@ def connect(socket: Socket = None, *, timeout: float | None = DEFAULT_TIMEOUT) -
     return session
 
 
-class AtomicContext(BlockOpener, _native.Ending, ContextDecorator):
+class AtomicContext(BlockOpener, _native.Ending, ContextDecorator, AbstractContextManager[Atomic]):
     def __enter__(self) -> Atomic:
         return self._begin()
 
     def _finish(self, handle: _native.Session, error: BaseException | None) -> None:
         if error is None:
-            self._atomic.sums = self._commit(handle).result()
+            with self._committing(handle) as commit:
+                self._atomic.sums = commit.result()
+        else:
+            self._explain(error)
 
 
-class DeferredContext(DeferredOpener, _native.Ending, ContextDecorator):
+class DeferredContext(DeferredOpener, _native.Ending, ContextDecorator, AbstractContextManager[None]):
     def __enter__(self) -> None:
         self._begin()
 

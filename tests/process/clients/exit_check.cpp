@@ -73,6 +73,18 @@ struct Sleeper {
   std::atomic<bool> answered = false;
 };
 
+// Has another thread wait for a callback, as a pool that drains at exit would.
+struct Pool {
+  ~Pool() {
+    std::thread([this] {
+      session.submit(any_call(), [this](const Result& /*result*/) { answered.set_value(); });
+      answered.get_future().wait();
+    }).join();
+  }
+  Session session = Client().open();
+  std::promise<void> answered;
+};
+
 // NOLINTBEGIN(concurrency-mt-unsafe): exit() is what is tested.
 // The second time, this thread's thread_locals, and the statics that the client made, are gone.
 void write_much_at_exit() {
@@ -96,6 +108,10 @@ void run(std::string_view way) {
   if (way == "handler") return write_much_at_exit();
   if (way == "sleep") {
     static Sleeper sleeper;
+    return;
+  }
+  if (way == "pool") {
+    static Pool pool;
     return;
   }
   exit_joins = way == "join";

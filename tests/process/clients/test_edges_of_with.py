@@ -1,4 +1,4 @@
-"""A signal arrives before each instruction of a `with` in turn, and its handler raises where Python runs it."""
+"""A signal arrives before each instruction of a `with` in turn, and its handler raises."""
 
 import _thread
 import asyncio
@@ -6,7 +6,8 @@ import gc
 import itertools
 import signal
 import sys
-from contextlib import ExitStack
+from contextlib import ExitStack, nullcontext
+from contextvars import copy_context
 from functools import partial
 
 import pytest
@@ -55,15 +56,18 @@ def stop_signalling():
 
 
 def interrupt_everywhere(work, in_handler):
-    for place in itertools.count():
+    def is_interrupted(place):
         try:
             signal_before(place)
             work(place)
             stop_signalling()
-            break
+            return False
         except Interrupt:
             in_handler(place)
-    assert place > 10
+            return True
+
+    # Each has its own context, since an ended scope that stayed would add steps for ever.
+    assert next(place for place in itertools.count() if not copy_context().run(is_interrupted, place)) > 10
 
 
 class Traced:
@@ -90,12 +94,17 @@ class Traced:
 
 
 async def interrupt_everywhere_in_asyncio(work, in_handler):
-    for place in itertools.count():
+    async def is_interrupted(place):
         try:
             await Traced(work(place), place)
-            break
+            return False
         except Interrupt:
             await in_handler(place)
+            return True
+
+    place = 0
+    while await asyncio.create_task(is_interrupted(place)):
+        place += 1
     assert place > 10
 
 
@@ -174,7 +183,8 @@ def test_a_grant_that_an_exception_drops_stays_held_unless_it_was_for_a_with(db,
     assert not any(other.lock(("PAT", name), timeout=0) for name in (1, 2, 3))
 
 
-def test_an_asyncio_lock_is_given_back(in_asyncio, other):
+@pytest.mark.parametrize("began_in_block", [False, True])
+def test_an_asyncio_lock_is_given_back(in_asyncio, other, began_in_block):
     async def main(db):
         async def work(place):
             async with db.lock(("PAT", place)):
@@ -184,7 +194,9 @@ def test_an_asyncio_lock_is_given_back(in_asyncio, other):
             await db.set(("LATER",), 1)
             assert other.lock(("PAT", place), timeout=0), place
 
-        await interrupt_everywhere_in_asyncio(work, check)
+        async with db.atomic() if began_in_block else nullcontext():
+            task = asyncio.create_task(interrupt_everywhere_in_asyncio(work, check))
+        await task
 
     in_asyncio(main)
 

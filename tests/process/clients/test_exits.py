@@ -47,6 +47,10 @@ def test_a_statics_destructor_may_sleep_until_its_callback_has_run(shared):
     exits_cleanly(shared, PROGRAM, "sleep")
 
 
+def test_a_statics_destructor_may_join_a_thread_that_waits_for_a_callback(shared):
+    exits_cleanly(shared, PROGRAM, "pool")
+
+
 def test_a_forked_child_is_refused_its_parents_client_and_leaves_it_unharmed(shared):
     exits_cleanly(shared, PROGRAM.with_name("fork_check"))
     assert [shared.client("data", name) for name in ("^Child", "^Wrong")] == ["1", "0"]

@@ -182,6 +182,18 @@ def test_a_warning_counts_as_heard_only_once_a_task_has_its_grant(larch, shared,
     asyncio.run(main())
 
 
+def test_a_warning_is_not_heard_by_a_poll(larch, shared, other):
+    with lock_holder(shared, "^PAT"):
+        pass
+    for is_read in (False, True):
+        with larch.connect(shared.agents[0].socket) as db:
+            call = db._handle.lock((("PAT", is_read),), False, -1)
+            assert call.ended(60_000)  # This is larch_poll.
+            if is_read:
+                assert call.result()[1]
+        assert other.lock(("PAT", is_read), timeout=30).after_expiry != is_read
+
+
 def run_c_program(name, cluster, folder, *argv):
     build = Path(LARCH).parent
     subprocess.run(["cc", f"-I{ROOT}/src/capi", Path(__file__).with_name(name),

@@ -1,8 +1,10 @@
 """Whose calls Python's atomic blocks and deferred scopes have."""
 
 import asyncio
+import contextvars
 import inspect
 import sys
+import traceback
 from contextlib import suppress
 
 import pytest
@@ -58,11 +60,51 @@ def test_a_background_tasks_call_is_outside_whoever_runs_it(larch, in_asyncio, o
         with pytest.raises(larch.ConditionFailed):
             async with db.atomic() as block:
                 await db.set(("A",), 1)
-                await asyncio.create_task(audit())
+                await asyncio.create_task(audit(), context=contextvars.Context())
                 block.expect_exists(("NOTHING",))
 
     in_asyncio(work)
     assert other["AUDIT"].to_dict() == {1: b"1", 2: b"2"} and not other["A"]
+
+
+@pytest.mark.parametrize("first", ["write", "read", "expect"])
+@pytest.mark.parametrize("second", ["write", "read"])
+def test_a_task_that_began_in_a_block_is_refused_beside_its_calls(larch, in_asyncio, other, first, second):
+    async def work(db):
+        async def call(kind, name):
+            await (db.set(("A", name), 1) if kind == "write" else db.get(("A", name)))
+
+        with pytest.raises(larch.Invalid, match="another task"):
+            async with db.atomic() as block:
+                task = asyncio.create_task(call(second, 2))
+                block.expect(("A",), None) if first == "expect" else await call(first, 1)
+                with pytest.raises(larch.Invalid, match="another task"):
+                    await task
+
+    in_asyncio(work)
+    assert not other["A"]
+
+
+@pytest.mark.parametrize("then", ["nothing", "write", "condition", "exception"])
+def test_a_block_whose_task_wrote_first_fails_and_says_so(larch, in_asyncio, other, then):
+    async def work(db):
+        async def audit():
+            await db.set(("AUDIT",), 1)
+
+        kind = {"condition": larch.ConditionFailed, "exception": KeyError}.get(then, larch.Invalid)
+        with pytest.raises(kind) as raised:
+            async with db.atomic() as block:
+                await asyncio.create_task(audit())
+                if then == "write":
+                    with suppress(larch.Invalid):
+                        await db.set(("A",), 1)
+                if then == "exception":
+                    raise KeyError
+                block.expect_exists(("NOTHING",), then == "condition")
+        assert "calls outside it" in "".join(traceback.format_exception_only(raised.value))
+
+    in_asyncio(work)
+    assert other["AUDIT"] and not other["A"]
 
 
 # From Python 3.12, `wait_for` runs a coroutine in its caller's task.
@@ -121,7 +163,7 @@ def test_a_gathered_coroutine_changes_nothing_after_its_block_has_failed(larch, 
     assert not other["A"] and other["B"]
 
 
-@known_issue("Until it is gathered, such a task looks like a background one, whose write must be stored")
+@known_issue("In a block with no call yet, the task looks like a background one, whose write must be stored")
 def test_a_task_that_a_block_gathers_later_changes_nothing_if_the_block_fails(larch, in_asyncio, other):
     async def work(db):
         async def save():
@@ -138,7 +180,6 @@ def test_a_task_that_a_block_gathers_later_changes_nothing_if_the_block_fails(la
     promised(not other["A"])
 
 
-@known_issue("Once `shield` is cancelled, its task looks like a background one, whose write must be stored")
 def test_a_shielded_coroutine_changes_nothing_after_a_timeout_has_failed_its_block(larch, in_asyncio, other):
     async def work(db):
         failed, over = asyncio.Event(), asyncio.Event()
@@ -156,7 +197,7 @@ def test_a_shielded_coroutine_changes_nothing_after_a_timeout_has_failed_its_blo
         await over.wait()
 
     in_asyncio(work)
-    promised(not other["A"])
+    assert not other["A"]
 
 
 def test_a_task_that_a_failed_block_refuses_still_gives_back_its_lock(in_asyncio, other):
@@ -171,8 +212,8 @@ def test_a_task_that_a_failed_block_refuses_still_gives_back_its_lock(in_asyncio
         with pytest.raises(KeyError):
             async with db.atomic():
                 task = asyncio.create_task(notify())
+                await locked.wait()
                 raise KeyError
-        await locked.wait()
         gathered.set()
         await asyncio.gather(task)
         assert other.lock(("PAT",), timeout=0)
@@ -197,6 +238,19 @@ def test_a_walk_that_a_block_makes_reads_in_it_whoever_runs_it(larch, in_asyncio
                 assert await RUN_BY[how](anext(db["A"].children(), None)) == db["A", 2]
                 assert await RUN_BY[how](anext(db["A"].walk(), None)) == (("A", 2), b"2")
                 other.set(("A", 1), 1)
+
+    in_asyncio(work)
+
+
+def test_only_the_blocks_own_task_can_begin_its_walk_after_its_end(larch, in_asyncio):
+    async def work(db):
+        async with db.atomic():
+            await db.set(("A", 1), 1)
+            own = db["A"].items()
+            late = asyncio.create_task(anext(db["A"].items()))
+        with pytest.raises(larch.Invalid, match="has ended"):
+            await late
+        assert await anext(own) == (1, b"1")
 
     in_asyncio(work)
 

@@ -162,6 +162,26 @@ TEST_F(BlockingClient, PingsGoOutBetweenCallbacks) {
   EXPECT_TRUE(pinged.get_future().get());
 }
 
+TEST_F(BlockingClient, DoubtIsReportedBeforeAResultThatWaitedBehindASlowCallback) {
+  std::promise<void> holding;
+  std::promise<void> submitted;
+  std::promise<bool> warned;
+  bool doubted = false;
+  Session session = Client(options_).open(
+      {.on_state = [&](SessionState state) { doubted |= state == SessionState::in_doubt; }});
+  // As above, the last two fall due at once.
+  session.submit(Command(Batch{}), [&](const Result& /*result*/) {
+    holding.set_value();
+    submitted.get_future().wait();
+  });
+  holding.get_future().wait();
+  session.submit(Command(Batch{}),
+                 [&](const Result& /*result*/) { std::this_thread::sleep_for(kSessionLease); });
+  session.submit(Command(Batch{}), [&](const Result& /*result*/) { warned.set_value(doubted); });
+  submitted.set_value();
+  EXPECT_TRUE(warned.get_future().get());
+}
+
 TEST_F(BlockingClient, ACallbackThatIsToldOfAFailedLockMayGoOn) {
   Session session = Client(options_).open();
   std::promise<Status> next;
