@@ -19,5 +19,6 @@ It mends one program, and hangs another that 0.6.0's manual allows, while that o
 Until T both make the same calls to the library and the kernel. They differ only in the program's own memory, whose meaning the library can't know. So it lets the callback go in the second too.
 For such a pair one of the two promises must give way, and the released one is kept.
 
-**Left to try.** That does not show that nothing better exists. The tester of the fixes to `AsyncClient` agreed with it, and noted a rule that should pass all four programs of the table.
-From the `thread_local` hook, deliver the pending callbacks for a bounded time, before any destructor runs. Afterwards run only those that the exiting thread submits. Nobody has built it.
+**Tried next.** The tester of the fixes to `AsyncClient` noted another rule. From the `thread_local` hook, deliver the pending callbacks for a second, before any destructor runs. Afterwards run only those that the exiting thread submits.
+Built, it passed all four programs of the table. But it hung `exit_check pool`, whose destructor joins a thread that waits for a callback, and which passes with the hold of 5 s, as 0.6.0's manual promises.
+It would also run callbacks just after `main`'s locals have gone, where the manual says that none starts. So it was not kept. `test_a_statics_destructor_may_join_a_thread_that_waits_for_a_callback` guards that program.

@@ -31,7 +31,9 @@ async def connect(socket: Socket = None, *, timeout: float | None = DEFAULT_TIME
     return session
 
 
-class AtomicContext(BlockOpener, _native.AsyncEnding, AsyncContextDecorator, AbstractAsyncContextManager[Atomic]):
+class AtomicContext(
+    BlockOpener, _native.AsyncEnding, AsyncContextDecorator, AbstractAsyncContextManager[Atomic]
+):
     async def __aenter__(self) -> Atomic:
         return self._begin()
 
@@ -43,7 +45,9 @@ class AtomicContext(BlockOpener, _native.AsyncEnding, AsyncContextDecorator, Abs
             self._explain(error)
 
 
-class DeferredContext(DeferredOpener, _native.AsyncEnding, AsyncContextDecorator, AbstractAsyncContextManager[None]):
+class DeferredContext(
+    DeferredOpener, _native.AsyncEnding, AsyncContextDecorator, AbstractAsyncContextManager[None]
+):
     async def __aenter__(self) -> None:
         self._begin()
 
