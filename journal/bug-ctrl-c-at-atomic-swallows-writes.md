@@ -13,6 +13,9 @@ An asyncio lock wait is now withdrawn for whatever a handler raises, and not onl
 
 **Test.** `test_a_write_in_the_handler_of_a_blocks_interrupt_is_stored`, and `tests/process/clients/test_edges_of_with.py`, which leaves a real signal pending before each instruction in turn.
 
+That test also hung, once in twenty runs. An interrupt between noting a call as watched and watching it left the withdrawal of an asyncio lock call waiting for ever.
+Now no handler can run between the two. `test_an_asyncio_wait_that_was_interrupted_can_be_made_again` shows it on every run.
+
 **What didn't work.** Opening the scope inside the generator's `try` closed it only once the traceback had gone.
 
 **Cost and limits.** None is known in speed. A second interrupt in the microseconds of the second try still leaves the thing open. `ExitStack` has edges of its own, which no context manager can mend.

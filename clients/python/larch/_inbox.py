@@ -56,10 +56,11 @@ class _Inbox:
         return not self._watched
 
     def watch(self, call: Call[Any], waiter: asyncio.Future[None]) -> None:
-        if id(call) not in self._watched:
-            self._watched[id(call)] = call, []
-            self._ended.watch(call, id(call))
-        self._watched[id(call)][1].append(waiter)
+        token = id(call)
+        if token not in self._watched:  # No call comes between the two steps, so no signal's handler does.
+            self._watched[token] = call, []
+            self._ended.watch(call, token)
+        self._watched[token][1].append(waiter)
 
     def _wake(self) -> None:
         for token in self._ended.drain():

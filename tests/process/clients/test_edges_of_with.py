@@ -201,6 +201,24 @@ def test_an_asyncio_lock_is_given_back(in_asyncio, other, began_in_block):
     in_asyncio(main)
 
 
+def test_an_asyncio_wait_that_was_interrupted_can_be_made_again(larch, in_asyncio):
+    """As the withdrawal of a lock call does."""
+
+    async def main(db):
+        calls = [db._handle.ping()]
+
+        async def work(place):
+            await larch._inbox.until_told(calls[-1])
+
+        async def check(place):
+            await work(place)
+            calls.append(db._handle.ping())
+
+        await interrupt_everywhere_in_asyncio(work, check)
+
+    in_asyncio(main)
+
+
 def test_a_session_that_was_entered_is_closed(larch, shared, other):
     sessions = []
 
