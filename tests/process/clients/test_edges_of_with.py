@@ -205,14 +205,15 @@ def test_an_asyncio_wait_that_was_interrupted_can_be_made_again(larch, in_asynci
     """As the withdrawal of a lock call does."""
 
     async def main(db):
-        calls = [db._handle.ping()]
+        start = partial(db._apply, (larch._types.SET, ("A",), 1))
+        calls = [start()]
 
         async def work(place):
             await larch._inbox.until_told(calls[-1])
 
         async def check(place):
             await work(place)
-            calls.append(db._handle.ping())
+            calls.append(start())
 
         await interrupt_everywhere_in_asyncio(work, check)
 
