@@ -4,9 +4,9 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 
 from . import _native
-from ._scopes import Block, SessionKey, block_of, using
-from ._types import ABSENT, EQUALS, EXISTS, NO_VALUE, Number, Ref, Value
-from .errors import Invalid
+from ._scopes import BYPASSED, Block, Opener, block_of
+from ._types import ABSENT, EQUALS, EXISTS, NO_VALUE, Call, Number, Ref, Value
+from .errors import Error, Invalid
 
 
 class PendingSum:
@@ -31,6 +31,7 @@ class Atomic:
     def _require(self, test: int, ref: Ref, value: Value) -> None:
         if self._scope.handle is None:
             raise Invalid("the atomic block has ended")
+        self._scope.begun = True
         with failing(self._scope):
             self._scope.handle.atomic(((test, ref, value),), ()).result()
 
@@ -46,20 +47,33 @@ def failing(block: Block | None) -> Iterator[None]:
         raise
 
 
-@contextmanager
-def gathering(key: SessionKey, session: _native.Session) -> Iterator[tuple[Atomic, _native.Session]]:
-    if block_of(key):
-        raise Invalid("atomic blocks don't nest")
-    handle = session.atomic_block()
-    block = Block(key, handle)
-    try:
-        with using(block):
-            yield Atomic(block), handle
+class BlockOpener(Opener[Block]):
+    def _begin(self) -> Atomic:
+        if block_of(self._session._key):
+            raise Invalid("atomic blocks don't nest")
+        block = Block(self._session._key, self._session._handle.atomic_block())
+        atomic = Atomic(block)
+        self._open(block)
+        self._atomic = atomic
+        return atomic
+
+    @contextmanager
+    def _committing(self, handle: _native.Session) -> Iterator[Call[list[Number]]]:
+        block = self._scope
         if block.refusal is not None:
             kind = type(block.refusal) if isinstance(block.refusal, Invalid) else Invalid
             raise kind(f"a call of the atomic block was refused: {block.refusal}") from block.refusal
         if block.unstarted:
             raise Invalid("a call that was made in the atomic block was not awaited in it")
-    except BaseException:
-        block.failed = True
-        raise
+        block.completed = True
+        try:
+            yield handle.commit()
+        except Error as error:
+            self._explain(error)
+            raise
+        if block.bypassed:  # Then it had conditions at most, so it has stored nothing.
+            raise Invalid(BYPASSED)
+
+    def _explain(self, error: BaseException) -> None:
+        if self._scope.bypassed:
+            error.add_note(BYPASSED)

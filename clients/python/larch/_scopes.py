@@ -1,16 +1,21 @@
 """Which handle a thread or task is using, inside `with db.atomic():` or `with db.deferred():`."""
 
 import threading
-from collections.abc import Iterator
-from contextlib import contextmanager
+import weakref
 from contextvars import ContextVar
-from typing import Literal, NoReturn
+from typing import TYPE_CHECKING, Generic, Literal, NoReturn, Self, TypeVar, cast
 
 from . import _native
 from ._tasks import Task, current_task, may_be_part_of
 from .errors import Invalid
 
+if TYPE_CHECKING:
+    from ._base import BaseSession
+
 Kind = Literal["atomic", "deferred"]
+
+_REMEDY = "await the coroutine directly, or start it outside the block or with `context=Context()`"
+BYPASSED = f"another task that began in the atomic block has made calls outside it, which stand: {_REMEDY}"
 
 
 class SessionKey:
@@ -25,18 +30,34 @@ class Scope:
         self.session = session
         self.handle: _native.Session | None = handle  # None once it has ended.
         self._thread = threading.get_ident()
+        self._opener: weakref.ref[object] | None = None
+
+    def open(self, opener: object) -> None:
+        """It also ends if `opener` is dropped, as by an `ExitStack` that is interrupted."""
+        self._opener = weakref.ref(opener, lambda _: self.end())
+        open_scopes.set((self, *open_scopes.get()))
+
+    def end(self) -> None:
+        self.handle = None
+        open_scopes.set(tuple([scope for scope in open_scopes.get() if scope is not self]))
+        self._opener = None
 
     def covers_caller(self) -> bool:
         return self.handle is not None and self._thread == threading.get_ident()
 
 
 class Block(Scope):
-    """An atomic block. It has the calls that its own task makes, or with no task its own thread."""
+    """An atomic block. It has the calls that its own task makes, or with no task its own thread.
+
+    Nothing tells whether a task that began in it was meant to be part of it. So the two never both go ahead.
+    """
 
     def __init__(self, session: SessionKey, handle: _native.Session) -> None:
         super().__init__("atomic", session, handle)
         self.refusal: Exception | None = None  # Of a call that never reached the library.
-        self.failed = False  # It ended without trying to commit.
+        self.completed = False  # It came to its end, and went on to commit.
+        self.begun = False  # It has a call or a condition.
+        self.bypassed = False  # Before that, a task that began in it made a call outside it.
         self.unstarted = 0  # Its calls that nothing has awaited yet.
         self.runners: list[Task | None] = []  # The tasks that are running one of its calls.
         self._task = current_task()
@@ -45,22 +66,28 @@ class Block(Scope):
         task = current_task()
         if task in self.runners:
             return self.handle is not None or self._refuse("the atomic block that made this call has ended")
-        if self.handle is None and not self.failed:
+        if self.handle is None and self.completed:
             return False
         if self._thread != threading.get_ident():
             self._refuse("an atomic block can't have the calls of a thread that it starts: "
                          "put the whole block in that thread, or give the thread its own session")
         if self._task is None or task is self._task:
+            if self.bypassed and self.handle is not None:
+                self._refuse(BYPASSED)
+            self.begun = True
             return self.handle is not None
-        if task is not None and may_be_part_of(task, self._task):
+        if self.begun or self.handle is None or (task is not None and may_be_part_of(task, self._task)):
             self._refuse("an atomic block can't have the calls of a coroutine that runs as another task: "
-                         "await the coroutine directly, or start it outside the block")
+                         + _REMEDY)
+        self.bypassed = True
         return False
+
+    def is_own(self) -> bool:
+        return self._thread == threading.get_ident() and self._task in (None, current_task())
 
     def note_unlock(self) -> None:
         """The end of a lock's `with` can't be refused, so writes that would apply after it must be."""
-        is_own = self._thread == threading.get_ident() and self._task in (None, current_task())
-        if is_own and self.handle is not None and self.refusal is None:
+        if self.is_own() and self.handle is not None and self.refusal is None:
             self.refusal = Invalid("a lock's `with` ended inside the block: put the block inside that `with`")
 
     def _refuse(self, reason: str) -> NoReturn:
@@ -91,13 +118,38 @@ def handle_in(kind: Kind, session: SessionKey) -> _native.Session | None:
     return None
 
 
-@contextmanager
-def using(scope: Scope) -> Iterator[None]:
-    token = None
-    try:  # A signal's handler can raise as soon as the scope is open.
-        token = open_scopes.set((scope, *open_scopes.get()))
-        yield
-    finally:
-        scope.handle = None
-        if token is not None:
-            open_scopes.reset(token)
+ScopeT = TypeVar("ScopeT", bound=Scope)
+
+
+class Opener(Generic[ScopeT]):
+    """What follows `with`, but for the waiting. A signal's handler may raise at any step of it."""
+
+    _scope: ScopeT
+
+    def __init__(self, session: "BaseSession") -> None:
+        self._session = session
+
+    def _open(self, scope: ScopeT) -> None:
+        """The caller must call nothing after this, or an interrupt there would leave the scope open."""
+        if hasattr(self, "_scope"):
+            raise Invalid(f"each `with` needs its own call of {scope.kind}()")
+        self._scope = scope
+        self._handle = cast(_native.Session, scope.handle)
+        try:
+            scope.open(self)
+        except BaseException:
+            scope.end()
+            raise
+
+    def _end(self) -> _native.Session:
+        self._scope.end()
+        return self._handle
+
+    def _recreate_cm(self) -> Self:
+        """For contextlib, when this decorates a function."""
+        return type(self)(self._session)
+
+
+class DeferredOpener(Opener[Scope]):
+    def _begin(self) -> None:
+        self._open(Scope("deferred", self._session._key, self._session._handle.deferring()))

@@ -103,9 +103,11 @@ def test_no_block_stays_open_once_its_interrupt_has_been_handled(db, other):
     interrupt_a_block_everywhere(db, lambda place: None, check)
 
 
-@known_issue("The traceback keeps the block's generator, and so the block, open")
 def test_a_write_in_the_handler_of_a_blocks_interrupt_is_stored(db, other):
-    interrupt_a_block_everywhere(db, lambda place: promised(is_stored(db, other, place)), lambda place: None)
+    def check(place):
+        assert is_stored(db, other, place)
+
+    interrupt_a_block_everywhere(db, check, lambda place: None)
 
 
 BEHIND = {
@@ -178,6 +180,18 @@ def test_a_warning_counts_as_heard_only_once_a_task_has_its_grant(larch, shared,
     with lock_holder(shared, "^PAT") as (dead, _):
         pass
     asyncio.run(main())
+
+
+def test_a_warning_is_not_heard_by_a_poll(larch, shared, other):
+    with lock_holder(shared, "^PAT"):
+        pass
+    for is_read in (False, True):
+        with larch.connect(shared.agents[0].socket) as db:
+            call = db._handle.lock((("PAT", is_read),), False, -1)
+            assert call.ended(60_000)  # This is larch_poll.
+            if is_read:
+                assert call.result()[1]
+        assert other.lock(("PAT", is_read), timeout=30).after_expiry != is_read
 
 
 def run_c_program(name, cluster, folder, *argv):
