@@ -26,7 +26,4 @@ as applied. The state machine metered only gets and answers.
 **Wrong guess.** I first left every touched condition to the applying thread. A group that tested 4,000 keys just after setting them still stalled it for 2 s, so now the scout goes again.
 A write that comes between the scout's return and the log still leaves its conditions to that thread.
 
-## Still open
-
-A kill seeks to its first key, and for a missing node that lands on the next value. `Clearing` charges only for what it deletes, so thousands of such kills unpack thousands of large values.
-The next key is outside the span, so `Seeker` doesn't show it. Sending them all to range deletes instead would slow every reader. `LargeNeighbours.NorDoManyKillsOfMissingNodes` is the expected failure.
+Kills of missing nodes have [their own entry](bug-kills-unpack-large-neighbours.md).

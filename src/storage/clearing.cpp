@@ -1,5 +1,7 @@
 #include "storage/clearing.h"
 
+#include <rocksdb/perf_context.h>
+
 #include "storage/rocks_cursor.h"
 
 namespace larch::storage {
@@ -14,6 +16,8 @@ constexpr size_t kSkipsPerKey = 8;
 // small.
 constexpr size_t kFewKeys = 8;
 constexpr size_t kMostFailedTries = 64;
+// A seek unpacks a block of each level, and a long value is a block. Less than this is ordinary.
+constexpr uint64_t kBytesOfCostlySeek = 64 << 10;
 // A range delete of keys in the memtable needs a switch, which makes a file. Point deletes of this many times
 // the usual limit are cheaper.
 constexpr size_t kMiddlingFactor = 4;
@@ -24,6 +28,9 @@ constexpr uint64_t kMostKilledInMemtable = 128 << 10;
 constexpr size_t kMostRangeDeletesInMemtable = 100;
 // Then a switch is put off, since RocksDB stops all writes when too many are waiting.
 constexpr uint64_t kMostUnflushedMemtables = 4;
+
+// From tables, by this thread.
+uint64_t bytes_read() { return rocksdb::get_perf_context()->block_read_byte; }
 
 Span around(const std::vector<Span>& spans) {
   Span all = spans.front();
@@ -43,13 +50,13 @@ std::vector<Clearing::Cleared> Clearing::add(Instant now, const std::vector<Span
   paid_until_ = std::clamp(paid_until_, now, now + 2 * kBurst);
   LiveCursor cursor(engine_, around(spans));
   Seeker& nodes = cursor.seeker();
-  size_t failed_tries = 0;
+  failed_tries_ = 0;
   bool switched = false;
   for (const Span& span : spans) {
     const uint32_t before = batch.Count();
     const auto has_ration = [&] { return paid_until_ < now + kBurst; };
     bool done = has_ration() ? delete_each(nodes, span, most_point_deletes_, batch)
-                             : failed_tries < kMostFailedTries && delete_each(nodes, span, kFewKeys, batch);
+                             : failed_tries_ < kMostFailedTries && delete_each(nodes, span, kFewKeys, batch);
     // A seek crawls over killed keys that share a memtable with their range delete.
     if (const uint64_t fresh = done || switched ? 0 : keys_in_memory(span); fresh > most_point_deletes_ / 4) {
       done = has_ration() && delete_each(nodes, span, most_point_deletes_ * kMiddlingFactor, batch);
@@ -58,7 +65,7 @@ std::vector<Clearing::Cleared> Clearing::add(Instant now, const std::vector<Span
     }
     cleared.push_back({&span, batch.Count() - before, !done});
     if (done) continue;
-    ++failed_tries;
+    ++failed_tries_;
     ++range_deletes_in_memtable_;
     engine_.delete_range(span, batch);
   }
@@ -79,14 +86,27 @@ bool Clearing::delete_each(Seeker& nodes, const Span& span, size_t most, rocksdb
   size_t count = 0;
   const uint64_t most_skips = kSkipsPerKey * std::max(most, most_point_deletes_ / kSkipsPerKey);
   nodes.limit_skips(most_skips);
-  for (bool found = nodes.enter(span); found && count <= most; found = nodes.next()) {
+  const uint64_t read_before = bytes_read();
+  bool found = nodes.enter(span);
+  for (; found && count <= most; found = nodes.next()) {
     count += 1 + nodes.value().size() / kValueBytesPerKey;
     engine_.check(batch.Delete(nodes.key()));
   }
   paid_until_ += static_cast<int64_t>(count + (most_skips - nodes.skips_left()) / kSkipsPerKey) * kCostOfKey;
+  // It ends on a neighbour, which may be long however well it compresses.
+  if (const uint64_t read = bytes_read() - read_before; !found && read > 0) {
+    const uint64_t counted = std::min<uint64_t>(read, count * kValueBytesPerKey);
+    charge_for_seek(std::max<uint64_t>(read - counted, nodes.bytes_in_front()));
+  }
   const bool whole = count <= most && nodes.skips_left() > 0;
   engine_.check(whole ? batch.PopSavePoint() : batch.RollbackToSavePoint());
   return whole;
+}
+
+void Clearing::charge_for_seek(uint64_t bytes) {
+  if (bytes < kBytesOfCostlySeek) return;
+  paid_until_ += static_cast<int64_t>(bytes / kValueBytesPerKey) * kCostOfKey;
+  failed_tries_ += bytes / kBytesOfCostlySeek;
 }
 
 bool Clearing::switch_memtable_if_due(Instant now) {

@@ -30,6 +30,7 @@ class Clearing {
  private:
   uint64_t keys_in_memory(const Span& span) const;
   bool delete_each(Seeker& nodes, const Span& span, size_t most, rocksdb::WriteBatch& batch);
+  void charge_for_seek(uint64_t bytes);
   bool switch_memtable_if_due(Instant now);
 
   Engine& engine_;
@@ -38,6 +39,8 @@ class Clearing {
   size_t range_deletes_in_memtable_ = 0;
   uint64_t killed_in_memtable_ = 0;  // Keys, by those range deletes.
   Instant next_switch_;
+  size_t failed_tries_ =
+      0;  // In this write. One that unpacks long values counts as several, even if it succeeds.
 };
 
 }  // namespace larch::storage

@@ -24,6 +24,8 @@ class Seeker final : public Cursor {
 
   // Takes another span, and moves to its first key. That needs no seek if the last move stopped there.
   bool enter(Span span);
+  // After a move forward, the length of the value that it stopped at, even if that lies beyond the span.
+  size_t bytes_in_front() const { return at_first_from_origin_ ? value().size() : 0; }
   uint64_t deleted_runs_met() const { return deleted_runs_met_; }  // A long one may count many times.
   // From now on, moves find nothing once they have stepped over about this many deleted keys in all.
   void limit_skips(uint64_t most) { skips_left_ = most; }

@@ -6,7 +6,6 @@
 #include <random>
 
 #include "storage/rocks_store.h"
-#include "support/known_issue.h"
 #include "unit/storage/scratch.h"
 
 namespace larch::storage {
@@ -53,8 +52,10 @@ TEST_F(LargeNeighbours, NorDoManyKillsOfMissingNodes) {
   state::Changes kills;
   for (int64_t number = 0; number < kDocuments; ++number)
     kills.cleared.push_back(Span::subtree(Key::of("DOC", number, "signature")));
-  EXPECT_KNOWN_ISSUE(bytes_read_by([&] { store.write(kills); }) < kDocuments * kTextBytes / 2,
-                     "each seeks to the next key, and is charged only for what it deletes");
+  kills.cleared.push_back(Span::subtree(Key::of("DOC", kDocuments - 1, "text")));
+  EXPECT_LT(bytes_read_by([&] { store.write(kills); }), kDocuments * kTextBytes / 2);
+  EXPECT_TRUE(store.get(Key::of("DOC", kDocuments - 2, "text").bytes));
+  EXPECT_FALSE(store.get(Key::of("DOC", kDocuments - 1, "text").bytes));
 }
 
 }  // namespace
