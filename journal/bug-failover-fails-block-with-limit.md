@@ -6,16 +6,12 @@
 
 **Cause.** The new leader recovers a deposit with no scout and no findings, so the applying thread tests every condition, and its meter on cursors stopped it at 16 MiB.
 
-**Fix, in part.** That meter now gives `unavailable`, which is retryable. The next try is scouted.
+**Fix.** That meter gives `retry`, so the library sends the group again and the leader scouts it. No program sees it, and `unavailable` again means only full disks or the caller's time.
+A group that is over a limit on reading would then be sent for ever, so the scout logs that as a finding (`too_much`). It is void if any condition up to it was written since.
+[A cordon](bug-listing-block-fails-with-limit.md) sees to it that a try comes through.
 
-**Tests.** `HiddenWork.ConditionsOfExistenceReadABoundedAmount`. `HiddenWork.ALegalGroupAppliesWithoutFindingsToo` is the expected failure for the rest.
+**Tests.** `HiddenWorkInEscrow.ACostlyGroupOutlivesTheLeader` and `HiddenWork.AGroupIsNotOverALimitIf…` in the simulator. `HiddenWork.ALegalGroupWithoutFindingsOnlyWaitsForThem` and `AScoutFindsThatAGroupReadsTooMuch`.
 
-**Cost.** A group that is over a limit on what it reads gets no findings. If it first steps over 16 MiB, it gets `unavailable` at every try, and not `limit`.
-The client takes `unavailable` for a full disk if the caller has already timed out: it sends the group again, or ends the session with a message about disk space if a later call has applied.
+**Cost.** One more try after a failover.
 
-**Rejected.** `condition_failed` would be a wrong answer. With `retry` the library would try again by itself, but for ever in the case above, at 16 MiB a time on every server.
-
-## Still open
-
-The program sees a refusal where 0.6.0 committed. `retry` would end that, once a scout can log that a group is over a limit.
-The tester's scripts for this bug and the listing count any refusal, so they still report both.
+**What failed.** The first fix gave `unavailable`. The manual's retry loop doesn't catch that, and the client took it for a full disk. `condition_failed` would be a wrong answer.

@@ -6,12 +6,15 @@
 
 **Cause.** Only a deposit that waited for its turn shut escrow. These waited for the four long scouts instead, and then weighed nothing. So hundreds were in escrow at any time, and the new leader applied them with no findings.
 
-**Fix, in part.** A deposit that has to wait for a long scout shuts escrow too.
+**Fix.** A deposit that has to wait for a long scout shuts escrow too. But a burst is deposited before the leader can shut it, so the replay is bounded as well.
+From format 5 a preview gives up once a group's conditions have read 64 KiB, so such a group is never told. A replay stops at the same byte, with `retry`, and the client sends the group again.
+A told group reads the same values in both, since no conflicting write can come between. A deposit of 0.6.0 is replayed before the format is raised, and so in full.
 
-**Test.** `HiddenWorkInEscrow.DepositsThatQueueForLongScoutsShutIt`.
+**Tests.** `HiddenWorkInEscrow.DepositsThatQueueForLongScoutsShutIt`, `HiddenWork.ARecoveredDepositIsDroppedAtItsFirstLongValue`, `ButNoDepositIsDroppedThatCouldHaveBeenTold` and `OldEntries.RecoverADepositThatReadsMuch`.
 
-**Cost.** All writes go without escrow for a second after that.
+**Cost.** All writes go without escrow for a second after such a queue. A group that tests a value of over 64 KiB takes two round trips. Each recovered group can still read one long value.
 
 ## Still open
 
-Escrow opens again after that second, and a burst is deposited before the leader can shut it. A crash just then still leaves the burst to one entry. No test shows this yet.
+A test of a missing node reads nothing that a replica can count, though its seek may unpack a long neighbour. A keeper's 256 KiB can hold over 10,000 such tests.
+Only the old leader knew, by the clock, that they were costly, and so which of them it never told. No test shows this yet.

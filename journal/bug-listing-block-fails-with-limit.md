@@ -6,6 +6,15 @@
 
 **Cause.** Any write in a condition's span voids its finding. After three more scouts, or if the write comes after the last one, the applying thread tests it under its meter.
 
-**Fix, in part.** The refusal is now `unavailable`. [The same refusal after a failover](bug-failover-fails-block-with-limit.md) has the cost and what is still open.
+**Fix.** The applying thread's refusal is [now `retry`](bug-failover-fails-block-with-limit.md). By itself that would starve the group for as long as the writes go on.
+So once writes have overtaken two scouts, `LargeWrites` puts a `Cordon` round the conditions' spans, and new writes there wait until the group is logged.
+Safety doesn't rest on that wait: `WriteHistory` notes each logged write inside the cordon, and the findings stand only if the scout set out after the last had applied.
+A write waits only for the cordon that stood when it came, so a queue of such groups can't starve it.
 
-**Test.** `HiddenWork.AConditionOnAListOfChildrenReadsABoundedAmount`.
+A repeated scout now tests every condition. Those that it used to skip weighed nothing, so a write to one of them left any amount to the applying thread.
+
+**Tests.** `HiddenWork.SteadyWritesInTheirRangeOnlyDelayGroups` and `AndAWriteAmongThemThatChangesTheAnswerCounts`. On real servers, 30 of 30 such blocks committed beside a steady writer and a leader's crash, against 27 before.
+
+**Cost.** Those writers wait for about one scout and one commit: at most 59 ms beside a list of 60 MiB, against 14 ms. Such a block takes three scouts. Groups that need a cordon go one at a time.
+
+**Rejected.** Lifting the meter after three scouts brings back the stall of every server, for anybody who writes in the range.

@@ -21,13 +21,8 @@ class MeteredReader::MeteredCursor final : public Cursor {
 
  private:
   bool count(bool found) {
-    if (found && (meter_.read_.passed += value().size()) > meter_.most_.passed) {
-      // Not `limit`: the same group applies once the leader's findings reach the log with it.
-      throw Error(Status::unavailable,
-                  fmt::format("{} step over more than {} bytes of values, and a write or a change of leader "
-                              "interrupted their test; the request did not apply",
-                              meter_.who_, meter_.most_.passed));
-    }
+    if (found) meter_.read_.passed += value().size();
+    meter_.check();
     return found;
   }
 
@@ -37,9 +32,16 @@ class MeteredReader::MeteredCursor final : public Cursor {
 
 std::optional<std::string> MeteredReader::get(std::string_view key) {
   std::optional<std::string> value = base_.get(key);
-  if (value && (read_.got += value->size()) > most_.got)
-    throw Error(Status::limit, fmt::format("{} read at most {} bytes", who_, most_.got));
+  if (value) read_.got += value->size();
+  check();
   return value;
+}
+
+void MeteredReader::check() const {
+  if (read_.got > most_.got)
+    throw Error(Status::limit, fmt::format("{} read at most {} bytes", who_, most_.got));
+  if (read_.passed > most_.passed || bytes() > most_in_all_)
+    throw Error(Status::retry, "the leader has yet to test these costly conditions");
 }
 
 std::unique_ptr<Cursor> MeteredReader::cursor(Span span) {

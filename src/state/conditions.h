@@ -7,12 +7,13 @@
 
 namespace larch::state {
 
-// What the leader knows of one condition of a group, at the group's place in the log.
-enum class Finding : uint8_t { unknown, holds, fails };
-constexpr Finding last_value(Finding /*any*/) { return Finding::fails; }
+// What the leader knows of one condition of a group, at the group's place in the log. `too_much`: with
+// those before it, it passes a limit on what they read.
+enum class Finding : uint8_t { unknown, holds, fails, too_much };
+constexpr Finding last_value(Finding /*any*/) { return Finding::too_much; }
 
 // Throws Error once too much has been read, since a short request can name many long values: `limit` for
-// gets, and `unavailable` for cursors.
+// gets, and otherwise `retry`, since a leader's findings can spare that reading.
 class MeteredReader final : public Reader {
  public:
   struct Bytes {
@@ -21,7 +22,8 @@ class MeteredReader final : public Reader {
   };
 
   // `who` begins the error's message.
-  MeteredReader(Reader& base, Bytes most, const char* who) : base_(base), most_(most), who_(who) {}
+  MeteredReader(Reader& base, Bytes most, const char* who, size_t most_in_all = SIZE_MAX)
+      : base_(base), most_(most), most_in_all_(most_in_all), who_(who) {}
 
   std::optional<std::string> get(std::string_view key) override;
   std::unique_ptr<Cursor> cursor(Span span) override;  // It must not outlast the reader.
@@ -30,8 +32,11 @@ class MeteredReader final : public Reader {
  private:
   class MeteredCursor;
 
+  void check() const;
+
   Reader& base_;
   const Bytes most_;
+  const size_t most_in_all_;
   const char* const who_;
   Bytes read_;
 };

@@ -72,6 +72,9 @@ struct Advice {
   std::vector<Finding> findings;   // Of a group's conditions, in order. Those that are known aren't read.
   bool is_short_of_space = false;  // So no merge goes on, and a kill must not wait for one.
   LARCH_FIELDS(findings, is_short_of_space)
+
+  // Not in the payload. It was recovered from escrow, or is being previewed for that.
+  bool is_deposit = false;
 };
 struct Advised {
   wire::Request request;

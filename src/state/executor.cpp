@@ -217,7 +217,8 @@ std::optional<Result> Executor::execute_checked(Session& session, Command&& comm
 }
 
 Result Executor::apply(const Session& session, Batch&& batch, const Advice& advice) {
-  if (!tables_.merges.make_way(batch.updates, tables_.now, advice)) return behind_merge();
+  std::optional<std::vector<Span>> spared = tables_.merges.make_way(batch.updates, tables_.now, advice);
+  if (!spared) return behind_merge();
   // Once it has its first lock it can't be tried again, so it waits now for the room that is being made.
   if (!batch.locks.empty() && tables_.ledger.format() >= kFormat5 && tables_.locks.is_full_with_freed_holds())
     return Result::failure(Status::retry, "the lock table is full of freed locks");
@@ -230,8 +231,10 @@ Result Executor::apply(const Session& session, Batch&& batch, const Advice& advi
     if (grant.status == Status::retry && !is_first) grant.status = Status::limit;
     if (!grant.ok()) return grant;
   }
-  Result result =
-      tables_.merges.apply(Atomic{.updates = std::move(batch.updates)}, tables_.now, advice).value();
+  Atomic group{.updates = std::move(batch.updates)};
+  Result result = spared->empty()
+                      ? tables_.merges.apply(std::move(group), tables_.now, advice).value()
+                      : tables_.merges.apply_sparing(*std::move(spared), std::move(group), advice);
   if (!result.ok()) return result;
   for (const Unlock& unlock : batch.unlocks) tables_.locks.unlock(session.id, unlock);
   if (batch.unlock_all) tables_.locks.unlock_all(session.id);
@@ -269,6 +272,7 @@ Status Executor::resume_or_open(const wire::Open& open, SessionId& id) {
 void Executor::doom(Session& session) {
   if (tables_.ledger.format() < kFormat5) return end_session(session, Phase::expired);
   tables_.sessions.doom(session);
+  if (session.progress.waiting) fail_wait(session, ended(session));
   outcome_.doomed.push_back(session.id);
 }
 

@@ -108,25 +108,27 @@ void Machine::apply(Entry&& entry, const Bookmark& bookmark) {
   parts_->marks.drop_old(tables.now);
   std::vector<VerifyToken> marks;
   for (Input& input : entry.inputs) {
-    std::visit(
-        Overloaded{[&](wire::Request& request) { executor.handle(input.attachment, std::move(request)); },
-                   [&](wire::Ping& ping) { executor.handle(input.attachment, ping); },
-                   [&](wire::Open& open) { executor.handle(input.attachment, open); },
-                   [&](wire::Cancel& cancel) { executor.handle(cancel); },
-                   [&](EndSession& end) {
-                     Session* session = tables.sessions.find(end.session);
-                     if (session != nullptr) tables.sessions.refuse_renewals(*session);
-                   },
-                   [&](MarkForVerify& mark) { marks.push_back(mark.token); },
-                   [&](NoRoom& refused) { executor.handle(input.attachment, std::move(refused)); },
-                   [&](Note& note) { tables.notebook.apply(note); },
-                   [&](MergeStep& /*step*/) { tables.merges.step(tables.now); },
-                   [&](RaiseFormat& raise) { executor.handle(raise); },
-                   [&](Advised& advised) {
-                     executor.handle(input.attachment, std::move(advised.request), {}, advised.advice);
-                   },
-                   [&](Fenced& fenced) { executor.handle(input.attachment, std::move(fenced)); }},
-        input.what);
+    std::visit(Overloaded{[&](wire::Request& request) {
+                            executor.handle(input.attachment, std::move(request), {},
+                                            {.is_deposit = !input.attachment});
+                          },
+                          [&](wire::Ping& ping) { executor.handle(input.attachment, ping); },
+                          [&](wire::Open& open) { executor.handle(input.attachment, open); },
+                          [&](wire::Cancel& cancel) { executor.handle(cancel); },
+                          [&](EndSession& end) {
+                            Session* session = tables.sessions.find(end.session);
+                            if (session != nullptr) tables.sessions.refuse_renewals(*session);
+                          },
+                          [&](MarkForVerify& mark) { marks.push_back(mark.token); },
+                          [&](NoRoom& refused) { executor.handle(input.attachment, std::move(refused)); },
+                          [&](Note& note) { tables.notebook.apply(note); },
+                          [&](MergeStep& /*step*/) { tables.merges.step(tables.now); },
+                          [&](RaiseFormat& raise) { executor.handle(raise); },
+                          [&](Advised& advised) {
+                            executor.handle(input.attachment, std::move(advised.request), {}, advised.advice);
+                          },
+                          [&](Fenced& fenced) { executor.handle(input.attachment, std::move(fenced)); }},
+               input.what);
   }
   // After the inputs, which are acknowledged writes that the keepers had.
   if (entry.forced_at && tables.ledger.format() >= kFormat5) {

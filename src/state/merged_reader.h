@@ -20,6 +20,10 @@ inline bool overlaps_subtree(const Span& span, const Key& root) {
   return root.bytes < span.end && (span.begin < root.bytes || span.begin.starts_with(root.bytes));
 }
 
+inline bool covers(const Span& outer, const Span& inner) {
+  return outer.begin <= inner.begin && inner.end <= outer.end;
+}
+
 inline Span common(const Span& one, const Span& other) {
   return {std::max(one.begin, other.begin), std::min(one.end, other.end)};
 }

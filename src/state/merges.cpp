@@ -13,6 +13,7 @@ namespace {
 constexpr size_t kJobsThatHurry = 4;
 constexpr size_t kTurnsInHurriedStep = 8;
 constexpr size_t kBytesThatCostANode = 1024;
+constexpr size_t kMostPartsMeasured = 16;  // Large ones, in one request. Each is a small merge's reading.
 
 bool is_one_node(const Span& span) {
   return span.end.size() == span.begin.size() + 1 && span.end.back() == '\0' &&
@@ -68,15 +69,22 @@ std::optional<Result> Merges::apply(Update&& update, ClusterTime now, const Advi
 
 std::optional<Result> Merges::apply(Atomic&& atomic, ClusterTime now, const Advice& advice) {
   if (jobs_.empty() && kills_.all().empty())
-    return writer_.apply(std::move(atomic), writer_.pending(), advice.findings, {});
+    return writer_.apply(std::move(atomic), writer_.pending(), advice, {});
   std::optional<std::vector<Span>> spared = make_way(atomic.updates, now, advice);
   if (!spared) return std::nullopt;
+  return apply_sparing(*std::move(spared), std::move(atomic), advice);
+}
+
+Result Merges::apply_sparing(std::vector<Span> spared, Atomic&& atomic, const Advice& advice) {
   const std::vector<Span> killed = killed_by(atomic.updates);
   const Running merges = running();
   MergedReader tree(writer_.pending(), merges);
-  Result result = writer_.apply(std::move(atomic), tree, advice.findings, *spared);
+  Result result = writer_.apply(std::move(atomic), tree, advice, spared);
   if (!result.ok()) return result;
-  for (Span& span : *spared) kills_.add(std::move(span));
+  if (!spared.empty()) {
+    for (const Span& span : killed) kills_.drop_within(span);
+  }
+  for (Span& span : spared) kills_.add(std::move(span));
   forget_killed(killed);
   return result;
 }
@@ -235,13 +243,8 @@ std::optional<std::vector<Span>> Merges::make_way(std::span<const Update> update
       const Key& key = key_of(update);
       if (std::holds_alternative<Kill>(update)) {
         if (copy_is_killed || (!key.contains(job.merge.source) && !job.merge.source.contains(key))) continue;
-        Span killed = common(span_of(update), Span::subtree(job.merge.source));
-        if (may_spare && kills_.all().size() + spared.size() < options_.max_running_kills) {
-          settle_for_request(job, killed, for_kills, now);
-          if (!killed.empty()) spared.push_back(std::move(killed));
-        } else {
-          clear = settle_or_want(job, std::move(killed), for_kills, now);
-        }
+        if (may_spare && spare(job, span_of(update), spared)) continue;
+        clear = settle_or_want(job, common(span_of(update), Span::subtree(job.merge.source)), for_kills, now);
       } else if (job.merge.source.contains(key) || job.merge.destination.contains(key)) {
         if (updates.size() == 1) for_nodes = options_.small_merge;  // A lone update is never refused.
         const Span node = Span::node(key);
@@ -274,14 +277,26 @@ bool Merges::make_way(const Merge& merge, ClusterTime now) {
   return clear;
 }
 
-void Merges::settle_for_request(Job& job, Span& span, Budget& budget, ClusterTime now) {
-  const Budget before = budget;
-  settle(job, span, budget);
-  if (budget.nodes != before.nodes) charge({before.nodes - budget.nodes, before.bytes - budget.bytes}, now);
+// False if the job's part of that span has to be settled. Places are few, so they are kept for large parts.
+bool Merges::spare(Job& job, const Span& killed, std::vector<Span>& spared) {
+  Span part = common(killed, Span::subtree(job.merge.source));
+  Budget nothing;
+  settle(job, part, nothing);
+  if (part.empty() || std::ranges::any_of(spared, [&](const Span& span) { return covers(span, part); }))
+    return true;
+  if (kills_.all().size() - kills_.count_within(killed) + spared.size() >= options_.max_running_kills)
+    return false;
+  if (spared.size() < kMostPartsMeasured &&
+      !read_part(writer_.pending(), part, job.detours.marks, options_.small_merge).rest)
+    return false;
+  spared.push_back(std::move(part));
+  return true;
 }
 
 bool Merges::settle_or_want(Job& job, Span span, Budget& budget, ClusterTime now) {
-  settle_for_request(job, span, budget, now);
+  const Budget before = budget;
+  settle(job, span, budget);
+  if (budget.nodes != before.nodes) charge({before.nodes - budget.nodes, before.bytes - budget.bytes}, now);
   if (span.empty()) return true;
   if (job.detours.wanted.empty()) job.detours.wanted = std::move(span);
   jobs_changed_ = true;

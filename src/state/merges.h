@@ -26,10 +26,11 @@ class Merges {
   std::optional<Result> apply(const Merge& merge, ClusterTime now);
   std::optional<Result> apply(Update&& update, ClusterTime now, const Advice& advice);
   std::optional<Result> apply(Atomic&& atomic, ClusterTime now, const Advice& advice);
-  // Unless this is none, an Atomic of those updates that comes next is not refused. It is what the kills
-  // among them must leave in the store.
+  // What the kills among them must leave in the store. Unless that is none, an Atomic of those updates that
+  // comes next is not refused: by apply() if it is empty, and by apply_sparing() in any case.
   std::optional<std::vector<Span>> make_way(std::span<const Update> updates, ClusterTime now,
                                             const Advice& advice);
+  Result apply_sparing(std::vector<Span> spared, Atomic&& atomic, const Advice& advice);
   void step(ClusterTime now);
   void begin_entry(ClusterTime now);
 
@@ -89,7 +90,7 @@ class Merges {
   Budget allowance(ClusterTime now) const;
   void charge(Budget used, ClusterTime now);
   bool make_way(const Merge& merge, ClusterTime now);
-  void settle_for_request(Job& job, Span& span, Budget& budget, ClusterTime now);
+  bool spare(Job& job, const Span& killed, std::vector<Span>& spared);
   bool settle_or_want(Job& job, Span span, Budget& budget, ClusterTime now);
   void settle(Job& job, Span& span, Budget& budget);
   void mark_done(Job& job, const Span& span);

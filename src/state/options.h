@@ -58,6 +58,8 @@ struct Options {
 
   // A short request can write much: a merge, or a piece far beyond the end of a value.
   size_t max_atomic_output = 16 << 20;
+  // A group whose conditions read more gets no Receipt, so a new leader needn't finish testing them.
+  size_t max_read_by_deposit = 64 << 10;
   // Once an entry has written this much, its further writes and views get `retry`.
   size_t entry_output_for_writes = 32 << 20;
   size_t entry_output_for_views = 1 << 20;

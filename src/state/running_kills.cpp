@@ -19,6 +19,19 @@ void RunningKills::add(Span span) {
   changed_ = true;
 }
 
+size_t RunningKills::count_within(const Span& killed) const {
+  return static_cast<size_t>(
+      std::ranges::count_if(kills_, [&](const RunningKill& kill) { return covers(killed, kill.left); }));
+}
+
+void RunningKills::drop_within(const Span& killed) {
+  const auto dropped = std::erase_if(kills_, [&](const RunningKill& kill) {
+    if (covers(killed, kill.left)) drop_marks(pending_, kill.marks);
+    return covers(killed, kill.left);
+  });
+  changed_ |= dropped > 0;
+}
+
 void RunningKills::uncover(const Key& key) {
   for (RunningKill& kill : kills_) {
     if (!kill.left.contains(key.bytes) || Marks(pending_, kill.marks).covering(key.bytes) != nullptr)

@@ -16,6 +16,9 @@ class RunningKills {
   RunningKills(Ledger& ledger, const Rows& rows, Overlay& pending);
 
   void add(Span span);
+  // Those that lie within the span. A later kill of it does all their work.
+  size_t count_within(const Span& killed) const;
+  void drop_within(const Span& killed);
   // Before the node is written, and once no merge needs it. No reader can notice.
   void uncover(const Key& key);
   // Deletes a bounded part of those that no merge needs.

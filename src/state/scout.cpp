@@ -47,23 +47,18 @@ void test(Reader& tree, const Atomic& group, const Errand& errand, const Options
 
   MeteredReader metered(tree, {std::min(patience, options.max_atomic_output), patience}, "");
   size_t answer_bytes = 0;
-  try {
-    for (size_t position = 0; position < group.conditions.size(); ++position) {
-      const size_t before = metered.bytes();
-      Report::OfCondition& found = report.conditions[position];
-      if (position < errand.known.size() && errand.known[position] != Finding::unknown) {
-        found = {errand.known[position]};
-        continue;
-      }
+  for (size_t position = 0; position < group.conditions.size(); ++position) {
+    const size_t before = metered.bytes();
+    Report::OfCondition& found = report.conditions[position];
+    try {
       found.finding =
           holds(group.conditions[position], metered, answer_bytes) ? Finding::holds : Finding::fails;
-      found.weight += metered.bytes() - before;
+    } catch (const Error&) {
+      report.gave_up = metered.bytes() > patience;
+      found.finding = Finding::too_much;
     }
-  } catch (const Error&) {
-    // Else the group is over a limit, which the applying thread has to find for itself.
-    report.gave_up = metered.bytes() > patience;
-    for (Report::OfCondition& found : report.conditions) found.finding = Finding::unknown;
-    report.weight += metered.bytes();
+    found.weight += metered.bytes() - before;
+    if (found.finding == Finding::too_much) return;
   }
 }
 

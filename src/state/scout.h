@@ -18,7 +18,6 @@ bool needs_scout(const Command& command, const std::vector<Span>& merging);
 struct Errand {
   Command command;
   std::vector<Merge> starting;  // Large merges that are ahead of it, and have yet to apply.
-  std::vector<Finding> known;   // Of its conditions. These aren't tested again, and weigh nothing.
   size_t patience = SIZE_MAX;   // The scout gives up on conditions that weigh more.
 };
 

@@ -4,7 +4,7 @@
 
 #include <utility>
 
-#include "state/entry.h"
+#include "tree/range_condition.h"
 
 namespace larch::state {
 namespace {
@@ -41,15 +41,22 @@ MeteredReader TreeWriter::meter_updates(Reader& base) const {
   return {base, {most, most}, "an atomic group's updates"};
 }
 
-Result TreeWriter::stage(Atomic&& atomic, Reader& tree, std::span<const Finding> findings,
-                         Overlay& staged) const {
-  const auto most_from = [this](uint32_t format) {
-    return ledger_.format() >= format ? options_.max_atomic_output : SIZE_MAX;
+Result TreeWriter::stage(Atomic&& atomic, Reader& tree, const Advice& advice, Overlay& staged) const {
+  const auto from = [this](uint32_t format, size_t most) {
+    return ledger_.format() >= format ? most : SIZE_MAX;
   };
-  MeteredReader metered(tree, {most_from(kFormat4), most_from(kFormat5)}, "an atomic group's conditions");
+  const size_t most = options_.max_atomic_output;
+  MeteredReader metered(tree, {from(kFormat4, most), from(kFormat5, most)}, "an atomic group's conditions",
+                        advice.is_deposit ? from(kFormat5, options_.max_read_by_deposit) : SIZE_MAX);
   size_t answer_bytes = 0;
   for (size_t position = 0; position < atomic.conditions.size(); ++position) {
-    const Finding finding = position < findings.size() ? findings[position] : Finding::unknown;
+    const Finding finding = position < advice.findings.size() ? advice.findings[position] : Finding::unknown;
+    if (finding == Finding::too_much) {
+      return Result::failure(
+          Status::limit,
+          fmt::format("an atomic group's conditions read at most {} bytes of values, and {} of answers", most,
+                      kMaxConditionBytes));
+    }
     if (finding == Finding::unknown ? holds(atomic.conditions[position], metered, answer_bytes)
                                     : finding == Finding::holds)
       continue;
@@ -70,15 +77,14 @@ Result TreeWriter::stage(Atomic&& atomic, Reader& tree, std::span<const Finding>
 Result TreeWriter::rehearse(Atomic atomic, Reader& tree) const {
   MeteredReader metered = meter_updates(tree);
   Overlay staged(metered);
-  return stage(std::move(atomic), tree, {}, staged);
+  return stage(std::move(atomic), tree, {.is_deposit = true}, staged);
 }
 
-Result TreeWriter::apply(Atomic&& atomic, Reader& tree, std::span<const Finding> findings,
-                         std::span<const Span> spared) {
+Result TreeWriter::apply(Atomic&& atomic, Reader& tree, const Advice& advice, std::span<const Span> spared) {
   MeteredReader metered = meter_updates(pending_);
   // Apart at first, since a later update may yet pass a limit.
   Overlay staged(metered);
-  Result result = stage(std::move(atomic), tree, findings, staged);
+  Result result = stage(std::move(atomic), tree, advice, staged);
   if (!result.ok()) return result;
   Changes changes = staged.take();
   for (Span& span : changes.cleared) {

@@ -4,7 +4,7 @@
 #include <span>
 #include <string>
 
-#include "state/conditions.h"
+#include "state/entry.h"
 #include "state/key_extents.h"
 #include "state/overlay.h"
 
@@ -19,9 +19,8 @@ class TreeWriter {
   Result apply(Update&& update);
   // The conditions are tested on `tree`, but for those with a finding. Its kills leave `spared`, which are
   // in order, in the store.
-  Result apply(Atomic&& atomic, Reader& tree, std::span<const Finding> findings,
-               std::span<const Span> spared);
-  // The same, but it changes nothing, and increments read `tree` too.
+  Result apply(Atomic&& atomic, Reader& tree, const Advice& advice, std::span<const Span> spared);
+  // The same for a deposit, but it changes nothing, and increments read `tree` too.
   Result rehearse(Atomic atomic, Reader& tree) const;
   void put(std::string key, std::optional<std::string> value);
 
@@ -31,7 +30,7 @@ class TreeWriter {
  private:
   Sums sums() const;
   MeteredReader meter_updates(Reader& base) const;
-  Result stage(Atomic&& atomic, Reader& tree, std::span<const Finding> findings, Overlay& staged) const;
+  Result stage(Atomic&& atomic, Reader& tree, const Advice& advice, Overlay& staged) const;
 
   const Options& options_;
   const Ledger& ledger_;

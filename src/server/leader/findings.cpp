@@ -1,5 +1,7 @@
 #include "server/leader/findings.h"
 
+#include <algorithm>
+
 #include "tree/reach.h"
 
 namespace larch::server {
@@ -11,6 +13,8 @@ constexpr size_t kMostWritesSearched = 1 << 18;
 }  // namespace
 
 const std::vector<state::Finding>& Findings::still_known(const Atomic& group) {
+  if (cordon_ && cordon_->last_write <= since_) return found_;
+  const auto too_much = std::ranges::find(found_, state::Finding::too_much);
   size_t steps_left = kMostWritesSearched;
   for (size_t position = 0; position < found_.size(); ++position) {
     state::Finding& finding = found_[position];
@@ -18,6 +22,9 @@ const std::vector<state::Finding>& Findings::still_known(const Atomic& group) {
         history_.may_have_written(span_of(group.conditions.at(position)), since_, steps_left))
       finding = state::Finding::unknown;
   }
+  // That finding rests on all that were read, so it goes with any of them, and they are counted afresh.
+  if (too_much != found_.end() && std::ranges::find(found_, state::Finding::unknown) <= too_much)
+    std::ranges::fill(found_, state::Finding::unknown);
   return found_;
 }
 

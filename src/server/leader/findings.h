@@ -1,5 +1,7 @@
 #pragma once
 
+#include <memory>
+#include <utility>
 #include <vector>
 
 #include "server/coherence/write_history.h"
@@ -11,8 +13,10 @@ namespace larch::server {
 // the same at the end of the log, so no replica need read it again.
 class Findings {
  public:
-  // Made before the scout sets out, and once all of earlier terms has applied.
-  Findings(WriteHistory& history, InputNumber last_applied) : history_(history), since_(last_applied) {
+  // Made before the scout sets out, and once all of earlier terms has applied. A cordon is round all the
+  // conditions.
+  Findings(WriteHistory& history, InputNumber last_applied, std::shared_ptr<const Cordon> cordon)
+      : history_(history), since_(last_applied), cordon_(std::move(cordon)) {
     history_.pin(since_);
   }
   Findings(const Findings&) = delete;
@@ -26,6 +30,7 @@ class Findings {
  private:
   WriteHistory& history_;
   const InputNumber since_;
+  const std::shared_ptr<const Cordon> cordon_;
   std::vector<state::Finding> found_;
 };
 

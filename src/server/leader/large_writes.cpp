@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/codec.h"
+#include "tree/reach.h"
 
 namespace larch::server {
 namespace {
@@ -16,10 +17,8 @@ constexpr size_t kWeightOfMicrosecond = kHeavy / 1000;
 constexpr Duration kSlowConditions = 2ms;
 // Conditions that were written meanwhile are scouted again, rather than hold the applying thread this long.
 constexpr Duration kLongConditions = 20ms;
-constexpr size_t kMostScoutsRepeated = 3;
-// Beyond these there is no last time, since the applying thread's limit on bytes doesn't bound its seeks.
-constexpr Duration kLongestConditions = 200ms;
-constexpr size_t kManyConditions = 128;
+// Most often the session's own writes overtook the first, and they have ended.
+constexpr size_t kScoutsBeforeCordon = 2;
 // Half of the threads, so that the others stay free for ordinary saves.
 constexpr size_t kMostLongScouts = 4;
 // An increment leaves a short value, so a long one is read only once unless it fails.
@@ -29,6 +28,12 @@ constexpr Duration kWariness = 1s;
 const wire::Request* request_in(const wire::Message& message) {
   const auto* escrowed = std::get_if<wire::Escrowed>(&message);
   return escrowed != nullptr ? &escrowed->request : std::get_if<wire::Request>(&message);
+}
+
+SessionId take_first(std::deque<SessionId>& sessions) {
+  const SessionId session = sessions.front();
+  sessions.pop_front();
+  return session;
 }
 
 size_t conditions_in(const Command& command) {
@@ -48,7 +53,9 @@ void LargeWrites::submit(Instant now, AttachmentId attachment, wire::Message&& m
   if (request == nullptr) return on_turn_(now, attachment, std::move(message), nullptr);
   const SessionId session = request->session.id;
   const size_t bytes = codec::size_of(*request);
-  if (!held_.contains(session) && !must_await_term(request->command) && !needs_scout(now, request->command) &&
+  const std::shared_ptr<const Cordon> obstacle = obstacle_to(request->command);
+  if (!obstacle && !held_.contains(session) && !must_await_term(request->command) &&
+      !needs_scout(now, request->command) &&
       (bytes <= parts_.options.large_write || (turns_.empty() && !is_shut(now))))
     return pass(now, {attachment, std::move(message), bytes});
   if (held_bytes_ >= parts_.options.max_held_bytes) {
@@ -57,7 +64,7 @@ void LargeWrites::submit(Instant now, AttachmentId attachment, wire::Message&& m
         attachment, wire::Reply{request->route, session, request->number, false, {Status::retry}});
   }
   std::list<Held>& queue = held_[session];
-  queue.push_back({attachment, std::move(message), bytes});
+  queue.push_back({attachment, std::move(message), bytes, obstacle});
   held_bytes_ += bytes + sizeof(Held);
   if (queue.size() == 1) advance(now, session);
 }
@@ -72,6 +79,12 @@ bool LargeWrites::must_await_term(const Command& command) const {
   return !parts_.proposer.first_entry_applied() &&
          (!updates_of(command).empty() || conditions_in(command) > 0 ||
           std::holds_alternative<Merge>(command));
+}
+
+std::shared_ptr<const Cordon> LargeWrites::obstacle_to(const Command& command) const {
+  const std::shared_ptr<const Cordon> cordon = parts_.history.cordon();
+  const auto is_kept_out = [&](const Span& span) { return cordon->overlaps(span); };
+  return cordon && std::ranges::any_of(spans_written(command), is_kept_out) ? cordon : nullptr;
 }
 
 // Most values are short, so a few reads at a time are spared the wait.
@@ -95,12 +108,10 @@ bool LargeWrites::takes_turns(const Held& held) const {
 void LargeWrites::send_scout(SessionId session, size_t patience) {
   Held& first = held_.at(session).front();
   const Command& command = request_in(first.message)->command;
-  std::vector<state::Finding> known;
-  if (first.findings) known = first.findings->still_known(std::get<Atomic>(command));
   if (conditions_in(command) > 0)
-    first.findings = std::make_unique<Findings>(parts_.history, parts_.proposer.last_applied());
+    first.findings = std::make_unique<Findings>(parts_.history, parts_.proposer.last_applied(), first.cordon);
   const std::list<Merge>& starting = unapplied_.large_merges();
-  scout_({session, {command, {starting.begin(), starting.end()}, std::move(known), patience}});
+  scout_({session, {command, {starting.begin(), starting.end()}, patience}});
 }
 
 void LargeWrites::on_scouted(Instant now, const Scouting::OfRequest& scouted, Duration took) {
@@ -114,8 +125,10 @@ void LargeWrites::on_scouted(Instant now, const Scouting::OfRequest& scouted, Du
     return awaiting_long_scout_.push_back(scouted.session);
   }
   if (weigh(now, first, scouted.report, took)) return advance(now, scouted.session);
-  ++first.scouts_repeated;
-  awaiting_writes_.emplace_back(parts_.proposer.last_added(), scouted.session);
+  first.findings.reset();
+  if (++first.scouts_repeated == kScoutsBeforeCordon) return awaiting_cordon_.push_back(scouted.session);
+  awaiting_writes_.emplace_back(first.cordon ? first.cordon->last_write : parts_.proposer.last_added(),
+                                scouted.session);
 }
 
 bool LargeWrites::weigh(Instant now, Held& held, const state::Report& report, Duration took) {
@@ -150,10 +163,21 @@ bool LargeWrites::weigh(Instant now, Held& held, const state::Report& report, Du
   held.timed_weight = microseconds * kWeightOfMicrosecond;
 
   const Duration time = static_cast<int64_t>(microseconds) * 1us;
-  if (overtaken == 0 || (time <= kLongConditions && of_unknown <= parts_.options.large_write_window))
-    return true;
-  return held.scouts_repeated >= kMostScoutsRepeated &&
-         (time <= kLongestConditions || overtaken <= kManyConditions);
+  return overtaken == 0 || (time <= kLongConditions && of_unknown <= parts_.options.large_write_window);
+}
+
+// Else steady writes in a group's range could keep it from the log for ever.
+void LargeWrites::tend_cordon(Instant now) {
+  if (parts_.history.cordon()) return;
+  while (!behind_cordon_.empty()) advance(now, take_first(behind_cordon_));
+  if (awaiting_cordon_.empty()) return;
+  const SessionId session = take_first(awaiting_cordon_);
+  Held& first = held_.at(session).front();
+  std::vector<Span> spans;
+  for (const Condition& condition : std::get<Atomic>(request_in(first.message)->command).conditions)
+    spans.push_back(span_of(condition));
+  first.cordon = parts_.history.cordon_off(std::move(spans));
+  awaiting_writes_.emplace_front(first.cordon->last_write, session);
 }
 
 // Passes a session's requests until one has to wait.
@@ -163,6 +187,7 @@ void LargeWrites::advance(Instant now, SessionId session) {
     const Command& command = request_in(first.message)->command;
     if (!parts_.attachments.attached(first.attachment)) continue;
     if (must_await_term(command)) return awaiting_term_.push_back(session);
+    if (!first.obstacle.expired()) return behind_cordon_.push_back(session);
     if (!first.is_scouted && needs_scout(now, command)) return send_scout(session, kHeavy);
     if (!takes_turns(first)) continue;
     if (first.weight > kHeavy && is_shut(now) && std::holds_alternative<wire::Escrowed>(first.message))
@@ -198,17 +223,17 @@ void LargeWrites::pass(Instant now, Held&& held) {
 
 void LargeWrites::poll(Instant now, bool followers_lag) {
   followers_lag_ = followers_lag;
-  const auto take_first = [](std::deque<SessionId>& sessions) {
-    const SessionId session = sessions.front();
-    sessions.pop_front();
-    return session;
-  };
   unapplied_.forget_applied();
   while (!awaiting_term_.empty() && parts_.proposer.first_entry_applied())
     advance(now, take_first(awaiting_term_));
+  tend_cordon(now);
   for (; !awaiting_writes_.empty() && parts_.proposer.has_applied(awaiting_writes_.front().first);
-       awaiting_writes_.pop_front())
-    awaiting_long_scout_.push_back(awaiting_writes_.front().second);
+       awaiting_writes_.pop_front()) {
+    const SessionId session = awaiting_writes_.front().second;
+    const bool holds_up_others = held_.at(session).front().cordon != nullptr;
+    awaiting_long_scout_.insert(holds_up_others ? awaiting_long_scout_.begin() : awaiting_long_scout_.end(),
+                                session);
+  }
   while (!awaiting_long_scout_.empty() && long_scouts_ < kMostLongScouts) {
     const SessionId session = take_first(awaiting_long_scout_);
     if (parts_.attachments.attached(held_.at(session).front().attachment)) {

@@ -49,6 +49,7 @@ class LargeWrites {
     AttachmentId attachment;
     wire::Message message;
     size_t bytes = 0;
+    std::weak_ptr<const Cordon> obstacle;  // Only one that stood when it came, so that it can't starve.
     // What a scout has found.
     bool is_scouted = false;
     bool is_large_merge = false;
@@ -56,15 +57,18 @@ class LargeWrites {
     size_t timed_weight = 0;  // The same, judged by the clock. Too unsure to make it take turns.
     std::unique_ptr<Findings> findings;
     size_t scouts_repeated = 0;
+    std::shared_ptr<const Cordon> cordon;  // Round its conditions, once writes have overtaken two scouts.
   };
 
   bool is_shut(Instant now) const;
   bool must_await_term(const Command& command) const;
+  std::shared_ptr<const Cordon> obstacle_to(const Command& command) const;
   bool needs_scout(Instant now, const Command& command) const;
   bool takes_turns(const Held& held) const;
   void send_scout(SessionId session, size_t patience);
   // False if writes have overtaken so much of the report that the scout must go again.
   bool weigh(Instant now, Held& held, const state::Report& report, Duration took);
+  void tend_cordon(Instant now);
   void advance(Instant now, SessionId session);
   void pass_first(Instant now, std::list<Held>& queue);
   void pass(Instant now, Held&& held);
@@ -81,6 +85,8 @@ class LargeWrites {
   std::deque<SessionId> awaiting_term_;
   std::deque<std::pair<InputNumber, SessionId>> awaiting_writes_;
   std::deque<SessionId> awaiting_long_scout_;
+  std::deque<SessionId> awaiting_cordon_;
+  std::deque<SessionId> behind_cordon_;
   std::deque<SessionId> turns_;
   size_t long_scouts_ = 0;
 

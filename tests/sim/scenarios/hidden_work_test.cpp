@@ -49,6 +49,23 @@ class HiddenWork : public Scenario {
       group.conditions.push_back({document(number), larch::Test::exists});
     return group;
   }
+  // Half of the burst's sessions write below 8 documents, call after call, until the groups have their
+  // answers.
+  void write_beside(const std::vector<Pending>& groups) {
+    Atomic notes;
+    for (int64_t number = 0; number < 8; ++number)
+      notes.updates.emplace_back(Set{document(number).child("note"), "x"});
+    std::vector<Pending> writes(kSessions / 2);
+    const auto is_answered = [](const Pending& pending) { return pending->has_value(); };
+    for (const Time end = now() + 5s; !std::ranges::all_of(groups, is_answered); run(50us)) {
+      ASSERT_TRUE(now() < end && !failed());
+      for (size_t writer = 0; writer < writes.size(); ++writer) {
+        if (writes[writer] && !is_answered(writes[writer])) continue;
+        writes[writer] = start(*burst[writer], notes);
+      }
+    }
+    for (const Pending& write : writes) EXPECT_TRUE(await(write).ok());
+  }
 
   Caller* clerk = nullptr;
   std::vector<Caller*> burst;
@@ -125,6 +142,43 @@ TEST_P(HiddenWork, ConditionsThatWereWrittenMeanwhileAreScoutedAgain) {
   EXPECT_TRUE(await(group).ok());
 }
 
+TEST_P(HiddenWork, SteadyWritesInTheirRangeOnlyDelayGroups) {
+  store_documents(8, 300'000);
+  const Atomic group = all_exist(8);
+  std::vector<Pending> groups;
+  for (size_t session = kSessions / 2; session < kSessions; ++session)
+    groups.push_back(start(*burst[session], group));
+  write_beside(groups);
+  for (const Pending& pending : groups) EXPECT_EQ(await(pending).status, Status::ok);
+}
+
+TEST_P(HiddenWork, AndAWriteAmongThemThatChangesTheAnswerCounts) {
+  store_documents(8, 300'000);
+  Atomic adds = all_exist(8);
+  adds.conditions.push_back({document(8), larch::Test::absent});
+  adds.updates = {Set{document(8), "new"}};
+  std::vector<Pending> groups;
+  for (size_t session = kSessions / 2; session < kSessions; ++session)
+    groups.push_back(start(*burst[session], adds));
+  write_beside(groups);
+  const auto count = [&](Status status) {
+    return std::ranges::count(groups, status, [&](const Pending& each) { return await(each).status; });
+  };
+  EXPECT_EQ(count(Status::ok), 1);
+  EXPECT_EQ(count(Status::condition_failed), kSessions / 2 - 1);
+}
+
+TEST_P(HiddenWork, AGroupIsNotOverALimitIfAWriteThatTheScoutMissedShortensWhatItReads) {
+  store_documents(4, 300'000);
+  Atomic group{.conditions = {{Key::of("NONE"), larch::Test::absent}}};  // So that it is scouted.
+  for (int64_t number = 0; number < 4; ++number)
+    group.conditions.push_back({document(number), larch::Test::has_value});
+  leader().stall_store(300ms);
+  start(*clerk, Update(Set{document(0), "short"}));
+  run(50ms);
+  EXPECT_EQ(call(*clerk, group).status, Status::ok);
+}
+
 class HiddenWorkInEscrow : public HiddenWork {
  protected:
   void SetUp() override {
@@ -134,6 +188,25 @@ class HiddenWorkInEscrow : public HiddenWork {
   }
 };
 INSTANTIATE_TEST_SUITE_P(Seeds, HiddenWorkInEscrow, some_seeds());
+
+TEST_P(HiddenWorkInEscrow, ACostlyGroupOutlivesTheLeader) {
+  store_documents(8, 300'000);
+  run(2s);
+  ASSERT_TRUE(leader().raft().escrow().id);
+  ServerProcess& old = leader();
+  isolate(old);
+  const auto deposits = [&] {
+    uint64_t all = 0;
+    for (ServerProcess& server : world().servers())
+      all += server.running() ? server.core().counters().deposits : 0;
+    return all;
+  };
+  const uint64_t before = deposits();
+  const Pending group = start(*clerk, all_exist(8));
+  run(20ms);
+  ASSERT_GT(deposits(), before);
+  EXPECT_EQ(await(group).status, Status::ok);
+}
 
 // A new leader would test them all in one entry.
 TEST_P(HiddenWorkInEscrow, DepositsThatQueueForLongScoutsShutIt) {

@@ -57,6 +57,20 @@ TEST_F(DoomedSession, HasNoHeirSinceItsUnlockWillBeRefused) {
   for (const Succession& succession : driver.outcome().successions) EXPECT_TRUE(succession.heirs.empty());
 }
 
+TEST(ForcedElection, EndsEveryWaitWithNoGrant) {
+  Driver driver;
+  driver.apply({{kAttachment, RaiseFormat{kFormat5}}});
+  Client holder = driver.open();
+  Client waiter = driver.open();
+  driver.call(holder, exclusive(Key::of("PAT", 7)));
+  ASSERT_FALSE(driver.send(waiter, exclusive(Key::of("PAT", 7))));
+  driver.apply_entry(
+      {.starts_term = true, .forced_at = std::chrono::sys_days(std::chrono::year(2026) / 1 / 1)});
+  driver.apply({{kAttachment, holder.request(CloseSession{})}});
+  EXPECT_EQ(driver.receive(waiter).value().status, Status::expired);
+  EXPECT_EQ(driver.outcome().counts.locks, 0U);
+}
+
 class FullLockTable : public testing::Test {
  protected:
   FullLockTable() {

@@ -1,5 +1,4 @@
 #include "driver.h"
-#include "support/known_issue.h"
 #include "tree/range_condition.h"
 
 namespace larch::state {
@@ -65,7 +64,7 @@ class HiddenWork : public testing::Test {
   }
   size_t bytes_passed_by(const Atomic& group) {
     store.bytes_passed = 0;
-    EXPECT_EQ(driver.status(client, group), Status::unavailable);
+    EXPECT_EQ(driver.status(client, group), Status::retry);
     EXPECT_FALSE(driver.get(key_of(group.updates.front())));
     return store.bytes_passed;
   }
@@ -128,14 +127,54 @@ TEST_F(HiddenWork, ConditionsThatTheLeaderHasTestedAreNotRead) {
   EXPECT_EQ(store.bytes_passed, kDocumentBytes);
 }
 
-// As when a new leader recovers it from escrow, or a write has overtaken its scout.
-TEST_F(HiddenWork, ALegalGroupAppliesWithoutFindingsToo) {
+// As when a write has overtaken its scout. The library sends it again.
+TEST_F(HiddenWork, ALegalGroupWithoutFindingsOnlyWaitsForThem) {
   Atomic group{.updates = {Set{Key::of("SEEN"), "1"}}};
   for (int64_t number = 0; number < kDocuments; ++number)
     group.conditions.push_back({document(number), larch::Test::exists});
-  const Status status = driver.status(client, group);
-  ASSERT_TRUE(status == Status::ok || status == Status::retry || status == Status::unavailable);
-  EXPECT_KNOWN_ISSUE(status != Status::unavailable, "the program has to try it again");
+  ASSERT_EQ(driver.status(client, group), Status::retry);
+  driver.apply({{kAttachment, Advised{client.request(group), {std::vector(kDocuments, Finding::holds)}}}});
+  EXPECT_TRUE(driver.receive(client).value().ok());
+}
+
+// Left to itself, the applying thread would stop before it came to that limit, at every try.
+TEST_F(HiddenWork, AScoutFindsThatAGroupReadsTooMuch) {
+  Atomic group{.updates = {Set{Key::of("SEEN"), "1"}}};
+  for (const larch::Test test : {larch::Test::exists, larch::Test::has_value}) {
+    for (int64_t number = 0; number < kDocuments; ++number)
+      group.conditions.push_back({document(number), test});
+  }
+  Advice advice;
+  const Report report = driver.machine().scout({group}, 1);
+  for (const Report::OfCondition& condition : report.conditions) advice.findings.push_back(condition.finding);
+  driver.apply({{kAttachment, Advised{client.request(group), advice}}});
+  EXPECT_EQ(driver.receive(client).value().status, Status::limit);
+}
+
+// It comes by no attachment.
+TEST_F(HiddenWork, ARecoveredDepositIsDroppedAtItsFirstLongValue) {
+  Atomic group{.updates = {Set{Key::of("SEEN"), "1"}}};
+  for (int64_t number = 0; number < 7; ++number)
+    group.conditions.push_back({document(number), larch::Test::exists});
+  store.bytes_passed = 0;
+  driver.apply({{{}, client.request(group)}});
+  EXPECT_EQ(store.bytes_passed, kDocumentBytes);
+  EXPECT_EQ(driver.receive(client).value().status, Status::retry);
+  EXPECT_EQ(driver.status(client, group), Status::ok);
+}
+
+TEST_F(HiddenWork, ButNoDepositIsDroppedThatCouldHaveBeenTold) {
+  const size_t most = 64 << 10;
+  for (const larch::Test test : {larch::Test::exists, larch::Test::has_value}) {
+    for (const size_t bytes : {most, most + 1}) {
+      driver.call(client, Set{document(0), std::string(bytes, 'd')});
+      const wire::Request request =
+          client.request(Atomic{{{document(0), test}}, {Set{Key::of("SEEN"), "1"}}});
+      EXPECT_EQ(driver.machine().preview(request, false).has_value(), bytes == most);
+      driver.apply({{{}, request}});
+      EXPECT_EQ(driver.receive(client).value().status, bytes == most ? Status::ok : Status::retry);
+    }
+  }
 }
 
 TEST_F(HiddenWork, AnImpatientScoutSoonGivesUp) {
@@ -174,6 +213,17 @@ TEST(OldEntries, ReadAnyAmountByCursorsAndUpdates) {
   driver.call(client, Set{document, std::string(1000, 'd')});
   EXPECT_EQ(driver.status(client, Atomic{{{document, larch::Test::exists}}, {Increment{document}}}),
             Status::ok);
+}
+
+// A leader of that release may have told it.
+TEST(OldEntries, RecoverADepositThatReadsMuch) {
+  Driver driver;
+  driver.apply({{kAttachment, RaiseFormat{kFormat4}}});
+  Client client = driver.open();
+  const Key document = Key::of("DOC");
+  driver.call(client, Set{document, std::string(kMaxValueBytes, 'd')});
+  driver.apply({{{}, client.request(Atomic{{{document, larch::Test::has_value}}, {Zkill{document}}})}});
+  EXPECT_TRUE(driver.receive(client).value().ok());
 }
 
 }  // namespace

@@ -3,8 +3,8 @@
 
 #include "driver.h"
 #include "state/merge_marks.h"
+#include "state/restore.h"
 #include "state/verify_marks.h"
-#include "support/known_issue.h"
 
 namespace larch::state {
 namespace {
@@ -70,7 +70,7 @@ class KilledSource : public LargeMerge {
 TEST_F(KilledSource, IsGoneAtOnceAndItsCopyIsWhole) {
   EXPECT_EQ(seen(), 0U);
   EXPECT_EQ(merged_nodes(), kNodes);
-  EXPECT_LT(stored(), size_t{kNodes});
+  EXPECT_FALSE(driver.memory().get(Key::of("FROM", 2).bytes));
 }
 
 TEST_F(KilledSource, LeavesTheStoreWithNoStepIfTheCopyIsKilledToo) {
@@ -92,16 +92,42 @@ TEST_F(KilledSource, TakesNewWritesWhichOutliveIt) {
   EXPECT_EQ(driver.status(client, Merge{Key::of("X"), merge.source}), Status::ok);
 }
 
-TEST(RunningKills, SmallKillsLeaveAPlaceForALargeOne) {
-  Options options = shrunken();
-  options.max_running_kills = 1;
-  Driver driver(options);
-  driver.apply({{kAttachment, RaiseFormat{kNewestFormat}}});
-  Client client = driver.open();
-  const Key source = Key::of("FROM");
-  for (int64_t n = 0; n < 1000; ++n) driver.call(client, Set{source.child(n), "copied"});
-  ASSERT_EQ(driver.status(client, Merge{Key::of("TO"), source}), Status::ok);
-  const auto applies_without_room = [&](const Command& command) {
+TEST_F(KilledSource, StaysGoneAfterARestore) {
+  const Key note = merge.source.child(kNodes - 2);
+  driver.call(client, Set{note, "later"});
+  MemoryStore store = driver.memory();
+  begin_anew(store, {Index{1000}}, {.origin = 1});
+  Driver restored(shrunken(), &store);
+  for (const bool is_copied : {false, true}) {
+    EXPECT_EQ(count_in(restored.machine().read({}, Page{Key::of("FROM")})), 1U);
+    EXPECT_EQ(count_in(restored.machine().read({}, Page{merge.destination})), kNodes);
+    EXPECT_EQ(restored.get(note), "later");
+    EXPECT_EQ(count_in(evaluate(store, Page{Key::of("FROM")})) == 1, is_copied);
+    restored.finish_merges();
+    restored.apply({});
+  }
+}
+
+// There is one place, and a merge of 100 charts that no step copies.
+class RunningKills : public testing::Test {
+ protected:
+  static constexpr int64_t kCharts = 100;
+  static constexpr int64_t kNotes = 40;
+
+  static Options with_one_place() {
+    Options options = shrunken();
+    options.max_running_kills = 1;
+    return options;
+  }
+  RunningKills() {
+    driver.apply({{kAttachment, RaiseFormat{kNewestFormat}}});
+    Atomic charts;
+    for (int64_t n = 0; n < kCharts * kNotes; ++n)
+      charts.updates.emplace_back(Set{source.child(n / kNotes).child(n % kNotes), "copied"});
+    EXPECT_EQ(driver.status(client, charts), Status::ok);
+    EXPECT_EQ(driver.status(client, Merge{Key::of("TO"), source}), Status::ok);
+  }
+  bool applies_without_room(const Command& command) {
     for (int tries = 0; tries < 10; ++tries) {
       driver.apply({{kAttachment, Advised{client.request(command), {.is_short_of_space = true}}}});
       const Status status = driver.receive(client).value().status;
@@ -109,12 +135,65 @@ TEST(RunningKills, SmallKillsLeaveAPlaceForALargeOne) {
       EXPECT_EQ(status, Status::retry);
     }
     return false;
-  };
-  Atomic purge;
-  for (int64_t n = 0; n <= static_cast<int64_t>(options.small_merge.nodes); ++n)
-    purge.updates.emplace_back(Kill{source.child(900 + 2 * n)});
+  }
+  std::vector<Update> small_kills() const {
+    std::vector<Update> kills;
+    for (int64_t n = 0; n <= static_cast<int64_t>(shrunken().small_merge.nodes); ++n)
+      kills.emplace_back(Kill{source.child(90).child(2 * n)});
+    return kills;
+  }
+  int64_t nodes_in(const Key& root) {
+    int64_t nodes = 0;
+    driver.machine().read_tree([&](Reader& tree) {
+      const auto cursor = tree.cursor(Span::subtree(root));
+      for (bool found = cursor->seek(root.bytes); found; found = cursor->next()) ++nodes;
+    });
+    return nodes;
+  }
+  void expect_left(int64_t nodes) {
+    for (int round = 0; round < 2; ++round) {
+      driver.restart();
+      EXPECT_EQ(nodes_in(source), nodes);
+      EXPECT_EQ(nodes_in(Key::of("TO")), kCharts * kNotes);
+      driver.finish_merges();
+      driver.apply({});
+    }
+    EXPECT_FALSE(driver.memory().cursor(all_marks())->seek(""));
+  }
+
+  const Key source = Key::of("FROM");
+  Driver driver{with_one_place()};
+  Client client = driver.open();
+};
+
+TEST_F(RunningKills, SmallKillsLeaveAPlaceForALargeOne) {
+  ASSERT_TRUE(applies_without_room(Atomic{.updates = small_kills()}));
+  ASSERT_TRUE(applies_without_room(Kill{source.child(50)}));
+  expect_left((kCharts - 1) * kNotes - std::ssize(small_kills()));
+}
+
+TEST_F(RunningKills, ALargeKillDoesNotStarveTheSmallOnesBehindIt) {
+  Batch purge{.updates = small_kills()};
+  purge.updates.insert(purge.updates.begin(), Kill{source.child(50)});
   ASSERT_TRUE(applies_without_room(purge));
-  EXPECT_KNOWN_ISSUE(applies_without_room(Kill{source}), "a small kill has taken the last place");
+  expect_left((kCharts - 1) * kNotes - std::ssize(small_kills()));
+}
+
+TEST_F(RunningKills, AKillTakesThePlacesOfThoseThatItCovers) {
+  ASSERT_TRUE(applies_without_room(Kill{source.child(50)}));
+  driver.call(client, Set{source.child(50).child(7), "later"});
+  ASSERT_TRUE(applies_without_room(Kill{source}));
+  ASSERT_TRUE(applies_without_room(Kill{source}));
+  expect_left(0);
+}
+
+// Its way is made before its locks are taken, and it can't be refused after that.
+TEST_F(RunningKills, ABatchAppliesThoughItsSmallKillsMakeItsLargeOneSmall) {
+  const Key chart = source.child(50);
+  for (int64_t n = 0; n < kNotes - 4; ++n) driver.call(client, Kill{chart.child(n)});
+  const Batch purge{.updates = {Kill{chart}, Kill{chart.child(kNotes - 4)}}};
+  ASSERT_TRUE(applies_without_room(purge));
+  expect_left((kCharts - 1) * kNotes);
 }
 
 // How the entries of earlier releases replay.

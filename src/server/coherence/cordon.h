@@ -1,0 +1,22 @@
+#pragma once
+
+#include <algorithm>
+#include <vector>
+
+#include "server/leader/input_number.h"
+#include "tree/key.h"
+
+namespace larch::server {
+
+// Spans that new writes are kept out of, for as long as this lives. Those that were on their way still come.
+struct Cordon {
+  std::vector<Span> spans;  // In order, and without overlaps.
+  InputNumber last_write;   // No later input writes in them.
+
+  bool overlaps(const Span& span) const {
+    const auto first = std::ranges::upper_bound(spans, span.begin, {}, &Span::end);
+    return first != spans.end() && first->overlaps(span);
+  }
+};
+
+}  // namespace larch::server
