@@ -10,11 +10,10 @@
 From format 5 a preview gives up once a group's conditions have read 64 KiB, so such a group is never told. A replay stops at the same byte, with `retry`, and the client sends the group again.
 A told group reads the same values in both, since no conflicting write can come between. A deposit of 0.6.0 is replayed before the format is raised, and so in full.
 
-**Tests.** `HiddenWorkInEscrow.DepositsThatQueueForLongScoutsShutIt`, `HiddenWork.ARecoveredDepositIsDroppedAtItsFirstLongValue`, `ButNoDepositIsDroppedThatCouldHaveBeenTold` and `OldEntries.RecoverADepositThatReadsMuch`.
+That still leaves each group one long value. And the test of a missing node reads nothing that a replica can count, though its seek may unpack a long neighbour.
+A keeper's 256 KiB could hold over 10,000 of those, so it now holds at most 1,024 conditions.
 
-**Cost.** All writes go without escrow for a second after such a queue. A group that tests a value of over 64 KiB takes two round trips. Each recovered group can still read one long value.
+**Tests.** `HiddenWorkInEscrow.DepositsThatQueueForLongScoutsShutIt`, `AKeeperHoldsFewConditions`, `HiddenWork.ARecoveredDepositIsDroppedAtItsFirstLongValue`, `ButNoDepositIsDroppedThatCouldHaveBeenTold` and `OldEntries.RecoverADepositThatReadsMuch`.
 
-## Still open
-
-A test of a missing node reads nothing that a replica can count, though its seek may unpack a long neighbour. A keeper's 256 KiB can hold over 10,000 such tests.
-Only the old leader knew, by the clock, that they were costly, and so which of them it never told. No test shows this yet.
+**Cost.** All writes go without escrow for a second after such a queue. A group that tests a value of over 64 KiB takes two round trips. So does one that finds a keeper's 1,024 conditions taken.
+At worst a replay still unpacks 1,024 values of 1 MiB for each keeper, where the tester's took 9,000.

@@ -72,6 +72,11 @@ std::span<const Update> updates_of(const Command& command) {
   return {};
 }
 
+size_t conditions_in(const Command& command) {
+  const auto* group = std::get_if<Atomic>(&command);
+  return group == nullptr ? 0 : group->conditions.size();
+}
+
 std::vector<Span> spans_written(const Command& command) {
   if (const auto* merge = std::get_if<Merge>(&command)) return {Span::subtree(merge->destination)};
   std::vector<Span> spans;

@@ -82,6 +82,7 @@ bool frees_locks(const Command& command);
 
 // Those of an Update, an Atomic or a Batch, in order.
 std::span<const Update> updates_of(const Command& command);
+size_t conditions_in(const Command& command);
 
 // The keys that a command may change, as spans that don't overlap. Accepts unchecked commands.
 std::vector<Span> spans_written(const Command& command);

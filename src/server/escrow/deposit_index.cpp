@@ -3,6 +3,15 @@
 #include "wire/escrow.h"
 
 namespace larch::server {
+namespace {
+
+constexpr size_t kMostConditions = 1024;
+
+}  // namespace
+
+bool DepositIndex::has_room_for(const Command& command) const {
+  return conditions_ + conditions_in(command) <= kMostConditions;
+}
 
 bool DepositIndex::conflicts_with(SessionId session, const std::vector<Access>& accesses) const {
   bool found = false;
@@ -20,8 +29,10 @@ void DepositIndex::add(const wire::Request& request, std::vector<Access> accesse
   const Held& held = held_
                          .emplace(std::pair(request.session.id, request.number),
                                   Held{request.session.id, std::move(accesses),
-                                       changes_one_key(request.command) && wire::is_serial(request)})
+                                       changes_one_key(request.command) && wire::is_serial(request),
+                                       conditions_in(request.command)})
                          ->second;
+  conditions_ += held.conditions;
   for (const Access& access : held.accesses) spans_.insert(access.span, {&held, access.kind});
 }
 
@@ -30,6 +41,7 @@ void DepositIndex::drop(absl::FunctionRef<bool(SessionId, RequestNumber)> is_set
     const auto& [call, held] = each;
     if (!is_settled(call.first, call.second)) return false;
     for (const Access& access : held.accesses) spans_.erase(access.span, {&held, access.kind});
+    conditions_ -= held.conditions;
     return true;
   });
 }

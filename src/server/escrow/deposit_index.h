@@ -16,6 +16,8 @@ class DepositIndex {
  public:
   bool contains(SessionId session, RequestNumber number) const { return held_.contains({session, number}); }
   bool conflicts_with(SessionId session, const std::vector<Access>& accesses) const;
+  // Any condition may unpack a long value, and a new leader tests them all in one entry.
+  bool has_room_for(const Command& command) const;
   void add(const wire::Request& request, std::vector<Access> accesses);
   void drop(absl::FunctionRef<bool(SessionId, RequestNumber)> is_settled);
 
@@ -26,11 +28,13 @@ class DepositIndex {
     // It changes one key, and all its session's earlier calls are safe. If a later deposit overwrites that
     // key, nobody can tell whether this one came just before it.
     bool may_be_overwritten = false;
+    size_t conditions = 0;
   };
   using Place = std::pair<const Held*, Access::Kind>;
 
   std::multimap<std::pair<SessionId, RequestNumber>, Held> held_;
   SpanIndex<Place> spans_;
+  size_t conditions_ = 0;
 };
 
 }  // namespace larch::server

@@ -36,11 +36,6 @@ SessionId take_first(std::deque<SessionId>& sessions) {
   return session;
 }
 
-size_t conditions_in(const Command& command) {
-  const auto* group = std::get_if<Atomic>(&command);
-  return group == nullptr ? 0 : group->conditions.size();
-}
-
 size_t reads_in(const Command& command) {
   return static_cast<size_t>(std::ranges::count_if(updates_of(command), needs_old_value)) +
          conditions_in(command) * kIncrementsPerCondition;

@@ -186,6 +186,12 @@ class HiddenWorkInEscrow : public HiddenWork {
     setup.weather.latency = 2ms;
     begin_with(setup);
   }
+  uint64_t deposits() {
+    uint64_t all = 0;
+    for (ServerProcess& server : world().servers())
+      all += server.running() ? server.core().counters().deposits : 0;
+    return all;
+  }
 };
 INSTANTIATE_TEST_SUITE_P(Seeds, HiddenWorkInEscrow, some_seeds());
 
@@ -193,19 +199,36 @@ TEST_P(HiddenWorkInEscrow, ACostlyGroupOutlivesTheLeader) {
   store_documents(8, 300'000);
   run(2s);
   ASSERT_TRUE(leader().raft().escrow().id);
-  ServerProcess& old = leader();
-  isolate(old);
-  const auto deposits = [&] {
-    uint64_t all = 0;
-    for (ServerProcess& server : world().servers())
-      all += server.running() ? server.core().counters().deposits : 0;
-    return all;
-  };
+  isolate(leader());
   const uint64_t before = deposits();
   const Pending group = start(*clerk, all_exist(8));
   run(20ms);
   ASSERT_GT(deposits(), before);
   EXPECT_EQ(await(group).status, Status::ok);
+}
+
+// The test of a missing node may unpack a long neighbour, which no replica can count.
+TEST_P(HiddenWorkInEscrow, AKeeperHoldsFewConditions) {
+  const auto tests_missing_nodes = [](int64_t session) {
+    Atomic group{.updates = {Set{Key::of("SEEN", session), "1"}}};
+    for (int64_t number = 0; number < 255; ++number)
+      group.conditions.push_back({document(number), larch::Test::absent});
+    return group;
+  };
+  keep_writing(*clerk, 1s);
+  for (int round = 0; round < 8; ++round) {
+    const uint64_t before = deposits();
+    ASSERT_TRUE(call(*clerk, tests_missing_nodes(round)).ok());
+    run(300ms);
+    ASSERT_EQ(deposits(), before + 1) << "those that have applied leave room";
+  }
+  isolate(leader());
+  const uint64_t before = deposits();
+  std::vector<Pending> calls;
+  for (Caller* caller : burst) calls.push_back(start(*caller, tests_missing_nodes(std::ssize(calls))));
+  run(50ms);
+  EXPECT_EQ(deposits() - before, 4U);
+  for (const Pending& pending : calls) EXPECT_TRUE(await(pending).ok());
 }
 
 // A new leader would test them all in one entry.
