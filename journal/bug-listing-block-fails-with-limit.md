@@ -17,4 +17,6 @@ A repeated scout now tests every condition. Those that it used to skip weighed n
 
 **Cost.** Those writers wait for about one scout and one commit: at most 59 ms beside a list of 60 MiB, against 14 ms. Such a block takes three scouts. Groups that need a cordon go one at a time.
 
+**Wrong guess.** Those two tests first passed without the cordon, since a quick scout slipped between the writes. They now slow the scouts.
+
 **Rejected.** Lifting the meter after three scouts brings back the stall of every server, for anybody who writes in the range.

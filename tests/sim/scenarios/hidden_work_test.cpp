@@ -59,6 +59,7 @@ class HiddenWork : public Scenario {
     const auto is_answered = [](const Pending& pending) { return pending->has_value(); };
     for (const Time end = now() + 5s; !std::ranges::all_of(groups, is_answered); run(50us)) {
       ASSERT_TRUE(now() < end && !failed());
+      leader().stall_scouts(10ms);  // So that writes overtake each.
       for (size_t writer = 0; writer < writes.size(); ++writer) {
         if (writes[writer] && !is_answered(writes[writer])) continue;
         writes[writer] = start(*burst[writer], notes);
