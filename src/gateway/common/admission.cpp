@@ -6,6 +6,7 @@
 #include <linux/posix_acl.h>
 #include <linux/posix_acl_xattr.h>
 #include <linux/sock_diag.h>
+#include <netinet/tcp.h>
 #include <pwd.h>
 #include <sys/stat.h>
 #include <sys/xattr.h>
@@ -67,9 +68,7 @@ bool allows(const fs::path& file, uid_t user, const std::vector<gid_t>& groups, 
   return false;
 }
 
-}  // namespace
-
-std::optional<uid_t> user_at_far_end(asio::ip::tcp::socket& socket) {
+std::optional<inet_diag_msg> far_end_of(const asio::ip::tcp::socket& socket) {
   std::error_code gone;
   const auto near = socket.local_endpoint(gone);
   const auto far = socket.remote_endpoint(gone);
@@ -97,7 +96,19 @@ std::optional<uid_t> user_at_far_end(asio::ip::tcp::socket& socket) {
   // connection, the kernel reports whichever socket listens on its port.
   const bool found = answer.header.nlmsg_type == SOCK_DIAG_BY_FAMILY && answer.body.idiag_inode != 0 &&
                      answer.body.id.idiag_dport == wanted.idiag_dport;
-  return found ? std::optional(answer.body.idiag_uid) : std::nullopt;
+  return found ? std::optional(answer.body) : std::nullopt;
+}
+
+}  // namespace
+
+std::optional<uid_t> user_at_far_end(asio::ip::tcp::socket& socket) {
+  const auto far = far_end_of(socket);
+  return far ? std::optional(far->idiag_uid) : std::nullopt;
+}
+
+bool may_far_end_send(const asio::ip::tcp::socket& socket) {
+  const auto far = far_end_of(socket);
+  return far && far->idiag_state == TCP_ESTABLISHED;
 }
 
 bool may_connect(uid_t user, const fs::path& socket) {

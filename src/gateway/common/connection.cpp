@@ -9,6 +9,7 @@
 #include <map>
 
 #include "base/log.h"
+#include "gateway/common/admission.h"
 
 namespace larch::gateway {
 namespace {
@@ -17,6 +18,7 @@ using asio::ip::tcp;
 
 // Long enough for one renewal after each request.
 constexpr Duration kRenewUnseenFor = 2s;
+constexpr short kSignsOfClose = POLLRDHUP | POLLIN;
 
 void switch_on(tcp::socket& socket, int level, int option) {
   const int on = 1;
@@ -47,6 +49,7 @@ Connection::Connection(Host& host, tcp::socket socket, uid_t user)
 void Connection::finish() {
   if (!translator_) return;
   closing_ = true;
+  draining_ = false;
   if (has_nameless_update()) has_noted_stake_ = false;  // The agent is stopping, and leaves the note.
   if (!process_name_) note_if_no_stake();
   if (lingering_) --host_.lingering;
@@ -61,7 +64,13 @@ void Connection::finish() {
 }
 
 void Connection::close() {
-  if (std::exchange(closing_, true)) return;
+  if (closing_) return;
+  if (backlog_.empty()) return cut();
+  closing_ = draining_ = true;
+}
+
+void Connection::cut() {
+  if (std::exchange(closing_, true) && !std::exchange(draining_, false)) return;
   lingering_ = has_nameless_update();
   if (lingering_) {
     ++host_.lingering;
@@ -69,16 +78,27 @@ void Connection::close() {
     socket_.shutdown(tcp::socket::shutdown_both, already_gone);
     return;
   }
+  finish_soon();
+}
+
+void Connection::finish_soon() {
   host_.loop.post([self = shared_from_this()] { self->finish(); });
 }
 
 void Connection::await_input() {
   socket_.async_wait(tcp::socket::wait_read, [self = shared_from_this()](std::error_code error) {
+    if (self->draining_) return self->discard_input();
     if (self->closing_) return;
-    if (error) return self->close();
+    if (error) return self->cut();
     self->read_input();
-    if (!self->closing_) self->await_input();
+    if (!self->closing_ || self->draining_) self->await_input();
   });
+}
+
+// Or a program that is still sending would never come to read.
+void Connection::discard_input() {
+  const ssize_t size = ::recv(descriptor_, host_.read_buffer.data(), host_.read_buffer.size(), MSG_DONTWAIT);
+  if (size > 0 || would_block(size)) await_input();
 }
 
 // A read stops short of an urgent byte unless it starts at one. Asking where it starts proves nothing while
@@ -91,7 +111,7 @@ void Connection::read_input() {
   const bool urgent = careful && size > 0 && ::sockatmark(socket) == 1;
   if (size > 0) size = ::recv(socket, buffer, urgent ? 1 : host_.read_buffer.size(), MSG_DONTWAIT);
   if (would_block(size)) return;
-  if (size <= 0) return close();
+  if (size <= 0) return cut();
   process_->last_active = far_end_.last_heard = now();
 
   if (urgent) {
@@ -104,12 +124,12 @@ void Connection::read_input() {
 }
 
 void Connection::send(std::string_view bytes) {
-  if (lingering_) host_.loop.post([self = shared_from_this()] { self->finish(); });
+  if (lingering_) finish_soon();
   if (closing_) return;
   const bool idle = backlog_.empty();
   if (backlog_.size() + bytes.size() > kMaxBufferedBytes) {
     log::warning("closing a connection to port {}: the program reads no replies", far_end_.listener_port);
-    return close();
+    return cut();
   }
   backlog_.append(bytes);
   if (idle) write_backlog();
@@ -118,11 +138,11 @@ void Connection::send(std::string_view bytes) {
 void Connection::write_backlog() {
   const ssize_t sent =
       ::send(socket_.native_handle(), backlog_.data(), backlog_.size(), MSG_DONTWAIT | MSG_NOSIGNAL);
-  if (sent < 0 && !would_block(sent)) return close();
+  if (sent < 0 && !would_block(sent)) return cut();
   backlog_.erase(0, static_cast<size_t>(std::max<ssize_t>(sent, 0)));
-  if (backlog_.empty()) return;
+  if (backlog_.empty()) return draining_ ? cut() : void();
   socket_.async_wait(tcp::socket::wait_write, [self = shared_from_this()](std::error_code /*seen by send*/) {
-    if (!self->closing_) self->write_backlog();
+    if (!self->closing_ || self->draining_) self->write_backlog();
   });
 }
 
@@ -223,13 +243,27 @@ bool Connection::has_stray_updates() const {
   std::erase_if(host_.writers, [](const Connection* writer) { return !writer->has_nameless_update(); });
   std::vector<pollfd> sockets;
   sockets.reserve(host_.writers.size());
-  for (const Connection* writer : host_.writers) sockets.push_back({writer->descriptor_, POLLRDHUP, 0});
-  return !sockets.empty() && ::poll(sockets.data(), sockets.size(), 0) != 0;
+  for (const Connection* writer : host_.writers) sockets.push_back({writer->descriptor_, kSignsOfClose, 0});
+  if (!sockets.empty() && ::poll(sockets.data(), sockets.size(), 0) < 0) return true;
+  auto socket = sockets.begin();
+  return std::ranges::any_of(host_.writers,
+                             [&](const Connection* writer) { return writer->is_closed(socket++->revents); });
 }
 
 bool Connection::has_hung_up() const {
-  pollfd socket{descriptor_, POLLRDHUP, 0};
-  return ::poll(&socket, 1, 0) > 0;
+  pollfd socket{descriptor_, kSignsOfClose, 0};
+  ::poll(&socket, 1, 0);
+  return is_closed(socket.revents);
+}
+
+// A close waits in the program's own socket behind any bytes that this one has had no room for. To ask about
+// that socket costs more than a poll, so it is done only for a program that sends ahead.
+bool Connection::is_closed(short events) const try {
+  if ((events & ~POLLIN) != 0) return true;
+  return (events != 0 || translator_->pipelines()) && !may_far_end_send(socket_);
+} catch (const std::system_error& error) {
+  log::warning("taking a connection to port {} for closed: {}", far_end_.listener_port, error.what());
+  return true;
 }
 
 void Connection::note_if_no_stake() {
@@ -246,7 +280,7 @@ void Connection::note_exit() {
 // A process whose requests are all refused could never unlock. And nobody would notice the stop of one that
 // is out of sight, so its locks last only while it shows that it runs.
 bool Connection::may_renew() {
-  if (process_->expired || host_.stopped.include(far_end_)) return false;
+  if (process_->expired || draining_ || host_.stopped.include(far_end_)) return false;
   if (!translator_) return true;
   if (translator_->answering()) process_->last_active = now();
   return !translator_->holds_locks() || now() - process_->last_active < kRenewUnseenFor || !is_out_of_sight();

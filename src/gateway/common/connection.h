@@ -58,8 +58,12 @@ class Connection final : public Peer, public std::enable_shared_from_this<Connec
 
  private:
   bool has_nameless_update() const { return !process_name_ && has_noted_stake_ && translator_->has_stake(); }
+  bool is_closed(short events) const;
+  void cut();
+  void finish_soon();
   void await_input();
   void read_input();
+  void discard_input();
   void write_backlog();
   void join_process(const wire::Owner& owner, uint64_t started);
   void leave_process();
@@ -85,6 +89,7 @@ class Connection final : public Peer, public std::enable_shared_from_this<Connec
   const AsyncSession* session_ = nullptr;
   std::string backlog_;  // Not yet taken by the socket.
   bool closing_ = false;
+  bool draining_ = false;  // Closing, once the backlog has gone.
   bool lingering_ = false;
   std::unique_ptr<Translator> translator_;
 };

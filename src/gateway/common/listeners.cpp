@@ -75,10 +75,12 @@ class Listeners::Shell {
         log::warning("can't accept a program's connection: {}", error.message());
         return loop_.after(kAcceptAgainAfter, [this, &acceptor, make] { accept(acceptor, make); });
       }
-      if (net::is_reserved(socket.native_handle())) {
+      // The ports leave a share for the agent's socket, where clients must come back to keep their locks.
+      const size_t open = host_.connections.size() + being_checked_;
+      if (net::is_reserved(socket.native_handle()) || open >= net::descriptor_limit() / 2) {
         log::warning("refused a program's connection: this agent is near its limit of {} open files",
                      net::descriptor_limit());
-      } else if (host_.connections.size() + being_checked_ < kMaxConnections) {
+      } else if (open < kMaxConnections) {
         check_user(std::make_shared<tcp::socket>(std::move(socket)), make);
       } else {
         log::warning("refused a program's connection: {} are open", kMaxConnections);

@@ -30,7 +30,7 @@ class Peer {
   virtual ~Peer() = default;
   virtual const PortSettings& settings() const = 0;
   virtual void send(std::string_view bytes) = 0;
-  // Nothing more is sent or delivered, and the Translator is soon destroyed.
+  // Nothing more is delivered or can be sent. The Translator is destroyed once what it has sent has left.
   virtual void close() = 0;
   // True after close(), and once the program has gone or left too many replies unread.
   virtual bool closing() const = 0;
@@ -73,6 +73,8 @@ class Translator {
   // True while the program awaits a reply.
   virtual bool answering() const = 0;
   virtual bool holds_locks() const = 0;
+  // True for good once the program has sent a request before the reply to its last.
+  virtual bool pipelines() const { return false; }
   // While this is false, an urgent byte is delivered as an ordinary one, which saves two system calls a read.
   virtual bool expects_urgent() const { return false; }
   virtual void on_urgent(uint8_t /*byte*/) {}

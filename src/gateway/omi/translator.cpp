@@ -21,12 +21,14 @@ class Translator final : public gateway::Translator {
 
   void on_bytes(std::string_view bytes) override {
     if (input_.size() + bytes.size() > gateway::kMaxBufferedBytes) return peer_.close();
+    pipelines_ |= busy_;
     input_.tail().append(bytes);
     serve();
   }
   bool mid_request() const override { return !input_.empty() && !busy_; }
   bool answering() const override { return busy_; }
   bool holds_locks() const override { return !locks_.empty(); }
+  bool pipelines() const override { return pipelines_; }
   bool has_stake() const override { return updating_; }
 
  private:
@@ -39,6 +41,7 @@ class Translator final : public gateway::Translator {
         const auto message = first_message(input_.view());
         if (!message) break;
         taken = kLengthBytes + message->size();
+        pipelines_ |= input_.size() > taken;
         busy_ = true;
         dispatch(parse(*message, limits_));
       } catch (const Refusal& refusal) {
@@ -186,6 +189,7 @@ class Translator final : public gateway::Translator {
   ClientLocks locks_;
   net::ByteQueue input_;
   bool serving_ = false;  // serve() is on the stack.
+  bool pipelines_ = false;
 
   // Of the request in progress.
   bool busy_ = false;

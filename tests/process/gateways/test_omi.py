@@ -5,6 +5,7 @@ import signal
 import struct
 import subprocess
 import time
+from pathlib import Path
 
 import pytest
 
@@ -24,6 +25,13 @@ def error_of(call, *arguments, **options):
 def limits(**changed):
     names = ["value", "subscript", "reference", "message", "requests"]
     return [changed.get(name, widest) for name, widest in zip(names, op.WIDEST)]
+
+
+def bytes_in_kernel(connection):
+    ends = {f"0100007F:{port:04X}" for _, port in (connection.getsockname(), connection.getpeername())}
+    sockets = (line.split() for line in Path("/proc/net/tcp").read_text().splitlines()[1:])
+    queues = {near: sizes for _, near, far, _, sizes, *_ in sockets if {near, far} == ends}
+    return sum(int(size, 16) for sizes in queues.values() for size in sizes.split(":"))
 
 
 def test_connect_agrees_on_version_and_limits(dial):
@@ -119,6 +127,24 @@ def test_only_configured_environments_mean_the_tree(omi):
 def test_requests_sent_together_are_answered_in_order(omi):
     omi.socket.sendall(b"".join(message(op.INCREMENT, b"\0" + ref(["^A"]) + ss(1), n) for n in range(1, 50)))
     assert [omi.reply(n) for n in range(1, 50)] == [ls(n) for n in range(1, 50)]
+
+
+def test_replies_that_await_room_are_not_lost_to_a_disconnect(cluster, omi, dial):
+    value, watcher = b"v" * 64000, dial()
+    watcher.connect()
+    omi.set(["^V"], value)
+    assert omi.lock(["^L"])
+    sent = 0
+    # Until the kernel takes no more, so that the last replies wait in the agent.
+    while sent == 0 or bytes_in_kernel(omi.socket) > (sent - 4) * len(value):
+        sent += 1
+        omi.socket.sendall(message(op.GET, ref(["^V"])) + message(op.SET, b"\0" + ref(["^N"]) + ls(sent)))
+        wait_for(lambda: watcher.get(["^N"]) == str(sent).encode())
+    omi.socket.sendall(message(op.DISCONNECT, ls("done")))
+    wait_for(lambda: watcher.lock(["^L"]))
+    for _ in range(sent):
+        assert (omi.reply(1)[3:], omi.reply(1)) == (value, b"")
+    assert omi.reply(1) == b"" and omi.closed_by_server()
 
 
 def test_long_values_arrive_whole_or_fail_clearly(omi):

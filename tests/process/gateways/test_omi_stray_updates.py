@@ -1,5 +1,6 @@
 """An OMI update whose connection has gone is settled before any later request."""
 
+import contextlib
 import glob
 import os
 import socket
@@ -80,6 +81,44 @@ def test_a_read_waits_for_an_update_on_its_way_whose_close_the_agent_reads_later
     read = message(GET, ref(["^A"]))
     spare.socket.sendall(read[:1])  # So that the agent comes to this connection first.
     old.close()
+    spare.socket.sendall(read[1:])
+    cluster.agents[0].resume()
+    for server in cluster.servers.values():
+        server.resume()
+    assert spare.reply(1)[0]
+
+
+def close_behind_a_pipeline(agent, how):
+    """The close can't leave the program's socket, as the agent's has no room for what comes before it."""
+    agent.socket.setblocking(False)
+    with contextlib.suppress(BlockingIOError):
+        while True:
+            agent.socket.sendall(message(GET, ref(["^Other", "s" * 250])) * 100)
+    agent.close() if how == "close" else agent.socket.shutdown(socket.SHUT_WR)
+
+
+@pytest.mark.parametrize("how", ["close", "shutdown"])
+def test_an_update_whose_close_lies_behind_a_long_pipeline_is_dropped(cluster, dial, how):
+    old, spare = connected(dial), connected(dial)
+    assert old.define(["^A"]) == spare.define(["^A"]) == 0
+    cluster.agents[0].pause()
+    send_set(old, ["^A"], "old")
+    close_behind_a_pipeline(old, how)
+    cluster.agents[0].resume()
+    wait_for(lambda: len(cluster.listing("sessions")) == 1)
+    assert spare.define(["^A"]) == 0
+
+
+def test_a_read_waits_for_an_update_on_its_way_whose_close_lies_behind_a_long_pipeline(cluster, dial):
+    old, spare = connected(dial), connected(dial)
+    assert old.define(["^A"]) == spare.define(["^A"]) == 0
+    for server in cluster.servers.values():
+        server.pause()
+    send_set(old, ["^A"], "old")
+    wait_for(lambda: glob.glob(cluster.agents[0].socket + ".writers/*"))
+    cluster.agents[0].pause()
+    spare.socket.sendall((read := message(GET, ref(["^A"])))[:1])
+    close_behind_a_pipeline(old, "close")
     spare.socket.sendall(read[1:])
     cluster.agents[0].resume()
     for server in cluster.servers.values():
