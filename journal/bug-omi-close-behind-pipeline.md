@@ -1,9 +1,14 @@
-# The agent misses an OMI close that lies behind a long pipeline (open)
+# The agent missed an OMI close that lay behind a long pipeline
 
 **Found by** the tester of the second fixes to the ports.
 
-**How it shows.** In a stall of 0.25 s, a program sends 192 KB of requests and closes. It then reads on another connection, sees nothing, and retries. That doubled 10 of 10 increments.
+**How it showed.** In a stall of 0.25 s, a program sent 192 KB of requests and closed. It then read on another connection, saw nothing, and retried. That doubled 10 of 10 increments.
 
-**Cause.** The kernel can't tell of the hang-up until the bytes before it have been read. The port accepts pipelining, though it agrees to one request at a time.
+**Cause.** The agent's socket was full, so the close waited in the program's own, where [`poll`](bug-omi-spare-connection-passes-stray.md) can't see it.
 
-No fix has been tried, and it has no test yet.
+**Fix.** Both ends are on one machine, so the agent asks the kernel for the state of the program's socket, as it does for its user. It asks if bytes are unread, or if the program has ever sent ahead of a reply.
+Unread bytes alone would miss the moment in which the agent has emptied its socket and the rest has yet to come. To refuse pipelining would have broken a documented use.
+
+**Tests.** The two with `behind_a_long_pipeline` in `test_omi_stray_updates.py`.
+
+**Cost.** Four more system calls for each update of a program that pipelines, and for every other request while that update is on its way.

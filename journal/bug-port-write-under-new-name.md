@@ -8,7 +8,7 @@
 
 **Fix.** Such processes with one host name and id are a family, and a new member is refused if another is. That ends when a member says goodbye after it was told `EXPIRED`.
 A goodbye alone was not trusted, since GT.M may send one as it drops a connection after an error. Dropping the start from the name would let one container's death refuse its running twin.
-Of two other ways to write after the locks have gone, one is [fixed](bug-port-refused-process-forgotten.md) and one is [still open](ports-next-steps.md).
+Of two other ways to write after the locks have gone, both are fixed: [a forgotten process](bug-port-refused-process-forgotten.md), and [a second region](bug-port-two-regions-two-sessions.md).
 
 **Test.** `test_a_process_that_changes_its_start_time_is_still_refused_when_it_reconnects`, and `ARefusedProcessIsRefusedUnderAnotherNameUntilItExits`.
 

@@ -1,6 +1,6 @@
 # What the ports still get wrong
 
-The expected failures are in `test_port_guards.py` and `test_users.py` of `tests/process/gateways`, and in `tests/unit/gateways/known_issues_test.cpp`.
+The expected failures are in `test_port_guards.py` and `test_users.py` of `tests/process/gateways`.
 
 ## Programs without the guards
 
@@ -14,16 +14,36 @@ These need `admit_unguarded`. In each row, two programs that deserve different a
 | A list of 256 names | What arrives is a well-formed short list. |
 | A name given 257 times | The count is one byte, so it is the same as a name given once. |
 | A `LOCK` over two regions ignores its timeout | GT.M doesn't look at its timer after it resumes, and the server was never told the timeout. A refusal would let an untimed `LOCK` through. |
-| Another user poses as the agent | The agent is down, and sees nothing. This holds for OMI too. |
-| Two machines share a `$JOB` | A subscript from `$JOB` is the same as any other number. A server could see that two ids are equal and refuse the second process. That was not built, as it would turn away many that never use `$JOB`: about one in six, with 6,000 processes and 32,768 ids. |
+| Another user poses as the agent | The agent is down, and sees nothing. [As for OMI](#omi). |
+| A nested `LOCK` drops names | GT.M discards the outer names before it sends any, so `lock +(^A,^B($$f))` arrives as `$$f`'s lock and then `lock +^B(1)`. |
+| `ZDEALLOCATE` frees local names, or a failed `LOCK` keeps them | Local names are in no message, and in no table that the server has. |
+| `VIEW "ZDEFER"` loses sets | The sets that are lost are never sent. |
+| An interrupt repeats a `MERGE` | It is the same as a program that merges twice. |
+| A timer rings in the wrong wait, or a `VIEW` crashes | Neither sends anything. |
 
-**Not built: a cycle over two regions, and a write just after another region's lease has ended.** A server can see these, as the tester of the fixes to the ports showed. One session for each process would end both,
-and the agent already groups the sessions of a process that it can see. For the rest, a hello has only a host name, an id and a start time, which two containers can share,
-and two processes in one session would both get the same lock. The agent could refuse those a second region.
+**Another process can use a `$JOB` while its owner is away.** The id is [held by the session](bug-port-same-job.md). Once the connection has gone, a process that will come back sends what a dead one does: nothing.
+To keep its id would shut out a later process for good. A server could refuse every process that comes back. That was not built: it would halt all of a machine's programs at each restart of its agent,
+for a fault that needs the same id elsewhere in that gap, and that follows a network error.
 
 ## OMI
 
-**Stopping another process of its user can end a silent program's lease.** The agent may not list that user's files, so it can't tell which of two processes has the socket, and the kernel answers for a stopped one as for a live one.
-It must risk either a stuck lock or an expiry, and an expiry at least gives a clear error. A program avoids it by using its process id as its client id.
+**Another user can pose as the agent while it is down.** The program sends first, and OMI has nothing by which a server proves itself: the reply to Connect holds only what any listener can make up.
+No code of Larch's runs in the program, and none runs outside it while the agent is down. So only the kernel or another process could keep the port.
+
+- The kernel does for a port under 1024, which the manual advises. The port is the site's choice, and its programs have it built in.
+- A keeper, such as systemd's store of descriptors, would cover a crash, but not the time before the first start or after a stop. And connections would queue there unanswered, where today they fail at once. It was not built.
+
+**Stopping another process of its user can end a silent program's lease.** Take two processes of one user, one stopped, and a silent connection. If the stopped one has the socket its locks must end, and if not they must stay.
+The agent can tell only by whose socket it is.
+
+| Way | Why it fails |
+|---|---|
+| `/proc/PID/fd`, `fdinfo`, `pidfd_getfd` | Each needs the right to trace the process. |
+| `SO_PEERCRED`, `sock_diag`, `/proc/net/tcp` | TCP has no peer's process. The others give a user and an inode. |
+| The socket's cgroup | It would rule out only other services' processes, and a holder that had moved would keep its locks for good. |
+| A probe | The kernel answers for a stopped process as for a live one, and OMI has no message from the server. |
+| `CAP_SYS_PTRACE` with `CAP_DAC_READ_SEARCH` | Tried: with both, the expected failure passes. But they let the agent read every file and take over every process, so the package doesn't give them. |
+
+So the agent must risk either a stuck lock or an expiry, and an expiry gives a clear error. A program avoids it by using its process id as its client id.
 
 An earlier test of this waited for 40 s by the wall clock, and once saw no expiry on a busy machine. The cause was not found. The test now waits for two other leases to end in turn.

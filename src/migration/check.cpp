@@ -35,7 +35,8 @@ constexpr std::array kAdvice = std::to_array<Advice>({
      "fraction "
      "may fail. Give it whole seconds, and check $TEST."},
     {"shared-job",
-     "Without the guards, two machines can have the same $JOB. Use them, or make this global local."},
+     "Without the guards, $JOB is unique only while a process is connected. Use them, or make this global "
+     "local."},
 });
 static_assert(kAdvice.size() == static_cast<size_t>(Concern::shared_job) + 1);
 

@@ -10,6 +10,7 @@
 
 #include "base/log.h"
 #include "gateway/common/admission.h"
+#include "gateway/common/shared_session.h"
 
 namespace larch::gateway {
 namespace {
@@ -315,9 +316,23 @@ std::unique_ptr<AsyncSession> Connection::open_session(wire::Owner owner, uint64
                  self->far_end_.listener_port);
   };
   options.owner = std::move(owner);
-  std::unique_ptr<AsyncSession> session = host_.client.open(std::move(options));
+  std::unique_ptr<AsyncSession> session =
+      is_visible_mumps_ ? share_session(std::move(options), started) : host_.client.open(std::move(options));
   session_ = process_->sessions.emplace_back(session.get());
   return session;
+}
+
+// Two processes in one session would both get the same lock. So everything must agree, as the one that is
+// seen may be a stranger with a container's id.
+std::unique_ptr<AsyncSession> Connection::share_session(SessionOptions options, uint64_t started) {
+  std::erase_if(process_->shared_sessions, [](const auto& each) { return each.second.expired(); });
+  std::weak_ptr<SharedSession>& known = process_->shared_sessions[{far_end_.user, started}];
+  std::shared_ptr<SharedSession> shared = known.lock();
+  if (!shared) {
+    known = shared = std::make_shared<SharedSession>(
+        [this](SessionOptions joint) { return host_.client.open(std::move(joint)); }, options.owner);
+  }
+  return shared->join(std::move(options), *process_);
 }
 
 }  // namespace larch::gateway

@@ -67,6 +67,7 @@ class Connection final : public Peer, public std::enable_shared_from_this<Connec
   void write_backlog();
   void join_process(const wire::Owner& owner, uint64_t started);
   void leave_process();
+  std::unique_ptr<AsyncSession> share_session(SessionOptions options, uint64_t started);
   bool may_renew();
   bool is_out_of_sight();
   const Connection* other_region_of_namesake() const;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <sys/types.h>
+
 #include <filesystem>
 #include <map>
 #include <memory>
@@ -8,6 +10,8 @@
 #include "client/async_client.h"
 
 namespace larch::gateway {
+
+class SharedSession;
 
 // A busy process is running, or wants a core or the disk. A stopped one is held by a signal or a debugger.
 enum class Activity : uint8_t { idle, busy, stopped };
@@ -21,6 +25,8 @@ struct Process {
   bool may_have_stray_timer = false;          // Of a LOCK that raised an error.
   Instant last_active;                        // When it last sent a request or awaited a reply.
   std::vector<const AsyncSession*> sessions;  // One for each connection.
+  // By the user of its connections, and their word on when it started.
+  std::map<std::pair<uid_t, uint64_t>, std::weak_ptr<SharedSession>> shared_sessions;
 };
 
 // The processes that are connected, and those that left expired and may still run, since GT.M reconnects by

@@ -41,7 +41,8 @@ class Peer {
   // There is one timer, so this replaces any task that has not run yet.
   virtual void at(Instant time, std::function<void()> task) = 0;
   // Once. The session is renewed while the program runs. An empty `owner.machine` means this one. `started`
-  // is the program's own word on when it did.
+  // is the program's own word on when it started. Connections that are surely one process's share a session,
+  // so make one call at a time.
   virtual std::unique_ptr<AsyncSession> open_session(wire::Owner owner, uint64_t started) = 0;
   // The one that the session's owner named, or else one that is this connection's alone.
   virtual Process& process() = 0;

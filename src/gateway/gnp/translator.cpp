@@ -1,5 +1,7 @@
 #include "gateway/gnp/translator.h"
 
+#include <fmt/core.h>
+
 #include <algorithm>
 #include <utility>
 
@@ -13,6 +15,8 @@ namespace larch::gnp {
 namespace {
 
 constexpr Duration kLookAgainAtOtherRegions = 5ms;
+// The id may be held by the process's own last session, or a dead namesake's, until that lease ends.
+constexpr auto kWaitForId = std::chrono::duration_cast<std::chrono::milliseconds>(kSessionLease) + 5s;
 
 bool expects_reply(const Request& request) {
   return std::visit(
@@ -46,6 +50,14 @@ Result unguarded() {
       Status::invalid,
       "this process lacks Larch's guards. Start it in the environment from `larch gtm-env`, "
       "or, if they can't run in this M, see `admit_unguarded` in docs/gtm-port.md");
+}
+
+Result id_in_use(uint32_t id) {
+  return Result::failure(
+      Status::unavailable,
+      fmt::format("$JOB {} is in use, by another process without Larch's guards or by another region of this "
+                  "one. See \"Process ids\" in docs/gtm-port.md",
+                  id));
 }
 
 class Translator final : public gateway::Translator {
@@ -157,6 +169,7 @@ class Translator final : public gateway::Translator {
 
   void handle(Hello hello) {
     if (hello.owner.machine.empty()) hello.owner.machine = "unnamed";  // Or it would name no process.
+    process_id_ = hello.owner.process;
     session_ = peer_.open_session(std::move(hello.owner), hello.started);
     locks_.emplace(peer_, *session_, [this](const std::string& reply) { finish(reply); });
     finish(hello_reply());
@@ -167,7 +180,14 @@ class Translator final : public gateway::Translator {
   void handle(const OpenRegion& request) {
     if (!peer_.serves_database(request.file)) return finish(error_reply(unknown_database(request.file)));
     peer_.note_region(request.file);
-    finish(region_reply(next_region_++));
+    if (peer_.process().expired) return finish(region_reply(next_region_++));  // Its requests are refused.
+    // One session in the cluster has each id. So no two processes share a $JOB, and none has two sessions.
+    session_->execute(
+        Lock{.names = {Key::of(local_lock_name("%LarchProcess"), process_id_)}, .timeout = kWaitForId},
+        [this](const Result& result) {
+          if (result.ok()) return finish(region_reply(next_region_++));
+          finish(error_reply(result.status == Status::lock_timeout ? id_in_use(process_id_) : result));
+        });
   }
 
   void handle(ReadRequest request) {
@@ -197,6 +217,7 @@ class Translator final : public gateway::Translator {
   std::optional<Locks> locks_;
   net::ByteQueue input_;
   ReadRequest reading_;
+  uint32_t process_id_ = 0;
   uint8_t next_region_ = 0;
   bool may_be_timed_ = false;  // The request in progress.
   bool busy_ = false;          // A request has been started and not finished.

@@ -1,5 +1,6 @@
 """What the guards mend for a program that is set up for the port, and what goes wrong without them."""
 
+import glob
 import os
 import signal
 import subprocess
@@ -16,6 +17,7 @@ from known_issues import known_issue, promised
 # A step that must come within a LOCK's timeout is tried again with a longer one, if the machine is too busy.
 TIMEOUTS = [4, 16, 64, 256]
 LEASE = 10
+AS_PROCESS_1 = ["unshare", "--user", "--map-current-user", "--pid", "--fork", "--kill-child"]
 
 
 @pytest.fixture
@@ -31,6 +33,9 @@ def gtm(cluster, make_directory, guarded):
 def needs_guards(reason):
     return pytest.mark.parametrize("guarded", [True, pytest.param(False, marks=known_issue(reason))],
                                    ids=["guarded", "unguarded"])
+
+
+either_way = pytest.mark.parametrize("guarded", [True, False], ids=["guarded", "unguarded"])
 
 
 def is_listed_twice(cluster, name):
@@ -113,15 +118,31 @@ def test_one_unlock_never_frees_a_name_that_was_given_257_times(gtm):
     promised("%LARCH-E-LIMIT" in said or gtm.mumps().run("lock +^A:0 write $test") == "0")
 
 
-@needs_guards("on the port, $JOB is the process id")
-def test_two_machines_have_different_jobs(gtm):
-    contain = ["unshare", "--user", "--map-current-user", "--pid", "--fork", "--kill-child"]
-    first, second = (gtm.mumps(through=contain) for _ in range(2))
+@either_way
+def test_two_machines_have_different_jobs(gtm, guarded):
+    first, second = (gtm.mumps(through=AS_PROCESS_1) for _ in range(2))
     assert first.run('set ^XUTL($job)="first"') == ""
     seen = second.run("write $get(^XUTL($job))")
+    assert seen == "" if guarded else "%LARCH-E-UNAVAILABLE" in seen and "$JOB 1 is in use" in seen
+    assert first.run("write ^XUTL($job) kill ^XUTL($job)") == "first"
     first.halt()
+    assert second.run("write $data(^XUTL($job))") == "0"
     second.halt()
-    promised(seen != "first")
+
+
+@needs_guards("a process holds its id only while it has a session")
+def test_nobody_takes_a_processs_job_while_it_is_away(cluster, gtm):
+    first = gtm.mumps(through=AS_PROCESS_1)
+    assert first.run('set ^XUTL($job)="first"') == ""
+    wait_for(lambda: not glob.glob(cluster.agents[0].socket + ".lockers/*"))
+    cluster.agents[0].stop()
+    start_agent(cluster)
+    second = gtm.mumps(through=AS_PROCESS_1)
+    wait_for(lambda: second.run('set ^XUTL($job)="second"') == "")
+    second.halt()
+    seen = [first.run("write ^XUTL($job)") for _ in range(2)]
+    first.halt()
+    promised("second" not in seen)
 
 
 @needs_guards("GT.M can't take a grant that crosses its cancel")
@@ -157,16 +178,54 @@ def test_a_lock_over_two_regions_keeps_to_its_timeout(cluster, gtm):
     raise TimeoutError
 
 
-@needs_guards("each region has a session of its own")
-def test_a_cycle_through_two_regions_is_broken(gtm, guarded):
+@either_way
+def test_a_cycle_through_two_regions_is_broken(gtm):
     gtm.add_remote_region("Other")
     first, second = gtm.mumps(), gtm.mumps()
     assert first.run("lock +^A") == second.run("lock +^Other") == ""
     first.start("lock +^Other")
     second.start("lock +^A")
-    end = time.monotonic() + (60 if guarded else 15)
-    wait_for(lambda: first.finished(0) or second.finished(0) or time.monotonic() > end, timeout=120)
-    promised(first.finished(0) or second.finished(0))
+    loser = wait_for(lambda: next((each for each in (first, second) if each.finished(0)), None))
+    assert "%LARCH-E-DEADLOCK" in loser.result()
+
+
+@either_way
+def test_a_processs_regions_have_one_lease(cluster, gtm):
+    gtm.add_remote_region("Other")
+    assert gtm.mumps().run("lock +^A hang 1.1 lock +^Other") == ""
+    assert cluster.listing("locks", "^A")[0]["session"] == cluster.listing("locks", "^Other")[0]["session"]
+
+
+@pytest.mark.parametrize("guarded", [False])
+def test_a_process_that_the_agent_cannot_tell_from_another_gets_one_region(gtm):
+    gtm.add_remote_region("Other")
+    m, rival = gtm.mumps("unseen"), gtm.mumps()
+    assert m.run("lock +^A") == ""
+    assert "is in use" in m.run("set ^Other=1")
+    assert m.run("set ^A=1") == ""
+    assert rival.run("lock +^A:0 write $test,$data(^Other)") == "00"
+
+
+@needs_guards("GT.M frees its local names itself, and tells the port nothing of them")
+def test_zdeallocate_of_a_name_in_larch_frees_no_local_one(gtm):
+    assert gtm.mumps().run("zallocate ^TMP,^A zdeallocate ^A") == ""
+    promised(gtm.mumps().run("lock +^TMP:0 write $test") == "0")
+
+
+@needs_guards("GT.M drops the sets that it has put off")
+def test_view_zdefer_loses_no_set(gtm):
+    m = gtm.mumps()
+    assert m.run('set ^A=0 view "ZDEFER" set ^A=1,^B=2') == ""
+    m.halt()
+    promised(gtm.mumps().run("write $get(^A),$get(^B)") == "12")
+
+
+@needs_guards("GT.M forgets the names that it had gathered when a function locks")
+def test_a_lock_whose_argument_locks_holds_all_its_names_or_fails(gtm):
+    (gtm.folder / "inner.m").write_text("inner() lock +^C quit 1\n")
+    said = gtm.mumps().run("lock +(^A,^B($$^inner))")
+    assert said == "" or "BADLOCKNEST" in said
+    promised(said or gtm.mumps().run("lock +^A:0 write $test") == "0")
 
 
 # Directs all comers to the true agent, and prints the first request that isn't for directions.

@@ -1,5 +1,6 @@
 """The loopback ports, and programs of other users than the agent's."""
 
+import contextlib
 import os
 import shutil
 import signal
@@ -12,7 +13,7 @@ import pytest
 
 from cluster import LARCH, Process, wait_for
 from known_issues import known_issue, promised
-from omi_client import Agent
+from omi_client import CONNECT, Agent, connect_fields, message
 
 pytestmark = pytest.mark.skipif(os.getuid() != 0, reason="only root can run programs as other users")
 
@@ -31,6 +32,13 @@ for line in sys.stdin:
         print(eval(line), flush=True)
     except Exception as error:
         print("failed:", error, flush=True)
+"""
+
+LISTENER = """
+import socket, sys
+listener = socket.create_server(("127.0.0.1", int(sys.argv[1])))
+print("listening", flush=True)
+print(listener.accept()[0].recv(999), flush=True)
 """
 
 
@@ -154,6 +162,20 @@ def test_another_users_frozen_program_loses_its_locks_and_its_neighbours_do_not(
         frozen.process.send_signal(signal.SIGCONT)
         assert "error 6, modifier 9" in frozen('omi.set(["^A"], "late")')
     assert quiet('omi.define(["^A"])') == stranger('omi.define(["^A"])') == "0"
+
+
+@known_issue("OMI gives a program no way to tell who listens")
+def test_an_omi_program_believes_no_other_user_on_the_port(cluster, gnp_port):
+    cluster.agents[0].stop()
+    with subprocess.Popen([sys.executable, "-c", LISTENER, str(gnp_port + 1)], user=NOBODY, cwd="/",
+                          stdout=subprocess.PIPE, text=True) as impostor:
+        try:
+            if impostor.stdout.readline() == "listening\n":
+                with contextlib.closing(Agent(gnp_port + 1)) as omi:
+                    omi.socket.sendall(message(CONNECT, connect_fields()))
+                    promised(impostor.stdout.readline() == "")
+        finally:
+            impostor.kill()
 
 
 @known_issue("Linux doesn't tell the agent which of another user's processes has a socket")
