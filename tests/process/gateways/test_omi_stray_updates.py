@@ -4,6 +4,7 @@ import contextlib
 import glob
 import os
 import socket
+from pathlib import Path
 
 import pytest
 
@@ -88,6 +89,13 @@ def test_a_read_waits_for_an_update_on_its_way_whose_close_the_agent_reads_later
     assert spare.reply(1)[0]
 
 
+def stall(agent):
+    """A thread runs on for a moment after the signal."""
+    agent.pause()
+    threads = Path(f"/proc/{agent.pid}/task")
+    wait_for(lambda: all("State:\tT" in status.read_text() for status in threads.glob("*/status")))
+
+
 def close_behind_a_pipeline(agent, how):
     """The close can't leave the program's socket, as the agent's has no room for what comes before it."""
     agent.socket.setblocking(False)
@@ -101,7 +109,7 @@ def close_behind_a_pipeline(agent, how):
 def test_an_update_whose_close_lies_behind_a_long_pipeline_is_dropped(cluster, dial, how):
     old, spare = connected(dial), connected(dial)
     assert old.define(["^A"]) == spare.define(["^A"]) == 0
-    cluster.agents[0].pause()
+    stall(cluster.agents[0])
     send_set(old, ["^A"], "old")
     close_behind_a_pipeline(old, how)
     cluster.agents[0].resume()
@@ -116,7 +124,7 @@ def test_a_read_waits_for_an_update_on_its_way_whose_close_lies_behind_a_long_pi
         server.pause()
     send_set(old, ["^A"], "old")
     wait_for(lambda: glob.glob(cluster.agents[0].socket + ".writers/*"))
-    cluster.agents[0].pause()
+    stall(cluster.agents[0])
     spare.socket.sendall((read := message(GET, ref(["^A"])))[:1])
     close_behind_a_pipeline(old, "close")
     spare.socket.sendall(read[1:])
