@@ -69,6 +69,20 @@ TEST(ForcedEntry, EndsTheSessionsAndSkipsTheNumbersOfAStateInAnOlderFormat) {
   EXPECT_GT(driver.open().id().value, uint64_t{1} << 40);
 }
 
+TEST(ForcedElection, EndsEveryWaitWithNoGrant) {
+  Driver driver;
+  driver.apply({{kAttachment, RaiseFormat{kFormat5}}});
+  Client holder = driver.open();
+  Client waiter = driver.open();
+  driver.call(holder, exclusive(Key::of("PAT", 7)));
+  ASSERT_FALSE(driver.send(waiter, exclusive(Key::of("PAT", 7))));
+  driver.apply_entry(
+      {.starts_term = true, .forced_at = std::chrono::sys_days(std::chrono::year(2026) / 1 / 1)});
+  driver.apply({{kAttachment, holder.request(CloseSession{})}});
+  EXPECT_EQ(driver.receive(waiter).value().status, Status::expired);
+  EXPECT_EQ(driver.outcome().counts.locks, 0U);
+}
+
 class FullLockTable : public testing::Test {
  protected:
   FullLockTable() {
