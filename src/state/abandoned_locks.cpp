@@ -5,6 +5,11 @@
 #include "state/entry.h"
 
 namespace larch::state {
+namespace {
+
+constexpr uint64_t kLongSearch = 32;
+
+}  // namespace
 
 AbandonedLocks::AbandonedLocks(const Options& options, Ledger& ledger, const Rows& rows,
                                ExpiredHolds& unmarked)
@@ -85,18 +90,23 @@ const AbandonedLocks::Mark* AbandonedLocks::ruling_mark(LockMode mode, const std
 }
 
 bool AbandonedLocks::is_any_abandoned(LockMode mode, const std::string& name) const {
+  if (const auto known = answers_[mode].find(name); known != answers_[mode].end()) return known->second;
   // The marks that rule on the way down to the one in hand.
   std::vector<std::pair<std::string_view, uint64_t>> rulers;
   if (const Mark* above = ruling_mark(mode, name)) {
     if (above->abandoned) return true;
     rulers.emplace_back(name, above->sequence);
   }
-  return any_below(marks_[mode], name, [&](const std::string& below, const Mark& mark) {
+  const uint64_t looks_before = looks_;
+  const bool found = any_below(marks_[mode], name, [&](const std::string& below, const Mark& mark) {
+    ++looks_;
     while (!rulers.empty() && !below.starts_with(rulers.back().first)) rulers.pop_back();
     if (!rulers.empty() && mark.sequence <= rulers.back().second) return false;
     rulers.emplace_back(below, mark.sequence);
     return mark.abandoned;
   });
+  if (looks_ - looks_before >= kLongSearch) answers_[mode][name] = found;
+  return found;
 }
 
 void AbandonedLocks::mark_subtree(const Name& name, bool abandoned) {
@@ -135,6 +145,7 @@ AbandonedLocks::Family AbandonedLocks::family_of(const Name& name) {
 
 void AbandonedLocks::remember(const Name& name, Mark mark) {
   marks_[name.mode][name.bytes] = mark;
+  answers_[name.mode].clear();
   by_sequence_[mark.sequence] = name;
   set_member(name, mark.sequence, true);
 }
@@ -147,6 +158,7 @@ void AbandonedLocks::insert(const Name& name, Mark mark) {
 void AbandonedLocks::erase(uint64_t sequence) {
   const Name name = std::move(by_sequence_.extract(sequence).mapped());
   marks_[name.mode].erase(name.bytes);
+  answers_[name.mode].clear();
   set_member(name, sequence, false);
   ledger_.erase(Table::abandoned_locks, name);
 }

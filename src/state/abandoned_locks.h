@@ -28,6 +28,7 @@ class AbandonedLocks {
   void settle(SessionId session);
   // It was not, so the next holder is warned too.
   void pass_on(SessionId session);
+  uint64_t looks() const { return looks_; }  // At marks, so that tests can bound the work.
 
  private:
   struct Name {
@@ -60,6 +61,9 @@ class AbandonedLocks {
   Ledger& ledger_;
   ExpiredHolds& unmarked_;
   ByModeAndName<Mark> marks_;
+  // The answers of long searches since the marks last changed, for thousands of readers may ask the same.
+  mutable ByModeAndName<bool> answers_;
+  mutable uint64_t looks_ = 0;
   std::map<uint64_t, Name> by_sequence_;
   std::map<Family, std::set<uint64_t>> families_;  // The sequences of each.
   std::set<std::pair<size_t, Family>> families_by_size_;

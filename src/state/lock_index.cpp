@@ -23,8 +23,7 @@ bool overlaps_any(const std::vector<Key>& sorted, std::string_view name) {
   for (size_t end = name.find('\0'); end + 1 < name.size(); end = name.find('\0', end + 1)) {
     if (std::ranges::binary_search(sorted, name.substr(0, end + 1), {}, bytes)) return true;
   }
-  const auto first = std::ranges::lower_bound(sorted, name, {}, bytes);
-  return first != sorted.end() && first->bytes.starts_with(name);
+  return any_at_or_below(sorted, name);
 }
 
 }  // namespace
@@ -70,7 +69,7 @@ Wait& LockIndex::add_wait(Wait wait) {
   Wait& added = waits_[ticket] = std::move(wait);
   LARCH_CHECK(wait_of_.emplace(added.session, &added).second);
   for (const Key& name : added.names) {
-    queues_[added.mode][name.bytes][ticket] = &added;
+    add_to_queue(name.bytes, added);
     if (added.names.size() > 1) lists_[name.bytes][ticket] = &added;
     name_bytes_ += name.bytes.size();
   }
@@ -83,7 +82,7 @@ Wait& LockIndex::add_wait(Wait wait) {
 void LockIndex::remove_wait(const Wait& wait) {
   const Ticket ticket = wait.ticket;
   for (const Key& name : wait.names) {
-    remove_member(queues_[wait.mode], name.bytes, ticket);
+    remove_from_queue(name.bytes, wait);
     if (wait.names.size() > 1) remove_member(lists_, name.bytes, ticket);
     name_bytes_ -= name.bytes.size();
   }
@@ -92,6 +91,25 @@ void LockIndex::remove_wait(const Wait& wait) {
   waiting_holders_.erase(ticket);
   wait_of_.erase(wait.session);
   waits_.erase(ticket);
+}
+
+void LockIndex::add_to_queue(const std::string& name, Wait& wait) {
+  auto& [stored_name, queue] = *queues_[wait.mode].try_emplace(name).first;
+  queue[wait.ticket] = &wait;
+  if (queue.begin()->first == wait.ticket) heads(wait.mode).set(stored_name, wait.ticket);
+}
+
+void LockIndex::remove_from_queue(const std::string& name, const Wait& wait) {
+  const auto found = queues_[wait.mode].find(name);
+  if (found == queues_[wait.mode].end()) return;
+  Queue& queue = found->second;
+  queue.erase(wait.ticket);
+  if (queue.empty()) {
+    heads(wait.mode).erase(name);
+    queues_[wait.mode].erase(found);
+  } else if (queue.begin()->first > wait.ticket) {
+    heads(wait.mode).set(found->first, queue.begin()->first);
+  }
 }
 
 const ByModeAndName<Hold>& LockIndex::holds_of(SessionId session) const {
@@ -196,16 +214,19 @@ bool LockIndex::any_wait_ahead(const Wait& wait, absl::FunctionRef<bool(Wait&)> 
     return !waits_for_holds_of(earlier, wait.session) && test(earlier);
   };
   for (const LockMode mode : modes_against(wait.mode)) {
-    const auto any_earlier = [&](const std::string& name, const Queue& queue) {
+    const auto any_earlier = [&](std::string_view name) {
+      ++looks_;
       // Then the whole queue waits for this session, which spares a holder the walk along it.
       if (holds_against(wait.session, mode, name)) return false;
+      const Queue& queue = queues_[mode].find(name)->second;
       return std::any_of(std::make_reverse_iterator(queue.lower_bound(wait.ticket)), queue.rend(), matches);
     };
     const Key* cover = nullptr;
     for (const Key& name : wait.names) {
       if (cover != nullptr && cover->contains(name)) continue;
       cover = &name;
-      if (any_below(queues_[mode], name.bytes, any_earlier)) return true;
+      if (holds_above(wait.session, mode, name.bytes)) continue;  // Likewise for all the queues below.
+      if (heads(mode).any_below(name.bytes, wait.ticket, any_earlier)) return true;
     }
   }
   return false;
@@ -232,8 +253,13 @@ Wait* LockIndex::heir_to(const std::string& name) const {
   const auto is_earlier = [&](const std::string& /*name*/, const Queue& each) {
     return each.begin()->first < first->ticket;
   };
+  const auto any = [this](std::string_view /*name*/) {
+    ++looks_;
+    return true;
+  };
   for (const LockMode mode : kLockModes) {
-    if (any_overlapping(queues_[mode], name, is_earlier)) return nullptr;
+    if (any_above(queues_[mode], name, is_earlier) || heads(mode).any_below(name, first->ticket, any))
+      return nullptr;
   }
   return first;
 }
@@ -269,6 +295,13 @@ bool LockIndex::holds_against(SessionId session, LockMode mode, std::string_view
   });
 }
 
+bool LockIndex::holds_above(SessionId session, LockMode mode, std::string_view name) const {
+  const ByModeAndName<Hold>& holds = holds_of(session);
+  return std::ranges::any_of(modes_against(mode), [&](LockMode held) {
+    return any_above(holds[held], name, [](const auto& /*name*/, const auto& /*hold*/) { return true; });
+  });
+}
+
 void LockIndex::check_invariants() const {
   size_t holds = 0;
   for (const LockMode mode : kLockModes) {
@@ -286,6 +319,10 @@ void LockIndex::check_invariants() const {
     }
     for (const auto& queue : queues_[mode]) {
       LARCH_CHECK(!queue.second.empty());
+      const Ticket first = queue.second.begin()->first;
+      const auto is_it = [&](std::string_view name) { return name == queue.first; };
+      LARCH_CHECK(heads(mode).any_below(queue.first, first + 1, is_it));
+      LARCH_CHECK(!heads(mode).any_below(queue.first, first, is_it));
       for (const auto& [ticket, wait] : queue.second) LARCH_CHECK(wait == &waits_.at(ticket));
     }
   }

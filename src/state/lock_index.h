@@ -5,27 +5,48 @@
 #include <absl/functional/function_ref.h>
 
 #include <algorithm>
+#include <array>
 #include <list>
 #include <map>
+#include <memory>
 #include <optional>
-#include <set>
 #include <string>
 #include <vector>
 
 #include "state/hold_sieve.h"
 #include "state/lock_names.h"
+#include "state/lock_queue_heads.h"
 #include "state/options.h"
 
 namespace larch::state {
 
-using Ticket = Id<struct TicketTag>;  // A place in the order of arrival.
+struct Herd;
+struct Hold;
+struct Wait;
 
-// The waits to look at again when a hold or a wait ends. Not stored.
-struct Watchers : std::set<Ticket> {
+// The waits to look at again when a hold or a wait ends. Not stored; see Watches.
+struct Watchers {
+  // What all the waits of a herd have in common.
+  struct Kind {
+    LockMode mode = LockMode::exclusive;
+    bool out_of_turn = false;
+    bool holds_locks = false;
+    std::string meeting;  // The higher of the two names: theirs and the obstacle's.
+    auto operator<=>(const Kind&) const = default;
+  };
+  using Herds = std::map<Kind, std::unique_ptr<Herd>>;
+
+  Herds herds;
   SessionId holder;  // If it is a hold that they watch.
 };
 
-struct Hold;
+struct Herd {
+  std::map<Ticket, Wait*> waits;
+  std::vector<Key> names;        // Those that all of them wait for, sorted.
+  std::string prefix;            // Each of them waits for some name that begins so.
+  Watchers* watching = nullptr;  // None, if it is woken.
+  Watchers::Herds::iterator place;
+};
 
 struct HoldRef {
   SessionId session;
@@ -57,7 +78,8 @@ struct Wait {
   // own.
   bool doubted = false;
   Watchers watchers;
-  Watchers* watching = nullptr;
+  Herd* herd = nullptr;
+  bool has_nobody_ahead = false;  // Once a search has shown that, it stays so.
 
   static constexpr size_t kShortList = 16;
   size_t names_beyond_short_list() const { return std::max(names.size(), kShortList) - kShortList; }
@@ -89,7 +111,7 @@ class LockIndex {
   const ByModeAndName<Hold>& holds_of(SessionId session) const;
   Hold* find_hold(SessionId session, LockMode mode, const std::string& name) const;
   Wait* find_wait(SessionId session) const;
-  Wait& wait_with(Ticket ticket) { return waits_.at(ticket); }
+  bool holds_any(SessionId session) const { return holds_.contains(session); }
   size_t hold_count() const { return by_age_.size(); }
   size_t waited_name_count() const { return waited_name_count_; }
   size_t names_in_long_waits() const { return names_in_long_waits_; }
@@ -121,10 +143,17 @@ class LockIndex {
   bool waits_for_holds_of(const Wait& wait, SessionId session) const;
   // Counts the holds and waits that searches have looked at, so that tests can bound the work.
   uint64_t& steps() const { return steps_; }
+  // Likewise for queues. Unlike steps, these are not rationed, and decide nothing.
+  uint64_t looks() const { return looks_; }
   void check_invariants() const;
 
  private:
   bool holds_against(SessionId session, LockMode mode, std::string_view name) const;
+  bool holds_above(SessionId session, LockMode mode, std::string_view name) const;
+  QueueHeads& heads(LockMode mode) { return heads_[mode == LockMode::shared ? 1 : 0]; }
+  const QueueHeads& heads(LockMode mode) const { return heads_[mode == LockMode::shared ? 1 : 0]; }
+  void add_to_queue(const std::string& name, Wait& wait);
+  void remove_from_queue(const std::string& name, const Wait& wait);
 
   std::map<SessionId, ByModeAndName<Hold>> holds_;
   ByModeAndName<Holders> holders_;
@@ -134,12 +163,14 @@ class LockIndex {
   std::map<Ticket, Wait> waits_;
   absl::flat_hash_map<SessionId, Wait*> wait_of_;
   ByModeAndName<Queue> queues_;
+  std::array<QueueHeads, kLockModes.size()> heads_;
   ByModeAndName<Queue>::Names lists_;  // The part of `queues_` that waits for several names.
   Queue waiting_holders_;
   size_t waited_name_count_ = 0;
   size_t names_in_long_waits_ = 0;
   size_t name_bytes_ = 0;
   mutable uint64_t steps_ = 0;
+  mutable uint64_t looks_ = 0;
 };
 
 }  // namespace larch::state

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <functional>
 #include <map>
@@ -57,6 +58,13 @@ bool any_below(Names& names, std::string_view name, Test test) {
 template <class Names, class Test>
 bool any_overlapping(Names& names, std::string_view name, Test test) {
   return any_above(names, name.substr(0, name.size() - 1), test) || any_below(names, name, test);
+}
+
+// Whether a sorted list has the name or a descendant.
+inline bool any_at_or_below(std::span<const Key> sorted, std::string_view name) {
+  const auto bytes = [](const Key& key) { return std::string_view(key.bytes); };
+  const auto first = std::ranges::lower_bound(sorted, name, {}, bytes);
+  return first != sorted.end() && first->bytes.starts_with(name);
 }
 
 }  // namespace larch::state

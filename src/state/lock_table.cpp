@@ -42,11 +42,6 @@ Wait wait_for(SessionId session, Lock request) {
   return {.session = session, .names = std::move(request.names), .mode = request.mode};
 }
 
-void watch(Wait& wait, Watchers& watchers) {
-  watchers.insert(wait.ticket);
-  wait.watching = &watchers;
-}
-
 }  // namespace
 
 LockTable::LockTable(const Options& options, Ledger& ledger, const Rows& rows)
@@ -62,7 +57,7 @@ LockTable::LockTable(const Options& options, Ledger& ledger, const Rows& rows)
     for (const auto& [session, why] : freed_.sessions()) index_.overlook(session);
   }
   rows.for_each<SessionId, Wait>(
-      Table::waits, [this](SessionId /*session*/, Wait wait) { wake(enqueue(std::move(wait))); });
+      Table::waits, [this](SessionId /*session*/, Wait wait) { watches_.wake(enqueue(std::move(wait))); });
   rows.for_each<SessionId, bool>(Table::doubted_waits, [this](SessionId session, bool /*doubted*/) {
     doubt(*index_.find_wait(session));
   });
@@ -81,10 +76,10 @@ std::optional<Result> LockTable::lock(SessionId session, Lock request, ClusterTi
   freed_.remove_in_way_of(wait, work);
   const bool may_wait = request.timeout != 0ms;
   if (auto refusal = exceeded_limit(wait, limits)) return refusal;
-  if (anything_in_the_way(wait) == nullptr) return grant(wait, now);
+  if (!anything_in_the_way(wait)) return grant(wait, now);
 
   if (!may_wait && freed_.first_in_way_of(wait) != nullptr) return behind_freed_holds();
-  if (!may_wait && holder_in_the_way(wait) != nullptr) return timed_out();
+  if (!may_wait && index_.obstacle_to(wait) != nullptr) return timed_out();
   // A batch can't be tried again once it has a lock.
   if (searches_paid_until_ > now + options_.search_burst && limits == Limits::usual &&
       needs_longer_search(index_, wait, options_.short_search))
@@ -95,8 +90,8 @@ std::optional<Result> LockTable::lock(SessionId session, Lock request, ClusterTi
   charge_search(index_.steps() - steps_before, now);
   if (is_deadlock)
     return Result::failure(Status::deadlock, "the lock's holder is waiting for this session's locks");
-  Watchers* obstacle = anything_in_the_way(wait);
-  if (obstacle == nullptr) return grant(wait, now);
+  const std::optional<Obstacle> obstacle = anything_in_the_way(wait);
+  if (!obstacle) return grant(wait, now);
   if (!may_wait) return timed_out();
   if (ledger_.format() >= kFormat4 &&
       index_.names_in_long_waits() + wait.names_beyond_short_list() > options_.max_names_in_long_waits) {
@@ -109,7 +104,7 @@ std::optional<Result> LockTable::lock(SessionId session, Lock request, ClusterTi
   ledger_.put(Table::lock_counters, OnlyRow{}, counters_);
   ledger_.insert(Table::waits, session, wait);
   touch_holder_of(wait);
-  watch(enqueue(std::move(wait)), *obstacle);
+  watches_.watch(enqueue(std::move(wait)), *obstacle);
   return std::nullopt;
 }
 
@@ -203,7 +198,7 @@ bool LockTable::is_contended(SessionId session, const Lock& request) const {
     });
   };
   return std::ranges::any_of(request.names, is_awaited) ||
-         holder_in_the_way(wait_for(session, request)) != nullptr;
+         index_.obstacle_to(wait_for(session, request)) != nullptr;
 }
 
 bool LockTable::is_sure(SessionId session, const Lock& request, bool after_unlock_all) const {
@@ -245,9 +240,8 @@ std::vector<SessionId> LockTable::take_touched() {
 void LockTable::drop_wait(SessionId session) {
   Wait* wait = index_.find_wait(session);
   LARCH_CHECK(wait != nullptr);
-  if (wait->watching != nullptr) wait->watching->erase(wait->ticket);
-  woken_.erase(wait->ticket);
-  wake_all(wait->watchers);
+  watches_.forget(*wait);
+  watches_.wake_all(wait->watchers);
   if (wait->deadline) deadlines_.erase({*wait->deadline, wait->ticket});
   ledger_.erase(Table::waits, session);
   if (wait->doubted) ledger_.erase(Table::doubted_waits, session);
@@ -261,13 +255,12 @@ Result LockTable::timed_out() {
 }
 
 std::optional<Grant> LockTable::next_grant(ClusterTime now) {
-  while (!woken_.empty()) {
-    Wait& wait = *woken_.extract(woken_.begin()).mapped();
-    if (Watchers* obstacle = anything_in_the_way(wait)) {
-      watch(wait, *obstacle);
+  while (Wait* wait = watches_.first_woken()) {
+    if (const std::optional<Obstacle> obstacle = anything_in_the_way(*wait)) {
+      watches_.watch(*wait, *obstacle);
       continue;
     }
-    Grant granted{wait.session, grant(wait, now)};
+    Grant granted{wait->session, grant(*wait, now)};
     drop_wait(granted.session);
     return granted;
   }
@@ -298,14 +291,15 @@ std::optional<ClusterTime> LockTable::oldest_hold() const {
 
 void LockTable::check_invariants() const {
   index_.check_invariants();
-  LARCH_CHECK(woken_.empty());
+  LARCH_CHECK(watches_.first_woken() == nullptr);
   size_t deadlines = 0;
   for (const auto& place : index_.waits()) {
     const Wait& wait = place.second;
-    LARCH_CHECK(wait.watching != nullptr && wait.watching->contains(wait.ticket));
-    LARCH_CHECK(index_.any_wait_ahead(wait, [&](Wait& ahead) { return &ahead.watchers == wait.watching; }) ||
-                index_.any_holder_against(
-                    wait, [&](SessionId, Hold& hold) { return &hold.watchers == wait.watching; }));
+    const Watchers* watching = wait.herd->watching;
+    LARCH_CHECK(watching != nullptr && wait.herd->waits.contains(wait.ticket));
+    LARCH_CHECK(index_.any_wait_ahead(wait, [&](Wait& ahead) {
+      return &ahead.watchers == watching;
+    }) || index_.any_holder_against(wait, [&](SessionId, Hold& hold) { return &hold.watchers == watching; }));
     if (wait.deadline && !wait.doubted) ++deadlines;
   }
   LARCH_CHECK(deadlines == deadlines_.size());
@@ -354,27 +348,26 @@ void LockTable::overlook(SessionId session, Freeing why) {
   // Whichever list is shorter is walked: its holds, or the waits.
   if (const ByModeAndName<Hold>& holds = index_.holds_of(session); holds.size() < index_.waits().size()) {
     for (const LockMode mode : kLockModes) {
-      for (const auto& [name, hold] : holds[mode]) wake_all(hold.place_by_age->hold->watchers);
+      for (const auto& [name, hold] : holds[mode]) watches_.wake_all(hold.place_by_age->hold->watchers);
     }
     return;
   }
   for (const auto& [ticket, wait] : index_.waits()) {
-    if (wait.watching != nullptr && wait.watching->holder == session) wake_all(*wait.watching);
+    Watchers* watching = wait.herd->watching;
+    if (watching != nullptr && watching->holder == session) watches_.wake_all(*watching);
   }
 }
 
-Watchers* LockTable::holder_in_the_way(const Wait& wait) const {
-  Hold* hold = index_.obstacle_to(wait);
-  return hold == nullptr ? nullptr : &hold->watchers;
-}
-
-Watchers* LockTable::anything_in_the_way(const Wait& wait) const {
-  Watchers* watchers = nullptr;
-  index_.any_wait_ahead(wait, [&](Wait& ahead) {
-    watchers = &ahead.watchers;
+std::optional<Obstacle> LockTable::anything_in_the_way(Wait& wait) const {
+  Obstacle obstacle;
+  const auto take = [&](Wait& ahead) {
+    obstacle.ahead = &ahead;
     return true;
-  });
-  return watchers != nullptr ? watchers : holder_in_the_way(wait);
+  };
+  if (!wait.has_nobody_ahead && index_.any_wait_ahead(wait, take)) return obstacle;
+  wait.has_nobody_ahead = true;
+  obstacle.hold = index_.obstacle_to(wait);
+  return obstacle.hold == nullptr ? std::nullopt : std::optional(obstacle);
 }
 
 void LockTable::charge_search(uint64_t steps, ClusterTime now) {
@@ -392,7 +385,7 @@ void LockTable::untangle_queues(Wait& wait) {
       yielder->out_of_turn = true;
       if (yielder == &wait) continue;
       ledger_.put(Table::waits, yielder->session, *yielder);
-      wake(*yielder);
+      watches_.wake(*yielder);
     }
   }
 }
@@ -417,7 +410,7 @@ Result LockTable::grant(const Wait& wait, ClusterTime now) {
 void LockTable::release(Hold& hold, Freeing why) {
   const HoldRef& held = *hold.place_by_age;
   if (why == Freeing::expired && expired_.remove(hold)) abandoned_.add(held.mode, *held.name);
-  wake_all(hold.watchers);
+  watches_.wake_all(hold.watchers);
   ledger_.erase(Table::holds, HoldKey{held.session, held.mode, *held.name});
   index_.remove_hold(hold);
 }
@@ -425,15 +418,6 @@ void LockTable::release(Hold& hold, Freeing why) {
 Wait& LockTable::enqueue(Wait wait) {
   if (wait.deadline) deadlines_[{*wait.deadline, wait.ticket}] = wait.session;
   return index_.add_wait(std::move(wait));
-}
-
-void LockTable::wake(Wait& wait) {
-  if (wait.watching != nullptr) std::exchange(wait.watching, nullptr)->erase(wait.ticket);
-  woken_[wait.ticket] = &wait;
-}
-
-void LockTable::wake_all(Watchers& watchers) {
-  while (!watchers.empty()) wake(index_.wait_with(*watchers.begin()));
 }
 
 }  // namespace larch::state

@@ -10,6 +10,7 @@
 #include "state/freed_holds.h"
 #include "state/ledger.h"
 #include "state/lock_index.h"
+#include "state/lock_watches.h"
 
 namespace larch::state {
 
@@ -75,6 +76,7 @@ class LockTable {
   size_t hold_count_of(SessionId session) const {
     return freed_.contains(session) ? 0 : index_.holds_of(session).size();
   }
+  uint64_t work_done() const { return index_.steps() + index_.looks() + abandoned_.looks(); }
   void check_invariants() const;
 
  private:
@@ -86,8 +88,7 @@ class LockTable {
 
   std::optional<Result> exceeded_limit(const Wait& wait, Limits limits = Limits::usual) const;
   void overlook(SessionId session, Freeing why);
-  Watchers* holder_in_the_way(const Wait& wait) const;
-  Watchers* anything_in_the_way(const Wait& wait) const;
+  std::optional<Obstacle> anything_in_the_way(Wait& wait) const;
   void charge_search(uint64_t steps, ClusterTime now);
   void untangle_queues(Wait& wait);
   Result grant(const Wait& wait, ClusterTime now);
@@ -95,8 +96,6 @@ class LockTable {
   Wait& enqueue(Wait wait);
   void doubt(Wait& wait);
   void touch_holder_of(const Wait& wait);
-  void wake(Wait& wait);
-  void wake_all(Watchers& watchers);
 
   const Options& options_;
   Ledger& ledger_;
@@ -107,7 +106,7 @@ class LockTable {
   AbandonedLocks abandoned_;
   FreedHolds freed_;
   FreedHolds::Work work_left_in_entry_ = 0;
-  LockIndex::Queue woken_;
+  Watches watches_{index_};
   absl::btree_map<std::pair<ClusterTime, Ticket>, SessionId> deadlines_;
   std::vector<SessionId> touched_;
 };

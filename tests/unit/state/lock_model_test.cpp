@@ -97,7 +97,8 @@ struct Seen {
 
 class Comparison {
  public:
-  Comparison(uint64_t seed, Seen& seen, uint32_t format) : dice_(seed), seen_(seen) {
+  Comparison(uint64_t seed, Seen& seen, uint32_t format, size_t fewest_sessions = 3)
+      : dice_(seed), seen_(seen), sessions_(fewest_sessions + dice_.below(10)) {
     options_.max_lock_count = kMostCount;
     options_.max_session_locks = kMostLocks;
     restart();
@@ -207,7 +208,7 @@ class Comparison {
 
   Dice dice_;
   Seen& seen_;
-  const size_t sessions_ = 3 + dice_.below(10);
+  const size_t sessions_;
   Options options_ = shrunken();
   MemoryStore store_;
   std::optional<Ledger> ledger_;
@@ -230,6 +231,18 @@ TEST_P(LockModel, TheTableAgreesWithItAndLeavesNoCycle) {
     }
   }
   EXPECT_GT(std::min({seen.deadlocks, seen.passes, seen.later_grants, seen.limits}), 20U);
+}
+
+TEST_P(LockModel, AlsoWhenManyWaitAlike) {
+  Seen seen;
+  for (uint64_t seed = 1; seed <= 10; ++seed) {
+    Comparison comparison(seed, seen, GetParam(), /*fewest_sessions=*/25);
+    for (int step = 0; step < 1000; ++step) {
+      comparison.step();
+      ASSERT_FALSE(HasFailure()) << "seed " << seed << ", step " << step;
+    }
+  }
+  EXPECT_GT(seen.later_grants, 100U);
 }
 
 }  // namespace

@@ -1,0 +1,192 @@
+#include "driver.h"
+#include "state/lock_table.h"
+#include "support/known_issue.h"
+
+namespace larch::state {
+namespace {
+
+constexpr int64_t kCrowd = 300;
+constexpr uint64_t kLinear = 20 * kCrowd;  // Far below its square.
+
+// The first session of each of three crowds.
+constexpr int64_t kHolders = 1000;
+constexpr int64_t kReaders = 2000;
+constexpr int64_t kWriters = 3000;
+
+class LockCrowds : public testing::Test {
+ protected:
+  LockCrowds() { ledger.raise_format(kNewestFormat); }
+
+  static SessionId id(int64_t session) { return {static_cast<uint64_t>(session)}; }
+  void holds(int64_t session, const Lock& lock) {
+    EXPECT_EQ(table.lock(id(session), lock, {}).value().status, Status::ok);
+  }
+  void waits(int64_t session, const Lock& lock) { EXPECT_FALSE(table.lock(id(session), lock, {})); }
+  void readers_wait() {
+    for (int64_t each = 0; each < kCrowd; ++each) waits(kReaders + each, shared(all));
+  }
+  void writers_wait() {
+    for (int64_t each = 0; each < kCrowd; ++each) waits(kWriters + each, exclusive(all.child(each)));
+  }
+  void holders_share(const Key& name) {
+    for (int64_t each = 0; each < kCrowd; ++each) holds(kHolders + each, shared(name));
+  }
+  // Returns the number of grants.
+  int64_t leaves(int64_t session) {
+    table.unlock_all(id(session));
+    int64_t grants = 0;
+    while (table.next_grant({})) ++grants;
+    return grants;
+  }
+  int64_t all_leave(int64_t first) {
+    int64_t grants = 0;
+    for (int64_t each = 0; each < kCrowd; ++each) grants += leaves(first + each);
+    return grants;
+  }
+  // Since the last call.
+  uint64_t work() { return table.work_done() - std::exchange(work_before, table.work_done()); }
+
+  const Key all = Key::of("PAT");
+  const Key other = Key::of("X");
+  Options options;
+  MemoryStore store;
+  Rows rows{store};
+  Ledger ledger{options, rows};
+  LockTable table{options, ledger, rows};
+  uint64_t work_before = 0;
+};
+
+TEST_F(LockCrowds, WokenReadersStepOverNoLaterQueues) {
+  holds(1, exclusive(all));
+  waits(2, exclusive(all));
+  readers_wait();
+  writers_wait();
+  work();
+  EXPECT_EQ(leaves(2) + leaves(1), kCrowd);
+  EXPECT_LT(work(), kLinear);
+}
+
+TEST_F(LockCrowds, NorDoTheyAfterARestart) {
+  holds(1, exclusive(all));
+  readers_wait();
+  writers_wait();
+  Changes changes;
+  ledger.write_into(changes);
+  store.write(changes);
+  const Rows stored(store);
+  Ledger reopened(options, stored);
+  const LockTable restarted(options, reopened, stored);
+  EXPECT_EQ(restarted.index().waits().size(), 2U * kCrowd);
+  EXPECT_LT(restarted.work_done(), kLinear);
+}
+
+TEST_F(LockCrowds, SharersLeaveAboveWaiters) {
+  holders_share(all);
+  writers_wait();
+  work();
+  EXPECT_EQ(all_leave(kHolders), kCrowd);
+  EXPECT_LT(work(), kLinear);
+}
+
+TEST_F(LockCrowds, HoldersLeaveBelowReaders) {
+  for (int64_t each = 0; each < kCrowd; ++each) holds(kHolders + each, exclusive(all.child(each)));
+  readers_wait();
+  work();
+  EXPECT_EQ(all_leave(kHolders), kCrowd);
+  EXPECT_LT(work(), kLinear);
+}
+
+TEST_F(LockCrowds, ALockIsHandedOnAboveWaiters) {
+  holds(1, exclusive(all));
+  for (int64_t each = 0; each < kCrowd; ++each)
+    waits(kHolders + each, each % 2 == 0 ? exclusive(all) : shared(all));
+  writers_wait();
+  work();
+  EXPECT_EQ(leaves(1) + all_leave(kHolders), 2 * kCrowd);
+  EXPECT_LT(work(), kLinear);
+}
+
+TEST_F(LockCrowds, WritersGiveUpAheadOfReaders) {
+  holders_share(all);
+  writers_wait();
+  readers_wait();
+  work();
+  EXPECT_EQ(all_leave(kWriters), kCrowd);
+  EXPECT_LT(work(), kLinear);
+}
+
+TEST_F(LockCrowds, AlsoOfReadersThatHoldLocks) {
+  for (int64_t each = 0; each < kCrowd; ++each) holds(kReaders + each, exclusive(other.child(each)));
+  holds(1, shared(all));
+  writers_wait();
+  readers_wait();
+  work();
+  EXPECT_EQ(all_leave(kWriters), kCrowd);
+  EXPECT_LT(work(), kLinear);
+}
+
+TEST_F(LockCrowds, SharersLockAgainAboveWaiters) {
+  holders_share(all);
+  writers_wait();
+  work();
+  holders_share(all);
+  EXPECT_LT(work(), kLinear);
+}
+
+TEST_F(LockCrowds, ReadersAreGrantedAboveMarksThatWereOverruled) {
+  for (int64_t each = 0; each < kCrowd; ++each) holds(1, exclusive(all.child(each)));
+  table.unlock_all(id(1), Freeing::expired);
+  holds(2, exclusive(all));
+  readers_wait();
+  work();
+  EXPECT_EQ(leaves(2), kCrowd);
+  EXPECT_LT(work(), kLinear);
+
+  all_leave(kReaders);
+  EXPECT_FALSE(table.lock(id(3), shared(all), {}).value().flag);
+  holds(3, exclusive(all.child(kCrowd)));
+  table.unlock_all(id(3), Freeing::expired);
+  EXPECT_TRUE(table.lock(id(4), shared(all), {}).value().flag) << "a new mark still warns";
+}
+
+TEST_F(LockCrowds, ReadersPassListsThatWaitForTheirOtherLocks) {
+  holds(1, exclusive(all));
+  for (int64_t each = 0; each < kCrowd; ++each) holds(kReaders + each, shared(other));
+  for (int64_t each = 0; each < kCrowd; ++each) waits(kWriters + each, Lock{{all.child(each), other}});
+  work();
+  for (int64_t each = 0; each < kCrowd; ++each) {
+    // Time passes, so that the ration of searches refuses none.
+    EXPECT_FALSE(table.lock(id(kReaders + each), shared(all), each * 1s));
+  }
+  EXPECT_KNOWN_ISSUE(work() < kLinear, "each reader looks at each list");
+  EXPECT_EQ(leaves(1), kCrowd);
+  EXPECT_LT(work(), kLinear);
+}
+
+class CrowdsOfLists : public LockCrowds {
+ protected:
+  // Readers wait for `all` and for one of several other globals, while some part is always locked.
+  uint64_t work_of_turns(int64_t globals) {
+    const auto global = [&](int64_t each) { return Key::of("G" + std::to_string(each % globals)); };
+    holds(1, exclusive(all.child(1)));
+    for (int64_t each = 0; each < kCrowd; ++each)
+      waits(kReaders + each, Lock{{all, global(each), other.child(each)}, LockMode::shared});
+    Lock elsewhere;
+    for (int64_t each = 0; each < globals; ++each) elsewhere.names.push_back(global(each).child(1));
+    work();
+    for (int64_t turn = 0; turn < kCrowd; ++turn) {
+      holds(2 + turn, turn % 2 == 0 ? elsewhere : exclusive(all.child(1)));
+      EXPECT_EQ(leaves(1 + turn), 0);
+    }
+    return work();
+  }
+};
+
+TEST_F(CrowdsOfLists, MoveTogetherBetweenTheNamesThatTheyShare) { EXPECT_LT(work_of_turns(1), kLinear); }
+
+TEST_F(CrowdsOfLists, AlsoBetweenNamesThatOnlySomeShare) {
+  EXPECT_KNOWN_ISSUE(work_of_turns(2) < kLinear, "a herd is split one wait at a time");
+}
+
+}  // namespace
+}  // namespace larch::state
