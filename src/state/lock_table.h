@@ -28,7 +28,7 @@ struct Grant {
 
 // Decides who gets which lock; docs/locks.md has the rules.
 // Each wait watches one thing that is in its way, by preference the wait just ahead of it, and is looked at
-// again only when that goes. So handing over a lock costs the same however long its queue is.
+// again only when that goes. So handing over a lock costs the same however long its queue is. See Watches.
 class LockTable {
  public:
   LockTable(const Options& options, Ledger& ledger, const Rows& rows);

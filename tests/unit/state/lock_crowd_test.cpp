@@ -125,6 +125,33 @@ TEST_F(LockCrowds, AlsoOfReadersThatHoldLocks) {
   EXPECT_LT(work(), kLinear);
 }
 
+TEST_F(LockCrowds, AWaiterIsNotLeftBehindItsOwnLock) {
+  holds(1, shared(all));
+  holds(2, exclusive(other));
+  holds(3, shared(all));
+  waits(2, exclusive(all.child(2)));
+  waits(3, exclusive(all.child(3)));
+  EXPECT_EQ(leaves(1), 1);
+  EXPECT_EQ(table.index().find_wait(id(3)), nullptr);
+}
+
+class CrowdBehindAWait : public LockCrowds, public testing::WithParamInterface<int64_t> {};
+
+INSTANTIATE_TEST_SUITE_P(FewAndManySharers, CrowdBehindAWait, testing::Values(0, 2 * kCrowd));
+
+TEST_P(CrowdBehindAWait, DoesNotHoldBackTheOneWhoseLockItIsFor) {
+  constexpr int64_t kSharer = kReaders + kCrowd - 1;
+  for (int64_t each = 0; each < kCrowd; ++each) holds(kReaders + each, exclusive(other.child(each)));
+  for (int64_t each = 0; each < GetParam(); ++each) holds(kHolders + each, shared(all.child(2)));
+  holds(kSharer, shared(all.child(2)));
+  holds(1, shared(all.child(1)));
+  waits(2, exclusive(all.child(1)));
+  waits(3, exclusive(all.child(2)));
+  readers_wait();
+  EXPECT_EQ(leaves(2), 1);
+  EXPECT_EQ(table.index().find_wait(id(kSharer)), nullptr);
+}
+
 TEST_F(LockCrowds, SharersLockAgainAboveWaiters) {
   holders_share(all);
   writers_wait();
@@ -135,6 +162,7 @@ TEST_F(LockCrowds, SharersLockAgainAboveWaiters) {
 
 TEST_F(LockCrowds, ReadersAreGrantedAboveMarksThatWereOverruled) {
   for (int64_t each = 0; each < kCrowd; ++each) holds(1, exclusive(all.child(each)));
+  table.begin_entry();
   table.unlock_all(id(1), Freeing::expired);
   holds(2, exclusive(all));
   readers_wait();
