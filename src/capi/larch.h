@@ -147,8 +147,8 @@ larch_call* larch_atomic(larch_session* session, const larch_condition* conditio
 
 /* A handle on the same session, for one serializable block. Its updates are held back, and its reads and
  * walks see them. All that those learn becomes a condition. larch_atomic() on it adds conditions and updates.
- * It refuses merges and lock calls. Free it with larch_session_free(), which drops it if it is not committed.
- */
+ * It refuses merges and lock calls, and any refused write fails its commit. Free it with
+ * larch_session_free(), which drops it if it is not committed. */
 larch_session* larch_atomic_block(larch_session* session);
 /* Ends the block, as larch_atomic() would: LARCH_CONDITION_FAILED if an answer that it read has changed. */
 larch_call* larch_commit(larch_session* block);

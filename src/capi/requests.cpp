@@ -86,7 +86,13 @@ larch_call* start_read(larch_session* handle, const Make& make) {
 template <class Make>
 larch_call* start_command(larch_session* handle, const Make& make) {
   return start(handle->origin, [&](larch_call& call) {
-    Command command = make();
+    Command command;
+    try {
+      command = make();
+    } catch (const Error& error) {
+      call.result = handle->session->refuse_write(error);
+      return;
+    }
     if (auto at_once = handle->session->try_execute(command)) {
       call.result = std::move(*at_once);
     } else {

@@ -19,10 +19,15 @@ Result AtomicBlock::write(Command command) {
     add(std::move(command));
     return {};
   } catch (const Error& error) {
-    Result refusal = Result::failure(error.status(), error.what());
-    if (!failure_) failure_ = refusal;
-    return refusal;
+    return refuse(error);
   }
+}
+
+Result AtomicBlock::refuse(const Error& error) {
+  if (ended_) return has_ended();
+  Result refusal = Result::failure(error.status(), error.what());
+  if (!failure_) failure_ = refusal;
+  return refusal;
 }
 
 void AtomicBlock::add(Command command) {

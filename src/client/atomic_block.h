@@ -19,6 +19,7 @@ class AtomicBlock : public std::enable_shared_from_this<AtomicBlock> {
   // Takes an Update, or an Atomic, whose conditions are about the database before the block.
   // One that is refused also fails the commit, so that the others never apply without it.
   Result write(Command command);
+  Result refuse(const Error& error);  // The same, for a write that could not even be made into a Command.
   size_t writes() const { return unsent_.updates().size(); }
 
   void read(Read read, Callback done) { read_after(writes(), std::move(read), std::move(done)); }

@@ -194,6 +194,11 @@ std::optional<Result> Session::try_execute(Command& command) {
   return answer_at_once(command);
 }
 
+Result Session::refuse_write(const Error& error) {
+  const Driver::Guard guard = link_->driver().guard();
+  return block_ ? block_->refuse(error) : Result::failure(error.status(), error.what());
+}
+
 Session Session::deferring(const std::vector<std::string>& /*passing_reads*/) const {
   Session handle = *this;
   handle.scope_ = std::make_shared<client::MissedWrites>();

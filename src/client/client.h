@@ -131,6 +131,8 @@ class Session {
   std::optional<Result> try_read(const Read& read);
   // Never waits. As AsyncSession::try_execute.
   std::optional<Result> try_execute(Command& command);
+  // For a binding whose caller's write makes no Command. As any refused write, it fails an atomic block.
+  Result refuse_write(const Error& error);
   // Sends the calls together and returns their results in order.
   std::vector<Result> pipeline(std::vector<Call> calls);
   // Returns at once. The callback runs on the client's thread, in the order of the session's calls, and runs

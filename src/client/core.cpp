@@ -16,6 +16,10 @@ constexpr Duration kAgentPatience = 2s;
 // Calls wait in their sessions while this much is unsent, so that pings never queue behind more.
 constexpr size_t kMaxBacklog = 1 << 20;
 constexpr Duration kCongestionPause = 200us;
+// Between quicker turns, the most that an agent queues for a client passes in under 3 s.
+constexpr Duration kSlowTurn = 10ms;
+// The link's turn is no longer than the callbacks' was, nor than this, since the cluster may be down.
+constexpr Duration kLongestLinkTurn = 250ms;
 
 }  // namespace
 
@@ -90,9 +94,30 @@ Instant Core::poll(Instant /*earlier*/) {
   keep_connected(now);
   for (; resends_to_echo_ > 0; --resends_to_echo_) send(wire::Resend{});
   if (connected_ && now >= ping_at_) ping(now);
-  run_sessions(now);
+  turn_ends_ = now + kLongestTurn;
+  report_doubts(now);
+  const Instant resume_at = link_turn_ends(now);
+  const bool held = now < resume_at;
+  if (!held) run_sessions(now);
+  note_callbacks(now);
   poll_due_ = !runnable_.empty();
-  return next_deadline(now);
+  Instant next = std::min(doubt_at_, held ? resume_at : next_deadline(now));
+  if (!connection_) next = std::min(next, dial_at_);
+  return connected_ ? std::min(next, ping_at_) : next;
+}
+
+void Core::note_callbacks(Instant began) {
+  const Instant now = host_.now();
+  if (now - began < kSlowTurn) return;
+  link_turn_limit_ = now + std::min(now - began, kLongestLinkTurn);
+  ping_before_slow_turn_ = last_ping_;
+}
+
+Instant Core::link_turn_ends(Instant now) const {
+  if (now >= link_turn_limit_) return {};
+  if (!connected_ || pings_.contains(ping_before_slow_turn_)) return link_turn_limit_;
+  const bool ping_may_be_unsent = pings_.contains(last_ping_) && transport_.backlog(connection_) > 0;
+  return ping_may_be_unsent ? now + kCongestionPause : Instant{};
 }
 
 Instant Core::now() {
@@ -108,6 +133,7 @@ void Core::note_any_pause(Instant now) {
   for (auto& [tag, ping] : pings_) ping.sent -= length;
   for (const auto& [nonce, session] : sessions_) session->on_pause(length);
   ping_at_ = now;
+  doubt_at_ = now;
 }
 
 void Core::schedule(Session& session) {
@@ -172,7 +198,9 @@ Session* Core::find(uint64_t nonce) {
 }
 
 void Core::keep_connected(Instant now) {
-  if (options_.agents.size() > 1 && connection_ && now - kAgentPatience >= unheard_since_) {
+  // The silence may be the callbacks' doing, so the agent is judged only after the link's turn.
+  if (options_.agents.size() > 1 && connection_ && now - kAgentPatience >= unheard_since_ &&
+      now >= link_turn_ends(now)) {
     transport_.close(connection_);
     disconnect(now);
   }
@@ -223,6 +251,15 @@ void Core::ping(Instant now) {
   if (sessions_.empty()) unheard_since_ = kNever;
 }
 
+// Out of turn, since any number of sessions may be waiting to run.
+void Core::report_doubts(Instant now) {
+  if (now < doubt_at_) return;
+  doubt_at_ = kNever;
+  for (const auto& [nonce, session] : sessions_) {
+    if (session->report_doubt(now)) return expect_doubt(now);
+  }
+}
+
 void Core::run_sessions(Instant now) {
   for (; !timers_.empty() && timers_.top().first <= now; timers_.pop()) {
     if (Session* session = find(timers_.top().second)) session->on_timer(now);
@@ -235,7 +272,6 @@ void Core::run_sessions(Instant now) {
 
   running_.clear();
   running_.swap(runnable_);
-  turn_ends_ = now + kLongestTurn;
   for (auto next = running_.begin(); next != running_.end(); ++next) {
     if (next != running_.begin() && turn_is_over()) {
       runnable_.insert(runnable_.begin(), next, running_.end());
@@ -253,8 +289,6 @@ void Core::run_sessions(Instant now) {
 Instant Core::next_deadline(Instant now) const {
   if (!runnable_.empty()) return now;
   Instant next = timers_.empty() ? kNever : timers_.top().first;
-  if (!connection_) next = std::min(next, dial_at_);
-  if (connected_) next = std::min(next, ping_at_);
   if (!congested_.empty()) next = std::min(next, now + kCongestionPause);
   if (options_.agents.size() > 1 && unheard_since_ != kNever) {
     next = std::min(next, unheard_since_ + kAgentPatience);

@@ -18,7 +18,8 @@
 namespace larch::client {
 
 // No callback starts later than this in a turn of the loop, since pings leave only between turns. It is
-// also less than the margin by which a session doubts its lease early, so on_state is never too late.
+// also less than the margin by which a session doubts its lease early, so only a slow callback delays a
+// doubt.
 inline constexpr Duration kLongestTurn = 50ms;
 
 // What the core needs of its process, real or simulated, between events.
@@ -51,6 +52,11 @@ class Core final : public wire::Endpoint {
   // Whether any has deferred writes to carry through, for which no caller is waiting.
   bool has_batches() const { return batches_ > 0; }
 
+  // A turn moves few bytes, so slow turns would keep a ping or its answer behind large messages for a lease.
+  // After one, the link has a turn if either is held up. Callbacks wait for its end, except for doubts.
+  void note_callbacks(Instant began);
+  Instant link_turn_ends(Instant now) const;  // Or when to ask again.
+
   void on_open(Instant now, wire::ConnectionId connection, wire::Role peer) override;
   void on_message(Instant now, wire::ConnectionId connection, wire::Message&& message) override;
   void on_close(Instant now, wire::ConnectionId connection, const std::string& reason) override;
@@ -71,6 +77,7 @@ class Core final : public wire::Endpoint {
   std::thread::id thread() { return host_.thread(); }
   void schedule(Session& session);
   void set_timer(const Session& session, Instant when) { timers_.emplace(when, session.nonce()); }
+  void expect_doubt(Instant when) { doubt_at_ = std::min(doubt_at_, when); }
   bool can_send(Session& session);  // If not, the session runs again when it can.
   void send(const wire::Message& message) { transport_.send(connection_, message); }
   std::string trouble() const;  // Why calls go unanswered.
@@ -86,6 +93,7 @@ class Core final : public wire::Endpoint {
   void disconnect(Instant now);
   void resend_everything(Instant now);
   void ping(Instant now);
+  void report_doubts(Instant now);
   void run_sessions(Instant now);
   Instant next_deadline(Instant now) const;
 
@@ -112,6 +120,9 @@ class Core final : public wire::Endpoint {
   std::vector<uint64_t> congested_;
   std::priority_queue<Timer, std::vector<Timer>, std::greater<>> timers_;
   Instant turn_ends_;
+  Instant link_turn_limit_;
+  wire::PingId ping_before_slow_turn_;
+  Instant doubt_at_ = kNever;  // No session has a doubt to report before this.
   bool poll_due_ = false;
   size_t batches_ = 0;
 

@@ -170,17 +170,24 @@ Instant Driver::poll(Instant now) {
     due_.insert(place, std::move(task));
   }
   tasks_.clear();
-  if (!due_.empty() && now >= callbacks_held_until()) {
+  const Instant link_turn_ends = done(now) ? Instant{} : core().link_turn_ends(now);
+  const auto next_task_at = [&] {
+    if (due_.empty()) return kNever;
+    return std::max(callbacks_held_until(), due_.front().urgent ? Instant{} : link_turn_ends);
+  };
+  if (now >= next_task_at()) {
     held.unlock();
-    const Instant turn_ends = BootClock::now() + kLongestTurn;
-    while (!due_.empty() && run_unless_exiting(due_.front().run)) {
+    const Instant began = BootClock::now();
+    while (now >= next_task_at() && run_unless_exiting(due_.front().run)) {
       due_.pop_front();
-      if (BootClock::now() >= turn_ends) break;
+      if (BootClock::now() >= began + kLongestTurn) break;
     }
+    held.lock();
+    core().note_callbacks(began);
     return now;
   }
   if (done(now) || (caller_answered_ && !has_background_work() && stop_by_ == kNever)) loop_.stop();
-  return due_.empty() ? next : std::min(next, callbacks_held_until());
+  return std::min(next, next_task_at());
 }
 
 }  // namespace larch::client

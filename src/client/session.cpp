@@ -326,8 +326,16 @@ bool Session::tell_untold() {
 bool Session::report_state() {
   const SessionState before = std::exchange(reported_, state());
   if (before == reported_ || !options_.on_state || silent_) return false;
+  if (reported_ == SessionState::live) core_.expect_doubt(sure_until_);
   options_.on_state(reported_);
   return core_.turn_is_over();
+}
+
+bool Session::report_doubt(Instant now) {
+  if (reported_ != SessionState::live || !options_.on_state || phase_ == Phase::closed) return false;
+  if (now >= sure_until_) return report_state();
+  core_.expect_doubt(sure_until_);
+  return false;
 }
 
 bool Session::deliver() {

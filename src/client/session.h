@@ -65,7 +65,7 @@ class Session {
   SessionId id() const { return credentials_.id; }
   SessionState state() const;
 
-  // From the core. Only run() sends or calls back. It reads the clock itself, as callbacks may take any time.
+  // From the core. Only run() sends. It reads the clock itself, as its callbacks may take any time.
   void on_opened(Instant now, const wire::Opened& opened);
   void on_reply(Instant now, wire::Reply&& reply);
   void on_answers(Instant now, wire::Answers&& answers);
@@ -76,6 +76,7 @@ class Session {
   void on_timer(Instant now);
   void on_uncongested();
   void run();
+  bool report_doubt(Instant now);  // Returns whether the callback has ended the turn.
 
   bool mark_runnable() { return !std::exchange(runnable_, true); }
   bool mark_congested() { return !std::exchange(congested_, true); }

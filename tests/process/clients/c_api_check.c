@@ -77,6 +77,22 @@ static void a_block_sees_its_writes_and_fails_if_what_it_read_has_changed(larch_
   assert(answers(larch_query(db, LARCH_REF(TEXT("S"), TEXT("1")), false), TEXT("mine")));
 }
 
+static void a_step_of_no_known_kind_fails_its_block(larch_session* db) {
+  const larch_ref node = LARCH_REF(TEXT("U"));
+  const larch_update update = {.kind = 7, .ref = node};
+  const larch_condition condition = {.test = 7, .ref = node};
+  for (int way = 0; way < 3; ++way) {
+    larch_session* block = larch_atomic_block(db);
+    larch_call_free(larch_set(block, node, TEXT("half")));
+    larch_call* step =
+        way == 0 ? larch_apply(block, &update) : larch_atomic(block, &condition, way - 1, &update, 2 - way);
+    assert(larch_finish(step) == LARCH_INVALID);
+    assert(larch_finish(larch_commit(block)) == LARCH_INVALID);
+    assert(!answers(larch_get(db, node), TEXT("half")));
+    larch_session_free(block);
+  }
+}
+
 static void a_barrier_covers_writes_that_were_made_while_the_session_opened(larch_client* client,
                                                                             larch_session* other) {
   larch_session* db = larch_session_open(client, 60000);
@@ -150,6 +166,7 @@ int main(void) {
   long_values_come_back_whole(db);
   a_group_applies_once_and_a_walk_lists_it(db);
   a_block_sees_its_writes_and_fails_if_what_it_read_has_changed(db, other);
+  a_step_of_no_known_kind_fails_its_block(db);
   a_lock_wait_can_time_out_be_cancelled_or_be_granted(db, other);
   larch_session_free(other);
   larch_session_free(db);

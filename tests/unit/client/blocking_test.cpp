@@ -162,6 +162,34 @@ TEST_F(BlockingClient, PingsGoOutBetweenCallbacks) {
   EXPECT_TRUE(pinged.get_future().get());
 }
 
+TEST_F(BlockingClient, PingsGetThroughBehindALargeWriteBetweenCallbacks) {
+  constexpr int kCalls = 20;  // At one turn for each, the write would need more.
+  std::promise<void> holding;
+  std::promise<void> submitted;
+  std::promise<bool> pinged;
+  int enough = 0;
+  int called = 0;
+  Client client(options_);
+  Session session = client.open();
+  Session writer = client.open();
+  session.submit(Command(Batch{}), [&](const Result& /*result*/) {
+    holding.set_value();
+    submitted.get_future().wait();
+    enough = agent_.pings + 3;
+  });
+  holding.get_future().wait();
+  for (int i = 0; i < kCalls; ++i) {
+    session.submit(Command(Batch{}), [&](const Result& /*result*/) {
+      if (agent_.pings < enough) std::this_thread::sleep_for(400ms);
+      if (++called == kCalls) pinged.set_value(agent_.pings >= enough);
+    });
+  }
+  const Set large{key_, std::string(1'000'000, 'x')};
+  writer.submit(Command(Atomic{.updates = {large, large}}), nullptr);
+  submitted.set_value();
+  EXPECT_TRUE(pinged.get_future().get());
+}
+
 TEST_F(BlockingClient, DoubtIsReportedBeforeAResultThatWaitedBehindASlowCallback) {
   std::promise<void> holding;
   std::promise<void> submitted;

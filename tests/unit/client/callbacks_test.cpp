@@ -57,7 +57,10 @@ class ShortCallbacks : public Callbacks {
     for (int turn = 0; turn < 2 * kCalls && called_ < kCalls; ++turn) {
       core_->poll(now_);
       ASSERT_LT(now_ - pinged, 2s);
-      if (!transport_.take<wire::Ping>(agent_).empty()) pinged = now_;
+      for (const wire::Ping& ping : transport_.take<wire::Ping>(agent_)) {
+        pinged = now_;
+        core_->on_message(now_, agent_, wire::Pong{.tag = ping.tag});
+      }
     }
     EXPECT_EQ(called_, kCalls);
   }
@@ -95,6 +98,46 @@ TEST_F(ShortCallbacks, OfAnAbandonedSessionLetPingsOut) {
   for (int i = 0; i < kCalls; ++i) other->read(Get{key_}, short_work());
   other->abandon_with_callbacks();
   expect_pings_between_them();
+}
+
+// As when large messages are ahead of each ping or its answer, and a turn moves only a part of them.
+TEST_F(ShortCallbacks, LeaveTheLinkTurnsForPingsThatNeedMany) {
+  constexpr int kTurnsForAPing = 100;
+  start({}, {"a", "b"});
+  const wire::ConnectionId first = agent_;
+  for (int i = 0; i < 10; ++i) session_->execute(Batch{}, after(3s, [this] { ++called_; }));
+  std::deque<std::pair<int, wire::PingId>> under_way;
+  for (int turn = 0; called_ < 10; ++turn, now_ += 1ms) {
+    core_->poll(now_);
+    for (const auto& ping : transport_.take<wire::Ping>(first))
+      under_way.emplace_back(turn + kTurnsForAPing, ping.tag);
+    for (; !under_way.empty() && under_way.front().first <= turn; under_way.pop_front())
+      core_->on_message(now_, first, wire::Pong{.tag = under_way.front().second});
+    ASSERT_EQ(session_->state(), SessionState::live);
+    ASSERT_FALSE(transport_.dialled.contains("b"));
+  }
+}
+
+TEST_F(ShortCallbacks, GoOnWhileNoPingIsAnswered) {
+  start();
+  for (int i = 0; i < kCalls; ++i) session_->execute(Batch{}, short_work());
+  run(2 * kCalls * 200ms);
+  EXPECT_EQ(called_, kCalls);
+}
+
+TEST_F(ShortCallbacks, OfManySessionsDelayNoDoubt) {
+  Instant doubted = kNever;
+  const Instant lease_ends = now_ + kSessionLease;
+  start({.on_state = [&](SessionState state) {
+    if (state == SessionState::in_doubt) doubted = now_;
+  }});
+  std::vector<std::unique_ptr<SessionHandle>> others(1000);
+  for (auto& other : others) {
+    other = core_->open();
+    for (int i = 0; i < 5; ++i) other->execute(Batch{}, after(15ms, [] {}));
+  }
+  run(kSessionLease);
+  EXPECT_LT(doubted, lease_ends);
 }
 
 TEST_F(Callbacks, DoubtIsReportedBeforeAGrantThatWaitedBehindASlowCallback) {
