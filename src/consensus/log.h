@@ -22,7 +22,7 @@ class Log {
   // `index` is from start() to last().
   EntryId id_at(Index index) const;
   bool contains(EntryId id) const;
-  uint32_t checksum_at(Index index) const;                      // Of the payload. Zero at start().
+  uint32_t checksum_at(Index index) const;                      // Of the payload. Zero up to start().
   bool differs_at(Index index, uint32_t their_checksum) const;  // False if either is unknown.
   // The last entry with neither a higher index nor a higher term than `bound`, or else start().
   EntryId last_within(EntryId bound) const;
