@@ -15,6 +15,6 @@
 
 **What it turned up.** Behind the ceilings, two agents no longer overran the leader, so `test_a_flood_of_writes_is_refused_retried_and_applied_once_and_no_session_expires` saw no refusal.
 On a busy machine it had missed them before too. A first replacement used eight agents and up to six tries, and two testers found that less strict.
-It now has its old workload, one try and its old assertions, and the disks are slow until the first refusal. The floods onto quick disks, through two agents and through eight, are tests of their own.
+It now has its old workload, one try and its old assertions, and the disks are slow until the first refusal. The floods onto quick disks, through two agents and through eight, are tests of their own. The tester of the fixes to M found this as strict as the original.
 
 **Cost.** An agent moves at most 256 KiB of small messages and 384 KiB of large ones in a round trip. By arithmetic, that is about 200 MB/s of large values at 2 ms, and 8 MB/s at 50 ms. Not measured.

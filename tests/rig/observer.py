@@ -37,7 +37,9 @@ WAYS = [["--defer-writes"], ["--defer-writes", "--passing-reads", "Dictionary,Tu
 LOST_SESSION = re.compile("%LARCH-E-EXPIRED|%LARCH-F-UNSAVED|%LARCH-F-SETUP.*(expired|lease)")
 # A timed LOCK may give up once its lease is in doubt, which no shorter outage may bring about.
 GAVE_UP = re.compile(r"error (\d+) .*%LARCH-E-CANCELLED, the time ran out while the cluster was away")
-SURVIVED_OUTAGE, LOOK_BACK = 7, 12
+SURVIVED_OUTAGE, RECONNECTION = 7, 2
+CLIENT_FAULTS = ["crash_client", "freeze_client", "freeze_client_long"]
+QUORUM_FAULTS = ["crash_all", "power_loss_all", "amnesia", "strand_in_blackout"]
 
 
 class Testimony:
@@ -235,22 +237,32 @@ def check_at_end(testimony, agent):
     testimony.counts["turns"] = len(testimony.turns)
 
 
-def seconds_cut_off(record, program, agent, moment):
-    """For how much of the time before `moment` a fault lay on the program, its agent or the servers."""
-    spans = []
+def outages(record, program, agent):
+    """When a fault lay on the program or its agent, or may have left the servers without a quorum."""
+    partial = []
     for line in record.splitlines():
         _, start, end, struck_agent, name, *details = line.split()
-        if name.endswith(("_client", "_client_long")):
-            is_struck = details[0].strip("[]") == f"program-{program}"
-        else:
-            is_struck = struck_agent in ("-", agent)
-        if is_struck:
-            spans.append((float(start), min(float(end), moment)))
-    seconds, reached = 0, moment - LOOK_BACK
-    for start, end in sorted(spans):
-        seconds += max(0, end - max(start, reached))
-        reached = max(reached, end)
-    return seconds
+        span = float(start), float(end)
+        if name in CLIENT_FAULTS:
+            if details[0].strip("[]") == f"program-{program}":
+                yield span
+        elif struck_agent == agent or name in QUORUM_FAULTS:
+            yield span
+        elif struck_agent == "-":
+            partial.append(span)
+    for (start, end), (other_start, other_end) in itertools.combinations(partial, 2):
+        if max(start, other_start) < min(end, other_end):
+            yield max(start, other_start), min(end, other_end)
+
+
+def seconds_cut_off(record, program, agent, moment):
+    """The length of the outage that lasted until `moment`."""
+    began = reached = 0
+    for start, end in sorted(outages(record, program, agent)):
+        if start < moment:
+            began = start if start > reached + RECONNECTION else began
+            reached = max(reached, min(end, moment))
+    return reached - began if moment <= reached + RECONNECTION else 0
 
 
 def check_locks_given_up(testimony, record):
@@ -258,7 +270,7 @@ def check_locks_given_up(testimony, record):
         testimony.counts["locks_given_up"] += 1
         seconds = seconds_cut_off(record.read_text(), program, testimony.agents[program], moment)
         if seconds <= SURVIVED_OUTAGE:
-            yield f"BROKEN fitting-answers: program {program}'s LOCK gave up after {seconds:.1f} s of faults"
+            yield f"BROKEN fitting-answers: program {program}'s LOCK gave up in an outage of {seconds:.1f} s"
 
 
 def make_programs(bed, folder, listener):

@@ -329,6 +329,7 @@ TEST(Forcing, EndsWithTheFirstCommit) {
   story.run(100ms);
   story.restart(3);
   story.reboot(2, Story::Folder{});
+  story.raft(2).force({{{2}, {3}}, Term{1000}});  // So only server 3's forgetting stands in the way.
   EXPECT_FALSE(elects(story));
 }
 
