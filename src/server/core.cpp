@@ -113,7 +113,7 @@ void Core::dispatch(Instant now, wire::ConnectionId connection, wire::Role peer,
              !gatekeeper_.is_member(gatekeeper_.server_of(connection))) {
     turn_away(now, connection, gatekeeper_.certificate_of(connection) + " is not a member");
   } else if (peer == wire::Role::server &&
-             is_one_of<wire::RaftFrame, wire::Relayed, wire::PeerHello>(message)) {
+             is_one_of<wire::RaftFrame, wire::Relayed, wire::PeerHello, wire::Unreachable>(message)) {
     from_server(now, connection, std::move(message));
   } else if (call != nullptr && AdminService::permits(peer, call->verb)) {
     admin_.on_call(now, connection, std::move(*call), leader_.get());
@@ -127,6 +127,8 @@ void Core::from_server(Instant now, wire::ConnectionId connection, wire::Message
     on_raft_frame(now, connection, *frame);
   } else if (const auto* relayed = std::get_if<wire::Relayed>(&message)) {
     on_relayed(now, connection, *relayed);
+  } else if (const auto* complaint = std::get_if<wire::Unreachable>(&message)) {
+    on_unreachable(now, connection, complaint->term);
   } else if (const auto& hello = std::get<wire::PeerHello>(message);
              hello.from == gatekeeper_.server_of(connection)) {
     peers_.on_hello(now, connection, hello);
@@ -167,6 +169,16 @@ void Core::on_relayed(Instant now, wire::ConnectionId connection, const wire::Re
   } else if (attach != nullptr) {
     send(transport_, now, path, wire::Detached{attach->epoch});
   }
+}
+
+void Core::on_unreachable(Instant now, wire::ConnectionId connection, Term term) {
+  const ServerId from = gatekeeper_.server_of(connection);
+  if (!leader_ || term != leader_->term() || !peers_.leads_to(connection, from)) return;
+  const std::optional<ServerId> successor = reach_watch_.on_complaint(now, from);
+  if (!successor) return;
+  log::warning("server {} can't reach this process at {}: handing over. Check that address, and the firewall",
+               from.value, raft_.address_of(raft_.self()));
+  transfer_leadership(now, raft_.membership().is_voter(*successor) ? *successor : ServerId{});
 }
 
 void Core::on_written(Instant now, uint64_t sequence) {
@@ -227,6 +239,7 @@ void Core::follow_raft(Instant now) {
     log::info("leading term {}", raft_.term().value);
     ++counters_.terms_led;
     disk_watch_.on_new_term();
+    reach_watch_ = {};
     leader_ = std::make_unique<LeaderTerm>(
         LeaderTerm::Parts{raft_, transport_, host_, sessions_, options_, counters_, clocks_}, format_, now);
   }
@@ -317,6 +330,7 @@ Instant Core::poll(Instant now) {
   follow_raft(now);
   const bool keeps_up = raft_.verified() && applied_ + kMostLagToRead >= raft_.commit_index();
   relay_.set_applied(keeps_up ? applied_ : Index{});
+  if (relay_.take_miss()) peers_.send(raft_.leader(), wire::Unreachable{raft_.term()});
   admin_.poll(leader_.get());
   if (raft_.commit_index() != committed || leader_.get() != led_by || raft_.can_propose() != could_propose)
     wake = now;

@@ -9,6 +9,7 @@
 #include "server/escrow/escrow_keeper.h"
 #include "server/leader/leader_term.h"
 #include "server/peers.h"
+#include "server/relay/reach_watch.h"
 #include "server/relay/relay.h"
 
 namespace larch::server {
@@ -47,6 +48,7 @@ class Core final : public wire::Endpoint {
   void dispatch(Instant now, wire::ConnectionId connection, wire::Role peer, wire::Message&& message);
   void from_server(Instant now, wire::ConnectionId connection, wire::Message&& message);
   void on_raft_frame(Instant now, wire::ConnectionId connection, const wire::RaftFrame& frame);
+  void on_unreachable(Instant now, wire::ConnectionId connection, Term term);
   void on_relayed(Instant now, wire::ConnectionId connection, const wire::Relayed& relayed);
   void turn_away(Instant now, wire::ConnectionId connection, const std::string& reason);
   void turn_away_revoked(Instant now, wire::ConnectionId connection);
@@ -74,6 +76,7 @@ class Core final : public wire::Endpoint {
   EscrowKeeper keeper_{raft_, transport_, sessions_, counters_, clocks_};
   std::unique_ptr<LeaderTerm> leader_;
   DiskWatch disk_watch_;
+  ReachWatch reach_watch_;
   DirectoryPublisher directory_{raft_, transport_};
 
   Index applied_;

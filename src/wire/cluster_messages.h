@@ -164,6 +164,12 @@ struct Relayed {
   LARCH_OPEN_FIELDS(channel, message, certificate)
 };
 
+// From a follower, on Raft's connection: it has failed to reach the leader of this term at its address.
+struct Unreachable {
+  Term term;
+  LARCH_OPEN_FIELDS(term)
+};
+
 // From a follower, in place of an agent's Reads that it has run on its own store. It keeps the answers.
 struct Draft {
   DraftNumber number;

@@ -14,6 +14,7 @@ void Relay::set_leader(Term term, const std::string& address) {
   if (term == term_ && address == address_) return;
   term_ = term;
   address_ = address;
+  missed_leader_ = false;
   if (upstream_) outbox_.close(upstream_);
   end_all();
 }
@@ -36,7 +37,11 @@ void Relay::attach(Instant now, wire::ConnectionId agent, const wire::Attach& re
   if (address_.empty()) return outbox_.send(agent, wire::Detached{request.epoch});
   channels_[++last_channel_] = {agent, request.epoch, now};
   channel_of_[agent] = last_channel_;
-  if (!upstream_) upstream_ = outbox_.dial(address_);
+  if (!upstream_) {
+    upstream_ = outbox_.dial(address_);
+    dialled_at_ = now;
+  }
+  if (!upstream_open_ && now >= dialled_at_ + kUpstreamSilence) missed_leader_ = true;
   if (upstream_open_) silent_since_ = std::min(silent_since_, now);
   pass_on_attach(last_channel_, request);
 }
@@ -87,6 +92,7 @@ void Relay::from_leader(const wire::Relayed& relayed) {
   end_channel_of(agent);
   if (upstream_leads_) return;
   // The leader's name may have led elsewhere when we dialled.
+  missed_leader_ = true;
   outbox_.close(upstream_);
   end_all();
 }
@@ -155,6 +161,7 @@ Instant Relay::poll(Instant now) {
 
 void Relay::on_close(wire::ConnectionId connection) {
   if (is_upstream(connection)) {
+    missed_leader_ = missed_leader_ || !upstream_leads_;
     end_all();
   } else {
     end_channel_of(connection);

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <string>
+#include <utility>
 
 #include "server/follower_reads/follower_reader.h"
 #include "wire/outbox.h"
@@ -25,6 +26,8 @@ class Relay {
   void on_close(wire::ConnectionId connection);
   Instant poll(Instant now);
   bool is_upstream(wire::ConnectionId connection) const { return connection == upstream_; }
+  // Whether the leader's address has led nowhere, or to a process that doesn't lead, since the last call.
+  bool take_miss() { return std::exchange(missed_leader_, false); }
 
  private:
   struct Channel {
@@ -48,6 +51,8 @@ class Relay {
   Term term_;
   std::string address_;
   wire::ConnectionId upstream_;
+  Instant dialled_at_;
+  bool missed_leader_ = false;
   bool upstream_open_ = false;
   bool upstream_leads_ = false;  // It has attached an agent.
   // Since when the leader has owed an answer and sent nothing, even if the agent that asked has left.

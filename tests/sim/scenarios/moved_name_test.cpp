@@ -24,6 +24,23 @@ class MovedName : public Scenario {
     old->resume();
   }
 
+  // The leader goes on over its old connections. An agent that has lost its own can't make new ones to it.
+  void move_leaders_name(size_t servers = 3) {
+    sim::Setup setup = quiet();
+    setup.servers = servers;
+    begin(setup);
+    caller = &open(0);
+    ASSERT_TRUE(call(*caller, Lock{{Key::of("P")}}).ok());
+    old = &leader();
+    next = &world().move_name(old->id());
+    agent(0).kill();
+    agent(0).start();
+  }
+  void expect_session_to_last() {
+    run(15s);
+    EXPECT_EQ(call(*caller, Increment{Key::of("N")}).status, Status::ok);
+  }
+
   Caller* caller = nullptr;
   ServerProcess* first = nullptr;
   ServerProcess* old = nullptr;
@@ -62,6 +79,25 @@ TEST_P(MovedName, AgentsFollowTheNewProcessWhenItLeads) {
   first->post([&] { first->core().transfer_leadership(first->now(), next->id()); });
   EXPECT_LT(keep_writing(*caller, 5s), 2s);
   EXPECT_EQ(world().leader(), next);
+}
+
+TEST_P(MovedName, ALeaderWhoseNameLeadsToAnotherProcessCostsNoSession) {
+  move_leaders_name();
+  next->start();
+  expect_session_to_last();
+}
+
+TEST_P(MovedName, ALeaderWhoseNameLeadsNowhereCostsNoSession) {
+  move_leaders_name(5);
+  isolate(*next);
+  expect_session_to_last();
+}
+
+TEST_P(MovedName, TheOldProcessStillVotesForTheSuccessorThatItNeeds) {
+  move_leaders_name();
+  follower().kill();
+  next->start();
+  expect_session_to_last();
 }
 
 }  // namespace

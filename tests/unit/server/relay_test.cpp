@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "server/relay/reach_watch.h"
 #include "unit/scripted_transport.h"
 
 namespace larch::server {
@@ -113,6 +114,46 @@ TEST(Relays, TheLeadersNameIsDialledAgainIfItLedToAServerThatAttachesNobody) {
   relay.from_agent({}, agent, wire::Attach{wire::Epoch{2}});
   EXPECT_TRUE(transport.closed.contains(wrong));
   EXPECT_NE(transport.dialled.at("leader:1"), wrong);
+  EXPECT_TRUE(relay.take_miss());
+}
+
+TEST(Relays, OnlyAConnectionThatNeverLedToTheLeaderIsAMiss) {
+  ScriptedTransport transport;
+  IdleHost host;
+  const Options options;
+  Counters counters;
+  wire::Outbox outbox(transport);
+  Relay relay(outbox, host, options, counters);
+  const wire::ConnectionId agent = transport.accept();
+  const Instant began{1h};
+  const auto misses_after = [&](Duration span) {
+    relay.from_agent(began + span, agent, wire::Attach{wire::Epoch{1}});
+    return relay.take_miss();
+  };
+  relay.set_leader({1}, "leader:1");
+  EXPECT_FALSE(misses_after(0s));
+  EXPECT_FALSE(misses_after(2s));
+  EXPECT_TRUE(misses_after(3s));  // A hung process never ends its handshake.
+  relay.on_close(transport.dialled.at("leader:1"));
+  EXPECT_TRUE(relay.take_miss());
+
+  EXPECT_FALSE(misses_after(4s));
+  relay.on_open(transport.dialled.at("leader:1"));
+  relay.from_leader({4, wire::encode(wire::Attached{})});
+  relay.on_close(transport.dialled.at("leader:1"));
+  EXPECT_FALSE(relay.take_miss());
+}
+
+TEST(ReachWatch, OnlyComplaintsThatGoOnMoveTheLead) {
+  ReachWatch watch;
+  const Instant began{1h};
+  const ServerId follower{2};
+  EXPECT_EQ(watch.on_complaint(began, follower), std::nullopt);
+  EXPECT_EQ(watch.on_complaint(began + 60s, follower), std::nullopt);
+  EXPECT_EQ(watch.on_complaint(began + 61s, follower), std::nullopt);
+  EXPECT_EQ(watch.on_complaint(began + 62s, follower), follower);
+  EXPECT_EQ(watch.on_complaint(began + 63s, follower), std::nullopt);
+  EXPECT_EQ(watch.on_complaint(began + 64s, follower), ServerId{});
 }
 
 }  // namespace
