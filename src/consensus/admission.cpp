@@ -39,6 +39,17 @@ void RaftImpl::bar_forerunners(ServerId server, Index entry) {
   raise_roll({.lines = {{server, {term(), entry}}}});
 }
 
+// A crash can leave the entry that adds a member in our log, and its roll in no witness that we have heard.
+// An addition that has committed needs nothing, since a quorum has its roll.
+void RaftImpl::repeat_bar_of_addition() {
+  const Index entry = log_.membership_index();
+  if (entry <= commit_) return;
+  for (const Member& member : log_.membership().members) {
+    if (member.is_new && log_.membership_at(entry - 1).find(member.id) == nullptr)
+      raise_roll({.lines = {{member.id, {log_.id_at(entry).term, entry}}}});
+  }
+}
+
 void RaftImpl::force(Forcing forcing) {
   if (!leader() && leading() == nullptr) writes_.set_forcing(std::move(forcing));
 }

@@ -40,6 +40,7 @@ void RaftImpl::become_leader(Candidate winner) {
   Leader& leader = role_.emplace<Leader>(Leader{
       .term_start = log_.last().index + 1, .elected = now_, .earlier_leases_ended = winner.leases_ended});
   track_members(leader);
+  repeat_bar_of_addition();
   append(std::move(recovered));
   if (log_.has_recovery_after(commit_) && !planted(Bug::recover_at_once))
     leader.commits_from = winner.leases_ended + recovery_.wait;

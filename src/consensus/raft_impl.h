@@ -182,6 +182,7 @@ class RaftImpl {
   void heed_roll_of(const Message& message);
   void raise_roll(const Roll& roll);
   void bar_forerunners(ServerId server, Index entry);
+  void repeat_bar_of_addition();
   void note_heir(ServerId server, Term forced);
   bool has_trusted_quorum(const Tally& tally) const;
   bool may_admit_anew(const Tally& tally) const;

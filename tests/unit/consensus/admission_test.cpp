@@ -111,6 +111,31 @@ TEST(Admission, AProcessThatCannotBeAdmittedDoesNotBarItsForerunner) {
   EXPECT_TRUE(story.write(story.leader(), "a"));
 }
 
+TEST(Admission, AMemberThatIsAddedAgainNeedsANewOneEvenIfACrashLostTheRoll) {
+  Story story(4);
+  ASSERT_TRUE(story.run_until([&] { return story.raft(1).remove_member({4}) == Change::ok; }));
+  story.run(100ms);
+  story.kill(4);
+  const std::optional<Witness> before = story.server(2).witness;
+  story.isolate({1, 2});
+  story.raft(1).add_member({4}, "host4");
+  story.run(20ms);
+  // Server 2 dies with the entry in its log, but not yet in its witness.
+  story.kill(1);
+  story.server(2).witness = before;
+  story.restart(2);
+  story.in_flight.clear();
+  story.heal();
+  ASSERT_TRUE(story.run_until([&] { return story.leader() == 2; }));
+  story.start(4);
+  ASSERT_TRUE(story.run_until([&] { return story.raft(4).membership().is_voter({4}); }));
+
+  story.isolate({1, 4});
+  story.start(1);
+  story.run(1s);
+  EXPECT_TRUE(story.raft(4).verified());
+}
+
 TEST(Roll, ForgetsOnlyTheOldestOfThoseThatAreNoMembers) {
   const Membership membership{{{{1}, "host1"}}};
   Roll roll;
