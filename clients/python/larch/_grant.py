@@ -48,7 +48,10 @@ def is_subject_of_with(code: CodeType, offset: int) -> bool:
     A timeout returns False itself, since programs test it with `is`. But `with False` could only raise
     TypeError, so there the lock call raises LockTimeout instead.
     """
-    following = [step.opname for step in dis.get_instructions(code) if step.offset > offset]
+    steps = [step for step in dis.get_instructions(code) if step.offset > offset]
+    while steps and steps[0].opname == "JUMP_FORWARD":  # Out of a conditional expression.
+        steps = [step for step in steps if step.offset >= steps[0].argval]
+    following = [step.opname for step in steps]
     return following[:1] == ["BEFORE_WITH"] or following[:2] == ["COPY", "LOAD_SPECIAL"]
 
 

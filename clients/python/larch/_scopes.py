@@ -82,12 +82,18 @@ class Block(Scope):
         self.bypassed = True
         return False
 
+    def end(self) -> None:
+        if self.handle is not None and self not in open_scopes.get():
+            self.refusal = Invalid("the block was entered by another task or thread than ends it, "
+                                   "so the calls in between were made outside it, and stand")
+        super().end()
+
     def is_own(self) -> bool:
         return self._thread == threading.get_ident() and self._task in (None, current_task())
 
     def note_unlock(self) -> None:
         """The end of a lock's `with` can't be refused, so writes that would apply after it must be."""
-        if self.is_own() and self.handle is not None and self.refusal is None:
+        if self.handle is not None and self.refusal is None:
             self.refusal = Invalid("a lock's `with` ended inside the block: put the block inside that `with`")
 
     def _refuse(self, reason: str) -> NoReturn:

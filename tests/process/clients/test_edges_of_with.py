@@ -139,7 +139,7 @@ def test_an_asyncio_scope_has_ended_when_its_interrupt_is_handled(in_asyncio, ot
     in_asyncio(main)
 
 
-@pytest.mark.parametrize("how", ["plain", "starred", "node"])
+@pytest.mark.parametrize("how", ["plain", "starred", "node", "conditional"])
 def test_a_lock_is_given_back_once(db, other, how):
     options = {"timeout": 60}
 
@@ -155,11 +155,15 @@ def test_a_lock_is_given_back_once(db, other, how):
         with db["PAT", place].lock(**options):
             pass
 
+    def conditional(place):
+        with db.lock(("PAT", place), **options) if options else None:
+            pass
+
     def check(place):
         db.set(("LATER",), 1)
         assert other.lock(("PAT", place), timeout=0), place
 
-    work = {"plain": plain, "starred": starred, "node": node}[how]
+    work = {"plain": plain, "starred": starred, "node": node, "conditional": conditional}[how]
     interrupt_everywhere(work, check)
 
     # A second unlock would free the program's own hold of the name.

@@ -5,7 +5,7 @@ import contextvars
 import inspect
 import sys
 import traceback
-from contextlib import suppress
+from contextlib import AsyncExitStack, suppress
 
 import pytest
 
@@ -161,6 +161,30 @@ def test_a_gathered_coroutine_changes_nothing_after_its_block_has_failed(larch, 
 
     in_asyncio(work)
     assert not other["A"] and other["B"]
+
+
+@pytest.mark.parametrize("how", HANDED_TO)
+def test_a_block_fails_if_another_task_ends_a_locks_with_in_it(larch, in_asyncio, other, how):
+    async def work(db):
+        stack = AsyncExitStack()
+        await stack.enter_async_context(db.lock(("A",)))
+        with pytest.raises(larch.Invalid, match="ended inside the block"):
+            async with db.atomic():
+                await db.set(("A",), 1)
+                await HANDED_TO[how](stack.aclose())
+
+    in_asyncio(work)
+    assert not other["A"]
+
+
+def test_a_block_that_one_task_enters_for_another_fails(larch, in_asyncio):
+    async def work(db):
+        with pytest.raises(larch.Invalid, match="entered by another task"):
+            async with AsyncExitStack() as stack:
+                await asyncio.create_task(stack.enter_async_context(db.atomic()))
+                await db.set(("A",), 1)
+
+    in_asyncio(work)
 
 
 @known_issue("In a block with no call yet, the task looks like a background one, whose write must be stored")
