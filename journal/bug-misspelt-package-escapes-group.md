@@ -4,10 +4,11 @@
 
 **Cause.** [The last fix](bug-misspelt-step-escapes-group.md) watched only calls into the package `larch`.
 
-**Fix.** A call into any package that has no table counts as a step that never finished. Calls into real packages leave the group alone.
+**Fix.** A call of any routine that its package's table lacks counts as a step that never finished. Calls of real routines leave the group alone.
+The first fix asked only whether the package had a table. The tester of that fix showed that `&increment` then escaped at a site with a default table.
 
 **Not taken.** Failing the group at any long jump would cover errors in expressions too, but the engine also jumps when nothing is wrong.
 
-**Test.** `test_a_misspelt_step_fails_its_group`.
+**Test.** `test_a_misspelt_step_fails_its_group`, `test_a_step_that_lacks_its_package_fails_its_group_despite_a_default_table`.
 
-**Cost.** A call into another package looks at the environment.
+**Cost.** A call into another package looks its name up, and the first reads that package's table.

@@ -9,4 +9,14 @@ and a copy of a directory keeps its name. `/larch.dat` in a directory of one's o
 
 **Test.** `test_a_directory_that_was_made_for_another_agent_is_refused`, `test_a_shell_keeps_its_directory_when_that_is_made_again_for_another_agent`.
 
-**Cost.** A directory in another folder for another agent of the same cluster is refused too, as nothing in it can name the cluster while the agent is away.
+**What the first fix missed,** as the tester of these fixes found. `test_gtm_directories.py` shows each.
+- The port didn't know the made names, and so refused the programs that it admits. It now takes those that have its own number or socket, and an `--unguarded` directory gets such a name too.
+- GT.M crashed if its first reference was an extended one to a refused directory: its handler for a failed open clears two keys that don't exist yet. Now the region opens, and its requests are refused.
+  Doing that on YottaDB too refused the process's own region, as its regions share a connection. It doesn't crash, so there the open still fails. Without the library, GT.M still crashes on any such failed open.
+- On YottaDB a call-out went through, since `$VIEW("GVFILE")` opens no region there. The library now checks the file's name itself.
+- `^TMP` reached the process's own local file, which a variable names. The path now begins with an empty variable that is named after the folder's inode. Where that is unset, the file can't be opened.
+
+A directory that 0.6.0 made looks like one of a site's own, until `gtm-env` makes it again.
+
+**Cost.** The port refuses a directory that was made for a forwarded port of another number. A shell must run `gtm-env` again if its folder was deleted and made anew.
+A directory in another folder for another agent of the same cluster is refused too, as nothing in it can name the cluster while the agent is away.

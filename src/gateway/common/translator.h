@@ -14,7 +14,7 @@ namespace larch::gateway {
 // Both protocols allow one request at a time, so only a broken peer gets this far ahead, in either direction.
 inline constexpr size_t kMaxBufferedBytes = 1 << 20;
 
-// What `larch gtm-env` calls the tree.
+// What a site's own global directory calls the tree.
 inline constexpr std::string_view kDefaultDatabase = "/larch.dat";
 
 // The agent's settings, as far as its ports need them.

@@ -4,6 +4,7 @@
 #include <cctype>
 
 #include "gateway/common/bytes.h"
+#include "gateway/common/database_names.h"
 #include "gateway/gnp/protocol.h"
 
 namespace larch::gnp {
@@ -127,6 +128,11 @@ Result expiry() {
 }
 
 Result unknown_database(std::string_view file) {
+  if (gateway::is_made_database_name(file)) {
+    return Result::failure(
+        Status::invalid,
+        "this global directory was made for another agent, and a process reaches only its own");
+  }
   return Result::failure(
       Status::invalid,
       fmt::format("Larch holds one database, and {:?} is not a name that is configured for it", file));

@@ -7,6 +7,9 @@
 #include <cctype>
 #include <charconv>
 #include <cstdlib>
+#include <fstream>
+#include <map>
+#include <set>
 #include <utility>
 
 #include "gateway/gnp/protocol.h"
@@ -99,19 +102,36 @@ enum Argument : uint8_t { kResult = 1, kPackage, kFunction, kCount = 5, kFirst }
 
 bool is_ours(Call& call) { return call.argument<Value*>(kPackage)->string() == "larch"; }
 
-bool has_table(std::string_view name) {
-  const SignalsPostponed postponed;
-  return std::ranges::any_of(std::array{"GTMXC", "ydb_xc"}, [&](const char* prefix) {
-    const std::string variable = fmt::format("{}{}{}", prefix, name.empty() ? "" : "_", name);
-    return std::getenv(variable.c_str()) != nullptr;  // NOLINT(concurrency-mt-unsafe)
-  });
+// Each entry of a table begins with its name and a colon.
+std::set<std::string, std::less<>> routines_in(std::string_view package_name) {
+  std::set<std::string, std::less<>> routines;
+  for (const char* prefix : {"GTMXC", "ydb_xc"}) {
+    const std::string variable = fmt::format("{}{}{}", prefix, package_name.empty() ? "" : "_", package_name);
+    const char* file = std::getenv(variable.c_str());  // NOLINT(concurrency-mt-unsafe)
+    std::ifstream table(file != nullptr ? file : "");
+    for (std::string line; std::getline(table, line);) {
+      std::erase_if(line, [](uint8_t c) { return std::isspace(c) != 0; });
+      if (const size_t colon = line.find(':'); colon != std::string::npos)
+        routines.insert(line.substr(0, colon));
+    }
+  }
+  return routines;
 }
 
-// A package that doesn't exist, or a name that ours lacks, may be a misspelt step.
+// Like the engine, this reads a table at the first call that finds it.
+bool has_routine(std::string_view package_name, std::string_view routine) {
+  const SignalsPostponed postponed;
+  static auto& tables = *new std::map<std::string, std::set<std::string, std::less<>>>;
+  auto& routines = tables[std::string(package_name)];
+  if (routines.empty()) routines = routines_in(package_name);
+  return routines.contains(routine);
+}
+
+// A routine that doesn't exist, in any package, may be a misspelt step.
 bool may_be_step(Call& call) {
   constexpr std::array kSteps{"equals", "has", "set", "increment", "kill", "zkill"};
   const std::string_view function = call.argument<Value*>(kFunction)->string();
-  if (!is_ours(call)) return !has_table(call.argument<Value*>(kPackage)->string());
+  if (!is_ours(call)) return !has_routine(call.argument<Value*>(kPackage)->string(), function);
   return std::ranges::count(kSteps, function) != 0 ||
          kCallOutTable.find(fmt::format("\n{}:", function)) == std::string_view::npos;
 }

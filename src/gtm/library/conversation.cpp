@@ -53,21 +53,29 @@ std::string Conversation::handle(gnp::AwaitLock /*request*/) {
   throw Error(Status::invalid, "no LOCK was told to wait");
 }
 
+// GT.M crashes if a region fails to open at the process's first reference, and that is an extended one. So a
+// region that is not ours opens, and its connection's requests are refused. YottaDB's regions share one.
 std::string Conversation::handle(const gnp::OpenRegion& request) {
-  if (process_.settings().is_own_database(request.file)) return gnp::region_reply(next_region_++);
-  if (!is_made_database_name(request.file)) return gnp::error_reply(gnp::unknown_database(request.file));
-  return gnp::error_reply(Result::failure(
-      Status::invalid,
-      "this global directory was made for another agent, and a process reaches only its own"));
+  if (!process_.settings().is_own_database(request.file)) {
+    if (process_.engine().is_yottadb()) return gnp::error_reply(gnp::unknown_database(request.file));
+    refusal_ = gnp::unknown_database(request.file);
+  }
+  return gnp::region_reply(next_region_++);
+}
+
+void Conversation::check_region() const {
+  if (refusal_) or_throw(Result(*refusal_));
 }
 
 std::string Conversation::handle(const gnp::ReadRequest& request) {
+  check_region();
   Merging* const merging = running_merge();
   return gnp::read_reply(request,
                          merging != nullptr ? merging->read(request.read) : process_.read(request.read));
 }
 
 std::string Conversation::handle(gnp::UpdateRequest& request) {
+  check_region();
   if (const auto refusal = process_.refusal_in_transaction()) return gnp::error_reply(*refusal);
   Merging* const merging = running_merge();
   return gnp::update_reply(request.kind, merging != nullptr ? merging->update(std::move(request.update))
@@ -80,6 +88,7 @@ std::string Conversation::handle(gnp::LockRequest& request) {
     return {};
   }
   request.names = whole_list(request.names);
+  check_region();
   check_repeats();
   if (const auto refusal = process_.refusal_in_transaction()) return gnp::error_reply(*refusal);
   if (!locks_.error.empty()) return locks_.error;
@@ -139,6 +148,7 @@ void Conversation::undo_grants() {
 
 std::string Conversation::handle(const gnp::Release& request) {
   const std::vector<gnp::LockName> names = whole_list(request.names);
+  check_region();
   check_repeats();
   check_may_unlock();
   locks_.grants.clear();

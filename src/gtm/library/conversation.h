@@ -41,6 +41,7 @@ class Conversation {
   std::string handle(const gnp::Release& request);
   std::string handle(gnp::ReleaseAll request);
 
+  void check_region() const;
   std::vector<gnp::LockName> whole_list(const std::vector<gnp::LockName>& last_part);
   bool acquire(bool may_wait);
   void undo_grants();
@@ -54,6 +55,7 @@ class Conversation {
   // busy.
   gnp::LockRequest request_;
   uint8_t next_region_ = 0;
+  std::optional<Result> refusal_;  // If the region's file is no name of the tree.
 };
 
 }  // namespace larch::gtm

@@ -116,7 +116,9 @@ bool is_sent_to_library(const Interpreter& interpreter, const Settings& settings
   if (regions.find(',') != std::string_view::npos) return false;  // A remote global has only one.
   const std::string_view file = view(interpreter, "GVFILE", "", regions);
   const SignalsPostponed postponed;
-  const std::string variable = fmt::format("GTCM_{}", file.substr(0, file.find(':')));
+  const size_t colon = file.find(':');
+  if (colon == std::string_view::npos || !settings.is_own_database(file.substr(colon + 1))) return false;
+  const std::string variable = fmt::format("GTCM_{}", file.substr(0, colon));
   const char* address = std::getenv(variable.c_str());  // NOLINT(concurrency-mt-unsafe)
   return address != nullptr && (address == kInProcessAddress || address == settings.address());
 }

@@ -2,8 +2,10 @@
 
 #include <fcntl.h>
 #include <fmt/core.h>
+#include <sys/stat.h>
 
 #include <algorithm>
+#include <system_error>
 
 #include "base/file.h"
 #include "gateway/common/translator.h"
@@ -42,22 +44,31 @@ void normalize(std::string_view option, std::vector<std::string>& patterns) {
   patterns.erase(std::unique(patterns.begin(), patterns.end()), patterns.end());
 }
 
+// It is empty in a shell that was set up for this folder. In any other it is unset, and so spoils the path of
+// the local file, which would be that shell's own. Containers may have the folder at different paths.
+std::string folder_variable(const fs::path& folder) {
+  struct stat status {};
+  if (::stat(folder.c_str(), &status) != 0)
+    throw std::system_error(errno, std::generic_category(), folder.string());
+  return fmt::format("larch_set_up_for_{}", status.st_ino);
+}
+
 // The node is called 0 because GT.M opens the file itself, silently, if the node's name means this machine.
 // The local file is named by a variable, which spares GDE from parsing a path.
 // GT.M would crash as it looked for the statistics of a region that has no file.
-std::string gde_commands(const Settings& settings, std::string_view database) {
+std::string gde_commands(const Settings& settings) {
   std::string commands = fmt::format(
       "change -segment DEFAULT -file=0:{}\n"
       "change -region DEFAULT -key_size=1019 -record_size=32767 -stdnullcoll -nostats\n",
-      database);
+      settings.database_name());
   if (settings.local_globals.empty()) return commands + "exit\n";
   // A private file is made when its process first needs it.
   commands += fmt::format(
-      "add -segment SCRATCH -block_size=4096 {} -file=${}\n"
+      "add -segment SCRATCH -block_size=4096 {} -file=${}${}\n"
       "add -region SCRATCH -dynamic=SCRATCH -key_size=1019 -record_size=1048576 -stdnullcoll{}\n",
       settings.defer_writes ? "-access_method=MM -allocation=100 -extension_count=1000"
                             : "-extension_count=10000 -lock_space=1024",
-      kScratchVariable, settings.defer_writes ? " -autodb -nostats" : "");
+      folder_variable(settings.folder), kScratchVariable, settings.defer_writes ? " -autodb -nostats" : "");
   for (const std::string& pattern : settings.local_globals)
     commands += fmt::format("add -name {} -region=SCRATCH\n", pattern);
   return commands + "exit\n";
@@ -131,7 +142,9 @@ bool has_running_programs(const fs::path& folder) {
 void prepare_scratch(const Installation& gtm, const SharedFolder& shared, const Settings& settings) {
   const fs::path draft = shared.workplace() / kScratchFile;
   const fs::path scratch = settings.folder / kScratchFile;
-  Environment environment{{"gtmgbldir", shared.workplace() / kDirectoryFile}, {kScratchVariable, draft}};
+  Environment environment{{"gtmgbldir", shared.workplace() / kDirectoryFile},
+                          {kScratchVariable, draft},
+                          {folder_variable(settings.folder), ""}};
   if (!shared.keep(kScratchFile, Access::users_write)) {
     gtm.run({"mupip", "create", "-region=SCRATCH"}, environment, "", draft);
     return shared.add(kScratchFile, Access::users_write);
@@ -172,9 +185,7 @@ std::string write_global_directory(DirectoryOptions options) {
   const Installation gtm(gtm_dist, shared.workplace());
 
   const fs::path draft = shared.workplace() / kDirectoryFile;
-  const std::string database =
-      options.unguarded ? std::string(gateway::kDefaultDatabase) : settings.database_name();
-  gtm.run({"mumps", "-run", "GDE"}, {{"gtmgbldir", draft}}, gde_commands(settings, database), draft);
+  gtm.run({"mumps", "-run", "GDE"}, {{"gtmgbldir", draft}}, gde_commands(settings), draft);
   if (!settings.local_globals.empty() && !settings.defer_writes) prepare_scratch(gtm, shared, settings);
 
   settings.databases.emplace_back(gateway::kDefaultDatabase);
@@ -182,7 +193,8 @@ std::string write_global_directory(DirectoryOptions options) {
       options.unguarded ? Environment{{"larch_gtm_library", ""}} : prepare_guarded(gtm, shared, settings);
   environment.insert({{"gtm_dist", gtm.folder()},
                       {"GTCM_0", settings.address()},
-                      {kScratchVariable, folder / kScratchFile}});
+                      {kScratchVariable, folder / kScratchFile},
+                      {folder_variable(folder), ""}});
   // Until this last command, kShellGuard holds.
   std::string commands =
       shell_commands(environment, gtm.routines(is_utf8_mode())) +

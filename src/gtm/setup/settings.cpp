@@ -6,10 +6,13 @@
 #include <cstdlib>
 #include <sstream>
 
+#include "gateway/common/database_names.h"
 #include "tree/zwr.h"
 
 namespace larch::gtm {
 namespace {
+
+using gateway::NameMark;
 
 std::string variable(const char* name) {
   const char* value = std::getenv(name);  // NOLINT(concurrency-mt-unsafe)
@@ -25,17 +28,6 @@ std::vector<std::string> split(const std::string& list) {
   std::istringstream rest(list);
   for (std::string name; std::getline(rest, name, ',');) names.push_back(name);
   return names;
-}
-
-constexpr std::string_view kMadeName = "/larch-for/";
-
-std::string mark_of(const std::string& text) {
-  return fmt::format("/{:016x}/", std::hash<std::string>()(text));
-}
-
-std::string agent_mark(const Settings& settings) {
-  return mark_of(settings.port != 0 ? settings.address()
-                                    : std::filesystem::absolute(settings.agent).lexically_normal().string());
 }
 
 }  // namespace
@@ -70,17 +62,15 @@ bool Settings::is_local(std::string_view global) const {
 }
 
 std::string Settings::database_name() const {
-  return fmt::format("{}folder{}agent{}larch.dat", kMadeName, mark_of(folder), agent_mark(*this));
+  return gateway::made_database_name(NameMark::of_path(folder),
+                                     port != 0 ? NameMark::of_port(port) : NameMark::of_path(agent));
 }
 
 // The folder may have been made again for another agent of the cluster, since this process's login.
 bool Settings::is_own_database(std::string_view file) const {
-  if (!is_made_database_name(file)) return std::ranges::count(databases, file) != 0;
-  return file.find(mark_of(folder)) != std::string_view::npos ||
-         file.find(agent_mark(*this)) != std::string_view::npos;
+  return std::ranges::count(databases, file) != 0 || NameMark::of_path(folder).is_in(file) ||
+         gateway::is_made_for_agent(file, agent, port);
 }
-
-bool is_made_database_name(std::string_view file) { return file.starts_with(kMadeName); }
 
 std::string Settings::address() const {
   return port != 0 ? fmt::format("[127.0.0.1]:{}", port) : std::string(kInProcessAddress);

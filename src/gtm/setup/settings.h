@@ -119,9 +119,6 @@ struct Settings {
   static Settings from_environment();  // Throws std::runtime_error.
 };
 
-// Whether it is some folder's Settings::database_name.
-bool is_made_database_name(std::string_view file);
-
 // Whether this environment has GT.M count characters, and not bytes.
 bool is_utf8_mode();
 

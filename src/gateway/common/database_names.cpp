@@ -1,0 +1,36 @@
+#include "gateway/common/database_names.h"
+
+#include <fmt/core.h>
+
+namespace larch::gateway {
+namespace {
+
+constexpr std::string_view kMadeName = "/larch-for/";
+
+NameMark mark_of(const std::string& text) {
+  return {fmt::format("/{:016x}/", std::hash<std::string>()(text))};
+}
+
+}  // namespace
+
+NameMark NameMark::of_path(const std::filesystem::path& folder_or_socket) {
+  std::error_code ignored;  // An empty path stays empty.
+  return mark_of(std::filesystem::absolute(folder_or_socket, ignored).lexically_normal().string());
+}
+
+NameMark NameMark::of_port(uint16_t port) { return mark_of(fmt::format("[127.0.0.1]:{}", port)); }
+
+bool NameMark::is_in(std::string_view name) const { return name.find(text) != std::string_view::npos; }
+
+std::string made_database_name(const NameMark& folder, const NameMark& agent) {
+  return fmt::format("{}folder{}agent{}larch.dat", kMadeName, folder.text, agent.text);
+}
+
+bool is_made_database_name(std::string_view name) { return name.starts_with(kMadeName); }
+
+bool is_made_for_agent(std::string_view name, const std::filesystem::path& socket, uint16_t port) {
+  return is_made_database_name(name) &&
+         (NameMark::of_path(socket).is_in(name) || NameMark::of_port(port).is_in(name));
+}
+
+}  // namespace larch::gateway

@@ -1,0 +1,80 @@
+"""A global directory from `larch gtm-env` reaches only the agent and the local file that it was made for."""
+
+import pytest
+
+from cluster import LARCH, free_ports
+from gtm import Directory
+
+
+@pytest.fixture
+def own(cluster, make_directory):
+    return make_directory(guarded=True)
+
+
+@pytest.fixture
+def foreign(folder):
+    """Makes a directory for an agent that never runs."""
+    def make(*options):
+        options = options or ["--agent", folder / "absent.sock"]
+        return Directory(LARCH, options, folder / "foreign").folder / "larch.gld"
+    return make
+
+
+def test_the_port_admits_a_program_that_lacks_the_library_of_its_directory(own, foreign):
+    del own.environment["LD_PRELOAD"]
+    m = own.mumps()
+    assert m.run('set ^PAT(7)="real" write ^PAT(7)') == "real"
+    assert m.run(f'kill ^|"{foreign()}"|PAT').startswith("error")
+    assert m.run("write ^PAT(7)") == "real"
+
+
+def test_a_refused_directory_raises_an_error_at_the_first_reference(own, foreign):
+    other = foreign()
+    for code in ['write $get(^|"%s"|PAT(7))', 'set ^|"%s"|PAT=1', 'lock +^|"%s"|PAT', 'lock ^|"%s"|PAT:1',
+                 'merge x=^|"%s"|PAT', 'set x=1 merge ^|"%s"|PAT=x', 'write $order(^|"%s"|PAT)']:
+        m = own.mumps()
+        for _ in range(2):
+            assert "for another agent" in m.run(code % other)
+        assert m.run("lock +^PAT:30 write $test,$data(^PAT) lock") == "10"
+
+
+def test_a_refused_directory_frees_no_lock(own, foreign):
+    m, other = own.mumps(), foreign()
+    m.run("lock +^PAT")
+    for sign in "+-":
+        m.run(f'lock {sign}^|"{other}"|PAT')
+        assert own.mumps().run("lock +^PAT:0 write $test") == "0"
+
+
+def test_a_call_out_under_a_refused_directory_changes_nothing(own, foreign):
+    m = own.mumps()
+    m.run(f'set ^PAT=1,home=$zgbldir,$zgbldir="{foreign()}"')
+    assert m.run('do &larch.begin(),&larch.kill("^PAT"),&larch.commit(.applied)').startswith("error")
+    assert m.run('do &larch.merge("^COPY","^PAT")').startswith("error")
+    assert m.run("set $zgbldir=home write ^PAT,$data(^COPY)") == "10"
+
+
+@pytest.mark.parametrize("guarded", [True, False])
+def test_an_unguarded_directory_for_another_port_is_refused(cluster, make_directory, foreign, guarded):
+    m, other = make_directory(guarded).mumps(), foreign("--gnp", free_ports(1), "--unguarded")
+    assert m.run(f'set ^PAT=1 kill ^|"{other}"|PAT').startswith("error")
+    assert m.run("write ^PAT") == "1"
+
+
+@pytest.mark.parametrize("options", [[], ["--defer-writes"]], ids=["shared", "private"])
+def test_another_directory_does_not_reach_the_local_globals(own, foreign, folder, options):
+    m, other = own.mumps(), foreign("--agent", folder / "absent.sock", *options)
+    assert "larch_set_up_for" in m.run(f'set ^TMP=1 kill ^|"{other}"|TMP')
+    assert m.run("write ^TMP") == "1"
+
+
+def test_a_step_that_lacks_its_package_fails_its_group_despite_a_default_table(own, folder):
+    table = own.environment["GTMXC"] = str(folder / "site.xc")
+    with open(table, "w") as file:
+        file.write("/lib/x86_64-linux-gnu/libc.so.6\ngetpid : gtm_long_t getpid()\n")
+    m = own.mumps()
+    debit, commit = 'do &larch.begin(),&larch.increment("^EAST",-10)', "do &larch.commit(.applied)"
+    for name in "increment", "incr":
+        assert "ZCRTENOTF" in m.run(f'{debit},&{name}("^WEST",10)')
+        assert m.run(commit).startswith("error")
+    assert m.run(f"{debit},&getpid {commit} write ^EAST") == "-10"
