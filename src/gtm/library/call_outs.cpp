@@ -109,8 +109,7 @@ std::set<std::string, std::less<>> routines_in(std::string_view package_name) {
     const std::string variable = fmt::format("{}{}{}", prefix, package_name.empty() ? "" : "_", package_name);
     const char* file = std::getenv(variable.c_str());  // NOLINT(concurrency-mt-unsafe)
     std::ifstream table(file != nullptr ? file : "");
-    for (std::string line; std::getline(table, line);) {
-      std::erase_if(line, [](uint8_t c) { return std::isspace(c) != 0; });
+    for (std::string line; std::getline(table >> std::ws, line);) {
       if (const size_t colon = line.find(':'); colon != std::string::npos)
         routines.insert(line.substr(0, colon));
     }

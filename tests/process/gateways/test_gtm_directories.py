@@ -46,6 +46,13 @@ def test_a_refused_directory_frees_no_lock(own, foreign):
         assert own.mumps().run("lock +^PAT:0 write $test") == "0"
 
 
+def test_a_lock_that_names_a_refused_directory_takes_nothing(own, foreign):
+    m, other = own.mumps(), foreign()
+    for names in f'^A,^|"{other}"|B', f'^|"{other}"|B,^A':
+        assert "for another agent" in m.run(f"lock +({names})")
+        assert own.mumps().run("lock +^A:0 write $test lock") == "1"
+
+
 def test_a_call_out_under_a_refused_directory_changes_nothing(own, foreign):
     m = own.mumps()
     m.run(f'set ^PAT=1,home=$zgbldir,$zgbldir="{foreign()}"')
@@ -71,7 +78,7 @@ def test_another_directory_does_not_reach_the_local_globals(own, foreign, folder
 def test_a_step_that_lacks_its_package_fails_its_group_despite_a_default_table(own, folder):
     table = own.environment["GTMXC"] = str(folder / "site.xc")
     with open(table, "w") as file:
-        file.write("/lib/x86_64-linux-gnu/libc.so.6\ngetpid : gtm_long_t getpid()\n")
+        file.write("/lib/x86_64-linux-gnu/libc.so.6\n getpid: gtm_long_t getpid()\n")
     m = own.mumps()
     debit, commit = 'do &larch.begin(),&larch.increment("^EAST",-10)', "do &larch.commit(.applied)"
     for name in "increment", "incr":
