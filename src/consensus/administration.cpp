@@ -8,6 +8,7 @@ namespace {
 
 constexpr unsigned kMostLeaselessTerms = 3;    // That lengthen the patience.
 constexpr Duration kLongestWaitForSyncs = 3s;  // In a transfer.
+constexpr Duration kHungDisk = 5s;
 
 Membership with_member(Membership membership, const Member& member) {
   std::erase_if(membership.members, [&](const Member& other) { return other.id == member.id; });
@@ -97,12 +98,12 @@ bool RaftImpl::is_close_behind(const Progress& progress, size_t lag_bytes) const
          log_.bytes_between(progress.counted, commit_) <= lag_bytes;
 }
 
-// A server that answers may yet be copying the store, or far behind in the log.
+// A server that answers may yet be copying the store, be far behind in the log, or have a disk that hangs.
 bool RaftImpl::is_sound(const Leader& leader, ServerId id) const {
   if (id == self_) return verified();
   const Progress& progress = leader.followers.at(id);
   return progress.last_reply > now_ - options_.election_timeout - options_.election_jitter &&
-         is_close_behind(progress, options_.in_flight_bytes);
+         is_close_behind(progress, options_.in_flight_bytes) && progress.answers.overdue(now_) < kHungDisk;
 }
 
 bool RaftImpl::has_sound_quorum_without(const Leader& leader, const Membership& membership,

@@ -121,7 +121,12 @@ TEST_F(ShortCallbacks, LeaveTheLinkTurnsForPingsThatNeedMany) {
 TEST_F(ShortCallbacks, GoOnWhileNoPingIsAnswered) {
   start();
   for (int i = 0; i < kCalls; ++i) session_->execute(Batch{}, short_work());
-  run(2 * kCalls * 200ms);
+  const Instant began = now_;
+  for (Instant pinged = now_; called_ < kCalls && now_ < began + 2 * kCalls * 200ms; now_ += 10ms) {
+    core_->poll(now_);
+    if (!transport_.take<wire::Ping>(agent_).empty()) pinged = now_;
+    ASSERT_LT(now_ - pinged, 2s);
+  }
   EXPECT_EQ(called_, kCalls);
 }
 

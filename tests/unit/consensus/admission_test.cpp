@@ -333,6 +333,18 @@ TEST(Forcing, EndsWithTheFirstCommit) {
   EXPECT_FALSE(elects(story));
 }
 
+TEST(Removal, WaitsIfAFollowerWhoseDiskHangsWouldBeNeeded) {
+  Story story(3);
+  ASSERT_TRUE(story.write(1, "before"));
+  story.server(2).disk_stalled = true;
+  ASSERT_TRUE(story.write(1, "chart"));
+  story.run(6s);
+  EXPECT_EQ(story.raft(1).remove_member({3}), Change::pending);
+  EXPECT_TRUE(story.write(1, "after"));
+  story.server(2).disk_stalled = false;
+  EXPECT_TRUE(story.run_until([&] { return story.raft(1).remove_member({3}) == Change::ok; }));
+}
+
 // Servers 1 and 2 vote, and server 4 is being added.
 void add_to_two_voters(Story& story) {
   ASSERT_TRUE(story.run_until([&] { return story.raft(1).remove_member({3}) == Change::ok; }));
