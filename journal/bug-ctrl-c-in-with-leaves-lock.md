@@ -18,4 +18,4 @@ Each lock call pays for that note. `test_a_lock_is_given_back_once` in `test_edg
 
 **A wrong first try.** The note was an argument of `Grant(...)`. An interrupt just after that call then gave the lock back twice, and freed the program's outer hold of the name. The same test caught it.
 
-**A conditional.** The tester of the fixes to Python left a lock held with `with db.lock(n, **options) if needed else nullcontext():`, where a jump lies between the call and the `with`. The search now follows it (`test_a_lock_is_given_back_once[conditional]`).
+**A conditional.** The tester of the fixes to Python left a lock held with `with db.lock(n, **options) if needed else nullcontext():`, where a jump lies between the call and the `with`. The search now follows it, and passes a `:=` too (`test_a_lock_is_given_back_once`).

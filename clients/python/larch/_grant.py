@@ -52,6 +52,8 @@ def is_subject_of_with(code: CodeType, offset: int) -> bool:
     while steps and steps[0].opname == "JUMP_FORWARD":  # Out of a conditional expression.
         steps = [step for step in steps if step.offset >= steps[0].argval]
     following = [step.opname for step in steps]
+    if following[:1] == ["COPY"] and following[1].startswith("STORE_"):  # A `:=`.
+        del following[:2]
     return following[:1] == ["BEFORE_WITH"] or following[:2] == ["COPY", "LOAD_SPECIAL"]
 
 

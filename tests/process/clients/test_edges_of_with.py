@@ -139,7 +139,7 @@ def test_an_asyncio_scope_has_ended_when_its_interrupt_is_handled(in_asyncio, ot
     in_asyncio(main)
 
 
-@pytest.mark.parametrize("how", ["plain", "starred", "node", "conditional"])
+@pytest.mark.parametrize("how", ["plain", "starred", "node", "conditional", "named"])
 def test_a_lock_is_given_back_once(db, other, how):
     options = {"timeout": 60}
 
@@ -159,11 +159,15 @@ def test_a_lock_is_given_back_once(db, other, how):
         with db.lock(("PAT", place), **options) if options else None:
             pass
 
+    def named(place):
+        with (grant := db.lock(("PAT", place), **options)):
+            assert grant
+
     def check(place):
         db.set(("LATER",), 1)
         assert other.lock(("PAT", place), timeout=0), place
 
-    work = {"plain": plain, "starred": starred, "node": node, "conditional": conditional}[how]
+    work = {"plain": plain, "starred": starred, "node": node, "conditional": conditional, "named": named}[how]
     interrupt_everywhere(work, check)
 
     # A second unlock would free the program's own hold of the name.

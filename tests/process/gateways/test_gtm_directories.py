@@ -4,6 +4,7 @@ import pytest
 
 from cluster import LARCH, free_ports
 from gtm import Directory
+from known_issues import known_issue, promised
 
 
 @pytest.fixture
@@ -36,6 +37,15 @@ def test_a_refused_directory_raises_an_error_at_the_first_reference(own, foreign
         for _ in range(2):
             assert "for another agent" in m.run(code % other)
         assert m.run("lock +^PAT:30 write $test,$data(^PAT) lock") == "10"
+
+
+@known_issue("GT.M's handler for a failed open clears keys that don't exist yet")
+def test_without_the_library_too_a_refused_directory_is_only_an_error(cluster, make_directory, foreign):
+    m = make_directory(guarded=False).mumps()
+    m.start(f'write $get(^|"{foreign()}"|PAT(7))')
+    m.process.stdin.close()
+    status = m.process.wait(60)
+    promised(status == 0, status)
 
 
 def test_a_refused_directory_frees_no_lock(own, foreign):
