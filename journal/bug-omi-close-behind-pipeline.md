@@ -11,4 +11,4 @@ Unread bytes alone would miss the moment in which the agent has emptied its sock
 
 **Tests.** The two with `behind_a_long_pipeline` in `test_omi_stray_updates.py`.
 
-**Cost.** Four more system calls for each update of a program that pipelines, and for every other request while that update is on its way.
+**Cost.** A few more system calls each time that a writer sends ahead. At first every other request paid them too, which [stalled the port](bug-omi-pipeliners-stall-agent.md).

@@ -106,9 +106,10 @@ std::optional<uid_t> user_at_far_end(asio::ip::tcp::socket& socket) {
   return far ? std::optional(far->idiag_uid) : std::nullopt;
 }
 
-bool may_far_end_send(const asio::ip::tcp::socket& socket) {
+Outflow outflow_of_far_end(const asio::ip::tcp::socket& socket) {
   const auto far = far_end_of(socket);
-  return far && far->idiag_state == TCP_ESTABLISHED;
+  if (!far || far->idiag_state != TCP_ESTABLISHED) return Outflow::closed;
+  return far->idiag_wqueue == 0 ? Outflow::empty : Outflow::sending;
 }
 
 bool may_connect(uid_t user, const fs::path& socket) {

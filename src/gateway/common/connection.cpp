@@ -19,7 +19,6 @@ using asio::ip::tcp;
 
 // Long enough for one renewal after each request.
 constexpr Duration kRenewUnseenFor = 2s;
-constexpr short kSignsOfClose = POLLRDHUP | POLLIN;
 
 void switch_on(tcp::socket& socket, int level, int option) {
   const int on = 1;
@@ -54,7 +53,8 @@ void Connection::finish() {
   if (has_nameless_update()) has_noted_stake_ = false;  // The agent is stopping, and leaves the note.
   if (!process_name_) note_if_no_stake();
   if (lingering_) --host_.lingering;
-  host_.writers.erase(this);
+  host_.writers.remove(descriptor_);
+  host_.unsure_writers.erase(this);
   translator_.reset();
   note_if_no_stake();
   leave_process();
@@ -114,6 +114,8 @@ void Connection::read_input() {
   if (would_block(size)) return;
   if (size <= 0) return cut();
   process_->last_active = far_end_.last_heard = now();
+  has_new_input_ = true;
+  if (has_nameless_update()) host_.unsure_writers.insert(this);
 
   if (urgent) {
     translator_->on_urgent(static_cast<uint8_t>(*buffer));
@@ -234,34 +236,49 @@ bool Connection::note_stake() {
     has_noted_stake_ = process_name_ ? host_.processes.note_stake(*process_name_)
                                      : host_.earlier_writers.note(session_->credentials());
   }
-  if (!process_name_) host_.writers.insert(this);
-  return has_noted_stake_;
+  if (process_name_) return has_noted_stake_;
+  if (may_hide_close()) host_.unsure_writers.insert(this);
+  return has_noted_stake_ && host_.writers.add(descriptor_, this);
 }
 
-// The kernel is asked, since the loop may come to a close only after a request that was sent later.
-bool Connection::has_stray_updates() const {
+// The kernel is asked, since the loop may come to a close only after a request that was sent later. A writer
+// that is looked at stays out of both lists until it sends more, so the work follows the input.
+bool Connection::has_stray_updates() {
   if (host_.lingering > 0 || host_.earlier_writers.any()) return true;
-  std::erase_if(host_.writers, [](const Connection* writer) { return !writer->has_nameless_update(); });
-  std::vector<pollfd> sockets;
-  sockets.reserve(host_.writers.size());
-  for (const Connection* writer : host_.writers) sockets.push_back({writer->descriptor_, kSignsOfClose, 0});
-  if (!sockets.empty() && ::poll(sockets.data(), sockets.size(), 0) < 0) return true;
-  auto socket = sockets.begin();
-  return std::ranges::any_of(host_.writers,
-                             [&](const Connection* writer) { return writer->is_closed(socket++->revents); });
+  const auto ready = host_.writers.ready();
+  if (!ready) return true;
+  for (const epoll_event& event : *ready) {
+    Connection& writer = *static_cast<Connection*>(event.data.ptr);
+    if (!writer.has_nameless_update()) {
+      host_.writers.remove(writer.descriptor_);
+      continue;
+    }
+    if (writer.closing_ || event.events != EPOLLIN) return true;
+    writer.read_input();  // It awaits a reply, so this starts no request.
+    if (writer.closing_) return true;
+  }
+  std::erase_if(host_.unsure_writers, [](const Connection* writer) {
+    return !writer->may_hide_close() || !writer->has_nameless_update();
+  });
+  return std::ranges::any_of(host_.unsure_writers, &Connection::reveals_close);
 }
 
-bool Connection::has_hung_up() const {
-  pollfd socket{descriptor_, kSignsOfClose, 0};
+bool Connection::has_hung_up() {
+  pollfd socket{descriptor_, POLLRDHUP | POLLIN, 0};
   ::poll(&socket, 1, 0);
-  return is_closed(socket.revents);
+  if ((socket.revents & ~POLLIN) != 0) return true;
+  return (socket.revents != 0 || may_hide_close()) && reveals_close();
 }
 
-// A close waits in the program's own socket behind any bytes that this one has had no room for. To ask about
-// that socket costs more than a poll, so it is done only for a program that sends ahead.
-bool Connection::is_closed(short events) const try {
-  if ((events & ~POLLIN) != 0) return true;
-  return (events != 0 || translator_->pipelines()) && !may_far_end_send(socket_);
+// A close waits in the program's own socket behind any bytes that are unsent. Once that socket has been seen
+// empty, none can wait there without input showing here.
+bool Connection::may_hide_close() const { return has_new_input_ && translator_->pipelines(); }
+
+bool Connection::reveals_close() try {
+  switch_on(socket_, IPPROTO_TCP, TCP_QUICKACK);  // Or it would keep bytes that have arrived.
+  const Outflow outflow = outflow_of_far_end(socket_);
+  has_new_input_ = outflow != Outflow::empty;
+  return outflow == Outflow::closed;
 } catch (const std::system_error& error) {
   log::warning("taking a connection to port {} for closed: {}", far_end_.listener_port, error.what());
   return true;

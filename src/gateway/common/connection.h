@@ -8,6 +8,7 @@
 #include "gateway/common/earlier_writers.h"
 #include "gateway/common/stopped_processes.h"
 #include "gateway/common/translator.h"
+#include "gateway/common/watchlist.h"
 #include "net/loop.h"
 
 namespace larch::gateway {
@@ -22,8 +23,9 @@ struct Host {
   PortSettings settings;
   Processes processes;
   EarlierWriters earlier_writers;
-  size_t lingering = 0;                   // Connections that have closed, and await the end of an update.
-  std::set<const Connection*> writers{};  // Those that name no process, and may have an update on its way.
+  size_t lingering = 0;                    // Connections that have closed, and await the end of an update.
+  Watchlist writers{};                     // Those that name no process, and may have an update on its way.
+  std::set<Connection*> unsure_writers{};  // Those of them that may hide a close.
   StoppedProcesses stopped{};
   std::array<char, 64 << 10> read_buffer{};
   std::set<std::shared_ptr<Connection>> connections;
@@ -51,14 +53,15 @@ class Connection final : public Peer, public std::enable_shared_from_this<Connec
   void note_client(std::string_view id) override;
   void note_region(std::string_view name) override;
   bool note_stake() override;
-  bool has_stray_updates() const override;
-  bool has_hung_up() const override;
+  bool has_stray_updates() override;
+  bool has_hung_up() override;
   void note_exit() override;
   void note_if_no_stake();
 
  private:
   bool has_nameless_update() const { return !process_name_ && has_noted_stake_ && translator_->has_stake(); }
-  bool is_closed(short events) const;
+  bool may_hide_close() const;
+  bool reveals_close();
   void cut();
   void finish_soon();
   void await_input();
@@ -88,7 +91,8 @@ class Connection final : public Peer, public std::enable_shared_from_this<Connec
   std::shared_ptr<const Search> search_;
   bool has_warned_of_sight_ = false;
   const AsyncSession* session_ = nullptr;
-  std::string backlog_;  // Not yet taken by the socket.
+  std::string backlog_;         // Not yet taken by the socket.
+  bool has_new_input_ = false;  // Since the program's socket was last seen empty.
   bool closing_ = false;
   bool draining_ = false;  // Closing, once the backlog has gone.
   bool lingering_ = false;

@@ -57,9 +57,9 @@ class Peer {
   virtual bool note_stake() { return true; }
   // For such a protocol: whether an update whose connection has gone may yet apply. This program may be the
   // one that sent it.
-  virtual bool has_stray_updates() const { return false; }
+  virtual bool has_stray_updates() { return false; }
   // Whether the program has closed its end, though what it sent before may still be unread.
-  virtual bool has_hung_up() const { return false; }
+  virtual bool has_hung_up() { return false; }
   // The program has said goodbye after it was told of its expiry.
   virtual void note_exit() {}
 };

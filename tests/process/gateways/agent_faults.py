@@ -9,8 +9,8 @@ import threading
 from cluster import wait_for
 
 
-def start_agent(cluster):
-    cluster.agents[0].start()
+def start_agent(cluster, env=None):
+    cluster.agents[0].start(env)
     wait_for(lambda: cluster.client("data", "^Unset", check=False).strip() == "0")
 
 

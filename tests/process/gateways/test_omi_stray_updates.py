@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 
-from agent_faults import LateLinks
+from agent_faults import LateLinks, start_agent
 from cluster import wait_for
 from omi_client import GET, SET, ls, message, ref
 
@@ -132,6 +132,29 @@ def test_a_read_waits_for_an_update_on_its_way_whose_close_lies_behind_a_long_pi
     for server in cluster.servers.values():
         server.resume()
     assert spare.reply(1)[0]
+
+
+def test_programs_that_send_ahead_add_no_work_to_each_others_requests(cluster, dial, tmp_path):
+    agent, calls = cluster.agents[0], tmp_path / "calls"
+    agent.stop()
+    agent.argv = ["strace", "-D", "-f", "-e", "trace=socket", "-o", str(calls), *agent.argv]
+    options = os.environ.get("ASAN_OPTIONS", "") + ":detect_leaks=0"  # That check can't run under strace.
+    start_agent(cluster, env={**os.environ, "ASAN_OPTIONS": options})
+    crowd = [connected(dial) for _ in range(60)]
+    assert not any(program.define(["^A"]) for program in crowd)
+    before = calls.read_text().count("NETLINK_SOCK_DIAG")
+    assert before >= len(crowd)  # One to admit each.
+    for server in cluster.servers.values():
+        server.pause()
+    for program in crowd:
+        program.socket.sendall(message(SET, b"\0" + ref(["^A"]) + ls("v")) * 2)
+    wait_for(lambda: len(glob.glob(agent.socket + ".writers/*")) == len(crowd))
+    for program in crowd:
+        send_set(program, ["^A"], "v")
+    for server in cluster.servers.values():
+        server.resume()
+    assert [program.reply(1) for program in crowd * 3] == [b""] * 3 * len(crowd)
+    assert calls.read_text().count("NETLINK_SOCK_DIAG") - before <= 2 * 3 * len(crowd)
 
 
 def test_an_agents_restart_delays_nobody_for_updates_that_were_answered(cluster, dial):
