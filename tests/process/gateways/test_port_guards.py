@@ -142,6 +142,7 @@ def test_nobody_takes_a_processs_job_while_it_is_away(cluster, gtm):
     second.halt()
     seen = [first.run("write ^XUTL($job)") for _ in range(2)]
     first.halt()
+    assert seen[-1] in ("first", "second")  # The read before it may meet the network error.
     promised("second" not in seen)
 
 
