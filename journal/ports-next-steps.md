@@ -14,20 +14,22 @@ These need `admit_unguarded`. In each row, two programs that deserve different a
 | A list of 256 names | What arrives is a well-formed short list. |
 | A name given 257 times | The count is one byte, so it is the same as a name given once. |
 | A `LOCK` over two regions ignores its timeout | GT.M doesn't look at its timer after it resumes, and the server was never told the timeout. A refusal would let an untimed `LOCK` through. |
-| Another user poses as the agent | The agent is down, and sees nothing. [As for OMI](#omi). |
+| Another user poses as the agent | The agent is down, and sees nothing. A keeper or a low port would narrow it, [as for OMI](#omi). That is unbuilt. |
 | A nested `LOCK` drops names | GT.M discards the outer names before it sends any, so `lock +(^A,^B($$f))` arrives as `$$f`'s lock and then `lock +^B(1)`. |
 | `ZDEALLOCATE` frees local names, or a failed `LOCK` keeps them | Local names are in no message, and in no table that the server has. |
 | `VIEW "ZDEFER"` loses sets | The sets that are lost are never sent. |
 | An interrupt repeats a `MERGE` | It is the same as a program that merges twice. |
 | A timer rings in the wrong wait, or a `VIEW` crashes | Neither sends anything. |
 
-**Another process can use a `$JOB` while its owner is away.** The id is [held by the session](bug-port-same-job.md). Once the connection has gone, a process that will come back sends what a dead one does: nothing.
-To keep its id would shut out a later process for good. A server could refuse every process that comes back. That was not built: it would halt all of a machine's programs at each restart of its agent,
-for a fault that needs the same id elsewhere in that gap, and that follows a network error.
+**Another process can use a `$JOB` while its owner is away.** The id is [held by the session](bug-port-same-job.md). Unlike those above, this is unbuilt, not impossible. There are two ways, and neither has been tried.
+
+- The agent can tell by `/proc` whether a process that it can see is away or dead, as `forget_the_ended` does, and could hold the id until it ends. That needs a note for each process, to outlast a restart.
+  It would not cover a process in a container, as in the expected failure, nor an agent that is down or cut off for longer than a lease.
+- The port could refuse a process that comes back. To refuse them all would halt a machine's programs at each restart of its agent. To refuse only those whose id was used meanwhile, the cluster must record each id's last holder.
 
 ## OMI
 
-**Another user can pose as the agent while it is down.** The program sends first, and OMI has nothing by which a server proves itself: the reply to Connect holds only what any listener can make up.
+**Another user can pose as the agent while it is down.** A fix is unbuilt, not impossible: a keeper or a low port would narrow it. The program sends first, and OMI has nothing by which a server proves itself: the reply to Connect holds only what any listener can make up.
 No code of Larch's runs in the program, and none runs outside it while the agent is down. So only the kernel or another process could keep the port.
 
 - The kernel does for a port under 1024, which the manual advises. The port is the site's choice, and its programs have it built in.
