@@ -6,7 +6,7 @@
 
 **Cause.** The agent closed the socket with replies still in its own buffer. So it did after a fatal error.
 
-**Fix.** It sends them first, and meanwhile discards input and renews nothing.
+**Fix.** It sends them first, and meanwhile discards input and renews nothing. Replies that the kernel had taken [could still be lost](bug-omi-fatal-error-drops-replies.md).
 
 **Test.** `test_replies_that_await_room_are_not_lost_to_a_disconnect`.
 

@@ -27,6 +27,15 @@ void switch_on(tcp::socket& socket, int level, int option) {
 
 bool would_block(ssize_t outcome) { return outcome < 0 && (errno == EAGAIN || errno == EINTR); }
 
+// Input to a closed socket makes the kernel reset the connection, and drop the replies that it still has.
+void await_far_close(Host& host, const std::shared_ptr<tcp::socket>& socket) {
+  socket->async_read_some(asio::buffer(host.discarded),
+                          [&host, socket](std::error_code end, size_t /*size*/) {
+                            if (!end) return await_far_close(host, socket);
+                            --host.parting;
+                          });
+}
+
 }  // namespace
 
 void Connection::start(Host& host, tcp::socket socket, uid_t user, MakeTranslator make_translator) {
@@ -60,12 +69,20 @@ void Connection::finish() {
   leave_process();
   timer_.cancel();
   std::error_code ignored;
-  socket_.close(ignored);
+  if (parting_) {
+    socket_.shutdown(tcp::socket::shutdown_send, ignored);
+    ++host_.parting;
+    socket_.cancel(ignored);
+    await_far_close(host_, std::make_shared<tcp::socket>(std::move(socket_)));
+  } else {
+    socket_.close(ignored);
+  }
   host_.connections.erase(shared_from_this());
 }
 
 void Connection::close() {
   if (closing_) return;
+  parting_ = true;
   if (backlog_.empty()) return cut();
   closing_ = draining_ = true;
 }
@@ -76,7 +93,7 @@ void Connection::cut() {
   if (lingering_) {
     ++host_.lingering;
     std::error_code already_gone;
-    socket_.shutdown(tcp::socket::shutdown_both, already_gone);
+    socket_.shutdown(parting_ ? tcp::socket::shutdown_send : tcp::socket::shutdown_both, already_gone);
     return;
   }
   finish_soon();

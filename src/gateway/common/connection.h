@@ -23,11 +23,13 @@ struct Host {
   PortSettings settings;
   Processes processes;
   EarlierWriters earlier_writers;
-  size_t lingering = 0;                    // Connections that have closed, and await the end of an update.
-  Watchlist writers{};                     // Those that name no process, and may have an update on its way.
+  size_t lingering = 0;  // Connections that have closed, and await the end of an update.
+  size_t parting = 0;    // Sockets whose connections are over, and whose programs have yet to close.
+  Watchlist writers{};   // Those that name no process, and may have an update on its way.
   std::set<Connection*> unsure_writers{};  // Those of them that may hide a close.
   StoppedProcesses stopped{};
   std::array<char, 64 << 10> read_buffer{};
+  std::array<char, 16 << 10> discarded{};
   std::set<std::shared_ptr<Connection>> connections;
 };
 
@@ -95,6 +97,7 @@ class Connection final : public Peer, public std::enable_shared_from_this<Connec
   bool has_new_input_ = false;  // Since the program's socket was last seen empty.
   bool closing_ = false;
   bool draining_ = false;  // Closing, once the backlog has gone.
+  bool parting_ = false;   // The Translator closed it, so its last replies must arrive.
   bool lingering_ = false;
   std::unique_ptr<Translator> translator_;
 };

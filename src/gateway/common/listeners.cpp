@@ -76,7 +76,7 @@ class Listeners::Shell {
         return loop_.after(kAcceptAgainAfter, [this, &acceptor, make] { accept(acceptor, make); });
       }
       // The ports leave a share for the agent's socket, where clients must come back to keep their locks.
-      const size_t open = host_.connections.size() + being_checked_;
+      const size_t open = host_.connections.size() + host_.parting + being_checked_;
       if (net::is_reserved(socket.native_handle()) || open >= net::descriptor_limit() / 2) {
         log::warning("refused a program's connection: this agent is near its limit of {} open files",
                      net::descriptor_limit());

@@ -147,6 +147,20 @@ def test_replies_that_await_room_are_not_lost_to_a_disconnect(cluster, omi, dial
     assert omi.reply(1) == b"" and omi.closed_by_server()
 
 
+@pytest.mark.parametrize("last", [message(op.GET, b"\xff\xff"), message(op.DISCONNECT, ls("done"))],
+                         ids=["malformed", "disconnect"])
+def test_replies_are_not_lost_to_a_request_that_follows_the_last(cluster, omi, last):
+    value = b"v" * 60000
+    omi.set(["^V"], value)
+    assert len(cluster.listing("sessions")) == 1
+    omi.socket.sendall(message(op.GET, ref(["^V"])) * 12 + last)
+    wait_for(lambda: not cluster.listing("sessions"))
+    omi.socket.sendall(message(op.GET, ref(["^V"])))
+    assert [omi.reply(1)[3:] for _ in range(12)] == [value] * 12
+    assert omi.reply(1) == b"" if last.endswith(b"done") else error_of(omi.reply, 1) == 11
+    assert omi.closed_by_server()
+
+
 def test_long_values_arrive_whole_or_fail_clearly(omi):
     omi.piece = 255
     for size in [0, 32767, 32768, 64000]:
