@@ -10,6 +10,8 @@
 
 **Test.** `SlowDisk.ALeaderWhoseSyncsAllStallBrieflyLeavesThoughItCannotHearOneFollower`.
 
+**Shorter syncs** have [a rule of their own](bug-subsecond-leader-stays-behind-cut-link.md).
+
 **What stays.** A follower that hears the leader, and only can't be heard, polls nobody. There the 3 s still apply, and shorter stalls only slow the writes.
 
 **Cost.** One byte in each reply to an append.

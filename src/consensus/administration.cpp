@@ -212,7 +212,8 @@ bool RaftImpl::is_too_far_to_lead(Leader& leader) {
 bool RaftImpl::stays_in_office(Leader& leader) {
   if (is_too_far_to_lead(leader)) return false;
   if (due(quorum_lost_at(leader, log_.membership()))) return false;
-  return own_seat() != nullptr && !stalls_alone(leader) && continue_transfer(leader);
+  return own_seat() != nullptr && !stalls_alone(leader) && !has_better_placed_follower(leader) &&
+         continue_transfer(leader);
 }
 
 }  // namespace larch::consensus

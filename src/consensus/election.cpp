@@ -87,7 +87,9 @@ void RaftImpl::on(const Message& message, const VoteRequest& request) {
 
   if (request.ballot == Ballot::poll) {
     reply.granted = willing && request.term > term() && writes_.state_synced();
-    if (auto* follower = std::get_if<Follower>(&role_)) follower->poller = message.from;
+    if (auto* follower = std::get_if<Follower>(&role_);
+        follower != nullptr && message.trust == Trust::verified)
+      follower->poller = message.from;
     // Of two that poll at once, one gives way, or they would split the vote.
     if (reply.granted && (request.last != log_.last() || message.from < self_)) poll_.reset();
     // The leader is gone and the first to notice can't win, so there is no point in waiting.

@@ -83,6 +83,17 @@ bool RaftImpl::has_twin(Index index, uint32_t their_checksum) {
   return true;
 }
 
+// A copy of the leader's store replaces ours, and no entries are left to compare. Only the terms are.
+bool RaftImpl::copy_may_lose_writes(EntryId their_start) {
+  if (log_.id_at(commit_).term > their_start.term) {
+    effects_.contradicted = commit_;
+  } else if (log_.last().index && was_forced_between(log_.last().term, their_start.term)) {
+    effects_.contradicted = log_.last().index;
+    effects_.by_forcing = true;
+  }
+  return effects_.contradicted.has_value();
+}
+
 bool RaftImpl::store_entries(const Append& append) {
   for (const Entry& entry : append.entries) {
     if (log_.contains(entry.id())) {
@@ -104,6 +115,7 @@ void RaftImpl::refuse(const Message& message, const Append& append, Follower& fo
   follower.mismatch = Mismatch{append.previous.index, log_.last_within(append.previous)};
   follower.reply_due = now_;
   if (append.oldest && append.previous.index > commit_ && !fetching_ && now_ >= fetch_again_at_) {
+    if (copy_may_lose_writes(append.previous)) return;
     fetching_ = true;
     effects_.fetch = FetchSnapshot{message.from, address_of(message.from), append.previous.index};
   }

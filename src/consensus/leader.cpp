@@ -10,6 +10,8 @@ namespace {
 constexpr int kFollowersSyncsInAStall = 4;
 constexpr Duration kStallToTryTheSilent = 3s;
 constexpr Duration kPollIsNews = 2s;
+constexpr Duration kLateCommit = 250ms;
+constexpr Duration kPatienceWithLateCommits = 1s;
 constexpr Duration kBetweenTriesOfTheSilent = 60s;
 
 // The highest value that a quorum of the voters has reached, or else `none`.
@@ -88,7 +90,8 @@ void RaftImpl::on(const Message& message, const AppendReply& reply) {
   progress.beat_due = std::max(progress.beat_due, Instant(reply.sent) + 2 * options_.heartbeat);
   progress.short_of_space = reply.short_of_space;
   progress.applied = reply.applied;
-  if (leader->followers.contains(reply.poller)) leader->followers.at(reply.poller).seen_polling = now_;
+  if (leader->followers.contains(reply.poller))
+    leader->followers.at(reply.poller).seen_polling[message.from] = now_;
   progress.unanswered_since = kNever;
   progress.accepted = std::max(progress.accepted, reply.accepted);
   progress.synced = std::max(progress.synced, reply.synced);
@@ -166,8 +169,10 @@ bool RaftImpl::stalls_alone(const Leader& leader) {
   const auto others_do_better = [&](bool with_the_silent) {
     return reached_by_quorum(log_.membership(), leader, false, false, [&](const Progress& progress) {
       if (progress.last_reply <= now_ - options_.election_timeout)
-        return with_the_silent &&
-               (stall >= kStallToTryTheSilent || progress.seen_polling > now_ - kPollIsNews);
+        return with_the_silent && (stall >= kStallToTryTheSilent ||
+                                   std::ranges::any_of(progress.seen_polling, [&](const auto& seen) {
+                                     return seen.second > now_ - kPollIsNews;
+                                   }));
       // One with nothing to sync may be waiting for entries from our disk.
       const Duration takes =
           progress.accepted > progress.synced ? progress.answers.at_least(now_) : progress.answers.usual();
@@ -180,6 +185,50 @@ bool RaftImpl::stalls_alone(const Leader& leader) {
   if (now_ < tries_the_silent_from_ || !others_do_better(true)) return false;
   tries_the_silent_from_ = kNever;
   return true;
+}
+
+void RaftImpl::time_commits(Leader& leader) const {
+  TimedCommit& timed = leader.timed;
+  if (timed.index && timed.index <= commit_) {
+    const Duration took = now_ - timed.began;
+    timed = {.late_before = took >= kLateCommit ? timed.late_before + took : Duration{}};
+  }
+  if (!timed.index && log_.last().index > commit_ && now_ >= leader.commits_from) {
+    timed.index = log_.last().index;
+    timed.began = now_;
+  }
+}
+
+// Commits wait for a slow disk, ours or another's, only because we can't hear some servers that a quick
+// follower can. A dead server polls nobody, so it is never a reason to leave.
+bool RaftImpl::has_better_placed_follower(const Leader& leader) {
+  const TimedCommit& timed = leader.timed;
+  if (!timed.index || now_ < tries_the_silent_from_) return false;
+  const Duration waited = now_ - timed.began;
+  if (waited < kLateCommit || timed.late_before + waited < kPatienceWithLateCommits) return false;
+
+  const auto is_heard = [&](const Progress& progress) {
+    return progress.last_reply > now_ - options_.election_timeout;
+  };
+  const auto is_quick = [&](const Progress& progress) {
+    return is_heard(progress) && progress.counted >= timed.index &&
+           progress.answers.usual() <= waited / kFollowersSyncsInAStall;
+  };
+  const bool we_are_quick = verified() && synced() >= timed.index;
+  for (const auto& [id, heir] : leader.followers) {
+    // It may need our vote, and so our whole log.
+    if (!log_.membership().is_voter(id) || !is_quick(heir) || heir.next <= log_.last().index) continue;
+    const auto would_help = [&, heir_id = id](const Progress& progress) {
+      if (is_heard(progress)) return is_quick(progress);
+      const auto seen = progress.seen_polling.find(heir_id);
+      return seen != progress.seen_polling.end() && seen->second > now_ - kPollIsNews;
+    };
+    if (!reached_by_quorum(log_.membership(), leader, false, we_are_quick, would_help)) continue;
+    tries_the_silent_from_ = kNever;
+    gave_way_at_ = now_;
+    return true;
+  }
+  return false;
 }
 
 // On a slow disk the election after a try can outlast any fixed wait, and then nothing would ever commit.
@@ -213,6 +262,7 @@ std::vector<ServerId> RaftImpl::silent_followers(Duration patience) const {
 }
 
 void RaftImpl::lead(Leader& leader) {
+  time_commits(leader);
   if (!stays_in_office(leader)) return step_down();
   if (commit_ < leader.term_start && due(leader.commits_from)) advance_commit(leader);
   finish_changes(leader);

@@ -74,7 +74,7 @@ struct AppendReply {
   bool short_of_space = false;
   Index applied;
   uint32_t checksum = 0;  // Of the entry at `synced`, or zero if the log begins after it.
-  ServerId poller;        // One that has polled this follower since its last reply, and so is running.
+  ServerId poller;        // A verified one that has polled this follower since its last reply.
   LARCH_OPEN_FIELDS(accepted, synced, sent, mismatch, short_of_space, applied, checksum, poller)
 };
 

@@ -29,8 +29,9 @@ struct Effects {
   std::optional<FetchSnapshot> fetch;
   // The leader lacks this committed entry, so acknowledged writes are lost. The server must stop.
   std::optional<Index> contradicted;
-  bool by_twin = false;   // Or rather, it has another with the same index and term.
-  Instant wake = kNever;  // Poll again no later than this.
+  bool by_twin = false;     // Or rather, it has another with the same index and term.
+  bool by_forcing = false;  // Or it may: a forcing came after this entry, and its log begins after that.
+  Instant wake = kNever;    // Poll again no later than this.
 };
 
 // ok: in effect and committed. pending: ask again. refused: it would break a limit, or names no voter.

@@ -35,9 +35,9 @@ struct Progress {
   Backfill backfill;
   Instant heartbeat_due = kLongAgo;
   Instant last_reply = kLongAgo;
-  Instant beat_due = kLongAgo;        // Unless something recent is answered first.
-  Instant unanswered_since = kNever;  // The first message after that reply.
-  Instant seen_polling = kLongAgo;    // By another follower.
+  Instant beat_due = kLongAgo;               // Unless something recent is answered first.
+  Instant unanswered_since = kNever;         // The first message after that reply.
+  std::map<ServerId, Instant> seen_polling;  // By each other follower.
   AnswerTimer answers;
 
   Nonce nonce;  // All above and below is about this start of the follower.
@@ -57,6 +57,13 @@ struct Transfer {
   Instant ask_at = kLongAgo;
 };
 
+// One entry after another is timed to its commit.
+struct TimedCommit {
+  Index index;
+  Instant began;
+  Duration late_before{};  // The time that the late ones in a row before it took.
+};
+
 struct Leader {
   Index term_start;
   Instant elected;
@@ -67,6 +74,7 @@ struct Leader {
   Instant lease = kLongAgo;
   Instant lease_missed_since = kNever;  // Although a quorum answers.
   Instant commits_from = kLongAgo;
+  TimedCommit timed;
 
   bool wants_escrow = false;
   Escrow escrow;
@@ -209,6 +217,7 @@ class RaftImpl {
   void on(const Message& message, const Beat& beat);
   Follower* follow(const Message& message, Duration sent);
   bool has_twin(Index index, uint32_t their_checksum);
+  bool copy_may_lose_writes(EntryId their_start);
   bool store_entries(const Append& append);
   void refuse(const Message& message, const Append& append, Follower& follower);
   void answer_leader(Follower& follower);
@@ -223,6 +232,8 @@ class RaftImpl {
   Instant quorum_lost_at(const Leader& leader, const Membership& membership) const;
   bool hears_verified_quorum(const Leader& leader) const;
   bool stalls_alone(const Leader& leader);
+  void time_commits(Leader& leader) const;
+  bool has_better_placed_follower(const Leader& leader);
   void note_recovery_from_try();
   bool has_voucher(const Progress& progress) const;
   void replicate(const Leader& leader, ServerId id, Progress& progress);

@@ -285,6 +285,14 @@ Instant Core::carry_out(Instant now, consensus::Effects effects) {
         raft_.leader().value, effects.contradicted->value));
     return kNever;
   }
+  if (effects.contradicted && effects.by_forcing) {
+    host_.stop(fmt::format(
+        "an election was forced after this server's last entry, {}, and server {} no longer has the log to "
+        "compare with, so the cluster may have lost acknowledged writes that this server holds. Keep a copy "
+        "of its data folder, and see \"A server that contradicts the leader\" in the runbook",
+        effects.contradicted->value, raft_.leader().value));
+    return kNever;
+  }
   if (effects.contradicted) {
     host_.stop(
         fmt::format("server {} leads without entry {}, which was committed, so the cluster has lost "

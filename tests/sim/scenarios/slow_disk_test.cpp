@@ -118,6 +118,46 @@ TEST_P(SlowDisk, ALeaderWhoseSyncsAllStallBrieflyLeavesThoughItCannotHearOneFoll
   EXPECT_EQ(tally("sessions expired"), 0);
 }
 
+TEST_P(SlowDisk, ALeaderWhoseSyncsTakeUnderASecondLeavesThoughItCannotHearOneFollower) {
+  begin_writing();
+  ServerProcess& slow = leader();
+  cut_both_ways(slow, follower());
+  keep_writing(*writer, 3s);
+  slow.stall_log(700ms);
+  keep_writing(*writer, 3s);
+  ASSERT_EQ(world().log().terms_led(), 1);
+  slow.slow_syncs(GetParam() % 2 == 0 ? 900ms : 400ms);
+  keep_writing(*writer, 5s);
+  EXPECT_LT(keep_writing(*writer, 70s), 100ms);
+  EXPECT_EQ(world().log().terms_led(), 2);
+  EXPECT_EQ(tally("sessions expired"), 0);
+}
+
+TEST_P(SlowDisk, ALeaderThatNeedsAHungFollowerLeavesForOneThatHearsMore) {
+  sim::Setup setup = quiet();
+  setup.servers = 5;
+  begin_writing(setup);
+  cut_both_ways(leader(), follower(0));
+  cut_both_ways(leader(), follower(1));
+  keep_writing(*writer, 3s);
+  ASSERT_EQ(world().log().terms_led(), 1);
+  follower(2).stall_log(80s);
+  if (GetParam() % 2 == 0) follower(0).kill();  // Then the next quorum needs the old leader.
+  expect_writes_within(3s);
+  EXPECT_LT(keep_writing(*writer, 70s), 100ms);
+  EXPECT_EQ(world().log().terms_led(), 2);
+  run(15s);
+  EXPECT_EQ(tally("sessions expired"), 0);
+}
+
+TEST_P(SlowDisk, ALeaderStaysIfOnlyASlowFollowerHearsMore) {
+  begin_writing();
+  cut_both_ways(leader(), follower(0));
+  follower(1).slow_syncs(900ms);
+  keep_writing(*writer, 20s);
+  EXPECT_EQ(world().log().terms_led(), 1);
+}
+
 TEST_P(SlowDisk, ALeaderThatLeftInVainForADeadFollowerStaysTheNextTime) {
   begin_writing();
   follower().kill();

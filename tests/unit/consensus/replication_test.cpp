@@ -136,6 +136,69 @@ TEST(Snapshots, OneSlowCopyIsEnoughBecauseTheLogIsHeld) {
   EXPECT_LT(story.server(1).folder.log.entries.size(), 100);
 }
 
+// Servers 1 and 2 go on without server 3, until they have dropped the log that it needs.
+void force_and_leave_third_behind(Story& story) {
+  story.in_flight.clear();
+  story.heal();
+  story.reboot(1);
+  story.reboot(2, Story::Folder{});
+  for (const uint64_t id : {1, 2}) story.raft(id).force({{{1}, {2}}, Term{2 * kForcedLeap}});
+  ASSERT_TRUE(story.run_until([&] { return story.raft(1).is_leader(); }));
+  ASSERT_TRUE(story.write(1, "forced"));
+  story.run(11s);
+}
+
+// Server 3 ends up dead, with a write that server 1 lacks. That has `tail` entries which never committed.
+void write_without_first(Story& story, int tail) {
+  story.isolate({1});
+  for (int i = 0; i < tail; ++i) story.raft(1).propose(Payload("tail"));
+  ASSERT_TRUE(story.run_until([&] { return story.leader() > 1; }));
+  ASSERT_TRUE(story.write(story.leader(), "lost"));
+  story.run(100ms);
+  story.kill(3);
+}
+
+void expect_third_to_stop_and_rejoin_empty(Story& story) {
+  story.start(3);
+  ASSERT_TRUE(story.run_until([&] { return story.server(3).contradicted; }));
+  story.run(1s);
+  EXPECT_EQ(story.server(3).snapshots, 0);
+  EXPECT_TRUE(story.has(3, "lost"));
+  story.reboot(3, Story::Folder{});
+  story.server(3).contradicted = false;
+  EXPECT_TRUE(story.run_until([&] { return story.has(3, "forced") && story.raft(3).verified(); }));
+  EXPECT_FALSE(story.server(3).contradicted);
+}
+
+TEST(Snapshots, NoneReplacesAStoreThatAForcingPassedBy) {
+  Story story(3, small_log());
+  write_without_first(story, 0);
+  force_and_leave_third_behind(story);
+  write_many(story, 200, "a");
+  expect_third_to_stop_and_rejoin_empty(story);
+}
+
+TEST(Snapshots, NoneReplacesAStoreFromALaterTerm) {
+  Story story(3, small_log());
+  write_without_first(story, 200);
+  force_and_leave_third_behind(story);
+  expect_third_to_stop_and_rejoin_empty(story);
+}
+
+TEST(Snapshots, AServerThatOnlyLaggedThroughAForcingCatchesUpWhileTheLogShowsThat) {
+  for (const int missed : {0, 200}) {
+    Story story(3, small_log());
+    write_many(story, 5, "a");
+    story.kill(3);
+    write_many(story, missed, "b");
+    force_and_leave_third_behind(story);
+    story.start(3);
+    EXPECT_TRUE(story.run_until([&] { return story.has(3, "forced") && story.raft(3).verified(); }));
+    EXPECT_EQ(story.server(3).snapshots, missed == 0 ? 0 : 1);
+    EXPECT_FALSE(story.server(3).contradicted);
+  }
+}
+
 TEST(Snapshots, TheHeldLogIsBounded) {
   Story story(3, small_log());
   story.server(3).disk_stalled = true;
