@@ -12,7 +12,7 @@ of that program, its agent or a quorum. After any outage that is promised to be 
 
 **Test.** `test_only_one_unbroken_outage_excuses_a_lock_that_gives_up`.
 
-**Checked by** the tester of the fixes to M, who agreed that the old check was wrong. The first replacement added up any faults in the last 12 s, so one crashed server was an excuse. The rule above is that tester's.
+**Checked by** the tester of the fixes to M, who agreed that the old check was wrong. The first replacement added up any faults in the last 12 s, so one crashed server was an excuse. The rule above is that tester's. The tester of the second fixes had it leave out the gaps between faults, and two faults on one server.
 
 **What was missed.** The fix for K17 taught the main rig's checker the new error, and nobody looked for the other checks that run timed M locks.
 

@@ -8,7 +8,6 @@ namespace {
 
 constexpr unsigned kMostLeaselessTerms = 3;    // That lengthen the patience.
 constexpr Duration kLongestWaitForSyncs = 3s;  // In a transfer.
-constexpr Duration kHungDisk = 5s;
 
 Membership with_member(Membership membership, const Member& member) {
   std::erase_if(membership.members, [&](const Member& other) { return other.id == member.id; });
@@ -103,7 +102,7 @@ bool RaftImpl::is_sound(const Leader& leader, ServerId id) const {
   if (id == self_) return verified();
   const Progress& progress = leader.followers.at(id);
   return progress.last_reply > now_ - options_.election_timeout - options_.election_jitter &&
-         is_close_behind(progress, options_.in_flight_bytes) && progress.answers.overdue(now_) < kHungDisk;
+         is_close_behind(progress, options_.in_flight_bytes) && !progress.disk_hangs;
 }
 
 bool RaftImpl::has_sound_quorum_without(const Leader& leader, const Membership& membership,

@@ -16,9 +16,8 @@ class AnswerTimer {
   Duration usual() const { return usual_; }
   // The same, unless the entry that is being timed has already taken longer.
   Duration at_least(Instant now) const { return timed_ ? std::max(usual_, now - sent_) : usual_; }
-  Duration overdue(Instant now) const { return at_least(now) - usual_; }
   // Steady enough to rank followers by, and yet it shows a disk that hangs.
-  Duration unless_hung(Instant now) const { return overdue(now) > kHung ? at_least(now) : usual_; }
+  Duration unless_hung(Instant now) const { return at_least(now) > usual_ + kHung ? at_least(now) : usual_; }
 
  private:
   static constexpr Duration kHung = 1s;

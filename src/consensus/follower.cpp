@@ -6,6 +6,7 @@
 namespace larch::consensus {
 namespace {
 
+constexpr Duration kHungDisk = 5s;
 bool well_formed(const Append& append, Term term) {
   EntryId previous = append.previous;
   for (const Entry& entry : append.entries) {
@@ -139,7 +140,8 @@ void RaftImpl::answer_leader(Follower& follower) {
                                     .short_of_space = short_of_space_,
                                     .applied = applied_,
                                     .checksum = log_.checksum_at(on_disk),
-                                    .poller = std::exchange(follower.poller, {})});
+                                    .poller = std::exchange(follower.poller, {}),
+                                    .disk_hangs = writes_.busy_since() <= now_ - kHungDisk});
   follower.reported_synced = on_disk;
   follower.reply_due = kNever;
 }

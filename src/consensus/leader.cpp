@@ -90,6 +90,7 @@ void RaftImpl::on(const Message& message, const AppendReply& reply) {
   progress.last_reply = now_;
   progress.beat_due = std::max(progress.beat_due, Instant(reply.sent) + 2 * options_.heartbeat);
   progress.short_of_space = reply.short_of_space;
+  progress.disk_hangs = reply.disk_hangs;
   progress.applied = reply.applied;
   if (leader->followers.contains(reply.poller))
     leader->followers.at(reply.poller).seen_polling[message.from] = now_;

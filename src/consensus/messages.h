@@ -75,7 +75,8 @@ struct AppendReply {
   Index applied;
   uint32_t checksum = 0;  // Of the entry at `synced`, or zero if the log begins after it.
   ServerId poller;        // A verified one that has polled this follower since its last reply.
-  LARCH_OPEN_FIELDS(accepted, synced, sent, mismatch, short_of_space, applied, checksum, poller)
+  bool disk_hangs = false;
+  LARCH_OPEN_FIELDS(accepted, synced, sent, mismatch, short_of_space, applied, checksum, poller, disk_hangs)
 };
 
 // The leader asks the receiver to take over.

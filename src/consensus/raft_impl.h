@@ -48,6 +48,7 @@ struct Progress {
   Index voucher_entry;               // Proposed after we heard that it is unverified.
   bool admitted_by_election = false;
   bool short_of_space = false;
+  bool disk_hangs = false;
   Index applied;
 };
 

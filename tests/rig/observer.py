@@ -39,7 +39,7 @@ LOST_SESSION = re.compile("%LARCH-E-EXPIRED|%LARCH-F-UNSAVED|%LARCH-F-SETUP.*(ex
 GAVE_UP = re.compile(r"error (\d+) .*%LARCH-E-CANCELLED, the time ran out while the cluster was away")
 SURVIVED_OUTAGE, RECONNECTION = 7, 2
 CLIENT_FAULTS = ["crash_client", "freeze_client", "freeze_client_long"]
-QUORUM_FAULTS = ["crash_all", "power_loss_all", "amnesia", "strand_in_blackout"]
+QUORUM_FAULTS = ["crash_all", "power_loss_all", "amnesia", "strand_in_blackout", "cut_links"]
 
 
 class Testimony:
@@ -249,20 +249,21 @@ def outages(record, program, agent):
         elif struck_agent == agent or name in QUORUM_FAULTS:
             yield span
         elif struck_agent == "-":
-            partial.append(span)
-    for (start, end), (other_start, other_end) in itertools.combinations(partial, 2):
-        if max(start, other_start) < min(end, other_end):
+            partial.append((*span, set(re.findall(r"server-\d+", line))))
+    for (start, end, struck), (other_start, other_end, others) in itertools.combinations(partial, 2):
+        if max(start, other_start) < min(end, other_end) and not (len(struck) == 1 and struck == others):
             yield max(start, other_start), min(end, other_end)
 
 
 def seconds_cut_off(record, program, agent, moment):
-    """The length of the outage that lasted until `moment`."""
-    began = reached = 0
+    """The length of the outage that lasted until `moment`, less its gaps, each too short to reconnect in."""
+    seconds = reached = 0
     for start, end in sorted(outages(record, program, agent)):
         if start < moment:
-            began = start if start > reached + RECONNECTION else began
+            seconds = 0 if start > reached + RECONNECTION else seconds
+            seconds += max(0, min(end, moment) - max(start, reached))
             reached = max(reached, min(end, moment))
-    return reached - began if moment <= reached + RECONNECTION else 0
+    return seconds if moment <= reached + RECONNECTION else 0
 
 
 def check_locks_given_up(testimony, record):

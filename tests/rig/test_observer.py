@@ -31,7 +31,9 @@ def test_deferring_programs_never_tell_of_a_write_that_is_not_stored(folder, see
     (["80 95 mine freeze_agent [agent-2]"], 0),
     (["88 101 - crash [server-1]"], 0),
     (["88 101 - crash [server-1]", "91 104 - isolate []"], 9),
-    (["90 92 - power_loss_all []", "93 101 mine cut_agent []"], 10),
+    (["90 92 - power_loss_all []", "93 101 mine cut_agent []"], 9),
+    (["92 95 mine freeze_agent [agent-2]", "97 100 mine freeze_agent [agent-2]"], 6),
+    (["88 101 - freeze [server-1]", "91 104 - bounce server-1"], 0),
 ])
 def test_only_one_unbroken_outage_excuses_a_lock_that_gives_up(faults, seconds):
     record = "".join(f"fault {fault}\n" for fault in faults)

@@ -4,7 +4,7 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 
 from . import _native
-from ._scopes import BYPASSED, Block, Opener, block_of
+from ._scopes import BYPASSED, STRAYED, Block, Opener, block_of
 from ._types import ABSENT, EQUALS, EXISTS, NO_VALUE, Call, Number, Ref, Value
 from .errors import Error, Invalid
 
@@ -77,3 +77,5 @@ class BlockOpener(Opener[Block]):
     def _explain(self, error: BaseException) -> None:
         if self._scope.bypassed:
             error.add_note(BYPASSED)
+        if self._scope.strayed:
+            error.add_note(STRAYED)

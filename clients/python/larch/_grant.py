@@ -29,7 +29,7 @@ class Grant(_native.Held):
     def _on_dropped_by_exception(self) -> None:
         """After some calls, such as one with `**`, a signal's handler can raise before `with` has begun."""
         asked_at = vars(self).get("_asked_at")
-        if asked_at is not None and is_subject_of_with(*asked_at):
+        if asked_at is not None and is_subject_of_with(*asked_at, granted=True):
             vars(self)["_unlock"]([])
 
     def __reduce__(self) -> tuple[Any, ...]:
@@ -42,14 +42,15 @@ def timed_out(timeout: float | None) -> LockTimeout:
 
 
 @functools.lru_cache(maxsize=256)
-def is_subject_of_with(code: CodeType, offset: int) -> bool:
+def is_subject_of_with(code: CodeType, offset: int, granted: bool = False) -> bool:
     """Whether the call at this place is followed by `with`.
 
     A timeout returns False itself, since programs test it with `is`. But `with False` could only raise
     TypeError, so there the lock call raises LockTimeout instead.
     """
     steps = [step for step in dis.get_instructions(code) if step.offset > offset]
-    while steps and steps[0].opname == "JUMP_FORWARD":  # Out of a conditional expression.
+    jumps = ["JUMP_FORWARD", *["JUMP_IF_TRUE_OR_POP"] * granted]  # Out of a conditional, and past an `or`.
+    while steps and steps[0].opname in jumps:
         steps = [step for step in steps if step.offset >= steps[0].argval]
     following = [step.opname for step in steps]
     if following[:1] == ["COPY"] and following[1].startswith("STORE_"):  # A `:=`.

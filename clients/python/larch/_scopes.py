@@ -16,6 +16,7 @@ Kind = Literal["atomic", "deferred"]
 
 _REMEDY = "await the coroutine directly, or start it outside the block or with `context=Context()`"
 BYPASSED = f"another task that began in the atomic block has made calls outside it, which stand: {_REMEDY}"
+STRAYED = "the block was entered by another task than ends it, so its calls were outside it, and stand"
 
 
 class SessionKey:
@@ -58,6 +59,7 @@ class Block(Scope):
         self.completed = False  # It came to its end, and went on to commit.
         self.begun = False  # It has a call or a condition.
         self.bypassed = False  # Before that, a task that began in it made a call outside it.
+        self.strayed = False  # It ended in a context that never held it.
         self.unstarted = 0  # Its calls that nothing has awaited yet.
         self.runners: list[Task | None] = []  # The tasks that are running one of its calls.
         self._task = current_task()
@@ -84,8 +86,7 @@ class Block(Scope):
 
     def end(self) -> None:
         if self.handle is not None and self not in open_scopes.get():
-            self.refusal = Invalid("the block was entered by another task or thread than ends it, "
-                                   "so the calls in between were made outside it, and stand")
+            self.refusal, self.strayed = Invalid(STRAYED), True
         super().end()
 
     def is_own(self) -> bool:

@@ -7,18 +7,18 @@ namespace {
 
 constexpr std::string_view kMadeName = "/larch-for/";
 
-NameMark mark_of(const std::string& text) {
+}  // namespace
+
+NameMark NameMark::of(const std::string& text) {
   return {fmt::format("/{:016x}/", std::hash<std::string>()(text))};
 }
 
-}  // namespace
-
-NameMark NameMark::of_path(const std::filesystem::path& folder_or_socket) {
+NameMark NameMark::of_path(const std::filesystem::path& socket) {
   std::error_code ignored;  // An empty path stays empty.
-  return mark_of(std::filesystem::absolute(folder_or_socket, ignored).lexically_normal().string());
+  return of(std::filesystem::absolute(socket, ignored).lexically_normal().string());
 }
 
-NameMark NameMark::of_port(uint16_t port) { return mark_of(fmt::format("[127.0.0.1]:{}", port)); }
+NameMark NameMark::of_port(uint16_t port) { return of(fmt::format("[127.0.0.1]:{}", port)); }
 
 bool NameMark::is_in(std::string_view name) const { return name.find(text) != std::string_view::npos; }
 

@@ -11,7 +11,8 @@ namespace larch::gateway {
 
 // Each of these is a part of such a name.
 struct NameMark {
-  static NameMark of_path(const std::filesystem::path& folder_or_socket);
+  static NameMark of(const std::string& text);
+  static NameMark of_path(const std::filesystem::path& socket);
   static NameMark of_port(uint16_t port);
 
   bool is_in(std::string_view name) const;

@@ -44,14 +44,17 @@ void normalize(std::string_view option, std::vector<std::string>& patterns) {
   patterns.erase(std::unique(patterns.begin(), patterns.end()), patterns.end());
 }
 
-// It is empty in a shell that was set up for this folder. In any other it is unset, and so spoils the path of
-// the local file, which would be that shell's own. Containers may have the folder at different paths.
-std::string folder_variable(const fs::path& folder) {
-  struct stat status {};
-  if (::stat(folder.c_str(), &status) != 0)
+// The roots of two volumes have the same inode, but were made at different times.
+std::string id_of(const fs::path& folder) {
+  struct statx status {};
+  if (::statx(AT_FDCWD, folder.c_str(), 0, STATX_INO | STATX_BTIME, &status) != 0)
     throw std::system_error(errno, std::generic_category(), folder.string());
-  return fmt::format("larch_set_up_for_{}", status.st_ino);
+  return fmt::format("{}_{}_{}", status.stx_ino, status.stx_btime.tv_sec, status.stx_btime.tv_nsec);
 }
+
+// It is empty in a shell that was last set up for this folder. In any other it is unset, and so spoils the
+// path of the local file, which would be that shell's own.
+std::string folder_variable(std::string_view id) { return fmt::format("larch_set_up_for_{}", id); }
 
 // The node is called 0 because GT.M opens the file itself, silently, if the node's name means this machine.
 // The local file is named by a variable, which spares GDE from parsing a path.
@@ -68,7 +71,8 @@ std::string gde_commands(const Settings& settings) {
       "add -region SCRATCH -dynamic=SCRATCH -key_size=1019 -record_size=1048576 -stdnullcoll{}\n",
       settings.defer_writes ? "-access_method=MM -allocation=100 -extension_count=1000"
                             : "-extension_count=10000 -lock_space=1024",
-      folder_variable(settings.folder), kScratchVariable, settings.defer_writes ? " -autodb -nostats" : "");
+      folder_variable(settings.folder_id), kScratchVariable,
+      settings.defer_writes ? " -autodb -nostats" : "");
   for (const std::string& pattern : settings.local_globals)
     commands += fmt::format("add -name {} -region=SCRATCH\n", pattern);
   return commands + "exit\n";
@@ -144,7 +148,7 @@ void prepare_scratch(const Installation& gtm, const SharedFolder& shared, const 
   const fs::path scratch = settings.folder / kScratchFile;
   Environment environment{{"gtmgbldir", shared.workplace() / kDirectoryFile},
                           {kScratchVariable, draft},
-                          {folder_variable(settings.folder), ""}};
+                          {folder_variable(settings.folder_id), ""}};
   if (!shared.keep(kScratchFile, Access::users_write)) {
     gtm.run({"mupip", "create", "-region=SCRATCH"}, environment, "", draft);
     return shared.add(kScratchFile, Access::users_write);
@@ -162,7 +166,8 @@ std::string shell_quoted(std::string_view text) {
 }
 
 std::string shell_commands(const Environment& environment, const fs::path& routines) {
-  std::string commands;
+  std::string commands =
+      fmt::format("unset \"{}\"\n", folder_variable(fmt::format("${{{}-}}", kFolderIdVariable)));
   for (const auto& [name, value] : environment)
     commands += fmt::format("export {}={}\n", name, shell_quoted(value));
   commands += fmt::format("[ -n \"${{gtmroutines-}}\" ] || export gtmroutines={}\n",
@@ -182,6 +187,7 @@ std::string write_global_directory(DirectoryOptions options) {
   const fs::path folder = settings.folder = fs::weakly_canonical(fs::absolute(settings.folder));
   const fs::path gtm_dist = find_gtm(options.gtm_dist);
   const SharedFolder shared(folder);
+  settings.folder_id = id_of(folder);
   const Installation gtm(gtm_dist, shared.workplace());
 
   const fs::path draft = shared.workplace() / kDirectoryFile;
@@ -194,7 +200,8 @@ std::string write_global_directory(DirectoryOptions options) {
   environment.insert({{"gtm_dist", gtm.folder()},
                       {"GTCM_0", settings.address()},
                       {kScratchVariable, folder / kScratchFile},
-                      {folder_variable(folder), ""}});
+                      {kFolderIdVariable, settings.folder_id},
+                      {folder_variable(settings.folder_id), ""}});
   // Until this last command, kShellGuard holds.
   std::string commands =
       shell_commands(environment, gtm.routines(is_utf8_mode())) +

@@ -62,13 +62,13 @@ bool Settings::is_local(std::string_view global) const {
 }
 
 std::string Settings::database_name() const {
-  return gateway::made_database_name(NameMark::of_path(folder),
+  return gateway::made_database_name(NameMark::of(folder_id),
                                      port != 0 ? NameMark::of_port(port) : NameMark::of_path(agent));
 }
 
 // The folder may have been made again for another agent of the cluster, since this process's login.
 bool Settings::is_own_database(std::string_view file) const {
-  return std::ranges::count(databases, file) != 0 || NameMark::of_path(folder).is_in(file) ||
+  return std::ranges::count(databases, file) != 0 || NameMark::of(folder_id).is_in(file) ||
          gateway::is_made_for_agent(file, agent, port);
 }
 
@@ -95,6 +95,7 @@ Environment Settings::environment() const {
 
 Settings Settings::from_environment() {
   return {.folder = variable("larch_gtm_folder"),
+          .folder_id = variable(kFolderIdVariable),
           .agent = variable("larch_gtm_agent"),
           .port = static_cast<uint16_t>(std::stoi(variable("larch_gtm_port"))),
           .layout = Layout::parse(variable("larch_gtm_layout")),

@@ -22,6 +22,7 @@ inline constexpr std::string_view kJobsFile = "jobs";
 inline constexpr std::string_view kPrivateFolder = "private";
 // The global directory finds the file of the local globals through this variable.
 inline constexpr const char* kScratchVariable = "larch_scratch";
+inline constexpr const char* kFolderIdVariable = "larch_gtm_folder_id";
 
 // Compiled M code calls each of the engine's operations through one table. These are the ones that get hooks.
 enum class Operation : uint8_t {
@@ -99,6 +100,7 @@ struct Layout {
 
 struct Settings {
   std::filesystem::path folder;
+  std::string folder_id;        // The same at every path, as in containers, but not in a copy.
   std::filesystem::path agent;  // Empty until the port has named it.
   uint16_t port = 0;            // The agent's for GNP, if that is how it was given.
   Layout layout;

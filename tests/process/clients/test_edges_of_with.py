@@ -139,7 +139,7 @@ def test_an_asyncio_scope_has_ended_when_its_interrupt_is_handled(in_asyncio, ot
     in_asyncio(main)
 
 
-@pytest.mark.parametrize("how", ["plain", "starred", "node", "conditional", "named"])
+@pytest.mark.parametrize("how", ["plain", "starred", "node", "conditional", "named", "either"])
 def test_a_lock_is_given_back_once(db, other, how):
     options = {"timeout": 60}
 
@@ -159,6 +159,10 @@ def test_a_lock_is_given_back_once(db, other, how):
         with db.lock(("PAT", place), **options) if options else None:
             pass
 
+    def either(place):
+        with db.lock(("PAT", place), **options) or other:
+            pass
+
     def named(place):
         with (grant := db.lock(("PAT", place), **options)):
             assert grant
@@ -167,7 +171,7 @@ def test_a_lock_is_given_back_once(db, other, how):
         db.set(("LATER",), 1)
         assert other.lock(("PAT", place), timeout=0), place
 
-    work = {"plain": plain, "starred": starred, "node": node, "conditional": conditional, "named": named}[how]
+    work = {each.__name__: each for each in [plain, starred, node, conditional, either, named]}[how]
     interrupt_everywhere(work, check)
 
     # A second unlock would free the program's own hold of the name.

@@ -183,6 +183,11 @@ def test_a_block_that_one_task_enters_for_another_fails(larch, in_asyncio):
             async with AsyncExitStack() as stack:
                 await asyncio.create_task(stack.enter_async_context(db.atomic()))
                 await db.set(("A",), 1)
+        with pytest.raises(KeyError) as raised:
+            async with AsyncExitStack() as stack:
+                await asyncio.create_task(stack.enter_async_context(db.atomic()))
+                raise KeyError
+        assert "entered by another task" in raised.value.__notes__[0]
 
     in_asyncio(work)
 

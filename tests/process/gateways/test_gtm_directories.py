@@ -1,5 +1,7 @@
 """A global directory from `larch gtm-env` reaches only the agent and the local file that it was made for."""
 
+import subprocess
+
 import pytest
 
 from cluster import LARCH, free_ports
@@ -83,6 +85,30 @@ def test_another_directory_does_not_reach_the_local_globals(own, foreign, folder
     m, other = own.mumps(), foreign("--agent", folder / "absent.sock", *options)
     assert "larch_set_up_for" in m.run(f'set ^TMP=1 kill ^|"{other}"|TMP')
     assert m.run("write ^TMP") == "1"
+
+
+def test_a_folder_is_the_same_at_another_path(cluster, folder):
+    """As in two containers, which have the socket at different paths too."""
+    first = Directory(LARCH, ["--agent", cluster.agents[0].socket], folder / "first")
+    (folder / "mounted.sock").symlink_to(cluster.agents[0].socket)
+    first.folder.rename(folder / "second")
+    Directory(LARCH, ["--agent", folder / "mounted.sock"], folder / "second")
+    first.folder.symlink_to(folder / "second")
+    try:
+        assert first.mumps().run("write $increment(^N),$increment(^TMP)") == "11"
+    finally:
+        first.close()
+
+
+def test_a_shell_forgets_the_folder_that_it_was_set_up_for_before(cluster, own, foreign, folder):
+    script = """eval "$("$0" gtm-env --agent absent.sock foreign)"
+                eval "$("$0" gtm-env --agent "$1" last)"
+                exec "$gtm_dist/mumps" -run %XCMD "$2" """
+    code = f'set ^TMP=1 kill ^|"{foreign()}"|TMP'
+    done = subprocess.run(["sh", "-c", script, LARCH, cluster.agents[0].socket, code],
+                          env={name: own.environment[name] for name in ["PATH", "gtm_dist", "gtm_tmp"]},
+                          cwd=folder, capture_output=True, text=True, timeout=60)
+    assert "larch_set_up_for" in done.stdout + done.stderr
 
 
 def test_a_step_that_lacks_its_package_fails_its_group_despite_a_default_table(own, folder):

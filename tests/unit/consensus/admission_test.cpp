@@ -360,10 +360,13 @@ TEST(Forcing, EndsWithTheFirstCommit) {
 
 TEST(Removal, WaitsIfAFollowerWhoseDiskHangsWouldBeNeeded) {
   Story story(3);
-  ASSERT_TRUE(story.write(1, "before"));
-  story.server(2).disk_stalled = true;
-  ASSERT_TRUE(story.write(1, "chart"));
-  story.run(6s);
+  for (const Duration stall : {20s, 6s}) {  // The first must not make the second seem usual.
+    story.server(2).disk_stalled = false;
+    story.run(100ms);
+    story.server(2).disk_stalled = true;
+    ASSERT_TRUE(story.write(1, std::to_string(stall.count())));
+    story.run(stall);
+  }
   EXPECT_EQ(story.raft(1).remove_member({3}), Change::pending);
   EXPECT_TRUE(story.write(1, "after"));
   story.server(2).disk_stalled = false;
