@@ -9,7 +9,7 @@
 **Fix.** The applying thread's refusal is [now `retry`](bug-failover-fails-block-with-limit.md). By itself that would starve the group for as long as the writes go on.
 So once writes have overtaken two scouts, `LargeWrites` puts a `Cordon` round the conditions' spans, and new writes there wait until the group is logged.
 Safety doesn't rest on that wait: `WriteHistory` notes each logged write inside the cordon, and the findings stand only if the scout set out after the last had applied.
-A write waits only for the cordon that stood when it came, so a queue of such groups can't starve it.
+A write waits for only one cordon, so a queue of such groups can't starve it.
 
 A repeated scout now tests every condition. Those that it used to skip weighed nothing, so a write to one of them left any amount to the applying thread.
 

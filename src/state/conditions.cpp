@@ -40,8 +40,7 @@ std::optional<std::string> MeteredReader::get(std::string_view key) {
 void MeteredReader::check() const {
   if (read_.got > most_.got)
     throw Error(Status::limit, fmt::format("{} read at most {} bytes", who_, most_.got));
-  if (read_.passed > most_.passed || bytes() > most_in_all_)
-    throw Error(Status::retry, "the leader has yet to test these costly conditions");
+  if (read_.passed > most_.passed || bytes() > most_in_all_) throw Error(Status::retry, kConditionsUntested);
 }
 
 std::unique_ptr<Cursor> MeteredReader::cursor(Span span) {

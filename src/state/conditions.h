@@ -12,6 +12,9 @@ namespace larch::state {
 enum class Finding : uint8_t { unknown, holds, fails, too_much };
 constexpr Finding last_value(Finding /*any*/) { return Finding::too_much; }
 
+// The message of a MeteredReader's `retry`, by which the leader tells it from others.
+constexpr const char* kConditionsUntested = "the leader has yet to test these costly conditions";
+
 // Throws Error once too much has been read, since a short request can name many long values: `limit` for
 // gets, and otherwise `retry`, since a leader's findings can spare that reading.
 class MeteredReader final : public Reader {

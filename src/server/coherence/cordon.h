@@ -17,6 +17,10 @@ struct Cordon {
     const auto first = std::ranges::upper_bound(spans, span.begin, {}, &Span::end);
     return first != spans.end() && first->overlaps(span);
   }
+  bool covers(const Span& span) const {
+    const auto first = std::ranges::upper_bound(spans, span.begin, {}, &Span::end);
+    return span.empty() || (first != spans.end() && first->begin <= span.begin && span.end <= first->end);
+  }
 };
 
 }  // namespace larch::server

@@ -29,6 +29,13 @@ bool WriteHistory::is_expected(const Span& span, SessionId session) const {
   return found;
 }
 
+bool WriteHistory::expects_write_in(const Span& span) const {
+  bool found = false;
+  expected_.for_overlapping(
+      span, [&](const Span& write, SessionId /*session*/) { found = found || write.overlaps(span); });
+  return found;
+}
+
 void WriteHistory::unpin(InputNumber input) {
   if (--pins_.at(input) == 0) pins_.erase(input);
 }

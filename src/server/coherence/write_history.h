@@ -22,6 +22,7 @@ class WriteHistory {
   // A write waits at the gate. No new range will cover it, or readers could keep it waiting for ever.
   void expect(const Span& span, SessionId session) { expected_.insert(span, session); }
   bool is_expected(const Span& span, SessionId session) const;
+  bool expects_write_in(const Span& span) const;
   void stop_expecting(const Span& span, SessionId session) { expected_.erase(span, session); }
   // The holders of a contended lock write this span. Only their grants bring ranges that cover it.
   void reserve(const Span& span) { reserved_.insert(span, {}); }

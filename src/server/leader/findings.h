@@ -13,8 +13,7 @@ namespace larch::server {
 // the same at the end of the log, so no replica need read it again.
 class Findings {
  public:
-  // Made before the scout sets out, and once all of earlier terms has applied. A cordon is round all the
-  // conditions.
+  // Made before the scout sets out, and once all of earlier terms has applied.
   Findings(WriteHistory& history, InputNumber last_applied, std::shared_ptr<const Cordon> cordon)
       : history_(history), since_(last_applied), cordon_(std::move(cordon)) {
     history_.pin(since_);
@@ -26,6 +25,8 @@ class Findings {
   void add(state::Finding finding) { found_.push_back(finding); }
   // One for each condition, if the group were the very next input.
   const std::vector<state::Finding>& still_known(const Atomic& group);
+  // Whether one of the very latest writes near it has touched it since the scout set out.
+  bool is_busy(const Condition& condition) const;
 
  private:
   WriteHistory& history_;

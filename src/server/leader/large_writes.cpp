@@ -41,6 +41,12 @@ size_t reads_in(const Command& command) {
          conditions_in(command) * kIncrementsPerCondition;
 }
 
+size_t weight_of_conditions(const state::Report& report) {
+  size_t weight = 0;
+  for (const state::Report::OfCondition& condition : report.conditions) weight += condition.weight;
+  return weight;
+}
+
 }  // namespace
 
 void LargeWrites::submit(Instant now, AttachmentId attachment, wire::Message&& message) {
@@ -48,9 +54,8 @@ void LargeWrites::submit(Instant now, AttachmentId attachment, wire::Message&& m
   if (request == nullptr) return on_turn_(now, attachment, std::move(message), nullptr);
   const SessionId session = request->session.id;
   const size_t bytes = codec::size_of(*request);
-  const std::shared_ptr<const Cordon> obstacle = obstacle_to(request->command);
-  if (!obstacle && !held_.contains(session) && !must_await_term(request->command) &&
-      !needs_scout(now, request->command) &&
+  if (!held_.contains(session) && !overtaken_.contains(session) && !writes_in_cordon(request->command) &&
+      !must_await_term(request->command) && !needs_scout(now, request->command) &&
       (bytes <= parts_.options.large_write || (turns_.empty() && !is_shut(now))))
     return pass(now, {attachment, std::move(message), bytes});
   if (held_bytes_ >= parts_.options.max_held_bytes) {
@@ -59,9 +64,24 @@ void LargeWrites::submit(Instant now, AttachmentId attachment, wire::Message&& m
         attachment, wire::Reply{request->route, session, request->number, false, {Status::retry}});
   }
   std::list<Held>& queue = held_[session];
-  queue.push_back({attachment, std::move(message), bytes, obstacle});
+  queue.push_back({attachment, std::move(message), bytes});
   held_bytes_ += bytes + sizeof(Held);
   if (queue.size() == 1) advance(now, session);
+}
+
+void LargeWrites::on_applied(const state::Outcome& outcome) {
+  merging_ = outcome.merging;
+  for (const state::Outgoing& outgoing : outcome.outgoing) {
+    const auto* reply = std::get_if<wire::Reply>(&outgoing.message);
+    if (reply == nullptr) continue;
+    if (reply->result.status == Status::retry) {
+      if (reply->result.value == state::kConditionsUntested) overtaken_[reply->session] = reply->number;
+    } else if (const auto found = overtaken_.find(reply->session);
+               found != overtaken_.end() && found->second <= reply->number) {
+      overtaken_.erase(found);
+    }
+  }
+  for (const SessionId session : outcome.ended) overtaken_.erase(session);
 }
 
 bool LargeWrites::is_shut(Instant now) const {
@@ -76,10 +96,10 @@ bool LargeWrites::must_await_term(const Command& command) const {
           std::holds_alternative<Merge>(command));
 }
 
-std::shared_ptr<const Cordon> LargeWrites::obstacle_to(const Command& command) const {
+bool LargeWrites::writes_in_cordon(const Command& command) const {
   const std::shared_ptr<const Cordon> cordon = parts_.history.cordon();
   const auto is_kept_out = [&](const Span& span) { return cordon->overlaps(span); };
-  return cordon && std::ranges::any_of(spans_written(command), is_kept_out) ? cordon : nullptr;
+  return cordon && std::ranges::any_of(spans_written(command), is_kept_out);
 }
 
 // Most values are short, so a few reads at a time are spared the wait.
@@ -120,18 +140,19 @@ void LargeWrites::on_scouted(Instant now, const Scouting::OfRequest& scouted, Du
     return awaiting_long_scout_.push_back(scouted.session);
   }
   if (weigh(now, first, scouted.report, took)) return advance(now, scouted.session);
+  // If a cordon that spares some is not enough, the next goes round them all.
+  if (++first.scouts_repeated == kScoutsBeforeCordon)
+    spare_cheap_busy_conditions(first, scouted.report, took);
   first.findings.reset();
-  if (++first.scouts_repeated == kScoutsBeforeCordon) return awaiting_cordon_.push_back(scouted.session);
-  awaiting_writes_.emplace_back(first.cordon ? first.cordon->last_write : parts_.proposer.last_added(),
-                                scouted.session);
+  if (first.scouts_repeated >= kScoutsBeforeCordon) return await_cordon(scouted.session);
+  awaiting_writes_.emplace_back(parts_.proposer.last_added(), scouted.session);
 }
 
 bool LargeWrites::weigh(Instant now, Held& held, const state::Report& report, Duration took) {
   held.is_scouted = true;
   held.is_large_merge = report.is_large_merge;
   held.weight = report.weight;
-  size_t of_conditions = 0;
-  for (const state::Report::OfCondition& condition : report.conditions) of_conditions += condition.weight;
+  const size_t of_conditions = weight_of_conditions(report);
   const Command& command = request_in(held.message)->command;
   if (report.weight + of_conditions > kHeavy && !state::needs_scout(command, merging_))
     wary_until_ = now + kWariness;
@@ -161,39 +182,90 @@ bool LargeWrites::weigh(Instant now, Held& held, const state::Report& report, Du
   return overtaken == 0 || (time <= kLongConditions && of_unknown <= parts_.options.large_write_window);
 }
 
+// The applying thread can test those again, so their writers need not wait. Half of what weigh() allows.
+void LargeWrites::spare_cheap_busy_conditions(Held& held, const state::Report& report, Duration took) const {
+  const auto shares = static_cast<size_t>(took / kLongConditions) + 1;
+  size_t room = std::min(parts_.options.large_write_window, weight_of_conditions(report) / shares) / 2;
+  const auto& group = std::get<Atomic>(request_in(held.message)->command);
+  for (size_t position = 0; position < report.conditions.size(); ++position) {
+    const size_t weight = report.conditions[position].weight;
+    if (weight > room || !held.findings->is_busy(group.conditions[position])) continue;
+    room -= weight;
+    held.spared.push_back(position);
+  }
+}
+
+void LargeWrites::await_cordon(SessionId session) {
+  Held& first = held_.at(session).front();
+  first.cordon.reset();
+  first.is_under_way = false;
+  if (clearing_) clearing_->writers.erase(session);
+  awaiting_cordon_.push_back(session);
+}
+
 // Else steady writes in a group's range could keep it from the log for ever.
 void LargeWrites::tend_cordon(Instant now) {
-  if (parts_.history.cordon()) return;
-  while (!behind_cordon_.empty()) advance(now, take_first(behind_cordon_));
-  if (awaiting_cordon_.empty()) return;
-  const SessionId session = take_first(awaiting_cordon_);
+  if (!parts_.history.cordon()) {
+    while (!behind_cordon_.empty()) advance(now, take_first(behind_cordon_));
+    if (!awaiting_cordon_.empty()) raise_cordon(take_first(awaiting_cordon_));
+  }
+  if (!clearing_ || !clearing_->writers.empty()) return;
+  const Cordon& cordon = *held_.at(clearing_->session).front().cordon;
+  for (size_t& clear = clearing_->clear_spans; clear < cordon.spans.size(); ++clear) {
+    if (parts_.history.expects_write_in(cordon.spans[clear])) return;
+  }
+  awaiting_writes_.emplace_front(cordon.last_write, clearing_->session);
+  clearing_.reset();
+}
+
+void LargeWrites::raise_cordon(SessionId session) {
   Held& first = held_.at(session).front();
+  const std::vector<Condition>& conditions = std::get<Atomic>(request_in(first.message)->command).conditions;
   std::vector<Span> spans;
-  for (const Condition& condition : std::get<Atomic>(request_in(first.message)->command).conditions)
-    spans.push_back(span_of(condition));
+  for (size_t position = 0; position < conditions.size(); ++position) {
+    if (!std::ranges::binary_search(first.spared, position)) spans.push_back(span_of(conditions[position]));
+  }
+  first.spared.clear();
   first.cordon = parts_.history.cordon_off(std::move(spans));
-  awaiting_writes_.emplace_front(first.cordon->last_write, session);
+  Clearing& clearing = clearing_.emplace(Clearing{session});
+  for (const auto& [writer, queue] : held_) {
+    if (queue.front().is_under_way && writes_in_cordon(request_in(queue.front().message)->command))
+      clearing.writers.insert(writer);
+  }
+  first.is_under_way = true;
 }
 
 // Passes a session's requests until one has to wait.
 void LargeWrites::advance(Instant now, SessionId session) {
   for (std::list<Held>& queue = held_.at(session); !queue.empty(); pass_first(now, queue)) {
-    const Held& first = queue.front();
-    const Command& command = request_in(first.message)->command;
+    Held& first = queue.front();
+    const wire::Request& request = *request_in(first.message);
+    const Command& command = request.command;
     if (!parts_.attachments.attached(first.attachment)) continue;
     if (must_await_term(command)) return awaiting_term_.push_back(session);
-    if (!first.obstacle.expired()) return behind_cordon_.push_back(session);
+    if (!first.is_under_way && writes_in_cordon(command)) return behind_cordon_.push_back(session);
+    first.is_under_way = true;
+    if (const auto overtaken = overtaken_.find(session); overtaken != overtaken_.end() &&
+                                                         overtaken->second == request.number &&
+                                                         !first.is_scouted && conditions_in(command) > 0) {
+      first.scouts_repeated = kScoutsBeforeCordon;
+      return await_cordon(session);
+    }
     if (!first.is_scouted && needs_scout(now, command)) return send_scout(session, kHeavy);
     if (!takes_turns(first)) continue;
     if (first.weight > kHeavy && is_shut(now) && std::holds_alternative<wire::Escrowed>(first.message))
       deposits_heavy_until_ = now + kWariness;
-    return turns_.push_back(session);
+    // A cordon holds up others, so its group goes second. If it went first, such groups could take every
+    // turn.
+    turns_.insert(first.cordon && !turns_.empty() ? turns_.begin() + 1 : turns_.end(), session);
+    return;
   }
   held_.erase(session);
 }
 
 void LargeWrites::pass_first(Instant now, std::list<Held>& queue) {
   held_bytes_ -= queue.front().bytes + sizeof(Held);
+  if (clearing_) clearing_->writers.erase(request_in(queue.front().message)->session.id);
   // What came by an attachment that has ended will be sent again.
   if (parts_.attachments.attached(queue.front().attachment)) pass(now, std::move(queue.front()));
   queue.pop_front();

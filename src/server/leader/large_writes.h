@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <deque>
 #include <functional>
@@ -37,7 +38,7 @@ class LargeWrites {
 
   // Any message of an agent's has its turn now or later, unless it is a request that finds no room.
   void submit(Instant now, AttachmentId attachment, wire::Message&& message);
-  void on_applied(const state::Outcome& outcome) { merging_ = outcome.merging; }
+  void on_applied(const state::Outcome& outcome);
   void on_scouted(Instant now, const Scouting::OfRequest& scouted, Duration took);
   // While followers lag, large writes only trickle.
   void poll(Instant now, bool followers_lag);
@@ -49,7 +50,7 @@ class LargeWrites {
     AttachmentId attachment;
     wire::Message message;
     size_t bytes = 0;
-    std::weak_ptr<const Cordon> obstacle;  // Only one that stood when it came, so that it can't starve.
+    bool is_under_way = false;  // No cordon stops it any more, so that it can't starve.
     // What a scout has found.
     bool is_scouted = false;
     bool is_large_merge = false;
@@ -57,18 +58,30 @@ class LargeWrites {
     size_t timed_weight = 0;  // The same, judged by the clock. Too unsure to make it take turns.
     std::unique_ptr<Findings> findings;
     size_t scouts_repeated = 0;
-    std::shared_ptr<const Cordon> cordon;  // Round its conditions, once writes have overtaken two scouts.
+    std::shared_ptr<const Cordon> cordon;  // Round its conditions, once writes keep overtaking it.
+    std::vector<size_t> spared;  // The positions of those that its next cordon leaves out, in order.
+  };
+
+  // A cordon's scout sets out only when the writes that were under way have been logged. Then nothing can
+  // overtake it, however long its group waits afterwards.
+  struct Clearing {
+    SessionId session;
+    absl::flat_hash_set<SessionId> writers;  // Whose first requests, held here, write in the cordon.
+    size_t clear_spans = 0;                  // The gate holds no write in so many of the cordon's.
   };
 
   bool is_shut(Instant now) const;
   bool must_await_term(const Command& command) const;
-  std::shared_ptr<const Cordon> obstacle_to(const Command& command) const;
+  bool writes_in_cordon(const Command& command) const;
   bool needs_scout(Instant now, const Command& command) const;
   bool takes_turns(const Held& held) const;
   void send_scout(SessionId session, size_t patience);
   // False if writes have overtaken so much of the report that the scout must go again.
   bool weigh(Instant now, Held& held, const state::Report& report, Duration took);
+  void spare_cheap_busy_conditions(Held& held, const state::Report& report, Duration took) const;
+  void await_cordon(SessionId session);
   void tend_cordon(Instant now);
+  void raise_cordon(SessionId session);
   void advance(Instant now, SessionId session);
   void pass_first(Instant now, std::list<Held>& queue);
   void pass(Instant now, Held&& held);
@@ -86,9 +99,12 @@ class LargeWrites {
   std::deque<std::pair<InputNumber, SessionId>> awaiting_writes_;
   std::deque<SessionId> awaiting_long_scout_;
   std::deque<SessionId> awaiting_cordon_;
+  std::optional<Clearing> clearing_;
   std::deque<SessionId> behind_cordon_;
   std::deque<SessionId> turns_;
   size_t long_scouts_ = 0;
+  // Groups that were logged with too few findings, and will be sent again. They go straight to a cordon.
+  absl::flat_hash_map<SessionId, RequestNumber> overtaken_;
 
   bool followers_lag_ = false;
   Instant next_trickle_;

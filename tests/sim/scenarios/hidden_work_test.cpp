@@ -56,7 +56,6 @@ class HiddenWork : public Scenario {
     for (int64_t number = 0; number < 8; ++number)
       notes.updates.emplace_back(Set{document(number).child("note"), "x"});
     std::vector<Pending> writes(kSessions / 2);
-    const auto is_answered = [](const Pending& pending) { return pending->has_value(); };
     for (const Time end = now() + 5s; !std::ranges::all_of(groups, is_answered); run(50us)) {
       ASSERT_TRUE(now() < end && !failed());
       leader().stall_scouts(10ms);  // So that writes overtake each.
@@ -67,6 +66,29 @@ class HiddenWork : public Scenario {
     }
     for (const Pending& write : writes) EXPECT_TRUE(await(write).ok());
   }
+
+  void keep_up(const std::function<void()>& load, Duration span) {
+    for (const Time end = now() + span; now() < end && !failed(); run(500us)) load();
+  }
+  // False if the groups take over 10 s.
+  bool are_answered_beside(const std::vector<Pending>& groups, const std::function<void()>& load) {
+    for (const Time end = now() + 10s; !std::ranges::all_of(groups, is_answered); run(500us)) {
+      if (now() >= end || failed()) return false;
+      load();
+    }
+    return true;
+  }
+  template <class Call>
+  static void keep_calling(Caller& caller, Pending& last, const Call& next) {
+    if (!last || is_answered(last)) last = start(caller, next);
+  }
+  static Atomic notes_below(int64_t documents, size_t bytes) {
+    Atomic notes;
+    for (int64_t number = 0; number < documents; ++number)
+      notes.updates.emplace_back(Set{document(number).child("note"), std::string(bytes, 'x')});
+    return notes;
+  }
+  static bool is_answered(const Pending& pending) { return pending->has_value(); }
 
   Caller* clerk = nullptr;
   std::vector<Caller*> burst;
@@ -167,6 +189,97 @@ TEST_P(HiddenWork, AndAWriteAmongThemThatChangesTheAnswerCounts) {
   };
   EXPECT_EQ(count(Status::ok), 1);
   EXPECT_EQ(count(Status::condition_failed), kSessions / 2 - 1);
+}
+
+// The notes come too seldom to overtake a scout, but more often than the groups' turns.
+TEST_P(HiddenWork, GroupsThatAreOvertakenWhileTheyAwaitTheirTurnsComeThrough) {
+  store_documents(8, 300'000);
+  leader().slow_disk(10ms);
+  std::vector<Pending> scans(12);
+  Pending note;
+  Time next_note = now();
+  const auto load = [&] {
+    for (size_t loader = 0; loader < scans.size(); ++loader)
+      keep_calling(*burst[loader], scans[loader], Update(Set{Key::of("SCAN"), std::string(270'000, 's')}));
+    if (now() < next_note) return;
+    next_note = now() + 60ms;
+    keep_calling(*clerk, note, notes_below(8, 1));
+  };
+  keep_up(load, 30ms);
+  Atomic group = all_exist(8);
+  group.updates = {Set{Key::of("SEEN"), std::string(10'000, 'x')}};
+  const std::vector<Pending> groups{start(*burst[22], group), start(*burst[23], group)};
+  ASSERT_TRUE(are_answered_beside(groups, load));
+  for (const Pending& pending : groups) EXPECT_EQ(await(pending).status, Status::ok);
+}
+
+// Here the writes in their range take turns too, so some are always on their way.
+TEST_P(HiddenWork, SoDoManyGroupsBesideLargeWritesInTheirRange) {
+  store_documents(8, 300'000);
+  leader().slow_disk(10ms);
+  std::vector<Pending> notes(6);
+  std::vector<int> written(notes.size());
+  const auto load = [&] {
+    for (size_t writer = 0; writer < notes.size(); ++writer) {
+      if (notes[writer] && is_answered(notes[writer])) ++written[writer];
+      keep_calling(*burst[writer], notes[writer], notes_below(8, 35'000));
+    }
+  };
+  keep_up(load, 200ms);
+  std::ranges::fill(written, 0);
+  Atomic group = all_exist(8);
+  group.updates = {Set{document(0).child("seen"), std::string(10'000, 'x')}};
+  std::vector<Pending> groups;
+  for (size_t session = kSessions / 2; session < kSessions; ++session)
+    groups.push_back(start(*burst[session], group));
+  ASSERT_TRUE(are_answered_beside(groups, load));
+  for (const Pending& pending : groups) EXPECT_EQ(await(pending).status, Status::ok);
+  EXPECT_GE(std::ranges::min(written), 4) << "the cordons starve no writer";
+}
+
+TEST_P(HiddenWork, AndAGroupThatIsOvertakenWhileItAwaitsARecall) {
+  store_documents(8, 300'000);
+  Caller& terminal = open(0);
+  ASSERT_TRUE(call(*clerk, Update(Set{Key::of("SEEN"), "0"})).ok());
+  // The terminal has the time to cache the node again before each new try.
+  for (ServerProcess& server : world().servers()) {
+    world().network().shape(server, agent(0), {.delay = 60ms});
+    world().network().shape(server, agent(1), {.delay = 200ms});
+  }
+  Pending poll;
+  Time next_note = now();
+  const auto load = [&] {
+    keep_calling(terminal, poll, Read(Get{Key::of("SEEN")}));
+    if (now() < next_note) return;
+    next_note = now() + 50ms;
+    start(*clerk, notes_below(8, 1));
+  };
+  keep_up(load, 1s);
+  const std::vector<Pending> groups{start(*burst[0], all_exist(8))};
+  ASSERT_TRUE(are_answered_beside(groups, load));
+  EXPECT_EQ(await(groups[0]).status, Status::ok);
+}
+
+TEST_P(HiddenWork, ACordonLeavesOutACheapConditionWhoseRangeIsBusy) {
+  store_documents(8, 300'000);
+  const Key log = Key::of("LOG");
+  ASSERT_TRUE(call(*clerk, Update(Set{log, "1"})).ok());
+  Atomic group = all_exist(8);
+  group.conditions.push_back({log, larch::Test::exists});
+  const std::vector<Pending> groups{start(*clerk, group)};
+  Pending note;
+  Pending line;
+  Time asked = now();
+  Duration longest{};
+  ASSERT_TRUE(are_answered_beside(groups, [&] {
+    leader().stall_scouts(200ms);
+    keep_calling(*burst[0], note, notes_below(8, 1));
+    if (line && is_answered(line)) asked = now();
+    longest = std::max(longest, now() - asked);
+    keep_calling(*burst[1], line, Update(Set{log.child("line"), "x"}));
+  }));
+  EXPECT_EQ(await(groups[0]).status, Status::ok);
+  EXPECT_LT(longest, 100ms);
 }
 
 TEST_P(HiddenWork, AGroupIsNotOverALimitIfAWriteThatTheScoutMissedShortensWhatItReads) {
