@@ -20,7 +20,6 @@ using asio::ip::tcp;
 
 // Long enough for one renewal after each request.
 constexpr Duration kRenewUnseenFor = 2s;
-constexpr short kSignsOfClose = POLLRDHUP | POLLIN;
 
 void switch_on(tcp::socket& socket, int level, int option) {
   const int on = 1;
@@ -28,6 +27,15 @@ void switch_on(tcp::socket& socket, int level, int option) {
 }
 
 bool would_block(ssize_t outcome) { return outcome < 0 && (errno == EAGAIN || errno == EINTR); }
+
+// Input to a closed socket makes the kernel reset the connection, and drop the replies that it still has.
+void await_far_close(Host& host, const std::shared_ptr<tcp::socket>& socket) {
+  socket->async_read_some(asio::buffer(host.discarded),
+                          [&host, socket](std::error_code end, size_t /*size*/) {
+                            if (!end) return await_far_close(host, socket);
+                            --host.parting;
+                          });
+}
 
 }  // namespace
 
@@ -55,18 +63,27 @@ void Connection::finish() {
   if (has_nameless_update()) has_noted_stake_ = false;  // The agent is stopping, and leaves the note.
   if (!process_name_) note_if_no_stake();
   if (lingering_) --host_.lingering;
-  host_.writers.erase(this);
+  host_.writers.remove(descriptor_);
+  host_.unsure_writers.erase(this);
   translator_.reset();
   note_if_no_stake();
   leave_process();
   timer_.cancel();
   std::error_code ignored;
-  socket_.close(ignored);
+  if (parting_) {
+    socket_.shutdown(tcp::socket::shutdown_send, ignored);
+    ++host_.parting;
+    socket_.cancel(ignored);
+    await_far_close(host_, std::make_shared<tcp::socket>(std::move(socket_)));
+  } else {
+    socket_.close(ignored);
+  }
   host_.connections.erase(shared_from_this());
 }
 
 void Connection::close() {
   if (closing_) return;
+  parting_ = true;
   if (backlog_.empty()) return cut();
   closing_ = draining_ = true;
 }
@@ -77,7 +94,7 @@ void Connection::cut() {
   if (lingering_) {
     ++host_.lingering;
     std::error_code already_gone;
-    socket_.shutdown(tcp::socket::shutdown_both, already_gone);
+    socket_.shutdown(parting_ ? tcp::socket::shutdown_send : tcp::socket::shutdown_both, already_gone);
     return;
   }
   finish_soon();
@@ -115,6 +132,8 @@ void Connection::read_input() {
   if (would_block(size)) return;
   if (size <= 0) return cut();
   process_->last_active = far_end_.last_heard = now();
+  has_new_input_ = true;
+  if (has_nameless_update()) host_.unsure_writers.insert(this);
 
   if (urgent) {
     translator_->on_urgent(static_cast<uint8_t>(*buffer));
@@ -236,34 +255,49 @@ bool Connection::note_stake() {
     has_noted_stake_ = process_name_ ? host_.processes.note_stake(*process_name_)
                                      : host_.earlier_writers.note(session_->credentials());
   }
-  if (!process_name_) host_.writers.insert(this);
-  return has_noted_stake_;
+  if (process_name_) return has_noted_stake_;
+  if (may_hide_close()) host_.unsure_writers.insert(this);
+  return has_noted_stake_ && host_.writers.add(descriptor_, this);
 }
 
-// The kernel is asked, since the loop may come to a close only after a request that was sent later.
-bool Connection::has_stray_updates() const {
+// The kernel is asked, since the loop may come to a close only after a request that was sent later. A writer
+// that is looked at stays out of both lists until it sends more, so the work follows the input.
+bool Connection::has_stray_updates() {
   if (host_.lingering > 0 || host_.earlier_writers.any()) return true;
-  std::erase_if(host_.writers, [](const Connection* writer) { return !writer->has_nameless_update(); });
-  std::vector<pollfd> sockets;
-  sockets.reserve(host_.writers.size());
-  for (const Connection* writer : host_.writers) sockets.push_back({writer->descriptor_, kSignsOfClose, 0});
-  if (!sockets.empty() && ::poll(sockets.data(), sockets.size(), 0) < 0) return true;
-  auto socket = sockets.begin();
-  return std::ranges::any_of(host_.writers,
-                             [&](const Connection* writer) { return writer->is_closed(socket++->revents); });
+  const auto ready = host_.writers.ready();
+  if (!ready) return true;
+  for (const epoll_event& event : *ready) {
+    Connection& writer = *static_cast<Connection*>(event.data.ptr);
+    if (!writer.has_nameless_update()) {
+      host_.writers.remove(writer.descriptor_);
+      continue;
+    }
+    if (writer.closing_ || event.events != EPOLLIN) return true;
+    writer.read_input();  // It awaits a reply, so this starts no request.
+    if (writer.closing_) return true;
+  }
+  std::erase_if(host_.unsure_writers, [](const Connection* writer) {
+    return !writer->may_hide_close() || !writer->has_nameless_update();
+  });
+  return std::ranges::any_of(host_.unsure_writers, &Connection::reveals_close);
 }
 
-bool Connection::has_hung_up() const {
-  pollfd socket{descriptor_, kSignsOfClose, 0};
+bool Connection::has_hung_up() {
+  pollfd socket{descriptor_, POLLRDHUP | POLLIN, 0};
   ::poll(&socket, 1, 0);
-  return is_closed(socket.revents);
+  if ((socket.revents & ~POLLIN) != 0) return true;
+  return (socket.revents != 0 || may_hide_close()) && reveals_close();
 }
 
-// A close waits in the program's own socket behind any bytes that this one has had no room for. To ask about
-// that socket costs more than a poll, so it is done only for a program that sends ahead.
-bool Connection::is_closed(short events) const try {
-  if ((events & ~POLLIN) != 0) return true;
-  return (events != 0 || translator_->pipelines()) && !may_far_end_send(socket_);
+// A close waits in the program's own socket behind any bytes that are unsent. Once that socket has been seen
+// empty, none can wait there without input showing here.
+bool Connection::may_hide_close() const { return has_new_input_ && translator_->pipelines(); }
+
+bool Connection::reveals_close() try {
+  switch_on(socket_, IPPROTO_TCP, TCP_QUICKACK);  // Or it would keep bytes that have arrived.
+  const Outflow outflow = outflow_of_far_end(socket_);
+  has_new_input_ = outflow != Outflow::empty;
+  return outflow == Outflow::closed;
 } catch (const std::system_error& error) {
   log::warning("taking a connection to port {} for closed: {}", far_end_.listener_port, error.what());
   return true;
