@@ -9,6 +9,8 @@ The first fix asked only whether the package had a table. The tester of that fix
 
 **Not taken.** Failing the group at any long jump would cover errors in expressions too, but the engine also jumps when nothing is wrong.
 
+**No bug.** A later tester called `set` in another package that has such a routine, with the wrong arguments. That call is the other package's, and no step, so the group goes on.
+
 **Test.** `test_a_misspelt_step_fails_its_group`, `test_a_step_that_lacks_its_package_fails_its_group_despite_a_default_table`.
 
 **Cost.** A call into another package looks its name up, and the first reads that package's table.

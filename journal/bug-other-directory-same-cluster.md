@@ -19,6 +19,8 @@ and a copy of a directory keeps its name. `/larch.dat` in a directory of one's o
 **What the second missed,** as the next tester found. The folder was known by its path, so a login in a container that has it elsewhere broke the other's shells. It is now known by its inode and time of birth,
 which a copy doesn't share, as it would a file with an id. And a shell that had been set up for both folders still reached its own `^TMP`, so `gtm-env` now unsets the last folder's variable.
 
+That tester's two other false refusals are open, with expected failures. Both are clear errors, and undoing the fix would bring back the silent `KILL`.
+
 A directory that 0.6.0 made looks like one of a site's own, until `gtm-env` makes it again.
 
 **Cost.** The port refuses a directory that was made for a forwarded port of another number. A shell must run `gtm-env` again if its folder was deleted and made anew, or is unguarded and was made again for another port.

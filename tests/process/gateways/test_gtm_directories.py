@@ -111,6 +111,26 @@ def test_a_shell_forgets_the_folder_that_it_was_set_up_for_before(cluster, own, 
     assert "larch_set_up_for" in done.stdout + done.stderr
 
 
+@known_issue("the directory names the agent by its port, and the process knows only its socket")
+def test_another_folders_directory_for_the_same_agent_is_accepted(cluster, own, folder):
+    by_socket = Directory(LARCH, ["--agent", cluster.agents[0].socket], folder / "by-socket")
+    try:
+        said = by_socket.mumps().run(f'write $increment(^|"{own.folder}/larch.gld"|N)')
+    finally:
+        by_socket.close()
+    assert said == "1" or "for another agent" in said
+    promised(said == "1", said)
+
+
+@known_issue("the port can't tell which folder a process was set up for")
+def test_an_unguarded_shell_keeps_its_directory_when_that_is_made_again_for_another_port(gtm):
+    Directory(LARCH, ["--gnp", free_ports(1), "--unguarded"], gtm.folder)
+    m = gtm.mumps()
+    said = m.run("set ^PAT=1 write ^PAT")
+    assert said == "1" or "for another agent" in said
+    promised(said == "1", said)
+
+
 def test_a_step_that_lacks_its_package_fails_its_group_despite_a_default_table(own, folder):
     table = own.environment["GTMXC"] = str(folder / "site.xc")
     with open(table, "w") as file:
