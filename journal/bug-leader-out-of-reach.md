@@ -13,6 +13,9 @@ and the new term renews every lease. It tries the follower that complained first
 **Tests.** `MovedName.ALeaderWhoseNameLeadsToAnotherProcessCostsNoSession`, `ALeaderWhoseNameLeadsNowhereCostsNoSession` and `TheOldProcessStillVotesForTheSuccessorThatItNeeds` failed without the fix.
 `Relays.OnlyAConnectionThatNeverLedToTheLeaderIsAMiss` and `ReachWatch.*` check what must not move the lead.
 
+**What it broke.** The tester of the last fixes kept servers from dialling while every agent could reach the leader. The lead then went to a faulty follower, or round in circles under a packet budget.
+An agent that attaches directly now cancels the complaints so far (`ReachWatch.NoComplaintMovesTheLeadWhileTheAgentsFindTheirOwnWay`).
+
 **Cost.** One more kind of message. The agent waits about 3 s. A leader that takes no new connections for another reason, such as a firewall, now hands over too, if an agent is waiting.
 
 **What we weighed and dropped.**

@@ -16,10 +16,12 @@ and a copy of a directory keeps its name. `/larch.dat` in a directory of one's o
 - On YottaDB a call-out went through, since `$VIEW("GVFILE")` opens no region there. The library now checks the file's name itself.
 - `^TMP` reached the process's own local file, which a variable names. The path now begins with an empty variable that is named after the folder. Where that is unset, the file can't be opened.
 
-**What the second missed,** as the next tester found. The folder was known by its path, so a login in a container that has it elsewhere broke the other's shells. It is now known by its inode and time of birth,
+**What the second missed,** as the next tester found. The folder was known by its path, so a login in a container that has it elsewhere broke the other's shells. It is now known by its device, inode and time of birth,
 which a copy doesn't share, as it would a file with an id. And a shell that had been set up for both folders still reached its own `^TMP`, so `gtm-env` now unsets the last folder's variable.
 
-That tester's two other false refusals are open, with expected failures. Both are clear errors, and undoing the fix would bring back the silent `KILL`.
+The device was at first left out, and the last tester got a silent `KILL` through a block copy of a volume. No test in CI can mount one; that tester's script passes.
+
+Two other false refusals are open, with expected failures. Both are clear errors, and undoing the fix would bring back the silent `KILL`.
 
 A directory that 0.6.0 made looks like one of a site's own, until `gtm-env` makes it again.
 

@@ -101,6 +101,7 @@ void Core::dispatch(Instant now, wire::ConnectionId connection, wire::Role peer,
   auto* call = std::get_if<wire::AdminCall>(&message);
   if (peer == wire::Role::agent && agents_may_send(message)) {
     if (leader_) {
+      if (is_one_of<wire::Attach>(message)) reach_watch_.on_reached();
       leader_->on_message(now, {connection}, std::move(message));
     } else {
       relay_.from_agent(now, connection, message);

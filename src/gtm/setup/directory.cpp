@@ -44,12 +44,13 @@ void normalize(std::string_view option, std::vector<std::string>& patterns) {
   patterns.erase(std::unique(patterns.begin(), patterns.end()), patterns.end());
 }
 
-// The roots of two volumes have the same inode, but were made at different times.
+// A copy of a volume has the same inodes, and a new folder may get a deleted one's.
 std::string id_of(const fs::path& folder) {
   struct statx status {};
   if (::statx(AT_FDCWD, folder.c_str(), 0, STATX_INO | STATX_BTIME, &status) != 0)
     throw std::system_error(errno, std::generic_category(), folder.string());
-  return fmt::format("{}_{}_{}", status.stx_ino, status.stx_btime.tv_sec, status.stx_btime.tv_nsec);
+  return fmt::format("{}_{}_{}_{}_{}", status.stx_dev_major, status.stx_dev_minor, status.stx_ino,
+                     status.stx_btime.tv_sec, status.stx_btime.tv_nsec);
 }
 
 // It is empty in a shell that was last set up for this folder. In any other it is unset, and so spoils the

@@ -19,6 +19,8 @@ class ReachWatch {
     // The agent is known to reach that follower. But if we still lead after one try, it may be too slow.
     return std::exchange(has_tried_, true) ? ServerId{} : from;
   }
+  // An agent has attached directly, so it is the followers' own way to us that fails, and nobody is stranded.
+  void on_reached() { last_ = Instant::min(); }
 
  private:
   static constexpr Duration kPatience = 2s;

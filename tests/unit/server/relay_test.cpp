@@ -144,6 +144,14 @@ TEST(Relays, OnlyAConnectionThatNeverLedToTheLeaderIsAMiss) {
   EXPECT_FALSE(relay.take_miss());
 }
 
+TEST(ReachWatch, NoComplaintMovesTheLeadWhileTheAgentsFindTheirOwnWay) {
+  ReachWatch watch;
+  for (Instant now{1h}; now < Instant{1h + 10s}; now += 1s) {
+    EXPECT_EQ(watch.on_complaint(now, ServerId{2}), std::nullopt);
+    watch.on_reached();
+  }
+}
+
 TEST(ReachWatch, OnlyComplaintsThatGoOnMoveTheLead) {
   ReachWatch watch;
   const Instant began{1h};
