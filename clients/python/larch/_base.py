@@ -12,7 +12,7 @@ from typing import Any, Generic, Literal, Self, TypeVar
 
 from . import _native
 from ._atomic import PendingSum, failing
-from ._scopes import SessionKey, block_of, blocks_of, handle_in, open_scopes
+from ._scopes import SessionKey, block_for_write, blocks_of, handle_in, open_scopes
 from ._types import WALK_CHILDREN, WALK_NO_VALUES, WALK_REVERSE
 from ._types import Call, Ref, Subscript, Update, Value
 from .errors import Error, Unavailable
@@ -98,13 +98,13 @@ class BaseSession:
 
     def _writing(self) -> AbstractContextManager[None]:
         """For the conversion of a write's arguments, which can fail before the library sees the write."""
-        return failing(block_of(self._key))
+        return failing(block_for_write(self._key))
 
     def _get(self, ref: Ref) -> Call[bytes | None]:
         return self._here().get(ref)
 
     def _apply(self, update: Update) -> Call[Any]:
-        if not open_scopes.get() or not block_of(self._key):
+        if not (open_scopes.get() or self._key.blocks) or not block_for_write(self._key):
             return self._here().apply(update)
         with self._writing():
             return self._here().apply(update)

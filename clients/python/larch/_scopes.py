@@ -6,7 +6,7 @@ from contextvars import ContextVar
 from typing import TYPE_CHECKING, Generic, Literal, NoReturn, Self, TypeVar, cast
 
 from . import _native
-from ._tasks import Task, current_task, may_be_part_of
+from ._tasks import Task, current_task, has_returned, may_be_part_of
 from .errors import Invalid
 
 if TYPE_CHECKING:
@@ -16,11 +16,15 @@ Kind = Literal["atomic", "deferred"]
 
 _REMEDY = "await the coroutine directly, or start it outside the block or with `context=Context()`"
 BYPASSED = f"another task that began in the atomic block has made calls outside it, which stand: {_REMEDY}"
-STRAYED = "the block was entered by another task than ends it, so its calls were outside it, and stand"
+STRAYED = "the block was entered by another task or thread than ends it, and covers only the one that entered"
 
 
 class SessionKey:
     """Stands for a session, which a task that outlives a scope must not keep open."""
+
+    def __init__(self) -> None:
+        # Those of tasks, while they are open. Weak, or a task that was dropped would keep its locks.
+        self.blocks: set[weakref.ref[Block]] = set()
 
 
 class Scope:
@@ -64,6 +68,11 @@ class Block(Scope):
         self.runners: list[Task | None] = []  # The tasks that are running one of its calls.
         self._task = current_task()
 
+    def open(self, opener: object) -> None:
+        if self._task is not None:
+            self.session.blocks.add(weakref.ref(self, self.session.blocks.discard))
+        super().open(opener)
+
     def covers_caller(self) -> bool:
         task = current_task()
         if task in self.runners:
@@ -84,9 +93,16 @@ class Block(Scope):
         self.bypassed = True
         return False
 
+    def refuse_if_handed_on(self) -> None:
+        """A task that returns with the block open entered it for another, and nothing tells for which."""
+        if self.handle is not None and self._task is not None and has_returned(self._task):
+            self._refuse("an atomic block of this session was entered by another task, which has returned: "
+                         "enter a block in the task that makes its calls")
+
     def end(self) -> None:
         if self.handle is not None and self not in open_scopes.get():
             self.refusal, self.strayed = Invalid(STRAYED), True
+        self.session.blocks.discard(weakref.ref(self))
         super().end()
 
     def is_own(self) -> bool:
@@ -116,6 +132,16 @@ def blocks_of(session: SessionKey) -> list[Block]:
 def block_of(session: SessionKey) -> Block | None:
     """Raises Invalid if the caller is neither surely in a block nor surely outside it."""
     return next((block for block in blocks_of(session) if block.covers_caller()), None)
+
+
+def block_for_write(session: SessionKey) -> Block | None:
+    """Also raises Invalid if the write may be meant for a block that another task entered."""
+    if own := block_of(session):
+        return own
+    for each in tuple(session.blocks):
+        if block := each():
+            block.refuse_if_handed_on()
+    return None
 
 
 def handle_in(kind: Kind, session: SessionKey) -> _native.Session | None:

@@ -25,3 +25,8 @@ def may_be_part_of(task: Task, maker: Task) -> bool:
     callbacks = (getattr(callback, "func", callback) for callback, _ in task._callbacks or ())
     return any(getattr(each, "__module__", None) in ("asyncio.tasks", "asyncio.taskgroups")
                for each in callbacks)
+
+
+def has_returned(task: Task) -> bool:
+    # `exception()` would keep asyncio from logging one that nobody has seen.
+    return task.done() and not task.cancelled() and task._exception is None

@@ -5,7 +5,7 @@ import contextvars
 import inspect
 import sys
 import traceback
-from contextlib import AsyncExitStack, suppress
+from contextlib import AsyncExitStack, asynccontextmanager, suppress
 
 import pytest
 
@@ -177,12 +177,40 @@ def test_a_block_fails_if_another_task_ends_a_locks_with_in_it(larch, in_asyncio
     assert not other["A"]
 
 
-def test_a_block_that_one_task_enters_for_another_fails(larch, in_asyncio):
+@asynccontextmanager
+async def wrapped(db):
+    async with db.atomic():
+        yield
+
+
+WRITES = {
+    "set": lambda db: db.set(("A",), 1),
+    "increment": lambda db: db["A"].increment(),
+    "update": lambda db: db["A"].update({1: 1}),
+    "replace": lambda db: db["A"].replace({1: 1}),
+    "merge": lambda db: db.merge(("A",), ("B",)),
+    "gathered": lambda db: asyncio.gather(db.set(("A",), 1)),
+}
+
+
+@pytest.mark.parametrize("write", WRITES)
+@pytest.mark.parametrize("block", [lambda db: db.atomic(), wrapped], ids=["bare", "wrapped"])
+def test_a_block_that_one_task_enters_for_another_changes_nothing(larch, in_asyncio, other, block, write):
     async def work(db):
+        await db.set(("B",), 1)
         with pytest.raises(larch.Invalid, match="entered by another task"):
             async with AsyncExitStack() as stack:
-                await asyncio.create_task(stack.enter_async_context(db.atomic()))
-                await db.set(("A",), 1)
+                await asyncio.create_task(stack.enter_async_context(block(db)))
+                with pytest.raises(larch.Invalid, match="entered by another task"):
+                    await WRITES[write](db)
+        await db.set(("B",), 2)
+
+    in_asyncio(work)
+    assert not other["A"] and other.get(("B",)) == b"2"
+
+
+def test_an_exception_notes_that_its_block_was_entered_by_another_task(in_asyncio):
+    async def work(db):
         with pytest.raises(KeyError) as raised:
             async with AsyncExitStack() as stack:
                 await asyncio.create_task(stack.enter_async_context(db.atomic()))
@@ -190,6 +218,31 @@ def test_a_block_that_one_task_enters_for_another_fails(larch, in_asyncio):
         assert "entered by another task" in raised.value.__notes__[0]
 
     in_asyncio(work)
+
+
+@pytest.mark.parametrize("state", ["waits", "cancelled", "failed"])
+def test_a_block_stops_no_other_tasks_write_unless_its_task_has_returned(in_asyncio, other, state):
+    async def work(db):
+        block, entered = db.atomic(), asyncio.Event()
+
+        async def enter():
+            await block.__aenter__()
+            entered.set()
+            if state == "failed":
+                raise KeyError
+            await asyncio.Event().wait()
+
+        task = asyncio.create_task(enter())
+        await entered.wait()
+        if state == "cancelled":
+            task.cancel()
+            await asyncio.wait([task])
+        await db.set(("A",), 1)
+        task.cancel()
+        await asyncio.gather(task, return_exceptions=True)
+
+    in_asyncio(work)
+    assert other["A"]
 
 
 @known_issue("In a block with no call yet, the task looks like a background one, whose write must be stored")
