@@ -6,7 +6,7 @@ from contextvars import ContextVar
 from typing import TYPE_CHECKING, Generic, Literal, NoReturn, Self, TypeVar, cast
 
 from . import _native
-from ._tasks import Task, current_task, has_returned, may_be_part_of
+from ._tasks import Task, current_task, has_returned
 from .errors import Invalid
 
 if TYPE_CHECKING:
@@ -14,8 +14,6 @@ if TYPE_CHECKING:
 
 Kind = Literal["atomic", "deferred"]
 
-_REMEDY = "await the coroutine directly, or start it outside the block or with `context=Context()`"
-BYPASSED = f"another task that began in the atomic block has made calls outside it, which stand: {_REMEDY}"
 STRAYED = "the block was entered by another task or thread than ends it, and covers only the one that entered"
 
 
@@ -54,15 +52,13 @@ class Scope:
 class Block(Scope):
     """An atomic block. It has the calls that its own task makes, or with no task its own thread.
 
-    Nothing tells whether a task that began in it was meant to be part of it. So the two never both go ahead.
+    Nothing tells whether a task that began in it was meant to be part of it. So its calls are refused.
     """
 
     def __init__(self, session: SessionKey, handle: _native.Session) -> None:
         super().__init__("atomic", session, handle)
         self.refusal: Exception | None = None  # Of a call that never reached the library.
         self.completed = False  # It came to its end, and went on to commit.
-        self.begun = False  # It has a call or a condition.
-        self.bypassed = False  # Before that, a task that began in it made a call outside it.
         self.strayed = False  # It ended in a context that never held it.
         self.unstarted = 0  # Its calls that nothing has awaited yet.
         self.runners: list[Task | None] = []  # The tasks that are running one of its calls.
@@ -82,16 +78,10 @@ class Block(Scope):
         if self._thread != threading.get_ident():
             self._refuse("an atomic block can't have the calls of a thread that it starts: "
                          "put the whole block in that thread, or give the thread its own session")
-        if self._task is None or task is self._task:
-            if self.bypassed and self.handle is not None:
-                self._refuse(BYPASSED)
-            self.begun = True
-            return self.handle is not None
-        if self.begun or self.handle is None or (task is not None and may_be_part_of(task, self._task)):
+        if self._task is not None and task is not self._task:
             self._refuse("an atomic block can't have the calls of a coroutine that runs as another task: "
-                         + _REMEDY)
-        self.bypassed = True
-        return False
+                         "await it directly, or start it outside the block or with `context=Context()`")
+        return self.handle is not None
 
     def refuse_if_handed_on(self) -> None:
         """A task that returns with the block open entered it for another, and nothing tells for which."""

@@ -39,8 +39,7 @@ class AtomicContext(
 
     async def _finish(self, handle: _native.Session, error: BaseException | None) -> None:
         if error is None:
-            with self._committing(handle) as commit:
-                self._atomic.sums = await answer(commit)
+            self._atomic.sums = await answer(self._commit(handle))
         else:
             self._explain(error)
 

@@ -35,8 +35,7 @@ class AtomicContext(BlockOpener, _native.Ending, ContextDecorator, AbstractConte
 
     def _finish(self, handle: _native.Session, error: BaseException | None) -> None:
         if error is None:
-            with self._committing(handle) as commit:
-                self._atomic.sums = commit.result()
+            self._atomic.sums = self._commit(handle).result()
         else:
             self._explain(error)
 
