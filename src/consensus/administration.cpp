@@ -124,11 +124,15 @@ bool RaftImpl::has_room_to_grow() const {
   return !any_short || roomy >= log_.membership().quorum();
 }
 
+bool RaftImpl::can_take_over(ServerId id, const Progress& progress) const {
+  return log_.membership().is_voter(id) && keeps_up(progress, options_.in_flight_bytes) &&
+         !progress.disk_hangs;
+}
+
 std::optional<Successor> RaftImpl::readiest_successor() const {
   std::optional<Successor> best;
   for (const auto& [id, progress] : leading()->followers) {
-    if (log_.membership().is_voter(id) && keeps_up(progress, options_.in_flight_bytes) &&
-        (!best || progress.applied > best->applied))
+    if (can_take_over(id, progress) && (!best || progress.applied > best->applied))
       best = {id, progress.applied};
   }
   return best;
@@ -168,8 +172,7 @@ void RaftImpl::begin_transfer(Leader& leader, ServerId target) {
   if (leader.transfer) return;
   Index best;
   for (const auto& [id, progress] : leader.followers) {
-    const bool eligible = (!target || id == target) && log_.membership().is_voter(id);
-    if (!eligible || !keeps_up(progress, options_.in_flight_bytes) || progress.counted <= best) continue;
+    if ((target && id != target) || !can_take_over(id, progress) || progress.counted <= best) continue;
     best = progress.counted;
     // The last entry may just miss one of its syncs.
     const Duration syncs = std::min(2 * progress.answers.usual(), kLongestWaitForSyncs);

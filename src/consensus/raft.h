@@ -108,7 +108,7 @@ class Raft {
   bool has_room_to_grow() const;
   // How far the state machine is. A follower tells the leader.
   void set_applied(Index index);
-  // On the leader: the live voter that has applied the most, if there is one.
+  // On the leader: of the voters that could take over, the one that has applied the most, if there is one.
   std::optional<Successor> readiest_successor() const;
   // Call after every burst of events and calls, take_committed and propose included.
   Effects poll(Instant now);

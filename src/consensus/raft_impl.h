@@ -249,6 +249,7 @@ class RaftImpl {
   bool is_sound(const Leader& leader, ServerId id) const;
   bool has_sound_quorum_without(const Leader& leader, const Membership& membership, ServerId absent) const;
   void finish_changes(Leader& leader);
+  bool can_take_over(ServerId id, const Progress& progress) const;
   void begin_transfer(Leader& leader, ServerId target);
   bool continue_transfer(Leader& leader);
   bool is_too_far_to_lead(Leader& leader);

@@ -106,6 +106,28 @@ TEST(Transfer, OneToADeadServerNeverBegins) {
   EXPECT_TRUE(story.write(1, "a"));
 }
 
+TEST(Transfer, OneToAServerWhoseDiskHangsNeverBegins) {
+  Story story(3);
+  story.server(2).disk_stalled = true;
+  ASSERT_TRUE(story.write(1, "a"));
+  story.run(6s);
+  EXPECT_EQ(story.raft(1).transfer_leadership(story.now(), {2}), Change::pending);
+  ASSERT_TRUE(story.raft(1).can_propose());
+  EXPECT_TRUE(story.write(1, "b"));
+  story.server(2).disk_stalled = false;
+  EXPECT_TRUE(
+      story.run_until([&] { return story.raft(1).transfer_leadership(story.now(), {2}) == Change::ok; }));
+}
+
+TEST(Transfer, AServerWhoseDiskHangsIsNoSuccessorHoweverMuchItHasApplied) {
+  Story story(3);
+  story.server(2).disk_stalled = true;
+  ASSERT_TRUE(story.write(1, "a"));
+  story.raft(2).set_applied(story.raft(1).commit_index());
+  story.run(6s);
+  EXPECT_EQ(story.raft(1).readiest_successor().value_or(Successor{}).id, ServerId{3});
+}
+
 TEST(Membership, ANewServerVotesOnlyOnceItHasCaughtUp) {
   Story story(3);
   EXPECT_EQ(story.raft(1).add_member({4}, "host4"), Change::pending);
