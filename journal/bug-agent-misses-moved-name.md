@@ -6,8 +6,8 @@
 
 **Cause.** Once a member had answered at a configured address, that address stood for the member's own for as long as the text of that stayed the same.
 
-**Fix.** That holds only for a number. A name is dialled too, once the configured address has led nowhere for 2 s, and dropped when that works again.
+**Fix.** The name is dialled too, once the configured address has led nowhere for 2 s, and dropped when that works again.
 
-**Test.** `AgentsServers.AMembersNameIsDialledWhileAnotherAddressForItLeadsNowhere`. `AnotherAddressForTheSameMemberIsKeptThroughAnOutage` had a name, and so asked for the bug. It now has a number.
+**Test.** `AgentsServers.AMembersNameIsDialledWhileAnotherAddressForItLeadsNowhere`. [A number](bug-agent-keeps-dead-alias.md) was later treated alike.
 
 **Cost.** While a server is down, an agent may dial a name that it can't reach, and logs that once.

@@ -2,7 +2,6 @@
 
 #include <fmt/core.h>
 
-#include <asio/ip/address.hpp>
 #include <charconv>
 #include <stdexcept>
 
@@ -30,12 +29,6 @@ HostPort parse_address(std::string_view address) {
   const auto [end, error] = std::from_chars(port.begin(), port.end(), parsed.port);
   if (error != std::errc() || end != port.end()) throw refuse("the port is not a number up to 65535");
   return parsed;
-}
-
-bool is_numeric(std::string_view address) {
-  asio::error_code error;
-  asio::ip::make_address(address.substr(0, address.rfind(':')), error);
-  return !error || address.starts_with('[');
 }
 
 bool is_socket_path(std::string_view address) {

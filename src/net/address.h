@@ -16,9 +16,6 @@ struct HostPort {
 // Accepts host:port and [IPv6]:port. Throws std::invalid_argument.
 HostPort parse_address(std::string_view address);
 
-// Whether host:port has a number for its host.
-bool is_numeric(std::string_view address);
-
 // From a name to its numbers. It may block for long, and throws if there are none.
 using LookUp = std::function<std::vector<HostPort>(const HostPort& name)>;
 std::vector<HostPort> ask_the_system(const HostPort& name);

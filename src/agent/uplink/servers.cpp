@@ -4,7 +4,6 @@
 #include <utility>
 
 #include "base/log.h"
-#include "net/address.h"
 
 namespace larch::agent {
 namespace {
@@ -177,7 +176,7 @@ const wire::Directory* Servers::newest_directory() const {
 }
 
 // Without a leader nobody's list is known to be the latest, so all count.
-std::vector<wire::ServerAddress> Servers::members() const {
+std::vector<wire::ServerAddress> Servers::named_members() const {
   if (const wire::Directory* newest = newest_directory()) return newest->servers;
   std::vector<wire::ServerAddress> all;
   for (const Link& link : links_) {
@@ -193,17 +192,18 @@ bool Servers::is_in_step(const Link& link) const {
 // A connection outlives the truth of the name that was dialled. So if a member's link stays out of step, its
 // name is looked up again.
 Instant Servers::review(Instant now, wire::ConnectionId in_use) {
-  const std::vector<wire::ServerAddress> known = members();
+  if (auto named = named_members(); !named.empty()) members_ = std::move(named);
   const bool has_leader = newest_directory() != nullptr;
   const bool looks_up = now >= next_look_up_;
   if (looks_up) next_look_up_ = now + kAstrayPatience;
   bool is_settled = true;
   for (Link& link : links_) {
-    const auto member = std::ranges::find(known, link.server.id, &wire::ServerAddress::id);
+    const auto member = std::ranges::find(members_, link.server.id, &wire::ServerAddress::id);
     const bool answers = link.directory && link.directory->self == link.server.id;
-    if (member == known.end() || (answers && (is_in_step(link) || !has_leader))) {
+    if (member == members_.end() || (answers && (is_in_step(link) || !has_leader))) {
       link.astray_since = kNever;
-      if (member != known.end() && has_leader && link.stands_for.empty()) link.stands_for = member->address;
+      if (member != members_.end() && has_leader && link.stands_for.empty())
+        link.stands_for = member->address;
       continue;
     }
     is_settled = false;
@@ -215,18 +215,16 @@ Instant Servers::review(Instant now, wire::ConnectionId in_use) {
   return is_settled ? kNever : next_look_up_;
 }
 
-// Whether a configured address makes it needless to dial the member's own. A number that it has stood for
-// still leads to the same machine, but a name may have moved.
+// Whether a configured address makes it needless to dial the member's own.
 bool Servers::stands_in(Instant now, const Link& link, const wire::ServerAddress& member) {
   if (!link.configured || link.server.id != member.id) return false;
   if (link.server.address == member.address) return true;
-  const bool is_astray = link.astray_since <= now - kAstrayPatience;
-  if (link.stands_for.empty()) return !is_astray;
-  return link.stands_for == member.address && (!is_astray || net::is_numeric(member.address));
+  if (link.astray_since <= now - kAstrayPatience) return false;
+  return link.stands_for.empty() || link.stands_for == member.address;
 }
 
 void Servers::follow_membership(Instant now, wire::ConnectionId in_use) {
-  std::vector<wire::ServerAddress> wanted = members();
+  std::vector<wire::ServerAddress> wanted = members_;
   if (wanted.empty()) return;
   const bool is_sure = newest_directory() != nullptr;
   std::erase_if(wanted, [&](const wire::ServerAddress& member) {

@@ -70,7 +70,7 @@ class Servers {
   void dial(Instant now, Link& link);
   void keep_answered_dial(Link& link);
   const wire::Directory* newest_directory() const;
-  std::vector<wire::ServerAddress> members() const;
+  std::vector<wire::ServerAddress> named_members() const;
   bool is_in_step(const Link& link) const;
   static bool stands_in(Instant now, const Link& link, const wire::ServerAddress& member);
   Instant review(Instant now, wire::ConnectionId in_use);
@@ -79,6 +79,7 @@ class Servers {
   wire::Transport& transport_;
   std::mt19937_64 random_;
   std::vector<Link> links_;
+  std::vector<wire::ServerAddress> members_;  // As last named, so that they are known when no server answers.
   size_t turn_;
   Instant review_at_ = kNever;
   Instant next_look_up_;

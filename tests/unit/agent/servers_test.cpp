@@ -51,12 +51,20 @@ TEST_F(AgentsServers, AMemberThatMovedBeforeTheAgentStartedIsDialledToo) {
   EXPECT_TRUE(transport_.dialled.contains("new:1"));
 }
 
-TEST_F(AgentsServers, AnotherAddressForTheSameMemberIsKeptThroughAnOutage) {
+TEST_F(AgentsServers, AMembersNumberIsDialledWhileTheFilesAddressesAreAllDead) {
   members_[1].address = "10.0.0.2:1";
   all_follow_the_first();
-  servers_.on_close(now_, at("two:1"), "reset");
   run(60s);
+  for (const char* address : {"one:1", "two:1", "three:1"}) servers_.on_close(now_, at(address), "reset");
+  run(1s);
   EXPECT_FALSE(transport_.dialled.contains("10.0.0.2:1"));
+  run(4s);
+  ASSERT_TRUE(transport_.dialled.contains("10.0.0.2:1"));
+  tell("10.0.0.2:1", 2, 2, 2);
+  EXPECT_EQ(servers_.best_way().value_or(Way{}).connection, at("10.0.0.2:1"));
+
+  tell("two:1", 2, 2, 2);
+  EXPECT_TRUE(transport_.closed.contains(at("10.0.0.2:1")));
 }
 
 TEST_F(AgentsServers, AMembersNameIsDialledWhileAnotherAddressForItLeadsNowhere) {

@@ -1,4 +1,4 @@
-"""What still goes wrong after members move."""
+"""Agents whose files have other addresses for the servers than the cluster has."""
 
 import contextlib
 import os
@@ -6,7 +6,6 @@ import time
 from pathlib import Path
 
 from cluster import wait_for
-from known_issues import known_issue, promised
 from relay import Relay
 
 
@@ -19,7 +18,6 @@ def ports_dialled_by(process):
     return {int(row[2][-4:], 16) for row in rows if f"socket:[{row[9]}]" in files}
 
 
-@known_issue("An agent never dials a member's address if one in its file once led to that member")
 def test_an_agent_dials_the_members_addresses_when_those_in_its_file_are_dead(cluster):
     agent = cluster.agents[0]
     aliases = {cluster.port + n: cluster.port + n + 3 for n in range(3)}
@@ -39,4 +37,4 @@ def test_an_agent_dials_the_members_addresses_when_those_in_its_file_are_dead(cl
 
         wait_for(settles_on_the_aliases, what="an agent that uses only its file's addresses")
     cluster.leader()
-    promised(cluster.client("incr", "^N", "--timeout", 6, check=False), "the agent reaches no server")
+    assert cluster.client("incr", "^N", "--timeout", 6, check=False), "the agent reaches no server"
