@@ -14,7 +14,7 @@ and the new term renews every lease. It tries the follower that complained first
 `Relays.OnlyAConnectionThatNeverLedToTheLeaderIsAMiss` and `ReachWatch.*` check what must not move the lead.
 
 **What it broke.** The tester of the last fixes kept servers from dialling while every agent could reach the leader. The lead then went to a faulty follower, or round in circles under a packet budget.
-An agent that attaches directly now cancels the complaints so far (`ReachWatch.NoComplaintMovesTheLeadWhileTheAgentsFindTheirOwnWay`).
+An agent that attaches directly now cancels [its own](bug-busy-leader-strands-agent.md) complaints so far (`ReachWatch.NoComplaintMovesTheLeadWhileTheAgentsFindTheirOwnWay`).
 
 **Cost.** One more kind of message. The agent waits about 3 s. A leader that takes no new connections for another reason, such as a firewall, now hands over too, if an agent is waiting.
 

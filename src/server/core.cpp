@@ -101,7 +101,8 @@ void Core::dispatch(Instant now, wire::ConnectionId connection, wire::Role peer,
   auto* call = std::get_if<wire::AdminCall>(&message);
   if (peer == wire::Role::agent && agents_may_send(message)) {
     if (leader_) {
-      if (is_one_of<wire::Attach>(message)) reach_watch_.on_reached();
+      if (const auto* attach = std::get_if<wire::Attach>(&message))
+        reach_watch_.on_reached(now, attach->epoch);
       leader_->on_message(now, {connection}, std::move(message));
     } else {
       relay_.from_agent(now, connection, message);
@@ -129,7 +130,7 @@ void Core::from_server(Instant now, wire::ConnectionId connection, wire::Message
   } else if (const auto* relayed = std::get_if<wire::Relayed>(&message)) {
     on_relayed(now, connection, *relayed);
   } else if (const auto* complaint = std::get_if<wire::Unreachable>(&message)) {
-    on_unreachable(now, connection, complaint->term);
+    on_unreachable(now, connection, *complaint);
   } else if (const auto& hello = std::get<wire::PeerHello>(message);
              hello.from == gatekeeper_.server_of(connection)) {
     peers_.on_hello(now, connection, hello);
@@ -166,16 +167,17 @@ void Core::on_relayed(Instant now, wire::ConnectionId connection, const wire::Re
   wire::Message message = wire::decode(relayed.message);
   const auto* attach = std::get_if<wire::Attach>(&message);
   if (leader_ && (attach == nullptr || gatekeeper_.on_channel_opened(path, relayed.certificate))) {
+    if (attach != nullptr) reach_watch_.on_reached(now, attach->epoch);
     leader_->on_message(now, path, std::move(message));
   } else if (attach != nullptr) {
     send(transport_, now, path, wire::Detached{attach->epoch});
   }
 }
 
-void Core::on_unreachable(Instant now, wire::ConnectionId connection, Term term) {
+void Core::on_unreachable(Instant now, wire::ConnectionId connection, const wire::Unreachable& complaint) {
   const ServerId from = gatekeeper_.server_of(connection);
-  if (!leader_ || term != leader_->term() || !peers_.leads_to(connection, from)) return;
-  const std::optional<ServerId> successor = reach_watch_.on_complaint(now, from);
+  if (!leader_ || complaint.term != leader_->term() || !peers_.leads_to(connection, from)) return;
+  const std::optional<ServerId> successor = reach_watch_.on_complaint(now, from, complaint.attachments);
   if (!successor) return;
   log::warning("server {} can't reach this process at {}: handing over. Check that address, and the firewall",
                from.value, raft_.address_of(raft_.self()));
@@ -339,7 +341,8 @@ Instant Core::poll(Instant now) {
   follow_raft(now);
   const bool keeps_up = raft_.verified() && applied_ + kMostLagToRead >= raft_.commit_index();
   relay_.set_applied(keeps_up ? applied_ : Index{});
-  if (relay_.take_miss()) peers_.send(raft_.leader(), wire::Unreachable{raft_.term()});
+  if (std::vector<wire::Epoch> misses = relay_.take_misses(); !misses.empty())
+    peers_.send(raft_.leader(), wire::Unreachable{raft_.term(), std::move(misses)});
   admin_.poll(leader_.get());
   if (raft_.commit_index() != committed || leader_.get() != led_by || raft_.can_propose() != could_propose)
     wake = now;

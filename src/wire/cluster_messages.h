@@ -167,7 +167,8 @@ struct Relayed {
 // From a follower, on Raft's connection: it has failed to reach the leader of this term at its address.
 struct Unreachable {
   Term term;
-  LARCH_OPEN_FIELDS(term)
+  std::vector<Epoch> attachments;  // That it was to pass on.
+  LARCH_OPEN_FIELDS(term, attachments)
 };
 
 // From a follower, in place of an agent's Reads that it has run on its own store. It keeps the answers.

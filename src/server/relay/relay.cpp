@@ -14,7 +14,7 @@ void Relay::set_leader(Term term, const std::string& address) {
   if (term == term_ && address == address_) return;
   term_ = term;
   address_ = address;
-  missed_leader_ = false;
+  misses_.clear();
   if (upstream_) outbox_.close(upstream_);
   end_all();
 }
@@ -29,8 +29,11 @@ void Relay::end_all() {
   upstream_ = {};
   upstream_open_ = false;
   upstream_leads_ = false;
+  tries_.clear();
   silent_since_ = kNever;
 }
+
+void Relay::miss_all_tries() { misses_.insert(misses_.end(), tries_.begin(), tries_.end()); }
 
 void Relay::attach(Instant now, wire::ConnectionId agent, const wire::Attach& request) {
   end_channel_of(agent);
@@ -41,7 +44,8 @@ void Relay::attach(Instant now, wire::ConnectionId agent, const wire::Attach& re
     upstream_ = outbox_.dial(address_);
     dialled_at_ = now;
   }
-  if (!upstream_open_ && now >= dialled_at_ + kUpstreamSilence) missed_leader_ = true;
+  if (!upstream_leads_) tries_.push_back(request.epoch);
+  if (!upstream_open_ && now >= dialled_at_ + kUpstreamSilence) misses_.push_back(request.epoch);
   if (upstream_open_) silent_since_ = std::min(silent_since_, now);
   pass_on_attach(last_channel_, request);
 }
@@ -92,7 +96,7 @@ void Relay::from_leader(const wire::Relayed& relayed) {
   end_channel_of(agent);
   if (upstream_leads_) return;
   // The leader's name may have led elsewhere when we dialled.
-  missed_leader_ = true;
+  miss_all_tries();
   outbox_.close(upstream_);
   end_all();
 }
@@ -161,7 +165,7 @@ Instant Relay::poll(Instant now) {
 
 void Relay::on_close(wire::ConnectionId connection) {
   if (is_upstream(connection)) {
-    missed_leader_ = missed_leader_ || !upstream_leads_;
+    if (!upstream_leads_) miss_all_tries();
     end_all();
   } else {
     end_channel_of(connection);

@@ -3,6 +3,7 @@
 #include <map>
 #include <string>
 #include <utility>
+#include <vector>
 
 #include "server/follower_reads/follower_reader.h"
 #include "wire/outbox.h"
@@ -26,8 +27,9 @@ class Relay {
   void on_close(wire::ConnectionId connection);
   Instant poll(Instant now);
   bool is_upstream(wire::ConnectionId connection) const { return connection == upstream_; }
-  // Whether the leader's address has led nowhere, or to a process that doesn't lead, since the last call.
-  bool take_miss() { return std::exchange(missed_leader_, false); }
+  // The attachments for which the leader's address has led nowhere, or to a process that doesn't lead, since
+  // the last call.
+  std::vector<wire::Epoch> take_misses() { return std::exchange(misses_, {}); }
 
  private:
   struct Channel {
@@ -39,6 +41,7 @@ class Relay {
   void attach(Instant now, wire::ConnectionId agent, const wire::Attach& request);
   void end_channel_of(wire::ConnectionId agent);
   void end_all();
+  void miss_all_tries();
   void hand_down(wire::ChannelId channel, wire::Answers&& answers);
   void reassure_agents();
   Instant close_if_silent(Instant now);
@@ -52,7 +55,8 @@ class Relay {
   std::string address_;
   wire::ConnectionId upstream_;
   Instant dialled_at_;
-  bool missed_leader_ = false;
+  std::vector<wire::Epoch> tries_;  // Since the dial, until the upstream has attached an agent.
+  std::vector<wire::Epoch> misses_;
   bool upstream_open_ = false;
   bool upstream_leads_ = false;  // It has attached an agent.
   // Since when the leader has owed an answer and sent nothing, even if the agent that asked has left.

@@ -7,9 +7,9 @@ class Routing : public Scenario {
  protected:
   static constexpr size_t kAgents = 10;
 
-  void begin_with(uint32_t packet_budget) {
+  void begin_with(uint32_t packet_budget, size_t idle_agents = 0) {
     sim::Setup setup = quiet();
-    setup.agents = kAgents;
+    setup.agents = kAgents + idle_agents;
     setup.server.packet_budget = packet_budget;
     setup.server.least_escrow_saving = -10s;
     begin(setup);
@@ -26,6 +26,7 @@ class Routing : public Scenario {
       run(pause);
     }
   }
+  void move_leaders_name() { world().move_name(leader().id()); }  // To where nothing listens.
   size_t away() {
     return std::ranges::count_if(world().agents(),
                                  [](AgentProcess& each) { return each.counters().relayed != 0; });
@@ -61,6 +62,26 @@ TEST_P(Routing, AgentsReturnAfterABurstIfTheSteadyLoadFitsTheBudget) {
   ASSERT_EQ(away(), kAgents * 4 / 5);
   work(4s, pause);
   EXPECT_EQ(away(), 0);
+}
+
+TEST_P(Routing, AgentsThatAreSentAwayInVainDoNotHideOneThatCannotReachTheLeader) {
+  begin_with(1000, /*idle_agents=*/1);
+  Caller& holder = open(kAgents);
+  ASSERT_TRUE(call(holder, Lock{{Key::of("P")}}).ok());
+  move_leaders_name();
+  work(3s);
+  agent(kAgents).kill();
+  agent(kAgents).start();
+  work(12s);
+  EXPECT_EQ(call(holder, Increment{Key::of("N")}).status, Status::ok);
+}
+
+TEST_P(Routing, AgentsThatAreSentAwayInVainDoNotMoveTheLead) {
+  begin_with(1000);
+  const Term term = leader().raft().term();
+  move_leaders_name();
+  work(12s);
+  EXPECT_EQ(leader().raft().term(), term);
 }
 
 TEST_P(Routing, EscrowIsClosedWhileMostAgentsAreAway) {

@@ -114,7 +114,7 @@ TEST(Relays, TheLeadersNameIsDialledAgainIfItLedToAServerThatAttachesNobody) {
   relay.from_agent({}, agent, wire::Attach{wire::Epoch{2}});
   EXPECT_TRUE(transport.closed.contains(wrong));
   EXPECT_NE(transport.dialled.at("leader:1"), wrong);
-  EXPECT_TRUE(relay.take_miss());
+  EXPECT_FALSE(relay.take_misses().empty());
 }
 
 TEST(Relays, OnlyAConnectionThatNeverLedToTheLeaderIsAMiss) {
@@ -128,40 +128,54 @@ TEST(Relays, OnlyAConnectionThatNeverLedToTheLeaderIsAMiss) {
   const Instant began{1h};
   const auto misses_after = [&](Duration span) {
     relay.from_agent(began + span, agent, wire::Attach{wire::Epoch{1}});
-    return relay.take_miss();
+    return !relay.take_misses().empty();
   };
   relay.set_leader({1}, "leader:1");
   EXPECT_FALSE(misses_after(0s));
   EXPECT_FALSE(misses_after(2s));
   EXPECT_TRUE(misses_after(3s));  // A hung process never ends its handshake.
   relay.on_close(transport.dialled.at("leader:1"));
-  EXPECT_TRUE(relay.take_miss());
+  EXPECT_FALSE(relay.take_misses().empty());
 
   EXPECT_FALSE(misses_after(4s));
   relay.on_open(transport.dialled.at("leader:1"));
   relay.from_leader({4, wire::encode(wire::Attached{})});
   relay.on_close(transport.dialled.at("leader:1"));
-  EXPECT_FALSE(relay.take_miss());
+  EXPECT_TRUE(relay.take_misses().empty());
 }
 
 TEST(ReachWatch, NoComplaintMovesTheLeadWhileTheAgentsFindTheirOwnWay) {
   ReachWatch watch;
+  wire::Epoch epoch;
   for (Instant now{1h}; now < Instant{1h + 10s}; now += 1s) {
-    EXPECT_EQ(watch.on_complaint(now, ServerId{2}), std::nullopt);
-    watch.on_reached();
+    EXPECT_EQ(watch.on_complaint(now, ServerId{2}, {++epoch}), std::nullopt);
+    watch.on_reached(now, ++epoch);
   }
+}
+
+TEST(ReachWatch, AnAgentThatHasAttachedCancelsOnlyItsOwnComplaintsHoweverLateTheyCome) {
+  ReachWatch watch;
+  const Instant began{1h};
+  const ServerId follower{2};
+  const wire::Epoch lucky{1ULL << 40};
+  const wire::Epoch stranded{1ULL << 50};
+  watch.on_reached(began, lucky + 2);
+  EXPECT_EQ(watch.on_complaint(began + 1s, follower, {lucky}), std::nullopt);
+  EXPECT_EQ(watch.on_complaint(began + 4s, follower, {lucky + 1, stranded}), std::nullopt);
+  watch.on_reached(began + 5s, lucky + 3);
+  EXPECT_EQ(watch.on_complaint(began + 6s, follower, {stranded + 1}), follower);
 }
 
 TEST(ReachWatch, OnlyComplaintsThatGoOnMoveTheLead) {
   ReachWatch watch;
   const Instant began{1h};
   const ServerId follower{2};
-  EXPECT_EQ(watch.on_complaint(began, follower), std::nullopt);
-  EXPECT_EQ(watch.on_complaint(began + 60s, follower), std::nullopt);
-  EXPECT_EQ(watch.on_complaint(began + 61s, follower), std::nullopt);
-  EXPECT_EQ(watch.on_complaint(began + 62s, follower), follower);
-  EXPECT_EQ(watch.on_complaint(began + 63s, follower), std::nullopt);
-  EXPECT_EQ(watch.on_complaint(began + 64s, follower), ServerId{});
+  EXPECT_EQ(watch.on_complaint(began, follower, {wire::Epoch{1}}), std::nullopt);
+  EXPECT_EQ(watch.on_complaint(began + 60s, follower, {wire::Epoch{1}}), std::nullopt);
+  EXPECT_EQ(watch.on_complaint(began + 61s, follower, {wire::Epoch{1}}), std::nullopt);
+  EXPECT_EQ(watch.on_complaint(began + 62s, follower, {wire::Epoch{1}}), follower);
+  EXPECT_EQ(watch.on_complaint(began + 63s, follower, {wire::Epoch{1}}), std::nullopt);
+  EXPECT_EQ(watch.on_complaint(began + 64s, follower, {wire::Epoch{1}}), ServerId{});
 }
 
 }  // namespace
