@@ -40,6 +40,14 @@ struct Key {
   }
   Key& append(std::string_view subscript);
   Key& append(int64_t subscript);
+  template <std::unsigned_integral Number>
+  requires(sizeof(Number) == sizeof(int64_t)) Key& append(Number subscript) {
+    return subscript > INT64_MAX ? append(std::to_string(subscript))
+                                 : append(static_cast<int64_t>(subscript));
+  }
+  // These would turn into an integer, and so name another node. Give them as text: ".01" or "B".
+  template <class Other>
+  requires std::floating_point<Other> || std::same_as<Other, char> Key& append(Other subscript) = delete;
 
   bool empty() const { return bytes.empty(); }
   std::string_view name() const;

@@ -21,6 +21,19 @@ TEST(Key, ByteOrderIsCollationOrder) {
   });
 }
 
+template <class Subscript>
+constexpr bool kIsSubscript = requires(Key key, Subscript subscript) {
+  key.append(subscript);
+};
+
+TEST(Key, NoSubscriptTurnsIntoAnother) {
+  EXPECT_FALSE(kIsSubscript<double>);
+  EXPECT_FALSE(kIsSubscript<float>);
+  EXPECT_FALSE(kIsSubscript<char>);
+  EXPECT_EQ(Key::of("A", uint8_t{7}, size_t{8}, -9), Key::of("A", "7", "8", "-9"));
+  EXPECT_EQ(Key::of("A", UINT64_MAX), Key::of("A", "18446744073709551615"));
+}
+
 TEST(Key, GivesBackItsSubscripts) {
   for_all([] {
     const std::vector subscripts = {any_text(), any_text()};
