@@ -4,8 +4,10 @@
 #include <fmt/core.h>
 #include <unistd.h>
 
+#include <cerrno>
 #include <clocale>
 #include <csignal>
+#include <cwchar>
 #include <iostream>
 
 #include "console/commands.h"
@@ -18,8 +20,10 @@ constexpr int kHistoryLines = 1000;
 
 volatile std::sig_atomic_t interrupt_pending = 0;
 
-void catch_interrupts() {
-  struct sigaction action {};  // Without SA_RESTART, so that Ctrl-C also ends the read of a line.
+// Ctrl-C must end the read of a line, but a write that it ended would count as lost output.
+void catch_interrupts(bool restarts_calls) {
+  struct sigaction action {};
+  action.sa_flags = restarts_calls ? SA_RESTART : 0;
   action.sa_handler = [](int /*signal*/) { interrupt_pending = 1; };
   sigaction(SIGINT, &action, nullptr);
 }
@@ -30,11 +34,33 @@ bool take_interrupt() {
   return pending;
 }
 
+bool line_lacks_bytes = false;
+
+// libedit's own reader skips what is not UTF-8 without a word, and the rest may name another node.
+int read_character(FILE* /*input*/) {
+  constexpr auto kInvalid = static_cast<size_t>(-1);
+  constexpr auto kUnfinished = static_cast<size_t>(-2);
+  for (std::mbstate_t state{};;) {
+    char byte = 0;
+    const ssize_t count = read(STDIN_FILENO, &byte, 1);
+    if (count < 0 && errno == EINTR && interrupt_pending == 0) continue;
+    if (count <= 0) return EOF;
+    wchar_t character = 0;
+    const size_t size = std::mbrtowc(&character, &byte, 1, &state);
+    if (size == kUnfinished) continue;
+    if (size != kInvalid) return character;
+    line_lacks_bytes = true;
+    state = {};
+    if (const auto code = static_cast<unsigned char>(byte); code < 128) return code;
+  }
+}
+
 void converse(ShellState& shell) {
   // Lines hold patient data, so they are kept on disk only where the user asks.
   const char* history_file = secure_getenv("LARCH_HISTORY");
   uselocale(newlocale(LC_CTYPE_MASK, "C.UTF-8", nullptr));  // Else libedit drops every byte above 127.
-  catch_interrupts();
+  rl_getc_function = read_character;
+  catch_interrupts(/*restarts_calls=*/true);
   using_history();
   stifle_history(kHistoryLines);
   if (history_file != nullptr) read_history(history_file);
@@ -42,11 +68,18 @@ void converse(ShellState& shell) {
   std::cout << "Type `help` for the commands.\n";
   while (!shell.halted) {
     take_interrupt();
+    line_lacks_bytes = false;
+    catch_interrupts(/*restarts_calls=*/false);
     const std::unique_ptr<char, decltype(&free)> line(readline("larch> "), free);
+    catch_interrupts(/*restarts_calls=*/true);
     if (!line) {
       std::cout << '\n';
       if (take_interrupt()) continue;
       return;
+    }
+    if (line_lacks_bytes) {
+      std::cerr << "error: the line was not UTF-8, so it was not run; give other bytes with $C()\n";
+      continue;
     }
     if (*line != '\0') add_history(line.get());
     if (history_file != nullptr) write_history(history_file);

@@ -49,8 +49,20 @@ std::string_view trim(std::string_view line) {
 
 bool starts_with_caret(std::string_view line) { return trim(line).starts_with('^'); }
 
+// Such as a prompt, a form feed or a terminal's escape. Words before a reference alone are a label.
+bool has_node_after_junk(std::string_view line) {
+  const size_t caret = line.find('^');
+  if (caret == 0 || caret == std::string_view::npos) return false;
+  Scanner rest(line.substr(caret + 1));
+  if (rest.word().empty()) return false;
+  if (rest.skip('=') || (rest.skip('(') && rest.rest().find(")=") != std::string_view::npos)) return true;
+  const std::string_view before = line.substr(0, caret);
+  return before.find(' ') == std::string_view::npos && Scanner(before).word() != before && before != "\"";
+}
+
 // Whether a line holds a node, though perhaps a damaged one, so that it must not be passed over as a label.
 bool resembles_node(std::string_view line) {
+  if (has_node_after_junk(trim(line))) return true;
   Scanner scanner(trim(line));
   while (scanner.skip('"')) continue;
   const bool caret = scanner.skip('^');

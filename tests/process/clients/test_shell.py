@@ -4,6 +4,7 @@ import select
 import signal
 import subprocess
 import termios
+import time
 
 import pytest
 
@@ -41,7 +42,7 @@ class Terminal:
         return shown
 
     def press(self, keys):
-        os.write(self._screen, keys.encode())
+        os.write(self._screen, keys.encode(errors="surrogateescape"))
 
     def enter(self, keys):
         self.press(keys + "\n")
@@ -103,6 +104,14 @@ def test_a_script_that_cannot_be_read_on_fails_and_runs_no_half_line(shared, run
     assert run("get", "^A(8)").stdout == b"1\n"
 
 
+def test_a_typed_line_that_is_not_utf8_is_not_run(terminal, run):
+    terminal.enter('set ^A("Ren")=1')
+    for line in ['kill ^A("Ren\udce9")', 'kill ^A("\udcb5Ren")', "kill ^A\udce9"]:
+        assert "not UTF-8" in terminal.enter(line)
+    terminal.enter('set ^A("René")=2')
+    assert [run("get", f'^A("{name}")').stdout for name in ("Ren", "René")] == [b"1\n", b"2\n"]
+
+
 def test_lines_can_be_edited_and_recalled(terminal, run):
     terminal.enter('et ^A="é"_$increment(^N)\x01s')  # Ctrl-A goes to the start.
     assert "error: ^B has no value" in terminal.enter("write ^B")
@@ -115,6 +124,18 @@ def test_lines_can_be_edited_and_recalled(terminal, run):
     assert "=1" in terminal.enter('write "=",$data(^A)')
     terminal.press("\x04")
     assert terminal.process.wait(60) == 0
+
+
+def test_an_interrupt_ends_a_listing_that_waits_for_the_terminal(terminal, db):
+    db["BIG"].update(dict.fromkeys(range(2000), "x" * 500), atomic=False)
+    terminal.enter("lock +^Kept")
+    terminal.press("zwrite ^BIG\n")
+    terminal.read_until(b"xxx")
+    for _ in range(3):  # The first may only cut a write short.
+        time.sleep(0.2)
+        terminal.process.send_signal(signal.SIGINT)
+    terminal.read_until(b"interrupted.*larch> ")
+    assert not db.lock(("Kept",), 0)
 
 
 def test_an_interrupt_ends_a_lock_wait_and_keeps_the_session(terminal, shared, db):

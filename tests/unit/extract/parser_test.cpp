@@ -160,6 +160,15 @@ TEST(Parser, ADamagedFirstNodeIsNotMistakenForAHeader) {
   }
 }
 
+TEST(Parser, AFirstNodeBehindAPromptOrAControlIsNotMistakenForAHeader) {
+  for (const std::string junk : {"\f", "\x1b[H\x1b[J", "\xc2\xa0", "\xc3\xaf\xc2\xbb\xc2\xbf", "GTM>"}) {
+    EXPECT_THAT(parsed(junk + "^A(1)=1\n^A(2)=2\n"), StartsWith("line 1: ")) << junk;
+    EXPECT_THAT(parsed(junk + "^A\none\n^A(2)\ntwo\n"), StartsWith("line 1: ")) << junk;
+  }
+  EXPECT_THAT(parsed("GTM> ^A=1\n^A(2)=2\n"), StartsWith("line 1: "));
+  EXPECT_EQ(parsed("Backup of ^A(1)\n^A(1)=1\n"), parsed("^A(1)=1\n"));
+}
+
 TEST(Parser, AFileOfAnotherKindIsRefusedByName) {
   EXPECT_THAT(parsed("\xff\xfe^\0A\0"s), HasSubstr("UTF-16"));
   EXPECT_THAT(parsed("\x1f\x8b\x08\n\0\0"s), HasSubstr("compressed"));
