@@ -1,9 +1,11 @@
 """What `with db.atomic():` gathers."""
 
+import sys
 from collections.abc import Iterator
 from contextlib import contextmanager
 
 from . import _native
+from ._frames import generator_of_with
 from ._scopes import STRAYED, Block, Opener, block_of
 from ._types import ABSENT, EQUALS, EXISTS, NO_VALUE, Call, Number, Ref, Value
 from .errors import Invalid
@@ -50,7 +52,8 @@ class BlockOpener(Opener[Block]):
     def _begin(self) -> Atomic:
         if block_of(self._session._key):
             raise Invalid("atomic blocks don't nest")
-        block = Block(self._session._key, self._session._handle.atomic_block())
+        generator = generator_of_with(sys._getframe(1))
+        block = Block(self._session._key, self._session._handle.atomic_block(), generator)
         atomic = Atomic(block)
         self._open(block)
         self._atomic = atomic

@@ -15,7 +15,7 @@ from ._atomic import PendingSum, failing
 from ._scopes import SessionKey, block_for_write, blocks_of, handle_in, open_scopes
 from ._types import WALK_CHILDREN, WALK_NO_VALUES, WALK_REVERSE
 from ._types import Call, Ref, Subscript, Update, Value
-from .errors import Error, Unavailable
+from .errors import Error, Invalid, Unavailable
 
 Socket = str | os.PathLike[str] | None
 Names = Ref | list[Ref]
@@ -34,7 +34,8 @@ def _client(agents: bytes, folder: bytes) -> _native.Client:
     return _native.open_client(agents)
 
 
-def _client_for(agents: bytes) -> _native.Client:
+def _place_of(agents: bytes) -> tuple[bytes, bytes]:
+    """The arguments for `_client`."""
     parts = agents.split(b",")
     # A comma may be part of a name.
     paths = (b",".join(parts[first:end]) for end in range(1, len(parts) + 1) for first in range(end))
@@ -44,7 +45,12 @@ def _client_for(agents: bytes) -> _native.Client:
     if not all(map(os.path.isabs, parts)):
         with suppress(FileNotFoundError):
             folder = os.getcwdb()
-    return _client(agents, folder)
+    return agents, folder
+
+
+def _sockets(agents: bytes, folder: bytes) -> set[bytes]:
+    paths = (os.path.join(folder, part) for part in agents.split(b",") if part)
+    return {os.path.realpath(path) for path in paths if os.path.exists(path)}
 
 
 os.register_at_fork(after_in_child=_client.cache_clear)
@@ -69,7 +75,8 @@ def walk_flags(children: bool, reverse: bool, values: bool) -> int:
 class BaseSession:
     def __init__(self, socket: Socket, timeout: float | None) -> None:
         agents = os.fsencode(os.environ.get("LARCH_AGENT", "") if socket is None else socket)
-        self._handle = _client_for(agents).open_session(milliseconds(timeout))
+        self._place = _place_of(agents)
+        self._handle = _client(*self._place).open_session(milliseconds(timeout))
         self._key = SessionKey()
         _sessions.add(self)
 
@@ -116,6 +123,13 @@ class BaseSession:
     def _merge(self, dst: Ref, src: Ref) -> Call[None]:
         with self._writing():
             return self._here().merge(dst, src)
+
+    def _check_source(self, source: "BaseSession") -> None:
+        """Only the source's name is sent, and nothing tells whether two agents serve one cluster."""
+        if source._place != self._place and not _sockets(*source._place) & _sockets(*self._place):
+            with self._writing():
+                raise Invalid("the source's session is on another agent: use `update(source.to_dict())`, "
+                              "or within one cluster `db.merge(node.ref, source.ref)`")
 
     def _lock_into(self, calls: list[Call[tuple[int, bool]]], ref: Names, timeout: float | None,
                    shared: bool) -> None:

@@ -14,6 +14,9 @@ from .errors import LockTimeout
 
 GiveBack = Callable[[list[Call[None]]], None]  # Makes the call, and puts it in the list.
 
+# In Python 3.11, in 3.12, and later.
+_OR = [["JUMP_IF_TRUE_OR_POP"], ["COPY", "POP_JUMP_IF_TRUE"], ["COPY", "TO_BOOL", "POP_JUMP_IF_TRUE"]]
+
 
 @dataclass(frozen=True)
 class Grant(_native.Held):
@@ -22,6 +25,7 @@ class Grant(_native.Held):
     fence: int  # Rises with each grant.
     after_expiry: bool  # The last holder's session expired, so its work may be half done.
     on_exit: InitVar[GiveBack | None] = None
+    _entered = False
 
     def __post_init__(self, on_exit: GiveBack | None) -> None:
         vars(self)["_unlock"] = on_exit  # Not a field, so that a grant compares and converts as its numbers.
@@ -49,9 +53,9 @@ def is_subject_of_with(code: CodeType, offset: int, granted: bool = False) -> bo
     TypeError, so there the lock call raises LockTimeout instead.
     """
     steps = [step for step in dis.get_instructions(code) if step.offset > offset]
-    jumps = ["JUMP_FORWARD", *["JUMP_IF_TRUE_OR_POP"] * granted]  # Out of a conditional, and past an `or`.
-    while steps and steps[0].opname in jumps:
-        steps = [step for step in steps if step.offset >= steps[0].argval]
+    jumps = [["JUMP_FORWARD"], *_OR * granted]  # Out of a conditional, and past an `or`.
+    while jump := next((each for each in jumps if each == [step.opname for step in steps[:len(each)]]), None):
+        steps = [step for step in steps if step.offset >= steps[len(jump) - 1].argval]
     following = [step.opname for step in steps]
     if following[:1] == ["COPY"] and following[1].startswith("STORE_"):  # A `:=`.
         del following[:2]

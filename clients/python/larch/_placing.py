@@ -14,14 +14,19 @@ Method = TypeVar("Method", bound=Callable[..., Coroutine[Any, Any, Any] | AsyncI
 
 
 def placed(method: Method) -> Method:
-    return cast(Method, _Placed(method))
+    return cast(Method, _Placed(method, writes=False))
+
+
+def placed_write(method: Method) -> Method:
+    return cast(Method, _Placed(method, writes=True))
 
 
 class _Placed:
     """Not a function, since `inspect.iscoroutinefunction` is false for one that runs when it is called."""
 
-    def __init__(self, method: Callable[..., Any]) -> None:
+    def __init__(self, method: Callable[..., Any], writes: bool) -> None:
         self._method = method
+        self._writes = writes
         looks = ("__code__", "__defaults__", "__kwdefaults__", *functools.WRAPPER_ASSIGNMENTS)
         functools.update_wrapper(self, method, looks)
 
@@ -36,6 +41,8 @@ class _Placed:
         if inspect.isasyncgenfunction(self._method):
             return _walk(self._method(owner, *args, **options), block, around)
         if block is not None:
+            if self._writes:
+                block.refuse_if_yielded()
             block.unstarted += 1
         return _run(functools.partial(self._method, owner, *args, **options), block, around)
 

@@ -3,6 +3,7 @@
 import threading
 import weakref
 from contextvars import ContextVar
+from types import FrameType
 from typing import TYPE_CHECKING, Generic, Literal, NoReturn, Self, TypeVar, cast
 
 from . import _native
@@ -55,7 +56,7 @@ class Block(Scope):
     Nothing tells whether a task that began in it was meant to be part of it. So its calls are refused.
     """
 
-    def __init__(self, session: SessionKey, handle: _native.Session) -> None:
+    def __init__(self, session: SessionKey, handle: _native.Session, generator: FrameType | None) -> None:
         super().__init__("atomic", session, handle)
         self.refusal: Exception | None = None  # Of a call that never reached the library.
         self.completed = False  # It came to its end, and went on to commit.
@@ -63,6 +64,7 @@ class Block(Scope):
         self.unstarted = 0  # Its calls that nothing has awaited yet.
         self.runners: list[Task | None] = []  # The tasks that are running one of its calls.
         self._task = current_task()
+        self._generator = generator  # In which its `with` stands.
 
     def open(self, opener: object) -> None:
         if self._task is not None:
@@ -83,6 +85,12 @@ class Block(Scope):
                          "await it directly, or start it outside the block or with `context=Context()`")
         return self.handle is not None
 
+    def refuse_if_yielded(self) -> None:
+        """A caller that leaves its loop early would drop the block, and see no exception."""
+        if self._generator is not None and self._generator.f_back is None and self.is_own():
+            self._refuse("a generator has yielded inside an atomic block, which can't have its caller's "
+                         "writes: yield after the block, or make the generator a context manager")
+
     def refuse_if_handed_on(self) -> None:
         """A task that returns with the block open entered it for another, and nothing tells for which."""
         if self.handle is not None and self._task is not None and has_returned(self._task):
@@ -93,6 +101,7 @@ class Block(Scope):
         if self.handle is not None and self not in open_scopes.get():
             self.refusal, self.strayed = Invalid(STRAYED), True
         self.session.blocks.discard(weakref.ref(self))
+        self._generator = None
         super().end()
 
     def is_own(self) -> bool:
@@ -125,8 +134,9 @@ def block_of(session: SessionKey) -> Block | None:
 
 
 def block_for_write(session: SessionKey) -> Block | None:
-    """Also raises Invalid if the write may be meant for a block that another task entered."""
+    """Also raises Invalid if the write may be meant for another's block, or not for the one that it is in."""
     if own := block_of(session):
+        own.refuse_if_yielded()
         return own
     for each in tuple(session.blocks):
         if block := each():

@@ -15,12 +15,12 @@ from ._atomic import Atomic, BlockOpener
 from ._base import DEFAULT_TIMEOUT, BaseNode, BaseSession, Names, Socket, as_ref, as_sum, as_text, walk_flags
 from ._grant import Grant, LockCall
 from ._inbox import answer, answer_to_read, until_ended, until_told
-from ._placing import placed
+from ._placing import placed, placed_write
 from ._scopes import DeferredOpener, SessionKey
 from ._trees import batches, flatten, nest
 from ._types import INCREMENT, KILL, SET, SET_EXTRACT, SET_PIECE, ZKILL
 from ._types import Call, Number, Ref, Subscript, Tree, Value
-from .errors import Error, Expired, Invalid, LockTimeout
+from .errors import Error, Expired, LockTimeout
 
 __all__ = ["Node", "Session", "connect"]
 
@@ -94,34 +94,34 @@ class Session(BaseSession, _native.AsyncEnding):
             for node in nodes:
                 yield node
 
-    @placed
+    @placed_write
     async def set(self, ref: Ref, value: Value) -> None:
         await answer(self._apply((SET, ref, value)))
 
-    @placed
+    @placed_write
     async def set_piece(
         self, ref: Ref, value: Value, delimiter: Value, first: int, last: int | None = None
     ) -> None:
         await answer(self._apply((SET_PIECE, ref, value, delimiter, first, first if last is None else last)))
 
-    @placed
+    @placed_write
     async def set_extract(self, ref: Ref, value: Value, first: int, last: int | None = None) -> None:
         await answer(self._apply((SET_EXTRACT, ref, value, b"", first, first if last is None else last)))
 
-    @placed
+    @placed_write
     async def increment(self, ref: Ref, by: Value = 1) -> Number:
         total: Number = as_sum(await answer(self._apply((INCREMENT, ref, by))))
         return total
 
-    @placed
+    @placed_write
     async def kill(self, ref: Ref) -> None:
         await answer(self._apply((KILL, ref)))
 
-    @placed
+    @placed_write
     async def zkill(self, ref: Ref) -> None:
         await answer(self._apply((ZKILL, ref)))
 
-    @placed
+    @placed_write
     async def merge(self, dst: Ref, src: Ref) -> None:
         await answer(self._merge(dst, src))
 
@@ -148,16 +148,16 @@ class Session(BaseSession, _native.AsyncEnding):
             return Grant(*calls[0].result())
         except LockTimeout:
             return False
-        except (Invalid, TypeError):
-            if not calls:  # The library never saw it, so a list that it refuses has to stop the calls behind.
+        except GeneratorExit:
+            raise
+        except BaseException as error:
+            if not calls and isinstance(error, Exception):
+                # The library never saw it, so a list that it refuses has to stop the calls behind.
                 with suppress(Error):
-                    await self._wait_for_lock([], 0, shared)
-            raise
-        except (Error, GeneratorExit):
-            raise
-        except BaseException:  # A cancellation, or whatever a signal's handler raises.
-            for call in calls:
-                await self._withdraw(call, ref, shared)
+                    await self._wait_for_lock([], 0, False)
+            if not isinstance(error, Error):  # A cancellation, or whatever a signal's handler raises.
+                for call in calls:
+                    await self._withdraw(call, ref, shared)
             raise
 
     async def _withdraw(self, call: Call[tuple[int, bool]], ref: Names, shared: bool) -> None:
@@ -213,7 +213,7 @@ class Node(BaseNode[Session]):
     async def get_text(self) -> str | None:
         return as_text(await self.get())
 
-    @placed
+    @placed_write
     async def set(self, value: Value) -> None:
         await self._session.set(self._ref, value)
 
@@ -233,16 +233,17 @@ class Node(BaseNode[Session]):
     async def has_children(self) -> bool:
         return await self._session.data(self._ref) >= 10
 
-    @placed
+    @placed_write
     async def increment(self, by: Value = 1) -> Number:
         return await self._session.increment(self._ref, by)
 
-    @placed
+    @placed_write
     async def kill(self) -> None:
         await self._session.kill(self._ref)
 
-    @placed
+    @placed_write
     async def merge(self, source: "Node") -> None:
+        self._session._check_source(source._session)
         await self._session.merge(self._ref, source._ref)
 
     def lock(self, timeout: float | None = None, *, shared: bool = False) -> LockCall:
@@ -265,13 +266,13 @@ class Node(BaseNode[Session]):
     async def to_dict(self) -> dict[Any, Any]:
         return nest(len(self._ref), [node async for node in self.walk()])
 
-    @placed
+    @placed_write
     async def update(self, tree: Tree, *, atomic: bool = True) -> None:
         with self._session._writing():
             for batch in [flatten(self._ref, tree)] if atomic else batches(self._ref, tree):
                 await answer(self._session._apply_together(batch))
 
-    @placed
+    @placed_write
     async def replace(self, tree: Tree) -> None:
         await answer(self._session._apply_together(chain([(KILL, self._ref)], flatten(self._ref, tree))))
 

@@ -55,6 +55,7 @@ class Node(BaseNode["Session"]):
         self._session.kill(self._ref)
 
     def merge(self, source: "Node") -> None:
+        self._session._check_source(source._session)
         self._session.merge(self._ref, source._ref)
 
     def lock(self, timeout: float | None = None, *, shared: bool = False) -> Grant:
@@ -65,13 +66,13 @@ class Node(BaseNode["Session"]):
         return grant
 
     def children(self, reverse: bool = False) -> Iterator["Node"]:
-        for ref, _ in self._session.walk(self._ref, children=True, reverse=reverse, values=False):
-            yield Node(self._session, ref)
+        nodes = self._session.walk(self._ref, children=True, reverse=reverse, values=False)
+        return (Node(self._session, ref) for ref, _ in nodes)
 
     def items(self, reverse: bool = False) -> Iterator[tuple[Subscript, bytes | None]]:
         """(subscript, value) for each child."""
-        for ref, value in self._session.walk(self._ref, children=True, reverse=reverse):
-            yield ref[-1], value
+        nodes = self._session.walk(self._ref, children=True, reverse=reverse)
+        return ((ref[-1], value) for ref, value in nodes)
 
     def walk(self, reverse: bool = False) -> Iterator[tuple[tuple[Subscript, ...], bytes]]:
         """(reference, value) for each node with a value in the subtree."""

@@ -11,7 +11,7 @@ from . import _native
 from ._atomic import Atomic, BlockOpener
 from ._base import DEFAULT_TIMEOUT, BaseSession, Names, Socket, as_ref, as_sum, walk_flags
 from ._grant import Grant, is_subject_of_with, timed_out
-from ._scopes import DeferredOpener
+from ._scopes import DeferredOpener, block_of
 from ._types import INCREMENT, KILL, SET, SET_EXTRACT, SET_PIECE, ZKILL
 from ._types import Call, Number, Ref, Subscript, Tree, Value
 from .errors import Expired, LockTimeout
@@ -82,7 +82,14 @@ class Session(BaseSession, _native.Ending):
         after: Ref = ()
     ) -> Iterator[tuple[tuple[Subscript, ...], Any]]:
         """(reference, value) for each node with a value, or for each child, as they were at one instant."""
-        walk = self._here().walk(ref, after, walk_flags(children, reverse, values))
+        place = ref, after, walk_flags(children, reverse, values)
+        return self._nodes(self._here().walk(*place), place)
+
+    def _nodes(
+        self, walk: _native.Walk, place: tuple[Ref, Ref, int]
+    ) -> Iterator[tuple[tuple[Subscript, ...], Any]]:
+        if block_of(self._key):  # A loop in a block reads in it, wherever its walk was made.
+            walk = self._here().walk(*place)
         more = True
         while more:
             nodes, more = walk.next_page().result()

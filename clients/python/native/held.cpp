@@ -27,15 +27,23 @@ Object unlock_of(PyObject* grant) {
   throw Raised();
 }
 
+// Past the frozen dataclass's own `__setattr__`.
+void set_attribute(PyObject* grant, const char* name, PyObject* value) {
+  if (PyObject_GenericSetAttr(grant, own(PyUnicode_FromString(name)).get(), value) < 0) throw Raised();
+}
+
+// From Python 3.14 a signal's handler can raise after this, before the block has begun.
 Object enter(PyObject* self, Args /*none*/) {
   unlock_of(self);
-  const Object name = own(PyUnicode_FromString("_asked_at"));
-  if (PyObject_GenericSetAttr(self, name.get(), Py_None) < 0) throw Raised();
+  if (own(PyObject_GetAttrString(self, "_entered")).get() == Py_True)
+    call_hook("fail", "(iy)", LARCH_INVALID, "each `with` needs its own call of lock()");
+  set_attribute(self, "_entered", Py_True);
   return Object(Py_NewRef(self));
 }
 
 Object leave(PyObject* self, Args /*exception*/) {
   const Object unlock = unlock_of(self);
+  set_attribute(self, "_asked_at", Py_None);
   const Object calls = own(PyList_New(0));
   const auto start = [&] {
     return Object(

@@ -148,3 +148,66 @@ def test_an_increment_whose_sum_cannot_be_printed_does_not_exit_as_unapplied(sha
         done = subprocess.run([LARCH, "incr", "^N"], env=shared.environment(), stdout=full,
                               stderr=subprocess.PIPE, timeout=120)
     assert (done.returncode, db.get(("N",))) == (3, b"1") and b"applied" in done.stderr
+
+
+@pytest.mark.parametrize("name, timeout", [(("PAT", "Ada \ud83d"), 1), (("PAT",), float("nan"))],
+                         ids=["surrogate", "nan"])
+def test_a_write_is_aborted_behind_a_lock_that_python_cannot_convert(larch, in_asyncio, other, name, timeout):
+    ends = in_asyncio(
+        lambda db: asyncio.gather(db.lock(name, timeout), db.set(("A",), 1), return_exceptions=True))
+    assert isinstance(ends[0], ValueError) and isinstance(ends[1], larch.Aborted) and not other["A"]
+
+
+WALKS = {"walk": lambda node: node.walk(), "items": lambda node: node.items(), "iter": iter,
+         "reversed": reversed}
+
+
+@pytest.mark.parametrize("how", WALKS)
+@pytest.mark.parametrize("count", [2, 400])
+def test_a_blocking_walk_takes_its_place_when_it_is_made(db, how, count):
+    db["Q"].update(dict.fromkeys(range(count), "x" * 1000))
+    nodes = WALKS[how](db["Q"])
+    db["Q"].kill()
+    assert len(list(nodes)) == count
+
+
+def test_a_blocking_walk_cannot_begin_after_its_block(larch, db):
+    with db.atomic():
+        nodes = db["Q"].walk()
+    with pytest.raises(larch.Invalid):
+        next(nodes, None)
+
+
+def test_a_loop_in_a_block_is_a_condition_even_if_its_walk_was_made_before(larch, db, other):
+    nodes = db["Q"].items()
+    with pytest.raises(larch.ConditionFailed), db.atomic():
+        db.set(("Q", 1), 1)
+        assert list(nodes) == [(1, b"1")]
+        other.set(("Q", 2), 2)
+
+
+def test_a_grant_serves_only_one_with(larch, db, other):
+    with db.lock(("A",)):
+        grant = db["A"].lock()
+        with grant:
+            pass
+        with pytest.raises(larch.Invalid, match="its own"), grant:
+            pass
+        assert not other.lock(("A",), 0)
+
+
+def test_a_merge_refuses_a_source_from_another_agent(larch, shared, cluster, db, other, in_asyncio):
+    async def merge(session):
+        async with await larch.aio.connect(cluster.agents[0].socket) as far:
+            await session["COPY"].merge(far["PAT"])
+
+    db["PAT"] = {7: "near"}
+    with larch.connect(cluster.agents[0].socket) as far, pytest.raises(larch.Invalid, match="another agent"):
+        db["COPY"].merge(far["PAT"])
+    with pytest.raises(larch.Invalid, match="another agent"):
+        in_asyncio(merge)
+    assert not db["COPY"]
+    db["COPY", 1].merge(other["PAT"])
+    with larch.connect(os.path.relpath(shared.agents[0].socket)) as same:
+        db["COPY", 2].merge(same["PAT"])
+    assert db["COPY"].to_dict() == {1: {7: b"near"}, 2: {7: b"near"}}

@@ -4,7 +4,7 @@ import asyncio
 import contextvars
 import inspect
 import sys
-from contextlib import AsyncExitStack, asynccontextmanager, suppress
+from contextlib import AsyncExitStack, asynccontextmanager, contextmanager, suppress
 
 import pytest
 
@@ -392,3 +392,49 @@ def test_a_deferred_scope_covers_no_other_thread(shared, db):
             assert not done
 
     asyncio.run(main())
+
+
+@contextmanager
+def wrapped_blocking(db):
+    with db.atomic():
+        yield
+
+
+@pytest.mark.parametrize("block", [lambda db: db.atomic(), wrapped_blocking], ids=["bare", "wrapped"])
+def test_a_generators_block_takes_its_own_writes_and_refuses_its_callers(larch, db, block):
+    def beds():
+        with block(db):
+            db.increment(("N",))
+            yield 1
+            db.increment(("N",))
+
+    assert [db.get(("BED", bed)) for bed in beds()] == [None]
+    for bed in beds():
+        with pytest.raises(larch.Invalid, match="generator"):
+            db.set(("BED", bed), "Ada")
+        break
+    with block(db):
+        db.increment(("N",))
+    assert db.get(("N",)) == b"3" and not db["BED"]
+
+
+@pytest.mark.parametrize("write", WRITES)
+@pytest.mark.parametrize("block", [lambda db: db.atomic(), wrapped], ids=["bare", "wrapped"])
+def test_an_async_generators_block_refuses_its_callers_writes(larch, in_asyncio, other, block, write):
+    async def work(db):
+        async def beds():
+            async with block(db):
+                await asyncio.gather(db["N"].increment())
+                yield 1
+                await db["N"].increment()
+
+        assert [await db.get(("BED", bed)) async for bed in beds()] == [None]
+        async with block(db):
+            await db["N"].increment()
+        async for _ in beds():
+            break
+        with pytest.raises(larch.Invalid, match="generator"):
+            await WRITES[write](db)
+
+    in_asyncio(work)
+    assert other.get(("N",)) == b"3" and not other["A"]
