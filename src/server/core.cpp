@@ -59,6 +59,7 @@ void Core::on_close(Instant now, wire::ConnectionId connection, const std::strin
   directory_.remove(connection);
   peers_.on_close(now, connection);
   relay_.on_close(connection);
+  host_.abandon_admin(connection);
   if (leader_) leader_->on_connection_closed(now, connection);
 }
 

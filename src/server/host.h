@@ -37,6 +37,8 @@ class Host {
   virtual void note_leader(ServerId /*leader*/) {}
   // A verb that needs the state machine or the store. The host sends the AdminReply itself.
   virtual void run_admin(wire::ConnectionId connection, wire::AdminCall call) = 0;
+  // Nobody waits for those replies any more.
+  virtual void abandon_admin(wire::ConnectionId /*connection*/) {}
   // In order, and durable before a later run_admin gives anything away. Nothing follows.
   virtual void keep_acts(const std::vector<state::Act>& /*unlogged*/) {}
   // What the last start kept.

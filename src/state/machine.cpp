@@ -186,8 +186,8 @@ std::vector<LockInfo> Machine::oldest_locks(size_t most) const {
   return list_oldest_locks(parts_->tables, most);
 }
 
-std::function<std::string()> Machine::take_digest_job(VerifyToken token) {
-  return parts_->marks.take_digest_job(token);
+std::function<std::string()> Machine::take_digest_job(VerifyToken token, std::stop_token stop) {
+  return parts_->marks.take_digest_job(token, std::move(stop));
 }
 
 void Machine::check_invariants() const {

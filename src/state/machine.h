@@ -3,6 +3,7 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <stop_token>
 #include <vector>
 
 #include "state/entry.h"
@@ -153,7 +154,7 @@ class Machine {
   LockPage locks(const Key& root, const Key& after = {}, size_t most = kRowsInListing) const;
   std::vector<LockInfo> oldest_locks(size_t most) const;  // That many holds, and that many waits.
   // Computes the digest, on any thread, of the tree, sessions and locks at that mark. Empty without the mark.
-  std::function<std::string()> take_digest_job(VerifyToken token);
+  std::function<std::string()> take_digest_job(VerifyToken token, std::stop_token stop = {});
   void check_invariants() const;
   std::shared_ptr<const Standing> standing() const;
   std::vector<Act> acts() const;

@@ -18,11 +18,12 @@ constexpr ClusterTime kMarkLife = 10min;
 
 }  // namespace
 
-std::string digest_of(Reader& store) {
+std::string digest_of(Reader& store, const std::stop_token& stop) {
   XXH3_state_t hash{};
   XXH3_128bits_reset(&hash);
   std::string encoded;
   const auto add = [&](bool is_node, std::string_view key, std::string_view value) {
+    if (stop.stop_requested()) throw Error(Status::cancelled, "the digest was given up");
     encoded.clear();
     codec::Encoder(encoded).put(NodeView{key, is_node, value});
     XXH3_128bits_update(&hash, encoded.data(), encoded.size());
@@ -49,10 +50,10 @@ void VerifyMarks::drop_old(ClusterTime now) {
   while (!marks_.empty() && now - marks_.front().made >= kMarkLife) marks_.pop_front();
 }
 
-std::function<std::string()> VerifyMarks::take_digest_job(VerifyToken token) {
+std::function<std::string()> VerifyMarks::take_digest_job(VerifyToken token, std::stop_token stop) {
   const auto mark = find(token);
   if (mark == marks_.end()) return {};
-  auto job = [pinned = mark->pinned] { return digest_of(*pinned); };
+  auto job = [pinned = mark->pinned, stop = std::move(stop)] { return digest_of(*pinned, stop); };
   marks_.erase(mark);
   return job;
 }

@@ -3,6 +3,7 @@
 #include <deque>
 #include <functional>
 #include <memory>
+#include <stop_token>
 #include <string>
 
 #include "state/entry.h"
@@ -12,8 +13,8 @@
 namespace larch::state {
 
 // A hash of the tree and of the state machine's rows, in hexadecimal. It does not depend on which rows have
-// been folded.
-std::string digest_of(Reader& store);
+// been folded. Throws Error once `stop` is requested.
+std::string digest_of(Reader& store, const std::stop_token& stop = {});
 
 // The store as it was at the last few MarkForVerify entries. Not stored: a restart loses them.
 class VerifyMarks {
@@ -21,7 +22,7 @@ class VerifyMarks {
   void add(VerifyToken token, Store& store, ClusterTime now);
   void drop_old(ClusterTime now);
   // Empty without the mark.
-  std::function<std::string()> take_digest_job(VerifyToken token);
+  std::function<std::string()> take_digest_job(VerifyToken token, std::stop_token stop = {});
 
  private:
   struct Mark {

@@ -111,13 +111,14 @@ void RocksStore::checkpoint(const Path& folder) {
   engine_->checkpoint_links().add(folder);
 }
 
-void RocksStore::check_tables() const {
+void RocksStore::check_tables(const std::stop_token& stop) const {
   const auto live_tables = [&] {
     std::vector<rocksdb::LiveFileMetaData> tables;
     engine_->db().GetLiveFilesMetaData(&tables);
     return tables;
   };
   const auto check = [&](const rocksdb::LiveFileMetaData& table) {
+    if (stop.stop_requested()) throw Error(Status::cancelled, "the check of the tables was given up");
     const Path path = folder() / table.relative_filename;
     try {
       const File file(path, O_RDONLY);

@@ -3,6 +3,7 @@
 #include <atomic>
 #include <map>
 #include <memory>
+#include <stop_token>
 #include <string>
 
 #include "base/time.h"
@@ -54,7 +55,8 @@ class RocksStore final : public state::Store {
   // Throws std::runtime_error, and may then be tried again.
   void checkpoint(const Path& folder);
   // Reads every table from the disk, whatever is cached, and stops the process if one is damaged.
-  void check_tables() const;
+  // Throws Error once `stop` is requested.
+  void check_tables(const std::stop_token& stop) const;
   // Sizes and backlogs by name, for metrics.
   std::map<std::string, uint64_t> counters();
   // Waits for the surveys of gaps and the reclaiming of space that have been asked for so far.

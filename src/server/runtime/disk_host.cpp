@@ -25,6 +25,7 @@ constexpr Duration kPrefetchAfterDiskRead = 10s;
 constexpr size_t kMaxQueuedPrefetches = 256;
 constexpr size_t kPrefetchJobBytes = 8 << 10;
 constexpr size_t kChoreThreads = 3;
+constexpr size_t kDigesterThreads = 3;
 constexpr size_t kFileSenderThreads = 2;
 constexpr int kContradictionExitCode = 65;  // EX_DATAERR
 constexpr size_t kMaxAdminCalls = 64;
@@ -42,6 +43,7 @@ DiskHost::DiskHost(net::Loop& loop, wire::Transport& transport, storage::DataFol
       files_(folder),
       replica_(std::make_shared<Replica>(folder.store(), options)),
       chores_({.name = "chores", .threads = kChoreThreads, .niceness = 10}),
+      digesters_({.name = "digester", .threads = kDigesterThreads, .niceness = 10}),
       file_senders_({.name = "file-sender", .threads = kFileSenderThreads, .niceness = 10}),
       act_keeper_({.name = "act-keeper"}),
       log_reader_({.name = "log-reader"}),
@@ -63,7 +65,10 @@ DiskHost::DiskHost(net::Loop& loop, wire::Transport& transport, storage::DataFol
   loop_.add(*this);
 }
 
-DiskHost::~DiskHost() { loop_.remove(*this); }
+DiskHost::~DiskHost() {
+  for (auto& [connection, digests] : verifiers_) digests.request_stop();
+  loop_.remove(*this);
+}
 
 std::shared_ptr<DiskHost::Replica> DiskHost::replica() {
   const std::lock_guard lock(mutex_);
@@ -319,15 +324,22 @@ void DiskHost::run_admin(wire::ConnectionId connection, wire::AdminCall call) {
     if (call.verb == "files_read") return send();  // Its `files_open` has waited already.
     return act_keeper_.submit(send);
   }
-  applier_.submit(Task([this, connection, tag, call = std::move(call)] {
+  const bool digests = call.verb == "verify_digest";
+  const std::stop_token stop = digests ? verifiers_[connection].get_token() : std::stop_token();
+  applier_.submit(Task([this, connection, tag, digests, stop, call = std::move(call)] {
     std::function<std::string()> body;
     try {
-      body = prepare_listing(replica_->machine, *replica_->store, call);
+      body = prepare_listing(replica_->machine, *replica_->store, call, stop);
     } catch (...) {
       body = [failure = std::current_exception()]() -> std::string { std::rethrow_exception(failure); };
     }
-    chores_.submit([this, connection, tag, body, kept = replica_] { reply(connection, tag, body); });
+    Chores& threads = digests ? digesters_ : chores_;
+    threads.submit([this, connection, tag, body, kept = replica_] { reply(connection, tag, body); });
   }));
+}
+
+void DiskHost::abandon_admin(wire::ConnectionId connection) {
+  if (auto verifier = verifiers_.extract(connection)) verifier.mapped().request_stop();
 }
 
 }  // namespace larch::server

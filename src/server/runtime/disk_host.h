@@ -1,7 +1,9 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <span>
+#include <stop_token>
 #include <variant>
 
 #include "base/random.h"
@@ -36,6 +38,7 @@ class DiskHost final : public Host, private net::Loop::Poller {
   void fetch_snapshot(const consensus::FetchSnapshot& fetch) override;
   void note_leader(ServerId leader) override { leader_ = leader; }
   void run_admin(wire::ConnectionId connection, wire::AdminCall call) override;
+  void abandon_admin(wire::ConnectionId connection) override;
   void keep_acts(const std::vector<state::Act>& unlogged) override;
   std::vector<state::Act> kept_acts() const override;
   void keep_revocations(const std::set<std::string>& certificates) override;
@@ -84,6 +87,7 @@ class DiskHost final : public Host, private net::Loop::Poller {
   std::mutex mutex_;  // Guards replica_, which only the applying thread changes.
   std::shared_ptr<Replica> replica_;
   std::atomic<size_t> admin_calls_ = 0;
+  std::map<wire::ConnectionId, std::stop_source> verifiers_;  // The loop's.
   std::atomic<Instant> prefetch_until_{};
   std::atomic<ServerId> leader_;        // The last that was known.
   std::optional<Index> first_written_;  // Earlier entries are replayed from the log of the last start.
@@ -94,7 +98,8 @@ class DiskHost final : public Host, private net::Loop::Poller {
 
   // Each stops before those above it, which it may hand work to.
   Chores chores_;
-  Chores file_senders_;  // Apart from the chores, which can take hours.
+  Chores digesters_;  // Apart from the rest, as a digest can take hours.
+  Chores file_senders_;
   Chores act_keeper_;
   Chores log_reader_;
   Workers<consensus::WriteBatch> log_writer_;

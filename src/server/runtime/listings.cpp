@@ -61,12 +61,12 @@ std::function<std::string()> list_locks(const state::Machine& machine, const jso
 }
 
 std::function<std::string()> digest(state::Machine& machine, const storage::RocksStore& store,
-                                    const std::string& arguments) {
-  auto compute = machine.take_digest_job({json::parse(arguments).at("token").get<uint64_t>()});
+                                    const std::string& arguments, const std::stop_token& stop) {
+  auto compute = machine.take_digest_job({json::parse(arguments).at("token").get<uint64_t>()}, stop);
   if (!compute) throw Error(Status::view_lost, "this server has not reached that mark, or has lost its view");
-  return [compute = std::move(compute), &store] {
+  return [compute = std::move(compute), &store, stop] {
     const std::string sum = compute();
-    store.check_tables();  // The digest takes blocks from caches, and reads no filter.
+    store.check_tables(stop);  // The digest takes blocks from caches, and reads no filter.
     return text_of({{"digest", sum}});
   };
 }
@@ -74,11 +74,11 @@ std::function<std::string()> digest(state::Machine& machine, const storage::Rock
 }  // namespace
 
 std::function<std::string()> prepare_listing(state::Machine& machine, const storage::RocksStore& store,
-                                             const wire::AdminCall& call) {
+                                             const wire::AdminCall& call, const std::stop_token& stop) {
   if (call.verb == "sessions") return list_sessions(machine, json::parse(call.arguments));
   if (call.verb == "locks") return list_locks(machine, json::parse(call.arguments));
   if (call.verb == "acts") return [acts = machine.acts()] { return codec::encode(acts); };
-  if (call.verb == "verify_digest") return digest(machine, store, call.arguments);
+  if (call.verb == "verify_digest") return digest(machine, store, call.arguments, stop);
   throw Error(Status::invalid, "this server does not know that verb");
 }
 

@@ -3,6 +3,7 @@
 //   lose:TEXT   writes vanish until the next sync, which fails; the link is then removed
 //   stall:TEXT  syncs wait until the link is removed
 //   slow:TEXT   each sync takes 0.2 s
+//   crawl:TEXT  each read takes 0.5 s, and first makes a file that is named as the link with .read added
 //   size:MIB:FOLDER  the folder is on a disk of that size
 //   leap:SECONDS     the wall clock is that far ahead, as when a snapshot is resumed
 // Only files with TEXT in their paths are affected.
@@ -110,6 +111,13 @@ ssize_t write(int descriptor, const void* bytes, size_t size) {
 }
 ssize_t pwrite(int descriptor, const void* bytes, size_t size, off_t offset) {
   return faulty_write("pwrite", descriptor, bytes, size, offset);
+}
+ssize_t pread(int descriptor, void* bytes, size_t size, off_t offset) {
+  if (shows("crawl:", descriptor)) {
+    close(creat((std::string(control()) + ".read").c_str(), 0600));
+    usleep(500'000);
+  }
+  return call_real<ssize_t>("pread", descriptor, bytes, size, offset);
 }
 int statvfs(const char* path, struct statvfs* found) noexcept {
   const int result = call_real<int>("statvfs", path, found);
