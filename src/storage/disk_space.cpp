@@ -10,12 +10,27 @@ constexpr uint64_t kLogShareOfSmallDisk = 4;
 // A compaction frees its inputs only when it has written all its outputs. This is for two from lower
 // levels, which may still be running beside the one from level 0 when space gets tight.
 constexpr uint64_t kTablesInCompaction = 48;
+// Writes go on beside a long compaction, so it gets only a part of what lies beyond the reserve.
+constexpr uint64_t kShareOfSpareRoom = 4;
+
+uint64_t for_log_and_flushes(const DiskSpace& disk) {
+  return std::min(kForLog, disk.capacity / kLogShareOfSmallDisk) + disk.unflushed;
+}
 
 }  // namespace
 
 uint64_t DiskSpace::reserve() const {
-  return std::min(kForLog, capacity / kLogShareOfSmallDisk) + unflushed +
+  return for_log_and_flushes(*this) +
          std::min(stored + unflushed, top_levels + kTablesInCompaction * table_bytes);
+}
+
+// An ordinary one is always let through: what it drops is the only way for a disk to get room again.
+uint64_t DiskSpace::room_for_compactions() const {
+  const auto free_beyond = [this](uint64_t bytes) { return free - std::min(free, bytes); };
+  return std::max(
+      free_beyond(reserve()) / kShareOfSpareRoom,
+      std::clamp(free_beyond(for_log_and_flushes(*this)), top_levels + kTablesThatOneDrags * table_bytes,
+                 top_levels + kTablesInCompaction * table_bytes));
 }
 
 bool DiskSpace::is_short(bool was_short) const { return free < reserve() + (was_short ? reserve() / 8 : 0); }

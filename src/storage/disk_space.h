@@ -7,6 +7,9 @@ namespace larch::storage {
 // A rebuild leaves this much free, so that the server can still run and start.
 inline constexpr uint64_t kRoomToRun = 64 << 20;
 
+// One small table takes along all that it overlaps, which RocksDB usually keeps to about this many.
+inline constexpr uint64_t kTablesThatOneDrags = 26;
+
 // What decides whether the database may grow.
 struct DiskSpace {
   uint64_t capacity = 0;  // Of the file system.
@@ -19,6 +22,8 @@ struct DiskSpace {
 
   // What a server needs to keep running while nothing grows: room for its log, flushes and compactions.
   uint64_t reserve() const;
+  // The most that all running compactions may take as inputs, which are freed only when they end.
+  uint64_t room_for_compactions() const;
   // A disk that is short stays so until it has an eighth more than the reserve.
   bool is_short(bool was_short) const;
   // Whether compactions must run one at a time. RocksDB deletes no table until every compaction that was

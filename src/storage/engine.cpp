@@ -13,6 +13,7 @@
 #include "storage/rocks_options.h"
 #include "storage/spent_tables.h"
 #include "storage/stop.h"
+#include "storage/wide_tables.h"
 
 namespace larch::storage {
 namespace {
@@ -23,8 +24,11 @@ constexpr size_t kMostWaitingReclaims = 1 << 16;
 constexpr uint64_t kTablesBetweenJoins = 32;
 constexpr uint64_t kMostTablesTidied = 48;
 constexpr uint64_t kTablesInSlice = 2;
-// One small table of deletes takes along all that it overlaps, which RocksDB keeps to about this many.
-constexpr uint64_t kTablesThatASliceDrags = 26;
+// A slice has a table of the level above at each end, and both must fit.
+constexpr uint64_t kWideTablesInRoom = 3;
+// Tables that were written with more memory are larger, and a few of them must fit all the same.
+constexpr uint64_t kOldTablesInRoom = 6;
+constexpr uint64_t kNoLimit = uint64_t{1} << 62;
 constexpr Duration kReclaimRetry = 5s;
 
 // Notes for the next start. They only say where to look, so an old one costs a little work and is never
@@ -48,27 +52,37 @@ uint64_t bytes_in_top_levels(rocksdb::DB& db) {
   return bytes_in(0) + bytes_in(base_level);
 }
 
+uint64_t bytes_of_largest_table(rocksdb::DB& db) {
+  std::vector<rocksdb::LiveFileMetaData> tables;
+  db.GetLiveFilesMetaData(&tables);
+  return tables.empty() ? 0 : std::ranges::max(tables, {}, &rocksdb::LiveFileMetaData::size).size;
+}
+
 }  // namespace
 
 class Engine::Listener final : public rocksdb::EventListener {
  public:
   explicit Listener(Engine& engine) : engine_(engine) {}
 
-  void OnFlushCompleted(rocksdb::DB* db, const rocksdb::FlushJobInfo& flush) override {
+  void OnFlushCompleted(rocksdb::DB* /*db*/, const rocksdb::FlushJobInfo& flush) override {
     engine_.durable_index_ = engine_.bookmark(rocksdb::kPersistedTier).index.value;
     engine_.flushed_bytes_ += flush.table_properties.data_size;
-    engine_.measure_backlog(*db);
+    engine_.measure_backlog();
     engine_.pins_.revoke_oldest_while(
         [&] { return engine_.pinned_memtable_bytes() > engine_.most_pinned_bytes_; }, Pins::Spare::some);
   }
-  void OnCompactionCompleted(rocksdb::DB* db, const rocksdb::CompactionJobInfo& compaction) override {
+  void OnCompactionCompleted(rocksdb::DB* /*db*/, const rocksdb::CompactionJobInfo& compaction) override {
     engine_.compacted_bytes_ += compaction.stats.total_output_bytes;
     engine_.tables_since_join_ += compaction.output_files.size();
-    engine_.measure_backlog(*db);
+    engine_.measure_backlog();
   }
   // It runs on the compacting thread, which should yield to requests but never starve.
-  void OnCompactionBegin(rocksdb::DB* /*db*/, const rocksdb::CompactionJobInfo& /*compaction*/) override {
+  void OnCompactionBegin(rocksdb::DB* /*db*/, const rocksdb::CompactionJobInfo& compaction) override {
     ::setpriority(PRIO_PROCESS, ::gettid(), kCompactionNiceness);
+    if (compaction.compaction_reason == rocksdb::CompactionReason::kManualCompaction &&
+        compaction.base_input_level >= engine_.fenced_level_) {
+      engine_.fences_have_arrived_ = true;
+    }
   }
   void OnBackgroundError(rocksdb::BackgroundErrorReason /*reason*/, rocksdb::Status* status) override {
     engine_.check(*status);
@@ -83,6 +97,7 @@ Engine::Engine(Path folder, const StoreOptions& options)
       most_skips_(std::max(options.most_skips, kSkipsToPassOneKey)),
       most_pinned_bytes_(options.memory_bytes / 2),
       table_bytes_(memtable_bytes(options.memory_bytes)),
+      most_free_bytes_(options.most_free_bytes),
       pace_(memtable_bytes(options.memory_bytes)),
       gap_cache_(options.most_gaps),
       trails_(options.least_runs_on_trails),
@@ -102,7 +117,10 @@ Engine::Engine(Path folder, const StoreOptions& options)
   throw_if_failed(rocksdb::DB::Open(settings, folder_, &opened));
   db_.reset(opened);
   damage_watch_.arm();
-  measure_backlog(*db_);
+  table_files_ = db_->GetDBOptions().sst_file_manager;
+  largest_old_table_bytes_ = bytes_of_largest_table(*db_);
+  measure_backlog();
+  compact_one_at_a_time(space().is_tight());
   durable_index_ = bookmark(rocksdb::kReadAllTier).index.value;
   surveyor_.emplace(WorkerOptions{.name = "larch-survey", .most_waiting = kMostWaitingSurveys});
   reclaimer_.emplace(WorkerOptions{.name = "larch-reclaim", .most_waiting = kMostWaitingReclaims});
@@ -214,8 +232,8 @@ uint64_t Engine::property(const std::string& name) const {
   return value;
 }
 
-// It is handed the database, since a compaction can end before `db_` is set.
-void Engine::measure_backlog(rocksdb::DB& db) {
+void Engine::measure_backlog() {
+  rocksdb::DB& db = *db_;
   const std::lock_guard lock(pace_mutex_);
   std::string files;
   uint64_t backlog = 0;
@@ -228,6 +246,19 @@ void Engine::measure_backlog(rocksdb::DB& db) {
   uint64_t stored = 0;
   db.GetIntProperty(rocksdb::DB::Properties::kLiveSstFilesSize, &stored);
   pace_.set_backlog(level0_files_, backlog - std::min(backlog, stored));
+  limit_compactions();
+}
+
+uint64_t Engine::room_for_compactions() const {
+  return std::max(space().room_for_compactions(), kOldTablesInRoom * largest_old_table_bytes_);
+}
+
+// RocksDB refuses a compaction if the tables, the inputs of all compactions and the buffer would pass the
+// maximum. It tries one of its own again each second. The maximum alone would fail flushes too.
+void Engine::limit_compactions() {
+  table_files_->SetCompactionBufferSize(kNoLimit - table_files_->GetTotalSize() - room_for_compactions());
+  table_files_->SetMaxAllowedSpaceUsage(kNoLimit);
+  refusals_ = property(rocksdb::DB::Properties::kBackgroundErrors);  // Any other error stops the process.
 }
 
 // Of memtables that have been flushed, but that a view still reads.
@@ -299,13 +330,11 @@ void Engine::reclaim() {
   const std::vector<std::string> ended = killed_.sweep([this](const KilledSpans::Stretch& stretch) {
     // What a huge kill rewrites is little beside what it may free.
     const bool is_huge = stretch.killed_bytes > kMostTablesTidied * table_bytes_;
-    if (!is_huge && space().is_short(/*was_short=*/true) &&
-        !has_room_for_copy(2 * (stretch.live_bytes + table_bytes_))) {
-      next_reclaim_ = BootClock::now() + kReclaimRetry;
-      return false;
-    }
-    compact(stretch.around);
-    return true;
+    const bool must_wait = !is_huge && space().is_short(/*was_short=*/true) &&
+                           !has_room_for_copy(2 * (stretch.live_bytes + table_bytes_));
+    if (!must_wait && compact(stretch.around)) return true;
+    next_reclaim_ = BootClock::now() + kReclaimRetry;
+    return false;
   });
   if (closing_ || ended.empty()) return;
   rocksdb::WriteBatch batch;
@@ -333,13 +362,61 @@ uint64_t Engine::bytes_in(const Span& span) const {
   return bytes;
 }
 
-void Engine::compact(const Span& span) {
+// A compaction also takes what lies between the tables that it is for. Slices leave that out.
+bool Engine::compact(const Span& span) {
+  if (compact_whole(span)) return true;
+  for (std::string begin = span.begin; begin <= span.end;) {
+    const std::string last = std::min(last_key_of_slice(begin), span.end);
+    if (!compact_whole({begin, last})) return false;
+    begin = last + '\0';
+  }
+  return true;
+}
+
+// Each level may get a wide table on the way down.
+bool Engine::compact_whole(const Span& span) {
+  for (int tries = 0; tries < db_->NumberLevels() && !closing_; ++tries) {
+    if (try_compacting(span)) return true;
+    if (!split_wide_tables(span, room_for_compactions() / kWideTablesInRoom)) break;
+  }
+  return false;
+}
+
+bool Engine::try_compacting(const Span& span, std::atomic<bool>* canceled) {
   const rocksdb::Range range(span.begin, span.end);
   rocksdb::CompactRangeOptions options;
   options.exclusive_manual_compaction = false;
   options.bottommost_level_compaction = rocksdb::BottommostLevelCompaction::kForceOptimized;
+  options.canceled = canceled;
   const rocksdb::Status status = db_->CompactRange(options, &range.start, &range.limit);
-  if (!closing_) check(status);
+  if (!closing_ && !status.IsCompactionTooLarge() && !status.IsManualCompactionPaused()) check(status);
+  return status.ok();
+}
+
+bool Engine::split_wide_tables(const Span& span, uint64_t most_bytes) {
+  bool found = false;
+  for (int level = 1; level + 1 < db_->NumberLevels(); ++level) {
+    rocksdb::ColumnFamilyMetaData store;
+    db_->GetColumnFamilyMetaData(&store);
+    for (const std::vector<std::string>& fences : fences_for_wide_tables(store, level, span, most_bytes)) {
+      if (closing_) return false;
+      found = true;
+      rocksdb::WriteBatch batch;
+      for (const std::string& fence : fences) check(batch.Delete(fence));
+      write(batch);
+      // If they went further, they would have all that they lie in rewritten.
+      fenced_level_ = level;
+      fences_have_arrived_ = false;
+      try_compacting({fences.front(), fences.back()}, &fences_have_arrived_);
+    }
+  }
+  return found;
+}
+
+void Engine::split_wide_tables_if_due() {
+  const uint64_t refusals = refusals_;
+  if (std::exchange(refusals_seen_, refusals) == refusals) return;
+  reclaimer_->submit([this] { split_wide_tables(all_keys(), room_for_compactions()); });
 }
 
 void Engine::join_small_tables_if_due() {
@@ -381,12 +458,11 @@ void Engine::compact_deleted() {
   uint64_t tidied = 0;  // A large kill's space may be waiting behind this chore.
   const auto compact_if_room = [&](const Span& slice) {
     if (closing_ || tidied > kMostTablesTidied * table_bytes_ ||
-        !has_room_for_copy(top_levels_bytes_ + kTablesThatASliceDrags * table_bytes_)) {
+        !has_room_for_copy(top_levels_bytes_ + kTablesThatOneDrags * table_bytes_)) {
       return false;
     }
     tidied += std::max(bytes_in(slice), table_bytes_);
-    compact(slice);
-    return !closing_;
+    return compact(slice) && !closing_;
   };
   const auto last_key = std::bind_front(&Engine::last_key_of_slice, this);
   std::unique_lock lock(untidy_mutex_);
@@ -415,7 +491,7 @@ DiskSpace Engine::space() const {
   const std::filesystem::space_info disk = std::filesystem::space(folder_, error);
   if (error) stop_on_disk_error(fmt::format("cannot examine {}: {}", folder_.string(), error.message()));
   return {.capacity = disk.capacity,
-          .free = disk.available,
+          .free = std::min<uint64_t>(disk.available, most_free_bytes_),
           .stored = property(rocksdb::DB::Properties::kLiveSstFilesSize),
           .unflushed = property(rocksdb::DB::Properties::kCurSizeAllMemTables),
           .table_bytes = table_bytes_,

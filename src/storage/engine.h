@@ -2,6 +2,7 @@
 
 #include <rocksdb/concurrent_task_limiter.h>
 #include <rocksdb/db.h>
+#include <rocksdb/sst_file_manager.h>
 
 #include <atomic>
 #include <memory>
@@ -73,6 +74,8 @@ class Engine {
   void revoke_views_that_eat_the_reserve();
   bool checkpoints_eat_the_reserve();
   void join_small_tables_if_due();
+  // So that RocksDB's own compactions fit, once one has been refused for want of room.
+  void split_wide_tables_if_due();
   DiskSpace space() const;
   void compact_one_at_a_time(bool singly) { compaction_limit_->SetMaxOutstandingTask(singly ? 1 : -1); }
   void wait_for_chores();
@@ -86,14 +89,21 @@ class Engine {
   void survey(const std::string& position);
   void note_gaps();
   uint64_t property(const std::string& name) const;
-  void measure_backlog(rocksdb::DB& db);
+  void measure_backlog();
+  uint64_t room_for_compactions() const;
+  void limit_compactions();
   uint64_t pinned_memtable_bytes() const;
   void reclaim();
   uint64_t bytes_that_views_keep() const;
   bool has_room_for_copy(uint64_t bytes);
   void compact_deleted();
   std::string last_key_of_slice(const std::string& begin) const;
-  void compact(const Span& span);
+  // These are false if there is no room.
+  bool compact(const Span& span);
+  bool compact_whole(const Span& span);
+  bool try_compacting(const Span& span, std::atomic<bool>* canceled = nullptr);
+  // Returns whether there were any.
+  bool split_wide_tables(const Span& span, uint64_t most_bytes);
   uint64_t bytes_in(const Span& span) const;
 
   const Path folder_;
@@ -101,8 +111,12 @@ class Engine {
   const uint64_t most_skips_;
   const uint64_t most_pinned_bytes_;
   const uint64_t table_bytes_;
+  const uint64_t most_free_bytes_;
+  // None may run before their room is limited.
   const std::shared_ptr<rocksdb::ConcurrentTaskLimiter> compaction_limit_{
-      rocksdb::NewConcurrentTaskLimiter("compactions", -1)};
+      rocksdb::NewConcurrentTaskLimiter("compactions", 0)};
+  std::shared_ptr<rocksdb::SstFileManager> table_files_;
+  uint64_t largest_old_table_bytes_ = 0;
   std::atomic<bool> closing_ = false;
   std::atomic<bool> doomed_ = false;
   std::atomic<uint64_t> durable_index_ = 0;
@@ -111,6 +125,11 @@ class Engine {
   std::atomic<uint64_t> level0_files_ = 0;
   std::atomic<uint64_t> top_levels_bytes_ = 0;
   std::atomic<uint64_t> tables_since_join_ = 0;
+  std::atomic<uint64_t> refusals_ = 0;
+  uint64_t refusals_seen_ = 0;  // The writing thread's.
+  // While fences sink: the level that they are for, and whether they are about to leave it.
+  std::atomic<int> fenced_level_ = 0;
+  std::atomic<bool> fences_have_arrived_ = false;
   std::mutex pace_mutex_;  // So that the last backlog to be read is the last to be set.
   WritePace pace_;
   GapCache gap_cache_;

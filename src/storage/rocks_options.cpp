@@ -127,6 +127,7 @@ rocksdb::Options rocks_options(uint64_t memory_bytes) {
   options.level_compaction_dynamic_level_bytes = true;
   options.max_bytes_for_level_base = 4 * options.write_buffer_size;
   options.target_file_size_base = options.write_buffer_size;
+  options.ignore_max_compaction_bytes_for_input = false;
   // RocksDB's throttle is the last resort, for a disk that can't keep up with the least pace.
   options.level0_slowdown_writes_trigger = 3 * WritePace::kLevel0FilesAtLeastRate;
   options.level0_stop_writes_trigger = 128;

@@ -92,6 +92,7 @@ void RocksStore::write(const state::Changes& changes) {
   if (short_of_space_) engine_->note_deleted(kills_in(changes));
   engine_->resume_reclaiming_if_due(start);
   engine_->join_small_tables_if_due();
+  engine_->split_wide_tables_if_due();
 
   const Duration took = BootClock::now() - start;
   longest_write_ = std::max(longest_write_.load(), took);

@@ -26,6 +26,7 @@ struct StoreOptions {
   size_t least_runs_on_trails = 1 << 16;
   uint64_t most_skips = 128;  // Deleted keys that a seek steps over before it looks for a known gap.
   uint64_t bytes_worth_reclaiming = 8 << 20;
+  uint64_t most_free_bytes = UINT64_MAX;  // Of the disk.
 };
 
 // The store on RocksDB, without its write-ahead log. Once it is open, an I/O error or a failed checksum stops

@@ -5,6 +5,8 @@
 
 #include <utility>
 
+#include "storage/wide_tables.h"
+
 namespace larch::storage {
 namespace {
 
@@ -14,6 +16,7 @@ constexpr uint64_t kFewestDeletes = 60000;
 constexpr uint64_t kDeletesPerLiveKey = 10;
 constexpr uint64_t kSmallTablesInFullOne = 8;
 constexpr size_t kShortestRun = 4;
+constexpr uint64_t kMostTablesUnderRun = 16;
 
 class DeleteCount final : public rocksdb::TablePropertiesCollector {
  public:
@@ -46,13 +49,14 @@ struct DeleteCounts final : rocksdb::TablePropertiesCollectorFactory {
 };
 
 // The journal deletes a key for each commit, so it gets tables of its own. Like each other kind of record
-// outside the tree, its keys start with a zero byte and a letter.
+// outside the tree, its keys start with a zero byte and a letter. A fence begins a table too.
 struct KindBorder final : rocksdb::SstPartitioner {
   static Slice kind_of(const Slice& key) { return {key.data(), key.size() >= 2 && key[0] == '\0' ? 2U : 0U}; }
 
   rocksdb::PartitionerResult ShouldPartition(const rocksdb::PartitionerRequest& next) override {
-    return kind_of(*next.prev_user_key) == kind_of(*next.current_user_key) ? rocksdb::kNotRequired
-                                                                           : rocksdb::kRequired;
+    const Slice& key = *next.current_user_key;
+    const bool is_border = kind_of(*next.prev_user_key) != kind_of(key) || is_fence(key.ToStringView());
+    return is_border ? rocksdb::kRequired : rocksdb::kNotRequired;
   }
   bool CanDoTrivialMove(const Slice& first, const Slice& last) override {
     return kind_of(first) == kind_of(last);
@@ -93,11 +97,18 @@ void join_small_tables(rocksdb::DB& db, uint64_t full_table_bytes, const std::at
       bytes = 0;
     };
     std::string kind;
+    std::string first;
     for (const rocksdb::SstFileMetaData& table : level.files) {
       const bool is_small = table.size < full_table_bytes / kSmallTablesInFullOne;
       const std::string its_kind = KindBorder::kind_of(table.smallestkey).ToString();
       if (!is_small || std::exchange(kind, its_kind) != its_kind || bytes >= full_table_bytes) end_run();
       if (!is_small) continue;
+      // RocksDB would not cut a joined table that is too wide.
+      if (!run.empty() &&
+          (is_fence(table.smallestkey) || bytes_dragged(store, level.level, first, table.largestkey) >
+                                              kMostTablesUnderRun * full_table_bytes))
+        end_run();
+      if (run.empty()) first = table.smallestkey;
       run.push_back(table.name);
       bytes += table.size;
     }

@@ -4,6 +4,8 @@
 #include <random>
 
 #include "storage/engine.h"
+#include "storage/rocks_options.h"
+#include "storage/spent_tables.h"
 #include "unit/storage/scratch.h"
 
 namespace larch::storage {
@@ -155,6 +157,126 @@ TEST_P(RoomAfterRestarts, KillsAllOverALargeGlobalAreCompactedToo) {
 }
 
 INSTANTIATE_TEST_SUITE_P(NoneOrTwo, RoomAfterRestarts, testing::Values(0, 2));
+
+// A store of 100 tables, on a disk without room for a copy of them.
+class WideTables : public Room {
+ protected:
+  static constexpr int64_t kDocuments = 1000;
+  static constexpr uint64_t kStoreBytes = kDocuments * kDayBytes;
+  static constexpr StoreOptions kSmallDisk{
+      .memory_bytes = 16 << 20, .most_point_deletes = 10, .most_free_bytes = kStoreBytes / 2};
+
+  WideTables() {
+    store.emplace(scratch / "store", StoreOptions{.memory_bytes = kSmallDisk.memory_bytes});
+    write("DOC", kDocuments, 1, kDayBytes);
+    with_database([](rocksdb::DB& db) {
+      rocksdb::CompactRangeOptions options;
+      options.bottommost_level_compaction = rocksdb::BottommostLevelCompaction::kForceOptimized;
+      ASSERT_TRUE(db.CompactRange(options, nullptr, nullptr).ok());
+    });
+  }
+
+  // As an earlier release had it, with no regard for room.
+  void with_database(const std::function<void(rocksdb::DB&)>& work) {
+    store.reset();
+    {
+      rocksdb::Options options = rocks_options(kSmallDisk.memory_bytes);
+      options.disable_auto_compactions = true;
+      rocksdb::DB* opened = nullptr;
+      throw_if_failed(rocksdb::DB::Open(options, scratch / "store", &opened));
+      work(*std::unique_ptr<rocksdb::DB>(opened));
+    }
+    store.emplace(scratch / "store", kSmallDisk);
+  }
+  // Makes one table of them, just above the last level.
+  static void sink(rocksdb::DB& db, const std::vector<std::string>& deleted) {
+    rocksdb::WriteBatch batch;
+    for (const std::string& key : deleted) throw_if_failed(batch.Delete(key));
+    rocksdb::WriteOptions unlogged;
+    unlogged.disableWAL = true;
+    throw_if_failed(db.Write(unlogged, &batch));
+    throw_if_failed(db.Flush({}));
+    rocksdb::ColumnFamilyMetaData tables;
+    db.GetColumnFamilyMetaData(&tables);
+    std::vector<std::string> flushed;
+    for (const rocksdb::SstFileMetaData& table : tables.levels[0].files) flushed.push_back(table.name);
+    throw_if_failed(db.CompactFiles({}, flushed, db.NumberLevels() - 2));
+  }
+  static std::string document(int64_t number) { return Key::of("DOC", number, 0).bytes; }
+  static Span documents(int64_t begin, int64_t end) { return {document(begin), document(end)}; }
+  void free_space_until(uint64_t most_stored) {
+    const Instant deadline = BootClock::now() + 120s;
+    while (stored() > most_stored) {
+      ASSERT_LT(BootClock::now(), deadline);
+      store->write({});
+      store->free_space();
+      store->wait_for_chores();
+    }
+  }
+  void expect_gone(const std::function<bool(int64_t)>& is_killed) {
+    for (int64_t number = 0; number < kDocuments; ++number)
+      ASSERT_EQ(store->get(document(number)).has_value(), !is_killed(number)) << number;
+  }
+  uint64_t compacted() { return store->counters().at("compacted_bytes"); }
+};
+
+TEST_F(WideTables, RangeDeletesAtBothEndsDoNotHaveAllBetweenCopied) {
+  const uint64_t before = stored();
+  store->set_short_of_space(true);
+  store->write({.cleared = {documents(1, 21), documents(970, 990)}});
+  free_space_until(before - 39 * kDayBytes);
+  EXPECT_LT(compacted(), kStoreBytes / 2);
+  expect_gone([](int64_t number) { return (number >= 1 && number < 21) || (number >= 970 && number < 990); });
+}
+
+TEST_F(WideTables, NorOnADiskThatIsOnlyOverHalfFull) {
+  const uint64_t before = stored();
+  store->write({.cleared = {documents(1, 3), documents(880, 990)}});
+  free_space_until(before - 109 * kDayBytes);
+  EXPECT_LT(compacted(), kStoreBytes / 2);
+}
+
+TEST_F(WideTables, AKillOfMoreThanTheDiskHasFreeGivesItsSpaceBack) {
+  store->set_short_of_space(true);
+  store->write({.cleared = {documents(50, 950)}});
+  free_space_until(105 * kDayBytes);
+  expect_gone([](int64_t number) { return number >= 50 && number < 950; });
+}
+
+TEST_F(WideTables, RocksDbDoesNotCopyAllBelowOneThatItFinds) {
+  const uint64_t before = stored();
+  with_database([](rocksdb::DB& db) {
+    // So many deletes make it due.
+    std::vector<std::string> deleted{document(999)};
+    for (int64_t node = 0; node < 70'000; ++node) deleted.push_back(Key::of("DOC", 0, node).bytes);
+    sink(db, deleted);
+  });
+  free_space_until(before - kDayBytes / 2);
+  EXPECT_LT(compacted(), kStoreBytes / 2);
+  expect_gone([](int64_t number) { return number == 0 || number == 999; });
+}
+
+TEST_F(WideTables, SpaceComesBackFromTablesThatWereWrittenWithMoreMemory) {
+  with_database([](rocksdb::DB& db) {
+    rocksdb::ColumnFamilyMetaData tables;
+    db.GetColumnFamilyMetaData(&tables);
+    std::vector<std::string> all;
+    for (const rocksdb::SstFileMetaData& table : tables.levels.back().files) all.push_back(table.name);
+    throw_if_failed(db.CompactFiles({}, all, db.NumberLevels() - 1));
+  });
+  store->write({.cleared = {documents(0, 500)}});
+  free_space_until(505 * kDayBytes);
+}
+
+TEST_F(WideTables, NoneIsMadeByJoiningSmallOnes) {
+  with_database([](rocksdb::DB& db) {
+    for (int64_t number = 0; number < kDocuments; number += 200) sink(db, {document(number)});
+    join_small_tables(db, memtable_bytes(kSmallDisk.memory_bytes), false);
+    rocksdb::ColumnFamilyMetaData tables;
+    db.GetColumnFamilyMetaData(&tables);
+    EXPECT_EQ(tables.levels[db.NumberLevels() - 2].files.size(), 5);
+  });
+}
 
 size_t heap_bytes() {
   const struct mallinfo2 heap = ::mallinfo2();
