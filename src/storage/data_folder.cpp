@@ -196,6 +196,8 @@ void DataFolder::open_parts() {
   if (stores.empty()) throw Damaged("it has no store");
   make_private(stores);
   const Path newest = stores.extract(std::prev(stores.end())).value();
+  // An unfinished compaction may have filled the disk, and both parts write as they open.
+  if (fs::space(folder_).available < kRoomToRun && has_whole_manifest(newest)) delete_unused_tables(newest);
   log_ = std::make_unique<Log>(folder_ / kLog, options_.log, witness_.get(), recovered_);
   cut_torn_manifest(newest, recovered_.start.index, checkpoints_folder() / "trial");
   store_ = std::make_shared<RocksStore>(newest, options_.store);

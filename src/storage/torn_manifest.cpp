@@ -5,6 +5,7 @@
 
 #include <bit>
 #include <cstring>
+#include <optional>
 
 #include "base/file.h"
 #include "base/log.h"
@@ -61,18 +62,28 @@ Index try_out(const Path& manifest, std::string_view records, const Path& scratc
   return describe_checkpoint(scratch).bookmark.index;
 }
 
-}  // namespace
-
-void cut_torn_manifest(const Path& store, Index log_start, const Path& scratch) {
-  // Opening the store reports a missing file.
-  check_not_marked_damaged(store);
-  if (!fs::exists(store / "CURRENT")) return;
+std::optional<Path> manifest_of(const Path& store) {
+  if (!fs::exists(store / "CURRENT")) return std::nullopt;
   const std::string current = read_file(store / "CURRENT");
   const std::string name = current.substr(0, current.find('\n'));
   const auto is_named = [&](const Path& file) { return file.filename() == name; };
-  if (std::ranges::none_of(fs::directory_iterator(store), is_named)) return;
+  if (std::ranges::none_of(fs::directory_iterator(store), is_named)) return std::nullopt;
+  return store / name;
+}
 
-  const Path manifest = store / name;
+}  // namespace
+
+bool has_whole_manifest(const Path& store) {
+  const std::optional<Path> manifest = manifest_of(store);
+  return manifest && sound_bytes(read_file(*manifest)) == fs::file_size(*manifest);
+}
+
+void cut_torn_manifest(const Path& store, Index log_start, const Path& scratch) {
+  check_not_marked_damaged(store);
+  const std::optional<Path> found = manifest_of(store);
+  if (!found) return;  // Opening the store reports a missing file.
+
+  const Path& manifest = *found;
   const std::string bytes = read_file(manifest);
   const size_t sound = sound_bytes(bytes);
   if (sound == bytes.size()) return;

@@ -5,6 +5,8 @@
 
 namespace larch::storage {
 
+bool has_whole_manifest(const Path& store);
+
 // A power cut may leave any of the unsynced sectors at the end of a closed store's MANIFEST unwritten, which
 // RocksDB takes for damage. This cuts the file before its first bad record, provided that the store then has
 // all its tables and reaches `log_start`, so that the log holds all the rest. Otherwise it throws Damaged,

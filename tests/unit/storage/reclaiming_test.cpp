@@ -3,6 +3,7 @@
 
 #include <random>
 
+#include "storage/checkpoint.h"
 #include "storage/engine.h"
 #include "storage/rocks_options.h"
 #include "storage/spent_tables.h"
@@ -130,6 +131,17 @@ TEST_F(Room, NorThoseThatABackupKeeps) {
     if (std::filesystem::hard_link_count(table) == 1) replaced += std::filesystem::file_size(table);
   }
   EXPECT_LT(replaced, stored() / 2);
+}
+
+TEST_F(Room, WhatACompactionLeftUnfinishedCanBeDeletedBeforeTheStoreOpens) {
+  write("DAY", 3);
+  store.reset();
+  const std::vector<Path> tables = files_ending(scratch / "store", ".sst");
+  std::filesystem::copy_file(tables.at(0), scratch / "store" / "000999.sst");
+  delete_unused_tables(scratch / "store");
+  EXPECT_EQ(files_ending(scratch / "store", ".sst"), tables);
+  reopen();
+  EXPECT_TRUE(store->get(Key::of("DAY", 2, 0).bytes));
 }
 
 class RoomAfterRestarts : public Room, public testing::WithParamInterface<int> {};
