@@ -13,4 +13,4 @@ which the reserve covers. Kills of over 48 tables always go ahead, since they co
 
 **Cost.** On a short disk an old walk also delays the space of data that was written after it began.
 
-**Left.** RocksDB writes a manifest before it deletes unused tables, so a server can't start on a disk with no block free, whatever filled it.
+**Left.** RocksDB writes a manifest before it deletes unused tables, so a server couldn't start on a disk with no block free. [A later fix](bug-sparse-table-fills-disk.md) deletes them first.

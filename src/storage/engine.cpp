@@ -233,8 +233,8 @@ uint64_t Engine::property(const std::string& name) const {
 }
 
 void Engine::measure_backlog() {
-  rocksdb::DB& db = *db_;
   const std::lock_guard lock(pace_mutex_);
+  rocksdb::DB& db = *db_;
   std::string files;
   uint64_t backlog = 0;
   db.GetProperty(rocksdb::DB::Properties::kNumFilesAtLevelPrefix + "0", &files);
