@@ -2,7 +2,7 @@
 
 **Found by** the tester of the operator's tools.
 
-**How it showed.** Under a packet budget and load, the leader's name moved, and an agent restarted. It reached both followers, but the lead never moved, and its sessions expired.
+**How it showed.** Under a packet budget and load, the leader's name moved, and an agent restarted. It reached both followers, but the lead never moved, and its sessions expired. With no budget, a rolling restart of agents that still reached the leader did the same.
 
 **Cause.** Any direct `Attach` cancelled all of [the followers' complaints](bug-leader-out-of-reach.md). The busy leader kept sending other agents through followers, in vain, and each came back on its old connection.
 

@@ -3,6 +3,7 @@
 #include <atomic>
 #include <map>
 #include <memory>
+#include <stop_token>
 #include <string>
 
 #include "base/time.h"
@@ -26,6 +27,7 @@ struct StoreOptions {
   size_t least_runs_on_trails = 1 << 16;
   uint64_t most_skips = 128;  // Deleted keys that a seek steps over before it looks for a known gap.
   uint64_t bytes_worth_reclaiming = 8 << 20;
+  uint64_t most_free_bytes = UINT64_MAX;  // Of the disk.
 };
 
 // The store on RocksDB, without its write-ahead log. Once it is open, an I/O error or a failed checksum stops
@@ -54,7 +56,8 @@ class RocksStore final : public state::Store {
   // Throws std::runtime_error, and may then be tried again.
   void checkpoint(const Path& folder);
   // Reads every table from the disk, whatever is cached, and stops the process if one is damaged.
-  void check_tables() const;
+  // Throws Error once `stop` is requested.
+  void check_tables(const std::stop_token& stop) const;
   // Sizes and backlogs by name, for metrics.
   std::map<std::string, uint64_t> counters();
   // Waits for the surveys of gaps and the reclaiming of space that have been asked for so far.
