@@ -12,18 +12,17 @@ and a copy of a directory keeps its name. `/larch.dat` in a directory of one's o
 **What the first fix missed,** as the tester of these fixes found. `test_gtm_directories.py` shows each.
 - The port didn't know the made names, and so refused the programs that it admits. It now takes those that have its own number or socket, and an `--unguarded` directory gets such a name too.
 - GT.M crashed if its first reference was an extended one to a refused directory: its handler for a failed open clears two keys that don't exist yet. Now the region opens, and its requests are refused.
-  Doing that on YottaDB too refused the process's own region, as its regions share a connection. It doesn't crash, so there the open still fails. Without the library, GT.M still crashes on any such failed open, before it has changed anything (an expected failure). The port could defer its refusal in the same way, which is unbuilt.
+  Doing that on YottaDB too refused the process's own region, as its regions share a connection. It doesn't crash, so there the open still fails. Without the library, GT.M [still crashes](ports-next-steps.md) on any such failed open, before it has changed anything.
 - On YottaDB a call-out went through, since `$VIEW("GVFILE")` opens no region there. The library now checks the file's name itself.
 - `^TMP` reached the process's own local file, which a variable names. The path now begins with an empty variable that is named after the folder. Where that is unset, the file can't be opened.
 
 **What the second missed,** as the next tester found. The folder was known by its path, so a login in a container that has it elsewhere broke the other's shells. It is now known by its device, inode and time of birth,
 which a copy doesn't share, as it would a file with an id. And a shell that had been set up for both folders still reached its own `^TMP`, so `gtm-env` now unsets the last folder's variable.
 
-The device was at first left out, and the last tester got a silent `KILL` through a block copy of a volume. No test in CI can mount one; that tester's script passes.
+The device was at first left out, and the last tester got a silent `KILL` through a block copy of a volume. No test in CI can mount one, so `FolderId.ACopyOfAVolumeAndALaterFolderHaveTheirOwn` varies each part. [Not every file system has a time of birth](bug-folder-without-time-of-birth.md).
 
-Two other false refusals are open, with expected failures. Both are clear errors, and undoing the fix would bring back the silent `KILL`.
+It also brought two false refusals: [of an unguarded shell's own directory](bug-unguarded-shell-loses-directory.md), and [of an agent that is named in another way](bug-same-agent-other-way-refused.md), which is open.
+[Directories that 0.6.0 made](bug-old-directory-reaches-own-cluster.md) needed a fix of their own.
 
-A directory that 0.6.0 made looks like one of a site's own, until `gtm-env` makes it again.
-
-**Cost.** The port refuses a directory that was made for a forwarded port of another number. A shell must run `gtm-env` again if its folder was deleted and made anew, or is unguarded and was made again for another port.
+**Cost.** The port refuses another folder's directory that was made for a forwarded port of another number. A shell must run `gtm-env` again if its folder was deleted and made anew.
 A directory in another folder for another agent of the same cluster is refused too, or for the same agent by its port in place of its socket, as nothing in it can name the cluster while the agent is away.

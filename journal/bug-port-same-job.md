@@ -9,7 +9,7 @@
 **Fix.** To open a region, a session takes the lock `%LarchProcess(id)`, and a second process gets an error. It first waits for longer than a lease, since the holder may be its own session from before an agent's restart.
 
 Refusing only requests with the id as a subscript would turn fewer away. But it misses `$JOB` in a value, in a longer string or in a sum, and those would stay wrong in silence.
-[One gap remains](ports-next-steps.md), after a network error.
+[A network error left a gap](bug-port-job-taken-while-away.md).
 
 **Test.** `test_two_machines_have_different_jobs`.
 

@@ -19,7 +19,7 @@
 - **Deferral.** It calls functions that `imports.cpp` doesn't list, so deferral switches itself off, with a message. Each would have to be judged.
 - **The C API and call-ins.** `ydb_lock_s` goes round the table that the guards hook, and a threaded program runs the engine on many threads. The library stays out, but for [the codes of errors](bug-zydecode-loses-writes-silently.md), and the port turns such a program away by default.
 - **A `MERGE` inside a trigger ends the outer `MERGE`** after one node. It does so on a local file with no Larch too.
-- **A call-out on a region whose file is missing** is refused as not in Larch, where GT.M raises `DBFILERR`.
+- **A call-out on a region whose file is missing** is refused as not in Larch, where GT.M raises `DBFILERR`. For a step, [the commit says so](bug-yottadb-step-on-missing-file.md).
 
 Without the guards, it has no stray timer, but a grant that meets a timeout raises `BADSRVRNETMSG` even for whole seconds. After an agent's restart, a new region raises a network error where GT.M raises `EXPIRED`.
 

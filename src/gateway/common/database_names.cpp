@@ -22,11 +22,15 @@ NameMark NameMark::of_port(uint16_t port) { return of(fmt::format("[127.0.0.1]:{
 
 bool NameMark::is_in(std::string_view name) const { return name.find(text) != std::string_view::npos; }
 
-std::string made_database_name(const NameMark& folder, const NameMark& agent) {
-  return fmt::format("{}folder{}agent{}larch.dat", kMadeName, folder.text, agent.text);
+std::string made_database_name(const NameMark& folder, std::string_view variable, const NameMark& agent) {
+  return fmt::format("{}shell${}/folder{}agent{}larch.dat", kMadeName, variable, folder.text, agent.text);
 }
 
 bool is_made_database_name(std::string_view name) { return name.starts_with(kMadeName); }
+
+bool is_from_own_folder(std::string_view name) {
+  return name.starts_with(fmt::format("{}shell/", kMadeName));
+}
 
 bool is_made_for_agent(std::string_view name, const std::filesystem::path& socket, uint16_t port) {
   return is_made_database_name(name) &&

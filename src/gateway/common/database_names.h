@@ -9,6 +9,9 @@
 // that another cluster's directory is not taken for this one's.
 namespace larch::gateway {
 
+// The library puts this in place of the default name, in a directory that may be any cluster's.
+inline constexpr std::string_view kUnmarkedDatabase = "/larch-for/unknown/larch.dat";
+
 // Each of these is a part of such a name.
 struct NameMark {
   static NameMark of(const std::string& text);
@@ -20,8 +23,11 @@ struct NameMark {
   std::string text;
 };
 
-std::string made_database_name(const NameMark& folder, const NameMark& agent);
+// M takes the variable out of the name if it is empty, as it is only in a shell of that folder.
+std::string made_database_name(const NameMark& folder, std::string_view variable, const NameMark& agent);
 bool is_made_database_name(std::string_view name);
+// Whether the process that sent it was set up for the folder in which it was made.
+bool is_from_own_folder(std::string_view name);
 // Whether it was made for the agent that has this socket and this port.
 bool is_made_for_agent(std::string_view name, const std::filesystem::path& socket, uint16_t port);
 

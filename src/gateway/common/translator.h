@@ -52,8 +52,8 @@ class Peer {
   virtual void note_client(std::string_view /*id*/) {}
   // For a protocol in which a process has a connection for each region.
   virtual void note_region(std::string_view /*name*/) {}
-  // Before a request that takes a lock or makes an update, which must be refused if this returns false.
-  // For a protocol that names no process it notes the session, which must have opened.
+  // Before a request that takes a lock, makes an update or relies on the process's id, which must be refused
+  // if this returns false. For a protocol that names no process it notes the session, which must have opened.
   virtual bool note_stake() { return true; }
   // For such a protocol: whether an update whose connection has gone may yet apply. This program may be the
   // one that sent it.
@@ -80,7 +80,7 @@ class Translator {
   virtual bool expects_urgent() const { return false; }
   virtual void on_urgent(uint8_t /*byte*/) {}
   // Whether the next connection must know of it: it has an update unanswered or, if its process has a name,
-  // may hold locks. Asked only after Peer::note_stake().
+  // may hold locks or rely on its id. Asked only after Peer::note_stake().
   virtual bool has_stake() const { return false; }
 };
 

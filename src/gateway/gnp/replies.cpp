@@ -128,6 +128,11 @@ Result expiry() {
 }
 
 Result unknown_database(std::string_view file) {
+  if (file == gateway::kUnmarkedDatabase) {
+    return Result::failure(Status::invalid,
+                           "this larch.gld may have been made for another agent. Run `larch gtm-env` on its "
+                           "folder, or rename it if you made it");
+  }
   if (gateway::is_made_database_name(file)) {
     return Result::failure(
         Status::invalid,

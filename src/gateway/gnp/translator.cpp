@@ -9,6 +9,7 @@
 #include "base/overloaded.h"
 #include "gateway/gnp/directions.h"
 #include "gateway/gnp/locks.h"
+#include "gateway/gnp/mentions.h"
 #include "gateway/gnp/protocol.h"
 #include "net/byte_queue.h"
 
@@ -74,6 +75,8 @@ class Translator final : public gateway::Translator {
     // An unanswered update may apply after whatever the process would do next.
     if (locks_->holds_any() || updating_ || state == SessionState::in_doubt || state == SessionState::expired)
       peer_.process().expired = true;
+    // Its id ends with the session, and the next process to have that may change its nodes.
+    if (has_used_id_ && !said_goodbye_) peer_.process().expired = true;
     if (said_goodbye_) {
       session_->cancel_lock();
       if (told_of_expiry_) peer_.note_exit();
@@ -92,7 +95,7 @@ class Translator final : public gateway::Translator {
   bool mid_request() const override { return !input_.empty() && !busy_; }
   bool answering() const override { return busy_; }
   bool holds_locks() const override { return locks_ && locks_->holds_any(); }
-  bool has_stake() const override { return updating_ || locks_->may_hold_any(); }
+  bool has_stake() const override { return updating_ || has_used_id_ || locks_->may_hold_any(); }
 
  private:
   void serve() {
@@ -164,11 +167,13 @@ class Translator final : public gateway::Translator {
       return peer_.at(peer_.now() + kLookAgainAtOtherRegions,
                       [this, request = std::move(request)] { dispatch(request); });
     }
-    if (is_stake(request) && !peer_.note_stake()) {
+    const bool uses_id = !has_used_id_ && mentions(request, process_id_);
+    if ((uses_id || is_stake(request)) && !peer_.note_stake()) {
       locks_->settle();
       return finish(
           error_reply(Result::failure(Status::unavailable, "the agent can't write beside its socket")));
     }
+    has_used_id_ |= uses_id;
     std::visit([this](auto& held) { this->handle(std::move(held)); }, request);
   }
 
@@ -241,6 +246,7 @@ class Translator final : public gateway::Translator {
   bool busy_ = false;          // A request has been started and not finished.
   bool serving_ = false;       // serve() is on the stack.
   bool updating_ = false;
+  bool has_used_id_ = false;
   bool told_of_expiry_ = false;
   bool said_goodbye_ = false;
 };

@@ -17,6 +17,7 @@
 #include "gtm/library/signals.h"
 #include "gtm/library/sockets.h"
 #include "gtm/library/statistics.h"
+#include "gtm/library/unmarked_directories.h"
 #include "gtm/library/views.h"
 #include "gtm/setup/port.h"
 
@@ -77,6 +78,7 @@ extern "C" void larch_attach(int is_mumps) try {
   guard_lock_commands(interpreter);
   guard_views(interpreter);
   guard_statistics(interpreter.engine());
+  guard_unmarked_directories(interpreter.engine(), settings);
   if (settings.agent.empty()) {
     try {
       find_agent_by_port(settings);

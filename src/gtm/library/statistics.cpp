@@ -3,54 +3,20 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <array>
 #include <cstdlib>
 #include <stdexcept>
 
+#include "gtm/library/gld_format.h"
 #include "gtm/library/signals.h"
 #include "tree/zwr.h"
 
 namespace larch::gtm {
 namespace {
 
-// The parts of a .gld file, as far as they are needed. Its offsets count from the end of its label and size.
-constexpr std::string_view kLabel = "GTCGBDUNX1";
-constexpr size_t kOrigin = 16;
-
-template <size_t Room>
-struct Text {
-  uint16_t size;
-  std::array<char, Room> letters;
-
-  std::string_view view() const { return std::string_view(letters.data(), Room).substr(0, size); }
-};
-
-struct Header {
-  uint64_t local_locks;
-  uint32_t largest_record, map_count, region_count, segment_count, name_count, key_bytes;
-  uint64_t maps, regions, segments;
-};
-
-// The keys from the last map's up to this one's are in that region.
-struct Map {
-  uint64_t key;
-  uint64_t region;
-  uint32_t name_size, key_size;
-};
-
-struct Region {
-  Text<32> name;
-  uint16_t largest_key;
-  uint32_t largest_record;
-  uint64_t segment;
-
-  bool is_twin() const { return name.letters[0] >= 'a'; }
-};
-
-struct Segment {
-  Text<32> name;
-  Text<256> file;
-};
+using gld::Header;
+using gld::Map;
+using gld::Region;
+using gld::Segment;
 
 class Directory {
  public:
@@ -108,15 +74,13 @@ class Directory {
 
 decltype(&::pread) next_pread = nullptr;
 
-// The engine reads a directory's label, and then all of it at once. GDE reads in another way.
 ssize_t read_at(int descriptor, void* buffer, size_t size, off_t offset) {
   const ssize_t count = next_pread(descriptor, buffer, size, offset);
-  if (offset != 0 || count <= static_cast<ssize_t>(kOrigin)) return count;
-  const std::span bytes(static_cast<char*>(buffer), count);
-  if (!std::string_view(bytes.data(), bytes.size()).starts_with(kLabel)) return count;
+  const std::span bytes = gld::body_of(buffer, count, offset);
+  if (bytes.empty()) return count;
   const SignalsPostponed postponed;
   try {
-    Directory(bytes.subspan(kOrigin)).keep_statistics_off_remote_regions();
+    Directory(bytes).keep_statistics_off_remote_regions();
   } catch (const std::out_of_range&) {
     // A damaged directory is the engine's to judge.
   }

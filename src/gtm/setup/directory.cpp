@@ -2,14 +2,13 @@
 
 #include <fcntl.h>
 #include <fmt/core.h>
-#include <sys/stat.h>
 
 #include <algorithm>
-#include <system_error>
 
 #include "base/file.h"
 #include "gateway/common/translator.h"
 #include "gtm/setup/call_out_table.h"
+#include "gtm/setup/folder_id.h"
 #include "gtm/setup/port.h"
 #include "gtm/setup/probe.h"
 #include "gtm/setup/shared_folder.h"
@@ -21,7 +20,6 @@ namespace {
 namespace fs = std::filesystem;
 using Access = SharedFolder::Access;
 
-constexpr std::string_view kDirectoryFile = "larch.gld";
 constexpr std::string_view kScratchFile = "scratch.dat";
 constexpr std::string_view kLibrary = "liblarch-gtm.so";
 constexpr std::string_view kCallOutFile = "larch.xc";
@@ -43,19 +41,6 @@ void normalize(std::string_view option, std::vector<std::string>& patterns) {
   std::ranges::sort(patterns);
   patterns.erase(std::unique(patterns.begin(), patterns.end()), patterns.end());
 }
-
-// A copy of a volume has the same inodes, and a new folder may get a deleted one's.
-std::string id_of(const fs::path& folder) {
-  struct statx status {};
-  if (::statx(AT_FDCWD, folder.c_str(), 0, STATX_INO | STATX_BTIME, &status) != 0)
-    throw std::system_error(errno, std::generic_category(), folder.string());
-  return fmt::format("{}_{}_{}_{}_{}", status.stx_dev_major, status.stx_dev_minor, status.stx_ino,
-                     status.stx_btime.tv_sec, status.stx_btime.tv_nsec);
-}
-
-// It is empty in a shell that was last set up for this folder. In any other it is unset, and so spoils the
-// path of the local file, which would be that shell's own.
-std::string folder_variable(std::string_view id) { return fmt::format("larch_set_up_for_{}", id); }
 
 // The node is called 0 because GT.M opens the file itself, silently, if the node's name means this machine.
 // The local file is named by a variable, which spares GDE from parsing a path.
@@ -188,7 +173,7 @@ std::string write_global_directory(DirectoryOptions options) {
   const fs::path folder = settings.folder = fs::weakly_canonical(fs::absolute(settings.folder));
   const fs::path gtm_dist = find_gtm(options.gtm_dist);
   const SharedFolder shared(folder);
-  settings.folder_id = id_of(folder);
+  settings.folder_id = folder_id(folder, shared);
   const Installation gtm(gtm_dist, shared.workplace());
 
   const fs::path draft = shared.workplace() / kDirectoryFile;

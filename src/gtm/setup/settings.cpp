@@ -32,6 +32,8 @@ std::vector<std::string> split(const std::string& list) {
 
 }  // namespace
 
+std::string folder_variable(std::string_view id) { return fmt::format("larch_set_up_for_{}", id); }
+
 std::string Layout::text() const {
   return fmt::format("{} {} {} {} {} {} {} {} {} {} {} {} {} {} {} {} {} {} {}", build, transaction_level,
                      out_of_time, event, job_interrupt, job, lock_timer, timer_event, local_names,
@@ -62,7 +64,7 @@ bool Settings::is_local(std::string_view global) const {
 }
 
 std::string Settings::database_name() const {
-  return gateway::made_database_name(NameMark::of(folder_id),
+  return gateway::made_database_name(NameMark::of(folder_id), folder_variable(folder_id),
                                      port != 0 ? NameMark::of_port(port) : NameMark::of_path(agent));
 }
 

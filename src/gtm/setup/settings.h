@@ -18,11 +18,16 @@ using Environment = std::map<std::string, std::string>;
 // fails at its first reference.
 inline constexpr std::string_view kInProcessAddress = "[]";
 // In the settings' folder.
+inline constexpr std::string_view kDirectoryFile = "larch.gld";
 inline constexpr std::string_view kJobsFile = "jobs";
 inline constexpr std::string_view kPrivateFolder = "private";
 // The global directory finds the file of the local globals through this variable.
 inline constexpr const char* kScratchVariable = "larch_scratch";
 inline constexpr const char* kFolderIdVariable = "larch_gtm_folder_id";
+
+// It is empty in a shell that was last set up for this folder. In any other it is unset, and so spoils the
+// path of the local file, which would be that shell's own.
+std::string folder_variable(std::string_view id);
 
 // Compiled M code calls each of the engine's operations through one table. These are the ones that get hooks.
 enum class Operation : uint8_t {

@@ -136,7 +136,9 @@ def test_a_step_whose_region_cannot_be_opened_fails_its_group(gtm):
     m = gtm.mumps()
     debit = 'do &larch.begin(),&larch.increment("^STOCK",-10)'
     commit = "set x=$&larch.commit(.applied) write applied"
-    assert "DBFILERR" in m.run(debit + ',&larch.increment("^OLD",10)')
+    # YottaDB names a region's file without opening it, so there the commit is the first to fail.
+    said = m.run(debit + ',&larch.increment("^OLD",10)')
+    assert said == "" if "YottaDB" in m.run("write $zyrelease") else "DBFILERR" in said
     assert m.run(commit).startswith("error")
     assert m.run("write $data(^STOCK)") == "0"
     assert m.run(f"{debit} {commit},^STOCK") == "1-10"

@@ -87,6 +87,53 @@ def test_another_directory_does_not_reach_the_local_globals(own, foreign, folder
     assert m.run("write ^TMP") == "1"
 
 
+@pytest.fixture
+def unmarked(own, folder):
+    """Makes a directory with the file names that release 0.6.0 wrote for every agent."""
+    def make(path):
+        path.parent.mkdir(exist_ok=True)
+        subprocess.run([own.environment["gtm_dist"] + "/mumps", "-run", "GDE"], check=True, text=True,
+                       env={**own.environment, "gtmgbldir": path}, cwd=folder, capture_output=True, input=(
+                           "change -segment DEFAULT -file=0:/larch.dat\n"
+                           "change -region DEFAULT -key_size=1019 -record_size=32767 -stdnullcoll\n"
+                           "add -segment SCRATCH -block_size=4096 -file=$larch_scratch\n"
+                           "add -region SCRATCH -dynamic=SCRATCH -stdnullcoll\n"
+                           "add -name TMP -region=SCRATCH\nexit\n"))
+        return path
+    return make
+
+
+@pytest.mark.parametrize("guarded", [True, pytest.param(False, marks=known_issue(
+    "the port is sent the same file name as from a site's own directory"))])
+def test_another_folders_directory_from_an_older_release_is_refused(make_directory, unmarked, folder, guarded):
+    m, other = make_directory(guarded).mumps(), unmarked(folder / "old" / "larch.gld")
+    (folder / "link.gld").symlink_to(other)
+    assert m.run("set (^PAT,^TMP)=1") == ""
+    promised("Run `larch gtm-env`" in m.run(f'kill ^|"{other}"|PAT'))
+    assert "Run `larch gtm-env`" in m.run(f'new $zgbldir set $zgbldir="{folder}/link.gld" kill ^PAT')
+    assert m.run(f'new $zgbldir set $zgbldir="{other}" do &larch.merge("^COPY","^PAT")').startswith("error")
+    assert "larch_set_up_for" in m.run(f'kill ^|"{other}"|TMP')
+    assert m.run("write ^PAT,^TMP,$data(^COPY)") == "110"
+
+
+def test_a_sites_own_directory_still_means_the_processs_agent(own, unmarked, folder):
+    (own.folder / "larch.gld").unlink()
+    unmarked(own.folder / "larch.gld")
+    m, site = own.mumps(), unmarked(folder / "site" / "site.gld")
+    assert m.run(f'set (^PAT,^TMP)=1 write ^|"{site}"|PAT,^|"{site}"|TMP') == "11"
+
+
+def test_without_times_of_birth_a_folder_differs_from_the_last_one_with_its_inode(folder):
+    """An emptied folder stands for a new one that has been given a deleted one's inode."""
+    script = """mount -t ramfs none "$1" && cd "$1" || exit
+                id() { (eval "$("$0" gtm-env --gnp 1 --unguarded --no-local .)"; echo $larch_gtm_folder_id); }
+                id; id; rm -r ./*; id"""
+    first, again, later = subprocess.check_output(
+        ["unshare", "--user", "--map-root-user", "--mount", "sh", "-c", script, LARCH, folder],
+        text=True, timeout=120).split()
+    assert first == again != later
+
+
 def test_a_folder_is_the_same_at_another_path(cluster, folder):
     """As in two containers, which have the socket at different paths too."""
     first = Directory(LARCH, ["--agent", cluster.agents[0].socket], folder / "first")
@@ -122,13 +169,9 @@ def test_another_folders_directory_for_the_same_agent_is_accepted(cluster, own, 
     promised(said == "1", said)
 
 
-@known_issue("the port can't tell which folder a process was set up for")
 def test_an_unguarded_shell_keeps_its_directory_when_that_is_made_again_for_another_port(gtm):
     Directory(LARCH, ["--gnp", free_ports(1), "--unguarded"], gtm.folder)
-    m = gtm.mumps()
-    said = m.run("set ^PAT=1 write ^PAT")
-    assert said == "1" or "for another agent" in said
-    promised(said == "1", said)
+    assert gtm.mumps().run("set ^PAT=1 write ^PAT") == "1"
 
 
 def test_a_step_that_lacks_its_package_fails_its_group_despite_a_default_table(own, folder):

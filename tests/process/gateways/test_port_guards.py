@@ -18,6 +18,8 @@ from known_issues import known_issue, promised
 TIMEOUTS = [4, 16, 64, 256]
 LEASE = 10
 AS_PROCESS_1 = ["unshare", "--user", "--map-current-user", "--pid", "--fork", "--kill-child"]
+ON_ANOTHER_MACHINE = [sys.executable, "-c",
+                      "import os, socket, sys; socket.sethostname('far'); os.execv(sys.argv[1], sys.argv[1:])"]
 
 
 @pytest.fixture
@@ -91,6 +93,18 @@ def test_an_interrupt_lets_no_lock_through(cluster, gtm, guarded):
     promised(not waiter.finished(2 if guarded else 60) or waiter.result() != "granted")
 
 
+@needs_guards("GT.M takes the end of a wait for a grant")
+def test_nor_does_one_that_comes_while_a_process_waits_for_its_id(cluster, gtm, guarded):
+    holder, waiter = gtm.mumps(), gtm.mumps()
+    name = f"%LarchProcess({waiter.process.pid})"
+    assert holder.run(f"lock +^L,+{name}") == waiter.run('set $zinterrupt="set n=1"') == ""
+    waiter.start('lock +^L write "granted"')
+    wait_for(lambda: is_listed_twice(cluster, "^L" if guarded else name))
+    waiter.process.send_signal(signal.SIGUSR1)
+    holder.run(f"lock -{name}")
+    promised(not waiter.finished(2 if guarded else 60) or waiter.result() != "granted")
+
+
 @needs_guards("a LOCK that raises an error leaves its timer running")
 def test_a_lock_that_failed_cuts_no_read_short(gtm, guarded):
     m = gtm.mumps()
@@ -130,20 +144,45 @@ def test_two_machines_have_different_jobs(gtm, guarded):
     second.halt()
 
 
-@needs_guards("a process holds its id only while it has a session")
-def test_nobody_takes_a_processs_job_while_it_is_away(cluster, gtm):
+def come_back_after_a_namesake(cluster, gtm, node, end):
+    """The namesake is on another machine. Returns what the first process then reads."""
     first = gtm.mumps(through=AS_PROCESS_1)
-    assert first.run('set ^XUTL($job)="first"') == ""
-    wait_for(lambda: not glob.glob(cluster.agents[0].socket + ".lockers/*"))
-    cluster.agents[0].stop()
+    assert first.run(f'set {node}="first"') == ""
+    # Only the note of this later update can be relied on to go, and the first's goes no later, if it does.
+    notes = cluster.agents[0].socket + ".lockers/*"
+    earlier = set(glob.glob(notes))
+    assert gtm.mumps().run("set ^LATER=1") == ""
+    wait_for(lambda: set(glob.glob(notes)) <= earlier)
+    getattr(cluster.agents[0], end)()
     start_agent(cluster)
-    second = gtm.mumps(through=AS_PROCESS_1)
-    wait_for(lambda: second.run('set ^XUTL($job)="second"') == "")
+    second = gtm.mumps(through=[*AS_PROCESS_1, "--uts", "--keep-caps", *ON_ANOTHER_MACHINE])
+    wait_for(lambda: second.run(f'set {node}="second"') == "")
     second.halt()
-    seen = [first.run("write ^XUTL($job)") for _ in range(2)]
+    seen = [first.run(f"write {node}") for _ in range(2)]
     first.halt()
-    assert seen[-1] in ("first", "second")  # The read before it may meet the network error.
-    promised("second" not in seen)
+    assert seen[-1] in ("first", "second") or "%LARCH-E-EXPIRED" in seen[-1]
+    return seen  # The first read may meet the network error.
+
+
+@either_way
+@pytest.mark.parametrize("end", ["stop", "kill"])
+def test_nobody_takes_a_processs_job_unnoticed_while_it_is_away(cluster, gtm, guarded, end):
+    seen = come_back_after_a_namesake(cluster, gtm, "^XUTL($job)", end)
+    assert seen == ["first"] * 2 if guarded else "second" not in seen and "%LARCH-E-EXPIRED" in seen[-1]
+
+
+@pytest.mark.parametrize("guarded", [False])
+def test_a_process_that_used_its_job_and_halted_leaves_no_note_and_no_refusal(cluster, gtm):
+    for count in "123":
+        m = gtm.mumps(through=AS_PROCESS_1)
+        assert m.run("write $increment(^XUTL($job))") == count
+        m.halt()
+        wait_for(lambda: not glob.glob(cluster.agents[0].socket + ".lockers/*"))
+
+
+@needs_guards("the port can't tell that a number was made from $JOB")
+def test_nor_does_anybody_take_a_number_that_was_made_from_its_job(cluster, gtm):
+    promised("second" not in come_back_after_a_namesake(cluster, gtm, "^XUTL($job+$job)", "stop"))
 
 
 @needs_guards("GT.M can't take a grant that crosses its cancel")

@@ -1,1 +1,1 @@
-larch_test(gateways larch_gnp larch_omi)
+larch_test(gateways larch_gnp larch_omi larch_gtm_setup)

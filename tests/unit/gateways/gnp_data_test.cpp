@@ -2,6 +2,7 @@
 
 #include <random>
 
+#include "gateway/gnp/mentions.h"
 #include "gateway/gnp/positions.h"
 #include "gateway/gnp/translator.h"
 #include "unit/gateways/fake_cluster.h"
@@ -28,6 +29,17 @@ TEST_F(GnpData, TheSessionNamesItsProcess) {
   EXPECT_EQ(peer.sessions[0]->owner.machine, "ward");
   EXPECT_EQ(peer.sessions[0]->owner.user, "nurse");
   EXPECT_EQ(peer.sessions[0]->owner.process, 42);
+}
+
+TEST_F(GnpData, ARequestUsesAnIdIfItsDigitsAreInTheReferenceOrTheValue) {
+  const auto uses_id = [](const std::string& request) { return mentions(parse(*first_frame(request)), 42); };
+  for (const Key& key : {Key::of("a", 42), Key::of("a", "job42", 1), Key::of("a", 421), Key::of("a42")}) {
+    EXPECT_TRUE(uses_id(frames::get(key)));
+    EXPECT_TRUE(uses_id(frames::put(key, "")));
+  }
+  EXPECT_TRUE(uses_id(frame(frames::key_block(0x16, Key::of("a", 42, "").bytes))));
+  EXPECT_TRUE(uses_id(frames::put(Key::of("a"), "by^42")));
+  EXPECT_FALSE(uses_id(frames::put(Key::of("a", 4, 2), "24")));
 }
 
 TEST_F(GnpData, AFrameMayArriveAByteAtATime) {

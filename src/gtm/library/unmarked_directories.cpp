@@ -1,0 +1,62 @@
+#include "gtm/library/unmarked_directories.h"
+
+#include <fmt/core.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <bit>
+
+#include "gateway/common/database_names.h"
+#include "gateway/common/translator.h"
+#include "gtm/library/gld_format.h"
+#include "gtm/library/signals.h"
+
+namespace larch::gtm {
+namespace {
+
+namespace fs = std::filesystem;
+
+decltype(&::pread) next_pread = nullptr;
+const fs::path* own_folder = nullptr;
+
+bool is_another_folders(int descriptor) {
+  std::error_code unknown;
+  const fs::path file = fs::read_symlink(fmt::format("/proc/self/fd/{}", descriptor), unknown);
+  return file.filename() == kDirectoryFile && !fs::equivalent(file.parent_path(), *own_folder, unknown);
+}
+
+void rename_files(std::span<char> bytes, const std::string& from, const std::string& to) {
+  const auto field = [](const std::string& name) {
+    gld::FileName text{.size = static_cast<uint16_t>(name.size())};
+    name.copy(text.letters.data(), text.letters.size());
+    return std::bit_cast<std::array<char, sizeof text>>(text);
+  };
+  const auto old = field(from);
+  const std::span sought(old.data(), sizeof(uint16_t) + from.size());
+  for (auto found = std::ranges::search(bytes, sought); bytes.end() - found.begin() >= std::ssize(old);
+       found = std::ranges::search(bytes, sought)) {
+    std::ranges::copy(field(to), found.begin());
+  }
+}
+
+ssize_t read_at(int descriptor, void* buffer, size_t size, off_t offset) {
+  const ssize_t count = next_pread(descriptor, buffer, size, offset);
+  const std::span bytes = gld::body_of(buffer, count, offset);
+  if (bytes.empty()) return count;
+  const SignalsPostponed postponed;
+  if (!is_another_folders(descriptor)) return count;
+  rename_files(bytes, fmt::format("0:{}", gateway::kDefaultDatabase),
+               fmt::format("0:{}", gateway::kUnmarkedDatabase));
+  rename_files(bytes, fmt::format("${}", kScratchVariable),
+               fmt::format("${}${}", folder_variable("another_folder"), kScratchVariable));
+  return count;
+}
+
+}  // namespace
+
+void guard_unmarked_directories(const Engine& engine, const Settings& settings) {
+  own_folder = new fs::path(settings.folder);
+  next_pread = engine.redirect("pread64", read_at);
+}
+
+}  // namespace larch::gtm
