@@ -8,8 +8,8 @@
 
 **Options that lost.** To refuse `/larch.dat` everywhere would break every site's own directory. To look for `gtm-env`'s other files beside it would miss `--gnp --no-local`, which left none.
 
-**Test.** `test_another_folders_directory_from_an_older_release_is_refused`, and `test_a_sites_own_directory_still_means_the_processs_agent`.
+**Test.** `test_a_directory_from_an_older_release_is_refused`, and `test_a_sites_own_directory_still_means_the_processs_agent`.
 
 **What remains.** A copy under another name is a site's own directory, in every byte. Without the guards [the port can't tell either](ports-next-steps.md).
 
-**Cost.** A site's own directory that is called `larch.gld` must be renamed, and the error says so. Reading a directory takes up to three more system calls.
+**Cost.** A site's own directory that is called `larch.gld` must be renamed, and the error says so. Reading a directory takes a few more system calls.

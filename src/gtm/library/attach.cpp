@@ -10,6 +10,7 @@
 #include "gtm/library/api_errors.h"
 #include "gtm/library/barriers.h"
 #include "gtm/library/call_outs.h"
+#include "gtm/library/foreign_directories.h"
 #include "gtm/library/interrupts.h"
 #include "gtm/library/jobs.h"
 #include "gtm/library/lock_commands.h"
@@ -17,7 +18,6 @@
 #include "gtm/library/signals.h"
 #include "gtm/library/sockets.h"
 #include "gtm/library/statistics.h"
-#include "gtm/library/unmarked_directories.h"
 #include "gtm/library/views.h"
 #include "gtm/setup/port.h"
 
@@ -78,7 +78,7 @@ extern "C" void larch_attach(int is_mumps) try {
   guard_lock_commands(interpreter);
   guard_views(interpreter);
   guard_statistics(interpreter.engine());
-  guard_unmarked_directories(interpreter.engine(), settings);
+  guard_foreign_directories(interpreter.engine(), settings);
   if (settings.agent.empty()) {
     try {
       find_agent_by_port(settings);

@@ -7,6 +7,7 @@ import pytest
 from cluster import LARCH, free_ports
 from gtm import Directory
 from known_issues import known_issue, promised
+from test_port_guards import needs_guards
 
 
 @pytest.fixture
@@ -103,9 +104,8 @@ def unmarked(own, folder):
     return make
 
 
-@pytest.mark.parametrize("guarded", [True, pytest.param(False, marks=known_issue(
-    "the port is sent the same file name as from a site's own directory"))])
-def test_another_folders_directory_from_an_older_release_is_refused(make_directory, unmarked, folder, guarded):
+@needs_guards("the port is sent the same file name as from a site's own directory")
+def test_a_directory_from_an_older_release_is_refused(make_directory, unmarked, folder, guarded):
     m, other = make_directory(guarded).mumps(), unmarked(folder / "old" / "larch.gld")
     (folder / "link.gld").symlink_to(other)
     assert m.run("set (^PAT,^TMP)=1") == ""
@@ -132,6 +132,23 @@ def test_without_times_of_birth_a_folder_differs_from_the_last_one_with_its_inod
         ["unshare", "--user", "--map-root-user", "--mount", "sh", "-c", script, LARCH, folder],
         text=True, timeout=120).split()
     assert first == again != later
+
+
+@needs_guards("GT.M knows a directory by its inode, and doesn't read one that it knows")
+def test_a_directory_is_not_taken_for_a_deleted_one_with_its_inode(cluster, make_directory, foreign, guarded):
+    own = make_directory(guarded)
+    m, contents, home = own.mumps(), foreign().read_bytes(), own.folder / "larch.gld"
+    assert m.run("set ^PAT=1") == ""
+    inode = home.stat().st_ino
+    home.unlink()
+    copies = [own.folder / f"{number}.gld" for number in range(200)]
+    for copy in copies:
+        copy.write_bytes(contents)
+    other = max(copies, key=lambda copy: copy.stat().st_ino == inode)
+    if not guarded and other.stat().st_ino != inode:
+        pytest.skip("no new file got the inode")
+    promised("for another agent" in m.run(f'kill ^|"{other}"|PAT'))
+    assert m.run("write ^PAT") == "1"
 
 
 def test_a_folder_is_the_same_at_another_path(cluster, folder):

@@ -1,10 +1,13 @@
-#include "gtm/library/unmarked_directories.h"
+#include "gtm/library/foreign_directories.h"
 
 #include <fmt/core.h>
+#include <sys/mman.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <bit>
+#include <set>
 
 #include "gateway/common/database_names.h"
 #include "gateway/common/translator.h"
@@ -18,6 +21,15 @@ namespace fs = std::filesystem;
 
 decltype(&::pread) next_pread = nullptr;
 const fs::path* own_folder = nullptr;
+
+// The engine knows a directory by its inode, which a later file could get once this one is replaced. A
+// mapping keeps it taken, and is no descriptor for the engine to close.
+void keep_inode(int descriptor) {
+  static auto& kept = *new std::set<std::pair<dev_t, ino_t>>;
+  struct stat status {};
+  if (::fstat(descriptor, &status) == 0 && kept.emplace(status.st_dev, status.st_ino).second)
+    (void)::mmap(nullptr, 1, PROT_NONE, MAP_PRIVATE, descriptor, 0);
+}
 
 bool is_another_folders(int descriptor) {
   std::error_code unknown;
@@ -44,7 +56,9 @@ ssize_t read_at(int descriptor, void* buffer, size_t size, off_t offset) {
   const std::span bytes = gld::body_of(buffer, count, offset);
   if (bytes.empty()) return count;
   const SignalsPostponed postponed;
+  keep_inode(descriptor);
   if (!is_another_folders(descriptor)) return count;
+  // Release 0.6.0 wrote these into every larch.gld, and they mean the reader's own agent and local file.
   rename_files(bytes, fmt::format("0:{}", gateway::kDefaultDatabase),
                fmt::format("0:{}", gateway::kUnmarkedDatabase));
   rename_files(bytes, fmt::format("${}", kScratchVariable),
@@ -54,7 +68,7 @@ ssize_t read_at(int descriptor, void* buffer, size_t size, off_t offset) {
 
 }  // namespace
 
-void guard_unmarked_directories(const Engine& engine, const Settings& settings) {
+void guard_foreign_directories(const Engine& engine, const Settings& settings) {
   own_folder = new fs::path(settings.folder);
   next_pread = engine.redirect("pread64", read_at);
 }
