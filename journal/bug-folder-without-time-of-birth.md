@@ -2,7 +2,7 @@
 
 **Found by** a reading of [the fix for other clusters' directories](bug-other-directory-same-cluster.md).
 
-**How it showed.** On ext4 with small inodes, a folder that was made after another had been deleted got its identity. A program from the old folder then killed its own cluster's global through the new folder's directory, which was for another agent.
+**How it showed.** On ext4 with small inodes, a folder that was made after another had been deleted got its identity. A program with the old folder's environment then killed its own cluster's global through the new folder's directory, which was for another agent.
 
 **Cause.** `statx` was asked for the time of birth, and its mask was not checked. Linux gave zeros here, though it promises nothing.
 

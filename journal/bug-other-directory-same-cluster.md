@@ -22,7 +22,7 @@ which a copy doesn't share, as it would a file with an id. And a shell that had 
 The device was at first left out, and the last tester got a silent `KILL` through a block copy of a volume. No test in CI can mount one, so `FolderId.ACopyOfAVolumeAndALaterFolderHaveTheirOwn` varies each part. [Not every file system has a time of birth](bug-folder-without-time-of-birth.md).
 
 It also brought two false refusals: [of an unguarded shell's own directory](bug-unguarded-shell-loses-directory.md), and [of an agent that is named in another way](bug-same-agent-other-way-refused.md), which is open.
-[Directories that 0.6.0 made](bug-old-directory-reaches-own-cluster.md) needed a fix of their own.
+[Directories that 0.6.0 made](bug-old-directory-reaches-own-cluster.md) needed a fix of their own, as did [one path in two containers](bug-same-path-other-cluster.md).
 
-**Cost.** The port refuses another folder's directory that was made for a forwarded port of another number. A shell must run `gtm-env` again if its folder was deleted and made anew.
+**Cost.** The port refuses another folder's directory that was made for a forwarded port of another number. An unguarded shell must run `gtm-env` again if [its folder's identity changes](bug-renumbered-device-spoils-folder.md).
 A directory in another folder for another agent of the same cluster is refused too, or for the same agent by its port in place of its socket, as nothing in it can name the cluster while the agent is away.

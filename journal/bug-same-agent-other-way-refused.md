@@ -4,7 +4,8 @@
 
 **How it shows.** A process that was set up with `--agent` gets `%LARCH-E-INVALID` from a directory that was made with `--gnp` for the same agent, or with a link to its socket. Nothing is changed. Making both folders in one way avoids it.
 
-**Cause.** The marks are hashes of the port or of the path as it was given.
+**Cause.** The marks are hashes of the port or of the path as it was given, and of [the place where it was](bug-same-path-other-cluster.md).
+So a directory from before the socket's folder was last made is refused too.
 
 **Why it is open.** Each way to mend it risks more than a clear error. None was built.
 

@@ -24,6 +24,7 @@ These need `admit_unguarded`. In each row, two programs that deserve different a
 | A number made from `$JOB` is taken over [after a network error](bug-port-job-taken-while-away.md) | In process 1, `^X($JOB+$JOB)` arrives as `^X(2)`, which may be meant to be shared. Only a refusal of every process that comes back would cover it. |
 | Another cluster's directory [from 0.6.0](bug-old-directory-reaches-own-cluster.md) reaches this one | Only the file's name is sent, and that is `/larch.dat`, as from a site's own directory. Its local globals are in no message. |
 | A new directory [gets a loaded one's inode](bug-directory-with-reused-inode.md) | GT.M never reads it, and sends its requests on the old one's connection. |
+| A [renumbered device](bug-renumbered-device-spoils-folder.md) costs a saved environment its local globals | They are in no message. |
 | GT.M crashes if its first reference is an extended one to a refused directory | The open is the same as for a plain reference, which gets a clear error. |
 
 The port could avoid that crash as the library does, by opening every region and refusing its requests. That was not built, since only the library can clean up after an error in a `LOCK`.

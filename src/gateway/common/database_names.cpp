@@ -1,6 +1,12 @@
 #include "gateway/common/database_names.h"
 
+#include <fcntl.h>
 #include <fmt/core.h>
+#include <sys/socket.h>
+#include <sys/stat.h>
+#include <sys/utsname.h>
+
+#include "net/descriptor.h"
 
 namespace larch::gateway {
 namespace {
@@ -13,12 +19,27 @@ NameMark NameMark::of(const std::string& text) {
   return {fmt::format("/{:016x}/", std::hash<std::string>()(text))};
 }
 
+// In another container, or on another machine, the same path may lead to another cluster.
 NameMark NameMark::of_path(const std::filesystem::path& socket) {
   std::error_code ignored;  // An empty path stays empty.
-  return of(std::filesystem::absolute(socket, ignored).lexically_normal().string());
+  const std::filesystem::path path = std::filesystem::absolute(socket, ignored).lexically_normal();
+  struct statx folder {};
+  if (::statx(AT_FDCWD, path.parent_path().c_str(), 0, STATX_INO | STATX_BTIME, &folder) != 0) folder = {};
+  if ((folder.stx_mask & STATX_BTIME) == 0) folder.stx_btime = {};
+  return of(fmt::format("{} {} {} {} {} {}", path.string(), folder.stx_dev_major, folder.stx_dev_minor,
+                        folder.stx_ino, folder.stx_btime.tv_sec, folder.stx_btime.tv_nsec));
 }
 
-NameMark NameMark::of_port(uint16_t port) { return of(fmt::format("[127.0.0.1]:{}", port)); }
+// And so may the same port.
+NameMark NameMark::of_port(uint16_t port) {
+  utsname machine{};
+  ::uname(&machine);
+  uint64_t network = 0;  // It stays so before Linux 5.14.
+  socklen_t size = sizeof network;
+  const net::Descriptor probe(::socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  ::getsockopt(probe.get(), SOL_SOCKET, SO_NETNS_COOKIE, &network, &size);
+  return of(fmt::format("{} {} {}", std::string_view(machine.nodename), network, port));
+}
 
 bool NameMark::is_in(std::string_view name) const { return name.find(text) != std::string_view::npos; }
 

@@ -31,12 +31,6 @@ void keep_inode(int descriptor) {
     (void)::mmap(nullptr, 1, PROT_NONE, MAP_PRIVATE, descriptor, 0);
 }
 
-bool is_another_folders(int descriptor) {
-  std::error_code unknown;
-  const fs::path file = fs::read_symlink(fmt::format("/proc/self/fd/{}", descriptor), unknown);
-  return file.filename() == kDirectoryFile && !fs::equivalent(file.parent_path(), *own_folder, unknown);
-}
-
 void rename_files(std::span<char> bytes, const std::string& from, const std::string& to) {
   const auto field = [](const std::string& name) {
     gld::FileName text{.size = static_cast<uint16_t>(name.size())};
@@ -44,11 +38,30 @@ void rename_files(std::span<char> bytes, const std::string& from, const std::str
     return std::bit_cast<std::array<char, sizeof text>>(text);
   };
   const auto old = field(from);
-  const std::span sought(old.data(), sizeof(uint16_t) + from.size());
-  for (auto found = std::ranges::search(bytes, sought); bytes.end() - found.begin() >= std::ssize(old);
-       found = std::ranges::search(bytes, sought)) {
-    std::ranges::copy(field(to), found.begin());
+  const std::string_view sought = std::string_view(old.data(), old.size()).substr(0, 2 + from.size());
+  const std::string_view text(bytes.data(), bytes.size());
+  for (size_t at = text.find(sought); at != std::string_view::npos && text.size() - at >= old.size();
+       at = text.find(sought, at + old.size())) {
+    std::ranges::copy(field(to), &bytes[at]);
   }
+}
+
+// Release 0.6.0 wrote these into every larch.gld, and they mean the reader's own agent and local file.
+void spoil_unmarked_files(std::span<char> bytes) {
+  rename_files(bytes, fmt::format("0:{}", gateway::kDefaultDatabase),
+               fmt::format("0:{}", gateway::kUnmarkedDatabase));
+  rename_files(bytes, fmt::format("${}", kScratchVariable),
+               fmt::format("${}${}", folder_variable("another_folder"), kScratchVariable));
+}
+
+// The folder's id changes with its device's number, so the process's environment may have an older one.
+void unmark_local_file(std::span<char> bytes) {
+  const std::string_view text(bytes.data(), bytes.size());
+  const std::string plain = fmt::format("${}", kScratchVariable);
+  const size_t end = text.find(plain + '\0');
+  const size_t start = text.rfind("$" + folder_variable(""), end);
+  if (end != std::string_view::npos && start != std::string_view::npos)
+    rename_files(bytes, std::string(text.substr(start, end - start)) + plain, plain);
 }
 
 ssize_t read_at(int descriptor, void* buffer, size_t size, off_t offset) {
@@ -57,12 +70,11 @@ ssize_t read_at(int descriptor, void* buffer, size_t size, off_t offset) {
   if (bytes.empty()) return count;
   const SignalsPostponed postponed;
   keep_inode(descriptor);
-  if (!is_another_folders(descriptor)) return count;
-  // Release 0.6.0 wrote these into every larch.gld, and they mean the reader's own agent and local file.
-  rename_files(bytes, fmt::format("0:{}", gateway::kDefaultDatabase),
-               fmt::format("0:{}", gateway::kUnmarkedDatabase));
-  rename_files(bytes, fmt::format("${}", kScratchVariable),
-               fmt::format("${}${}", folder_variable("another_folder"), kScratchVariable));
+  std::error_code unknown;
+  const fs::path file = fs::read_symlink(fmt::format("/proc/self/fd/{}", descriptor), unknown);
+  if (file.filename() != kDirectoryFile) return count;
+  fs::equivalent(file.parent_path(), *own_folder, unknown) ? unmark_local_file(bytes)
+                                                           : spoil_unmarked_files(bytes);
   return count;
 }
 

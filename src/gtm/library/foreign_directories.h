@@ -5,7 +5,7 @@
 
 namespace larch::gtm {
 
-// Keeps the engine from taking another folder's global directory for one of this process's own.
+// Keeps the engine from taking another folder's global directory for this process's own, or the reverse.
 void guard_foreign_directories(const Engine& engine, const Settings& settings);
 
 }  // namespace larch::gtm

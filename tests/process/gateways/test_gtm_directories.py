@@ -1,13 +1,15 @@
 """A global directory from `larch gtm-env` reaches only the agent and the local file that it was made for."""
 
+import shutil
 import subprocess
+from pathlib import Path
 
 import pytest
 
 from cluster import LARCH, free_ports
 from gtm import Directory
 from known_issues import known_issue, promised
-from test_port_guards import needs_guards
+from test_port_guards import ON_ANOTHER_MACHINE, needs_guards
 
 
 @pytest.fixture
@@ -149,6 +151,32 @@ def test_a_directory_is_not_taken_for_a_deleted_one_with_its_inode(cluster, make
         pytest.skip("no new file got the inode")
     promised("for another agent" in m.run(f'kill ^|"{other}"|PAT'))
     assert m.run("write ^PAT") == "1"
+
+
+@pytest.mark.parametrize("place", ["here", "mounts", "network", "machine"])
+def test_the_same_way_to_an_agent_counts_only_from_the_same_place(cluster, own, folder, gnp_port, place):
+    socket = Path(cluster.agents[0].socket)
+    through = {"here": [], "network": ["--net"], "machine": ["--uts", *ON_ANOTHER_MACHINE],
+               "mounts": ["--mount", "sh", "-c", 'mount -t tmpfs none "$0" && exec "$@"', socket.parent]}
+    by_socket, by_port = ["--agent", socket], ["--gnp", str(gnp_port), "--unguarded"]
+    for way in {"here": [by_socket, by_port], "mounts": [by_socket]}.get(place, [by_port]):
+        subprocess.run(["unshare", "--user", "--map-root-user", *through[place], LARCH, "gtm-env", *way,
+                        "--no-local", folder / "other"], check=True, stdout=subprocess.DEVNULL, timeout=120)
+        said = own.mumps().run(f'set ^PAT=1 kill ^|"{folder}/other/larch.gld"|PAT')
+        assert said == "" if place == "here" else "for another agent" in said
+
+
+@needs_guards("only the library can tell which folder a directory lies in")
+def test_a_shell_keeps_its_local_globals_when_its_folders_id_changes(cluster, make_directory, guarded):
+    """As after a reboot that gives its volume another number."""
+    own = make_directory(guarded)
+    before = own.folder.rename(own.folder.with_name("before"))
+    shutil.copytree(before, own.folder)
+    later = Directory(LARCH, ["--gnp", own.environment["GTCM_0"].split(":")[1]], own.folder)
+    assert later.environment["larch_gtm_folder_id"] != own.environment["larch_gtm_folder_id"]
+    m = own.mumps()
+    assert m.run("write $increment(^N)") == "1"
+    promised(m.run("write $increment(^TMP)") == "1")
 
 
 def test_a_folder_is_the_same_at_another_path(cluster, folder):

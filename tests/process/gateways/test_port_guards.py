@@ -18,8 +18,9 @@ from known_issues import known_issue, promised
 TIMEOUTS = [4, 16, 64, 256]
 LEASE = 10
 AS_PROCESS_1 = ["unshare", "--user", "--map-current-user", "--pid", "--fork", "--kill-child"]
-ON_ANOTHER_MACHINE = [sys.executable, "-c",
-                      "import os, socket, sys; socket.sethostname('far'); os.execv(sys.argv[1], sys.argv[1:])"]
+ON_ANOTHER_MACHINE = [
+    sys.executable, "-c", "import os, socket, sys; socket.sethostname('far'); "
+    "os.execv(sys.argv[1], sys.argv[1:])"]
 
 
 @pytest.fixture
