@@ -20,7 +20,7 @@ using Finish = int(Value* timeout);
 struct Unfinished {
   uintptr_t frame = 0;
   LockNames names;
-  bool lost_names = false;
+  bool was_passed = false;  // By another command, since its last name or its start.
 };
 
 // Tells one command from all others that have begun and not ended.
@@ -64,21 +64,24 @@ void forget_deeper_than(uintptr_t frame) {
 void begin() {
   const SignalsPostponed postponed;
   forget_deeper_than(interpreter->frame() + 1);
-  for (Unfinished& outer : unfinished) outer.lost_names = !outer.names.empty();
+  for (Unfinished& outer : unfinished) outer.was_passed = true;
   // After an error from a server, the engine would take this command for a nested one.
   if (!std::exchange(has_returned, true)) interpreter->local_names() = 0;
   ++number;
 }
 
-// Raises BADLOCKNEST, as the engine does for local names.
+// Raises BADLOCKNEST if names were lost, as the engine does for local ones. If there were none yet, this only
+// empties the list, where an inner command that failed has left its own.
 void check_has_all_names() {
+  bool lost_names = false;
   {
     const SignalsPostponed postponed;
     forget_deeper_than(interpreter->frame());
-    if (unfinished.empty() || !unfinished.back().lost_names) return;
-    unfinished.pop_back();
+    if (unfinished.empty() || !std::exchange(unfinished.back().was_passed, false)) return;
+    lost_names = !unfinished.back().names.empty();
+    if (lost_names) unfinished.pop_back();
   }
-  interpreter->local_names() = 1;
+  interpreter->local_names() = lost_names ? 1 : 0;
   interpreter->original<void()>(Operation::begin_locks)();
 }
 

@@ -454,6 +454,19 @@ def test_a_lock_inside_the_arguments_of_another_never_costs_it_a_name(open_eithe
     assert "BADLOCKNEST" in m.run("lock -(^B(1),^C($$both^inner))")
 
 
+@pytest.mark.parametrize("failure", ["^X(undefined)", ",".join(f"^N{n}" for n in range(1024))],
+                         ids=["engine", "larch"])
+def test_a_lock_that_failed_inside_the_first_name_of_another_adds_no_name_to_it(open_either, failure):
+    gtm = open_either()
+    (gtm.folder / "inner.m").write_text(
+        'inner() new $etrap set $etrap="set $ecode="""" quit 0"\n lock @("+(^A,"_more_",^Z)") quit 1\n')
+    m, rival = gtm.mumps(), gtm.mumps()
+    assert m.run(f'set more="{failure}" lock +^B($$^inner)') == ""
+    assert is_free(rival, "^A") and not is_free(rival, "^B(0)")
+    assert m.run("lock +^A lock -^B($$^inner)") == ""
+    assert is_free(rival, "^B") and not is_free(rival, "^A")
+
+
 def test_zdeallocate_of_a_name_in_larch_frees_no_local_one(open_either):
     gtm = open_either()
     m, rival = gtm.mumps(), gtm.mumps()
