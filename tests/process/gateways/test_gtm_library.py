@@ -12,6 +12,7 @@ import pytest
 import test_gnp
 from cluster import LARCH, larch, wait_for
 from gtm import Directory
+from known_issues import known_issue, promised
 
 ALIVE = 'write $zgetjpi({},"ISPROCALIVE")'
 ICU = max(Path("/usr/lib").glob("*/libicuio.so.*.*")).name.removeprefix("libicuio.so.")
@@ -337,15 +338,30 @@ def test_no_process_keeps_a_dictionary_of_its_own(gtm, dictionary):
         assert private_bytes(m) - before < dictionary / 2
 
 
+FAR_REGION = ("add -segment FAR -file=0.0:/larch.dat\nadd -region FAR -dynamic=FAR -stdnullcoll\n"
+              "add -name Far -region=FAR\nexit\n")
+
+
 def test_a_region_on_a_real_connection_works_beside_the_library(make_cluster, gtm, gnp_port):
     other = make_cluster(options=["--gnp", gnp_port, "--admit-unguarded"])
-    gtm.tool("mumps", "-run", "GDE", commands=(
-        "add -segment FAR -file=0.0:/larch.dat\nadd -region FAR -dynamic=FAR -stdnullcoll\n"
-        "add -name Far -region=FAR\nexit\n"))
+    gtm.tool("mumps", "-run", "GDE", commands=FAR_REGION)
     gtm.environment["GTCM_0.0"] = f"[127.0.0.1]:{gnp_port}"
     m = gtm.mumps()
     assert m.run("set ^A=0 for i=1:1:100 lock +^Far set ^A=^A+1,^Far=^A lock -^Far") == ""
     assert other.client("get", "^Far") == "100"
+
+
+@known_issue("GT.M can't take a server's grant after the library's refusal")
+def test_a_lock_over_the_library_and_a_real_connection_times_out(make_cluster, gtm, gnp_port):
+    make_cluster(options=["--gnp", gnp_port, "--admit-unguarded"])
+    gtm.tool("mumps", "-run", "GDE", commands=FAR_REGION)
+    gtm.environment["GTCM_0.0"] = f"[127.0.0.1]:{gnp_port}"
+    m = gtm.mumps()
+    assert gtm.mumps().run("lock +^A") == m.run("if $data(^Far),$data(^A)") == ""
+    for _ in range(50):  # One grant may come before GT.M has cancelled, but not all.
+        said = m.run("lock +(^A,^Far):0 write $test")
+        assert said == "0" or "BADSRVRNETMSG" in said
+        promised(said == "0", said)
 
 
 def test_another_database_is_refused(gtm):
