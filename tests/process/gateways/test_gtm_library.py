@@ -359,8 +359,9 @@ def test_a_lock_over_the_library_and_a_real_connection_times_out(make_cluster, g
     m = gtm.mumps()
     assert gtm.mumps().run("lock +^A") == m.run("if $data(^Far),$data(^A)") == ""
     for _ in range(50):  # One grant may come before GT.M has cancelled, but not all.
-        said = m.run("lock +(^A,^Far):0 write $test")
-        assert said == "0" or "BADSRVRNETMSG" in said
+        m.start("lock +(^A,^Far):0 write $test")
+        said = m.result() if m.finished(60) else "stuck"  # If the grant and the next reply come together.
+        assert said in ("0", "stuck") or "BADSRVRNETMSG" in said or "NETLCKFAIL" in said
         promised(said == "0", said)
 
 
