@@ -22,8 +22,8 @@ class SlowVerifies:
         make_leader(cluster, self.leader)
         control.symlink_to("crawl:.sst")
         self.trace = control.with_suffix(".read")
-        self.runs = [Process([LARCH, "verify", "--dir", cluster.folder], cluster.folder / "verify.txt").start()
-                     for _ in range(3)]
+        command = [LARCH, "verify", "--dir", cluster.folder]
+        self.runs = [Process(command, cluster.folder / "verify.txt").start() for _ in range(3)]
         wait_for(self.is_reading, what="the digests to begin")
 
     def is_reading(self):
