@@ -1,19 +1,19 @@
-# A failed block left the writes of its tasks standing
+# A failed block left the writes of its tasks standing (one case open)
 
 **Found by** the testers of the fixes to the clients.
 
 **How it showed.** In two programs, an asyncio block failed, and writes that were meant for it stood.
 
-| Program | Cause | Fix |
+| Program | Cause | State |
 |---|---|---|
-| `await create_task(save())`, as the block's first step | A task that began in a block could call outside it until the block had made a call. | Its calls raise `Invalid` from the start, and fail the block. |
-| `await create_task(stack.enter_async_context(db.atomic()))`, then writes | The block was in a copy of the context, which the writer never saw. | A session knows its open blocks. While the task of one has returned, writes outside blocks raise `Invalid`, and fail it. |
+| `await create_task(stack.enter_async_context(db.atomic()))`, then writes | The block was in a copy of the context, which the writer never saw. | Fixed. A session knows its open blocks. While the task of one has returned, writes outside blocks raise `Invalid`, and fail it. |
+| `await create_task(save())`, as the block's first step | A task that began in a block can call outside it until the block has made a call. | Open. The block fails, and its exception says that those calls stand. |
 
-**Why the first had been left.** The program of [the first bug](bug-atomic-takes-other-tasks-write.md) is the same line for line, with a background task, and it expects that task's write to be stored.
-But its block could never commit, so no working program was served. That bug was a write that returned and was then dropped. Now the write raises, so nothing is confirmed and lost.
-A check for that bug must therefore accept `Invalid` from the task's write, and count only a write that returned.
+**Why the second is open.** Refusing such a task's calls from the block's start was built, passed its tests, and was undone.
+The program of [the first bug](bug-atomic-takes-other-tasks-write.md) is the same line for line, with a background task. It follows 0.6.0's manual, by which a block covers only its own task, and expects that task's write to be stored.
+No rule can serve both programs. Storing the write keeps that promise, and refusing it would not.
 
-**Tests.** In `tests/process/clients/test_scopes.py`: `test_a_task_that_calls_before_its_block_has...`, `test_a_task_that_a_block_gathers_later...` and `test_a_block_that_one_task_enters_for_another_changes_nothing`.
+**Tests.** In `tests/process/clients/test_scopes.py`: `test_a_block_that_one_task_enters_for_another_changes_nothing`, and an expected failure for the open case.
 
 **Weighed.**
 

@@ -6,9 +6,9 @@ from contextlib import contextmanager
 
 from . import _native
 from ._frames import generator_of_with
-from ._scopes import STRAYED, Block, Opener, block_of
+from ._scopes import BYPASSED, STRAYED, Block, Opener, block_of
 from ._types import ABSENT, EQUALS, EXISTS, NO_VALUE, Call, Number, Ref, Value
-from .errors import Invalid
+from .errors import Error, Invalid
 
 
 class PendingSum:
@@ -33,6 +33,7 @@ class Atomic:
     def _require(self, test: int, ref: Ref, value: Value) -> None:
         if self._scope.handle is None:
             raise Invalid("the atomic block has ended")
+        self._scope.begun = True
         with failing(self._scope):
             self._scope.handle.atomic(((test, ref, value),), ()).result()
 
@@ -59,7 +60,8 @@ class BlockOpener(Opener[Block]):
         self._atomic = atomic
         return atomic
 
-    def _commit(self, handle: _native.Session) -> Call[list[Number]]:
+    @contextmanager
+    def _committing(self, handle: _native.Session) -> Iterator[Call[list[Number]]]:
         block = self._scope
         if block.refusal is not None:
             kind = type(block.refusal) if isinstance(block.refusal, Invalid) else Invalid
@@ -67,8 +69,16 @@ class BlockOpener(Opener[Block]):
         if block.unstarted:
             raise Invalid("a call that was made in the atomic block was not awaited in it")
         block.completed = True
-        return handle.commit()
+        try:
+            yield handle.commit()
+        except Error as error:
+            self._explain(error)
+            raise
+        if block.bypassed:  # Then it had conditions at most, so it has stored nothing.
+            raise Invalid(BYPASSED)
 
     def _explain(self, error: BaseException) -> None:
+        if self._scope.bypassed:
+            error.add_note(BYPASSED)
         if self._scope.strayed:
             error.add_note(STRAYED)

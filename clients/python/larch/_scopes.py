@@ -7,7 +7,7 @@ from types import FrameType
 from typing import TYPE_CHECKING, Generic, Literal, NoReturn, Self, TypeVar, cast
 
 from . import _native
-from ._tasks import Task, current_task, has_returned
+from ._tasks import Task, current_task, has_returned, may_be_part_of
 from .errors import Invalid
 
 if TYPE_CHECKING:
@@ -15,6 +15,8 @@ if TYPE_CHECKING:
 
 Kind = Literal["atomic", "deferred"]
 
+_REMEDY = "await the coroutine directly, or start it outside the block or with `context=Context()`"
+BYPASSED = f"another task that began in the atomic block has made calls outside it, which stand: {_REMEDY}"
 STRAYED = "the block was entered by another task or thread than ends it, and covers only the one that entered"
 
 
@@ -53,13 +55,15 @@ class Scope:
 class Block(Scope):
     """An atomic block. It has the calls that its own task makes, or with no task its own thread.
 
-    Nothing tells whether a task that began in it was meant to be part of it. So its calls are refused.
+    Nothing tells whether a task that began in it was meant to be part of it. So the two never both go ahead.
     """
 
     def __init__(self, session: SessionKey, handle: _native.Session, generator: FrameType | None) -> None:
         super().__init__("atomic", session, handle)
         self.refusal: Exception | None = None  # Of a call that never reached the library.
         self.completed = False  # It came to its end, and went on to commit.
+        self.begun = False  # It has a call or a condition.
+        self.bypassed = False  # Before that, a task that began in it made a call outside it.
         self.strayed = False  # It ended in a context that never held it.
         self.unstarted = 0  # Its calls that nothing has awaited yet.
         self.runners: list[Task | None] = []  # The tasks that are running one of its calls.
@@ -80,10 +84,16 @@ class Block(Scope):
         if self._thread != threading.get_ident():
             self._refuse("an atomic block can't have the calls of a thread that it starts: "
                          "put the whole block in that thread, or give the thread its own session")
-        if self._task is not None and task is not self._task:
+        if self._task is None or task is self._task:
+            if self.bypassed and self.handle is not None:
+                self._refuse(BYPASSED)
+            self.begun = True
+            return self.handle is not None
+        if self.begun or self.handle is None or (task is not None and may_be_part_of(task, self._task)):
             self._refuse("an atomic block can't have the calls of a coroutine that runs as another task: "
-                         "await it directly, or start it outside the block or with `context=Context()`")
-        return self.handle is not None
+                         + _REMEDY)
+        self.bypassed = True
+        return False
 
     def refuse_if_yielded(self) -> None:
         """A caller that leaves its loop early would drop the block, and see no exception."""

@@ -39,7 +39,8 @@ class AtomicContext(
 
     async def _finish(self, handle: _native.Session, error: BaseException | None) -> None:
         if error is None:
-            self._atomic.sums = await answer(self._commit(handle))
+            with self._committing(handle) as commit:
+                self._atomic.sums = await answer(commit)
         else:
             self._explain(error)
 

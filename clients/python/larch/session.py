@@ -35,7 +35,8 @@ class AtomicContext(BlockOpener, _native.Ending, ContextDecorator, AbstractConte
 
     def _finish(self, handle: _native.Session, error: BaseException | None) -> None:
         if error is None:
-            self._atomic.sums = self._commit(handle).result()
+            with self._committing(handle) as commit:
+                self._atomic.sums = commit.result()
         else:
             self._explain(error)
 
