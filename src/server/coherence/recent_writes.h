@@ -59,10 +59,12 @@ class RecentWrites {
     return found;
   }
 
-  // Visits every write of a later input that overlaps the span, and a few that don't.
+  // Visits every write of a later input that overlaps the span, and a few that don't. Those up to
+  // `needless` are left out, and `visit` may raise it.
   template <class Visit>
-  void for_each_input_after(InputNumber input, const Span& span, const Visit& visit) const {
-    search(input, span, [&](InputNumber later, const Span& write) {
+  void for_each_input_after(const InputNumber& needless, const Span& span, const Visit& visit) const {
+    search(needless, span, [&](InputNumber later, const Span& write) {
+      if (later <= needless) return false;
       visit(later, write);
       return true;
     });

@@ -5,6 +5,12 @@
 #include "base/planted.h"
 
 namespace larch::server {
+namespace {
+
+// Any earlier ones are awaited unseen, or each of a burst would look at all the rest.
+constexpr size_t kMostSharers = 64;
+
+}  // namespace
 
 UnappliedAccesses::Conflicts UnappliedAccesses::add(InputNumber input, const wire::Request& request,
                                                     bool wants_receipt) {
@@ -31,8 +37,12 @@ UnappliedAccesses::Conflicts UnappliedAccesses::add(InputNumber input, const wir
 void UnappliedAccesses::find_conflicts(const wire::Request& request, const Access& access,
                                        Conflicts& found) const {
   const auto search = [&](const RecentWrites& index, Access::Kind kind) {
-    index.for_each_input_after(forgotten_, access.span, [&](InputNumber input, const Span& span) {
-      if ((input <= found.awaited && found.is_contested) || !span.overlaps(access.span)) return;
+    const bool are_sharers = !conflict(kind, access.kind);
+    size_t sharers = 0;
+    InputNumber needless = forgotten_;
+    index.for_each_input_after(needless, access.span, [&](InputNumber input, const Span& span) {
+      ++looks_;
+      if (!span.overlaps(access.span)) return;
       const Call& call = *std::ranges::lower_bound(calls_, input, {}, &Call::input);
       // A session's calls keep their order. But a preview sees only what has applied, and an earlier copy of
       // this very call would make it a repeat.
@@ -41,8 +51,10 @@ void UnappliedAccesses::find_conflicts(const wire::Request& request, const Acces
                                      : conflict(kind, access.kind);
       const bool is_anothers = call.session != request.session.id;
       // A replay skips a lock that overlaps a wait, even if both are shared.
-      if (is_in_the_way || (is_anothers && call.may_wait)) found.awaited = std::max(found.awaited, input);
+      if (is_in_the_way || (is_anothers && call.may_wait) || (are_sharers && ++sharers > kMostSharers))
+        found.awaited = std::max(found.awaited, input);
       found.is_contested |= is_in_the_way && is_anothers;
+      if (found.is_contested || are_sharers) needless = std::max(needless, found.awaited);
     });
   };
   if (!access.is_lock()) {

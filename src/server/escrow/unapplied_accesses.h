@@ -24,6 +24,7 @@ class UnappliedAccesses {
   // For an input that all later ones must wait for, as its accesses are not known here.
   void add_barrier(InputNumber input) { barrier_ = input; }
   void on_applied(InputNumber applied);
+  uint64_t looks() const { return looks_; }  // At earlier calls, so that tests can bound the work.
 
  private:
   struct Call {
@@ -44,6 +45,7 @@ class UnappliedAccesses {
   RecentWrites writes_;
   RecentWrites shared_locks_;
   RecentWrites exclusive_locks_;
+  mutable uint64_t looks_ = 0;
 };
 
 }  // namespace larch::server

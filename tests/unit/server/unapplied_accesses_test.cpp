@@ -13,6 +13,11 @@ class UnappliedAccessesTest : public testing::Test {
         .session = {{session}}, .number = {last.value}, .command = Increment{Key::of(counter), "1"}};
     return accesses.add(last, request, true).is_contested;
   }
+  // In a new session. Returns the input that it awaits.
+  InputNumber locks(const Lock& lock) {
+    ++last;
+    return accesses.add(last, {.session = {{last.value}}, .number = {1}, .command = lock}, true).awaited;
+  }
 
   UnappliedAccesses accesses;
   InputNumber last;
@@ -32,6 +37,25 @@ TEST_F(UnappliedAccessesTest, ACallContestsForOneCommitAfterItHasApplied) {
   EXPECT_TRUE(is_contested(2, "A"));
   accesses.on_applied(last);
   EXPECT_FALSE(is_contested(2, "B"));
+}
+
+TEST_F(UnappliedAccessesTest, EachOfABurstOfLocksLooksAtFewOthers) {
+  constexpr uint64_t kBurst = 2000;
+  for (const Lock& lock :
+       {Lock{{Key::of("A")}, LockMode::shared}, Lock{{Key::of("B")}, LockMode::shared, 0ms},
+        Lock{{Key::of("C")}, LockMode::exclusive}}) {
+    const uint64_t before = accesses.looks();
+    for (uint64_t each = 0; each < kBurst; ++each) locks(lock);
+    EXPECT_LT(accesses.looks() - before, 100 * kBurst);
+  }
+}
+
+TEST_F(UnappliedAccessesTest, ASharedLockAwaitsOneThatMayWaitBehindAnyNumberThatMayNot) {
+  const Lock attempt{{Key::of("A")}, LockMode::shared, 0ms};
+  EXPECT_EQ(locks(attempt), InputNumber{});
+  EXPECT_EQ(locks({attempt.names, LockMode::shared}), InputNumber{});
+  const InputNumber may_wait = last;
+  for (int each = 0; each < 200; ++each) EXPECT_GE(locks(attempt), may_wait);
 }
 
 }  // namespace
