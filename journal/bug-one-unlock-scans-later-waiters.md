@@ -22,5 +22,4 @@ with up to 100 sessions and restarts at different points. Answers, grants and st
 
 **Rejected.** A set of waits for each ancestor takes up to 31 entries a name. Remembering the earliest ticket below a name goes stale with every wait that ends.
 
-**Still open.** Readers that share `^X` and ask for `^PAT` each look at every earlier list that names `^X` and a chart, since each list may or may not wait for their locks.
-That is now paid call by call, but it is not rationed. `ReadersPassListsThatWaitForTheirOtherLocks` shows it. A ration would change answers, and was not tried.
+Readers that each looked at every earlier list were [mended later](bug-readers-pass-every-list.md).

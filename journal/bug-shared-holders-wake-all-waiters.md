@@ -18,5 +18,7 @@ and leaves behind any member whose own lock is involved. Waits are still granted
 **Rejected.** Watching the last hold only changes which order is slow. Passing the watchers on at the unlock fails when the next holder has not been granted yet. The work can't be rationed, since watches differ after a restart.
 
 **Still open.** A herd of lists is split one wait at a time when its next obstacle is on a name that only some of them have. If that name and a common one are locked in turn, each unlock looks at every list
-(`AlsoBetweenNamesThatOnlySomeShare`). Two more costs are known only from the code. A waiter above thousands of its own locks steps over them at each look. A herd whose members hold locks is checked
+(`AlsoBetweenNamesThatOnlySomeShare`). On real servers and a busy machine, with one session taking the turns as fast as it could, a bystander waited 0.03 s beside 3,000 lists of 16 names, and 0.04 to 0.13 s beside 30,000.
+No leader changed and no session expired. The cost is linear in the waiters, of which there may be 250,000; that many were not tried. A fix needs herds within herds, which was judged too large for a delay.
+Two more costs are known only from the code. A waiter above thousands of its own locks steps over them at each look. A herd whose members hold locks is checked
 one by one against a wait ahead that has thousands of holders in its way.

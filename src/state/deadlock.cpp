@@ -125,28 +125,9 @@ bool may_close_cycle(const LockIndex& index, const Wait& root, size_t most_steps
   return false;
 }
 
-// The commonest case, and the quickest to tell, unless the session has many locks.
-bool keeps_nobody_waiting(const LockIndex& index, SessionId session) {
-  constexpr size_t kMostHoldsLookedAt = 64;
-  const ByModeAndName<Hold>& holds = index.holds_of(session);
-  if (holds.size() > kMostHoldsLookedAt) return false;
-  const auto any = [](const std::string& /*name*/, const LockIndex::Queue& /*queue*/) { return true; };
-  for (const LockMode held : kLockModes) {
-    for (const auto& hold : holds[held]) {
-      for (const LockMode mode : modes_against(held)) {
-        if (any_overlapping(index.queues()[mode], hold.first, any)) return false;
-      }
-    }
-  }
-  return true;
-}
-
-// These two spare a session with many locks the search, when nobody in its way waits.
+// This and has_wait_ahead() spare a session with many locks the search, when nobody in its way waits.
 bool has_waiting_holder_against(const LockIndex& index, const Wait& wait) {
   return index.any_waiting_holder_against(wait, [](const Wait& /*holders*/) { return true; });
-}
-bool has_wait_ahead(const LockIndex& index, const Wait& wait) {
-  return index.any_wait_ahead(wait, [](Wait& /*ahead*/) { return true; });
 }
 
 // The order of the holds decides which it is.
@@ -188,6 +169,25 @@ std::vector<Wait*> all_yielders(const LockIndex& index, const Wait& root, const 
 }
 
 }  // namespace
+
+bool keeps_nobody_waiting(const LockIndex& index, SessionId session) {
+  constexpr size_t kMostHoldsLookedAt = 64;
+  const ByModeAndName<Hold>& holds = index.holds_of(session);
+  if (holds.size() > kMostHoldsLookedAt) return false;
+  const auto any = [](const std::string& /*name*/, const LockIndex::Queue& /*queue*/) { return true; };
+  for (const LockMode held : kLockModes) {
+    for (const auto& hold : holds[held]) {
+      for (const LockMode mode : modes_against(held)) {
+        if (any_overlapping(index.queues()[mode], hold.first, any)) return false;
+      }
+    }
+  }
+  return true;
+}
+
+bool has_wait_ahead(const LockIndex& index, const Wait& wait) {
+  return index.any_wait_ahead(wait, [](Wait& /*ahead*/) { return true; });
+}
 
 bool needs_longer_search(const LockIndex& index, const Wait& wait, size_t steps) {
   return !keeps_nobody_waiting(index, wait.session) && may_close_cycle(index, wait, steps);

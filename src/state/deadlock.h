@@ -8,6 +8,10 @@
 // has against another doesn't change while both wait. So these look at one wait, before it is added.
 namespace larch::state {
 
+// The commonest case, and the quickest to tell. False also if the session has many locks.
+bool keeps_nobody_waiting(const LockIndex& index, SessionId session);
+bool has_wait_ahead(const LockIndex& index, const Wait& wait);
+
 // False if about this many steps show that it closes no cycle of either kind.
 bool needs_longer_search(const LockIndex& index, const Wait& wait, size_t steps);
 

@@ -213,19 +213,44 @@ bool LockIndex::any_wait_ahead(const Wait& wait, absl::FunctionRef<bool(Wait&)> 
     if (earlier.names.size() > 1 && !lists_seen.insert(&earlier).second) return false;
     return !waits_for_holds_of(earlier, wait.session) && test(earlier);
   };
+  return any_queue_ahead(wait, [&](LockMode mode, std::string_view name) {
+    // Then the whole queue waits for this session, which spares a holder the walk along it.
+    if (holds_against(wait.session, mode, name)) return false;
+    const Queue& queue = queues_[mode].find(name)->second;
+    return std::any_of(std::make_reverse_iterator(queue.lower_bound(wait.ticket)), queue.rend(), matches);
+  });
+}
+
+bool LockIndex::any_place_ahead(const Wait& wait, absl::FunctionRef<bool(bool is_passed)> test) const {
+  absl::flat_hash_map<const Wait*, bool> passes;
+  return any_queue_ahead(wait, [&](LockMode mode, std::string_view name) {
+    if (holds_against(wait.session, mode, name)) return test(true);
+    if (test(false)) return true;
+    const auto lists = lists_.find(name);
+    if (lists == lists_.end()) return false;
+    return std::ranges::any_of(lists->second, [&](const Queue::value_type& place) {
+      ++looks_;
+      const Wait& list = *place.second;
+      if (list.mode != mode) return test(false);
+      const auto [known, is_new] = passes.try_emplace(&list);
+      if (is_new) known->second = waits_for_holds_of(list, wait.session);
+      return test(known->second);
+    });
+  });
+}
+
+bool LockIndex::any_queue_ahead(const Wait& wait,
+                                absl::FunctionRef<bool(LockMode, std::string_view)> test) const {
   for (const LockMode mode : modes_against(wait.mode)) {
     const auto any_earlier = [&](std::string_view name) {
       ++looks_;
-      // Then the whole queue waits for this session, which spares a holder the walk along it.
-      if (holds_against(wait.session, mode, name)) return false;
-      const Queue& queue = queues_[mode].find(name)->second;
-      return std::any_of(std::make_reverse_iterator(queue.lower_bound(wait.ticket)), queue.rend(), matches);
+      return test(mode, name);
     };
     const Key* cover = nullptr;
     for (const Key& name : wait.names) {
       if (cover != nullptr && cover->contains(name)) continue;
       cover = &name;
-      if (holds_above(wait.session, mode, name.bytes)) continue;  // Likewise for all the queues below.
+      if (holds_above(wait.session, mode, name.bytes)) continue;  // All the queues below wait for it.
       if (heads(mode).any_below(name.bytes, wait.ticket, any_earlier)) return true;
     }
   }

@@ -71,7 +71,7 @@ struct Wait {
   LockMode mode = LockMode::exclusive;
   ClusterTime since{};
   std::optional<ClusterTime> deadline;
-  bool out_of_turn = false;  // It yields to no waiter, because its place in the queue closed a cycle.
+  bool out_of_turn = false;  // It yields to no waiter: that closed a cycle, or a long search found none.
   LARCH_FIELDS(ticket, session, names, mode, since, deadline, out_of_turn)
 
   // An earlier leader may have told it that it has the lock, so it can't time out. Stored in a row of its
@@ -133,6 +133,11 @@ class LockIndex {
   bool any_list_below(const std::string& name, absl::FunctionRef<bool(const Wait&)> test) const;
   // The earlier waits that it must let go first, the nearest of each queue first.
   bool any_wait_ahead(const Wait& wait, absl::FunctionRef<bool(Wait&)> test) const;
+  // The queues in which it looks for those.
+  bool any_queue_ahead(const Wait& wait, absl::FunctionRef<bool(LockMode, std::string_view)> test) const;
+  // For a new wait: each of those queues, and each list in one. `test` is told whether it passes that, as
+  // something that waits for its session's locks.
+  bool any_place_ahead(const Wait& wait, absl::FunctionRef<bool(bool is_passed)> test) const;
 
   std::optional<SessionId> exclusive_holder(const std::string& name) const;
   // The wait for just this name that one unlock by its exclusive holder must grant. Later calls can't pass
@@ -143,7 +148,7 @@ class LockIndex {
   bool waits_for_holds_of(const Wait& wait, SessionId session) const;
   // Counts the holds and waits that searches have looked at, so that tests can bound the work.
   uint64_t& steps() const { return steps_; }
-  // Likewise for queues. Unlike steps, these are not rationed, and decide nothing.
+  // Likewise for queues.
   uint64_t looks() const { return looks_; }
   void check_invariants() const;
 

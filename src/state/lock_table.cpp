@@ -19,6 +19,9 @@ constexpr std::chrono::years kLongestTimeout{100};
 // How long a timeout is put off while the wait may be held up by nothing but freed holds.
 constexpr ClusterTime kReprieve = 50ms;
 
+// Looking at a place in the queues takes as long as about two steps. Those looks may have half of the time.
+constexpr uint64_t kStepsPerPlace = 4;
+
 struct HoldKey {
   SessionId session;
   LockMode mode = LockMode::exclusive;
@@ -36,6 +39,8 @@ LockIndex index_of_holds(const Rows& rows) {
 }
 
 Result behind_freed_holds() { return Result::failure(Status::retry, "freed locks are being removed"); }
+
+Result busy_searching() { return Result::failure(Status::retry, "the server is busy searching its locks"); }
 
 Wait wait_for(SessionId session, Lock request) {
   std::ranges::sort(request.names);
@@ -76,14 +81,14 @@ std::optional<Result> LockTable::lock(SessionId session, Lock request, ClusterTi
   freed_.remove_in_way_of(wait, work);
   const bool may_wait = request.timeout != 0ms;
   if (auto refusal = exceeded_limit(wait, limits)) return refusal;
+  // A batch can't be tried again once it has a lock.
+  const bool may_search = searches_paid_until_ <= now + options_.search_burst || limits != Limits::usual;
+  if (auto refusal = pass_own_waiters(wait, may_wait, may_search, now)) return refusal;
   if (!anything_in_the_way(wait)) return grant(wait, now);
 
   if (!may_wait && freed_.first_in_way_of(wait) != nullptr) return behind_freed_holds();
   if (!may_wait && index_.obstacle_to(wait) != nullptr) return timed_out();
-  // A batch can't be tried again once it has a lock.
-  if (searches_paid_until_ > now + options_.search_burst && limits == Limits::usual &&
-      needs_longer_search(index_, wait, options_.short_search))
-    return Result::failure(Status::retry, "the server is busy searching for deadlocks");
+  if (!may_search && needs_longer_search(index_, wait, options_.short_search)) return busy_searching();
   const uint64_t steps_before = index_.steps();
   const bool is_deadlock = closes_cycle_of_holders(index_, wait);
   if (!is_deadlock) untangle_queues(wait);
@@ -368,6 +373,34 @@ std::optional<Obstacle> LockTable::anything_in_the_way(Wait& wait) const {
   wait.has_nobody_ahead = true;
   obstacle.hold = index_.obstacle_to(wait);
   return obstacle.hold == nullptr ? std::nullopt : std::optional(obstacle);
+}
+
+// Thousands may wait for the caller's own locks, and it must step over each to find whom it yields to.
+// Afterwards no search for that is long, unless there is a refusal.
+std::optional<Result> LockTable::pass_own_waiters(Wait& wait, bool may_wait, bool may_search,
+                                                  ClusterTime now) {
+  const auto any = [](LockMode /*mode*/, std::string_view /*name*/) { return true; };
+  if (ledger_.format() < kFormat5 || !index_.any_queue_ahead(wait, any) ||
+      keeps_nobody_waiting(index_, wait.session))
+    return std::nullopt;
+  const uint64_t before = index_.steps() + index_.looks();
+  const auto steps = [&] { return index_.steps() + index_.looks() - before; };
+  const auto must_put_off = [&] { return !may_search && steps() > options_.short_search; };
+  size_t passed = 0;
+  index_.any_place_ahead(wait, [&](bool is_passed) {
+    passed += is_passed ? 1 : 0;
+    return passed > options_.max_names_passed || must_put_off();
+  });
+  if (must_put_off()) return busy_searching();
+  const bool are_too_many = passed > options_.max_names_passed;
+  if (are_too_many || passed > options_.short_search) wait.out_of_turn = !has_wait_ahead(index_, wait);
+  if (steps() > options_.short_search) charge_search(steps() * kStepsPerPlace, now);
+  if (!are_too_many || wait.out_of_turn) return std::nullopt;
+  if (!may_wait) return timed_out();
+  return Result::failure(Status::limit,
+                         fmt::format("a call can't queue while it passes over {} names that others await "
+                                     "behind this session's locks",
+                                     options_.max_names_passed));
 }
 
 void LockTable::charge_search(uint64_t steps, ClusterTime now) {

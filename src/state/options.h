@@ -35,6 +35,9 @@ struct Options {
   size_t max_session_locks = 20'000;
   // Of all waiting calls, beyond the first 16 of each. One entry may have to grant them all, or drop them.
   size_t max_names_in_long_waits = 16'384;
+  // Awaited names that a call may pass, since they wait for its session's locks, and then yield to another.
+  // It passes them again whenever it is woken, which can't be put off.
+  size_t max_names_passed = 1024;
   uint32_t max_lock_count = kMaxLockCount;
   size_t max_abandoned_locks = 100'000;
   size_t marks_erased_at_once = 64;  // Of those, under a name that is taken over. The rest are overruled.
@@ -44,8 +47,8 @@ struct Options {
   size_t freeing_per_millisecond = 128;  // Of cluster time, for what didn't fit.
   size_t freeing_per_call = 64;          // That a lock call may do for itself.
 
-  // Each step of a long search for a deadlock uses this much cluster time. Once `search_burst` has been used
-  // in advance, calls that may need one get `retry`.
+  // Each step of a long search, for a deadlock or a place in the queues, uses this much cluster time. Once
+  // `search_burst` has been used in advance, calls that may need one get `retry`.
   size_t short_search = 48;
   std::chrono::nanoseconds search_step_cost = 250ns;
   ClusterTime search_burst = 20ms;

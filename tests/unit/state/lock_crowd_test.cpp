@@ -177,18 +177,73 @@ TEST_F(LockCrowds, ReadersAreGrantedAboveMarksThatWereOverruled) {
   EXPECT_TRUE(table.lock(id(4), shared(all), {}).value().flag) << "a new mark still warns";
 }
 
-TEST_F(LockCrowds, ReadersPassListsThatWaitForTheirOtherLocks) {
-  holds(1, exclusive(all));
-  for (int64_t each = 0; each < kCrowd; ++each) holds(kReaders + each, shared(other));
-  for (int64_t each = 0; each < kCrowd; ++each) waits(kWriters + each, Lock{{all.child(each), other}});
-  work();
-  for (int64_t each = 0; each < kCrowd; ++each) {
-    // Time passes, so that the ration of searches refuses none.
-    EXPECT_FALSE(table.lock(id(kReaders + each), shared(all), each * 1s));
+// Each list waits for `other`, which the readers share, so a reader of `all` yields to none of them.
+class ReadersPastLists : public LockCrowds {
+ protected:
+  ReadersPastLists() {
+    options.search_burst = 1ms;
+    holds(1, exclusive(all));
+    for (int64_t each = 0; each < kCrowd; ++each) holds(kReaders + each, shared(other));
+    for (int64_t each = 0; each < kCrowd; ++each) waits(kWriters + each, Lock{{all.child(each), other}});
+    work();
   }
-  EXPECT_KNOWN_ISSUE(work() < kLinear, "each reader looks at each list");
+  void readers_wait_one_by_one() {
+    for (int64_t each = 0; each < kCrowd; ++each)
+      EXPECT_FALSE(table.lock(id(kReaders + each), shared(all), each * 1s));
+  }
+};
+
+TEST_F(ReadersPastLists, ArePutOffInABurst) {
+  options.short_search = 4;
+  int64_t put_off = 0;
+  for (int64_t each = 0; each < kCrowd; ++each) {
+    if (const auto result = table.lock(id(kReaders + each), shared(all), {})) {
+      EXPECT_EQ(result->status, Status::retry);
+      ++put_off;
+    }
+  }
+  EXPECT_LT(work(), kLinear);
+  EXPECT_GT(put_off, 0);
+  EXPECT_FALSE(table.lock(id(kReaders + kCrowd - 1), shared(all), 1s)) << "the ration comes back";
+}
+
+TEST_F(ReadersPastLists, AreNotPutOffByTheirOwnSearch) {
+  options.search_burst = {};
+  options.short_search = 0;
+  readers_wait_one_by_one();
+}
+
+TEST_F(ReadersPastLists, PassThemOnlyOnce) {
+  readers_wait_one_by_one();
+  Changes changes;
+  ledger.write_into(changes);
+  store.write(changes);
+  const Rows stored(store);
+  Ledger reopened(options, stored);
+  EXPECT_LT(LockTable(options, reopened, stored).work_done(), kLinear);
+  work();
   EXPECT_EQ(leaves(1), kCrowd);
   EXPECT_LT(work(), kLinear);
+}
+
+TEST_F(ReadersPastLists, StillYieldToAnotherWriter) {
+  waits(2, exclusive(all.child(kCrowd)));
+  waits(kReaders, shared(all));
+  EXPECT_EQ(leaves(1), 1);
+  EXPECT_EQ(leaves(2), 1);
+}
+
+TEST_F(ReadersPastLists, AreRefusedIfTheyWouldPassTooManyWheneverTheyAreWoken) {
+  options.max_names_passed = kCrowd - 1;
+  EXPECT_FALSE(table.lock(id(kReaders), shared(all), 1s)) << "it yields to nobody";
+  waits(2, exclusive(all.child(kCrowd)));
+  EXPECT_EQ(table.lock(id(kReaders + 1), shared(all), 2s).value().status, Status::limit);
+  EXPECT_EQ(table.lock(id(kReaders + 1), Lock{{all}, LockMode::shared, 0ms}, 3s).value().status,
+            Status::lock_timeout);
+  EXPECT_EQ(table.index().find_wait(id(kReaders + 1)), nullptr);
+  EXPECT_EQ(table.hold_count_of(id(kReaders + 1)), 1U);
+  options.max_names_passed = kCrowd;
+  EXPECT_FALSE(table.lock(id(kReaders + 1), shared(all), 4s));
 }
 
 class CrowdsOfLists : public LockCrowds {
