@@ -1,6 +1,7 @@
 #include "server/leader/large_writes.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/codec.h"
 #include "tree/reach.h"
@@ -156,6 +157,11 @@ bool LargeWrites::weigh(Instant now, Held& held, const state::Report& report, Du
   const Command& command = request_in(held.message)->command;
   if (report.weight + of_conditions > kHeavy && !state::needs_scout(command, merging_))
     wary_until_ = now + kWariness;
+  if (std::holds_alternative<Merge>(command)) {
+    // Its seek unpacks what lies beside its source. A large one's scout reads far more than its request will.
+    if (!report.is_large_merge) held.timed_weight = static_cast<size_t>(took / 1us) * kWeightOfMicrosecond;
+    return true;
+  }
   if (report.conditions.empty()) took = {};
   const bool is_costly =
       of_conditions > parts_.options.costly_conditions || took > kSlowConditions || held.scouts_repeated > 0;
@@ -206,8 +212,13 @@ void LargeWrites::await_cordon(SessionId session) {
 // Else steady writes in a group's range could keep it from the log for ever.
 void LargeWrites::tend_cordon(Instant now) {
   if (!parts_.history.cordon()) {
+    if (const std::optional<Instant> since = std::exchange(cordon_since_, std::nullopt)) {
+      catching_up_ = behind_cordon_;
+      catch_up_until_ = now + (now - *since);
+    }
     while (!behind_cordon_.empty()) advance(now, take_first(behind_cordon_));
-    if (!awaiting_cordon_.empty()) raise_cordon(take_first(awaiting_cordon_));
+    if (!awaiting_cordon_.empty() && !lets_pipelines_catch_up(now))
+      raise_cordon(now, take_first(awaiting_cordon_));
   }
   if (!clearing_ || !clearing_->writers.empty()) return;
   const Cordon& cordon = *held_.at(clearing_->session).front().cordon;
@@ -218,7 +229,17 @@ void LargeWrites::tend_cordon(Instant now) {
   clearing_.reset();
 }
 
-void LargeWrites::raise_cordon(SessionId session) {
+// Else a pipeline whose requests need scouts or turns would gain only one for each cordon.
+bool LargeWrites::lets_pipelines_catch_up(Instant now) {
+  for (; !catching_up_.empty() && now < catch_up_until_; catching_up_.pop_front()) {
+    const auto queue = held_.find(catching_up_.front());
+    if (queue != held_.end() && queue->second.size() > 1 && queue->second.front().is_under_way) return true;
+  }
+  return false;
+}
+
+void LargeWrites::raise_cordon(Instant now, SessionId session) {
+  cordon_since_ = now;
   Held& first = held_.at(session).front();
   const std::vector<Condition>& conditions = std::get<Atomic>(request_in(first.message)->command).conditions;
   std::vector<Span> spans;

@@ -81,7 +81,8 @@ class LargeWrites {
   void spare_cheap_busy_conditions(Held& held, const state::Report& report, Duration took) const;
   void await_cordon(SessionId session);
   void tend_cordon(Instant now);
-  void raise_cordon(SessionId session);
+  bool lets_pipelines_catch_up(Instant now);
+  void raise_cordon(Instant now, SessionId session);
   void advance(Instant now, SessionId session);
   void pass_first(Instant now, std::list<Held>& queue);
   void pass(Instant now, Held&& held);
@@ -103,6 +104,10 @@ class LargeWrites {
   std::deque<SessionId> behind_cordon_;
   std::deque<SessionId> turns_;
   size_t long_scouts_ = 0;
+  std::optional<Instant> cordon_since_;
+  // The sessions that the last cordon held up. The next one waits for them, for as long as that one stood.
+  std::deque<SessionId> catching_up_;
+  Instant catch_up_until_;
   // Groups that were logged with too few findings, and will be sent again. They go straight to a cordon.
   absl::flat_hash_map<SessionId, RequestNumber> overtaken_;
 

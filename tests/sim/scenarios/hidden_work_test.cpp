@@ -260,6 +260,67 @@ TEST_P(HiddenWork, AndAGroupThatIsOvertakenWhileItAwaitsARecall) {
   EXPECT_EQ(await(groups[0]).status, Status::ok);
 }
 
+// Only the clock shows that a seek has unpacked its neighbours.
+TEST_P(HiddenWork, MergesOfNothingTakeTurnsIfTheirScoutsWereSlow) {
+  const auto merge = [](int64_t session) -> Command {
+    return Merge{.destination = Key::of("COPY", session), .source = document(session)};
+  };
+  EXPECT_EQ(logged_ahead(merge), kSessions);
+  run(1s);
+  leader().stall_scouts(20ms);
+  EXPECT_LT(logged_ahead(merge), kSessions / 2);
+}
+
+// Many sessions' groups need one cordon after another, beside a pipeline whose writes each need a scout.
+class PipelineAmongCordons : public HiddenWork {
+ protected:
+  void SetUp() override {
+    HiddenWork::SetUp();
+    store_documents(8, 300'000);
+    leader().slow_disk(10ms);
+    group.updates = {Set{Key::of("SEEN"), std::string(10'000, 'x')}};
+    keep_up([this] { load(); }, 300ms);
+    committed = 0;
+  }
+  void load() {
+    leader().stall_scouts(1ms);
+    for (size_t session = 0; session < groups.size(); ++session) {
+      if (groups[session] && is_answered(groups[session])) ++committed;
+      keep_calling(*burst[session], groups[session], group);
+    }
+    keep_calling(*burst[22], note, notes_below(8, 1));
+  }
+  Pending start_piece() { return start(*clerk, Update(SetPiece{document(0).child("list"), "x", "^", 2, 2})); }
+
+  Atomic group = all_exist(8);
+  std::vector<Pending> groups = std::vector<Pending>(22);
+  Pending note;
+  int committed = 0;
+};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, PipelineAmongCordons, some_seeds());
+
+TEST_P(PipelineAmongCordons, DoesNotWaitForOneAtEachWrite) {
+  std::vector<Pending> pieces(60);
+  std::ranges::generate(pieces, [this] { return start_piece(); });
+  ASSERT_TRUE(are_answered_beside(pieces, [this] { load(); }));
+  for (const Pending& piece : pieces) EXPECT_TRUE(await(piece).ok());
+  EXPECT_LT(committed, std::ssize(pieces));
+}
+
+TEST_P(PipelineAmongCordons, NorDoesAnEndlessOneStarveTheGroups) {
+  std::vector<Pending> pieces(60);
+  keep_up(
+      [&] {
+        load();
+        for (Pending& piece : pieces) {
+          if (!piece || is_answered(piece)) piece = start_piece();
+        }
+      },
+      1s);
+  EXPECT_GT(committed, 50);
+}
+
 TEST_P(HiddenWork, ACordonLeavesOutACheapConditionWhoseRangeIsBusy) {
   store_documents(8, 300'000);
   const Key log = Key::of("LOG");
