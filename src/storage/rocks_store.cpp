@@ -92,6 +92,7 @@ void RocksStore::write(const state::Changes& changes) {
   if (short_of_space_) engine_->note_deleted(kills_in(changes));
   engine_->resume_reclaiming_if_due(start);
   engine_->join_small_tables_if_due();
+  engine_->split_wide_tables_if_due();
 
   const Duration took = BootClock::now() - start;
   longest_write_ = std::max(longest_write_.load(), took);
@@ -111,13 +112,14 @@ void RocksStore::checkpoint(const Path& folder) {
   engine_->checkpoint_links().add(folder);
 }
 
-void RocksStore::check_tables() const {
+void RocksStore::check_tables(const std::stop_token& stop) const {
   const auto live_tables = [&] {
     std::vector<rocksdb::LiveFileMetaData> tables;
     engine_->db().GetLiveFilesMetaData(&tables);
     return tables;
   };
   const auto check = [&](const rocksdb::LiveFileMetaData& table) {
+    if (stop.stop_requested()) throw Error(Status::cancelled, "the check of the tables was given up");
     const Path path = folder() / table.relative_filename;
     try {
       const File file(path, O_RDONLY);
