@@ -36,7 +36,7 @@ struct Options {
   size_t max_unapplied_inputs = 1 << 16;
   size_t max_unapplied_bytes = 32 << 20;
   size_t max_held_requests = 1 << 16;  // Writes that wait for caches.
-  size_t max_held_bytes = 64 << 20;
+  size_t max_held_bytes = 64 << 20;    // Of those. LargeWrites has as much for large requests, and for small.
   size_t large_write = 8 << 10;
   size_t large_write_window = 2 << 20;  // With this much of them unapplied, the next waits outside the log.
   // The same for the weight that scouts find in requests that are otherwise too light to take turns.

@@ -59,14 +59,14 @@ void LargeWrites::submit(Instant now, AttachmentId attachment, wire::Message&& m
       !must_await_term(request->command) && !needs_scout(now, request->command) &&
       (bytes <= parts_.options.large_write || (turns_.empty() && !is_shut(now))))
     return pass(now, {attachment, std::move(message), bytes});
-  if (held_bytes_ >= parts_.options.max_held_bytes) {
+  if (!has_room_for(session, bytes)) {
     ++parts_.counters.refusals;
     return parts_.attachments.send(
         attachment, wire::Reply{request->route, session, request->number, false, {Status::retry}});
   }
   std::list<Held>& queue = held_[session];
   queue.push_back({attachment, std::move(message), bytes});
-  held_bytes_ += bytes + sizeof(Held);
+  held_bytes_like(bytes) += bytes + sizeof(Held);
   if (queue.size() == 1) advance(now, session);
 }
 
@@ -83,6 +83,18 @@ void LargeWrites::on_applied(const state::Outcome& outcome) {
     }
   }
   for (const SessionId session : outcome.ended) overtaken_.erase(session);
+}
+
+size_t& LargeWrites::held_bytes_like(size_t bytes) {
+  return bytes > parts_.options.large_write ? large_bytes_ : small_bytes_;
+}
+
+// Neither size takes the other's room. Pipelines, which may be stuck behind a large write, leave half of the
+// small ones' room to sessions that have nothing here.
+bool LargeWrites::has_room_for(SessionId session, size_t bytes) const {
+  const size_t room = parts_.options.max_held_bytes;
+  if (bytes > parts_.options.large_write) return large_bytes_ < room;
+  return small_bytes_ < (held_.contains(session) ? room / 2 : room);
 }
 
 bool LargeWrites::is_shut(Instant now) const {
@@ -222,6 +234,13 @@ void LargeWrites::tend_cordon(Instant now) {
   }
   if (!clearing_ || !clearing_->writers.empty()) return;
   const Cordon& cordon = *held_.at(clearing_->session).front().cordon;
+  if (clearing_->admits_small_writes) {
+    if (!clearing_->last_queued_write) clearing_->last_queued_write = cordon.last_write;
+    if (unapplied_.total().heavy > 0 && !parts_.proposer.has_applied(*clearing_->last_queued_write)) return;
+    clearing_->admits_small_writes = false;
+    list_writers_under_way();
+    if (!clearing_->writers.empty()) return;
+  }
   for (size_t& clear = clearing_->clear_spans; clear < cordon.spans.size(); ++clear) {
     if (parts_.history.expects_write_in(cordon.spans[clear])) return;
   }
@@ -248,12 +267,27 @@ void LargeWrites::raise_cordon(Instant now, SessionId session) {
   }
   first.spared.clear();
   first.cordon = parts_.history.cordon_off(std::move(spans));
-  Clearing& clearing = clearing_.emplace(Clearing{session});
-  for (const auto& [writer, queue] : held_) {
-    if (queue.front().is_under_way && writes_in_cordon(request_in(queue.front().message)->command))
-      clearing.writers.insert(writer);
-  }
   first.is_under_way = true;
+  clearing_.emplace(Clearing{session});
+  list_writers_under_way();
+}
+
+void LargeWrites::list_writers_under_way() {
+  for (const auto& [writer, queue] : held_) {
+    const Held& first = queue.front();
+    if (first.is_under_way && !first.cordon && writes_in_cordon(request_in(first.message)->command))
+      clearing_->writers.insert(writer);
+  }
+}
+
+// A write that takes turns goes on only if it was under way when the cordon rose. Else small writes would
+// wait for the whole queue with it.
+bool LargeWrites::must_await_cordon_fall(SessionId session, const Held& first) const {
+  if (first.cordon) return false;
+  const bool is_early = clearing_ && clearing_->admits_small_writes;
+  const bool goes_on =
+      takes_turns(first) ? is_early && clearing_->writers.contains(session) : is_early || first.is_under_way;
+  return !goes_on && writes_in_cordon(request_in(first.message)->command);
 }
 
 // Passes a session's requests until one has to wait.
@@ -264,8 +298,11 @@ void LargeWrites::advance(Instant now, SessionId session) {
     const Command& command = request.command;
     if (!parts_.attachments.attached(first.attachment)) continue;
     if (must_await_term(command)) return awaiting_term_.push_back(session);
-    if (!first.is_under_way && writes_in_cordon(command)) return behind_cordon_.push_back(session);
-    first.is_under_way = true;
+    first.is_under_way = !must_await_cordon_fall(session, first);
+    if (!first.is_under_way) {
+      if (clearing_) clearing_->writers.erase(session);
+      return behind_cordon_.push_back(session);
+    }
     if (const auto overtaken = overtaken_.find(session); overtaken != overtaken_.end() &&
                                                          overtaken->second == request.number &&
                                                          !first.is_scouted && conditions_in(command) > 0) {
@@ -285,7 +322,7 @@ void LargeWrites::advance(Instant now, SessionId session) {
 }
 
 void LargeWrites::pass_first(Instant now, std::list<Held>& queue) {
-  held_bytes_ -= queue.front().bytes + sizeof(Held);
+  held_bytes_like(queue.front().bytes) -= queue.front().bytes + sizeof(Held);
   if (clearing_) clearing_->writers.erase(request_in(queue.front().message)->session.id);
   // What came by an attachment that has ended will be sent again.
   if (parts_.attachments.attached(queue.front().attachment)) pass(now, std::move(queue.front()));

@@ -50,7 +50,7 @@ class LargeWrites {
     AttachmentId attachment;
     wire::Message message;
     size_t bytes = 0;
-    bool is_under_way = false;  // No cordon stops it any more, so that it can't starve.
+    bool is_under_way = false;  // No later cordon stops it, so that it can't starve.
     // What a scout has found.
     bool is_scouted = false;
     bool is_large_merge = false;
@@ -63,13 +63,18 @@ class LargeWrites {
   };
 
   // A cordon's scout sets out only when the writes that were under way have been logged. Then nothing can
-  // overtake it, however long its group waits afterwards.
+  // overtake it, however long its group waits afterwards. Those may be a long queue, so small writes are shut
+  // out only after it.
   struct Clearing {
     SessionId session;
     absl::flat_hash_set<SessionId> writers;  // Whose first requests, held here, write in the cordon.
     size_t clear_spans = 0;                  // The gate holds no write in so many of the cordon's.
+    bool admits_small_writes = true;
+    std::optional<InputNumber> last_queued_write;  // Known once that queue has drained.
   };
 
+  size_t& held_bytes_like(size_t bytes);
+  bool has_room_for(SessionId session, size_t bytes) const;
   bool is_shut(Instant now) const;
   bool must_await_term(const Command& command) const;
   bool writes_in_cordon(const Command& command) const;
@@ -83,6 +88,8 @@ class LargeWrites {
   void tend_cordon(Instant now);
   bool lets_pipelines_catch_up(Instant now);
   void raise_cordon(Instant now, SessionId session);
+  void list_writers_under_way();
+  bool must_await_cordon_fall(SessionId session, const Held& first) const;
   void advance(Instant now, SessionId session);
   void pass_first(Instant now, std::list<Held>& queue);
   void pass(Instant now, Held&& held);
@@ -94,7 +101,8 @@ class LargeWrites {
   UnappliedWork unapplied_{parts_.proposer, parts_.gate};
 
   absl::flat_hash_map<SessionId, std::list<Held>> held_;
-  size_t held_bytes_ = 0;
+  size_t large_bytes_ = 0;
+  size_t small_bytes_ = 0;
   // Each of those sessions is in one of these, unless its scout is out.
   std::deque<SessionId> awaiting_term_;
   std::deque<std::pair<InputNumber, SessionId>> awaiting_writes_;

@@ -321,6 +321,102 @@ TEST_P(PipelineAmongCordons, NorDoesAnEndlessOneStarveTheGroups) {
   EXPECT_GT(committed, 50);
 }
 
+// Writes in a group's range take turns, and a long queue of them waits whenever a cordon rises.
+class QueueInACordon : public HiddenWork {
+ protected:
+  // How many of those writes are answered during the longest wait of a small one in the same range.
+  int most_passing_a_small_write(const std::function<Command(int64_t)>& write_of) {
+    store_documents(8, 300'000);
+    leader().slow_disk(20ms);
+    std::vector<Pending> writes(kSessions - 2);
+    Pending flag;
+    int passing = 0;
+    int most = 0;
+    const auto load = [&] {
+      leader().stall_scouts(5ms);
+      for (size_t writer = 0; writer < writes.size(); ++writer) {
+        if (writes[writer] && !is_answered(writes[writer])) continue;
+        if (writes[writer]) most = std::max(most, ++passing);
+        writes[writer] = start(*burst[writer], write_of(static_cast<int64_t>(writer)));
+      }
+      if (flag && is_answered(flag)) passing = 0;
+      keep_calling(*clerk, flag, notes_below(8, 1));
+    };
+    keep_up(load, 300ms);
+    most = 0;
+    const std::vector<Pending> groups{start(*burst[22], all_exist(8)), start(*burst[23], all_exist(8))};
+    EXPECT_TRUE(are_answered_beside(groups, load));
+    for (const Pending& group : groups) EXPECT_EQ(await(group).status, Status::ok);
+    for (const Pending& write : writes) EXPECT_TRUE(await(write).ok());
+    return most;
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, QueueInACordon, some_seeds());
+
+TEST_P(QueueInACordon, SmallWritesDoNotWaitForAllTheLargeOnes) {
+  const auto text = [](int64_t writer) {
+    return Update(Set{document(writer % 8).child("text"), std::string(270'000, 't')});
+  };
+  EXPECT_LT(most_passing_a_small_write(text), kSessions / 2);
+}
+
+TEST_P(QueueInACordon, NorForShortOnesThatProveHeavy) {
+  const auto pad = [](int64_t writer) {
+    return Update(SetExtract{document(writer % 8).child("text"), "x", 300'000, 300'000});
+  };
+  EXPECT_LT(most_passing_a_small_write(pad), kSessions / 2);
+}
+
+// The leader's store is stalled, so nothing that takes turns leaves the queue.
+class FullQueue : public HiddenWork {
+ protected:
+  void SetUp() override {
+    sim::Setup setup = quiet();
+    setup.server.max_held_bytes = 512 << 10;
+    begin_with(setup);
+  }
+  void fill_with(const Command& command, size_t depth) {
+    leader().stall_store(400ms);
+    for (Caller* caller : burst) {
+      for (size_t sent = 0; sent < depth; ++sent) flood.push_back(start(*caller, command));
+    }
+    run(150ms);
+    ASSERT_GT(leader().core().counters().refusals, 0U);
+  }
+  // Only the clerk is heard from here on, so that the counters speak of it alone.
+  void expect_no_refusal_of(const Command& command) {
+    cut_both_ways(agent(1), leader());
+    run(10ms);
+    const uint64_t before = leader().core().counters().refusals;
+    const Pending pending = start(*clerk, command);
+    run(20ms);
+    EXPECT_EQ(leader().core().counters().refusals, before);
+    EXPECT_TRUE(await(pending).ok());
+    for (const Pending& each : flood) EXPECT_TRUE(await(each, 30s).ok());
+  }
+
+  const Update piece = SetPiece{Key::of("PAT"), "x", "^", 2, 2};
+  const Update scan = Set{Key::of("SCAN"), std::string(100'000, 's')};
+  const Update pad = SetExtract{Key::of("PAD"), std::string(7000, 'p'), 300'000, 300'000};
+  std::vector<Pending> flood;
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, FullQueue, some_seeds());
+
+TEST_P(FullQueue, OfLargeWritesHasRoomForASmallOneThatNeedsAScout) {
+  fill_with(scan, 1);
+  expect_no_refusal_of(piece);
+}
+
+TEST_P(FullQueue, SoHasOneOfPipelinesOfSmallWrites) {
+  fill_with(pad, 4);
+  expect_no_refusal_of(piece);
+}
+
+TEST_P(FullQueue, WhichLeaveLargeWritesTheirRoomToo) {
+  fill_with(pad, 4);
+  expect_no_refusal_of(scan);
+}
+
 TEST_P(HiddenWork, ACordonLeavesOutACheapConditionWhoseRangeIsBusy) {
   store_documents(8, 300'000);
   const Key log = Key::of("LOG");
