@@ -1,6 +1,12 @@
 #include "gateway/common/database_names.h"
 
+#include <fcntl.h>
 #include <fmt/core.h>
+#include <sys/socket.h>
+#include <sys/stat.h>
+#include <sys/utsname.h>
+
+#include "net/descriptor.h"
 
 namespace larch::gateway {
 namespace {
@@ -13,20 +19,39 @@ NameMark NameMark::of(const std::string& text) {
   return {fmt::format("/{:016x}/", std::hash<std::string>()(text))};
 }
 
+// In another container, or on another machine, the same path may lead to another cluster.
 NameMark NameMark::of_path(const std::filesystem::path& socket) {
   std::error_code ignored;  // An empty path stays empty.
-  return of(std::filesystem::absolute(socket, ignored).lexically_normal().string());
+  const std::filesystem::path path = std::filesystem::absolute(socket, ignored).lexically_normal();
+  struct statx folder {};
+  if (::statx(AT_FDCWD, path.parent_path().c_str(), 0, STATX_INO | STATX_BTIME, &folder) != 0) folder = {};
+  if ((folder.stx_mask & STATX_BTIME) == 0) folder.stx_btime = {};
+  return of(fmt::format("{} {} {} {} {} {}", path.string(), folder.stx_dev_major, folder.stx_dev_minor,
+                        folder.stx_ino, folder.stx_btime.tv_sec, folder.stx_btime.tv_nsec));
 }
 
-NameMark NameMark::of_port(uint16_t port) { return of(fmt::format("[127.0.0.1]:{}", port)); }
+// And so may the same port.
+NameMark NameMark::of_port(uint16_t port) {
+  utsname machine{};
+  ::uname(&machine);
+  uint64_t network = 0;  // It stays so before Linux 5.14.
+  socklen_t size = sizeof network;
+  const net::Descriptor probe(::socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  ::getsockopt(probe.get(), SOL_SOCKET, SO_NETNS_COOKIE, &network, &size);
+  return of(fmt::format("{} {} {}", std::string_view(machine.nodename), network, port));
+}
 
 bool NameMark::is_in(std::string_view name) const { return name.find(text) != std::string_view::npos; }
 
-std::string made_database_name(const NameMark& folder, const NameMark& agent) {
-  return fmt::format("{}folder{}agent{}larch.dat", kMadeName, folder.text, agent.text);
+std::string made_database_name(const NameMark& folder, std::string_view variable, const NameMark& agent) {
+  return fmt::format("{}shell${}/folder{}agent{}larch.dat", kMadeName, variable, folder.text, agent.text);
 }
 
 bool is_made_database_name(std::string_view name) { return name.starts_with(kMadeName); }
+
+bool is_from_own_folder(std::string_view name) {
+  return name.starts_with(fmt::format("{}shell/", kMadeName));
+}
 
 bool is_made_for_agent(std::string_view name, const std::filesystem::path& socket, uint16_t port) {
   return is_made_database_name(name) &&
