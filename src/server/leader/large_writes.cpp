@@ -1,6 +1,7 @@
 #include "server/leader/large_writes.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/codec.h"
 #include "tree/reach.h"
@@ -58,14 +59,14 @@ void LargeWrites::submit(Instant now, AttachmentId attachment, wire::Message&& m
       !must_await_term(request->command) && !needs_scout(now, request->command) &&
       (bytes <= parts_.options.large_write || (turns_.empty() && !is_shut(now))))
     return pass(now, {attachment, std::move(message), bytes});
-  if (held_bytes_ >= parts_.options.max_held_bytes) {
+  if (!has_room_for(session, bytes)) {
     ++parts_.counters.refusals;
     return parts_.attachments.send(
         attachment, wire::Reply{request->route, session, request->number, false, {Status::retry}});
   }
   std::list<Held>& queue = held_[session];
   queue.push_back({attachment, std::move(message), bytes});
-  held_bytes_ += bytes + sizeof(Held);
+  held_bytes_like(bytes) += bytes + sizeof(Held);
   if (queue.size() == 1) advance(now, session);
 }
 
@@ -82,6 +83,18 @@ void LargeWrites::on_applied(const state::Outcome& outcome) {
     }
   }
   for (const SessionId session : outcome.ended) overtaken_.erase(session);
+}
+
+size_t& LargeWrites::held_bytes_like(size_t bytes) {
+  return bytes > parts_.options.large_write ? large_bytes_ : small_bytes_;
+}
+
+// Neither size takes the other's room. Pipelines, which may be stuck behind a large write, leave half of the
+// small ones' room to sessions that have nothing here.
+bool LargeWrites::has_room_for(SessionId session, size_t bytes) const {
+  const size_t room = parts_.options.max_held_bytes;
+  if (bytes > parts_.options.large_write) return large_bytes_ < room;
+  return small_bytes_ < (held_.contains(session) ? room / 2 : room);
 }
 
 bool LargeWrites::is_shut(Instant now) const {
@@ -156,6 +169,11 @@ bool LargeWrites::weigh(Instant now, Held& held, const state::Report& report, Du
   const Command& command = request_in(held.message)->command;
   if (report.weight + of_conditions > kHeavy && !state::needs_scout(command, merging_))
     wary_until_ = now + kWariness;
+  if (std::holds_alternative<Merge>(command)) {
+    // Its seek unpacks what lies beside its source. A large one's scout reads far more than its request will.
+    if (!report.is_large_merge) held.timed_weight = static_cast<size_t>(took / 1us) * kWeightOfMicrosecond;
+    return true;
+  }
   if (report.conditions.empty()) took = {};
   const bool is_costly =
       of_conditions > parts_.options.costly_conditions || took > kSlowConditions || held.scouts_repeated > 0;
@@ -206,11 +224,23 @@ void LargeWrites::await_cordon(SessionId session) {
 // Else steady writes in a group's range could keep it from the log for ever.
 void LargeWrites::tend_cordon(Instant now) {
   if (!parts_.history.cordon()) {
+    if (const std::optional<Instant> since = std::exchange(cordon_since_, std::nullopt)) {
+      catching_up_ = behind_cordon_;
+      catch_up_until_ = now + (now - *since);
+    }
     while (!behind_cordon_.empty()) advance(now, take_first(behind_cordon_));
-    if (!awaiting_cordon_.empty()) raise_cordon(take_first(awaiting_cordon_));
+    if (!awaiting_cordon_.empty() && !lets_pipelines_catch_up(now))
+      raise_cordon(now, take_first(awaiting_cordon_));
   }
   if (!clearing_ || !clearing_->writers.empty()) return;
   const Cordon& cordon = *held_.at(clearing_->session).front().cordon;
+  if (clearing_->admits_small_writes) {
+    if (!clearing_->last_queued_write) clearing_->last_queued_write = cordon.last_write;
+    if (unapplied_.total().heavy > 0 && !parts_.proposer.has_applied(*clearing_->last_queued_write)) return;
+    clearing_->admits_small_writes = false;
+    list_writers_under_way();
+    if (!clearing_->writers.empty()) return;
+  }
   for (size_t& clear = clearing_->clear_spans; clear < cordon.spans.size(); ++clear) {
     if (parts_.history.expects_write_in(cordon.spans[clear])) return;
   }
@@ -218,7 +248,17 @@ void LargeWrites::tend_cordon(Instant now) {
   clearing_.reset();
 }
 
-void LargeWrites::raise_cordon(SessionId session) {
+// Else a pipeline whose requests need scouts or turns would gain only one for each cordon.
+bool LargeWrites::lets_pipelines_catch_up(Instant now) {
+  for (; !catching_up_.empty() && now < catch_up_until_; catching_up_.pop_front()) {
+    const auto queue = held_.find(catching_up_.front());
+    if (queue != held_.end() && queue->second.size() > 1 && queue->second.front().is_under_way) return true;
+  }
+  return false;
+}
+
+void LargeWrites::raise_cordon(Instant now, SessionId session) {
+  cordon_since_ = now;
   Held& first = held_.at(session).front();
   const std::vector<Condition>& conditions = std::get<Atomic>(request_in(first.message)->command).conditions;
   std::vector<Span> spans;
@@ -227,12 +267,27 @@ void LargeWrites::raise_cordon(SessionId session) {
   }
   first.spared.clear();
   first.cordon = parts_.history.cordon_off(std::move(spans));
-  Clearing& clearing = clearing_.emplace(Clearing{session});
-  for (const auto& [writer, queue] : held_) {
-    if (queue.front().is_under_way && writes_in_cordon(request_in(queue.front().message)->command))
-      clearing.writers.insert(writer);
-  }
   first.is_under_way = true;
+  clearing_.emplace(Clearing{session});
+  list_writers_under_way();
+}
+
+void LargeWrites::list_writers_under_way() {
+  for (const auto& [writer, queue] : held_) {
+    const Held& first = queue.front();
+    if (first.is_under_way && !first.cordon && writes_in_cordon(request_in(first.message)->command))
+      clearing_->writers.insert(writer);
+  }
+}
+
+// A write that takes turns goes on only if it was under way when the cordon rose. Else small writes would
+// wait for the whole queue with it.
+bool LargeWrites::must_await_cordon_fall(SessionId session, const Held& first) const {
+  if (first.cordon) return false;
+  const bool is_early = clearing_ && clearing_->admits_small_writes;
+  const bool goes_on =
+      takes_turns(first) ? is_early && clearing_->writers.contains(session) : is_early || first.is_under_way;
+  return !goes_on && writes_in_cordon(request_in(first.message)->command);
 }
 
 // Passes a session's requests until one has to wait.
@@ -243,8 +298,11 @@ void LargeWrites::advance(Instant now, SessionId session) {
     const Command& command = request.command;
     if (!parts_.attachments.attached(first.attachment)) continue;
     if (must_await_term(command)) return awaiting_term_.push_back(session);
-    if (!first.is_under_way && writes_in_cordon(command)) return behind_cordon_.push_back(session);
-    first.is_under_way = true;
+    first.is_under_way = !must_await_cordon_fall(session, first);
+    if (!first.is_under_way) {
+      if (clearing_) clearing_->writers.erase(session);
+      return behind_cordon_.push_back(session);
+    }
     if (const auto overtaken = overtaken_.find(session); overtaken != overtaken_.end() &&
                                                          overtaken->second == request.number &&
                                                          !first.is_scouted && conditions_in(command) > 0) {
@@ -264,7 +322,7 @@ void LargeWrites::advance(Instant now, SessionId session) {
 }
 
 void LargeWrites::pass_first(Instant now, std::list<Held>& queue) {
-  held_bytes_ -= queue.front().bytes + sizeof(Held);
+  held_bytes_like(queue.front().bytes) -= queue.front().bytes + sizeof(Held);
   if (clearing_) clearing_->writers.erase(request_in(queue.front().message)->session.id);
   // What came by an attachment that has ended will be sent again.
   if (parts_.attachments.attached(queue.front().attachment)) pass(now, std::move(queue.front()));
