@@ -87,6 +87,7 @@ void Executor::handle(AttachmentId attachment, wire::Request&& request, std::opt
     refuse(std::move(*result));
   } else {
     const bool is_fatal = is_batch && !result->ok() && !planted(Bug::outlive_failed_batch);
+    tables_.merges.end_wait(session->id);
     conclude(caller, *session, std::move(*result));
     if (is_fatal) doom(*session);
   }
@@ -174,8 +175,8 @@ std::optional<Result> Executor::execute(Session& session, Command&& command, con
 std::optional<Result> Executor::execute_checked(Session& session, Command&& command, const Advice& advice) {
   using Answer = std::optional<Result>;
   if (is_entry_too_full_for(command)) return Result::failure(Status::retry, "the server is busy writing");
-  const auto write = [this](auto&& what, const auto&... more) -> Answer {
-    return tables_.merges.apply(std::forward<decltype(what)>(what), tables_.now, more...)
+  const auto write = [&](auto&& what, const auto&... more) -> Answer {
+    return tables_.merges.apply(session.id, std::forward<decltype(what)>(what), tables_.now, more...)
         .value_or(behind_merge());
   };
   return std::visit(
@@ -217,7 +218,8 @@ std::optional<Result> Executor::execute_checked(Session& session, Command&& comm
 }
 
 Result Executor::apply(const Session& session, Batch&& batch, const Advice& advice) {
-  std::optional<std::vector<Span>> spared = tables_.merges.make_way(batch.updates, tables_.now, advice);
+  std::optional<std::vector<Span>> spared =
+      tables_.merges.make_way(session.id, batch.updates, tables_.now, advice);
   if (!spared) return behind_merge();
   // Once it has its first lock it can't be tried again, so it waits now for the room that is being made.
   if (!batch.locks.empty() && tables_.ledger.format() >= kFormat5 && tables_.locks.is_full_with_freed_holds())
@@ -233,7 +235,7 @@ Result Executor::apply(const Session& session, Batch&& batch, const Advice& advi
   }
   Atomic group{.updates = std::move(batch.updates)};
   Result result = spared->empty()
-                      ? tables_.merges.apply(std::move(group), tables_.now, advice).value()
+                      ? tables_.merges.apply(session.id, std::move(group), tables_.now, advice).value()
                       : tables_.merges.apply_sparing(*std::move(spared), std::move(group), advice);
   if (!result.ok()) return result;
   for (const Unlock& unlock : batch.unlocks) tables_.locks.unlock(session.id, unlock);

@@ -30,6 +30,7 @@ enum class Table : char {
   lock_counters = 'L',
   merges = 'm',
   merge_detours = 'M',
+  merge_queue = 'Q',
   copy_ration = 'N',
   progress = 'p',
   replies = 'r',

@@ -33,6 +33,10 @@ std::vector<Span> killed_by(std::span<const Update> updates) {
   return killed;
 }
 
+bool share_source(const Merge& one, const Merge& other) {
+  return one.source.contains(other.source) || other.source.contains(one.source);
+}
+
 bool only_removes(const Update& update) {
   return std::holds_alternative<Kill>(update) || std::holds_alternative<Zkill>(update);
 }
@@ -45,32 +49,41 @@ Merges::Merges(const Options& options, Ledger& ledger, const Rows& rows, TreeWri
       writer_(writer),
       jobs_(rows.only<Jobs>(Table::merges)),
       kills_(ledger, rows, writer.pending()),
+      queue_(ledger, rows),
       paid_until_(rows.only<ClusterTime>(Table::copy_ration)) {
   const auto detours = rows.only<std::vector<Detours>>(Table::merge_detours);
   for (size_t job = 0; job < detours.size(); ++job) jobs_.at(job).detours = detours[job];
 }
 
-std::optional<Result> Merges::apply(const Merge& merge, ClusterTime now) {
+std::optional<Result> Merges::apply(SessionId session, const Merge& merge, ClusterTime now) {
+  std::optional<Result> result = try_merge(session, merge, now);
+  if (!result) queue_.add(session, merge, now);
+  return result;
+}
+
+std::optional<Result> Merges::try_merge(SessionId session, const Merge& merge, ClusterTime now) {
   if (merge.source == merge.destination) return Result{};
   if (freezes()) return apply_freezing(merge);
   if (kills_.any_in(merge.source) || kills_.any_in(merge.destination)) return std::nullopt;
   if (const auto checked = find(merge, false); checked != jobs_.end()) return claim_verdict(checked, now);
-  return make_way(merge, now) ? start(merge, now) : std::nullopt;
+  return make_way(merge, now) ? start(session, merge, now) : std::nullopt;
 }
 
-std::optional<Result> Merges::apply(Update&& update, ClusterTime now, const Advice& advice) {
+std::optional<Result> Merges::apply(SessionId session, Update&& update, ClusterTime now,
+                                    const Advice& advice) {
   if (jobs_.empty() && kills_.all().empty()) return writer_.apply(std::move(update));
   if (advice.is_short_of_space && std::holds_alternative<Kill>(update))
-    return apply(Atomic{.updates = {std::move(update)}}, now, advice);
-  if (!make_way({&update, 1}, now, advice)) return std::nullopt;
+    return apply(session, Atomic{.updates = {std::move(update)}}, now, advice);
+  if (!make_way(session, {&update, 1}, now, advice)) return std::nullopt;
   forget_killed(killed_by({&update, 1}));
   return writer_.apply(std::move(update));
 }
 
-std::optional<Result> Merges::apply(Atomic&& atomic, ClusterTime now, const Advice& advice) {
+std::optional<Result> Merges::apply(SessionId session, Atomic&& atomic, ClusterTime now,
+                                    const Advice& advice) {
   if (jobs_.empty() && kills_.all().empty())
     return writer_.apply(std::move(atomic), writer_.pending(), advice, {});
-  std::optional<std::vector<Span>> spared = make_way(atomic.updates, now, advice);
+  std::optional<std::vector<Span>> spared = make_way(session, atomic.updates, now, advice);
   if (!spared) return std::nullopt;
   return apply_sparing(*std::move(spared), std::move(atomic), advice);
 }
@@ -137,23 +150,41 @@ Merges::Jobs::iterator Merges::find(const Merge& merge, bool with_copying) {
   });
 }
 
-bool Merges::has_place_for(const Merge& merge) const {
-  const auto shares_source = [&](const Job& job) {
-    return job.merge.source.contains(merge.source) || merge.source.contains(job.merge.source);
-  };
-  const auto sharers = static_cast<size_t>(std::ranges::count_if(jobs_, shares_source));
-  return jobs_.size() < options_.max_large_merges &&
-         (ledger_.format() < kFormat5 || sharers < options_.max_merges_of_one_source);
+size_t Merges::sharers_of_source(const Merge& merge) const {
+  return static_cast<size_t>(
+      std::ranges::count_if(jobs_, [&](const Job& job) { return share_source(job.merge, merge); }));
 }
 
-std::optional<Result> Merges::start(const Merge& merge, ClusterTime now) {
+bool Merges::has_place_for(const Merge& merge) const {
+  return jobs_.size() < options_.max_large_merges &&
+         (ledger_.format() < kFormat5 || sharers_of_source(merge) < options_.max_merges_of_one_source);
+}
+
+bool Merges::takes_place_of(const Merge& merge, const Merge& other) const {
+  return jobs_.size() + 1 >= options_.max_large_merges ||
+         (share_source(merge, other) && sharers_of_source(other) + 1 >= options_.max_merges_of_one_source);
+}
+
+// Only to requests that were refused before it, so no two wait for each other.
+bool Merges::must_give_way(SessionId session, const Merge& merge, ClusterTime now) const {
+  if (queue_.has_writer_ahead(session, merge)) return true;
+  const Merge* overdue = queue_.overdue_merge_ahead(session, now);
+  return overdue != nullptr &&
+         (takes_place_of(merge, *overdue) || !std::ranges::all_of(in_way_of(*overdue, merge), &Span::empty));
+}
+
+std::optional<Result> Merges::start(SessionId session, const Merge& merge, ClusterTime now) {
   const Span source = Span::subtree(merge.source);
   Part first = read_part(writer_.pending(), source, {}, allowance(now));
   if (!all_fit(merge, first)) return too_long();
   charge(first.used, now);
-  if (first.rest && !has_place_for(merge)) return std::nullopt;
+  if (first.rest && (!has_place_for(merge) || must_give_way(session, merge, now))) return std::nullopt;
   const bool fits = !first.rest || writer_.extents().surely_fits(merge);
-  if (fits) check_again(Span::subtree(merge.destination), false);
+  if (!first.rest && ledger_.format() >= kFormat5) {
+    check_again(merge, first);
+  } else if (fits) {
+    check_again(Span::subtree(merge.destination), false);
+  }
   if (first.rest) {
     jobs_.push_back({merge, fits ? Stage::copying : Stage::checking, source.begin});
     jobs_changed_ = true;
@@ -209,6 +240,13 @@ void Merges::check_again(const Span& written, bool is_node) {
   }
 }
 
+// By its keys, or a stream of small merges into a source would keep its check from ever ending.
+void Merges::check_again(const Merge& merge, const Part& whole) {
+  if (std::ranges::all_of(jobs_, [](const Job& job) { return job.stage == Stage::copying; })) return;
+  for (const auto& [key, value] : whole.nodes)
+    check_again(Span::node(Key{moved(key, merge.source, merge.destination)}), true);
+}
+
 // What requests copy themselves holds up all that are behind them, so it is rationed by cluster time.
 Budget Merges::allowance(ClusterTime now) const {
   if (paid_until_ < now + options_.copy_burst) return options_.small_merge;
@@ -223,8 +261,8 @@ void Merges::charge(Budget used, ClusterTime now) {
   paid_changed_ = true;
 }
 
-std::optional<std::vector<Span>> Merges::make_way(std::span<const Update> updates, ClusterTime now,
-                                                  const Advice& advice) {
+std::optional<std::vector<Span>> Merges::make_way(SessionId session, std::span<const Update> updates,
+                                                  ClusterTime now, const Advice& advice) {
   std::vector<Span> spared;
   if (freezes()) return is_frozen(updates) ? std::nullopt : std::optional(spared);
   const bool may_spare = advice.is_short_of_space && std::ranges::all_of(updates, only_removes);
@@ -256,7 +294,10 @@ std::optional<std::vector<Span>> Merges::make_way(std::span<const Update> update
     if (!clear) break;
   }
   drop_copied();
-  if (!clear) return std::nullopt;
+  if (!clear) {
+    queue_.add(session, updates, now);
+    return std::nullopt;
+  }
   for (const Update& update : updates) {
     if (std::holds_alternative<Kill>(update)) continue;
     check_again(Span::node(key_of(update)), true);
@@ -374,6 +415,7 @@ void Merges::step(ClusterTime now) {
 }
 
 void Merges::begin_entry(ClusterTime now) {
+  queue_.begin_entry(now);
   kills_.sweep([this](const Span& killed) {
     return std::ranges::any_of(jobs_, [&](const Job& job) {
       return job.stage == Stage::copying &&
@@ -439,7 +481,7 @@ Budget Merges::reach_of(size_t hurried_steps) const {
 
 bool Merges::is_hurried() const {
   return jobs_.size() >= std::min(kJobsThatHurry, options_.max_large_merges) ||
-         std::ranges::any_of(jobs_, &Job::is_awaited) || !kills_.all().empty();
+         std::ranges::any_of(jobs_, &Job::is_awaited) || !kills_.all().empty() || !queue_.empty();
 }
 
 void Merges::check_invariants() const {

@@ -8,6 +8,7 @@
 
 #include "state/ledger.h"
 #include "state/machine.h"
+#include "state/merge_queue.h"
 #include "state/merged_reader.h"
 #include "state/running_kills.h"
 #include "state/tree_writer.h"
@@ -23,14 +24,16 @@ class Merges {
   Merges(const Options& options, Ledger& ledger, const Rows& rows, TreeWriter& writer);
 
   // Each takes a checked command. None: it must be sent again, once steps have copied what is in its way.
-  std::optional<Result> apply(const Merge& merge, ClusterTime now);
-  std::optional<Result> apply(Update&& update, ClusterTime now, const Advice& advice);
-  std::optional<Result> apply(Atomic&& atomic, ClusterTime now, const Advice& advice);
+  std::optional<Result> apply(SessionId session, const Merge& merge, ClusterTime now);
+  std::optional<Result> apply(SessionId session, Update&& update, ClusterTime now, const Advice& advice);
+  std::optional<Result> apply(SessionId session, Atomic&& atomic, ClusterTime now, const Advice& advice);
   // What the kills among them must leave in the store. Unless that is none, an Atomic of those updates that
   // comes next is not refused: by apply() if it is empty, and by apply_sparing() in any case.
-  std::optional<std::vector<Span>> make_way(std::span<const Update> updates, ClusterTime now,
-                                            const Advice& advice);
+  std::optional<std::vector<Span>> make_way(SessionId session, std::span<const Update> updates,
+                                            ClusterTime now, const Advice& advice);
   Result apply_sparing(std::vector<Span> spared, Atomic&& atomic, const Advice& advice);
+  // The session's request has had its answer, so no merge need wait for it.
+  void end_wait(SessionId session) { queue_.remove(session); }
   void step(ClusterTime now);
   void begin_entry(ClusterTime now);
 
@@ -81,11 +84,16 @@ class Merges {
   static bool all_fit(const Merge& merge, const Part& part);
   void copy(const Merge& merge, Part& part);
   Jobs::iterator find(const Merge& merge, bool with_copying);
+  size_t sharers_of_source(const Merge& merge) const;
   bool has_place_for(const Merge& merge) const;
-  std::optional<Result> start(const Merge& merge, ClusterTime now);
+  bool takes_place_of(const Merge& merge, const Merge& other) const;
+  bool must_give_way(SessionId session, const Merge& merge, ClusterTime now) const;
+  std::optional<Result> try_merge(SessionId session, const Merge& merge, ClusterTime now);
+  std::optional<Result> start(SessionId session, const Merge& merge, ClusterTime now);
   std::optional<Result> claim_verdict(Jobs::iterator job, ClusterTime now);
   void check_more(Job& job, ClusterTime now);
   void check_again(const Span& written, bool is_node);
+  void check_again(const Merge& merge, const Part& whole);
 
   Budget allowance(ClusterTime now) const;
   void charge(Budget used, ClusterTime now);
@@ -109,6 +117,7 @@ class Merges {
   TreeWriter& writer_;
   Jobs jobs_;
   RunningKills kills_;
+  MergeQueue queue_;
   ClusterTime paid_until_;  // For what requests have copied themselves.
   bool jobs_changed_ = false;
   bool paid_changed_ = false;
