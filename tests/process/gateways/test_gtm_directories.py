@@ -1,12 +1,15 @@
 """A global directory from `larch gtm-env` reaches only the agent and the local file that it was made for."""
 
+import shutil
 import subprocess
+from pathlib import Path
 
 import pytest
 
 from cluster import LARCH, free_ports
 from gtm import Directory
 from known_issues import known_issue, promised
+from test_port_guards import ON_ANOTHER_MACHINE, needs_guards
 
 
 @pytest.fixture
@@ -87,6 +90,95 @@ def test_another_directory_does_not_reach_the_local_globals(own, foreign, folder
     assert m.run("write ^TMP") == "1"
 
 
+@pytest.fixture
+def unmarked(own, folder):
+    """Makes a directory with the file names that release 0.6.0 wrote for every agent."""
+    def make(path):
+        path.parent.mkdir(exist_ok=True)
+        subprocess.run([own.environment["gtm_dist"] + "/mumps", "-run", "GDE"], check=True, text=True,
+                       env={**own.environment, "gtmgbldir": path}, cwd=folder, capture_output=True, input=(
+                           "change -segment DEFAULT -file=0:/larch.dat\n"
+                           "change -region DEFAULT -key_size=1019 -record_size=32767 -stdnullcoll\n"
+                           "add -segment SCRATCH -block_size=4096 -file=$larch_scratch\n"
+                           "add -region SCRATCH -dynamic=SCRATCH -stdnullcoll\n"
+                           "add -name TMP -region=SCRATCH\nexit\n"))
+        return path
+    return make
+
+
+@needs_guards("the port is sent the same file name as from a site's own directory")
+def test_a_directory_from_an_older_release_is_refused(make_directory, unmarked, folder, guarded):
+    m, other = make_directory(guarded).mumps(), unmarked(folder / "old" / "larch.gld")
+    (folder / "link.gld").symlink_to(other)
+    assert m.run("set (^PAT,^TMP)=1") == ""
+    promised("Run `larch gtm-env`" in m.run(f'kill ^|"{other}"|PAT'))
+    assert "Run `larch gtm-env`" in m.run(f'new $zgbldir set $zgbldir="{folder}/link.gld" kill ^PAT')
+    assert m.run(f'new $zgbldir set $zgbldir="{other}" do &larch.merge("^COPY","^PAT")').startswith("error")
+    assert "larch_set_up_for" in m.run(f'kill ^|"{other}"|TMP')
+    assert m.run("write ^PAT,^TMP,$data(^COPY)") == "110"
+
+
+def test_a_sites_own_directory_still_means_the_processs_agent(own, unmarked, folder):
+    (own.folder / "larch.gld").unlink()
+    unmarked(own.folder / "larch.gld")
+    m, site = own.mumps(), unmarked(folder / "site" / "site.gld")
+    assert m.run(f'set (^PAT,^TMP)=1 write ^|"{site}"|PAT,^|"{site}"|TMP') == "11"
+
+
+def test_without_times_of_birth_a_folder_differs_from_the_last_one_with_its_inode(folder):
+    """An emptied folder stands for a new one that has been given a deleted one's inode."""
+    script = """mount -t ramfs none "$1" && cd "$1" || exit
+                id() { (eval "$("$0" gtm-env --gnp 1 --unguarded --no-local .)"; echo $larch_gtm_folder_id); }
+                id; id; rm -r ./*; id"""
+    first, again, later = subprocess.check_output(
+        ["unshare", "--user", "--map-root-user", "--mount", "sh", "-c", script, LARCH, folder],
+        text=True, timeout=120).split()
+    assert first == again != later
+
+
+@needs_guards("GT.M knows a directory by its inode, and doesn't read one that it knows")
+def test_a_directory_is_not_taken_for_a_deleted_one_with_its_inode(cluster, make_directory, foreign, guarded):
+    own = make_directory(guarded)
+    m, contents, home = own.mumps(), foreign().read_bytes(), own.folder / "larch.gld"
+    assert m.run("set ^PAT=1") == ""
+    inode = home.stat().st_ino
+    home.unlink()
+    copies = [own.folder / f"{number}.gld" for number in range(200)]
+    for copy in copies:
+        copy.write_bytes(contents)
+    other = max(copies, key=lambda copy: copy.stat().st_ino == inode)
+    if not guarded and other.stat().st_ino != inode:
+        pytest.skip("no new file got the inode")
+    promised("for another agent" in m.run(f'kill ^|"{other}"|PAT'))
+    assert m.run("write ^PAT") == "1"
+
+
+@pytest.mark.parametrize("place", ["here", "mounts", "network", "machine"])
+def test_the_same_way_to_an_agent_counts_only_from_the_same_place(cluster, own, folder, gnp_port, place):
+    socket = Path(cluster.agents[0].socket)
+    through = {"here": [], "network": ["--net"], "machine": ["--uts", *ON_ANOTHER_MACHINE],
+               "mounts": ["--mount", "sh", "-c", 'mount -t tmpfs none "$0" && exec "$@"', socket.parent]}
+    by_socket, by_port = ["--agent", socket], ["--gnp", str(gnp_port), "--unguarded"]
+    for way in {"here": [by_socket, by_port], "mounts": [by_socket]}.get(place, [by_port]):
+        subprocess.run(["unshare", "--user", "--map-root-user", *through[place], LARCH, "gtm-env", *way,
+                        "--no-local", folder / "other"], check=True, stdout=subprocess.DEVNULL, timeout=120)
+        said = own.mumps().run(f'set ^PAT=1 kill ^|"{folder}/other/larch.gld"|PAT')
+        assert said == "" if place == "here" else "for another agent" in said
+
+
+@needs_guards("only the library can tell which folder a directory lies in")
+def test_a_shell_keeps_its_local_globals_when_its_folders_id_changes(cluster, make_directory, guarded):
+    """As after a reboot that gives its volume another number."""
+    own = make_directory(guarded)
+    before = own.folder.rename(own.folder.with_name("before"))
+    shutil.copytree(before, own.folder)
+    later = Directory(LARCH, ["--gnp", own.environment["GTCM_0"].split(":")[1]], own.folder)
+    assert later.environment["larch_gtm_folder_id"] != own.environment["larch_gtm_folder_id"]
+    m = own.mumps()
+    assert m.run("write $increment(^N)") == "1"
+    promised(m.run("write $increment(^TMP)") == "1")
+
+
 def test_a_folder_is_the_same_at_another_path(cluster, folder):
     """As in two containers, which have the socket at different paths too."""
     first = Directory(LARCH, ["--agent", cluster.agents[0].socket], folder / "first")
@@ -122,13 +214,9 @@ def test_another_folders_directory_for_the_same_agent_is_accepted(cluster, own, 
     promised(said == "1", said)
 
 
-@known_issue("the port can't tell which folder a process was set up for")
 def test_an_unguarded_shell_keeps_its_directory_when_that_is_made_again_for_another_port(gtm):
     Directory(LARCH, ["--gnp", free_ports(1), "--unguarded"], gtm.folder)
-    m = gtm.mumps()
-    said = m.run("set ^PAT=1 write ^PAT")
-    assert said == "1" or "for another agent" in said
-    promised(said == "1", said)
+    assert gtm.mumps().run("set ^PAT=1 write ^PAT") == "1"
 
 
 def test_a_step_that_lacks_its_package_fails_its_group_despite_a_default_table(own, folder):
