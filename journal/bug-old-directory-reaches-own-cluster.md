@@ -12,4 +12,6 @@
 
 **What remains.** A copy under another name is a site's own directory, in every byte. Without the guards [the port can't tell either](ports-next-steps.md).
 
+A `larch.gld` that was replaced between the engine's open and its read slipped through at first, since `/proc` then adds " (deleted)" to its name. `test_an_older_directory_is_refused_though_it_is_deleted_once_open` covers that.
+
 **Cost.** A site's own directory that is called `larch.gld` must be renamed, and the error says so. Reading a directory takes a few more system calls.

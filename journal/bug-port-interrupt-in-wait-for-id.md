@@ -7,6 +7,7 @@
 **Cause.** This is the fault by which an interrupt ends any unguarded wait. GT.M keeps the interrupt pending while the region opens, and cancels the wait as soon as that begins.
 
 **Why no server can mend it.** Under `strace`, that process and one that runs `lock +^L:.001` with no interrupt both send the open, `07 40 01 …`, `09 40` and the urgent byte 1, the last two within a millisecond.
-The first deserves an error and the second `$TEST=0`. An error after every wait for an id would gain nothing, since an interrupt a moment later has the same effect.
+The first deserves an error and the second `$TEST=0`. So the port could answer that cancel with `CANCELLED`, but only at the price of false errors for honest short timeouts.
+That was not done, as it would not make an untimed `LOCK` safe: an interrupt a moment later has the same effect. Only the guards do.
 
 **Test.** `test_nor_does_one_that_comes_while_a_process_waits_for_its_id` is an expected failure without the guards.

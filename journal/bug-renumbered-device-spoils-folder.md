@@ -4,7 +4,7 @@
 
 **Cause.** [The folder's identity](bug-other-directory-same-cluster.md) has that number, so the new directory named a variable that the saved output lacks.
 
-**Fix.** As the engine reads a `larch.gld` that lies in the process's own folder, the library takes that variable out of the local file's name.
+**Fix.** As the engine reads a `larch.gld` that lies in the process's own folder, the library takes that variable out of the local file's name. [The remote file's name](bug-saved-environment-refused-after-reboot.md) needed a fix too.
 
 **What remains.** Without the guards the error stays, until `gtm-env` is run again. By the folder alone, a renumbered volume is the same as a block copy, whose directory must be refused.
 

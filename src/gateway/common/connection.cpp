@@ -207,7 +207,7 @@ void Connection::leave_process() {
 
 bool Connection::serves_database(std::string_view name) const {
   if (Peer::serves_database(name) || std::ranges::count(settings().databases, name) > 0) return true;
-  if (is_from_own_folder(name) || is_made_for_agent(name, settings().socket, far_end_.listener_port))
+  if (is_made_for_sender(name) || is_made_for_agent(name, settings().socket, far_end_.listener_port))
     return true;
   log::warning("refused the database {:?} on port {}: it is not among the agent's `databases`", name,
                far_end_.listener_port);

@@ -20,7 +20,7 @@ namespace {
 namespace fs = std::filesystem;
 
 decltype(&::pread) next_pread = nullptr;
-const fs::path* own_folder = nullptr;
+const Settings* own = nullptr;
 
 // The engine knows a directory by its inode, which a later file could get once this one is replaced. A
 // mapping keeps it taken, and is no descriptor for the engine to close.
@@ -64,6 +64,22 @@ void unmark_local_file(std::span<char> bytes) {
     rename_files(bytes, std::string(text.substr(start, end - start)) + plain, plain);
 }
 
+// An id begins with the device's two numbers.
+std::string_view less_device(std::string_view id) { return id.substr(id.find('_', id.find('_') + 1) + 1); }
+
+// Only for another number. A later folder at the same path may be another cluster's.
+void renumber_remote_file(std::span<char> bytes) {
+  const std::string_view text(bytes.data(), bytes.size());
+  const std::string before = fmt::format("${}", folder_variable(""));
+  for (size_t at = text.find(before); at != std::string_view::npos; at = text.find(before, at + 1)) {
+    const std::string_view rest = text.substr(at + before.size());
+    const std::string id(rest.substr(0, rest.find('/')));
+    const size_t mark = text.find(gateway::NameMark::of(id).text, at);
+    if (mark != std::string_view::npos && less_device(id) == less_device(own->folder_id))
+      std::ranges::copy(gateway::NameMark::of(own->folder_id).text, &bytes[mark]);
+  }
+}
+
 ssize_t read_at(int descriptor, void* buffer, size_t size, off_t offset) {
   const ssize_t count = next_pread(descriptor, buffer, size, offset);
   const std::span bytes = gld::body_of(buffer, count, offset);
@@ -72,16 +88,22 @@ ssize_t read_at(int descriptor, void* buffer, size_t size, off_t offset) {
   keep_inode(descriptor);
   std::error_code unknown;
   const fs::path file = fs::read_symlink(fmt::format("/proc/self/fd/{}", descriptor), unknown);
-  if (file.filename() != kDirectoryFile) return count;
-  fs::equivalent(file.parent_path(), *own_folder, unknown) ? unmark_local_file(bytes)
-                                                           : spoil_unmarked_files(bytes);
+  // It may have been replaced since it was opened.
+  if (file.filename() != kDirectoryFile && file.filename() != fmt::format("{} (deleted)", kDirectoryFile))
+    return count;
+  if (fs::equivalent(file.parent_path(), own->folder, unknown)) {
+    unmark_local_file(bytes);
+    renumber_remote_file(bytes);
+  } else {
+    spoil_unmarked_files(bytes);
+  }
   return count;
 }
 
 }  // namespace
 
 void guard_foreign_directories(const Engine& engine, const Settings& settings) {
-  own_folder = new fs::path(settings.folder);
+  own = new Settings(settings);
   next_pread = engine.redirect("pread64", read_at);
 }
 

@@ -19,6 +19,7 @@ using Finish = int(Value* timeout);
 // A command whose arguments are being worked out, which may take any M code. An error may have abandoned it.
 struct Unfinished {
   uintptr_t frame = 0;
+  int level = 0;
   LockNames names;
   bool was_passed = false;  // By another command, since its last name or its start.
 };
@@ -60,6 +61,14 @@ void forget_deeper_than(uintptr_t frame) {
   while (!unfinished.empty() && unfinished.back().frame < frame) unfinished.pop_back();
 }
 
+// An indirect name is given from a frame of its own, which may lie as deep as an ended function's did.
+// But that frame adds no level.
+void forget_ended_functions() {
+  const int level = interpreter->level();
+  forget_deeper_than(interpreter->frame());
+  while (!unfinished.empty() && unfinished.back().level > level) unfinished.pop_back();
+}
+
 // The engine has one list of names, and each command empties it.
 void begin() {
   const SignalsPostponed postponed;
@@ -76,7 +85,7 @@ void check_has_all_names() {
   bool lost_names = false;
   {
     const SignalsPostponed postponed;
-    forget_deeper_than(interpreter->frame());
+    forget_ended_functions();
     if (unfinished.empty() || !std::exchange(unfinished.back().was_passed, false)) return;
     lost_names = !unfinished.back().names.empty();
     if (lost_names) unfinished.pop_back();
@@ -202,7 +211,7 @@ void guard_lock_commands(const Interpreter& this_interpreter) {
     restart_point = 0;
     const SignalsPostponed postponed;
     begin();
-    unfinished.push_back({.frame = interpreter->frame()});
+    unfinished.push_back({.frame = interpreter->frame(), .level = interpreter->level()});
   });
   interpreter->before(Operation::name_lock, [](Call& call) {
     check_has_all_names();

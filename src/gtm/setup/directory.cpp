@@ -185,6 +185,8 @@ std::string write_global_directory(DirectoryOptions options) {
       options.unguarded ? Environment{{"larch_gtm_library", ""}} : prepare_guarded(gtm, shared, settings);
   environment.insert({{"gtm_dist", gtm.folder()},
                       {"GTCM_0", settings.address()},
+                      {gateway::kAddressVariable, settings.address()},
+                      {gateway::kMarkVariable, settings.agent_mark().word()},
                       {kScratchVariable, folder / kScratchFile},
                       {kFolderIdVariable, settings.folder_id},
                       {folder_variable(settings.folder_id), ""}});

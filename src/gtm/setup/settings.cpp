@@ -6,7 +6,6 @@
 #include <cstdlib>
 #include <sstream>
 
-#include "gateway/common/database_names.h"
 #include "tree/zwr.h"
 
 namespace larch::gtm {
@@ -63,9 +62,12 @@ bool Settings::is_local(std::string_view global) const {
   });
 }
 
+NameMark Settings::agent_mark() const {
+  return port != 0 ? NameMark::of_port(port) : NameMark::of_path(agent).value_or(NameMark::of("no agent's"));
+}
+
 std::string Settings::database_name() const {
-  return gateway::made_database_name(NameMark::of(folder_id), folder_variable(folder_id),
-                                     port != 0 ? NameMark::of_port(port) : NameMark::of_path(agent));
+  return gateway::made_database_name(NameMark::of(folder_id), folder_variable(folder_id), agent_mark());
 }
 
 // The folder may have been made again for another agent of the cluster, since this process's login.

@@ -10,6 +10,8 @@
 #include <vector>
 
 // What `larch gtm-env` tells the library in each M process, through the environment.
+#include "gateway/common/database_names.h"
+
 namespace larch::gtm {
 
 using Environment = std::map<std::string, std::string>;
@@ -118,6 +120,7 @@ struct Settings {
   bool defer_writes = false;
 
   bool is_local(std::string_view global) const;
+  gateway::NameMark agent_mark() const;
   // For the global directory. It tells of the folder and the agent, so that another's is not taken for it.
   std::string database_name() const;
   bool is_own_database(std::string_view file) const;

@@ -1,5 +1,6 @@
 """A global directory from `larch gtm-env` reaches only the agent and the local file that it was made for."""
 
+import os
 import shutil
 import subprocess
 from pathlib import Path
@@ -217,6 +218,69 @@ def test_another_folders_directory_for_the_same_agent_is_accepted(cluster, own, 
 def test_an_unguarded_shell_keeps_its_directory_when_that_is_made_again_for_another_port(gtm):
     Directory(LARCH, ["--gnp", free_ports(1), "--unguarded"], gtm.folder)
     assert gtm.mumps().run("set ^PAT=1 write ^PAT") == "1"
+
+
+@pytest.mark.parametrize("variable", ["GTCM_0", "ydb_cm_0"])
+def test_a_shell_that_is_pointed_at_another_port_is_refused_its_folders_directory(
+        gtm, folder, unmarked, variable):
+    trial = Directory(LARCH, ["--gnp", free_ports(1), "--unguarded"], folder / "trial")
+    trial.environment.update({"gtmgbldir": str(unmarked(folder / "site.gld")),
+                              variable: gtm.environment["GTCM_0"]})
+    if variable == "ydb_cm_0" and not os.path.exists(gtm.environment["gtm_dist"] + "/libyottadb.so"):
+        pytest.skip("only YottaDB reads it")
+    try:
+        m = trial.mumps()
+        assert m.run("set ^PAT=1") == ""
+        assert m.run(f'kill ^|"{trial.folder}/larch.gld"|PAT').startswith("error")
+    finally:
+        trial.close()
+    assert gtm.mumps().run("write ^PAT") == "1"
+
+
+def test_the_port_admits_another_folders_directory_from_the_shells_own_container(gtm, gnp_port, folder):
+    script = """for name in other own; do eval "$("$0" gtm-env --gnp "$1" --unguarded --no-local $name)"; done
+                exec "$gtm_dist/mumps" -run %XCMD 'set $zgbldir="other/larch.gld" write $incr(^N)'"""
+    done = subprocess.run(["unshare", "--user", "--map-root-user", "--uts", *ON_ANOTHER_MACHINE,
+                           "/bin/sh", "-c", script, LARCH, str(gnp_port)],
+                          env={name: gtm.environment[name] for name in ["PATH", "gtm_dist", "gtm_tmp"]},
+                          cwd=folder, capture_output=True, text=True, timeout=120)
+    assert done.stdout.strip() == "1", done.stderr
+
+
+def test_a_missing_folder_of_a_socket_is_not_taken_for_another(cluster, folder, foreign):
+    link = folder / "run"
+    other = foreign("--agent", link / Path(cluster.agents[0].socket).name)
+    link.symlink_to(Path(cluster.agents[0].socket).parent)
+    own = Directory(LARCH, ["--agent", link / Path(cluster.agents[0].socket).name], folder / "own")
+    try:
+        m = own.mumps()
+        assert m.run("set ^PAT=1") == ""
+        link.unlink()
+        assert "for another agent" in m.run(f'kill ^|"{other}"|PAT')
+        assert m.run("write ^PAT") == "1"
+    finally:
+        own.close()
+
+
+@pytest.mark.parametrize("changed", ["device", "birth"])
+def test_a_shell_keeps_its_directory_if_only_the_folders_device_differs(own, folder, changed):
+    """The directory's agent can't be recognised, as after a reboot."""
+    Directory(LARCH, ["--agent", folder / "absent.sock"], own.folder)
+    now = own.environment["larch_gtm_folder_id"]
+    own.environment["larch_gtm_folder_id"] = "1" + now if changed == "device" else now + "1"
+    said = own.mumps().run("write $increment(^N)")
+    assert said == "1" if changed == "device" else "for another agent" in said
+
+
+def test_an_older_directory_is_refused_though_it_is_deleted_once_open(own, unmarked, folder):
+    other = unmarked(folder / "old" / "larch.gld")
+    with open(other) as held:
+        other.unlink()
+        (folder / "link.gld").symlink_to(f"/proc/{os.getpid()}/fd/{held.fileno()}")
+        m = own.mumps()
+        said = m.run(f'set ^PAT=1 kill ^|"{folder}/link.gld"|PAT')
+    assert "Run `larch gtm-env`" in said
+    assert m.run("write ^PAT") == "1"
 
 
 def test_a_step_that_lacks_its_package_fails_its_group_despite_a_default_table(own, folder):

@@ -467,6 +467,22 @@ def test_a_lock_that_failed_inside_the_first_name_of_another_adds_no_name_to_it(
     assert is_free(rival, "^B") and not is_free(rival, "^A")
 
 
+def test_nor_does_it_cost_the_other_an_indirect_first_name(open_either):
+    gtm = open_either()
+    (gtm.folder / "inner.m").write_text(
+        'inner() new $etrap set $etrap="set $ecode="""" quit ""^B"""\n lock +(^A,^X(undefined)) quit 1\n')
+    m, rival = gtm.mumps(), gtm.mumps()
+    assert rival.run("lock +^B") == ""
+    assert m.run("lock +(@$$^inner,^C):0 write $test") == "0"
+    assert rival.run("lock  write $data(^B)") == "0"
+    for take, free in ("lock +", "lock -"), ("zallocate ", "zdeallocate "):
+        assert m.run(f"{take}^C {take}(@$$^inner)") == ""
+        assert is_free(rival, "^A") and not is_free(rival, "^B")
+        assert m.run(f"{free}(@$$^inner) write $data(^B)") == "0"
+        assert is_free(rival, "^B") and not is_free(rival, "^C")
+        assert m.run(f"{free}^C") == ""
+
+
 def test_zdeallocate_of_a_name_in_larch_frees_no_local_one(open_either):
     gtm = open_either()
     m, rival = gtm.mumps(), gtm.mumps()

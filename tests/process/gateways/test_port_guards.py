@@ -145,6 +145,12 @@ def test_two_machines_have_different_jobs(gtm, guarded):
     second.halt()
 
 
+def expiry(gtm):
+    """Without the guards, YottaDB gets one error in place of each of Larch's."""
+    is_yottadb = os.path.exists(gtm.environment["gtm_dist"] + "/libyottadb.so")
+    return "BADSRVRNETMSG" if is_yottadb else "%LARCH-E-EXPIRED"
+
+
 def come_back_after_a_namesake(cluster, gtm, node, end):
     """The namesake is on another machine. Returns what the first process then reads."""
     first = gtm.mumps(through=AS_PROCESS_1)
@@ -161,7 +167,7 @@ def come_back_after_a_namesake(cluster, gtm, node, end):
     second.halt()
     seen = [first.run(f"write {node}") for _ in range(2)]
     first.halt()
-    assert seen[-1] in ("first", "second") or "%LARCH-E-EXPIRED" in seen[-1]
+    assert seen[-1] in ("first", "second") or expiry(gtm) in seen[-1]
     return seen  # The first read may meet the network error.
 
 
@@ -169,7 +175,7 @@ def come_back_after_a_namesake(cluster, gtm, node, end):
 @pytest.mark.parametrize("end", ["stop", "kill"])
 def test_nobody_takes_a_processs_job_unnoticed_while_it_is_away(cluster, gtm, guarded, end):
     seen = come_back_after_a_namesake(cluster, gtm, "^XUTL($job)", end)
-    assert seen == ["first"] * 2 if guarded else "second" not in seen and "%LARCH-E-EXPIRED" in seen[-1]
+    assert seen == ["first"] * 2 if guarded else "second" not in seen and expiry(gtm) in seen[-1]
 
 
 @pytest.mark.parametrize("guarded", [False])
