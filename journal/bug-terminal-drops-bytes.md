@@ -10,4 +10,4 @@
 
 **Test.** `test_a_typed_line_that_is_not_utf8_is_not_run`.
 
-**Cost.** The line is not redrawn after Ctrl-Z and `fg`, which libedit's own reader did.
+**Cost.** Ctrl-Z and `fg` [drop a half-typed line](bug-shell-runs-unseen-line.md), where libedit's own reader redrew it.

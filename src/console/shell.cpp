@@ -19,13 +19,16 @@ namespace {
 constexpr int kHistoryLines = 1000;
 
 volatile std::sig_atomic_t interrupt_pending = 0;
+volatile std::sig_atomic_t was_suspended = 0;
 
-// Ctrl-C must end the read of a line, but a write that it ended would count as lost output.
+// Ctrl-C and `fg` must end the read of a line, but a write that they ended would count as lost output.
 void catch_interrupts(bool restarts_calls) {
   struct sigaction action {};
   action.sa_flags = restarts_calls ? SA_RESTART : 0;
   action.sa_handler = [](int /*signal*/) { interrupt_pending = 1; };
   sigaction(SIGINT, &action, nullptr);
+  action.sa_handler = [](int /*signal*/) { was_suspended = 1; };
+  sigaction(SIGCONT, &action, nullptr);
 }
 
 bool take_interrupt() {
@@ -34,17 +37,21 @@ bool take_interrupt() {
   return pending;
 }
 
+// libedit takes its handlers off as they fire, and only a new prompt puts them back.
+bool is_line_given_up() { return interrupt_pending != 0 || was_suspended != 0; }
+
 bool line_lacks_bytes = false;
+bool line_lacks_end = false;  // With no editing, libedit still returns what it has.
 
 // libedit's own reader skips what is not UTF-8 without a word, and the rest may name another node.
 int read_character(FILE* /*input*/) {
   constexpr auto kInvalid = static_cast<size_t>(-1);
   constexpr auto kUnfinished = static_cast<size_t>(-2);
-  for (std::mbstate_t state{};;) {
+  for (std::mbstate_t state{}; !is_line_given_up();) {
     char byte = 0;
     const ssize_t count = read(STDIN_FILENO, &byte, 1);
-    if (count < 0 && errno == EINTR && interrupt_pending == 0) continue;
-    if (count <= 0) return EOF;
+    if (count < 0 && errno == EINTR) continue;
+    if (count <= 0) break;
     wchar_t character = 0;
     const size_t size = std::mbrtowc(&character, &byte, 1, &state);
     if (size == kUnfinished) continue;
@@ -53,6 +60,8 @@ int read_character(FILE* /*input*/) {
     state = {};
     if (const auto code = static_cast<unsigned char>(byte); code < 128) return code;
   }
+  line_lacks_end = true;
+  return EOF;
 }
 
 void converse(ShellState& shell) {
@@ -68,13 +77,14 @@ void converse(ShellState& shell) {
   std::cout << "Type `help` for the commands.\n";
   while (!shell.halted) {
     take_interrupt();
-    line_lacks_bytes = false;
+    was_suspended = 0;
+    line_lacks_bytes = line_lacks_end = false;
     catch_interrupts(/*restarts_calls=*/false);
     const std::unique_ptr<char, decltype(&free)> line(readline("larch> "), free);
     catch_interrupts(/*restarts_calls=*/true);
-    if (!line) {
+    if (!line || line_lacks_end) {
       std::cout << '\n';
-      if (take_interrupt()) continue;
+      if (is_line_given_up()) continue;
       return;
     }
     if (line_lacks_bytes) {

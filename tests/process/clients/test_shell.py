@@ -112,6 +112,30 @@ def test_a_typed_line_that_is_not_utf8_is_not_run(terminal, run):
     assert [run("get", f'^A("{name}")').stdout for name in ("Ren", "René")] == [b"1\n", b"2\n"]
 
 
+def test_a_half_typed_line_is_dropped_when_the_shell_is_continued(terminal, run):
+    terminal.enter("set ^A=1")
+    for _ in range(2):
+        terminal.press("kill ^A")
+        terminal.read_until(b"kill \\^A")
+        terminal.process.send_signal(signal.SIGCONT)
+        terminal.prompt()
+    terminal.enter("")
+    assert run("get", "^A").stdout == b"1\n"
+
+
+def test_a_line_without_its_end_is_not_run_where_there_is_no_editing(shared, run):
+    run("set", "^A", "1")
+    keyboard, terminal = os.openpty()
+    os.write(keyboard, b"set ^B=2\nkill ^A\x04\x04\x04")
+    try:
+        subprocess.run([LARCH, "shell"], stdin=terminal, stdout=subprocess.PIPE, env=shared.environment(),
+                       start_new_session=True, timeout=60, check=True)
+    finally:
+        os.close(keyboard)
+        os.close(terminal)
+    assert [run("get", name).stdout for name in ("^A", "^B")] == [b"1\n", b"2\n"]
+
+
 def test_lines_can_be_edited_and_recalled(terminal, run):
     terminal.enter('et ^A="é"_$increment(^N)\x01s')  # Ctrl-A goes to the start.
     assert "error: ^B has no value" in terminal.enter("write ^B")
