@@ -26,8 +26,8 @@ LeaseTable LeaseTable::in_memory(size_t room_bytes) {
 
 std::pair<LeaseTable, net::Descriptor> LeaseTable::shared(size_t room_bytes) {
   const size_t bytes = kBytes + room_bytes;
-  net::Descriptor file(::memfd_create("larch-leases", MFD_CLOEXEC | MFD_ALLOW_SEALING));
-  require(file && ::ftruncate(file.get(), static_cast<off_t>(bytes)) == 0);
+  net::Descriptor file = net::memory_file("larch-leases", bytes);
+  require(static_cast<bool>(file));
   LeaseTable table = map(file, bytes, PROT_READ | PROT_WRITE);
   // The mapping above is the last that can write.
   constexpr int kSeals = F_SEAL_SHRINK | F_SEAL_GROW | F_SEAL_FUTURE_WRITE | F_SEAL_SEAL;

@@ -11,30 +11,46 @@ static_assert(LARCH_INVALID == static_cast<int>(Status::invalid) &&
 
 const Result& result_of(larch_call* call) {
   larch_poll(call, LARCH_FOREVER);
-  if (call->unread && !call->origin.inherited()) call->unread->hear_warning();
+  if (call->unread && !call->origin.inherited()) call->unread->hear();
   call->unread.reset();
   return call->result;
 }
 
+// Ends the call for the program, while its request goes on.
+bool leave(larch_call* call, const char* reason) {
+  call->result = Result::failure(Status::outcome_unknown, reason);
+  call->ticket.reset();
+  return true;
+}
+
 }  // namespace
 
-bool larch_ready(const larch_call* call) { return !call->ticket; }
+bool larch_ready(const larch_call* call) { return !call->ticket || (call->notified && *call->notified); }
 
 bool larch_poll(larch_call* call, int64_t timeout_ms) {
   if (!call->ticket) return true;
-  auto result = call->origin.inherited()
-                    ? Result::failure(Status::outcome_unknown, "the answer goes to the parent process")
-                    : call->ticket->fetch(larch::capi::timeout_of(timeout_ms));
+  if (call->origin.inherited()) return leave(call, "the answer goes to the parent process");
+  std::optional<Result> result;
+  try {
+    result = call->ticket->fetch(larch::capi::timeout_of(timeout_ms));
+  } catch (const larch::Error& may_not_wait) {
+    return leave(call, may_not_wait.what());
+  }
   if (!result) return false;
   call->result = std::move(*result);
-  if (call->result.flag && call->ticket->call() != 0) call->unread.emplace(std::move(*call->ticket));
+  if (!call->result.ok() || (call->result.flag && call->ticket->call() != 0))
+    call->unread.emplace(std::move(*call->ticket));
   call->ticket.reset();
   return true;
 }
 
 void larch_notify(larch_call* call, void (*ended)(void*), void* context) {
   if (!call->ticket || call->origin.inherited()) return ended(context);
-  call->ticket->notify([ended, context] { ended(context); });
+  call->notified = std::make_shared<std::atomic<bool>>(false);
+  call->ticket->notify([notified = call->notified, ended, context] {
+    *notified = true;
+    ended(context);
+  });
 }
 
 void larch_call_free(larch_call* call) { delete call; }

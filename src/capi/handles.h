@@ -1,5 +1,7 @@
 #pragma once
 
+#include <atomic>
+
 #include "capi/larch.h"
 #include "client/client.h"
 #include "client/origin.h"
@@ -46,7 +48,8 @@ struct larch_walk {
 struct larch_call {
   larch::Result result;
   std::optional<larch::Ticket> ticket;  // None once `result` is set.
-  std::optional<larch::Ticket> unread;  // That of a grant with a warning, until the program reads `result`.
+  std::optional<larch::Ticket> unread;  // That of a failure or a warning, until the program reads `result`.
+  std::shared_ptr<std::atomic<bool>> notified;
   larch::capi::Origin origin;
   uint64_t name = 0;  // As its ticket gave it.
   larch::capi::Parts parts;

@@ -147,7 +147,8 @@ larch_call* larch_atomic(larch_session* session, const larch_condition* conditio
 
 /* A handle on the same session, for one serializable block. Its updates are held back, and its reads and
  * walks see them. All that those learn becomes a condition. larch_atomic() on it adds conditions and updates.
- * It refuses merges and lock calls, and any refused write fails its commit. Free it with
+ * A group's conditions see the earlier updates, but with no update of its own it tests the database before
+ * the block. It refuses merges and lock calls, and any refused write fails its commit. Free it with
  * larch_session_free(), which drops it if it is not committed. */
 larch_session* larch_atomic_block(larch_session* session);
 /* Ends the block, as larch_atomic() would: LARCH_CONDITION_FAILED if an answer that it read has changed. */
@@ -198,12 +199,14 @@ void larch_walk_free(larch_walk* walk);
 
 /* ---- Answers. All but the first four wait for the call to end. Bytes last until it is freed. ---- */
 
-/* Whether the answer is at hand, as it is at once for a cached read. This takes no lock and sends nothing. */
+/* Whether the answer is at hand, as it is at once for a cached read, and after a poll or a notification has
+ * told of the end. This takes no lock and sends nothing. */
 bool larch_ready(const larch_call* call);
-/* Whether the call has ended, after waiting at most this long for it. A grant's warning is still unread. */
+/* Whether the call has ended, after waiting at most this long for it. Its result is still unread. */
 bool larch_poll(larch_call* call, int64_t timeout_ms);
 /* Once for a call. The function runs when it ends, even if freed by then: at once, or on the client's thread.
- * It must not block, since that thread renews the leases. */
+ * It must not block, since that thread renews the leases. A call that it waits for ends as
+ * LARCH_OUTCOME_UNKNOWN, unless it had ended already, and its request carries on. */
 void larch_notify(larch_call* call, void (*ended)(void* context), void* context);
 void larch_call_free(larch_call* call); /* The request itself carries on. */
 

@@ -11,6 +11,19 @@ namespace {
 
 Result has_ended() { return Result::failure(Status::invalid, "the atomic block has ended"); }
 
+Result failed_condition(size_t position) {
+  return {Status::condition_failed, fmt::format("condition {} does not hold", position), position};
+}
+
+bool is_about_subtree(Test test) { return test == Test::exists || test == Test::absent; }
+
+// `answer` is that of a Data if the condition is about a subtree, and else of a Get.
+bool meets(const Result& answer, const Condition& condition) {
+  if (is_about_subtree(condition.test)) return (answer.number != 0) == (condition.test == Test::exists);
+  if (condition.test == Test::equals) return answer.value == condition.value;
+  return answer.value.has_value() == (condition.test == Test::has_value);
+}
+
 }  // namespace
 
 Result AtomicBlock::write(Command command) {
@@ -35,12 +48,27 @@ void AtomicBlock::add(Command command) {
   if (auto* update = std::get_if<Update>(&command)) {
     unsent_.add(std::move(*update));
   } else if (auto* group = std::get_if<Atomic>(&command)) {
-    for (Condition& condition : group->conditions) expected_.push_back(std::move(condition));
+    for (Condition& condition : group->conditions) require(std::move(condition), !group->updates.empty());
     for (Update& step : group->updates) unsent_.add(std::move(step));
   } else {
     throw Error(Status::invalid,
                 "merge, lock and unlock can't be part of an atomic block; lock around the block");
   }
+}
+
+// The cluster tests conditions before any update, so one that earlier writes bear on is made into a read.
+void AtomicBlock::require(Condition condition, bool sees_writes) {
+  const bool subtree = is_about_subtree(condition.test);
+  if (!sees_writes || condition.test == Test::same_answer || !unsent_.touches(condition.key, subtree))
+    return expected_.push_back(std::move(condition));
+  const size_t position = expected_.size() + tested_here_.size();
+  tested_here_.push_back(position);
+  Read read = subtree ? Read(Data{condition.key}) : Read(Get{condition.key});
+  Callback test = [this, position, condition = std::move(condition)](Result answer) {
+    if (failure_ || (answer.ok() && meets(answer, condition))) return;
+    failure_ = answer.ok() ? failed_condition(position) : std::move(answer);
+  };
+  pursue(writes(), std::move(read), std::move(test), true);
 }
 
 void AtomicBlock::read_after(size_t writes, Read read, Callback done) {
@@ -110,11 +138,21 @@ void AtomicBlock::commit(Callback done) {
   done = unless_silenced(std::move(done));
   if (std::exchange(ended_, true)) return done(has_ended());
   if (failure_) return done(*failure_);
-  if (unanswered_ == 0) return session_.execute(group(), std::move(done));
+  if (unanswered_ == 0) return session_.execute(group(), renumbering(std::move(done)));
   session_.await_turn([this, self = shared_from_this(), done = std::move(done)](Result turn) mutable {
     if (failure_ || !turn.ok()) return done(failure_.value_or(std::move(turn)));
-    session_.follow_up(group(), Place::kept, std::move(done));
+    session_.follow_up(group(), Place::kept, renumbering(std::move(done)));
   });
+}
+
+Callback AtomicBlock::renumbering(Callback done) const {
+  return [left_out = tested_here_, done = std::move(done)](Result result) {
+    for (const size_t position : left_out) {
+      if (result.status == Status::condition_failed && position <= result.number)
+        result = failed_condition(result.number + 1);
+    }
+    done(std::move(result));
+  };
 }
 
 Command AtomicBlock::group() {

@@ -16,7 +16,8 @@ class AtomicBlock : public std::enable_shared_from_this<AtomicBlock> {
  public:
   explicit AtomicBlock(AsyncSession& session) : session_(session.lasting()) {}
 
-  // Takes an Update, or an Atomic, whose conditions are about the database before the block.
+  // Takes an Update, or an Atomic, whose conditions see the earlier writes. A same_answer, and those of an
+  // Atomic with no updates, are about the database before the block.
   // One that is refused also fails the commit, so that the others never apply without it.
   Result write(Command command);
   Result refuse(const Error& error);  // The same, for a write that could not even be made into a Command.
@@ -41,11 +42,14 @@ class AtomicBlock : public std::enable_shared_from_this<AtomicBlock> {
   void pursue(size_t writes, Read read, Callback done, bool is_first);
   void learn(const Read& read, Result answer);
   void add(Command command);
+  void require(Condition condition, bool sees_writes);
   Command group();
+  Callback renumbering(Callback done) const;
 
   AsyncSession& session_;
   client::UnsentUpdates unsent_;
   std::vector<Condition> expected_;
+  std::vector<size_t> tested_here_;  // The positions of the conditions that are left out of `expected_`.
   std::vector<Condition> observed_;
   std::map<std::string, Result> answers_;  // The database's, by the encoded read.
   size_t nodes_observed_ = 0;

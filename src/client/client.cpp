@@ -56,14 +56,21 @@ class Connection {
 };
 
 // What the copies of a Session share. It must not be let go while the driver's guard is held.
-class SessionLink {
+class SessionLink : public std::enable_shared_from_this<SessionLink> {
  public:
   SessionLink(std::shared_ptr<Connection> connection, SessionOptions options)
       : connection_(std::move(connection)) {
+    // The session calls neither once its handle is gone.
+    if (options.is_alive) {
+      is_alive_ = std::make_unique<std::function<bool()>>(std::move(options.is_alive));
+      options.is_alive = std::ref(*is_alive_);
+    }
     if (options.on_state) {
-      options.on_state = [&driver = driver(), report = std::move(options.on_state)](SessionState state) {
+      on_state_ = std::make_shared<std::function<void(SessionState)>>(std::move(options.on_state));
+      options.on_state = [this](SessionState state) {
         // A grant that waited behind a slow callback must not be told before the doubt of its lease.
-        driver.defer([report, state] { report(state); }, /*urgent=*/state != SessionState::closed);
+        driver().defer([report = on_state_, state] { (*report)(state); },
+                       /*urgent=*/state != SessionState::closed);
       };
     }
     const Driver::Guard guard = driver().guard();
@@ -73,6 +80,8 @@ class SessionLink {
   ~SessionLink() {
     if (driver().inherited()) {
       leak(handle_);
+      leak(on_state_);
+      leak(is_alive_);
       return;
     }
     const client::CancelsHeld uncancelled;
@@ -82,6 +91,15 @@ class SessionLink {
   }
   SessionLink(const SessionLink&) = delete;
   SessionLink& operator=(const SessionLink&) = delete;
+
+  // The program's share, whose end closes the session. A call that only awaits its result holds
+  // shared_from_this() instead.
+  static std::shared_ptr<SessionLink> for_program(const std::shared_ptr<SessionLink>& link) {
+    return {link.get(), [kept = link](SessionLink* /*same*/) mutable {
+              if (kept.use_count() > 1) kept->let_go();
+              kept.reset();
+            }};
+  }
 
   Driver& driver() { return connection_->driver(); }
   client::SessionHandle& handle() { return *handle_; }
@@ -112,7 +130,18 @@ class SessionLink {
   }
 
  private:
+  void let_go() {
+    if (driver().inherited()) return;
+    const client::CancelsHeld uncancelled;
+    const Driver::Guard guard = driver().guard();
+    queue().let_go();
+    driver().hurry();
+  }
+
   std::shared_ptr<Connection> connection_;
+  // Kept out of the core, which would destroy their captures under the guard.
+  std::shared_ptr<std::function<void(SessionState)>> on_state_;
+  std::unique_ptr<std::function<bool()>> is_alive_;
   std::unique_ptr<client::SessionHandle> handle_;
 };
 
@@ -128,7 +157,7 @@ Client::Client(ClientOptions options) {
 
 Session Client::start_session(SessionOptions options) {
   const client::CancelsHeld uncancelled;
-  return Session(std::make_shared<SessionLink>(connection_, std::move(options)));
+  return Session(SessionLink::for_program(std::make_shared<SessionLink>(connection_, std::move(options))));
 }
 
 Session Client::open(SessionOptions options) {
@@ -137,6 +166,11 @@ Session Client::open(SessionOptions options) {
   Driver::Guard guard = link.driver().guard();
   or_throw(link.await(guard, [&](Callback done) { link.handle().await_turn(std::move(done)); }));
   return session;
+}
+
+void Session::check_may_block() const {
+  const Driver::Guard guard = link_->driver().guard();
+  link_->driver().check_may_block();
 }
 
 std::optional<Result> Session::answer_at_once(const Read& read) {
@@ -211,7 +245,7 @@ void Session::barrier() {
 }
 
 Ticket Session::start_barrier() {
-  Ticket ticket(link_->driver(), link_->queue(), link_);
+  Ticket ticket(link_->driver(), link_->queue(), link_->shared_from_this());
   const Driver::Guard guard = link_->driver().guard();
   link_->queue().barrier(scope_, ticket.completion());
   ticket.set_receipt(link_->receipt());
@@ -225,6 +259,7 @@ DeferredState Session::deferred_state() const {
 
 void Session::deferred(const std::function<void(Session&)>& work,
                        const std::vector<std::string>& /*passing_reads*/) {
+  check_may_block();
   Session handle = deferring();
   work(handle);
   handle.barrier();
@@ -239,7 +274,7 @@ Session Session::atomic_block() {
 }
 
 Ticket Session::start_commit() {
-  Ticket ticket(link_->driver(), link_->queue(), link_);
+  Ticket ticket(link_->driver(), link_->queue(), link_->shared_from_this());
   const Driver::Guard guard = link_->driver().guard();
   if (!block_) throw Error(Status::invalid, "only an atomic block can be committed");
   link_->queue().check_room(1);
@@ -274,8 +309,8 @@ void Session::submit(Call call, Callback done) {
   const Driver::Guard guard = link_->driver().guard();
   check_room_for(link_->queue(), call);
   const bool listens = done != nullptr;
-  Callback deferred =
-      link_->driver().deferred([link = link_, receipt, done = std::move(done)](Result result) mutable {
+  Callback deferred = link_->driver().deferred(
+      [link = link_->shared_from_this(), receipt, done = std::move(done)](Result result) mutable {
         if (done && !result.ok()) {
           const Driver::Guard held = link->driver().guard();
           link->queue().hear(*receipt, result.status, false);
@@ -287,11 +322,26 @@ void Session::submit(Call call, Callback done) {
         link.reset();
         if (done) done(std::move(result));
       });
-  *receipt = begin(std::move(call), std::move(deferred), listens ? receipt : nullptr);
+  if (!block_ || !listens) {
+    *receipt = begin(std::move(call), std::move(deferred), listens ? receipt : nullptr);
+    return;
+  }
+  // A block answers many calls by itself, ahead of earlier ones. Their callbacks wait for a turn.
+  const auto is_queued = std::make_shared<bool>(false);
+  Callback in_turn = [&queue = link_->queue(), is_queued,
+                      deferred = std::move(deferred)](Result result) mutable {
+    if (*is_queued) return deferred(std::move(result));
+    queue.add(client::Session::Turn{},
+              [deferred = std::exchange(deferred, nullptr),
+               result = std::move(result)](const Result& /*turn*/) mutable { deferred(std::move(result)); },
+              {.stands_alone = true});
+  };
+  *receipt = begin(std::move(call), std::move(in_turn), receipt);
+  *is_queued = true;
 }
 
 Ticket Session::start(Call call) {
-  Ticket ticket(link_->driver(), link_->queue(), link_);
+  Ticket ticket(link_->driver(), link_->queue(), link_->shared_from_this());
   const Driver::Guard guard = link_->driver().guard();
   check_room_for(link_->queue(), call);
   ticket.set_receipt(begin(std::move(call), ticket.completion(), ticket.life()));
@@ -299,7 +349,7 @@ Ticket Session::start(Call call) {
 }
 
 Ticket Session::give_back(Unlock unlock) {
-  Ticket ticket(link_->driver(), link_->queue(), link_);
+  Ticket ticket(link_->driver(), link_->queue(), link_->shared_from_this());
   const Driver::Guard guard = link_->driver().guard();
   const uint64_t before = link_->queue().last_serial();
   Command command = std::move(unlock);

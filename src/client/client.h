@@ -70,7 +70,8 @@ class Walk {
 class ScopedLock;
 
 // An ordered, exactly-once session. Copies share it. It closes, without waiting, when the last copy and the
-// last of its walks and scoped locks are gone.
+// last of its walks, their tickets and its scoped locks are gone. Calls that were made still get their
+// results.
 class Session {
  public:
   std::optional<std::string> get(Key key);
@@ -152,7 +153,9 @@ class Session {
 
  private:
   friend class Client;
+  friend class ScopedLock;
   explicit Session(std::shared_ptr<SessionLink> link) : link_(std::move(link)) {}
+  void check_may_block() const;  // Before a blocking call changes anything.
   // Under the driver's guard.
   std::optional<Result> answer_at_once(const Read& read);
   std::optional<Result> answer_at_once(Command& command);
@@ -176,6 +179,7 @@ class ScopedLock {
  private:
   friend class Session;
   ScopedLock(Session session, Unlock unlock, Grant grant);
+  void give_back();
   Session session_;
   std::optional<Unlock> unlock_;
   Grant grant_;

@@ -51,7 +51,10 @@ std::optional<std::vector<std::string>> Session::atomic(Atomic group) {
   return sums_of(execute(std::move(group)));
 }
 
-std::optional<std::vector<std::string>> Session::commit() { return sums_of(start_commit().take({}).value()); }
+std::optional<std::vector<std::string>> Session::commit() {
+  check_may_block();
+  return sums_of(start_commit().take({}).value());
+}
 
 std::optional<Grant> Session::lock(std::vector<Key> names, Timeout timeout, LockMode mode) {
   Result result = execute(Lock{std::move(names), mode, timeout});
@@ -79,13 +82,18 @@ ScopedLock::ScopedLock(ScopedLock&& other) noexcept
 
 ScopedLock::~ScopedLock() {
   try {
-    unlock();
+    give_back();
   } catch (const std::exception&) {
     // Either the session has ended, and the lock with it, or the library goes on with the unlock.
   }
 }
 
 void ScopedLock::unlock() {
+  if (unlock_) session_.check_may_block();
+  give_back();
+}
+
+void ScopedLock::give_back() {
   const client::CancelsHeld uncancelled;  // A destructor calls this.
   if (auto held = std::exchange(unlock_, {})) or_throw(session_.give_back(std::move(*held)).take({}).value());
 }

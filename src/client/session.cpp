@@ -137,22 +137,31 @@ void Session::abandon() {
   end(Phase::closed, closed());
 }
 
-void Session::release() {
-  silence();
-  released_ = true;
+void Session::let_go() {
+  let_go_ = true;
   // Nobody is left to use a lock that has no write behind it.
   for (size_t i = calls_.size(); i > orphans_; --i) {
     Call& call = calls_[i - 1];
     if (!call.result && (call.is_write() || call.holds_place_of_commit())) break;
     if (call.command<Lock>() != nullptr) cancel(call);
   }
-  const bool has_commands = std::any_of(calls_.begin(), calls_.end(), [](const Call& call) {
-    return !call.result && (std::holds_alternative<Command>(call.work) || call.holds_place_of_commit());
-  });
-  // A session that never answered holds nothing. If it did open, its lease ends it.
-  if (options_.watch || (phase_ == Phase::opening && !has_commands)) abandon();
-  if (!ended() || doomed_) calls_.push_back({Command{CloseSession{}}});
+  if (needs_close() && (!ended() || doomed_)) calls_.push_back({Command{CloseSession{}}});
   core_.schedule(*this);
+}
+
+void Session::release() {
+  silence();
+  released_ = true;
+  let_go();
+  if (!needs_close()) abandon();
+}
+
+// A session that never answered holds nothing. If it did open, its lease ends it.
+bool Session::needs_close() const {
+  const auto is_command = [](const Call& call) {
+    return !call.result && (std::holds_alternative<Command>(call.work) || call.holds_place_of_commit());
+  };
+  return !options_.watch && (phase_ != Phase::opening || std::ranges::any_of(calls_, is_command));
 }
 
 SessionState Session::state() const { return state_at(core_.now()); }
@@ -325,7 +334,7 @@ bool Session::tell_untold() {
 
 bool Session::report_state() {
   const SessionState before = std::exchange(reported_, state());
-  if (before == reported_ || !options_.on_state || silent_) return false;
+  if (before == reported_ || !options_.on_state || silent_ || let_go_) return false;
   if (reported_ == SessionState::live) core_.expect_doubt(sure_until_);
   options_.on_state(reported_);
   return core_.turn_is_over();

@@ -61,6 +61,7 @@ class Session {
   void abandon();
   void silence() { silent_ = true; }  // No callback of the program's follows.
   bool is_silenced() const { return silent_; }
+  void let_go();  // No call follows, so it closes. Those that were made are still called back.
   void release();
   SessionId id() const { return credentials_.id; }
   SessionState state() const;
@@ -146,6 +147,7 @@ class Session {
   SessionState state_at(Instant now) const;
   void end(Phase phase, Result refusal);
   void back_off(Instant now);
+  bool needs_close() const;
 
   // Each of these calls back, and returns whether it stopped short, as at the end of the turn.
   bool tell_untold();
@@ -252,6 +254,7 @@ class Session {
   bool congested_ = false;
   bool abandoning_ = false;
   bool silent_ = false;
+  bool let_go_ = false;
   bool released_ = false;
 };
 

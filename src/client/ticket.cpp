@@ -2,18 +2,31 @@
 
 #include <pthread.h>
 
+#include <algorithm>
+
 #include "client/driver.h"
 
 namespace larch {
 
 using client::Driver;
 
+namespace {
+
+Instant deadline_after(std::optional<Duration> patience) {
+  const Instant now = BootClock::now();
+  return !patience || *patience > (kNever - now) / 2 ? kNever : now + std::max(*patience, Duration::zero());
+}
+
+}  // namespace
+
 // Under the driver's guard.
 struct Ticket::State {
   Driver::Waiter waiter;
   std::optional<Result> result;
+  Status status = Status::ok;  // Outlasts the result.
   Callback notice;
   client::Receipt receipt;
+  bool waited = false;  // The result was fetched by a wait, and not by a mere look.
 };
 
 Ticket::Ticket(Driver& driver, client::Session& session, std::shared_ptr<void> owner)
@@ -27,6 +40,7 @@ Ticket::~Ticket() {
 
 Callback Ticket::completion() const {
   return [&driver = driver_, state = state_](Result result) {
+    state->status = result.status;
     state->result = std::move(result);
     driver.answer(state->waiter);
     if (state->notice) state->notice({});
@@ -41,13 +55,17 @@ uint64_t Ticket::call() const { return state_->receipt.is_own ? state_->receipt.
 
 std::optional<Result> Ticket::take(std::optional<Duration> patience) {
   std::optional<Result> result = fetch(patience);
-  if (result && result->flag) hear_warning();
+  if (result && (result->flag || !result->ok())) hear();
   return result;
 }
 
-void Ticket::hear_warning() {
+void Ticket::hear() {
   const Driver::Guard guard = driver_.guard();
-  session_.hear_warning(call());
+  if (state_->status == Status::ok) {
+    session_.hear_warning(call());
+  } else {
+    session_.hear(state_->receipt, state_->status, state_->waited);
+  }
 }
 
 std::optional<Result> Ticket::fetch(std::optional<Duration> patience) {
@@ -57,10 +75,9 @@ std::optional<Result> Ticket::fetch(std::optional<Duration> patience) {
   } else if (!state_->result) {
     driver_.check_may_block();
     ::pthread_testcancel();  // A quick answer leaves no other point.
-    driver_.wait_cancellably(guard, state_->waiter, patience ? BootClock::now() + *patience : kNever);
+    driver_.wait_cancellably(guard, state_->waiter, deadline_after(patience));
   }
-  if (state_->result && !state_->result->ok())
-    session_.hear(state_->receipt, state_->result->status, patience != Duration::zero());
+  state_->waited = patience != Duration::zero();
   return std::move(state_->result);
 }
 

@@ -25,9 +25,10 @@ class Ticket {
   // The result, if it comes within this time. None waits for ever. It can be taken only once.
   // Its wait is a cancellation point, and the call goes on.
   std::optional<Result> take(std::optional<Duration> patience);
-  // take() in two steps, for one who passes the result on. A grant's warning is heard only with the second.
+  // take() in two steps, for one who passes the result on. A failure, or a grant's warning, counts as
+  // known to the program only with the second.
   std::optional<Result> fetch(std::optional<Duration> patience);
-  void hear_warning();
+  void hear();
   // Has the client's thread run the task once the result has come, even if the ticket is gone by then.
   void notify(std::function<void()> task);
   uint64_t call() const;  // Names it to Session::cancel_lock.
@@ -36,7 +37,7 @@ class Ticket {
   friend class Session;
   friend class Walk;
   struct State;
-  // `owner` keeps the driver running, and the session.
+  // `owner` keeps the driver running, and the session's queue.
   Ticket(client::Driver& driver, client::Session& session, std::shared_ptr<void> owner);
   Callback completion() const;
   std::weak_ptr<const void> life() const;

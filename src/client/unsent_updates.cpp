@@ -56,6 +56,14 @@ class UnsentUpdates::View {
     return result;
   }
 
+  bool touches(const Key& root) const {
+    return last_kill(root.bytes) || any_updated_key(root.bytes, [](std::string_view) { return true; });
+  }
+
+  bool touches_value(const Key& key) const {
+    return last_kill(key.bytes) || unsent_.positions_.contains(key.bytes);
+  }
+
  private:
   using Value = std::optional<std::string>;
 
@@ -68,10 +76,6 @@ class UnsentUpdates::View {
       if (at->second.front() < count_ && is_it(at->first)) return true;
     }
     return false;
-  }
-
-  bool touches(const Key& root) const {
-    return last_kill(root.bytes) || any_updated_key(root.bytes, [](std::string_view) { return true; });
   }
 
   // Of the node or any ancestor.
@@ -166,6 +170,13 @@ class UnsentUpdates::View {
 void UnsentUpdates::add(Update update) {
   positions_[key_of(update).bytes].push_back(updates_.size());
   updates_.push_back(std::move(update));
+}
+
+bool UnsentUpdates::touches(const Key& key, bool or_below) const {
+  const Result none;
+  const auto unasked = [&](const Read& /*read*/) -> const Result& { return none; };
+  const View view(*this, updates_.size(), unasked);
+  return or_below ? view.touches(key) : view.touches_value(key);
 }
 
 Result UnsentUpdates::evaluate(const Read& read, size_t count, Base base) const {

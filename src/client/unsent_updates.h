@@ -18,6 +18,8 @@ class UnsentUpdates {
   void add(Update update);
   const std::vector<Update>& updates() const { return updates_; }
 
+  bool touches(const Key& key, bool or_below) const;  // Whether they may change its value, or its subtree.
+
   // Answers a checked read as of the first `count` updates, and asks `base` no more than it must.
   // A page may be short or empty though more follows. Throws Error if an update that it needs would fail.
   Result evaluate(const Read& read, size_t count, Base base) const;

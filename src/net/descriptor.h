@@ -37,4 +37,7 @@ size_t reserved_descriptors();
 // Whether a connection that has just been accepted took one of those, and so must be closed.
 bool is_reserved(int descriptor);
 
+// One that can be sealed. None on failure, with errno set.
+Descriptor memory_file(const char* name, size_t bytes);
+
 }  // namespace larch::net

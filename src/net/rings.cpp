@@ -44,9 +44,8 @@ struct Rings::Memory {
 };
 
 std::optional<std::pair<Rings, Descriptor>> Rings::make() {
-  Descriptor file(::memfd_create("larch-rings", MFD_CLOEXEC | MFD_ALLOW_SEALING));
-  if (!file || ::ftruncate(file.get(), sizeof(Memory)) != 0 ||
-      ::fcntl(file.get(), F_ADD_SEALS, F_SEAL_SHRINK | F_SEAL_GROW | F_SEAL_SEAL) != 0) {
+  Descriptor file = memory_file("larch-rings", sizeof(Memory));
+  if (!file || ::fcntl(file.get(), F_ADD_SEALS, F_SEAL_SHRINK | F_SEAL_GROW | F_SEAL_SEAL) != 0) {
     return std::nullopt;
   }
   std::optional<Rings> rings = map(file, 0);

@@ -48,8 +48,9 @@ Object pair(const Object& first, const Object& second) {
 Object flag_of(larch_call* call) { return own(PyBool_FromLong(larch_flag(call) ? 1 : 0)); }
 
 bool poll(larch_call* call, int64_t timeout_ms) {
-  bool ended = larch_ready(call);
-  if (!ended) without_gil([&] { ended = larch_poll(call, timeout_ms); });
+  if (larch_ready(call)) return larch_poll(call, timeout_ms);
+  bool ended = false;
+  without_gil([&] { ended = larch_poll(call, timeout_ms); });
   return ended;
 }
 

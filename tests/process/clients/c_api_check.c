@@ -1,6 +1,7 @@
 /* Uses each part of the C API against the cluster in $LARCH_AGENT. */
 #include <assert.h>
 #include <larch.h>
+#include <semaphore.h>
 #include <stdlib.h>
 
 #define TEXT larch_text
@@ -153,16 +154,128 @@ static void a_commit_keeps_its_place_when_every_handle_is_freed(larch_client* cl
   larch_session_free(reader);
 }
 
+static void a_poll_does_not_read_a_failure(larch_session* db) {
+  const larch_ref bad = LARCH_REF(TEXT("not a name")), node = LARCH_REF(TEXT("P"));
+  larch_call* lock = larch_lock(db, &bad, 1, LARCH_EXCLUSIVE, 0);
+  assert(larch_poll(lock, LARCH_FOREVER));
+  larch_call* write = larch_set(db, node, TEXT(""));
+  assert(larch_finish(lock) == LARCH_INVALID && larch_finish(write) == LARCH_ABORTED);
+
+  larch_session* scope = larch_deferring(db);
+  assert(larch_finish(larch_set(db, node, TEXT("1"))) == LARCH_OK);
+  write = larch_increment(scope, node, TEXT("1000000000000000000000000000000"));
+  assert(larch_poll(write, LARCH_FOREVER));
+  const larch_status reported = larch_finish(larch_barrier(scope));
+  assert(reported != LARCH_OK && larch_finish(write) == reported);
+  assert(larch_finish(larch_kill(db, node)) == LARCH_OK);
+  larch_session_free(scope);
+}
+
+static void require(larch_session* block, larch_test test, larch_ref ref, const char* value) {
+  const larch_condition condition = {test, ref, TEXT(value)};
+  const larch_update update = {
+      .kind = LARCH_SET, .ref = LARCH_REF(TEXT("G"), TEXT("done")), .value = TEXT("")};
+  assert(larch_finish(larch_atomic(block, &condition, 1, &update, 1)) == LARCH_OK);
+}
+
+/* The position of the condition that failed, or -1. */
+static int commit(larch_session* block) {
+  larch_call* call = larch_commit(block);
+  const int position = larch_wait(call) == LARCH_OK ? -1 : (int)larch_number(call);
+  assert(larch_finish(call) == (position < 0 ? LARCH_OK : LARCH_CONDITION_FAILED));
+  larch_session_free(block);
+  return position;
+}
+
+static void a_groups_conditions_see_its_blocks_earlier_writes(larch_session* db) {
+  const larch_ref root = LARCH_REF(TEXT("G")), bed = LARCH_REF(TEXT("G"), TEXT("1"));
+  const larch_ref count = LARCH_REF(TEXT("G"), TEXT("2")), never_set = LARCH_REF(TEXT("G"), TEXT("3"));
+  larch_session* block = larch_atomic_block(db);
+  require(block, LARCH_NO_VALUE, bed, "");
+  larch_call_free(larch_set(block, bed, TEXT("Ada")));
+  require(block, LARCH_NO_VALUE, bed, "");
+  assert(commit(block) == 1);
+
+  block = larch_atomic_block(db);
+  larch_call_free(larch_set(block, bed, TEXT("Ada")));
+  require(block, LARCH_HAS_VALUE, bed, "");
+  require(block, LARCH_HAS_VALUE, never_set, "");
+  assert(commit(block) == 1);
+
+  assert(larch_finish(larch_set(db, count, TEXT("40"))) == LARCH_OK);
+  for (int is_disturbed = 0; is_disturbed < 2; ++is_disturbed) {
+    block = larch_atomic_block(db);
+    larch_call_free(larch_increment(block, count, TEXT("2")));
+    require(block, LARCH_EQUALS, count, is_disturbed ? "44" : "42");
+    larch_call_free(larch_kill(block, bed));
+    require(block, LARCH_ABSENT, bed, "");
+    require(block, LARCH_EXISTS, root, "");
+    const larch_condition before = {LARCH_EQUALS, count, TEXT("40")};
+    if (!is_disturbed) larch_call_free(larch_atomic(block, &before, 1, NULL, 0));
+    if (is_disturbed) assert(larch_finish(larch_increment(db, count, TEXT("1"))) == LARCH_OK);
+    assert((commit(block) >= 0) == is_disturbed);
+  }
+  assert(larch_finish(larch_kill(db, root)) == LARCH_OK);
+}
+
+typedef struct {
+  sem_t told;
+  larch_call* awaited;
+  larch_status status;
+} notice;
+
+static void tell(void* context) {
+  notice* note = context;
+  if (note->awaited != NULL) note->status = larch_finish(note->awaited);
+  sem_post(&note->told);
+}
+
+static void a_notified_wait_ends_with_its_session(larch_client* client, larch_session* other) {
+  const larch_ref held = LARCH_REF(TEXT("N"), TEXT("1")), busy = LARCH_REF(TEXT("N"), TEXT("2"));
+  larch_session* db = larch_session_open(client, 60000);
+  assert(larch_finish(larch_lock(other, &busy, 1, LARCH_EXCLUSIVE, 0)) == LARCH_OK);
+  assert(larch_finish(larch_lock(db, &held, 1, LARCH_EXCLUSIVE, 0)) == LARCH_OK);
+  larch_call* wait = larch_lock(db, &busy, 1, LARCH_EXCLUSIVE, LARCH_FOREVER);
+  static notice note;
+  sem_init(&note.told, 0, 0);
+  larch_notify(wait, tell, &note);
+  larch_session_free(db);
+  assert(larch_finish(larch_lock(other, &held, 1, LARCH_EXCLUSIVE, 60000)) == LARCH_OK);
+  sem_wait(&note.told);
+  assert(larch_ready(wait) && larch_finish(wait) == LARCH_CANCELLED);
+  assert(larch_finish(larch_unlock_all(other)) == LARCH_OK);
+}
+
+static void a_notify_function_that_waits_gets_an_error(larch_client* client, larch_session* other) {
+  const larch_ref busy = LARCH_REF(TEXT("N"), TEXT("3"));
+  larch_session* db = larch_session_open(client, 60000);
+  assert(larch_finish(larch_lock(other, &busy, 1, LARCH_EXCLUSIVE, 0)) == LARCH_OK);
+  static notice note;
+  sem_init(&note.told, 0, 0);
+  note.awaited = larch_lock(db, &busy, 1, LARCH_EXCLUSIVE, LARCH_FOREVER);
+  larch_call* trigger = larch_set(other, busy, TEXT(""));
+  larch_notify(trigger, tell, &note);
+  sem_wait(&note.told);
+  assert(note.status == LARCH_OUTCOME_UNKNOWN && larch_ready(trigger) && larch_finish(trigger) == LARCH_OK);
+  larch_session_free(db);
+  assert(larch_finish(larch_kill(other, busy)) == LARCH_OK &&
+         larch_finish(larch_unlock_all(other)) == LARCH_OK);
+}
+
 int main(void) {
   larch_client* client = larch_client_open(NULL);
   larch_session* db = larch_session_open(client, 60000);
   larch_session* other = larch_session_open(client, LARCH_FOREVER);
   a_barrier_covers_writes_that_were_made_while_the_session_opened(client, other);
   a_commit_keeps_its_place_when_every_handle_is_freed(client);
+  a_notified_wait_ends_with_its_session(client, other);
+  a_notify_function_that_waits_gets_an_error(client, other);
   larch_client_free(client);
   assert(larch_finish(larch_ping(db)) == LARCH_OK && larch_session_state(db) == LARCH_STATE_LIVE);
   pipelined_requests_apply_in_order(db);
   a_pipeline_stays_aborted_until_the_program_has_seen_its_lock_fail(db);
+  a_poll_does_not_read_a_failure(db);
+  a_groups_conditions_see_its_blocks_earlier_writes(db);
   long_values_come_back_whole(db);
   a_group_applies_once_and_a_walk_lists_it(db);
   a_block_sees_its_writes_and_fails_if_what_it_read_has_changed(db, other);

@@ -26,6 +26,8 @@ class MapAgent : public wire::Endpoint {
 
   std::atomic<int> closes = 0;
   std::atomic<int> pings = 0;
+  std::atomic<int> unlocks = 0;
+  std::atomic<bool> grants = false;  // In place of the wait.
   std::promise<void> lock_waiting;
 
  private:
@@ -52,7 +54,8 @@ class MapAgent : public wire::Endpoint {
   }
 
   void on_request(wire::ConnectionId from, const wire::Request& request) {
-    if (std::holds_alternative<Lock>(request.command)) return lock_waiting.set_value();
+    if (std::holds_alternative<Lock>(request.command) && !grants) return lock_waiting.set_value();
+    if (std::holds_alternative<Unlock>(request.command)) ++unlocks;
     Result result{.number = 1};
     if (const auto* update = std::get_if<Update>(&request.command)) {
       std::string& value = tree_[key_of(*update).bytes];
@@ -242,6 +245,99 @@ TEST_F(BlockingClient, ACallbackThatWouldBlockGetsAnError) {
   session.submit(Read(Get{key_}),
                  [&](const Result& /*result*/) { seen.set_value(failure_of([&] { session.get(key_); })); });
   EXPECT_EQ(seen.get_future().get(), Status::invalid);
+}
+
+TEST_F(BlockingClient, ACallThatACallbackMayNotMakeChangesNothing) {
+  Session session = Client(options_).open();
+  Session block = session.atomic_block();
+  block.set(key_, "1");
+  std::promise<void> tried;
+  session.submit(Read(Get{key_}), [&](const Result& /*result*/) {
+    EXPECT_EQ(failure_of([&] { block.commit(); }), Status::invalid);
+    const auto work = [&](Session& scope) { scope.submit(Command(Set{key_.child(1), "1"}), nullptr); };
+    EXPECT_EQ(failure_of([&] { session.deferred(work); }), Status::invalid);
+    tried.set_value();
+  });
+  tried.get_future().wait();
+  EXPECT_EQ(session.get(key_.child(1)), std::nullopt);
+  EXPECT_EQ(failure_of([&] { block.commit(); }), Status::ok);
+}
+
+TEST_F(BlockingClient, ACallbackFreesAScopedLockOnlyByDestroyingIt) {
+  agent_.grants = true;
+  Session session = Client(options_).open();
+  std::optional<ScopedLock> lock = session.scoped_lock({key_});
+  const auto in_callback = [&](const std::function<void()>& action) {
+    std::promise<Status> status;
+    session.submit(Read(Get{key_}), [&](const Result& /*result*/) { status.set_value(failure_of(action)); });
+    const Status outcome = status.get_future().get();
+    session.set(key_, "after any unlock");
+    return outcome;
+  };
+  EXPECT_EQ(in_callback([&] { lock->unlock(); }), Status::invalid);
+  EXPECT_EQ(agent_.unlocks, 0);
+  EXPECT_EQ(in_callback([&] { lock.reset(); }), Status::ok);
+  EXPECT_EQ(agent_.unlocks, 1);
+}
+
+TEST_F(BlockingClient, WhatASessionsOptionsCaptureMayUseTheClientAsItGoes) {
+  Client client(options_);
+  client.open({.on_state = [audit = client.open()](SessionState /*state*/) {},
+               .is_alive = [probe = client.open()] { return true; }});
+  while (agent_.closes < 3) std::this_thread::sleep_for(1ms);
+  EXPECT_EQ(client.open().increment(key_), "1");
+}
+
+TEST_F(BlockingClient, ASubmittedLockCallDoesNotKeepItsSession) {
+  Client client(options_);
+  std::promise<Status> outcome;
+  {
+    Session session = client.open();
+    session.submit(Command(Lock{{key_}}), [&](const Result& result) { outcome.set_value(result.status); });
+    agent_.lock_waiting.get_future().wait();
+  }
+  EXPECT_EQ(outcome.get_future().get(), Status::cancelled);
+  while (agent_.closes < 1) std::this_thread::sleep_for(1ms);
+}
+
+TEST_F(BlockingClient, ATicketDoesNotKeepItsSessionButGetsItsResult) {
+  Client client(options_);
+  Ticket opened = client.open().start(Command(Increment{key_}));
+  while (agent_.closes < 1) std::this_thread::sleep_for(1ms);
+  EXPECT_EQ(opened.take({}).value().value, "1");
+  Ticket opening = client.start_session().start(Read(Get{key_}));
+  EXPECT_EQ(opening.take({}).value().value, "1");
+}
+
+TEST_F(BlockingClient, TheLongestPatienceWaits) {
+  Session session = Client(options_).open();
+  Ticket ticket = session.start(Command(Lock{{key_}}));
+  EXPECT_FALSE(ticket.take(Duration::min()));
+  const std::jthread canceller([&] {
+    agent_.lock_waiting.get_future().wait();
+    session.cancel_lock();
+  });
+  EXPECT_TRUE(ticket.take(Duration::max()));
+}
+
+TEST_F(BlockingClient, ABlocksCallbacksRunInOrder) {
+  Session session = Client(options_).open();
+  Session block = session.atomic_block();
+  Ticket obstacle = session.start(Command(Lock{{key_}}));
+  std::vector<int> order;
+  std::promise<void> all_ran;
+  const auto note = [&](int call) {
+    return [&, call](const Result& /*result*/) {
+      order.push_back(call);
+      if (order.size() == 3) all_ran.set_value();
+    };
+  };
+  block.submit(Read(Get{key_}), note(1));
+  block.submit(Command(Set{key_, "1"}), note(2));
+  block.submit(Read(Get{key_}), note(3));
+  session.cancel_lock();
+  all_ran.get_future().wait();
+  EXPECT_THAT(order, testing::ElementsAre(1, 2, 3));
 }
 
 TEST_F(BlockingClient, AMissingAgentIsNamedInTheError) {

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/mman.h>
+#include <sys/resource.h>
 #include <sys/stat.h>
 #include <sys/wait.h>
 
@@ -207,6 +208,17 @@ TEST_F(RingConnectionTest, NoWakeUpIsLostBetweenThreads) {
     thread.join();
     EXPECT_EQ(dialler.left, 0);
   }
+}
+
+TEST(RingsUnderAFileSizeLimit, AreDoneWithoutAndRaiseNoSignal) {
+  const pid_t child = ::fork();
+  if (child == 0) {
+    const rlimit limit{kRingBytes, kRingBytes};
+    ::_exit(::setrlimit(RLIMIT_FSIZE, &limit) == 0 && !Rings::make() ? 0 : 1);
+  }
+  int status = -1;
+  ::waitpid(child, &status, 0);
+  EXPECT_EQ(status, 0);
 }
 
 }  // namespace
