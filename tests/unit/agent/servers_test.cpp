@@ -67,6 +67,17 @@ TEST_F(AgentsServers, AMembersNumberIsDialledWhileTheFilesAddressesAreAllDead) {
   EXPECT_TRUE(transport_.closed.contains(at("10.0.0.2:1")));
 }
 
+TEST_F(AgentsServers, AMembersNumberIsKeptWhileItIsInUse) {
+  members_[1].address = "10.0.0.2:1";
+  all_follow_the_first();
+  servers_.on_close(now_, at("two:1"), "reset");
+  run(5s);
+  tell("10.0.0.2:1", 2, 1, 1);
+  servers_.on_directory(at("two:1"), {{2}, {1}, {1}, members_, at("two:1").value});
+  servers_.poll(now_, at("10.0.0.2:1"), in_haste_);
+  EXPECT_FALSE(transport_.closed.contains(at("10.0.0.2:1")));
+}
+
 TEST_F(AgentsServers, AMembersNameIsDialledWhileAnotherAddressForItLeadsNowhere) {
   members_[1].address = "inside:1";
   all_follow_the_first();

@@ -114,7 +114,7 @@ TEST(Relays, TheLeadersNameIsDialledAgainIfItLedToAServerThatAttachesNobody) {
   relay.from_agent({}, agent, wire::Attach{wire::Epoch{2}});
   EXPECT_TRUE(transport.closed.contains(wrong));
   EXPECT_NE(transport.dialled.at("leader:1"), wrong);
-  EXPECT_FALSE(relay.take_misses().empty());
+  EXPECT_EQ(relay.take_misses(), std::vector{wire::Epoch{1}});
 }
 
 TEST(Relays, OnlyAConnectionThatNeverLedToTheLeaderIsAMiss) {
