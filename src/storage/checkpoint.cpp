@@ -9,6 +9,7 @@
 #include "base/file.h"
 #include "storage/checksum.h"
 #include "storage/rocks_options.h"
+#include "storage/torn_manifest.h"
 
 namespace larch::storage {
 
@@ -40,6 +41,7 @@ Checkpoint describe_checkpoint(const Path& folder) {
 }
 
 void delete_unused_tables(const Path& folder) {
+  if (!settle_manifest(folder)) return;
   std::set<Path> unused;
   for (const Path& file : std::filesystem::directory_iterator(folder)) {
     if (file.extension() == ".sst") unused.insert(file);

@@ -26,6 +26,7 @@ struct Checkpoint {
 Checkpoint describe_checkpoint(const Path& folder);
 
 // Those that a closed store's MANIFEST doesn't name. RocksDB would do it, but only after writing a new one.
+// Deletes none if the MANIFEST is torn.
 void delete_unused_tables(const Path& folder);
 
 // The position that a bookmark holds. All zero for an empty store.

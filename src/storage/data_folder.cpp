@@ -170,8 +170,8 @@ DataFolder::DataFolder(Path folder, const Identity& identity, FolderOptions opti
       start_empty(identity);
     }
   }
-  fs::remove_all(checkpoints_folder());
-  sync_folder(folder_);  // The last start may have died before its new identity was durable.
+  fs::remove_all(checkpoints_folder());  // A torn MANIFEST is tried out there.
+  sync_folder(folder_);                  // The last start may have died before its new identity was durable.
   recovered_.witness = witness_->found();
   recovered_.forcing = witness_->found_forcing();
   note_state(recovered_.hard_state);
@@ -196,8 +196,9 @@ void DataFolder::open_parts() {
   if (stores.empty()) throw Damaged("it has no store");
   make_private(stores);
   const Path newest = stores.extract(std::prev(stores.end())).value();
-  // An unfinished compaction may have filled the disk, and both parts write as they open.
-  if (fs::space(folder_).available < kRoomToRun && has_whole_manifest(newest)) delete_unused_tables(newest);
+  // Checkpoints or an unfinished compaction may have filled the disk, and both parts write as they open.
+  fs::remove_all(checkpoints_folder());
+  if (fs::space(folder_).available < kRoomToRun) delete_unused_tables(newest);
   log_ = std::make_unique<Log>(folder_ / kLog, options_.log, witness_.get(), recovered_);
   cut_torn_manifest(newest, recovered_.start.index, checkpoints_folder() / "trial");
   store_ = std::make_shared<RocksStore>(newest, options_.store);

@@ -25,12 +25,14 @@ uint64_t DiskSpace::reserve() const {
 }
 
 // An ordinary one is always let through: what it drops is the only way for a disk to get room again.
-uint64_t DiskSpace::room_for_compactions() const {
+// Those that are running don't take its room, as far as they fit beyond the reserve.
+uint64_t DiskSpace::room_for_compactions(uint64_t running) const {
   const auto free_beyond = [this](uint64_t bytes) { return free - std::min(free, bytes); };
-  return std::max(
-      free_beyond(reserve()) / kShareOfSpareRoom,
+  const uint64_t spare = free_beyond(reserve());
+  const uint64_t ordinary =
       std::clamp(free_beyond(for_log_and_flushes(*this)), top_levels + kTablesThatOneDrags * table_bytes,
-                 top_levels + kTablesInCompaction * table_bytes));
+                 top_levels + kTablesInCompaction * table_bytes);
+  return std::max(spare / kShareOfSpareRoom, std::min(running, spare) + ordinary);
 }
 
 bool DiskSpace::is_short(bool was_short) const { return free < reserve() + (was_short ? reserve() / 8 : 0); }

@@ -23,7 +23,8 @@ struct DiskSpace {
   // What a server needs to keep running while nothing grows: room for its log, flushes and compactions.
   uint64_t reserve() const;
   // The most that all running compactions may take as inputs, which are freed only when they end.
-  uint64_t room_for_compactions() const;
+  // `running` is what they have taken so far.
+  uint64_t room_for_compactions(uint64_t running) const;
   // A disk that is short stays so until it has an eighth more than the reserve.
   bool is_short(bool was_short) const;
   // Whether compactions must run one at a time. RocksDB deletes no table until every compaction that was

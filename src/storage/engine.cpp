@@ -52,9 +52,11 @@ uint64_t bytes_in_top_levels(rocksdb::DB& db) {
   return bytes_in(0) + bytes_in(base_level);
 }
 
+// Not of level 0, which has room of its own, and where a backlog is merged into very large tables.
 uint64_t bytes_of_largest_table(rocksdb::DB& db) {
   std::vector<rocksdb::LiveFileMetaData> tables;
   db.GetLiveFilesMetaData(&tables);
+  std::erase_if(tables, [](const auto& table) { return table.level == 0; });
   return tables.empty() ? 0 : std::ranges::max(tables, {}, &rocksdb::LiveFileMetaData::size).size;
 }
 
@@ -74,16 +76,20 @@ class Engine::Listener final : public rocksdb::EventListener {
   void OnCompactionCompleted(rocksdb::DB* /*db*/, const rocksdb::CompactionJobInfo& compaction) override {
     engine_.compacted_bytes_ += compaction.stats.total_output_bytes;
     engine_.tables_since_join_ += compaction.output_files.size();
+    engine_.note_compaction_ended(compaction.job_id);
     engine_.measure_backlog();
   }
   // It runs on the compacting thread, which should yield to requests but never starve.
   void OnCompactionBegin(rocksdb::DB* /*db*/, const rocksdb::CompactionJobInfo& compaction) override {
     ::setpriority(PRIO_PROCESS, ::gettid(), kCompactionNiceness);
+    engine_.note_compaction_begun(compaction.job_id, compaction.input_files);
     if (compaction.compaction_reason == rocksdb::CompactionReason::kManualCompaction &&
         compaction.base_input_level >= engine_.fenced_level_) {
       engine_.fences_have_arrived_ = true;
     }
   }
+  // Else the next compaction could take the size of the last one's inputs on top of its room.
+  void OnTableFileDeleted(const rocksdb::TableFileDeletionInfo& /*table*/) override { engine_.apply_limit(); }
   void OnBackgroundError(rocksdb::BackgroundErrorReason /*reason*/, rocksdb::Status* status) override {
     engine_.check(*status);
   }
@@ -249,16 +255,45 @@ void Engine::measure_backlog() {
   limit_compactions();
 }
 
-uint64_t Engine::room_for_compactions() const {
-  return std::max(space().room_for_compactions(), kOldTablesInRoom * largest_old_table_bytes_);
+void Engine::note_compaction_begun(int job, const std::vector<std::string>& inputs) {
+  uint64_t bytes = 0;
+  for (const std::string& table : inputs) {
+    std::error_code left_to_the_compaction;
+    const uint64_t size = std::filesystem::file_size(table, left_to_the_compaction);
+    if (!left_to_the_compaction) bytes += size;
+  }
+  const std::lock_guard lock(pace_mutex_);
+  running_inputs_[job] = bytes;
+  limit_compactions();
+}
+
+void Engine::note_compaction_ended(int job) {
+  const std::lock_guard lock(pace_mutex_);
+  running_inputs_.erase(job);
+  // Listing a large store's tables is slow, so it is done only while they can lift the limit.
+  if (kOldTablesInRoom * largest_old_table_bytes_ > kTablesThatOneDrags * table_bytes_)
+    largest_old_table_bytes_ = bytes_of_largest_table(*db_);
+}
+
+uint64_t Engine::room_for_compactions(uint64_t running) const {
+  return std::max(space().room_for_compactions(running), kOldTablesInRoom * largest_old_table_bytes_);
+}
+
+void Engine::limit_compactions() {
+  uint64_t running = 0;
+  for (const auto& [job, bytes] : running_inputs_) running += bytes;
+  allowed_inputs_ = room_for_compactions(running);
+  apply_limit();
+  refusals_ = property(rocksdb::DB::Properties::kBackgroundErrors);  // Any other error stops the process.
 }
 
 // RocksDB refuses a compaction if the tables, the inputs of all compactions and the buffer would pass the
 // maximum. It tries one of its own again each second. The maximum alone would fail flushes too.
-void Engine::limit_compactions() {
-  table_files_->SetCompactionBufferSize(kNoLimit - table_files_->GetTotalSize() - room_for_compactions());
+void Engine::apply_limit() {
+  if (allowed_inputs_ == 0) return;  // The store is still opening.
+  const std::lock_guard lock(limit_mutex_);
+  table_files_->SetCompactionBufferSize(kNoLimit - table_files_->GetTotalSize() - allowed_inputs_);
   table_files_->SetMaxAllowedSpaceUsage(kNoLimit);
-  refusals_ = property(rocksdb::DB::Properties::kBackgroundErrors);  // Any other error stops the process.
 }
 
 // Of memtables that have been flushed, but that a view still reads.
@@ -450,6 +485,7 @@ void Engine::note_deleted(const std::vector<Span>& spans) {
 }
 
 void Engine::tidy() {
+  pins_.revoke_idle_scans_while([&] { return bytes_that_views_keep() > table_bytes_; });
   start_flush();
   if (reclaimer_->queued() == 0) reclaimer_->submit([this] { compact_deleted(); });
 }

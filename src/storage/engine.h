@@ -90,8 +90,11 @@ class Engine {
   void note_gaps();
   uint64_t property(const std::string& name) const;
   void measure_backlog();
-  uint64_t room_for_compactions() const;
+  void note_compaction_begun(int job, const std::vector<std::string>& inputs);
+  void note_compaction_ended(int job);
+  uint64_t room_for_compactions(uint64_t running = 0) const;
   void limit_compactions();
+  void apply_limit();
   uint64_t pinned_memtable_bytes() const;
   void reclaim();
   uint64_t bytes_that_views_keep() const;
@@ -116,7 +119,9 @@ class Engine {
   const std::shared_ptr<rocksdb::ConcurrentTaskLimiter> compaction_limit_{
       rocksdb::NewConcurrentTaskLimiter("compactions", 0)};
   std::shared_ptr<rocksdb::SstFileManager> table_files_;
-  uint64_t largest_old_table_bytes_ = 0;
+  std::atomic<uint64_t> allowed_inputs_ = 0;
+  std::mutex limit_mutex_;  // So that the last total to be read is the last to be used.
+  std::atomic<uint64_t> largest_old_table_bytes_ = 0;
   std::atomic<bool> closing_ = false;
   std::atomic<bool> doomed_ = false;
   std::atomic<uint64_t> durable_index_ = 0;
@@ -130,7 +135,8 @@ class Engine {
   // While fences sink: the level that they are for, and whether they are about to leave it.
   std::atomic<int> fenced_level_ = 0;
   std::atomic<bool> fences_have_arrived_ = false;
-  std::mutex pace_mutex_;  // So that the last backlog to be read is the last to be set.
+  std::mutex pace_mutex_;                   // So that the last backlog to be read is the last to be set.
+  std::map<int, uint64_t> running_inputs_;  // In bytes, by compaction. Guarded by that mutex.
   WritePace pace_;
   GapCache gap_cache_;
   Trails trails_;

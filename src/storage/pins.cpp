@@ -12,8 +12,17 @@ void Pins::add(Pin& pin, state::Grip grip) {
 
 void Pins::remove(Pin& pin) {
   const std::lock_guard lock(mutex_);
-  std::erase(pins_, &pin);
-  std::erase(whole_scans_, &pin);
+  forget(&pin);
+}
+
+void Pins::forget(Pin* pin) {
+  for (std::vector<Pin*>* list : {&pins_, &whole_scans_, &old_scans_}) std::erase(*list, pin);
+}
+
+void Pins::revoke(Pin* pin) {
+  pin->revoke();
+  forget(pin);
+  ++revoked_;
 }
 
 bool Pins::is_spared(const Pin* pin) const {
@@ -27,11 +36,19 @@ void Pins::revoke_oldest_while(absl::FunctionRef<bool()> too_much, Spare spare) 
     const auto oldest = std::ranges::find_if_not(
         pins_, [&](const Pin* pin) { return spare == Spare::some && is_spared(pin); });
     if (oldest == pins_.end()) return;
-    (*oldest)->revoke();
-    std::erase(whole_scans_, *oldest);
-    pins_.erase(oldest);
-    ++revoked_;
+    revoke(*oldest);
   }
+}
+
+void Pins::revoke_idle_scans_while(absl::FunctionRef<bool()> too_much) {
+  while (too_much()) {
+    const std::lock_guard lock(mutex_);
+    const auto idle = std::ranges::find_if_not(old_scans_, &Pin::has_been_read);
+    if (idle == old_scans_.end()) break;
+    revoke(*idle);
+  }
+  const std::lock_guard lock(mutex_);
+  old_scans_ = whole_scans_;
 }
 
 }  // namespace larch::storage

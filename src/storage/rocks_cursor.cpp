@@ -45,6 +45,7 @@ class PinnedReader final : public Reader,
   // every step.
   static constexpr size_t kLanes = 3;
 
+  bool has_been_read() const override { return cursors_made_ > 0; }
   void revoke() override {
     for (Lane& lane : lanes_) {
       const std::lock_guard lock(lane.mutex);

@@ -66,7 +66,7 @@ class RocksStore final : public state::Store {
   // For a disk that is tight. Those that have begun go on, and kills are still compacted away at once.
   void compact_one_at_a_time(bool singly);
   // While the disk is short of space, every kill is remembered until free_space(), which flushes the store
-  // and has what was killed compacted away.
+  // and has what was killed compacted away. It takes that from whole scans too, if they are slow to begin.
   void set_short_of_space(bool is_short) { short_of_space_ = is_short; }
   void free_space();
   // For a disk that is desperate. The checkpoints are their maker's to delete.

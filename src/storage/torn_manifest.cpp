@@ -73,9 +73,14 @@ std::optional<Path> manifest_of(const Path& store) {
 
 }  // namespace
 
-bool has_whole_manifest(const Path& store) {
+bool settle_manifest(const Path& store) {
   const std::optional<Path> manifest = manifest_of(store);
-  return manifest && sound_bytes(read_file(*manifest)) == fs::file_size(*manifest);
+  if (!manifest) return false;
+  const File file(*manifest, O_RDONLY);
+  file.sync();
+  file.forget_cached();
+  sync_folder(store);  // For CURRENT.
+  return sound_bytes(read_file(*manifest)) == fs::file_size(*manifest);
 }
 
 void cut_torn_manifest(const Path& store, Index log_start, const Path& scratch) {

@@ -5,7 +5,8 @@
 
 namespace larch::storage {
 
-bool has_whole_manifest(const Path& store);
+// Makes the MANIFEST that is read now the one that a power cut would leave. Returns whether it is whole.
+bool settle_manifest(const Path& store);
 
 // A power cut may leave any of the unsynced sectors at the end of a closed store's MANIFEST unwritten, which
 // RocksDB takes for damage. This cuts the file before its first bad record, provided that the store then has

@@ -7,10 +7,13 @@
 #include <thread>
 
 #include "base/codec.h"
+#include "base/file.h"
+#include "storage/checkpoint.h"
 #include "storage/stop.h"
 #include "storage/stopping_file_system.h"
 #include "unit/storage/failed_write_back.h"
 #include "unit/storage/scratch.h"
+#include "unit/storage/sync_hook.h"
 
 namespace larch::storage {
 namespace {
@@ -70,6 +73,52 @@ TEST_F(DataFolderTest, RefusesASecondUserAnotherServerAnotherClusterAndAnotherFo
   write_sealed(path() / "identity", "format 4\n");
   EXPECT_THAT([&] { open(); }, ThrowsMessage<std::runtime_error>(HasSubstr("format 4")));
   EXPECT_FALSE(fs::exists(path() / "damaged"));
+}
+
+TEST_F(DataFolderTest, CheckpointsGiveUpTheirRoomBeforeAStartWrites) {
+  form();
+  fs::create_directories(path() / "checkpoints" / "1");
+  std::atomic<int> syncs = 0;
+  const SyncHook hook([&](const Path& file) {
+    if (file.parent_path().filename() != "store-00000001") return;
+    ++syncs;
+    EXPECT_FALSE(fs::exists(path() / "checkpoints" / "1"));
+  });
+  open();
+  EXPECT_GT(syncs, 0);
+}
+
+// The unused table stands for a compaction's input, which only the MANIFEST's last record replaced.
+class UnusedTable : public DataFolderTest {
+ protected:
+  UnusedTable() {
+    form();
+    open().store()->write(changes_at(1));
+    fs::copy_file(files_ending(store_, ".sst").at(0), unused_);
+    const std::string current = read_file(store_ / "CURRENT");
+    manifest_ = store_ / current.substr(0, current.find('\n'));
+  }
+
+  const Path store_ = path() / "store-00000001";
+  const Path unused_ = store_ / "000999.sst";
+  Path manifest_;
+};
+
+TEST_F(UnusedTable, IsDeletedOnlyOnceTheManifestIsSynced) {
+  bool synced_first = false;
+  const SyncHook hook(
+      [&](const Path& file) { synced_first |= fs::equivalent(file, manifest_) && fs::exists(unused_); });
+  delete_unused_tables(store_);
+  EXPECT_TRUE(synced_first);
+  EXPECT_FALSE(fs::exists(unused_));
+}
+
+TEST_F(UnusedTable, StaysIfTheEndOfTheManifestNeverReachedTheDisk) {
+  std::string on_disk = read_file(manifest_);
+  std::fill(on_disk.end() - 20, on_disk.end(), '\0');
+  const FailedWriteBack failure(manifest_, on_disk);
+  delete_unused_tables(store_);
+  EXPECT_TRUE(fs::exists(unused_));
 }
 
 TEST_F(DataFolderTest, OneInFormatOneOpensWholeAndMovesOn) {

@@ -94,6 +94,18 @@ TEST_F(CompactionSpace, ABacklogCanBeWorkedOffOneCompactionAtATime) {
   EXPECT_LE(most_at_once, 1);
 }
 
+TEST(DiskSpace, RunningCompactionsGetMoreRoomOnlyBeyondTheReserve) {
+  constexpr uint64_t kGiB = 1 << 30;
+  DiskSpace space{.capacity = 100 * kGiB, .stored = 50 * kGiB, .table_bytes = 64 << 20};
+  space.free = space.reserve();
+  const uint64_t ordinary = space.room_for_compactions(0);
+  EXPECT_EQ(space.room_for_compactions(ordinary), ordinary);
+  space.free += 32 * kGiB;
+  EXPECT_EQ(space.room_for_compactions(0), 8 * kGiB);
+  EXPECT_EQ(space.room_for_compactions(10 * kGiB), 10 * kGiB + ordinary);
+  EXPECT_LT(space.room_for_compactions(40 * kGiB), space.free);
+}
+
 TEST(DiskSpace, IsTightBeforeItIsShortAndNeitherWithRoom) {
   DiskSpace space{.capacity = uint64_t{25} << 30, .stored = uint64_t{10} << 30, .table_bytes = 64 << 20};
   space.free = space.capacity - space.stored;

@@ -1,13 +1,16 @@
 #include <gtest/gtest.h>
 #include <malloc.h>
 
+#include <latch>
 #include <random>
+#include <thread>
 
 #include "storage/checkpoint.h"
 #include "storage/engine.h"
 #include "storage/rocks_options.h"
 #include "storage/spent_tables.h"
 #include "unit/storage/scratch.h"
+#include "unit/storage/sync_hook.h"
 
 namespace larch::storage {
 namespace {
@@ -133,6 +136,27 @@ TEST_F(Room, NorThoseThatABackupKeeps) {
   EXPECT_LT(replaced, stored() / 2);
 }
 
+TEST_F(Room, AShortDiskTakesKilledDataFromAScanThatNeverBegins) {
+  write("DAY", kDays);
+  const std::shared_ptr<Reader> begun = store->pin(state::Grip::whole_scan);
+  const std::string key = Key::of("DAY", 0, 0).bytes;
+  ASSERT_TRUE(begun->get(key));
+  const std::shared_ptr<Reader> walk = store->pin(state::Grip::walk);
+  const std::shared_ptr<Reader> abandoned = store->pin(state::Grip::whole_scan);
+  store->set_short_of_space(true);
+  for (int round = 0; round < 2; ++round) store->free_space();
+  EXPECT_EQ(store->counters().at("views_revoked"), 0) << "it keeps nothing yet";
+
+  store->write({.cleared = {Span::subtree(Key::of("DAY"))}});
+  store->wait_for_chores();
+  const std::shared_ptr<Reader> fresh = store->pin(state::Grip::whole_scan);
+  store->free_space();
+  EXPECT_THROW(abandoned->get(key), Error);
+  EXPECT_TRUE(begun->get(key));
+  EXPECT_TRUE(walk->get(key));
+  EXPECT_FALSE(fresh->get(key));
+}
+
 TEST_F(Room, WhatACompactionLeftUnfinishedCanBeDeletedBeforeTheStoreOpens) {
   write("DAY", 3);
   store.reset();
@@ -229,6 +253,19 @@ class WideTables : public Room {
     for (int64_t number = 0; number < kDocuments; ++number)
       ASSERT_EQ(store->get(document(number)).has_value(), !is_killed(number)) << number;
   }
+  static void make_one_table(rocksdb::DB& db) {
+    rocksdb::ColumnFamilyMetaData tables;
+    db.GetColumnFamilyMetaData(&tables);
+    std::vector<std::string> all;
+    for (const rocksdb::SstFileMetaData& table : tables.levels.back().files) all.push_back(table.name);
+    throw_if_failed(db.CompactFiles({}, all, db.NumberLevels() - 1));
+  }
+  static rocksdb::Status rewrite_all(const Engine& engine) {
+    rocksdb::CompactRangeOptions options;
+    options.exclusive_manual_compaction = false;
+    options.bottommost_level_compaction = rocksdb::BottommostLevelCompaction::kForceOptimized;
+    return engine.db().CompactRange(options, nullptr, nullptr);
+  }
   uint64_t compacted() { return store->counters().at("compacted_bytes"); }
 };
 
@@ -269,15 +306,71 @@ TEST_F(WideTables, RocksDbDoesNotCopyAllBelowOneThatItFinds) {
 }
 
 TEST_F(WideTables, SpaceComesBackFromTablesThatWereWrittenWithMoreMemory) {
-  with_database([](rocksdb::DB& db) {
-    rocksdb::ColumnFamilyMetaData tables;
-    db.GetColumnFamilyMetaData(&tables);
-    std::vector<std::string> all;
-    for (const rocksdb::SstFileMetaData& table : tables.levels.back().files) all.push_back(table.name);
-    throw_if_failed(db.CompactFiles({}, all, db.NumberLevels() - 1));
-  });
+  with_database(make_one_table);
   store->write({.cleared = {documents(0, 500)}});
   free_space_until(505 * kDayBytes);
+}
+
+TEST_F(WideTables, ALargeTableLiftsTheLimitOnlyWhileItLasts) {
+  with_database(make_one_table);
+  store.reset();
+  const Engine engine(scratch / "store", kSmallDisk);
+  engine.check(rewrite_all(engine));
+  engine.check(engine.db().PauseBackgroundWork());  // Waits until the large table is deleted.
+  engine.check(engine.db().ContinueBackgroundWork());
+  engine.check(engine.db().SetOptions({{"max_compaction_bytes", std::to_string(2 * kStoreBytes)}}));
+  EXPECT_TRUE(rewrite_all(engine).IsCompactionTooLarge());
+}
+
+TEST_F(WideTables, OneInLevelZeroDoesNotLiftIt) {
+  store.emplace(scratch / "store", StoreOptions{.memory_bytes = 1 << 30});
+  write("LOAD", 200, 1, kDayBytes);
+  store.reset();
+  const Engine engine(scratch / "store", kSmallDisk);
+  rocksdb::ColumnFamilyMetaData tables;
+  engine.db().GetColumnFamilyMetaData(&tables);
+  std::vector<std::string> documents;
+  for (const rocksdb::SstFileMetaData& table : tables.levels.back().files) {
+    if (table.smallestkey >= document(0) && table.largestkey <= document(kDocuments))
+      documents.push_back(table.name);
+  }
+  EXPECT_TRUE(engine.db().CompactFiles({}, documents, engine.db().NumberLevels() - 1).IsCompactionTooLarge());
+}
+
+TEST_F(WideTables, LevelZeroIsCompactedBesideALongCompactionThatTookAllItsRoom) {
+  StoreOptions roomy = kSmallDisk;
+  roomy.most_free_bytes = store->space().reserve() + 4 * (stored() + kStoreBytes / 100);
+  ASSERT_GT(std::filesystem::space(scratch.path()).available, roomy.most_free_bytes + kStoreBytes);
+  store.reset();
+  Engine engine(scratch / "store", roomy);
+  engine.compact_one_at_a_time(false);
+  engine.check(engine.db().SetOptions({{"max_compaction_bytes", std::to_string(2 * kStoreBytes)}}));
+  std::latch begun(1);
+  std::latch may_end(1);
+  std::atomic<bool> is_first = true;
+  const SyncHook hook([&](const Path& file) {
+    if (file.extension() != ".sst" || !is_first.exchange(false)) return;
+    begun.count_down();
+    may_end.wait();
+  });
+  const std::jthread long_one([&] { engine.check(rewrite_all(engine)); });
+  begun.wait();
+
+  std::mt19937_64 random(1);
+  std::string value(9 * kDayBytes, '\0');
+  for (int flush = 0; flush < 4; ++flush) {
+    std::ranges::generate(value, std::ref(random));
+    rocksdb::WriteBatch batch;
+    engine.check(batch.Put(Key::of("TMP", 1).bytes, value));
+    engine.check(batch.Put(Key::of("TMP", 2).bytes, ""));  // So that the tables overlap.
+    engine.write(batch);
+    engine.check(engine.db().Flush({}));
+  }
+  const auto is_compacted = [&] { return engine.counters().at("compacted_bytes") > 0; };
+  const Instant deadline = BootClock::now() + 30s;
+  while (!is_compacted() && BootClock::now() < deadline) std::this_thread::sleep_for(10ms);
+  EXPECT_TRUE(is_compacted());
+  may_end.count_down();
 }
 
 TEST_F(WideTables, NoneIsMadeByJoiningSmallOnes) {
