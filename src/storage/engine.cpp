@@ -485,7 +485,6 @@ void Engine::note_deleted(const std::vector<Span>& spans) {
 }
 
 void Engine::tidy() {
-  pins_.revoke_idle_scans_while([&] { return bytes_that_views_keep() > table_bytes_; });
   start_flush();
   if (reclaimer_->queued() == 0) reclaimer_->submit([this] { compact_deleted(); });
 }
@@ -511,6 +510,10 @@ void Engine::compact_deleted() {
   rocksdb::WriteBatch batch;
   check(batch.Delete(kUntidyKey));
   write(batch);
+}
+
+void Engine::revoke_idle_scans() {
+  pins_.revoke_idle_scans_while([&] { return bytes_that_views_keep() > table_bytes_; });
 }
 
 void Engine::revoke_views_that_eat_the_reserve() {

@@ -71,6 +71,7 @@ class Engine {
   // have been noted since the last time.
   void note_deleted(const std::vector<Span>& spans);
   void tidy();
+  void revoke_idle_scans();
   void revoke_views_that_eat_the_reserve();
   bool checkpoints_eat_the_reserve();
   void join_small_tables_if_due();

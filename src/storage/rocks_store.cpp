@@ -152,6 +152,8 @@ void RocksStore::compact_one_at_a_time(bool singly) { engine_->compact_one_at_a_
 
 void RocksStore::free_space() { engine_->tidy(); }
 
+void RocksStore::revoke_idle_scans() { engine_->revoke_idle_scans(); }
+
 void RocksStore::revoke_views_that_eat_the_reserve() { engine_->revoke_views_that_eat_the_reserve(); }
 
 bool RocksStore::checkpoints_eat_the_reserve() { return engine_->checkpoints_eat_the_reserve(); }

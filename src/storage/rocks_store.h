@@ -66,9 +66,11 @@ class RocksStore final : public state::Store {
   // For a disk that is tight. Those that have begun go on, and kills are still compacted away at once.
   void compact_one_at_a_time(bool singly);
   // While the disk is short of space, every kill is remembered until free_space(), which flushes the store
-  // and has what was killed compacted away. It takes that from whole scans too, if they are slow to begin.
+  // and has what was killed compacted away.
   void set_short_of_space(bool is_short) { short_of_space_ = is_short; }
   void free_space();
+  // For a disk that is tight. Takes replaced tables from whole scans that are still unread at a second call.
+  void revoke_idle_scans();
   // For a disk that is desperate. The checkpoints are their maker's to delete.
   void revoke_views_that_eat_the_reserve();
   bool checkpoints_eat_the_reserve();

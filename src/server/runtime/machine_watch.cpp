@@ -14,6 +14,7 @@ namespace {
 // Shorter than the time for which a follower that has heard a leader votes for nobody.
 constexpr Duration kPeriod = 100ms;
 constexpr Duration kFreeingPeriod = 5s;
+constexpr Duration kTimeToBeginScan = 5s;
 constexpr int kRestartFailedExitCode = 75;  // EX_TEMPFAIL
 
 // Nothing is flushed or closed, since what is in memory may be older than the disk.
@@ -65,6 +66,10 @@ void MachineWatch::check_space() {
   if (is_short && BootClock::now() >= next_freeing_) {
     next_freeing_ = BootClock::now() + kFreeingPeriod;
     store->free_space();
+  }
+  if (space.is_tight() && BootClock::now() >= next_look_at_scans_) {
+    next_look_at_scans_ = BootClock::now() + kTimeToBeginScan;
+    store->revoke_idle_scans();
   }
 }
 

@@ -22,6 +22,7 @@ class MachineWatch {
   consensus::Raft& raft_;
   bool short_of_space_ = false;
   Instant next_freeing_;
+  Instant next_look_at_scans_;
   std::jthread thread_;
 };
 

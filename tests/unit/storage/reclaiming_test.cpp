@@ -136,21 +136,20 @@ TEST_F(Room, NorThoseThatABackupKeeps) {
   EXPECT_LT(replaced, stored() / 2);
 }
 
-TEST_F(Room, AShortDiskTakesKilledDataFromAScanThatNeverBegins) {
+TEST_F(Room, ATightDiskTakesKilledDataFromAScanThatNeverBegins) {
   write("DAY", kDays);
   const std::shared_ptr<Reader> begun = store->pin(state::Grip::whole_scan);
   const std::string key = Key::of("DAY", 0, 0).bytes;
   ASSERT_TRUE(begun->get(key));
   const std::shared_ptr<Reader> walk = store->pin(state::Grip::walk);
   const std::shared_ptr<Reader> abandoned = store->pin(state::Grip::whole_scan);
-  store->set_short_of_space(true);
-  for (int round = 0; round < 2; ++round) store->free_space();
+  for (int round = 0; round < 2; ++round) store->revoke_idle_scans();
   EXPECT_EQ(store->counters().at("views_revoked"), 0) << "it keeps nothing yet";
 
   store->write({.cleared = {Span::subtree(Key::of("DAY"))}});
   store->wait_for_chores();
   const std::shared_ptr<Reader> fresh = store->pin(state::Grip::whole_scan);
-  store->free_space();
+  store->revoke_idle_scans();
   EXPECT_THROW(abandoned->get(key), Error);
   EXPECT_TRUE(begun->get(key));
   EXPECT_TRUE(walk->get(key));
