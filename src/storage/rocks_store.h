@@ -69,6 +69,8 @@ class RocksStore final : public state::Store {
   // and has what was killed compacted away.
   void set_short_of_space(bool is_short) { short_of_space_ = is_short; }
   void free_space();
+  // For a disk that is tight. Takes replaced tables from whole scans that are still unread at a second call.
+  void revoke_idle_scans();
   // For a disk that is desperate. The checkpoints are their maker's to delete.
   void revoke_views_that_eat_the_reserve();
   bool checkpoints_eat_the_reserve();
