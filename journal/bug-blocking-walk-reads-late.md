@@ -7,7 +7,7 @@
 **Cause.** `walk`, `children` and `items` were generator functions.
 
 **Fix.** They open the walk when they are called. One that was made in a block and begins after it raises `Invalid`.
-A loop that begins in a block opens its walk again there, or one that was made before the block would silently have stopped being a condition.
+A loop that begins in a block reads the same nodes there too (bug-walk-in-block-reads-late.md), or one that was made before the block would silently have stopped being a condition.
 
 **Tests.** `test_a_blocking_walk_takes_its_place_when_it_is_made`, and the two after it.
 

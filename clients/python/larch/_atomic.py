@@ -5,7 +5,7 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 
 from . import _native
-from ._frames import generator_of_with
+from ._frames import Generators
 from ._scopes import BYPASSED, STRAYED, Block, Opener, block_of
 from ._types import ABSENT, EQUALS, EXISTS, NO_VALUE, Call, Number, Ref, Value
 from .errors import Error, Invalid
@@ -31,11 +31,10 @@ class Atomic:
         self._require(EXISTS if exists else ABSENT, ref, b"")
 
     def _require(self, test: int, ref: Ref, value: Value) -> None:
-        if self._scope.handle is None:
-            raise Invalid("the atomic block has ended")
+        handle = self._scope.open_handle()
         self._scope.begun = True
         with failing(self._scope):
-            self._scope.handle.atomic(((test, ref, value),), ()).result()
+            handle.atomic(((test, ref, value),), ()).result()
 
 
 @contextmanager
@@ -53,8 +52,7 @@ class BlockOpener(Opener[Block]):
     def _begin(self) -> Atomic:
         if block_of(self._session._key):
             raise Invalid("atomic blocks don't nest")
-        generator = generator_of_with(sys._getframe(1))
-        block = Block(self._session._key, self._session._handle.atomic_block(), generator)
+        block = Block(self._session._key, self._session._handle.atomic_block(), Generators(sys._getframe(1)))
         atomic = Atomic(block)
         self._open(block)
         self._atomic = atomic
@@ -82,3 +80,6 @@ class BlockOpener(Opener[Block]):
             error.add_note(BYPASSED)
         if self._scope.strayed:
             error.add_note(STRAYED)
+        if isinstance(error, GeneratorExit) and self._scope.has_writes and self._scope.refusal is None:
+            # Python shows nobody a GeneratorExit, but it reports any other exception.
+            raise Invalid("a generator or coroutine was closed in an atomic block, whose writes are dropped")

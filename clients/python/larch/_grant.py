@@ -27,12 +27,20 @@ class Grant(_native.Held):
     on_exit: InitVar[GiveBack | None] = None
     _entered = False
 
+    class _Watch(_native.Held):
+        """What `__exit__` is bound to. It has no `__init__`, in which a signal's handler could raise."""
+
+        grant: "Grant"
+
+        def _on_dropped_by_exception(self) -> None:
+            self.grant._on_dropped_by_exception()
+
     def __post_init__(self, on_exit: GiveBack | None) -> None:
         vars(self)["_unlock"] = on_exit  # Not a field, so that a grant compares and converts as its numbers.
 
     def _on_dropped_by_exception(self) -> None:
         """After some calls, such as one with `**`, a signal's handler can raise before `with` has begun."""
-        asked_at = vars(self).get("_asked_at")
+        asked_at = vars(self).pop("_asked_at", None)
         if asked_at is not None and is_subject_of_with(*asked_at, granted=True):
             vars(self)["_unlock"]([])
 

@@ -3,10 +3,10 @@
 import threading
 import weakref
 from contextvars import ContextVar
-from types import FrameType
 from typing import TYPE_CHECKING, Generic, Literal, NoReturn, Self, TypeVar, cast
 
 from . import _native
+from ._frames import Generators
 from ._tasks import Task, current_task, has_returned, may_be_part_of
 from .errors import Invalid
 
@@ -58,17 +58,18 @@ class Block(Scope):
     Nothing tells whether a task that began in it was meant to be part of it. So the two never both go ahead.
     """
 
-    def __init__(self, session: SessionKey, handle: _native.Session, generator: FrameType | None) -> None:
+    def __init__(self, session: SessionKey, handle: _native.Session, generators: Generators) -> None:
         super().__init__("atomic", session, handle)
         self.refusal: Exception | None = None  # Of a call that never reached the library.
         self.completed = False  # It came to its end, and went on to commit.
         self.begun = False  # It has a call or a condition.
+        self.has_writes = False
         self.bypassed = False  # Before that, a task that began in it made a call outside it.
         self.strayed = False  # It ended in a context that never held it.
         self.unstarted = 0  # Its calls that nothing has awaited yet.
         self.runners: list[Task | None] = []  # The tasks that are running one of its calls.
         self._task = current_task()
-        self._generator = generator  # In which its `with` stands.
+        self._generators: Generators | None = generators
 
     def open(self, opener: object) -> None:
         if self._task is not None:
@@ -95,9 +96,15 @@ class Block(Scope):
         self.bypassed = True
         return False
 
+    def open_handle(self) -> _native.Session:
+        """The library learns only of a commit, and would go on showing the writes of a block that failed."""
+        if self.handle is None:
+            raise Invalid("the atomic block has ended")
+        return self.handle
+
     def refuse_if_yielded(self) -> None:
         """A caller that leaves its loop early would drop the block, and see no exception."""
-        if self._generator is not None and self._generator.f_back is None and self.is_own():
+        if self._generators is not None and self._generators.have_yielded() and self.is_own():
             self._refuse("a generator has yielded inside an atomic block, which can't have its caller's "
                          "writes: yield after the block, or make the generator a context manager")
 
@@ -111,7 +118,7 @@ class Block(Scope):
         if self.handle is not None and self not in open_scopes.get():
             self.refusal, self.strayed = Invalid(STRAYED), True
         self.session.blocks.discard(weakref.ref(self))
-        self._generator = None
+        self._generators = None
         super().end()
 
     def is_own(self) -> bool:
@@ -147,6 +154,7 @@ def block_for_write(session: SessionKey) -> Block | None:
     """Also raises Invalid if the write may be meant for another's block, or not for the one that it is in."""
     if own := block_of(session):
         own.refuse_if_yielded()
+        own.has_writes = True
         return own
     for each in tuple(session.blocks):
         if block := each():

@@ -16,7 +16,7 @@ from ._base import DEFAULT_TIMEOUT, BaseNode, BaseSession, Names, Socket, as_ref
 from ._grant import Grant, LockCall
 from ._inbox import answer, answer_to_read, until_ended, until_told
 from ._placing import placed, placed_write
-from ._scopes import DeferredOpener, SessionKey
+from ._scopes import DeferredOpener, SessionKey, block_of
 from ._trees import batches, flatten, nest
 from ._types import INCREMENT, KILL, SET, SET_EXTRACT, SET_PIECE, ZKILL
 from ._types import Call, Number, Ref, Subscript, Tree, Value
@@ -88,9 +88,12 @@ class Session(BaseSession, _native.AsyncEnding):
         values: bool = True,
         after: Ref = (),
     ) -> AsyncIterator[tuple[tuple[Subscript, ...], Any]]:
+        block = block_of(self._key)
         walk = self._here().walk(ref, after, walk_flags(children, reverse, values))
         more = True
         while more:
+            if block is not None:
+                block.open_handle()
             nodes, more = await answer(walk.next_page())
             for node in nodes:
                 yield node

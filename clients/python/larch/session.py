@@ -11,9 +11,10 @@ from . import _native
 from ._atomic import Atomic, BlockOpener
 from ._base import DEFAULT_TIMEOUT, BaseSession, Names, Socket, as_ref, as_sum, walk_flags
 from ._grant import Grant, is_subject_of_with, timed_out
-from ._scopes import DeferredOpener, block_of
+from ._scopes import DeferredOpener
 from ._types import INCREMENT, KILL, SET, SET_EXTRACT, SET_PIECE, ZKILL
 from ._types import Call, Number, Ref, Subscript, Tree, Value
+from ._walks import Waiting, open_walk
 from .errors import Expired, LockTimeout
 from .node import Node
 
@@ -53,6 +54,10 @@ class DeferredContext(DeferredOpener, _native.Ending, ContextDecorator, Abstract
 class Session(BaseSession, _native.Ending):
     """An ordered, exactly-once session. Threads may share one, and then they share its locks."""
 
+    def __init__(self, socket: Socket, timeout: float | None) -> None:
+        super().__init__(socket, timeout)
+        self._waiting: Waiting = set()
+
     def get(self, ref: Ref) -> bytes | None:
         """The node's value, or None."""
         return self._get(ref).result()
@@ -83,18 +88,7 @@ class Session(BaseSession, _native.Ending):
         after: Ref = ()
     ) -> Iterator[tuple[tuple[Subscript, ...], Any]]:
         """(reference, value) for each node with a value, or for each child, as they were at one instant."""
-        place = ref, after, walk_flags(children, reverse, values)
-        return self._nodes(self._here().walk(*place), place)
-
-    def _nodes(
-        self, walk: _native.Walk, place: tuple[Ref, Ref, int]
-    ) -> Iterator[tuple[tuple[Subscript, ...], Any]]:
-        if block_of(self._key):  # A loop in a block reads in it, wherever its walk was made.
-            walk = self._here().walk(*place)
-        more = True
-        while more:
-            nodes, more = walk.next_page().result()
-            yield from nodes
+        return open_walk(self, self._waiting, (ref, after, walk_flags(children, reverse, values)))
 
     def set(self, ref: Ref, value: Value) -> None:
         self._apply((SET, ref, value)).result()

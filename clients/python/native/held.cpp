@@ -32,11 +32,12 @@ void set_attribute(PyObject* grant, const char* name, PyObject* value) {
   if (PyObject_GenericSetAttr(grant, own(PyUnicode_FromString(name)).get(), value) < 0) throw Raised();
 }
 
+bool is_entered(PyObject* grant) { return own(PyObject_GetAttrString(grant, "_entered")).get() == Py_True; }
+
 // From Python 3.14 a signal's handler can raise after this, before the block has begun.
 Object enter(PyObject* self, Args /*none*/) {
   unlock_of(self);
-  if (own(PyObject_GetAttrString(self, "_entered")).get() == Py_True)
-    call_hook("fail", "(iy)", LARCH_INVALID, "each `with` needs its own call of lock()");
+  if (is_entered(self)) call_hook("fail", "(iy)", LARCH_INVALID, "each `with` needs its own call of lock()");
   set_attribute(self, "_entered", Py_True);
   return Object(Py_NewRef(self));
 }
@@ -55,6 +56,24 @@ Object leave(PyObject* self, Args /*exception*/) {
   throw Raised();
 }
 
+Object leave_watched(PyObject* watch, Args exception) {
+  return leave(own(PyObject_GetAttrString(watch, "grant")).get(), exception);
+}
+
+// Only the `with` has its bound `__exit__`, so an exception drops that even if a variable has the grant.
+PyObject* bind_exit(PyObject* /*descriptor*/, PyObject* grant, PyObject* type) {
+  static PyMethodDef watched = function<3, leave_watched>("__exit__");
+  try {
+    if (grant == nullptr) return PyObject_GetAttrString(type, "_leave");
+    if (is_entered(grant)) return PyObject_GetAttrString(grant, "_leave");
+    const Object watch = own(try_method(grant, "_Watch").release());
+    set_attribute(watch.get(), "grant", grant);
+    return PyCFunction_NewEx(&watched, watch.get(), nullptr);
+  } catch (const Raised&) {
+    return nullptr;
+  }
+}
+
 // A `__del__` in Python would run for every grant, and swallow an interrupt that met it.
 void finalize(PyObject* self) {
   if (PyErr_Occurred() != nullptr) during_exception([&] { try_method(self, "_on_dropped_by_exception"); });
@@ -67,21 +86,27 @@ Object end_surely(PyObject* self, Args exception) {
   throw Raised();
 }
 
-void add_base(PyObject* module, const char* name, std::vector<PyType_Slot> slots) {
+Object add_base(PyObject* module, const char* name, std::vector<PyType_Slot> slots) {
   slots.emplace_back();
   PyType_Spec spec = {name, sizeof(PyObject), 0, Py_TPFLAGS_BASETYPE, slots.data()};
-  const Object type = own(PyType_FromSpec(&spec));
+  Object type = own(PyType_FromSpec(&spec));
   if (PyModule_AddType(module, reinterpret_cast<PyTypeObject*>(type.get())) < 0) throw Raised();
+  return type;
 }
 
 }  // namespace
 
 void add_held_types(PyObject* module) {
-  static std::array<PyMethodDef, 3> held = {function<0, enter>("__enter__"), function<3, leave>("__exit__")};
+  static std::array<PyMethodDef, 3> held = {function<0, enter>("__enter__"), function<3, leave>("_leave")};
   static std::array<PyMethodDef, 2> ending = {function<3, end_surely>("__exit__")};
   static std::array<PyMethodDef, 2> async_ending = {function<3, end_surely>("__aexit__")};
-  add_base(module, "larch._native.Held",
-           {{Py_tp_methods, held.data()}, {Py_tp_finalize, reinterpret_cast<void*>(finalize)}});
+  const Object grant =
+      add_base(module, "larch._native.Held",
+               {{Py_tp_methods, held.data()}, {Py_tp_finalize, reinterpret_cast<void*>(finalize)}});
+  const Object binder =
+      add_base(module, "larch._native.ExitBinder", {{Py_tp_descr_get, reinterpret_cast<void*>(bind_exit)}});
+  if (PyObject_SetAttrString(grant.get(), "__exit__", own(PyObject_CallNoArgs(binder.get())).get()) < 0)
+    throw Raised();
   add_base(module, "larch._native.Ending", {{Py_tp_methods, ending.data()}});
   add_base(module, "larch._native.AsyncEnding", {{Py_tp_methods, async_ending.data()}});
 }

@@ -183,6 +183,31 @@ def test_a_lock_is_given_back_once(db, other, how):
     interrupt_everywhere(lambda place: work("held"), check_still_held)
 
 
+def test_a_named_grant_is_given_back_if_an_interrupt_follows_its_enter(larch, db, other, monkeypatch):
+    """As one can from Python 3.14."""
+    enter = larch.Grant.__enter__
+
+    def interrupted(grant):
+        enter(grant)
+        raise Interrupt
+
+    db.lock(("PAT", 2))
+    monkeypatch.setattr(larch.Grant, "__enter__", interrupted)
+    for name in (1, 2):
+        with pytest.raises(Interrupt), (grant := db.lock(("PAT", name))):
+            assert not grant
+    db.set(("LATER",), 1)
+    assert other.lock(("PAT", 1), timeout=0) and not other.lock(("PAT", 2), timeout=0)
+
+
+def test_a_second_with_of_a_held_grant_gives_nothing_back(larch, db, other):
+    with (grant := db.lock(("PAT", 1))):
+        with pytest.raises(larch.Invalid), grant:
+            pass
+        db.set(("LATER",), 1)
+        assert not other.lock(("PAT", 1), timeout=0)
+
+
 def test_a_grant_that_an_exception_drops_stays_held_unless_it_was_for_a_with(db, other):
     with pytest.raises(ZeroDivisionError):
         (db.lock(("PAT", 1)), 1 / 0)

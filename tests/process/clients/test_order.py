@@ -178,12 +178,74 @@ def test_a_blocking_walk_cannot_begin_after_its_block(larch, db):
         next(nodes, None)
 
 
+@pytest.mark.parametrize("begun", [False, True])
+def test_a_walk_reads_no_more_of_a_block_that_failed(larch, db, begun):
+    with pytest.raises(KeyError), db.atomic():
+        db["Q"].update(dict.fromkeys(range(100), 1))
+        nodes = db["Q"].items()
+        if begun:
+            next(nodes)
+        raise KeyError
+    with pytest.raises(larch.Invalid, match="has ended"):
+        list(nodes) if begun else next(nodes)
+
+
+def test_an_asyncio_walk_reads_no_more_of_a_block_that_failed(larch, in_asyncio):
+    async def work(db):
+        with pytest.raises(KeyError):
+            async with db.atomic():
+                await db["Q"].update(dict.fromkeys(range(100), 1))
+                nodes = db["Q"].items()
+                await anext(nodes)
+                raise KeyError
+        with pytest.raises(larch.Invalid, match="has ended"):
+            [node async for node in nodes]
+
+    in_asyncio(work)
+
+
+def test_a_blocking_walk_takes_its_place_in_a_block_when_it_is_made(db):
+    db["Q"] = {1: "aspirin"}
+    with db.atomic():
+        nodes = db["Q"].items()
+        db["Q"].kill()
+        db["DONE"] = dict(nodes)
+    assert db["DONE"].to_dict() == {1: b"aspirin"}
+
+
 def test_a_loop_in_a_block_is_a_condition_even_if_its_walk_was_made_before(larch, db, other):
-    nodes = db["Q"].items()
+    db["Q"] = dict.fromkeys(range(100), 1)
+    nodes, again = db["Q"].items(), db["Q"].items()
+    with db.atomic():
+        db.set(("N",), len(list(nodes)))
     with pytest.raises(larch.ConditionFailed), db.atomic():
-        db.set(("Q", 1), 1)
-        assert list(nodes) == [(1, b"1")]
-        other.set(("Q", 2), 2)
+        db.set(("N",), len(list(again)) + 1)
+        other.set(("Q", 100), 2)
+    assert db.get(("N",)) == b"100"
+
+
+@pytest.mark.parametrize("where", ["before", "inside"])
+def test_a_block_fails_if_it_loops_over_a_walk_whose_nodes_have_changed(larch, db, where):
+    db["Q"] = {1: "aspirin"}
+    nodes = db["Q"].items()
+    if where == "before":
+        db["Q"].kill()
+    with pytest.raises(larch.Invalid, match="have changed"), db.atomic():
+        if where == "inside":
+            db["Q"].kill()
+        with pytest.raises(larch.ConditionFailed if where == "before" else larch.Invalid):
+            list(nodes)
+        db.set(("DONE",), 1)
+    assert not db["DONE"]
+
+
+def test_more_walks_may_wait_for_their_loops_than_a_session_has_views(db):
+    db["Q"].update(dict.fromkeys(range(3000), "x" * 100), atomic=False)
+    walks = []
+    for count in range(40):
+        walks.append(db["Q"].items())
+        del db["Q", count]
+    assert [len(list(walk)) for walk in walks] == [3000 - count for count in range(40)]
 
 
 def test_a_grant_serves_only_one_with(larch, db, other):

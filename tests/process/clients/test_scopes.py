@@ -5,7 +5,7 @@ import contextvars
 import inspect
 import sys
 import traceback
-from contextlib import AsyncExitStack, asynccontextmanager, contextmanager, suppress
+from contextlib import AsyncExitStack, ExitStack, asynccontextmanager, contextmanager, suppress
 
 import pytest
 
@@ -209,6 +209,20 @@ def test_a_block_that_one_task_enters_for_another_changes_nothing(larch, in_asyn
     assert not other["A"] and other.get(("B",)) == b"2"
 
 
+def test_the_end_of_a_block_that_another_task_entered_raises_by_itself(larch, in_asyncio, other):
+    async def work(db):
+        async def enter(stack):
+            await stack.enter_async_context(db.atomic())
+            await db.set(("A",), 1)
+
+        with pytest.raises(larch.Invalid, match="another task or thread than ends it"):
+            async with AsyncExitStack() as stack:
+                await asyncio.create_task(enter(stack))
+
+    in_asyncio(work)
+    assert not other["A"]
+
+
 def test_an_exception_notes_that_its_block_was_entered_by_another_task(in_asyncio):
     async def work(db):
         with pytest.raises(KeyError) as raised:
@@ -407,7 +421,38 @@ def wrapped_blocking(db):
         yield
 
 
-@pytest.mark.parametrize("block", [lambda db: db.atomic(), wrapped_blocking], ids=["bare", "wrapped"])
+@contextmanager
+def delegating(db):
+    yield from wrapped_blocking.__wrapped__(db)
+
+
+class Transaction:
+    def __init__(self, db):
+        self.block = db.atomic()
+
+    def begin(self):
+        self.block.__enter__()
+
+    def __enter__(self):
+        self.begin()
+
+    def __exit__(self, *exception):
+        return self.block.__exit__(*exception)
+
+
+class Driven:
+    def __init__(self, db):
+        self.steps = wrapped_blocking.__wrapped__(db)
+
+    def __enter__(self):
+        next(self.steps)
+
+    def __exit__(self, kind, error, trace):
+        self.steps.throw(error) if error else next(self.steps, None)
+
+
+@pytest.mark.parametrize("block", [lambda db: db.atomic(), wrapped_blocking, delegating, Transaction, Driven],
+                         ids=["bare", "wrapped", "delegating", "class", "driven"])
 def test_a_generators_block_takes_its_own_writes_and_refuses_its_callers(larch, db, block):
     def beds():
         with block(db):
@@ -445,3 +490,75 @@ def test_an_async_generators_block_refuses_its_callers_writes(larch, in_asyncio,
 
     in_asyncio(work)
     assert other.get(("N",)) == b"3" and not other["A"]
+
+
+def free_beds(db):
+    with db.atomic():
+        yield 1
+
+
+def test_a_generators_block_refuses_the_writes_of_a_context_manager_that_loops_over_it(larch, db):
+    @contextmanager
+    def admitted():
+        for bed in free_beds(db):
+            db.set(("BED", bed), "Ada")
+            break
+        yield
+
+    class Admission(ExitStack):
+        def __enter__(self):
+            for bed in free_beds(db):
+                return db.set(("BED", bed), "Ada")
+
+    for manager in (admitted, Admission):
+        with pytest.raises(larch.Invalid, match="has yielded"), manager():
+            pass
+
+
+def test_closing_a_generator_raises_if_that_drops_writes(larch, db):
+    def counted():
+        with db.atomic():
+            db.increment(("N",))
+            yield 1
+
+    reads, writes = free_beds(db), counted()
+    next(reads)
+    reads.close()
+    next(writes)
+    with pytest.raises(larch.Invalid, match="writes are dropped"):
+        writes.close()
+    assert not db["N"]
+
+
+def test_a_generator_that_has_finished_refuses_no_write(db, other):
+    def each(stack):
+        yield stack.enter_context(other.atomic())
+
+    with ExitStack() as stack:
+        next(stack.enter_context(session.atomic()) for session in [db])
+        list(each(stack))
+        db.set(("A",), 1)
+        other.set(("B",), 1)
+    assert db["A"] and db["B"]
+
+
+def test_an_async_generator_that_awaits_refuses_no_write(in_asyncio, other):
+    async def work(db):
+        async def results():
+            try:
+                async with asyncio.timeout(0):
+                    while True:
+                        await asyncio.sleep(0)
+            except TimeoutError:
+                await db.set(("A",), 1)
+            yield 1
+
+        async def batches():
+            async with db.atomic():
+                rows = [row async for row in results()]
+            yield rows
+
+        assert [rows async for rows in batches()] == [[1]]
+
+    in_asyncio(work)
+    assert other["A"]
