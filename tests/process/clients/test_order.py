@@ -240,12 +240,13 @@ def test_a_block_fails_if_it_loops_over_a_walk_whose_nodes_have_changed(larch, d
 
 
 def test_more_walks_may_wait_for_their_loops_than_a_session_has_views(db):
-    db["Q"].update(dict.fromkeys(range(3000), "x" * 100), atomic=False)
+    for name in range(24):  # More pages than a walk reads ahead.
+        db["Q", -1 - name] = "x" * 100_000
     walks = []
     for count in range(40):
         walks.append(db["Q"].items())
-        del db["Q", count]
-    assert [len(list(walk)) for walk in walks] == [3000 - count for count in range(40)]
+        db["Q", count] = 1
+    assert [len(list(walk)) for walk in walks] == list(range(24, 64))
 
 
 def test_a_grant_serves_only_one_with(larch, db, other):

@@ -555,10 +555,12 @@ def test_an_async_generator_that_awaits_refuses_no_write(in_asyncio, other):
 
         async def batches():
             async with db.atomic():
-                rows = [row async for row in results()]
-            yield rows
+                async for row in results():
+                    pass
+            yield row
 
-        assert [rows async for rows in batches()] == [[1]]
+        async for row in batches():
+            assert row == 1
 
     in_asyncio(work)
     assert other["A"]
