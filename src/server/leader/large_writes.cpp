@@ -169,11 +169,6 @@ bool LargeWrites::weigh(Instant now, Held& held, const state::Report& report, Du
   const Command& command = request_in(held.message)->command;
   if (report.weight + of_conditions > kHeavy && !state::needs_scout(command, merging_))
     wary_until_ = now + kWariness;
-  if (std::holds_alternative<Merge>(command)) {
-    // Its seek unpacks what lies beside its source. A large one's scout reads far more than its request will.
-    if (!report.is_large_merge) held.timed_weight = static_cast<size_t>(took / 1us) * kWeightOfMicrosecond;
-    return true;
-  }
   if (report.conditions.empty()) took = {};
   const bool is_costly =
       of_conditions > parts_.options.costly_conditions || took > kSlowConditions || held.scouts_repeated > 0;

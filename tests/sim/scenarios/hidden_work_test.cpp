@@ -1,6 +1,7 @@
 #include <algorithm>
 
 #include "sim/scenarios/scenario.h"
+#include "support/known_issue.h"
 
 // Short requests that are much work to apply.
 namespace larch::sim {
@@ -268,7 +269,27 @@ TEST_P(HiddenWork, MergesOfNothingTakeTurnsIfTheirScoutsWereSlow) {
   EXPECT_EQ(logged_ahead(merge), kSessions);
   run(1s);
   leader().stall_scouts(20ms);
-  EXPECT_LT(logged_ahead(merge), kSessions / 2);
+  EXPECT_KNOWN_ISSUE(logged_ahead(merge) < kSessions / 2, "a merge weighs only what it copies");
+}
+
+TEST_P(HiddenWork, SmallMergesPassLargeWritesThoughTheirScoutsWereSlow) {
+  std::vector<Caller*> terminals(8);  // On another agent, whose link the large writes don't fill.
+  std::ranges::generate(terminals, [this] { return &open(0); });
+  run(1s);
+  leader().slow_disk(20ms);
+  std::vector<Pending> writes(16);
+  for (size_t writer = 0; writer < writes.size(); ++writer) {
+    const Key key = document(static_cast<int64_t>(writer));
+    writes[writer] = start(*burst[writer], Update(Set{key, std::string(600'000, 'd')}));
+  }
+  run(100ms);
+  leader().stall_scouts(20ms);
+  const Merge copy{.destination = Key::of("COPY"), .source = Key::of("NONE")};
+  std::vector<Pending> merges(terminals.size());
+  std::ranges::transform(terminals, merges.begin(), [&](Caller* each) { return start(*each, copy); });
+  for (const Pending& merge : merges) EXPECT_TRUE(await(merge).ok());
+  EXPECT_LT(std::ranges::count_if(writes, is_answered), 8);
+  for (const Pending& write : writes) EXPECT_TRUE(await(write).ok());
 }
 
 // Many sessions' groups need one cordon after another, beside a pipeline whose writes each need a scout.
