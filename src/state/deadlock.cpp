@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include <algorithm>
 #include <limits>
 #include <map>
 #include <utility>
@@ -168,25 +169,44 @@ std::vector<Wait*> all_yielders(const LockIndex& index, const Wait& root, const 
   return yielders;
 }
 
+bool has_wait_ahead(const LockIndex& index, const Wait& wait) {
+  return index.any_wait_ahead(wait, [](Wait& /*ahead*/) { return true; });
+}
+
+// The queues that wait for the session's locks, perhaps more than once.
+bool any_queue_behind(const LockIndex& index, SessionId session,
+                      absl::FunctionRef<bool(const std::string&, const LockIndex::Queue&)> test) {
+  for (const LockMode held : kLockModes) {
+    for (const auto& hold : index.holds_of(session)[held]) {
+      for (const LockMode mode : modes_against(held)) {
+        if (any_overlapping(index.queues()[mode], hold.first, test)) return true;
+      }
+    }
+  }
+  return false;
+}
+
 }  // namespace
 
 bool keeps_nobody_waiting(const LockIndex& index, SessionId session) {
   constexpr size_t kMostHoldsLookedAt = 64;
-  const ByModeAndName<Hold>& holds = index.holds_of(session);
-  if (holds.size() > kMostHoldsLookedAt) return false;
   const auto any = [](const std::string& /*name*/, const LockIndex::Queue& /*queue*/) { return true; };
-  for (const LockMode held : kLockModes) {
-    for (const auto& hold : holds[held]) {
-      for (const LockMode mode : modes_against(held)) {
-        if (any_overlapping(index.queues()[mode], hold.first, any)) return false;
-      }
-    }
-  }
-  return true;
+  return index.holds_of(session).size() <= kMostHoldsLookedAt && !any_queue_behind(index, session, any);
 }
 
-bool has_wait_ahead(const LockIndex& index, const Wait& wait) {
-  return index.any_wait_ahead(wait, [](Wait& /*ahead*/) { return true; });
+bool keeps_few_names_waiting(const LockIndex& index, SessionId session, size_t most, const Search& search) {
+  absl::flat_hash_set<const LockIndex::Queue*> queues;
+  absl::flat_hash_set<const Wait*> waits;
+  size_t names = 0;
+  const auto is_too_many = [&](const LockIndex::Queue::value_type& place) {
+    ++index.steps();
+    if (waits.insert(place.second).second) names += place.second->names.size();
+    return names > most || search.gives_up();
+  };
+  index.steps() += index.holds_of(session).size();
+  return !any_queue_behind(index, session, [&](const std::string& /*name*/, const LockIndex::Queue& queue) {
+    return queues.insert(&queue).second && std::ranges::any_of(queue, is_too_many);
+  });
 }
 
 bool needs_longer_search(const LockIndex& index, const Wait& wait, size_t steps) {

@@ -8,9 +8,24 @@
 // has against another doesn't change while both wait. So these look at one wait, before it is added.
 namespace larch::state {
 
+// Counts the index's steps and looks from its making on.
+class Search {
+ public:
+  Search(const LockIndex& index, uint64_t most_steps)
+      : index_(index), before_(index.steps() + index.looks()), most_steps_(most_steps) {}
+  uint64_t steps() const { return index_.steps() + index_.looks() - before_; }
+  bool gives_up() const { return steps() > most_steps_; }
+
+ private:
+  const LockIndex& index_;
+  uint64_t before_;
+  uint64_t most_steps_;
+};
+
 // The commonest case, and the quickest to tell. False also if the session has many locks.
 bool keeps_nobody_waiting(const LockIndex& index, SessionId session);
-bool has_wait_ahead(const LockIndex& index, const Wait& wait);
+// Whether the waits for its locks have at most this many names in all. False also if the search gives up.
+bool keeps_few_names_waiting(const LockIndex& index, SessionId session, size_t most, const Search& search);
 
 // False if about this many steps show that it closes no cycle of either kind.
 bool needs_longer_search(const LockIndex& index, const Wait& wait, size_t steps);

@@ -206,14 +206,20 @@ bool LockIndex::any_list_below(const std::string& name, absl::FunctionRef<bool(c
 }
 
 bool LockIndex::any_wait_ahead(const Wait& wait, absl::FunctionRef<bool(Wait&)> test) const {
+  return any_wait_ahead(wait, test, [] { return false; });
+}
+
+bool LockIndex::any_wait_ahead(const Wait& wait, absl::FunctionRef<bool(Wait&)> test,
+                               absl::FunctionRef<bool()> gives_up) const {
   if (wait.out_of_turn) return false;
   absl::flat_hash_set<const Wait*> lists_seen;  // One stands in the queue of each of its names.
   const auto matches = [&](const Queue::value_type& place) {
     Wait& earlier = *place.second;
     if (earlier.names.size() > 1 && !lists_seen.insert(&earlier).second) return false;
-    return !waits_for_holds_of(earlier, wait.session) && test(earlier);
+    return waits_for_holds_of(earlier, wait.session) ? gives_up() : test(earlier);
   };
   return any_queue_ahead(wait, [&](LockMode mode, std::string_view name) {
+    if (gives_up()) return true;
     // Then the whole queue waits for this session, which spares a holder the walk along it.
     if (holds_against(wait.session, mode, name)) return false;
     const Queue& queue = queues_[mode].find(name)->second;

@@ -133,6 +133,9 @@ class LockIndex {
   bool any_list_below(const std::string& name, absl::FunctionRef<bool(const Wait&)> test) const;
   // The earlier waits that it must let go first, the nearest of each queue first.
   bool any_wait_ahead(const Wait& wait, absl::FunctionRef<bool(Wait&)> test) const;
+  // True also once it gives up.
+  bool any_wait_ahead(const Wait& wait, absl::FunctionRef<bool(Wait&)> test,
+                      absl::FunctionRef<bool()> gives_up) const;
   // The queues in which it looks for those.
   bool any_queue_ahead(const Wait& wait, absl::FunctionRef<bool(LockMode, std::string_view)> test) const;
   // For a new wait: each of those queues, and each list in one. `test` is told whether it passes that, as

@@ -21,6 +21,8 @@ constexpr ClusterTime kReprieve = 50ms;
 
 // Looking at a place in the queues takes as long as about two steps. Those looks may have half of the time.
 constexpr uint64_t kStepsPerPlace = 4;
+// How often a call that yields to somebody may walk the queues again, in looking for cycles.
+constexpr uint64_t kRepeatedWalks = 4;
 
 struct HoldKey {
   SessionId session;
@@ -81,13 +83,14 @@ std::optional<Result> LockTable::lock(SessionId session, Lock request, ClusterTi
   freed_.remove_in_way_of(wait, work);
   const bool may_wait = request.timeout != 0ms;
   if (auto refusal = exceeded_limit(wait, limits)) return refusal;
+  if (!may_wait && index_.obstacle_to(wait) != nullptr)
+    return freed_.first_in_way_of(wait) != nullptr ? behind_freed_holds() : timed_out();
   // A batch can't be tried again once it has a lock.
   const bool may_search = searches_paid_until_ <= now + options_.search_burst || limits != Limits::usual;
-  if (auto refusal = pass_own_waiters(wait, may_wait, may_search, now)) return refusal;
+  if (auto refusal = pass_own_waiters(wait, may_search, now)) return refusal;
   if (!anything_in_the_way(wait)) return grant(wait, now);
 
   if (!may_wait && freed_.first_in_way_of(wait) != nullptr) return behind_freed_holds();
-  if (!may_wait && index_.obstacle_to(wait) != nullptr) return timed_out();
   if (!may_search && needs_longer_search(index_, wait, options_.short_search)) return busy_searching();
   const uint64_t steps_before = index_.steps();
   const bool is_deadlock = closes_cycle_of_holders(index_, wait);
@@ -103,6 +106,7 @@ std::optional<Result> LockTable::lock(SessionId session, Lock request, ClusterTi
     return Result::failure(Status::limit,
                            fmt::format("too many calls with over {} names are waiting", Wait::kShortList));
   }
+  if (auto refusal = refusal_to_yield(wait, may_search, now)) return refusal;
 
   if (request.timeout && *request.timeout < kLongestTimeout) wait.deadline = now + *request.timeout;
   ++counters_.last_ticket;
@@ -375,31 +379,47 @@ std::optional<Obstacle> LockTable::anything_in_the_way(Wait& wait) const {
   return obstacle.hold == nullptr ? std::nullopt : std::optional(obstacle);
 }
 
-// Thousands may wait for the caller's own locks, and it must step over each to find whom it yields to.
-// Afterwards no search for that is long, unless there is a refusal.
-std::optional<Result> LockTable::pass_own_waiters(Wait& wait, bool may_wait, bool may_search,
-                                                  ClusterTime now) {
+bool LockTable::may_pass_waiters(const Wait& wait) const {
   const auto any = [](LockMode /*mode*/, std::string_view /*name*/) { return true; };
-  if (ledger_.format() < kFormat5 || !index_.any_queue_ahead(wait, any) ||
-      keeps_nobody_waiting(index_, wait.session))
-    return std::nullopt;
-  const uint64_t before = index_.steps() + index_.looks();
-  const auto steps = [&] { return index_.steps() + index_.looks() - before; };
-  const auto must_put_off = [&] { return !may_search && steps() > options_.short_search; };
+  return ledger_.format() >= kFormat5 && index_.any_queue_ahead(wait, any) &&
+         !keeps_nobody_waiting(index_, wait.session);
+}
+
+// Thousands may wait for the caller's own locks, and it must step over each to find whom it yields to.
+std::optional<Result> LockTable::pass_own_waiters(Wait& wait, bool may_search, ClusterTime now) {
+  if (!may_pass_waiters(wait)) return std::nullopt;
+  const uint64_t looks_before = index_.looks();
+  const Search search(index_, may_search ? UINT64_MAX : options_.short_search);
+  const bool yields = index_.any_wait_ahead(
+      wait, [](Wait& /*ahead*/) { return true; }, [&] { return search.gives_up(); });
+  if (search.gives_up()) return busy_searching();
+  if (search.steps() <= options_.short_search) return std::nullopt;
+  wait.out_of_turn = !yields;
+  const uint64_t repeats = yields ? (index_.looks() - looks_before) * kRepeatedWalks : 0;
+  charge_search((search.steps() + repeats) * kStepsPerPlace, now);
+  return std::nullopt;
+}
+
+// A wait that yields to another searches again when it is woken, which can't be put off.
+std::optional<Result> LockTable::refusal_to_yield(const Wait& wait, bool may_search, ClusterTime now) {
+  if (wait.has_nobody_ahead || !may_pass_waiters(wait)) return std::nullopt;
+  const Search search(index_, may_search ? UINT64_MAX : options_.short_search);
+  const size_t holds = index_.holds_of(wait.session).size();
   size_t passed = 0;
+  bool has_tried_holds = false;
   index_.any_place_ahead(wait, [&](bool is_passed) {
     passed += is_passed ? 1 : 0;
-    return passed > options_.max_names_passed || must_put_off();
+    if (passed > options_.max_names_passed || search.gives_up()) return true;
+    // By now its holds are the shorter list, and they may show that there are few to pass.
+    return search.steps() > holds && !std::exchange(has_tried_holds, true) &&
+           keeps_few_names_waiting(index_, wait.session, options_.max_names_passed, search);
   });
-  if (must_put_off()) return busy_searching();
-  const bool are_too_many = passed > options_.max_names_passed;
-  if (are_too_many || passed > options_.short_search) wait.out_of_turn = !has_wait_ahead(index_, wait);
-  if (steps() > options_.short_search) charge_search(steps() * kStepsPerPlace, now);
-  if (!are_too_many || wait.out_of_turn) return std::nullopt;
-  if (!may_wait) return timed_out();
+  if (search.gives_up()) return busy_searching();
+  if (search.steps() > options_.short_search) charge_search(search.steps() * kStepsPerPlace, now);
+  if (passed <= options_.max_names_passed) return std::nullopt;
   return Result::failure(Status::limit,
-                         fmt::format("a call can't queue while it passes over {} names that others await "
-                                     "behind this session's locks",
+                         fmt::format("a call can't queue while it passes over {} names in calls that wait "
+                                     "for this session's locks",
                                      options_.max_names_passed));
 }
 

@@ -89,7 +89,9 @@ class LockTable {
   std::optional<Result> exceeded_limit(const Wait& wait, Limits limits = Limits::usual) const;
   void overlook(SessionId session, Freeing why);
   std::optional<Obstacle> anything_in_the_way(Wait& wait) const;
-  std::optional<Result> pass_own_waiters(Wait& wait, bool may_wait, bool may_search, ClusterTime now);
+  bool may_pass_waiters(const Wait& wait) const;
+  std::optional<Result> pass_own_waiters(Wait& wait, bool may_search, ClusterTime now);
+  std::optional<Result> refusal_to_yield(const Wait& wait, bool may_search, ClusterTime now);
   void charge_search(uint64_t steps, ClusterTime now);
   void untangle_queues(Wait& wait);
   Result grant(const Wait& wait, ClusterTime now);

@@ -1,3 +1,5 @@
+#include <numeric>
+
 #include "driver.h"
 #include "state/lock_table.h"
 #include "support/known_issue.h"
@@ -244,6 +246,98 @@ TEST_F(ReadersPastLists, AreRefusedIfTheyWouldPassTooManyWheneverTheyAreWoken) {
   EXPECT_EQ(table.hold_count_of(id(kReaders + 1)), 1U);
   options.max_names_passed = kCrowd;
   EXPECT_FALSE(table.lock(id(kReaders + 1), shared(all), 4s));
+}
+
+TEST_F(ReadersPastLists, TakeLinearWorkInAll) {
+  readers_wait_one_by_one();
+  EXPECT_KNOWN_ISSUE(work() < kLinear, "each reader looks at each list");
+}
+
+TEST_F(ReadersPastLists, AreAllServedInTheEnd) {
+  std::vector<int64_t> put_off(kCrowd);
+  std::iota(put_off.begin(), put_off.end(), kReaders);
+  ClusterTime now{};
+  for (; !put_off.empty(); now += 10ms) {
+    const size_t queued = std::erase_if(put_off, [&](int64_t reader) {
+      const std::optional<Result> result = table.lock(id(reader), shared(all), now);
+      EXPECT_TRUE(!result || result->status == Status::retry);
+      return !result;
+    });
+    ASSERT_GT(queued, 0U) << "each round of retries gets somebody on";
+  }
+  EXPECT_GT(now, 10ms) << "some were put off";
+  EXPECT_EQ(leaves(1), kCrowd);
+  for (int64_t each = 0; each < kCrowd; ++each) EXPECT_EQ(table.hold_count_of(id(kReaders + each)), 2U);
+  EXPECT_EQ(all_leave(kReaders) + all_leave(kWriters), kCrowd) << "and then the lists";
+}
+
+TEST_F(ReadersPastLists, ArePutOffAlsoIfTheyAreRefused) {
+  options.max_names_passed = kCrowd / 2;
+  waits(2, exclusive(all.child(kCrowd)));
+  for (int64_t each = 0; each < kCrowd; ++each) {
+    work();
+    EXPECT_EQ(table.lock(id(kReaders + each), shared(all), {}).value().status,
+              each == 0 ? Status::limit : Status::retry);
+    if (each > 0) {
+      EXPECT_LT(work(), 2 * options.short_search);
+    }
+  }
+}
+
+// Two long lists wait for session 1's chart, so it passes more names than a call that yields may.
+class PastTheLimit : public LockCrowds {
+ protected:
+  PastTheLimit() {
+    options.max_names_passed = kCrowd;
+    holds(1, shared(all.child(0)));
+    Lock charts;
+    for (int64_t each = 0; each < kCrowd; ++each) charts.names.push_back(all.child(each));
+    waits(2, charts);
+    waits(3, charts);
+  }
+};
+
+TEST_F(PastTheLimit, ARingThroughQueueOrderFailsNobody) {
+  waits(4, shared(all.child(1)));
+  holds(1, exclusive(all));
+}
+
+TEST_F(PastTheLimit, NorDoesItTimeOutATry) {
+  waits(4, shared(all.child(1)));
+  holds(1, Lock{{all}, LockMode::exclusive, 0ms});
+}
+
+TEST_F(PastTheLimit, ADeadlockIsToldAsOne) {
+  holds(4, exclusive(all.child(kCrowd)));
+  waits(5, exclusive(all.child(kCrowd)));
+  waits(4, exclusive(all.child(0)));
+  EXPECT_EQ(table.lock(id(1), exclusive(all), 1s).value().status, Status::deadlock);
+}
+
+// Session 2 has many locks, which the waits for charts have nothing to do with.
+class BesideOthersWaits : public LockCrowds {
+ protected:
+  BesideOthersWaits() {
+    for (int64_t each = 0; each < 65; ++each) holds(2, exclusive(other.child(each)));
+    holds(1, exclusive(all));
+  }
+};
+
+TEST_F(BesideOthersWaits, ATryOfAHeldNameLooksAtNoneEvenIfTheRationIsSpent) {
+  for (int64_t each = 0; each < kCrowd; ++each)
+    waits(kWriters + each, Lock{{all.child(each), all.child(kCrowd + each)}});
+  options.search_burst = -1s;
+  work();
+  EXPECT_EQ(table.lock(id(2), Lock{{all}, LockMode::shared, 0ms}, {}).value().status, Status::lock_timeout);
+  EXPECT_LT(work(), options.short_search);
+}
+
+TEST_F(BesideOthersWaits, ACallThatQueuesDoesNotLookAtThemAll) {
+  writers_wait();
+  waits(3, exclusive(other.child(0)));
+  work();
+  waits(2, shared(all));
+  EXPECT_LT(work(), kCrowd);
 }
 
 class CrowdsOfLists : public LockCrowds {
