@@ -7,6 +7,7 @@
 **Cause.** libedit takes each of its signal handlers off as it fires. Its own reader puts them back and redraws, and ours only read again.
 
 **Fix.** `SIGCONT` drops the line, as Ctrl-C does, and the new prompt sets everything up again.
+The next tester found that this missed a shell without job control, as under `ssh -t`, which gets no `SIGCONT`. So a signal that changes the terminal's modes drops the line too.
 
 **Test.** `test_a_half_typed_line_is_dropped_when_the_shell_is_continued`.
 

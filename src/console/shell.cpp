@@ -2,6 +2,7 @@
 
 #include <editline/readline.h>
 #include <fmt/core.h>
+#include <termios.h>
 #include <unistd.h>
 
 #include <cerrno>
@@ -43,14 +44,25 @@ bool is_line_given_up() { return interrupt_pending != 0 || was_suspended != 0; }
 bool line_lacks_bytes = false;
 bool line_lacks_end = false;  // With no editing, libedit still returns what it has.
 
+tcflag_t terminal_modes() {
+  termios terminal{};
+  tcgetattr(STDIN_FILENO, &terminal);
+  return terminal.c_lflag;
+}
+
 // libedit's own reader skips what is not UTF-8 without a word, and the rest may name another node.
 int read_character(FILE* /*input*/) {
   constexpr auto kInvalid = static_cast<size_t>(-1);
   constexpr auto kUnfinished = static_cast<size_t>(-2);
+  const tcflag_t modes = terminal_modes();
   for (std::mbstate_t state{}; !is_line_given_up();) {
     char byte = 0;
     const ssize_t count = read(STDIN_FILENO, &byte, 1);
-    if (count < 0 && errno == EINTR) continue;
+    if (count < 0 && errno == EINTR) {
+      // Without job control, Ctrl-Z ends the editing, and no SIGCONT follows.
+      if (terminal_modes() != modes) was_suspended = 1;
+      continue;
+    }
     if (count <= 0) break;
     wchar_t character = 0;
     const size_t size = std::mbrtowc(&character, &byte, 1, &state);

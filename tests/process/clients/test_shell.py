@@ -41,6 +41,10 @@ class Terminal:
         wait_for(lambda: not termios.tcgetattr(self._screen)[3] & termios.ICANON, what="the line editor")
         return shown
 
+    def is_reading(self):
+        with open(f"/proc/{self.process.pid}/stat") as stat:
+            return stat.read().rpartition(") ")[2].startswith("S")
+
     def press(self, keys):
         os.write(self._screen, keys.encode(errors="surrogateescape"))
 
@@ -112,12 +116,14 @@ def test_a_typed_line_that_is_not_utf8_is_not_run(terminal, run):
     assert [run("get", f'^A("{name}")').stdout for name in ("Ren", "René")] == [b"1\n", b"2\n"]
 
 
-def test_a_half_typed_line_is_dropped_when_the_shell_is_continued(terminal, run):
+@pytest.mark.parametrize("number", [signal.SIGCONT, signal.SIGTSTP])  # There is no job control.
+def test_a_half_typed_line_is_dropped_when_the_shell_is_continued(terminal, run, number):
     terminal.enter("set ^A=1")
     for _ in range(2):
         terminal.press("kill ^A")
         terminal.read_until(b"kill \\^A")
-        terminal.process.send_signal(signal.SIGCONT)
+        wait_for(terminal.is_reading, what="the shell to wait for a key")
+        terminal.process.send_signal(number)
         terminal.prompt()
     terminal.enter("")
     assert run("get", "^A").stdout == b"1\n"
