@@ -48,7 +48,9 @@ bool Installation::succeeds(std::vector<std::string> command, Environment enviro
   replace_file(script, input);
   command.front() = home_ / command.front();
   environment.insert({{"gtm_dist", home_}, {"gtmroutines", ". " + routines(false).string()}});
-  return run_program(command, environment, workplace_, script, workplace_ / "log");
+  // GDE puts its working folder before a remote file's name, and refuses the two if they pass 255 bytes.
+  const fs::path folder = command.back() == "GDE" ? "/" : workplace_;
+  return run_program(command, environment, folder, script, workplace_ / "log");
 }
 
 void Installation::run(const std::vector<std::string>& command, const Environment& environment,

@@ -107,7 +107,7 @@ Layout probe_layout(const Installation& gtm, const std::filesystem::path& librar
   replace_file(here / "probe.xc", fmt::format("$library{}", kCallOuts));
   replace_file(here / "probe.m", kProgram);
   const Environment environment{
-      {"gtmgbldir", "probe.gld"}, {"GTMXC_probe", "probe.xc"}, {"library", library}};
+      {"gtmgbldir", here / "probe.gld"}, {"GTMXC_probe", "probe.xc"}, {"library", library}};
   gtm.run({"mumps", "-run", "GDE"}, environment,
           "change -segment DEFAULT -allocation=10 -access_method=MM -file=probe.dat\nexit\n",
           here / "probe.gld");
