@@ -20,9 +20,9 @@ unverified voter, or all the voters. The first half of that comes down to a veri
 2. **That fix could deadlock** (1 of 30,000 seeds; fixed in 39b24ba). The removed server had the longest log, so it refused
    everybody, and as no member it couldn't stand. Whoever's vote is needed may now stand.
 3. **One doubt remains** (9 of the same 30,000). With two voters and a new, empty learner, one voter loses its disk. The other
-   can't rule out that those two were once a quorum, so an operator must decide. We left it at first; [promotion in two steps](bug-k33-two-voters-and-a-learner.md) ended it.
+   can't rule out that those two were once a quorum, so an operator must decide. We left it at first; [promotion in two steps](bugs/k33-two-voters-and-a-learner.md) ended it.
 4. **Forcing can hand the lead to a removed server** (1 of 100,000 seeds). The simulated operator forced a server on an old disk,
-   which then voted for a removed server that was still running. It is [fixed](bug-k32-forcing-a-removed-server.md).
+   which then voted for a removed server that was still running. It is [fixed](bugs/k32-forcing-a-removed-server.md).
 
 ## Found by reasoning, while writing the code
 

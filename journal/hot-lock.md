@@ -79,7 +79,7 @@ A commit sleeps twice, for the write and for the sync, and each wake-up takes ab
 
 The last two tie, and the chosen one is the same two steps as before, which the fault tests can fail one by one. I had twice refused this for the sake of
 those tests, whose libraries stood in for `pwrite` and `fdatasync`. They now stand in for `io_submit` too. Servers that may not spin keep the plain calls,
-so both sides are in `storage/sync_writer.cpp`.
+so both sides are in `storage/files/sync_writer.cpp`.
 
 A program that needs numbers faster still should use `increment`, which has no queue.
 

@@ -1,6 +1,6 @@
 # The library inside YottaDB
 
-**Problem.** YottaDB could reach Larch only through the GNP port, with [all its wrong answers](bug-port-without-guards.md). The library had never been tried in it.
+**Problem.** YottaDB could reach Larch only through the GNP port, with [all its wrong answers](bugs/port-without-guards.md). The library had never been tried in it.
 
 **What was tried.** YottaDB r2.06, built from its sources on x86-64. The probe's program needed no change. These things differ from Debian's GT.M:
 
@@ -17,9 +17,9 @@
 **What doesn't.**
 
 - **Deferral.** It calls functions that `imports.cpp` doesn't list, so deferral switches itself off, with a message. Each would have to be judged.
-- **The C API and call-ins.** `ydb_lock_s` goes round the table that the guards hook, and a threaded program runs the engine on many threads. The library stays out, but for [the codes of errors](bug-zydecode-loses-writes-silently.md), and the port turns such a program away by default.
+- **The C API and call-ins.** `ydb_lock_s` goes round the table that the guards hook, and a threaded program runs the engine on many threads. The library stays out, but for [the codes of errors](bugs/zydecode-loses-writes-silently.md), and the port turns such a program away by default.
 - **A `MERGE` inside a trigger ends the outer `MERGE`** after one node. It does so on a local file with no Larch too.
-- **A call-out on a region whose file is missing** is refused as not in Larch, where GT.M raises `DBFILERR`. For a step, [the commit says so](bug-yottadb-step-on-missing-file.md).
+- **A call-out on a region whose file is missing** is refused as not in Larch, where GT.M raises `DBFILERR`. For a step, [the commit says so](bugs/yottadb-step-on-missing-file.md).
 
 Without the guards, it has no stray timer, but a grant that meets a timeout raises `BADSRVRNETMSG` even for whole seconds. After an agent's restart, a new region raises a network error where GT.M raises `EXPIRED`.
 

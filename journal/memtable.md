@@ -28,7 +28,7 @@ reclamation: it checks a leaf's version and the tree's count of splits, and star
 the next leaf's first entry, so there are no links between leaves. A node keeps 16 bytes of each key, after the prefix that its bounds
 share. Eight would not tell apart the fields of one chart.
 
-**The price.** About 35 bytes an entry where the skip list takes 11, and two tricks in `storage/memtable.cpp`. RocksDB's arena has no
+**The price.** About 35 bytes an entry where the skip list takes 11, and two tricks in `storage/memtable/memtable.cpp`. RocksDB's arena has no
 public header, so an iterator looks after its own memory. And `MemTableRep::Get` never frees the iterator that it asks for. Both
 need a look when RocksDB's version changes. Nothing on disk changes.
 

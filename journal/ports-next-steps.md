@@ -10,7 +10,7 @@ These need `admit_unguarded`. In each row, two programs that deserve different a
 |---|---|
 | Transactions do nothing | `TSTART`, `TROLLBACK` and a restart send no message, so a set that is rolled back is the same as one that stands. |
 | An interrupt or a stray timer ends a wait | Its cancel is the same as a timeout's, and no request carries the timeout. An error for each cancel would fail every `LOCK` that times out. A `READ` that is cut short sends nothing. |
-| An interrupt in the wait for its id lets the next `LOCK` through | The interrupt sends nothing, and stays pending. [Traced](bug-port-interrupt-in-wait-for-id.md), what follows is what `lock +^L:.001` sends. |
+| An interrupt in the wait for its id lets the next `LOCK` through | The interrupt sends nothing, and stays pending. [Traced](bugs/port-interrupt-in-wait-for-id.md), what follows is what `lock +^L:.001` sends. |
 | A grant crosses a cancel | The interrupt can come after the grant has been sent, and then GT.M can't read that. |
 | A list of 256 names | What arrives is a well-formed short list. |
 | A name given 257 times | The count is one byte, so it is the same as a name given once. |
@@ -21,10 +21,10 @@ These need `admit_unguarded`. In each row, two programs that deserve different a
 | `VIEW "ZDEFER"` loses sets | The sets that are lost are never sent. |
 | An interrupt repeats a `MERGE` | It is the same as a program that merges twice. |
 | A timer rings in the wrong wait, or a `VIEW` crashes | Neither sends anything. |
-| A number made from `$JOB` is taken over [after a network error](bug-port-job-taken-while-away.md) | In process 1, `^X($JOB+$JOB)` arrives as `^X(2)`, which may be meant to be shared. Only a refusal of every process that comes back would cover it. |
-| Another cluster's directory [from 0.6.0](bug-old-directory-reaches-own-cluster.md) reaches this one | Only the file's name is sent, and that is `/larch.dat`, as from a site's own directory. Its local globals are in no message. |
-| A new directory [gets a loaded one's inode](bug-directory-with-reused-inode.md) | GT.M never reads it, and sends its requests on the old one's connection. |
-| A [renumbered device](bug-renumbered-device-spoils-folder.md) costs a saved environment its local globals | They are in no message. |
+| A number made from `$JOB` is taken over [after a network error](bugs/port-job-taken-while-away.md) | In process 1, `^X($JOB+$JOB)` arrives as `^X(2)`, which may be meant to be shared. Only a refusal of every process that comes back would cover it. |
+| Another cluster's directory [from 0.6.0](bugs/old-directory-reaches-own-cluster.md) reaches this one | Only the file's name is sent, and that is `/larch.dat`, as from a site's own directory. Its local globals are in no message. |
+| A new directory [gets a loaded one's inode](bugs/directory-with-reused-inode.md) | GT.M never reads it, and sends its requests on the old one's connection. |
+| A [renumbered device](bugs/renumbered-device-spoils-folder.md) costs a saved environment its local globals | They are in no message. |
 | GT.M crashes if its first reference is an extended one to a refused directory | The open is the same as for a plain reference, which gets a clear error. |
 
 The port could avoid that crash as the library does, by opening every region and refusing its requests. That was not built, since only the library can clean up after an error in a `LOCK`.

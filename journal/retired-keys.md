@@ -26,7 +26,7 @@ pose as a leader and write itself into the membership. So:
   So the refusal now stands only while a quorum of the server's own voters denies the return, since a return that had committed would be in one of their logs. After 2 s without one, it hears the caller.
   The price is that a server cut off from a quorum hears a removed server's stolen key, which is why the runbook has such a key revoked as well.
 
-That left a server removed before format 4, or never added, free to speak Raft to a leaderless server. [Passwords](bug-k41-strangers-heard-without-a-quorum.md) have since replaced the vouching.
+That left a server removed before format 4, or never added, free to speak Raft to a leaderless server. [Passwords](bugs/k41-strangers-heard-without-a-quorum.md) have since replaced the vouching.
 
 ## A store that lags
 
@@ -47,7 +47,7 @@ and heeds a list only once its sender is a member or its leader. The relay still
 Tools and rebuilds also believed any server's certificate at any address. They now want that of the server that they dialled.
 Agents don't, because a replacement may have a new id at an address that they were given.
 
-That left [an agent that dials a revoked server](bug-k40-agent-believes-revoked-server.md), and [a power cut or a server that reaches no member](bug-k42-revocation-forgotten.md).
+That left [an agent that dials a revoked server](bugs/k40-agent-believes-revoked-server.md), and [a power cut or a server that reaches no member](bugs/k42-revocation-forgotten.md).
 
 ## The operators' record
 

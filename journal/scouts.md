@@ -8,7 +8,7 @@ The case `deleted_keys` of `bench/stalls` shows it.
 |---|---|
 | Stop a step after so many deleted keys | Wrong. Replicas would stop in different places. |
 | Remember more gaps | Not built. Every write that cuts one copies the list. |
-| **The leader sends a scout through the range on another thread, and logs the request afterwards** | Chosen (81f49ca). The store keeps the runs that the scout crossed for at least 10 s, and the applying thread jumps them. No answer depended on it until [0.7.0](bug-uncounted-work.md). |
+| **The leader sends a scout through the range on another thread, and logs the request afterwards** | Chosen (81f49ca). The store keeps the runs that the scout crossed for at least 10 s, and the applying thread jumps them. No answer depended on it until [0.7.0](bugs/uncounted-work.md). |
 
 The price is one hop between threads for each merge, range condition, set piece and set extract, and only that session waits for it.
 

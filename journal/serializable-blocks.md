@@ -19,7 +19,7 @@ count for little against the 16,384 nodes that a group may read.
 |---|---|
 | A server evaluates each read over the block's writes | Exact, but each read would carry all the writes so far, and no cache could answer. |
 | A `Reader` that fetches as `evaluate` steps | Least code, but a round trip and a condition for each child with a large subtree. |
-| **Merge the writes into the answers of ordinary reads** (`client/unsent_updates.cpp`) | A read that no write touches is sent as it is, and caches answer. |
+| **Merge the writes into the answers of ordinary reads** (`client/transaction/unsent_updates.cpp`) | A read that no write touches is sent as it is, and caches answer. |
 
 It is written once, in C++, as another handle on the session, so C and Python have no logic of their own. `AtomicBlocks.ABlockThatCommitsWouldHaveReadTheSameAtThatInstant` holds it against a plain map.
 

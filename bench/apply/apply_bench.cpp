@@ -12,7 +12,7 @@
 
 #include "base/check.h"
 #include "state/machine.h"
-#include "storage/rocks_store.h"
+#include "storage/rocks/rocks_store.h"
 
 namespace larch::state {
 namespace {

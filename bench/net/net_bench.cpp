@@ -4,8 +4,8 @@
 #include <algorithm>
 #include <thread>
 
-#include "net/authority.h"
 #include "net/network.h"
+#include "net/tls/authority.h"
 
 namespace larch::net {
 namespace {

@@ -7,8 +7,8 @@
 
 #include "bench/histogram.h"
 #include "bench/random.h"
-#include "storage/log.h"
-#include "storage/rocks_store.h"
+#include "storage/log/log.h"
+#include "storage/rocks/rocks_store.h"
 
 namespace larch::storage {
 namespace {

@@ -9,7 +9,7 @@
 #include "admin/status.h"
 #include "base/file.h"
 #include "base/log.h"
-#include "net/authority.h"
+#include "net/tls/authority.h"
 
 namespace larch::admin {
 namespace {

@@ -4,7 +4,7 @@
 
 #include <fstream>
 
-#include "bench/clinic.h"
+#include "bench/clinic/clinic.h"
 #include "bench/micro.h"
 #include "bench/trip.h"
 

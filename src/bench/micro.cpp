@@ -2,8 +2,8 @@
 
 #include <fmt/core.h>
 
-#include "bench/header_file.h"
-#include "bench/known.h"
+#include "bench/clinic/header_file.h"
+#include "bench/clinic/known.h"
 #include "bench/loader.h"
 #include "bench/random.h"
 #include "bench/trip.h"

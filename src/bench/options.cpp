@@ -2,7 +2,7 @@
 
 #include <fmt/core.h>
 
-#include "base/cores.h"
+#include "base/threads/cores.h"
 
 namespace larch::bench {
 

@@ -4,7 +4,7 @@
 
 #include "capi/larch.h"
 #include "client/client.h"
-#include "client/origin.h"
+#include "client/loop/origin.h"
 
 namespace larch::capi {
 

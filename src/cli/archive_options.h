@@ -7,7 +7,7 @@
 #include <string>
 
 #include "admin/times.h"
-#include "replica/moment.h"
+#include "replica/log/moment.h"
 
 namespace larch::cli {
 

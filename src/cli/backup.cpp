@@ -11,10 +11,10 @@
 #include "cli/size_option.h"
 #include "cli/subcommand.h"
 #include "launch/local_cluster.h"
-#include "replica/follow.h"
-#include "replica/log_archive.h"
+#include "replica/log/follow.h"
+#include "replica/log/log_archive.h"
 #include "replica/verify.h"
-#include "storage/stop.h"
+#include "storage/files/stop.h"
 
 namespace larch::cli {
 namespace {

@@ -1,6 +1,6 @@
 // The subcommands that look into the past.
 
-#include "replica/history.h"
+#include "replica/log/history.h"
 
 #include <fmt/core.h>
 

@@ -1,6 +1,6 @@
 #include "cli/cluster_options.h"
 #include "cli/subcommand.h"
-#include "server/runtime/run_server.h"
+#include "daemon/run_server.h"
 
 namespace larch::cli {
 namespace {

@@ -1,6 +1,6 @@
 #include "client/async_client.h"
 
-#include "client/process_host.h"
+#include "client/loop/process_host.h"
 
 namespace larch {
 

@@ -3,9 +3,9 @@
 #include <algorithm>
 #include <thread>
 
-#include "client/atomic_block.h"
-#include "client/driver.h"
-#include "client/undisturbed.h"
+#include "client/loop/driver.h"
+#include "client/loop/undisturbed.h"
+#include "client/transaction/atomic_block.h"
 #include "client/walk.h"
 
 namespace larch {

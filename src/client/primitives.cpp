@@ -2,7 +2,7 @@
 #include <utility>
 
 #include "client/client.h"
-#include "client/undisturbed.h"
+#include "client/loop/undisturbed.h"
 
 namespace larch {
 namespace {

@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "client/driver.h"
+#include "client/loop/driver.h"
 
 namespace larch {
 

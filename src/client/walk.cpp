@@ -3,7 +3,7 @@
 #include <deque>
 #include <utility>
 
-#include "client/atomic_block.h"
+#include "client/transaction/atomic_block.h"
 
 namespace larch {
 

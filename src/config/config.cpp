@@ -8,7 +8,7 @@
 #include <charconv>
 #include <map>
 
-#include "net/authority.h"
+#include "net/tls/authority.h"
 
 namespace larch::config {
 namespace {

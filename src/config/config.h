@@ -7,7 +7,7 @@
 #include <string_view>
 #include <vector>
 
-#include "net/tls.h"
+#include "net/tls/tls.h"
 #include "wire/cluster_messages.h"
 
 // The cluster's one configuration file; docs/configuration.md describes it. Paths here are absolute.
@@ -34,7 +34,7 @@ struct Agent {
   std::vector<std::string> databases;  // More names by which programs on those ports may call the tree.
   // Lets in an M in which the library can't run. It is off because such a process can get wrong answers in
   // silence. Turn it on only for programs that keep to docs/gtm-port.md. See
-  // journal/bug-port-without-guards.md.
+  // journal/bugs/port-without-guards.md.
   bool admit_unguarded = false;
   std::string metrics;
 };

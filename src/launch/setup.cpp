@@ -3,7 +3,7 @@
 #include <map>
 
 #include "admin/certificates.h"
-#include "net/authority.h"
+#include "net/tls/authority.h"
 #include "storage/data_folder.h"
 
 namespace larch::launch {

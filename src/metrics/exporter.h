@@ -6,7 +6,7 @@
 
 #include "metrics/page.h"
 #include "net/loop.h"
-#include "net/tls.h"
+#include "net/tls/tls.h"
 
 namespace larch::metrics {
 

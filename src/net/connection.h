@@ -11,7 +11,7 @@
 #include "net/race.h"
 #include "net/rings.h"
 #include "net/sockets.h"
-#include "net/tls_session.h"
+#include "net/tls/tls_session.h"
 #include "wire/multiplexer.h"
 
 namespace larch::net {

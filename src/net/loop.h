@@ -4,7 +4,7 @@
 #include <initializer_list>
 #include <memory>
 
-#include "base/spinner.h"
+#include "base/threads/spinner.h"
 #include "base/time.h"
 
 namespace asio {

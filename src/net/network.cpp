@@ -8,7 +8,7 @@
 
 #include "base/check.h"
 #include "base/log.h"
-#include "base/workers.h"
+#include "base/threads/workers.h"
 #include "net/connection.h"
 
 namespace larch::net {

@@ -6,7 +6,7 @@
 #include "net/address.h"
 #include "net/descriptor.h"
 #include "net/loop.h"
-#include "net/tls.h"
+#include "net/tls/tls.h"
 #include "wire/transport.h"
 
 namespace larch::net {

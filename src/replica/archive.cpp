@@ -11,8 +11,8 @@
 #include "admin/times.h"
 #include "base/file.h"
 #include "base/log.h"
-#include "replica/log_archive.h"
-#include "storage/checksum.h"
+#include "replica/log/log_archive.h"
+#include "storage/files/checksum.h"
 
 namespace larch::replica {
 namespace fs = std::filesystem;

@@ -4,9 +4,9 @@
 #include <string>
 #include <vector>
 
+#include "replica/copy/listing.h"
 #include "replica/fingerprint.h"
-#include "replica/listing.h"
-#include "storage/file.h"
+#include "storage/files/file.h"
 
 namespace larch::replica {
 

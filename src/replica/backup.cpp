@@ -10,15 +10,15 @@
 #include "base/codec.h"
 #include "base/log.h"
 #include "launch/setup.h"
-#include "net/authority.h"
 #include "net/descriptor.h"
-#include "replica/download.h"
-#include "replica/log_source.h"
-#include "replica/replay.h"
+#include "net/tls/authority.h"
+#include "replica/copy/download.h"
+#include "replica/log/log_source.h"
+#include "replica/log/replay.h"
 #include "state/ledger.h"
 #include "state/lost_numbers.h"
 #include "state/restore.h"
-#include "storage/as_owner.h"
+#include "storage/files/as_owner.h"
 
 namespace larch::replica {
 namespace {

@@ -5,7 +5,7 @@
 #include <stop_token>
 
 #include "config/config.h"
-#include "replica/moment.h"
+#include "replica/log/moment.h"
 
 namespace larch::replica {
 

@@ -1,6 +1,6 @@
 #include "replica/fingerprint.h"
 
-#include "replica/dating.h"
+#include "replica/log/dating.h"
 
 namespace larch::replica {
 

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "base/codec.h"
-#include "state/conditions.h"
+#include "state/data/conditions.h"
 #include "state/notes.h"
 #include "wire/session_messages.h"
 

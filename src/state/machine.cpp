@@ -5,15 +5,15 @@
 
 #include "base/check.h"
 #include "base/overloaded.h"
+#include "state/data/live_tree.h"
+#include "state/data/prefetch.h"
 #include "state/executor.h"
 #include "state/listings.h"
-#include "state/live_tree.h"
+#include "state/locks/successions.h"
 #include "state/lost_numbers.h"
-#include "state/prefetch.h"
 #include "state/preview.h"
-#include "state/successions.h"
 #include "state/tables.h"
-#include "state/verify_marks.h"
+#include "state/views/verify_marks.h"
 
 namespace larch::state {
 namespace {

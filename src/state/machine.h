@@ -6,10 +6,10 @@
 #include <stop_token>
 #include <vector>
 
+#include "state/data/scout.h"
 #include "state/entry.h"
 #include "state/options.h"
-#include "state/scout.h"
-#include "state/secret.h"
+#include "state/sessions/secret.h"
 #include "state/store.h"
 #include "wire/message.h"
 

@@ -1,6 +1,6 @@
 #include "state/preview.h"
 
-#include "state/merged_reader.h"
+#include "state/merges/merged_reader.h"
 
 namespace larch::state {
 

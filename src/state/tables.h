@@ -1,12 +1,12 @@
 #pragma once
 
+#include "state/data/tree_writer.h"
 #include "state/ledger.h"
-#include "state/lock_table.h"
-#include "state/merges.h"
+#include "state/locks/lock_table.h"
+#include "state/merges/merges.h"
 #include "state/notebook.h"
-#include "state/session_table.h"
-#include "state/tree_writer.h"
-#include "state/views.h"
+#include "state/sessions/session_table.h"
+#include "state/views/views.h"
 
 namespace larch::state {
 

@@ -9,8 +9,8 @@
 
 #include "base/log.h"
 #include "state/entry.h"
-#include "storage/checkpoint.h"
-#include "storage/torn_manifest.h"
+#include "storage/checkpoint/checkpoint.h"
+#include "storage/checkpoint/torn_manifest.h"
 
 namespace larch::storage {
 namespace fs = std::filesystem;

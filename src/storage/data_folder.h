@@ -6,8 +6,8 @@
 #include <string>
 
 #include "consensus/disk.h"
-#include "storage/log.h"
-#include "storage/rocks_store.h"
+#include "storage/log/log.h"
+#include "storage/rocks/rocks_store.h"
 
 namespace larch::storage {
 

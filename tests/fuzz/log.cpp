@@ -1,7 +1,7 @@
 #include "base/check.h"
 #include "base/codec.h"
-#include "storage/file.h"
-#include "storage/log_index.h"
+#include "storage/files/file.h"
+#include "storage/log/log_index.h"
 
 namespace larch::storage {
 namespace {

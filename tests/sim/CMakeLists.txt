@@ -1,4 +1,4 @@
-file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+file(GLOB sources CONFIGURE_DEPENDS *.cpp actors/*.cpp processes/*.cpp watches/*.cpp)
 list(FILTER sources EXCLUDE REGEX "/main.cpp$")
 add_library(simulation STATIC ${sources})
 target_include_directories(simulation PUBLIC ${PROJECT_SOURCE_DIR}/tests)

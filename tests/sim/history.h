@@ -7,9 +7,9 @@
 #include <set>
 
 #include "consensus/disk.h"
-#include "sim/grant_watch.h"
 #include "sim/model.h"
 #include "sim/timeline.h"
+#include "sim/watches/grant_watch.h"
 #include "state/machine.h"
 #include "support/memory_store.h"
 

@@ -3,7 +3,7 @@
 #include <utility>
 
 #include "sim/describe.h"
-#include "sim/process.h"
+#include "sim/processes/process.h"
 
 namespace larch::sim {
 namespace {

@@ -2,10 +2,10 @@
 
 #include <deque>
 
-#include "sim/agent_process.h"
-#include "sim/client_process.h"
-#include "sim/operator_process.h"
-#include "sim/server_process.h"
+#include "sim/processes/agent_process.h"
+#include "sim/processes/client_process.h"
+#include "sim/processes/operator_process.h"
+#include "sim/processes/server_process.h"
 
 namespace larch::sim {
 

@@ -4,7 +4,7 @@
 #include <future>
 #include <mutex>
 
-#include "bench/clinic.h"
+#include "bench/clinic/clinic.h"
 
 namespace larch::bench::big {
 

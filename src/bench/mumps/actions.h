@@ -1,6 +1,6 @@
 #pragma once
 
-#include "bench/clinic_actions.h"
+#include "bench/clinic/clinic_actions.h"
 #include "bench/mumps/session.h"
 
 namespace larch::bench::mumps {

@@ -3,7 +3,7 @@ if(NOT CMAKE_SYSTEM_PROCESSOR STREQUAL x86_64)
   return()
 endif()
 
-file(GLOB sources CONFIGURE_DEPENDS *.cpp *.h)
+file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp *.h)
 add_library(larch_gtm MODULE ${sources})
 set_target_properties(larch_gtm PROPERTIES OUTPUT_NAME larch-gtm LIBRARY_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR})
 target_link_libraries(larch_gtm PRIVATE larch_gnp larch_gtm_setup)

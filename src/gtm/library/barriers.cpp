@@ -9,8 +9,8 @@
 #include <array>
 
 #include "base/planted.h"
-#include "gtm/library/imports.h"
-#include "gtm/library/signals.h"
+#include "gtm/library/engine/imports.h"
+#include "gtm/library/engine/signals.h"
 
 namespace larch::gtm {
 namespace {

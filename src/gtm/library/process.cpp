@@ -8,8 +8,8 @@
 #include <utility>
 
 #include "gateway/gnp/holds.h"
-#include "gtm/library/lock_commands.h"
-#include "gtm/library/signals.h"
+#include "gtm/library/engine/signals.h"
+#include "gtm/library/locks/lock_commands.h"
 
 namespace larch::gtm {
 namespace {

@@ -6,7 +6,7 @@
 #include <string_view>
 
 #include "client/client.h"
-#include "gtm/library/interpreter.h"
+#include "gtm/library/engine/interpreter.h"
 
 namespace larch::gtm {
 

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "server/coherence/write_history.h"
-#include "state/conditions.h"
+#include "state/data/conditions.h"
 
 namespace larch::server {
 

@@ -9,7 +9,7 @@
 namespace larch::server {
 namespace {
 
-// A quarter of the least pace of a store (storage/write_pace.h).
+// A quarter of the least pace of a store (storage/compaction/write_pace.h).
 constexpr Duration kTrickleTimePerByte = 1us;
 // About a millisecond to apply. An ordinary save must not have to take turns with large writes.
 constexpr size_t kHeavy = 256 << 10;

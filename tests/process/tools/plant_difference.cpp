@@ -1,5 +1,5 @@
 // plant_difference STORE: sets ^PLANTED in a stopped server's store, behind the log's back.
-#include "storage/rocks_store.h"
+#include "storage/rocks/rocks_store.h"
 
 int main(int argc, char** argv) {
   if (argc != 2) return 2;

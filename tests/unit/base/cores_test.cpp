@@ -1,4 +1,4 @@
-#include "base/cores.h"
+#include "base/threads/cores.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "base/crowding.h"
+#include "base/threads/crowding.h"
 
 #include <gtest/gtest.h>
 

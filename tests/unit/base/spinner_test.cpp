@@ -1,4 +1,4 @@
-#include "base/spinner.h"
+#include "base/threads/spinner.h"
 
 #include <gtest/gtest.h>
 

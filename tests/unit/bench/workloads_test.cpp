@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "bench/clinic.h"
+#include "bench/clinic/clinic.h"
 #include "bench/micro.h"
 #include "memory_target.h"
 

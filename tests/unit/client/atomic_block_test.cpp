@@ -1,4 +1,4 @@
-#include "client/atomic_block.h"
+#include "client/transaction/atomic_block.h"
 
 #include <gtest/gtest.h>
 

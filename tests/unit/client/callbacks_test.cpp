@@ -1,6 +1,6 @@
 // Callbacks that run inside the client's turn, where they may take time, make calls, or let go of the
 // session.
-#include "client/atomic_block.h"
+#include "client/transaction/atomic_block.h"
 #include "unit/client/client_fixture.h"
 
 namespace larch::client {

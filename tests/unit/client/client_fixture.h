@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include "client/core.h"
+#include "client/loop/core.h"
 #include "unit/scripted_transport.h"
 
 namespace larch::client {

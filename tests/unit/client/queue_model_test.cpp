@@ -1,5 +1,5 @@
 // Holds random programs to the rules of docs/order.md, over a real state machine.
-#include "client/atomic_block.h"
+#include "client/transaction/atomic_block.h"
 #include "client/walk.h"
 #include "unit/client/client_fixture.h"
 #include "unit/state/driver.h"

@@ -1,4 +1,4 @@
-#include "client/atomic_block.h"
+#include "client/transaction/atomic_block.h"
 #include "client/walk.h"
 #include "unit/client/client_fixture.h"
 

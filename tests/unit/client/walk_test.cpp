@@ -1,6 +1,6 @@
 #include "client/walk.h"
 
-#include "client/atomic_block.h"
+#include "client/transaction/atomic_block.h"
 #include "unit/client/client_fixture.h"
 
 namespace larch::client {

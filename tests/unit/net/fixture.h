@@ -8,8 +8,8 @@
 #include <functional>
 #include <map>
 
-#include "net/authority.h"
 #include "net/network.h"
+#include "net/tls/authority.h"
 
 namespace larch::net {
 

@@ -1,4 +1,4 @@
-#include "replica/download.h"
+#include "replica/copy/download.h"
 
 #include <gtest/gtest.h>
 
@@ -6,9 +6,9 @@
 #include <random>
 
 #include "base/codec.h"
-#include "replica/file_service.h"
-#include "replica/log_piece.h"
-#include "storage/stop.h"
+#include "replica/copy/file_service.h"
+#include "replica/log/log_piece.h"
+#include "storage/files/stop.h"
 #include "unit/storage/failed_write_back.h"
 #include "unit/storage/scratch.h"
 

@@ -8,7 +8,7 @@
 #include "admin/times.h"
 #include "base/codec.h"
 #include "base/file.h"
-#include "replica/replay.h"
+#include "replica/log/replay.h"
 #include "unit/storage/scratch.h"
 
 namespace larch::replica {

@@ -1,11 +1,11 @@
-#include "replica/log_archive.h"
+#include "replica/log/log_archive.h"
 
 #include <fmt/core.h>
 #include <gmock/gmock.h>
 
 #include <fstream>
 
-#include "replica/secrets.h"
+#include "replica/log/secrets.h"
 #include "unit/storage/scratch.h"
 
 namespace larch::replica {

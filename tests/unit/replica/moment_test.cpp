@@ -1,9 +1,9 @@
-#include "replica/moment.h"
+#include "replica/log/moment.h"
 
 #include <gmock/gmock.h>
 
 #include "admin/times.h"
-#include "replica/log_archive.h"
+#include "replica/log/log_archive.h"
 #include "server/applier.h"
 #include "unit/storage/scratch.h"
 

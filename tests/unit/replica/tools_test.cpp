@@ -11,8 +11,8 @@
 #include "base/codec.h"
 #include "launch/local_cluster.h"
 #include "net/network.h"
-#include "replica/follow.h"
-#include "replica/log_source.h"
+#include "replica/log/follow.h"
+#include "replica/log/log_source.h"
 #include "replica/verify.h"
 #include "unit/storage/scratch.h"
 

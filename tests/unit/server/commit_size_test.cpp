@@ -1,4 +1,4 @@
-#include "server/runtime/commit_size.h"
+#include "daemon/commit_size.h"
 
 #include <gtest/gtest.h>
 

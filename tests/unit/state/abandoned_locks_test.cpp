@@ -1,4 +1,4 @@
-#include "state/abandoned_locks.h"
+#include "state/locks/abandoned_locks.h"
 
 #include "driver.h"
 

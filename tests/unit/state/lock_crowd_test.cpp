@@ -1,7 +1,7 @@
 #include <numeric>
 
 #include "driver.h"
-#include "state/lock_table.h"
+#include "state/locks/lock_table.h"
 #include "support/known_issue.h"
 
 namespace larch::state {

@@ -3,7 +3,7 @@
 #include <tuple>
 
 #include "driver.h"
-#include "state/lock_table.h"
+#include "state/locks/lock_table.h"
 
 namespace larch::state {
 namespace {

@@ -1,5 +1,5 @@
 #include "driver.h"
-#include "state/lock_table.h"
+#include "state/locks/lock_table.h"
 
 namespace larch::state {
 namespace {

@@ -1,6 +1,6 @@
 #include "driver.h"
-#include "state/lock_table.h"
-#include "state/verify_marks.h"
+#include "state/locks/lock_table.h"
+#include "state/views/verify_marks.h"
 
 namespace larch::state {
 namespace {

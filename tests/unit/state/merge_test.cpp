@@ -2,9 +2,9 @@
 #include <thread>
 
 #include "driver.h"
-#include "state/merge_marks.h"
+#include "state/merges/merge_marks.h"
 #include "state/restore.h"
-#include "state/verify_marks.h"
+#include "state/views/verify_marks.h"
 
 namespace larch::state {
 namespace {

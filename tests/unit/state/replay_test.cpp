@@ -1,7 +1,7 @@
 #include <set>
 
 #include "driver.h"
-#include "state/verify_marks.h"
+#include "state/views/verify_marks.h"
 
 namespace larch::state {
 namespace {

@@ -3,8 +3,8 @@
 
 #include "driver.h"
 #include "state/ledger.h"
-#include "state/merge_marks.h"
-#include "storage/rocks_store.h"
+#include "state/merges/merge_marks.h"
+#include "storage/rocks/rocks_store.h"
 #include "tree/map_reader.h"
 
 namespace larch::state {

@@ -1,9 +1,9 @@
-#include "storage/clearing.h"
+#include "storage/rocks/clearing.h"
 
 #include <fmt/core.h>
 #include <gtest/gtest.h>
 
-#include "storage/rocks_store.h"
+#include "storage/rocks/rocks_store.h"
 #include "unit/storage/scratch.h"
 
 namespace larch::storage {

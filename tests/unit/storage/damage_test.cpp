@@ -3,8 +3,8 @@
 
 #include <random>
 
-#include "storage/engine.h"
-#include "storage/stop.h"
+#include "storage/files/stop.h"
+#include "storage/rocks/engine.h"
 #include "unit/storage/scratch.h"
 
 namespace larch::storage {

@@ -8,9 +8,9 @@
 
 #include "base/codec.h"
 #include "base/file.h"
-#include "storage/checkpoint.h"
-#include "storage/stop.h"
-#include "storage/stopping_file_system.h"
+#include "storage/checkpoint/checkpoint.h"
+#include "storage/files/stop.h"
+#include "storage/rocks/stopping_file_system.h"
 #include "unit/storage/failed_write_back.h"
 #include "unit/storage/scratch.h"
 #include "unit/storage/sync_hook.h"

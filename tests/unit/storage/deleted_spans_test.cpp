@@ -1,4 +1,4 @@
-#include "storage/deleted_spans.h"
+#include "storage/compaction/deleted_spans.h"
 
 #include <gtest/gtest.h>
 

@@ -4,7 +4,7 @@
 #include <random>
 #include <thread>
 
-#include "storage/engine.h"
+#include "storage/rocks/engine.h"
 #include "unit/storage/scratch.h"
 
 namespace larch::storage {

@@ -1,4 +1,4 @@
-#include "storage/entry_tree.h"
+#include "storage/memtable/entry_tree.h"
 
 #include <fmt/core.h>
 #include <gtest/gtest.h>

@@ -6,7 +6,7 @@
 #include <atomic>
 #include <string>
 
-#include "storage/file.h"
+#include "storage/files/file.h"
 
 // It replaces posix_fadvise, so only one file of a program may include it.
 namespace larch::storage {

@@ -5,7 +5,7 @@
 #include <functional>
 #include <random>
 
-#include "storage/rocks_store.h"
+#include "storage/rocks/rocks_store.h"
 #include "unit/storage/scratch.h"
 
 namespace larch::storage {

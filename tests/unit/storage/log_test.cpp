@@ -1,10 +1,10 @@
-#include "storage/log.h"
+#include "storage/log/log.h"
 
 #include <gtest/gtest.h>
 
 #include <random>
 
-#include "storage/stop.h"
+#include "storage/files/stop.h"
 #include "unit/storage/scratch.h"
 
 namespace larch::storage {

@@ -5,10 +5,10 @@
 #include <random>
 #include <thread>
 
-#include "storage/checkpoint.h"
-#include "storage/engine.h"
-#include "storage/rocks_options.h"
-#include "storage/spent_tables.h"
+#include "storage/checkpoint/checkpoint.h"
+#include "storage/compaction/spent_tables.h"
+#include "storage/rocks/engine.h"
+#include "storage/rocks/rocks_options.h"
 #include "unit/storage/scratch.h"
 #include "unit/storage/sync_hook.h"
 

@@ -10,7 +10,7 @@
 #include <vector>
 
 #include "base/file.h"
-#include "storage/file.h"
+#include "storage/files/file.h"
 
 namespace larch::storage {
 

@@ -6,11 +6,11 @@
 #include <random>
 #include <thread>
 
-#include "state/verify_marks.h"
-#include "storage/checkpoint.h"
-#include "storage/engine.h"
-#include "storage/rocks_store.h"
-#include "storage/stop.h"
+#include "state/views/verify_marks.h"
+#include "storage/checkpoint/checkpoint.h"
+#include "storage/files/stop.h"
+#include "storage/rocks/engine.h"
+#include "storage/rocks/rocks_store.h"
 #include "unit/storage/scratch.h"
 
 namespace larch::storage {

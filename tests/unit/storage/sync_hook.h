@@ -2,7 +2,7 @@
 
 #include <functional>
 
-#include "storage/file.h"
+#include "storage/files/file.h"
 
 namespace larch::storage {
 

@@ -1,4 +1,4 @@
-#include "storage/sync_writer.h"
+#include "storage/files/sync_writer.h"
 
 #include <fcntl.h>
 #include <gmock/gmock.h>

@@ -1,9 +1,9 @@
-#include "storage/trails.h"
+#include "storage/rocks/trails.h"
 
 #include <gtest/gtest.h>
 #include <rocksdb/perf_context.h>
 
-#include "storage/rocks_store.h"
+#include "storage/rocks/rocks_store.h"
 #include "tree/range_condition.h"
 #include "unit/state/driver.h"
 #include "unit/storage/scratch.h"

@@ -3,7 +3,7 @@
 #include <random>
 #include <thread>
 
-#include "storage/rocks_store.h"
+#include "storage/rocks/rocks_store.h"
 #include "storage/write_behind.h"
 #include "support/memory_store.h"
 #include "unit/storage/scratch.h"

@@ -1,4 +1,4 @@
-#include "storage/write_pace.h"
+#include "storage/compaction/write_pace.h"
 
 #include <gtest/gtest.h>
 

@@ -1,3 +1,0 @@
-# A backup failed on a follower that was copying the leader's store
-
-See [the choice of a backup's source](bug-allow-stale-picks-laggard.md).

@@ -1,3 +1,0 @@
-# Backups failed while their last source was cut off
-
-See [the choice of a backup's source](bug-allow-stale-picks-laggard.md).

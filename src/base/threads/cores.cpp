@@ -1,0 +1,65 @@
+#include "base/threads/cores.h"
+
+#include <sched.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <cstdint>
+#include <fstream>
+#include <string>
+
+namespace larch {
+namespace {
+
+namespace fs = std::filesystem;
+
+// Without a quota, version 2 says "max" and version 1 says -1.
+std::optional<size_t> cores_of_group(const fs::path& folder) {
+  int64_t quota = 0;
+  int64_t period = 0;
+  if (!(std::ifstream(folder / "cpu.max") >> quota >> period)) {
+    std::ifstream(folder / "cpu.cfs_quota_us") >> quota;
+    std::ifstream(folder / "cpu.cfs_period_us") >> period;
+  }
+  return quota > 0 && period > 0 ? std::optional<size_t>(quota / period) : std::nullopt;
+}
+
+}  // namespace
+
+std::optional<size_t> cores_in_quota(const fs::path& root) {
+  std::optional<size_t> fewest;
+  std::ifstream groups(root / "proc/self/cgroup");
+  std::string number;
+  std::string controllers;  // None in version 2.
+  std::string group;
+  while (std::getline(groups, number, ':') && std::getline(groups, controllers, ':') &&
+         std::getline(groups, group)) {
+    if (!controllers.empty() && ("," + controllers + ",").find(",cpu,") == std::string::npos) continue;
+    // A container may be told the host's name for its group, yet have that group mounted at the top.
+    for (fs::path below = fs::path(group).relative_path();; below = below.parent_path()) {
+      const std::optional<size_t> cores = cores_of_group(root / "sys/fs/cgroup" / controllers / below);
+      if (cores && (!fewest || *cores < *fewest)) fewest = cores;
+      if (below.empty()) break;
+    }
+  }
+  return fewest;
+}
+
+size_t usable_cores() {
+  static const std::optional<size_t> kQuota = cores_in_quota();
+  cpu_set_t cores;
+  const size_t allowed = sched_getaffinity(0, sizeof cores, &cores) == 0 ? CPU_COUNT(&cores) : 1;
+  return std::min(allowed, kQuota.value_or(allowed));
+}
+
+Duration stolen_time(const std::filesystem::path& root) {
+  constexpr int kFieldsBeforeSteal = 8;
+  std::ifstream stat(root / "proc/stat");
+  std::string skipped;
+  for (int field = 0; field < kFieldsBeforeSteal; ++field) stat >> skipped;
+  int64_t ticks = 0;
+  stat >> ticks;
+  return ticks * (Duration(1s) / sysconf(_SC_CLK_TCK));
+}
+
+}  // namespace larch

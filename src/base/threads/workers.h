@@ -1,0 +1,153 @@
+#pragma once
+
+#include <atomic>
+#include <condition_variable>
+#include <deque>
+#include <functional>
+#include <limits>
+#include <mutex>
+#include <string>
+#include <thread>
+#include <utility>
+#include <vector>
+
+#include "base/threads/spinner.h"
+
+namespace larch {
+
+struct WorkerOptions {
+  std::string name;
+  size_t threads = 1;
+  size_t batch = std::numeric_limits<size_t>::max();  // Jobs that one thread takes at a time.
+  int niceness = 0;
+  Duration spin{};  // One idle thread at a time may spin.
+  // While jobs are quick, they wait this long for a busy thread before poll() wakes another: a wake-up costs
+  // as much as dozens of them.
+  Duration patience{};
+  size_t most_waiting = std::numeric_limits<size_t>::max();  // Beyond this, submit() drops the oldest job.
+};
+
+void adopt_thread(const WorkerOptions& options);
+
+// Threads that take jobs from one queue, in batches. With one thread, jobs run in order.
+// Without `most_waiting`, the queue's bound is the caller's. Jobs not yet begun at destruction are dropped.
+template <class Job>
+class Workers {
+ public:
+  Workers(WorkerOptions options, std::function<void(std::vector<Job>&)> run)
+      : options_(std::move(options)), run_(std::move(run)), spinner_(options_.spin) {
+    for (size_t i = 0; i < options_.threads; ++i) threads_.emplace_back([this] { work(); });
+  }
+  ~Workers() {
+    {
+      const std::lock_guard lock(mutex_);
+      stopping_ = true;
+    }
+    wake_.notify_all();
+  }
+
+  void submit(Job job) {
+    std::unique_lock lock(mutex_);
+    if (queue_.size() >= options_.most_waiting) queue_.pop_front();
+    queue_.push_back(std::move(job));
+    announce(lock);
+  }
+  void submit_all(std::vector<Job> jobs) {
+    std::unique_lock lock(mutex_);
+    for (Job& job : jobs) queue_.push_back(std::move(job));
+    announce(lock);
+  }
+  // Needed with `patience`, after each submit. Returns when it is next needed.
+  Instant poll(Instant now) {
+    if (queued() == 0) return kNever;
+    std::unique_lock lock(mutex_);
+    if (queue_.empty() || sleeping_ == 0) return kNever;
+    help_due_ = std::min(help_due_, now + options_.patience);
+    if (now < help_due_) return help_due_;
+    help_due_ = kNever;
+    announce(lock, true);
+    return now + options_.patience;
+  }
+  void wait_until_idle() {
+    std::unique_lock lock(mutex_);
+    idle_.wait(lock, [this] { return queue_.empty() && sleeping_ == options_.threads; });
+  }
+  size_t queued() const { return queued_.load(std::memory_order_relaxed); }
+  void allow_spinning(bool allowed) { may_spin_.store(allowed, std::memory_order_relaxed); }
+
+ private:
+  static constexpr Duration kQuickJob = 20us;
+
+  // Unlocks, and wakes a thread unless one is on its way to the queue already.
+  void announce(std::unique_lock<std::mutex>& lock, bool overdue = false) {
+    const bool can_wait = !overdue && jobs_are_quick_ && sleeping_ < options_.threads;
+    const bool wake = !queue_.empty() && !looking_ && sleeping_ > 0 && !can_wait;
+    if (queue_.empty()) help_due_ = kNever;
+    if (wake) looking_ = true;
+    queued_.store(queue_.size(), std::memory_order_relaxed);
+    lock.unlock();
+    if (wake) wake_.notify_one();
+  }
+
+  void spin(std::unique_lock<std::mutex>& lock) {
+    looking_ = spinning_ = true;
+    lock.unlock();
+    const bool found = spinner_.spin(kNever, [this] { return queued() > 0; });
+    while (!lock.try_lock()) std::this_thread::yield();
+    looking_ = spinning_ = false;
+    spin_failed_ = !found;
+  }
+
+  void work() {
+    adopt_thread(options_);
+    std::vector<Job> jobs;
+    for (;;) {
+      std::unique_lock lock(mutex_);
+      if (queue_.empty() && !looking_ && !spin_failed_ && !spinning_ && may_spin_) spin(lock);
+      while (queue_.empty() && !stopping_) {
+        if (++sleeping_ == options_.threads) idle_.notify_all();
+        wake_.wait(lock);
+        --sleeping_;
+        looking_ = false;
+      }
+      if (stopping_) return;
+      if (std::exchange(spin_failed_, false)) spinner_.woke();
+      for (; !queue_.empty() && jobs.size() < options_.batch; queue_.pop_front()) {
+        jobs.push_back(std::move(queue_.front()));
+      }
+      announce(lock);
+      const Instant quick_until = BootClock::now() + static_cast<int>(jobs.size()) * kQuickJob;
+      run_(jobs);
+      jobs.clear();
+      jobs_are_quick_ = options_.patience > 0s && BootClock::now() < quick_until;
+    }
+  }
+
+  const WorkerOptions options_;
+  const std::function<void(std::vector<Job>&)> run_;
+  std::mutex mutex_;  // Guards the next seven.
+  std::deque<Job> queue_;
+  size_t sleeping_ = 0;
+  bool looking_ = false;
+  bool stopping_ = false;
+  bool spinning_ = false;
+  bool spin_failed_ = false;
+  Instant help_due_ = kNever;
+  Spinner spinner_;  // The spinning thread's, or else the mutex holder's.
+  std::atomic<size_t> queued_ = 0;
+  std::atomic<bool> jobs_are_quick_ = false;
+  std::atomic<bool> may_spin_ = options_.spin > 0s;
+  std::condition_variable wake_;
+  std::condition_variable idle_;
+  std::vector<std::jthread> threads_;
+};
+
+using Task = std::function<void()>;
+
+// Workers whose jobs are functions, taken one at a time.
+class Chores : public Workers<Task> {
+ public:
+  explicit Chores(WorkerOptions options);
+};
+
+}  // namespace larch

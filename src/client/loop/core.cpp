@@ -1,0 +1,299 @@
+#include "client/loop/core.h"
+
+#include <algorithm>
+
+#include "base/log.h"
+#include "base/overloaded.h"
+
+namespace larch::client {
+namespace {
+
+constexpr Duration kPingPeriod = 1s;
+// A machine's clients share a clock, and ping only at multiples of this. So its agent wakes once for many.
+constexpr Duration kPingGrid = 50ms;
+// An agent that brings no word from the cluster for this long may be frozen or cut off. Another is tried.
+constexpr Duration kAgentPatience = 2s;
+// Calls wait in their sessions while this much is unsent, so that pings never queue behind more.
+constexpr size_t kMaxBacklog = 1 << 20;
+constexpr Duration kCongestionPause = 200us;
+// Between quicker turns, the most that an agent queues for a client passes in under 3 s.
+constexpr Duration kSlowTurn = 10ms;
+// The link's turn is no longer than the callbacks' was, nor than this, since the cluster may be down.
+constexpr Duration kLongestLinkTurn = 250ms;
+
+}  // namespace
+
+Core::Core(wire::Transport& transport, Host& host, ClientOptions options, wire::Owner owner, uint64_t seed)
+    : transport_(transport),
+      host_(host),
+      options_(std::move(options)),
+      owner_(std::move(owner)),
+      random_(seed),
+      copies_(options_.cache_bytes) {
+  if (options_.agents.empty())
+    throw Error(Status::invalid, "no agent is named: set LARCH_AGENT to its socket");
+}
+
+Core::~Core() = default;
+
+std::unique_ptr<SessionHandle> Core::open(SessionOptions options) {
+  if (!options.owner) options.owner = owner_;
+  const uint64_t nonce = random_();
+  const uint64_t secret = random_();
+  Session& session =
+      *(sessions_[nonce] = std::make_unique<Session>(*this, std::move(options), nonce, secret));
+  if (session.id()) by_id_[session.id()] = &session;
+  schedule(session);
+  return std::make_unique<SessionHandle>(session);
+}
+
+void Core::on_open(Instant now, wire::ConnectionId connection, wire::Role /*peer*/) {
+  connected_ = true;
+  close_reason_.clear();
+  copies_.reset(host_.lease_table(connection));
+  if (copies_.largest_wanted() > 0) send(wire::WantCopies{copies_.largest_wanted()});
+  resend_everything(now);
+}
+
+void Core::on_message(Instant /*earlier*/, wire::ConnectionId /*connection*/, wire::Message&& message) {
+  const Instant now = this->now();
+  std::visit(Overloaded{[&](wire::Reply& reply) {
+                          if (Session* session = find(reply.session))
+                            session->on_reply(now, std::move(reply));
+                        },
+                        [&](wire::Answers& answers) {
+                          if (Session* session = find(answers.session)) {
+                            session->on_answers(now, std::move(answers));
+                          }
+                        },
+                        [&](const wire::Opened& opened) { on_opened(now, opened); },
+                        [&](wire::Copy& copy) { copies_.add(now, std::move(copy)); },
+                        [&](const wire::Pong& pong) { on_pong(pong); },
+                        [&](const wire::Alive& /*alive*/) {
+                          if (unheard_since_ != kNever) unheard_since_ = now;
+                        },
+                        [&](const wire::Resend& /*resend*/) {
+                          ++resends_to_echo_;
+                          resend_everything(now);
+                        },
+                        [](const wire::Goodbye& goodbye) {
+                          log::warning("the agent is closing the connection: {}", goodbye.reason);
+                        },
+                        [](const auto& /*not for clients*/) {}},
+             message);
+}
+
+void Core::on_close(Instant now, wire::ConnectionId /*connection*/, const std::string& reason) {
+  close_reason_ = fmt::format("can't reach the agent at {}: {}", options_.agents[agent_], reason);
+  disconnect(now);
+}
+
+Instant Core::poll(Instant /*earlier*/) {
+  poll_due_ = true;
+  const Instant now = this->now();
+  keep_connected(now);
+  for (; resends_to_echo_ > 0; --resends_to_echo_) send(wire::Resend{});
+  if (connected_ && now >= ping_at_) ping(now);
+  turn_ends_ = now + kLongestTurn;
+  report_doubts(now);
+  const Instant resume_at = link_turn_ends(now);
+  const bool held = now < resume_at;
+  if (!held) run_sessions(now);
+  note_callbacks(now);
+  poll_due_ = !runnable_.empty();
+  Instant next = std::min(doubt_at_, held ? resume_at : next_deadline(now));
+  if (!connection_) next = std::min(next, dial_at_);
+  return connected_ ? std::min(next, ping_at_) : next;
+}
+
+void Core::note_callbacks(Instant began) {
+  const Instant now = host_.now();
+  if (now - began < kSlowTurn) return;
+  link_turn_limit_ = now + std::min(now - began, kLongestLinkTurn);
+  ping_before_slow_turn_ = last_ping_;
+}
+
+Instant Core::link_turn_ends(Instant now) const {
+  if (now >= link_turn_limit_) return {};
+  if (!connected_ || pings_.contains(ping_before_slow_turn_)) return link_turn_limit_;
+  const bool ping_may_be_unsent = pings_.contains(last_ping_) && transport_.backlog(connection_) > 0;
+  return ping_may_be_unsent ? now + kCongestionPause : Instant{};
+}
+
+Instant Core::now() {
+  const Instant now = host_.now();
+  note_any_pause(now);
+  return now;
+}
+
+void Core::note_any_pause(Instant now) {
+  const Duration length = std::min(host_.uncounted(now), kSessionLease);
+  if (length == Duration::zero()) return;
+  copies_.on_pause(now);
+  for (auto& [tag, ping] : pings_) ping.sent -= length;
+  for (const auto& [nonce, session] : sessions_) session->on_pause(length);
+  ping_at_ = now;
+  doubt_at_ = now;
+}
+
+void Core::schedule(Session& session) {
+  if (!session.mark_runnable()) return;
+  runnable_.push_back(&session);
+  if (!std::exchange(poll_due_, true)) host_.wake();
+}
+
+bool Core::can_send(Session& session) {
+  if (!connected_) return false;
+  if (transport_.backlog(connection_) < kMaxBacklog) return true;
+  if (session.mark_congested()) congested_.push_back(session.nonce());
+  return false;
+}
+
+std::string Core::trouble() const {
+  if (connected_) return "the cluster did not answer in time";
+  return close_reason_.empty() ? "the agent did not answer in time" : close_reason_;
+}
+
+void Core::on_opened(Instant now, const wire::Opened& opened) {
+  Session* session = find(opened.nonce);
+  if (session == nullptr) return;
+  session->on_opened(now, opened);
+  if (!session->id()) return;
+  // Only another cluster gives an id again. Answers name no more than the id, so its old session must fall
+  // silent.
+  if (Session* old = std::exchange(by_id_[session->id()], session); old != nullptr && old != session) {
+    old->on_ended();
+    old->abandon();
+  }
+  unheard_since_ = kNever;
+  dial_backoff_.reset();
+}
+
+void Core::on_pong(const wire::Pong& pong) {
+  const auto ping = pings_.extract(pong.tag);
+  if (!ping) return;
+  unheard_since_ = kNever;
+  dial_backoff_.reset();
+  for (const SessionId id : pong.ended) {
+    if (Session* session = find(id)) session->on_ended();
+  }
+  std::vector<SessionId> ending = pong.ending;
+  std::sort(ending.begin(), ending.end());
+  for (const SessionId id : ping.mapped().sessions) {
+    Session* session = find(id);
+    if (session != nullptr && !std::binary_search(ending.begin(), ending.end(), id)) {
+      session->on_renewed(ping.mapped().sent);
+    }
+  }
+}
+
+Session* Core::find(SessionId id) {
+  const auto found = by_id_.find(id);
+  return found == by_id_.end() ? nullptr : found->second;
+}
+
+Session* Core::find(uint64_t nonce) {
+  const auto found = sessions_.find(nonce);
+  return found == sessions_.end() ? nullptr : found->second.get();
+}
+
+void Core::keep_connected(Instant now) {
+  // The silence may be the callbacks' doing, so the agent is judged only after the link's turn.
+  if (options_.agents.size() > 1 && connection_ && now - kAgentPatience >= unheard_since_ &&
+      now >= link_turn_ends(now)) {
+    transport_.close(connection_);
+    disconnect(now);
+  }
+  if (!connection_ && now >= dial_at_) {
+    connection_ = transport_.dial(options_.agents[agent_]);
+    expect_to_hear(now);  // A frozen agent's socket still accepts.
+  }
+}
+
+void Core::disconnect(Instant now) {
+  connection_ = {};
+  connected_ = false;
+  unheard_since_ = kNever;
+  resends_to_echo_ = 0;
+  copies_.reset({});
+  agent_ = (agent_ + 1) % options_.agents.size();
+  dial_at_ = now + dial_backoff_.next(random_);
+}
+
+void Core::resend_everything(Instant now) {
+  pings_.clear();
+  ping_at_ = now;
+  pings_in_step_ = true;
+  for (const auto& [nonce, session] : sessions_) session->on_lost();
+}
+
+void Core::ping(Instant now) {
+  // A failover has every client ping at once. They must not go on doing so each second.
+  const auto jitter = std::exchange(pings_in_step_, false) ? random_() % (kPingPeriod / kPingGrid) : 0;
+  ping_at_ = now - now.time_since_epoch() % kPingGrid + kPingPeriod - static_cast<int>(jitter) * kPingGrid;
+  while (!pings_.empty() && pings_.begin()->second.sent + kSessionLease < now) pings_.erase(pings_.begin());
+
+  std::vector<wire::Ping> batches;
+  for (const auto& [nonce, session] : sessions_) {
+    if (!session->wants_renewal()) continue;
+    if (batches.empty() || batches.back().sessions.size() == wire::kMaxSessionsInPing) {
+      batches.push_back({.tag = ++last_ping_});
+    }
+    batches.back().sessions.push_back(session->credentials());
+  }
+  for (wire::Ping& batch : batches) {
+    SentPing& sent = pings_[batch.tag] = {.sent = now};
+    for (const wire::Credentials& session : batch.sessions) sent.sessions.push_back(session.id);
+    send(std::move(batch));
+    expect_to_hear(now);
+  }
+  if (const uint64_t hits = copies_.take_hits(); hits > 0) send(wire::CopyHits{hits});
+  if (sessions_.empty()) unheard_since_ = kNever;
+}
+
+// Out of turn, since any number of sessions may be waiting to run.
+void Core::report_doubts(Instant now) {
+  if (now < doubt_at_) return;
+  doubt_at_ = kNever;
+  for (const auto& [nonce, session] : sessions_) {
+    if (session->report_doubt(now)) return expect_doubt(now);
+  }
+}
+
+void Core::run_sessions(Instant now) {
+  for (; !timers_.empty() && timers_.top().first <= now; timers_.pop()) {
+    if (Session* session = find(timers_.top().second)) session->on_timer(now);
+  }
+  if (!congested_.empty() && (!connected_ || transport_.backlog(connection_) < kMaxBacklog)) {
+    for (const uint64_t nonce : std::exchange(congested_, {})) {
+      if (Session* session = find(nonce)) session->on_uncongested();
+    }
+  }
+
+  running_.clear();
+  running_.swap(runnable_);
+  for (auto next = running_.begin(); next != running_.end(); ++next) {
+    if (next != running_.begin() && turn_is_over()) {
+      runnable_.insert(runnable_.begin(), next, running_.end());
+      return;
+    }
+    Session* session = *next;
+    session->run();
+    if (session->finished()) {
+      if (find(session->id()) == session) by_id_.erase(session->id());
+      sessions_.erase(session->nonce());
+    }
+  }
+}
+
+Instant Core::next_deadline(Instant now) const {
+  if (!runnable_.empty()) return now;
+  Instant next = timers_.empty() ? kNever : timers_.top().first;
+  if (!congested_.empty()) next = std::min(next, now + kCongestionPause);
+  if (options_.agents.size() > 1 && unheard_since_ != kNever) {
+    next = std::min(next, unheard_since_ + kAgentPatience);
+  }
+  return next;
+}
+
+}  // namespace larch::client

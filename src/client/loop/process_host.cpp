@@ -1,0 +1,68 @@
+#include "client/loop/process_host.h"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <pwd.h>
+#include <sys/stat.h>
+#include <sys/un.h>
+#include <unistd.h>
+
+#include <array>
+#include <cerrno>
+#include <cstdlib>
+#include <filesystem>
+
+#include "base/random.h"
+
+namespace larch::client {
+namespace {
+
+std::string user_name() {
+  passwd entry{};
+  passwd* found = nullptr;
+  std::array<char, 4096> buffer{};
+  ::getpwuid_r(::getuid(), &entry, buffer.data(), buffer.size(), &found);
+  return found != nullptr ? found->pw_name : std::to_string(::getuid());
+}
+
+wire::Owner this_process() {
+  std::array<char, wire::kMaxOwnerText + 1> machine{};
+  ::gethostname(machine.data(), wire::kMaxOwnerText);
+  return {machine.data(), static_cast<uint32_t>(::getpid()), user_name(), program_invocation_short_name};
+}
+
+// Whether this process can reach that folder from the root, even after it has dropped its privileges.
+bool stays_reachable(std::filesystem::path folder) {
+  if (::geteuid() != 0) return ::eaccess(folder.c_str(), X_OK) == 0;
+  for (struct stat status{}; folder.has_relative_path(); folder = folder.parent_path()) {
+    if (::stat(folder.c_str(), &status) != 0 || (status.st_mode & S_IXOTH) == 0) return false;
+  }
+  return true;
+}
+
+}  // namespace
+
+// A path is dialled again after each break, when the program may be in another folder.
+ClientOptions ProcessHost::with_fixed_agents(ClientOptions options) {
+  const char* named = std::getenv("LARCH_AGENT");  // NOLINT(concurrency-mt-unsafe)
+  if (options.agents.empty() && named != nullptr) options.agents = sockets_in(named);
+  for (std::string& path : options.agents) {
+    if (path.starts_with('/') || !net::is_socket_path(path)) continue;
+    const std::filesystem::path here = std::filesystem::current_path();
+    if (std::string whole = here / path;
+        whole.size() < sizeof(sockaddr_un::sun_path) && stays_reachable(here)) {
+      path = std::move(whole);
+      continue;
+    }
+    if (!folder_) folder_ = net::Descriptor(::open(".", O_PATH | O_CLOEXEC));
+    path = fmt::format("/proc/self/fd/{}/{}", folder_.get(), path);
+  }
+  return options;
+}
+
+ProcessHost::ProcessHost(net::Loop& loop, ClientOptions options)
+    : loop_(loop),
+      network_(loop, {.offer_rings = loop.may_spin()}),
+      core_(network_, *this, with_fixed_agents(std::move(options)), this_process(), random_number()) {}
+
+}  // namespace larch::client

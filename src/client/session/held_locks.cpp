@@ -1,0 +1,160 @@
+#include "client/session/held_locks.h"
+
+#include <algorithm>
+
+#include "base/planted.h"
+
+namespace larch::client {
+namespace {
+
+constexpr size_t kMostNamesWhileCovering =
+    10'000;  // Far from the limit of a session, which the cluster applies.
+
+}  // namespace
+
+void HeldLocks::on_granted(const Lock& lock, const Result* grant, uint64_t call) {
+  for (const Key& name : lock.names) {
+    Hold& hold = holds(lock.mode)[name.bytes];
+    ++hold.in_cluster;
+    if (grant == nullptr) continue;
+    hold.fence = {grant->number};
+    hold.after_expiry = grant->flag && lock.mode == LockMode::shared;
+    if (grant->flag) hold.warned_call = call;
+  }
+}
+
+std::vector<Key> HeldLocks::take_warned(uint64_t call) {
+  std::vector<Key> names;
+  if (call == 0) return names;
+  for (auto& [name, hold] : exclusive_) {
+    if (hold.warned_call != call) continue;
+    hold.warned_call = 0;
+    names.push_back({name});
+  }
+  if (auto unheard = unheard_.extract(call)) names = std::move(unheard.mapped());
+  for (const Key& name : names) unheard_[kRefused].push_back(name);
+  return names;
+}
+
+void HeldLocks::on_unheard(const Lock& lock, uint64_t call) {
+  if (lock.mode == LockMode::exclusive) unheard_[call] = lock.names;
+}
+
+bool HeldLocks::overlaps_unheard(const Lock& lock) const {
+  const auto overlaps = [&](const Key& warned) {
+    return std::ranges::any_of(
+        lock.names, [&](const Key& name) { return warned.contains(name) || name.contains(warned); });
+  };
+  return std::ranges::any_of(unheard_,
+                             [&](const auto& grant) { return std::ranges::any_of(grant.second, overlaps); });
+}
+
+bool HeldLocks::would_pass_count_limit(const Lock& lock) const {
+  return std::ranges::any_of(lock.names, [&](const Key& name) {
+    const auto found = holds(lock.mode).find(name.bytes);
+    const size_t count =
+        found == holds(lock.mode).end() ? 0 : found->second.in_cluster + found->second.covered;
+    return count + lock.names.size() > kMaxLockCount &&
+           count + static_cast<size_t>(std::ranges::count(lock.names, name)) > kMaxLockCount;
+  });
+}
+
+const HeldLocks::Hold* HeldLocks::cover_of(std::string_view name, LockMode mode) const {
+  const auto in_cluster = [](const Holds& holds, std::string_view key) {
+    const auto found = holds.find(key);
+    return found != holds.end() && found->second.in_cluster > 0 ? &found->second : nullptr;
+  };
+  for (size_t end = name.find('\0'); end != std::string_view::npos; end = name.find('\0', end + 1)) {
+    if (const Hold* cover = in_cluster(exclusive_, name.substr(0, end + 1))) return cover;
+  }
+  return mode == LockMode::shared ? in_cluster(shared_, name) : nullptr;
+}
+
+std::optional<Result> HeldLocks::take_covered(const Lock& lock) {
+  // So that one call can always hand them all to the cluster.
+  if (covered_ + lock.names.size() > kMaxLockNames) return std::nullopt;
+  if (exclusive_.size() + shared_.size() > kMostNamesWhileCovering) return std::nullopt;
+  if (would_pass_count_limit(lock)) return std::nullopt;
+  Result grant;
+  grant.flag = overlaps_unheard(lock);
+  Fence fence;
+  for (const Key& name : lock.names) {
+    const Hold* cover = cover_of(name.bytes, lock.mode);
+    if (cover == nullptr) return std::nullopt;
+    const auto own = holds(lock.mode).find(name.bytes);
+    fence = std::max({fence, cover->fence, own == holds(lock.mode).end() ? Fence{} : own->second.fence});
+    grant.flag = grant.flag || cover->after_expiry;
+  }
+  for (const Key& name : lock.names) {
+    Hold& hold = holds(lock.mode)[name.bytes];
+    ++hold.covered;
+    hold.fence = fence;
+  }
+  covered_ += lock.names.size();
+  grant.number = fence.value;
+  return grant;
+}
+
+bool HeldLocks::is_covered(const Unlock& unlock) const {
+  return unlock.names.size() <= covered_ && std::ranges::all_of(unlock.names, [&](const Key& name) {
+           const auto found = holds(unlock.mode).find(name.bytes);
+           return found != holds(unlock.mode).end() &&
+                  static_cast<size_t>(std::ranges::count(unlock.names, name)) <= found->second.covered;
+         });
+}
+
+Batch HeldLocks::release(const Unlock& unlock) {
+  Holds& held = holds(unlock.mode);
+  Unlock rest{.mode = unlock.mode};
+  for (const Key& name : unlock.names) {
+    const auto found = held.find(name.bytes);
+    if (found == held.end() || found->second.covered == 0) rest.names.push_back(name);
+    if (found == held.end()) continue;
+    Hold& hold = found->second;
+    if (hold.covered > 0) {
+      --hold.covered;
+      --covered_;
+    } else {
+      --hold.in_cluster;
+    }
+    if (hold.covered + hold.in_cluster == 0) held.erase(found);
+  }
+  for (auto& [call, names] : unheard_)
+    std::erase_if(names, [this](const Key& name) { return !exclusive_.contains(name.bytes); });
+  std::erase_if(unheard_, [](const auto& grant) { return grant.second.empty(); });
+
+  Batch batch;
+  if (unlock.mode == LockMode::exclusive && covered_ > 0 && !planted(Bug::orphan_covered_lock)) {
+    for (const LockMode mode : {LockMode::exclusive, LockMode::shared}) {
+      if (Lock lock = uncovered_below(rest.names, mode); !lock.names.empty())
+        batch.locks.push_back(std::move(lock));
+    }
+  }
+  if (!rest.names.empty()) batch.unlocks.push_back(std::move(rest));
+  return batch;
+}
+
+// From here on they are the cluster's. An ancestor comes first, and then covers its own descendants.
+Lock HeldLocks::uncovered_below(const std::vector<Key>& freed, LockMode mode) {
+  Lock lock{.mode = mode};
+  Holds& held = holds(mode);
+  for (const Key& root : freed) {
+    for (auto at = held.lower_bound(root.bytes); at != held.end() && at->first.starts_with(root.bytes);
+         ++at) {
+      Hold& hold = at->second;
+      if (hold.covered == 0 || cover_of(at->first, mode) != nullptr) continue;
+      lock.names.push_back({at->first});
+      hold.in_cluster = 1;
+      --hold.covered;
+      --covered_;
+    }
+  }
+  return lock;
+}
+
+Batch HeldLocks::release_all() {
+  *this = {};
+  return {.unlock_all = true};
+}
+
+}  // namespace larch::client

@@ -1,0 +1,261 @@
+#pragma once
+
+#include <deque>
+#include <optional>
+#include <utility>
+#include <variant>
+
+#include "base/backoff.h"
+#include "client/async_client.h"
+#include "client/session/batching.h"
+#include "client/session/failed_locks.h"
+#include "client/session/held_locks.h"
+#include "client/session/missed_writes.h"
+
+namespace larch::client {
+
+class Core;
+
+using DeferredScope = std::shared_ptr<MissedWrites>;
+
+// Names a call to its session, for when the program takes its result.
+struct Receipt {
+  uint64_t serial = 0;
+  bool is_own = false;  // If not, it is no single call of the queue, and came after that one.
+  DeferredScope scope;
+};
+
+// One session's calls, from being made to being answered, and its lease. It keeps the session's order by
+// having in flight either one batch of reads or a run of requests, and nothing behind a lock.
+// docs/order.md has the rules.
+class Session {
+ public:
+  struct Turn {};  // A call that is answered once the session has opened, and the earlier ones are answered.
+  using Work = std::variant<Read, Command, Turn>;
+
+  struct Terms {
+    DeferredScope scope;  // Of a command that try_execute() didn't take. The next barrier covers a write too.
+    std::optional<std::weak_ptr<const void>> ticket;  // As in Asker. Then call hear() or hear_warning().
+    bool stands_alone = false;                        // As Place::last.
+    bool lasting = false;                             // Made on AsyncSession::lasting().
+  };
+
+  Session(Core& core, SessionOptions options, uint64_t nonce, uint64_t secret);
+
+  // From the handle.
+  void check_process() const;  // Throws in a forked child.
+  AsyncSession& lasting_calls() { return *lasting_calls_; }
+  void add(Work work, Callback done, Terms terms);
+  void follow_up(larch::Call step, Place place, Callback done, bool lasting);
+  std::optional<Result> try_read(const Read& read);
+  std::optional<Result> try_execute(Command& command, Deferral deferral, const DeferredScope& scope = {});
+  void barrier(DeferredScope scope, Callback done);  // With no scope, it reports for them all.
+  DeferredState deferred_state() const;
+  void check_room(size_t calls) const;
+  void check_room_for(const Command& command) const;
+  uint64_t last_serial() const { return last_serial_; }
+  void hear(const Receipt& receipt, Status status, bool waited);
+  void hear_warning(uint64_t serial) { locks_.on_heard(serial); }
+  void cancel_lock();
+  void cancel_lock(uint64_t serial);  // If that was never sent, its callback runs inside this call.
+  void abandon();
+  void silence() { silent_ = true; }  // No callback of the program's follows.
+  bool is_silenced() const { return silent_; }
+  void let_go();  // No call follows, so it closes. Those that were made are still called back.
+  void release();
+  SessionId id() const { return credentials_.id; }
+  SessionState state() const;
+
+  // From the core. Only run() sends. It reads the clock itself, as its callbacks may take any time.
+  void on_opened(Instant now, const wire::Opened& opened);
+  void on_reply(Instant now, wire::Reply&& reply);
+  void on_answers(Instant now, wire::Answers&& answers);
+  void on_renewed(Instant ping_sent);
+  void on_pause(Duration length);  // Which the clock didn't count.
+  void on_ended();
+  void on_lost();  // Whatever was in flight.
+  void on_timer(Instant now);
+  void on_uncongested();
+  void run();
+  bool report_doubt(Instant now);  // Returns whether the callback has ended the turn.
+
+  bool mark_runnable() { return !std::exchange(runnable_, true); }
+  bool mark_congested() { return !std::exchange(congested_, true); }
+  bool wants_renewal() const;
+  bool finished() const { return released_ && ended() && calls_.empty() && !runnable_; }
+  uint64_t nonce() const { return nonce_; }
+  const wire::Credentials& credentials() const { return credentials_; }
+
+ private:
+  enum class InScope : uint8_t {
+    no,
+    accepted,  // Deferred writes, whose caller has run ahead. These are at the front of the queue.
+    awaited,
+  };
+  struct Call {
+    Work work;
+    Callback done;
+    std::optional<Result> result;
+    RequestNumber number;  // Given when it is first sent. Numbered calls are at the front of the queue.
+    bool in_flight = false;
+    bool resent = false;
+    bool refused_unheard = false;
+    bool waited_for_room = false;
+    bool cancelling = false;
+    bool settled = false;  // The command is as the cluster is to get it.
+    InScope scope = InScope::no;
+    Load load;  // If accepted.
+    DeferredScope awaited_in;
+    uint64_t serial = 0;
+    Asker asker;
+    bool stands_alone = false;
+    bool lasting = false;
+    bool behind_failure = false;
+    bool failure_noted = false;  // A lock that has been put in `failed_locks_`.
+
+    template <class Kind>
+    const Kind* command() const {
+      const auto* held = std::get_if<Command>(&work);
+      return held == nullptr ? nullptr : std::get_if<Kind>(held);
+    }
+    bool is_unlock() const { return command<Unlock>() != nullptr || command<UnlockAll>() != nullptr; }
+    bool is_write() const {
+      return command<Update>() != nullptr || command<Merge>() != nullptr || command<Atomic>() != nullptr;
+    }
+    bool holds_place_of_commit() const { return lasting && std::holds_alternative<Turn>(work); }
+  };
+  struct Barrier {
+    uint64_t after = 0;  // The serial of the last call that it covers.
+    DeferredScope scope;
+    Callback done;
+  };
+  struct Answer {
+    Callback done;
+    Result result;
+    std::optional<uint64_t> failed_lock;
+  };
+  enum class Phase { opening, open, expired, closed };
+
+  static std::optional<Result> refusal_of(const Work& work);
+  static std::optional<Result> refusal_of(const Command& command);
+
+  bool ended() const { return phase_ == Phase::expired || phase_ == Phase::closed; }
+  // After a failed batch the cluster keeps the session's locks until it is closed.
+  bool is_refused(const Call& call) const {
+    return ended() && !(doomed_ && call.command<CloseSession>() != nullptr);
+  }
+  SessionState state_at(Instant now) const;
+  void end(Phase phase, Result refusal);
+  void back_off(Instant now);
+  bool needs_close() const;
+
+  // Each of these calls back, and returns whether it stopped short, as at the end of the turn.
+  bool tell_untold();
+  bool report_state();
+  bool deliver();
+
+  void answer_locally(Call& call);
+  std::optional<Result> read_copy(const Read& read);
+  bool passes_count_limit(const Call& call) const;
+  void pass_on_warning();
+  void undo_orphan(const Call& call);
+  Instant give_up_time(Instant now);
+  void give_up();
+  Result given_up(bool may_apply) const;
+  void drop_calls();
+
+  // In session_aborts.cpp.
+  static Result aborted();
+  bool is_behind_failed_lock();
+  void note_failure(Call& call);
+  void abort_from(const std::deque<Call>::iterator& first);
+  void abort(Call& call);
+  bool gives_back(Call& call);
+  void cancel(Call& lock);
+  void note_warning(Call& granted);
+  void restore_warning(std::vector<Key> names);
+  void restore_warnings_before_close();
+
+  // In session_deferral.cpp.
+  bool has_only_batches() const { return orphans_ == 0 && batches_ == calls_.size(); }
+  Batch batch_for(Command&& command);
+  void accept(Instant now, Batch&& batch);
+  void send_batch_now();
+  void join_scope(Call& call, DeferredScope scope);
+  void on_new_write(const DeferredScope& scope);
+  void settle(Call& call);
+  void answer_if_covered(Call& call);
+  void on_scoped_call_ended(const Call& call, const Result& result);
+  bool answer_barriers();  // As deliver().
+
+  // In session_refusals.cpp.
+  bool must_let_go() const;
+  bool resend_refused_writes();
+
+  void transmit(Instant now);
+  void send_reads(Instant now);
+  void send_requests(Instant now);
+  void send_request(Call& call);
+  void send_open(Instant now);
+  void send_confirmation(Instant now);
+  void set_timer(Instant now);
+
+  Core& core_;
+  const std::unique_ptr<AsyncSession> lasting_calls_;
+  SessionOptions options_;
+  const uint64_t nonce_;
+  wire::Credentials credentials_;
+  Phase phase_ = Phase::opening;
+  Result refusal_;  // What calls get once the session has ended.
+  SessionState reported_ = SessionState::opening;
+  Instant sure_until_;  // The lease certainly lasts until then.
+  // What that was before a pause shortened it. The wall clock may merely have been set, which ends no wait.
+  Instant sure_before_pause_;
+
+  std::deque<Answer> untold_;  // Of calls that were given up or dropped. They come before all in the queue.
+  std::deque<Call> calls_;
+  // The first calls of the queue, whose callers have been told `outcome_unknown`. A number can't be taken
+  // back, so they are carried through, and nothing else is sent until they are.
+  size_t orphans_ = 0;
+  Instant waiting_since_ = kNever;      // When the first call after the orphans became so.
+  std::optional<uint64_t> open_place_;  // The serial of the read or turn whose callback is running.
+  RequestNumber last_number_;
+  RequestNumber confirmed_;
+
+  HeldLocks locks_;
+  FailedLocks failed_locks_;
+  size_t batches_ = 0;  // Accepted calls.
+  Load unacknowledged_;
+  Instant hold_until_;  // Of the last batch, if nothing is behind it.
+  uint64_t last_serial_ = 0;
+  uint64_t last_in_scope_ = 0;
+  std::deque<Barrier> barriers_;
+  std::optional<Result> lost_;  // What every barrier gets, once accepted writes have failed.
+  MissedWrites missed_;         // Of all scopes.
+
+  Instant open_sent_;
+  Instant repeat_open_at_;
+  bool open_in_flight_ = false;
+  bool open_repeated_ = false;
+  wire::ReadsId reads_tag_;
+  size_t reads_in_flight_ = 0;
+  Backoff backoff_{2ms, 200ms};
+  // How many requests may be unanswered. Those behind a refused one are wasted, so refusals narrow it.
+  double window_ = wire::kRequestWindow;
+  Instant resume_at_;            // After a `retry`.
+  Instant cancel_at_ = kNever;   // When to send a Cancel for the lock in flight.
+  Instant confirm_at_ = kNever;  // When to confirm a large reply, if no request has by then.
+  Instant timer_ = kNever;
+
+  bool just_warned_ = false;  // The last call was a lock, and its grant followed an expiry.
+  bool doomed_ = false;
+  bool had_large_reply_ = false;
+  bool runnable_ = false;
+  bool congested_ = false;
+  bool abandoning_ = false;
+  bool silent_ = false;
+  bool let_go_ = false;
+  bool released_ = false;
+};
+
+}  // namespace larch::client

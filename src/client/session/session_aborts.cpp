@@ -1,0 +1,145 @@
+// What becomes of a session's calls when a lock call fails. docs/order.md has the rules.
+#include <algorithm>
+#include <utility>
+
+#include "client/loop/core.h"
+#include "client/session/session.h"
+
+namespace larch::client {
+namespace {
+
+Result cancelled() { return Result::failure(Status::cancelled, "the lock call was cancelled"); }
+
+}  // namespace
+
+Result Session::aborted() { return Result::failure(Status::aborted, "an earlier lock call failed"); }
+
+bool Session::is_behind_failed_lock() {
+  return !failed_locks_.empty() && !ended() && failed_locks_.aborts_calls_of(core_.thread());
+}
+
+void Session::note_failure(Call& call) {
+  if (!std::exchange(call.failure_noted, true))
+    failed_locks_.on_failed(call.serial, *call.command<Lock>(), call.asker);
+}
+
+void Session::abort_from(const std::deque<Call>::iterator& first) {
+  std::for_each(first, calls_.end(), [this](Call& call) { abort(call); });
+}
+
+void Session::abort(Call& call) {
+  const auto* lock = call.command<Lock>();
+  if (lock != nullptr && !std::exchange(call.failure_noted, true))
+    failed_locks_.on_aborted(call.serial, *lock, call.asker);
+  if (call.result) return;
+  call.behind_failure = true;
+  if (!gives_back(call) && !call.stands_alone) call.result = aborted();
+}
+
+// Whether the call frees something, other than what a failed lock call was to have got. Nobody would free it
+// later, so it outlasts a failed lock and a timeout.
+bool Session::gives_back(Call& call) {
+  auto* command = std::get_if<Command>(&call.work);
+  if (command == nullptr) return false;
+  if (auto* unlock = std::get_if<Unlock>(command)) {
+    if (call.stands_alone) return !unlock->names.empty();
+    // A name that is held as well may be meant for that hold, and then `ok` for the others would be untrue.
+    const std::vector<Key> paired = failed_locks_.pair_off(call.serial, *unlock);
+    return !unlock->names.empty() &&
+           std::ranges::none_of(paired, [&](const Key& name) { return locks_.has(name, unlock->mode); });
+  }
+  if (call.command<UnlockAll>() != nullptr) failed_locks_.on_unlock_all(call.asker.thread, call.serial);
+  return call.command<UnlockAll>() != nullptr || call.command<CloseSession>() != nullptr ||
+         call.command<CloseView>() != nullptr || call.command<PassOnWarning>() != nullptr ||
+         call.command<RestoreWarning>() != nullptr;
+}
+
+void Session::hear(const Receipt& receipt, Status status, bool waited) {
+  if (receipt.is_own) {
+    failed_locks_.on_heard(receipt.serial);
+    missed_.on_heard(receipt.serial);
+    if (receipt.scope) receipt.scope->on_heard(receipt.serial);
+  }
+  if (status == Status::aborted)
+    failed_locks_.on_heard_abort(receipt.serial, waited ? std::optional(core_.thread()) : std::nullopt);
+}
+
+void Session::cancel_lock() {
+  // The grant may be on its way to a caller who will only give it back.
+  if (std::exchange(just_warned_, false)) return pass_on_warning();
+  const auto is_waiting = [](const Call& call) {
+    return call.command<Lock>() != nullptr && !call.failure_noted;
+  };
+  auto lock = std::find_if(calls_.begin() + static_cast<ptrdiff_t>(orphans_), calls_.end(), is_waiting);
+  if (lock == calls_.end()) return failed_locks_.on_cancelled(core_.thread(), {});
+  cancel(*lock);
+  // That one may be granted all the same, and a close would then wait behind the next.
+  const auto close = std::find_if(lock, calls_.end(),
+                                  [](const Call& call) { return call.command<CloseSession>() != nullptr; });
+  if (close == calls_.end()) return;
+  while (++lock != close) {
+    if (is_waiting(*lock)) cancel(*lock);
+  }
+}
+
+void Session::cancel_lock(uint64_t serial) {
+  std::vector<Key> warned = locks_.take_warned(serial);
+  if (just_warned_ && serial == last_serial_) return cancel_lock();
+  // Other calls have followed the grant, and the cluster may have taken them to mean that it was heard.
+  if (!warned.empty()) restore_warning(std::move(warned));
+  failed_locks_.on_cancelled(core_.thread(), serial);
+  const auto lock = std::find_if(
+      calls_.begin() + static_cast<ptrdiff_t>(orphans_), calls_.end(),
+      [&](const Call& call) { return call.serial == serial && call.command<Lock>() != nullptr; });
+  if (lock == calls_.end()) return;
+  cancel(*lock);
+  if (lock->number) return;
+  // It may be behind a wait that has no end, so it is answered out of turn.
+  Call call = std::move(*lock);
+  const auto behind = calls_.erase(lock);
+  if (!call.failure_noted) {
+    note_failure(call);
+    abort_from(behind);
+  }
+  failed_locks_.on_called_back(serial);
+  if (call.done) call.done(std::move(call.result).value());
+}
+
+void Session::cancel(Call& lock) {
+  core_.schedule(*this);
+  lock.asker.withdrawn |= lock.asker.thread == core_.thread();
+  if (lock.number) {
+    lock.cancelling = true;  // Also with its answer here, since a grant's warning is yet to be passed on.
+    if (!lock.result) cancel_at_ = {};
+  } else if (!lock.result) {
+    lock.result = cancelled();
+  }
+}
+
+// A warning counts as heard only once the program has taken its grant, which from a ticket may be never.
+void Session::note_warning(Call& granted) {
+  const Lock& lock = *granted.command<Lock>();
+  bool& warns = granted.result.value().flag;
+  warns = warns || locks_.overlaps_unheard(lock);
+  if (!warns || (!granted.asker.ticket && !granted.cancelling)) return;
+  locks_.on_unheard(lock, granted.serial);
+  if (granted.cancelling) locks_.take_warned(granted.serial);
+}
+
+void Session::restore_warning(std::vector<Key> names) {
+  Command restore = RestoreWarning{std::move(names)};
+  const auto close = std::ranges::find_if(
+      calls_, [](const Call& call) { return !call.number && call.command<CloseSession>() != nullptr; });
+  if (close == calls_.end()) return add(std::move(restore), {}, {.stands_alone = true});
+  if (close - calls_.begin() < static_cast<ptrdiff_t>(orphans_)) ++orphans_;
+  calls_.insert(close, {std::move(restore)});
+  core_.schedule(*this);
+}
+
+// The cluster takes a close to mean that every grant was heard.
+void Session::restore_warnings_before_close() {
+  if (calls_.empty() || calls_.front().number || calls_.front().command<CloseSession>() == nullptr) return;
+  while (const uint64_t serial = locks_.last_unheard()) restore_warning(locks_.take_warned(serial));
+}
+
+}  // namespace larch::client

@@ -1,0 +1,1 @@
+larch_library(daemon larch_server larch_replica larch_net larch_config larch_metrics)

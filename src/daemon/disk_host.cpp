@@ -1,0 +1,345 @@
+#include "daemon/disk_host.h"
+
+#include <sys/resource.h>
+
+#include <algorithm>
+
+#include "base/codec.h"
+#include "base/log.h"
+#include "daemon/listings.h"
+#include "replica/copy/fetch.h"
+#include "storage/files/stop.h"
+
+namespace larch::server {
+namespace {
+
+// Far more threads than cores, since on a large database most of them wait for the disk.
+constexpr size_t kReaderThreads = 16;
+constexpr size_t kReadsAtATime = 16;
+constexpr Duration kReadPatience = 500us;
+constexpr size_t kWalkerThreads = 8;
+constexpr size_t kScoutThreads = 8;
+constexpr size_t kPrefetchThreads = 4;
+// While the store is read from memory alone, reading ahead of the applier would only add wake-ups.
+constexpr Duration kPrefetchAfterDiskRead = 10s;
+constexpr size_t kMaxQueuedPrefetches = 256;
+constexpr size_t kPrefetchJobBytes = 8 << 10;
+constexpr size_t kChoreThreads = 3;
+constexpr size_t kDigesterThreads = 3;
+constexpr size_t kFileSenderThreads = 2;
+constexpr int kContradictionExitCode = 65;  // EX_DATAERR
+constexpr size_t kMaxAdminCalls = 64;
+constexpr size_t kMaxBodyBytes = wire::kMaxFrameBytes - 64;
+
+}  // namespace
+
+DiskHost::DiskHost(net::Loop& loop, wire::Transport& transport, storage::DataFolder& folder,
+                   const Options& options, std::shared_ptr<net::Tls> tls)
+    : loop_(loop),
+      transport_(transport),
+      folder_(folder),
+      options_(options),
+      tls_(std::move(tls)),
+      files_(folder),
+      replica_(std::make_shared<Replica>(folder.store(), options)),
+      chores_({.name = "chores", .threads = kChoreThreads, .niceness = 10}),
+      digesters_({.name = "digester", .threads = kDigesterThreads, .niceness = 10}),
+      file_senders_({.name = "file-sender", .threads = kFileSenderThreads, .niceness = 10}),
+      act_keeper_({.name = "act-keeper"}),
+      log_reader_({.name = "log-reader"}),
+      log_writer_({.name = "log-writer", .spin = Spinner::kLong},
+                  [this](auto& batches) { write_batches(batches); }),
+      applier_({.name = "applier", .spin = Spinner::kLong}, [this](auto& jobs) { apply_jobs(jobs); }),
+      readers_({.name = "reader",
+                .threads = kReaderThreads,
+                .batch = kReadsAtATime,
+                .niceness = 3,
+                .spin = Spinner::kLong,
+                .patience = kReadPatience},
+               [this](auto& jobs) { read_jobs(jobs); }),
+      walkers_({.name = "walker", .threads = kWalkerThreads, .batch = 1, .niceness = 5},
+               [this](auto& jobs) { walk(jobs); }),
+      prefetchers_({.name = "prefetcher", .threads = kPrefetchThreads, .batch = 1, .niceness = 3},
+                   [this](auto& jobs) { prefetch_all(jobs.front()); }),
+      scouts_({.name = "scout", .threads = kScoutThreads, .niceness = 3}) {
+  loop_.add(*this);
+}
+
+DiskHost::~DiskHost() {
+  for (auto& [connection, digests] : verifiers_) digests.request_stop();
+  loop_.remove(*this);
+}
+
+std::shared_ptr<DiskHost::Replica> DiskHost::replica() {
+  const std::lock_guard lock(mutex_);
+  return replica_;
+}
+
+void DiskHost::write_log(consensus::WriteBatch batch) {
+  if (!first_written_ && !batch.entries.empty()) first_written_ = batch.entries.front().index;
+  prefetch(batch.entries);
+  log_writer_.submit(std::move(batch));
+}
+
+void DiskHost::write_batches(std::vector<consensus::WriteBatch>& batches) {
+  folder_.write_log(batches);
+  loop_.post([this, sequence = batches.back().sequence] { core_->on_written(BootClock::now(), sequence); });
+}
+
+void DiskHost::load_entries(const consensus::Load& load) {
+  log_reader_.submit([this, load] {
+    loop_.post([this, tag = load.tag, entries = folder_.log().read(load.first, load.last)]() mutable {
+      core_->on_loaded(tag, std::move(entries));
+    });
+  });
+}
+
+void DiskHost::apply(std::vector<consensus::Entry> entries) {
+  applier_.allow_spinning(core_->leads());  // No commit waits for a follower's store.
+  if (!first_written_ || entries.front().index < *first_written_) prefetch(entries);
+  applier_.submit(std::move(entries));
+}
+
+void DiskHost::apply_jobs(std::vector<ApplyJob>& jobs) {
+  std::vector<consensus::Entry> joined;
+  size_t bytes = 0;
+  const auto apply_joined = [&] {
+    if (joined.empty()) return;
+    const Instant began = BootClock::now();
+    Applied applied = replica_->applier.apply(joined);
+    if (standing_ != applied.outcome.standing) {
+      standing_ = applied.outcome.standing;
+      write_revocations(standing_->revoked);
+    }
+    loop_.post([this, applied = std::move(applied)]() mutable {
+      core_->on_applied(BootClock::now(), std::move(applied));
+    });
+    commit_size_.learn(bytes, BootClock::now() - began);
+    note_disk_reads();
+    joined.clear();
+    bytes = 0;
+  };
+  for (ApplyJob& job : jobs) {
+    if (auto* entries = std::get_if<std::vector<consensus::Entry>>(&job)) {
+      for (consensus::Entry& entry : *entries) {
+        bytes += weight_of(entry);
+        joined.push_back(std::move(entry));
+        if (bytes >= commit_size_.bytes()) apply_joined();
+      }
+    } else {
+      apply_joined();
+      std::get<Task>(job)();
+    }
+  }
+  apply_joined();
+}
+
+void DiskHost::preview(Preview preview) {
+  applier_.submit(Task([this, preview = std::move(preview)]() mutable {
+    preview.run(replica_->machine);
+    loop_.post([this, done = std::move(preview)]() mutable { core_->on_preview(std::move(done)); });
+  }));
+}
+
+void DiskHost::scout(Scouting scouting) {
+  scouts_.submit([this, scouting = std::move(scouting)]() mutable {
+    const Instant began = BootClock::now();
+    scouting.run(replica()->machine);
+    scouting.took = BootClock::now() - began;
+    loop_.post([this, done = std::move(scouting)]() mutable {
+      core_->on_scouted(BootClock::now(), std::move(done));
+    });
+  });
+}
+
+void DiskHost::read(std::vector<ReadJobPtr> jobs) {
+  const auto walks = std::partition(jobs.begin(), jobs.end(),
+                                    [](const ReadJobPtr& job) { return !view_walked_by(job->reads); });
+  for (auto job = walks; job != jobs.end(); ++job) walkers_.submit(std::move(*job));
+  jobs.erase(walks, jobs.end());
+  readers_.submit_all(std::move(jobs));
+}
+
+void DiskHost::walk(std::vector<ReadJobPtr>& jobs) {
+  const SessionId session = jobs.front()->reads.session.id;
+  const ViewId view = view_walked_by(jobs.front()->reads);
+  read_jobs(jobs);
+  replica()->machine.read_ahead(session, view);
+}
+
+void DiskHost::read_jobs(std::vector<ReadJobPtr>& jobs) {
+  const std::shared_ptr<Replica> current = replica();
+  for (const ReadJobPtr& job : jobs) run(current->machine, *job);
+  loop_.post([this, done = std::make_shared<std::vector<ReadJobPtr>>(std::move(jobs))] {
+    for (ReadJobPtr& job : *done) core_->on_read(std::move(job));
+  });
+}
+
+void DiskHost::prefetch(std::span<const consensus::Entry> entries) {
+  if (BootClock::now() >= prefetch_until_.load()) return;
+  while (!entries.empty() && prefetchers_.queued() < kMaxQueuedPrefetches) {
+    Entries job;
+    for (size_t bytes = 0; !entries.empty() && bytes < kPrefetchJobBytes; entries = entries.subspan(1)) {
+      bytes += job.emplace_back(entries.front()).payload.size();
+    }
+    prefetchers_.submit(std::move(job));
+  }
+}
+
+void DiskHost::prefetch_all(const Entries& entries) {
+  const std::shared_ptr<Replica> current = replica();
+  for (const consensus::Entry& entry : entries) {
+    if (entry.payload.empty()) continue;
+    current->machine.prefetch(codec::decode<state::Entry>(entry.payload.view()), *current->store);
+  }
+  note_disk_reads();
+}
+
+void DiskHost::note_disk_reads() {
+  thread_local int64_t blocks_read = 0;
+  rusage usage{};
+  getrusage(RUSAGE_THREAD, &usage);
+  if (std::exchange(blocks_read, usage.ru_inblock) != usage.ru_inblock)
+    prefetch_until_ = BootClock::now() + kPrefetchAfterDiskRead;
+}
+
+void DiskHost::fetch_snapshot(const consensus::FetchSnapshot& fetch) {
+  note_leader(fetch.from);
+  fetcher_ = std::jthread([this, fetch](const std::stop_token& stop) {
+    adopt_thread({.name = "fetcher", .niceness = 5});
+    try {
+      replica::fetch_checkpoint(folder_, {fetch.from, fetch.address}, tls_, fetch.at_least,
+                                {.keep_free = storage::kRoomToRun, .stop = stop, .is_replaced = [&] {
+                                   return leader_.load() != fetch.from;
+                                 }});
+      applier_.submit(Task([this] { install_snapshot(); }));
+    } catch (const std::system_error& error) {
+      storage::stop_on_disk_error(error.what());
+    } catch (const std::exception& error) {
+      log::warning("the rebuild of this server failed, and will be tried again: {}", error.what());
+      loop_.post([this] { core_->on_snapshot_failed(BootClock::now()); });
+    }
+  });
+}
+
+void DiskHost::install_snapshot() {
+  storage::or_stop(folder_.store()->folder(), [this] { folder_.install_incoming(); });
+  auto other = std::make_shared<Replica>(folder_.store(), options_);
+  {
+    const std::lock_guard lock(mutex_);
+    replica_.swap(other);
+  }
+  loop_.post([this, resumed = resumed()] { core_->on_snapshot_installed(BootClock::now(), resumed); });
+  discard(std::move(other));  // Deleting the old store takes a while.
+}
+
+// The server's own log has each line too, so a failure here is no reason to stop.
+void DiskHost::keep_acts(const std::vector<state::Act>& unlogged) {
+  act_keeper_.submit([this, unlogged] {
+    try {
+      if (unlogged.empty()) {
+        std::filesystem::remove(folder_.acts_file());
+      } else {
+        storage::write_sealed(folder_.acts_file(), codec::encode(unlogged));
+      }
+    } catch (const std::system_error& error) {
+      log::warning("a restart may lose operators' actions: {}", error.what());
+    }
+  });
+}
+
+std::vector<state::Act> DiskHost::kept_acts() const {
+  if (!exists(folder_.acts_file())) return {};
+  try {
+    return codec::decode<std::vector<state::Act>>(storage::read_sealed(folder_.acts_file()));
+  } catch (const std::runtime_error& error) {
+    log::warning("some operators' actions may be missing from the record: {}", error.what());
+    return {};
+  }
+}
+
+void DiskHost::keep_revocations(const std::set<std::string>& certificates) {
+  applier_.submit(Task([this, certificates] { write_revocations(certificates); }));
+}
+
+// The store has them only after its next flush, and without a leader a restarted server can't replay its log.
+void DiskHost::write_revocations(const std::set<std::string>& certificates) {
+  if (std::ranges::includes(revoked_, certificates)) return;
+  revoked_.insert(certificates.begin(), certificates.end());
+  storage::or_stop(folder_.revocations_file(), [this] {
+    storage::write_sealed(folder_.revocations_file(),
+                          codec::encode(std::vector(revoked_.begin(), revoked_.end())));
+  });
+}
+
+std::set<std::string> DiskHost::kept_revocations() const {
+  if (!exists(folder_.revocations_file())) return {};
+  try {
+    const auto kept =
+        codec::decode<std::vector<std::string>>(storage::read_sealed(folder_.revocations_file()));
+    return {kept.begin(), kept.end()};
+  } catch (const std::runtime_error& error) {
+    log::warning("this server may not know of recent revocations until it reaches a member: {}",
+                 error.what());
+    return {};
+  }
+}
+
+void DiskHost::stop(const std::string& why) {
+  log::error("stopping: {}", why);
+  std::_Exit(kContradictionExitCode);
+}
+
+void DiskHost::reply(wire::ConnectionId connection, wire::CallId tag,
+                     const std::function<std::string()>& body) {
+  wire::AdminReply reply{tag};
+  try {
+    reply.body = body();
+    if (reply.body.size() > kMaxBodyBytes) throw Error(Status::limit, "the list is too long to send");
+  } catch (const Error& error) {
+    reply = {tag, error.status(), error.what()};
+  } catch (const std::exception& error) {
+    reply = {tag, Status::invalid, error.what()};
+  }
+  send_reply(connection, std::move(reply));
+}
+
+void DiskHost::send_reply(wire::ConnectionId connection, wire::AdminReply reply) {
+  --admin_calls_;
+  loop_.post([this, connection, message = wire::Message(std::move(reply))] {
+    transport_.send(connection, message);
+  });
+}
+
+void DiskHost::run_admin(wire::ConnectionId connection, wire::AdminCall call) {
+  const wire::CallId tag = call.tag;
+  if (++admin_calls_ > kMaxAdminCalls) {
+    return reply(connection, tag,
+                 []() -> std::string { throw Error(Status::retry, "too many admin calls"); });
+  }
+  if (replica::FileService::serves(call.verb)) {
+    const auto send = [this, connection, call] {
+      file_senders_.submit([this, connection, call] { send_reply(connection, files_.handle(call)); });
+    };
+    if (call.verb == "files_read") return send();  // Its `files_open` has waited already.
+    return act_keeper_.submit(send);
+  }
+  const bool digests = call.verb == "verify_digest";
+  const std::stop_token stop = digests ? verifiers_[connection].get_token() : std::stop_token();
+  applier_.submit(Task([this, connection, tag, digests, stop, call = std::move(call)] {
+    std::function<std::string()> body;
+    try {
+      body = prepare_listing(replica_->machine, *replica_->store, call, stop);
+    } catch (...) {
+      body = [failure = std::current_exception()]() -> std::string { std::rethrow_exception(failure); };
+    }
+    Chores& threads = digests ? digesters_ : chores_;
+    threads.submit([this, connection, tag, body, kept = replica_] { reply(connection, tag, body); });
+  }));
+}
+
+void DiskHost::abandon_admin(wire::ConnectionId connection) {
+  if (auto verifier = verifiers_.extract(connection)) verifier.mapped().request_stop();
+}
+
+}  // namespace larch::server

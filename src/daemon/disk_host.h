@@ -1,0 +1,115 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <span>
+#include <stop_token>
+#include <variant>
+
+#include "base/random.h"
+#include "base/threads/workers.h"
+#include "config/config.h"
+#include "daemon/commit_size.h"
+#include "net/loop.h"
+#include "replica/copy/file_service.h"
+#include "server/core.h"
+#include "storage/data_folder.h"
+#include "storage/write_behind.h"
+
+namespace larch::server {
+
+// Does a Core's slow work on threads of its own, and posts each result back to the loop.
+class DiskHost final : public Host, private net::Loop::Poller {
+ public:
+  DiskHost(net::Loop& loop, wire::Transport& transport, storage::DataFolder& folder, const Options& options,
+           std::shared_ptr<net::Tls> tls);
+  ~DiskHost() override;
+
+  // Both come before the loop runs.
+  Resumed resumed() const { return replica_->applier.resumed(); }
+  void serve(Core& core) { core_ = &core; }
+
+  void write_log(consensus::WriteBatch batch) override;
+  void load_entries(const consensus::Load& load) override;
+  void apply(std::vector<consensus::Entry> entries) override;
+  void preview(Preview preview) override;
+  void scout(Scouting scouting) override;
+  void read(std::vector<ReadJobPtr> jobs) override;
+  void fetch_snapshot(const consensus::FetchSnapshot& fetch) override;
+  void note_leader(ServerId leader) override { leader_ = leader; }
+  void run_admin(wire::ConnectionId connection, wire::AdminCall call) override;
+  void abandon_admin(wire::ConnectionId connection) override;
+  void keep_acts(const std::vector<state::Act>& unlogged) override;
+  std::vector<state::Act> kept_acts() const override;
+  void keep_revocations(const std::set<std::string>& certificates) override;
+  std::set<std::string> kept_revocations() const override;
+  uint64_t draw_secret() override { return random_number(); }
+  void stop(const std::string& why) override;
+  void discard(std::shared_ptr<void> garbage) override {
+    chores_.submit([garbage = std::move(garbage)] {});
+  }
+
+ private:
+  // A store and what runs on it. A rebuild replaces it whole.
+  struct Replica {
+    Replica(std::shared_ptr<storage::RocksStore> opened, const Options& options)
+        : store(std::move(opened)), behind(*store), machine(behind), applier(behind, machine, options) {}
+    std::shared_ptr<storage::RocksStore> store;
+    storage::WriteBehind behind;
+    state::Machine machine;
+    Applier applier;
+  };
+  using Entries = std::vector<consensus::Entry>;
+  using ApplyJob = std::variant<Entries, Task>;
+
+  Instant poll(Instant now) override { return readers_.poll(now); }
+  std::shared_ptr<Replica> replica();
+  void write_batches(std::vector<consensus::WriteBatch>& batches);
+  void apply_jobs(std::vector<ApplyJob>& jobs);
+  void read_jobs(std::vector<ReadJobPtr>& jobs);
+  void walk(std::vector<ReadJobPtr>& jobs);
+  void prefetch(std::span<const consensus::Entry> entries);
+  void prefetch_all(const Entries& entries);
+  void note_disk_reads();
+  void write_revocations(const std::set<std::string>& certificates);
+  void install_snapshot();
+  void send_reply(wire::ConnectionId connection, wire::AdminReply reply);
+  void reply(wire::ConnectionId connection, wire::CallId tag, const std::function<std::string()>& body);
+
+  net::Loop& loop_;
+  wire::Transport& transport_;
+  storage::DataFolder& folder_;
+  const Options options_;
+  const std::shared_ptr<net::Tls> tls_;
+  Core* core_ = nullptr;
+  replica::FileService files_;
+
+  std::mutex mutex_;  // Guards replica_, which only the applying thread changes.
+  std::shared_ptr<Replica> replica_;
+  std::atomic<size_t> admin_calls_ = 0;
+  std::map<wire::ConnectionId, std::stop_source> verifiers_;  // The loop's.
+  std::atomic<Instant> prefetch_until_{};
+  std::atomic<ServerId> leader_;        // The last that was known.
+  std::optional<Index> first_written_;  // Earlier entries are replayed from the log of the last start.
+  // The applying thread's.
+  CommitSize commit_size_;
+  std::shared_ptr<const state::Standing> standing_;
+  std::set<std::string> revoked_ = DiskHost::kept_revocations();
+
+  // Each stops before those above it, which it may hand work to.
+  Chores chores_;
+  Chores digesters_;  // Apart from the rest, as a digest can take hours.
+  Chores file_senders_;
+  Chores act_keeper_;
+  Chores log_reader_;
+  Workers<consensus::WriteBatch> log_writer_;
+  Workers<ApplyJob> applier_;
+  Workers<ReadJobPtr> readers_;
+  // For the pages of views, which take milliseconds that no small read should wait.
+  Workers<ReadJobPtr> walkers_;
+  Workers<Entries> prefetchers_;
+  Chores scouts_;
+  std::jthread fetcher_;
+};
+
+}  // namespace larch::server

@@ -1,0 +1,113 @@
+#include "daemon/run_server.h"
+
+#include <csignal>
+
+#include "admin/times.h"
+#include "base/log.h"
+#include "base/random.h"
+#include "base/threads/cores.h"
+#include "daemon/disk_host.h"
+#include "daemon/machine_watch.h"
+#include "metrics/exporter.h"
+#include "net/network.h"
+#include "net/spin_gate.h"
+#include "storage/files/stop.h"
+#include "wire/pause_guard.h"
+
+namespace larch::server {
+namespace {
+
+constexpr Duration kStopPatience = 2s;
+constexpr Duration kSpinAfterRequest = 10ms;  // Covers its commit.
+constexpr Duration kStopCheck = 10ms;
+constexpr size_t kCoresPerSendingThread = 4;
+constexpr size_t kMostSendingThreads = 4;
+
+void collect(const Health& health, storage::DataFolder& folder, metrics::Page& page) {
+  const auto gauge = [&](std::string_view name, std::string_view help, uint64_t value) {
+    page.gauge(name, help, static_cast<double>(value));
+  };
+  for (const Health::Figure& figure : health.figures()) {
+    constexpr std::string_view kTotal = "_total";
+    if (figure.name.ends_with(kTotal)) {
+      page.counter(figure.name.substr(0, figure.name.size() - kTotal.size()), figure.help,
+                   static_cast<double>(figure.value));
+    } else {
+      gauge(figure.name, figure.help, figure.value);
+    }
+  }
+  for (const auto& [name, value] : folder.store()->counters()) gauge("store_" + name, "From RocksDB.", value);
+  page.counter("stolen_seconds", "How long this virtual machine's host has kept its cores waiting.",
+               seconds_in(stolen_time()));
+  const storage::DiskSpace space = folder.store()->space();
+  gauge("disk_free_bytes", "Free space under the data folder.", space.free);
+  gauge("disk_reserve_bytes", "With less free space than this, the database may not grow.", space.reserve());
+  gauge("disk_size_bytes", "Size of the data folder's file system.", space.capacity);
+}
+
+std::string trouble_in(const Health& health) {
+  if (!health.raft.advice.empty()) return health.raft.advice;
+  if (!health.raft.verified) return "this server has not yet caught up";
+  return health.raft.leader ? "" : "there is no leader";
+}
+
+// A disk that fails now stops the server as it would later. Other errors, such as of permissions, are not
+// its.
+storage::DataFolder open_data_folder(const config::Config& config, ServerId id) {
+  try {
+    return {config.server(id).data,
+            {config.cluster_id(), id},
+            {.witness_folder = config.witness,
+             .store = {.memory_bytes = config.memory_bytes, .page_cache = config.page_cache}}};
+  } catch (const std::system_error& error) {
+    const int code = error.code().value();
+    if (code == EIO || code == ENOSPC || code == EDQUOT) storage::stop_on_disk_error(error.what());
+    throw;
+  }
+}
+
+}  // namespace
+
+void run_server(const config::Config& config, ServerId id) {
+  const config::Server& self = config.server(id);
+  const auto tls = std::make_shared<net::Tls>(config.server_tls(id));
+  config::prepare_witness_folder(config.witness);
+  net::raise_descriptor_limit();
+  storage::DataFolder folder = open_data_folder(config, id);
+
+  const Options options{.wall_clock = admin::wall_time, .packet_budget = config.packet_budget};
+  net::Loop loop({.spin = Spinner::kLong});
+  net::Network network(
+      loop, {.tls = tls,
+             .sending_threads = std::min(usable_cores() / kCoresPerSendingThread, kMostSendingThreads)});
+  DiskHost host(loop, network, folder, options, tls);
+  consensus::Raft raft(id, {}, folder.take_recovered(), random_number(), folder.locked_at());
+  Core core(raft, network, host, options, host.resumed());
+  host.serve(core);
+  const MachineWatch machine_watch(loop, folder, raft);
+  wire::PauseGuard guard(core, [&](Instant now) { raft.on_pause(now); });
+  net::SpinGate gate(loop, guard, kSpinAfterRequest);
+  network.serve(gate);
+  network.listen_tcp(self.listen);
+
+  const metrics::Exporter exporter(
+      loop, self.metrics,
+      {.collect = [&](metrics::Page& page) { collect(core.health(BootClock::now()), folder, page); },
+       .trouble = [&] { return trouble_in(core.health(BootClock::now())); },
+       .tls = tls});
+
+  loop.on_signals({SIGINT, SIGTERM}, [&] {
+    log::info("stopping");
+    // A server that has just handed over stays until its successor is elected, as its vote may be needed.
+    const bool led = raft.is_leader();
+    const Instant deadline = BootClock::now() + kStopPatience;
+    core.transfer_leadership(BootClock::now());
+    loop.every(kStopCheck, [&, led, deadline] {
+      if (!led || (raft.leader() && !raft.is_leader()) || BootClock::now() > deadline) loop.stop();
+    });
+  });
+  log::info("server {} is listening on {}", id.value, self.listen);
+  loop.run();
+}
+
+}  // namespace larch::server

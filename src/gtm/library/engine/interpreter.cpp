@@ -1,0 +1,29 @@
+#include "gtm/library/engine/interpreter.h"
+
+#include <algorithm>
+#include <stdexcept>
+
+namespace larch::gtm {
+
+Interpreter::Interpreter(Layout layout) : layout_(std::move(layout)) {
+  const size_t last = std::max({layout_.transaction_level, layout_.out_of_time, layout_.event, layout_.job,
+                                layout_.local_names, layout_.local_locks, layout_.frame, layout_.error_code,
+                                std::ranges::max(layout_.operations)});
+  if (layout_.build != engine_.build() || last + sizeof(Value) >= engine_.variables().size())
+    throw std::runtime_error("GT.M has changed since `larch gtm-env` ran: run that again");
+  std::ranges::transform(layout_.operations, originals_.begin(),
+                         [&](size_t at) { return variable<void*>(at); });
+}
+
+int Interpreter::level() const {
+  Value level{};
+  original<void(int, Value*)>(Operation::get_special)(layout_.level_special, &level);
+  return static_cast<int>(std::lround(level.magnitude()));
+}
+
+void Interpreter::before(Operation operation, Hook hook) const {
+  void*& entry = variable<void*>(layout_.operations[static_cast<size_t>(operation)]);
+  entry = detour(entry, std::move(hook));
+}
+
+}  // namespace larch::gtm

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <utility>
+
+#include "gtm/library/engine/engine.h"
+#include "gtm/setup/settings.h"
+
+namespace larch::gtm {
+
+// The engine's inner state and its operations, where the probe found them.
+class Interpreter {
+ public:
+  explicit Interpreter(Layout layout);  // Throws std::runtime_error if the layout is another build's.
+
+  const Engine& engine() const { return engine_; }
+  const Layout& layout() const { return layout_; }
+
+  bool is_in_transaction() const { return variable<volatile uint8_t>(layout_.transaction_level) != 0; }
+  uint8_t event() const { return variable<volatile uint8_t>(layout_.event); }
+  bool has_job_interrupt() const { return event() == layout_.job_interrupt; }
+  // It doesn't return if there is one. The engine then starts the present command again, or ends it.
+  void serve_event() const { engine_.function_at<void(int)>(layout_.serve_event)(0); }
+  volatile uint8_t& out_of_time() const { return variable<volatile uint8_t>(layout_.out_of_time); }
+  uintptr_t frame() const { return variable<uintptr_t>(layout_.frame); }  // In M's stack, which grows down.
+  int level() const;                                                      // $ZLEVEL
+  int error_code() const { return variable<int>(layout_.error_code); }
+  Value& job() const { return variable<Value>(layout_.job); }
+  uint16_t& local_names() const { return variable<uint16_t>(layout_.local_names); }
+  void*& local_locks() const { return variable<void*>(layout_.local_locks); }
+
+  // The engine's own code for it, whatever hooks it has.
+  template <class Code>
+  Code* original(Operation operation) const {
+    return reinterpret_cast<Code*>(originals_[static_cast<size_t>(operation)]);
+  }
+  // Runs the hook whenever M code is about to do that, and before any hook that it had already.
+  void before(Operation operation, Hook hook) const;
+  // Has M code call the replacement instead. Returns what it called, with its hooks.
+  template <class Code>
+  Code* replace(Operation operation, Code* replacement) const {
+    return std::exchange(variable<Code*>(layout_.operations[static_cast<size_t>(operation)]), replacement);
+  }
+
+ private:
+  template <class T>
+  T& variable(size_t offset) const {
+    return *reinterpret_cast<T*>(&engine_.variables()[offset]);
+  }
+
+  const Engine engine_;
+  const Layout layout_;
+  std::array<void*, kOperationNames.size()> originals_{};
+};
+
+}  // namespace larch::gtm

@@ -1,0 +1,295 @@
+// The call-outs of the program in setup/probe.cpp.
+#include <execinfo.h>
+#include <fmt/core.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <atomic>
+#include <csetjmp>
+#include <csignal>
+#include <deque>
+#include <functional>
+#include <numeric>
+#include <set>
+#include <sstream>
+#include <utility>
+
+#include "base/file.h"
+#include "gtm/library/guards/api_errors.h"
+#include "gtm/library/guards/interrupts.h"
+#include "gtm/library/locks/lock_commands.h"
+
+namespace larch::gtm {
+namespace {
+
+using Offsets = std::vector<size_t>;
+
+struct Probe {
+  Probe() {
+    std::iota(level.begin(), level.end(), 0);
+    event = timeout = local_names = level;
+    for (size_t offset = 0; offset + sizeof(void*) <= variables.size(); offset += sizeof(void*))
+      local_locks.push_back(offset);
+    frame = local_locks;
+    const std::string process = std::to_string(::getpid());
+    for (size_t offset = 0; offset + sizeof(Value) <= variables.size(); offset += alignof(Value)) {
+      const Value& value = value_at(offset);
+      const auto* text = reinterpret_cast<const uint8_t*>(value.text);
+      const bool inside = text >= variables.data() && text < &variables.back() - process.size();
+      if (inside && std::string_view(value.text, value.size) == process) job.push_back(offset);
+    }
+  }
+
+  Value& value_at(size_t offset) const { return *reinterpret_cast<Value*>(&variables[offset]); }
+  uintptr_t& word_at(size_t offset) const { return *reinterpret_cast<uintptr_t*>(&variables[offset]); }
+  void keep_equal(Offsets& candidates, long value) const {
+    std::erase_if(candidates, [&](size_t offset) { return variables[offset] != value; });
+  }
+
+  Engine engine;
+  std::span<uint8_t> variables = engine.variables();
+  Offsets level = Offsets(variables.size());
+  Offsets timeout;
+  Offsets event;
+  Offsets local_names;
+  Offsets local_locks;
+  Offsets frame;
+  Offsets job;
+  const uintptr_t* timers_name = nullptr;  // In the record that the engine will use for its next timer.
+  std::set<size_t> lock_timer;
+  Layout found;  // What needs no narrowing down.
+  bool is_watching_table = false;
+  std::deque<std::string> next;  // The operations that are about to run.
+  bool awaits_restart = false;
+  std::vector<std::vector<void*>> restarts;  // The stack of each, innermost first.
+};
+
+size_t only(const Offsets& candidates, std::string_view what) {
+  if (candidates.size() == 1) return candidates.front();
+  throw std::runtime_error(fmt::format("{} places may hold {}", candidates.size(), what));
+}
+
+void take(const std::function<void(Probe&)>& step) noexcept try {
+  static Probe probe;
+  step(probe);
+} catch (const std::exception& error) {
+  fmt::print(stderr, "{}\n", error.what());
+  ::_exit(EXIT_FAILURE);
+}
+
+// The longest run of variables that point to the engine's code.
+Offsets find_table(const Probe& probe) {
+  Offsets longest;
+  Offsets run;
+  for (size_t at = 0; at + sizeof(void*) <= probe.variables.size(); at += sizeof(void*)) {
+    if (probe.engine.is_code(probe.word_at(at)) && !probe.engine.is_sealed(&probe.variables[at])) {
+      run.push_back(at);
+    } else {
+      if (run.size() > longest.size()) longest = run;
+      run.clear();
+    }
+  }
+  return longest;
+}
+
+void on_operation(Probe& probe, size_t entry, Call& call) {
+  if (probe.next.empty()) return;
+  std::erase_if(probe.frame, [&](size_t at) { return probe.word_at(at) != call.frame; });
+  std::string name = std::move(probe.next.front());
+  probe.next.pop_front();
+  if (name == "!encode" || name == "!decode")
+    probe.found.coding.at(name == "!encode" ? 0 : 1) = probe.engine.function_starting_at(call.target);
+  if (name.starts_with('!')) {
+    name.erase(0, 1);
+    call.skip();
+  }
+  if (name == "-") return;
+  if (name == "add_lock") probe.found.no_timeout = call.argument<Value*>(0)->high_digits();
+  if (name == "get_special") probe.found.level_special = call.argument<int>(0);
+  auto& entries = probe.found.operations;
+  size_t& known = entries.at(std::ranges::find(kOperationNames, name) - kOperationNames.begin());
+  if (known == 0 ? std::ranges::count(entries, entry) != 0 : known != entry)
+    throw std::runtime_error("the operations of M code are not as expected, at " + name);
+  known = entry;
+}
+
+// Each restart called one function that serves events, and the frames that they share lie within that call.
+void find_restarting(Probe& probe) {
+  const auto& stacks = probe.restarts;
+  if (stacks.size() != probe.found.restarting.size()) throw std::runtime_error("a command was not restarted");
+  const auto is_shared = [&](void* frame) {
+    return std::ranges::all_of(stacks,
+                               [&](const auto& stack) { return std::ranges::count(stack, frame) != 0; });
+  };
+  std::ranges::transform(stacks, probe.found.restarting.begin(), [&](const std::vector<void*>& stack) {
+    const auto caller = std::find_if(stack.rbegin(), stack.rend(), is_shared).base();
+    void* const place = stack.at(caller - stack.begin());
+    probe.found.serve_event = probe.engine.function_called_before(place).value();
+    return probe.engine.function_around(place).value();
+  });
+}
+
+Layout layout_of(const Probe& probe) {
+  Layout layout = probe.found;
+  layout.build = probe.engine.build();
+  layout.transaction_level = only(probe.level, "$TLEVEL");
+  layout.out_of_time = only(probe.timeout, "the end of a timeout");
+  layout.event = only(probe.event, "an interrupt");
+  layout.job = only(probe.job, "$JOB");
+  if (!probe.engine.is_yottadb())
+    layout.lock_timer = only({probe.lock_timer.begin(), probe.lock_timer.end()}, "the name of a timer");
+  layout.local_names = only(probe.local_names, "the count of a LOCK's names");
+  layout.local_locks = only(probe.local_locks, "the list of locks");
+  layout.frame = only(probe.frame, "the present frame");
+  return layout;
+}
+
+}  // namespace
+
+extern "C" void larch_probe_level(int /*count*/, long level) {
+  take([&](Probe& probe) {
+    probe.keep_equal(probe.level, level);
+    probe.keep_equal(probe.event, 0);
+  });
+}
+
+extern "C" void larch_probe_timeout(int /*count*/, long passed) {
+  take([&](Probe& probe) { probe.keep_equal(probe.timeout, passed); });
+}
+
+// Flags are set too, but an event has a small number above 1.
+extern "C" void larch_probe_interrupt(int /*count*/) {
+  take([](Probe& probe) {
+    (void)std::raise(SIGUSR1);
+    std::erase_if(probe.event,
+                  [&](size_t at) { return probe.variables[at] < 2 || probe.variables[at] > 15; });
+    if (!probe.event.empty()) probe.found.job_interrupt = probe.variables[probe.event.front()];
+  });
+}
+
+// A timer's data follows its name in one record, which is the first to be used again once it has rung.
+extern "C" void larch_probe_timer(int /*count*/) {
+  take([](Probe& probe) {
+    if (probe.engine.is_yottadb()) return;  // Its LOCK reads the clock.
+    constexpr uintptr_t kName = 0x4c41'5243'5449'4d45;
+    constexpr int kWordsToSearch = 4;
+    static std::atomic<const uintptr_t*> data;
+    data = nullptr;
+    using Handler = void(uintptr_t, int, const uintptr_t*);
+    Handler* const on_ring = [](uintptr_t /*name*/, int /*size*/, const uintptr_t* held) { data = held; };
+    probe.engine.function<void(uintptr_t, int, Handler*, int, const void*)>("gtm_start_timer")(
+        kName, 1, on_ring, 0, nullptr);
+    while (data == nullptr) ::usleep(1000);
+    probe.timers_name = std::find(data - kWordsToSearch, data.load(), kName);
+  });
+}
+
+extern "C" void larch_probe_locked(int /*count*/) {
+  take([](Probe& probe) {
+    if (probe.engine.is_yottadb()) return;
+    const std::optional<size_t> name = probe.engine.timer_named(*probe.timers_name);
+    if (!name) throw std::runtime_error("the timer of LOCK has no fixed name");
+    probe.lock_timer.insert(*name);
+  });
+}
+
+extern "C" void larch_probe_job(int /*count*/, long number) {
+  take([&](Probe& probe) { probe.value_at(only(probe.job, "$JOB")).overwrite(std::to_string(number)); });
+}
+
+extern "C" void larch_probe_await(int /*count*/) {
+  take([](Probe& probe) {
+    const volatile uint8_t& event = probe.variables[only(probe.event, "an interrupt")];
+    while (event == 0) ::usleep(1000);
+    probe.found.timer_event = event;
+  });
+}
+
+extern "C" void larch_probe_names(int /*count*/, long names) {
+  take([&](Probe& probe) { probe.keep_equal(probe.local_names, names); });
+}
+
+extern "C" void larch_probe_held(int /*count*/, long any) {
+  take([&](Probe& probe) {
+    std::erase_if(probe.local_locks, [&](size_t at) { return (probe.word_at(at) != 0) != (any != 0); });
+  });
+}
+
+// The engine serves an interrupt by raising an error, which ends in a long jump.
+extern "C" void larch_probe_restart(int /*count*/) {
+  take([](Probe& probe) {
+    if (probe.restarts.empty()) {
+      static void (*const jump)(void*, int) = probe.engine.redirect(
+          probe.engine.long_jump(), +[](void* place, int value) {
+            take([](Probe& jumping) {
+              if (!std::exchange(jumping.awaits_restart, false)) return;
+              std::vector<void*>& stack = jumping.restarts.emplace_back(64);
+              stack.resize(::backtrace(stack.data(), static_cast<int>(stack.size())));
+            });
+            jump(place, value);
+          });
+    }
+    probe.awaits_restart = true;
+    (void)std::raise(SIGUSR1);
+  });
+}
+
+extern "C" void larch_probe_next(int /*count*/, const char* names) {
+  take([&](Probe& probe) {
+    if (!probe.next.empty()) throw std::runtime_error("M code has fewer operations than expected");
+    std::istringstream words(names);
+    for (std::string name; words >> name;) probe.next.push_back(name);
+    if (std::exchange(probe.is_watching_table, true)) return;
+    for (const size_t entry : find_table(probe)) {
+      auto& code = reinterpret_cast<void*&>(probe.word_at(entry));
+      code =
+          detour(code, [entry](Call& call) { take([&](Probe& same) { on_operation(same, entry, call); }); });
+    }
+  });
+}
+
+// Whether this M has ZYENCODE and ZYDECODE.
+extern "C" long larch_probe_codes(int /*count*/) {
+  bool found = false;
+  take([&](Probe& probe) { found = probe.engine.exports("ydb_encode_s"); });
+  return found ? 1 : 0;
+}
+
+// Each function of YottaDB's C API sets a place to jump back to. The word before that names its handler.
+extern "C" void larch_probe_api(int /*count*/) {
+  take([](Probe& probe) {
+    if (!probe.engine.is_yottadb()) return;
+    static void* handler = nullptr;
+    probe.engine.before("_setjmp", [](Call& call) { handler = call.argument<void**>(0)[-1]; });
+    std::array<uint64_t, 2> name{};  // An empty buffer, which is an error.
+    const auto data = probe.engine.function<int(void*, int, void*, void*)>("ydb_data_s");
+    const int status = data(name.data(), 0, nullptr, nullptr);
+    // The engine unloads this library before it last calls that.
+    probe.engine.redirect("_setjmp", &::_setjmp);
+    if (status >= 0 || !probe.engine.is_code(reinterpret_cast<uintptr_t>(handler)))
+      throw std::runtime_error("the C API handles errors in an unknown way");
+    probe.found.api_handler = probe.engine.function_starting_at(handler);
+    Offsets codes;
+    for (size_t at = 0; at + sizeof(int) <= probe.variables.size(); at += sizeof(int)) {
+      if (*reinterpret_cast<int*>(&probe.variables[at]) == -status) codes.push_back(at);
+    }
+    probe.found.error_code = only(codes, "an error's code");
+  });
+}
+
+// From here on, the program tries out what was found.
+extern "C" void larch_probe_guard(int /*count*/) {
+  take([](Probe& probe) {
+    find_restarting(probe);
+    const Interpreter& interpreter = *new Interpreter(layout_of(probe));
+    guard_api_errors(interpreter);
+    guard_interrupts(interpreter);
+    guard_lock_commands(interpreter);
+  });
+}
+
+extern "C" void larch_probe_report(int /*count*/, const char* file) {
+  take([&](Probe& probe) { replace_file(file, layout_of(probe).text()); });
+}
+
+}  // namespace larch::gtm

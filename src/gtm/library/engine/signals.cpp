@@ -1,0 +1,109 @@
+#include "gtm/library/engine/signals.h"
+
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <array>
+#include <atomic>
+#include <bit>
+#include <cerrno>
+#include <csignal>
+#include <vector>
+
+namespace larch::gtm {
+namespace {
+
+using Action = struct sigaction;
+
+constexpr int kSignals = 32;  // GT.M has no handler for a real-time signal.
+constexpr uint32_t kStopping = (1U << SIGTERM) | (1U << SIGQUIT);
+
+std::array<Action, kSignals> engine_actions;
+std::array<siginfo_t, kSignals> details;
+std::vector<void (*)(int)>& followers =
+    *new std::vector<void (*)(int)>;  // It must outlast the exit handlers.
+bool (*gate)(int) = nullptr;
+std::atomic<uint32_t> postponed = 0;  // A bit for each signal.
+std::atomic<bool> postponing = false;
+std::atomic<bool> told_to_stop = false;
+
+// Returning from a fault's handler would only repeat the fault.
+bool can_postpone(int signal) {
+  return signal > 0 && signal < kSignals && signal != SIGSEGV && signal != SIGBUS && signal != SIGFPE &&
+         signal != SIGILL && signal != SIGTRAP && signal != SIGABRT;
+}
+
+void on_signal(int signal, siginfo_t* detail, void* context) {
+  if ((kStopping & (1U << signal)) != 0) told_to_stop = true;
+  if (!postponing.load(std::memory_order_relaxed)) {
+    if (gate != nullptr && !gate(signal)) return;
+    engine_actions[signal].sa_sigaction(signal, detail, context);
+    for (const auto then : followers) then(signal);
+    return;
+  }
+  details[signal] = *detail;
+  postponed |= 1U << signal;
+}
+
+int install_handler(int signal, const Action* wanted, Action* old) {
+  if (!can_postpone(signal)) return ::sigaction(signal, wanted, old);
+  const Action before = engine_actions[signal];
+  Action wrapped = wanted != nullptr ? *wanted : Action{};
+  if (wrapped.sa_handler != SIG_DFL && wrapped.sa_handler != SIG_IGN) {
+    engine_actions[signal] = wrapped;
+    wrapped.sa_sigaction = on_signal;
+    wrapped.sa_flags |= SA_SIGINFO;
+  }
+  const int outcome = ::sigaction(signal, wanted != nullptr ? &wrapped : nullptr, old);
+  if (outcome == 0 && old != nullptr && old->sa_sigaction == on_signal) *old = before;
+  return outcome;
+}
+
+// Only this thread's handlers read the flag, so only the compiler must keep the order.
+bool set_postponing(bool value) {
+  std::atomic_signal_fence(std::memory_order_seq_cst);
+  const bool before = postponing.load(std::memory_order_relaxed);
+  postponing.store(value, std::memory_order_relaxed);
+  std::atomic_signal_fence(std::memory_order_seq_cst);
+  return before;
+}
+
+// Through the kernel, so that each handler gets the mask and the sender's name that it would have had.
+void raise_postponed(uint32_t wanted) {
+  while (const uint32_t signals = postponed.load(std::memory_order_relaxed) & wanted) {
+    const int signal = std::countr_zero(signals);
+    postponed &= ~(1U << signal);
+    ::syscall(SYS_rt_tgsigqueueinfo, ::getpid(), ::gettid(), signal, &details[signal]);
+  }
+}
+
+}  // namespace
+
+void intercept_signal_handlers(const Engine& engine) { engine.redirect("sigaction", install_handler); }
+
+void before_each_handler(bool (*may_run)(int signal)) { gate = may_run; }
+
+void after_each_handler(void (*then)(int signal)) { followers.push_back(then); }
+
+SignalsPostponed::SignalsPostponed() : was_postponing_(set_postponing(true)), errno_(errno) {}
+
+SignalsPostponed::~SignalsPostponed() {
+  postpone_signals(was_postponing_);
+  errno = errno_;
+}
+
+bool postpone_signals(bool on) {
+  const bool before = set_postponing(on);
+  if (!on) raise_postponed(~0U);
+  return before;
+}
+
+bool is_told_to_stop() { return told_to_stop; }
+
+void run_postponed_handlers() {
+  const bool before = set_postponing(false);
+  raise_postponed(~kStopping);
+  set_postponing(before);
+}
+
+}  // namespace larch::gtm

@@ -1,0 +1,39 @@
+#pragma once
+
+#include "gtm/library/engine/engine.h"
+
+// GT.M does real work in its signal handlers: it flushes output, and exits. Either would come back into the
+// library, so while the library runs, signals are only noted. That costs no system call unless one comes.
+namespace larch::gtm {
+
+// Before the engine installs any handler.
+void intercept_signal_handlers(const Engine& engine);
+
+// Asks `may_run` before each of those handlers. If it says no, the signal is dropped.
+void before_each_handler(bool (*may_run)(int signal));
+// Calls `then` after each of those handlers, and so in a handler itself.
+void after_each_handler(void (*then)(int signal));
+
+// Postpones the engine's handlers for as long as it exists. It also keeps errno.
+class SignalsPostponed {
+ public:
+  SignalsPostponed();
+  ~SignalsPostponed();
+  SignalsPostponed(const SignalsPostponed&) = delete;
+  SignalsPostponed& operator=(const SignalsPostponed&) = delete;
+
+ private:
+  bool was_postponing_;
+  int errno_;
+};
+
+// For a stretch of the engine's own code. Switching it off runs the postponed handlers.
+// Returns whether it was on.
+bool postpone_signals(bool on);
+
+// Runs the postponed handlers now, from a place where the library may be entered again. That leaves out those
+// that end the process, which can't do so cleanly in the middle of a request.
+void run_postponed_handlers();
+bool is_told_to_stop();  // Whether one of those has ever come.
+
+}  // namespace larch::gtm

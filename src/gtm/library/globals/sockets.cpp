@@ -1,0 +1,165 @@
+#include "gtm/library/globals/sockets.h"
+
+#include <netinet/in.h>
+#include <sys/select.h>
+#include <sys/socket.h>
+#include <unistd.h>
+
+#include <array>
+#include <csignal>
+#include <utility>
+
+#include "gtm/library/engine/signals.h"
+#include "gtm/library/globals/conversation.h"
+
+namespace larch::gtm {
+namespace {
+
+// What the engine is told instead of kInProcessAddress. Its socket is real, but never connects.
+constexpr const char* kStandInAddress = "[127.0.0.1]:1";
+constexpr uint16_t kStandInPort = 1;
+
+struct Link {
+  Conversation conversation;
+  std::string reply;
+  size_t taken = 0;  // Of the reply.
+};
+
+Process* process = nullptr;
+Locks* locks = nullptr;
+std::array<Link*, FD_SETSIZE> links;  // By descriptor. GT.M can use no higher one.
+
+// The engine's earlier functions, which may be barriers.
+decltype(&::connect) next_connect = nullptr;
+decltype(&::sendmsg) next_sendmsg = nullptr;
+decltype(&::recv) next_recv = nullptr;
+decltype(&::close) next_close = nullptr;
+decltype(&::getenv) next_getenv = nullptr;
+
+Link* link_of(int socket) { return socket >= 0 && socket < FD_SETSIZE ? links[socket] : nullptr; }
+
+char* get_variable(const char* name) noexcept {
+  char* value = next_getenv(name);
+  const bool ours =
+      value != nullptr && value == kInProcessAddress && std::string_view(name).starts_with("GTCM_");
+  return ours ? const_cast<char*>(kStandInAddress) : value;
+}
+
+bool is_loopback(const sockaddr* address, uint16_t port) {
+  const auto* internet = reinterpret_cast<const sockaddr_in*>(address);
+  return address->sa_family == AF_INET && port != 0 && ntohs(internet->sin_port) == port &&
+         ntohl(internet->sin_addr.s_addr) == INADDR_LOOPBACK;
+}
+
+// GT.M crashes if the call itself fails. Nobody can listen on port 0.
+int connect_in_vain(int socket) {
+  const sockaddr_in nowhere{.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
+  return next_connect(socket, reinterpret_cast<const sockaddr*>(&nowhere), sizeof nowhere);
+}
+
+int connect_socket(int socket, const sockaddr* address, socklen_t size) {
+  if (!is_loopback(address, kStandInPort) && !is_loopback(address, process->settings().port))
+    return next_connect(socket, address, size);
+  if (socket >= FD_SETSIZE) return connect_in_vain(socket);
+  const SignalsPostponed postponed;
+  links[socket] = new Link{Conversation(*process, *locks)};
+  return 0;
+}
+
+// With its key and its value, the reply to $QUERY can be longer than the engine will receive. But it leaves
+// room for a value beyond that, and goes by the lengths inside. So the excess is put straight into its place.
+void deliver_excess(std::string& reply, char* buffer) {
+  constexpr size_t kMost = gnp::kLengthBytes + gnp::kMaxFrame;
+  if (reply.size() <= kMost) return;
+  reply.copy(buffer + gnp::kMaxFrame, reply.size() - kMost, kMost);
+  reply.resize(kMost);
+  reply[0] = static_cast<char>(gnp::kMaxFrame >> 8);
+  reply[1] = static_cast<char>(gnp::kMaxFrame);
+}
+
+// The engine sends a frame's length and its body as two parts.
+ssize_t send_request(int socket, const msghdr* message, int flags) {
+  Link* link = link_of(socket);
+  if (link == nullptr) {
+    locks->has_real_link = true;
+    return next_sendmsg(socket, message, flags);
+  }
+  const iovec& body = message->msg_iov[1];
+  if (!process->is_forked()) {
+    const SignalsPostponed postponed;
+    auto* const buffer = static_cast<char*>(body.iov_base);
+    const std::string_view frame(buffer, body.iov_len);
+    link->reply = gnp::is_lock_list(frame)
+                      ? link->conversation.answer(gnp::take_lock_list({buffer, gnp::kMaxFrame}, frame.size()))
+                      : link->conversation.answer(frame);
+    deliver_excess(link->reply, buffer);
+    link->taken = 0;
+  }
+  return static_cast<ssize_t>(gnp::kLengthBytes + body.iov_len);
+}
+
+ssize_t receive_reply(int socket, void* buffer, size_t size, int flags) {
+  Link* link = link_of(socket);
+  if (link == nullptr) return next_recv(socket, buffer, size, flags);
+  size = link->reply.copy(static_cast<char*>(buffer), size, link->taken);
+  link->taken += size;
+  return static_cast<ssize_t>(size);
+}
+
+int close_descriptor(int descriptor) {
+  if (link_of(descriptor) != nullptr) {
+    const SignalsPostponed postponed;
+    delete std::exchange(links[descriptor], nullptr);
+  }
+  return next_close(descriptor);
+}
+
+// The engine blocks SIGIO and SIGURG around each send and receive, which would be four system calls for each
+// request. Only a real connection raises them. So that call is skipped, and the mask that it returns is a
+// mark, so as to skip the call that restores it.
+// Handlers are postponed in between, since one that exits can't use a connection that is in the middle of a
+// call.
+int change_mask(int how, const sigset_t* set, sigset_t* old) noexcept {
+  constexpr unsigned long kNetworkSignals = (1UL << (SIGIO - 1)) | (1UL << (SIGURG - 1));
+  constexpr unsigned long kMark = 0x4c41'5243'4d41'534b;
+  if (set != nullptr && how == SIG_SETMASK && set->__val[0] == kMark) {
+    postpone_signals(set->__val[1] != 0);
+    return 0;
+  }
+  if (set == nullptr || how != SIG_BLOCK || set->__val[0] != kNetworkSignals || old == nullptr ||
+      locks->has_real_link)
+    return ::sigprocmask(how, set, old);
+  old->__val[0] = kMark;
+  old->__val[1] = postpone_signals(true) ? 1 : 0;
+  return 0;
+}
+
+}  // namespace
+
+void refuse_connections(const Engine& engine, uint16_t port, std::string_view cause) {
+  static const uint16_t kPort = port;
+  static const std::string& text = *new std::string(std::string(cause) + ". Start this program again");
+  next_connect = engine.redirect(
+      "connect", +[](int socket, const sockaddr* address, socklen_t size) {
+        if (!is_loopback(address, kPort)) return next_connect(socket, address, size);
+        {
+          const SignalsPostponed postponed;
+          tell_user("E-SETUP", text);
+        }
+        return connect_in_vain(socket);
+      });
+}
+
+void intercept_sockets(Process& this_process) {
+  process = &this_process;
+  locks = new Locks;
+  const Engine& engine = process->engine();
+  next_getenv = engine.redirect("getenv", get_variable);
+  next_connect = engine.redirect("connect", connect_socket);
+  next_sendmsg = engine.redirect("sendmsg", send_request);
+  next_recv = engine.redirect("recv", receive_reply);
+  next_close = engine.redirect("close", close_descriptor);
+  engine.redirect("sigprocmask", change_mask);
+}
+
+}  // namespace larch::gtm

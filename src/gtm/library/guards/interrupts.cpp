@@ -1,0 +1,114 @@
+#include "gtm/library/guards/interrupts.h"
+
+#include <csignal>
+
+#include "gtm/library/engine/signals.h"
+
+namespace larch::gtm {
+namespace {
+
+using TimerHandler = void(uintptr_t name, int size, const int* data);
+using StartTimer = void(uintptr_t name, int milliseconds, TimerHandler* handler, int size, const int* data);
+
+const Interpreter* interpreter = nullptr;
+StartTimer* start_timer = nullptr;
+void (*cancel_timer)(uintptr_t name) = nullptr;
+
+// What MERGE and ZWRITE read in place of the pending event. It still shows them those that end a command for
+// good, such as Ctrl-C and $ZMAXTPTIME. The others are served at the start of the next line.
+volatile int32_t final_event = 0;
+constexpr std::array kReadersOfFinalEvent{Operation::merge,         Operation::zwrite_local,
+                                          Operation::zwrite_global, Operation::zwrite_pattern,
+                                          Operation::zshow,         Operation::job_exam};
+
+// The engine has room for one pending event, and a second replaces it. So a job interrupt makes way, and is
+// sent again once the other has gone.
+volatile bool had_interrupt = false;  // As the present handler began.
+volatile bool owes_interrupt = false;
+
+void (*set_special)(int variable, Value* value) = nullptr;
+
+bool resumes(uint8_t event) {
+  return event == interpreter->layout().job_interrupt || event == interpreter->layout().timer_event;
+}
+
+// The engine also changes its event with no signal, so this is done before each reader as well.
+void look_at_event() {
+  const SignalsPostponed postponed;
+  const uint8_t event = interpreter->event();
+  final_event = resumes(event) ? 0 : event;
+  if (!owes_interrupt || event != 0) return;
+  owes_interrupt = false;
+  (void)std::raise(SIGUSR1);
+}
+
+bool before_handler(int signal) {
+  had_interrupt = interpreter->has_job_interrupt();
+  if (signal != SIGUSR1 || had_interrupt || interpreter->event() == 0) return true;
+  owes_interrupt = true;
+  return false;
+}
+
+void after_handler(int /*signal*/) {
+  if (had_interrupt && !interpreter->has_job_interrupt()) owes_interrupt = true;
+  look_at_event();
+}
+
+// SET $ZTIMEOUT takes back an event that has yet to be served.
+void set_special_and_look(int variable, Value* value) {
+  set_special(variable, value);
+  look_at_event();
+}
+
+// The engine looks for an event only once a signal has broken its wait. Any timer's will do, but it may ring
+// before the wait has begun. So it is set again, for twice as long.
+void nudge(uintptr_t /*name*/, int /*size*/, const int* milliseconds) {
+  constexpr int kLongest = 1000;
+  if (!resumes(interpreter->event()) || *milliseconds > kLongest) return;
+  const int next = 2 * *milliseconds;
+  const auto name = reinterpret_cast<uintptr_t>(&nudge);
+  cancel_timer(name);
+  start_timer(name, next, nudge, sizeof next, &next);
+}
+
+// YottaDB's ZYENCODE and ZYDECODE work through its C API, each function of which looks for an event too.
+void guard_coding(const Hook& look) {
+  const Engine& engine = interpreter->engine();
+  const Layout& layout = interpreter->layout();
+  for (const size_t function : layout.coding) engine.redirect_variable(function, layout.event, &final_event);
+  for (const char* name : {"ydb_encode_s", "ydb_decode_s", "ydb_data_s", "ydb_get_s", "ydb_set_s",
+                           "ydb_node_next_s", "ydb_subscript_next_s"})
+    engine.redirect_variable(engine.function_starting_at(engine.function<void>(name)), layout.event,
+                             &final_event);
+  // A call-out may use that API.
+  for (const Operation operation : {Operation::encode, Operation::decode, Operation::call_out})
+    interpreter->before(operation, look);
+}
+
+}  // namespace
+
+void guard_interrupts(const Interpreter& this_interpreter) {
+  interpreter = &this_interpreter;
+  start_timer = interpreter->engine().function<StartTimer>("gtm_start_timer");
+  cancel_timer = interpreter->engine().function<void(uintptr_t)>("gtm_cancel_timer");
+  const Layout& layout = interpreter->layout();
+  for (const size_t function : layout.restarting)
+    interpreter->engine().redirect_variable(function, layout.event, &final_event);
+  before_each_handler(before_handler);
+  after_each_handler(after_handler);
+  const Hook look = [](Call&) { look_at_event(); };
+  interpreter->engine().before(interpreter->engine().long_jump(),
+                               look);  // The engine serves an event by raising an error.
+  for (const Operation operation : kReadersOfFinalEvent) interpreter->before(operation, look);
+  if (layout.coding.front() != 0) guard_coding(look);
+  set_special = interpreter->replace(Operation::set_special, set_special_and_look);
+  for (const Operation operation : kWaits) {
+    interpreter->before(operation, [](Call&) {
+      constexpr int kFirst = 1;
+      look_at_event();
+      nudge(0, 0, &kFirst);
+    });
+  }
+}
+
+}  // namespace larch::gtm

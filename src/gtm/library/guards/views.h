@@ -1,0 +1,16 @@
+#pragma once
+
+#include <string_view>
+
+#include "gtm/library/engine/interpreter.h"
+
+namespace larch::gtm {
+
+// Mends the keywords of VIEW that lose sets or crash where a region is remote.
+void guard_views(const Interpreter& interpreter);
+
+// Whether the present $ZGBLDIR sends all of that global to the library. `name` has no caret. It opens the
+// global's region, and so may raise an error of the engine's.
+bool is_sent_to_library(const Interpreter& interpreter, const Settings& settings, std::string_view name);
+
+}  // namespace larch::gtm

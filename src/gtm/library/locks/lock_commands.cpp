@@ -1,0 +1,268 @@
+#include "gtm/library/locks/lock_commands.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <optional>
+#include <utility>
+#include <vector>
+
+#include "base/time.h"
+#include "gtm/library/engine/signals.h"
+#include "gtm/library/locks/lock_names.h"
+
+namespace larch::gtm {
+namespace {
+
+using Finish = int(Value* timeout);
+
+// A command whose arguments are being worked out, which may take any M code. An error may have abandoned it.
+struct Unfinished {
+  uintptr_t frame = 0;
+  int level = 0;
+  LockNames names;
+  bool was_passed = false;  // By another command, since its last name or its start.
+};
+
+// Tells one command from all others that have begun and not ended.
+using Place = std::pair<uintptr_t, uintptr_t>;
+
+// The command that has its names, and is taking or freeing them.
+struct Running {
+  Operation operation = Operation::lock;
+  Place place;
+  LockNames names;
+  const Value* timeout = nullptr;  // Until it leaves.
+  Instant began;
+  int level = 0;
+  bool is_untimed = false;
+  bool has_interrupt = false;  // As of the last signal.
+  bool is_refused = false;
+  bool may_keep_local_name = false;
+};
+
+// A timed command that the engine will start again, once it has served an interrupt.
+struct Interrupted {
+  Place place;
+  int level = 0;
+  Instant deadline;
+};
+
+const Interpreter* interpreter = nullptr;
+std::vector<Unfinished>& unfinished = *new std::vector<Unfinished>;  // The innermost is last.
+Running& running = *new Running;
+std::optional<Interrupted> interrupted;
+bool has_returned = true;
+uint64_t number = 0;
+uintptr_t restart_point = 0;
+void* hidden_locks = nullptr;
+
+void forget_deeper_than(uintptr_t frame) {
+  while (!unfinished.empty() && unfinished.back().frame < frame) unfinished.pop_back();
+}
+
+// An indirect name is given from a frame of its own, which may lie as deep as an ended function's did.
+// But that frame adds no level.
+void forget_ended_functions() {
+  const int level = interpreter->level();
+  forget_deeper_than(interpreter->frame());
+  while (!unfinished.empty() && unfinished.back().level > level) unfinished.pop_back();
+}
+
+// The engine has one list of names, and each command empties it.
+void begin() {
+  const SignalsPostponed postponed;
+  forget_deeper_than(interpreter->frame() + 1);
+  for (Unfinished& outer : unfinished) outer.was_passed = true;
+  // After an error from a server, the engine would take this command for a nested one.
+  if (!std::exchange(has_returned, true)) interpreter->local_names() = 0;
+  ++number;
+}
+
+// Raises BADLOCKNEST if names were lost, as the engine does for local ones. If there were none yet, this only
+// empties the list, where an inner command that failed has left its own.
+void check_has_all_names() {
+  bool lost_names = false;
+  {
+    const SignalsPostponed postponed;
+    forget_ended_functions();
+    if (unfinished.empty() || !std::exchange(unfinished.back().was_passed, false)) return;
+    lost_names = !unfinished.back().names.empty();
+    if (lost_names) unfinished.pop_back();
+  }
+  interpreter->local_names() = lost_names ? 1 : 0;
+  interpreter->original<void()>(Operation::begin_locks)();
+}
+
+// LOCK and ZALLOCATE mark where to go back to, perhaps free all locks, and only then begin their arguments.
+// ZDEALLOCATE and LOCK alone have no mark of their own, so they are told by the code since the last.
+bool follows_restart_point(const Call& call) {
+  constexpr uintptr_t kLongestCall = 11;
+  const bool follows = call.return_address - restart_point <= kLongestCall;
+  restart_point = follows ? call.return_address : 0;
+  return follows;
+}
+
+void hide_local_locks() {
+  if (hidden_locks == nullptr) hidden_locks = std::exchange(interpreter->local_locks(), nullptr);
+}
+
+// If the engine has waited for the first of its list, it holds that name but has yet to count it. To add to
+// the count and take that away again frees it, and changes nothing for any other name.
+void free_uncounted_name() {
+  const bool was_out_of_time = interpreter->out_of_time() != 0;
+  Value at_once = Value::of("0");
+  interpreter->local_names() = 0;
+  interpreter->original<void()>(Operation::begin_locks)();  // Forgets the remote names.
+  interpreter->local_names() = 1;
+  if (interpreter->original<Finish>(Operation::add_lock)(&at_once) != 0) {
+    interpreter->local_names() = 1;
+    interpreter->original<Finish>(Operation::unlock)(&at_once);
+  }
+  interpreter->out_of_time() = was_out_of_time ? 1 : 0;
+}
+
+void on_leaving() {
+  running.is_untimed = false;
+  if (hidden_locks != nullptr) interpreter->local_locks() = std::exchange(hidden_locks, nullptr);
+  if (std::exchange(running.may_keep_local_name, false)) free_uncounted_name();
+}
+
+// Only once the engine has read the timeout, which makes a number of it.
+Instant deadline() {
+  constexpr double kLongest = 2e6;
+  return running.began + duration_of(std::min(running.timeout->magnitude(), kLongest));
+}
+
+// How each error leaves, and each interrupt. An interrupted command outlasts only the errors that its
+// handler traps by itself.
+void on_jump(Call& /*call*/) {
+  if (interrupted && interpreter->frame() >= interrupted->place.first) interrupted.reset();
+  const bool serves_interrupt = running.has_interrupt && !interpreter->has_job_interrupt();
+  if (running.timeout != nullptr && serves_interrupt)
+    interrupted = {running.place, running.level, deadline()};
+  running.timeout = nullptr;
+  on_leaving();
+}
+
+// The handler runs one level deeper than the command. A negative level counts from the present one. With no
+// label, a jump to the command's own level only ends the handler.
+void on_zgoto(int level, bool has_label) {
+  const int target = level < 0 ? interpreter->level() + level : level;
+  if (interrupted && target < interrupted->level + (has_label ? 1 : 0)) interrupted.reset();
+}
+
+// Never zero, for which the engine would overlook its own note of an interrupted wait, and use that later.
+Value* time_left(Instant end) {
+  static std::array<char, 32> text;
+  static Value value;
+  const auto left = std::chrono::ceil<std::chrono::milliseconds>(end - BootClock::now());
+  value = Value::of({text.data(), fmt::format_to(text.data(), "{}E-3", std::max<int64_t>(left.count(), 1))});
+  return &value;
+}
+
+int attempt(Value* timeout, bool is_untimed) {
+  running.is_untimed = is_untimed;
+  running.is_refused = false;
+  if (!is_untimed) {
+    running.began = BootClock::now();
+    running.level = interpreter->level();
+    running.timeout = timeout;
+    running.has_interrupt = interpreter->has_job_interrupt();
+  }
+  has_returned = false;
+  const int granted = interpreter->original<Finish>(running.operation)(timeout);
+  has_returned = true;
+  on_leaving();
+  return granted;
+}
+
+// The engine takes any refusal for the end of the timeout, and a command that has none for granted.
+int finish(Value* timeout) {
+  // With no local name, the engine takes it for the command that frees every ZALLOCATE.
+  if (running.operation == Operation::zdeallocate && !running.names.empty() &&
+      interpreter->local_names() == 0)
+    hide_local_locks();
+  const bool is_untimed = timeout->is_number() && timeout->high_digits() == interpreter->layout().no_timeout;
+  if (interrupted && interrupted->place == running.place && !is_untimed)
+    timeout = time_left(std::exchange(interrupted, std::nullopt)->deadline);
+  int granted = attempt(timeout, is_untimed);
+  while (running.is_refused && (is_untimed || interpreter->out_of_time() == 0)) {
+    if (interpreter->has_job_interrupt()) interpreter->serve_event();
+    running.names.give_again(*interpreter);
+    granted = attempt(is_untimed ? timeout : time_left(deadline()), is_untimed);
+  }
+  running.timeout = nullptr;
+  return granted;
+}
+
+}  // namespace
+
+void guard_lock_commands(const Interpreter& this_interpreter) {
+  interpreter = &this_interpreter;
+  interpreter->before(Operation::restart_point, [](Call& call) { restart_point = call.return_address; });
+  interpreter->before(Operation::unlock_all, [](Call& call) {
+    follows_restart_point(call);
+    begin();
+  });
+  interpreter->before(Operation::begin_locks, [](Call& call) {
+    // It may have come in a wait for Larch. A wait for the names would serve it, and work them out again.
+    if (follows_restart_point(call) && interpreter->has_job_interrupt()) interpreter->serve_event();
+    restart_point = 0;
+    const SignalsPostponed postponed;
+    begin();
+    unfinished.push_back({.frame = interpreter->frame(), .level = interpreter->level()});
+  });
+  interpreter->before(Operation::name_lock, [](Call& call) {
+    check_has_all_names();
+    if (!unfinished.empty()) unfinished.back().names.take(call);
+  });
+  for (const Operation operation : {Operation::lock, Operation::add_lock, Operation::unlock,
+                                    Operation::zallocate, Operation::zdeallocate}) {
+    interpreter->before(operation, [operation](Call& call) {
+      check_has_all_names();
+      const SignalsPostponed postponed;
+      running = {.operation = operation, .place = {interpreter->frame(), call.return_address}};
+      if (!unfinished.empty()) running.names = std::move(unfinished.back().names);
+      forget_deeper_than(interpreter->frame() + 1);
+      ++number;
+      call.target = reinterpret_cast<void*>(finish);
+    });
+  }
+  interpreter->engine().before(interpreter->engine().long_jump(), on_jump);
+  interpreter->before(Operation::zgoto_level,
+                      [](Call& call) { on_zgoto(call.argument<int>(0), /*has_label=*/false); });
+  interpreter->before(Operation::zgoto_label,
+                      [](Call& call) { on_zgoto(call.argument<int>(3), /*has_label=*/true); });
+  after_each_handler([](int /*signal*/) {
+    running.has_interrupt = interpreter->has_job_interrupt();
+    // A timer that an earlier command left running would end the wait, and the program would go on.
+    if (running.is_untimed) interpreter->out_of_time() = 0;
+  });
+}
+
+uint64_t lock_command_number() { return number; }
+
+bool lock_repeats_a_name_over(size_t most) { return running.names.repeats_one_over(most); }
+
+bool is_unlock_before_lock() { return restart_point != 0; }
+
+Instant lock_deadline() {
+  if (!interpreter->engine().is_yottadb() || running.timeout == nullptr) return kNever;
+  return deadline();
+}
+
+bool lock_has_timed_out() {
+  if (BootClock::now() >= lock_deadline()) interpreter->out_of_time() = 1;
+  return !running.is_untimed && interpreter->out_of_time() != 0;
+}
+
+void on_lock_refused() { running.is_refused = true; }
+
+// The engine would drop its record of that name, and so the only way to free it.
+void on_failure_after_local_wait() {
+  running.may_keep_local_name = true;
+  hide_local_locks();
+}
+
+}  // namespace larch::gtm

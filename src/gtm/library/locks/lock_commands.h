@@ -1,0 +1,27 @@
+#pragma once
+
+#include "base/time.h"
+#include "gtm/library/engine/interpreter.h"
+
+namespace larch::gtm {
+
+// GT.M's LOCK, ZALLOCATE and ZDEALLOCATE count only the local names of a command, and share one flag with
+// every other timeout. This mends what follows from that.
+void guard_lock_commands(const Interpreter& interpreter);
+
+// Changes with each such command.
+uint64_t lock_command_number();
+// Of the one that is running, in any regions.
+bool lock_repeats_a_name_over(size_t most);
+// Whether all locks are being freed by a LOCK that goes on to take others.
+bool is_unlock_before_lock();
+// Whether it has a timeout, and that has passed.
+bool lock_has_timed_out();
+// When that ends, if no timer will say so. YottaDB sets none.
+Instant lock_deadline();
+// Unless that is so, a command that is refused serves any job interrupt and tries again, as on a local file.
+void on_lock_refused();
+// Call it if a command that has waited for a local name is refused or gets an error. It then frees that name.
+void on_failure_after_local_wait();
+
+}  // namespace larch::gtm

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <chrono>
+#include <filesystem>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <string>
+
+#include "net/tls/revocations.h"
+
+struct ssl_ctx_st;
+
+namespace larch::net {
+
+struct TlsFiles {
+  std::filesystem::path authority;  // The cluster's own; no other is trusted.
+  std::filesystem::path identity;   // This process's certificate and its key.
+};
+
+// This process's side of mutual TLS 1.3. Thread-safe.
+class Tls {
+ public:
+  // Throws std::runtime_error, naming the file and the cause.
+  explicit Tls(TlsFiles files);
+
+  // Uses the files for new connections if they have changed; open ones stay. Bad files, and those of another
+  // cluster, role or server, are logged and the last good ones kept. A Network calls this before a handshake,
+  // at most once a second.
+  void reload();
+  // The earlier end of this certificate and the authority's.
+  std::chrono::system_clock::time_point expiry() const;
+
+  std::shared_ptr<ssl_ctx_st> context() const;
+  // Null in a server, which believes only its members about that.
+  Revocations* revocations() { return revocations_ ? &*revocations_ : nullptr; }
+
+ private:
+  void load();
+
+  const TlsFiles files_;
+  std::optional<Revocations> revocations_;
+  mutable std::mutex mutex_;  // Guards the rest.
+  std::shared_ptr<ssl_ctx_st> context_;
+  std::chrono::system_clock::time_point expiry_;
+  std::string seen_;  // The files' contents at the last attempt.
+};
+
+}  // namespace larch::net

@@ -1,0 +1,223 @@
+#include "replica/copy/download.h"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+
+#include <nlohmann/json.hpp>
+#include <set>
+
+#include "base/log.h"
+#include "base/random.h"
+#include "replica/copy/file_service.h"
+
+namespace larch::replica {
+namespace fs = std::filesystem;
+namespace {
+
+using storage::CheckpointFile;
+using storage::Path;
+
+constexpr Duration kTimeoutOfOneTry = 5s;
+constexpr Duration kKeepOpenInterval = 5s;
+// Enough for 200 MiB/s over a round trip of 20 ms.
+constexpr size_t kChunksOnTheWay = 8;
+// Time that went unused, as in a sync, is made up for only this far back.
+constexpr Duration kLongestCatchingUp = 50ms;
+
+}  // namespace
+
+Ask ask_of(admin::Client& client, ServerId server) {
+  return [&client, server](const std::string& verb, const std::string& arguments) {
+    return client.start(server, verb, arguments, kTimeoutOfOneTry);
+  };
+}
+
+Download::Download(Ask ask, Index at_least, FetchOptions options)
+    : ask_(std::move(ask)), options_(std::move(options)), number_(random_number()) {
+  listing_ = nlohmann::json::parse(call("files_open", {{"checkpoint", number_},
+                                                       {"at_least", at_least.value},
+                                                       {"stale", options_.allow_stale}}))
+                 .get<Listing>();
+  if (listing_.index < at_least) {
+    throw std::runtime_error(fmt::format("the server offered a copy as of entry {}, and entry {} is needed",
+                                         listing_.index.value, at_least.value));
+  }
+  next_read_ = BootClock::now();
+}
+
+Download::~Download() {
+  try {
+    // A server that has gone quiet is not waited for again: it drops the checkpoint by itself.
+    if (BootClock::now() - last_answer_ < kTimeoutOfOneTry) {
+      ask_("files_close", nlohmann::json{{"checkpoint", number_}}.dump())();
+    }
+  } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch)
+  }
+}
+
+void Download::copy(const CheckpointFile& file, const Path& path) {
+  keep_open();
+  const bool is_there = fs::exists(path);
+  if (is_there && fs::file_size(path) <= file.size && complete(file, path)) return;
+  // Earlier backups may need that file, and a read that has failed may yet succeed.
+  const Path draft = path.parent_path() / "draft";
+  fs::remove(draft);
+  if (complete(file, is_there ? draft : path)) {
+    if (is_there) fs::rename(draft, path);
+    return;
+  }
+  ask_("files_doubt", nlohmann::json{{"checkpoint", number_}, {"name", file.name}}.dump())();
+  throw storage::Damaged(fmt::format("the server's file {} arrived with the wrong checksum", file.name));
+}
+
+void Download::copy_all(const Path& folder, const Listing& checked) {
+  storage::make_folder(folder);
+  std::set<Path> strays(fs::directory_iterator(folder), fs::directory_iterator{});
+  for (const CheckpointFile& file : listing_.files) strays.erase(folder / file.name);
+  for (const Path& stray : strays) fs::remove_all(stray);
+  if (options_.keep_free)
+    check_room(
+        listing_.files, [&](const CheckpointFile& file) { return folder / file.name; }, *options_.keep_free);
+  std::set<std::pair<std::string, std::string>> present;
+  for (const CheckpointFile& file : checked.files) present.emplace(file.name, file.checksum);
+  for (const CheckpointFile& file : listing_.files) {
+    if (!present.contains({file.name, file.checksum})) copy(file, folder / file.name);
+  }
+  storage::sync_folder(folder);
+}
+
+void Download::check_room(std::span<const CheckpointFile> files,
+                          const std::function<Path(const CheckpointFile&)>& place_of, uint64_t keep_free) {
+  uint64_t needed = keep_free;
+  for (const CheckpointFile& file : files) {
+    const Path path = place_of(file);
+    needed += file.size - (fs::exists(path) ? std::min<uint64_t>(fs::file_size(path), file.size) : 0);
+  }
+  const uint64_t free = fs::space(place_of(files.front()).parent_path()).available;
+  if (free >= needed) return;
+  throw NoRoomForCopy(
+      fmt::format("the copy needs {} MiB, and the disk has {} MiB free", needed >> 20, free >> 20));
+}
+
+// Appends what the file at `path` lacks, and says whether the whole is then right.
+bool Download::complete(const CheckpointFile& file, const Path& path) {
+  const storage::File local(path, O_RDWR | O_CREAT);
+  local.forget_cached();
+  storage::Checksum checksum;
+  try {
+    checksum.add(local);
+  } catch (const std::system_error& error) {
+    log::warning("{}, so it is copied again", error.what());  // Blocks whose write failed may do this.
+    return false;
+  }
+  const uint64_t found = local.size();
+  try {
+    return append_rest(file, local, checksum) && checksum.text() == file.checksum;
+  } catch (const std::system_error&) {
+    // The cache may now hold bytes that the disk never will, and not every file system lets them be dropped.
+    std::error_code ignored;
+    if (found < file.size) fs::remove(path, ignored);
+    throw;
+  }
+}
+
+bool Download::append_rest(const CheckpointFile& file, const storage::File& local,
+                           storage::Checksum& checksum) {
+  ReadAhead ahead;
+  for (uint64_t offset = local.size(); offset < file.size;) {
+    const uint64_t size = std::min(chunk_bytes(), file.size - offset);
+    const std::string chunk = next_chunk(file, offset, ahead);
+    if (chunk.size() != size) return false;
+    checksum.add(chunk);
+    local.write(offset, chunk);
+    local.start_writeback(offset, size);
+    offset += size;
+    bytes_received_ += size;
+  }
+  local.sync();
+  return true;
+}
+
+// At a low rate, smaller chunks keep the checkpoint from going idle.
+uint64_t Download::chunk_bytes() const {
+  return std::clamp<uint64_t>(options_.bytes_per_second, 1, kMaxChunkBytes);
+}
+
+nlohmann::json Download::chunk_at(const CheckpointFile& file, uint64_t offset) const {
+  return {{"checkpoint", number_},
+          {"name", file.name},
+          {"offset", offset},
+          {"size", std::min(chunk_bytes(), file.size - offset)}};
+}
+
+// Also asks for those after it that the rate allows, so that the server, the link and this disk all work at
+// once.
+std::string Download::next_chunk(const CheckpointFile& file, uint64_t offset, ReadAhead& ahead) {
+  pause_until(ahead.empty() ? next_read_ : Instant{}, options_.stop);
+  const Instant now = BootClock::now();
+  next_read_ = std::max(next_read_, now - kLongestCatchingUp);
+  for (uint64_t at = offset + ahead.size() * chunk_bytes();
+       at < file.size && ahead.size() < kChunksOnTheWay && next_read_ <= now; at += chunk_bytes()) {
+    const nlohmann::json chunk = chunk_at(file, at);
+    ahead.push_back(ask_("files_read", chunk.dump()));
+    next_read_ +=
+        Duration(1s) * chunk.at("size").get<int64_t>() / std::max<uint64_t>(options_.bytes_per_second, 1);
+  }
+  std::optional<std::string> bytes = body_of(ahead.front()(), kNever);
+  ahead.pop_front();
+  if (bytes) return std::move(*bytes);
+  ahead.clear();  // They have most likely failed too, and new ones would hold up the next try.
+  return call("files_read", chunk_at(file, offset));
+}
+
+std::string Download::call(const std::string& verb, const nlohmann::json& arguments) {
+  for (const Instant deadline = BootClock::now() + options_.patience;;) {
+    if (auto body = body_of(ask_(verb, arguments.dump())(), deadline)) return std::move(*body);
+    pause_until(BootClock::now() + admin::kRetryPause, options_.stop);
+  }
+}
+
+// None if the call is worth another try.
+std::optional<std::string> Download::body_of(admin::Answer answer, Instant deadline) {
+  if (answer.reached) last_answer_ = BootClock::now();
+  const Status status = answer.reached ? answer.status : Status::retry;
+  if (status == Status::ok) return std::move(answer.body);
+  const bool is_gone = !answer.reached && options_.is_replaced();
+  if (status == Status::retry && !is_gone && BootClock::now() < deadline) return std::nullopt;
+  throw std::runtime_error(
+      fmt::format("cannot copy from server {}: {}", answer.server.id.value, answer.body));
+}
+
+// Checking the files that are here already can take longer than the server waits.
+void Download::keep_open() {
+  pause_until({}, options_.stop);
+  if (BootClock::now() - last_answer_ < kKeepOpenInterval) return;
+  call("files_read", chunk_at(listing_.files.at(0), listing_.files.at(0).size));
+}
+
+void pause_until(Instant until, const std::stop_token& stop) {
+  while (!stop.stop_requested()) {
+    const Duration left = until - BootClock::now();
+    if (left <= 0s) return;
+    std::this_thread::sleep_for(std::min(left, admin::kRetryPause));
+  }
+  throw std::runtime_error("the copy was stopped");
+}
+
+void copy_recent_checkpoint(const Ask& ask, Index at_least, const FetchOptions& options, const Path& folder) {
+  Listing checked;
+  for (Duration previous = Duration::max();;) {
+    const Instant start = BootClock::now();
+    Download download(ask, at_least, options);
+    log::info("copying a checkpoint of {} bytes, as of entry {}", download.listing().bytes(),
+              download.listing().index.value);
+    download.copy_all(folder, checked);
+    checked = download.listing();
+    const Duration took = BootClock::now() - start;
+    log::info("copied {} bytes in {:.1f} s", download.bytes_received(), seconds_in(took));
+    if (took < options.long_pass || took > previous / 4 * 3) return;
+    previous = took;
+  }
+}
+
+}  // namespace larch::replica

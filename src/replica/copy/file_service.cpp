@@ -1,0 +1,182 @@
+#include "replica/copy/file_service.h"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+
+#include <nlohmann/json.hpp>
+
+#include "base/codec.h"
+#include "replica/copy/listing.h"
+#include "replica/log/log_piece.h"
+#include "storage/files/checksum.h"
+#include "storage/files/stop.h"
+
+namespace larch::replica {
+
+using storage::Path;
+
+namespace {
+
+constexpr Duration kSpacePeriod = 250ms;
+
+// A running store never reads its MANIFEST back, and RocksDB takes some damage there for a torn tail.
+storage::Checkpoint describe(const Path& folder, Index applied) {
+  storage::Checkpoint checkpoint = storage::describe_checkpoint(folder);
+  if (checkpoint.bookmark.index < applied) {
+    throw storage::Damaged(fmt::format("the store has entry {}, but its MANIFEST on disk ends at entry {}",
+                                       applied.value, checkpoint.bookmark.index.value));
+  }
+  return checkpoint;
+}
+
+}  // namespace
+
+// A checkpoint on disk, which goes when its last reader does.
+struct FileService::Offer {
+  explicit Offer(Path path) : folder(std::move(path)) {}
+  Offer(const Offer&) = delete;
+  Offer& operator=(const Offer&) = delete;
+  ~Offer() {
+    std::error_code left_for_the_next_start;
+    std::filesystem::remove_all(folder, left_for_the_next_start);
+  }
+
+  const storage::CheckpointFile& file(const std::string& name) const {
+    for (const storage::CheckpointFile& one : listing.files) {
+      if (one.name == name) return one;
+    }
+    throw Error(Status::invalid, "the checkpoint has no such file");
+  }
+
+  const Path folder;
+  Path store_folder;
+  Listing listing;
+  Instant last_use;
+};
+
+FileService::FileService(storage::DataFolder& folder, Duration idle_limit)
+    : folder_(folder),
+      idle_limit_(idle_limit),
+      expirer_([this](const std::stop_token& stop) { expire(stop); }) {}
+
+wire::AdminReply FileService::handle(const wire::AdminCall& call) {
+  try {
+    return {call.tag, Status::ok, answer(call)};
+  } catch (const Error& refusal) {
+    return {call.tag, refusal.status(), refusal.what()};
+  } catch (const nlohmann::json::exception& error) {
+    return {call.tag, Status::invalid, error.what()};
+  } catch (const std::exception& error) {
+    return {call.tag, Status::retry, error.what()};
+  }
+}
+
+std::string FileService::answer(const wire::AdminCall& call) {
+  const nlohmann::json arguments = nlohmann::json::parse(call.arguments);
+  if (call.verb == "log_read") return read_log({arguments.at("first")}, {arguments.at("last")});
+  const uint64_t number = arguments.at("checkpoint");
+  if (call.verb == "files_open") return open(number, Index{arguments.at("at_least")});
+  if (call.verb == "files_close") {
+    close(number);
+    return "{}";
+  }
+  if (call.verb != "files_read" && call.verb != "files_doubt") throw Error(Status::invalid, "unknown verb");
+
+  const std::shared_ptr<const Offer> offer = find(number);
+  if (!offer)
+    throw Error(Status::view_lost,
+                "the checkpoint has expired, or the server has restarted or run out of disk");
+  const storage::CheckpointFile& listed = offer->file(arguments.at("name"));
+  const storage::File file(offer->folder / listed.name, O_RDONLY);
+  if (call.verb == "files_doubt") {
+    storage::or_stop(offer->store_folder, [&] {
+      if (storage::Checksum::of(file) != listed.checksum)
+        throw storage::Damaged(listed.name + " fails its checksum");
+    });
+    return "{}";
+  }
+  const uint64_t offset = arguments.at("offset");
+  const uint64_t size = arguments.at("size");
+  if (size > kMaxChunkBytes || offset > listed.size) throw Error(Status::limit, "the chunk is out of bounds");
+  return storage::or_stop(offer->store_folder, [&] { return file.read(offset, size); });
+}
+
+std::string FileService::read_log(Index first, Index last) {
+  std::vector<consensus::Entry> entries =
+      folder_.log().read(first, std::min(last, first + (codec::kMaxElements - 1)), kMaxChunkBytes);
+  if (entries.empty()) throw Error(Status::view_lost, "this server has dropped that part of its log");
+  // The caller asks again from the last that has a payload, so it must get a later one.
+  while (entries.back().index < last && (entries.size() == 1 || entries.back().payload.empty())) {
+    std::vector<consensus::Entry> next =
+        folder_.log().read(entries.back().index + 1, entries.back().index + 1);
+    if (next.empty()) break;
+    entries.push_back(std::move(next.front()));
+  }
+  const bool has_more = entries.back().index < last;
+  return codec::encode(LogPiece{std::move(entries), has_more});
+}
+
+std::string FileService::open(uint64_t number, Index at_least) {
+  const std::lock_guard one_at_a_time(opening_);
+  if (const auto repeated = find(number)) return nlohmann::json(repeated->listing).dump();
+  const auto is_full = [&] {
+    const std::lock_guard lock(mutex_);
+    return offers_.size() >= kMaxCheckpoints;
+  };
+  if (is_full()) close_idle(idle_limit_ / 4);
+  if (is_full()) throw Error(Status::retry, "too many copies of this server are in progress");
+  const std::shared_ptr<storage::RocksStore> store = folder_.store();
+  const Index applied = store->bookmark().index;
+  if (applied < std::max(at_least, Index{1})) throw Error(Status::retry, "this server has not caught up yet");
+
+  storage::make_folder(folder_.checkpoints_folder());
+  const auto offer = std::make_shared<Offer>(folder_.checkpoints_folder() / std::to_string(++made_));
+  store->checkpoint(offer->folder);
+  offer->store_folder = store->folder();
+  storage::Checkpoint checkpoint =
+      storage::or_stop(store->folder(), [&] { return describe(offer->folder, applied); });
+  offer->listing = {checkpoint.bookmark.index, std::move(checkpoint.files)};
+  offer->last_use = BootClock::now();
+  const std::lock_guard lock(mutex_);
+  offers_[number] = offer;
+  return nlohmann::json(offer->listing).dump();
+}
+
+std::shared_ptr<const FileService::Offer> FileService::find(uint64_t number) {
+  const std::lock_guard lock(mutex_);
+  const auto found = offers_.find(number);
+  if (found == offers_.end()) return nullptr;
+  found->second->last_use = BootClock::now();
+  return found->second;
+}
+
+void FileService::close(uint64_t number) {
+  std::unique_lock lock(mutex_);
+  const auto deleted_without_the_lock = offers_.extract(number);
+  lock.unlock();
+}
+
+void FileService::close_idle(Duration limit) {
+  std::vector<uint64_t> idle;
+  {
+    const std::lock_guard lock(mutex_);
+    for (const auto& [number, offer] : offers_) {
+      if (BootClock::now() - offer->last_use > limit) idle.push_back(number);
+    }
+  }
+  for (const uint64_t number : idle) close(number);
+}
+
+void FileService::expire(const std::stop_token& stop) {
+  std::condition_variable_any stopped;
+  while (!stop.stop_requested()) {
+    {
+      std::unique_lock lock(mutex_);
+      stopped.wait_for(lock, stop, std::min(idle_limit_ / 4, kSpacePeriod), [] { return false; });
+      if (offers_.empty()) continue;
+    }
+    close_idle(folder_.store()->checkpoints_eat_the_reserve() ? 0s : idle_limit_);
+  }
+}
+
+}  // namespace larch::replica

@@ -1,0 +1,146 @@
+#include "replica/log/history.h"
+
+#include <fmt/core.h>
+
+#include <set>
+
+#include "base/log.h"
+#include "base/overloaded.h"
+#include "base/parts.h"
+#include "extract/parser.h"
+#include "replica/log/replay.h"
+#include "tree/zwr.h"
+
+namespace larch::replica {
+namespace {
+
+constexpr size_t kOutputBytes = 1 << 20;
+
+bool is_related(const Key& one, const Key& other) { return one.contains(other) || other.contains(one); }
+
+std::string describe(const Update& update) {
+  const std::string node = format_reference(key_of(update));
+  return std::visit(
+      Overloaded{[&](const Set& set) { return fmt::format("set {}={}", node, format_literal(set.value)); },
+                 [&](const SetPiece& set) {
+                   return fmt::format("set $piece({},{},{},{})={}", node, format_literal(set.delimiter),
+                                      set.first, set.last, format_literal(set.value));
+                 },
+                 [&](const SetExtract& set) {
+                   return fmt::format("set $extract({},{},{})={}", node, set.first, set.last,
+                                      format_literal(set.value));
+                 },
+                 [&](const Increment& add) {
+                   return fmt::format("$increment({},{})", node, format_literal(add.by));
+                 },
+                 [&](const Kill& /*kill*/) { return "kill " + node; },
+                 [&](const Zkill& /*kill*/) { return "zkill " + node; }},
+      update);
+}
+
+// A request that has not been carried out may be malformed, so its keys are only compared until then.
+template <class Visit>
+void for_each_related_write(const Command& command, const Key& root, const Visit& visit) {
+  for_each_part<Update>(command, [&](const Update& update) {
+    if (is_related(key_of(update), root)) visit([&] { return describe(update); });
+  });
+  for_each_part<Merge>(command, [&](const Merge& merge) {
+    if (!is_related(merge.destination, root)) return;
+    visit([&] {
+      return fmt::format("merge {}={}", format_reference(merge.destination), format_reference(merge.source));
+    });
+  });
+}
+
+using RequestName = std::pair<SessionId, RequestNumber>;
+
+// The state machine's replies say which requests took effect: not a repeat, nor one that was refused or
+// failed.
+std::set<RequestName> carried_out(const state::Outcome& outcome) {
+  std::set<RequestName> done;
+  for (const state::Outgoing& outgoing : outcome.outgoing) {
+    const auto* reply = std::get_if<wire::Reply>(&outgoing.message);
+    if (reply != nullptr && !reply->repeat && reply->result.ok()) done.emplace(reply->session, reply->number);
+  }
+  return done;
+}
+
+void write(std::ostream& out, std::string& text) {
+  if (!(out << text << std::flush))
+    throw std::system_error(errno, std::generic_category(), "can't write the extract");
+  text.clear();
+}
+
+}  // namespace
+
+void list_changes(const Archive& archive, const Point& point, const Key& root, const storage::Path& scratch,
+                  const std::function<void(const Change&)>& visit) {
+  ScratchStore store(archive, point.backup, scratch);
+  Replay replay(store.store());
+  LogReader log = replay.log_after(archive, point.backup);
+  for (Index index = point.backup.listing.index + 1; index <= point.last; ++index) {
+    DatedEntry dated = log.next().value();
+    dated.entry = point.cut(std::move(dated.entry));
+    const state::Entry contents = server::contents_of(dated.entry);
+    bool is_of_interest = false;
+    for_each_part<wire::Request>(contents, [&](const wire::Request& request) {
+      for_each_related_write(request.command, root, [&](const auto& /*words*/) { is_of_interest = true; });
+    });
+    if (is_of_interest) replay.finish();
+    replay.add(dated.entry);
+    if (!is_of_interest) continue;
+
+    std::set<RequestName> done = carried_out(replay.finish());
+    const std::vector<DatedRun> runs = runs_of(contents, dated.time);
+    for (size_t position = 0; position < contents.inputs.size(); ++position) {
+      const state::Stamp& when = std::ranges::upper_bound(runs, position, {}, &DatedRun::end)->stamp;
+      for_each_part<wire::Request>(contents.inputs[position], [&](const wire::Request& request) {
+        const SessionId session = request.session.id;
+        if (done.erase({session, request.number}) == 0) return;
+        for_each_related_write(request.command, root, [&](const auto& words) {
+          visit({when, index, session, replay.machine().owner_of(session), words()});
+        });
+      });
+    }
+  }
+}
+
+void list_acts(const storage::Path& folder, Index first,
+               const std::function<void(const state::Act&)>& visit) {
+  std::set<state::Act> seen;
+  const std::vector<Gap> gaps = gaps_in(folder);
+  std::optional<LogReader> reader(std::in_place, folder, first);
+  while (const std::optional<DatedEntry> dated = reader->next()) {
+    if (const auto gap = std::ranges::find(gaps, dated->entry.index, &Gap::after); gap != gaps.end()) {
+      log::warning("the archive has a gap between entries {} and {}", gap->after.value, gap->resumes.value);
+      reader.emplace(folder, gap->resumes);
+    }
+    const state::Entry contents = server::contents_of(dated->entry);
+    for_each_part<state::Act>(contents, [&](const state::Act& act) {
+      if (seen.insert(act).second) visit(act);
+    });
+  }
+}
+
+uint64_t recover_subtree(const Archive& archive, const Point& point, const Key& root,
+                         const storage::Path& scratch, Dialect dialect, std::ostream& out) {
+  ScratchStore store(archive, point.backup, scratch);
+  Replay replay(store.store());
+  replay.run_to(archive, point);
+  uint64_t nodes = 0;
+  std::string text;
+  replay.machine().read_tree([&](Reader& tree) {
+    const Span subtree = Span::subtree(root);
+    const auto cursor = tree.cursor(subtree);
+    for (bool found = cursor->seek(subtree.begin); found; found = cursor->next()) ++nodes;
+    text = extract::zwr_header(dialect, nodes);
+    for (bool found = cursor->seek(subtree.begin); found; found = cursor->next()) {
+      extract::append_zwr_line({cursor->key(), true, cursor->value()}, text, dialect);
+      if (text.size() >= kOutputBytes) write(out, text);
+    }
+  });
+  write(out, text);
+  return nodes;
+}
+
+}  // namespace larch::replica

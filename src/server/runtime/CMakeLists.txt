@@ -1,1 +1,0 @@
-larch_library(server_runtime larch_server larch_replica larch_net larch_config larch_metrics)

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <mutex>
+#include <vector>
+
+#include "state/merges/merged_reader.h"
+#include "state/store.h"
+
+namespace larch::state {
+
+// The committed tree, for other threads: the store, with the running merges and kills laid over it. Each get
+// and each cursor is of one instant. Only those in a merge's destination or a kill ever wait for a write.
+class LiveTree final : public Reader {
+ public:
+  LiveTree(Store& store, Running running);
+
+  // The applying thread's call. `running` is what runs after these changes; none if it is as before.
+  void write(const Changes& changes, std::optional<Running> running);
+
+  std::optional<std::string> get(std::string_view key) override;
+  std::unique_ptr<Cursor> cursor(Span span) override { return cursor(std::move(span), store_); }
+  // The same, by the cursors of another reader of that store.
+  std::unique_ptr<Cursor> cursor(Span span, Reader& store);
+  std::vector<RunningMerge> merges();
+
+ private:
+  bool is_watched(const Span& span) const;
+  void watch(const Running& some, const Running& more);
+
+  Store& store_;
+  // Keeps writes from between the openings of a destination's cursor, its source's and its marks'.
+  std::mutex write_mutex_;
+  Running running_;  // Changed under that mutex.
+
+  // Where those change the tree, and any that the write in progress starts.
+  mutable std::mutex watched_mutex_;
+  std::vector<Span> watched_;
+  std::atomic<uint64_t> version_ = 0;  // Rises when they change. Even while there are none.
+};
+
+}  // namespace larch::state

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <vector>
+
+#include "state/data/conditions.h"
+#include "state/merges/merged_reader.h"
+#include "state/options.h"
+#include "wire/commands.h"
+
+// Going, on another thread, where a command will go, to clear the way and to learn how much work it is. Each
+// accepts unchecked commands. A *weight* is about how many bytes of plain writes would take as long to apply.
+namespace larch::state {
+
+// Whether the command's size says nothing of its work. It may step through a range of keys, and so over any
+// number of deleted ones, or rewrite or copy a value of any length. `merging` is Outcome::merging.
+bool needs_scout(const Command& command, const std::vector<Span>& merging);
+
+struct Errand {
+  Command command;
+  std::vector<Merge> starting;  // Large merges that are ahead of it, and have yet to apply.
+  size_t patience = SIZE_MAX;   // The scout gives up on conditions that weigh more.
+};
+
+struct Report {
+  struct OfCondition {
+    Finding finding = Finding::unknown;
+    size_t weight = 0;
+  };
+
+  bool gave_up = false;
+  std::vector<OfCondition> conditions;
+  size_t weight = 0;  // Of all else.
+  bool is_large_merge = false;
+};
+
+// What a scout reads.
+struct Terrain {
+  Reader& store;
+  Reader& tree;  // The store, with its running merges laid over it.
+  std::vector<RunningMerge> merges;
+  Budget reach;  // How far on the steps of a merge may follow.
+};
+
+Report scout(const Terrain& terrain, const Errand& errand, const Options& options);
+// Steps through the start of a span. Returns the first key that it left, or the span's end.
+std::string scout(Reader& tree, const Span& span, Budget reach);
+
+}  // namespace larch::state

@@ -1,0 +1,73 @@
+#pragma once
+
+#include <algorithm>
+#include <array>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "state/merges/merge_marks.h"
+#include "tree/reader.h"
+
+namespace larch::state {
+
+// Where a key of the subtree `from` lies in the subtree `to`.
+inline std::string moved(std::string_view key, const Key& from, const Key& to) {
+  return std::string(to.bytes).append(key.substr(from.bytes.size()));
+}
+
+inline bool overlaps_subtree(const Span& span, const Key& root) {
+  return root.bytes < span.end && (span.begin < root.bytes || span.begin.starts_with(root.bytes));
+}
+
+inline bool covers(const Span& outer, const Span& inner) {
+  return outer.begin <= inner.begin && inner.end <= outer.end;
+}
+
+inline Span common(const Span& one, const Span& other) {
+  return {std::max(one.begin, other.begin), std::min(one.end, other.end)};
+}
+
+// The part of a merge's source that goes to this span. It may be empty.
+Span source_of(const Merge& merge, const Span& span);
+// The parts of a running merge's source that must be copied before another merge starts. Merges may share
+// what they have left to read, and nothing else.
+std::array<Span, 3> in_way_of(const Merge& merge, const Merge& running);
+
+// A merge that has taken effect, and is not fully copied. What is *left* of its source lies from `position`
+// on, under no mark. Nothing writes there, nor where that goes, and no other merge has either left to write.
+struct RunningMerge {
+  Merge merge;
+  std::string position;
+  MarksId marks;
+};
+
+// A kill that has taken effect, though the store keeps its nodes for a merge. They are those in `left` that
+// lie under no mark.
+struct RunningKill {
+  Span left;
+  MarksId marks;
+  LARCH_FIELDS(left, marks)
+};
+
+struct Running {
+  std::vector<RunningMerge> merges;
+  std::vector<RunningKill> kills;
+
+  bool empty() const { return merges.empty() && kills.empty(); }
+};
+
+// The tree as it will be once these have all ended. A cursor outlasts the reader and the list.
+class MergedReader final : public Reader {
+ public:
+  MergedReader(Reader& base, const Running& running) : base_(base), running_(running) {}
+
+  std::optional<std::string> get(std::string_view key) override;
+  std::unique_ptr<Cursor> cursor(Span span) override;
+
+ private:
+  Reader& base_;
+  const Running& running_;
+};
+
+}  // namespace larch::state

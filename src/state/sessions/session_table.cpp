@@ -1,0 +1,277 @@
+#include "state/sessions/session_table.h"
+
+#include <xxhash.h>
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "base/planted.h"
+
+namespace larch::state {
+namespace {
+
+constexpr size_t kBusyBytes = sizeof(Session) - sizeof(wire::Owner);
+
+struct ReplyKey {
+  SessionId session;
+  RequestNumber number;
+  LARCH_FIELDS(session, number)
+};
+
+ClusterTime lease_length() {
+  return std::chrono::ceil<ClusterTime>(planted(Bug::expire_early) ? kSessionLease / 4 : kSessionLease);
+}
+
+bool by_id(const Session* left, const Session* right) { return left->id < right->id; }
+bool by_deadline(const Session* left, const Session* right) {
+  return left->progress.deadline < right->progress.deadline;
+}
+
+}  // namespace
+
+uint64_t digest_in(Table table, const Session::Identity& row) {
+  return table == Table::plain_identities ? digest_of(row.digest) : row.digest;
+}
+
+OpenSession Session::summary() const {
+  const wire::Owner& owner = identity.owner;
+  return {id, secret, XXH3_64bits_withSeed(owner.machine.data(), owner.machine.size(), owner.process),
+          progress.used};
+}
+
+SessionTable::SessionTable(const Options& options, Ledger& ledger, const Rows& rows)
+    : options_(options), ledger_(ledger), counters_(rows.only<Counters>(Table::session_counters)) {
+  for (const Table table : {Table::plain_identities, Table::identities}) {
+    rows.for_each<SessionId, Session::Identity>(
+        table, [&](SessionId id, Session::Identity identity) { add(id, std::move(identity), table); });
+  }
+  rows.for_each<SessionId, Session::Progress>(Table::progress,
+                                              [this](SessionId id, Session::Progress progress) {
+                                                Session& session = *sessions_.at(id);
+                                                session.progress = progress;
+                                                if (session.ended()) {
+                                                  queue_of(progress.phase).emplace(progress.deadline, id);
+                                                } else {
+                                                  session.lease = leases_.insert(leases_.end(), &session);
+                                                  live_[id] = &session;
+                                                }
+                                              });
+  leases_.sort(by_deadline);
+  rows.for_each<ReplyKey, Result>(Table::replies, [this](ReplyKey key, Result result) {
+    if (wire::is_large(result)) large_replies_changed_.insert(key.session);
+    sessions_.at(key.session)->replies.emplace(key.number, std::move(result));
+  });
+}
+
+void SessionTable::expect(const Entry& entry) const {
+  const auto fetch = [this](const wire::Credentials& credentials) {
+    const auto found = sessions_.find(credentials.id);
+    if (found != sessions_.end()) prefetch(found->second.get(), kBusyBytes);
+  };
+  for (const Input& input : entry.inputs) {
+    if (const auto* request = std::get_if<wire::Request>(&input.what)) fetch(request->session);
+    if (const auto* ping = std::get_if<wire::Ping>(&input.what)) std::ranges::for_each(ping->sessions, fetch);
+  }
+}
+
+Session* SessionTable::find(SessionId id) {
+  const auto found = sessions_.find(id);
+  return found == sessions_.end() ? nullptr : found->second.get();
+}
+
+Session* SessionTable::find(const wire::Credentials& credentials) {
+  Session* session = find(credentials.id);
+  return session != nullptr && session->secret.accepts(credentials.secret) ? session : nullptr;
+}
+
+Session* SessionTable::find(const wire::Open& open) {
+  const auto found = by_nonce_and_secret_.find({open.nonce, digest_of(open.secret)});
+  return found == by_nonce_and_secret_.end() ? nullptr : found->second;
+}
+
+void SessionTable::begin_anew() {
+  counters_.expiries = 0;
+  ledger_.put(Table::session_counters, OnlyRow{}, counters_);
+}
+
+void SessionTable::use_ids_through(SessionId id) {
+  counters_.last_id = std::max(counters_.last_id, id);
+  ledger_.put(Table::session_counters, OnlyRow{}, counters_);
+}
+
+Session& SessionTable::open(const wire::Open& open, ClusterTime now) {
+  const Table table = ledger_.format() >= kFormat5 ? Table::identities : Table::plain_identities;
+  const Session::Identity row{table == Table::identities ? digest_of(open.secret) : open.secret, open.nonce,
+                              now, open.owner};
+  Session& session = add(++counters_.last_id, row, table);
+  session.progress.deadline = now + lease_length();
+  session.lease = leases_.insert(leases_.end(), &session);
+  live_[session.id] = &session;
+  ledger_.put(Table::session_counters, OnlyRow{}, counters_);
+  ledger_.insert(table, session.id, row);
+  ledger_.insert(Table::progress, session.id, session.progress);
+  return session;
+}
+
+void SessionTable::renew(Session& session, ClusterTime now) {
+  LARCH_CHECK(session.progress.phase == Phase::open);
+  change(session).deadline = now + lease_length();
+  leases_.splice(leases_.end(), leases_, session.lease);
+}
+
+void SessionTable::refuse_renewals(Session& session) {
+  if (session.is_served()) change(session).phase = Phase::ending;
+}
+
+void SessionTable::end(Session& session, Phase how, ClusterTime now) {
+  LARCH_CHECK(!session.ended());
+  leases_.erase(session.lease);
+  live_.erase(session.id);
+  Session::Progress& progress = change(session);
+  progress.phase = how;
+  progress.deadline = now + (how == Phase::expired ? options_.keep_expired : options_.keep_closed);
+  progress.waiting.reset();
+  queue_of(how).emplace(progress.deadline, session.id);
+  if (how == Phase::expired) {
+    ++counters_.expiries;
+    ledger_.put(Table::session_counters, OnlyRow{}, counters_);
+  }
+}
+
+std::vector<Session*> SessionTable::lapsed(ClusterTime now, ClusterTime elapsed) const {
+  std::vector<Session*> sessions;
+  for (Session* session : leases_) {
+    if (session->progress.deadline > now) break;
+    sessions.push_back(session);
+  }
+  // The list's order among equal deadlines is not stored, so it must decide nothing.
+  const size_t earned = options_.expiries_per_millisecond * static_cast<size_t>(elapsed.count()) / 1000;
+  const size_t most = std::min(options_.expiries_per_entry + earned, options_.most_expiries_per_entry);
+  if (ledger_.format() >= kFormat4 && sessions.size() > most) {
+    std::nth_element(sessions.begin(), sessions.begin() + static_cast<ptrdiff_t>(most), sessions.end(),
+                     by_id);
+    sessions.resize(most);
+  }
+  std::sort(sessions.begin(), sessions.end(), by_id);
+  return sessions;
+}
+
+std::optional<ClusterTime> SessionTable::next_lapse() const {
+  if (leases_.empty()) return std::nullopt;
+  return leases_.front()->progress.deadline;
+}
+
+void SessionTable::forget_ended(ClusterTime now) {
+  size_t left = ledger_.format() >= kFormat4 ? options_.sessions_forgotten_at_once : sessions_.size();
+  for (EndedQueue* queue : {&expired_, &closed_}) {
+    for (; left > 0 && !queue->empty() &&
+           (queue->begin()->first <= now || queue->size() > options_.max_ended_sessions);
+         --left) {
+      forget(*sessions_.at(queue->begin()->second));
+      queue->erase(queue->begin());
+    }
+  }
+}
+
+void SessionTable::store_reply(Session& session, const Result& result) {
+  Session::Progress& progress = change(session);
+  ++progress.used;
+  progress.waiting.reset();
+  // A client that sends this number has the replies from before its window, whatever it has confirmed.
+  if (progress.used - progress.confirmed > wire::kRequestWindow) {
+    confirm(session, progress.used - wire::kRequestWindow);
+  }
+  if (result == Result{}) return;
+  if (wire::is_large(result)) large_replies_changed_.insert(session.id);
+  session.replies.emplace_hint(session.replies.end(), progress.used, result);
+  ledger_.insert(Table::replies, ReplyKey{session.id, progress.used}, result);
+}
+
+Result SessionTable::stored_reply(const Session& session, RequestNumber number) {
+  const auto found = session.replies.find(number);
+  return found == session.replies.end() ? Result{} : found->second;
+}
+
+void SessionTable::confirm(Session& session, RequestNumber number) {
+  number = std::min(number, session.progress.used);
+  if (number <= session.progress.confirmed) return;
+  change(session).confirmed = number;
+  while (!session.replies.empty() && session.replies.begin()->first <= number) {
+    if (wire::is_large(session.replies.begin()->second)) large_replies_changed_.insert(session.id);
+    ledger_.erase(Table::replies, ReplyKey{session.id, session.replies.begin()->first});
+    session.replies.erase(session.replies.begin());
+  }
+}
+
+std::vector<LargeReplies> SessionTable::take_large_replies() {
+  std::vector<LargeReplies> all;
+  for (const SessionId id : std::exchange(large_replies_changed_, {})) {
+    LargeReplies& large = all.emplace_back(LargeReplies{id});
+    const Session* session = find(id);
+    if (session == nullptr) continue;
+    for (const auto& [number, result] : session->replies) {
+      if (wire::is_large(result)) large = {id, number, large.bytes + result.nodes.packed.size()};
+    }
+    large.client = session->summary().client;
+  }
+  return all;
+}
+
+void SessionTable::set_waiting(Session& session, const Caller& caller) { change(session).waiting = caller; }
+
+void SessionTable::save() {
+  for (Session* session : changed_) {
+    session->progress_changed = false;
+    ledger_.put(Table::progress, session->id, session->progress, session->place_in_ledger);
+  }
+  changed_.clear();
+}
+
+void SessionTable::check_invariants() const {
+  LARCH_CHECK(sessions_.size() == leases_.size() + expired_.size() + closed_.size());
+  LARCH_CHECK(sessions_.size() == by_nonce_and_secret_.size());
+  LARCH_CHECK(std::is_sorted(leases_.begin(), leases_.end(), by_deadline));
+  for (const auto& [id, owned] : sessions_) {
+    const Session& session = *owned;
+    const Session::Progress& progress = session.progress;
+    LARCH_CHECK(id == session.id && id <= counters_.last_id);
+    LARCH_CHECK(progress.confirmed <= progress.used);
+    LARCH_CHECK(progress.used - progress.confirmed <= wire::kRequestWindow);
+    LARCH_CHECK(session.ended() ? !progress.waiting : *session.lease == &session);
+    for (const auto& reply : session.replies) {
+      LARCH_CHECK(progress.confirmed < reply.first && reply.first <= progress.used);
+    }
+  }
+}
+
+Session& SessionTable::add(SessionId id, Session::Identity identity, Table table) {
+  Session& session = *(sessions_[id] = std::make_unique<Session>());
+  session.id = id;
+  identity.digest = digest_in(table, identity);
+  session.secret = SecretCheck(identity.digest);
+  session.identity_table = table;
+  session.identity = std::move(identity);
+  by_nonce_and_secret_[{session.identity.nonce, session.identity.digest}] = &session;
+  return session;
+}
+
+Session::Progress& SessionTable::change(Session& session) {
+  if (!std::exchange(session.progress_changed, true)) {
+    changed_.push_back(&session);
+    ledger_.expect_put(session.place_in_ledger);
+  }
+  return session.progress;
+}
+
+void SessionTable::forget(Session& session) {
+  const SessionId id = session.id;
+  confirm(session, session.progress.used);
+  ledger_.erase(session.identity_table, id);
+  ledger_.erase(Table::progress, id);
+  by_nonce_and_secret_.erase({session.identity.nonce, session.identity.digest});
+  if (session.progress_changed)
+    changed_.erase(std::find(changed_.rbegin(), changed_.rend(), &session).base() - 1);
+  sessions_.erase(id);
+}
+
+}  // namespace larch::state

@@ -1,0 +1,93 @@
+#include "state/views/views.h"
+
+#include <fmt/core.h>
+
+#include <bit>
+#include <iterator>
+
+#include "state/entry.h"
+
+namespace larch::state {
+namespace {
+
+int rank_of(size_t copied_bytes) { return -static_cast<int>(std::bit_width(copied_bytes)); }
+
+}  // namespace
+
+Views::Views(const Options& options, Ledger& ledger, const Rows& rows)
+    : options_(options), ledger_(ledger), last_id_(rows.only<ViewId>(Table::view_counter)) {
+  rows.for_each<ViewId, View>(Table::views, [this](ViewId id, View view) {
+    views_[id] = view;
+    by_session_.emplace(view.session, id);
+  });
+}
+
+Result Views::open(SessionId session, ClusterTime now, Store& store, const Overlay& pending,
+                   const Running& merges) {
+  const auto own =
+      std::distance(by_session_.lower_bound({session, {}}), by_session_.lower_bound({session + 1, {}}));
+  const bool may_wait = ledger_.format() >= kFormat4;
+  const size_t most = may_wait ? 2 * options_.max_views : options_.max_views_before_format_4;
+  // One that holds a view must not wait for another, or all of them might.
+  if (may_wait && own == 0 && views_.size() >= options_.max_views) {
+    return Result::failure(Status::retry, "too many views are open");
+  }
+  if (static_cast<size_t>(own) >= options_.max_session_views || views_.size() >= most) {
+    return Result::failure(Status::limit, fmt::format("at most {} views may be open, and {} in one session",
+                                                      most, options_.max_session_views));
+  }
+  const ViewId id = ++last_id_;
+  views_[id] = {session, now};
+  by_session_.emplace(session, id);
+  ledger_.put(Table::view_counter, OnlyRow{}, id);
+  ledger_.insert(Table::views, id, views_[id]);
+
+  auto contents = std::make_shared<ViewContents>(store, pending, merges, room_);
+  const size_t copied = contents->copied_bytes();
+  copied_bytes_ += copied;
+  while (copied_bytes_ > store.room_for_views() && !copies_.empty()) {
+    const ViewId lost = copies_.begin()->second;
+    drop_contents({views_.at(lost).session, lost});
+  }
+  if (copied > 0) copies_.emplace(rank_of(copied), id);
+  const std::lock_guard lock(mutex_);
+  readers_[{session, id}] = std::move(contents);
+  return {.number = id.value};
+}
+
+void Views::close(SessionId session, ViewId view) {
+  if (by_session_.erase({session, view}) == 0) return;
+  views_.erase(view);
+  ledger_.erase(Table::views, view);
+  drop_contents({session, view});
+}
+
+void Views::drop_contents(const Name& name) {
+  decltype(readers_)::node_type reader;  // Outlives the lock, since letting go of a pin can be slow.
+  const std::lock_guard lock(mutex_);
+  reader = readers_.extract(name);
+  if (!reader) return;
+  const size_t copied = reader.mapped()->copied_bytes();
+  copied_bytes_ -= copied;
+  copies_.erase({rank_of(copied), name.second});
+}
+
+void Views::close_all(SessionId session) {
+  for (auto at = by_session_.lower_bound({session, {}}); at != by_session_.end() && at->first == session;) {
+    close(session, (at++)->second);
+  }
+}
+
+void Views::close_old(ClusterTime now) {
+  while (!views_.empty() && now - views_.begin()->second.opened >= options_.max_view_age) {
+    close(views_.begin()->second.session, views_.begin()->first);
+  }
+}
+
+std::shared_ptr<ViewContents> Views::find(SessionId session, ViewId view) const {
+  const std::lock_guard lock(mutex_);
+  const auto found = readers_.find({session, view});
+  return found == readers_.end() ? nullptr : found->second;
+}
+
+}  // namespace larch::state

@@ -1,0 +1,58 @@
+#include "storage/checkpoint/checkpoint.h"
+
+#include <fcntl.h>
+#include <rocksdb/db.h>
+
+#include <set>
+
+#include "base/codec.h"
+#include "base/file.h"
+#include "storage/checkpoint/torn_manifest.h"
+#include "storage/files/checksum.h"
+#include "storage/rocks/rocks_options.h"
+
+namespace larch::storage {
+
+Checkpoint describe_checkpoint(const Path& folder) {
+  rocksdb::Options options = rocks_options(/*memory_bytes=*/8 << 20);
+  options.max_open_files = 32;
+  options.skip_stats_update_on_db_open = true;
+  rocksdb::DB* opened = nullptr;
+  throw_if_failed(rocksdb::DB::OpenForReadOnly(options, folder, &opened));
+  const std::unique_ptr<rocksdb::DB> db(opened);
+
+  Checkpoint checkpoint;
+  std::string encoded;
+  if (const rocksdb::Status status = db->Get({}, kBookmarkKey, &encoded); !status.IsNotFound()) {
+    throw_if_failed(status);
+    checkpoint.bookmark = codec::decode<state::Bookmark>(encoded);
+  }
+  std::vector<rocksdb::LiveFileMetaData> tables;
+  db->GetLiveFilesMetaData(&tables);
+  for (const rocksdb::LiveFileMetaData& table : tables) {
+    checkpoint.files.push_back({table.relative_filename, table.size, table.file_checksum});
+  }
+  const std::string current = read_file(folder / "CURRENT");
+  for (const std::string& name : {current.substr(0, current.find('\n')), std::string("CURRENT")}) {
+    const File file(folder / name, O_RDONLY);
+    checkpoint.files.push_back({name, file.size(), Checksum::of(file)});
+  }
+  return checkpoint;
+}
+
+void delete_unused_tables(const Path& folder) {
+  if (!settle_manifest(folder)) return;
+  std::set<Path> unused;
+  for (const Path& file : std::filesystem::directory_iterator(folder)) {
+    if (file.extension() == ".sst") unused.insert(file);
+  }
+  for (const CheckpointFile& file : describe_checkpoint(folder).files) unused.erase(folder / file.name);
+  for (const Path& table : unused) std::filesystem::remove(table);
+}
+
+consensus::SnapshotPosition position_of(const state::Bookmark& bookmark) {
+  if (bookmark.consensus.empty()) return {};
+  return codec::decode<consensus::SnapshotPosition>(bookmark.consensus);
+}
+
+}  // namespace larch::storage

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "consensus/disk.h"
+#include "state/store.h"
+#include "storage/files/file.h"
+
+namespace larch::storage {
+
+struct CheckpointFile {
+  std::string name;
+  uint64_t size = 0;
+  std::string checksum;  // See Checksum. A table's dates from when it was written.
+  bool operator==(const CheckpointFile&) const = default;
+};
+
+// What a closed store consists of.
+struct Checkpoint {
+  state::Bookmark bookmark;
+  std::vector<CheckpointFile> files;
+};
+
+// Changes nothing and reads few tables. Throws Damaged.
+Checkpoint describe_checkpoint(const Path& folder);
+
+// Those that a closed store's MANIFEST doesn't name. RocksDB would do it, but only after writing a new one.
+// Deletes none if the MANIFEST is torn.
+void delete_unused_tables(const Path& folder);
+
+// The position that a bookmark holds. All zero for an empty store.
+consensus::SnapshotPosition position_of(const state::Bookmark& bookmark);
+
+}  // namespace larch::storage

@@ -1,0 +1,17 @@
+#pragma once
+
+#include "base/id.h"
+#include "storage/files/file.h"
+
+namespace larch::storage {
+
+// Makes the MANIFEST that is read now the one that a power cut would leave. Returns whether it is whole.
+bool settle_manifest(const Path& store);
+
+// A power cut may leave any of the unsynced sectors at the end of a closed store's MANIFEST unwritten, which
+// RocksDB takes for damage. This cuts the file before its first bad record, provided that the store then has
+// all its tables and reaches `log_start`, so that the log holds all the rest. Otherwise it throws Damaged,
+// and changes nothing. `scratch` names a folder that it may make and fill.
+void cut_torn_manifest(const Path& store, Index log_start, const Path& scratch);
+
+}  // namespace larch::storage

@@ -1,0 +1,161 @@
+#include "storage/log/segment.h"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <unistd.h>
+
+#include <charconv>
+#include <cstring>
+#include <thread>
+
+#include "storage/files/stop.h"
+
+namespace larch::storage {
+namespace fs = std::filesystem;
+namespace {
+
+constexpr uint64_t kFirstSegmentBytes = 1 << 20;
+constexpr uint64_t kFillStepBytes = 256 << 10;  // Short enough that a sync never waits long behind one.
+constexpr std::string_view kRetired = "retired";
+constexpr Duration kBetweenFillSteps = 8ms;
+
+uint64_t round_down(uint64_t offset) { return offset / kBlockBytes * kBlockBytes; }
+uint64_t round_up(uint64_t offset) { return round_down(offset + kBlockBytes - 1); }
+
+// Whole blocks at an address that O_DIRECT accepts. They are zeroed if `storage` was empty.
+class Blocks {
+ public:
+  Blocks(size_t least, std::string& storage) : size_(round_up(least)) {
+    storage.resize(size_ + kBlockBytes);
+    void* start = storage.data();
+    size_t space = storage.size();
+    data_ = static_cast<char*>(std::align(kBlockBytes, size_, start, space));
+  }
+  char* data() { return data_; }
+  std::string_view view() const { return {data_, size_}; }
+
+ private:
+  size_t size_;
+  char* data_;
+};
+
+File open_uncached(const Path& path, int flags) {
+  File file(path, flags);
+  ::fcntl(file.descriptor(), F_SETFL, O_DIRECT);  // Where this is refused or ignored, the page cache will do,
+  file.forget_cached();                           // but not what an earlier start left there.
+  return file;
+}
+
+void write_blocks(SyncWriter& writer, const File& file, uint64_t offset, std::string_view head,
+                  std::string_view rest) {
+  std::string storage;
+  Blocks blocks(head.size() + rest.size(), storage);
+  std::copy(rest.begin(), rest.end(), std::copy(head.begin(), head.end(), blocks.data()));
+  writer.write_and_sync(file, offset, blocks.view());
+}
+
+}  // namespace
+
+Segment::Segment(const Path& path)
+    : file_(open_uncached(path, O_RDWR)),
+      size_(file_.size()),
+      header_(parse_header(read({0, kBlockBytes}))) {}
+
+std::shared_ptr<Segment> Segment::begin(const Path& spare, const SegmentHeader& header) {
+  const File file = open_uncached(spare, O_WRONLY);
+  SyncWriter blocking;
+  write_blocks(blocking, file, 0, encode_header(header), {});
+  const Path path = spare.parent_path() / fmt::format("{:012}.log", header.number);
+  rename_durably(spare, path);
+  return std::make_shared<Segment>(path);
+}
+
+std::optional<uint64_t> Segment::number_in(const Path& path) {
+  const std::string name = path.filename();
+  uint64_t number = 0;
+  const auto parsed = std::from_chars(name.data(), name.data() + name.size(), number);
+  return parsed.ec == std::errc() && std::string_view(parsed.ptr) == ".log" ? std::optional(number)
+                                                                            : std::nullopt;
+}
+
+std::string Segment::read(Extent extent) const {
+  std::string buffer;
+  return std::string(read(extent, buffer));
+}
+
+std::string_view Segment::read(Extent extent, std::string& buffer) const {
+  const uint64_t lead = extent.offset - round_down(extent.offset);
+  Blocks blocks(lead + extent.size, buffer);
+  const size_t count = file_.read_into(extent.offset - lead, {blocks.data(), blocks.view().size()});
+  return blocks.view().substr(0, count).substr(std::min(lead, count), extent.size);
+}
+
+void Segment::resume(uint64_t end) {
+  end_ = end;
+  last_block_ = read({round_down(end), end - round_down(end)});
+  file_.sync();
+}
+
+Extent Segment::append_and_sync(const Frame& frame, SyncWriter& writer) {
+  const std::string bytes = encode_frame(frame, header_.salt, end_);
+  write_blocks(writer, file_, round_down(end_), last_block_, bytes);
+  const Extent extent{end_, bytes.size()};
+  end_ = extent.end();
+  const size_t in_last_block = end_ - round_down(end_);
+  if (in_last_block <= bytes.size()) last_block_.clear();
+  last_block_.append(bytes, bytes.size() - std::min(in_last_block, bytes.size()));
+  return extent;
+}
+
+Spare::Spare(const Path& folder, uint64_t full_size)
+    : path_(folder / "spare"), full_size_(round_up(full_size)), chores_({.name = "larch-log-spare"}) {
+  std::error_code reported_by_the_log;
+  for (const auto& file : fs::directory_iterator(folder, reported_by_the_log)) {
+    if (file.path().filename().string().starts_with(kRetired)) retired_.push_back(file);
+  }
+}
+
+Path Spare::make_first() {
+  fill(std::min(kFirstSegmentBytes, full_size_), {});
+  return path_;
+}
+
+std::optional<Path> Spare::take() { return ready_.exchange(false) ? std::optional(path_) : std::nullopt; }
+
+void Spare::prepare(uint64_t current_size) {
+  hurried_ = false;
+  chores_.submit([this, size = std::min(2 * round_up(current_size), full_size_)] {
+    or_stop(path_.parent_path(), [&] {
+      for (; !retired_.empty() && !fs::exists(path_); retired_.pop_back()) {
+        if (fs::exists(retired_.back())) fs::rename(retired_.back(), path_);
+      }
+      fill(size, kBetweenFillSteps);
+    });
+    ready_ = true;
+  });
+}
+
+// Segments leave in order and durably, since a hole among them would look like damage.
+void Spare::retire(const Path& segment, size_t most_kept) {
+  chores_.submit([this, segment, most_kept] {
+    or_stop(path_.parent_path(), [&] {
+      retired_.push_back(path_.parent_path() / fmt::format("{}-{}", kRetired, segment.stem().string()));
+      rename_durably(segment, retired_.back());
+      for (; retired_.size() > most_kept; retired_.erase(retired_.begin())) fs::remove(retired_.front());
+    });
+  });
+}
+
+void Spare::fill(uint64_t size, Duration pause) {
+  const File file = open_uncached(path_, O_WRONLY | O_CREAT);
+  std::string storage;
+  const Blocks zeros(kFillStepBytes, storage);
+  for (uint64_t offset = round_down(file.size()); offset < size; offset += kFillStepBytes) {
+    file.write(offset, zeros.view().substr(0, size - offset));
+    if (hurried_ || offset + kFillStepBytes >= size) break;
+    std::this_thread::sleep_for(pause);
+  }
+  file.sync();
+}
+
+}  // namespace larch::storage

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "consensus/disk.h"
+#include "storage/files/file.h"
+#include "storage/log/outside_clocks.h"
+
+namespace larch::storage {
+
+// Raft's witness, in a mapped file that is never synced. It outlasts the process, but counts only for one
+// boot, and only until the machine seems to have been put back to a snapshot.
+class WitnessFile {
+ public:
+  // Throws std::runtime_error if another process has it.
+  explicit WitnessFile(const Path& path, const std::string& boot_id = this_boot(),
+                       const OutsideClocks& now = OutsideClocks::read());
+  WitnessFile(const WitnessFile&) = delete;
+  WitnessFile& operator=(const WitnessFile&) = delete;
+  ~WitnessFile();
+
+  static std::string this_boot();
+
+  // What the file held when it was opened, if that still counts.
+  const std::optional<consensus::Witness>& found() const { return found_; }
+  const consensus::HeldForcing& found_forcing() const { return found_forcing_; }
+  // These make no system call. If the process dies midway, the previous record stands.
+  void write(const consensus::Witness& witness);
+  void write_forcing(const consensus::HeldForcing& held);
+  // Any one thread's call, several times a second. False if the clocks have leapt: then nothing that this
+  // process remembers can be trusted, and the next to open the file finds no witness.
+  bool still_counts(const OutsideClocks& now);
+
+ private:
+  struct Layout;
+
+  const uint64_t seed_;  // Of the checksums, from the boot id.
+  const File lock_;
+  Layout* file_ = nullptr;
+  uint64_t sequence_ = 0;
+  uint64_t forcing_sequence_ = 0;
+  std::optional<consensus::Witness> found_;
+  consensus::HeldForcing found_forcing_;
+};
+
+}  // namespace larch::storage

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "storage/files/file.h"
+
+namespace larch::storage {
+
+// Stops the process as soon as any thread reads a damaged block of the store in a folder, before RocksDB
+// hears of it. The iterators of version 7.8 can drop such an error, and go on without the rest of that level.
+class DamageWatch {
+ public:
+  // Until arm(), damage is only noted, since a store that is being opened can still be set aside.
+  explicit DamageWatch(Path folder);
+  DamageWatch(const DamageWatch&) = delete;
+  DamageWatch& operator=(const DamageWatch&) = delete;
+  ~DamageWatch();
+
+  // Throws Damaged if any has been noted.
+  void arm();
+
+  // Takes RocksDB's description of a block that it could not read.
+  static void report(const std::string& damage);
+
+ private:
+  const Path folder_;
+  // Guarded by the mutex of all watches.
+  bool armed_ = false;
+  std::optional<std::string> noted_;
+};
+
+}  // namespace larch::storage

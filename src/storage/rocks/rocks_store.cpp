@@ -1,0 +1,165 @@
+#include "storage/rocks/rocks_store.h"
+
+#include <fcntl.h>
+#include <rocksdb/utilities/checkpoint.h>
+
+#include <thread>
+
+#include "base/codec.h"
+#include "storage/files/checksum.h"
+#include "storage/files/stop.h"
+#include "storage/rocks/clearing.h"
+#include "storage/rocks/engine.h"
+#include "storage/rocks/rocks_cursor.h"
+#include "storage/rocks/rocks_options.h"
+
+namespace larch::storage {
+namespace {
+
+constexpr Duration kStall = 100ms;
+
+std::vector<Span> kills_in(const state::Changes& changes) {
+  std::vector<Span> kills;
+  const Span tree = Span::subtree({});
+  for (const Span& span : changes.cleared) {
+    if (span.overlaps(tree)) kills.push_back(span);
+  }
+  for (const auto& [key, value] : changes.nodes) {
+    if (!value && tree.contains(key)) kills.push_back(Span::node({key}));
+  }
+  return kills;
+}
+
+}  // namespace
+
+RocksStore::RocksStore(const Path& folder, const StoreOptions& options)
+    : options_(options),
+      engine_(std::make_shared<Engine>(folder, options)),
+      clearing_(std::make_unique<Clearing>(*engine_, options.most_point_deletes)) {}
+
+RocksStore::~RocksStore() = default;
+
+std::optional<std::string> RocksStore::get(std::string_view key) {
+  std::string value;
+  const rocksdb::Status status = engine_->db().Get({}, key, &value);
+  if (status.IsNotFound()) return std::nullopt;
+  engine_->check(status);
+  return value;
+}
+
+std::unique_ptr<Cursor> RocksStore::cursor(Span span) {
+  return std::make_unique<LiveCursor>(*engine_, std::move(span));
+}
+
+std::shared_ptr<Reader> RocksStore::pin(state::Grip grip) { return pinned_reader(engine_, grip); }
+
+std::unique_ptr<Cursor> RocksStore::scout(Span span) { return scouting_cursor(*engine_, std::move(span)); }
+
+void RocksStore::write(const state::Changes& changes) {
+  const Instant start = BootClock::now();
+  rocksdb::WriteBatch batch;
+  std::vector<const Span*> range_deleted;
+  // Surveys follow the deletes, so that a follower knows its queues' heads before anyone asks it.
+  std::vector<std::string_view> to_survey;
+  const auto count_deletes = [&](std::string_view position, uint64_t count) {
+    deletes_since_survey_ += count;
+    if (deletes_since_survey_ < options_.most_skips / 2) return;
+    deletes_since_survey_ = 0;
+    to_survey.push_back(position);
+  };
+
+  for (const auto& [span, point_deletes, by_range] : clearing_->add(start, changes.cleared, batch)) {
+    if (by_range) range_deleted.push_back(span);
+    count_deletes(span->begin, point_deletes);
+    point_deletes_ += point_deletes;
+  }
+  for (const auto& [key, value] : changes.nodes) {
+    engine_->check(value ? batch.Put(key, *value) : batch.Delete(key));
+    if (!value) count_deletes(key, 1);
+  }
+  engine_->check(batch.Put(kBookmarkKey, codec::encode(changes.bookmark)));
+
+  std::this_thread::sleep_for(engine_->pace().pause_before(start, batch.GetDataSize()));
+  engine_->gap_cache().begin_write(changes);
+  engine_->trails().begin_write(start, changes);
+  engine_->write(batch);
+  engine_->trails().end_write();
+  engine_->gap_cache().end_write();
+  clearing_->after_write(start);
+
+  for (const std::string_view position : to_survey) engine_->survey_later(position);
+  for (const Span* span : range_deleted) engine_->reclaim_later(*span);
+  if (short_of_space_) engine_->note_deleted(kills_in(changes));
+  engine_->resume_reclaiming_if_due(start);
+  engine_->join_small_tables_if_due();
+  engine_->split_wide_tables_if_due();
+
+  const Duration took = BootClock::now() - start;
+  longest_write_ = std::max(longest_write_.load(), took);
+  if (took > kStall) ++stalls_;
+}
+
+state::Bookmark RocksStore::bookmark() { return engine_->bookmark(rocksdb::kReadAllTier); }
+
+Index RocksStore::durable_index() { return engine_->durable_index(); }
+
+void RocksStore::start_flush() { engine_->start_flush(); }
+
+void RocksStore::checkpoint(const Path& folder) {
+  rocksdb::Checkpoint* made = nullptr;
+  throw_if_failed(rocksdb::Checkpoint::Create(&engine_->db(), &made));
+  throw_if_failed(std::unique_ptr<rocksdb::Checkpoint>(made)->CreateCheckpoint(folder));
+  engine_->checkpoint_links().add(folder);
+}
+
+void RocksStore::check_tables(const std::stop_token& stop) const {
+  const auto live_tables = [&] {
+    std::vector<rocksdb::LiveFileMetaData> tables;
+    engine_->db().GetLiveFilesMetaData(&tables);
+    return tables;
+  };
+  const auto check = [&](const rocksdb::LiveFileMetaData& table) {
+    if (stop.stop_requested()) throw Error(Status::cancelled, "the check of the tables was given up");
+    const Path path = folder() / table.relative_filename;
+    try {
+      const File file(path, O_RDONLY);
+      file.forget_cached();
+      if (Checksum::of(file) != table.file_checksum) throw Damaged(path.string() + " fails its checksum");
+      if (!options_.page_cache) file.forget_cached();
+    } catch (const std::system_error& error) {
+      if (error.code() != std::errc::no_such_file_or_directory) throw;
+      // Else a compaction has replaced it.
+      if (std::ranges::count(live_tables(), table.file_number, &rocksdb::LiveFileMetaData::file_number) > 0)
+        throw Damaged(path.string() + " is missing");
+    }
+  };
+  or_stop(folder(), [&] { std::ranges::for_each(live_tables(), check); });
+}
+
+std::map<std::string, uint64_t> RocksStore::counters() {
+  std::map<std::string, uint64_t> counters = engine_->counters();
+  counters["longest_write_us"] = longest_write_.load() / 1us;
+  counters["writes_over_100_ms"] = stalls_;
+  counters["keys_killed_one_by_one"] = point_deletes_;
+  return counters;
+}
+
+void RocksStore::wait_for_chores() { engine_->wait_for_chores(); }
+
+DiskSpace RocksStore::space() const { return engine_->space(); }
+
+void RocksStore::compact_one_at_a_time(bool singly) { engine_->compact_one_at_a_time(singly); }
+
+void RocksStore::free_space() { engine_->tidy(); }
+
+void RocksStore::revoke_idle_scans() { engine_->revoke_idle_scans(); }
+
+void RocksStore::revoke_views_that_eat_the_reserve() { engine_->revoke_views_that_eat_the_reserve(); }
+
+bool RocksStore::checkpoints_eat_the_reserve() { return engine_->checkpoints_eat_the_reserve(); }
+
+const Path& RocksStore::folder() const { return engine_->folder(); }
+
+void RocksStore::delete_when_closed() { engine_->delete_when_closed(); }
+
+}  // namespace larch::storage

@@ -1,0 +1,91 @@
+#pragma once
+
+#include <atomic>
+#include <map>
+#include <memory>
+#include <stop_token>
+#include <string>
+
+#include "base/time.h"
+#include "state/store.h"
+#include "storage/files/disk_space.h"
+#include "storage/files/file.h"
+
+namespace larch::storage {
+
+class Clearing;
+class Engine;
+
+struct StoreOptions {
+  uint64_t memory_bytes = uint64_t{1} << 30;  // For memtables, indexes, filters and cached blocks together.
+  bool page_cache = true;                     // Else tables are read and written with O_DIRECT.
+  bool create = false;                        // Else a missing store counts as damage.
+
+  // Tests shrink these, to reach the rare paths.
+  size_t most_point_deletes = 1000;  // A larger span is cleared by one range delete.
+  size_t most_gaps = 512;
+  size_t least_runs_on_trails = 1 << 16;
+  uint64_t most_skips = 128;  // Deleted keys that a seek steps over before it looks for a known gap.
+  uint64_t bytes_worth_reclaiming = 8 << 20;
+  uint64_t most_free_bytes = UINT64_MAX;  // Of the disk.
+};
+
+// The store on RocksDB, without its write-ahead log. Once it is open, an I/O error or a failed checksum stops
+// the process (see stop.h). Cursors must not outlive it; pinned views may.
+class RocksStore final : public state::Store {
+ public:
+  // Throws Damaged.
+  RocksStore(const Path& folder, const StoreOptions& options);
+  // The last of the store and its pinned views to go makes every write durable.
+  ~RocksStore() override;
+
+  std::optional<std::string> get(std::string_view key) override;
+  std::unique_ptr<Cursor> cursor(Span span) override;
+  void write(const state::Changes& changes) override;
+  state::Bookmark bookmark() override;
+  Index durable_index() override;  // Never waits.
+  void start_flush() override;
+  // While views keep flushed memtables of over half the memory, old ones are revoked (see Pins), and
+  // throw `view_lost`.
+  std::shared_ptr<Reader> pin(state::Grip grip) override;
+  size_t room_for_views() const override { return options_.memory_bytes / 2; }
+  std::unique_ptr<Cursor> scout(Span span) override;
+
+  // Any thread's calls.
+  // Makes `folder` a store of its own that has every write so far, mostly of hard links. Waits for a flush.
+  // Throws std::runtime_error, and may then be tried again.
+  void checkpoint(const Path& folder);
+  // Reads every table from the disk, whatever is cached, and stops the process if one is damaged.
+  // Throws Error once `stop` is requested.
+  void check_tables(const std::stop_token& stop) const;
+  // Sizes and backlogs by name, for metrics.
+  std::map<std::string, uint64_t> counters();
+  // Waits for the surveys of gaps and the reclaiming of space that have been asked for so far.
+  void wait_for_chores();
+  DiskSpace space() const;
+  // For a disk that is tight. Those that have begun go on, and kills are still compacted away at once.
+  void compact_one_at_a_time(bool singly);
+  // While the disk is short of space, every kill is remembered until free_space(), which flushes the store
+  // and has what was killed compacted away.
+  void set_short_of_space(bool is_short) { short_of_space_ = is_short; }
+  void free_space();
+  // For a disk that is tight. Takes replaced tables from whole scans that are still unread at a second call.
+  void revoke_idle_scans();
+  // For a disk that is desperate. The checkpoints are their maker's to delete.
+  void revoke_views_that_eat_the_reserve();
+  bool checkpoints_eat_the_reserve();
+  void delete_when_closed();
+  const Path& folder() const;
+
+ private:
+  const StoreOptions options_;
+  const std::shared_ptr<Engine> engine_;
+  const std::unique_ptr<Clearing> clearing_;
+  std::atomic<uint64_t> point_deletes_ = 0;
+  std::atomic<Duration> longest_write_{};
+  std::atomic<uint64_t> stalls_ = 0;
+  std::atomic<bool> short_of_space_ = false;
+  uint64_t deletes_since_survey_ = 0;  // The writer's alone.
+};
+
+}  // namespace larch::storage

@@ -1,0 +1,121 @@
+#include "storage/rocks/trails.h"
+
+#include <algorithm>
+#include <array>
+#include <utility>
+
+namespace larch::storage {
+namespace {
+
+absl::string_view lookup(std::string_view key) { return {key.data(), key.size()}; }
+
+}  // namespace
+
+Trails::Watch::Watch(Trails& trails, Span span) : trails_(trails), span_(std::move(span)) {
+  const std::lock_guard lock(trails_.mutex_);
+  trails_.watches_.push_back(this);
+  if (trails_.writing_ != nullptr) note(*trails_.writing_);
+}
+
+Trails::Watch::~Watch() {
+  const std::lock_guard lock(trails_.mutex_);
+  trails_.watches_.remove(this);
+}
+
+void Trails::Watch::note(const state::Changes& changes) {
+  for (auto node = changes.nodes.lower_bound(span_.begin);
+       node != changes.nodes.end() && node->first < span_.end; ++node) {
+    if (node->second) set_.insert(node->first);
+  }
+}
+
+void Trails::Watch::found_empty(Span run) {
+  Runs dropped;  // Freed after the lock.
+  const std::lock_guard lock(trails_.mutex_);
+  if (trails_.fresh_.size() >= trails_.least_runs_) dropped = trails_.age();
+  for (auto key = set_.lower_bound(run.begin); key != set_.end() && *key < run.end; ++key)
+    trails_.add({std::exchange(run.begin, *key + '\0'), *key});
+  trails_.add(std::move(run));
+}
+
+void Trails::add(Span span) {
+  if (span.empty()) return;
+  auto run = fresh_.upper_bound(span.begin);
+  // A new edition would take it from the views that are using it.
+  if (run != fresh_.end() && run->second.begin <= span.begin && span.end <= run->first) return;
+  for (; run != fresh_.end() && run->second.begin < span.end; run = fresh_.erase(run))
+    span = {std::min(span.begin, run->second.begin), std::max(span.end, run->first)};
+  fresh_.emplace(std::move(span.end), Run{std::move(span.begin), ++edition_});
+  any_ = true;
+}
+
+Trails::Runs Trails::age() {
+  any_ = !fresh_.empty();
+  next_aging_ = kNever;  // Until a write tells the time.
+  return std::exchange(old_, std::exchange(fresh_, {}));
+}
+
+bool Trails::overlap(const Span& span) const {
+  if (!any_) return false;
+  const std::lock_guard lock(mutex_);
+  return std::ranges::any_of(std::array{&fresh_, &old_}, [&](const Runs* runs) {
+    const auto run = runs->upper_bound(span.begin);
+    return run != runs->end() && run->second.begin < span.end;
+  });
+}
+
+std::optional<std::string> Trails::end_of_run_at(std::string_view position, uint64_t edition) const {
+  const std::lock_guard lock(mutex_);
+  for (const Runs* runs : {&fresh_, &old_}) {
+    const auto run = runs->upper_bound(lookup(position));
+    if (run != runs->end() && run->second.begin <= position && run->second.edition <= edition)
+      return run->first;
+  }
+  return std::nullopt;
+}
+
+std::optional<std::string> Trails::start_of_run_before(std::string_view position, uint64_t edition) const {
+  const std::lock_guard lock(mutex_);
+  for (const Runs* runs : {&fresh_, &old_}) {
+    const auto run = runs->lower_bound(lookup(position));
+    if (run != runs->end() && run->second.begin < position && run->second.edition <= edition)
+      return run->second.begin;
+  }
+  return std::nullopt;
+}
+
+void Trails::begin_write(Instant now, const state::Changes& changes) {
+  Runs dropped;
+  const std::lock_guard lock(mutex_);
+  writing_ = &changes;
+  for (Watch* watch : watches_) watch->note(changes);
+  if (now >= next_aging_ || fresh_.size() + old_.size() > 2 * least_runs_) dropped = age();
+  next_aging_ = std::min(next_aging_, now + kLeastLife);
+  cut(fresh_, changes);
+  cut(old_, changes);
+}
+
+void Trails::end_write() {
+  const std::lock_guard lock(mutex_);
+  writing_ = nullptr;
+}
+
+// Leapfrogs through the two sorted lists, so that the cost follows the shorter.
+void Trails::cut(Runs& runs, const state::Changes& changes) {
+  for (auto node = changes.nodes.begin(); node != changes.nodes.end();) {
+    const auto run = runs.upper_bound(node->first);
+    if (run == runs.end()) return;
+    if (node->first < run->second.begin) {
+      node = changes.nodes.lower_bound(run->second.begin);
+      continue;
+    }
+    if (const auto& [key, value] = *node; value) {
+      Run lower{std::exchange(run->second.begin, key + '\0'), run->second.edition};
+      if (run->second.begin == run->first) runs.erase(run);
+      if (lower.begin < key) runs.emplace(key, std::move(lower));
+    }
+    ++node;
+  }
+}
+
+}  // namespace larch::storage

@@ -1,0 +1,130 @@
+#include "sim/actors/caller.h"
+
+#include "sim/describe.h"
+
+namespace larch::sim {
+
+Caller::Caller(Timeline& timeline, History& history, client::Core& core, const std::string& process,
+               std::optional<Duration> give_up_after)
+    : timeline_(timeline), history_(history), diary_(history.open_diary()) {
+  session_ = core.open({.owner = wire::Owner{.machine = process, .user = std::to_string(diary_.number)},
+                        .give_up_after = give_up_after,
+                        .on_state = [this](SessionState state) {
+                          if (state == SessionState::live) history_.check_live(diary_);
+                          if (state == SessionState::in_doubt) timeline_.tally("sessions in doubt");
+                        }});
+  diary_.session = session_.get();
+}
+
+Caller::~Caller() { diary_.session = nullptr; }
+
+bool Caller::ended() const {
+  return session_->state() == SessionState::expired || session_->state() == SessionState::closed;
+}
+
+// The library does that only for a write that stands refused unheard: if a later request has applied, or if
+// it was refused again while the caller was trying to free its locks.
+bool Caller::may_be_ended_by_library(const Result& result) const {
+  if (result.value.value_or("").find("for want of disk space") == std::string::npos) return false;
+  for (size_t i = 0; i < diary_.writes.size(); ++i) {
+    const Diary::Write& write = diary_.writes[i];
+    if (!write.unknown || !write.no_room) continue;
+    if (write.no_room < diary_.last_not_refused || (write.refusals > 1 && i < writes_before_letting_go_))
+      return true;
+  }
+  return false;
+}
+
+void Caller::check_status(const Result& result) {
+  const bool false_expiry = result.status == Status::expired && diary_.expired == Time::max() &&
+                            !may_be_ended_by_library(result) && session_->state() != SessionState::closed;
+  if (false_expiry || result.status == Status::retry || result.status == Status::invalid ||
+      result.status == Status::unknown_session) {
+    timeline_.fail("session #{} was told {}", diary_.number, describe(result));
+  }
+}
+
+void Caller::read(const Read& read, const Callback& done) {
+  if (timeline_.tracing()) timeline_.trace("session #{} asks {}", diary_.number, describe(read));
+  const Callback checked = [this, start = history_.begin_read(), writes = diary_.writes.size(), read,
+                            done](Result result) {
+    check_status(result);
+    if (result.ok()) acknowledge(writes);
+    history_.end_read(diary_, start, read, result);
+    done(std::move(result));
+  };
+  if (std::optional<Result> cached = session_->try_read(read)) {
+    timeline_.tally("reads from a client's cache");
+    return checked(std::move(*cached));
+  }
+  session_->read(read, checked);
+}
+
+void Caller::execute(const Command& command, const Callback& done) { send(command, Deferral::no, done); }
+
+void Caller::defer(const Command& command, const Callback& done) { send(command, Deferral::yes, done); }
+
+void Caller::send(const Command& command, Deferral deferral, const Callback& done) {
+  if (timeline_.tracing()) timeline_.trace("session #{} asks {}", diary_.number, describe(command));
+  if (frees_locks(command)) History::begin_unlock(diary_, command);
+  const GrantWatch::Start start = history_.begin_lock(diary_);
+  const auto* lock = std::get_if<Lock>(&command);
+  // Some programs use only execute(), where a covered lock is answered in its turn.
+  const bool tries = deferral == Deferral::yes || diary_.number % 2 == 0;
+  Command taken = command;
+  if (std::optional<Result> result = tries ? session_->try_execute(taken, deferral) : std::nullopt) {
+    check_status(*result);
+    lock != nullptr ? on_lock_answered(start, *lock, *result) : on_accepted(command);
+    return done(std::move(*result));
+  }
+
+  const size_t earlier_writes = diary_.writes.size();
+  if (writes_tree(command)) history_.begin_write(diary_, command);
+  if (std::holds_alternative<CloseSession>(command)) writes_before_letting_go_ = earlier_writes;
+  session_->execute(command, [this, command, earlier_writes, start, done](Result result) {
+    check_status(result);
+    // One that the log has failed also comes after them.
+    const bool failed_in_log =
+        result.status == Status::limit && writes_tree(command) && diary_.writes[earlier_writes].effect;
+    if (result.ok() || result.status == Status::condition_failed || failed_in_log)
+      acknowledge(earlier_writes);
+    if (writes_tree(command)) history_.end_write(diary_, earlier_writes, result);
+    if (frees_locks(command) && result.ok()) history_.end_unlock(diary_);
+    if (frees_locks(command) && result.status == Status::outcome_unknown)
+      writes_before_letting_go_ = std::max(writes_before_letting_go_, earlier_writes);
+    if (const auto* asked = std::get_if<Lock>(&command)) on_lock_answered(start, *asked, result);
+    done(std::move(result));
+  });
+}
+
+void Caller::on_accepted(const Command& command) {
+  for (const Update& update : updates_of(command)) {
+    deferred_.push_back(history_.begin_write(diary_, update));
+    diary_.doomed = diary_.doomed || must_fail(update);
+  }
+}
+
+void Caller::on_lock_answered(const GrantWatch::Start& start, const Lock& lock, const Result& result) {
+  const bool was_sent = std::exchange(locks_answered_, diary_.locks_sent) != diary_.locks_sent;
+  if (!result.ok()) return;
+  was_sent ? history_.on_granted(diary_, start, lock, result)
+           : history_.on_covered(diary_, start, lock, result);
+}
+
+void Caller::barrier(const Callback& done) {
+  session_->barrier([this, writes = diary_.writes.size(), done](Result result) {
+    check_status(result);
+    if (result.ok()) {
+      timeline_.tally("barriers");
+      acknowledge(writes);
+    }
+    done(std::move(result));
+  });
+}
+
+void Caller::acknowledge(size_t writes) {
+  for (; !deferred_.empty() && deferred_.front() < writes; deferred_.pop_front())
+    history_.end_write(diary_, deferred_.front(), {});
+}
+
+}  // namespace larch::sim

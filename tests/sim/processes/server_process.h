@@ -1,0 +1,120 @@
+#pragma once
+
+#include <deque>
+#include <memory>
+
+#include "server/applier.h"
+#include "server/core.h"
+#include "sim/memory_log.h"
+#include "sim/processes/process.h"
+#include "sim/setup.h"
+#include "sim/watches/invariant_watch.h"
+#include "sim/watches/log_watch.h"
+
+namespace larch::sim {
+
+// A server's data folder.
+struct Folder {
+  MemoryLog log;
+  state::MemoryStore store;
+  bool damaged = false;  // The next start finds that it has to throw something away.
+};
+
+// The shipped server core, with simulated threads and disks around it.
+class ServerProcess final : public Process, private server::Host {
+ public:
+  ServerProcess(Timeline& timeline, Network& network, ServerId id, const Setup& setup, LogWatch& watch);
+
+  ServerId id() const { return id_; }
+  std::string certificate() const override { return "server-" + std::to_string(id_.value); }
+  void form(const consensus::Membership& founders);
+  // A member, or about to be one, or not yet known to be removed: so it must come back after a fault.
+  bool in_service() const { return in_service_; }
+  void set_in_service(bool in_service) { in_service_ = in_service; }
+  Folder& folder() { return folder_; }
+  // While it is not running.
+  void swap_folder(const Folder& folder);
+  // It has had a bad folder, or taken another process's place, and has not yet made up for that.
+  bool owes_data() const { return owed_.has_value() || (forerunner_ != nullptr && forerunner_->running()); }
+  // Takes over the name of a process with the same id, which is left as it is.
+  void replace(ServerProcess& forerunner);
+  void stall_log(Duration span) { log_stalled_until_ = timeline().now() + span; }
+  void stall_store(Duration span) { store_stalled_until_ = timeline().now() + span; }
+  // As if their ranges held millions of deleted keys.
+  void stall_scouts(Duration span) { scouts_stalled_until_ = timeline().now() + span; }
+  // As if those that name a revocation were stuck behind other bytes on their connections.
+  void withhold_revocations() { withholds_revocations_ = true; }
+  // Each sync, and each turn of the applier, takes this much longer.
+  void slow_disk(Duration delay) { disk_delay_ = delay; }
+  void slow_syncs(Duration delay) { sync_delay_ = delay; }  // Those alone.
+  // Until its next start.
+  void set_short_of_space(bool is_short) {
+    if (running()) post([this, is_short] { raft_->set_short_of_space(is_short); });
+  }
+  uint64_t snapshots() const { return snapshots_; }
+
+  bool leads() const { return running() && raft_->is_leader(); }
+  // While it is running.
+  consensus::Raft& raft() { return *raft_; }
+  server::Core& core() { return *core_; }
+  state::Machine& machine() { return *machine_; }
+  wire::Endpoint& endpoint() override { return *core_; }
+  void send(wire::ConnectionId connection, const wire::Message& message) override;
+
+ private:
+  void on_start() override;
+  void on_death() override;
+  void on_power_loss() override;
+  void after_event() override;
+
+  void write_log(consensus::WriteBatch batch) override;
+  void load_entries(const consensus::Load& load) override;
+  void apply(std::vector<consensus::Entry> entries) override;
+  void preview(server::Preview preview) override;
+  void scout(server::Scouting scouting) override;
+  void read(std::vector<server::ReadJobPtr> jobs) override;
+  void fetch_snapshot(const consensus::FetchSnapshot& fetch) override;
+  uint64_t draw_secret() override { return random().next(); }
+  void stop(const std::string& why) override { timeline().fail("{} stops: {}", name(), why); }
+  void run_admin(wire::ConnectionId connection, wire::AdminCall call) override;
+
+  Duration work_time(Duration longest, Time stalled_until = {});
+  void open_store();
+  void owe_what_was_promised(const ServerProcess& promiser);
+  void write_to_disk(const consensus::WriteBatch& batch, size_t steps);
+  void watch_sent(const wire::Message& message);
+  void start_sync();
+  void start_apply();
+  void install(const std::shared_ptr<state::MemoryStore>& copy);
+
+  const ServerId id_;
+  const Setup& setup_;
+  LogWatch& watch_;
+
+  bool in_service_ = false;
+  ServerProcess* forerunner_ = nullptr;
+  ServerProcess* successor_ = nullptr;
+  Folder folder_;
+  std::optional<consensus::Witness> witness_;
+  std::optional<Index> owed_;  // What was committed when its folder went bad.
+  Term owed_term_;  // It may have lost a vote in this term, which no witness covers if it was unverified.
+  Time log_stalled_until_{};
+  Time store_stalled_until_{};
+  Time scouts_stalled_until_{};
+  Duration disk_delay_{};
+  Duration sync_delay_{};
+  bool withholds_revocations_ = false;
+  uint64_t snapshots_ = 0;
+  uint64_t early_grants_ = 0;
+
+  std::unique_ptr<state::Machine> machine_;
+  std::unique_ptr<server::Applier> applier_;
+  std::unique_ptr<consensus::Raft> raft_;
+  std::unique_ptr<server::Core> core_;
+  std::deque<consensus::WriteBatch> unsynced_;
+  std::vector<consensus::Entry> unapplied_;
+  bool applying_ = false;
+  InvariantWatch invariants_;
+};
+
+}  // namespace larch::sim

@@ -1,0 +1,229 @@
+#include "sim/watches/grant_watch.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/codec.h"
+#include "sim/describe.h"
+
+namespace larch::sim {
+
+GrantWatch::Call* GrantWatch::next_call(const Diary& diary) {
+  Session& session = sessions_[diary.number];
+  const auto next = diary.logged.find(session.used + 1);
+  const auto* lock = next == diary.logged.end() ? nullptr : std::get_if<Lock>(&next->second);
+  if (lock == nullptr || session.ended) return nullptr;
+  if (std::exchange(session.latest_lock, next->first) != next->first) {
+    const auto told = session.told_from_escrow.extract(next->first);
+    session.call = {.lock = *lock, .told = told ? told.mapped().told : std::nullopt};
+  }
+  return &session.call;
+}
+
+void GrantWatch::on_new_term(const Diary& diary) {
+  Call* call = next_call(diary);
+  if (call == nullptr) return;
+  call->outlived_leader = true;
+  if (call->told) timeline_.tally("early grants that a new leader inherited");
+}
+
+void GrantWatch::on_outcome(const Diary& diary, RequestNumber number, const Result& result, Version version) {
+  Call* call = next_call(diary);
+  Session& session = sessions_[diary.number];
+  if (number != ++session.used) return timeline_.fail("session #{} skipped a number", diary.number);
+  const Command& command = diary.logged.at(number);
+  const auto release = [&session](const Unlock& unlock) {
+    for (const Key& name : unlock.names) {
+      const auto held = std::ranges::find(session.holds, Hold{name, unlock.mode});
+      if (held != session.holds.end()) session.holds.erase(held);
+    }
+  };
+  if (call != nullptr) {
+    on_lock_outcome(diary, *call, result, version);
+  } else if (const auto* unlock = std::get_if<Unlock>(&command)) {
+    release(*unlock);
+  } else if (const auto* batch = std::get_if<Batch>(&command)) {
+    if (!result.ok()) return;
+    for (const Lock& lock : batch->locks) {
+      for (const Key& name : lock.names) session.holds.push_back({name, lock.mode});
+    }
+    std::ranges::for_each(batch->unlocks, release);
+    if (batch->unlock_all) session.holds.clear();
+  } else if (std::holds_alternative<PassOnWarning>(command)) {
+    timeline_.tally("warnings that were passed on");
+    for (const Key& name : session.call.lock.names) session.passed_on.push_back({name});
+    std::ranges::move(std::exchange(last_warned_of_[diary.number], {}), std::back_inserter(remains_));
+  } else if (frees_locks(command)) {
+    session.holds.clear();
+  }
+}
+
+void GrantWatch::on_lock_outcome(const Diary& diary, Call& call, const Result& result, Version version) {
+  const Work left = work_left_under(call.lock);
+  Session& session = sessions_[diary.number];
+  std::erase_if(session.passed_on,
+                [&](const Hold& hold) { return std::ranges::count(session.holds, hold) == 0; });
+  const auto overlaps = [](const Hold& hold, const Key& name) { return conflict(hold, {name}); };
+  call.outcome = {
+      result, version, left == Work::unfinished,
+      std::ranges::find_first_of(session.passed_on, call.lock.names, overlaps) != session.passed_on.end()};
+  if (call.told) {
+    --unsettled_;
+    compare(diary, call);
+  }
+  if (!result.ok()) return;
+
+  if (left != Work::perhaps && result.flag != (left != Work::none)) {
+    timeline_.fail("wrong word on the last holder: session #{} asked {} and the log gave {}", diary.number,
+                   describe(Command(call.lock)), describe(result));
+  }
+  if (result.flag) timeline_.tally("grants after an expired holder");
+  std::vector<Remains>& warned_of = last_warned_of_[diary.number] = {};
+  for (const Key& name : call.lock.names) {
+    session.holds.push_back({name, call.lock.mode});
+    if (call.lock.mode != LockMode::exclusive) continue;
+    // Passing the warning on brings back just what this grant takes over. Others may take over the rest.
+    for (const Remains& each : remains_) {
+      if (!conflict(each.hold, {name})) continue;
+      Remains& part = warned_of.emplace_back(each);
+      if (each.hold.name.contains(name)) part.hold.name = name;
+    }
+    std::erase_if(remains_, [&](const Remains& each) { return name.contains(each.hold.name); });
+    for (Remains& each : remains_) {
+      if (each.hold.name.contains(name)) each.taken_over.push_back(name);
+    }
+  }
+}
+
+void GrantWatch::on_expired(const Diary& diary) {
+  Session& session = sessions_[diary.number];
+  for (const Hold& hold : session.holds)
+    remains_.push_back({hold, diary.holds.empty() ? Work::finished : Work::unfinished});
+  session.holds.clear();
+  const bool waited = next_call(diary) != nullptr;
+  session.ended = true;
+  if (!waited) return;
+
+  Call& call = session.call;
+  call.outcome = {{Status::expired}};
+  const Hold awaited{call.lock.names.front(), call.lock.mode};
+  if (call.told) {
+    --unsettled_;
+    timeline_.tally("sessions that expired with a grant that the log lacked");
+    remains_.push_back({awaited, Work::unfinished});
+  } else if (call.outlived_leader && call.lock.names.size() == 1 && awaited.mode == LockMode::exclusive) {
+    remains_.push_back({awaited, Work::perhaps});
+  }
+}
+
+GrantWatch::Work GrantWatch::work_left_under(const Lock& lock) const {
+  Work most = Work::none;
+  for (const Remains& each : remains_) {
+    for (const Key& name : lock.names) {
+      const Key& shared_part = name.contains(each.hold.name) ? each.hold.name : name;
+      const auto covers = [&](const Key& taken) { return taken.contains(shared_part); };
+      if (conflict(each.hold, {name, lock.mode}) && std::ranges::none_of(each.taken_over, covers))
+        most = std::max(most, each.work);
+    }
+  }
+  return most;
+}
+
+// The log may give the same grant another number. It may also blame a last holder who had finished and
+// asked to unlock, if that unlock was lost with its leader.
+void GrantWatch::compare(const Diary& diary, const Call& call) {
+  const Result& told = call.told.value();
+  const Outcome& logged = call.outcome.value();
+  if (logged.result.status == Status::expired) return;
+  if (!logged.result.ok()) {
+    return timeline_.fail("a grant was undone: session #{} was told {}, but the log says {}", diary.number,
+                          describe(told), describe(logged.result));
+  }
+  if (told.number != logged.result.number) timeline_.tally("early grants that the log numbered otherwise");
+  const bool excused =
+      told.flag ? logged.over_passed_on : !logged.after_unfinished && told.number != logged.result.number;
+  if (told.flag != logged.result.flag && !excused) {
+    timeline_.fail("wrong word on the last holder: session #{} was told {}, but the log says {}",
+                   diary.number, describe(told), describe(logged.result));
+  }
+}
+
+GrantWatch::Floor GrantWatch::on_told(Diary& diary, const Start& start, const Lock& lock,
+                                      const Result& result) {
+  next_call(diary);
+  Session& session = sessions_[diary.number];
+  const bool from_escrow = diary.last_lock_sent > session.latest_lock;
+  if (from_escrow) timeline_.tally("locks told from escrow");
+  Call& call = from_escrow ? session.told_from_escrow[diary.last_lock_sent] = {lock} : session.call;
+  if (call.told || codec::encode(call.lock) != codec::encode(lock)) {
+    timeline_.fail("session #{} was granted {}, which is not in the log", diary.number,
+                   describe(Command(lock)));
+    return {};
+  }
+  call.told = result;
+  if (call.outcome) {
+    compare(diary, call);
+  } else {
+    ++unsettled_;
+    timeline_.tally("grants told before their commit");
+  }
+  check_fence(diary, start, result.number);
+  // A grant may reach a session that has expired since, and been succeeded.
+  if (diary.expired != Time::max()) return {};
+
+  // One that waited for its commit also comes after all that the log has before it.
+  const bool early =
+      !call.outcome || call.outcome->result.number != result.number || chosen_early_.contains(result.number);
+  Floor floor{early ? 0 : call.outcome->version};
+  for (const Key& name : lock.names) succeed(diary, {name, lock.mode}, result.number, floor);
+  for (const Key& name : lock.names) {
+    const Hold hold{name, lock.mode};
+    std::erase_if(tenures_, [&](const Tenure& each) { return each.diary == &diary && each.hold == hold; });
+    tenures_.push_back({hold, &diary, result.number, start.unlocks});
+  }
+  return floor;
+}
+
+void GrantWatch::check_fence(const Diary& diary, const Start& start, uint64_t fence) {
+  if (!told_fences_.insert(fence).second) timeline_.fail("fencing number {} was given out twice", fence);
+  if (fence <= start.fence) {
+    timeline_.fail("fencing number {} of session #{} is below {}, which was told before it asked", fence,
+                   diary.number, start.fence);
+  }
+  highest_told_ = std::max(highest_told_, fence);
+}
+
+// Each write that an earlier holder made before it unlocked has applied or been answered by now, or never
+// may.
+void GrantWatch::succeed(const Diary& diary, const Hold& hold, uint64_t fence, Floor& floor) {
+  for (const Tenure& tenure : tenures_) {
+    if (!conflict(tenure.hold, hold)) continue;
+    if (fence <= tenure.fence) {
+      timeline_.fail("fencing number {} of session #{} is below its predecessor's {}", fence, diary.number,
+                     tenure.fence);
+    }
+    Diary& earlier = *tenure.diary;
+    if (&earlier == &diary) continue;
+    const size_t writes =
+        tenure.unlock < earlier.unlocks.size() ? earlier.unlocks[tenure.unlock] : earlier.writes.size();
+    for (size_t unapplied = earlier.next_write; unapplied < writes; ++unapplied) {
+      std::optional<RequestNumber>& outrun_after = earlier.writes[unapplied].outrun_after;
+      outrun_after = outrun_after.value_or(earlier.confirmed);
+    }
+    floor.predecessors.push_back({&earlier, writes, earlier.confirmed});
+  }
+}
+
+std::optional<Version> GrantWatch::version_of(const Floor& floor) const {
+  Version last = floor.version;
+  for (const auto& [earlier, writes, confirmed] : floor.predecessors) {
+    const Session& session = sessions_.at(earlier->number);
+    if (earlier->next_write < writes && session.used < confirmed && !session.ended) return std::nullopt;
+    size_t applied = std::min(writes, earlier->next_write);
+    while (applied > 0 && !earlier->writes[applied - 1].effect) --applied;
+    if (applied > 0) last = std::max(last, earlier->writes[applied - 1].version);
+  }
+  return last;
+}
+
+}  // namespace larch::sim

@@ -1,0 +1,59 @@
+#include "sim/watches/log_watch.h"
+
+namespace larch::sim {
+
+void LogWatch::on_leading(ServerId server, Term term, Index last, std::optional<Time> lease,
+                          Time earlier_leases_ended) {
+  orders_.on_leading(server, term);
+  const auto [found, is_new] = reigns_.try_emplace(term, Reign{server});
+  Reign& reign = found->second;
+  if (reign.leader != server) timeline_.fail("term {} has two leaders", term.value);
+  if (is_new) {
+    timeline_.tally("elections won");
+    if (on_new_term_) on_new_term_();
+    for (auto earlier = reigns_.begin(); earlier != found; ++earlier) {
+      if (earlier->second.lease > std::min(earlier_leases_ended, timeline_.now())) {
+        timeline_.fail("term {} began during the lease of term {}, or counts from then", term.value,
+                       earlier->first.value);
+      }
+    }
+  }
+  if (lease > timeline_.now() && std::next(found) != reigns_.end()) {
+    timeline_.fail("term {} has a lease after a later term began", term.value);
+  }
+  // A leader loses a lease that it had only by beginning a transfer.
+  reign.lease = lease.value_or(Time{});
+  reign.proposed.try_emplace(reign.proposed.end(), last, timeline_.now());
+}
+
+void LogWatch::on_synced(ServerId server, const consensus::Entry& entry) {
+  if (entry.index > committed()) synced_[{entry.index, entry.term}].insert(server);
+}
+
+Time LogWatch::proposal_time(const consensus::Entry& entry) const {
+  const auto reign = reigns_.find(entry.term);
+  if (reign == reigns_.end()) return {};
+  // An entry proposed in the very event that ended the reign was never seen. An earlier time will do.
+  const std::map<Index, Time>& proposed = reign->second.proposed;
+  return proposed.lower_bound(std::min(entry.index, proposed.rbegin()->first))->second;
+}
+
+void LogWatch::on_committed(ServerId server, const consensus::Entry& entry) {
+  if (entry.index <= committed()) {
+    if (committed_[entry.index.value - 1] != entry) {
+      timeline_.fail("server {} committed another entry {}", server.value, entry.index.value);
+    }
+    return;
+  }
+  if (entry.index != committed() + 1) return timeline_.fail("server {} skipped entries", server.value);
+  if (synced_[{entry.index, entry.term}].size() < 2) {
+    timeline_.fail("entry {} committed before it was on two disks", entry.index.value);
+  }
+  synced_.erase(synced_.begin(), synced_.lower_bound({entry.index + 1, {}}));
+  committed_.push_back(entry);
+  if (entry.membership) membership_ = *entry.membership;
+  orders_.on_committed(entry);
+  history_.on_committed(entry, proposal_time(entry));
+}
+
+}  // namespace larch::sim

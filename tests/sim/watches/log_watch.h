@@ -1,0 +1,77 @@
+#pragma once
+
+#include <map>
+#include <set>
+#include <vector>
+
+#include "consensus/disk.h"
+#include "sim/history.h"
+#include "sim/watches/order_watch.h"
+
+namespace larch::sim {
+
+// Raft's invariants, across all servers and all their starts. It passes the committed log on to the History.
+class LogWatch {
+ public:
+  LogWatch(Timeline& timeline, History& history, OrderWatch& orders)
+      : timeline_(timeline), history_(history), orders_(orders) {}
+
+  // After every event on a leader. `lease` is none if it has no lease.
+  void on_leading(ServerId server, Term term, Index last, std::optional<Time> lease,
+                  Time earlier_leases_ended);
+  void on_synced(ServerId server, const consensus::Entry& entry);
+  void on_committed(ServerId server, const consensus::Entry& entry);
+
+  void on_early_grant(ServerId leader) const {
+    if (on_early_grant_) on_early_grant_(leader);
+  }
+
+  void on_receipt(ServerId leader, Term term, const wire::Receipt& receipt,
+                  const std::vector<ServerId>& keepers) {
+    history_.on_receipt(term, receipt, keepers);
+    if (on_receipt_) on_receipt_(leader);
+  }
+
+  void on_deposits(ServerId keeper, const consensus::Deposits& deposits) {
+    history_.on_deposits(keeper, deposits);
+  }
+
+  // A process may not know yet that it is barred, and will then count as a lost disk.
+  void on_roll(const consensus::Roll& roll) {
+    if (roll != rolls_) rolls_ = rolls_.joined_with(roll, membership_);
+  }
+  bool every_roll_admits(ServerId server, consensus::Admission admission) const {
+    return rolls_.admits(server, admission);
+  }
+
+  void after_receipts(std::function<void(ServerId)> task) { on_receipt_ = std::move(task); }
+  void on_new_term(Task task) { on_new_term_ = std::move(task); }
+  void after_early_grants(std::function<void(ServerId)> task) { on_early_grant_ = std::move(task); }
+
+  Index committed() const { return {committed_.size()}; }
+  const consensus::Membership& membership() const { return membership_; }
+  size_t terms_led() const { return reigns_.size(); }
+
+ private:
+  struct Reign {
+    ServerId leader;
+    Time lease{};
+    std::map<Index, Time> proposed;  // When the log first reached each index.
+  };
+
+  Time proposal_time(const consensus::Entry& entry) const;
+
+  Timeline& timeline_;
+  History& history_;
+  OrderWatch& orders_;
+  Task on_new_term_;
+  std::function<void(ServerId)> on_early_grant_;
+  std::function<void(ServerId)> on_receipt_;
+  std::map<Term, Reign> reigns_;
+  std::map<std::pair<Index, Term>, std::set<ServerId>> synced_;  // Of uncommitted entries.
+  std::vector<consensus::Entry> committed_;
+  consensus::Membership membership_;
+  consensus::Roll rolls_;  // All of them, joined.
+};
+
+}  // namespace larch::sim
