@@ -1,15 +1,10 @@
+#include "capi/requests.h"
+
 #include <span>
 
-#include "capi/handles.h"
 #include "tree/number.h"
 
 namespace larch::capi {
-namespace {
-
-static_assert(LARCH_NO_VALUE == static_cast<int>(Test::no_value) &&
-              LARCH_ABSENT == static_cast<int>(Test::absent));
-
-std::string string_of(larch_bytes bytes) { return std::string(view_of(bytes)); }
 
 Key key_of(larch_ref ref) {
   if (ref.count == 0) return {};
@@ -52,54 +47,7 @@ Update update_of(const larch_update& update) {
   throw Error(Status::invalid, "an update is of no known kind");
 }
 
-Condition condition_of(const larch_condition& condition) {
-  if (condition.test > LARCH_ABSENT) throw Error(Status::invalid, "a condition has no known test");
-  return {key_of(condition.ref), static_cast<Test>(condition.test), string_of(condition.value)};
-}
-
-// A call that `begin` starts. What it throws becomes the call's answer.
-template <class Begin>
-larch_call* start(const Origin& origin, const Begin& begin) noexcept {
-  auto call = std::make_unique<larch_call>();
-  try {
-    origin.check();
-    begin(*call);
-    if (call->ticket) call->name = call->ticket->call();
-  } catch (const Error& error) {
-    call->result = Result::failure(error.status(), error.what());
-  }
-  return call.release();
-}
-
-template <class Make>
-larch_call* start_read(larch_session* handle, const Make& make) {
-  return start(handle->origin, [&](larch_call& call) {
-    Read read = make();
-    if (auto cached = handle->session->try_read(read)) {
-      call.result = std::move(*cached);
-    } else {
-      call.ticket.emplace(handle->session->start(std::move(read)));
-    }
-  });
-}
-
-template <class Make>
-larch_call* start_command(larch_session* handle, const Make& make) {
-  return start(handle->origin, [&](larch_call& call) {
-    Command command;
-    try {
-      command = make();
-    } catch (const Error& error) {
-      call.result = handle->session->refuse_write(error);
-      return;
-    }
-    if (auto at_once = handle->session->try_execute(command)) {
-      call.result = std::move(*at_once);
-    } else {
-      call.ticket.emplace(handle->session->start(std::move(command)));
-    }
-  });
-}
+namespace {
 
 larch_call* start_update(larch_session* handle, const larch_update& update) {
   return start_command(handle, [&] { return update_of(update); });
@@ -163,25 +111,6 @@ larch_call* larch_merge(larch_session* session, larch_ref destination, larch_ref
   return start_command(session, [&] { return larch::Merge{key_of(destination), key_of(source)}; });
 }
 
-larch_call* larch_atomic(larch_session* session, const larch_condition* conditions, size_t condition_count,
-                         const larch_update* updates, size_t update_count) {
-  return start_command(session, [&] {
-    larch::Atomic group;
-    for (const auto& condition : std::span(conditions, condition_count)) {
-      group.conditions.push_back(larch::capi::condition_of(condition));
-    }
-    for (const auto& update : std::span(updates, update_count)) {
-      group.updates.push_back(larch::capi::update_of(update));
-    }
-    return group;
-  });
-}
-
-larch_call* larch_commit(larch_session* block) {
-  return larch::capi::start(block->origin,
-                            [&](larch_call& call) { call.ticket.emplace(block->session->start_commit()); });
-}
-
 larch_call* larch_lock(larch_session* session, const larch_ref* names, size_t count, larch_lock_mode mode,
                        int64_t timeout_ms) {
   return start_command(session, [&] {
@@ -208,30 +137,3 @@ larch_call* larch_barrier(larch_session* session) {
   return larch::capi::start(
       session->origin, [&](larch_call& call) { call.ticket.emplace(session->session->start_barrier()); });
 }
-
-larch_walk* larch_walk_open(larch_session* session, larch_ref root, larch_ref after, unsigned flags) {
-  try {
-    session->origin.check();
-    return new larch_walk{session->session->walk({
-        .root = key_of(root),
-        .scope = (flags & LARCH_WALK_CHILDREN) != 0 ? larch::Scope::children : larch::Scope::subtree,
-        .after = key_of(after),
-        .reverse = (flags & LARCH_WALK_REVERSE) != 0,
-        .values = (flags & LARCH_WALK_NO_VALUES) == 0,
-    })};
-  } catch (const larch::Error& error) {
-    return new larch_walk{larch::Result::failure(error.status(), error.what())};
-  }
-}
-
-larch_call* larch_walk_next(larch_walk* walk) {
-  return larch::capi::start(walk->origin, [&](larch_call& call) {
-    if (auto* open = std::get_if<larch::Walk>(&walk->walk)) {
-      call.ticket.emplace(open->start_next_page());
-    } else {
-      call.result = std::get<larch::Result>(walk->walk);
-    }
-  });
-}
-
-void larch_walk_free(larch_walk* walk) { delete walk; }

@@ -32,11 +32,6 @@ larch_session* larch_session_open(larch_client* client, int64_t timeout_ms) {
       client->client.start_session({.give_up_after = larch::capi::timeout_of(timeout_ms)})};
 }
 
-larch_session* larch_atomic_block(larch_session* session) {
-  if (session->origin.inherited()) return new larch_session{{}, session->origin};
-  return new larch_session{session->session->atomic_block()};
-}
-
 larch_session* larch_deferring(larch_session* session) {
   if (session->origin.inherited()) return new larch_session{{}, session->origin};
   return new larch_session{session->session->deferring()};

@@ -5,18 +5,6 @@
 #include "client/loop/undisturbed.h"
 
 namespace larch {
-namespace {
-
-std::optional<std::vector<std::string>> sums_of(Result group) {
-  if (group.status == Status::condition_failed) return std::nullopt;
-  const Nodes nodes = or_throw(std::move(group)).nodes;
-  std::vector<std::string> sums;
-  for (const NodeView& sum : nodes) sums.emplace_back(sum.value);
-  return sums;
-}
-
-}  // namespace
-
 std::optional<std::string> Session::get(Key key) { return or_throw(read(Get{std::move(key)})).value; }
 
 int Session::data(Key key) { return static_cast<int>(or_throw(read(Data{std::move(key)})).number); }
@@ -45,15 +33,6 @@ void Session::merge(Key destination, Key source) {
 
 std::string Session::increment(Key key, std::string by) {
   return or_throw(execute(Increment{std::move(key), std::move(by)})).value.value_or("");
-}
-
-std::optional<std::vector<std::string>> Session::atomic(Atomic group) {
-  return sums_of(execute(std::move(group)));
-}
-
-std::optional<std::vector<std::string>> Session::commit() {
-  check_may_block();
-  return sums_of(start_commit().take({}).value());
 }
 
 std::optional<Grant> Session::lock(std::vector<Key> names, Timeout timeout, LockMode mode) {
