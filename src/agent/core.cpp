@@ -51,6 +51,7 @@ std::optional<std::string> fault_in(const wire::Message& message) {
 
 Core::Core(wire::Transport& transport, const Options& options)
     : transport_(transport),
+      cluster_(options.cluster),
       clients_spin_(options.clients_spin),
       uplink_(transport, *this, counters_, options.servers, options.seed) {
   if (options.cache_bytes > 0)
@@ -60,6 +61,7 @@ Core::Core(wire::Transport& transport, const Options& options)
 void Core::on_open(Instant /*now*/, wire::ConnectionId connection, wire::Role peer) {
   if (peer != wire::Role::local) return;
   clients_[connection].route = {connection.value};
+  if (!cluster_.empty()) transport_.send(connection, wire::Greeting{cluster_});
   counters_.clients = clients_.size();
 }
 

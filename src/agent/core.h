@@ -18,6 +18,7 @@ struct Options {
   cache::LeaseTable table;         // Without one, clients get no copies.
   uint32_t piece_bytes = 3 << 10;  // About how much of a dictionary one write recalls.
   bool clients_spin = false;       // Else one that is woken ahead of its reply would only sleep again.
+  std::string cluster;             // Its id. Without one, clients get no Greeting.
 };
 
 // The logic of an agent: it carries all its clients on one attachment to the leader. It queues no calls of
@@ -90,6 +91,7 @@ class Core final : public wire::Endpoint, private Uplink::Listener {
   void dismiss(const Client& client, const std::string& reason);
 
   wire::Transport& transport_;
+  const std::string cluster_;
   const bool clients_spin_;
   Counters counters_;
   Uplink uplink_;

@@ -95,6 +95,8 @@ class AsyncSession {
   // Cancels any wait and stops renewing, so that the locks end with the lease. No callback follows.
   virtual void abandon() = 0;
   virtual SessionId id() const = 0;  // None while opening.
+  // The id of the cluster that it is in, whichever agent leads there. Empty while opening.
+  virtual std::string cluster() const { return {}; }
   virtual wire::Credentials credentials() const { return {id()}; }
   virtual SessionState state() const = 0;
 

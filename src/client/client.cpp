@@ -200,6 +200,11 @@ void Session::abandon() {
   link_->handle().abandon_with_callbacks();
 }
 
+std::string Session::cluster() const {
+  const Driver::Guard guard = link_->driver().guard();
+  return link_->handle().cluster();
+}
+
 SessionId Session::id() const {
   const Driver::Guard guard = link_->driver().guard();
   return link_->handle().id();

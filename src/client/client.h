@@ -148,7 +148,8 @@ class Session {
   void close();
   // Stops renewing, so that the locks end with the lease. Unanswered calls end as `outcome_unknown`.
   void abandon();
-  SessionId id() const;  // None while opening.
+  SessionId id() const;         // None while opening.
+  std::string cluster() const;  // As AsyncSession::cluster.
   SessionState state() const;
 
  private:

@@ -28,6 +28,7 @@ class SessionCalls : public AsyncSession {
     queue().abandon();
   }
   SessionId id() const override { return queue().id(); }
+  std::string cluster() const override { return queue().cluster(); }
   wire::Credentials credentials() const override { return queue().credentials(); }
   SessionState state() const override { return queue().state(); }
   AsyncSession& lasting() override { return queue().lasting_calls(); }

@@ -23,7 +23,7 @@ using Message =
                  Attach, Attached, Detached, Heartbeat, HeartbeatReply, Recall, Recalled, Release, PeerHello,
                  RaftFrame, Relayed, AdminCall, AdminReply, WantCopies, Copy, CopyHits, Reroute, Draft,
                  Verdict, Escrow, Escrowed, Deposit, Receipt, Bringing, Brought, TurnReport, Soon, Alive,
-                 RevokedServers, Unreachable, Unknown>;
+                 RevokedServers, Unreachable, Greeting, Unknown>;
 
 // The memory that it takes, roughly.
 size_t weight_of(const Reads& reads);

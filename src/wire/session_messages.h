@@ -161,6 +161,12 @@ struct Pong {
   LARCH_OPEN_FIELDS(route, tag, ending, ended)
 };
 
+// An agent's first message to each client.
+struct Greeting {
+  std::string cluster;  // Its id, from the authority's certificate.
+  LARCH_OPEN_FIELDS(cluster)
+};
+
 // From agent to client: the way to the leader is new, so whatever is unanswered has been lost.
 // The client echoes it before sending anything again. Until then the agent drops what the client sends.
 struct Resend {

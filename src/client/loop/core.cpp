@@ -67,6 +67,7 @@ void Core::on_message(Instant /*earlier*/, wire::ConnectionId /*connection*/, wi
                           }
                         },
                         [&](const wire::Opened& opened) { on_opened(now, opened); },
+                        [&](wire::Greeting& greeting) { cluster_ = std::move(greeting.cluster); },
                         [&](wire::Copy& copy) { copies_.add(now, std::move(copy)); },
                         [&](const wire::Pong& pong) { on_pong(pong); },
                         [&](const wire::Alive& /*alive*/) {

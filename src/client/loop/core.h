@@ -107,6 +107,7 @@ class Core final : public wire::Endpoint {
   wire::ConnectionId connection_;  // Open, or being dialled.
   bool connected_ = false;
   std::string close_reason_;
+  std::string cluster_;  // From the last Greeting.
   Instant dial_at_;
   Backoff dial_backoff_{4ms, 250ms};
   Instant unheard_since_ = kNever;  // The oldest Ping or Open since the cluster was last heard.

@@ -184,6 +184,7 @@ void Session::on_opened(Instant now, const wire::Opened& opened) {
   } else if (opened.status == Status::ok) {
     phase_ = Phase::open;
     credentials_.id = opened.session;
+    cluster_ = core_.cluster_;
     sure_until_ = open_sent_ + kSureLease;
     backoff_.reset();
   } else {

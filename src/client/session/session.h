@@ -64,6 +64,7 @@ class Session {
   void let_go();  // No call follows, so it closes. Those that were made are still called back.
   void release();
   SessionId id() const { return credentials_.id; }
+  const std::string& cluster() const { return cluster_; }
   SessionState state() const;
 
   // From the core. Only run() sends. It reads the clock itself, as its callbacks may take any time.
@@ -205,6 +206,7 @@ class Session {
   SessionOptions options_;
   const uint64_t nonce_;
   wire::Credentials credentials_;
+  std::string cluster_;
   Phase phase_ = Phase::opening;
   Result refusal_;  // What calls get once the session has ended.
   SessionState reported_ = SessionState::opening;
