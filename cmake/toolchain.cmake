@@ -12,7 +12,7 @@ add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -fno-omit-fram
                     "$<$<CXX_COMPILER_ID:GNU>:-Wno-restrict;-Wno-maybe-uninitialized;-fno-semantic-interposition>")
 # GCC 12 drops the first value of x in `x = a; try { x = f(); } catch ...`, which then holds garbage if f throws.
 add_compile_options($<$<CXX_COMPILER_ID:GNU>:-fno-tree-dse>)
-add_compile_definitions(FMT_HEADER_ONLY ASIO_STANDALONE LARCH_VERSION="${PROJECT_VERSION}")
+add_compile_definitions(ASIO_STANDALONE)
 # Else Asio 1.22 picks its allocator by the order of includes, and one file frees what another allocated wrongly.
 add_compile_definitions(ASIO_DISABLE_STD_ALIGNED_ALLOC)
 if(LARCH_PLANTED_BUGS)

@@ -1,7 +1,7 @@
 // The subcommands that read and write data through an agent.
 
 #include <fcntl.h>
-#include <fmt/core.h>
+#include <fmt/format.h>
 #include <unistd.h>
 
 #include <iostream>

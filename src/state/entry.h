@@ -19,7 +19,8 @@ inline constexpr uint32_t kFormatWithHandovers = 2;
 inline constexpr uint32_t kFormatWithEscrow = 3;
 inline constexpr uint32_t kFormat4 = 4;  // docs/state-format.md lists what these add.
 inline constexpr uint32_t kFormat5 = 5;
-inline constexpr uint32_t kNewestFormat = kFormat5;
+inline constexpr uint32_t kFormat6 = 6;
+inline constexpr uint32_t kNewestFormat = kFormat6;
 // So that no fencing number is given out twice, though its Fenced input was lost with its leader.
 inline constexpr uint64_t kFencesSkippedEachTerm = 1 << 24;
 

@@ -17,9 +17,9 @@ namespace fs = std::filesystem;
 namespace {
 
 constexpr int kOldestFormat = 1;  // They differ only in what their logs and stores may hold.
-constexpr int kFormat = 3;
+constexpr int kFormat = 4;
 // The log has entries in a new state format before the store says so, so only this keeps older programs out.
-static_assert(state::kNewestFormat == state::kFormat5, "a new state format needs a new disk format");
+static_assert(state::kNewestFormat == state::kFormat6, "a new state format needs a new disk format");
 constexpr const char* kIdentity = "identity";  // Written last and removed first: it vouches for the rest.
 constexpr const char* kLog = "log";
 constexpr const char* kRevocations = "revoked";

@@ -5,6 +5,7 @@ target_link_libraries(rig_record PRIVATE larch_client)
 # Links nothing of Larch's, and can't see its headers.
 file(GLOB checker CONFIGURE_DEPENDS checker/*.cpp)
 add_executable(rig_check ${checker})
+target_link_libraries(rig_check PRIVATE larch_base)
 
 add_library(rig_shim MODULE shim.cpp shim_space.cpp)
 target_include_directories(rig_shim PRIVATE ${PROJECT_SOURCE_DIR}/tests)

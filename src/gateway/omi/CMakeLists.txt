@@ -1,1 +1,2 @@
 larch_library(omi larch_gateway)
+set_source_files_properties(replies.cpp PROPERTIES COMPILE_DEFINITIONS LARCH_VERSION="${PROJECT_VERSION}")
