@@ -37,6 +37,14 @@ class LockTable {
   // Takes a checked request. None: it waits. `retry`: freed holds must be removed first, or
   // other calls have searched too much.
   std::optional<Result> lock(SessionId session, Lock request, ClusterTime now, Limits limits = Limits::usual);
+  // For a request that locks at its instant. Ask for each of its locks before any step of it is taken, and
+  // say whether one of its unlocks comes earlier. True: it can be granted now, in turn and with no warning.
+  bool can_grant(SessionId session, const Lock& request, bool /*after_unlock*/) const {
+    return is_sure(session, request, /*after_unlock_all=*/true);
+  }
+  Fence take(SessionId session, Lock request, ClusterTime now) {
+    return {lock(session, std::move(request), now, Limits::stretched).value().number};
+  }
   void unlock(SessionId session, const Unlock& request);
   void unlock_all(SessionId session, Freeing why = Freeing::unlocked);  // And drops its wait.
   void drop_wait(SessionId session);
