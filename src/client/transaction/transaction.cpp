@@ -1,0 +1,177 @@
+#include "client/transaction/transaction.h"
+
+#include <fmt/core.h>
+
+#include "base/check.h"
+#include "client/transaction/overlay.h"
+#include "tree/range_condition.h"
+
+namespace larch {
+namespace {
+
+using client::Overlay;
+using client::Writes;
+
+constexpr size_t kMaxUpdates = 1'000'000;
+constexpr size_t kMaxBytes = 80 << 20;
+
+// Ends a call with a failure that an Error can't carry.
+struct Failure : std::exception {
+  explicit Failure(Result failed) : result(std::move(failed)) {}
+  Result result;
+};
+
+template <class Work>
+Result result_of(const Work& work) {
+  try {
+    return work();
+  } catch (Failure& failure) {
+    return std::move(failure.result);
+  } catch (const Error& error) {
+    return Result::failure(error.status(), error.what());
+  }
+}
+
+Result too_large(size_t limit, const char* unit) {
+  return {.status = Status::limit,
+          .value = fmt::format("a transaction holds at most {} {}", limit, unit),
+          .flag = true};
+}
+
+std::optional<Result> lack_of_room(const Writes& writes, const Update& update) {
+  if (writes.count() >= kMaxUpdates) return too_large(kMaxUpdates, "updates");
+  if (writes.bytes() + Writes::bytes_for(update) > kMaxBytes)
+    return too_large(kMaxBytes, "bytes of keys and values");
+  return std::nullopt;
+}
+
+void record(Update update, Writes& writes) {
+  if (needs_old_value(update)) {
+    const Key& key = key_of(update);
+    const bool is_blind = writes.needs_stored_value(key.bytes);
+    const auto none = [] { return Writes::Value(); };
+    Writes::Value value = updated_value(update, is_blind ? none() : writes.value(key.bytes, none));
+    if (!value) return;  // It replaces no piece.
+    if (!is_blind) update = Set{key, std::move(*value)};
+  }
+  if (std::optional<Result> refusal = lack_of_room(writes, update)) throw Failure(std::move(*refusal));
+  writes.add(std::move(update));
+}
+
+bool is_about_subtree(Test test) { return test == Test::exists || test == Test::absent; }
+
+}  // namespace
+
+template <class Work>
+Result Transaction::with_overlay(Writes& writes, Database database, const Work& work) {
+  const auto stored = [&](const Read& read) {
+    Result answer = database(read);
+    if (!answer.ok()) throw Failure(std::move(answer));
+    observed_.push_back(same_answer(read, answer));
+    return answer;
+  };
+  Overlay overlay(writes, stored);
+  return result_of([&] { return work(overlay); });
+}
+
+Result Transaction::read_as_of(Snapshot& snapshot, const Read& read, Database database) {
+  if (const auto* page = std::get_if<Page>(&read); page != nullptr && page->view)
+    return Result::failure(Status::invalid, "a transaction can't read a view");
+  Result result = with_overlay(snapshot, database, [&](Overlay& overlay) { return overlay.answer(read); });
+  // Blind updates that have been worked out become a set, or each read would work through them all again.
+  const auto* get = std::get_if<Get>(&read);
+  if (get != nullptr && result.ok() && snapshot.is_blind(get->key.bytes)) {
+    Update known = Set{get->key, result.value.value()};
+    if (!lack_of_room(snapshot, known)) snapshot.add(std::move(known));
+  }
+  return result;
+}
+
+Result Transaction::write(Update update, Database database) {
+  return with_overlay(writes_, database, [&](Overlay& overlay) -> Result {
+    check(update);
+    auto* increment = std::get_if<Increment>(&update);
+    if (increment == nullptr) {
+      record(std::move(update), writes_);
+      return {};
+    }
+    std::string sum = updated_value(update, overlay.value(increment->key)).value();
+    record(Set{std::move(increment->key), sum}, writes_);
+    return {.value = std::move(sum)};
+  });
+}
+
+Result Transaction::add(Increment increment) {
+  return result_of([&] {
+    Update update = std::move(increment);
+    check(update);
+    record(std::move(update), writes_);
+    return Result();
+  });
+}
+
+Result Transaction::merge(const Merge& merge, Database database) {
+  MergeProgress progress;
+  return this->merge(merge, database, progress);
+}
+
+Result Transaction::merge(const Merge& merge, Database database, MergeProgress& progress) {
+  Writes& draft = progress.draft ? *progress.draft : progress.draft.emplace(writes_);
+  return with_overlay(draft, database, [&](Overlay& overlay) {
+    check(merge);
+    for (bool more = merge.source != merge.destination; more;) {
+      Result page = overlay.answer(Read(Page{.root = merge.source, .after = progress.after}));
+      for (const NodeView& node : page.nodes) {
+        Key key = merge.destination;
+        key.bytes.append(node.key.substr(merge.source.bytes.size()));
+        check_node(key.bytes);
+        record(Set{std::move(key), std::string(node.value)}, draft);
+      }
+      more = page.flag;
+      progress.after = std::move(page.key);
+    }
+    writes_ = draft;
+    return Result();
+  });
+}
+
+Result Transaction::expect(Condition condition) {
+  return result_of([&] {
+    if (expected_.size() >= kMaxAtomicSteps) throw Failure(too_large(kMaxAtomicSteps, "conditions"));
+    check(Atomic{{condition}});
+    expected_.push_back(std::move(condition));
+    return Result();
+  });
+}
+
+bool Transaction::bears_on(const Condition& condition) const {
+  const std::string& key = condition.key.bytes;
+  return is_about_subtree(condition.test) ? writes_.touches(key) : writes_.owns(key) || writes_.hides(key);
+}
+
+void Transaction::begin_level() { levels_.push_back({writes_, expected_.size()}); }
+
+void Transaction::commit_level() {
+  LARCH_CHECK(!levels_.empty());
+  levels_.pop_back();
+}
+
+void Transaction::roll_back(size_t level) {
+  LARCH_CHECK(level <= levels_.size());
+  if (level == levels_.size()) return;
+  writes_ = std::move(levels_[level].writes);
+  expected_.resize(levels_[level].expectations);
+  levels_.resize(level);
+}
+
+std::vector<Command> Transaction::commit_requests() {
+  Atomic group{expected_, writes_.updates()};
+  group.conditions.insert(group.conditions.end(), observed_.begin(), observed_.end());
+  return {std::move(group)};
+}
+
+std::vector<Command> Transaction::check_requests() { return {Atomic{observed_}}; }
+
+void Transaction::restart() { *this = {}; }
+
+}  // namespace larch

@@ -1,0 +1,75 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <optional>
+#include <vector>
+
+#include "client/transaction/writes.h"
+#include "wire/commands.h"
+
+namespace larch {
+
+// Reads and writes that take effect at one instant or not at all, for every language. It holds the writes
+// back, shows them to its own reads, and notes what those learn from the database. It does no I/O.
+// Until it has committed, what it has read may be of different instants.
+// A call that fails, or whose `database` throws, changes nothing, and the transaction goes on.
+class Transaction {
+ public:
+  // Answers a read. A failure becomes the call's result.
+  using Database = absl::FunctionRef<Result(const Read&)>;
+  using Snapshot = client::Writes;
+  // Lets a merge go on from where its `database` threw, if no other call has come between.
+  struct MergeProgress {
+    std::optional<client::Writes> draft;
+    Key after;
+  };
+
+  // A page may be short though more follows.
+  Result read(const Read& read, Database database) { return read_as_of(writes_, read, database); }
+  // For a walk, which sees the writes that were made before it.
+  Snapshot snapshot() const { return writes_; }
+  Result read_as_of(Snapshot& snapshot, const Read& read, Database database);
+
+  // Only an Increment reads, and its `value` is the sum. If the transaction would be too large, each of these
+  // fails as `limit` with `flag` set.
+  Result write(Update update, Database database);
+  Result add(Increment increment);  // Reads nothing, so it has no sum and meets no conflict.
+  Result merge(const Merge& merge, Database database);
+  Result merge(const Merge& merge, Database database, MergeProgress& progress);
+  bool has_writes() const { return writes_.count() > 0; }
+
+  // The commit tests it by value, on the database as it is without the writes.
+  Result expect(Condition condition);
+  size_t expectations() const { return expected_.size(); }
+  bool bears_on(const Condition& condition) const;  // Whether the writes may change its outcome.
+
+  // Levels inside the transaction, which itself is level 0. Reads outlast a level that is rolled back.
+  size_t level() const { return levels_.size(); }
+  void begin_level();
+  void commit_level();           // Its writes become those of the level around it.
+  void roll_back(size_t level);  // Ends every deeper level, and undoes their writes.
+
+  // Execute these back to back. The last one's result is the verdict.
+  std::vector<Command> commit_requests();
+  // The same with no writes and no conditions: whether all that it has read is still so.
+  std::vector<Command> check_requests();
+  // Starts the next try, at level 0 with nothing read or written.
+  void restart();
+
+ private:
+  struct Level {
+    client::Writes writes;
+    size_t expectations = 0;
+  };
+
+  template <class Work>
+  Result with_overlay(client::Writes& writes, Database database, const Work& work);
+
+  client::Writes writes_;
+  std::vector<Condition> expected_;
+  std::vector<Level> levels_;  // What there was when each began.
+  std::vector<Condition> observed_;
+};
+
+}  // namespace larch
