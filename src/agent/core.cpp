@@ -29,6 +29,20 @@ constexpr Duration kOldestPing = 1200ms;
 
 wire::ConnectionId connection_of(wire::Route route) { return {route.value}; }
 
+LogPoint logged_by(const wire::Message& message) {
+  return std::visit(Overloaded{[](const wire::Answers& answers) {
+                                 return answers.fill ? answers.fill->logged : LogPoint{};
+                               },
+                               [](const wire::Brought& brought) {
+                                 return brought.fills.empty() ? LogPoint{} : brought.fills.back().logged;
+                               },
+                               [](const wire::Reply& reply) { return reply.logged; },
+                               [](const wire::Receipt& receipt) { return receipt.logged; },
+                               [](const wire::HeartbeatReply& reply) { return reply.logged; },
+                               [](const auto& /*other*/) { return LogPoint{}; }},
+                    message);
+}
+
 // What a server would close the connection for. That connection is every client's, so it is caught here.
 std::optional<std::string> fault_in(const wire::Message& message) {
   if (const auto* reads = std::get_if<wire::Reads>(&message)) {
@@ -160,6 +174,7 @@ void Core::on_lease(Instant end) {
 }
 
 void Core::on_server_message(Instant now, wire::Message&& message) {
+  if (cache_) cache_->advance_to(logged_by(message));
   std::visit(Overloaded{[&](const wire::Reply& /*reply*/) { on_leaders_reply(now, message); },
                         [&](const wire::Receipt& receipt) { on_receipt(receipt); },
                         [&](const wire::Escrow& escrow) { escrow_.on_escrow(escrow); },
@@ -354,7 +369,8 @@ bool Core::answer_from_cache(Instant now, const Client& client, const wire::Read
   send_to(client.route, wire::Answers{.session = reads.session.id,
                                       .tag = reads.tag,
                                       .cached = true,
-                                      .results = std::move(served.results)});
+                                      .results = std::move(served.results),
+                                      .as_of = cache_->as_of()});
   return true;
 }
 

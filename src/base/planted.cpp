@@ -42,6 +42,19 @@ bool planted(Bug bug) {
       "orphan_covered_lock",
       "count_old_process",
       "unguarded_output",
+      "restamp_recalled",
+      "stamp_answer_late",
+      "judge_before_recalls",
+      "ignore_own_agent",
+      "trust_other_term",
+      "forget_window",
+      "ignore_removals",
+      "trust_guesses",
+      "replay_unproven",
+      "refuse_replay",
+      "keeper_ignores_reads",
+      "commit_past_holder",
+      "write_past_claim",
   });
   static const char* const chosen = std::getenv("LARCH_PLANT");
   return chosen != nullptr && kNames.at(static_cast<size_t>(bug)) == chosen;

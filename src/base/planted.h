@@ -37,6 +37,19 @@ enum class Bug {
   orphan_covered_lock,
   count_old_process,
   unguarded_output,
+  restamp_recalled,
+  stamp_answer_late,
+  judge_before_recalls,
+  ignore_own_agent,
+  trust_other_term,
+  forget_window,
+  ignore_removals,
+  trust_guesses,
+  replay_unproven,
+  refuse_replay,
+  keeper_ignores_reads,
+  commit_past_holder,
+  write_past_claim,
 };
 
 #ifdef LARCH_PLANTED_BUGS

@@ -7,6 +7,7 @@
 
 #include "base/time.h"
 #include "net/descriptor.h"
+#include "tree/provenance.h"
 
 namespace larch::cache {
 
@@ -32,15 +33,25 @@ class LeaseTable {
   Instant lease_end() const { return Instant(Duration(words_[0].load())); }
   uint64_t generation(uint32_t slot) const { return words_[kFirstSlot + slot].load(); }
 
+  // Copies that hold are as of this or later. A reader loads it before their generations. The term changes
+  // only while none holds.
+  LogPoint as_of() const { return {Term{words_[kTerm].load()}, InputNumber{words_[kInput].load()}}; }
+
   std::span<char> room() const { return room_; }
 
   void set_lease_end(Instant end) { words_[0] = end.time_since_epoch().count(); }
+  void set_as_of(LogPoint point) {
+    if (words_[kTerm] != point.term.value) words_[kTerm] = point.term.value;
+    words_[kInput] = point.input.value;
+  }
   void set_generation(uint32_t slot, uint64_t generation) { words_[kFirstSlot + slot] = generation; }
 
  private:
   using Word = std::atomic<uint64_t>;
   using Words = std::shared_ptr<Word[]>;  // NOLINT(modernize-avoid-c-arrays)
   static_assert(Word::is_always_lock_free);
+  static constexpr size_t kTerm = 6;
+  static constexpr size_t kInput = 7;
   static constexpr size_t kFirstSlot = 8;  // The lease has a cache line of its own.
   static constexpr size_t kBytes = (kFirstSlot + kSlots) * sizeof(Word);
 

@@ -35,9 +35,10 @@ typedef enum larch_status {
   LARCH_ABORTED = 8, /* Made behind a lock that failed, before the program had read that. */
   LARCH_EXPIRED = 9, /* The session's lease ran out, or it was closed. Its locks are gone. */
   LARCH_UNKNOWN_SESSION = 10,
-  LARCH_VIEW_LOST = 11,      /* The instant that a walk was reading is no longer kept. */
-  LARCH_UNAVAILABLE = 12,    /* The time ran out, or the disks are full. It did not apply, so retry. */
-  LARCH_OUTCOME_UNKNOWN = 13 /* The time ran out, and the request may have applied or may yet. */
+  LARCH_VIEW_LOST = 11,       /* The instant that a walk was reading is no longer kept. */
+  LARCH_UNAVAILABLE = 12,     /* The time ran out, or the disks are full. It did not apply, so retry. */
+  LARCH_OUTCOME_UNKNOWN = 13, /* The time ran out, and the request may have applied or may yet. */
+  LARCH_CONFLICT = 14         /* What a transaction read has changed. Run it again. */
 } larch_status;
 
 #define LARCH_FOREVER (-1) /* For any timeout. */

@@ -73,6 +73,8 @@ class AsyncSession {
   virtual void read(Read read, Callback done) = 0;
   // Answers at once if no call is unanswered and this process's cache holds the answer.
   virtual std::optional<Result> try_read(const Read& read) = 0;
+  // The latest point as of which an answer from this process's cache is known to hold still, or none.
+  virtual LogPoint restamp(const Provenance& /*provenance*/) const { return {}; }
   virtual void execute(Command command, Callback done) = 0;
   virtual void follow_up(Call step, Place /*place*/, Callback done) {
     if (auto* asked = std::get_if<Read>(&step)) return read(std::move(*asked), std::move(done));

@@ -55,6 +55,11 @@ std::optional<Result> Session::try_read(const Read& read) {
   return answer_at_once(read);
 }
 
+LogPoint Session::restamp(const Provenance& provenance) {
+  const Driver::Guard guard = link_->driver().guard();
+  return link_->handle().restamp(provenance);
+}
+
 Result Session::execute(Command command) {
   Driver::Guard guard = link_->driver().guard();
   link_->driver().check_may_block();

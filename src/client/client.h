@@ -130,6 +130,7 @@ class Session {
   Result execute(Command command);
   // Never waits. Answers if no call is unanswered and this process's cache holds the answer.
   std::optional<Result> try_read(const Read& read);
+  LogPoint restamp(const Provenance& provenance);  // As AsyncSession::restamp.
   // Never waits. As AsyncSession::try_execute.
   std::optional<Result> try_execute(Command& command);
   // For a binding whose caller's write makes no Command. As any refused write, it fails an atomic block.

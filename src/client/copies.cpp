@@ -2,6 +2,7 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include "base/planted.h"
 #include "cache/lookup.h"
 
 namespace larch::client {
@@ -9,6 +10,7 @@ namespace larch::client {
 void Copies::reset(cache::LeaseTable table) {
   ranges_.clear();
   table_ = std::move(table);
+  ++tables_;
 }
 
 void Copies::add(Instant now, wire::Copy&& copy) {
@@ -25,8 +27,8 @@ void Copies::add(Instant now, wire::Copy&& copy) {
 }
 
 std::optional<Result> Copies::answer(Instant now, const Read& read) {
-  if (empty() || now < trusted_from_ || now >= table_.lease_end() || !cache::is_cacheable(read))
-    return std::nullopt;
+  if (empty() || !is_leased(now) || !cache::is_cacheable(read)) return std::nullopt;
+  const LogPoint as_of = table_.as_of();
   absl::InlinedVector<Stamp, 2> used;
   const auto holds = [this](const Stamp& stamp) { return table_.generation(stamp.slot) == stamp.generation; };
   const auto find = [&](cache::Position position) -> const cache::Range* {
@@ -45,10 +47,22 @@ std::optional<Result> Copies::answer(Instant now, const Read& read) {
     auto* result = std::get_if<Result>(&outcome);
     if (result == nullptr || !std::ranges::all_of(used, holds)) return std::nullopt;
     ++hits_;
+    result->provenance.as_of = as_of;
+    const auto is_first = [&](const Stamp& stamp) { return stamp.generation == used.front().generation; };
+    if (!used.empty() && std::ranges::all_of(used, is_first))
+      result->provenance.copy = {tables_, used.front().slot, used.front().generation};
     return std::move(*result);
   } catch (const std::exception&) {
     return std::nullopt;
   }
+}
+
+LogPoint Copies::restamp(Instant now, const Provenance& provenance) const {
+  const CopyId& copy = provenance.copy;
+  if (!copy || copy.table != tables_ || !table_ || !is_leased(now)) return {};
+  const LogPoint as_of = table_.as_of();
+  return table_.generation(copy.slot) == copy.generation || planted(Bug::restamp_recalled) ? as_of
+                                                                                           : LogPoint{};
 }
 
 }  // namespace larch::client

@@ -24,6 +24,8 @@ class Copies {
   bool empty() const { return ranges_.size() == 0; }
   // `now` must have been read after the call was made.
   std::optional<Result> answer(Instant now, const Read& read);
+  // The latest point as of which an answer from these copies is known to be true still, or none.
+  LogPoint restamp(Instant now, const Provenance& provenance) const;
   uint64_t take_hits() { return std::exchange(hits_, 0); }
 
  private:
@@ -32,8 +34,11 @@ class Copies {
     uint64_t generation = 0;
   };
 
+  bool is_leased(Instant now) const { return now >= trusted_from_ && now < table_.lease_end(); }
+
   const size_t max_bytes_;
   cache::LeaseTable table_;
+  uint32_t tables_ = 0;  // How many there have been, since each agent has generations of its own.
   cache::RangeMap<Stamp> ranges_;
   Instant trusted_from_;
   uint64_t hits_ = 0;

@@ -11,6 +11,7 @@ class SessionCalls : public AsyncSession {
 
   void read(Read read, Callback done) override { add(std::move(read), std::move(done)); }
   std::optional<Result> try_read(const Read& read) override { return queue().try_read(read); }
+  LogPoint restamp(const Provenance& provenance) const override { return queue().restamp(provenance); }
   void execute(Command command, Callback done) override { add(std::move(command), std::move(done)); }
   void follow_up(Call step, Place place, Callback done) override {
     // A walk's destructor closes its view, and must not throw.

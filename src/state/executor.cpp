@@ -185,6 +185,12 @@ std::optional<Result> Executor::execute_checked(Session& session, Command&& comm
           [&](Merge& merge) { return write(merge); },
           [&](Atomic& atomic) { return write(std::move(atomic), advice); },
           [&](Batch& batch) -> Answer { return apply(session, std::move(batch), advice); },
+          [&](Commit& /*commit*/) -> Answer {
+            return Result::failure(Status::invalid, "no transactions yet");
+          },
+          [&](CommitPart& /*part*/) -> Answer {
+            return Result::failure(Status::invalid, "no transactions yet");
+          },
           [&](Lock& lock) -> Answer { return tables_.locks.lock(session.id, std::move(lock), tables_.now); },
           [&](Unlock& unlock) -> Answer {
             tables_.locks.unlock(session.id, unlock);

@@ -5,6 +5,7 @@
 #include "base/overloaded.h"
 #include "tree/operations.h"
 #include "tree/range_condition.h"
+#include "tree/read_list.h"
 #include "tree/subscript.h"
 
 namespace larch {
@@ -59,6 +60,15 @@ void check_page(const Page& page) {
   }
 }
 
+void check_claim(const Claim& claim) {
+  for (const std::vector<Span>* spans : {&claim.reads, &claim.writes}) {
+    check_limit("the claim", spans->size(), "spans", kMaxClaimedSpans);
+    if (!std::ranges::all_of(*spans, &Span::is_sound)) throw_invalid("a claimed span is malformed");
+  }
+  if (claim.hold < 0ms || claim.hold > kLongestClaim) throw_invalid("a claim can't be held for that long");
+  ReadList::unpack(claim.questions, kMaxClaimedReads);
+}
+
 size_t argument_bytes(const Update& update) {
   return std::visit(Overloaded{[](const Set& set) { return set.value.size(); },
                                [](const SetPiece& set) { return set.value.size() + set.delimiter.size(); },
@@ -70,18 +80,27 @@ size_t argument_bytes(const Update& update) {
 
 }  // namespace
 
+size_t bytes_of(const Update& update) { return key_of(update).bytes.size() + argument_bytes(update); }
+
+void check(const Condition& condition) {
+  if (condition.test == Test::same_answer) throw_invalid("a condition tests one node");
+  check_node(condition.key.bytes);
+  check_value(condition.value);
+}
+
 void check_node(std::string_view key) { check_key(key, EmptySubscript::nowhere); }
 
 void check_value(std::string_view value) { check_limit("the value", value.size(), "bytes", kMaxValueBytes); }
 
 void check(const Read& read) {
-  std::visit(Overloaded{[](const Order& order) {
-                          if (!order.key.empty()) check_key(order.key.bytes, EmptySubscript::last);
-                        },
-                        [](const Query& query) { check_key(query.key.bytes, EmptySubscript::last); },
-                        [](const Page& page) { check_page(page); },
-                        [](const auto& get_or_data) { check_node(get_or_data.key.bytes); }},
-             read);
+  std::visit(
+      Overloaded{[](const Order& order) {
+                   if (!order.key.empty()) check_key(order.key.bytes, EmptySubscript::last);
+                 },
+                 [](const Query& query) { check_key(query.key.bytes, EmptySubscript::last); },
+                 [](const Page& page) { check_page(page); }, [](const Claim& claim) { check_claim(claim); },
+                 [](const auto& get_or_data) { check_node(get_or_data.key.bytes); }},
+      read);
 }
 
 void check(const Update& update) {
@@ -124,7 +143,7 @@ void check(const Atomic& atomic) {
   }
   for (const Update& update : atomic.updates) {
     check(update);
-    bytes += key_of(update).bytes.size() + argument_bytes(update);
+    bytes += bytes_of(update);
   }
   check_limit("the atomic group", nodes, "nodes in its range conditions", kMaxConditionNodes);
   check_limit("the atomic group", bytes, "bytes of keys and values", kMaxAtomicBytes);

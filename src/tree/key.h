@@ -102,6 +102,8 @@ struct Span {
   std::string_view enclosing(size_t depth) const;
 
   bool empty() const { return begin >= end; }
+  // Whether it is fit to be taken from a client.
+  bool is_sound() const { return !empty() && std::max(begin.size(), end.size()) <= 2 * kMaxKeyBytes; }
   bool contains(std::string_view key) const { return begin <= key && key < end; }
   bool overlaps(const Span& other) const { return begin < other.end && other.begin < end; }
   bool operator==(const Span&) const = default;

@@ -6,8 +6,10 @@
 #include <vector>
 
 #include "base/id.h"
+#include "base/time.h"
 #include "tree/key.h"
 #include "tree/nodes.h"
+#include "tree/provenance.h"
 #include "tree/status.h"
 
 // The primitives on the tree, and what they answer. Each comment names the fields of Result that are set.
@@ -27,9 +29,14 @@ struct Result {
   Nodes nodes;
   LARCH_FIELDS(status, value, number, flag, key, nodes)
 
+  Provenance provenance;  // Of a read's answer. It is neither encoded nor compared.
+
   static Result failure(Status status, std::string message) { return {status, std::move(message)}; }
   bool ok() const { return status == Status::ok; }
-  bool operator==(const Result&) const = default;
+  bool operator==(const Result& other) const {
+    return status == other.status && value == other.value && number == other.number && flag == other.flag &&
+           key == other.key && nodes == other.nodes;
+  }
 };
 
 // `value`, if the node has one.
@@ -75,7 +82,23 @@ struct Page {
   bool operator==(const Page&) const = default;
 };
 
-using Read = std::variant<Get, Data, Order, Query, Page>;
+inline constexpr size_t kMaxClaimedSpans = 256;  // Of each kind.
+inline constexpr size_t kMaxClaimedReads = 256;
+inline constexpr Duration kLongestClaim = 1500ms;
+
+// Waits for a transaction's turn, and then keeps other sessions from writing in `reads` until this one
+// writes, waits for a lock, claims again, or `hold` has passed. So an empty one ends the last. Only the
+// leader knows of it, and safety never rests on it. `value`: an encoded wire::Claimed.
+struct Claim {
+  std::vector<Span> reads;
+  std::vector<Span> writes;
+  std::string questions;  // A ReadList, whose answers come with the turn.
+  Duration hold{};
+  bool takes_uncommitted = false;  // A Get may be answered from a write that is logged, but may yet be lost.
+  LARCH_OPEN_FIELDS(reads, writes, questions, hold, takes_uncommitted)
+};
+
+using Read = std::variant<Get, Data, Order, Query, Page, Claim>;
 
 struct Set {
   Key key;
@@ -152,6 +175,7 @@ void check(const Read& read);
 void check(const Update& update);
 void check(const Merge& merge);
 void check(const Atomic& atomic);
+void check(const Condition& condition);
 void check_node(std::string_view key);  // Given as Key::bytes.
 void check_value(std::string_view value);
 // Laxer than a node's key: a subscript may be empty, and the name may be a local_lock_name().
@@ -161,6 +185,10 @@ std::string local_lock_name(std::string_view name);
 inline constexpr char kLocalLockMark = '$';
 
 const Key& key_of(const Update& update);
+size_t bytes_of(const Update& update);  // Of its key and arguments, as limits count them.
+inline bool removes(const Update& update) {
+  return std::holds_alternative<Kill>(update) || std::holds_alternative<Zkill>(update);
+}
 // The keys that an update may change. Accepts unchecked updates.
 Span span_of(const Update& update);
 

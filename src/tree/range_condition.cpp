@@ -41,6 +41,8 @@ RangeCondition RangeCondition::of(const Condition& condition) {
     throw Error(Status::invalid, "a range condition is malformed");
   }
   check(range.read);
+  if (std::holds_alternative<Claim>(range.read))
+    throw Error(Status::invalid, "a range condition is malformed");
   if (const auto* page = std::get_if<Page>(&range.read); page != nullptr && page->view) {
     throw Error(Status::invalid, "a condition can't be about a view");
   }

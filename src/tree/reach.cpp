@@ -3,34 +3,28 @@
 #include "tree/range_condition.h"
 
 namespace larch {
-namespace {
 
-// An empty tree that notes where it was asked to look.
-class Probe final : public Reader {
- public:
-  std::optional<std::string> get(std::string_view key) override {
-    asked = Span::node({std::string(key)});
-    return std::nullopt;
+Seen seen_by(const Read& read, const Result& answer) {
+  Seen seen{reach_of(read)};
+  Span& keys = seen.keys;
+  if (const auto* data = std::get_if<Data>(&read); data != nullptr && answer.number >= 10)
+    return {Span::node(data->key), {data->key.bytes + '\0', std::move(keys.end)}};
+  if (answer.key.empty()) return seen;
+  // It stopped at that key.
+  if (const auto* order = std::get_if<Order>(&read)) {
+    seen.occupied = Span::subtree(answer.key);
+    order->reverse ? keys.begin = seen.occupied.end : keys.end = seen.occupied.begin;
+    return seen;
   }
-  std::unique_ptr<Cursor> cursor(Span span) override {
-    asked = std::move(span);
-    return std::make_unique<Nothing>();
+  const auto* page = std::get_if<Page>(&read);
+  if (page != nullptr ? page->reverse : std::get<Query>(read).reverse) {
+    keys.begin = answer.key.bytes;
+  } else {
+    keys.end =
+        (page != nullptr && page->scope == Scope::children ? Span::subtree : Span::node)(answer.key).end;
   }
-
-  Span asked;
-
- private:
-  struct Nothing final : Cursor {
-    bool seek(std::string_view /*position*/) override { return false; }
-    bool seek_before(std::string_view /*position*/) override { return false; }
-    bool next() override { return false; }
-    bool previous() override { return false; }
-    std::string_view key() const override { return {}; }
-    std::string_view value() const override { return {}; }
-  };
-};
-
-}  // namespace
+  return seen;
+}
 
 Span span_within_reach(const Read& read) {
   if (const auto* page = std::get_if<Page>(&read); page != nullptr && page->view) return {};
@@ -39,9 +33,7 @@ Span span_within_reach(const Read& read) {
   } catch (const Error&) {
     return {};
   }
-  Probe probe;
-  evaluate(probe, read);
-  return std::move(probe.asked);
+  return reach_of(read);
 }
 
 Span span_of(const Condition& condition) {

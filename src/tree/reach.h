@@ -4,6 +4,14 @@
 
 namespace larch {
 
+// What one answer rests on. Either span may be empty.
+struct Seen {
+  Span keys;      // Any write here may change it.
+  Span occupied;  // Known only to hold some node, so only a removal may.
+};
+// For a checked read of live data, and the answer that it got.
+Seen seen_by(const Read& read, const Result& answer);
+
 // The keys that the answer could depend on, whatever the database holds. Each accepts unchecked input, and
 // gives an empty span for a request that its check refuses, or that reads a view.
 Span span_within_reach(const Read& read);

@@ -66,27 +66,39 @@ std::string starting_point(const Key& key, bool reverse) {
   return from_end ? end_of_subtree(parent) : key.bytes;
 }
 
+Span reach(const Get& get) { return Span::node(get.key); }
+Span reach(const Data& data) { return Span::subtree(data.key); }
+Span reach(const Order& order) {
+  return later_children(order.key.parent(), starting_point(order.key, order.reverse), order.reverse);
+}
+Span reach(const Query& query) {
+  return later_nodes(Key::of(query.key.name()), starting_point(query.key, query.reverse), query.reverse);
+}
+Span reach(const Page& page) {
+  return (page.scope == Scope::children ? later_children : later_nodes)(page.root, page.after.bytes,
+                                                                        page.reverse);
+}
+Span reach(const Claim& /*claim*/) { return {}; }
+
+Result answer(Reader& /*reader*/, const Claim& /*claim*/) { return {}; }
+
 Result answer(Reader& reader, const Get& get) { return {.value = reader.get(get.key.bytes)}; }
 
 Result answer(Reader& reader, const Data& data) {
-  const auto cursor = enter(reader, Span::subtree(data.key), false);
+  const auto cursor = enter(reader, reach(data), false);
   if (!cursor) return {.number = 0};
   if (cursor->key() != data.key.bytes) return {.number = 10};
   return {.number = cursor->next() ? 11U : 1U};
 }
 
 Result answer(Reader& reader, const Order& order) {
-  const Key parent = order.key.parent();
-  const auto cursor = enter(
-      reader, later_children(parent, starting_point(order.key, order.reverse), order.reverse), order.reverse);
+  const auto cursor = enter(reader, reach(order), order.reverse);
   if (!cursor) return {};
-  return {.key = {std::string(child_holding(cursor->key(), parent.bytes.size()))}};
+  return {.key = {std::string(child_holding(cursor->key(), order.key.parent_bytes().size()))}};
 }
 
 Result answer(Reader& reader, const Query& query) {
-  const Key global = Key::of(query.key.name());
-  const auto cursor = enter(
-      reader, later_nodes(global, starting_point(query.key, query.reverse), query.reverse), query.reverse);
+  const auto cursor = enter(reader, reach(query), query.reverse);
   if (!cursor) return {};
   return {.value = std::string(cursor->value()), .key = {std::string(cursor->key())}};
 }
@@ -142,12 +154,15 @@ class PageFiller {
 };
 
 Result answer(Reader& reader, const Page& page) {
-  const auto later = page.scope == Scope::children ? later_children : later_nodes;
-  const auto cursor = enter(reader, later(page.root, page.after.bytes, page.reverse), page.reverse);
+  const auto cursor = enter(reader, reach(page), page.reverse);
   return cursor ? PageFiller(page, *cursor).fill() : Result();
 }
 
 }  // namespace
+
+Span reach_of(const Read& read) {
+  return std::visit([](const auto& held) { return reach(held); }, read);
+}
 
 Result evaluate(Reader& reader, const Read& read) {
   return std::visit([&](const auto& held) { return answer(reader, held); }, read);

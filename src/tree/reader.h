@@ -33,5 +33,6 @@ class Reader {
 // Answers a read that has passed check(), with one get or one cursor over the narrowest span that will do.
 // It looks no further than the answer needs, so that a cache can tell whether it holds enough.
 Result evaluate(Reader& reader, const Read& read);
+Span reach_of(const Read& read);  // That span.
 
 }  // namespace larch

@@ -8,5 +8,17 @@ namespace larch {
 
 // In order, and without overlaps. Spans that merely adjoin stay apart.
 std::vector<Span> united(std::vector<Span> spans);
+bool are_apart(const std::vector<Span>& spans);  // Whether they are so already.
+
+// These take spans that are apart.
+bool overlaps_any(const std::vector<Span>& spans, const Span& span);
+bool is_within_one(const std::vector<Span>& spans, const Span& span);
+
+struct SpanBudget {
+  size_t count = 0;
+  size_t bytes = 0;  // Of their bounds. One span may pass this.
+};
+// Fewer spans that cover them all. The narrowest gaps are closed first: those whose sides start most alike.
+std::vector<Span> coarsened(std::vector<Span> spans, SpanBudget most);
 
 }  // namespace larch

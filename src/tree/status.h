@@ -23,8 +23,9 @@ enum class Status : uint8_t {
   view_lost,
   unavailable,      // The caller's time ran out, or the disks are full. It did not apply, so retry.
   outcome_unknown,  // The caller's time ran out, and the request may have applied or may yet.
+  conflict,         // What a transaction read has changed, or a lock that it takes is not free. Run it again.
 };
-constexpr Status last_value(Status /*any*/) { return Status::outcome_unknown; }
+constexpr Status last_value(Status /*any*/) { return Status::conflict; }
 
 std::string_view name_of(Status status);
 

@@ -77,7 +77,8 @@ struct Heartbeat {
 struct HeartbeatReply {
   HeartbeatId tag;
   Duration lease{};  // From the sending of the Heartbeat, already shortened for drift. May be zero.
-  LARCH_OPEN_FIELDS(tag, lease)
+  LogPoint logged;   // See Fill::logged.
+  LARCH_OPEN_FIELDS(tag, lease, logged)
 };
 
 // The agent must stop answering from these ranges and then send Recalled, even if it knows none of them.
@@ -122,7 +123,8 @@ struct Receipt {
   RequestNumber number;
   ReceiptId tag;
   std::optional<Result> result;  // From the leader, unless the Reply will be a plain success.
-  LARCH_OPEN_FIELDS(route, session, number, tag, result)
+  LogPoint logged;               // From the leader. See Fill::logged.
+  LARCH_OPEN_FIELDS(route, session, number, tag, result, logged)
 };
 inline Receipt receipt_for(const Escrowed& escrowed) {
   return {escrowed.request.route, escrowed.request.session.id, escrowed.request.number, escrowed.tag};
@@ -184,8 +186,9 @@ struct Draft {
 struct Verdict {
   DraftNumber draft;
   bool accepted = false;
-  RangeId range;  // The fill's id. None: leave the fill out.
-  LARCH_OPEN_FIELDS(draft, accepted, range)
+  RangeId range;    // The fill's id. None: leave the fill out.
+  LogPoint logged;  // The answers and the fill are true as of this.
+  LARCH_OPEN_FIELDS(draft, accepted, range, logged)
 };
 
 // A call by an operator's tool, or by a server that copies files. docs/wire-format.md lists the verbs.

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "base/overloaded.h"
 #include "tree/spans.h"
@@ -33,12 +34,89 @@ void check_batch(const Batch& batch) {
     throw Error(Status::invalid, "an increment can't be deferred");
 }
 
+// So that it fits in a client's frame.
+constexpr size_t kMaxRequestBytes = (3 << 20) - 4096;
+// A part is short work for the log, so that other sessions' calls pass between two.
+constexpr size_t kBytesInPart = 128 << 10;
+constexpr size_t kUpdatesInPart = 1024;
+
+void check_limit(size_t size, size_t limit, const char* unit) {
+  if (size > limit)
+    throw Error(Status::limit, fmt::format("the transaction has {} {}; the limit is {}", size, unit, limit));
+}
+
+void check_updates(const std::vector<Update>& updates) {
+  check_limit(updates.size(), kMaxAtomicSteps, "updates in one request");
+  for (const Update& update : updates) check(update);
+}
+
+void check_commit(const Commit& commit) {
+  check_updates(commit.updates);
+  check_limit(commit.conditions.size(), kMaxAtomicSteps, "conditions");
+  check_limit(commit.guesses.size(), kMaxAtomicSteps, "guesses");
+  for (const Condition& condition : commit.conditions) check(condition);
+  for (const Condition& guess : commit.guesses) check(guess);
+  size_t names = 0;
+  for (const LockStep& step : commit.locks) {
+    std::visit(Overloaded{[&](const UnlockAll& /*all*/) { ++names; },
+                          [&](const auto& call) {
+                            check_names(call.names);
+                            names += call.names.size();
+                          }},
+               step);
+  }
+  check_limit(names, 2 * kMaxLockNames, "lock names");
+  commit.reads.check();
+  check_limit(commit.proof.reads.size(), kMaxProofBytes, "bytes of proof");
+  check_limit(commit.cover.size(), kMaxCoverSpans, "spans in its cover");
+  if (!std::ranges::all_of(commit.cover, &Span::is_sound) || !are_apart(commit.cover))
+    throw Error(Status::invalid, "the transaction's cover is malformed");
+  check_limit(codec::size_of(commit), kMaxRequestBytes, "bytes in one request");
+}
+
+void check_part(const CommitPart& part) {
+  check_limit(part.bytes_in_all, kMaxCommitBytes, "bytes of keys and values");
+  if (part.updates.empty()) throw Error(Status::invalid, "a part of a transaction is empty");
+  check_updates(part.updates);
+  check_limit(codec::size_of(part), kMaxRequestBytes, "bytes in one request");
+}
+
 }  // namespace
+
+std::vector<Command> in_parts(Commit&& commit) {
+  size_t bytes = 0;
+  for (const Update& update : commit.updates) bytes += bytes_of(update);
+  check_limit(commit.updates.size(), kMaxCommitUpdates, "updates");
+  check_limit(bytes, kMaxCommitBytes, "bytes of keys and values");
+
+  std::vector<Command> requests;
+  if (commit.updates.size() > kMaxAtomicSteps || bytes > kMaxAtomicBytes / 2) {
+    std::vector<Span> spans;
+    size_t in_part = 0;
+    CommitPart* part = nullptr;
+    for (Update& update : std::exchange(commit.updates, {})) {
+      check(update);
+      in_part += bytes_of(update);
+      if (part == nullptr || in_part > kBytesInPart || part->updates.size() == kUpdatesInPart) {
+        part = &std::get<CommitPart>(requests.emplace_back(CommitPart{commit.parts++, bytes}));
+        in_part = bytes_of(update);
+      }
+      spans.push_back(span_of(update));
+      part->updates.push_back(std::move(update));
+    }
+    commit.cover = coarsened(united(std::move(spans)), {kMaxCoverSpans, kBytesInPart});
+  }
+  check_commit(commit);
+  requests.emplace_back(std::move(commit));
+  return requests;
+}
 
 void check(const Command& command) {
   std::visit(
       Overloaded{[](const Update& update) { check(update); }, [](const Merge& merge) { check(merge); },
                  [](const Atomic& atomic) { check(atomic); }, [](const Batch& batch) { check_batch(batch); },
+                 [](const Commit& commit) { check_commit(commit); },
+                 [](const CommitPart& part) { check_part(part); },
                  [](const Lock& lock) {
                    check_names(lock.names);
                    if (lock.timeout && *lock.timeout < 0ms) {
@@ -69,17 +147,29 @@ std::span<const Update> updates_of(const Command& command) {
   if (const auto* update = std::get_if<Update>(&command)) return {update, 1};
   if (const auto* atomic = std::get_if<Atomic>(&command)) return atomic->updates;
   if (const auto* batch = std::get_if<Batch>(&command)) return batch->updates;
+  if (const auto* commit = std::get_if<Commit>(&command)) return commit->updates;
   return {};
 }
 
 size_t conditions_in(const Command& command) {
+  if (const auto* commit = std::get_if<Commit>(&command))
+    return commit->conditions.size() + commit->guesses.size();
   const auto* group = std::get_if<Atomic>(&command);
   return group == nullptr ? 0 : group->conditions.size();
+}
+
+size_t locks_in(const Command& command) {
+  if (const auto* batch = std::get_if<Batch>(&command)) return batch->locks.size();
+  const auto* commit = std::get_if<Commit>(&command);
+  if (commit == nullptr) return std::holds_alternative<Lock>(command) ? 1 : 0;
+  return static_cast<size_t>(std::ranges::count_if(
+      commit->locks, [](const LockStep& step) { return std::holds_alternative<Lock>(step); }));
 }
 
 std::vector<Span> spans_written(const Command& command) {
   if (const auto* merge = std::get_if<Merge>(&command)) return {Span::subtree(merge->destination)};
   std::vector<Span> spans;
+  if (const auto* commit = std::get_if<Commit>(&command)) spans = commit->cover;
   for (const Update& update : updates_of(command)) spans.push_back(span_of(update));
   // Or the leader would list each cached range of a global once for each step that kills it.
   return spans.size() > 1 ? united(std::move(spans)) : spans;

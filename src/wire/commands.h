@@ -8,6 +8,8 @@
 
 #include "base/time.h"
 #include "tree/operations.h"
+#include "tree/read_list.h"
+#include "wire/read_spans.h"
 
 // What a session sends through the log. Each comment names the fields of Result that are set.
 namespace larch {
@@ -70,19 +72,70 @@ struct Batch {
   LARCH_FIELDS(updates, locks, unlocks, unlock_all)
 };
 
+// Of one transaction. Bytes are counted by bytes_of().
+inline constexpr size_t kMaxCommitUpdates = 1 << 18;
+inline constexpr size_t kMaxCommitBytes = 80 << 20;
+inline constexpr size_t kMaxCoverSpans = 1024;
+
+using LockStep = std::variant<Lock, Unlock, UnlockAll>;
+
+// Why a transaction's reads can't be taken as true.
+struct Conflict {
+  enum class Cause : uint8_t { written, too_old, other_leader };
+  friend constexpr Cause last_value(Cause /*any*/) { return Cause::other_leader; }
+
+  Cause cause = Cause::written;
+  Key key;  // Where the write began. Not always a well-formed key.
+  LARCH_OPEN_FIELDS(cause, key)
+};
+
+// A transaction, which applies at one instant or not at all; docs/transactions.md has the rules. It fails as
+// `conflict` unless its reads and guesses hold and each Lock can be granted at once, with no warning.
+// `nodes`: the sums of the increments in `updates`. `number`: the fencing number of its locks, or with
+// `condition_failed` the position. With `conflict`, `key` names the cause if that is known.
+struct Commit {
+  std::vector<Condition> conditions;
+  std::vector<Update> updates;
+  std::vector<LockStep> locks;  // In order. Timeouts are ignored.
+
+  // From client::ReadSet. The leader takes out `reads` and `proof` if it finds that they hold.
+  ReadSpans reads;
+  Proof proof;
+  std::vector<Condition> guesses;
+
+  // From in_parts(): the session's last so many requests hold further updates, and those lie in `cover`.
+  uint32_t parts = 0;
+  std::vector<Span> cover;
+
+  std::optional<Conflict> conflict;  // From the leader, in place of all the rest.
+  LARCH_OPEN_FIELDS(conditions, updates, locks, reads, proof, guesses, parts, cover, conflict)
+};
+// Changes nothing by itself. The updates are kept for a Commit that comes right after the last part.
+struct CommitPart {
+  uint32_t position = 0;
+  uint64_t bytes_in_all = 0;  // The first part waits until there is room for all.
+  std::vector<Update> updates;
+  LARCH_OPEN_FIELDS(position, bytes_in_all, updates)
+};
+
 using Command = std::variant<Update, Merge, Atomic, Lock, Unlock, UnlockAll, OpenView, CloseView,
-                             CloseSession, PassOnWarning, Batch, RestoreWarning>;
+                             CloseSession, PassOnWarning, Batch, RestoreWarning, Commit, CommitPart>;
 
 // Throws Error, `invalid` or `limit`, if the command can't be carried out on any database.
 void check(const Command& command);
 bool is_valid(const Command& command);  // Whether it passes that check.
 
+// The requests to send, in order and with no other between them. The last one's Result is the transaction's.
+// Throws Error if it is invalid or too large.
+std::vector<Command> in_parts(Commit&& commit);
+
 // Such commands go first under overload.
 bool frees_locks(const Command& command);
 
-// Those of an Update, an Atomic or a Batch, in order.
+// Those of an Update, an Atomic, a Batch or a Commit, in order, but not of its parts.
 std::span<const Update> updates_of(const Command& command);
-size_t conditions_in(const Command& command);
+size_t conditions_in(const Command& command);  // With guesses.
+size_t locks_in(const Command& command);       // How many grants it may make.
 
 // The keys that a command may change, as spans that don't overlap. Accepts unchecked commands.
 std::vector<Span> spans_written(const Command& command);

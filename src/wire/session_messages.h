@@ -82,7 +82,8 @@ struct Reply {
   RequestNumber number;
   bool repeat = false;  // The stored reply of a request that applied earlier.
   Result result;
-  LARCH_OPEN_FIELDS(route, session, number, repeat, result)
+  LogPoint logged;  // See Fill::logged.
+  LARCH_OPEN_FIELDS(route, session, number, repeat, result, logged)
 };
 // Ends the wait of that Lock, if it is waiting. It has no answer but the Lock's own Reply.
 struct Cancel {
@@ -115,7 +116,10 @@ struct Fill {
   std::vector<std::string> cuts;
   // Parts of `span`, in order, that are being written. They aren't leased, and their nodes must be ignored.
   std::vector<Span> left_out;
-  LARCH_OPEN_FIELDS(id, span, unchanged, packed, cuts, left_out)
+  // The leader's last input when it sent this. The recalls for all up to that came earlier, in the same lane,
+  // so whatever the agent answers from its ranges from now on is as of this point or later.
+  LogPoint logged;
+  LARCH_OPEN_FIELDS(id, span, unchanged, packed, cuts, left_out, logged)
 };
 uint64_t checksum_of(const Nodes& nodes);
 
@@ -143,7 +147,14 @@ struct Answers {
   bool cached = false;
   std::vector<Result> results;
   std::optional<Fill> fill;  // To agents only.
-  LARCH_OPEN_FIELDS(route, session, tag, status, cached, results, fill)
+  LogPoint as_of;            // The results show every input up to this one.
+  LARCH_OPEN_FIELDS(route, session, tag, status, cached, results, fill, as_of)
+};
+// The answers to the first of a Claim's questions.
+struct Claimed {
+  std::vector<Result> answers;
+  std::vector<uint32_t> uncommitted;  // The positions of those that are only guesses.
+  LARCH_OPEN_FIELDS(answers, uncommitted)
 };
 
 // Permits one renewal of each session. The Pong says that it has been committed.

@@ -24,6 +24,12 @@ bool ends_turn(const Command& command, const std::string& name) {
     return batch->unlock_all ||
            std::ranges::any_of(batch->unlocks, [&](const Unlock& unlock) { return frees(unlock, name); });
   }
+  if (const auto* commit = std::get_if<Commit>(&command)) {
+    return std::ranges::any_of(commit->locks, [&](const LockStep& step) {
+      const auto* unlock = std::get_if<Unlock>(&step);
+      return unlock != nullptr ? frees(*unlock, name) : std::holds_alternative<UnlockAll>(step);
+    });
+  }
   return frees_locks(command);
 }
 

@@ -53,6 +53,8 @@ class Cache {
   // A session is queued for a lock whose value comes with it. A lapse would cost the whole queue round trips.
   bool needs_lease() const { return turns_.needs_lease(); }
   void on_lease(Instant end);
+  LogPoint as_of() const { return holdings_.as_of(); }
+  void advance_to(LogPoint logged) { holdings_.advance_to(logged); }
   void end_lease() { holdings_.set_lease_end({}); }
   // What to send as a Release. Brings the counters up to date too.
   std::vector<wire::RangeId> take_released();

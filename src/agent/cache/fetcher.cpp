@@ -52,7 +52,9 @@ std::shared_ptr<const cache::Range> part_of(const std::shared_ptr<const cache::R
 }  // namespace
 
 const Key& subject_of(const Read& read) {
+  static const Key kNone;
   return std::visit(Overloaded{[](const Page& page) -> const Key& { return page.root; },
+                               [](const Claim& /*claim*/) -> const Key& { return kNone; },
                                [](const auto& other) -> const Key& { return other.key; }},
                     read);
 }

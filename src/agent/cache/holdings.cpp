@@ -55,11 +55,18 @@ void Holdings::make_all_stale() {
   set_lease_end({});
   for (auto at = ranges_.begin(); at != ranges_.end(); ++at) make_stale(at);
   released_.clear();
+  as_of_ = {};
 }
 
 void Holdings::set_lease_end(Instant end) {
   lease_end_ = end;
   if (table_) table_.set_lease_end(end);
+}
+
+void Holdings::advance_to(LogPoint logged) {
+  if (logged <= as_of_) return;
+  as_of_ = logged;
+  if (table_) table_.set_as_of(logged);
 }
 
 wire::Copy Holdings::copy(Instant now, Entry& entry) {

@@ -57,6 +57,9 @@ class Holdings {
   Instant lease_end() const { return lease_end_; }
   void set_lease_end(Instant end);
 
+  LogPoint as_of() const { return as_of_; }
+  void advance_to(LogPoint logged);  // See wire::Fill::logged.
+
   bool can_copy() const { return static_cast<bool>(table_); }
   wire::Copy copy(Instant now, Entry& entry);
   void revoke_copies(Entry& entry);
@@ -70,6 +73,7 @@ class Holdings {
   absl::flat_hash_map<wire::RangeId, Iterator> by_id_;
   std::vector<wire::RangeId> released_;
   Instant lease_end_;
+  LogPoint as_of_;
 
   cache::LeaseTable table_;
   cache::SharedRanges shared_{table_};

@@ -75,6 +75,7 @@ void Uplink::on_message(Instant now, wire::ConnectionId connection, wire::Messag
   } else if (const auto* reply = std::get_if<wire::HeartbeatReply>(&message)) {
     if (const std::optional<Instant> end = pulse_->on_reply(now, *reply)) listener_.on_lease(*end);
     round_trip_ = pulse_->round_trip();
+    listener_.on_server_message(now, std::move(message));
   } else if (const auto* reroute = std::get_if<wire::Reroute>(&message)) {
     on_reroute(now, reroute->through);
   } else {

@@ -132,6 +132,11 @@ std::optional<Result> Session::read_copy(const Read& read) {
   return core_.copies_.answer(now, read);
 }
 
+LogPoint Session::restamp(const Provenance& provenance) const {
+  const Instant now = core_.now();
+  return state_at(now) == SessionState::live ? core_.copies_.restamp(now, provenance) : LogPoint{};
+}
+
 void Session::abandon() {
   abandoning_ = true;
   end(Phase::closed, closed());
@@ -236,6 +241,7 @@ void Session::on_answers(Instant now, wire::Answers&& answers) {
     backoff_.reset();
     for (size_t i = 0; i < std::min(asked, answers.results.size()); ++i) {
       calls_[i].result = std::move(answers.results[i]);
+      calls_[i].result->provenance.as_of = answers.as_of;
     }
   } else if (answers.status == Status::expired || answers.status == Status::unknown_session) {
     end(Phase::expired, expired());

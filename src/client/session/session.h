@@ -48,6 +48,7 @@ class Session {
   void add(Work work, Callback done, Terms terms);
   void follow_up(larch::Call step, Place place, Callback done, bool lasting);
   std::optional<Result> try_read(const Read& read);
+  LogPoint restamp(const Provenance& provenance) const;
   std::optional<Result> try_execute(Command& command, Deferral deferral, const DeferredScope& scope = {});
   void barrier(DeferredScope scope, Callback done);  // With no scope, it reports for them all.
   DeferredState deferred_state() const;
@@ -121,7 +122,8 @@ class Session {
     }
     bool is_unlock() const { return command<Unlock>() != nullptr || command<UnlockAll>() != nullptr; }
     bool is_write() const {
-      return command<Update>() != nullptr || command<Merge>() != nullptr || command<Atomic>() != nullptr;
+      return command<Update>() != nullptr || command<Merge>() != nullptr || command<Atomic>() != nullptr ||
+             command<Commit>() != nullptr || command<CommitPart>() != nullptr;
     }
     bool holds_place_of_commit() const { return lasting && std::holds_alternative<Turn>(work); }
   };

@@ -30,7 +30,8 @@ bool Overlay::differs_from_stored(const Read& read) const {
                  [&](const Data& data) { return writes_.touches(data.key.bytes); },
                  [&](const Order& order) { return writes_.touches(order.key.parent_bytes()); },
                  [&](const Query& query) { return writes_.touches(ancestor_of(query.key.bytes, 0)); },
-                 [&](const Page& page) { return writes_.touches(page.root.bytes); }},
+                 [&](const Page& page) { return writes_.touches(page.root.bytes); },
+                 [](const Claim& /*claim*/) { return false; }},
       read);
 }
 

@@ -8,6 +8,8 @@ class UnsentUpdates::View {
  public:
   View(const UnsentUpdates& unsent, size_t count, Base base) : unsent_(unsent), count_(count), base_(base) {}
 
+  Result answer(const Claim& claim) const { return base_(claim); }
+
   Result answer(const Get& get) const {
     return {.value = value_of(get.key.bytes, [&] { return base_(get).value; })};
   }

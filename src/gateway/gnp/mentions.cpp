@@ -12,6 +12,7 @@ bool mentions(const Request& request, uint32_t number) try {
   if (const auto* reading = std::get_if<ReadRequest>(&request)) {
     check(reading->read);
     return std::visit(Overloaded{[](const Page& /*GNP has none*/) { return false; },
+                                 [](const larch::Claim& /*claim*/) { return false; },
                                  [&](const auto& read) { return is_in(format_reference(read.key)); }},
                       reading->read);
   }

@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <vector>
 
-#include "server/leader/input_number.h"
 #include "tree/key.h"
+#include "tree/provenance.h"
 
 namespace larch::server {
 

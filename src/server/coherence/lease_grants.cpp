@@ -26,7 +26,8 @@ void LeaseGrants::answer(Instant now, AttachmentId attachment, const wire::Heart
     lease = std::min(options_.cache_lease, raft_.lease_until() - now + options_.cache_grace);
     leases_.renew(attachment, now + lease);
   }
-  attachments_.send(now, attachment, wire::HeartbeatReply{heartbeat.tag, shortened_for_drift(lease)},
+  attachments_.send(now, attachment,
+                    wire::HeartbeatReply{heartbeat.tag, shortened_for_drift(lease), proposer_.logged()},
                     wire::Patience::unawaited);
 }
 

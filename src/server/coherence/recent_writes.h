@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "server/coherence/subtree_index.h"
-#include "server/leader/input_number.h"
+#include "tree/provenance.h"
 
 namespace larch::server {
 

@@ -39,10 +39,10 @@ void EscrowLeader::on_logged(InputNumber input, const Submission& submission) {
   const wire::Request* request = state::request_in(submission.input);
   if (request == nullptr || !parts_.raft.escrow().id) return unapplied_.add_barrier(input);
 
-  const bool wants_receipt = submission.claim && pending_.size() < kMaxPending;
+  const bool wants_receipt = submission.wish && pending_.size() < kMaxPending;
   const UnappliedAccesses::Conflicts conflicts = unapplied_.add(input, *request, wants_receipt);
   if (!wants_receipt) return;
-  Pending& pending = pending_[input] = {conflicts, submission.input.attachment, *submission.claim, *request};
+  Pending& pending = pending_[input] = {conflicts, submission.input.attachment, *submission.wish, *request};
   if (wire::needs_preview(request->command)) pending.stage = Pending::Stage::needs_preview;
   if (const auto* fenced = std::get_if<state::Fenced>(&submission.input.what)) pending.fence = fenced->fence;
 }
@@ -61,7 +61,7 @@ void EscrowLeader::poll(Instant now) {
 
 bool EscrowLeader::advance(InputNumber input, Pending& pending, InputNumber synced) {
   const Proposer& proposer = parts_.proposer;
-  if (proposer.has_applied(input) || pending.claim.escrow != announced_ || !announced_) return false;
+  if (proposer.has_applied(input) || pending.wish.escrow != announced_ || !announced_) return false;
   if (input > synced && pending.stage != Pending::Stage::needs_preview) return true;
   if (!proposer.has_applied(pending.conflicts.awaited) || !follows_sure_call(input, pending.request))
     return true;
@@ -129,8 +129,9 @@ void EscrowLeader::give_receipt(InputNumber input, Pending& pending) {
   told.is_contested = pending.conflicts.is_contested || (told.is_contested && !wire::is_serial(request));
   last_told_ = std::max(last_told_, input);
   ++parts_.counters.receipts;
-  parts_.attachments.send(pending.attachment, wire::Receipt{request.route, request.session.id, request.number,
-                                                            pending.claim.tag, std::move(pending.result)});
+  parts_.attachments.send(pending.attachment,
+                          wire::Receipt{request.route, request.session.id, request.number, pending.wish.tag,
+                                        std::move(pending.result), parts_.proposer.logged()});
 }
 
 bool EscrowLeader::follows_told_writes(const wire::Request& request) const {

@@ -32,7 +32,7 @@ class EscrowLeader {
   void on_attached(Instant now, AttachmentId attachment) {
     if (announced_) announce_to(now, attachment);
   }
-  // For every request, whether or not it came with a Claim. True if it may have a Receipt.
+  // For every request, whether or not it came with a ReceiptWish. True if it may have a Receipt.
   bool on_request(const wire::Request& request);
   // For every input of a session.
   void on_logged(InputNumber input, const Submission& submission);
@@ -58,7 +58,7 @@ class EscrowLeader {
 
     UnappliedAccesses::Conflicts conflicts;
     AttachmentId attachment;
-    Claim claim;
+    ReceiptWish wish;
     wire::Request request;
     Fence fence;
     Stage stage = Stage::ready;

@@ -2,8 +2,8 @@
 
 #include <optional>
 
-#include "server/leader/input_number.h"
 #include "state/machine.h"
+#include "tree/provenance.h"
 
 namespace larch::server {
 

@@ -8,7 +8,8 @@ namespace larch::server {
 namespace {
 
 // A server that has restarted lacks the views from before.
-bool reads_view(const Read& read) {
+bool is_for_leader(const Read& read) {
+  if (std::holds_alternative<Claim>(read)) return true;
   const auto* page = std::get_if<Page>(&read);
   return page != nullptr && page->view;
 }
@@ -25,7 +26,8 @@ std::optional<wire::Fill> without_nodes(std::optional<wire::Fill>& fill) {
 
 bool FollowerReader::submit(Instant now, wire::ChannelId channel, const wire::Reads& reads) {
   if (!applied_ || jobs_ >= options_.max_running_drafts || kept_.size() >= options_.max_reads ||
-      bytes_ >= options_.max_read_bytes || std::any_of(reads.reads.begin(), reads.reads.end(), reads_view)) {
+      bytes_ >= options_.max_read_bytes ||
+      std::any_of(reads.reads.begin(), reads.reads.end(), is_for_leader)) {
     return false;
   }
   running_[++last_number_] = {channel, applied_, now + options_.draft_patience, reads};
@@ -58,7 +60,9 @@ std::optional<wire::Answers> FollowerReader::on_verdict(const wire::Verdict& ver
   if (!verdict.accepted) return std::nullopt;
 
   wire::Answers& answers = kept.mapped().answers;
+  answers.as_of = verdict.logged;
   if (answers.fill && verdict.range) {
+    answers.fill->logged = verdict.logged;
     answers.fill->id = verdict.range;
     counters_.fill_bytes += answers.fill->packed.size();
   } else {

@@ -41,7 +41,7 @@ void LeaderTerm::dispatch(Instant now, AttachmentId attachment, wire::Message&& 
                  },
                  [&](wire::Escrowed& escrowed) {
                    intake_.on_request(now, attachment, std::move(escrowed.request),
-                                      Claim{escrowed.escrow, escrowed.tag}, std::move(findings));
+                                      ReceiptWish{escrowed.escrow, escrowed.tag}, std::move(findings));
                  },
                  [&](wire::Open& open) { intake_.on_open(now, attachment, std::move(open)); },
                  [&](wire::Ping& ping) { intake_.on_ping(now, attachment, std::move(ping)); },
@@ -111,15 +111,16 @@ void LeaderTerm::on_applied(Instant now, Applied&& applied) {
   if (applied.index >= parts_.raft.term_start() && applied.inherited_clear_caches) gate_.open_early(now);
   reads_.on_applied(now, applied.index);
   // Replies before the rest of the outcome, which describes the state after them.
-  for (const state::Outgoing& outgoing : outcome.outgoing) send_outcome(now, outgoing);
+  for (state::Outgoing& outgoing : outcome.outgoing) send_outcome(now, outgoing);
   escrow_.on_applied(outcome);
   fences_.on_applied(proposer_.last_applied(), outcome);
   early_grants_.on_applied(outcome);
   for (const SessionId session : outcome.ended) lock_prefetch_.on_ended(session);
 }
 
-void LeaderTerm::send_outcome(Instant now, const state::Outgoing& outgoing) {
-  if (const auto* reply = std::get_if<wire::Reply>(&outgoing.message)) {
+void LeaderTerm::send_outcome(Instant now, state::Outgoing& outgoing) {
+  if (auto* reply = std::get_if<wire::Reply>(&outgoing.message)) {
+    reply->logged = proposer_.logged();
     if (early_grants_.on_reply(outgoing.attachment, *reply)) return;
     lock_prefetch_.on_reply(*reply);
     // Most likely its caller has moved on, and it can share a packet with the next Receipt.

@@ -80,7 +80,7 @@ class LeaderTerm {
   void detach(Instant now, AttachmentId attachment, bool gave_up_ranges);
   void on_reads(AttachmentId attachment, wire::Reads&& reads);
   void on_draft(Instant now, AttachmentId attachment, wire::Draft&& draft);
-  void send_outcome(Instant now, const state::Outgoing& outgoing);
+  void send_outcome(Instant now, state::Outgoing& outgoing);
 
   const Parts parts_;
   const Term term_;

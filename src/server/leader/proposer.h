@@ -5,10 +5,10 @@
 
 #include "consensus/raft.h"
 #include "server/admin/counters.h"
-#include "server/leader/input_number.h"
 #include "server/options.h"
 #include "server/wall_clocks.h"
 #include "state/entry.h"
+#include "tree/provenance.h"
 
 namespace larch::server {
 
@@ -46,6 +46,8 @@ class Proposer {
                   std::optional<Duration> next_lapse);
 
   InputNumber last_added() const { return added_.inputs; }
+  LogPoint logged() const { return {term_, added_.inputs}; }
+  LogPoint point_of(InputNumber input) const { return {term_, input}; }
   InputNumber last_applied() const { return applied_.inputs; }
   bool has_applied(InputNumber input) const { return input <= applied_.inputs; }
   Index applied_index() const { return applied_.index; }
@@ -84,6 +86,7 @@ class Proposer {
   bool time_stands_still(Instant now) const;
 
   consensus::Raft& raft_;
+  const Term term_ = raft_.term();
   const Options& options_;
   Counters& counters_;
   WallClocks& clocks_;

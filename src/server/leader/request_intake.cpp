@@ -22,11 +22,11 @@ void advise(Submission& submission, bool has_room_to_grow) {
 }  // namespace
 
 void RequestIntake::on_request(Instant now, AttachmentId attachment, wire::Request&& request,
-                               std::optional<Claim> claim, std::unique_ptr<Findings> findings) {
+                               std::optional<ReceiptWish> wish, std::unique_ptr<Findings> findings) {
   ++parts_.counters.requests;
   const bool is_open = parts_.sessions.admits(request.session);
   // A Receipt needs a preview, which would read costly conditions on the applying thread.
-  if (!parts_.escrow.on_request(request) || !is_open || findings) claim.reset();
+  if (!parts_.escrow.on_request(request) || !is_open || findings) wish.reset();
   const wire::Reply refusal{request.route, request.session.id, request.number, false, {Status::retry}};
   if (has_room_for(now, request)) {
     const Haste haste = parts_.lock_prefetch.would_wait(request) ? Haste::with_next : Haste::at_once;
@@ -35,10 +35,10 @@ void RequestIntake::on_request(Instant now, AttachmentId attachment, wire::Reque
       parts_.early_grants.on_request(request);
       if (parts_.lock_prefetch.on_request(attachment, request))
         parts_.early_recalls.on_locking(now, attachment, std::get<Lock>(request.command));
-      if (grant_early(now, attachment, request, claim)) return;
+      if (grant_early(now, attachment, request, wish)) return;
     }
     if (parts_.gate.submit(now,
-                           submission_of(attachment, std::move(request), haste, claim, std::move(findings))))
+                           submission_of(attachment, std::move(request), haste, wish, std::move(findings))))
       return;
   }
   parts_.lock_prefetch.on_reply(refusal);
@@ -46,14 +46,14 @@ void RequestIntake::on_request(Instant now, AttachmentId attachment, wire::Reque
 }
 
 Submission RequestIntake::submission_of(AttachmentId attachment, wire::Request&& request, Haste haste,
-                                        const std::optional<Claim>& claim,
+                                        const std::optional<ReceiptWish>& wish,
                                         std::unique_ptr<Findings> findings) const {
   const SessionId session = request.session.id;
   if (!parts_.raft.has_room_to_grow() && may_grow(request.command))
     return {session, {attachment, refuse_growth(std::move(request))}};
   std::vector<Span> writes = spans_written(request.command);
   std::erase_if(writes, [](const Span& span) { return span.empty(); });
-  return {session, {attachment, std::move(request)}, std::move(writes), haste, claim, std::move(findings)};
+  return {session, {attachment, std::move(request)}, std::move(writes), haste, wish, std::move(findings)};
 }
 
 bool RequestIntake::has_room_for(Instant now, const wire::Request& request) {
@@ -71,7 +71,7 @@ bool RequestIntake::has_room_for(Instant now, const wire::Request& request) {
 
 // It passes the gate by: an unlock recalls nothing, and all that its session has there are repeats.
 bool RequestIntake::grant_early(Instant now, AttachmentId attachment, wire::Request& unlock,
-                                const std::optional<Claim>& claim) {
+                                const std::optional<ReceiptWish>& wish) {
   if (!frees_locks(unlock.command) || now >= parts_.raft.lease_until() || !parts_.proposer.is_flowing())
     return false;
   const std::optional<EarlyGrants::Grant> grant = parts_.early_grants.grant_for(unlock);
@@ -81,8 +81,8 @@ bool RequestIntake::grant_early(Instant now, AttachmentId attachment, wire::Requ
   // commit.
   log(now, {.session = unlock.session.id,
             .input = {attachment, state::Fenced{std::move(unlock), Fence{grant->reply.result.number}}},
-            .haste = claim ? Haste::at_once : Haste::with_next,
-            .claim = claim});
+            .haste = wish ? Haste::at_once : Haste::with_next,
+            .wish = wish});
   parts_.lock_prefetch.on_reply(grant->reply);
   parts_.attachments.send(grant->attachment, grant->reply);
   return true;
@@ -112,12 +112,12 @@ void RequestIntake::fence_if_lock(Submission& submission) {
   if (const std::optional<Fence> fence = parts_.fences.reserve()) {
     submission.input.what = state::Fenced{std::move(*request), *fence};
   } else {
-    submission.claim.reset();
+    submission.wish.reset();
   }
 }
 
 void RequestIntake::log(Instant now, Submission&& submission) {
-  if (submission.claim) fence_if_lock(submission);
+  if (submission.wish) fence_if_lock(submission);
   advise(submission, parts_.raft.has_room_to_grow());
   const InputNumber input = parts_.proposer.add(now, submission.input, submission.haste);
   if (const wire::Request* request = state::request_in(submission.input))

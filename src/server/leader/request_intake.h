@@ -28,8 +28,8 @@ class RequestIntake {
   };
   explicit RequestIntake(const Parts& parts) : parts_(parts) {}
 
-  void on_request(Instant now, AttachmentId attachment, wire::Request&& request, std::optional<Claim> claim,
-                  std::unique_ptr<Findings> findings);
+  void on_request(Instant now, AttachmentId attachment, wire::Request&& request,
+                  std::optional<ReceiptWish> wish, std::unique_ptr<Findings> findings);
   void on_open(Instant now, AttachmentId attachment, wire::Open&& open);
   void on_ping(Instant now, AttachmentId attachment, wire::Ping&& ping);
   void on_cancel(Instant now, AttachmentId attachment, const wire::Cancel& cancel);
@@ -38,10 +38,10 @@ class RequestIntake {
 
  private:
   Submission submission_of(AttachmentId attachment, wire::Request&& request, Haste haste,
-                           const std::optional<Claim>& claim, std::unique_ptr<Findings> findings) const;
+                           const std::optional<ReceiptWish>& wish, std::unique_ptr<Findings> findings) const;
   bool has_room_for(Instant now, const wire::Request& request);
   bool grant_early(Instant now, AttachmentId attachment, wire::Request& unlock,
-                   const std::optional<Claim>& claim);
+                   const std::optional<ReceiptWish>& wish);
   void fence_if_lock(Submission& submission);
   void refuse(AttachmentId attachment, const wire::Message& refusal);
 

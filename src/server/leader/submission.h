@@ -4,7 +4,7 @@
 #include <optional>
 #include <vector>
 
-#include "server/escrow/claim.h"
+#include "server/escrow/receipt_wish.h"
 #include "server/leader/findings.h"
 #include "server/leader/proposer.h"
 
@@ -16,7 +16,7 @@ struct Submission {
   state::Input input;
   std::vector<Span> writes;  // None is empty.
   Haste haste = Haste::at_once;
-  std::optional<Claim> claim;
+  std::optional<ReceiptWish> wish;
   std::unique_ptr<Findings> findings;
 };
 

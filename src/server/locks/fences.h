@@ -3,8 +3,8 @@
 #include <deque>
 #include <optional>
 
-#include "server/leader/input_number.h"
 #include "state/machine.h"
+#include "tree/provenance.h"
 
 namespace larch::server {
 

@@ -57,6 +57,7 @@ void GrantFills::answer(Instant now, ReadJob& job) {
       continue;
     }
     fill.id = parts_.leases.grant(job.attachment, fill.span);
+    fill.logged = parts_.proposer.logged();
     ++parts_.counters.fills;
     parts_.counters.fill_bytes += fill.packed.size();
   }

@@ -15,18 +15,15 @@ constexpr uint32_t kMostNodesInPage = 64;
 
 template <class SomeRead>
 auto& key_in(SomeRead& read) {
-  return std::visit(
-      [](auto& held) -> auto& {
-        if constexpr (requires { held.root; }) {
-          return held.root;
-        } else {
-          return held.key;
-        }
-      },
-      read);
+  if (auto* page = std::get_if<Page>(&read)) return page->root;
+  if (auto* data = std::get_if<Data>(&read)) return data->key;
+  if (auto* order = std::get_if<Order>(&read)) return order->key;
+  if (auto* query = std::get_if<Query>(&read)) return query->key;
+  return std::get<Get>(read).key;
 }
 
 bool can_be_brought(const Read& read) {
+  if (std::holds_alternative<Claim>(read)) return false;
   if (const auto* page = std::get_if<Page>(&read); page != nullptr && page->view) return false;
   try {
     check(read);

@@ -3,9 +3,9 @@
 #include <memory>
 
 #include "base/codec.h"
-#include "server/leader/input_number.h"
 #include "server/locks/habits.h"
 #include "state/machine.h"
+#include "tree/provenance.h"
 
 namespace larch::server {
 

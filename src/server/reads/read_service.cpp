@@ -60,7 +60,7 @@ void ReadService::on_draft(Instant now, AttachmentId attachment, wire::Draft&& d
   }
   ++parts_.counters.drafts_accepted;
   parts_.counters.reads += draft.reads.reads.size();
-  wire::Verdict verdict{draft.number, true};
+  wire::Verdict verdict{.draft = draft.number, .accepted = true, .logged = parts_.proposer.logged()};
   if (draft.fill && may_lease(attachment, *draft.fill)) {
     verdict.range = lease(attachment, *draft.fill);
   } else if (draft.fill) {
@@ -181,6 +181,8 @@ void ReadService::answer(Instant now, ReadJob& job) {
     return refuse(job.attachment, job.reads, Status::retry);
   }
   send_refills(now, job);
+  job.answers.as_of = parts_.proposer.point_of(planted(Bug::stamp_answer_late) ? parts_.proposer.last_added()
+                                                                               : job.last_applied);
   if (job.answers.fill && !(job.reads.fill && grant(job, *job.answers.fill, job.reads.fill->in_pieces))) {
     job.answers.fill.reset();
     ++parts_.counters.fills_declined;
@@ -213,6 +215,7 @@ bool ReadService::grant(const ReadJob& job, wire::Fill& fill, bool in_pieces) {
   if (fill.left_out.size() > kMostLeftOut || fill.left_out == std::vector{fill.span}) return false;
   // An agent behind a follower has its holes filled there, which spares this server.
   fill.id = lease(job.attachment, fill, in_pieces && !parts_.attachments.relayed(job.attachment));
+  fill.logged = parts_.proposer.logged();
   parts_.counters.fill_bytes += fill.packed.size();
   return true;
 }

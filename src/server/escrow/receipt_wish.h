@@ -5,7 +5,7 @@
 namespace larch::server {
 
 // An agent's wish for a Receipt, which came with a request. See wire::Escrowed.
-struct Claim {
+struct ReceiptWish {
   EscrowId escrow;
   wire::ReceiptId tag;
 };

@@ -1,0 +1,58 @@
+#include "client/reads/dated_reads.h"
+
+#include <algorithm>
+
+namespace larch::client {
+namespace {
+
+constexpr SpanBudget kMostKept{1 << 16, 8 << 20};
+
+}  // namespace
+
+void DatedReads::add(Span&& span, InputNumber as_of, uint32_t copy) {
+  if (span.empty()) return;
+  bytes_ += span.begin.size() + span.end.size();
+  entries_.push_back({std::move(span), as_of, copy});
+  if (entries_.size() < kMostKept.count && bytes_ < kMostKept.bytes) return;
+
+  DatedSpans fewer = within({kMostKept.count / 4, kMostKept.bytes / 4});
+  entries_.clear();
+  bytes_ = 0;
+  for (size_t position = 0; position < fewer.spans.size(); ++position)
+    add(std::move(fewer.spans[position]), fewer.as_of[position], 0);
+}
+
+void DatedReads::refresh(const std::vector<InputNumber>& now_as_of) {
+  for (Entry& entry : entries_) entry.as_of = std::max(entry.as_of, now_as_of.at(entry.copy));
+}
+
+DatedSpans DatedReads::within(SpanBudget most) const {
+  std::vector<const Entry*> sorted;
+  sorted.reserve(entries_.size());
+  for (const Entry& entry : entries_) sorted.push_back(&entry);
+  std::ranges::sort(sorted,
+                    [](const Entry* one, const Entry* other) { return one->span.begin < other->span.begin; });
+
+  DatedSpans dated;
+  InputNumber last_as_of;
+  for (const Entry* entry : sorted) {
+    const int order = dated.spans.empty() ? 1 : entry->span.begin.compare(dated.spans.back().end);
+    if (order > 0 || (order == 0 && entry->as_of != last_as_of)) {
+      dated.spans.push_back(entry->span);
+    } else if (entry->span.end > dated.spans.back().end) {
+      dated.spans.back().end = entry->span.end;
+    }
+    last_as_of = entry->as_of;
+  }
+  dated.spans = coarsened(std::move(dated.spans), most);
+
+  auto entry = sorted.begin();
+  for (const Span& span : dated.spans) {
+    InputNumber& as_of = dated.as_of.emplace_back((*entry)->as_of);
+    for (; entry != sorted.end() && (*entry)->span.begin < span.end; ++entry)
+      as_of = std::min(as_of, (*entry)->as_of);
+  }
+  return dated;
+}
+
+}  // namespace larch::client

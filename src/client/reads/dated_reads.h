@@ -1,0 +1,29 @@
+#pragma once
+
+#include <vector>
+
+#include "wire/read_spans.h"
+
+namespace larch::client {
+
+// Any number of spans that were read, in bounded memory. Where it joins two, it keeps the earlier date.
+class DatedReads {
+ public:
+  // `copy` is the caller's own number for where the answer came from, or zero.
+  void add(Span&& span, InputNumber as_of, uint32_t copy);
+  // Dates each read anew by `now_as_of[copy]`, unless that is earlier or the read has been joined already.
+  void refresh(const std::vector<InputNumber>& now_as_of);
+  DatedSpans within(SpanBudget most) const;
+
+ private:
+  struct Entry {
+    Span span;
+    InputNumber as_of;
+    uint32_t copy = 0;
+  };
+
+  std::vector<Entry> entries_;
+  size_t bytes_ = 0;
+};
+
+}  // namespace larch::client

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <cstdint>
+
+#include "base/id.h"
+
+namespace larch {
+
+// A leader numbers the inputs of its term from 1 as it takes them, and they apply in that order.
+using InputNumber = Id<struct InputTag>;
+
+// The place in the log just after that input. Without a term it is none.
+struct LogPoint {
+  Term term;
+  InputNumber input;
+  LARCH_FIELDS(term, input)
+
+  explicit operator bool() const { return static_cast<bool>(term); }
+  auto operator<=>(const LogPoint&) const = default;
+};
+
+// A client's name for one copy of a range, for as long as that stays unchanged and leased.
+struct CopyId {
+  uint32_t table = 0;
+  uint32_t slot = 0;
+  uint64_t generation = 0;
+
+  explicit operator bool() const { return generation != 0; }
+  auto operator<=>(const CopyId&) const = default;
+};
+
+// Where an answer came from, so that a transaction can have it checked later.
+struct Provenance {
+  LogPoint as_of;         // The answer is true for as long as no later input writes what it rests on.
+  CopyId copy;            // If one copy gave it all.
+  bool is_guess = false;  // It came from a write that may yet be lost, so only its value can be checked.
+};
+
+}  // namespace larch
