@@ -13,7 +13,6 @@ import json
 import os
 import re
 import signal
-import socket
 import sys
 import tempfile
 from pathlib import Path
@@ -22,8 +21,7 @@ from machines import BenchError, Machines, pinned, run, wait_until
 from systems import Larch, Programs, Report
 from table import trips_a_call
 
-GNP_PORT = 6330
-WAYS = ["local", "gtcm", "gnp", "library", "deferred"]
+WAYS = ["local", "gtcm", "library", "deferred"]
 Environment = dict[str, str]
 
 
@@ -41,45 +39,41 @@ class Databases:
         self.folder = Path(stack.enter_context(tempfile.TemporaryDirectory(ignore_cleanup_errors=True)))
         self.machines = Machines(self.folder, build / "delay-relay" if delayed else None)
         stack.callback(self.machines.close)
+        self.socket = self.folder / "gtm.sock"
         self.files = {way: self._make_file(way) for way in ["local", "gtcm"]}
         self._gtcm = self.machines.ports()[0]
         self._start_gtcm(stack)
         self.cluster = Larch(self.machines, Programs(build, servers, build / "peer-bench"))
         self.cluster.start_trip_servers()
         self.cluster.start()
-        self.socket = self.folder / "gtm.sock"
         self.machines.start(
             "gtm-agent", self.machines.cores.clients,
-            [servers, "agent", "--config", self.cluster.config, "--socket", self.socket, "--gnp", GNP_PORT,
-             "--admit-unguarded"])
-        wait_until("the agent", lambda: socket.create_connection(("127.0.0.1", GNP_PORT)))
+            [servers, "agent", "--config", self.cluster.config, "--socket", self.socket])
+        wait_until("the agent", self.socket.stat)
 
     def environment(self, way: str) -> Environment:
         if way == "local":
             return self.files[way]
         if way == "gtcm":
-            environment = self._gtm_env("gtcm-client", "--gnp", GNP_PORT)
+            environment = self._without_larch("gtcm-client")
             environment["GTCM_0"] = f"[127.0.0.1]:{self._gtcm.public}"
             self._gde(environment, f"change -segment DEFAULT -file=0:{self.folder}/gtcm.dat")
             return environment
-        options: dict[str, list[object]] = {
-            "gnp": ["--gnp", GNP_PORT],
-            "library": ["--agent", self.socket],
-            "deferred": ["--agent", self.socket, "--defer-writes"],
-        }
-        return self._gtm_env(way, *options[way])
+        return self._gtm_env(way, *["--defer-writes"] * (way == "deferred"))
 
     def _gtm_env(self, name: str, *options: object) -> Environment:
-        exports = run([self.larch, "gtm-env", *options, self.folder / name])
+        exports = run([self.larch, "gtm-env", "--agent", self.socket, *options, self.folder / name])
         variables = run(["sh", "-c", exports + "env -0"]).split("\0")[:-1]
-        unguarded = {"larch_gtm_library": ""} if "--gnp" in options else {}
-        return {**dict(text.split("=", 1) for text in variables), "gtm_tmp": str(self.folder), **unguarded}
+        return {**dict(text.split("=", 1) for text in variables), "gtm_tmp": str(self.folder)}
+
+    def _without_larch(self, name: str, *options: object) -> Environment:
+        return {**self._gtm_env(name, *options), "LD_PRELOAD": ""}
 
     def _gde(self, environment: Environment, commands: str) -> None:
         run([f"{environment['gtm_dist']}/mumps", "-run", "GDE"], env=environment, input=commands + "\nexit\n")
 
     def _make_file(self, name: str) -> Environment:
-        environment = self._gtm_env(name, "--no-local", "--gnp", GNP_PORT)
+        environment = self._without_larch(name, "--no-local")
         self._gde(
             environment, "change -segment DEFAULT -global_buffer_count=65536 -extension_count=10000 "
             f"-lock_space=4096 -file={self.folder}/{name}.dat\n"

@@ -2,7 +2,7 @@
 """Prints a table of the microseconds that each primitive takes through each way in, one request at a time.
 
 It starts three servers and an agent on this machine, and loads ^Chart(7,1..200,"note") and ^Big(1..100000),
-each with a 40-byte value. A way in is a command. It finds the agent in $LARCH_AGENT, $LARCH_GNP or
+each with a 40-byte value. A way in is a command. It finds the agent in $LARCH_AGENT or
 $LARCH_OMI, and prints lines of a primitive's name, a tab, and its time: the median of seven rounds' means.
 """
 
@@ -30,7 +30,6 @@ def ways_in(build: Path) -> dict[str, list[str | Path]]:
         "asyncio": [sys.executable, HERE / "python_primitives.py", "asyncio"],
         "GT.M": ["sh", HERE / "gtm_primitives.sh", "library"],
         "GT.M, file": ["sh", HERE / "gtm_primitives.sh", "file"],
-        "GNP": ["sh", HERE / "gtm_primitives.sh", "gnp"],
         "OMI": [sys.executable, HERE / "omi_primitives.py"],
     }
 
@@ -38,7 +37,7 @@ def ways_in(build: Path) -> dict[str, list[str | Path]]:
 @contextlib.contextmanager
 def on_loopback(build: Path, folder: str, port: int, cached: bool) -> Iterator[str]:
     """Gives the agent's socket."""
-    up = f"up --dir {folder} --port {port} --gnp {port + 3} --omi {port + 4} --admit-unguarded".split()
+    up = f"up --dir {folder} --port {port} --omi {port + 3}".split()
     up += [] if cached else ["--cache", "0"]
     with subprocess.Popen([build / "larch", *up], stdout=subprocess.PIPE) as cluster:
         try:
@@ -65,8 +64,7 @@ def measure(build: Path, folder: str, agent: str, port: int,
     environment = {
         **os.environ,
         "LARCH_AGENT": agent,
-        "LARCH_GNP": str(port + 3),
-        "LARCH_OMI": str(port + 4),
+        "LARCH_OMI": str(port + 3),
         "PYTHONPATH": str(build / "python"),
         "PATH": f"{build}:{os.environ['PATH']}",
     }
@@ -94,10 +92,10 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("ways", nargs="*", help="the columns to measure; by default, all")
     parser.add_argument("--build", type=Path, default=HERE.parents[1] / "build")
-    parser.add_argument("--port", type=int, default=7500, help="the first of five")
+    parser.add_argument("--port", type=int, default=7500, help="the first of four")
     where = parser.add_mutually_exclusive_group()
     where.add_argument("--no-cache", action="store_true", help="so that every read goes to a server")
-    where.add_argument("--apart", action="store_true", help="2 ms from the servers; not for GNP or OMI")
+    where.add_argument("--apart", action="store_true", help="2 ms from the servers; not for OMI")
     options = parser.parse_args()
     build, port = options.build.resolve(), options.port
     with tempfile.TemporaryDirectory() as folder:

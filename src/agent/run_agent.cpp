@@ -6,7 +6,6 @@
 #include "base/log.h"
 #include "base/random.h"
 #include "gateway/common/listeners.h"
-#include "gateway/gnp/translator.h"
 #include "gateway/omi/translator.h"
 #include "metrics/exporter.h"
 #include "net/network.h"
@@ -18,11 +17,9 @@ namespace {
 
 std::unique_ptr<gateway::Listeners> start_gateways(const config::Agent& agent) {
   std::vector<gateway::Service> services;
-  if (agent.gnp_port) services.push_back({"GNP", *agent.gnp_port, gnp::make_translator});
   if (agent.omi_port) services.push_back({"OMI", *agent.omi_port, omi::make_translator});
   if (services.empty()) return nullptr;
-  return std::make_unique<gateway::Listeners>(
-      services, gateway::PortSettings{agent.socket, agent.databases, agent.admit_unguarded});
+  return std::make_unique<gateway::Listeners>(services, gateway::PortSettings{agent.socket, agent.databases});
 }
 
 metrics::Source metrics_of(const Counters& counters, std::shared_ptr<net::Tls> tls) {

@@ -12,10 +12,8 @@ struct Overrides {
   std::optional<std::string> socket;
   std::optional<std::string> cache;
   std::optional<std::string> metrics;
-  std::optional<uint16_t> gnp;
   std::optional<uint16_t> omi;
   std::vector<std::string> databases;
-  bool admit_unguarded = false;
 };
 
 void add_agent(CLI::App& larch) {
@@ -26,26 +24,19 @@ void add_agent(CLI::App& larch) {
   command.add_option("--cache", overrides->cache, "The cache's size, such as 256MiB; 0 turns it off")
       ->type_name("SIZE");
   command.add_option("--metrics", overrides->metrics, "Where to serve metrics")->type_name("HOST:PORT");
-  command.add_option("--gnp", overrides->gnp, "Serve GT.M programs on this loopback port")
-      ->type_name("PORT")
-      ->check(CLI::Range(1, 65535));
   command.add_option("--omi", overrides->omi, "Serve OMI programs on this loopback port")
       ->type_name("PORT")
       ->check(CLI::Range(1, 65535));
   command
       .add_option("--database", overrides->databases, "Another name that those programs have for the tree")
       ->type_name("NAME");
-  command.add_flag("--admit-unguarded", overrides->admit_unguarded,
-                   "Serve M processes that lack the guards, and so can get wrong answers");
   command.callback([cluster, overrides] {
     config::Config config = cluster->load();
     if (overrides->socket) config.agent.socket = *overrides->socket;
     if (overrides->cache) config.agent.cache_bytes = config::parse_size(*overrides->cache);
     if (overrides->metrics) config.agent.metrics = *overrides->metrics;
-    if (overrides->gnp) config.agent.gnp_port = overrides->gnp;
     if (overrides->omi) config.agent.omi_port = overrides->omi;
     if (!overrides->databases.empty()) config.agent.databases = overrides->databases;
-    config.agent.admit_unguarded |= overrides->admit_unguarded;
     agent::run(config);
   });
 }

@@ -87,8 +87,6 @@ void add(CLI::App& larch) {
       ->delimiter(',')
       ->allow_extra_args(false)
       ->capture_default_str();
-  command.add_flag("--gnp", arguments->options.through_port,
-                   "Also list what goes wrong on the GNP port in an M that lacks the guards");
   command.footer("Exits 0 if it finds nothing, and 4 if it finds anything.");
   command.callback([arguments] { check(*arguments); });
 }

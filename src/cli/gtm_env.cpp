@@ -34,18 +34,13 @@ void add(CLI::App& larch) {
       ->type_name("DIR")
       ->required();
 
-  CLI::App* way = command->add_option_group("How to reach the agent")->require_option(1);
-  CLI::Option* agent =
-      way->add_option("--agent", settings.agent, "Its socket. The session then runs inside each M process")
-          ->type_name("SOCKET")
-          ->check([](const std::string& path) {
-            if (path.empty()) return "the path is empty";
-            return sockets_in(path) == std::vector{path} ? "" : "it takes one socket, and not a list";
-          });
-  way->add_option("--gnp", settings.port,
-                  "The port given to `larch agent --gnp`, which is asked for the socket")
-      ->type_name("PORT")
-      ->check(CLI::Range(1, 65535));
+  command->add_option("--agent", settings.agent, "The socket of this machine's agent")
+      ->type_name("SOCKET")
+      ->required()
+      ->check([](const std::string& path) {
+        if (path.empty()) return "the path is empty";
+        return sockets_in(path) == std::vector{path} ? "" : "it takes one socket, and not a list";
+      });
 
   CLI::Option* local = add_names(*command, "--local", settings.local_globals,
                                  "The globals that stay on this machine, as TMP,ZZ*");
@@ -54,21 +49,11 @@ void add(CLI::App& larch) {
           "--no-local", [&settings] { settings.local_globals.clear(); }, "Keep every global in Larch")
       ->excludes(local);
   add_names(*command, "--database", settings.databases,
-            "Other files that mean Larch, in a directory of your own")
-      ->needs(agent);
+            "Other files that mean Larch, in a directory of your own");
   command->add_flag("--ignore-transactions", settings.ignore_transactions,
                     "Apply updates after TSTART at once, with no isolation and no rollback");
-  command
-      ->add_flag("--defer-writes", settings.defer_writes,
-                 "Run ahead of each write until the next output; makes the local globals private")
-      ->needs(agent);
-  command
-      ->add_flag("--unguarded", options->unguarded,
-                 "With --gnp, leave out the library; only an agent with `admit_unguarded` then serves M")
-      ->excludes(agent);
-  command->add_option("--passing-reads", "Ignored: a read always waits for the writes before it")
-      ->type_name("NAMES")
-      ->multi_option_policy(CLI::MultiOptionPolicy::TakeAll);
+  command->add_flag("--defer-writes", settings.defer_writes,
+                    "Run ahead of each write until the next output; makes the local globals private");
   command->add_option("--gtm-dist", options->gtm_dist, "The folder of `mumps`; by default, Debian's")
       ->type_name("DIR")
       ->envname("gtm_dist");

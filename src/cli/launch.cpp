@@ -26,13 +26,9 @@ void add_up(CLI::App& larch) {
   up.add_option("--packet-budget", cluster->packet_budget, "The packets that each server may send a second")
       ->check(CLI::Range(config::kLeastPacketBudget, config::kMostPacketBudget));
   add_size(up, "--cache", cluster->cache_bytes, "Each agent's cache; 0 turns it off");
-  up.add_option("--gnp", cluster->gnp_port, "The first agent's port for GT.M and YottaDB")->check(kPort);
   up.add_option("--omi", cluster->omi_port, "The first agent's port for OMI")->check(kPort);
-  up.add_option("--database", cluster->databases,
-                "Another name that programs on those ports have for the tree")
+  up.add_option("--database", cluster->databases, "Another name that OMI programs have for the tree")
       ->type_name("NAME");
-  up.add_flag("--admit-unguarded", cluster->admit_unguarded,
-              "Serve M processes that lack the guards, and so can get wrong answers");
   up.add_option("--metrics", cluster->metrics_port, "The first port for metrics: servers, then agents")
       ->check(kPort);
   up.add_option("--witness", cluster->witness, "The servers' witness folder")->type_name("DIR");

@@ -29,13 +29,8 @@ struct Agent {
   std::filesystem::path socket = "/run/larch/agent.sock";
   unsigned socket_mode = 0660;
   uint64_t cache_bytes = uint64_t{256} << 20;  // Zero turns the cache off.
-  std::optional<uint16_t> gnp_port;            // On loopback.
-  std::optional<uint16_t> omi_port;
-  std::vector<std::string> databases;  // More names by which programs on those ports may call the tree.
-  // Lets in an M in which the library can't run. It is off because such a process can get wrong answers in
-  // silence. Turn it on only for programs that keep to docs/gtm-port.md. See
-  // journal/bugs/port-without-guards.md.
-  bool admit_unguarded = false;
+  std::optional<uint16_t> omi_port;            // On loopback.
+  std::vector<std::string> databases;          // More names by which OMI programs may call the tree.
   std::string metrics;
 };
 

@@ -138,19 +138,14 @@ Server read_server(const fs::path& file, const toml::node& node, const std::vect
 }
 
 Agent read_agent(const fs::path& file, const toml::node& node) {
-  const Section section(
-      file, node,
-      {"socket", "socket_mode", "cache", "gnp", "omi", "databases", "admit_unguarded", "metrics"});
+  const Section section(file, node, {"socket", "socket_mode", "cache", "omi", "databases", "metrics"});
   Agent agent;
   agent.socket = section.path("socket").value_or(agent.socket);
   agent.socket_mode = section.mode("socket_mode").value_or(agent.socket_mode);
   agent.cache_bytes = section.size("cache").value_or(agent.cache_bytes);
-  agent.gnp_port = section.port("gnp");
   agent.omi_port = section.port("omi");
   agent.databases = section.texts("databases");
-  agent.admit_unguarded = section.flag("admit_unguarded").value_or(false);
   agent.metrics = section.address("metrics").value_or("");
-  if (agent.omi_port && agent.omi_port == agent.gnp_port) section.refuse("omi", "`gnp` has the same port");
   return agent;
 }
 
@@ -196,12 +191,10 @@ toml::table to_table(const Agent& agent) {
   toml::table table{{"socket", agent.socket.string()},
                     {"socket_mode", fmt::format("{:03o}", agent.socket_mode)},
                     {"cache", size_text(agent.cache_bytes)}};
-  if (agent.gnp_port) table.insert("gnp", *agent.gnp_port);
   if (agent.omi_port) table.insert("omi", *agent.omi_port);
   toml::array databases;
   databases.insert(databases.end(), agent.databases.begin(), agent.databases.end());
   if (!databases.empty()) table.insert("databases", databases);
-  if (agent.admit_unguarded) table.insert("admit_unguarded", true);
   if (!agent.metrics.empty()) table.insert("metrics", agent.metrics);
   return table;
 }

@@ -85,10 +85,8 @@ config::Config plan(const LocalCluster& cluster, unsigned agent = 0) {
   }
   config.agent.socket = socket_path(cluster, agent);
   config.agent.cache_bytes = cluster.cache_bytes.value_or(config.agent.cache_bytes);
-  config.agent.gnp_port = port_after(cluster.gnp_port, agent);
   config.agent.omi_port = port_after(cluster.omi_port, agent);
   config.agent.databases = cluster.databases;
-  config.agent.admit_unguarded = cluster.admit_unguarded;
   config.agent.metrics = loopback(port_after(cluster.metrics_port, exporters + agent));
   return config;
 }

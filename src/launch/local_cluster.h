@@ -19,10 +19,8 @@ struct LocalCluster {
   std::optional<uint64_t> cache_bytes;
   std::optional<std::filesystem::path> witness;
   // The first agent's. Each further agent takes the next.
-  std::optional<uint16_t> gnp_port;
   std::optional<uint16_t> omi_port;
   std::vector<std::string> databases;
-  bool admit_unguarded = false;
   // The first server's. The other servers and then the agents take the next ones.
   std::optional<uint16_t> metrics_port;
 };

@@ -30,15 +30,8 @@ constexpr std::array kAdvice = std::to_array<Advice>({
     {"empty-subscript", "Larch refuses an empty subscript, as GT.M does by default."},
     {"lock-across-regions",
      "A LOCK that names both local and shared globals may wait past its timeout. Take them in two commands."},
-    {"lock-timeout",
-     "Without the guards, an interrupt ends an untimed LOCK as if it were granted, and a timeout with a "
-     "fraction "
-     "may fail. Give it whole seconds, and check $TEST."},
-    {"shared-job",
-     "Without the guards, $JOB is unique only while a process is connected. Use them, or make this global "
-     "local."},
 });
-static_assert(kAdvice.size() == static_cast<size_t>(Concern::shared_job) + 1);
+static_assert(kAdvice.size() == static_cast<size_t>(Concern::lock_across_regions) + 1);
 
 struct Keyword {
   std::string_view name;
@@ -290,9 +283,6 @@ class LineChecker {
       const bool may_be_empty = only_named || (walks && &subscript == &subscripts.back());
       if (is_lone(subscript, Kind::string) && subscript.front().text.empty() && !may_be_empty)
         note(subscript.front().column, Concern::empty_subscript, name);
-      if (options_.through_port && name.size() > 1 && is_lone(subscript, Kind::special) &&
-          is_special(subscript.front(), "$JOB", 2))
-        note(subscript.front().column, Concern::shared_job, name);
     }
   }
 
@@ -307,15 +297,6 @@ class LineChecker {
         places.insert(argument[at].kind == Kind::global && is_local(argument[at].text));
     }
     if (places.size() > 1) note(first.column, Concern::lock_across_regions, "LOCK");
-
-    const bool is_local_alone = argument[start].kind == Kind::global && is_local(argument[start].text);
-    if (!options_.through_port || is_local_alone || first.is('@')) return;
-    const auto colon =
-        std::ranges::find_if(argument, [](const Token& token) { return token.depth == 0 && token.is(':'); });
-    if (colon == argument.end()) return note(first.column, Concern::lock_timeout, "LOCK with no timeout");
-    const Tokens timeout(colon + 1, argument.end());
-    if (is_lone(timeout, Kind::number) && timeout.front().text.find('.') != std::string::npos)
-      note(first.column, Concern::lock_timeout, "LOCK with a fraction in its timeout");
   }
 
   const CheckOptions& options_;

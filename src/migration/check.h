@@ -15,8 +15,6 @@ enum class Concern : uint8_t {
   process_id,
   empty_subscript,
   lock_across_regions,
-  lock_timeout,
-  shared_job,
 };
 
 struct Advice {
@@ -34,7 +32,6 @@ struct Finding {
 
 struct CheckOptions {
   std::vector<std::string> local_globals;  // As `larch gtm-env` takes them.
-  bool through_port = false;               // The programs may lack the guards.
 };
 
 // In the order of the source. Accepts any text.

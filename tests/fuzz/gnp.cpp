@@ -1,6 +1,7 @@
-#include "fuzz/translator.h"
-#include "gateway/gnp/translator.h"
-#include "unit/gateways/gnp_frames.h"
+#include <fuzzer/FuzzedDataProvider.h>
+
+#include "fuzz/gnp_frames.h"
+#include "gateway/gnp/protocol.h"
 
 namespace larch::gnp {
 namespace {
@@ -10,7 +11,8 @@ std::string lock_message(FuzzedDataProvider& input) {
   const auto flag = input.PickValueInArray<uint8_t>({0x00, 0x40, 0x80});
   const auto serial = input.ConsumeIntegralInRange<uint8_t>(0, 1);
   if (type < 0x04 || type > 0x07) {
-    return input.ConsumeBool() ? frames::frame_of({type, flag, serial}) : frames::frame_of({type, flag});
+    return input.ConsumeBool() ? std::string({char(type), char(flag), char(serial)})
+                               : std::string({char(type), char(flag)});
   }
   std::vector<frames::Name> names(input.ConsumeIntegralInRange(0, 3));
   for (frames::Name& name : names) {
@@ -34,11 +36,7 @@ std::string plausible_request(FuzzedDataProvider& input) {
   if (type == 0x16) key.append("");
   frames::ByteWriter body;
   body.raw(frames::key_block(type, key.bytes, last_subscript));
-  return frames::frame(body.counted<uint16_t>(input.ConsumeRandomLengthString(60)).finish());
-}
-
-size_t reply_size(std::string_view replies) {
-  return 2 + static_cast<uint8_t>(replies.at(0)) * size_t{256} + static_cast<uint8_t>(replies.at(1));
+  return body.counted<uint16_t>(input.ConsumeRandomLengthString(60)).finish();
 }
 
 }  // namespace
@@ -46,7 +44,13 @@ size_t reply_size(std::string_view replies) {
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   namespace gnp = larch::gnp;
-  larch::gateway::fuzz_translator(
-      {gnp::make_translator, gnp::frames::hello(1), gnp::plausible_request, gnp::reply_size}, {data, size});
+  FuzzedDataProvider input(data, size);
+  std::string frame = input.ConsumeBool() ? gnp::plausible_request(input) : input.ConsumeRandomLengthString();
+  if (!frame.empty() && input.ConsumeBool())
+    frame[input.ConsumeIntegralInRange<size_t>(0, frame.size() - 1)] = input.ConsumeIntegral<char>();
+  try {
+    gnp::parse(frame);
+  } catch (const larch::Error&) {  // NOLINT(bugprone-empty-catch): only a crash is a failure.
+  }
   return 0;
 }

@@ -32,8 +32,6 @@ inline void fuzz_translator(const FuzzedProtocol& protocol, FuzzedDataProvider i
     if (peer.closed) continue;
     if (action == 0) {
       peer.translator->on_bytes(input.ConsumeRandomLengthString());
-    } else if (action == 1) {
-      peer.translator->on_urgent(input.ConsumeIntegralInRange<uint8_t>(0, 1));
     } else if (action == 2) {
       peer.advance(std::chrono::milliseconds(input.ConsumeIntegralInRange(0, 11000)));
     } else if (action == 3) {

@@ -1,7 +1,7 @@
 """Runs the examples in README.md and docs/.
 
-Each page gets a scratch folder, `larch` on PATH, and a fresh cluster in $LARCH_AGENT and $LARCH_DIR, with GNP
-on port $LARCH_GNP. Its fenced blocks run in order, by their language:
+Each page gets a scratch folder, `larch` on PATH, and a fresh cluster in $LARCH_AGENT and $LARCH_DIR.
+Its fenced blocks run in order, by their language:
 
     sh        a bash script, which must succeed
     console   each line after `$ ` runs, and the whole output must match; `...` matches anything
@@ -23,7 +23,7 @@ from pathlib import Path
 
 import pytest
 
-from cluster import LARCH, ROOT, free_ports, larch
+from cluster import LARCH, ROOT, larch
 
 BUILD = Path(LARCH).parent
 BLOCK = re.compile(
@@ -140,14 +140,12 @@ class Sandbox:
 
 @pytest.mark.parametrize("page", pages_with_examples(runnable=True))
 def test_the_examples_run(page, make_cluster, folder):
-    gnp = free_ports(1)
-    cluster = make_cluster(options=["--gnp", gnp])
+    cluster = make_cluster()
     sandbox = Sandbox(
         folder,
         {
             **cluster.environment(),
             "LARCH_DIR": cluster.folder,
-            "LARCH_GNP": str(gnp),
             "PATH": f"{BUILD}:{os.environ['PATH']}",
             "PYTHONPATH": BUILD / "python",
         },

@@ -9,8 +9,7 @@ target_link_libraries(rig_check PRIVATE larch_base)
 
 add_library(rig_shim MODULE shim.cpp shim_space.cpp)
 target_include_directories(rig_shim PRIVATE ${PROJECT_SOURCE_DIR}/tests)
-add_library(rig_preempter MODULE preempter.cpp)
 add_library(rig_stopped_clocks MODULE stopped_clocks.cpp)
-set_target_properties(rig_shim rig_preempter rig_stopped_clocks PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR})
+set_target_properties(rig_shim rig_stopped_clocks PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR})
 
-add_custom_target(rig DEPENDS larch rig_record rig_check rig_shim rig_preempter rig_stopped_clocks)
+add_custom_target(rig DEPENDS larch rig_record rig_check rig_shim rig_stopped_clocks)

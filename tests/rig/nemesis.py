@@ -480,7 +480,7 @@ class Nemesis:
             pass
 
     def _client_to_freeze(self):
-        return self.random.choice([each for each in self.recorders if each.may_freeze])
+        return self.random.choice(self.recorders)
 
     def freeze_client(self):
         self._freeze([self._client_to_freeze()])

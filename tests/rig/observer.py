@@ -78,7 +78,6 @@ class Testimony:
 class Program:
     """One terminal. Each start is a new process, with a new id. The nemesis takes it for a recorder."""
 
-    may_freeze = True
     _ids = itertools.count(1)
 
     def __init__(self, agent, exports, folder, listener):
@@ -310,7 +309,7 @@ def observe(options, bed):
 
     with ThreadPoolExecutor() as pool:
         watchers = [pool.submit(listen),
-                    pool.submit(check_at_once, testimony, bed.agents[0].ports["omi"], done)]
+                    pool.submit(check_at_once, testimony, bed.agents[0].omi_port, done)]
         try:
             for program in programs:
                 program.start()

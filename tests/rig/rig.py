@@ -33,7 +33,7 @@ PATIENCE = 20  # Seconds for a sound cluster to answer the last calls.
 RELAYS = Path(__file__).resolve().with_name("relays")
 SECOND_REGION = ("add -segment SECOND -file=0:/second.dat\n"
                  "add -region SECOND -dynamic=SECOND -key_size=1019 -record_size=32767 -stdnullcoll\n")
-CLIENTS = ["library", "gtm", "gnp", "omi", "unguarded"]
+CLIENTS = ["library", "gtm", "omi"]
 DISTANCE = 0.002  # Seconds between servers that are far apart, so that a commit is much slower than a sync.
 
 
@@ -160,34 +160,28 @@ class Round:
         reaches = [[agent] for agent in agents] + [agents[::-1]] * (not self.bed.in_guests)
         recorders = [self._start_recorder(f"client{number}", reach, *words)
                      for number, reach in enumerate(reaches, 1) if "library" in self.options.clients]
-        # Frozen in a timed wait, an unguarded program may wake to both its grant and its timeout, and fail.
-        freezes = any(name.startswith("freeze_client") for name in self.options.faults)
-        for protocol, exposed in [("gtm", agents[-1]), ("gnp", agents[1]), ("omi", agents[-1]),
-                                  ("unguarded", agents[1])]:
-            for agent in [agents[0], exposed] if protocol in self.options.clients else []:
-                awake = protocol == "unguarded" and (agent is exposed or not freezes)
+        for protocol, exposed in [("gtm", agents[1:]), ("omi", agents[-1:])]:
+            for agent in [agents[0], *exposed] if protocol in self.options.clients else []:
                 recorders.append(self._start_recorder(f"{agent}-{protocol}", [agent], *words, "--sessions", 4,
-                                                      "--through", self._relay(protocol, agent, awake)))
-                recorders[-1].may_freeze = not awake
+                                                      "--through", self._relay(protocol, agent)))
         return recorders
 
-    def _relay(self, protocol, agent, awake=False):
+    def _relay(self, protocol, agent):
         """Returns the command that starts one."""
         if protocol == "omi":
-            words = [sys.executable, "-S", RELAYS / "omi_calls.py", agent.ports["omi"]]
+            words = [sys.executable, "-S", RELAYS / "omi_calls.py", agent.omi_port]
             return f"exec {shlex.join(map(str, words))}"
         folder = self.folder / f"{agent}-{protocol}"
-        way = ["--agent", agent.socket] if protocol == "gtm" else ["--gnp", agent.ports["gnp"]]
-        exports = larch("gtm-env", *way, "--no-local", folder).stdout
+        options = ["--agent", agent.socket, "--database", "/second.dat", "--no-local"]
+        exports = larch("gtm-env", *options, folder).stdout
         self._cleanup.callback(end_jobs_in, folder)
-        exports += "export larch_gtm_library=\n" * (protocol == "unguarded")
         mumps = f'{exports}cd {shlex.quote(str(folder))} && exec "$gtm_dist/mumps"'
-        if protocol != "gtm":
+        if agent is not self.bed.agents[-1]:
             names = "".join(f"add -name {self.tag}{kind} -region=SECOND\n" for kind in "HBP")
             subprocess.run(f"{mumps} -run GDE", shell=True, check=True, capture_output=True, text=True,
                            input=SECOND_REGION + names + "exit\n")
         subprocess.run(f"{mumps} {shlex.quote(str(RELAYS / 'gtmcalls.m'))}", shell=True, check=True)
-        return f"{mumps} -run gtmcalls {protocol}{'_awake' * awake}"
+        return f"{mumps} -run gtmcalls"
 
     @contextlib.contextmanager
     def _beside(self, wanted, task, subjects):
@@ -327,7 +321,6 @@ def run(options, kinds, program=LARCH):
     options.faults = [*options.faults, *options.also]
     testbed = Testbed(folder, program, in_guests=any(name in options.faults for name in PAUSES))
     try:
-        testbed.admits_unguarded = "unguarded" in options.clients
         testbed.start(options.servers, options.agents, options.crowded, options.packet_budget)
         run_rounds(options, testbed, kinds)
     except Exception:

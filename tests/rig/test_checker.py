@@ -123,7 +123,7 @@ def gateway_taker(time):
 
 
 def gateway_handover(answer):
-    return [handover("")[0], gateway("gnp").call(1.5, 3, "lock exclusive / ever", cell="Q1")
+    return [handover("")[0], gateway("gtm").call(1.5, 3, "lock exclusive / ever", cell="Q1")
             .call(3.1, 3.2, "get /", f"ok {answer}", cell="Q1")]
 
 
@@ -158,11 +158,6 @@ def closed_behind_write(fault):
 
 UNKNOWN_KILL = ("kill /2", "outcome_unknown")
 UNKNOWN_UNLOCK = ("unlock exclusive /1", "outcome_unknown")
-
-
-def confused_gtm(fault):
-    return [gateway("unguarded").call(0, 1, "set /1 a")
-            .call(2, 5, "lock exclusive /1 1000", "outcome_unknown %GTM-E-BADSRVRNETMSG"), f"fault {fault}\n"]
 
 
 def waking_after(pause):
@@ -240,12 +235,8 @@ PAIRS = {
                               dropped("2 4 - crash")),
     "dropped in a partition": ("gateways-only-delay", dropped("2 4 socket stop_agent"),
                                dropped("2 4 socket cut_agent")),
-    "dropped in spite of the library": ("gateways-only-delay", dropped("2 4 socket crash_agent", "unguarded"),
+    "dropped in spite of the library": ("gateways-only-delay", dropped("2 4 socket crash_agent"),
                                         dropped("2 4 socket crash_agent", "gtm")),
-    "dropped in spite of the guards": ("gateways-only-delay", dropped("2 4 socket crash_agent", "unguarded"),
-                                       dropped("2 4 socket crash_agent", "gnp")),
-    "grant at the timeout": ("gateways-only-delay", confused_gtm("2.5 5 socket crash_agent"),
-                             confused_gtm("2.5 5 - freeze_client")),
     "renewed while frozen": ("frozen-sessions-expire", waking_after(9), waking_after(15)),
     "shared with exclusive": ("locks-never-overlap", [holder_until_5("shared"), taker(3, mode="shared")],
                               [holder_until_5("shared"), taker(3)]),

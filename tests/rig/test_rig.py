@@ -81,29 +81,22 @@ def test_random_faults_break_no_promise(folder, servers, seed):
                                   "--pause", 15, "--clinic-rate", 1000)
     for names in LANES.values():
         assert any(counts[name] for name in names), names
-    for name in ["grants", "lock_timeout", "condition_failed", "reads_of_copies", "gnp_ok", "gnp_grants",
+    for name in ["grants", "lock_timeout", "condition_failed", "reads_of_copies",
                  "omi_ok", "omi_grants", "gtm_ok", "gtm_grants", "gtm_condition_failed", "deferred_calls",
-                 "covered_grants", "unguarded_ok", "unguarded_grants"]:
+                 "covered_grants"]:
         assert counts[name], name
 
 
 def test_hot_locks_change_hands_soundly_among_every_kind_of_client(folder):
     counts = counts_of_a_good_run(folder, "--seed", 3, "--seconds", 15, "--clinic-rate", 0, "--hot-locks",
                                   "--faults", "crash", "transfer", "reset_connections", "crash_agent")
-    assert counts["grants"] and counts["gnp_grants"] and counts["cancelled"] and counts["early_grants"]
-    assert counts["unguarded_grants"]
+    assert counts["grants"] and counts["gtm_grants"] and counts["cancelled"] and counts["early_grants"]
 
 
 def test_m_programs_with_the_library_outlive_their_agents_and_bear_forks_and_interrupts(folder):
     counts = counts_of_a_good_run(folder, "--seed", 12, "--seconds", 20, "--clinic-rate", 0, "--clients",
                                   "gtm", "--faults", "crash_agent", "stop_agent", "freeze_client", "transfer")
     assert counts["crash_agent"] + counts["stop_agent"] and counts["gtm_jobs"] and counts["gtm_interrupts"]
-
-
-def test_m_programs_without_the_guards_break_no_promise_on_the_port(folder):
-    counts = counts_of_a_good_run(folder, "--seed", 1, "--seconds", 20, "--clinic-rate", 0, "--clients",
-                                  "library", "unguarded")
-    assert counts["unguarded_ok"] and counts["unguarded_grants"]
 
 
 def test_reads_that_followers_answer_break_no_promise(folder):
@@ -184,8 +177,7 @@ def test_agents_that_nap_beside_a_busy_leader_break_no_promise(folder):
     counts = counts_of_a_good_run(folder, "--seed", 8, "--seconds", 20, "--pause", 15, "--clinic-rate", 0,
                                   "--crowded", "--faults", "crash", "freeze", "transfer", "cut_agent_5s",
                                   "crash_client")
-    assert counts["cut_agent_5s"] and counts["recalls_lapsed"] and counts["gnp_ok"] and counts["omi_ok"]
-    assert counts["unguarded_ok"]
+    assert counts["cut_agent_5s"] and counts["recalls_lapsed"] and counts["gtm_ok"] and counts["omi_ok"]
 
 
 def test_every_planted_bug_has_its_faults_here():
@@ -226,7 +218,7 @@ def test_a_planted_bug_is_caught(folder, bug):
 
 
 @pytest.mark.planted
-@pytest.mark.parametrize("protocol", ["gtm", "gnp", "omi", "unguarded"])
+@pytest.mark.parametrize("protocol", ["gtm", "omi"])
 @pytest.mark.parametrize("bug", ["forget_replies", "lose_recall", "lose_lapsed_recall"])
 def test_the_calls_of_one_gateway_are_enough_to_catch_a_bug(folder, protocol, bug):
     assert_caught(folder, bug, PLANTS[bug][0], "--clients", protocol)

@@ -47,8 +47,6 @@ def crowding(crowd, folder, busy=BUSY):
 class Node(Process):
     """A process that must run until the rig ends it."""
 
-    may_freeze = True  # If it is a client.
-
     def __init__(self, name, argv, folder, address=None):
         super().__init__(argv, folder / f"{name}.log")
         self.name = name
@@ -199,12 +197,10 @@ class Server(NodeWithDisk):
 
 
 class Agent(Node):
-    def __init__(self, program, number, config, port, admits_unguarded=False):
+    def __init__(self, program, number, config, port):
         self.socket = str(config.with_name(f"agent-{number}.sock"))
-        self.ports = {"gnp": port, "omi": port + 1}
-        argv = [program, "agent", "--config", config, "--socket", self.socket,
-                "--gnp", port, "--omi", port + 1, "--database", "/second.dat",
-                *["--admit-unguarded"] * admits_unguarded]
+        self.omi_port = port
+        argv = [program, "agent", "--config", config, "--socket", self.socket, "--omi", port]
         super().__init__(f"agent-{number}", argv, config.parent, f"127.0.2.{number}")
 
 
@@ -231,7 +227,6 @@ class Testbed:
         self.servers = []
         self.agents = []
         self.crowd = []
-        self.admits_unguarded = False
         self.outcasts = []  # Agents whose certificates are revoked, and their clients.
         self._entries = {}
         self._settings = ""
@@ -246,9 +241,9 @@ class Testbed:
         self._configure(founders)
         self.admin("init", "--id", *[server.id for server in founders])
         self.servers = [server.start() for server in founders]
-        port = free_ports(2 * agents)
+        port = free_ports(agents)
         for number in range(agents):
-            agent = Agent(self.program, number + 1, self.config, port + 2 * number, self.admits_unguarded)
+            agent = Agent(self.program, number + 1, self.config, port + number)
             self.agents.append(agent.move_into(self._guest_for(agent) if number else None).start())
         for number in range(CROWD if crowded else 0):
             self.crowd.append(Bystander(number + 1, self.config, self._bypass).start())

@@ -10,7 +10,6 @@
 
 #include "base/log.h"
 #include "gateway/common/admission.h"
-#include "gateway/common/database_names.h"
 #include "gateway/common/shared_session.h"
 
 namespace larch::gateway {
@@ -207,8 +206,6 @@ void Connection::leave_process() {
 
 bool Connection::serves_database(std::string_view name) const {
   if (Peer::serves_database(name) || std::ranges::count(settings().databases, name) > 0) return true;
-  if (is_made_for_sender(name) || is_made_for_agent(name, settings().socket, far_end_.listener_port))
-    return true;
   log::warning("refused the database {:?} on port {}: it is not among the agent's `databases`", name,
                far_end_.listener_port);
   return false;

@@ -21,7 +21,6 @@ inline constexpr std::string_view kDefaultDatabase = "/larch.dat";
 struct PortSettings {
   std::string socket;
   std::vector<std::string> databases;  // The tree's names beside kDefaultDatabase.
-  bool admit_unguarded = false;
 };
 
 // One program's connection.

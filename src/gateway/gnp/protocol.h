@@ -8,7 +8,6 @@
 #include <vector>
 
 #include "tree/operations.h"
-#include "wire/session_messages.h"
 
 // The frames of GT.CM GNP, level 220, in which GT.M and YottaDB reach a remote database.
 namespace larch::gnp {
@@ -26,11 +25,7 @@ struct LockName {
   unsigned times = 1;
 };
 
-struct Hello {
-  wire::Owner owner;
-  uint64_t started = 0;
-  bool is_yottadb = false;
-};
+struct Hello {};
 struct OpenRegion {
   std::string file;
 };
@@ -60,7 +55,6 @@ struct LockRequest {
 struct AwaitLock {};
 struct CancelLock {
   uint8_t serial = 0;
-  bool urgent = false;  // The client was still waiting for another reply when it sent this.
 };
 struct SuspendLock {};
 struct ResumeLock {};
@@ -77,8 +71,6 @@ using Request = std::variant<Hello, OpenRegion, Goodbye, ReadRequest, UpdateRequ
                              CancelLock, SuspendLock, ResumeLock, Release, ReleaseAll>;
 
 inline constexpr size_t kLengthBytes = 2;
-// The first frame without its length, once all of it has arrived.
-std::optional<std::string_view> first_frame(std::string_view input);
 // Accepts any bytes. Throws Error, `invalid` or `limit`, unless they are a request that Larch serves.
 // Its key is left for the session to check.
 Request parse(std::string_view frame);
@@ -90,8 +82,6 @@ bool is_lock_list(std::string_view frame);
 // Whether GT.M may have a LOCK's timer running as it sends this frame. An error in reply leaves that running.
 // When it rings, it ends whatever READ or LOCK is waiting, and a LOCK with no timeout takes that for a grant.
 bool may_be_timed(std::string_view frame);
-// The frame that means the same as an urgent byte.
-std::string cancel_frame(uint8_t serial);
 
 enum class LockReply : uint8_t {
   refused = 0x0b,
@@ -110,9 +100,6 @@ std::string lock_reply(LockReply reply);
 std::string error_reply(const Result& failure);
 
 bool is_error(std::string_view reply);
-std::string_view text_of_error(std::string_view reply);
-// The same error, spoilt so that the engine raises BADSRVRNETMSG of its own, and keeps the connection.
-std::string spoilt_error(std::string_view reply);
 // As it appears in $ZSTATUS.
 std::string error_text(const Result& failure);
 // What every request of an expired process gets.

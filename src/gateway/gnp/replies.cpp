@@ -33,8 +33,6 @@ constexpr size_t kMaxErrorText = 480;
 // The low three bits of a GT.M error code are its severity, and 2 is an error that a program can trap.
 constexpr uint32_t kSeverity = 2;
 constexpr uint32_t kFirstErrorCode = 200'000'000 + kSeverity;
-constexpr size_t kErrorPartAt = kLengthBytes + 2;
-constexpr size_t kErrorTextAt = kLengthBytes + 13;
 
 class Frame : public ByteWriter {
  public:
@@ -151,14 +149,6 @@ std::string error_text(const Result& failure) {
 
 bool is_error(std::string_view reply) {
   return reply.size() > kLengthBytes && static_cast<Type>(reply[kLengthBytes]) == Type::error;
-}
-
-std::string_view text_of_error(std::string_view reply) { return reply.substr(kErrorTextAt); }
-
-std::string spoilt_error(std::string_view reply) {
-  std::string spoilt(reply);
-  spoilt[kErrorPartAt] = 0;
-  return spoilt;
 }
 
 std::string error_reply(const Result& failure) {

@@ -12,9 +12,6 @@ namespace {
 
 using gateway::ByteReader;
 
-// Marks the cancel that stands for an urgent byte. GT.M never sends this flag.
-constexpr char kUrgentFlag = 1;
-
 enum class Type : uint8_t {
   release_all = 0x02,
   cancel = 0x03,
@@ -39,22 +36,6 @@ enum class Type : uint8_t {
   increment = 0x35,
   reverse_query = 0x37,
 };
-
-std::string padded_text(std::string_view field) { return std::string(field.substr(0, field.find('\0'))); }
-
-Hello parse_hello(ByteReader& in) {
-  const std::string_view banner = in.take(33);
-  if (banner.substr(12, 3) != "GCM" || banner.substr(15, 3) < "200") {
-    throw Error(Status::invalid, "this port speaks GT.CM GNP, level 200 and above");
-  }
-  const std::string_view process = in.take(88);
-  return {{.machine = padded_text(process.substr(24, 16)),
-           .process = ByteReader(process).number<uint32_t>(),
-           .user = padded_text(process.substr(40, 12)),
-           .program = "mumps (GNP)"},
-          ByteReader(process.substr(8)).number<uint64_t>(),
-          banner.substr(15, 3) >= "220"};  // Both call themselves GTM, but GT.M has stayed at level 210.
-}
 
 struct KeyBlock {
   KeyEcho echo;
@@ -155,7 +136,7 @@ Request parse_fields(ByteReader in) {
   const auto type = static_cast<Type>(in.number<uint8_t>());
   switch (type) {
     case Type::hello:
-      return parse_hello(in);
+      return Hello{};
     case Type::open_region:
       return OpenRegion{std::string(in.counted<uint16_t>())};
     case Type::goodbye:
@@ -184,10 +165,9 @@ Request parse_fields(ByteReader in) {
       return SuspendLock{};
     case Type::resume:
       return ResumeLock{};
-    case Type::cancel: {
-      const bool urgent = in.number<uint8_t>() == kUrgentFlag;
-      return CancelLock{.serial = in.number<uint8_t>(), .urgent = urgent};
-    }
+    case Type::cancel:
+      in.take(1);  // Its flags.
+      return CancelLock{in.number<uint8_t>()};
     case Type::release: {
       LockRequest list = parse_lock_list({}, in);
       return Release{list.claim, std::move(list.names)};
@@ -199,13 +179,6 @@ Request parse_fields(ByteReader in) {
 }
 
 }  // namespace
-
-std::optional<std::string_view> first_frame(std::string_view input) {
-  if (input.size() < kLengthBytes) return std::nullopt;
-  const size_t size = static_cast<uint8_t>(input[0]) * size_t{256} + static_cast<uint8_t>(input[1]);
-  if (input.size() < kLengthBytes + size) return std::nullopt;
-  return input.substr(kLengthBytes, size);
-}
 
 Request parse(std::string_view frame) {
   try {
@@ -237,10 +210,6 @@ bool may_be_timed(std::string_view frame) {
   if (frame.empty()) return false;
   const auto type = static_cast<Type>(frame.front());
   return type == Type::lock || type == Type::await || type == Type::suspend || type == Type::resume;
-}
-
-std::string cancel_frame(uint8_t serial) {
-  return {0, 3, static_cast<char>(Type::cancel), kUrgentFlag, static_cast<char>(serial)};
 }
 
 }  // namespace larch::gnp

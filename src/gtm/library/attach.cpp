@@ -19,7 +19,6 @@
 #include "gtm/library/jobs/jobs.h"
 #include "gtm/library/locks/lock_commands.h"
 #include "gtm/library/package/call_outs.h"
-#include "gtm/setup/port.h"
 
 namespace larch::gtm {
 namespace {
@@ -79,18 +78,6 @@ extern "C" void larch_attach(int is_mumps) try {
   guard_views(interpreter);
   guard_statistics(interpreter.engine());
   guard_foreign_directories(interpreter.engine(), settings);
-  if (settings.agent.empty()) {
-    try {
-      find_agent_by_port(settings);
-    } catch (const std::runtime_error& error) {
-      refuse_call_outs(interpreter, error.what());
-      // It may need no global of Larch's. If it does, it is too late for a $JOB of its own.
-      return refuse_connections(interpreter.engine(), settings.port, error.what());
-    }
-    // So that a process that JOB starts waits for that agent, and has a number to tell its parent.
-    for (const auto& [name, value] : settings.environment())
-      ::setenv(name.c_str(), value.c_str(), 1);  // NOLINT(concurrency-mt-unsafe)
-  }
 
   process = new Process(interpreter, std::move(settings));
   check_admitted(process->settings().agent);

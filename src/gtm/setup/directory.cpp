@@ -9,7 +9,6 @@
 #include "gateway/common/translator.h"
 #include "gtm/setup/call_out_table.h"
 #include "gtm/setup/folder_id.h"
-#include "gtm/setup/port.h"
 #include "gtm/setup/probe.h"
 #include "gtm/setup/shared_folder.h"
 #include "tree/operations.h"
@@ -94,28 +93,10 @@ Environment prepare_library(const SharedFolder& shared, const Settings& settings
   return environment;
 }
 
-// An agent that is merely away may be back before a program starts.
-void look_for_agent(Settings& settings) try {
-  find_agent_by_port(settings);
-} catch (const UntrustedListener&) {
-  throw;
+Layout layout_of(const Installation& gtm) try {
+  return probe_layout(gtm, find_library(kLibrary));
 } catch (const std::runtime_error& error) {
-  fmt::print(stderr, "larch: {}. Each program will try again as it starts\n", error.what());
-}
-
-Environment prepare_guarded(const Installation& gtm, const SharedFolder& shared, Settings& settings) {
-  try {
-    settings.layout = probe_layout(gtm, find_library(kLibrary));
-  } catch (const std::runtime_error& error) {
-    throw std::runtime_error(fmt::format(
-        "Larch can't run inside this GT.M, but --gnp with --unguarded may work: {}", error.what()));
-  }
-  if (settings.port != 0) {
-    look_for_agent(settings);
-  } else {
-    settings.agent = fs::absolute(settings.agent);
-  }
-  return prepare_library(shared, settings);
+  throw std::runtime_error(fmt::format("Larch can't run inside this GT.M: {}", error.what()));
 }
 
 // Each program with the library locks a byte of that file, wherever it runs.
@@ -158,7 +139,6 @@ std::string shell_commands(const Environment& environment, const fs::path& routi
     commands += fmt::format("export {}={}\n", name, shell_quoted(value));
   commands += fmt::format("[ -n \"${{gtmroutines-}}\" ] || export gtmroutines={}\n",
                           shell_quoted(". " + routines.string()));
-  if (environment.at("larch_gtm_library").empty()) return commands;
   return commands + fmt::format(
                         "case \":${{LD_PRELOAD-}}:\" in *:{0}:*) ;; "
                         "*) export LD_PRELOAD={0}\"${{LD_PRELOAD:+:$LD_PRELOAD}}\" ;; esac\n",
@@ -171,6 +151,7 @@ std::string write_global_directory(DirectoryOptions options) {
   Settings& settings = options.settings;
   normalize("--local", settings.local_globals);
   const fs::path folder = settings.folder = fs::weakly_canonical(fs::absolute(settings.folder));
+  settings.agent = fs::absolute(settings.agent);
   const fs::path gtm_dist = find_gtm(options.gtm_dist);
   const SharedFolder shared(folder);
   settings.folder_id = folder_id(folder, shared);
@@ -181,12 +162,10 @@ std::string write_global_directory(DirectoryOptions options) {
   if (!settings.local_globals.empty() && !settings.defer_writes) prepare_scratch(gtm, shared, settings);
 
   settings.databases.emplace_back(gateway::kDefaultDatabase);
-  Environment environment =
-      options.unguarded ? Environment{{"larch_gtm_library", ""}} : prepare_guarded(gtm, shared, settings);
+  settings.layout = layout_of(gtm);
+  Environment environment = prepare_library(shared, settings);
   environment.insert({{"gtm_dist", gtm.folder()},
-                      {"GTCM_0", settings.address()},
-                      {gateway::kAddressVariable, settings.address()},
-                      {gateway::kMarkVariable, settings.agent_mark().word()},
+                      {"GTCM_0", std::string(kInProcessAddress)},
                       {kScratchVariable, folder / kScratchFile},
                       {kFolderIdVariable, settings.folder_id},
                       {folder_variable(settings.folder_id), ""}});

@@ -9,9 +9,8 @@
 namespace larch::gtm {
 
 struct DirectoryOptions {
-  Settings settings;               // But for the layout, and with either the agent or its port.
+  Settings settings;               // But for the layout.
   std::filesystem::path gtm_dist;  // Empty to look for Debian's package.
-  bool unguarded = false;  // Leaves the library out, so that programs send their requests to the port.
 };
 
 // Shell commands to print before anything can fail. Unless others follow, `eval` fails, and M finds no

@@ -63,7 +63,7 @@ bool Settings::is_local(std::string_view global) const {
 }
 
 NameMark Settings::agent_mark() const {
-  return port != 0 ? NameMark::of_port(port) : NameMark::of_path(agent).value_or(NameMark::of("no agent's"));
+  return NameMark::of_path(agent).value_or(NameMark::of("no agent's"));
 }
 
 std::string Settings::database_name() const {
@@ -73,11 +73,7 @@ std::string Settings::database_name() const {
 // The folder may have been made again for another agent of the cluster, since this process's login.
 bool Settings::is_own_database(std::string_view file) const {
   return std::ranges::count(databases, file) != 0 || NameMark::of(folder_id).is_in(file) ||
-         gateway::is_made_for_agent(file, agent, port);
-}
-
-std::string Settings::address() const {
-  return port != 0 ? fmt::format("[127.0.0.1]:{}", port) : std::string(kInProcessAddress);
+         gateway::is_made_for_agent(file, agent);
 }
 
 bool is_utf8_mode() {
@@ -89,7 +85,6 @@ bool is_utf8_mode() {
 Environment Settings::environment() const {
   return {{"larch_gtm_folder", folder},
           {"larch_gtm_agent", agent},
-          {"larch_gtm_port", std::to_string(port)},
           {"larch_gtm_layout", layout.text()},
           {"larch_gtm_databases", joined(databases)},
           {"larch_gtm_local", joined(local_globals)},
@@ -101,7 +96,6 @@ Settings Settings::from_environment() {
   return {.folder = variable("larch_gtm_folder"),
           .folder_id = variable(kFolderIdVariable),
           .agent = variable("larch_gtm_agent"),
-          .port = static_cast<uint16_t>(std::stoi(variable("larch_gtm_port"))),
           .layout = Layout::parse(variable("larch_gtm_layout")),
           .databases = split(variable("larch_gtm_databases")),
           .local_globals = split(variable("larch_gtm_local")),

@@ -107,9 +107,8 @@ struct Layout {
 
 struct Settings {
   std::filesystem::path folder;
-  std::string folder_id;        // The same at every path, as in containers, but not in a copy.
-  std::filesystem::path agent;  // Empty until the port has named it.
-  uint16_t port = 0;            // The agent's for GNP, if that is how it was given.
+  std::string folder_id;  // The same at every path, as in containers, but not in a copy.
+  std::filesystem::path agent;
   Layout layout;
   std::vector<std::string> databases;      // The file names that mean Larch in a global directory.
   std::vector<std::string> local_globals;  // Names, each of which may end in `*`.
@@ -124,7 +123,6 @@ struct Settings {
   // For the global directory. It tells of the folder and the agent, so that another's is not taken for it.
   std::string database_name() const;
   bool is_own_database(std::string_view file) const;
-  std::string address() const;  // For a GTCM_ variable.
   Environment environment() const;
   static Settings from_environment();  // Throws std::runtime_error.
 };

@@ -7,25 +7,23 @@ from omi_client import Agent
 
 
 @pytest.fixture
-def gnp_port():
-    """OMI's is the next."""
+def omi_port():
     return free_ports(2)
 
 
 @pytest.fixture
-def cluster(make_cluster, gnp_port):
-    return make_cluster(options=["--gnp", gnp_port, "--omi", gnp_port + 1, "--admit-unguarded",
-                                 "--database", "/other.dat", "--database", "/db/live.gld"])
+def cluster(make_cluster, omi_port):
+    """The second agent stands for another machine's."""
+    return make_cluster(agents=2, options=["--omi", omi_port, "--database", "/db/live.gld"])
 
 
 @pytest.fixture
-def make_directory(folder, gnp_port):
-    """Only a process without the guards sends its requests to the port."""
+def make_directory(cluster, folder):
     directories = []
 
-    def make(guarded=False):
-        options = ["--gnp", gnp_port, *([] if guarded else ["--unguarded"])]
-        directories.append(Directory(LARCH, options, folder / f"gtm-{len(directories)}"))
+    def make(*options, agent=0, **variables):
+        way = ["--agent", cluster.agents[agent].socket, "--database", "/other.dat", *options]
+        directories.append(Directory(LARCH, way, folder / f"gtm {len(directories)}", variables))
         return directories[-1]
 
     yield make
@@ -34,17 +32,17 @@ def make_directory(folder, gnp_port):
 
 
 @pytest.fixture
-def gtm(cluster, make_directory):
+def gtm(make_directory):
     return make_directory()
 
 
 @pytest.fixture
-def dial(cluster, gnp_port):
+def dial(cluster, omi_port):
     """Opens OMI connections, on which Connect has yet to be sent."""
     agents = []
 
     def open_agent():
-        agents.append(Agent(gnp_port + 1))
+        agents.append(Agent(omi_port))
         return agents[-1]
 
     yield open_agent

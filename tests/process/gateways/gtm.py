@@ -1,11 +1,8 @@
 """Runs real GT.M processes, against Larch or against a local database file."""
 
-import contextlib
 import os
 import select
-import socket
 import subprocess
-import threading
 
 # Runs each line of its input as M, and answers with one line: what that wrote, or the error that it raised.
 DRIVER = '''\
@@ -63,28 +60,6 @@ class Mumps:
         self.process.stdout.close()
 
 
-class Relay:
-    """Passes connections on to a port, one at a time, and can break them."""
-
-    def __init__(self, port):
-        self.listener = socket.create_server(("127.0.0.1", 0))
-        self.address = f"[127.0.0.1]:{self.listener.getsockname()[1]}"
-        self.requests = []
-        threading.Thread(target=self._serve, args=[port], daemon=True).start()
-
-    def _serve(self, port):
-        while True:
-            with self.listener.accept()[0] as self.near, socket.create_connection(("127.0.0.1", port)) as far:
-                with contextlib.suppress(ConnectionError):  # A request that meets the cut resets it.
-                    while data := (source := select.select([self.near, far], [], [])[0][0]).recv(1 << 16):
-                        if source is self.near:
-                            self.requests.append(data)
-                        (self.near if source is far else far).sendall(data)
-
-    def cut(self):
-        self.near.shutdown(socket.SHUT_RDWR)
-
-
 class Directory:
     """A global directory from `larch gtm-env`, and the processes that use it."""
 
@@ -126,12 +101,8 @@ class Directory:
             f"change -segment DEFAULT -file={self.folder}/local.dat\nexit\n"))
         self.tool("mupip", "create", "-region=DEFAULT")
 
-    def mumps(self, name=None, through=()):
-        """Under another name the agent doesn't trust its process id, as if it ran in a container."""
+    def mumps(self, through=()):
         self.processes.append(Mumps(self.environment, self.folder, through))
-        if name:
-            rename = f'set f="/proc/self/comm" open f use f write "{name}" set $x=0 close f use $p'
-            assert self.processes[-1].run(rename) == ""
         return self.processes[-1]
 
     def close(self):

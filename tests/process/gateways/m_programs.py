@@ -45,9 +45,8 @@ def data_line(random):
     ])
 
 
-def lock_line(random, guarded=True):
-    # Without the guards, a list over two regions can fail with a short timeout (docs/gtm-port.md).
-    region = random.choice([LOCKS, LOCKS + OTHER_LOCKS * 2 if guarded else LOCKS, OTHER_LOCKS])
+def lock_line(random):
+    region = random.choice([LOCKS, LOCKS + OTHER_LOCKS * 2, OTHER_LOCKS])
     names = f"({','.join(random.sample(region, random.randrange(1, 4)))})"
     name = random.choice(region)
     timeout = random.choice(["0", "0", "0", "0.02"])

@@ -5,8 +5,6 @@ import pytest
 import test_gtm_library
 from cluster import wait_for
 
-cluster = test_gtm_library.cluster
-make_directory = test_gtm_library.make_directory
 
 COMMIT = "set x=$&larch.commit(.applied) write applied"
 WALK = 'for  set x=$&larch.next(walk,.node,.value) quit:node=""  '

@@ -12,17 +12,13 @@ from random import Random
 import pytest
 
 import m_programs
-import test_gnp
-import test_gtm_library
+import test_gtm_basics
 from cluster import wait_for
-
-cluster = test_gtm_library.cluster
-make_directory = test_gtm_library.make_directory
 
 
 @pytest.fixture
 def gtm(make_directory):
-    return make_directory("--defer-writes", "--passing-reads", "*")
+    return make_directory("--defer-writes")
 
 
 @contextlib.contextmanager
@@ -49,7 +45,7 @@ def test_writes_are_deferred_only_when_asked(cluster, gtm, make_directory):
     assert not runs_ahead(cluster, make_directory().mumps())
 
 
-@pytest.mark.parametrize("seed", test_gnp.SEEDS)
+@pytest.mark.parametrize("seed", test_gtm_basics.SEEDS)
 def test_random_programs_see_the_same_data_as_on_a_local_file(gtm, make_directory, seed):
     local = make_directory()
     local.make_local()

@@ -32,7 +32,7 @@ def shared(folder):
 def log_in(shared):
     started = []
 
-    def start(user, options="--gnp 1", then=""):
+    def start(user, options="--agent none", then=""):
         script = f'eval "$({shared.with_name("larch")} gtm-env {options} {shared})" {then}'
         started.append(subprocess.Popen(["sh", "-c", script], user=user, group=user, extra_groups=[GROUP],
                                         umask=0o77, cwd="/", env={}, start_new_session=True, text=True,
@@ -68,7 +68,7 @@ def test_the_files_are_for_all_who_may_write_to_the_folder_and_no_others(shared,
         groups = [] if user == STRANGER else [GROUP]
         return subprocess.call(["test", how, shared / name], user=user, group=user, extra_groups=groups) == 0
 
-    for options in "--gnp 1", "--agent none --defer-writes":
+    for options in "--agent none", "--agent none --defer-writes":
         output_of(log_in(ANN, options))
     for name in "scratch.dat", "private":
         assert may(BOB, "-w", name) and not may(STRANGER, "-r", name)
@@ -91,14 +91,14 @@ def test_logins_at_once_leave_one_directory_and_nothing_else(folder):
 
 
 def test_after_a_failure_or_a_kill_eval_fails_and_m_finds_no_database(folder):
-    old = Directory(LARCH, ["--gnp", 1], folder / "old")
+    old = Directory(LARCH, ["--agent", "none"], folder / "old")
     old.make_local()
     killer = folder / "mumps"
     killer.write_text("#!/bin/sh\nkill -9 $PPID\n")
     killer.chmod(0o755)
     printed = []
     for arguments in [["--gtm-dist", folder, folder / "new"], ["/dev/null/folder"], ["--typo", folder]]:
-        printed.append(larch("gtm-env", "--gnp", 1, *arguments, check=False).stdout)
+        printed.append(larch("gtm-env", "--agent", "none", *arguments, check=False).stdout)
     for shell in "sh", "bash":
         for commands in printed:
             script = """eval "$0" || echo failed; $gtm_dist/mumps -run %XCMD 'set ^ORDER=1'"""
@@ -106,26 +106,18 @@ def test_after_a_failure_or_a_kill_eval_fails_and_m_finds_no_database(folder):
                                   stdout=subprocess.PIPE, stderr=subprocess.STDOUT)
             assert done.stdout.startswith("failed") and "ZGBLDIRACC" in done.stdout
     for shell in "sh", "bash":
-        subprocess.run([shell, "-ec", 'eval "$("$0" gtm-env --gnp 1 "$1")"', LARCH, folder / "new"],
+        subprocess.run([shell, "-ec", 'eval "$("$0" gtm-env --agent none "$1")"', LARCH, folder / "new"],
                        check=True)
 
 
-def test_the_guards_are_left_out_only_on_request_where_the_library_cannot_run(folder):
-    alone = shutil.copy(LARCH, folder)
-    refused = larch("gtm-env", "--gnp", 1, folder / "gtm", program=alone, check=False)
-    assert refused.returncode != 0 and "can't find" in refused.stderr and "--unguarded" in refused.stderr
-    done = larch("gtm-env", "--gnp", 1, "--unguarded", folder / "gtm", program=alone)
-    assert "GTCM_0" in done.stdout and "LD_PRELOAD" not in done.stdout
-
-
 def test_scratch_globals_work_after_their_machine_has_crashed(folder):
-    gtm = Directory(LARCH, ["--gnp", 1], folder)
+    gtm = Directory(LARCH, ["--agent", "none"], folder)
     # Its shared memory goes with its namespace.
     m = gtm.mumps(through=["unshare", "--user", "--map-current-user", "--ipc"])
     assert m.run('set ^TMP=1 view "FLUSH":"SCRATCH"') == ""
     m.process.kill()
     gtm.close()
-    gtm = Directory(LARCH, ["--gnp", 1], folder)
+    gtm = Directory(LARCH, ["--agent", "none"], folder)
     assert gtm.mumps().run("write $increment(^TMP)") == "2"
     gtm.close()
 
@@ -154,7 +146,7 @@ def test_two_users_share_the_local_globals_though_root_ran_gtm_env_first(cluster
 
 def test_none_of_yottadbs_own_variables_is_left_to_name_another_database(folder):
     given = dict.fromkeys(["ydb_gbldir", "ydb_cm_0", "ydb_xc_larch"], "elsewhere")
-    assert not given.keys() & Directory(LARCH, ["--gnp", 1], folder, given).environment.keys()
+    assert not given.keys() & Directory(LARCH, ["--agent", "none"], folder, given).environment.keys()
 
 
 def test_a_list_of_sockets_is_refused_and_a_comma_in_a_name_is_not(folder):

@@ -10,36 +10,15 @@ import time
 import pytest
 
 import m_programs
-import test_gnp
+import test_gtm_basics
 import test_gtm_library
 from agent_faults import start_agent
-from cluster import LARCH, wait_for
-from gtm import Directory
+from cluster import wait_for
 from test_gtm_call_outs import COMMIT, failure
 from test_gtm_deferred import outage
 from test_gtm_library import await_waiter
 
-make_directory = test_gtm_library.make_directory
-twins = test_gnp.twins
-
-
-@pytest.fixture
-def cluster(make_cluster, gnp_port):
-    return make_cluster(options=["--gnp", gnp_port])
-
-
-@pytest.fixture(params=["library", "port"])
-def open_either(request, cluster, folder, gnp_port):
-    way = ["--agent", cluster.agents[0].socket] if request.param == "library" else ["--gnp", gnp_port]
-    opened = []
-
-    def make(**variables):
-        opened.append(Directory(LARCH, way, folder / "either", variables))
-        return opened[-1]
-
-    yield make
-    for directory in opened:
-        directory.close()
+twins = test_gtm_basics.twins
 
 
 def is_free(m, name):
@@ -336,8 +315,8 @@ def test_a_global_that_spans_larch_and_a_file_is_an_error(gtm):
         assert "REMOTEDBNOSPGBL" in m.run(command), command
 
 
-def test_a_merge_ends_in_a_storm_of_interrupts(open_either):
-    m = open_either().mumps()
+def test_a_merge_ends_in_a_storm_of_interrupts(make_directory):
+    m = make_directory().mumps()
     m.run('set $zinterrupt="quit" for i=1:1:100 set ^NEW(i)=i')
     m.start("merge ^ORD($increment(^N))=^NEW")
     while not m.finished(within=0.005):
@@ -346,8 +325,8 @@ def test_a_merge_ends_in_a_storm_of_interrupts(open_either):
     assert m.run("write ^N,^ORD(1,100)") == "1100"
 
 
-def test_zyencode_and_zydecode_run_once_in_a_storm_of_interrupts(open_either):
-    m = open_either().mumps()
+def test_zyencode_and_zydecode_run_once_in_a_storm_of_interrupts(make_directory):
+    m = make_directory().mumps()
     if "error" in m.run('set $zinterrupt="quit",a(1)=1 xecute "zyencode json=a"').lower():
         pytest.skip("this M has no ZYENCODE")
     m.run("for i=1:1:100 set ^NEW(i)=i")
@@ -420,8 +399,8 @@ def test_a_shared_file_with_asyncio_ends_deferral(make_directory, capfd):
     assert "spool.dat is shared" in capfd.readouterr().err
 
 
-def test_a_timer_that_a_read_left_running_ends_no_untimed_lock(open_either):
-    gtm = open_either(**test_gtm_library.UTF8)
+def test_a_timer_that_a_read_left_running_ends_no_untimed_lock(make_directory):
+    gtm = make_directory(**test_gtm_library.UTF8)
     holder = gtm.mumps()
     holder.run("lock +(^A,^TMP)")
     waiters = {names: gtm.mumps() for names in ["^A(1)", "^TMP(1)", "(^B,^TMP(2))"]}
@@ -438,8 +417,8 @@ def test_a_timer_that_a_read_left_running_ends_no_untimed_lock(open_either):
     assert [m.result() for m in waiters.values()] == ["granted"] * 3
 
 
-def test_a_lock_inside_the_arguments_of_another_never_costs_it_a_name(open_either):
-    gtm = open_either()
+def test_a_lock_inside_the_arguments_of_another_never_costs_it_a_name(make_directory):
+    gtm = make_directory()
     (gtm.folder / "inner.m").write_text(
         "inner quit\nboth() lock +^CFG lock -^CFG quit 1\nall() lock  quit 1\nlocal() lock +^TMP quit 1\n")
     m, rival = gtm.mumps(), gtm.mumps()
@@ -456,8 +435,8 @@ def test_a_lock_inside_the_arguments_of_another_never_costs_it_a_name(open_eithe
 
 @pytest.mark.parametrize("failure", ["^X(undefined)", ",".join(f"^N{n}" for n in range(1024))],
                          ids=["engine", "larch"])
-def test_a_lock_that_failed_inside_the_first_name_of_another_adds_no_name_to_it(open_either, failure):
-    gtm = open_either()
+def test_a_lock_that_failed_inside_the_first_name_of_another_adds_no_name_to_it(make_directory, failure):
+    gtm = make_directory()
     (gtm.folder / "inner.m").write_text(
         'inner() new $etrap set $etrap="set $ecode="""" quit 0"\n lock @("+(^A,"_more_",^Z)") quit 1\n')
     m, rival = gtm.mumps(), gtm.mumps()
@@ -467,8 +446,8 @@ def test_a_lock_that_failed_inside_the_first_name_of_another_adds_no_name_to_it(
     assert is_free(rival, "^B") and not is_free(rival, "^A")
 
 
-def test_nor_does_it_cost_the_other_an_indirect_first_name(open_either):
-    gtm = open_either()
+def test_nor_does_it_cost_the_other_an_indirect_first_name(make_directory):
+    gtm = make_directory()
     (gtm.folder / "inner.m").write_text(
         'inner() new $etrap set $etrap="set $ecode="""" quit ""^B"""\n lock +(^A,^X(undefined)) quit 1\n')
     m, rival = gtm.mumps(), gtm.mumps()
@@ -483,8 +462,8 @@ def test_nor_does_it_cost_the_other_an_indirect_first_name(open_either):
         assert m.run(f"{free}^C") == ""
 
 
-def test_zdeallocate_of_a_name_in_larch_frees_no_local_one(open_either):
-    gtm = open_either()
+def test_zdeallocate_of_a_name_in_larch_frees_no_local_one(make_directory):
+    gtm = make_directory()
     m, rival = gtm.mumps(), gtm.mumps()
     m.run("zallocate ^TMP,^A,^B zdeallocate ^A")
     assert [is_free(rival, name) for name in ["^TMP", "^A", "^B"]] == [False, True, False]
@@ -559,8 +538,8 @@ def test_a_lock_that_raises_an_error_keeps_no_name_and_fails_no_later_lock(gtm):
         assert m.run("lock +^C:0 write $test") == "1"
 
 
-def test_a_name_that_one_lock_gives_257_times_is_never_counted_once(open_either):
-    gtm = open_either()
+def test_a_name_that_one_lock_gives_257_times_is_never_counted_once(make_directory):
+    gtm = make_directory()
     assert "%LARCH-E-LIMIT" in gtm.mumps().run(f"lock +({','.join(['^A'] * 257)})")
     assert is_free(gtm.mumps(), "^A")
 
@@ -587,8 +566,8 @@ def test_a_lock_is_the_same_through_every_global_directory(gtm):
     assert is_free(rival, "^B")
 
 
-def test_views_of_journals_and_buffers_lose_nothing(cluster, open_either):
-    gtm = open_either()
+def test_views_of_journals_and_buffers_lose_nothing(cluster, make_directory):
+    gtm = make_directory()
     gtm.add_journaled_local_region("Local")
     m = gtm.mumps()
     assert m.run('view "zdefer" set ^A=1,^Local=2 view "JNLWAIT","ZFLUSH" set ^B=3 write ^A,^Local') == "12"

@@ -9,53 +9,13 @@ from pathlib import Path
 
 import pytest
 
-import test_gnp
 from cluster import LARCH, larch, wait_for
 from gtm import Directory
-from known_issues import known_issue, promised
+from test_gtm_basics import many_names
 
 ALIVE = 'write $zgetjpi({},"ISPROCALIVE")'
 ICU = max(Path("/usr/lib").glob("*/libicuio.so.*.*")).name.removeprefix("libicuio.so.")
 UTF8 = {"gtm_chset": "UTF-8", "LC_ALL": "C.utf8", "gtm_icu_version": ICU}
-
-
-@pytest.fixture
-def cluster(make_cluster):
-    return make_cluster(agents=2)
-
-
-@pytest.fixture
-def make_directory(cluster, folder):
-    directories = []
-
-    def make(*options, agent=0, **variables):
-        way = ["--agent", cluster.agents[agent].socket, "--database", "/other.dat", *options]
-        directories.append(Directory(LARCH, way, folder / f"gtm {len(directories)}", variables))
-        return directories[-1]
-
-    yield make
-    for directory in directories:
-        directory.close()
-
-
-# What holds over a socket holds here too.
-twins = test_gnp.twins
-for name in ["random_programs_see_the_same_data_as_on_a_local_file",
-             "random_programs_get_the_same_locks_as_on_a_local_file",
-             "a_list_too_long_for_one_frame_is_locked_and_unlocked_whole",
-             "a_list_of_more_names_than_gtm_can_count_is_locked_and_unlocked_whole",
-             "a_list_that_gtm_sends_as_empty_is_refused",
-             "a_name_that_a_long_list_repeats_256_times_costs_it_no_other",
-             "a_long_list_that_is_refused_adds_nothing_to_the_next",
-             "a_lock_that_times_out_in_one_region_keeps_nothing_in_the_others",
-             "a_lock_in_two_regions_ends_cleanly_if_an_outage_outlasts_its_timeout",
-             "releases_that_race_with_timeouts_leave_no_lock_behind",
-             "timed_locks_in_a_cycle_time_out_as_in_gtm",
-             "an_untimed_lock_in_a_cycle_raises_a_deadlock_after_10_seconds",
-             "a_counter_and_its_lock_survive_a_leader_kill",
-             "the_lease_ends_the_locks_of_killed_and_stopped_processes_but_not_of_quiet_ones",
-             "keys_of_the_greatest_length_are_walked_both_ways"]:
-    globals()[f"test_{name}"] = getattr(test_gnp, f"test_{name}")
 
 
 def await_waiter(cluster, name):
@@ -115,7 +75,7 @@ def test_ztimeout_ends_a_lock_wait_with_an_error(gtm):
 
 
 @pytest.mark.parametrize("failing", ['set $ztimeout=".1:quit" lock +^A:1', "tstart  lock +^B:1",
-                                     f"lock +({test_gnp.many_names(1025)}):1"],
+                                     f"lock +({many_names(1025)}):1"],
                          ids=["cancelled", "invalid", "limit"])
 def test_a_timed_lock_that_fails_leaves_no_timer_to_end_a_later_wait(gtm, failing):
     holder, locker, reader = gtm.mumps(), gtm.mumps(), gtm.mumps()
@@ -338,33 +298,6 @@ def test_no_process_keeps_a_dictionary_of_its_own(gtm, dictionary):
         assert private_bytes(m) - before < dictionary / 2
 
 
-FAR_REGION = ("add -segment FAR -file=0.0:/larch.dat\nadd -region FAR -dynamic=FAR -stdnullcoll\n"
-              "add -name Far -region=FAR\nexit\n")
-
-
-def test_a_region_on_a_real_connection_works_beside_the_library(make_cluster, gtm, gnp_port):
-    other = make_cluster(options=["--gnp", gnp_port, "--admit-unguarded"])
-    gtm.tool("mumps", "-run", "GDE", commands=FAR_REGION)
-    gtm.environment["GTCM_0.0"] = f"[127.0.0.1]:{gnp_port}"
-    m = gtm.mumps()
-    assert m.run("set ^A=0 for i=1:1:100 lock +^Far set ^A=^A+1,^Far=^A lock -^Far") == ""
-    assert other.client("get", "^Far") == "100"
-
-
-@known_issue("GT.M can't take a server's grant after the library's refusal")
-def test_a_lock_over_the_library_and_a_real_connection_times_out(make_cluster, gtm, gnp_port):
-    make_cluster(options=["--gnp", gnp_port, "--admit-unguarded"])
-    gtm.tool("mumps", "-run", "GDE", commands=FAR_REGION)
-    gtm.environment["GTCM_0.0"] = f"[127.0.0.1]:{gnp_port}"
-    m = gtm.mumps()
-    assert gtm.mumps().run("lock +^A") == m.run("if $data(^Far),$data(^A)") == ""
-    for _ in range(50):  # One grant may come before GT.M has cancelled, but not all.
-        m.start("lock +(^A,^Far):0 write $test")
-        said = m.result() if m.finished(60) else "stuck"  # If the grant and the next reply come together.
-        assert said in ("0", "stuck") or "BADSRVRNETMSG" in said or "NETLCKFAIL" in said
-        promised(said == "0", said)
-
-
 def test_another_database_is_refused(gtm):
     gtm.add_remote_region("Other", file="/second.dat")
     m = gtm.mumps()
@@ -389,8 +322,8 @@ def test_a_broken_environment_fails_clearly(gtm, variable, value, complaint):
     assert failed.returncode != 0 and complaint in failed.stdout + failed.stderr
 
 
-def test_gtm_env_needs_one_way_to_the_agent_and_its_library(folder):
-    for options in [[], ["--agent", "a", "--gnp", 1], ["--agent", ""], ["--gnp", 1, "--defer-writes"]]:
+def test_gtm_env_needs_an_agent_and_its_library(folder):
+    for options in [[], ["--agent", ""]]:
         assert larch("gtm-env", *options, folder / "gtm", check=False).returncode != 0
     alone = shutil.copy(LARCH, folder)
     refused = larch("gtm-env", "--agent", "a", folder / "gtm", program=alone, check=False)

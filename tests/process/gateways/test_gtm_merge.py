@@ -2,11 +2,7 @@
 
 import pytest
 
-import test_gtm_library
 from cluster import wait_for
-
-cluster = test_gtm_library.cluster
-make_directory = test_gtm_library.make_directory
 
 
 @pytest.fixture(params=[[], ["--defer-writes"]], ids=["awaited", "deferred"])

@@ -8,14 +8,10 @@ from random import Random
 import pytest
 
 import m_programs
-import test_gnp
-import test_gtm_library
-
-cluster = test_gtm_library.cluster
-make_directory = test_gtm_library.make_directory
+import test_gtm_basics
 
 
-@pytest.mark.parametrize("seed", test_gnp.SEEDS)
+@pytest.mark.parametrize("seed", test_gtm_basics.SEEDS)
 @pytest.mark.parametrize("options", [[], ["--defer-writes"]], ids=["awaited", "deferred"])
 def test_eventful_programs_get_what_they_would_from_a_local_file(make_directory, options, seed, capfd):
     gtm, local = make_directory(*options), make_directory()

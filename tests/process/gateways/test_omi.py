@@ -238,3 +238,11 @@ def test_the_lease_ends_the_locks_of_closed_and_stopped_agents_but_not_of_quiet_
         with pytest.raises(OmiError, match=f"error 6, modifier {EXPIRED}"):
             call()
     assert quiet.define(["^A"]) == 0
+
+
+def test_a_program_out_of_sight_keeps_its_locks_only_while_it_is_heard(blind_agent, omi, dial):
+    silent = dial()
+    silent.connect()
+    assert omi.lock(["^Busy"]) and silent.lock(["^L", 1])
+    wait_for(lambda: omi.lock(["^L"]))
+    assert omi.define(["^A"]) == 0

@@ -1,4 +1,4 @@
-"""The loopback ports, and programs of other users than the agent's."""
+"""The OMI port, and programs of other users than the agent's."""
 
 import contextlib
 import os
@@ -43,14 +43,14 @@ print(listener.accept()[0].recv(999), flush=True)
 
 
 @pytest.fixture
-def start_program(folder, gnp_port):
+def start_program(folder, omi_port):
     """Returns a function that makes a call in a new program of that user, and has its `process`."""
     folder.chmod(0o755)
     shutil.copy(Path(__file__).with_name("omi_client.py"), folder)
     started = []
 
     def start(user=NOBODY):
-        process = subprocess.Popen([sys.executable, "-c", PROGRAM, str(gnp_port + 1)], cwd=folder, text=True,
+        process = subprocess.Popen([sys.executable, "-c", PROGRAM, str(omi_port)], cwd=folder, text=True,
                                    user=user, group=user, extra_groups=[], stdin=subprocess.PIPE,
                                    stdout=subprocess.PIPE)
         started.append(process)
@@ -68,7 +68,7 @@ def start_program(folder, gnp_port):
         process.communicate()
 
 
-def test_the_ports_admit_those_whom_the_socket_would(cluster, gnp_port, start_program):
+def test_the_port_admits_those_whom_the_socket_would(cluster, omi_port, start_program):
     path = Path(cluster.agents[0].socket)
     cluster.folder.chmod(0o755)
 
@@ -95,8 +95,8 @@ def test_the_ports_admit_those_whom_the_socket_would(cluster, gnp_port, start_pr
     assert not admitted()
 
 
-def test_a_refused_user_gains_nothing_by_closing_before_the_check(cluster, omi, gnp_port, start_program):
-    recorder = Agent(gnp_port + 1)
+def test_a_refused_user_gains_nothing_by_closing_before_the_check(cluster, omi, omi_port, start_program):
+    recorder = Agent(omi_port)
     sent, real = [], recorder.socket
 
     class Recording:
@@ -112,7 +112,7 @@ def test_a_refused_user_gains_nothing_by_closing_before_the_check(cluster, omi, 
     recorder.set(["^A"], "late")
     omi.kill(["^A"])
     cluster.agents[0].pause()
-    send = (f"import socket; s = socket.create_connection(('127.0.0.1', {gnp_port + 1})); "
+    send = (f"import socket; s = socket.create_connection(('127.0.0.1', {omi_port})); "
             f"s.sendall({b''.join(sent)!r}); s.close()")
     subprocess.run([sys.executable, "-c", send], user=NOBODY, cwd="/", check=True)
     cluster.agents[0].resume()
@@ -122,7 +122,7 @@ def test_a_refused_user_gains_nothing_by_closing_before_the_check(cluster, omi, 
 
 
 @pytest.fixture
-def unprivileged_agent(cluster, folder, gnp_port):
+def unprivileged_agent(cluster, folder, omi_port):
     """As the package runs it, so that it can't list the files of other users' processes."""
     cluster.agents[0].stop()
     home = folder / "agent"
@@ -134,11 +134,11 @@ def unprivileged_agent(cluster, folder, gnp_port):
         path.chmod(0o755)
     agent = Process(["setpriv", f"--reuid={AGENTS_USER}", f"--regid={AGENTS_USER}", "--clear-groups",
                      home / "larch", "agent", "--config", home / "larch.toml", "--socket", home / "a.sock",
-                     "--omi", gnp_port + 1], cluster.folder / "unprivileged.log").start()
+                     "--omi", omi_port], cluster.folder / "unprivileged.log").start()
 
     def listening():
         with socket.socket() as probe:
-            return probe.connect_ex(("127.0.0.1", gnp_port + 1)) == 0
+            return probe.connect_ex(("127.0.0.1", omi_port)) == 0
 
     wait_for(listening)
     (home / "a.sock").chmod(0o666)
@@ -165,13 +165,13 @@ def test_another_users_frozen_program_loses_its_locks_and_its_neighbours_do_not(
 
 
 @known_issue("OMI gives a program no way to tell who listens")
-def test_an_omi_program_believes_no_other_user_on_the_port(cluster, gnp_port):
+def test_an_omi_program_believes_no_other_user_on_the_port(cluster, omi_port):
     cluster.agents[0].stop()
-    with subprocess.Popen([sys.executable, "-c", LISTENER, str(gnp_port + 1)], user=NOBODY, cwd="/",
+    with subprocess.Popen([sys.executable, "-c", LISTENER, str(omi_port)], user=NOBODY, cwd="/",
                           stdout=subprocess.PIPE, text=True) as impostor:
         try:
             if impostor.stdout.readline() == "listening\n":
-                with contextlib.closing(Agent(gnp_port + 1)) as omi:
+                with contextlib.closing(Agent(omi_port)) as omi:
                     omi.socket.sendall(message(CONNECT, connect_fields()))
                     promised(impostor.stdout.readline() == "")
         finally:

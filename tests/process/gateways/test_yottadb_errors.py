@@ -8,11 +8,9 @@ from pathlib import Path
 
 import pytest
 
-import test_gtm_library
 from cluster import LARCH
 from gtm import Directory
 
-make_directory = test_gtm_library.make_directory
 needs_yottadb = pytest.mark.skipif(not Path(os.environ.get("gtm_dist", "/"), "libyottadb.so").exists(),
                                    reason="$gtm_dist is not YottaDB")
 
@@ -47,12 +45,6 @@ void calls(int count) {
 int main(void) { calls(0); return ydb_exit(); }
 '''
 INVALID, LIMIT, EXPIRED = 200000018, 200000026, 200000074
-BAD_MESSAGE = 150375210
-
-
-@pytest.fixture
-def cluster(make_cluster, gnp_port):
-    return make_cluster(options=["--gnp", gnp_port])
 
 
 def compile_c(folder, source, output, *options):
@@ -126,24 +118,3 @@ def test_a_call_out_is_told_of_errors_by_the_c_api(cluster, make_directory, fold
     m = gtm.mumps()
     assert m.run("do &api.calls") == f"-{LIMIT} 0 0 0 0"
     assert m.run("tstart  do &api.calls trollback") == f"-{LIMIT}" + f" -{INVALID}" * 4
-
-
-def statuses_of_a_c_program(folder, *options):
-    environment = Directory(LARCH, options, folder / "gtm").environment
-    compile_c(folder, API_CALLS, "host", *linked_with(environment["gtm_dist"]))
-    return subprocess.check_output([folder / "host"], env=environment, text=True, timeout=60).split()
-
-
-@needs_yottadb
-@pytest.mark.parametrize("options", [[], ["--unguarded"]], ids=["with the library", "without"])
-def test_a_c_program_is_told_that_the_port_turns_it_away(cluster, folder, gnp_port, options):
-    assert statuses_of_a_c_program(folder, "--gnp", gnp_port, *options) == [f"-{BAD_MESSAGE}"] * 5
-    assert "lacks Larch's guards" in cluster.agents[0].log.read_text()
-
-
-@needs_yottadb
-def test_a_c_program_that_the_port_admits_is_told_of_an_error_and_goes_on(make_cluster, folder, gnp_port):
-    cluster = make_cluster(options=["--gnp", gnp_port, "--admit-unguarded"])
-    cluster.client("set", "^BIG", "x" * 40000)
-    assert statuses_of_a_c_program(folder, "--gnp", gnp_port, "--unguarded") == [f"-{BAD_MESSAGE}", *"0000"]
-    assert "in place of %LARCH-E-LIMIT\n" in cluster.agents[0].log.read_text()

@@ -55,7 +55,7 @@ struct Session {
   const Process* process = nullptr;
   std::string name;
   std::vector<Call> calls;
-  // "gtm", "gnp", "unguarded" or "omi", or empty for the client library. Its grants have no fencing numbers.
+  // "gtm" or "omi", or empty for the client library. Its grants have no fencing numbers.
   std::string gateway;
   Time connected = 0;  // To a gateway, at the earliest.
   Time first_live = kForever;

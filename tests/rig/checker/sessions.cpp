@@ -52,7 +52,7 @@ void check_answers(const Session& session, Verdict& verdict) {
 
 bool freezes_client(const Fault& fault) { return fault.name.starts_with("freeze_client"); }
 
-bool uses_port(const Session& session) { return session.gateway == "unguarded" || session.gateway == "omi"; }
+bool uses_port(const Session& session) { return session.gateway == "omi"; }
 
 // Every fault is only a delay, but for the end of the agent whose port a program uses.
 void check_connection(const History& history, const Session& session, Verdict& verdict) {

@@ -13,19 +13,11 @@ namespace {
 using namespace std::chrono_literals;
 using larch::Status;
 
-bool has_guards(const std::string& protocol) { return protocol == "gtm" || protocol == "gnp"; }
-
-// An unguarded program that is never frozen. One that is may wake to both a grant and its timeout.
-constexpr std::string_view kUnguardedAwake = "unguarded_awake";
-
-// No wait can be cancelled. OMI never waits, and without the guards GT.M is safe only with whole seconds.
+// No wait can be cancelled, and OMI never waits.
 std::string nearest_timeout(const std::string& protocol, const std::string& timeout,
                             larch::Timeout cancel_after) {
-  const bool may_wait_for_ever = timeout == "ever" && cancel_after > 1s && protocol != "omi";
-  if (may_wait_for_ever) return timeout;
-  if (protocol == kUnguardedAwake && timeout != "0" && timeout != "5") return "1000";
-  if (!has_guards(protocol)) return "0";
-  return timeout == "ever" ? "1000" : timeout;
+  if (protocol == "omi") return "0";
+  return timeout == "ever" && cancel_after <= 1s ? "1000" : timeout;
 }
 
 // Only the library has these.
@@ -64,10 +56,9 @@ GatewaySession::GatewaySession(const std::string& command, Record& record, std::
     : RecordedSession(record, std::move(tag)),
       relay_(command),
       protocol_(relay_.read_line().value_or("")),
-      connected_(has_guards(protocol_) || protocol_ == "unguarded" || protocol_ == kUnguardedAwake ||
-                 protocol_ == "omi") {
+      connected_(protocol_ == "gtm" || protocol_ == "omi") {
   if (connected_) {
-    record_.add(began_, number_, "through " + (protocol_ == kUnguardedAwake ? "unguarded" : protocol_));
+    record_.add(began_, number_, "through " + protocol_);
   } else {
     std::this_thread::sleep_for(200ms);
   }
@@ -89,8 +80,7 @@ std::vector<Outcome> GatewaySession::run_together(const std::vector<Step>& steps
 Outcome GatewaySession::call(const Step& step) {
   const int64_t number = record_call(step);
   record_.flush();
-  // Without the guards an interrupt ends a wait, which is a fault of GT.M's client.
-  const bool interrupted = has_guards(protocol_) && number % 8 == 0;
+  const bool interrupted = protocol_ == "gtm" && number % 8 == 0;
   const auto interrupt_after = interrupted ? std::optional(number % 3 * 1ms) : std::nullopt;
   std::string reply =
       relay_

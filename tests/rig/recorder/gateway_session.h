@@ -5,7 +5,7 @@
 
 namespace rig {
 
-// A program of tests/rig/relays: GT.M with the library inside, or on the GNP port, or OMI. Each step becomes
+// A program of tests/rig/relays: GT.M with the library inside, or OMI. Each step becomes
 // the nearest call that the protocol has, or is left out. The record has only what was sent.
 class GatewaySession final : public RecordedSession {
  public:

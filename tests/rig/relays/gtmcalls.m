@@ -2,13 +2,13 @@ gtmcalls ; Makes the rig's calls as a GT.M program. A line of input is a global,
  use $principal:(nowrap:width=1048576)
  set $etrap="zhalt 1"
  if $data(^RigHello)
- set way=$zcmdline,$zinterrupt="do interrupted^gtmcalls"
- write way,!
+ set $zinterrupt="do interrupted^gtmcalls"
+ write "gtm",!
  for  read line quit:$zeof  do serve write reply,!
  quit
 serve new $etrap set $etrap="do failed"
  set global="^"_$$word(1),cell=$$word(2),reply="ok "
- if way="gtm",$$word(3)="get",$random(100)=0 do fork
+ if $$word(3)="get",$random(100)=0 do fork
  do @$translate($piece($$word(3),";"),"_")
  quit
 interrupted ; The call that it interrupts is the one to report an expiry.

@@ -27,7 +27,7 @@ TEST(Config, DefaultsAreSafeAndPathsStartAtTheFile) {
   const Config config = parse(kSmallest, "/etc/larch/larch.toml");
   EXPECT_EQ(config.server_tls(ServerId{1}).identity, "/etc/larch/certs/server-1.pem");
   EXPECT_EQ(config.server(ServerId{1}).listen, "db1:7400");
-  EXPECT_FALSE(config.agent.gnp_port || config.agent.omi_port);
+  EXPECT_FALSE(config.agent.omi_port);
   EXPECT_EQ(config.agent.socket_mode, 0660);
   EXPECT_THROW(config.server(ServerId{2}), std::runtime_error);
 }
@@ -43,7 +43,7 @@ TEST(Config, AMistakeNamesItsLineAndCause) {
       {"[[server]]\nid = 2\naddress = 'db1:7400'\ndata = 'd'", ":8: `address`: another server"},
       {"[agent]\ncache = '12 bananas'", ":7: `cache`: \"12 bananas\" is not a size"},
       {"[agent]\ncache = '99999999999TiB'", ":7: `cache`"},
-      {"[agent]\ngnp = 70000", ":7: `gnp`: expected a whole number from 1 to 65535"},
+      {"[agent]\nomi = 70000", ":7: `omi`: expected a whole number from 1 to 65535"},
       {"[agent]\nsocket_mode = '999'", ":7: `socket_mode`"},
   };
   for (const auto& [addition, complaint] : mistakes) {

@@ -216,7 +216,7 @@ class FakePeer final : public Peer {
   std::function<void()> task_;
 
  public:
-  PortSettings port{.admit_unguarded = true};
+  PortSettings port;
   std::string sent;
   bool closed = false;
   Activity doing = Activity::idle;

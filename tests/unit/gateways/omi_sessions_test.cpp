@@ -99,6 +99,21 @@ TEST_F(OmiSessions, AWriteInFlightWhenAnyClientsLocksExpireIsRefused) {
   EXPECT_TRUE(cluster.tree.empty());
 }
 
+TEST(OmiDoubts, NothingSucceedsAfterAnExpiryThatTheAgentHasYetToHearOf) {
+  for (const std::string& request : {messages::request(2), messages::unlock({"^a"}, "1"),
+                                     messages::unlock_client("1"), messages::request(33)}) {
+    gateway::FakeCluster cluster;
+    gateway::FakePeer peer(cluster, make_translator);
+    peer.exchange(messages::connect());
+    EXPECT_EQ(peer.exchange(request), success({5, 6}, ""));
+    peer.sessions[0]->state = SessionState::in_doubt;
+    peer.translator->on_bytes(request);
+    cluster.expire(*peer.sessions[0]);
+    EXPECT_EQ(peer.replies(),
+              failure({5, 6}, Failure::unrecoverable, static_cast<uint16_t>(Status::expired)));
+  }
+}
+
 TEST_F(OmiSessions, RequestsQueuedOnAConnectionThatIsClosingAreDropped) {
   peer.translator->on_bytes(messages::set({"^a"}, "first") + messages::set({"^b"}, "second"));
   peer.close();

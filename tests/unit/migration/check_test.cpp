@@ -8,9 +8,9 @@
 namespace larch::migration {
 namespace {
 
-std::string found(std::string_view source, bool through_port = false) {
+std::string found(std::string_view source) {
   std::string text;
-  for (const Finding& finding : check_routine(source, {{"TMP", "^ZZ*"}, through_port})) {
+  for (const Finding& finding : check_routine(source, {{"TMP", "^ZZ*"}})) {
     text += fmt::format("{}{}: {}", text.empty() ? "" : "; ", advice_on(finding.concern).name, finding.what);
   }
   return text;
@@ -92,14 +92,6 @@ TEST(GtmCheck, EachOtherConcernIsFound) {
   EXPECT_EQ(found(" w $o(^A(1,\"\"),-1),$na(^A(\"\")),^TMP(\"\") l +^A(\"\"),+(^A(^TMP),B)"), "");
 }
 
-TEST(GtmCheck, ThePortHasConcernsOfItsOwn) {
-  const char* line = " l +^A($s(a:1,1:2)),+^B:.5,+^C:5,-^D,+^TMP(1) s ^X(\"a\",$j)=^TMP($job)_^Y($j(1,2))";
-  EXPECT_EQ(found(line), "");
-  EXPECT_EQ(found(line, true),
-            "lock-timeout: LOCK with no timeout; lock-timeout: LOCK with a fraction in its timeout; "
-            "shared-job: ^X");
-}
-
 TEST(GtmCheck, AnyTextIsAcceptedAndNoFindingLiesOutsideIt) {
   constexpr std::string_view kBytes = "  \"\"(),:;^^|[$$+@.1lxstvj\t\xff";
   std::seed_seq seed{1};
@@ -107,8 +99,7 @@ TEST(GtmCheck, AnyTextIsAcceptedAndNoFindingLiesOutsideIt) {
   for (int round = 0; round < 100000; ++round) {
     std::string line = " ";
     for (auto size = random() % 24; size > 0; --size) line += kBytes[random() % kBytes.size()];
-    for (const Finding& finding : check_routine(line, {{}, true}))
-      ASSERT_LE(finding.column, line.size()) << line;
+    for (const Finding& finding : check_routine(line, {})) ASSERT_LE(finding.column, line.size()) << line;
   }
 }
 

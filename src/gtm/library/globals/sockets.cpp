@@ -45,9 +45,9 @@ char* get_variable(const char* name) noexcept {
   return ours ? const_cast<char*>(kStandInAddress) : value;
 }
 
-bool is_loopback(const sockaddr* address, uint16_t port) {
+bool is_stand_in(const sockaddr* address) {
   const auto* internet = reinterpret_cast<const sockaddr_in*>(address);
-  return address->sa_family == AF_INET && port != 0 && ntohs(internet->sin_port) == port &&
+  return address->sa_family == AF_INET && ntohs(internet->sin_port) == kStandInPort &&
          ntohl(internet->sin_addr.s_addr) == INADDR_LOOPBACK;
 }
 
@@ -58,8 +58,7 @@ int connect_in_vain(int socket) {
 }
 
 int connect_socket(int socket, const sockaddr* address, socklen_t size) {
-  if (!is_loopback(address, kStandInPort) && !is_loopback(address, process->settings().port))
-    return next_connect(socket, address, size);
+  if (!is_stand_in(address)) return next_connect(socket, address, size);
   if (socket >= FD_SETSIZE) return connect_in_vain(socket);
   const SignalsPostponed postponed;
   links[socket] = new Link{Conversation(*process, *locks)};
@@ -135,20 +134,6 @@ int change_mask(int how, const sigset_t* set, sigset_t* old) noexcept {
 }
 
 }  // namespace
-
-void refuse_connections(const Engine& engine, uint16_t port, std::string_view cause) {
-  static const uint16_t kPort = port;
-  static const std::string& text = *new std::string(std::string(cause) + ". Start this program again");
-  next_connect = engine.redirect(
-      "connect", +[](int socket, const sockaddr* address, socklen_t size) {
-        if (!is_loopback(address, kPort)) return next_connect(socket, address, size);
-        {
-          const SignalsPostponed postponed;
-          tell_user("E-SETUP", text);
-        }
-        return connect_in_vain(socket);
-      });
-}
 
 void intercept_sockets(Process& this_process) {
   process = &this_process;

@@ -1,8 +1,8 @@
-"""GT.M processes on the port itself, with none of the guards."""
+"""Data and locks in GT.M, beside a local file and at their limits."""
 
 import os
 import signal
-import socket
+import subprocess
 import time
 from random import Random
 
@@ -10,7 +10,6 @@ import pytest
 
 import m_programs
 from cluster import larch, wait_for
-from gtm import Relay
 
 SEEDS = range(int(os.environ.get("LARCH_M_SEEDS", 2)))
 
@@ -47,37 +46,10 @@ def test_random_programs_see_the_same_data_as_on_a_local_file(twins):
     assert run_both(0, m_programs.DUMP).count("=") > 50
 
 
-def test_random_programs_get_the_same_locks_as_on_a_local_file(gtm, twins):
+def test_random_programs_get_the_same_locks_as_on_a_local_file(twins):
     random, run_both = twins
-    guarded = bool(gtm.environment["larch_gtm_library"])
-    outcomes = [run_both(random.randrange(3), m_programs.lock_line(random, guarded)) for _ in range(500)]
+    outcomes = [run_both(random.randrange(3), m_programs.lock_line(random)) for _ in range(500)]
     assert outcomes.count("0") > 30 and outcomes.count("1") > 30
-
-
-@pytest.mark.sanitized
-def test_a_timed_lock_waits_its_time_or_until_the_release(gtm):
-    holder, waiter = gtm.mumps(), gtm.mumps()
-    holder.run("lock +^PAT(7)")
-    assert waiter.run('set t=$zut lock +^PAT(7,"ORD"):1 write $test,$zut-t>990000') == "01"
-    waiter.start("lock +^PAT:50 write $test")
-    assert not waiter.finished(within=0.3)
-    holder.halt()
-    assert waiter.result() == "1"
-
-
-@pytest.mark.parametrize("busy", ["^TMP", "^Other"])
-def test_a_lock_that_waits_in_another_region_holds_nothing_meanwhile(gtm, busy):
-    gtm.add_remote_region("Other")
-    holder, waiter = gtm.mumps(), gtm.mumps()
-    holder.run(f"lock +{busy}")
-    waiter.start(f"lock +(^A,{busy}) write 1")
-    assert not waiter.finished(within=0.5)
-    assert holder.run("lock +^A:30 write $test") == "1"
-    holder.run(f"lock -{busy}")
-    assert not waiter.finished(within=0.5)
-    holder.run("lock -^A")
-    assert waiter.result() == "1"
-    assert holder.run(f"lock +^A:0 write $test lock +{busy}:0 write $test") == "00"
 
 
 @pytest.mark.parametrize("busy", ["^A", "^Other", "^TMP"])
@@ -197,18 +169,7 @@ def test_an_untimed_lock_in_a_cycle_raises_a_deadlock_after_10_seconds(gtm):
     assert winner.result() == "granted"
 
 
-def test_the_timer_of_a_lock_that_failed_cannot_let_a_later_one_through(gtm):
-    holder, waiter = gtm.mumps(), gtm.mumps()
-    holder.run("lock +^A")
-    assert "%LARCH-E-LIMIT" in waiter.run(f"lock +({many_names(1025)}):1")
-    assert "%LARCH-E-CANCELLED" in waiter.run("lock +^A set ^A=1")
-    assert waiter.run("lock +^A:.1 write $test,$data(^A)") == "00"
-    holder.run("lock")
-    assert waiter.run("lock +^A:5 write $test") == "1"
-
-
-def test_with_the_guards_a_lock_outwaits_the_timer_of_one_that_failed(cluster, make_directory):
-    gtm = make_directory(guarded=True)
+def test_a_lock_outwaits_the_timer_of_one_that_failed(gtm):
     holder, waiter = gtm.mumps(), gtm.mumps()
     holder.run("lock +^A")
     assert "%LARCH-E-LIMIT" in waiter.run(f"lock +({many_names(1025)}):1")
@@ -256,152 +217,13 @@ def test_the_lease_ends_the_locks_of_killed_and_stopped_processes_but_not_of_qui
     assert quiet.run("write $data(^A),$data(^Other)") == "00"
 
 
-def test_a_process_that_sleeps_through_its_lock_and_its_lease_never_writes_again(gtm):
-    holder, rival, refused, granted = (gtm.mumps() for _ in range(4))
-    holder.run("lock +^L(1),+^L(2)")
-    for number, sleeper in enumerate([refused, granted], 1):
-        sleeper.run(f"lock +^OWN({number})")
-        sleeper.start(f"lock +^L({number}):3")
-    time.sleep(0.5)
-    for sleeper in (refused, granted):
-        sleeper.process.send_signal(signal.SIGSTOP)
-    holder.run("lock -^L(2)")
-    assert rival.run("lock +(^OWN(1),^OWN(2)):50 write $test") == "1"
-
-    for sleeper in (refused, granted):
-        sleeper.process.send_signal(signal.SIGCONT)
-        assert "%LARCH-E-EXPIRED" in sleeper.result(30)
-        for _ in range(3):
-            assert "%LARCH-E-EXPIRED" in sleeper.run("set ^A=1")
-    assert holder.run("write $data(^A)") == "0"
-
-
-def test_a_process_stopped_just_before_its_grant_times_out_and_keeps_its_other_locks(cluster, gtm):
-    holder, sleeper = gtm.mumps(), gtm.mumps()
-    holder.run("lock +^L")
-    sleeper.run("lock +^OWN")
-    sleeper.start("lock +^L:3 write $test")
-    wait_for(lambda: len(cluster.listing("locks", "^L")) == 2)
-    sleeper.process.send_signal(signal.SIGSTOP)
-    os.waitpid(sleeper.process.pid, os.WUNTRACED)
-    holder.run("lock  hang 3.5")
-    sleeper.process.send_signal(signal.SIGCONT)
-    assert sleeper.result() == "0"
-    assert sleeper.run("set ^A=1") == ""
-    assert holder.run("lock +^OWN:0 write $test lock +^L:0 write $test") == "01"
-
-
-def test_a_process_stopped_with_its_grant_unread_never_writes_after_its_lease(cluster, gtm):
-    holder, sleeper = gtm.mumps(), gtm.mumps("unseen")  # So the agent learns too late that it is stopped.
-    holder.run("lock +^L")
-    sleeper.start("lock +^L:3")
-    wait_for(lambda: len(cluster.listing("locks", "^L")) == 2)
-    sleeper.process.send_signal(signal.SIGSTOP)
-    assert holder.run("lock  lock +^L:50 write $test") == "1"
-    sleeper.process.send_signal(signal.SIGCONT)
-    sleeper.result(30)
-    errors = [sleeper.run("set ^A=1") for _ in range(3)]
-    assert all(errors) and "%LARCH-E-EXPIRED" in errors[-1], errors
-    assert holder.run("write $data(^A)") == "0"
-
-
-@pytest.mark.parametrize("name", [None, "unseen"])
-def test_a_process_that_reconnects_is_refused_if_it_had_locks(gtm, gnp_port, name):
-    rival, relay = gtm.mumps(), Relay(gnp_port)
-    gtm.environment["GTCM_0"] = relay.address
-    m = gtm.mumps(name)
-    m.run("lock +^L,-^L")
-    relay.cut()
-    assert "LCKSCANCELLED" in m.run("set ^A=1")
-    assert m.run("set ^A=2 lock +^L hang 1") == ""
-    relay.cut()
-    assert "LCKSCANCELLED" in m.run("set ^A=3")
-    for line in ["set ^A=4", "lock +^M", "set ^A=5"]:
-        assert "%LARCH-E-EXPIRED" in m.run(line)
-    assert rival.run("write ^A") == "2"
-
-
-def test_a_process_refused_in_one_region_loses_its_locks_in_the_others(cluster, gtm):
-    gtm.add_remote_region("Other")
-    holder, rival = gtm.mumps(), gtm.mumps()
-    holder.run("lock +^A,+^Other")
-    cluster.admin("sessions", "end", cluster.listing("locks", "^Other")[0]["session"])
-    assert rival.run("lock +^A:50 write $test") == "1"
-    assert "%LARCH-E-EXPIRED" in holder.run("set ^A=1")
-
-
-def test_a_process_that_changes_its_start_time_is_still_refused_in_a_new_region(cluster, gtm):
-    gtm.add_remote_region("Other")
-    gtm.add_journaled_local_region("Local")
-    holder, rival = gtm.mumps("unseen"), gtm.mumps()
-    assert holder.run("lock +^A hang 1.1 set ^Local=1") == ""
-    cluster.admin("sessions", "end", cluster.listing("locks", "^A")[0]["session"])
-    assert rival.run("lock +^A:50 write $test") == "1"
-    assert "%LARCH-E-EXPIRED" in holder.run("set ^Other=1")
-
-
-def test_a_process_outlives_another_containers_with_the_same_id(gtm, gnp_port):
-    relay = Relay(gnp_port)
-    gtm.environment["GTCM_0"] = relay.address
-    m = gtm.mumps("unseen")
-    m.run("lock +^L")
-    hello, *rest = map(bytearray, relay.requests)
-    m.run("lock")
-    hello[44] ^= 1  # Its start time.
-    with socket.create_connection(("127.0.0.1", gnp_port)) as twin:
-        for request in [hello, *rest]:
-            twin.sendall(request)
-            assert twin.recv(1 << 16)
-    assert m.run("lock +^L:0 write $test set ^A=1") == "0"
-
-
-def test_an_agent_restart_refuses_a_holder_and_frees_no_lock_early(cluster, gtm):
-    m = gtm.mumps()
-    m.run("lock +^A set ^A=1")
-    cluster.agents[0].restart()
-    wait_for(lambda: gtm.mumps().run("write ^A") == "1")
-    assert "LCKSCANCELLED" in m.run("set ^A=2")
-    assert "%LARCH-E-EXPIRED" in m.run("set ^A=3")
-    assert gtm.mumps().run("write ^A lock +^A:0 write $test") == "10"
-
-
-@pytest.mark.parametrize("end", ["stop", "kill"])
-def test_after_an_agent_restart_no_region_writes_while_anothers_locks_seem_held(cluster, gtm, end):
-    gtm.add_remote_region("Other")
-    locker, lockless, halter = (gtm.mumps() for _ in range(3))
-    locker.run("lock +^A")
-    lockless.run("set ^A=1")
-    halter.start("lock +^B halt")
-    halter.process.wait(60)
-    wait_for(lambda: len(os.listdir(cluster.agents[0].socket + ".lockers")) == 1)
-    getattr(cluster.agents[0], end)()
-    cluster.agents[0].start()
-    wait_for(lambda: gtm.mumps().run("write ^A") == "1")
-    assert "%LARCH-E-EXPIRED" in locker.run("set ^Other=1")
-    assert lockless.run("write $data(^Other)") == "0"
-
-
-def test_an_agents_crash_refuses_nobody_for_locks_that_were_given_up(cluster, gtm):
-    gtm.add_remote_region("Other")
-    m = gtm.mumps()
-    assert m.run("lock +^A,+^Other lock  set ^A=1") == ""
-    wait_for(lambda: not os.listdir(cluster.agents[0].socket + ".lockers"), timeout=10)
-    cluster.agents[0].kill()
-    cluster.agents[0].start()
-    wait_for(lambda: gtm.mumps().run("write ^A") == "1")
-    for name in ["^Other", "^A"]:
-        assert "EXPIRED" not in m.run(f"set {name}=2")  # It finds the connection broken.
-        assert m.run(f"set {name}=3") == ""
-
-
 def test_long_values_arrive_whole_or_fail_clearly(gtm, omi):
     m = gtm.mumps()
     m.run('set bytes="" for i=0:1:65535 set bytes=bytes_$char(i#256)')
     m.run('set key=$justify("",1000)')
     for size in [0, 31000, 32767]:
         assert m.run(f"set v=$extract(bytes,1,{size}),^V=v,^V(key)=v write ^V=v,^V(key)=v") == "11"
-        merged = m.run("merge ^W=^V write ^W(key)=v")
-        assert "%LARCH-E-LIMIT" in merged if size > 31000 else merged == "1"
+        assert m.run("merge ^W=^V write ^W(key)=v") == "1"
         assert omi.get(["^V"]) == (bytes(range(256)) * 128)[:size]
     for size in [32768, 65536]:
         assert "REC2BIG" in m.run(f"set ^V=$extract(bytes,1,{size})")
@@ -442,12 +264,35 @@ def test_increments_by_fractions_give_gtms_own_sums(gtm):
 def test_scratch_globals_stay_on_this_machine(gtm, omi):
     gtm.mumps().run("set ^TMP($job)=1,^UTILITY($job)=1,^TMPL=1")
     assert [omi.define([name]) for name in ["^TMP", "^UTILITY", "^TMPL"]] == [0, 0, 1]
-    larch("gtm-env", "--gnp", 1, gtm.folder)
+    larch("gtm-env", "--agent", gtm.environment["larch_gtm_agent"], gtm.folder)
     assert gtm.mumps().run("write $data(^TMP)") == "10"
 
 
 @pytest.mark.parametrize("name", ["1A", "A -region=DEFAULT", "A\nexit", "*"])
 def test_gtm_env_takes_nothing_but_names_as_local_globals(folder, name):
-    refused = larch("gtm-env", "--gnp", 1, "--local", name, folder, check=False)
+    refused = larch("gtm-env", "--agent", "none", "--local", name, folder, check=False)
     assert refused.returncode == 1 and "--local" in refused.stderr
     assert not list(folder.iterdir())
+
+
+def test_a_cycle_through_two_regions_is_broken(gtm):
+    gtm.add_remote_region("Other")
+    first, second = gtm.mumps(), gtm.mumps()
+    assert first.run("lock +^A") == second.run("lock +^Other") == ""
+    first.start("lock +^Other")
+    second.start("lock +^A")
+    loser = wait_for(lambda: next((each for each in (first, second) if each.finished(0)), None))
+    assert "%LARCH-E-DEADLOCK" in loser.result()
+
+
+def test_a_processs_regions_have_one_lease(cluster, gtm):
+    gtm.add_remote_region("Other")
+    assert gtm.mumps().run("lock +^A hang 1.1 lock +^Other") == ""
+    assert cluster.listing("locks", "^A")[0]["session"] == cluster.listing("locks", "^Other")[0]["session"]
+
+
+def test_a_call_out_ends_a_program_that_has_lost_the_preload(gtm, capfd):
+    del gtm.environment["LD_PRELOAD"]
+    done = subprocess.run([gtm.environment["gtm_dist"] + "/mumps", "-run", "%XCMD",
+                           'do &larch.merge("^B","^A") write "merged"'], env=gtm.environment, timeout=60)
+    assert done.returncode != 0 and "Larch is not preloaded" in capfd.readouterr().err
