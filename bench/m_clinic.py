@@ -67,7 +67,7 @@ class Databases:
         return {**dict(text.split("=", 1) for text in variables), "gtm_tmp": str(self.folder)}
 
     def _without_larch(self, name: str, *options: object) -> Environment:
-        return {**self._gtm_env(name, *options), "LD_PRELOAD": ""}
+        return {**self._gtm_env(name, "--cluster", "0" * 16, *options), "LD_PRELOAD": ""}
 
     def _gde(self, environment: Environment, commands: str) -> None:
         run([f"{environment['gtm_dist']}/mumps", "-run", "GDE"], env=environment, input=commands + "\nexit\n")

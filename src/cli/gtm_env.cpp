@@ -41,6 +41,8 @@ void add(CLI::App& larch) {
         if (path.empty()) return "the path is empty";
         return sockets_in(path) == std::vector{path} ? "" : "it takes one socket, and not a list";
       });
+  command->add_option("--cluster", settings.cluster, "The cluster's id, so that no agent need be running")
+      ->type_name("ID");
 
   CLI::Option* local = add_names(*command, "--local", settings.local_globals,
                                  "The globals that stay on this machine, as TMP,ZZ*");

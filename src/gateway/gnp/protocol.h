@@ -104,6 +104,5 @@ bool is_error(std::string_view reply);
 std::string error_text(const Result& failure);
 // What every request of an expired process gets.
 Result expiry();
-Result unknown_database(std::string_view file);
 
 }  // namespace larch::gnp

@@ -4,7 +4,6 @@
 #include <cctype>
 
 #include "gateway/common/bytes.h"
-#include "gateway/common/database_names.h"
 #include "gateway/gnp/protocol.h"
 
 namespace larch::gnp {
@@ -123,22 +122,6 @@ std::string lock_reply(LockReply reply) { return sealed(Frame(reply)); }
 
 Result expiry() {
   return Result::failure(Status::expired, "this process's session has ended, and its locks are gone");
-}
-
-Result unknown_database(std::string_view file) {
-  if (file == gateway::kUnmarkedDatabase) {
-    return Result::failure(Status::invalid,
-                           "this larch.gld may have been made for another agent. Run `larch gtm-env` on its "
-                           "folder, or rename it if you made it");
-  }
-  if (gateway::is_made_database_name(file)) {
-    return Result::failure(
-        Status::invalid,
-        "this global directory was made for another agent, and a process reaches only its own");
-  }
-  return Result::failure(
-      Status::invalid,
-      fmt::format("Larch holds one database, and {:?} is not a name that is configured for it", file));
 }
 
 std::string error_text(const Result& failure) {

@@ -1,10 +1,8 @@
 // The library's start and end in an M process. docs/gtm-library.md says how the parts fit together.
-#include <fcntl.h>
 #include <pthread.h>
 #include <unistd.h>
 
 #include <cstdlib>
-#include <system_error>
 
 #include "base/log.h"
 #include "gtm/library/barriers.h"
@@ -12,13 +10,14 @@
 #include "gtm/library/globals/merges.h"
 #include "gtm/library/globals/sockets.h"
 #include "gtm/library/guards/api_errors.h"
-#include "gtm/library/guards/foreign_directories.h"
 #include "gtm/library/guards/interrupts.h"
+#include "gtm/library/guards/replaced_directories.h"
 #include "gtm/library/guards/statistics.h"
 #include "gtm/library/guards/views.h"
 #include "gtm/library/jobs/jobs.h"
 #include "gtm/library/locks/lock_commands.h"
 #include "gtm/library/package/call_outs.h"
+#include "gtm/setup/agent.h"
 
 namespace larch::gtm {
 namespace {
@@ -55,12 +54,6 @@ void exit_at_once(int status) {
   ::_exit(status);
 }
 
-// An agent that is merely away is waited for.
-void check_admitted(const std::filesystem::path& agent) {
-  if (::faccessat(AT_FDCWD, agent.c_str(), W_OK, AT_EACCESS) != 0 && errno == EACCES)
-    throw std::system_error(errno, std::generic_category(), "this user may not use " + agent.string());
-}
-
 }  // namespace
 
 // From preload.c, before the engine starts.
@@ -77,7 +70,7 @@ extern "C" void larch_attach(int is_mumps) try {
   guard_lock_commands(interpreter);
   guard_views(interpreter);
   guard_statistics(interpreter.engine());
-  guard_foreign_directories(interpreter.engine(), settings);
+  guard_replaced_directories(interpreter.engine());
 
   process = new Process(interpreter, std::move(settings));
   check_admitted(process->settings().agent);

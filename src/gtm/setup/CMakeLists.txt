@@ -1,1 +1,1 @@
-larch_library(gtm_setup larch_gnp larch_tree larch_base)
+larch_library(gtm_setup larch_net larch_tree larch_base)

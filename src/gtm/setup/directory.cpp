@@ -6,9 +6,9 @@
 #include <algorithm>
 
 #include "base/file.h"
-#include "gateway/common/translator.h"
+#include "gtm/setup/agent.h"
+#include "gtm/setup/build_id.h"
 #include "gtm/setup/call_out_table.h"
-#include "gtm/setup/folder_id.h"
 #include "gtm/setup/probe.h"
 #include "gtm/setup/shared_folder.h"
 #include "tree/operations.h"
@@ -20,8 +20,12 @@ namespace fs = std::filesystem;
 using Access = SharedFolder::Access;
 
 constexpr std::string_view kScratchFile = "scratch.dat";
+constexpr size_t kClusterDigits = 16;
 constexpr std::string_view kLibrary = "liblarch-gtm.so";
 constexpr std::string_view kCallOutFile = "larch.xc";
+// What took GT.M's tools to make, so that later logins run none.
+constexpr std::string_view kLayoutMemo = "layout.memo";
+constexpr std::string_view kDirectoryMemo = "directory.memo";
 
 // The name goes into a GDE command, so it must be nothing but a name.
 std::string name_pattern(std::string_view option, std::string_view text) {
@@ -56,8 +60,7 @@ std::string gde_commands(const Settings& settings) {
       "add -region SCRATCH -dynamic=SCRATCH -key_size=1019 -record_size=1048576 -stdnullcoll{}\n",
       settings.defer_writes ? "-access_method=MM -allocation=100 -extension_count=1000"
                             : "-extension_count=10000 -lock_space=1024",
-      folder_variable(settings.folder_id), kScratchVariable,
-      settings.defer_writes ? " -autodb -nostats" : "");
+      cluster_variable(settings.cluster), kScratchVariable, settings.defer_writes ? " -autodb -nostats" : "");
   for (const std::string& pattern : settings.local_globals)
     commands += fmt::format("add -name {} -region=SCRATCH\n", pattern);
   return commands + "exit\n";
@@ -85,18 +88,43 @@ Environment prepare_library(const SharedFolder& shared, const Settings& settings
     fs::create_directory(shared.workplace() / kPrivateFolder);
     shared.add(kPrivateFolder, Access::users_write);
   }
-  replace_file(shared.workplace() / kCallOutFile, kCallOutTable);
-  shared.replace(kCallOutFile);
+  shared.put(kCallOutFile, kCallOutTable);
   Environment environment = settings.environment();
   environment.insert(
       {{"larch_gtm_library", find_library(kLibrary)}, {"GTMXC_larch", settings.folder / kCallOutFile}});
   return environment;
 }
 
-Layout layout_of(const Installation& gtm) try {
-  return probe_layout(gtm, find_library(kLibrary));
+Layout layout_of(const Installation& gtm, const SharedFolder& shared) try {
+  const fs::path library = find_library(kLibrary);
+  const std::string builds =
+      fmt::format("{} {} {}", gtm.build(), build_id_of(library), build_id_of("/proc/self/exe"));
+  return Layout::parse(
+      shared.remembered(kLayoutMemo, builds, [&] { return probe_layout(gtm, library).text(); }));
 } catch (const std::runtime_error& error) {
-  throw std::runtime_error(fmt::format("Larch can't run inside this GT.M: {}", error.what()));
+  throw std::runtime_error(fmt::format("can't fit Larch to this GT.M: {}", error.what()));
+}
+
+std::string directory_for(const Installation& gtm, const SharedFolder& shared, const Settings& settings) {
+  const std::string commands = gde_commands(settings);
+  return shared.remembered(kDirectoryMemo, gtm.build() + "\n" + commands, [&] {
+    const fs::path draft = shared.workplace() / "draft.gld";
+    gtm.run({"mumps", "-run", "GDE"}, {{"gtmgbldir", draft}}, commands, draft);
+    return read_file(draft);
+  });
+}
+
+// A login waits for an agent that is away, as its programs would. In a new folder the path may be wrong.
+std::string find_cluster(const Settings& settings) {
+  constexpr Duration kQuietWait = 5s;
+  std::optional<std::string> cluster = ask_for_cluster(settings.agent, kQuietWait);
+  if (cluster) return *cluster;
+  const std::string silence = "no agent of this release answers at " + settings.agent.string();
+  if (!fs::exists(settings.folder / kDirectoryFile))
+    throw std::runtime_error(silence + ": start it, or give the cluster's id as --cluster");
+  fmt::print(stderr, "larch: {} yet\n", silence);
+  while (!cluster) cluster = ask_for_cluster(settings.agent, kQuietWait);
+  return *cluster;
 }
 
 // Each program with the library locks a byte of that file, wherever it runs.
@@ -110,12 +138,14 @@ bool has_running_programs(const fs::path& folder) {
 
 // GT.M refuses a file that was open when its machine went down, until it has been run down. One that is open
 // in another container looks the same, and must be left alone.
-void prepare_scratch(const Installation& gtm, const SharedFolder& shared, const Settings& settings) {
+void prepare_scratch(const Installation& gtm, const SharedFolder& shared, const Settings& settings,
+                     std::string_view directory) {
+  replace_file(shared.workplace() / kDirectoryFile, directory);
   const fs::path draft = shared.workplace() / kScratchFile;
   const fs::path scratch = settings.folder / kScratchFile;
   Environment environment{{"gtmgbldir", shared.workplace() / kDirectoryFile},
                           {kScratchVariable, draft},
-                          {folder_variable(settings.folder_id), ""}};
+                          {cluster_variable(settings.cluster), ""}};
   if (!shared.keep(kScratchFile, Access::users_write)) {
     gtm.run({"mupip", "create", "-region=SCRATCH"}, environment, "", draft);
     return shared.add(kScratchFile, Access::users_write);
@@ -133,8 +163,7 @@ std::string shell_quoted(std::string_view text) {
 }
 
 std::string shell_commands(const Environment& environment, const fs::path& routines) {
-  std::string commands =
-      fmt::format("unset \"{}\"\n", folder_variable(fmt::format("${{{}-}}", kFolderIdVariable)));
+  std::string commands = fmt::format("unset \"{}\"\n", cluster_variable("${larch_gtm_cluster-}"));
   for (const auto& [name, value] : environment)
     commands += fmt::format("export {}={}\n", name, shell_quoted(value));
   commands += fmt::format("[ -n \"${{gtmroutines-}}\" ] || export gtmroutines={}\n",
@@ -153,28 +182,29 @@ std::string write_global_directory(DirectoryOptions options) {
   const fs::path folder = settings.folder = fs::weakly_canonical(fs::absolute(settings.folder));
   settings.agent = fs::absolute(settings.agent);
   const fs::path gtm_dist = find_gtm(options.gtm_dist);
+  if (settings.cluster.empty()) settings.cluster = find_cluster(settings);
+  // It goes into commands, of GDE and of the shell.
+  if (settings.cluster.size() != kClusterDigits ||
+      settings.cluster.find_first_not_of("0123456789abcdef") != std::string::npos)
+    throw std::runtime_error(fmt::format("{:?} is not the id of a cluster", settings.cluster));
   const SharedFolder shared(folder);
-  settings.folder_id = folder_id(folder, shared);
-  const Installation gtm(gtm_dist, shared.workplace());
+  const Installation gtm(gtm_dist, shared);
 
-  const fs::path draft = shared.workplace() / kDirectoryFile;
-  gtm.run({"mumps", "-run", "GDE"}, {{"gtmgbldir", draft}}, gde_commands(settings), draft);
-  if (!settings.local_globals.empty() && !settings.defer_writes) prepare_scratch(gtm, shared, settings);
-
-  settings.databases.emplace_back(gateway::kDefaultDatabase);
-  settings.layout = layout_of(gtm);
+  const std::string directory = directory_for(gtm, shared, settings);
+  if (!settings.local_globals.empty() && !settings.defer_writes)
+    prepare_scratch(gtm, shared, settings, directory);
+  settings.layout = layout_of(gtm, shared);
   Environment environment = prepare_library(shared, settings);
   environment.insert({{"gtm_dist", gtm.folder()},
                       {"GTCM_0", std::string(kInProcessAddress)},
                       {kScratchVariable, folder / kScratchFile},
-                      {kFolderIdVariable, settings.folder_id},
-                      {folder_variable(settings.folder_id), ""}});
+                      {cluster_variable(settings.cluster), ""}});
   // Until this last command, kShellGuard holds.
   std::string commands =
       shell_commands(environment, gtm.routines(is_utf8_mode())) +
       fmt::format("export gtmgbldir={}\n", shell_quoted((folder / kDirectoryFile).string()));
-  shared.replace(kDirectoryFile);
-  fs::remove_all(shared.workplace());
+  shared.put(kDirectoryFile, directory);
+  shared.leave_workplace();
   return commands;
 }
 

@@ -9,7 +9,7 @@
 namespace larch::gtm {
 
 struct DirectoryOptions {
-  Settings settings;               // But for the layout.
+  Settings settings;               // But for the layout. The agent is asked for an empty cluster.
   std::filesystem::path gtm_dist;  // Empty to look for Debian's package.
 };
 

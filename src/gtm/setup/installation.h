@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "gtm/setup/settings.h"
+#include "gtm/setup/shared_folder.h"
 
 namespace larch::gtm {
 
@@ -14,11 +15,12 @@ std::filesystem::path find_gtm(std::filesystem::path folder);
 // An installed GT.M, whose tools it runs. Everything throws std::runtime_error.
 class Installation {
  public:
-  // The tools' input and output are kept in `workplace`.
-  Installation(std::filesystem::path folder, std::filesystem::path workplace);
+  // The tools' input and output are kept in the workplace of `shared`.
+  Installation(std::filesystem::path folder, const SharedFolder& shared);
 
   const std::filesystem::path& folder() const { return folder_; }
-  const std::filesystem::path& workplace() const { return workplace_; }
+  const std::filesystem::path& workplace() const { return shared_.workplace(); }
+  std::string build() const;  // Of its engine.
   // Where GT.M's own utility routines are.
   std::filesystem::path routines(bool utf8) const;
 
@@ -32,7 +34,7 @@ class Installation {
  private:
   std::filesystem::path folder_;
   std::filesystem::path home_;  // Of `mumps` itself. The folder `utf8` has only a link to it.
-  std::filesystem::path workplace_;
+  const SharedFolder& shared_;
 };
 
 // With nothing but that environment. Returns whether it exited 0, and throws if it couldn't start.

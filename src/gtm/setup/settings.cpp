@@ -11,7 +11,9 @@
 namespace larch::gtm {
 namespace {
 
-using gateway::NameMark;
+// What a site's own global directory calls the tree, of whichever cluster its process uses.
+constexpr std::string_view kAnyCluster = "/larch.dat";
+constexpr std::string_view kMadeName = "/larch-for/";
 
 std::string variable(const char* name) {
   const char* value = std::getenv(name);  // NOLINT(concurrency-mt-unsafe)
@@ -31,7 +33,7 @@ std::vector<std::string> split(const std::string& list) {
 
 }  // namespace
 
-std::string folder_variable(std::string_view id) { return fmt::format("larch_set_up_for_{}", id); }
+std::string cluster_variable(std::string_view cluster) { return fmt::format("larch_set_up_for_{}", cluster); }
 
 std::string Layout::text() const {
   return fmt::format("{} {} {} {} {} {} {} {} {} {} {} {} {} {} {} {} {} {} {}", build, transaction_level,
@@ -62,18 +64,18 @@ bool Settings::is_local(std::string_view global) const {
   });
 }
 
-NameMark Settings::agent_mark() const {
-  return NameMark::of_path(agent).value_or(NameMark::of("no agent's"));
-}
+std::string Settings::database_name() const { return fmt::format("{}{}/larch.dat", kMadeName, cluster); }
 
-std::string Settings::database_name() const {
-  return gateway::made_database_name(NameMark::of(folder_id), folder_variable(folder_id), agent_mark());
-}
-
-// The folder may have been made again for another agent of the cluster, since this process's login.
 bool Settings::is_own_database(std::string_view file) const {
-  return std::ranges::count(databases, file) != 0 || NameMark::of(folder_id).is_in(file) ||
-         gateway::is_made_for_agent(file, agent);
+  return file == kAnyCluster || file == database_name() || std::ranges::count(databases, file) != 0;
+}
+
+std::string why_not_own(std::string_view file) {
+  if (file.starts_with(kMadeName)) {
+    return "this global directory was made for another cluster, or by an earlier release. If it is meant for "
+           "this one, run `larch gtm-env` on its folder";
+  }
+  return fmt::format("Larch holds one database, and {:?} is not a name that is configured for it", file);
 }
 
 bool is_utf8_mode() {
@@ -85,6 +87,7 @@ bool is_utf8_mode() {
 Environment Settings::environment() const {
   return {{"larch_gtm_folder", folder},
           {"larch_gtm_agent", agent},
+          {"larch_gtm_cluster", cluster},
           {"larch_gtm_layout", layout.text()},
           {"larch_gtm_databases", joined(databases)},
           {"larch_gtm_local", joined(local_globals)},
@@ -94,8 +97,8 @@ Environment Settings::environment() const {
 
 Settings Settings::from_environment() {
   return {.folder = variable("larch_gtm_folder"),
-          .folder_id = variable(kFolderIdVariable),
           .agent = variable("larch_gtm_agent"),
+          .cluster = variable("larch_gtm_cluster"),
           .layout = Layout::parse(variable("larch_gtm_layout")),
           .databases = split(variable("larch_gtm_databases")),
           .local_globals = split(variable("larch_gtm_local")),

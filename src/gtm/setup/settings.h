@@ -10,8 +10,6 @@
 #include <vector>
 
 // What `larch gtm-env` tells the library in each M process, through the environment.
-#include "gateway/common/database_names.h"
-
 namespace larch::gtm {
 
 using Environment = std::map<std::string, std::string>;
@@ -25,11 +23,9 @@ inline constexpr std::string_view kJobsFile = "jobs";
 inline constexpr std::string_view kPrivateFolder = "private";
 // The global directory finds the file of the local globals through this variable.
 inline constexpr const char* kScratchVariable = "larch_scratch";
-inline constexpr const char* kFolderIdVariable = "larch_gtm_folder_id";
-
-// It is empty in a shell that was last set up for this folder. In any other it is unset, and so spoils the
+// It is empty in a shell that was last set up for that cluster. In any other it is unset, and so spoils the
 // path of the local file, which would be that shell's own.
-std::string folder_variable(std::string_view id);
+std::string cluster_variable(std::string_view cluster);
 
 // Compiled M code calls each of the engine's operations through one table. These are the ones that get hooks.
 enum class Operation : uint8_t {
@@ -107,10 +103,10 @@ struct Layout {
 
 struct Settings {
   std::filesystem::path folder;
-  std::string folder_id;  // The same at every path, as in containers, but not in a copy.
   std::filesystem::path agent;
+  std::string cluster;  // Its id.
   Layout layout;
-  std::vector<std::string> databases;      // The file names that mean Larch in a global directory.
+  std::vector<std::string> databases;      // More file names that mean this cluster.
   std::vector<std::string> local_globals;  // Names, each of which may end in `*`.
   bool ignore_transactions = false;
   // Saves a round trip for each SET, KILL and unlock. It is off because the local globals are then private to
@@ -119,13 +115,15 @@ struct Settings {
   bool defer_writes = false;
 
   bool is_local(std::string_view global) const;
-  gateway::NameMark agent_mark() const;
-  // For the global directory. It tells of the folder and the agent, so that another's is not taken for it.
+  // The file in larch.gld. It names the cluster, so that another's directory is not taken for this one's.
   std::string database_name() const;
   bool is_own_database(std::string_view file) const;
   Environment environment() const;
   static Settings from_environment();  // Throws std::runtime_error.
 };
+
+// For a file that is_own_database() refuses.
+std::string why_not_own(std::string_view file);
 
 // Whether this environment has GT.M count characters, and not bytes.
 bool is_utf8_mode();

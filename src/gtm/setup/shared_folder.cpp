@@ -4,6 +4,7 @@
 #include <fmt/core.h>
 #include <sys/file.h>
 #include <sys/stat.h>
+#include <unistd.h>
 
 #include <cstdio>
 #include <system_error>
@@ -23,18 +24,34 @@ net::Descriptor open_entry(const fs::path& path) {
   return net::Descriptor(::open(path.c_str(), O_RDONLY | O_NOFOLLOW | O_NONBLOCK));
 }
 
+// Some file systems take no flags, and some have no links either.
+bool rename_unless_taken(const fs::path& from, const fs::path& to) {
+  if (::renameat2(AT_FDCWD, from.c_str(), AT_FDCWD, to.c_str(), RENAME_NOREPLACE) == 0 || errno == EEXIST)
+    return true;
+  if (::link(from.c_str(), to.c_str()) == 0 || errno == EEXIST) return true;
+  return fs::exists(to) || ::rename(from.c_str(), to.c_str()) == 0;
+}
+
 }  // namespace
 
-SharedFolder::SharedFolder(fs::path folder) : folder_(std::move(folder)) {
-  fs::create_directories(folder_);
+SharedFolder::SharedFolder(fs::path folder) : folder_(std::move(folder)) { fs::create_directories(folder_); }
+
+const fs::path& SharedFolder::workplace() const {
+  if (claim_) return workplace_;
   workplace_ = folder_ / "larch.setup";
   for (int number = 1; !take_workplace(); ++number)
     workplace_ = folder_ / fmt::format("larch.setup.{}", number);
   for (const fs::directory_entry& left : fs::directory_iterator(workplace_)) fs::remove_all(left);
+  return workplace_;
+}
+
+void SharedFolder::leave_workplace() const {
+  if (claim_) fs::remove_all(workplace_);
+  claim_ = {};
 }
 
 // One that a killed run left behind is used again, but only by its owner.
-bool SharedFolder::take_workplace() {
+bool SharedFolder::take_workplace() const {
   if (::mkdir(workplace_.c_str(), S_IRWXU) != 0 && errno != EEXIST) fail("write to", folder_);
   claim_ = open_entry(workplace_);
   if (!claim_ && errno != EACCES && errno != ENOENT && errno != ELOOP) fail("open", workplace_);
@@ -74,18 +91,30 @@ void SharedFolder::add(std::string_view name, Access access) const {
   const fs::path path = folder_ / name;
   // A name that outlasted its contents in a crash would be kept for good.
   if (!give_access(draft, access) || ::fsync(open_entry(draft).get()) != 0) fail("write", draft);
-  if (::renameat2(AT_FDCWD, draft.c_str(), AT_FDCWD, path.c_str(), RENAME_NOREPLACE) != 0 && errno != EEXIST)
-    fail("write", path);
+  if (!rename_unless_taken(draft, path)) fail("write", path);
 }
 
-void SharedFolder::replace(std::string_view name) const {
-  const fs::path draft = workplace_ / name;
-  const std::string contents = read_file(draft);
-  add(name, Access::all_read);
-  if (!fs::exists(draft)) return;
-  if (!open_entry(folder_ / name) || read_file(folder_ / name) != contents)
-    return fs::rename(draft, folder_ / name);
-  keep(name, Access::all_read);
+std::optional<std::string> SharedFolder::contents_of(std::string_view name) const {
+  const fs::path path = folder_ / name;
+  if (!fs::is_regular_file(fs::symlink_status(path)) || !open_entry(path)) return std::nullopt;
+  return read_file(path);
+}
+
+void SharedFolder::put(std::string_view name, std::string_view contents) const {
+  if (contents_of(name) == contents && keep(name, Access::all_read)) return;
+  replace_file(workplace() / name, contents);
+  if (!give_access(workplace() / name, Access::all_read)) fail("write", workplace() / name);
+  fs::rename(workplace() / name, folder_ / name);
+}
+
+std::string SharedFolder::remembered(std::string_view name, const std::string& key,
+                                     const std::function<std::string()>& make) const {
+  const std::string heading = key + '\0';
+  if (const auto kept = contents_of(name); kept && kept->starts_with(heading))
+    return kept->substr(heading.size());
+  std::string made = make();
+  put(name, heading + made);
+  return made;
 }
 
 bool SharedFolder::keep(std::string_view name, Access access) const {

@@ -4,6 +4,8 @@ import os
 import select
 import subprocess
 
+NO_AGENT = ["--agent", "none", "--cluster", "0123456789abcdef"]
+
 # Runs each line of its input as M, and answers with one line: what that wrote, or the error that it raised.
 DRIVER = '''\
 driver use $principal:(nowrap:width=1048576)

@@ -9,7 +9,7 @@ from pathlib import Path
 import pytest
 
 from cluster import LARCH, larch, wait_for
-from gtm import Directory
+from gtm import NO_AGENT, Directory
 
 GROUP, ANN, BOB, STRANGER = 61000, 61001, 61002, 61003
 needs_root = pytest.mark.skipif(os.getuid() != 0, reason="only root can run programs as other users")
@@ -30,10 +30,11 @@ def shared(folder):
 
 @pytest.fixture
 def log_in(shared):
+    way = " ".join(NO_AGENT)
     started = []
 
-    def start(user, options="--agent none", then=""):
-        script = f'eval "$({shared.with_name("larch")} gtm-env {options} {shared})" {then}'
+    def start(user, options="", then=""):
+        script = f'eval "$({shared.with_name("larch")} gtm-env {way} {options} {shared})" {then}'
         started.append(subprocess.Popen(["sh", "-c", script], user=user, group=user, extra_groups=[GROUP],
                                         umask=0o77, cwd="/", env={}, start_new_session=True, text=True,
                                         stdout=subprocess.PIPE))
@@ -68,7 +69,7 @@ def test_the_files_are_for_all_who_may_write_to_the_folder_and_no_others(shared,
         groups = [] if user == STRANGER else [GROUP]
         return subprocess.call(["test", how, shared / name], user=user, group=user, extra_groups=groups) == 0
 
-    for options in "--agent none", "--agent none --defer-writes":
+    for options in "", "--defer-writes":
         output_of(log_in(ANN, options))
     for name in "scratch.dat", "private":
         assert may(BOB, "-w", name) and not may(STRANGER, "-r", name)
@@ -79,26 +80,27 @@ def test_the_files_are_for_all_who_may_write_to_the_folder_and_no_others(shared,
 
 
 def test_logins_at_once_leave_one_directory_and_nothing_else(folder):
-    logins = [subprocess.Popen([LARCH, "gtm-env", "--agent", "none", folder], stdout=subprocess.DEVNULL)
+    logins = [subprocess.Popen([LARCH, "gtm-env", *NO_AGENT, folder], stdout=subprocess.DEVNULL)
               for _ in range(4)]
     assert [login.wait(60) for login in logins] == [0] * 4
-    assert sorted(path.name for path in folder.iterdir()) == ["jobs", "larch.gld", "larch.xc", "scratch.dat"]
+    assert sorted(path.name for path in folder.iterdir()) == [
+        "directory.memo", "jobs", "larch.gld", "larch.xc", "layout.memo", "scratch.dat"]
     with (folder / "larch.gld").open() as in_use:
-        larch("gtm-env", "--agent", "none", folder)
+        larch("gtm-env", *NO_AGENT, folder)
         assert os.path.samestat(os.fstat(in_use.fileno()), (folder / "larch.gld").stat())
-        larch("gtm-env", "--agent", "none", "--local", "ZZ*", folder)
+        larch("gtm-env", *NO_AGENT, "--local", "ZZ*", folder)
         assert not os.path.samestat(os.fstat(in_use.fileno()), (folder / "larch.gld").stat())
 
 
 def test_after_a_failure_or_a_kill_eval_fails_and_m_finds_no_database(folder):
-    old = Directory(LARCH, ["--agent", "none"], folder / "old")
+    old = Directory(LARCH, NO_AGENT, folder / "old")
     old.make_local()
     killer = folder / "mumps"
     killer.write_text("#!/bin/sh\nkill -9 $PPID\n")
     killer.chmod(0o755)
     printed = []
     for arguments in [["--gtm-dist", folder, folder / "new"], ["/dev/null/folder"], ["--typo", folder]]:
-        printed.append(larch("gtm-env", "--agent", "none", *arguments, check=False).stdout)
+        printed.append(larch("gtm-env", *NO_AGENT, *arguments, check=False).stdout)
     for shell in "sh", "bash":
         for commands in printed:
             script = """eval "$0" || echo failed; $gtm_dist/mumps -run %XCMD 'set ^ORDER=1'"""
@@ -106,18 +108,18 @@ def test_after_a_failure_or_a_kill_eval_fails_and_m_finds_no_database(folder):
                                   stdout=subprocess.PIPE, stderr=subprocess.STDOUT)
             assert done.stdout.startswith("failed") and "ZGBLDIRACC" in done.stdout
     for shell in "sh", "bash":
-        subprocess.run([shell, "-ec", 'eval "$("$0" gtm-env --agent none "$1")"', LARCH, folder / "new"],
+        subprocess.run([shell, "-ec", 'eval "$("$0" gtm-env "$@")"', LARCH, *NO_AGENT, folder / "new"],
                        check=True)
 
 
 def test_scratch_globals_work_after_their_machine_has_crashed(folder):
-    gtm = Directory(LARCH, ["--agent", "none"], folder)
+    gtm = Directory(LARCH, NO_AGENT, folder)
     # Its shared memory goes with its namespace.
     m = gtm.mumps(through=["unshare", "--user", "--map-current-user", "--ipc"])
     assert m.run('set ^TMP=1 view "FLUSH":"SCRATCH"') == ""
     m.process.kill()
     gtm.close()
-    gtm = Directory(LARCH, ["--agent", "none"], folder)
+    gtm = Directory(LARCH, NO_AGENT, folder)
     assert gtm.mumps().run("write $increment(^TMP)") == "2"
     gtm.close()
 
@@ -146,11 +148,76 @@ def test_two_users_share_the_local_globals_though_root_ran_gtm_env_first(cluster
 
 def test_none_of_yottadbs_own_variables_is_left_to_name_another_database(folder):
     given = dict.fromkeys(["ydb_gbldir", "ydb_cm_0", "ydb_xc_larch"], "elsewhere")
-    assert not given.keys() & Directory(LARCH, ["--agent", "none"], folder, given).environment.keys()
+    assert not given.keys() & Directory(LARCH, NO_AGENT, folder, given).environment.keys()
 
 
 def test_a_list_of_sockets_is_refused_and_a_comma_in_a_name_is_not(folder):
     refused = larch("gtm-env", "--agent", f"{folder}/a,{folder}/b", folder / "gtm", check=False)
     assert refused.returncode != 0 and "not a list" in refused.stderr and not (folder / "gtm").exists()
     (folder / "ward,3").mkdir()
-    larch("gtm-env", "--agent", folder / "ward,3" / "agent", folder / "gtm")
+    larch("gtm-env", "--agent", folder / "ward,3" / "agent", *NO_AGENT[2:], folder / "gtm")
+
+
+def test_a_later_login_runs_no_tool_until_the_options_change(folder):
+    def runs_tools(*options):
+        subprocess.run(["strace", "-fo", folder / "calls", "-e", "execve", LARCH, "gtm-env", *NO_AGENT,
+                        "--no-local", *options, folder / "gtm"], check=True, stdout=subprocess.DEVNULL)
+        return "/mumps" in (folder / "calls").read_text()
+
+    assert runs_tools()
+    made = (folder / "gtm" / "larch.gld").read_bytes()
+    (folder / "gtm" / "larch.gld").write_text("spoilt")
+    assert not runs_tools()
+    assert (folder / "gtm" / "larch.gld").read_bytes() == made
+    memo = folder / "gtm" / "layout.memo"
+    memo.write_bytes(b"0" + memo.read_bytes())  # As another build would have left it.
+    assert runs_tools()
+
+
+def test_a_login_needs_nothing_of_the_signals_that_it_inherits(folder):
+    def spoil_signals():
+        for number in signal.SIGCHLD, signal.SIGUSR1, signal.SIGALRM:
+            signal.signal(number, signal.SIG_IGN)
+        signal.pthread_sigmask(signal.SIG_BLOCK, signal.valid_signals())
+
+    subprocess.run([LARCH, "gtm-env", *NO_AGENT, folder], preexec_fn=spoil_signals, check=True, timeout=120)
+
+
+@pytest.mark.parametrize("missing", ["renameat2", "renameat2,link"])
+def test_a_login_works_on_a_file_system_that_only_renames(folder, missing):
+    subprocess.run(["strace", "-o", folder / "calls", "-e", f"inject={missing}:error=EINVAL", LARCH,
+                    "gtm-env", *NO_AGENT, folder / "gtm"], check=True)
+    assert "INJECTED" in (folder / "calls").read_text() and (folder / "gtm" / "jobs").stat().st_nlink == 1
+
+
+@needs_root
+def test_a_restricted_user_is_told_so_and_needs_only_one_login_by_another(folder, shared, log_in, capfd):
+    dist = folder / "dist"
+    installed = Directory(LARCH, NO_AGENT, folder / "other").environment["gtm_dist"]
+    shutil.copytree(installed, dist, symlinks=True, ignore=shutil.ignore_patterns("gtmsecshr*", "utf8"))
+    (dist / "restrict.txt").write_text("ZHALT\nLIBRARY\n")
+    options = f"--no-local --gtm-dist {dist}"
+    assert log_in(ANN, options).wait(60) != 0
+    assert "restrict.txt restricts this user" in capfd.readouterr().err
+    for user in 0, ANN:
+        output_of(log_in(user, options))
+
+
+def test_a_first_login_needs_an_agent_and_a_later_one_waits_for_it(cluster, folder):
+    agent = cluster.agents[0]
+    larch("gtm-env", "--agent", agent.socket, folder / "old")
+    agent.stop()
+    with subprocess.Popen([LARCH, "gtm-env", "--agent", agent.socket, folder / "old"], text=True,
+                          stderr=subprocess.PIPE) as later:
+        try:
+            first = larch("gtm-env", "--agent", agent.socket, folder / "new", check=False)
+            assert first.returncode != 0 and "no agent" in first.stderr and "--cluster" in first.stderr
+            assert "no agent" in later.stderr.readline()
+        finally:
+            agent.start()
+    assert later.returncode == 0
+
+
+def test_a_clusters_id_is_nothing_but_its_digits(folder):
+    refused = larch("gtm-env", "--agent", "none", "--cluster", "0 -file=/tmp/a.d", folder, check=False)
+    assert refused.returncode != 0 and "not the id" in refused.stderr

@@ -10,7 +10,7 @@ from pathlib import Path
 import pytest
 
 from cluster import LARCH, larch, wait_for
-from gtm import Directory
+from gtm import NO_AGENT
 from test_gtm_basics import many_names
 
 ALIVE = 'write $zgetjpi({},"ISPROCALIVE")'
@@ -326,21 +326,5 @@ def test_gtm_env_needs_an_agent_and_its_library(folder):
     for options in [[], ["--agent", ""]]:
         assert larch("gtm-env", *options, folder / "gtm", check=False).returncode != 0
     alone = shutil.copy(LARCH, folder)
-    refused = larch("gtm-env", "--agent", "a", folder / "gtm", program=alone, check=False)
+    refused = larch("gtm-env", *NO_AGENT, folder / "gtm", program=alone, check=False)
     assert "liblarch-gtm.so" in refused.stderr
-
-
-def test_a_directory_that_was_made_for_another_agent_is_refused(make_cluster, make_directory, folder):
-    other = make_cluster()
-    foreign = Directory(LARCH, ["--agent", other.agents[0].socket], folder / "foreign").folder / "larch.gld"
-    m, twin = make_directory().mumps(), make_directory().folder / "larch.gld"
-    assert m.run(f'set ^PAT(7)="real" write ^|"{twin}"|PAT(7)') == "real"
-    for code in [f'write ^|"{foreign}"|PAT(7)', f'new $zgbldir set $zgbldir="{foreign}" kill ^PAT']:
-        assert "for another agent" in m.run(code)
-    assert m.run("write ^PAT(7)") == "real"
-
-
-def test_a_shell_keeps_its_directory_when_that_is_made_again_for_another_agent(cluster, make_directory):
-    first = make_directory()
-    Directory(LARCH, ["--agent", cluster.agents[1].socket], first.folder)
-    assert first.mumps().run("write $increment(^N)") == "1"

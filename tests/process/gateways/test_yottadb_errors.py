@@ -9,7 +9,7 @@ from pathlib import Path
 import pytest
 
 from cluster import LARCH
-from gtm import Directory
+from gtm import NO_AGENT, Directory
 
 needs_yottadb = pytest.mark.skipif(not Path(os.environ.get("gtm_dist", "/"), "libyottadb.so").exists(),
                                    reason="$gtm_dist is not YottaDB")
@@ -56,7 +56,7 @@ def linked_with(dist):
 
 
 def test_the_apis_handler_is_given_the_code_of_a_remote_error(folder):
-    environment = Directory(LARCH, ["--agent", folder / "agent"], folder / "gtm").environment
+    environment = Directory(LARCH, NO_AGENT, folder / "gtm").environment
     compile_c(folder, STAND_IN, "libyottadb.so", "-shared", "-fPIC", "-Wl,--build-id=0x1234")
     (folder / "libgtmshr.so").symlink_to("libyottadb.so")
     compile_c(folder, STAND_IN_HOST, "host", *linked_with(folder))

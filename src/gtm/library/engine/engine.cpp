@@ -15,6 +15,8 @@
 #include <system_error>
 #include <utility>
 
+#include "gtm/setup/build_id.h"
+
 namespace larch::gtm {
 namespace {
 
@@ -34,18 +36,6 @@ dl_phdr_info find_image() {
   ::dl_iterate_phdr(look, &found);
   if (!found) throw std::runtime_error("libgtmshr.so is not loaded");
   return *found;
-}
-
-std::string build_id_in(std::span<uint8_t> notes) {
-  const auto padded = [](size_t size) { return (size + 3) / 4 * 4; };
-  while (notes.size() >= sizeof(Elf64_Nhdr)) {
-    const auto& note = *reinterpret_cast<const Elf64_Nhdr*>(notes.data());
-    notes = notes.subspan(sizeof note + padded(note.n_namesz));
-    if (note.n_type == NT_GNU_BUILD_ID)
-      return fmt::format("{:02x}", fmt::join(notes.first(note.n_descsz), ""));
-    notes = notes.subspan(padded(note.n_descsz));
-  }
-  return {};
 }
 
 // The loader has already added the image's base to the addresses in this table.
@@ -104,6 +94,11 @@ Engine::Engine() {
     if (part.p_type == PT_DYNAMIC) imports_ = imports_in(image.dlpi_addr, at<Elf64_Dyn>(start));
     if (part.p_type == PT_GNU_RELRO)
       sealed_ = {at<uint8_t>(start / page * page), at<uint8_t>((start + part.p_memsz) / page * page)};
+  }
+  // A slot that is still to be bound leads to the loader, which would write over a replacement.
+  for (const Import& import : imports_) {
+    if (!is_code(reinterpret_cast<uintptr_t>(*import.slot))) continue;
+    if (void* bound = ::dlsym(RTLD_DEFAULT, import.name.data())) *import.slot = bound;
   }
   if (build_.empty()) throw std::runtime_error("libgtmshr.so has no build id");
 }

@@ -13,6 +13,8 @@ using gnp::LockReply;
 
 namespace {
 
+Result foreign_database(std::string_view file) { return Result::failure(Status::invalid, why_not_own(file)); }
+
 // GT.M counts a name's repeats in one byte.
 void check_repeats() {
   constexpr size_t kMost = 256;
@@ -57,8 +59,8 @@ std::string Conversation::handle(gnp::AwaitLock /*request*/) {
 // region that is not ours opens, and its connection's requests are refused. YottaDB's regions share one.
 std::string Conversation::handle(const gnp::OpenRegion& request) {
   if (!process_.settings().is_own_database(request.file)) {
-    if (process_.engine().is_yottadb()) return gnp::error_reply(gnp::unknown_database(request.file));
-    refusal_ = gnp::unknown_database(request.file);
+    if (process_.engine().is_yottadb()) return gnp::error_reply(foreign_database(request.file));
+    refusal_ = foreign_database(request.file);
   }
   return gnp::region_reply(next_region_++);
 }

@@ -120,7 +120,7 @@ bool is_sent_to_library(const Interpreter& interpreter, const Settings& settings
   if (colon == std::string_view::npos || !settings.is_own_database(file.substr(colon + 1))) return false;
   const std::string variable = fmt::format("GTCM_{}", file.substr(0, colon));
   const char* address = std::getenv(variable.c_str());  // NOLINT(concurrency-mt-unsafe)
-  return address != nullptr && (address == kInProcessAddress || address == settings.address());
+  return address != nullptr && address == kInProcessAddress;
 }
 
 }  // namespace larch::gtm

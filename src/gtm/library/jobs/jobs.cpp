@@ -51,6 +51,15 @@ void open_standard_files() {
   }
 }
 
+// The environment may have been saved before the socket came to lead elsewhere.
+void check_cluster() {
+  const Settings& settings = process->settings();
+  if (const std::string found = process->session().cluster(); found != settings.cluster) {
+    throw std::runtime_error(fmt::format("{} leads to cluster {}, not {}: run `larch gtm-env` again",
+                                         settings.agent.string(), found, settings.cluster));
+  }
+}
+
 void take_number() try {
   const SignalsPostponed postponed;
   open_standard_files();
@@ -58,6 +67,7 @@ void take_number() try {
   const bool private_scratch = process->settings().defer_writes;
   if (private_scratch) sweep_private_scratch(process->settings(), *numbers);
   const Birth birth{::getpid(), numbers->claim()};
+  check_cluster();
   if (private_scratch) process->use_private_scratch(birth.number);
   process->interpreter().job().overwrite(std::to_string(birth.number));
   if (to_parent < 0) return;
