@@ -3,6 +3,7 @@
 #include <map>
 #include <vector>
 
+#include "base/time.h"
 #include "gateway/gnp/protocol.h"
 
 namespace larch::gnp {
