@@ -3,6 +3,7 @@
 #include <elf.h>
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <cstring>
 #include <fstream>
 #include <vector>
@@ -14,11 +15,10 @@ std::string build_id_in(std::span<const uint8_t> notes) {
   for (Elf64_Nhdr note{}; notes.size() >= sizeof note;) {
     std::memcpy(&note, notes.data(), sizeof note);
     const size_t start = sizeof note + padded(note.n_namesz);
-    const size_t end = start + padded(note.n_descsz);
-    if (end > notes.size()) break;
+    if (start + note.n_descsz > notes.size()) break;
     if (note.n_type == NT_GNU_BUILD_ID)
       return fmt::format("{:02x}", fmt::join(notes.subspan(start, note.n_descsz), ""));
-    notes = notes.subspan(end);
+    notes = notes.subspan(std::min(start + padded(note.n_descsz), notes.size()));
   }
   return {};
 }

@@ -67,7 +67,7 @@ def test_random_programs_see_the_same_data_as_on_a_local_file(gtm, make_director
 
 
 def test_contended_locks_exclude_each_other(gtm, make_directory):
-    other = make_directory("--defer-writes", "--passing-reads", "N,Log", agent=1)
+    other = make_directory("--defer-writes", agent=1)
     workers = [directory.mumps() for directory in (gtm, other) for _ in range(3)]
     for worker in workers:
         worker.start("for i=1:1:50 lock +^N set ^N=$get(^N)+1,^Log(^N)=$order(^Log(\"\"),-1) lock -^N")

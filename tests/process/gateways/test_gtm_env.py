@@ -13,7 +13,8 @@ from gtm import NO_AGENT, Directory
 
 GROUP, ANN, BOB, STRANGER = 61000, 61001, 61002, 61003
 needs_root = pytest.mark.skipif(os.getuid() != 0, reason="only root can run programs as other users")
-USE_SCRATCH = """ && $gtm_dist/mumps -run %XCMD 'write $increment(^TMP)' """
+# With no cluster to wait for.
+USE_SCRATCH = """ && LD_PRELOAD= $gtm_dist/mumps -run %XCMD 'write $increment(^TMP)' """
 
 
 @pytest.fixture
@@ -112,14 +113,14 @@ def test_after_a_failure_or_a_kill_eval_fails_and_m_finds_no_database(folder):
                        check=True)
 
 
-def test_scratch_globals_work_after_their_machine_has_crashed(folder):
-    gtm = Directory(LARCH, NO_AGENT, folder)
+def test_scratch_globals_work_after_their_machine_has_crashed(cluster, folder):
+    gtm = Directory(LARCH, ["--agent", cluster.agents[0].socket], folder)
     # Its shared memory goes with its namespace.
     m = gtm.mumps(through=["unshare", "--user", "--map-current-user", "--ipc"])
     assert m.run('set ^TMP=1 view "FLUSH":"SCRATCH"') == ""
     m.process.kill()
     gtm.close()
-    gtm = Directory(LARCH, NO_AGENT, folder)
+    gtm = Directory(LARCH, ["--agent", cluster.agents[0].socket], folder)
     assert gtm.mumps().run("write $increment(^TMP)") == "2"
     gtm.close()
 
