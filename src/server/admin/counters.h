@@ -24,6 +24,8 @@ struct Counters {
   uint64_t recalls = 0;
   uint64_t recalls_lapsed = 0;
   uint64_t recalls_ahead = 0;
+  uint64_t ranges_retired = 0;
+  uint64_t requests_warmed = 0;
   uint64_t rescues = 0;
   uint64_t early_grants = 0;
   uint64_t receipts = 0;

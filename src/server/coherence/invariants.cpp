@@ -8,13 +8,15 @@ namespace larch::server {
 
 void RangeLeases::check(Invariants& rules) const {
   size_t ranges = 0;
+  size_t unrecalled = 0;
   size_t recalls = 0;
   for (const auto& [attachment, holder] : holders_) {
     ranges += holder.ranges.size();
+    unrecalled += holder.unrecalled;
     recalls += holder.recalls.size();
     check(attachment, holder, rules);
   }
-  rules.require(ranges == size_, "the count of ranges is right");
+  rules.require(ranges == size_ && unrecalled == unrecalled_, "the counts of ranges are right");
   rules.require(recalls == deadlines_.size(), "only recalls in progress have deadlines");
   for (const auto& [epoch, attachment] : by_epoch_)
     rules.require(holders_.contains(attachment) && holders_.at(attachment).epoch == epoch,
@@ -32,7 +34,10 @@ void RangeLeases::check(AttachmentId attachment, const Holder& holder, Invariant
     rules.require(deadlines_.contains({recall.deadline, attachment, recall.tag}),
                   "every recall ends by itself");
   }
+  size_t unrecalled = 0;
   for (const auto& [id, range] : holder.ranges) {
+    unrecalled += range.recall ? 0 : 1;
+    rules.require(range.recall || id > holder.last_retired, "ranges retire in the order of their grants");
     rules.require(!range.recall || range.recall > last_finished, "a range ends with its recall");
     size_t found = 0;
     index_.for_overlapping(range.span,
@@ -41,6 +46,7 @@ void RangeLeases::check(AttachmentId attachment, const Holder& holder, Invariant
                            });
     rules.require(found == 1, "a write finds every range that it overlaps");
   }
+  rules.require(unrecalled == holder.unrecalled, "an agent's count of ranges is right");
 }
 
 // It looks at every range, so that it shares nothing with the search that a write makes.

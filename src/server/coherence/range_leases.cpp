@@ -1,11 +1,21 @@
 #include "server/coherence/range_leases.h"
 
+#include <algorithm>
+
+#include "base/check.h"
 #include "base/planted.h"
 
 namespace larch::server {
 namespace {
 
 constexpr size_t kMaxHoles = 64;  // Of one agent. It asks for any others itself.
+// This part of a limit is kept free for the grants that are made while a silent agent's lease runs out. An
+// agent's own evictions leave twice as much, and so come first.
+constexpr size_t kPartKeptFree = 32;
+// Of an agent's ranges, in one recall.
+constexpr size_t kPartRetired = 32;
+
+bool nears(size_t count, size_t limit) { return count >= limit - limit / kPartKeptFree; }
 
 }  // namespace
 
@@ -30,6 +40,9 @@ wire::RangeId RangeLeases::grant(AttachmentId attachment, const Span& span, bool
   holder.ranges.emplace(++holder.last_range, Range{span, leaves_hole});
   index_.insert(span, {attachment, holder.last_range});
   ++size_;
+  ++unrecalled_;
+  ++holder.unrecalled;
+  needs_room_ = needs_room_ || is_crowded(holder);
   return holder.last_range;
 }
 
@@ -99,7 +112,7 @@ RangeLeases::Round RangeLeases::recall_others(Instant now, AttachmentId writer,
     for (; at != others.end() && at->first == attachment; ++at) {
       Range& range = holder.ranges.at(at->second);
       if (!range.recall) {
-        range.recall = holder.last_recall + 1;
+        mark_recalled(holder, range);
         fresh.push_back(at->second);
       }
       latest = std::max(latest, range.recall);
@@ -117,6 +130,36 @@ RangeLeases::Round RangeLeases::recall_others(Instant now, AttachmentId writer,
     if (recall.deadline > now) awaited = &recall;
   }
   return {awaited, more};
+}
+
+// By the holder's next recall.
+void RangeLeases::mark_recalled(Holder& holder, Range& range) {
+  range.recall = holder.last_recall + 1;
+  --holder.unrecalled;
+  --unrecalled_;
+}
+
+bool RangeLeases::is_crowded(const Holder& holder) const {
+  return nears(unrecalled_, options_.max_ranges) || nears(holder.unrecalled, options_.max_ranges_per_agent);
+}
+
+void RangeLeases::retire_oldest(Instant now) {
+  const auto fullest =
+      std::ranges::max_element(holders_, {}, [](const auto& holder) { return holder.second.unrecalled; });
+  needs_room_ = fullest != holders_.end() && is_crowded(fullest->second);
+  if (!needs_room_) return;
+  auto& [attachment, holder] = *fullest;
+  const size_t count = holder.unrecalled / kPartRetired + 1;
+  std::vector<wire::RangeId> oldest;
+  for (auto at = holder.ranges.upper_bound(holder.last_retired); oldest.size() < count; ++at) {
+    LARCH_CHECK(at != holder.ranges.end());
+    if (at->second.recall) continue;
+    mark_recalled(holder, at->second);
+    oldest.push_back(holder.last_retired = at->first);
+  }
+  counters_.ranges_retired += count;
+  if (holder.lease_end <= now) return take_lapsed(now, attachment, holder, std::move(oldest));
+  start_recall(now, attachment, holder, false, std::move(oldest), wire::Patience::spread);
 }
 
 // The agent can't use them before its next renewal, which takes this along.
@@ -166,6 +209,10 @@ void RangeLeases::drop(AttachmentId attachment, Holder& holder, wire::RangeId ra
   const auto found = holder.ranges.find(range);
   if (found == holder.ranges.end()) return;
   index_.erase(found->second.span, {attachment, range});
+  if (!found->second.recall) {
+    --holder.unrecalled;
+    --unrecalled_;
+  }
   holder.ranges.erase(found);
   --size_;
 }
@@ -218,7 +265,8 @@ Instant RangeLeases::expire(Instant now) {
     if (!attachments_.attached(attachment)) detached_.insert(attachment);
   }
   forget_detached();
-  return detached_.empty() ? next_deadline() : now;
+  if (needs_room_ && detached_.empty()) retire_oldest(now);
+  return detached_.empty() && !needs_room_ ? next_deadline() : now;
 }
 
 }  // namespace larch::server

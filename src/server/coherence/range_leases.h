@@ -20,6 +20,9 @@ namespace larch::server {
 //
 // A recall is over when the agent says so, or when the lease that it had at the time runs out: any later
 // renewal reaches the agent after the recall.
+//
+// Nobody tells the leader which ranges are idle. So as the table nears a limit, it recalls the oldest ranges
+// of the agent that has most, and that agent asks again for those that it still reads.
 class RangeLeases {
  public:
   RangeLeases(Attachments& attachments, const Options& options, Counters& counters)
@@ -54,7 +57,7 @@ class RangeLeases {
   // them, which it may also do later.
   void on_detached(Instant now, AttachmentId attachment, bool gave_up);
 
-  // Ends the recalls whose leases have run out, and returns when the next will.
+  // Ends the recalls whose leases have run out, and makes room. Returns when there is more to do.
   Instant expire(Instant now);
   std::vector<SessionId> take_woken() { return std::exchange(woken_, {}); }
   size_t size() const { return size_; }
@@ -82,7 +85,9 @@ class RangeLeases {
     Instant lease_end;
     wire::RangeId last_range;
     wire::RecallId last_recall;
-    absl::btree_map<wire::RangeId, Range> ranges;
+    absl::btree_map<wire::RangeId, Range> ranges;  // Oldest first.
+    size_t unrecalled = 0;
+    wire::RangeId last_retired;
     std::deque<Recall> recalls;  // With consecutive tags.
     std::vector<Span> holes;
   };
@@ -94,6 +99,9 @@ class RangeLeases {
   };
 
   Round recall_others(Instant now, AttachmentId writer, const std::vector<Span>& spans);
+  void mark_recalled(Holder& holder, Range& range);
+  bool is_crowded(const Holder& holder) const;
+  void retire_oldest(Instant now);
   void start_recall(Instant now, AttachmentId attachment, Holder& holder, bool all,
                     std::vector<wire::RangeId> ranges, wire::Patience patience = wire::Patience::none);
   void take_lapsed(Instant now, AttachmentId attachment, Holder& holder, std::vector<wire::RangeId> ranges);
@@ -113,6 +121,8 @@ class RangeLeases {
   std::set<AttachmentId> detached_;  // Whose ranges are still to be dropped.
   std::vector<SessionId> woken_;
   size_t size_ = 0;
+  size_t unrecalled_ = 0;
+  bool needs_room_ = false;
 };
 
 }  // namespace larch::server

@@ -75,6 +75,63 @@ TEST_F(Recalls, OfALostAgentDropItsRangesInRoundsAndHoldUpNoWriteMeanwhile) {
   EXPECT_EQ(leases.size(), 0);
 }
 
+class Retiring : public Recalls {
+ protected:
+  // As the leader does, with agents that answer at once.
+  void read_new_charts(AttachmentId agent, int count) {
+    for (int read = 0; read < count; ++read) {
+      ASSERT_TRUE(leases.has_room(agent));
+      leases.grant(agent, Span::subtree(Key::of("PAT", ++last_chart)));
+      while (leases.expire(start) == start) continue;
+      for (const AttachmentId each : {reader, writer}) leases.on_recalled(each, {UINT64_MAX});
+      Invariants rules;
+      leases.check(rules);
+      ASSERT_EQ(rules.broken(), "");
+    }
+  }
+
+  int last_chart = 7;
+};
+
+TEST_F(Retiring, TakesTheOldestRangesOfAnIdleAgentUntilItHasNoMoreThanABusyOne) {
+  options.max_ranges = 128;
+  leases.renew(writer, start + 500ms);
+  read_new_charts(reader, 110);
+  EXPECT_TRUE(sent.empty());
+  read_new_charts(writer, 1000);
+  ASSERT_FALSE(sent.empty());
+  EXPECT_EQ(sent[0].ranges.front(), wire::RangeId{1});
+  EXPECT_GT(leases.size(), 115);
+  EXPECT_TRUE(may_write(0ms, writer, 50));
+  EXPECT_FALSE(may_write(0ms, writer, 60));
+}
+
+// After a transfer that failed, an agent has dropped all its ranges without a word.
+TEST_F(Retiring, MakesRoomUnderAnAgentsOwnLimit) {
+  options.max_ranges_per_agent = 64;
+  read_new_charts(reader, 1000);
+  EXPECT_GT(leases.size(), 55);
+}
+
+TEST_F(Retiring, NeedsNoAnswerFromAnAgentWhoseLeaseHasLapsed) {
+  options.max_ranges = 64;
+  for (int chart = 100; chart < 163; ++chart) leases.grant(reader, Span::subtree(Key::of("PAT", chart)));
+  ASSERT_FALSE(leases.has_room(writer));
+  leases.expire(start + 500ms);
+  EXPECT_TRUE(leases.has_room(writer));
+}
+
+TEST_F(Retiring, StillHoldsAWriteUntilTheAgentHasLetGo) {
+  options.max_ranges = 2;
+  leases.grant(reader, Span::subtree(Key::of("PAT", 8)));
+  leases.expire(start);
+  ASSERT_EQ(sent.size(), 1);
+  EXPECT_FALSE(may_write(0ms, writer, 7));
+  EXPECT_EQ(sent.size(), 1);
+  leases.on_recalled(reader, sent[0].tag);
+  EXPECT_TRUE(woken_by(1ms));
+}
+
 TEST_F(Recalls, HoldASecondWriteTooWithoutAskingTwice) {
   EXPECT_FALSE(may_write(0ms, writer, 7));
   EXPECT_FALSE(may_write(1ms, writer, 7));
