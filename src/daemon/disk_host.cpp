@@ -1,13 +1,12 @@
 #include "daemon/disk_host.h"
 
-#include <sys/resource.h>
-
 #include <algorithm>
 
 #include "base/codec.h"
 #include "base/log.h"
 #include "daemon/listings.h"
 #include "replica/copy/fetch.h"
+#include "storage/files/disk_reads.h"
 #include "storage/files/stop.h"
 
 namespace larch::server {
@@ -19,11 +18,7 @@ constexpr size_t kReadsAtATime = 16;
 constexpr Duration kReadPatience = 500us;
 constexpr size_t kWalkerThreads = 8;
 constexpr size_t kScoutThreads = 8;
-constexpr size_t kPrefetchThreads = 4;
-// While the store is read from memory alone, reading ahead of the applier would only add wake-ups.
-constexpr Duration kPrefetchAfterDiskRead = 10s;
-constexpr size_t kMaxQueuedPrefetches = 256;
-constexpr size_t kPrefetchJobBytes = 8 << 10;
+constexpr Duration kWarmingAfterDiskRead = 10s;
 constexpr size_t kChoreThreads = 3;
 constexpr size_t kDigesterThreads = 3;
 constexpr size_t kFileSenderThreads = 2;
@@ -59,8 +54,7 @@ DiskHost::DiskHost(net::Loop& loop, wire::Transport& transport, storage::DataFol
                [this](auto& jobs) { read_jobs(jobs); }),
       walkers_({.name = "walker", .threads = kWalkerThreads, .batch = 1, .niceness = 5},
                [this](auto& jobs) { walk(jobs); }),
-      prefetchers_({.name = "prefetcher", .threads = kPrefetchThreads, .batch = 1, .niceness = 3},
-                   [this](auto& jobs) { prefetch_all(jobs.front()); }),
+      entry_reader_({.name = "entry-reader"}),
       scouts_({.name = "scout", .threads = kScoutThreads, .niceness = 3}) {
   loop_.add(*this);
 }
@@ -75,11 +69,7 @@ std::shared_ptr<DiskHost::Replica> DiskHost::replica() {
   return replica_;
 }
 
-void DiskHost::write_log(consensus::WriteBatch batch) {
-  if (!first_written_ && !batch.entries.empty()) first_written_ = batch.entries.front().index;
-  prefetch(batch.entries);
-  log_writer_.submit(std::move(batch));
-}
+void DiskHost::write_log(consensus::WriteBatch batch) { log_writer_.submit(std::move(batch)); }
 
 void DiskHost::write_batches(std::vector<consensus::WriteBatch>& batches) {
   folder_.write_log(batches);
@@ -96,8 +86,49 @@ void DiskHost::load_entries(const consensus::Load& load) {
 
 void DiskHost::apply(std::vector<consensus::Entry> entries) {
   applier_.allow_spinning(core_->leads());  // No commit waits for a follower's store.
-  if (!first_written_ || entries.front().index < *first_written_) prefetch(entries);
+  unwarmed_.insert(unwarmed_.end(), entries.begin(), entries.end());
   applier_.submit(std::move(entries));
+}
+
+// The leader warmed these keys in its own store, if at all. So once reads reach the disk, every server makes
+// its applier's reads ahead of it, many at once.
+Instant DiskHost::poll(Instant now) {
+  while (!unwarmed_.empty() && unwarmed_.front().index <= applied_.load()) unwarmed_.pop_front();
+  if (!unwarmed_.empty() && reads_disk(now)) {
+    entry_reader_.submit(
+        [this, entries = Entries(unwarmed_.begin(), unwarmed_.end())] { warm_entries(entries); });
+    unwarmed_.clear();
+  }
+  return readers_.poll(now);
+}
+
+bool DiskHost::reads_disk(Instant now) const {
+  return storage::last_disk_read() > now - kWarmingAfterDiskRead;
+}
+
+// Whatever has applied meanwhile is passed over, so these queues are no longer than the applier's for long.
+void DiskHost::warm_entries(const Entries& entries) {
+  for (const consensus::Entry& entry : entries) {
+    if (entry.index <= applied_.load()) continue;
+    std::vector<state::Touch> touches = touches_of(contents_of(entry));
+    if (touches.empty()) continue;
+    warmers_.submit({.touches = std::move(touches),
+                     .make =
+                         [this, index = entry.index, current = replica()](const state::Touch& touch) {
+                           if (index > applied_.load()) current->machine.warm(touch);
+                         },
+                     .on_done = [](std::vector<state::Touch>&& /*touches*/) {}});
+  }
+}
+
+void DiskHost::warm_keys(Term term, Scouting::OfKeys keys) {
+  warmers_.submit(
+      {.touches = std::move(keys.touches),
+       .make = [current = replica()](const state::Touch& touch) { current->machine.warm(touch); },
+       .on_done =
+           [this, term, session = keys.session, place = keys.place](std::vector<state::Touch>&& touches) {
+             report({term, Scouting::OfKeys{session, place, std::move(touches)}});
+           }});
 }
 
 void DiskHost::apply_jobs(std::vector<ApplyJob>& jobs) {
@@ -107,6 +138,7 @@ void DiskHost::apply_jobs(std::vector<ApplyJob>& jobs) {
     if (joined.empty()) return;
     const Instant began = BootClock::now();
     Applied applied = replica_->applier.apply(joined);
+    applied_ = applied.index;
     if (standing_ != applied.outcome.standing) {
       standing_ = applied.outcome.standing;
       write_revocations(standing_->revoked);
@@ -115,7 +147,6 @@ void DiskHost::apply_jobs(std::vector<ApplyJob>& jobs) {
       core_->on_applied(BootClock::now(), std::move(applied));
     });
     commit_size_.learn(bytes, BootClock::now() - began);
-    note_disk_reads();
     joined.clear();
     bytes = 0;
   };
@@ -142,14 +173,19 @@ void DiskHost::preview(Preview preview) {
 }
 
 void DiskHost::scout(Scouting scouting) {
+  if (auto* keys = std::get_if<Scouting::OfKeys>(&scouting.what))
+    return warm_keys(scouting.term, std::move(*keys));
   scouts_.submit([this, scouting = std::move(scouting)]() mutable {
     const Instant began = BootClock::now();
     scouting.run(replica()->machine);
     scouting.took = BootClock::now() - began;
-    loop_.post([this, done = std::move(scouting)]() mutable {
-      core_->on_scouted(BootClock::now(), std::move(done));
-    });
+    report(std::move(scouting));
   });
+}
+
+void DiskHost::report(Scouting scouting) {
+  loop_.post(
+      [this, done = std::move(scouting)]() mutable { core_->on_scouted(BootClock::now(), std::move(done)); });
 }
 
 void DiskHost::read(std::vector<ReadJobPtr> jobs) {
@@ -173,34 +209,6 @@ void DiskHost::read_jobs(std::vector<ReadJobPtr>& jobs) {
   loop_.post([this, done = std::make_shared<std::vector<ReadJobPtr>>(std::move(jobs))] {
     for (ReadJobPtr& job : *done) core_->on_read(std::move(job));
   });
-}
-
-void DiskHost::prefetch(std::span<const consensus::Entry> entries) {
-  if (BootClock::now() >= prefetch_until_.load()) return;
-  while (!entries.empty() && prefetchers_.queued() < kMaxQueuedPrefetches) {
-    Entries job;
-    for (size_t bytes = 0; !entries.empty() && bytes < kPrefetchJobBytes; entries = entries.subspan(1)) {
-      bytes += job.emplace_back(entries.front()).payload.size();
-    }
-    prefetchers_.submit(std::move(job));
-  }
-}
-
-void DiskHost::prefetch_all(const Entries& entries) {
-  const std::shared_ptr<Replica> current = replica();
-  for (const consensus::Entry& entry : entries) {
-    if (entry.payload.empty()) continue;
-    current->machine.prefetch(codec::decode<state::Entry>(entry.payload.view()), *current->store);
-  }
-  note_disk_reads();
-}
-
-void DiskHost::note_disk_reads() {
-  thread_local int64_t blocks_read = 0;
-  rusage usage{};
-  getrusage(RUSAGE_THREAD, &usage);
-  if (std::exchange(blocks_read, usage.ru_inblock) != usage.ru_inblock)
-    prefetch_until_ = BootClock::now() + kPrefetchAfterDiskRead;
 }
 
 void DiskHost::fetch_snapshot(const consensus::FetchSnapshot& fetch) {

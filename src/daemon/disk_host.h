@@ -1,8 +1,8 @@
 #pragma once
 
+#include <deque>
 #include <map>
 #include <memory>
-#include <span>
 #include <stop_token>
 #include <variant>
 
@@ -10,6 +10,7 @@
 #include "base/threads/workers.h"
 #include "config/config.h"
 #include "daemon/commit_size.h"
+#include "daemon/warmers.h"
 #include "net/loop.h"
 #include "replica/copy/file_service.h"
 #include "server/core.h"
@@ -34,6 +35,7 @@ class DiskHost final : public Host, private net::Loop::Poller {
   void apply(std::vector<consensus::Entry> entries) override;
   void preview(Preview preview) override;
   void scout(Scouting scouting) override;
+  bool reads_disk(Instant now) const override;
   void read(std::vector<ReadJobPtr> jobs) override;
   void fetch_snapshot(const consensus::FetchSnapshot& fetch) override;
   void note_leader(ServerId leader) override { leader_ = leader; }
@@ -62,15 +64,15 @@ class DiskHost final : public Host, private net::Loop::Poller {
   using Entries = std::vector<consensus::Entry>;
   using ApplyJob = std::variant<Entries, Task>;
 
-  Instant poll(Instant now) override { return readers_.poll(now); }
+  Instant poll(Instant now) override;
   std::shared_ptr<Replica> replica();
   void write_batches(std::vector<consensus::WriteBatch>& batches);
   void apply_jobs(std::vector<ApplyJob>& jobs);
   void read_jobs(std::vector<ReadJobPtr>& jobs);
   void walk(std::vector<ReadJobPtr>& jobs);
-  void prefetch(std::span<const consensus::Entry> entries);
-  void prefetch_all(const Entries& entries);
-  void note_disk_reads();
+  void warm_keys(Term term, Scouting::OfKeys keys);
+  void warm_entries(const Entries& entries);
+  void report(Scouting scouting);
   void write_revocations(const std::set<std::string>& certificates);
   void install_snapshot();
   void send_reply(wire::ConnectionId connection, wire::AdminReply reply);
@@ -88,9 +90,9 @@ class DiskHost final : public Host, private net::Loop::Poller {
   std::shared_ptr<Replica> replica_;
   std::atomic<size_t> admin_calls_ = 0;
   std::map<wire::ConnectionId, std::stop_source> verifiers_;  // The loop's.
-  std::atomic<Instant> prefetch_until_{};
-  std::atomic<ServerId> leader_;        // The last that was known.
-  std::optional<Index> first_written_;  // Earlier entries are replayed from the log of the last start.
+  std::deque<consensus::Entry> unwarmed_;  // The loop's. They are with the applier, and have yet to apply.
+  std::atomic<Index> applied_;
+  std::atomic<ServerId> leader_;  // The last that was known.
   // The applying thread's.
   CommitSize commit_size_;
   std::shared_ptr<const state::Standing> standing_;
@@ -107,7 +109,8 @@ class DiskHost final : public Host, private net::Loop::Poller {
   Workers<ReadJobPtr> readers_;
   // For the pages of views, which take milliseconds that no small read should wait.
   Workers<ReadJobPtr> walkers_;
-  Workers<Entries> prefetchers_;
+  Warmers warmers_;
+  Chores entry_reader_;
   Chores scouts_;
   std::jthread fetcher_;
 };

@@ -263,14 +263,25 @@ void Core::feed_applier(Instant now) {
     std::vector<consensus::Entry> entries =
         raft_.take_committed(options_.apply_batch_bytes - applying_bytes_);
     for (const consensus::Entry& entry : entries) applying_bytes_ += weight_of(entry);
-    if (!entries.empty()) host_.apply(std::move(entries));
+    if (!entries.empty()) {
+      last_given_to_applier_ = entries.back().index;
+      host_.apply(std::move(entries));
+    }
   }
-  if (now - apply_progress_ > options_.apply_stall && leader_) {
-    log::warning("the store has applied nothing for {} ms: handing over", (now - apply_progress_) / 1ms);
-    apply_progress_ = now;
-    transfer_leadership(now);
-  }
+  give_way_if_stalled(now);
   give_way_if_behind(now);
+}
+
+// Every server may be stuck in the same entry, and a new leader would then only add its own delay.
+void Core::give_way_if_stalled(Instant now) {
+  if (now - apply_progress_ <= options_.apply_stall / 2) stalled_within_ = last_given_to_applier_;
+  if (!leader_ || now - apply_progress_ <= options_.apply_stall) return;
+  const std::optional<consensus::Successor> ready = raft_.readiest_successor();
+  if (!ready || ready->applied < stalled_within_) return;
+  log::warning("the store has applied nothing for {} ms: handing over to server {}",
+               (now - apply_progress_) / 1ms, ready->id.value);
+  apply_progress_ = now;
+  transfer_leadership(now, ready->id);
 }
 
 // An election goes by the log alone, so its winner's store may be minutes behind another's.

@@ -56,6 +56,7 @@ class Core final : public wire::Endpoint {
   void follow_raft(Instant now);
   void publish_directory(Instant now);
   void feed_applier(Instant now);
+  void give_way_if_stalled(Instant now);
   void give_way_if_behind(Instant now);
   void watch_disk(Instant now);
   Instant carry_out(Instant now, consensus::Effects effects);
@@ -80,6 +81,8 @@ class Core final : public wire::Endpoint {
   DirectoryPublisher directory_{raft_, transport_};
 
   Index applied_;
+  Index last_given_to_applier_;
+  Index stalled_within_;  // If the applier is stuck, it is at this entry or before it.
   state::Counts counts_;
   uint32_t format_ = 0;
   size_t applying_bytes_ = 0;

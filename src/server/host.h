@@ -28,6 +28,8 @@ class Host {
   virtual void preview(Preview preview) = 0;
   // In any order, through Scouting::run. Core::on_scouted.
   virtual void scout(Scouting scouting) = 0;
+  // Whether the store has lately had to wait for a disk.
+  virtual bool reads_disk(Instant /*now*/) const { return false; }
   // In any order, through run(). Core::on_read for each.
   virtual void read(std::vector<ReadJobPtr> jobs) = 0;
   // Installs it after every earlier apply has been reported. Core::on_snapshot_installed or

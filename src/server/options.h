@@ -41,6 +41,7 @@ struct Options {
   size_t large_write_window = 2 << 20;  // With this much of them unapplied, the next waits outside the log.
   // The same for the weight that scouts find in requests that are otherwise too light to take turns.
   size_t light_work_window = 32 << 20;
+  size_t few_touches = 16;              // A request with more is warmed even while no read reaches the disk.
   size_t max_unweighed_reads = 4096;    // With more unapplied, every request that reads a value is scouted.
   size_t costly_conditions = 64 << 10;  // For heavier ones, the log says what their scout found.
   size_t max_reply_bytes = 256 << 20;   // Of large replies that their clients have not confirmed.
@@ -78,7 +79,7 @@ struct Options {
 
   size_t apply_batch_bytes = 1 << 20;
   Duration longest_catching_up = 700ms;  // Of a new leader, once a follower has applied its first entry.
-  Duration apply_stall = 2s;             // A leader that applies nothing for this long hands over.
+  Duration apply_stall = 2s;             // Then a leader hands over, if a follower has done better.
 
   // The store is flushed, so that the log can be cut, after this much log.
   size_t flush_after_bytes = 256 << 20;

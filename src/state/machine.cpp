@@ -6,7 +6,6 @@
 #include "base/check.h"
 #include "base/overloaded.h"
 #include "state/data/live_tree.h"
-#include "state/data/prefetch.h"
 #include "state/executor.h"
 #include "state/listings.h"
 #include "state/locks/successions.h"
@@ -252,15 +251,8 @@ std::string Machine::scout(const Span& span, size_t steps) const {
   return state::scout(tree, span, parts_->tables.merges.reach_of(steps));
 }
 
-void Machine::prefetch(const Entry& entry, Reader& store) const {
-  for (const Input& input : entry.inputs) {
-    if (const auto* request = std::get_if<wire::Request>(&input.what)) {
-      state::prefetch(store, request->command, parts_->tables.options);
-    } else if (const auto* advised = std::get_if<Advised>(&input.what)) {
-      const std::span<const Update> updates = updates_of(advised->request.command);
-      state::prefetch(store, Atomic{.updates = {updates.begin(), updates.end()}}, parts_->tables.options);
-    }
-  }
+void Machine::warm(const Touch& touch) const {
+  state::warm(parts_->tables.store, touch, parts_->tables.options);
 }
 
 }  // namespace larch::state

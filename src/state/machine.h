@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "state/data/scout.h"
+#include "state/data/touches.h"
 #include "state/entry.h"
 #include "state/options.h"
 #include "state/sessions/secret.h"
@@ -167,8 +168,7 @@ class Machine {
   void read_ahead(SessionId session, ViewId view) const;
   // Runs `scan` on the live tree.
   void read_tree(const std::function<void(Reader&)>& scan) const;
-  // Reads from `store` what applying the entry will read, to bring it into memory.
-  void prefetch(const Entry& entry, Reader& store) const;
+  void warm(const Touch& touch) const;
   // Each goes through the ranges that the applying thread is going to read, by Store::scout, and as far as so
   // many hurried steps of a merge can. The second returns where it stopped.
   Report scout(const Errand& errand, size_t steps) const;

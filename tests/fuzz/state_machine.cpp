@@ -26,7 +26,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   larch::codec::Decoder decoder({reinterpret_cast<const char*>(data), size});
   while (true) {
     const bool restart = entry.caches_clear;
-    machine->prefetch(entry, store);
+    for (const state::Touch& touch : touches_of(entry)) machine->warm(touch);
     machine->apply(std::move(entry), {++index});
     machine->commit();
     if (restart) machine.emplace(store, options);

@@ -24,7 +24,9 @@ void vary_raft(Random& random, consensus::Options& raft) {
 void vary_server(Random& random, server::Options& server) {
   vary(random, server.cache_grace, {0ms, 50ms});
   vary(random, server.cache_lease, {250ms, 2s});
-  vary(random, server.max_ranges_per_agent, {1, 3});
+  vary(random, server.max_ranges_per_agent, {2, 4});
+  vary(random, server.max_ranges, {3, 6});
+  server.few_touches = random.one_of<size_t>({0, 1, 16});
   vary(random, server.entry_bytes, {1, 100});
   vary(random, server.max_uncommitted_entries, {1, 2});
   vary(random, server.max_unapplied_inputs, {4, 8});

@@ -20,7 +20,13 @@ struct Scouting {
     state::Front front;
     std::string reached;
   };
-  using What = std::variant<OfRequest, OfSteps>;
+  // See Warming. A host with threads should share the touches out.
+  struct OfKeys {
+    SessionId session;
+    uint64_t place = 0;
+    std::vector<state::Touch> touches;
+  };
+  using What = std::variant<OfRequest, OfSteps, OfKeys>;
 
   // The most hurried steps of merges that are unapplied at once: one applies while the next commits. Each
   // more would lengthen every other session's wait by a step.
@@ -33,6 +39,8 @@ struct Scouting {
   void run(const state::Machine& machine) {
     if (auto* steps = std::get_if<OfSteps>(&what)) {
       steps->reached = machine.scout(steps->front.unread, kSteps);
+    } else if (const auto* keys = std::get_if<OfKeys>(&what)) {
+      for (const state::Touch& touch : keys->touches) machine.warm(touch);
     } else {
       auto& request = std::get<OfRequest>(what);
       request.report = machine.scout(request.errand, kSteps);

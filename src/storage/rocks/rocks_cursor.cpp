@@ -155,8 +155,9 @@ class ScoutingCursor final : public Cursor {
     const uint64_t met = cursor_.seeker().deleted_runs_met();
     return std::exchange(runs_met_, met) != met;
   }
+  // To learn that a span has ended, a cursor unpacks what lies beyond it, which may be a long value.
   bool went_forward(bool found) {
-    if (crossed_a_run()) watch_.found_empty({from_, found ? std::string(key()) : span_.end});
+    if (crossed_a_run() || !found) watch_.found_empty({from_, found ? std::string(key()) : span_.end});
     return found;
   }
   bool went_backward(bool found) {

@@ -2,6 +2,7 @@
 
 #include <rocksdb/file_system.h>
 
+#include "storage/files/disk_reads.h"
 #include "storage/files/stop.h"
 #include "storage/rocks/damage_watch.h"
 
@@ -35,7 +36,9 @@ struct RandomAccessFile final : rocksdb::FSRandomAccessFileOwnerWrapper {
 
   IOStatus Read(uint64_t offset, size_t size, const IOOptions& io, Slice* result, char* scratch,
                 Debug* debug) const override {
+    const Instant began = BootClock::now();
     IOStatus status = checked(target()->Read(offset, size, io, result, scratch, debug));
+    note_table_read(began, BootClock::now());
     if (!status.ok() || result->size() == size || offset + result->size() >= size_) return status;
     // A compaction's read-ahead doesn't notice that it got too little, and later aborts.
     const std::string damage = name_ + " has been cut short";

@@ -63,6 +63,8 @@ void ServerProcess::on_death() {
   const server::Counters& counters = core_->counters();
   timeline().tally("ranges leased", counters.fills);
   timeline().tally("ranges recalled", counters.recalls);
+  timeline().tally("ranges retired to make room", counters.ranges_retired);
+  timeline().tally("requests warmed", counters.requests_warmed);
   timeline().tally("recalls ahead of writes", counters.recalls_ahead);
   timeline().tally("locks granted early", counters.early_grants);
   timeline().tally("receipts of leaders", counters.receipts);

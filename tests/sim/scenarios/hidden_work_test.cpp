@@ -1,7 +1,6 @@
 #include <algorithm>
 
 #include "sim/scenarios/scenario.h"
-#include "support/known_issue.h"
 
 // Short requests that are much work to apply.
 namespace larch::sim {
@@ -259,17 +258,6 @@ TEST_P(HiddenWork, AndAGroupThatIsOvertakenWhileItAwaitsARecall) {
   const std::vector<Pending> groups{start(*burst[0], all_exist(8))};
   ASSERT_TRUE(are_answered_beside(groups, load));
   EXPECT_EQ(await(groups[0]).status, Status::ok);
-}
-
-// Only the clock shows that a seek has unpacked its neighbours.
-TEST_P(HiddenWork, MergesOfNothingTakeTurnsIfTheirScoutsWereSlow) {
-  const auto merge = [](int64_t session) -> Command {
-    return Merge{.destination = Key::of("COPY", session), .source = document(session)};
-  };
-  EXPECT_EQ(logged_ahead(merge), kSessions);
-  run(1s);
-  leader().stall_scouts(20ms);
-  EXPECT_KNOWN_ISSUE(logged_ahead(merge) < kSessions / 2, "a merge weighs only what it copies");
 }
 
 TEST_P(HiddenWork, SmallMergesPassLargeWritesThoughTheirScoutsWereSlow) {

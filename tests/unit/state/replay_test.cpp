@@ -134,7 +134,7 @@ void replay(const std::vector<Logged>& log, Dice& dice) {
   for (size_t next = 0; next < log.size();) {
     std::string expected;
     do {
-      machine->prefetch(log[next].entry, store);
+      for (const Touch& touch : touches_of(log[next].entry)) machine->warm(touch);
       machine->apply(Entry(log[next].entry), {Index{next + 1}});
       machine->check_invariants();
       expected += log[next].answers;

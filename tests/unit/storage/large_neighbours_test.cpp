@@ -58,5 +58,24 @@ TEST_F(LargeNeighbours, NorDoManyKillsOfMissingNodes) {
   EXPECT_FALSE(store.get(Key::of("DOC", kDocuments - 1, "text").bytes));
 }
 
+// As the source of a merge is, before that is logged.
+TEST_F(LargeNeighbours, NorDoesAWalkOfASubtreeThatHasBeenScouted) {
+  const auto walk_all = [&](const std::function<std::unique_ptr<Cursor>(Span)>& cursor_on) {
+    for (int64_t number = 0; number < kDocuments; ++number) {
+      for (const char* name : {"count", "draft"}) {
+        const Span span = Span::subtree(Key::of("DOC", number, name));
+        const auto cursor = cursor_on(span);
+        int nodes = 0;
+        for (bool found = cursor->seek(span.begin); found; found = cursor->next()) ++nodes;
+        ASSERT_EQ(nodes, name == std::string("count") ? 1 : 0);
+      }
+    }
+  };
+  const auto plain = [&] { walk_all([&](Span span) { return store.cursor(std::move(span)); }); };
+  EXPECT_GT(bytes_read_by(plain), kDocuments * kTextBytes / 2);
+  walk_all([&](Span span) { return store.scout(std::move(span)); });
+  EXPECT_LT(bytes_read_by(plain), 4 * kTextBytes);
+}
+
 }  // namespace
 }  // namespace larch::storage

@@ -1,0 +1,60 @@
+#include "state/data/touches.h"
+
+#include "state/data/scout.h"
+
+namespace larch::state {
+namespace {
+
+// About as far as the store reads to choose between point deletes and a range delete.
+constexpr Budget kKillBudget{1024, 1 << 20};
+
+void add_touches(const Command& command, std::vector<Touch>& touches) {
+  const auto add = [&](Touch::Of of, const Key& key) {
+    if (key.bytes.size() <= kMaxKeyBytes) touches.push_back({of, key});
+  };
+  if (const auto* merge = std::get_if<Merge>(&command)) add(Touch::Of::merged, merge->source);
+  if (const auto* atomic = std::get_if<Atomic>(&command)) {
+    for (const Condition& condition : atomic->conditions) {
+      const Test test = condition.test;
+      if (test == Test::same_answer) continue;
+      add(test == Test::exists || test == Test::absent ? Touch::Of::first_node : Touch::Of::value,
+          condition.key);
+    }
+  }
+  for (const Update& update : updates_of(command)) {
+    if (std::holds_alternative<Kill>(update)) {
+      add(Touch::Of::killed, key_of(update));
+    } else if (needs_old_value(update)) {
+      add(Touch::Of::value, key_of(update));
+    }
+  }
+}
+
+}  // namespace
+
+std::vector<Touch> touches_of(const Command& command) {
+  std::vector<Touch> touches;
+  add_touches(command, touches);
+  return touches;
+}
+
+std::vector<Touch> touches_of(const Entry& entry) {
+  std::vector<Touch> touches;
+  for (const Input& input : entry.inputs) {
+    if (const wire::Request* request = request_in(input)) add_touches(request->command, touches);
+  }
+  return touches;
+}
+
+void warm(Reader& store, const Touch& touch, const Options& options) {
+  if (touch.of == Touch::Of::value) {
+    store.get(touch.key.bytes);
+    return;
+  }
+  Budget reach;
+  if (touch.of != Touch::Of::first_node)
+    reach = touch.of == Touch::Of::killed ? kKillBudget : options.small_merge;
+  scout(store, Span::subtree(touch.key), reach);
+}
+
+}  // namespace larch::state
