@@ -5,8 +5,7 @@
 #include "agent/core.h"
 #include "base/log.h"
 #include "base/random.h"
-#include "gateway/common/listeners.h"
-#include "gateway/omi/translator.h"
+#include "gateway/omi/port/listener.h"
 #include "metrics/exporter.h"
 #include "net/network.h"
 #include "net/spin_gate.h"
@@ -15,11 +14,9 @@
 namespace larch::agent {
 namespace {
 
-std::unique_ptr<gateway::Listeners> start_gateways(const config::Agent& agent) {
-  std::vector<gateway::Service> services;
-  if (agent.omi_port) services.push_back({"OMI", *agent.omi_port, omi::make_translator});
-  if (services.empty()) return nullptr;
-  return std::make_unique<gateway::Listeners>(services, gateway::PortSettings{agent.socket, agent.databases});
+std::unique_ptr<omi::Listener> serve_omi(const config::Agent& agent) {
+  if (!agent.omi_port) return nullptr;
+  return std::make_unique<omi::Listener>(omi::PortSettings{*agent.omi_port, agent.socket, agent.databases});
 }
 
 metrics::Source metrics_of(const Counters& counters, std::shared_ptr<net::Tls> tls) {
@@ -52,7 +49,7 @@ void run(const config::Config& config) {
   net::SpinGate gate(loop, guard, Spinner::kLong);
   network.serve(gate);
   network.listen_unix({config.agent.socket, config.agent.socket_mode, descriptor.get()});
-  const auto gateways = start_gateways(config.agent);
+  const auto port = serve_omi(config.agent);
   const metrics::Exporter exporter(loop, config.agent.metrics, metrics_of(core.counters(), tls));
   loop.on_signals({SIGINT, SIGTERM}, [&] {
     core.shut_down(BootClock::now());

@@ -1,1 +1,1 @@
-larch_library(gateway larch_client larch_net larch_tree larch_base)
+larch_library(gateway larch_tree larch_base)

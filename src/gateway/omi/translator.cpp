@@ -11,16 +11,16 @@ namespace {
 
 constexpr Duration kLookAgainAtStrayUpdates = 20ms;
 
-class Translator final : public gateway::Translator {
+class Server final : public Translator {
  public:
-  explicit Translator(gateway::Peer& peer) : peer_(peer) {}
+  explicit Server(Peer& peer) : peer_(peer) {}
   // Leaves the locks that are still held to the lease.
-  ~Translator() override {
+  ~Server() override {
     if (locking_ || !locks_.empty()) session_->abandon();
   }
 
   void on_bytes(std::string_view bytes) override {
-    if (input_.size() + bytes.size() > gateway::kMaxBufferedBytes) return peer_.close();
+    if (input_.size() + bytes.size() > kMaxBufferedBytes) return peer_.close();
     pipelines_ |= busy_;
     input_.tail().append(bytes);
     serve();
@@ -29,7 +29,7 @@ class Translator final : public gateway::Translator {
   bool answering() const override { return busy_; }
   bool holds_locks() const override { return !locks_.empty(); }
   bool pipelines() const override { return pipelines_; }
-  bool has_stake() const override { return updating_; }
+  bool is_updating() const override { return updating_; }
 
  private:
   void serve() {
@@ -60,13 +60,19 @@ class Translator final : public gateway::Translator {
 
   void succeed(std::string_view fields = {}) { finish(success(tag_, fields)); }
 
+  // Calls `done` at once if the cache in this process has the answer.
+  template <class Done>
+  void read_soonest(Read read, Done done) {
+    if (auto result = session_->try_read(read)) return done(std::move(*result));
+    session_->read(std::move(read), std::move(done));
+  }
+
   // For an answer that needs nothing from the cluster. The lease may have run out unheard, and any read finds
   // out.
   void succeed_if_live(std::string fields = {}) {
-    gateway::read_soonest(*session_, Get{Key::of("%")},
-                          [this, fields = std::move(fields)](const Result& result) {
-                            result.ok() ? succeed(fields) : fail(result.status);
-                          });
+    read_soonest(Get{Key::of("%")}, [this, fields = std::move(fields)](const Result& result) {
+      result.ok() ? succeed(fields) : fail(result.status);
+    });
   }
 
   void refuse(const Refusal& refusal) {
@@ -79,7 +85,8 @@ class Translator final : public gateway::Translator {
   void fail(Status status) { finish(failure(tag_, Failure::unrecoverable, static_cast<uint16_t>(status))); }
 
   void dispatch(Request request) {
-    if (peer_.process().expired && !std::holds_alternative<Disconnect>(request.operation))
+    if (session_ && session_->state() == SessionState::expired &&
+        !std::holds_alternative<Disconnect>(request.operation))
       return fail(Status::expired);
     if (!request.environment.empty() && !peer_.serves_database(request.environment))
       throw Refusal(Failure::unknown_environment);
@@ -89,8 +96,7 @@ class Translator final : public gateway::Translator {
 
   void handle(const Connect& connect) {
     limits_ = connect.enforced();
-    session_ =
-        peer_.open_session({.program = connect.agent_name.substr(0, wire::kMaxOwnerText / 2) + " (OMI)"}, 0);
+    session_ = peer_.open_session(connect.agent_name.substr(0, wire::kMaxOwnerText / 2) + " (OMI)");
     succeed(connect_fields(connect));
   }
 
@@ -106,14 +112,14 @@ class Translator final : public gateway::Translator {
   // A program that lost its connection in an update must find that settled. None says which program it is.
   template <class Operation>
   void handle_later(Operation operation) {
-    peer_.at(peer_.now() + kLookAgainAtStrayUpdates,
-             [this, operation = std::move(operation)]() mutable { handle(std::move(operation)); });
+    peer_.after(kLookAgainAtStrayUpdates,
+                [this, operation = std::move(operation)]() mutable { handle(std::move(operation)); });
   }
 
   void handle(Read read) {
     if (peer_.has_stray_updates()) return handle_later(std::move(read));
     reading_ = std::move(read);
-    gateway::read_soonest(*session_, reading_, [this](const Result& result) {
+    read_soonest(reading_, [this](const Result& result) {
       if (!result.ok()) return fail(result.status);
       try {
         succeed(read_fields(reading_, environment_, result, *limits_));
@@ -132,7 +138,7 @@ class Translator final : public gateway::Translator {
     }
     // The program has given up on it, and may already have seen on another connection that it didn't apply.
     if (peer_.has_hung_up()) return peer_.close();
-    if (!peer_.note_stake()) return fail(Status::unavailable);
+    if (!peer_.note_writer()) return fail(Status::unavailable);
     updating_ = true;
     const bool is_increment = std::holds_alternative<Increment>(update);
     session_->execute(std::move(update), [this, is_increment](const Result& result) {
@@ -183,7 +189,7 @@ class Translator final : public gateway::Translator {
     session_->execute(UnlockAll{}, std::move(done));
   }
 
-  gateway::Peer& peer_;
+  Peer& peer_;
   std::optional<Limits> limits_;  // These two are set by Connect.
   std::unique_ptr<AsyncSession> session_;
   ClientLocks locks_;
@@ -202,8 +208,6 @@ class Translator final : public gateway::Translator {
 
 }  // namespace
 
-std::unique_ptr<gateway::Translator> make_translator(gateway::Peer& peer) {
-  return std::make_unique<Translator>(peer);
-}
+std::unique_ptr<Translator> make_translator(Peer& peer) { return std::make_unique<Server>(peer); }
 
 }  // namespace larch::omi

@@ -1,6 +1,5 @@
 """The OMI port, and programs of other users than the agent's."""
 
-import contextlib
 import os
 import shutil
 import signal
@@ -12,8 +11,7 @@ from pathlib import Path
 import pytest
 
 from cluster import LARCH, Process, wait_for
-from known_issues import known_issue, promised
-from omi_client import CONNECT, Agent, connect_fields, message
+from omi_client import Agent
 
 pytestmark = pytest.mark.skipif(os.getuid() != 0, reason="only root can run programs as other users")
 
@@ -32,13 +30,6 @@ for line in sys.stdin:
         print(eval(line), flush=True)
     except Exception as error:
         print("failed:", error, flush=True)
-"""
-
-LISTENER = """
-import socket, sys
-listener = socket.create_server(("127.0.0.1", int(sys.argv[1])))
-print("listening", flush=True)
-print(listener.accept()[0].recv(999), flush=True)
 """
 
 
@@ -148,45 +139,34 @@ def unprivileged_agent(cluster, folder, omi_port):
 
 def test_another_users_frozen_program_loses_its_locks_and_its_neighbours_do_not(unprivileged_agent,
                                                                                 start_program):
-    nameless, named, busy, quiet = (start_program() for _ in range(4))
-    stranger = start_program(user=2)
-    assert nameless('omi.lock(["^L", 1], client=0)') == named('omi.lock(["^L", 2], os.getpid())') == "True"
-    assert quiet('omi.lock(["^L", 3], os.getpid())') == stranger('omi.lock(["^L", 4], client=0)') == "True"
-    assert busy('omi.lock(["^L", 5], client=0)') == "True"
-    for frozen in [nameless, named]:
+    """The agent knows it by its client id, or as its user has no other process."""
+    named, nameless, quiet, silent = (start_program() for _ in range(4))
+    alone, timer, rival = start_program(user=61004), start_program(user=2), start_program(user=2)
+    for program, name, client in [(named, "^N", "os.getpid()"), (alone, "^A", 0), (nameless, "^U", 0),
+                                  (quiet, "^Q", "os.getpid()"), (silent, "^S", 0), (timer, "^T", 0)]:
+        assert program(f'omi.lock(["{name}"], {client})') == "True"
+    for frozen in named, alone, nameless:
         frozen.process.send_signal(signal.SIGSTOP)
-    for name in [1, 2]:
-        wait_for(lambda: busy(f'omi.lock(["^L", {name}], client=0)') == "True", what="the lock")
-    assert [busy(f'omi.lock(["^L", {name}], client=0)') for name in [3, 4]] == ["False", "False"]
-    for frozen in [nameless, named]:
+    # Two leases in a row, by the cluster's own clock.
+    for name in "^N", "^A":
+        wait_for(lambda: rival(f'omi.lock(["{name}"], 0)') == "True", timeout=300)
+    timer.process.kill()
+    wait_for(lambda: rival('omi.lock(["^T"], 0)') == "True", timeout=300)
+    assert [rival(f'omi.lock(["{name}"], 0)') for name in ["^Q", "^S"]] == ["False", "False"]
+    for frozen in named, alone:
         frozen.process.send_signal(signal.SIGCONT)
         assert "error 6, modifier 9" in frozen('omi.set(["^A"], "late")')
-    assert quiet('omi.define(["^A"])') == stranger('omi.define(["^A"])') == "0"
+    assert quiet('omi.define(["^A"])') == silent('omi.define(["^A"])') == "0"
 
 
-@known_issue("OMI gives a program no way to tell who listens")
-def test_an_omi_program_believes_no_other_user_on_the_port(cluster, omi_port):
-    cluster.agents[0].stop()
-    with subprocess.Popen([sys.executable, "-c", LISTENER, str(omi_port)], user=NOBODY, cwd="/",
-                          stdout=subprocess.PIPE, text=True) as impostor:
-        try:
-            if impostor.stdout.readline() == "listening\n":
-                with contextlib.closing(Agent(omi_port)) as omi:
-                    omi.socket.sendall(message(CONNECT, connect_fields()))
-                    promised(impostor.stdout.readline() == "")
-        finally:
-            impostor.kill()
-
-
-@known_issue("Linux doesn't tell the agent which of another user's processes has a socket")
-def test_a_neighbours_stop_costs_a_silent_program_no_lock(unprivileged_agent, start_program):
-    neighbour, quiet = start_program(), start_program()
-    timer, rival = start_program(user=2), start_program(user=2)
-    for program, name in [(neighbour, "^N"), (quiet, "^Q"), (timer, "^T")]:
-        assert program(f'omi.lock(["{name}"], client=0)') == "True"
-    neighbour.process.send_signal(signal.SIGSTOP)
-    # Two leases in a row, by the cluster's own clock.
-    wait_for(lambda: rival('omi.lock(["^N"], client=0)') == "True", timeout=300)
-    timer.process.kill()
-    wait_for(lambda: rival('omi.lock(["^T"], client=0)') == "True", timeout=300)
-    promised(rival('omi.lock(["^Q"], client=0)') == "False")
+def test_a_stopped_child_that_inherited_the_socket_costs_its_parent_no_lock(cluster, start_program):
+    parent, timer, rival = (start_program(user=0) for _ in range(3))
+    assert parent('omi.lock(["^P"], 0)') == timer('omi.lock(["^T"], 0)') == "True"
+    child = int(parent(f"os.fork() or os.kill(os.getpid(), {signal.SIGSTOP:d})"))
+    try:
+        assert parent("__import__('time').sleep(3)") == "None"  # So that the timer's lease is the later.
+        timer.process.kill()
+        wait_for(lambda: rival('omi.lock(["^T"], 0)') == "True", timeout=300)
+        assert rival('omi.lock(["^P"], 0)') == "False"
+    finally:
+        os.kill(child, signal.SIGKILL)

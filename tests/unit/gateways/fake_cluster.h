@@ -7,10 +7,10 @@
 #include <utility>
 
 #include "base/check.h"
-#include "gateway/common/translator.h"
+#include "gateway/omi/translator.h"
 #include "tree/map_reader.h"
 
-namespace larch::gateway {
+namespace larch::omi {
 
 // A tree and exclusive locks behind AsyncSession. Nothing is answered until run(), so that a test can make
 // messages cross.
@@ -53,8 +53,7 @@ class FakeCluster {
 
   MapReader::Map tree;
   std::list<SessionRecord> sessions;
-  bool cached = false;      // Whether try_read answers.
-  bool deadlocked = false;  // Whether a wait fails as part of a cycle.
+  bool cached = false;  // Whether try_read answers.
   size_t calls_answered = 0;
 
  private:
@@ -152,7 +151,6 @@ class FakeCluster {
     }
     if (lock.timeout == 0ms) return Result::failure(Status::lock_timeout, "the lock is held");
     if (session.cancelling) return Result::failure(Status::cancelled, "the wait was cancelled");
-    if (deadlocked) return Result::failure(Status::deadlock, "the wait would close a cycle");
     return std::nullopt;
   }
 
@@ -169,7 +167,7 @@ class FakeCluster {
 // A connection with a Translator on it, and a clock that only advance() moves.
 class FakePeer final : public Peer {
  public:
-  FakePeer(FakeCluster& cluster, MakeTranslator make) : cluster_(cluster), translator(make(*this)) {}
+  explicit FakePeer(FakeCluster& cluster) : cluster_(cluster), translator(make_translator(*this)) {}
 
   // Delivers the bytes, lets the cluster answer, and returns what was sent meanwhile.
   std::string exchange(std::string_view bytes) {
@@ -185,43 +183,32 @@ class FakePeer final : public Peer {
     if (task_ && due_ <= now_ && !closed && translator) std::exchange(task_, nullptr)();
   }
 
-  const PortSettings& settings() const override { return port; }
   void send(std::string_view bytes) override {
     if (!closed) sent += bytes;
   }
   void close() override { closed = true; }
   bool closing() const override { return closed; }
-  Activity activity() const override { return doing; }
-  Instant now() const override { return now_; }
-  void at(Instant time, std::function<void()> task) override {
-    due_ = time;
+  void after(Duration delay, std::function<void()> task) override {
+    due_ = now_ + delay;
     task_ = std::move(task);
   }
-  std::unique_ptr<AsyncSession> open_session(wire::Owner owner, uint64_t /*started*/) override {
-    auto session = cluster_.open(std::move(owner));
+  std::unique_ptr<AsyncSession> open_session(std::string program) override {
+    auto session = cluster_.open({.program = std::move(program)});
     sessions.push_back(&cluster_.sessions.back());
-    process_.sessions.push_back(session.get());
     return session;
-  }
-  Process& process() override {
-    for (const auto* session : sessions) process_.expired |= session->state == SessionState::expired;
-    return process_;
   }
 
  private:
   FakeCluster& cluster_;
   Instant now_{1000s};
   Instant due_;
-  Process process_;
   std::function<void()> task_;
 
  public:
-  PortSettings port;
   std::string sent;
   bool closed = false;
-  Activity doing = Activity::idle;
   std::vector<FakeCluster::SessionRecord*> sessions;
   std::unique_ptr<Translator> translator;
 };
 
-}  // namespace larch::gateway
+}  // namespace larch::omi

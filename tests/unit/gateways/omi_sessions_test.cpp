@@ -16,7 +16,7 @@ class OmiSessions : public testing::Test {
  protected:
   OmiSessions() { peer.exchange(messages::connect()); }
 
-  gateway::FakeCluster::SessionRecord& holder_of(const Key& name) {
+  FakeCluster::SessionRecord& holder_of(const Key& name) {
     return *std::find_if(cluster.sessions.begin(), cluster.sessions.end(),
                          [&](const auto& session) { return session.locks.contains(name); });
   }
@@ -26,8 +26,8 @@ class OmiSessions : public testing::Test {
   const std::string done = success(tag, "");
   const std::string granted = success(tag, "\x01");
   const std::string denied = success(tag, std::string(1, '\0'));
-  gateway::FakeCluster cluster;
-  gateway::FakePeer peer{cluster, make_translator};
+  FakeCluster cluster;
+  FakePeer peer{cluster};
 };
 
 TEST_F(OmiSessions, ClientsOfOneConnectionExcludeEachOtherAboveAndBelow) {
@@ -73,12 +73,12 @@ TEST_F(OmiSessions, OneClientsExpiryStopsTheWholeConnectionsWrites) {
 }
 
 TEST_F(OmiSessions, ABareCloseLeavesHeldAndUndecidedLocksToTheLease) {
-  gateway::FakePeer undecided(cluster, make_translator);
-  gateway::FakePeer unlocked(cluster, make_translator);
+  FakePeer undecided(cluster);
+  FakePeer unlocked(cluster);
   peer.exchange(lock({"^a"}, "1"));
   unlocked.exchange(messages::connect() + lock({"^b"}, "2") + unlock({"^b"}, "2"));
   undecided.translator->on_bytes(messages::connect() + lock({"^c"}, "3"));
-  for (gateway::FakePeer* closed : {&peer, &undecided, &unlocked}) closed->translator.reset();
+  for (FakePeer* closed : {&peer, &undecided, &unlocked}) closed->translator.reset();
   EXPECT_TRUE(peer.sessions[0]->abandoned);
   EXPECT_TRUE(undecided.sessions[0]->abandoned);
   EXPECT_EQ(unlocked.sessions[0]->state, SessionState::closed);
@@ -102,8 +102,8 @@ TEST_F(OmiSessions, AWriteInFlightWhenAnyClientsLocksExpireIsRefused) {
 TEST(OmiDoubts, NothingSucceedsAfterAnExpiryThatTheAgentHasYetToHearOf) {
   for (const std::string& request : {messages::request(2), messages::unlock({"^a"}, "1"),
                                      messages::unlock_client("1"), messages::request(33)}) {
-    gateway::FakeCluster cluster;
-    gateway::FakePeer peer(cluster, make_translator);
+    FakeCluster cluster;
+    FakePeer peer(cluster);
     peer.exchange(messages::connect());
     EXPECT_EQ(peer.exchange(request), success({5, 6}, ""));
     peer.sessions[0]->state = SessionState::in_doubt;

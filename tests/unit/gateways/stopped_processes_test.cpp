@@ -1,4 +1,4 @@
-#include "gateway/common/stopped_processes.h"
+#include "gateway/omi/port/stopped_processes.h"
 
 #include <gtest/gtest.h>
 #include <unistd.h>
@@ -7,10 +7,10 @@
 #include <fstream>
 #include <thread>
 
-#include "gateway/common/freezer.h"
+#include "gateway/omi/port/freezer.h"
 #include "unit/storage/scratch.h"
 
-namespace larch::gateway {
+namespace larch::omi {
 namespace {
 
 namespace fs = std::filesystem;
@@ -58,4 +58,4 @@ TEST_F(FrozenProcesses, CountAsStopped) {
 }
 
 }  // namespace
-}  // namespace larch::gateway
+}  // namespace larch::omi

@@ -1,9 +1,9 @@
-#include "gateway/common/freezer.h"
+#include "gateway/omi/port/freezer.h"
 
 #include <fstream>
 #include <string>
 
-namespace larch::gateway {
+namespace larch::omi {
 
 namespace fs = std::filesystem;
 
@@ -33,4 +33,4 @@ bool Freezers::says(const fs::path& file, std::string_view line) {
   return entry->second;
 }
 
-}  // namespace larch::gateway
+}  // namespace larch::omi

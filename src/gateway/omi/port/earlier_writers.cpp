@@ -1,12 +1,16 @@
-#include "gateway/common/earlier_writers.h"
+#include "gateway/omi/port/earlier_writers.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
 
 #include <sstream>
+#include <utility>
 
 #include "base/log.h"
-#include "gateway/common/notes.h"
+#include "net/descriptor.h"
 #include "net/loop.h"
 
-namespace larch::gateway {
+namespace larch::omi {
 namespace {
 
 namespace fs = std::filesystem;
@@ -37,8 +41,15 @@ void EarlierWriters::watch(AsyncSession& session) {
   });
 }
 
-bool EarlierWriters::note(const wire::Credentials& session) const {
-  return !session.id || make_note(note_of(session));  // One that never opened sends nothing.
+bool EarlierWriters::note(const wire::Credentials& session) {
+  if (!session.id) return true;      // One that never opened sends nothing.
+  ::mkdir(notes_.c_str(), S_IRWXU);  // The names hold the sessions' secrets.
+  if (net::Descriptor(::open(note_of(session).c_str(), O_CREAT | O_NOFOLLOW | O_CLOEXEC, S_IRUSR)))
+    return true;
+  const std::string cause = std::generic_category().message(errno);
+  if (!std::exchange(has_complained_, true))
+    log::warning("can't make a note in {}: {}", notes_.string(), cause);
+  return false;
 }
 
 void EarlierWriters::erase_note(const wire::Credentials& session) const {
@@ -50,4 +61,4 @@ fs::path EarlierWriters::note_of(const wire::Credentials& session) const {
   return notes_ / fmt::format("{}.{}", session.id.value, session.secret);
 }
 
-}  // namespace larch::gateway
+}  // namespace larch::omi

@@ -5,6 +5,7 @@
 #include <atomic>
 #include <condition_variable>
 #include <cstdint>
+#include <filesystem>
 #include <map>
 #include <memory>
 #include <mutex>
@@ -15,9 +16,9 @@
 #include <utility>
 #include <vector>
 
-#include "gateway/common/processes.h"
+#include "base/time.h"
 
-namespace larch::gateway {
+namespace larch::omi {
 
 // The far end of a loopback connection.
 struct FarEnd {
@@ -37,12 +38,6 @@ struct Search {
   std::atomic<bool> failed = false;  // So far. It goes on, since /proc changes while it is read.
 };
 
-struct ProcessStatus {
-  std::string program;
-  Activity activity = Activity::idle;
-  std::string started;  // Tells it from others with its id. Empty if there is no such process.
-};
-ProcessStatus status_of(uint32_t process);
 std::optional<uid_t> user_of(uint32_t process);
 
 // Watches /proc for processes stopped by a signal, a debugger or a freezer, on a thread of its own so that no
@@ -52,7 +47,7 @@ class StoppedProcesses {
   explicit StoppedProcesses(std::filesystem::path root_for_freezers = "/");
   ~StoppedProcesses();
 
-  // As of the last scan.
+  // Whether the last scan shows that the program there is stopped. If it can't show that, the answer is no.
   bool include(const FarEnd& end);
   // It is made with each scan, until it succeeds or is dropped.
   std::shared_ptr<const Search> search_for(const FarEnd& end);
@@ -61,7 +56,6 @@ class StoppedProcesses {
   // A stopped process whose files can't be listed, as is so of another user's.
   struct Unlisted {
     uid_t user = 0;
-    uint32_t own_id = 0;  // In its container, if it has one.
     Instant started;
     Instant stopped;       // When it was first seen so.
     std::string switches;  // Its count of waits, which changes if it runs between scans.
@@ -71,6 +65,7 @@ class StoppedProcesses {
   struct Scan {
     Connections connections;
     std::map<uint32_t, Unlisted> unlisted;
+    std::set<uid_t> running_users;  // Known only if some process is unlisted.
 
     bool empty() const { return connections.empty() && unlisted.empty(); }
   };
@@ -87,4 +82,4 @@ class StoppedProcesses {
   std::thread thread_;
 };
 
-}  // namespace larch::gateway
+}  // namespace larch::omi

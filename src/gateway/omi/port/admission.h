@@ -7,7 +7,7 @@
 #include <optional>
 
 // A loopback port has no permissions of its own, so it borrows those of the agent's socket.
-namespace larch::gateway {
+namespace larch::omi {
 
 // Who made the socket at the other end. None if it is closed, or isn't in this network namespace.
 std::optional<uid_t> user_at_far_end(asio::ip::tcp::socket& socket);
@@ -20,4 +20,4 @@ Outflow outflow_of_far_end(const asio::ip::tcp::socket& socket);
 // folders, and the user's groups in the user database. That database may be slow to answer.
 bool may_connect(uid_t user, const std::filesystem::path& socket);
 
-}  // namespace larch::gateway
+}  // namespace larch::omi

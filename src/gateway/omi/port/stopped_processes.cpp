@@ -1,4 +1,4 @@
-#include "gateway/common/stopped_processes.h"
+#include "gateway/omi/port/stopped_processes.h"
 
 #include <unistd.h>
 
@@ -10,9 +10,9 @@
 #include <vector>
 
 #include "base/time.h"
-#include "gateway/common/freezer.h"
+#include "gateway/omi/port/freezer.h"
 
-namespace larch::gateway {
+namespace larch::omi {
 namespace {
 
 namespace fs = std::filesystem;
@@ -41,11 +41,20 @@ std::vector<fs::path> list(const fs::path& folder, std::error_code& error) {
   return paths;
 }
 
+std::vector<uint32_t> all_processes() {
+  std::vector<uint32_t> ids;
+  std::error_code error;
+  for (const fs::path& entry : list("/proc", error)) {
+    if (const auto id = number_in<uint32_t>(entry.filename().native()); id != 0) ids.push_back(id);
+  }
+  return ids;
+}
+
 // False if the process's files may not be looked at.
-bool add_sockets(const fs::path& process, std::set<uint64_t>& inodes) {
+bool add_sockets(uint32_t process, std::set<uint64_t>& inodes) {
   constexpr std::string_view kSocket = "socket:[";
   std::error_code error;
-  for (const fs::path& file : list(process / "fd", error)) {
+  for (const fs::path& file : list(fs::path("/proc") / std::to_string(process) / "fd", error)) {
     const std::string target = fs::read_symlink(file, error);
     if (error == std::errc::permission_denied) break;
     if (target.starts_with(kSocket)) inodes.insert(number_in<uint64_t>(target.substr(kSocket.size())));
@@ -77,15 +86,32 @@ void add_connections(const std::set<uint64_t>& inodes, Connections& connections)
   for (const char* table : {"/proc/net/tcp", "/proc/net/tcp6"}) add_connections(table, inodes, connections);
 }
 
-Activity activity_in(std::string_view state) {
-  if (state == "T" || state == "t") return Activity::stopped;
-  return state == "R" || state == "D" ? Activity::busy : Activity::idle;
+struct ProcessStatus {
+  bool is_stopped = false;  // By a signal or a debugger.
+  uint32_t parent = 0;
+  int64_t started = 0;  // In ticks since the boot.
+};
+
+ProcessStatus status_of(uint32_t process) {
+  constexpr int kColumnsBeforeStart = 17;
+  std::string stat;
+  std::getline(std::ifstream(fs::path("/proc") / std::to_string(process) / "stat"), stat, '\0');
+  const size_t name_end = stat.rfind(") ");  // The state follows the name, which may hold anything.
+  if (name_end == std::string::npos) return {};
+  std::istringstream columns(stat.substr(name_end + 2));
+  ProcessStatus status;
+  std::string column;
+  columns >> column >> status.parent;
+  status.is_stopped = column == "T" || column == "t";
+  for (int i = 0; i < kColumnsBeforeStart; ++i) columns >> column;
+  columns >> status.started;
+  return status;
 }
 
 Instant start_of(const ProcessStatus& status) {
   timespec uptime{};
   ::clock_gettime(CLOCK_BOOTTIME, &uptime);
-  const Duration since_boot = number_in<int64_t>(status.started) * (Duration(1s) / ::sysconf(_SC_CLK_TCK));
+  const Duration since_boot = status.started * (Duration(1s) / ::sysconf(_SC_CLK_TCK));
   return BootClock::now() - (uptime.tv_sec * 1s + uptime.tv_nsec * 1ns) + since_boot;
 }
 
@@ -102,13 +128,11 @@ std::string last_word_of(uint32_t process, std::string_view label) {
 void carry_out(const std::vector<std::shared_ptr<Search>>& searches) {
   std::set<uint64_t> inodes;
   std::set<std::pair<uid_t, uint32_t>> unlisted;
-  std::error_code error;
-  for (const fs::path& process : list("/proc", error)) {
-    const auto id = number_in<uint32_t>(process.filename().native());
-    if (id == 0 || add_sockets(process, inodes)) continue;
+  for (const uint32_t id : all_processes()) {
+    if (add_sockets(id, inodes)) continue;
     const auto user = user_of(id);
     if (!user) continue;
-    unlisted.emplace(*user, number_in<uint32_t>(last_word_of(id, "NSpid:")));
+    unlisted.emplace(*user, id);
     unlisted.emplace(*user, 0);
   }
   Connections connections;
@@ -127,21 +151,6 @@ std::optional<uid_t> user_of(uint32_t process) {
   return user.empty() ? std::nullopt : std::optional(number_in<uid_t>(user));
 }
 
-ProcessStatus status_of(uint32_t process) {
-  constexpr int kColumnsUntilStart = 19;
-  std::string stat;
-  std::getline(std::ifstream(fs::path("/proc") / std::to_string(process) / "stat"), stat, '\0');
-  const size_t name_end = stat.rfind(") ");  // The state follows the name, which may hold anything.
-  if (name_end == std::string::npos) return {};
-  std::istringstream columns(stat.substr(name_end + 2));
-  std::string column;
-  columns >> column;
-  const Activity activity = activity_in(column);
-  for (int i = 0; i < kColumnsUntilStart; ++i) columns >> column;
-  const size_t name_start = stat.find('(') + 1;
-  return {stat.substr(name_start, name_end - name_start), activity, column};
-}
-
 StoppedProcesses::StoppedProcesses(fs::path root_for_freezers)
     : root_for_freezers_(std::move(root_for_freezers)), thread_([this] { watch(); }) {}
 
@@ -157,8 +166,13 @@ StoppedProcesses::~StoppedProcesses() {
 bool StoppedProcesses::include(const FarEnd& end) {
   const std::lock_guard lock(mutex_);
   scans_wanted_ = kScansAfterAsking;
-  return latest_.connections.contains({end.port, end.listener_port}) ||
-         std::ranges::any_of(latest_.unlisted, [&](const auto& each) { return each.second.may_hold(end); });
+  if (latest_.connections.contains({end.port, end.listener_port})) return true;
+  // Linux doesn't say which of another user's processes has a socket. So the one that is stopped must be the
+  // one that the program has named, or else that user must have none that runs.
+  const bool is_all_stopped = !latest_.running_users.contains(end.user);
+  return std::ranges::any_of(latest_.unlisted, [&](const auto& each) {
+    return (is_all_stopped || each.first == end.claimed_process) && each.second.may_hold(end);
+  });
 }
 
 std::shared_ptr<const Search> StoppedProcesses::search_for(const FarEnd& end) {
@@ -168,27 +182,33 @@ std::shared_ptr<const Search> StoppedProcesses::search_for(const FarEnd& end) {
   return searches_.back();
 }
 
-// Linux doesn't say which of another user's processes has a socket. A lock that is stuck does more harm than
-// a lease that ends, so any that can't be ruled out counts.
 bool StoppedProcesses::Unlisted::may_hold(const FarEnd& end) const {
-  if (user != end.user || (end.claimed_process != 0 && end.claimed_process != own_id)) return false;
-  return started <= end.last_heard && end.last_heard < stopped + kLongestReadDelay;
+  return user == end.user && started <= end.last_heard && end.last_heard < stopped + kLongestReadDelay;
 }
 
 StoppedProcesses::Scan StoppedProcesses::scan(const Scan& previous) const {
   Freezers freezers(root_for_freezers_);
+  std::map<uint32_t, ProcessStatus> stopped;
+  std::vector<uint32_t> running;
+  for (const uint32_t id : all_processes()) {
+    const ProcessStatus status = status_of(id);
+    if (status.is_stopped || freezers.hold(id)) {
+      stopped[id] = status;
+    } else {
+      running.push_back(id);
+    }
+  }
   Scan found;
   std::set<uint64_t> inodes;
-  std::error_code error;
-  for (const fs::path& process : list("/proc", error)) {
-    const auto id = number_in<uint32_t>(process.filename().native());
-    const ProcessStatus status = id == 0 ? ProcessStatus() : status_of(id);
-    const bool is_stopped = status.activity == Activity::stopped || (id != 0 && freezers.hold(id));
-    if (!is_stopped || add_sockets(process, inodes)) continue;
+  std::set<uint64_t> inherited;  // Such a socket is its parent's, for as long as that runs.
+  for (const auto& [id, status] : stopped) {
+    if (add_sockets(id, inodes)) {
+      if (!stopped.contains(status.parent)) add_sockets(status.parent, inherited);
+      continue;
+    }
     const auto user = user_of(id);
     if (!user) continue;
     Unlisted& unlisted = found.unlisted[id] = {.user = *user,
-                                               .own_id = number_in<uint32_t>(last_word_of(id, "NSpid:")),
                                                .started = start_of(status),
                                                .stopped = BootClock::now(),
                                                .switches = last_word_of(id, "voluntary_ctxt_switches:")};
@@ -196,6 +216,12 @@ StoppedProcesses::Scan StoppedProcesses::scan(const Scan& previous) const {
     if (before != previous.unlisted.end() && before->second.switches == unlisted.switches)
       unlisted.stopped = before->second.stopped;
   }
+  if (!found.unlisted.empty()) {
+    for (const uint32_t id : running) {
+      if (const auto user = user_of(id)) found.running_users.insert(*user);
+    }
+  }
+  for (const uint64_t inode : inherited) inodes.erase(inode);
   add_connections(inodes, found.connections);
   // The kernel's table can skip lines while other sockets close, and one miss would renew a lease.
   for (const auto& [ports, inode] : previous.connections) {
@@ -224,4 +250,4 @@ void StoppedProcesses::watch() {
   }
 }
 
-}  // namespace larch::gateway
+}  // namespace larch::omi

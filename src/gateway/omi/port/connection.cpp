@@ -1,4 +1,4 @@
-#include "gateway/common/connection.h"
+#include "gateway/omi/port/connection.h"
 
 #include <netinet/tcp.h>
 #include <poll.h>
@@ -6,13 +6,12 @@
 
 #include <algorithm>
 #include <charconv>
-#include <map>
 
 #include "base/log.h"
-#include "gateway/common/admission.h"
-#include "gateway/common/shared_session.h"
+#include "gateway/omi/port/admission.h"
+#include "gateway/omi/translator.h"
 
-namespace larch::gateway {
+namespace larch::omi {
 namespace {
 
 using asio::ip::tcp;
@@ -38,7 +37,7 @@ void await_far_close(Host& host, const std::shared_ptr<tcp::socket>& socket) {
 
 }  // namespace
 
-void Connection::start(Host& host, tcp::socket socket, uid_t user, MakeTranslator make_translator) {
+void Connection::start(Host& host, tcp::socket socket, uid_t user) {
   const auto connection = std::make_shared<Connection>(host, std::move(socket), user);
   connection->translator_ = make_translator(*connection);
   host.connections.insert(connection);
@@ -59,14 +58,11 @@ void Connection::finish() {
   if (!translator_) return;
   closing_ = true;
   draining_ = false;
-  if (has_nameless_update()) has_noted_stake_ = false;  // The agent is stopping, and leaves the note.
-  if (!process_name_) note_if_no_stake();
+  erase_needless_note();  // If the agent is stopping in an update, the note stays.
   if (lingering_) --host_.lingering;
   host_.writers.remove(descriptor_);
   host_.unsure_writers.erase(this);
   translator_.reset();
-  note_if_no_stake();
-  leave_process();
   timer_.cancel();
   std::error_code ignored;
   if (parting_) {
@@ -89,7 +85,7 @@ void Connection::close() {
 
 void Connection::cut() {
   if (std::exchange(closing_, true) && !std::exchange(draining_, false)) return;
-  lingering_ = has_nameless_update();
+  lingering_ = is_updating();
   if (lingering_) {
     ++host_.lingering;
     std::error_code already_gone;
@@ -119,26 +115,14 @@ void Connection::discard_input() {
   if (size > 0 || would_block(size)) await_input();
 }
 
-// A read stops short of an urgent byte unless it starts at one. Asking where it starts proves nothing while
-// the socket is empty, since the byte could come between the question and the read; hence the peek.
 void Connection::read_input() {
-  const int socket = socket_.native_handle();
-  char* const buffer = host_.read_buffer.data();
-  const bool careful = translator_->expects_urgent();
-  ssize_t size = careful ? ::recv(socket, buffer, 1, MSG_DONTWAIT | MSG_PEEK) : 1;
-  const bool urgent = careful && size > 0 && ::sockatmark(socket) == 1;
-  if (size > 0) size = ::recv(socket, buffer, urgent ? 1 : host_.read_buffer.size(), MSG_DONTWAIT);
+  const ssize_t size = ::recv(descriptor_, host_.read_buffer.data(), host_.read_buffer.size(), MSG_DONTWAIT);
   if (would_block(size)) return;
   if (size <= 0) return cut();
-  process_->last_active = far_end_.last_heard = now();
+  last_active_ = far_end_.last_heard = BootClock::now();
   has_new_input_ = true;
-  if (has_nameless_update()) host_.unsure_writers.insert(this);
-
-  if (urgent) {
-    translator_->on_urgent(static_cast<uint8_t>(*buffer));
-  } else {
-    translator_->on_bytes({buffer, static_cast<size_t>(size)});
-  }
+  if (is_updating()) host_.unsure_writers.insert(this);
+  translator_->on_bytes({host_.read_buffer.data(), static_cast<size_t>(size)});
   // A sender that left Nagle's algorithm on holds the rest back until this much is acknowledged.
   if (translator_->mid_request()) switch_on(socket_, IPPROTO_TCP, TCP_QUICKACK);
 }
@@ -166,46 +150,16 @@ void Connection::write_backlog() {
   });
 }
 
-void Connection::at(Instant time, std::function<void()> task) {
-  timer_.expires_after(time - now());
+void Connection::after(Duration delay, std::function<void()> task) {
+  timer_.expires_after(delay);
   // A wait that has already ended can't be cancelled, so a count tells whether it is still the latest.
   timer_.async_wait([self = shared_from_this(), task = std::move(task), mine = ++timers_set_](auto /*why*/) {
     if (!self->closing_ && mine == self->timers_set_) task();
   });
 }
 
-// The socket is asked last, since it by then has whatever an idle process sent before it slept.
-Activity Connection::activity() const {
-  if (!is_visible_mumps_ && host_.stopped.include(far_end_)) return Activity::stopped;
-  const Activity seen = is_visible_mumps_ ? status_of(far_end_.claimed_process).activity : Activity::idle;
-  std::error_code seen_by_the_next_read;
-  return seen == Activity::idle && socket_.available(seen_by_the_next_read) > 0 ? Activity::busy : seen;
-}
-
-void Connection::join_process(const wire::Owner& owner, uint64_t started) {
-  far_end_.claimed_process = owner.process;
-  // A container's process id may be a stranger's here. Its own word on its start is only second best, since
-  // GT.M changes that whenever it writes to a local journal.
-  // GT.M cuts the machine's name to fit its field.
-  const ProcessStatus status =
-      host_.machine.starts_with(owner.machine) ? status_of(owner.process) : ProcessStatus();
-  is_visible_mumps_ = status.program == "mumps" || status.program == "yottadb";
-  machine_and_id_ = fmt::format("{} {}", owner.machine, owner.process);
-  process_name_ = std::hash<std::string>()(
-      fmt::format("{} {}", machine_and_id_, is_visible_mumps_ ? status.started : std::to_string(started)));
-  process_ = is_visible_mumps_
-                 ? host_.processes.find_or_add(*process_name_, Processes::kNoFamily,
-                                               {owner.process, std::stoull(status.started)})
-                 : host_.processes.find_or_add(*process_name_, std::hash<std::string>()(machine_and_id_));
-}
-
-void Connection::leave_process() {
-  std::erase(process_->sessions, session_);
-  if (process_name_) host_.processes.release(*process_name_);
-}
-
 bool Connection::serves_database(std::string_view name) const {
-  if (Peer::serves_database(name) || std::ranges::count(settings().databases, name) > 0) return true;
+  if (std::ranges::count(host_.databases, name) > 0) return true;
   log::warning("refused the database {:?} on port {}: it is not among the agent's `databases`", name,
                far_end_.listener_port);
   return false;
@@ -223,39 +177,10 @@ void Connection::note_client(std::string_view id) {
   if (user_of(process) == far_end_.user) far_end_.claimed_process = process;
 }
 
-void Connection::note_region(std::string_view name) {
-  region_ = std::hash<std::string_view>()(name);
-  if (!process_name_) return;
-  const bool may_be_misnamed = !is_visible_mumps_ && process_->sessions.size() == 1 && !process_->expired;
-  const Connection* other = may_be_misnamed && !has_noted_stake_ ? other_region_of_namesake() : nullptr;
-  if (other == nullptr) return;
-  leave_process();
-  process_name_ = other->process_name_;
-  process_ = other->process_;
-  process_->sessions.push_back(session_);
-}
-
-// Containers may share a machine's name and an id, but no process opens a region twice.
-const Connection* Connection::other_region_of_namesake() const {
-  std::map<const Process*, const Connection*> namesakes;
-  std::vector<const Process*> with_this_region;
-  for (const auto& other : host_.connections) {
-    if (other->machine_and_id_ != machine_and_id_ || other->region_ == 0) continue;
-    namesakes[other->process_.get()] = other.get();
-    if (other->region_ == region_) with_this_region.push_back(other->process_.get());
-  }
-  for (const Process* process : with_this_region) namesakes.erase(process);
-  return namesakes.empty() ? nullptr : namesakes.begin()->second;
-}
-
-bool Connection::note_stake() {
-  if (!has_noted_stake_) {
-    has_noted_stake_ = process_name_ ? host_.processes.note_stake(*process_name_)
-                                     : host_.earlier_writers.note(session_->credentials());
-  }
-  if (process_name_) return has_noted_stake_;
+bool Connection::note_writer() {
+  if (!has_note_) has_note_ = host_.earlier_writers.note(session_->credentials());
   if (may_hide_close()) host_.unsure_writers.insert(this);
-  return has_noted_stake_ && host_.writers.add(descriptor_, this);
+  return has_note_ && host_.writers.add(descriptor_, this);
 }
 
 // The kernel is asked, since the loop may come to a close only after a request that was sent later. A writer
@@ -266,7 +191,7 @@ bool Connection::has_stray_updates() {
   if (!ready) return true;
   for (const epoll_event& event : *ready) {
     Connection& writer = *static_cast<Connection*>(event.data.ptr);
-    if (!writer.has_nameless_update()) {
+    if (!writer.is_updating()) {
       host_.writers.remove(writer.descriptor_);
       continue;
     }
@@ -274,9 +199,8 @@ bool Connection::has_stray_updates() {
     writer.read_input();  // It awaits a reply, so this starts no request.
     if (writer.closing_) return true;
   }
-  std::erase_if(host_.unsure_writers, [](const Connection* writer) {
-    return !writer->may_hide_close() || !writer->has_nameless_update();
-  });
+  std::erase_if(host_.unsure_writers,
+                [](const Connection* writer) { return !writer->may_hide_close() || !writer->is_updating(); });
   return std::ranges::any_of(host_.unsure_writers, &Connection::reveals_close);
 }
 
@@ -301,28 +225,22 @@ bool Connection::reveals_close() try {
   return true;
 }
 
-void Connection::note_if_no_stake() {
-  if (!has_noted_stake_ || (translator_ && translator_->has_stake())) return;
-  has_noted_stake_ = false;
-  process_name_ ? host_.processes.note_no_stake(*process_name_)
-                : host_.earlier_writers.erase_note(session_->credentials());
+void Connection::erase_needless_note() {
+  if (!is_updating() && std::exchange(has_note_, false))
+    host_.earlier_writers.erase_note(session_->credentials());
 }
 
-void Connection::note_exit() {
-  if (process_name_) host_.processes.note_exit(*process_name_);
-}
-
-// A process whose requests are all refused could never unlock. And nobody would notice the stop of one that
-// is out of sight, so its locks last only while it shows that it runs.
+// Nobody would notice the stop of a program that is out of sight, so its locks last only while it shows that
+// it runs.
 bool Connection::may_renew() {
-  if (process_->expired || draining_ || host_.stopped.include(far_end_)) return false;
+  if (draining_ || host_.stopped.include(far_end_)) return false;
   if (!translator_) return true;
-  if (translator_->answering()) process_->last_active = now();
-  return !translator_->holds_locks() || now() - process_->last_active < kRenewUnseenFor || !is_out_of_sight();
+  const Instant now = BootClock::now();
+  if (translator_->answering()) last_active_ = now;
+  return !translator_->holds_locks() || now - last_active_ < kRenewUnseenFor || !is_out_of_sight();
 }
 
 bool Connection::is_out_of_sight() {
-  if (is_visible_mumps_) return false;
   if (!search_) search_ = host_.stopped.search_for(far_end_);
   if (!search_->failed) return false;
   if (!std::exchange(has_warned_of_sight_, true)) {
@@ -333,40 +251,21 @@ bool Connection::is_out_of_sight() {
   return true;
 }
 
-std::unique_ptr<AsyncSession> Connection::open_session(wire::Owner owner, uint64_t started) {
-  if (!owner.machine.empty()) join_process(owner, started);
-  if (host_.machine.starts_with(owner.machine)) owner.machine = host_.machine;
-
-  SessionOptions options;
+std::unique_ptr<AsyncSession> Connection::open_session(std::string program) {
+  SessionOptions options{.owner = wire::Owner{.machine = host_.machine, .program = std::move(program)}};
   options.is_alive = [weak = weak_from_this()] {
     const auto self = weak.lock();
     return !self || self->may_renew();
   };
-  options.on_state = [weak = weak_from_this(), id = owner.process](SessionState state) {
+  options.on_state = [weak = weak_from_this()](SessionState state) {
     const auto self = weak.lock();
-    if (!self || self->closing_) return;
-    if (state != SessionState::expired || std::exchange(self->process_->expired, true)) return;
-    log::warning("the lease of process {} on port {} has expired, and all its requests will fail", id,
+    if (!self || self->closing_ || state != SessionState::expired) return;
+    log::warning("the lease of a program on port {} has expired, and all its requests will fail",
                  self->far_end_.listener_port);
   };
-  options.owner = std::move(owner);
-  std::unique_ptr<AsyncSession> session =
-      is_visible_mumps_ ? share_session(std::move(options), started) : host_.client.open(std::move(options));
-  session_ = process_->sessions.emplace_back(session.get());
+  std::unique_ptr<AsyncSession> session = host_.client.open(std::move(options));
+  session_ = session.get();
   return session;
 }
 
-// Two processes in one session would both get the same lock. So everything must agree, as the one that is
-// seen may be a stranger with a container's id.
-std::unique_ptr<AsyncSession> Connection::share_session(SessionOptions options, uint64_t started) {
-  std::erase_if(process_->shared_sessions, [](const auto& each) { return each.second.expired(); });
-  std::weak_ptr<SharedSession>& known = process_->shared_sessions[{far_end_.user, started}];
-  std::shared_ptr<SharedSession> shared = known.lock();
-  if (!shared) {
-    known = shared = std::make_shared<SharedSession>(
-        [this](SessionOptions joint) { return host_.client.open(std::move(joint)); }, options.owner);
-  }
-  return shared->join(std::move(options), *process_);
-}
-
-}  // namespace larch::gateway
+}  // namespace larch::omi

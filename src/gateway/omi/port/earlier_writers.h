@@ -6,7 +6,7 @@
 
 #include "client/async_client.h"
 
-namespace larch::gateway {
+namespace larch::omi {
 
 // The sessions in which the agent's earlier starts may have left an update on its way. Each can apply until
 // its session has ended, which only the cluster can tell. An empty file names each for the next start.
@@ -17,7 +17,7 @@ class EarlierWriters {
   bool any() const { return live_ > 0; }
 
   // Before a session's update is sent. Returns false if the note can't be made.
-  bool note(const wire::Credentials& session) const;
+  bool note(const wire::Credentials& session);
   void erase_note(const wire::Credentials& session) const;
 
  private:
@@ -28,6 +28,7 @@ class EarlierWriters {
   const std::filesystem::path notes_;
   std::list<std::unique_ptr<AsyncSession>> sessions_;
   size_t live_ = 0;
+  bool has_complained_ = false;
 };
 
-}  // namespace larch::gateway
+}  // namespace larch::omi

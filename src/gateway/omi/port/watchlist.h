@@ -9,7 +9,7 @@
 
 #include "net/descriptor.h"
 
-namespace larch::gateway {
+namespace larch::omi {
 
 // Finds the sockets that have input or a hang-up, at no cost for those that have neither.
 class Watchlist {
@@ -36,4 +36,4 @@ class Watchlist {
   std::vector<epoll_event> events_ = std::vector<epoll_event>(8);
 };
 
-}  // namespace larch::gateway
+}  // namespace larch::omi

@@ -4,7 +4,7 @@
 #include <filesystem>
 #include <map>
 
-namespace larch::gateway {
+namespace larch::omi {
 
 // One look at the cgroups' freezers, as `docker pause` and `systemctl freeze` use them. /proc shows a frozen
 // process as one that sleeps.
@@ -21,4 +21,4 @@ class Freezers {
   std::map<std::filesystem::path, bool> known_;
 };
 
-}  // namespace larch::gateway
+}  // namespace larch::omi

@@ -1,4 +1,4 @@
-#include "gateway/common/admission.h"
+#include "gateway/omi/port/admission.h"
 
 #include <grp.h>
 #include <linux/inet_diag.h>
@@ -17,7 +17,7 @@
 
 #include "net/descriptor.h"
 
-namespace larch::gateway {
+namespace larch::omi {
 namespace {
 
 namespace fs = std::filesystem;
@@ -125,4 +125,4 @@ bool may_connect(uid_t user, const fs::path& socket) {
   return true;
 }
 
-}  // namespace larch::gateway
+}  // namespace larch::omi
