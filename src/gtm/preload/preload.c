@@ -1,39 +1,59 @@
-// LD_PRELOAD reaches every program of a shell, so this is all that it names. It defines no symbol, and loads
-// the real library only into GT.M or YottaDB.
+// LD_PRELOAD reaches every program of a shell, so this is all that it names. It loads the real library only
+// into a process that loads GT.M or YottaDB, whenever and however it does.
 #include <dlfcn.h>
 #include <limits.h>
+#include <link.h>
+#include <stddef.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
 #include <unistd.h>
 
-static int is_named(const char* name) {
-  char program[PATH_MAX] = "";
-  return readlink("/proc/self/exe", program, sizeof program - 1) > 0 && strcmp(basename(program), name) == 0;
+struct Search {
+  uintptr_t address;
+  const char* engine;  // Its path, if that address is in one.
+};
+
+static int look_in(struct dl_phdr_info* image, size_t size, void* data) {
+  (void)size;
+  struct Search* search = data;
+  const char* name = basename(image->dlpi_name);
+  if (strcmp(name, "libgtmshr.so") != 0 && strcmp(name, "libyottadb.so") != 0) return 0;
+  for (const ElfW(Phdr)* part = image->dlpi_phdr; part < image->dlpi_phdr + image->dlpi_phnum; ++part) {
+    if (search->address - (image->dlpi_addr + part->p_vaddr) < part->p_memsz)
+      search->engine = image->dlpi_name;
+  }
+  return search->engine != NULL;
 }
 
-static int is_mumps(void) { return is_named("mumps") || is_named("yottadb"); }
-
-// `mumps` is about to load the engine in just this way. A program that calls in to M was linked with it.
-static void* find_engine(void) {
-  const char* folder = getenv("gtm_dist");
-  char* path = NULL;
-  const char* file = is_named("yottadb") ? "libyottadb.so" : "libgtmshr.so";
-  if (folder == NULL || asprintf(&path, "%s/%s", folder, file) < 0) return NULL;
-  void* engine = dlopen(path, RTLD_NOW | (is_mumps() ? RTLD_GLOBAL : RTLD_NOLOAD));
-  free(path);
-  return engine;
+static int is_beside(const char* program, const char* engine) {
+  char path[PATH_MAX] = "";
+  const ptrdiff_t length = basename(program) - program;
+  return realpath(engine, path) != NULL && basename(path) - path == length &&
+         memcmp(path, program, length) == 0;
 }
 
-__attribute__((constructor)) static void start(void) {
+// Each shared object calls this hook for profilers, if anything defines it, once it has been loaded and
+// before any of its own code runs. To stand in for dlopen instead would change where that looks for files.
+// NOLINTNEXTLINE(bugprone-reserved-identifier,cert-dcl37-c,cert-dcl51-cpp,readability-identifier-naming)
+__attribute__((visibility("default"))) void __gmon_start__(void) {
+  static int is_attached;
+  struct Search search = {.address = (uintptr_t)__builtin_return_address(0)};
+  if (is_attached || dl_iterate_phdr(look_in, &search) == 0) return;
   const char* path = getenv("larch_gtm_library");
-  void* engine = path != NULL && *path != 0 ? find_engine() : NULL;
-  if (engine == NULL) return;
+  if (path == NULL || *path == 0) return;
+
+  char program[PATH_MAX] = "";
+  const int is_known = readlink("/proc/self/exe", program, sizeof program - 1) > 0;
+  const int is_mumps = strcmp(basename(program), "mumps") == 0 || strcmp(basename(program), "yottadb") == 0;
+  if (is_known && !is_mumps && is_beside(program, search.engine)) return;  // One of its tools, such as MUPIP.
+
+  is_attached = 1;
   void* library = dlopen(path, RTLD_NOW);
   void (*attach)(int) = library != NULL ? (void (*)(int))dlsym(library, "larch_attach") : NULL;
   if (attach == NULL) {
     (void)fprintf(stderr, "%%LARCH-F-SETUP, %s\n", dlerror());
     _exit(EXIT_FAILURE);
   }
-  attach(is_mumps());
+  attach(is_mumps);
 }

@@ -5,6 +5,7 @@ import os
 import shutil
 import signal
 import subprocess
+import sys
 from pathlib import Path
 
 import pytest
@@ -142,6 +143,23 @@ def call_in(gtm, first=""):
 def test_a_program_that_calls_in_to_m_is_served_too(cluster, gtm):
     (gtm.folder / "save.m").write_text("save lock +^A set ^A=$length($job) quit\n")
     call_in(gtm)
+    assert cluster.client("get", "^A") == "8"
+    assert not cluster.listing("locks")
+
+
+LATE_HOST = """
+import ctypes, os, sys
+engine = ctypes.CDLL(os.environ["gtm_dist"] + "/libgtmshr.so", int(sys.argv[1]))
+sys.exit(engine.gtm_init() or engine.gtm_ci(b"save") or engine.gtm_exit())
+"""
+
+
+@pytest.mark.parametrize("mode", [os.RTLD_GLOBAL, os.RTLD_LOCAL | os.RTLD_DEEPBIND], ids=["global", "deep"])
+def test_so_is_one_that_loads_the_engine_later(cluster, gtm, mode):
+    (gtm.folder / "save.m").write_text("save lock +^A set ^A=$length($job) quit\n")
+    (gtm.folder / "host.ci").write_text("save: void ^save()\n")
+    subprocess.run([sys.executable, "-c", LATE_HOST, str(mode)], cwd=gtm.folder, check=True, timeout=60,
+                   env={**gtm.environment, "GTMCI": "host.ci"})
     assert cluster.client("get", "^A") == "8"
     assert not cluster.listing("locks")
 

@@ -59,7 +59,7 @@ def test_the_apis_handler_is_given_the_code_of_a_remote_error(folder):
     environment = Directory(LARCH, NO_AGENT, folder / "gtm").environment
     compile_c(folder, STAND_IN, "libyottadb.so", "-shared", "-fPIC", "-Wl,--build-id=0x1234")
     (folder / "libgtmshr.so").symlink_to("libyottadb.so")
-    compile_c(folder, STAND_IN_HOST, "host", *linked_with(folder))
+    compile_c(folder, STAND_IN_HOST, "gtm/host", *linked_with(folder))
 
     listing = subprocess.check_output(["readelf", "-lsW", folder / "libyottadb.so"], text=True)
     variables = int(re.search(r"LOAD +\S+ (\S+) .* RW ", listing)[1], 16)
@@ -68,7 +68,7 @@ def test_the_apis_handler_is_given_the_code_of_a_remote_error(folder):
     others = [spare - variables] * (len(environment["larch_gtm_layout"].split()) - 3)
     layout = " ".join(map(str, ["1234", *others, catch, code - variables]))
     environment |= {"gtm_dist": str(folder), "larch_gtm_layout": layout}
-    assert subprocess.check_output([folder / "host"], env=environment, timeout=60) == b"77 5 1"
+    assert subprocess.check_output([folder / "gtm/host"], env=environment, timeout=60) == b"77 5 1"
 
 
 def fails_with(m, command, code):
