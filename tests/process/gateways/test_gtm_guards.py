@@ -1,6 +1,7 @@
 """Paths on which GT.M would treat Larch's regions otherwise than a local file."""
 
 import contextlib
+import os
 import shutil
 import signal
 import socket
@@ -637,3 +638,19 @@ def test_a_socket_is_passed_to_a_job_by_its_number(gtm):
                  ' set $etrap="use $principal "_$etrap'
                  ' write /pass($zjob,60,"x") use $principal write $test') == "1"
     wait_for(lambda: m.run("write $get(^GOT)") == "1")
+
+
+@pytest.mark.parametrize("listing", ["zwrite row", "zwrite ^ROW", 'zshow "v"'])
+def test_a_terminal_that_is_lost_in_a_listing_raises_an_error(cluster, gtm, listing):
+    (gtm.folder / "list.m").write_text(
+        'list set $etrap="goto off" for i=1:1:2000 set row(i)=$justify(i,200)\n'
+        f" merge ^ROW=row {listing}\n quit\n"
+        'off set ^OFF=$piece($zstatus,",",3) zhalt 9\n')
+    gtm.tool("mumps", "list.m")
+    user, terminal = os.openpty()
+    with subprocess.Popen([gtm.environment["gtm_dist"] + "/mumps", "-run", "list"], cwd=gtm.folder,
+                          env={**gtm.environment, "TERM": "dumb"}, stdin=terminal, stdout=terminal) as m:
+        os.close(terminal)
+        os.read(user, 1)
+        os.close(user)
+    assert m.returncode == 9 and "TERM" in cluster.client("get", "^OFF")

@@ -1,5 +1,8 @@
 #include "gtm/library/guards/interrupts.h"
 
+#include <unistd.h>
+
+#include <cerrno>
 #include <csignal>
 
 #include "gtm/library/engine/signals.h"
@@ -26,6 +29,10 @@ constexpr std::array kReadersOfFinalEvent{Operation::merge,         Operation::z
 volatile bool had_interrupt = false;  // As the present handler began.
 volatile bool owes_interrupt = false;
 
+// Since the engine last looked. See write_bytes.
+volatile bool has_lost_terminal = false;
+decltype(&::write) next_write = nullptr;
+
 void (*set_special)(int variable, Value* value) = nullptr;
 
 bool resumes(uint8_t event) {
@@ -36,10 +43,22 @@ bool resumes(uint8_t event) {
 void look_at_event() {
   const SignalsPostponed postponed;
   const uint8_t event = interpreter->event();
-  final_event = resumes(event) ? 0 : event;
+  final_event = has_lost_terminal ? 1 : resumes(event) ? 0 : event;
   if (!owes_interrupt || event != 0) return;
   owes_interrupt = false;
   (void)std::raise(SIGUSR1);
+}
+
+// The engine is about to post TERMWRITE, with no signal, and the next write would end the process.
+ssize_t write_bytes(int descriptor, const void* bytes, size_t size) {
+  const ssize_t count = next_write(descriptor, bytes, size);
+  if (count >= 0 || errno == EINTR || errno == EAGAIN) return count;
+  const SignalsPostponed postponed;
+  if (::isatty(descriptor) == 1 || errno == EIO) {  // One that has hung up gives EIO for any call.
+    has_lost_terminal = true;
+    final_event = 1;
+  }
+  return count;
 }
 
 bool before_handler(int signal) {
@@ -96,7 +115,11 @@ void guard_interrupts(const Interpreter& this_interpreter) {
     interpreter->engine().redirect_variable(function, layout.event, &final_event);
   before_each_handler(before_handler);
   after_each_handler(after_handler);
-  const Hook look = [](Call&) { look_at_event(); };
+  next_write = interpreter->engine().redirect("write", write_bytes);
+  const Hook look = [](Call&) {
+    has_lost_terminal = false;
+    look_at_event();
+  };
   interpreter->engine().before(interpreter->engine().long_jump(),
                                look);  // The engine serves an event by raising an error.
   for (const Operation operation : kReadersOfFinalEvent) interpreter->before(operation, look);
