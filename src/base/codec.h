@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <chrono>
 #include <concepts>
@@ -17,6 +18,7 @@
 
 // The one binary encoding of messages and stored records; docs/wire-format.md specifies it.
 // An enum E needs a function `constexpr E last_value(E)` beside it, so that decoding can check its range.
+// With `unknown_value(E)` too, a value beyond that range is decoded as this one.
 namespace larch::codec {
 
 inline constexpr size_t kMaxElements = 1 << 17;
@@ -31,6 +33,16 @@ concept Record = requires(T& record) {
 };
 template <class T>
 concept Open = T::kOpen;
+template <class T>
+concept Growing = requires(T& record) {
+  record.added_fields(std::ignore);
+};
+// A variant's alternative that takes the place of any from a later release. Those must be open records.
+template <class T>
+concept StandIn = T::kStandsForUnknown;
+
+// Comes before a record's added fields. Every value starts with a number, and no number is written so.
+inline constexpr std::string_view kAdditionsMark{"\x80\x00", 2};
 
 // Stands in for a string, and keeps only its size.
 class Tally {
@@ -86,6 +98,12 @@ class BasicEncoder {
   }
   template <Record T>
   void put(const T& record) {
+    if constexpr (Growing<T>) {
+      record.fields([]<class First>(const First& /*first*/, const auto&... /*rest*/) {
+        static_assert(!Open<T> && !Growing<First>, "a reader could not tell whose additions come first");
+      });
+      record.added_fields([this](const auto&... field) { this->put_additions(field...); });
+    }
     const size_t start = out_.size();
     if constexpr (Open<T>) out_.push_back('\0');
     record.fields([&](const auto&... field) { (this->put(field), ...); });
@@ -93,6 +111,22 @@ class BasicEncoder {
   }
 
  private:
+  // Stops at the last that is set, so that releases with more of them write the same bytes.
+  void put_additions() {}
+  template <class... Ts>
+  void put_additions(const Ts&... field) {
+    size_t place = 0;
+    size_t count = 0;
+    ((++place, count = field == Ts{} ? count : place), ...);
+    if (count == 0) return;
+    out_.append(kAdditionsMark);
+    const size_t start = out_.size();
+    out_.push_back('\0');
+    place = 0;
+    ((place++ < count ? put(field) : void()), ...);
+    put_length_at(start);
+  }
+
   // In place of the one byte that was left there, which is usually enough.
   void put_length_at(size_t start) {
     const size_t length = out_.size() - start - 1;
@@ -128,7 +162,15 @@ class Decoder {
   }
   template <class T>
   requires std::is_enum_v<T>
-  void get(T& value) { value = static_cast<T>(bounded(static_cast<uint64_t>(last_value(T{})))); }
+  void get(T& value) {
+    constexpr auto kLast = static_cast<uint64_t>(last_value(T{}));
+    if constexpr (requires { unknown_value(T{}); }) {
+      const uint64_t number = varint();
+      value = number <= kLast ? static_cast<T>(number) : unknown_value(T{});
+    } else {
+      value = static_cast<T>(bounded(kLast));
+    }
+  }
   template <class Rep, class Period>
   void get(std::chrono::duration<Rep, Period>& span) {
     span = std::chrono::duration<Rep, Period>(next<int64_t>());
@@ -157,13 +199,21 @@ class Decoder {
     using Variant = std::variant<Ts...>;
     static constexpr std::array<void (*)(Decoder&, Variant&), sizeof...(Ts)> kGetters = {
         [](Decoder& from, Variant& into) { from.get(into.template emplace<Ts>()); }...};
-    kGetters[bounded(sizeof...(Ts) - 1)](*this, value);
+    static constexpr std::array kIsStandIn = {StandIn<Ts>...};
+    static constexpr size_t kStandIn = std::ranges::find(kIsStandIn, true) - kIsStandIn.begin();
+    const uint64_t kind = kStandIn < sizeof...(Ts) ? varint() : bounded(sizeof...(Ts) - 1);
+    kGetters[kind < sizeof...(Ts) ? kind : kStandIn](*this, value);
   }
   template <Record T>
   void get(T& record) {
+    if constexpr (Growing<T>) {
+      if (in_.starts_with(kAdditionsMark)) {
+        in_.remove_prefix(kAdditionsMark.size());
+        record.added_fields([this](auto&... field) { this->get_open(field...); });
+      }
+    }
     if constexpr (Open<T>) {
-      Decoder inside(next<std::string_view>());
-      record.fields([&](auto&... field) { ((inside.done() ? void() : inside.get(field)), ...); });
+      record.fields([this](auto&... field) { this->get_open(field...); });
     } else {
       record.fields([&](auto&... field) { (this->get(field), ...); });
     }
@@ -177,6 +227,11 @@ class Decoder {
   }
 
  private:
+  void get_open(auto&... field) {
+    [[maybe_unused]] Decoder inside(next<std::string_view>());
+    ((inside.done() ? void() : inside.get(field)), ...);
+  }
+
   uint64_t varint() {
     uint64_t number = 0;
     for (int shift = 0; shift < 64 && !in_.empty(); shift += 7) {

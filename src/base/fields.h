@@ -17,3 +17,16 @@
 #define LARCH_OPEN_FIELDS(...)        \
   static constexpr bool kOpen = true; \
   LARCH_FIELDS(__VA_ARGS__)
+
+// Follows LARCH_FIELDS in a record that a release has stored or sent, and names the members that it has
+// gained since. While they are all zero or empty, the record's bytes are what they always were. A reader
+// skips those that it doesn't know, so an empty list prepares it for later releases.
+#define LARCH_ADDED_FIELDS(...)          \
+  template <class Visit>                 \
+  void added_fields(Visit visit) {       \
+    visit(__VA_ARGS__);                  \
+  }                                      \
+  template <class Visit>                 \
+  void added_fields(Visit visit) const { \
+    visit(__VA_ARGS__);                  \
+  }

@@ -20,6 +20,7 @@ void for_each_part(Whole& whole, const Visit& visit) {
     visit(whole);
   } else if constexpr (requires { whole.fields(AnyFields{}); }) {
     whole.fields(descend);
+    if constexpr (requires { whole.added_fields(AnyFields{}); }) whole.added_fields(descend);
   } else if constexpr (requires { whole.valueless_by_exception(); }) {
     std::visit(descend, whole);
   } else if constexpr (requires { whole.has_value(); }) {

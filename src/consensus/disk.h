@@ -34,6 +34,7 @@ struct Member {
     voter = stored == Seat::voter;
     is_new = stored == Seat::new_learner;
   }
+  LARCH_ADDED_FIELDS()
   Seat seat() const {
     if (voter) return Seat::voter;
     return is_new ? Seat::new_learner : Seat::learner;
@@ -123,6 +124,7 @@ struct Entry {
   Payload payload;  // Empty in Raft's own entries, which only move the state machine's bookmark.
   std::optional<Membership> membership;
   LARCH_FIELDS(index, term, payload, membership)
+  LARCH_ADDED_FIELDS()
   bool operator==(const Entry&) const = default;
 
   EntryId id() const { return {index, term}; }
@@ -133,6 +135,7 @@ struct HardState {
   ServerId vote;
   bool known_bad = false;  // This disk lost data and has not caught up since.
   LARCH_FIELDS(term, vote, known_bad)
+  LARCH_ADDED_FIELDS()
   bool operator==(const HardState&) const = default;
 };
 
@@ -142,6 +145,7 @@ struct SnapshotPosition {
   Term term;
   Membership membership;
   LARCH_FIELDS(index, term, membership)
+  LARCH_ADDED_FIELDS()
   bool operator==(const SnapshotPosition&) const = default;
 };
 
@@ -152,6 +156,7 @@ struct Deposit {
   Payload input;
   uint64_t serial = 0;  // Counts this server's deposits in one escrow.
   LARCH_FIELDS(session, number, input, serial)
+  LARCH_ADDED_FIELDS()
   bool operator==(const Deposit&) const = default;
 };
 

@@ -274,10 +274,16 @@ void Connection::check_preamble(Instant now, std::string_view& bytes) {
     return fail("the peer doesn't speak Larch's protocol");
   }
   if (bytes.size() <= kVersionAt) return;
-  if (bytes[kVersionAt] != wire::kPreamble.back()) {
-    return fail(fmt::format("the peer speaks version {} of the wire format, and this program version {}",
-                            static_cast<uint8_t>(bytes[kVersionAt]), int{wire::kPreamble.back()}));
+  const auto theirs = static_cast<uint8_t>(bytes[kVersionAt]);
+  if (theirs < wire::kOldestVersion) {
+    const std::string reason =
+        fmt::format("one side speaks only up to version {} of the wire format, and the other needs version {}: "
+                    "upgrade the older program",
+                    theirs, wire::kOldestVersion);
+    wire::append_frame(frames_out_.tail(), wire::Goodbye{reason});
+    return fail(reason);
   }
+  peer_.version = std::min(theirs, wire::kNewestVersion);
   bytes.remove_prefix(wire::kPreamble.size());
   phase_ = Phase::open;
   was_open_ = true;

@@ -15,6 +15,8 @@ namespace larch::net {
 namespace {
 
 constexpr size_t kPageBytes = 4096;
+// An offer of any other is passed over, and the frames stay on the socket.
+constexpr uint64_t kLayout = 1;
 
 using Word = std::atomic<uint64_t>;
 static_assert(Word::is_always_lock_free);
@@ -37,9 +39,10 @@ struct Rings::Lane {
   alignas(kCacheLineBytes) Word writer_wants_bell;
 };
 
-// Indexed by the end that writes. Its size is its version: another layout needs another size.
+// The arrays are indexed by the end that writes.
 struct Rings::Memory {
   std::array<Lane, 2> lanes;
+  Word layout;
   alignas(kPageBytes) std::array<std::array<char, kRingBytes>, 2> bytes;
 };
 
@@ -50,6 +53,7 @@ std::optional<std::pair<Rings, Descriptor>> Rings::make() {
   }
   std::optional<Rings> rings = map(file, 0);
   if (!rings) return std::nullopt;
+  rings->memory_->layout = kLayout;
   return std::pair(std::move(*rings), std::move(file));
 }
 
@@ -58,7 +62,8 @@ std::optional<Rings> Rings::join(const Descriptor& descriptor) {
   if (seals < 0 || (seals & F_SEAL_SHRINK) == 0) return std::nullopt;
   struct stat status {};
   if (::fstat(descriptor.get(), &status) != 0 || status.st_size != sizeof(Memory)) return std::nullopt;
-  return map(descriptor, 1);
+  std::optional<Rings> rings = map(descriptor, 1);
+  return rings && rings->memory_->layout == kLayout ? std::move(rings) : std::nullopt;
 }
 
 std::optional<Rings> Rings::map(const Descriptor& descriptor, size_t end) {

@@ -30,6 +30,7 @@ struct Act {
   std::string certificate;
   std::string what;
   LARCH_FIELDS(time, certificate, what)
+  LARCH_ADDED_FIELDS()
   auto operator<=>(const Act&) const = default;
 };
 
@@ -44,6 +45,7 @@ struct Members {
   std::vector<ServerId> staying;
   ServerId leaving;
   LARCH_FIELDS(staying, leaving)
+  LARCH_ADDED_FIELDS()
 };
 
 // An archive has the log up to this entry, which was made at that time.

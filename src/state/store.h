@@ -18,6 +18,7 @@ struct Bookmark {
   Index index;
   std::string consensus;
   LARCH_FIELDS(index, consensus)
+  LARCH_ADDED_FIELDS()
 };
 
 // One atomic step: first the spans are emptied, then the nodes are set or, without a value, removed.

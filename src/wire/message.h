@@ -11,8 +11,11 @@
 
 namespace larch::wire {
 
-// Each side of a connection starts with these bytes. The last is the format's version.
-inline constexpr std::string_view kPreamble{"LARCH\r\n\x03", 8};
+// Each side of a connection starts with these bytes. The last is the newest version that it speaks. Both then
+// speak the lower of the two, unless the newer side no longer can, and says so.
+inline constexpr std::string_view kPreamble{"LARCH\r\n\x04", 8};
+inline constexpr uint8_t kNewestVersion = kPreamble.back();
+inline constexpr uint8_t kOldestVersion = 4;
 inline constexpr size_t kMaxFrameBytes = 16 << 20;
 // What a client may send in one frame, so that a relayed or logged copy always fits in one too.
 inline constexpr size_t kMaxClientFrameBytes = 3 << 20;

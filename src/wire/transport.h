@@ -20,6 +20,7 @@ struct Peer {
   Role role = Role::local;
   std::string name;     // From the certificate, such as server-2.
   std::string address;  // For logs. An accepted connection's says little, since routers rewrite it.
+  uint8_t version = kNewestVersion;  // Of the wire format, as both sides speak it.
 };
 
 // A connection delivers each message once, or closes. They arrive in order, except that between machines one

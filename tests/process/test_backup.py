@@ -60,6 +60,11 @@ def test_a_restored_cluster_rebuilds_a_wiped_server_and_ignores_the_old_clusters
     refusal = larch("restore", cluster.folder.parent / "backups", "--backup", 1, "--config", cluster.config,
                     "--id", old.id, check=False)
     assert refusal.returncode == 1 and "new certificates" in refusal.stderr
+    server.stop()
+    shutil.rmtree(server.data)
+    refusal = larch("restore", cluster.folder.parent / "backups", "--backup", 1, "--config", restored.config,
+                    "--id", server.id, check=False)
+    assert refusal.returncode == 1 and "has already run" in refusal.stderr and not server.data.exists()
 
 
 def test_a_second_backup_copies_only_what_is_new_from_the_same_follower(cluster, restore, folder):

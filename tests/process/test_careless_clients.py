@@ -10,7 +10,7 @@ import pytest
 from cluster import wait_for
 
 OPEN, OPENED, REQUEST, REPLY, CANCEL, READS, ANSWERS, PING, PONG, RESEND = range(1, 11)
-PREAMBLE = b"LARCH\r\n\x03"
+PREAMBLE = b"LARCH\r\n\x04"
 SECRET = 5
 RETRY = 1
 

@@ -15,6 +15,7 @@ from test_careless_clients import ANSWERS, PREAMBLE, READS, RawSession, get, lis
 
 RING = 64 << 10
 HEADER = 4096
+LAYOUT_AT = 512
 MOVED = bytes(4)
 # The words of the client's lane and of the agent's, by their index among 64-bit words.
 SENT, TAKEN_BY_AGENT, ANSWERED, TAKEN_BY_CLIENT = 0, 8, 32, 40
@@ -24,6 +25,7 @@ def offer(path, seals):
     """Returns the socket, past the agent's preamble, and the descriptor of the memory."""
     file = os.memfd_create("test-rings", os.MFD_ALLOW_SEALING)
     os.ftruncate(file, HEADER + 2 * RING)
+    os.pwrite(file, (1).to_bytes(8, "little"), LAYOUT_AT)
     fcntl.fcntl(file, fcntl.F_ADD_SEALS, seals)
     connection = socket.socket(socket.AF_UNIX)
     connection.connect(path)

@@ -11,6 +11,7 @@ struct LogPiece {
   std::vector<consensus::Entry> entries;
   bool has_more = false;  // The server has committed entries after these.
   LARCH_FIELDS(entries, has_more)
+  LARCH_ADDED_FIELDS()
 };
 
 }  // namespace larch::replica

@@ -10,7 +10,7 @@ from cluster import wait_for
 
 pytestmark = pytest.mark.sanitized
 
-PREAMBLE = b"LARCH\r\n\x03"
+PREAMBLE = b"LARCH\r\n\x04"
 
 
 def frame(body):
@@ -90,8 +90,8 @@ def test_malformed_frames_get_an_error_and_harm_nobody(cluster):
             for bad in (b"\xff" * 4, frame(b""), frame(b"\x80"), frame(b"\x03\x01"),
                         frame(b"\x0c\x01\x01\x01"), frame(b"\x0c" + b"\xff" * 20)):
                 assert b"malformed frame" in exchange(connection(), PREAMBLE + bad), bad
-            assert exchange(connection(), b"LARCH\r\n\x63") == PREAMBLE
+            assert b"upgrade the older" in exchange(connection(), b"LARCH\r\n\x03")
             cluster.client("incr", "^N")
     assert cluster.client("get", "^N") == "2"
     assert all(process.running for process in [*cluster.agents, *cluster.servers.values()])
-    wait_for(lambda: "version 99" in cluster.agents[0].log.read_text(), what="the agent's complaint")
+    wait_for(lambda: "version 3" in cluster.agents[0].log.read_text(), what="the agent's complaint")

@@ -227,12 +227,21 @@ TEST_F(NetworkTest, AMalformedFrameGetsAGoodbyeAndHarmsNoOtherConnection) {
   EXPECT_TRUE(run_until([&] { return !server.texts.empty(); }));
 }
 
-TEST_F(NetworkTest, AnotherProtocolOrVersionIsToldOursAndNeverOpens) {
+TEST_F(NetworkTest, AnotherProtocolOrTooOldAVersionIsToldOursAndNeverOpens) {
   Recorder server(loop_);
   server.network.listen_unix({.path = socket_path()});
   EXPECT_EQ(read_until_closed(connect_raw("GET /")), wire::kPreamble);
-  EXPECT_EQ(read_until_closed(connect_raw("LARCH\r\n\x7f")), wire::kPreamble);
+  EXPECT_THAT(read_until_closed(connect_raw("LARCH\r\n\x03")),
+              AllOf(testing::StartsWith(std::string(wire::kPreamble)), HasSubstr("upgrade the older")));
   EXPECT_THAT(server.opened, IsEmpty());
+}
+
+TEST_F(NetworkTest, ALaterReleaseIsSpokenToInThisVersion) {
+  Recorder server(loop_);
+  server.network.listen_unix({.path = socket_path()});
+  const Descriptor raw = connect_raw("LARCH\r\n\x7f");
+  ASSERT_TRUE(run_until([&] { return !server.opened.empty(); }));
+  EXPECT_EQ(server.network.peer(server.latest)->version, wire::kNewestVersion);
 }
 
 TEST_F(NetworkTest, APeerThatDoesNotReadIsClosedAtTheLimit) {

@@ -72,16 +72,18 @@ TEST_F(RingsTest, ImpossiblePositionsAreRefused) {
   EXPECT_THROW(reader_.write("x"), std::runtime_error);
 }
 
-TEST_F(RingsTest, OnlyMemoryOfTheRightSizeThatCannotShrinkIsJoined) {
+TEST_F(RingsTest, OnlyMemoryOfTheRightSizeAndLayoutThatCannotShrinkIsJoined) {
   EXPECT_NE(ftruncate(file_.get(), 0), 0);
   struct stat status {};
   ASSERT_EQ(fstat(file_.get(), &status), 0);
-  const auto joins = [](off_t size, int seals) {
+  const auto joins = [](off_t size, int seals, uint64_t layout = 1) {
     const Descriptor file(memfd_create("test", MFD_ALLOW_SEALING));
+    EXPECT_EQ(pwrite(file.get(), &layout, sizeof layout, 512), sizeof layout);
     EXPECT_TRUE(ftruncate(file.get(), size) == 0 && fcntl(file.get(), F_ADD_SEALS, seals) == 0);
     return Rings::join(file).has_value();
   };
   EXPECT_TRUE(joins(status.st_size, F_SEAL_SHRINK));
+  EXPECT_FALSE(joins(status.st_size, F_SEAL_SHRINK, 2));
   EXPECT_FALSE(joins(status.st_size, F_SEAL_GROW));
   EXPECT_FALSE(joins(status.st_size, F_SEAL_SHRINK | F_SEAL_WRITE));
   EXPECT_FALSE(joins(status.st_size / 2, F_SEAL_SHRINK));
