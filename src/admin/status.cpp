@@ -45,6 +45,20 @@ ServerStatus read_status(const Answer& answer) {
   return server;
 }
 
+// A leader that can't be asked may still be serving.
+std::string verdict_without_leader(const ClusterStatus& cluster) {
+  const auto answered = static_cast<size_t>(std::ranges::count_if(cluster.servers, &ServerStatus::reachable));
+  if (answered == 0) return "No server answered, so the cluster's state is unknown.\n";
+  for (const ServerStatus& server : cluster.servers) {
+    const ServerStatus* followed = cluster.find(server.follows);
+    if (followed == nullptr || followed->reachable) continue;
+    return fmt::format("Server {} follows server {}, which did not answer. It may still lead.\n",
+                       server.id.value, followed->id.value);
+  }
+  if (2 * answered >= cluster.servers.size()) return "There is no leader, so requests wait.\n";
+  return "Most servers did not answer, and the rest know of no leader. If those are down, requests wait.\n";
+}
+
 template <class T>
 json or_null(const std::optional<T>& value) {
   return value ? json(*value) : json();
@@ -116,7 +130,7 @@ std::string ClusterStatus::to_text() const {
                     known(server.applied_index.value), server.lag ? std::to_string(*server.lag) : "-",
                     server.advice});
   }
-  if (!leader) return format_table(rows) + "There is no leader, so requests wait.\n";
+  if (!leader) return format_table(rows) + verdict_without_leader(*this);
   return format_table(rows) + fmt::format("Server {} leads, and {} of {} voters are sound.\n", leader.value,
                                           sound_voters(), voters());
 }

@@ -2,6 +2,7 @@
 
 #include <editline/readline.h>
 #include <fmt/core.h>
+#include <sys/ioctl.h>
 #include <termios.h>
 #include <unistd.h>
 
@@ -10,6 +11,7 @@
 #include <csignal>
 #include <cwchar>
 #include <iostream>
+#include <optional>
 
 #include "console/commands.h"
 #include "extract/line_reader.h"
@@ -18,6 +20,8 @@ namespace larch::console {
 namespace {
 
 constexpr int kHistoryLines = 1000;
+// Unless the editor is reading, Linux keeps 4,095 bytes of a line and its end, and drops the rest unseen.
+constexpr int kLongestUneditedLine = 4000;
 
 volatile std::sig_atomic_t interrupt_pending = 0;
 volatile std::sig_atomic_t was_suspended = 0;
@@ -41,8 +45,21 @@ bool take_interrupt() {
 // libedit takes its handlers off as they fire, and only a new prompt puts them back.
 bool is_line_given_up() { return interrupt_pending != 0 || was_suspended != 0; }
 
-bool line_lacks_bytes = false;
-bool line_lacks_end = false;  // With no editing, libedit still returns what it has.
+// What is known of the line that is being read.
+struct Typing {
+  bool lacks_bytes = false;
+  bool lacks_end = false;  // With no editing, libedit still returns what it has.
+  std::optional<bool> met_a_full_terminal;
+  int bytes = 0;
+
+  bool may_be_cut() const { return bytes > kLongestUneditedLine && met_a_full_terminal.value_or(false); }
+} typing;
+
+int bytes_typed_ahead() {
+  int bytes = 0;
+  ioctl(STDIN_FILENO, FIONREAD, &bytes);
+  return bytes;
+}
 
 tcflag_t terminal_modes() {
   termios terminal{};
@@ -55,6 +72,8 @@ int read_character(FILE* /*input*/) {
   constexpr auto kInvalid = static_cast<size_t>(-1);
   constexpr auto kUnfinished = static_cast<size_t>(-2);
   const tcflag_t modes = terminal_modes();
+  if (!typing.met_a_full_terminal)
+    typing.met_a_full_terminal = (modes & ICANON) != 0 || bytes_typed_ahead() > kLongestUneditedLine;
   for (std::mbstate_t state{}; !is_line_given_up();) {
     char byte = 0;
     const ssize_t count = read(STDIN_FILENO, &byte, 1);
@@ -64,15 +83,16 @@ int read_character(FILE* /*input*/) {
       continue;
     }
     if (count <= 0) break;
+    ++typing.bytes;
     wchar_t character = 0;
     const size_t size = std::mbrtowc(&character, &byte, 1, &state);
     if (size == kUnfinished) continue;
     if (size != kInvalid) return character;
-    line_lacks_bytes = true;
+    typing.lacks_bytes = true;
     state = {};
     if (const auto code = static_cast<unsigned char>(byte); code < 128) return code;
   }
-  line_lacks_end = true;
+  typing.lacks_end = true;
   return EOF;
 }
 
@@ -90,17 +110,23 @@ void converse(ShellState& shell) {
   while (!shell.halted) {
     take_interrupt();
     was_suspended = 0;
-    line_lacks_bytes = line_lacks_end = false;
+    typing = {};
     catch_interrupts(/*restarts_calls=*/false);
     const std::unique_ptr<char, decltype(&free)> line(readline("larch> "), free);
     catch_interrupts(/*restarts_calls=*/true);
-    if (!line || line_lacks_end) {
+    if (!line || typing.lacks_end) {
       std::cout << '\n';
       if (is_line_given_up()) continue;
       return;
     }
-    if (line_lacks_bytes) {
+    if (typing.lacks_bytes) {
       std::cerr << "error: the line was not UTF-8, so it was not run; give other bytes with $C()\n";
+      continue;
+    }
+    if (typing.may_be_cut()) {
+      std::cerr << "error: the terminal may have cut this line, so it was not run; give a line of over "
+                << kLongestUneditedLine
+                << " bytes at a waiting prompt with line editing, or through a pipe\n";
       continue;
     }
     if (*line != '\0') add_history(line.get());

@@ -21,6 +21,8 @@ struct OtherKind {
 constexpr const char* kCompressed = "the file is compressed; unpack it first";
 constexpr const char* kUtf16 = "the file is UTF-16; convert it with `iconv -f UTF-16 -t UTF-8`";
 constexpr const char* kXml = "the file is an XML export; export the globals with %GO, or as ZWR";
+constexpr const char* kBlockExport =
+    "the file is a block export (%GOF) of IRIS or Cache; export the globals with %GO, or as ZWR";
 constexpr const char* kWebPage = "the file is a web page, not an extract";
 constexpr const char* kKids = "the file is a KIDS build, not an extract; install it with KIDS";
 constexpr std::array kOtherKinds = std::to_array<OtherKind>({
@@ -75,17 +77,6 @@ bool resembles_node(std::string_view line) {
 
 bool is_prose(std::string_view line) { return !starts_with_caret(line) && !resembles_node(line); }
 
-// As a GO file's first line would be.
-bool is_reference_alone(std::string_view line) {
-  try {
-    Scanner scanner(trim(line), Dialect::utf8_extract);
-    scanner.reference();
-    return scanner.rest().empty();
-  } catch (const Error&) {
-    return false;
-  }
-}
-
 bool holds(std::string_view line, const std::regex& pattern) {
   return line.size() <= kLongestDateLine && is_prose(line) && line.find('^') == std::string_view::npos &&
          std::regex_search(upper_case(line), pattern);
@@ -105,6 +96,11 @@ bool is_exporters_stamp(std::string_view line) {
   static const std::regex kStamp("^((GT\\.M|YOTTADB) " + kTime + "( GL?O)?|" + kTime +
                                  "( [AP]M)? +(GL?O|CACH.*|IRIS))$");
   return holds(trim_end(line), kStamp);
+}
+
+// MUPIP's date has no engine's name before it.
+bool is_stamp_of_percent_go(std::string_view line) {
+  return has_date(line) && (line.starts_with("GT.M ") || line.starts_with("YottaDB "));
 }
 
 uint64_t nodes_in_label(const std::string& line) {
@@ -159,6 +155,16 @@ std::string_view trim_end(std::string_view line) {
   return line.substr(0, line.find_last_not_of(" \t\r\x1a") + 1);
 }
 
+bool is_reference_alone(std::string_view line) {
+  try {
+    Scanner scanner(trim(line), Dialect::utf8_extract);
+    scanner.reference();
+    return scanner.rest().empty();
+  } catch (const Error&) {
+    return false;
+  }
+}
+
 std::string label_of_extract(uint64_t nodes) {
   return "Larch extract of " + std::to_string(nodes) + " nodes";
 }
@@ -173,11 +179,14 @@ void check_kind(const Lines& first) {
   for (const OtherKind& kind : kOtherKinds) {
     if (start.starts_with(upper_case(kind.start))) refuse(kind.cause);
   }
+  if (first.front().substr(0, kLongestDateLine).find("~%GOF~") != std::string::npos) refuse(kBlockExport);
   for (const std::string& line : first) {
     if (starts_with_caret(line)) break;
     if (line.starts_with("**KIDS**")) refuse(kKids);
     if (line.find('\0') != std::string::npos)
-      refuse("the file is not text; unpack it, or extract it again with -format=zwr");
+      refuse(
+          "the file is not text; unpack it if it is packed, and else export the globals again as ZWR or with "
+          "%GO");
   }
   if (trim_end(first.front()).find('\r') != std::string_view::npos)
     refuse("the lines end with CR alone; convert them with `tr '\\r' '\\n'`");
@@ -190,6 +199,7 @@ Header find_header(const Lines& first) {
   bool dated = false;
   for (size_t at = 0; at < header.lines; ++at) {
     header.names_utf8 |= trim_end(first[at]).ends_with("UTF-8");
+    header.wraps_lines |= at > 0 && is_stamp_of_percent_go(first[at]);
     dated |= has_date(first[at]);
     header.nodes += nodes_in_label(first[at]);
   }

@@ -16,8 +16,9 @@ struct Header {
   size_t lines = 0;
   bool names_zwr = false;
   bool names_utf8 = false;
-  uint64_t nodes = 0;       // How many follow, if `larch extract` wrote it.
-  bool is_certain = false;  // An exporter wrote it, so the file is an extract even if no node follows.
+  bool wraps_lines = false;  // Its exporter is ^%GO.
+  uint64_t nodes = 0;        // How many follow, if `larch extract` wrote it.
+  bool is_certain = false;   // An exporter wrote it, so the file is an extract even if no node follows.
 };
 
 // These take the file's first kMaxHeaderLines lines, or all if it has fewer, and throw Error (`invalid`).
@@ -28,7 +29,8 @@ Header find_header(const Lines& first);
 
 std::string label_of_extract(uint64_t nodes);
 
-bool is_end_marker(std::string_view line);  // Such as ***DONE***.
+bool is_reference_alone(std::string_view line);  // As every other line of a GO file is.
+bool is_end_marker(std::string_view line);       // Such as ***DONE***.
 
 // Drops the blanks at the end, and the byte with which DOS ends a file.
 std::string_view trim_end(std::string_view line);

@@ -2,12 +2,39 @@
 
 #include <fmt/chrono.h>
 
+#include <algorithm>
+#include <utility>
+
 #include "tree/utf8.h"
 
 namespace larch::extract {
 namespace {
 
 constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
+// Where GT.M starts a new line unasked: in ^%GO's file, and in one that is opened with no width.
+constexpr size_t kWidthOfPercentGo = 2044;
+constexpr size_t kWidthOfAFile = 32767;
+
+// It counts bytes, or in UTF-8 mode characters.
+bool has_width(std::string_view line, size_t width) {
+  if (line.size() < width) return false;
+  const auto starts_character = [](char byte) { return (byte & 0xc0) != 0x80; };
+  return line.size() == width || std::cmp_equal(std::ranges::count_if(line, starts_character), width);
+}
+
+bool starts_with_zwr_node(std::string_view line) try {
+  Scanner scanner(line.substr(line.find_first_not_of(" \t")), Dialect::utf8_extract);
+  scanner.reference();
+  return scanner.skip('=');
+} catch (const Error&) {
+  return false;
+}
+
+[[noreturn]] void refuse_wrapped(size_t width) {
+  throw Error(Status::invalid, fmt::format("the exporter seems to have wrapped this line at {} characters; "
+                                           "export the globals with `mupip extract` instead",
+                                           width));
+}
 
 }  // namespace
 
@@ -32,6 +59,7 @@ void Parser::skip_header() {
   if (header.names_zwr) format_ = Format::zwr;
   is_extract_ = header.is_certain;
   nodes_promised_ = header.nodes;
+  wraps_lines_ = header.wraps_lines;
   const Dialect unnamed = header.is_certain ? Dialect::extract : Dialect::either_extract;
   dialect_ = hints_.dialect.value_or(header.names_utf8 ? Dialect::utf8_extract : unnamed);
   for (line_number_ = 0; line_number_ < header.lines; ++line_number_) lookahead_.pop_front();
@@ -50,6 +78,20 @@ std::optional<std::string_view> Parser::next_line() {
   return current_;
 }
 
+// The next line that is not blank, or nothing if none is near. Lines that were given out earlier end.
+std::string_view Parser::peek_text() {
+  for (size_t at = 0; at < kMaxHeaderLines; ++at) {
+    if (at == lookahead_.size()) {
+      if (bad_line_after_lookahead_) std::rethrow_exception(bad_line_after_lookahead_);
+      const auto line = lines_.next();
+      if (!line) break;
+      lookahead_.emplace_back(*line);
+    }
+    if (const std::string_view text = trim_end(lookahead_[at]); !text.empty()) return text;
+  }
+  return {};
+}
+
 std::optional<Set> Parser::next() {
   if (line_number_ == 0) skip_header();
   while (const auto line = next_line()) {
@@ -59,6 +101,15 @@ std::optional<Set> Parser::next() {
     if (++nodes_ <= nodes_promised_ && lookahead_.empty() && lines_.has_given_a_line_with_no_end()) {
       throw Error(Status::invalid,
                   "the line has no end, so the extract may be cut short. If it is whole, add a line feed");
+    }
+    // So would the first part of a wrapped line.
+    if (wraps_lines_ && has_width(*line, kWidthOfPercentGo)) refuse_wrapped(kWidthOfPercentGo);
+    for (const size_t width : {kWidthOfPercentGo, kWidthOfAFile}) {
+      if (nodes_promised_ > 0 || !has_width(*line, width)) continue;
+      current_ = std::string(*line);
+      const std::string_view next = peek_text();
+      if (!next.empty() && !is_end_marker(next) && !starts_with_zwr_node(next)) refuse_wrapped(width);
+      return parse_node(current_);
     }
     return parse_node(*line);
   }
@@ -102,9 +153,27 @@ Set Parser::parse_node(std::string_view line) {
     if (!value) throw Error(Status::invalid, "the file ends before this reference's value");
     if (crlf && value->ends_with('\r')) value->remove_suffix(1);
     node.value = *value;
+    check_go_value_is_whole(node.value);
   }
   check_value(node.value);
   return node;
+}
+
+// Nothing marks a GO value's end but the reference after it.
+void Parser::check_go_value_is_whole(std::string_view value) {
+  if (wraps_lines_ && has_width(value, kWidthOfPercentGo)) refuse_wrapped(kWidthOfPercentGo);
+  const std::string_view next = peek_text();
+  if (next.empty() || is_end_marker(next) || is_reference_alone(next)) return;
+  for (const size_t width : {kWidthOfPercentGo, kWidthOfAFile}) {
+    if (has_width(value, width)) refuse_wrapped(width);
+  }
+  throw Error(
+      Status::invalid,
+      next.starts_with('(') && next.ends_with(')')
+          ? "the next reference has no name, as in an export by RSM's %GS, which can't be read; "
+            "export the globals with whole references, as ZWRITE does"
+          : "no valid reference follows this value, so it may go on in the next line; mend that line, "
+            "or export the globals as ZWR");
 }
 
 // `mupip load` refuses a file whose label names another character set than its own.

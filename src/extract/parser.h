@@ -31,7 +31,9 @@ class Parser {
 
   void skip_header();
   std::optional<std::string_view> next_line();
+  std::string_view peek_text();
   Set parse_node(std::string_view line);
+  void check_go_value_is_whole(std::string_view value);
 
   LineReader lines_;
   Hints hints_;
@@ -43,6 +45,7 @@ class Parser {
   uint64_t nodes_promised_ = 0;
   Format format_ = Format::unknown;
   Dialect dialect_ = Dialect::extract;
+  bool wraps_lines_ = false;
   bool is_extract_ = false;  // An exporter's header or a node has been seen.
 };
 

@@ -1,5 +1,7 @@
 #include "launch/setup.h"
 
+#include <fmt/core.h>
+
 #include <map>
 
 #include "admin/certificates.h"
@@ -72,8 +74,18 @@ consensus::Membership founders_of(const config::Config& config) {
   return founders;
 }
 
+void check_never_ran(const config::Config& config, ServerId id) {
+  if (!exists(storage::witness_path(config.witness, config.cluster_id(), id))) return;
+  throw std::runtime_error(fmt::format(
+      "server {} has already run with these certificates, so a cluster formed with them would be taken for "
+      "the old one, and could not start. For a new cluster, make new certificates in an empty folder with "
+      "`larch init`. To rejoin the old one, just start the server on its empty folder",
+      id.value));
+}
+
 void form_server(const config::Config& config, ServerId id) {
   const consensus::Membership founders = founders_of(config);
+  check_never_ran(config, id);
   storage::DataFolder::form(config.server(id).data, {config.cluster_id(), id}, founders);
 }
 

@@ -26,6 +26,9 @@ std::vector<std::filesystem::path> make_certificates(const config::Config& confi
 // All the servers of the configuration. Throws unless they are 3 or 5.
 consensus::Membership founders_of(const config::Config& config);
 
+// Throws if this machine remembers the server, whose new folder would then count as having lost data.
+void check_never_ran(const config::Config& config, ServerId id);
+
 // Makes this server one of the founders. Throws if its folder is in use.
 void form_server(const config::Config& config, ServerId id);
 

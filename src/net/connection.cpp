@@ -276,10 +276,10 @@ void Connection::check_preamble(Instant now, std::string_view& bytes) {
   if (bytes.size() <= kVersionAt) return;
   const auto theirs = static_cast<uint8_t>(bytes[kVersionAt]);
   if (theirs < wire::kOldestVersion) {
-    const std::string reason =
-        fmt::format("one side speaks only up to version {} of the wire format, and the other needs version {}: "
-                    "upgrade the older program",
-                    theirs, wire::kOldestVersion);
+    const std::string reason = fmt::format(
+        "one side speaks only up to version {} of the wire format, and the other needs version {}: "
+        "upgrade the older program",
+        theirs, wire::kOldestVersion);
     wire::append_frame(frames_out_.tail(), wire::Goodbye{reason});
     return fail(reason);
   }

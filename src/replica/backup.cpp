@@ -205,6 +205,7 @@ void restore_server(const Archive& archive, const Point& point, const config::Co
         "these are the certificates of the cluster that was backed up, whose servers could then join the new "
         "one; make new certificates in an empty folder with `larch init`");
   }
+  launch::check_never_ran(config, id);
   net::raise_descriptor_limit();  // A store keeps every table open.
   const consensus::Membership founders = launch::founders_of(config);
   storage::DataFolder::form_from(

@@ -154,8 +154,8 @@ DataFolder::DataFolder(Path folder, const Identity& identity, FolderOptions opti
     : folder_(std::move(folder)), options_(std::move(options)), lock_(make_and_lock(folder_)) {
   // The store can't open on a disk that an unfinished rebuild has filled.
   if (fs::space(folder_).available < kRoomToRun) fs::remove_all(incoming_folder());
-  witness_ = std::make_unique<WitnessFile>(
-      options_.witness_folder / fmt::format("{}-{}.witness", identity.cluster, identity.server.value));
+  witness_ =
+      std::make_unique<WitnessFile>(witness_path(options_.witness_folder, identity.cluster, identity.server));
   if (server_data_in(folder_).empty()) {
     log::warning("{} is empty: this server will get its data from the others", folder_.string());
     fs::remove(revocations_file());

@@ -83,6 +83,10 @@ std::vector<ServerId> unpacked(const Servers& servers) {
 
 }  // namespace
 
+Path witness_path(const Path& folder, std::string_view cluster, ServerId server) {
+  return folder / fmt::format("{}-{}.witness", cluster, server.value);
+}
+
 struct WitnessFile::Layout {
   TwoSlots<LogPromises> log;
   TwoSlots<consensus::DepositMark> deposited;

@@ -9,6 +9,8 @@
 
 namespace larch::storage {
 
+Path witness_path(const Path& folder, std::string_view cluster, ServerId server);
+
 // Raft's witness, in a mapped file that is never synced. It outlasts the process, but counts only for one
 // boot, and only until the machine seems to have been put back to a snapshot.
 class WitnessFile {

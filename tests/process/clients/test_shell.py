@@ -142,6 +142,43 @@ def test_a_line_without_its_end_is_not_run_where_there_is_no_editing(shared, run
     assert [run("get", name).stdout for name in ("^A", "^B")] == [b"1\n", b"2\n"]
 
 
+LONG_LINE = "set " + ",".join(f"^D({number})=12345678" for number in range(100, 400))
+
+
+def test_a_long_line_runs_whole_at_the_prompt_and_not_at_all_if_the_terminal_cut_it(terminal, shared, db):
+    assert db.lock(("A",))
+    terminal.press("lock +^A(1)\n")
+    wait_for(lambda: "^A(1)" in shared.admin("locks").stdout)
+    for start in range(0, len(LONG_LINE), 100):
+        terminal.press(LONG_LINE[start:start + 100] + ("\n" if start + 100 >= len(LONG_LINE) else ""))
+        terminal.read_until(b".")
+    db.unlock(("A",))
+    terminal.read_until(b"may have cut this line.*larch> ")
+    assert db["D"].to_dict() == {}
+    wait_for(terminal.is_reading)
+    terminal.press(LONG_LINE[:100])
+    terminal.read_until(b"D.103")
+    for start in range(100, len(LONG_LINE), 100):
+        terminal.press(LONG_LINE[start:start + 100])
+        terminal.read_until(b".")
+    terminal.enter("")
+    assert db["D"].to_dict() == dict.fromkeys(range(100, 400), "12345678")
+
+
+def test_a_long_line_is_not_run_where_there_is_no_editing(shared, db):
+    keyboard, terminal = os.openpty()
+    modes = termios.tcgetattr(terminal)
+    modes[3] &= ~termios.ECHO
+    termios.tcsetattr(terminal, termios.TCSANOW, modes)
+    with subprocess.Popen([LARCH, "shell"], stdin=terminal, stdout=subprocess.PIPE, stderr=subprocess.PIPE,
+                          env=shared.environment(), start_new_session=True, text=True) as shell:
+        os.write(keyboard, f"{LONG_LINE}\nset ^B=2\nhalt\n".encode())
+        assert "may have cut this line" in shell.communicate(timeout=60)[1]
+    os.close(keyboard)
+    os.close(terminal)
+    assert (db["D"].to_dict(), db["B"].value) == ({}, "2")
+
+
 def test_lines_can_be_edited_and_recalled(terminal, run):
     terminal.enter('et ^A="é"_$increment(^N)\x01s')  # Ctrl-A goes to the start.
     assert "error: ^B has no value" in terminal.enter("write ^B")

@@ -97,6 +97,8 @@ def test_init_server_and_agent_make_a_cluster_once(folder):
         for process in processes:
             process.stop()
     assert larch("init", "--config", config, "--id", 1, check=False).returncode == 1
+    shutil.rmtree(folder / "data1")
+    assert "has already run" in larch("init", "--config", config, "--id", 1, check=False).stderr
 
 
 def test_a_mistake_in_the_configuration_names_its_line(folder):

@@ -1,4 +1,4 @@
-"""The data folders, backups and archive that releases 0.5.0 and 0.6.0 wrote open whole."""
+"""The data folders, backups and archives that releases 0.5.0, 0.6.0 and 0.7.0 wrote open whole."""
 
 import shutil
 import socket
@@ -7,6 +7,7 @@ import pytest
 
 import released
 import released_archive
+import released_contention
 from archiving import Archiver
 from cluster import Cluster, larch, wait_for
 
@@ -117,3 +118,20 @@ def test_a_released_archive_carries_on_after_the_upgrade(folder, start):
     assert archive.recover("^N", "--at", facts["expired"]).stdout.splitlines()[2:] == ['^N="401"']
     restored = start(restore(folder, "--at", "latest"))
     assert restored.client("extract").splitlines()[2:] == [*released_archive.tree("crash"), '^Z(1)="v"']
+
+
+def test_contended_blocks_and_locks_replay_to_what_their_release_showed(folder, start):
+    facts = released.unpack(released_contention.FIXTURE, folder)
+    cluster = start(configure(folder))
+    wait_for(lambda: released_contention.locks_of(cluster) == facts["locks"], what="the log's replay")
+    assert released_contention.tree_of(cluster) == facts["tree"]
+    # Nobody renews those sessions, so their holds and waits must all end.
+    assert cluster.client("shell", input="lock +(^H,^S,^L):60 write $test\n") == "1"
+    cluster.admin("verify")
+    check_none_was_rebuilt(cluster)
+
+
+def test_their_archive_restores_to_the_same(folder, start):
+    facts = released.unpack(released_contention.FIXTURE, folder)
+    larch("restore", folder / "backups", "--check")
+    assert released_contention.tree_of(start(restore(folder, "--at", "latest"))) == facts["tree"]

@@ -63,5 +63,17 @@ TEST(Table, AClientsTextCannotControlTheTerminal) {
             "USER    AGE\na?[2J?  1h02m\n");
 }
 
+TEST(Status, OnlyServersThatAnswerCanShowThatThereIsNoLeader) {
+  const auto silent = [](uint64_t id) { return Answer{{ServerId{id}, "host:1"}, false, Status::unavailable}; };
+  const auto verdict = [&](const Answer& second, const Answer& third) {
+    return summarize({silent(1), second, third}).to_text();
+  };
+  EXPECT_THAT(verdict(silent(2), silent(3)), testing::HasSubstr("state is unknown"));
+  EXPECT_THAT(verdict(answer(2, "follower", 1, 9), silent(3)), testing::HasSubstr("may still lead"));
+  EXPECT_THAT(verdict(answer(2, "candidate", 1, 9), silent(3)), testing::HasSubstr("Most servers did not"));
+  EXPECT_THAT(verdict(answer(2, "candidate", 1, 9), answer(3, "candidate", 1, 9)),
+              testing::HasSubstr("There is no leader"));
+}
+
 }  // namespace
 }  // namespace larch::admin

@@ -40,7 +40,8 @@ TEST(AddedFields, AreSkippedByAnEarlierReleaseAndDefaultInALaterOne) {
   const std::string bytes = encode(written);
   EXPECT_EQ(size_of(written), bytes.size());
   EXPECT_EQ(encode(decode<std::vector<AfterNext>>(bytes)), bytes);
-  EXPECT_EQ(encode(decode<std::vector<Prepared>>(bytes)), encode(std::vector<Released>{kFirst, {7, "second"}}));
+  EXPECT_EQ(encode(decode<std::vector<Prepared>>(bytes)),
+            encode(std::vector<Released>{kFirst, {7, "second"}}));
   const auto between = decode<std::vector<Next>>(bytes);
   EXPECT_EQ(between.at(0).site, written[0].site);
   EXPECT_EQ(between.at(1).text, "second");

@@ -194,5 +194,31 @@ TEST(Parser, TheLongestValueLoadsAndALongerOneIsRefused) {
               StartsWith("line 1: the line is longer"));
 }
 
+TEST(Parser, NoPartOfAWrappedLineIsGivenOut) {
+  const std::string go = "notes\nGT.M 02-MAR-2026 10:15:00\n";
+  const std::string full(2044, 'x');
+  std::string wide;
+  for (int count = 0; count < 2044; ++count) wide += "\u00e9";
+  const std::string digits = "^N(1)=" + std::string(2038, '1');
+  const std::string joined = "^N(1)=\"" + std::string(32759, 'x') + '"';
+  for (const std::string& file :
+       {go + "^N(1)\n" + full + "\n^REST\n^N(2)\nshort\n", go + "^N(1)\n" + wide + "\nrest\n",
+        "^N(1)\n" + full + "\n^1^2\n", digits + "\n23\n", joined + "\n_$C(9)\n^N(2)=2\n"}) {
+    EXPECT_THAT(parsed(file, 999), AllOf(StartsWith("line "), HasSubstr("wrapped"))) << file.substr(0, 60);
+  }
+  for (const std::string& file : {"^N(1)\n" + full + "\n^N(2)\nshort\n", joined + "\n\n^N(2)=2\n", joined})
+    EXPECT_THAT(parsed(file, 999), AllOf(StartsWith("^N(1)="), Not(HasSubstr("line "))));
+}
+
+TEST(Parser, AGoValueThatNoReferenceFollowsIsNotGivenOut) {
+  EXPECT_THAT(parsed("^A\n1\n^B\nfirst line\n\nthird line\n"), StartsWith("^A=\"1\"\nline 4: no valid"));
+  EXPECT_THAT(parsed("Saved by %GS\norders\n^ORD\n\n(1)\nsaline\n"),
+              AllOf(StartsWith("line 4"), HasSubstr("RSM's %GS")));
+}
+
+TEST(Parser, ABlockExportIsNamed) {
+  EXPECT_THAT(parsed("\x06\0\0\0~%GOF~\x0f\0\x01\0\x03\x01\0\n\r"s), HasSubstr("block export (%GOF)"));
+}
+
 }  // namespace
 }  // namespace larch::extract
