@@ -44,6 +44,14 @@ concept StandIn = T::kStandsForUnknown;
 // Comes before a record's added fields. Every value starts with a number, and no number is written so.
 inline constexpr std::string_view kAdditionsMark{"\x80\x00", 2};
 
+template <Record T>
+void rule_out_another_mark(const T& record) {
+  record.fields([]<class First>([[maybe_unused]] const First& first, const auto&... /*rest*/) {
+    static_assert(!Growing<First>, "a reader could not tell whose additions come first");
+    if constexpr (Record<First> && !Open<First>) rule_out_another_mark(first);
+  });
+}
+
 // Stands in for a string, and keeps only its size.
 class Tally {
  public:
@@ -99,9 +107,8 @@ class BasicEncoder {
   template <Record T>
   void put(const T& record) {
     if constexpr (Growing<T>) {
-      record.fields([]<class First>(const First& /*first*/, const auto&... /*rest*/) {
-        static_assert(!Open<T> && !Growing<First>, "a reader could not tell whose additions come first");
-      });
+      static_assert(!Open<T>, "an open record gains fields at its end");
+      rule_out_another_mark(record);
       record.added_fields([this](const auto&... field) { this->put_additions(field...); });
     }
     const size_t start = out_.size();

@@ -32,6 +32,7 @@ std::pair<LeaseTable, net::Descriptor> LeaseTable::shared(size_t room_bytes) {
   // The mapping above is the last that can write.
   constexpr int kSeals = F_SEAL_SHRINK | F_SEAL_GROW | F_SEAL_FUTURE_WRITE | F_SEAL_SEAL;
   require(static_cast<bool>(table));
+  table.words_[kLayoutWord] = kLayout;
   if (::fcntl(file.get(), F_ADD_SEALS, kSeals) != 0) {
     throw std::system_error(errno, std::generic_category(),
                             "can't seal the cache's lease table, which needs Linux 5.1 or later");
@@ -42,7 +43,8 @@ std::pair<LeaseTable, net::Descriptor> LeaseTable::shared(size_t room_bytes) {
 LeaseTable LeaseTable::mapped(const net::Descriptor& descriptor) {
   struct stat status {};
   if (::fstat(descriptor.get(), &status) != 0 || std::cmp_less(status.st_size, kBytes)) return {};
-  return map(descriptor, static_cast<size_t>(status.st_size), PROT_READ);
+  LeaseTable table = map(descriptor, static_cast<size_t>(status.st_size), PROT_READ);
+  return table && table.words_[kLayoutWord] == kLayout ? table : LeaseTable{};
 }
 
 LeaseTable LeaseTable::map(const net::Descriptor& descriptor, size_t bytes, int protection) {

@@ -23,7 +23,8 @@ class LeaseTable {
   // For an agent, with the descriptor to hand to its clients, who can only read through it.
   // Throws std::system_error.
   static std::pair<LeaseTable, net::Descriptor> shared(size_t room_bytes = 0);
-  // For a client. Empty if the descriptor is not that of a table.
+  // For a client. Empty if the descriptor is not that of a table in this layout, and reads then go to
+  // the agent.
   static LeaseTable mapped(const net::Descriptor& descriptor);
 
   LeaseTable() = default;
@@ -52,6 +53,8 @@ class LeaseTable {
   static_assert(Word::is_always_lock_free);
   static constexpr size_t kTerm = 6;
   static constexpr size_t kInput = 7;
+  static constexpr size_t kLayoutWord = 7;
+  static constexpr uint64_t kLayout = 1;   // Covers the ranges in the room too.
   static constexpr size_t kFirstSlot = 8;  // The lease has a cache line of its own.
   static constexpr size_t kBytes = (kFirstSlot + kSlots) * sizeof(Word);
 

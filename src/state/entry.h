@@ -73,6 +73,7 @@ struct Advice {
   std::vector<Finding> findings;   // Of a group's conditions, in order. Those that are known aren't read.
   bool is_short_of_space = false;  // So no merge goes on, and a kill must not wait for one.
   LARCH_FIELDS(findings, is_short_of_space)
+  LARCH_ADDED_FIELDS()
 
   // Not in the payload. It was recovered from escrow, or is being previewed for that.
   bool is_deposit = false;
@@ -89,6 +90,7 @@ struct Input {
                RaiseFormat, Fenced, NoRoom, Note, Advised>
       what;
   LARCH_FIELDS(attachment, what)
+  LARCH_ADDED_FIELDS()
 };
 
 inline const wire::Request* request_in(const Input& input) {

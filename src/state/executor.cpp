@@ -216,6 +216,7 @@ std::optional<Result> Executor::execute_checked(Session& session, Command&& comm
             tables_.views.close(session.id, close.view);
             return Result{};
           },
+          [&](UnknownCommand& /*command*/) -> Answer { std::abort(); },  // None passes the check.
           [&](CloseSession& /*command*/) -> Answer {
             end_session(session, Phase::closed);
             return Result{};

@@ -28,6 +28,7 @@ struct Result {
   Key key;
   Nodes nodes;
   LARCH_FIELDS(status, value, number, flag, key, nodes)
+  LARCH_ADDED_FIELDS()
 
   Provenance provenance;  // Of a read's answer. It is neither encoded nor compared.
 
@@ -79,6 +80,7 @@ struct Page {
   uint32_t limit = kMaxPageNodes;
   ViewId view;  // None reads live data.
   LARCH_FIELDS(root, scope, after, reverse, values, limit, view)
+  LARCH_ADDED_FIELDS()
   bool operator==(const Page&) const = default;
 };
 

@@ -26,6 +26,8 @@ enum class Status : uint8_t {
   conflict,         // What a transaction read has changed, or a lock that it takes is not free. Run it again.
 };
 constexpr Status last_value(Status /*any*/) { return Status::conflict; }
+// So a later release may add only statuses that mean that nothing changed. Their messages still arrive.
+constexpr Status unknown_value(Status /*any*/) { return Status::invalid; }
 
 std::string_view name_of(Status status);
 

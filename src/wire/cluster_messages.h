@@ -157,6 +157,7 @@ struct RaftFrame {
   uint64_t origin = 0;        // Stands for the data that the log began with. Zero if the sender has none yet.
   std::optional<ClockReading> clock;
   LARCH_FIELDS(message, in_log_order, origin, clock)
+  LARCH_ADDED_FIELDS()
 };
 // One message of an attachment, on a follower's relay connection to the leader.
 struct Relayed {
@@ -213,6 +214,7 @@ struct Goodbye {
 
 // What a message of a later release's kind is decoded as. Everyone drops it.
 struct Unknown {
+  static constexpr bool kStandsForUnknown = true;
   LARCH_OPEN_FIELDS()
 };
 

@@ -124,6 +124,9 @@ void check(const Command& command) {
                    }
                  },
                  [](const Unlock& unlock) { check_names(unlock.names); },
+                 [](const UnknownCommand& /*command*/) {
+                   throw Error(Status::invalid, "the agent or the servers are too old for this call");
+                 },
                  [](const RestoreWarning& warning) { check_names(warning.names); },
                  [](const auto& /*plain*/) {}},
       command);

@@ -28,6 +28,7 @@ struct Lock {
   LockMode mode = LockMode::exclusive;
   std::optional<std::chrono::milliseconds> timeout;  // None waits for ever, and zero not at all.
   LARCH_FIELDS(names, mode, timeout)
+  LARCH_ADDED_FIELDS()
 };
 // Takes one from the count of every name. A name that isn't held is passed over.
 struct Unlock {
@@ -118,8 +119,16 @@ struct CommitPart {
   LARCH_OPEN_FIELDS(position, bytes_in_all, updates)
 };
 
-using Command = std::variant<Update, Merge, Atomic, Lock, Unlock, UnlockAll, OpenView, CloseView,
-                             CloseSession, PassOnWarning, Batch, RestoreWarning, Commit, CommitPart>;
+// What a later release's command is read as. It fails its check, and so uses up its number.
+struct UnknownCommand {
+  static constexpr bool kStandsForUnknown = true;
+  LARCH_OPEN_FIELDS()
+};
+
+// Positions are stored, so new ones go last. They must be open records.
+using Command =
+    std::variant<Update, Merge, Atomic, Lock, Unlock, UnlockAll, OpenView, CloseView, CloseSession,
+                 PassOnWarning, Batch, RestoreWarning, Commit, CommitPart, UnknownCommand>;
 
 // Throws Error, `invalid` or `limit`, if the command can't be carried out on any database.
 void check(const Command& command);

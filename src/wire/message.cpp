@@ -18,10 +18,7 @@ size_t weight_of(const Reads& reads) { return codec::size_of(reads) + reads.read
 
 std::string encode(const Message& message) { return codec::encode(message); }
 
-Message decode(std::string_view bytes) {
-  if (codec::Decoder(bytes).next<size_t>() >= std::variant_size_v<Message>) return Unknown{};
-  return codec::decode<Message>(bytes);
-}
+Message decode(std::string_view bytes) { return codec::decode<Message>(bytes); }
 
 void append_frame(std::string& out, const Message& message) {
   const size_t start = out.size();

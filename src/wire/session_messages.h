@@ -12,8 +12,8 @@
 // A session has in flight either one Reads or a run of Requests, never both, and nothing behind a Lock.
 // That alone keeps its order, so neither agent nor server has to.
 //
-// Open, Request, Cancel and Ping are logged as they are, so they can't gain fields. A new need is a new
-// Command, or a message around them such as Escrowed.
+// Open, Request, Cancel and Ping are logged as they are. An earlier release drops a field that they gain, so
+// whatever must not be ignored is a new Command.
 namespace larch::wire {
 
 inline constexpr size_t kRequestWindow = 64;  // Unanswered Requests of one session.
@@ -42,6 +42,7 @@ struct Owner {
   std::string user;
   std::string program;
   LARCH_FIELDS(machine, process, user, program)
+  LARCH_ADDED_FIELDS()
 };
 
 // The client draws the nonce and the secret at random. A repeat gets the same session, and renews it.
@@ -51,6 +52,7 @@ struct Open {
   uint64_t secret = 0;
   Owner owner;
   LARCH_FIELDS(route, nonce, secret, owner)
+  LARCH_ADDED_FIELDS()
 };
 struct Opened {
   Route route;
@@ -69,6 +71,7 @@ struct Request {
   RequestNumber confirmed;  // The client has every reply up to this one.
   Command command;
   LARCH_FIELDS(route, session, number, confirmed, command)
+  LARCH_ADDED_FIELDS()
 };
 // Only confirms. Number zero counts as used, so the command is never carried out and the Reply is `invalid`.
 inline Request confirmation(const Credentials& session, RequestNumber confirmed) {
@@ -90,6 +93,7 @@ struct Cancel {
   Credentials session;
   RequestNumber number;
   LARCH_FIELDS(session, number)
+  LARCH_ADDED_FIELDS()
 };
 
 // An agent's wish to cache the keys around a miss.
@@ -163,6 +167,7 @@ struct Ping {
   PingId tag;
   std::vector<Credentials> sessions;
   LARCH_FIELDS(route, tag, sessions)
+  LARCH_ADDED_FIELDS()
 };
 struct Pong {
   Route route;

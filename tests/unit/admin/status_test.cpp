@@ -64,7 +64,9 @@ TEST(Table, AClientsTextCannotControlTheTerminal) {
 }
 
 TEST(Status, OnlyServersThatAnswerCanShowThatThereIsNoLeader) {
-  const auto silent = [](uint64_t id) { return Answer{{ServerId{id}, "host:1"}, false, Status::unavailable}; };
+  const auto silent = [](uint64_t id) {
+    return Answer{{ServerId{id}, "host:1"}, false, Status::unavailable};
+  };
   const auto verdict = [&](const Answer& second, const Answer& third) {
     return summarize({silent(1), second, third}).to_text();
   };

@@ -49,6 +49,13 @@ TEST(LeaseTable, AKernelThatIsTooOldIsNamedAsTheCause) {
   EXPECT_EXIT(share_on_an_old_kernel(), testing::ExitedWithCode(1), "needs Linux 5.1");
 }
 
+TEST(LeaseTable, OneInAnotherLayoutIsNotUsed) {
+  auto [agent, descriptor] = LeaseTable::shared();
+  auto* words = reinterpret_cast<uint64_t*>(agent.room().data()) - LeaseTable::kSlots;
+  ++words[-1];
+  EXPECT_FALSE(LeaseTable::mapped(descriptor));
+}
+
 TEST(LeaseTable, WithoutADescriptorThereIsNone) { EXPECT_FALSE(LeaseTable::mapped({})); }
 
 }  // namespace

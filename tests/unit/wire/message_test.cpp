@@ -43,6 +43,19 @@ TEST(Wire, AFrameOfALaterKindIsSkipped) {
   EXPECT_EQ(encode(take_frame(rest).value_or(Resend{})), encode(sample()));
 }
 
+TEST(Wire, ACommandOfALaterKindKeepsItsPlaceInTheSessionAndFails) {
+  const auto request = std::get<Request>(decode("\x03\x03\x07\xac\x02\x02\x01\x70\x03new"s));
+  EXPECT_EQ(request.number.value, 2);
+  EXPECT_FALSE(is_valid(request.command));
+  EXPECT_FALSE(is_valid(std::get<Request>(decode(encode(request))).command));
+}
+
+TEST(Wire, AStatusOfALaterReleaseIsARefusalWithItsMessage) {
+  std::string bytes = codec::encode(Result::failure(Status::limit, "no right"));
+  bytes.front() = '\x70';
+  EXPECT_EQ(codec::decode<Result>(bytes), Result::failure(Status::invalid, "no right"));
+}
+
 struct TagAlone {
   uint64_t tag = 0;
   LARCH_OPEN_FIELDS(tag)
