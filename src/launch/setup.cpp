@@ -75,7 +75,8 @@ consensus::Membership founders_of(const config::Config& config) {
 }
 
 void check_never_ran(const config::Config& config, ServerId id) {
-  if (!exists(storage::witness_path(config.witness, config.cluster_id(), id))) return;
+  const storage::Path witness = storage::witness_path(config.witness, config.cluster_id(), id);
+  if (!exists(witness) || !storage::WitnessFile(witness).found()) return;
   throw std::runtime_error(fmt::format(
       "server {} has already run with these certificates, so a cluster formed with them would be taken for "
       "the old one, and could not start. For a new cluster, make new certificates in an empty folder with "

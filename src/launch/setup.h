@@ -26,7 +26,8 @@ std::vector<std::filesystem::path> make_certificates(const config::Config& confi
 // All the servers of the configuration. Throws unless they are 3 or 5.
 consensus::Membership founders_of(const config::Config& config);
 
-// Throws if this machine remembers the server, whose new folder would then count as having lost data.
+// Throws if this machine remembers the server from a working cluster. Its new folder would then count as
+// having lost data.
 void check_never_ran(const config::Config& config, ServerId id);
 
 // Makes this server one of the founders. Throws if its folder is in use.

@@ -162,7 +162,7 @@ def test_a_long_line_runs_whole_at_the_prompt_and_not_at_all_if_the_terminal_cut
         terminal.press(LONG_LINE[start:start + 100])
         terminal.read_until(b".")
     terminal.enter("")
-    assert db["D"].to_dict() == dict.fromkeys(range(100, 400), "12345678")
+    assert db["D"].to_dict() == dict.fromkeys(range(100, 400), b"12345678")
 
 
 def test_a_long_line_is_not_run_where_there_is_no_editing(shared, db):
@@ -176,7 +176,7 @@ def test_a_long_line_is_not_run_where_there_is_no_editing(shared, db):
         assert "may have cut this line" in shell.communicate(timeout=60)[1]
     os.close(keyboard)
     os.close(terminal)
-    assert (db["D"].to_dict(), db["B"].value) == ({}, "2")
+    assert (db["D"].to_dict(), db["B"].value) == ({}, b"2")
 
 
 def test_lines_can_be_edited_and_recalled(terminal, run):

@@ -70,8 +70,8 @@ TEST_F(DataFolderTest, RefusesASecondUserAnotherServerAnotherClusterAndAnotherFo
   for (const Identity& other : {Identity{"cluster", ServerId{2}}, Identity{"other", ServerId{1}}}) {
     EXPECT_THAT([&] { open(other); }, ThrowsMessage<std::runtime_error>(HasSubstr("belongs to server 1")));
   }
-  write_sealed(path() / "identity", "format 4\n");
-  EXPECT_THAT([&] { open(); }, ThrowsMessage<std::runtime_error>(HasSubstr("format 4")));
+  write_sealed(path() / "identity", "format 5\n");
+  EXPECT_THAT([&] { open(); }, ThrowsMessage<std::runtime_error>(HasSubstr("format 5")));
   EXPECT_FALSE(fs::exists(path() / "damaged"));
 }
 
@@ -125,7 +125,7 @@ TEST_F(DataFolderTest, OneInFormatOneOpensWholeAndMovesOn) {
   form();
   write_sealed(path() / "identity", "format 1\nserver 1\ncluster cluster\n");
   EXPECT_EQ(open().take_recovered().entries.size(), 1);
-  EXPECT_THAT(read_sealed(path() / "identity"), HasSubstr("format 3"));
+  EXPECT_THAT(read_sealed(path() / "identity"), HasSubstr("format 4"));
 }
 
 TEST_F(DataFolderTest, OlderProgramsAreShutOutBeforeTheStoreOrTheLogIsTouched) {
@@ -134,7 +134,7 @@ TEST_F(DataFolderTest, OlderProgramsAreShutOutBeforeTheStoreOrTheLogIsTouched) {
   fs::remove(path() / "store-00000001/LOCK");
   fs::create_directory(path() / "store-00000001/LOCK");  // So the start gets no further than the store.
   EXPECT_ANY_THROW(open());
-  EXPECT_THAT(read_sealed(path() / "identity"), HasSubstr("format 3"));
+  EXPECT_THAT(read_sealed(path() / "identity"), HasSubstr("format 4"));
 }
 
 TEST_F(DataFolderTest, AnyMissingOrGarbledPartSetsTheRestAside) {
