@@ -229,7 +229,7 @@ def test_the_lease_ends_the_locks_of_closed_and_stopped_agents_but_not_of_quiet_
     # The socket waits in transit, so that the stopped process is the only one to have it.
     there, back = socket.socketpair()
     socket.send_fds(there, [b"."], [stopped.socket.fileno()])
-    stopped.socket.close()
+    stopped.close()
     try:
         sharer.send_signal(signal.SIGSTOP)
         wait_for(lambda: omi.lock(["^L", 0]))
@@ -241,6 +241,7 @@ def test_the_lease_ends_the_locks_of_closed_and_stopped_agents_but_not_of_quiet_
         with there, back:
             stopped.socket = socket.socket(fileno=socket.recv_fds(back, 1, 1)[1][0])
             stopped.socket.settimeout(60)
+            stopped.replies = stopped.socket.makefile("rb")
     assert not omi.lock(["^L", 2])
     for call in [lambda: stopped.set(["^A"], "late"), lambda: stopped.lock(["^B"], client=2)]:
         with pytest.raises(OmiError, match=f"error 6, modifier {EXPIRED}"):
