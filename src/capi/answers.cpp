@@ -1,3 +1,4 @@
+#include "capi/bindings.h"
 #include "capi/handles.h"
 
 namespace {
@@ -16,11 +17,13 @@ const Result& result_of(larch_call* call) {
   return call->result;
 }
 
-// Ends the call for the program, while its request goes on.
-bool leave(larch_call* call, const char* reason) {
-  call->result = Result::failure(Status::outcome_unknown, reason);
-  call->ticket.reset();
-  return true;
+// Has larch_ready() say yes from the time that the task runs.
+std::function<void()> announcing(larch_call& call, std::function<void()> task) {
+  call.notified = std::make_shared<std::atomic<bool>>(false);
+  return [notified = call.notified, task = std::move(task)] {
+    *notified = true;
+    task();
+  };
 }
 
 }  // namespace
@@ -29,13 +32,10 @@ bool larch_ready(const larch_call* call) { return !call->ticket || (call->notifi
 
 bool larch_poll(larch_call* call, int64_t timeout_ms) {
   if (!call->ticket) return true;
-  if (call->origin.inherited()) return leave(call, "the answer goes to the parent process");
-  std::optional<Result> result;
-  try {
-    result = call->ticket->fetch(larch::capi::timeout_of(timeout_ms));
-  } catch (const larch::Error& may_not_wait) {
-    return leave(call, may_not_wait.what());
-  }
+  std::optional<Result> result =
+      call->origin.inherited()
+          ? Result::failure(Status::outcome_unknown, "the answer goes to the parent process")
+          : call->ticket->fetch(larch::capi::timeout_of(timeout_ms));
   if (!result) return false;
   call->result = std::move(*result);
   if (!call->result.ok() || (call->result.flag && call->ticket->call() != 0))
@@ -46,11 +46,17 @@ bool larch_poll(larch_call* call, int64_t timeout_ms) {
 
 void larch_notify(larch_call* call, void (*ended)(void*), void* context) {
   if (!call->ticket || call->origin.inherited()) return ended(context);
-  call->notified = std::make_shared<std::atomic<bool>>(false);
-  call->ticket->notify([notified = call->notified, ended, context] {
-    *notified = true;
+  try {
+    call->ticket->notify(announcing(*call, [ended, context] { ended(context); }));
+  } catch (const larch::Error&) {  // There is no thread to spare, or this is a second function.
+    larch_poll(call, LARCH_FOREVER);
     ended(context);
-  });
+  }
+}
+
+void larch::capi::notify_on_loop(larch_call& call, std::function<void()> task) {
+  if (!call.ticket || call.origin.inherited()) return task();
+  call.ticket->notify_on_loop(announcing(call, std::move(task)));
 }
 
 void larch_call_free(larch_call* call) { delete call; }

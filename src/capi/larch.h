@@ -205,9 +205,8 @@ void larch_walk_free(larch_walk* walk);
 bool larch_ready(const larch_call* call);
 /* Whether the call has ended, after waiting at most this long for it. Its result is still unread. */
 bool larch_poll(larch_call* call, int64_t timeout_ms);
-/* Once for a call. The function runs when it ends, even if freed by then: at once, or on the client's thread.
- * It must not block, since that thread renews the leases. A call that it waits for ends as
- * LARCH_OUTCOME_UNKNOWN, unless it had ended already, and its request carries on. */
+/* Once for a call. The function runs when it ends, even if freed by then: at once, or on the client's thread
+ * for such functions. It may wait for other calls, which delays only the next function. */
 void larch_notify(larch_call* call, void (*ended)(void* context), void* context);
 void larch_call_free(larch_call* call); /* The request itself carries on. */
 

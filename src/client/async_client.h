@@ -57,7 +57,8 @@ struct SessionOptions {
   // None retries for ever.
   std::optional<Duration> give_up_after;
   std::function<void(SessionState)> on_state;
-  // Asked before each renewal, for a session that is run on behalf of another process.
+  // Asked before each renewal, for a session that is run on behalf of another process. Only for an
+  // AsyncClient.
   std::function<bool()> is_alive;
   // Opens none, but follows one that an ended process had, and never renews or closes it. Make only reads,
   // which fail once it has ended.
@@ -114,7 +115,7 @@ struct ClientOptions {
   size_t cache_bytes = 32 << 20;  // Of copies of the agent's ranges.
 };
 
-// The paths in a list with commas between them. A comma that is part of an existing name separates nothing.
+// The paths in a list with commas between them.
 std::vector<std::string> sockets_in(std::string_view list);
 
 // Any number of sessions over one connection to an agent. It reconnects, retries and renews by itself.

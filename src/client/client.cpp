@@ -1,6 +1,7 @@
 #include "client/client.h"
 
-#include "client/loop/undisturbed.h"
+#include <fmt/core.h>
+
 #include "client/session_link.h"
 
 namespace larch {
@@ -39,18 +40,14 @@ Session Client::open(SessionOptions options) {
   return session;
 }
 
-void Session::check_may_block() const {
-  const Driver::Guard guard = link_->driver().guard();
-  link_->driver().check_may_block();
-}
-
 Result Session::read(Read read) {
+  if (std::optional<Result> cached = try_read(read)) return std::move(*cached);
   Driver::Guard guard = link_->driver().guard();
-  if (std::optional<Result> cached = answer_at_once(read)) return std::move(*cached);
   return link_->await(guard, [&](Callback done) { begin(std::move(read), std::move(done)); });
 }
 
 std::optional<Result> Session::try_read(const Read& read) {
+  if (!block_) return link_->queue().read_unguarded(read);
   const Driver::Guard guard = link_->driver().guard();
   return answer_at_once(read);
 }
@@ -62,13 +59,15 @@ LogPoint Session::restamp(const Provenance& provenance) {
 
 Result Session::execute(Command command) {
   Driver::Guard guard = link_->driver().guard();
-  link_->driver().check_may_block();
   if (std::optional<Result> result = answer_at_once(command)) return std::move(*result);
   return link_->await(guard,
                       [&](Callback done) { link_->handle().execute(std::move(command), std::move(done)); });
 }
 
 std::optional<Result> Session::try_execute(Command& command) {
+  link_->driver().origin().check();
+  if (!block_ && !client::Session::may_answer_at_once(command, scope_ ? Deferral::yes : Deferral::no))
+    return std::nullopt;
   const Driver::Guard guard = link_->driver().guard();
   return answer_at_once(command);
 }
@@ -99,7 +98,6 @@ DeferredState Session::deferred_state() const {
 
 void Session::deferred(const std::function<void(Session&)>& work,
                        const std::vector<std::string>& /*passing_reads*/) {
-  check_may_block();
   Session handle = deferring();
   work(handle);
   handle.barrier();
@@ -108,10 +106,9 @@ void Session::deferred(const std::function<void(Session&)>& work,
 std::vector<Result> Session::pipeline(std::vector<Call> calls) {
   Driver& driver = link_->driver();
   Driver::Guard guard = driver.guard();
-  driver.check_may_block();
   link_->queue().check_room(calls.size());
   std::vector<Result> results(calls.size());
-  Driver::Waiter waiter{.unanswered = calls.size()};
+  Driver::Waiter waiter(calls.size());
   const auto collect = [&](size_t position, Result result) {
     results[position] = std::move(result);
     driver.answer(waiter);
@@ -130,6 +127,11 @@ void Session::submit(Call call, Callback done) {
   const auto receipt = std::make_shared<client::Receipt>();
   const Driver::Guard guard = link_->driver().guard();
   check_room_for(link_->queue(), call);
+  const auto* command = std::get_if<Command>(&call);
+  client::Completions& completions = link_->driver().completions();
+  if (completions.waiting() >= kMaxQueuedCalls && (command == nullptr || !frees_locks(*command)))
+    throw Error(Status::limit, fmt::format("{} results may wait for their callbacks", kMaxQueuedCalls));
+  completions.start();
   const bool listens = done != nullptr;
   Callback deferred = link_->driver().deferred(
       [link = link_->shared_from_this(), receipt, done = std::move(done)](Result result) mutable {
@@ -143,7 +145,8 @@ void Session::submit(Call call, Callback done) {
         // First, so that a program that ends on this result waits for the client's thread.
         link.reset();
         if (done) done(std::move(result));
-      });
+      },
+      link_->queue());
   if (!block_ || !listens) {
     *receipt = begin(std::move(call), std::move(deferred), listens ? receipt : nullptr);
     return;

@@ -10,7 +10,7 @@
 #include "client/async_client.h"
 #include "client/ticket.h"
 
-// The blocking client. Any thread may make any call, except that a callback must not make one that blocks.
+// The blocking client. Any thread may make any call, and so may a callback.
 // A call that fails throws larch::Error, unless it returns a Result.
 namespace larch {
 
@@ -137,9 +137,8 @@ class Session {
   Result refuse_write(const Error& error);
   // Sends the calls together and returns their results in order.
   std::vector<Result> pipeline(std::vector<Call> calls);
-  // Returns at once. The callback runs on the client's thread, in the order of the session's calls, and runs
-  // even if the session is closed or let go meanwhile, but not if the process exits. At most kMaxQueuedCalls
-  // may be unanswered.
+  // Returns at once. The callback runs on the client's thread for callbacks, in the order of the session's
+  // calls, even if the session is closed or let go meanwhile. At most kMaxQueuedCalls may be unanswered.
   void submit(Call call, Callback done);
   // Returns at once, with a ticket to wait on.
   Ticket start(Call call);
@@ -157,7 +156,6 @@ class Session {
   friend class Client;
   friend class ScopedLock;
   explicit Session(std::shared_ptr<SessionLink> link) : link_(std::move(link)) {}
-  void check_may_block() const;  // Before a blocking call changes anything.
   // Under the driver's guard.
   std::optional<Result> answer_at_once(const Read& read);
   std::optional<Result> answer_at_once(Command& command);
@@ -181,13 +179,13 @@ class ScopedLock {
  private:
   friend class Session;
   ScopedLock(Session session, Unlock unlock, Grant grant);
-  void give_back();
   Session session_;
   std::optional<Unlock> unlock_;
   Grant grant_;
 };
 
-// One connection to an agent and one thread, for any number of sessions. Copies share them, and they last as
+// One connection to an agent and one thread, for any number of sessions, and a second thread if there are
+// callbacks. Copies share them, and they last as
 // long as any session. Their end waits up to a second for closing sessions. A forked child needs its own:
 // there, calls on what it inherited throw `invalid`, and destructors do nothing.
 class Client {

@@ -61,18 +61,13 @@ ScopedLock::ScopedLock(ScopedLock&& other) noexcept
 
 ScopedLock::~ScopedLock() {
   try {
-    give_back();
+    unlock();
   } catch (const std::exception&) {
     // Either the session has ended, and the lock with it, or the library goes on with the unlock.
   }
 }
 
 void ScopedLock::unlock() {
-  if (unlock_) session_.check_may_block();
-  give_back();
-}
-
-void ScopedLock::give_back() {
   const client::CancelsHeld uncancelled;  // A destructor calls this.
   if (auto held = std::exchange(unlock_, {})) or_throw(session_.give_back(std::move(*held)).take({}).value());
 }

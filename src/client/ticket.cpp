@@ -3,6 +3,7 @@
 #include <pthread.h>
 
 #include <algorithm>
+#include <atomic>
 
 #include "client/loop/driver.h"
 
@@ -19,12 +20,22 @@ Instant deadline_after(std::optional<Duration> patience) {
 
 }  // namespace
 
-// Under the driver's guard.
+// Under the driver's guard until `has_ended`. Then the result is the ticket's alone.
 struct Ticket::State {
+  void end(Driver& driver, Result outcome) {
+    if (has_ended) return;  // By an exit.
+    status = outcome.status;
+    result = std::move(outcome);
+    has_ended.store(true, std::memory_order_release);
+    driver.answer(waiter);
+  }
+
   Driver::Waiter waiter;
+  std::atomic<bool> has_ended = false;
   std::optional<Result> result;
   Status status = Status::ok;  // Outlasts the result.
   Callback notice;
+  bool notice_needs_ticket = false;
   client::Receipt receipt;
   bool waited = false;  // The result was fetched by a wait, and not by a mere look.
 };
@@ -33,17 +44,17 @@ Ticket::Ticket(Driver& driver, client::Session& session, std::shared_ptr<void> o
     : driver_(driver), session_(session), owner_(std::move(owner)), state_(std::make_shared<State>()) {}
 
 Ticket::~Ticket() {
-  if (!state_ || driver_.inherited()) return;
+  if (!state_ || state_->has_ended || driver_.inherited()) return;
   const Driver::Guard guard = driver_.guard();
-  if (state_->waiter.unanswered > 0) driver_.hurry();
+  if (state_->notice_needs_ticket && std::exchange(state_->notice, nullptr)) driver_.end_watch();
+  driver_.hurry();
 }
 
 Callback Ticket::completion() const {
   return [&driver = driver_, state = state_](Result result) {
-    state->status = result.status;
-    state->result = std::move(result);
-    driver.answer(state->waiter);
-    if (state->notice) state->notice({});
+    const Callback notice = std::exchange(state->notice, nullptr);
+    state->end(driver, std::move(result));
+    if (notice) notice({});
   };
 }
 
@@ -69,13 +80,13 @@ void Ticket::hear() {
 }
 
 std::optional<Result> Ticket::fetch(std::optional<Duration> patience) {
-  Driver::Guard guard = driver_.guard();
-  if (!state_->result && patience == Duration::zero()) {
-    driver_.hurry();
-  } else if (!state_->result) {
-    driver_.check_may_block();
-    ::pthread_testcancel();  // A quick answer leaves no other point.
-    driver_.wait_cancellably(guard, state_->waiter, deadline_after(patience));
+  driver_.origin().check();
+  if (!state_->has_ended) {
+    const bool waits = patience != Duration::zero();
+    if (waits) ::pthread_testcancel();  // A quick answer leaves no other point.
+    Driver::Guard guard = driver_.guard();
+    waits ? driver_.wait_cancellably(guard, state_->waiter, deadline_after(patience)) : driver_.hurry();
+    if (!state_->has_ended) return std::nullopt;
   }
   state_->waited = patience != Duration::zero();
   return std::move(state_->result);
@@ -83,11 +94,33 @@ std::optional<Result> Ticket::fetch(std::optional<Duration> patience) {
 
 void Ticket::notify(std::function<void()> task) {
   const Driver::Guard guard = driver_.guard();
-  state_->notice = driver_.deferred([owner = owner_, task = std::move(task)](const Result& /*none*/) mutable {
-    owner.reset();  // First, as in Session::submit.
+  if (state_->notice) throw Error(Status::invalid, "a call can notify only once");
+  driver_.completions().start();
+  // The state is held weakly, since its end tells the session that nobody can take the result.
+  Callback notice = driver_.deferred(
+      [&driver = driver_, weak = std::weak_ptr(state_), owner = owner_,
+       task = std::move(task)](Result ending) mutable {
+        if (const auto state = ending.ok() ? nullptr : weak.lock()) {
+          const Driver::Guard held = driver.guard();
+          state->end(driver, std::move(ending));
+        }
+        owner.reset();  // First, as in Session::submit.
+        task();
+      },
+      session_);
+  state_->has_ended ? notice({}) : void(state_->notice = std::move(notice));
+}
+
+void Ticket::notify_on_loop(std::function<void()> task) {
+  const Driver::Guard guard = driver_.guard();
+  if (state_->has_ended) return task();
+  if (state_->notice) throw Error(Status::invalid, "a call can notify only once");
+  driver_.begin_watch();
+  state_->notice_needs_ticket = true;
+  state_->notice = [&driver = driver_, task = std::move(task)](const Result& /*none*/) {
+    driver.end_watch();
     task();
-  });
-  if (state_->result) state_->notice({});
+  };
 }
 
 }  // namespace larch

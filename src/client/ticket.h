@@ -29,8 +29,12 @@ class Ticket {
   // known to the program only with the second.
   std::optional<Result> fetch(std::optional<Duration> patience);
   void hear();
-  // Has the client's thread run the task once the result has come, even if the ticket is gone by then.
+  // Runs the task as a callback once the result has come, even if the ticket is gone by then. Only once.
+  // Throws `limit` if there can't be a thread for it.
   void notify(std::function<void()> task);
+  // Instead, for a binding's own code, which must neither block nor use the client: has the loop itself run
+  // the task, unless the ticket is gone by then. That needs no second thread, and saves a wake-up.
+  void notify_on_loop(std::function<void()> task);
   uint64_t call() const;  // Names it to Session::cancel_lock.
 
  private:

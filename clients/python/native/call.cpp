@@ -4,6 +4,8 @@
 
 #include <mutex>
 
+#include "capi/bindings.h"
+#include "client/loop/undisturbed.h"
 #include "net/descriptor.h"
 
 namespace larch::python {
@@ -25,16 +27,10 @@ struct Inbox {
 };
 using SharedInbox = std::shared_ptr<Inbox>;
 
-struct Notice {
-  SharedInbox inbox;
-  int64_t token;
-};
-
-void deliver(void* context) {
-  const std::unique_ptr<Notice> notice(static_cast<Notice*>(context));
-  const std::lock_guard lock(notice->inbox->mutex);
-  if (notice->inbox->tokens.empty()) eventfd_write(notice->inbox->event.get(), 1);
-  notice->inbox->tokens.push_back(notice->token);
+void deliver(Inbox& inbox, int64_t token) {
+  const std::lock_guard lock(inbox.mutex);
+  if (inbox.tokens.empty()) eventfd_write(inbox.event.get(), 1);
+  inbox.tokens.push_back(token);
 }
 
 void append(const Object& list, const Object& item) {
@@ -77,7 +73,7 @@ Object ready(PyObject* self, Args /*none*/) {
 Object watch(PyObject* self, Args args) {
   larch_call* call = call_of(args[0]);
   const int64_t token = integer_of(args[1]);
-  larch_notify(call, deliver, new Notice{Boxed<SharedInbox>::of(self), token});
+  capi::notify_on_loop(*call, [inbox = Boxed<SharedInbox>::of(self), token] { deliver(*inbox, token); });
   return none();
 }
 
@@ -85,6 +81,7 @@ Object drain(PyObject* self, Args /*none*/) {
   Inbox& inbox = *Boxed<SharedInbox>::of(self);
   std::vector<int64_t> tokens;
   {
+    const client::SignalsHeld uninterrupted;  // The client's loop takes this mutex.
     const std::lock_guard lock(inbox.mutex);
     eventfd_t count = 0;
     eventfd_read(inbox.event.get(), &count);

@@ -11,7 +11,7 @@
 
 #include "base/backoff.h"
 #include "client/async_client.h"
-#include "client/copies.h"
+#include "client/loop/shared_copies.h"
 #include "client/session_handle.h"
 #include "wire/transport.h"
 
@@ -112,7 +112,7 @@ class Core final : public wire::Endpoint {
   Backoff dial_backoff_{4ms, 250ms};
   Instant unheard_since_ = kNever;  // The oldest Ping or Open since the cluster was last heard.
   size_t resends_to_echo_ = 0;
-  Copies copies_;
+  SharedCopies copies_;
 
   std::map<uint64_t, std::unique_ptr<Session>> sessions_;  // By nonce.
   std::unordered_map<SessionId, Session*> by_id_;

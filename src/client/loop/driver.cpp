@@ -3,9 +3,10 @@
 #include <absl/cleanup/cleanup.h>
 
 #include <algorithm>
+#include <ctime>
 
-#include "client/loop/exit_gate.h"
-#include "client/loop/undisturbed.h"
+#include "base/check.h"
+#include "client/loop/exits.h"
 
 namespace larch::client {
 namespace {
@@ -24,34 +25,27 @@ Driver::Driver(ClientOptions options) : host_(loop_, std::move(options)) {
 }
 
 void Driver::serve() {
-  Guard held = guard();
-  own_thread_ = std::this_thread::get_id();
+  MutexLock lock(mutex_);
   const auto needed = [&] {
+    mutex_.assume_held();
     return runner_ == Runner::nobody && (has_background_work() || hurried_ || stop_by_ != kNever);
   };
   while (!done(BootClock::now())) {
     caller_answered_ = false;
-    const bool roused = roused_.wait_for(held, kNap, needed);
+    const bool roused = roused_.wait_for(lock, kNap, needed);
     if (roused || (runner_ == Runner::nobody && !caller_answered_)) {
       caller_answered_ = false;
-      run_loop(held, Runner::own_thread);
-      // The loop's last turn may have left some.
-      while (!due_.empty() && BootClock::now() >= callbacks_held_until()) run_loop(held, Runner::own_thread);
+      run_loop(lock, Runner::own_thread);
     }
   }
 }
 
 void Driver::stop() {
   const Guard held = guard();
+  mutex_.assume_held();
   stop_by_ = BootClock::now() + kLongestGoodbye;
   roused_.notify_one();
   loop_.wake();
-}
-
-void Driver::check_may_block() const {
-  if (std::this_thread::get_id() == own_thread_) {
-    throw Error(Status::invalid, "a callback can't make a call that blocks");
-  }
 }
 
 void Driver::wait(Guard& guard, Waiter& waiter) {
@@ -60,39 +54,44 @@ void Driver::wait(Guard& guard, Waiter& waiter) {
 }
 
 void Driver::wait_cancellably(Guard& guard, Waiter& waiter, Instant deadline) {
+  mutex_.assume_held();
+  if (waiter.unanswered_ == 0) return;
+  LARCH_CHECK(!waiter.counted_);  // A ticket is for one thread at a time.
   const bool alone = runner_ == Runner::nobody && !has_background_work();
-  if (waiter.unanswered == 0) return;
   ++waiters_;
-  waiter.counted = true;
+  waiter.counted_ = true;
   const absl::Cleanup leave = [&] {
-    if (waiter.unanswered == 0) return;
-    --waiters_;
-    waiter.counted = false;
+    mutex_.assume_held();
+    if (std::exchange(waiter.counted_, false)) --waiters_;
   };
   alone ? drive(guard, waiter, deadline) : rouse_if_needed();
-  const auto answered = [&] { return waiter.unanswered == 0; };
-  if (deadline == kNever) {
-    waiter.woken.wait(guard, answered);
-  } else {
-    waiter.woken.wait_for(guard, deadline - BootClock::now(), answered);
-  }
+  while (waiter.unanswered_ > 0 && BootClock::now() < deadline) sleep(guard, waiter, deadline);
 }
 
-// Every session's lease depends on whoever runs the loop, so nothing may take the caller away meanwhile.
+// Handlers run here, and a cancelled thread unwinds from here.
+void Driver::sleep(Guard& guard, Waiter& waiter, Instant deadline) {
+  guard.lock_.unlock();
+  guard.signals_.reset();
+  const absl::Cleanup come_back = [&] {
+    guard.signals_.emplace();
+    guard.lock_.lock();
+  };
+  if (deadline == kNever) {
+    ::sem_wait(&waiter.woken_);
+    return;
+  }
+  const Duration end = std::chrono::steady_clock::now().time_since_epoch() + (deadline - BootClock::now());
+  const timespec time{.tv_sec = end / 1s, .tv_nsec = (end % 1s).count()};
+  ::sem_clockwait(&waiter.woken_, CLOCK_MONOTONIC, &time);
+}
+
 void Driver::drive(Guard& guard, Waiter& waiter, Instant deadline) {
   const CancelsHeld uncancelled;
-  {
-    const SignalsHeld uninterrupted;
-    waiter.driving = true;
-    caller_deadline_ = std::min(deadline, BootClock::now() + kLongestDrive);
-    while (waiter.unanswered > 0 && tasks_.empty() && BootClock::now() < caller_deadline_) {
-      run_loop(guard, Runner::caller);
-    }
-    waiter.driving = false;
-    rouse_if_needed();
-    guard.unlock();  // The handlers that were held back run now.
-  }
-  guard.lock();
+  waiter.driving_ = true;
+  caller_deadline_ = std::min(deadline, BootClock::now() + kLongestDrive);
+  while (waiter.unanswered_ > 0 && BootClock::now() < caller_deadline_) run_loop(guard.lock_, Runner::caller);
+  waiter.driving_ = false;
+  rouse_if_needed();
 }
 
 void Driver::rouse_if_needed() {
@@ -100,94 +99,80 @@ void Driver::rouse_if_needed() {
 }
 
 void Driver::answer(Waiter& waiter) {
-  if (--waiter.unanswered > 0 || !waiter.counted) return;
+  mutex_.assume_held();
+  LARCH_CHECK(waiter.unanswered_ > 0);
+  if (--waiter.unanswered_ > 0 || !std::exchange(waiter.counted_, false)) return;
   --waiters_;
   caller_answered_ = true;
-  if (waiter.driving) {
+  if (waiter.driving_) {
     loop_.stop();
   } else {
-    waiter.woken.notify_one();
+    ::sem_post(&waiter.woken_);
   }
 }
 
-void Driver::defer(std::function<void()> task, bool urgent) {
-  tasks_.push_back({std::move(task), urgent});
-  if (tasks_.size() > 1) return;
-  loop_.wake();
+void Driver::begin_watch() {
+  mutex_.assume_held();
+  ++watches_;
   hurry();
 }
 
-Callback Driver::deferred(Callback done) {
-  ++submitted_;
-  hurry();
-  return [this, done = std::move(done)](Result result) mutable {
-    --submitted_;
-    defer([done = std::exchange(done, nullptr), result = std::move(result)]() mutable {
-      done(std::move(result));
-    });
+void Driver::end_watch() {
+  mutex_.assume_held();
+  LARCH_CHECK(watches_ > 0);
+  --watches_;
+}
+
+Callback Driver::deferred(Callback done, const Session& session) {
+  begin_watch();
+  return [this, queue = completions_->expect(std::move(done), session.is_let_go())](Result result) {
+    end_watch();
+    queue(std::move(result));
   };
 }
 
 void Driver::hurry() {
+  mutex_.assume_held();
   hurried_ = true;
   if (runner_ == Runner::nobody) roused_.notify_one();
 }
 
-void Driver::run_loop(Guard& guard, Runner runner) {
+void Driver::run_loop(std::unique_lock<std::mutex>& lock, Runner runner) {
+  LARCH_CHECK(runner_ == Runner::nobody);
   runner_ = runner;
-  guard.unlock();
+  lock.unlock();
   loop_.wake();
   loop_.run();
-  guard.lock();
+  lock.lock();
   runner_ = Runner::nobody;
 }
 
+// Whoever runs the loop has signals held back already.
 void Driver::on_open(Instant now, wire::ConnectionId connection, wire::Role peer) {
-  const Guard held = guard();
+  const MutexLock lock(mutex_);
   core().on_open(now, connection, peer);
 }
 
 void Driver::on_message(Instant now, wire::ConnectionId connection, wire::Message&& message) {
-  const Guard held = guard();
+  const MutexLock lock(mutex_);
   core().on_message(now, connection, std::move(message));
 }
 
 void Driver::on_close(Instant now, wire::ConnectionId connection, const std::string& reason) {
-  const Guard held = guard();
+  const MutexLock lock(mutex_);
   core().on_close(now, connection, reason);
 }
 
 Instant Driver::poll(Instant now) {
-  Guard held = guard();
+  const MutexLock lock(mutex_);
   hurried_ = false;
   const Instant next = std::min(core().poll(now), stop_by_);
   if (runner_ == Runner::caller) {
-    if (!tasks_.empty() || now >= caller_deadline_) loop_.stop();
+    if (now >= caller_deadline_) loop_.stop();
     return std::min(next, caller_deadline_);
   }
-  for (Task& task : tasks_) {
-    const auto place = task.urgent ? std::ranges::partition_point(due_, &Task::urgent) : due_.end();
-    due_.insert(place, std::move(task));
-  }
-  tasks_.clear();
-  const Instant link_turn_ends = done(now) ? Instant{} : core().link_turn_ends(now);
-  const auto next_task_at = [&] {
-    if (due_.empty()) return kNever;
-    return std::max(callbacks_held_until(), due_.front().urgent ? Instant{} : link_turn_ends);
-  };
-  if (now >= next_task_at()) {
-    held.unlock();
-    const Instant began = BootClock::now();
-    while (now >= next_task_at() && run_unless_exiting(due_.front().run)) {
-      due_.pop_front();
-      if (BootClock::now() >= began + kLongestTurn) break;
-    }
-    held.lock();
-    core().note_callbacks(began);
-    return now;
-  }
   if (done(now) || (caller_answered_ && !has_background_work() && stop_by_ == kNever)) loop_.stop();
-  return std::min(next, next_task_at());
+  return next;
 }
 
 }  // namespace larch::client

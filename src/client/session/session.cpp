@@ -125,8 +125,23 @@ std::optional<Result> Session::try_read(const Read& read) {
   return read_copy(read);
 }
 
+std::optional<Result> Session::read_unguarded(const Read& read) const {
+  const Instant until = idle_until_.load(std::memory_order_acquire);
+  return until == Instant{} ? std::nullopt : core_.copies_.answer_until(until, read);
+}
+
+void Session::publish_idleness() {
+  const bool idle = phase_ == Phase::open && calls_.empty() && failed_locks_.empty();
+  idle_until_.store(idle ? sure_until_ : Instant{}, std::memory_order_release);
+}
+
+// Whatever puts a call ahead of a read, or shortens the lease, comes through here.
+bool Session::mark_runnable() {
+  publish_idleness();
+  return !std::exchange(runnable_, true);
+}
+
 std::optional<Result> Session::read_copy(const Read& read) {
-  if (core_.copies_.empty()) return std::nullopt;
   const Instant now = core_.now();
   if (state_at(now) != SessionState::live) return std::nullopt;
   return core_.copies_.answer(now, read);
@@ -252,6 +267,7 @@ void Session::on_answers(Instant now, wire::Answers&& answers) {
 
 void Session::on_renewed(Instant ping_sent) {
   sure_until_ = std::max(sure_until_, ping_sent + kSureLease);
+  publish_idleness();
   if (reported_ == SessionState::in_doubt) core_.schedule(*this);
 }
 
@@ -325,6 +341,7 @@ void Session::run() {
   runnable_ = false;
   if (overdue || (abandoning_ && !calls_.empty()) || state_at(now) != reported_) core_.schedule(*this);
   if (!abandoning_) transmit(now);
+  publish_idleness();
   set_timer(now);
 }
 

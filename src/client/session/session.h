@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <deque>
 #include <optional>
 #include <utility>
@@ -49,6 +50,9 @@ class Session {
   void follow_up(larch::Call step, Place place, Callback done, bool lasting);
   std::optional<Result> try_read(const Read& read);
   LogPoint restamp(const Provenance& provenance) const;
+  // The one call that needs no guard. It reads the real clock.
+  std::optional<Result> read_unguarded(const Read& read) const;
+  static bool may_answer_at_once(const Command& command, Deferral deferral);
   std::optional<Result> try_execute(Command& command, Deferral deferral, const DeferredScope& scope = {});
   void barrier(DeferredScope scope, Callback done);  // With no scope, it reports for them all.
   DeferredState deferred_state() const;
@@ -63,6 +67,7 @@ class Session {
   void silence() { silent_ = true; }  // No callback of the program's follows.
   bool is_silenced() const { return silent_; }
   void let_go();  // No call follows, so it closes. Those that were made are still called back.
+  const std::atomic<bool>& is_let_go() const { return let_go_; }
   void release();
   SessionId id() const { return credentials_.id; }
   const std::string& cluster() const { return cluster_; }
@@ -81,7 +86,7 @@ class Session {
   void run();
   bool report_doubt(Instant now);  // Returns whether the callback has ended the turn.
 
-  bool mark_runnable() { return !std::exchange(runnable_, true); }
+  bool mark_runnable();
   bool mark_congested() { return !std::exchange(congested_, true); }
   bool wants_renewal() const;
   bool finished() const { return released_ && ended() && calls_.empty() && !runnable_; }
@@ -159,6 +164,7 @@ class Session {
 
   void answer_locally(Call& call);
   std::optional<Result> read_copy(const Read& read);
+  void publish_idleness();
   bool passes_count_limit(const Call& call) const;
   void pass_on_warning();
   void undo_orphan(const Call& call);
@@ -216,6 +222,9 @@ class Session {
   // What that was before a pause shortened it. The wall clock may merely have been set, which ends no wait.
   Instant sure_before_pause_;
 
+  // For read_unguarded(): `sure_until_` while no call is ahead of a read, and else the past.
+  std::atomic<Instant> idle_until_{};
+
   std::deque<Answer> untold_;  // Of calls that were given up or dropped. They come before all in the queue.
   std::deque<Call> calls_;
   // The first calls of the queue, whose callers have been told `outcome_unknown`. A number can't be taken
@@ -258,7 +267,7 @@ class Session {
   bool congested_ = false;
   bool abandoning_ = false;
   bool silent_ = false;
-  bool let_go_ = false;
+  std::atomic<bool> let_go_ = false;
   bool released_ = false;
 };
 

@@ -62,6 +62,7 @@ void Session::hear(const Receipt& receipt, Status status, bool waited) {
   }
   if (status == Status::aborted)
     failed_locks_.on_heard_abort(receipt.serial, waited ? std::optional(core_.thread()) : std::nullopt);
+  publish_idleness();
 }
 
 void Session::cancel_lock() {

@@ -13,11 +13,16 @@ constexpr Duration kLongestHold = 1ms;  // Of a batch, for more writes to join i
 
 }  // namespace
 
+bool Session::may_answer_at_once(const Command& command, Deferral deferral) {
+  return std::holds_alternative<Lock>(command) || std::holds_alternative<Unlock>(command) ||
+         (deferral == Deferral::yes && can_be_deferred(command));
+}
+
 std::optional<Result> Session::try_execute(Command& command, Deferral deferral, const DeferredScope& scope) {
   const auto* lock = std::get_if<Lock>(&command);
   const auto* unlock = std::get_if<Unlock>(&command);
   const bool defers = deferral == Deferral::yes && can_be_deferred(command);
-  if ((!defers && lock == nullptr && unlock == nullptr) || !has_only_batches()) return std::nullopt;
+  if (!may_answer_at_once(command, deferral) || !has_only_batches()) return std::nullopt;
   const Instant now = core_.now();
   if (state_at(now) != SessionState::live || is_behind_failed_lock()) return std::nullopt;
   // A lock has to fail in the queue, where it takes the calls behind it along.

@@ -58,10 +58,7 @@ std::optional<std::vector<std::string>> Session::atomic(Atomic group) {
   return sums_of(execute(std::move(group)));
 }
 
-std::optional<std::vector<std::string>> Session::commit() {
-  check_may_block();
-  return sums_of(start_commit().take({}).value());
-}
+std::optional<std::vector<std::string>> Session::commit() { return sums_of(start_commit().take({}).value()); }
 
 Session Session::atomic_block() {
   const Driver::Guard guard = link_->driver().guard();

@@ -1,6 +1,7 @@
 /* Uses each part of the C API against the cluster in $LARCH_AGENT. */
 #include <assert.h>
 #include <larch.h>
+#include <sched.h>
 #include <semaphore.h>
 #include <stdlib.h>
 
@@ -246,20 +247,25 @@ static void a_notified_wait_ends_with_its_session(larch_client* client, larch_se
   assert(larch_finish(larch_unlock_all(other)) == LARCH_OK);
 }
 
-static void a_notify_function_that_waits_gets_an_error(larch_client* client, larch_session* other) {
-  const larch_ref busy = LARCH_REF(TEXT("N"), TEXT("3"));
-  larch_session* db = larch_session_open(client, 60000);
-  assert(larch_finish(larch_lock(other, &busy, 1, LARCH_EXCLUSIVE, 0)) == LARCH_OK);
+static void a_notify_function_may_wait_and_holds_up_no_other_call(larch_client* client,
+                                                                  larch_session* other) {
+  const larch_ref busy = LARCH_REF(TEXT("N"), TEXT("3")), gate = LARCH_REF(TEXT("N"), TEXT("4"));
+  larch_session *db = larch_session_open(client, 60000), *third = larch_session_open(client, 60000);
+  const larch_ref both[] = {busy, gate};
+  assert(larch_finish(larch_lock(other, both, 2, LARCH_EXCLUSIVE, 0)) == LARCH_OK);
   static notice note;
   sem_init(&note.told, 0, 0);
   note.awaited = larch_lock(db, &busy, 1, LARCH_EXCLUSIVE, LARCH_FOREVER);
-  larch_call* trigger = larch_set(other, busy, TEXT(""));
+  larch_call* trigger = larch_lock(third, &gate, 1, LARCH_EXCLUSIVE, LARCH_FOREVER);
   larch_notify(trigger, tell, &note);
+  assert(larch_finish(larch_unlock(other, &gate, 1, LARCH_EXCLUSIVE)) == LARCH_OK);
+  while (!larch_ready(trigger)) sched_yield();
+  assert(larch_finish(larch_unlock_all(other)) == LARCH_OK);
   sem_wait(&note.told);
-  assert(note.status == LARCH_OUTCOME_UNKNOWN && larch_ready(trigger) && larch_finish(trigger) == LARCH_OK);
+  assert(note.status == LARCH_OK && larch_finish(trigger) == LARCH_OK);
+  assert(larch_finish(larch_lock(other, &busy, 1, LARCH_EXCLUSIVE, 0)) == LARCH_LOCK_TIMEOUT);
   larch_session_free(db);
-  assert(larch_finish(larch_kill(other, busy)) == LARCH_OK &&
-         larch_finish(larch_unlock_all(other)) == LARCH_OK);
+  larch_session_free(third);
 }
 
 int main(void) {
@@ -269,7 +275,7 @@ int main(void) {
   a_barrier_covers_writes_that_were_made_while_the_session_opened(client, other);
   a_commit_keeps_its_place_when_every_handle_is_freed(client);
   a_notified_wait_ends_with_its_session(client, other);
-  a_notify_function_that_waits_gets_an_error(client, other);
+  a_notify_function_may_wait_and_holds_up_no_other_call(client, other);
   larch_client_free(client);
   assert(larch_finish(larch_ping(db)) == LARCH_OK && larch_session_state(db) == LARCH_STATE_LIVE);
   pipelined_requests_apply_in_order(db);

@@ -85,6 +85,29 @@ struct Pool {
   std::promise<void> answered;
 };
 
+// Has a lock call that is still waiting at the exit.
+struct Stuck {
+  Stuck() {
+    holder.lock({Key::of("BUSY")});
+    session.submit(Command(Lock{{Key::of("BUSY")}}),
+                   [this](const Result& result) { ended.set_value(result.status); });
+  }
+  ~Stuck() {
+    if (ended.get_future().get() != Status::outcome_unknown) std::abort();
+  }
+  Session holder = Client().open();
+  Session session = Client().open();
+  std::promise<Status> ended;
+};
+
+// The callback falls due in the exit, when the variables that it might use are gone.
+void leave_a_callback_behind() {
+  static Stuck stuck;  // So that the exit takes a while.
+  Session local = Client().open();
+  local.submit(Command(Lock{{Key::of("BUSY")}}), [](const Result& /*result*/) { std::abort(); });
+  local.submit(any_call(), {});  // So that letting go doesn't cancel the lock call.
+}
+
 // NOLINTBEGIN(concurrency-mt-unsafe): exit() is what is tested.
 // The second time, this thread's thread_locals, and the statics that the client made, are gone.
 void write_much_at_exit() {
@@ -110,6 +133,11 @@ void run(std::string_view way) {
     static Sleeper sleeper;
     return;
   }
+  if (way == "stuck") {
+    static Stuck stuck;
+    return;
+  }
+  if (way == "local") return leave_a_callback_behind();
   if (way == "pool") {
     static Pool pool;
     return;

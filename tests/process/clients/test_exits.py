@@ -1,6 +1,5 @@
 """Programs that exit or fork while the client's thread still has work to do."""
 
-import signal
 import subprocess
 import sys
 from pathlib import Path
@@ -24,12 +23,17 @@ def test_no_callback_runs_while_statics_are_destroyed(shared, way):
     exits_cleanly(shared, PROGRAM, way)
 
 
-@known_issue("Callbacks are held back for only 5 s of an exit")
 @pytest.mark.parametrize("way", ["slow", "join"])
 def test_no_callback_runs_however_long_the_exit_takes(shared, way):
-    status = subprocess.run([PROGRAM, way], env=shared.environment(), timeout=60).returncode
-    assert status in (0, -signal.SIGABRT)
-    promised(status == 0)
+    exits_cleanly(shared, PROGRAM, way)
+
+
+def test_a_statics_destructor_may_wait_for_the_callback_of_a_call_that_never_ends(shared):
+    exits_cleanly(shared, PROGRAM, "stuck")
+
+
+def test_an_exit_runs_no_callback_of_a_session_that_was_let_go(shared):
+    exits_cleanly(shared, PROGRAM, "local")
 
 
 @pytest.mark.sanitized

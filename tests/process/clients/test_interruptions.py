@@ -12,7 +12,6 @@ from pathlib import Path
 import pytest
 
 from cluster import LARCH, ROOT, wait_for
-from known_issues import known_issue, promised
 from load import lock_holder
 
 
@@ -210,8 +209,6 @@ def test_a_thread_with_a_cancel_pending_can_let_go_of_its_client(shared, folder)
     assert run_c_program("cancelled_owner.c", shared, folder) == 0
 
 
-@known_issue("A handler that lands inside a call holds the client's mutex")
-def test_a_handler_that_stays_inside_a_call_harms_no_other_session(make_cluster, folder):
-    status = run_c_program("staying_handler.c", make_cluster(), folder)
-    assert status in (0, -signal.SIGALRM)
-    promised(status == 0)
+@pytest.mark.parametrize("call", ["state", "cached", "deferred", "awaited"])
+def test_a_handler_that_stays_inside_a_call_harms_no_other_session(shared, folder, call):
+    assert run_c_program("staying_handler.c", shared, folder, call) == 0

@@ -109,13 +109,13 @@ def test_a_relative_socket_stays_that_of_its_folder(larch, shared, folder, monke
     here, there = folder / depth, folder / "there"
     for place in here, there:
         place.mkdir()
-    (there / "a,b").touch()
-    (here / "a,b").symlink_to(shared.agents[0].socket)
+    (there / "socket").touch()
+    (here / "socket").symlink_to(shared.agents[0].socket)
     monkeypatch.chdir(here)
-    with larch.connect("a,b") as db:
+    with larch.connect("socket") as db:
         monkeypatch.chdir(there)
         with pytest.raises(larch.Unavailable):
-            larch.connect("a,b", timeout=0.1)
+            larch.connect("socket", timeout=0.1)
         shared.agents[0].kill()
         shared.agents[0].start()
         assert db.increment(("N",)) == 1

@@ -28,6 +28,7 @@ class MapAgent : public wire::Endpoint {
   std::atomic<int> pings = 0;
   std::atomic<int> unlocks = 0;
   std::atomic<bool> grants = false;  // In place of the wait.
+  std::atomic<bool> pongs = true;
   std::promise<void> lock_waiting;
 
  private:
@@ -40,7 +41,7 @@ class MapAgent : public wire::Endpoint {
       network_.send(from, wire::Opened{.nonce = open->nonce, .session = ++last_id_});
     } else if (const auto* ping = std::get_if<wire::Ping>(&message)) {
       ++pings;
-      network_.send(from, wire::Pong{.tag = ping->tag});
+      if (pongs) network_.send(from, wire::Pong{.tag = ping->tag});
     } else if (const auto* cancel = std::get_if<wire::Cancel>(&message)) {
       network_.send(from, wire::Reply{{}, cancel->session.id, cancel->number, false, {Status::cancelled}});
     } else if (const auto* reads = std::get_if<wire::Reads>(&message)) {
@@ -140,77 +141,46 @@ TEST_F(BlockingClient, ABarrierDoesNotRepeatAFailureThatAPipelineReturned) {
   EXPECT_EQ(failure_of([&] { scope.barrier(); }), Status::ok);
 }
 
-TEST_F(BlockingClient, PingsGoOutBetweenCallbacks) {
-  constexpr int kCalls = 1000;
+TEST_F(BlockingClient, ACallbackThatStaysHoldsUpNoRenewalAndNoCall) {
   std::promise<void> holding;
-  std::promise<void> submitted;
-  std::promise<bool> pinged;
-  int enough = 0;
-  int called = 0;
+  std::promise<void> released;
   Session session = Client(options_).open();
-  // The rest are submitted meanwhile, and refused with no message, so that they all fall due at once.
-  session.submit(Command(Batch{}), [&](const Result& /*result*/) {
+  session.submit(Read(Get{key_}), [&](const Result& /*result*/) {
     holding.set_value();
-    submitted.get_future().wait();
-    enough = agent_.pings + 3;
+    released.get_future().wait();
   });
   holding.get_future().wait();
-  for (int i = 0; i < kCalls; ++i) {
-    session.submit(Command(Batch{}), [&](const Result& /*result*/) {
-      if (agent_.pings < enough) std::this_thread::sleep_for(20ms);
-      if (++called == kCalls) pinged.set_value(agent_.pings >= enough);
-    });
-  }
-  submitted.set_value();
-  EXPECT_TRUE(pinged.get_future().get());
-}
-
-TEST_F(BlockingClient, PingsGetThroughBehindALargeWriteBetweenCallbacks) {
-  constexpr int kCalls = 20;  // At one turn for each, the write would need more.
-  std::promise<void> holding;
-  std::promise<void> submitted;
-  std::promise<bool> pinged;
-  int enough = 0;
-  int called = 0;
-  Client client(options_);
-  Session session = client.open();
-  Session writer = client.open();
-  session.submit(Command(Batch{}), [&](const Result& /*result*/) {
-    holding.set_value();
-    submitted.get_future().wait();
-    enough = agent_.pings + 3;
-  });
-  holding.get_future().wait();
-  for (int i = 0; i < kCalls; ++i) {
-    session.submit(Command(Batch{}), [&](const Result& /*result*/) {
-      if (agent_.pings < enough) std::this_thread::sleep_for(400ms);
-      if (++called == kCalls) pinged.set_value(agent_.pings >= enough);
-    });
-  }
-  const Set large{key_, std::string(1'000'000, 'x')};
-  writer.submit(Command(Atomic{.updates = {large, large}}), nullptr);
-  submitted.set_value();
-  EXPECT_TRUE(pinged.get_future().get());
+  for (const int enough = agent_.pings + 2; agent_.pings < enough;) std::this_thread::sleep_for(10ms);
+  EXPECT_EQ(session.increment(key_), "1");
+  released.set_value();
 }
 
 TEST_F(BlockingClient, DoubtIsReportedBeforeAResultThatWaitedBehindASlowCallback) {
-  std::promise<void> holding;
-  std::promise<void> submitted;
   std::promise<bool> warned;
   bool doubted = false;
+  agent_.pongs = false;
   Session session = Client(options_).open(
       {.on_state = [&](SessionState state) { doubted |= state == SessionState::in_doubt; }});
-  // As above, the last two fall due at once.
   session.submit(Command(Batch{}), [&](const Result& /*result*/) {
-    holding.set_value();
-    submitted.get_future().wait();
+    while (session.state() == SessionState::live) std::this_thread::sleep_for(10ms);
+    session.set(key_, "so that the loop has had a turn");
   });
-  holding.get_future().wait();
-  session.submit(Command(Batch{}),
-                 [&](const Result& /*result*/) { std::this_thread::sleep_for(kSessionLease); });
   session.submit(Command(Batch{}), [&](const Result& /*result*/) { warned.set_value(doubted); });
-  submitted.set_value();
   EXPECT_TRUE(warned.get_future().get());
+}
+
+TEST_F(BlockingClient, HasASecondThreadOnlyForCallbacks) {
+  const auto threads = [] {
+    return std::distance(std::filesystem::directory_iterator("/proc/self/task"), {});
+  };
+  Session session = Client(options_).open();
+  const auto before = threads();
+  Ticket ticket = session.start(Command(Increment{key_}));
+  std::promise<void> told;
+  ticket.notify_on_loop([&] { told.set_value(); });
+  told.get_future().wait();
+  EXPECT_LE(threads(), before);
+  EXPECT_EQ(ticket.take(0s).value().value, "1");
 }
 
 TEST_F(BlockingClient, ACallbackThatIsToldOfAFailedLockMayGoOn) {
@@ -239,52 +209,26 @@ TEST_F(BlockingClient, SessionsAreClosedBeforeTheClientEnds) {
   EXPECT_EQ(agent_.closes, 1);
 }
 
-TEST_F(BlockingClient, ACallbackThatWouldBlockGetsAnError) {
-  Session session = Client(options_).open();
-  std::promise<Status> seen;
-  session.submit(Read(Get{key_}),
-                 [&](const Result& /*result*/) { seen.set_value(failure_of([&] { session.get(key_); })); });
-  EXPECT_EQ(seen.get_future().get(), Status::invalid);
-}
-
-TEST_F(BlockingClient, ACallThatACallbackMayNotMakeChangesNothing) {
-  Session session = Client(options_).open();
-  Session block = session.atomic_block();
-  block.set(key_, "1");
-  std::promise<void> tried;
-  session.submit(Read(Get{key_}), [&](const Result& /*result*/) {
-    EXPECT_EQ(failure_of([&] { block.commit(); }), Status::invalid);
-    const auto work = [&](Session& scope) { scope.submit(Command(Set{key_.child(1), "1"}), nullptr); };
-    EXPECT_EQ(failure_of([&] { session.deferred(work); }), Status::invalid);
-    tried.set_value();
-  });
-  tried.get_future().wait();
-  EXPECT_EQ(session.get(key_.child(1)), std::nullopt);
-  EXPECT_EQ(failure_of([&] { block.commit(); }), Status::ok);
-}
-
-TEST_F(BlockingClient, ACallbackFreesAScopedLockOnlyByDestroyingIt) {
+TEST_F(BlockingClient, ACallbackMayMakeCallsThatBlock) {
   agent_.grants = true;
   Session session = Client(options_).open();
-  std::optional<ScopedLock> lock = session.scoped_lock({key_});
-  const auto in_callback = [&](const std::function<void()>& action) {
-    std::promise<Status> status;
-    session.submit(Read(Get{key_}), [&](const Result& /*result*/) { status.set_value(failure_of(action)); });
-    const Status outcome = status.get_future().get();
-    session.set(key_, "after any unlock");
-    return outcome;
-  };
-  EXPECT_EQ(in_callback([&] { lock->unlock(); }), Status::invalid);
-  EXPECT_EQ(agent_.unlocks, 0);
-  EXPECT_EQ(in_callback([&] { lock.reset(); }), Status::ok);
+  std::promise<std::string> seen;
+  session.submit(Read(Get{key_}), [&](const Result& /*result*/) {
+    session.scoped_lock({key_}).unlock();
+    seen.set_value(session.increment(key_));
+  });
+  EXPECT_EQ(seen.get_future().get(), "1");
   EXPECT_EQ(agent_.unlocks, 1);
+}
+
+TEST_F(BlockingClient, RunsNoTestOfTheProgramsBeforeARenewal) {
+  EXPECT_EQ(failure_of([&] { Client(options_).open({.is_alive = [] { return true; }}); }), Status::invalid);
 }
 
 TEST_F(BlockingClient, WhatASessionsOptionsCaptureMayUseTheClientAsItGoes) {
   Client client(options_);
-  client.open({.on_state = [audit = client.open()](SessionState /*state*/) {},
-               .is_alive = [probe = client.open()] { return true; }});
-  while (agent_.closes < 3) std::this_thread::sleep_for(1ms);
+  client.open({.on_state = [audit = client.open()](SessionState /*state*/) {}});
+  while (agent_.closes < 2) std::this_thread::sleep_for(1ms);
   EXPECT_EQ(client.open().increment(key_), "1");
 }
 

@@ -1,0 +1,16 @@
+#pragma once
+
+#include <memory>
+
+// Finishes the program's callbacks before exit() destroys the statics that they may use. To hold them back
+// instead would hang a destructor that waits for one, while its sessions kept their locks.
+namespace larch::client {
+
+class Completions;
+
+// When a client is made.
+void watch_for_exit();
+// With signals held back. False if the exit has already begun.
+bool finish_at_exit(std::weak_ptr<Completions> completions);
+
+}  // namespace larch::client
