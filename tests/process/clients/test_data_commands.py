@@ -77,11 +77,9 @@ def test_a_missing_agent_is_named(folder):
     )
 
 
-def test_a_comma_in_a_name_does_not_split_a_list_of_sockets(shared, folder):
-    (folder / "a,b").mkdir()
-    socket = folder / "a,b" / "c,d,e.sock"
-    socket.symlink_to(shared.agents[0].socket)
-    for agents in (socket, f"{folder}/no.sock,{socket},{folder}/no.sock"):
-        run_larch("data", "^A", "--agent", agents)
-        run_larch("data", "^A", env={"LARCH_AGENT": str(agents)})
-    assert "a,b/no.sock: No" in run_larch("data", "^A", "--agent", folder / "a,b/no.sock", check=False).stderr
+def test_a_comma_always_separates_sockets(shared, folder):
+    agents = f"{folder}/no.sock,{shared.agents[0].socket},{folder}/no.sock"
+    run_larch("data", "^A", "--agent", agents)
+    run_larch("data", "^A", env={"LARCH_AGENT": agents})
+    (folder / "a,b").symlink_to(shared.agents[0].socket)
+    assert "/a: No" in run_larch("data", "^A", "--agent", folder / "a,b", check=False).stderr

@@ -4,7 +4,6 @@ import asyncio
 import contextvars
 import gc
 import itertools
-import signal
 import subprocess
 import sys
 from pathlib import Path

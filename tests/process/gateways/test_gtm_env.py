@@ -152,11 +152,9 @@ def test_none_of_yottadbs_own_variables_is_left_to_name_another_database(folder)
     assert not given.keys() & Directory(LARCH, NO_AGENT, folder, given).environment.keys()
 
 
-def test_a_list_of_sockets_is_refused_and_a_comma_in_a_name_is_not(folder):
+def test_a_list_of_sockets_is_refused(folder):
     refused = larch("gtm-env", "--agent", f"{folder}/a,{folder}/b", folder / "gtm", check=False)
     assert refused.returncode != 0 and "not a list" in refused.stderr and not (folder / "gtm").exists()
-    (folder / "ward,3").mkdir()
-    larch("gtm-env", "--agent", folder / "ward,3" / "agent", *NO_AGENT[2:], folder / "gtm")
 
 
 def test_a_later_login_runs_no_tool_until_the_options_change(folder):
