@@ -77,6 +77,7 @@ struct Advice {
 
   // Not in the payload. It was recovered from escrow, or is being previewed for that.
   bool is_deposit = false;
+  size_t more_output = 0;  // Nor is this: what a transaction in parts may write beyond a group.
 };
 struct Advised {
   wire::Request request;

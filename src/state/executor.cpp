@@ -5,6 +5,7 @@
 #include "base/check.h"
 #include "base/overloaded.h"
 #include "base/planted.h"
+#include "state/transactions/commits.h"
 #include "wire/escrow.h"
 
 namespace larch::state {
@@ -44,6 +45,7 @@ void Executor::begin_entry(ClusterTime elapsed) {
   tables_.sessions.forget_ended(now);
   tables_.views.close_old(now);
   tables_.merges.begin_entry(now);
+  tables_.parts.drop_stalled(now);
 }
 
 void Executor::handle(AttachmentId attachment, wire::Request&& request, std::optional<Result> verdict,
@@ -76,6 +78,7 @@ void Executor::handle(AttachmentId attachment, wire::Request&& request, std::opt
   }
 
   const bool is_batch = std::holds_alternative<Batch>(request.command);
+  const bool is_part = std::holds_alternative<CommitPart>(request.command);
   // A full disk must not end a session, so deferred writes wait for room.
   if (is_batch && verdict) verdict->status = Status::retry;
   std::optional<Result> result =
@@ -88,6 +91,7 @@ void Executor::handle(AttachmentId attachment, wire::Request&& request, std::opt
   } else {
     const bool is_fatal = is_batch && !result->ok() && !planted(Bug::outlive_failed_batch);
     tables_.merges.end_wait(session->id);
+    if (!is_part || !result->ok()) tables_.parts.drop(session->id);
     conclude(caller, *session, std::move(*result));
     if (is_fatal) doom(*session);
   }
@@ -185,11 +189,11 @@ std::optional<Result> Executor::execute_checked(Session& session, Command&& comm
           [&](Merge& merge) { return write(merge); },
           [&](Atomic& atomic) { return write(std::move(atomic), advice); },
           [&](Batch& batch) -> Answer { return apply(session, std::move(batch), advice); },
-          [&](Commit& /*commit*/) -> Answer {
-            return Result::failure(Status::invalid, "no transactions yet");
+          [&](Commit& commit) -> Answer {
+            return state::apply(tables_, session.id, std::move(commit), advice).value_or(behind_merge());
           },
-          [&](CommitPart& /*part*/) -> Answer {
-            return Result::failure(Status::invalid, "no transactions yet");
+          [&](CommitPart& part) -> Answer {
+            return tables_.parts.add(session.id, std::move(part), tables_.now);
           },
           [&](Lock& lock) -> Answer { return tables_.locks.lock(session.id, std::move(lock), tables_.now); },
           [&](Unlock& unlock) -> Answer {
@@ -297,6 +301,7 @@ void Executor::end_session(Session& session, Phase how) {
   if (waiting) reply(*waiting, session.id, session.progress.used + 1, ended(session));
   tables_.locks.unlock_all(session.id, how == Phase::expired ? Freeing::expired : Freeing::closed);
   tables_.views.close_all(session.id);
+  tables_.parts.drop(session.id);
   outcome_.ended.push_back(session.id);
 }
 

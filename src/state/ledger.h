@@ -33,6 +33,7 @@ enum class Table : char {
   merge_queue = 'Q',
   copy_ration = 'N',
   progress = 'p',
+  staged_parts = 'P',
   replies = 'r',
   session_counters = 'S',
   search_ration = 'D',

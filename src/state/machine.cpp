@@ -232,6 +232,10 @@ const wire::Owner& Machine::owner_of(SessionId session) const {
   return parts_->tables.sessions.at(session).identity.owner;
 }
 
+std::map<SessionId, std::vector<Update>> Machine::staged_updates() const {
+  return parts_->tables.parts.all();
+}
+
 void Machine::read_ahead(SessionId session, ViewId view) const {
   if (const auto contents = parts_->tables.views.find(session, view)) contents->read_ahead();
 }

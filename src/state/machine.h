@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <memory>
 #include <optional>
 #include <stop_token>
@@ -160,6 +161,9 @@ class Machine {
   std::shared_ptr<const Standing> standing() const;
   std::vector<Act> acts() const;
   const wire::Owner& owner_of(SessionId session) const;  // It is open, or has only just ended.
+
+  std::map<SessionId, std::vector<Update>> staged_updates()
+      const;  // Of transactions that have yet to commit.
 
   // Any thread's calls.
   // Checks and answers one read, on the live tree or on one of this session's views.

@@ -61,6 +61,7 @@ struct Options {
 
   // A short request can write much: a merge, or a piece far beyond the end of a value.
   size_t max_atomic_output = 16 << 20;
+  size_t max_staged_bytes = 512 << 20;  // Of all the large transactions that are on their way in.
   // A group whose conditions read more gets no Receipt, so a new leader needn't finish testing them.
   size_t max_read_by_deposit = 64 << 10;
   // Once an entry has written this much, its further writes and views get `retry`.

@@ -1,6 +1,7 @@
 #include "state/preview.h"
 
 #include "state/merges/merged_reader.h"
+#include "state/transactions/commits.h"
 
 namespace larch::state {
 
@@ -13,12 +14,17 @@ std::optional<Result> preview(Tables& tables, const wire::Request& request, bool
     return tables.locks.is_sure(session->id, *lock, after_unlock_all) ? std::optional(Result{})
                                                                       : std::nullopt;
 
+  const auto* commit = std::get_if<Commit>(&request.command);
+  if (commit != nullptr && !are_locks_sure(tables, session->id, *commit, after_unlock_all))
+    return std::nullopt;
   const auto* update = std::get_if<Update>(&request.command);
   const Running merges = tables.merges.running();
   MergedReader tree(tables.tree.pending(), merges);
   try {
-    Result result = tables.tree.rehearse(
-        update != nullptr ? Atomic{.updates = {*update}} : std::get<Atomic>(request.command), tree);
+    Result result = tables.tree.rehearse(commit != nullptr   ? group_of(Commit(*commit))
+                                         : update != nullptr ? Atomic{.updates = {*update}}
+                                                             : std::get<Atomic>(request.command),
+                                         tree);
     if (!result.ok()) return std::nullopt;
     if (update == nullptr) return result;
     return Result{.value = std::string((*result.nodes.begin()).value)};

@@ -6,6 +6,7 @@
 #include "state/merges/merges.h"
 #include "state/notebook.h"
 #include "state/sessions/session_table.h"
+#include "state/transactions/staged_parts.h"
 #include "state/views/views.h"
 
 namespace larch::state {
@@ -22,6 +23,7 @@ struct Tables {
         tree(store, options, ledger, rows),
         merges(options, ledger, rows, tree),
         views(options, ledger, rows),
+        parts(options, ledger, rows),
         notebook(ledger, rows) {}
 
   Store& store;
@@ -33,6 +35,7 @@ struct Tables {
   TreeWriter tree;
   Merges merges;
   Views views;
+  StagedParts parts;
   Notebook notebook;
 };
 

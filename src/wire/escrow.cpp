@@ -8,6 +8,18 @@
 namespace larch::wire {
 namespace {
 
+// A replay can test its reads only by their proof.
+std::optional<size_t> steps_in(const Commit& commit) {
+  if (commit.parts > 0 || commit.conflict || (!commit.reads.empty() && commit.proof.empty()))
+    return std::nullopt;
+  size_t steps = commit.guesses.size() + commit.conditions.size() + commit.updates.size();
+  for (const LockStep& step : commit.locks) {
+    const auto* lock = std::get_if<Lock>(&step);
+    steps += lock != nullptr ? lock->names.size() : 1;
+  }
+  return steps;
+}
+
 // None, for a kind that always waits for its commit.
 std::optional<size_t> steps_in(const Command& command) {
   using Steps = std::optional<size_t>;
@@ -15,6 +27,7 @@ std::optional<size_t> steps_in(const Command& command) {
       Overloaded{
           [](const Update& /*update*/) -> Steps { return 1; },
           [](const Atomic& group) -> Steps { return group.conditions.size() + group.updates.size(); },
+          [](const Commit& commit) { return steps_in(commit); },
           [](const Lock& lock) -> Steps { return lock.names.size(); },
           [](const Unlock& /*unlock*/) -> Steps { return 1; },
           [](const UnlockAll& /*unlock*/) -> Steps { return 1; },
@@ -32,13 +45,14 @@ bool rewrites_value(const Update& update) {
 
 bool fits_escrow(const Command& command) {
   const std::optional<size_t> steps = steps_in(command);
+  const size_t most_bytes =
+      std::holds_alternative<Commit>(command) ? kMaxEscrowedCommitBytes : kMaxEscrowedBytes;
   return steps && *steps <= kMaxEscrowedSteps && std::ranges::none_of(updates_of(command), rewrites_value) &&
-         codec::size_of(command) <= kMaxEscrowedBytes && is_valid(command);
+         codec::size_of(command) <= most_bytes && is_valid(command);
 }
 
 bool needs_preview(const Command& command) {
-  const auto* group = std::get_if<Atomic>(&command);
-  return std::holds_alternative<Lock>(command) || (group != nullptr && !group->conditions.empty()) ||
+  return locks_in(command) > 0 || conditions_in(command) > 0 ||
          std::ranges::any_of(updates_of(command),
                              [](const Update& each) { return std::holds_alternative<Increment>(each); });
 }

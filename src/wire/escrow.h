@@ -6,7 +6,8 @@
 namespace larch::wire {
 
 inline constexpr size_t kMaxEscrowedBytes = 16 << 10;
-inline constexpr size_t kMaxEscrowedSteps = 256;  // Updates, conditions and lock names together.
+inline constexpr size_t kMaxEscrowedCommitBytes = 64 << 10;  // With its reads and its proof.
+inline constexpr size_t kMaxEscrowedSteps = 256;             // Updates, conditions and lock names together.
 // Unanswered requests of one session. A deeper pipeline waits for throughput, and not for round trips.
 inline constexpr size_t kMaxEscrowedDepth = 32;
 

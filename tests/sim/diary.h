@@ -29,6 +29,16 @@ inline bool conflict(const Hold& left, const Hold& right) {
          (left.name.contains(right.name) || right.name.contains(left.name));
 }
 
+struct Observation {
+  Read read;
+  Result answer;
+};
+// What a Commit stands for, beyond what the log has of it.
+struct Attempt {
+  std::vector<Observation> observed;
+  std::vector<Update> updates;  // With those of its parts.
+};
+
 // What one session's caller has asked and been told.
 struct Diary {
   struct Write {
@@ -42,6 +52,7 @@ struct Diary {
     RequestNumber no_room;  // Of the request in which it was last refused for want of disk space.
     // Set when another session gets the lock that it was made under: Diary::confirmed at that time.
     std::optional<RequestNumber> outrun_after;
+    Attempt attempt;
   };
 
   uint32_t number = 0;                    // Sent as the owner's user, which ties it to the log.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/parts.h"
 #include "server/applier.h"
 #include "sim/describe.h"
 #include "tree/reach.h"
@@ -29,24 +30,43 @@ bool any_overlap(const std::vector<Span>& some, const std::vector<Span>& others)
 
 std::vector<Span> spans_touched(const Command& command) {
   std::vector<Span> spans = spans_written(command);
-  if (const auto* group = std::get_if<Atomic>(&command)) {
-    for (const Condition& condition : group->conditions) spans.push_back(span_of(condition));
+  for_each_part<Condition>(command, [&](const Condition& condition) { spans.push_back(span_of(condition)); });
+  if (const auto* commit = std::get_if<Commit>(&command)) {
+    const ReadSpans::Unpacked reads = commit->reads.unpack();
+    spans.insert(spans.end(), reads.keys.spans.begin(), reads.keys.spans.end());
   }
   return spans;
 }
 
 std::vector<Hold> holds_named_in(const Command& command) {
   std::vector<Hold> holds;
-  if (const auto* lock = std::get_if<Lock>(&command)) {
-    for (const Key& name : lock->names) holds.push_back({name, lock->mode});
-  }
+  for_each_part<Lock>(command, [&](const Lock& lock) {
+    for (const Key& name : lock.names) holds.push_back({name, lock.mode});
+  });
   return holds;
+}
+
+bool may_empty_what_is_read(const Command& writer, const Command& reader) {
+  const auto* commit = std::get_if<Commit>(&reader);
+  return commit != nullptr && std::ranges::any_of(updates_of(writer), [&](const Update& update) {
+           return removes(update) && overlaps_any(commit->reads.unpack().occupied.spans, span_of(update));
+         });
+}
+
+// The leader takes out the reads that it has checked.
+std::string identity_of(Command command) {
+  if (auto* commit = std::get_if<Commit>(&command)) {
+    commit->reads = {};
+    commit->proof = {};
+  }
+  return codec::encode(command);
 }
 
 bool order_matters(const Command& earlier, const Command& later) {
   const std::vector<Hold> holds = holds_named_in(earlier);
   return any_overlap(spans_written(earlier), spans_touched(later)) ||
          any_overlap(spans_touched(earlier), spans_written(later)) ||
+         may_empty_what_is_read(earlier, later) || may_empty_what_is_read(later, earlier) ||
          std::ranges::find_first_of(holds, holds_named_in(later), conflict) != holds.end();
 }
 
@@ -233,7 +253,11 @@ void History::on_reply(const wire::Reply& reply) {
   if (reply.result.ok() || !std::holds_alternative<Lock>(command)) diary->last_not_refused = reply.number;
   if (diary->expired != Time::max())
     timeline_.fail("{} applied after its session expired", describe(command));
-  if (writes_tree(command)) take_effect(*diary, reply.number, command);
+  if (reply.result.status == Status::conflict) {
+    on_conflict(*diary, reply);
+  } else if (writes_tree(command)) {
+    take_effect(*diary, reply.number, command);
+  }
   if (unlocks(command) && reply.result.ok()) ++diary->unlocks_applied;
   grants_.on_outcome(*diary, reply.number, reply.result, versions_.size() - 1);
   if (const auto* batch = std::get_if<Batch>(&command)) on_batch(*diary, reply, *batch);
@@ -255,6 +279,33 @@ void History::on_no_room(Diary& diary, const wire::Reply& reply) {
   ++write.refusals;
 }
 
+// Any transaction may be refused, so long as that changes nothing and its caller is told so.
+void History::on_conflict(Diary& diary, const wire::Reply& reply) {
+  timeline_.tally("transactions in conflict");
+  while (diary.writes.at(diary.next_write).refused) ++diary.next_write;
+  Diary::Write& write = diary.writes[diary.next_write++];
+  if (!std::holds_alternative<Commit>(write.command))
+    timeline_.fail("{} was answered {}", describe(write.command), describe(reply.result));
+  write.refused = true;
+}
+
+Result History::apply_transaction(const Diary& diary, const Diary::Write& write, Model& tree) {
+  const auto& commit = std::get<Commit>(write.command);
+  for (const auto& [read, answer] : write.attempt.observed) {
+    if (answers(versions_.size() - 1, read, answer)) continue;
+    timeline_.fail("not serial: session #{} committed, though {} no longer gives {}", diary.number,
+                   describe(read), describe(answer));
+  }
+  for (const Hold& hold : holds_named_in(write.command)) {
+    if (grants_.is_held_by_another(diary, hold))
+      timeline_.fail("not serial: session #{} committed under another's lock", diary.number);
+  }
+  timeline_.tally(commit.parts > 0 ? "transactions committed in parts" : "transactions committed");
+  Result result = sim::apply(tree, Atomic{commit.conditions, write.attempt.updates});
+  if (commit.parts > 0) result.nodes = {};
+  return result;
+}
+
 void History::on_batch(Diary& diary, const wire::Reply& reply, const Batch& batch) {
   if (!reply.result.ok()) {
     timeline_.tally("batches that failed");
@@ -271,7 +322,7 @@ void History::on_batch(Diary& diary, const wire::Reply& reply, const Batch& batc
 void History::take_effect(Diary& diary, RequestNumber number, const Command& command) {
   while (diary.next_write < diary.writes.size() && diary.writes[diary.next_write].refused) ++diary.next_write;
   if (diary.next_write == diary.writes.size() ||
-      codec::encode(diary.writes[diary.next_write].command) != codec::encode(command)) {
+      identity_of(diary.writes[diary.next_write].command) != identity_of(command)) {
     return timeline_.fail("{} of session #{} applied twice, out of order, or though refused",
                           describe(command), diary.number);
   }
@@ -280,7 +331,9 @@ void History::take_effect(Diary& diary, RequestNumber number, const Command& com
     timeline_.fail("{} of session #{} applied after its lock had passed on", describe(command), diary.number);
   if (write.outrun_after) timeline_.tally("told writes that committed after their lock had passed on");
   auto tree = std::make_shared<Model>(latest());
-  write.effect = apply(*tree, command);
+  const auto* commit = std::get_if<Commit>(&command);
+  if (commit != nullptr && !commit->reads.empty()) timeline_.tally("transactions tested by their proofs");
+  write.effect = commit != nullptr ? apply_transaction(diary, write, *tree) : apply(*tree, command);
   write.version = versions_.size();
   versions_.push_back({std::move(tree), std::max(write.began, versions_.back().began)});
   if (timeline_.tracing()) timeline_.trace("version {} is {}", write.version, describe(command));
@@ -323,9 +376,15 @@ void History::end_read(Diary& diary, const Start& start, const Read& read, const
     if (!answers(views_.at(page->view), read, result)) timeline_.fail("a view changed: {}", describe(read));
     return;
   }
+  end_reads(diary, start, {{read, result}});
+}
+
+void History::end_reads(Diary& diary, const Start& start, const std::vector<Observation>& observed) {
+  if (observed.empty()) return;
   const auto least = [this, &diary, start] { return std::max(floors_.at(start.moment), diary.seen); };
   const auto complaint = [=, this, &diary] {
     MapReader tree(*versions_[least()].tree);
+    const auto& [read, result] = observed.front();
     return fmt::format("stale or wrong read: session #{} asked {} and got {}, but version {} has {}",
                        diary.number, describe(read), describe(result), least(),
                        describe(evaluate(tree, read)));
@@ -333,7 +392,8 @@ void History::end_read(Diary& diary, const Start& start, const Read& read, const
   const auto settle = [=, this, &diary, ended = moment()] {
     Version version = least();
     for (; version < versions_.size() && versions_[version].began <= ended; ++version) {
-      if (!answers(version, read, result)) continue;
+      const auto is_true = [&](const Observation& each) { return answers(version, each.read, each.answer); };
+      if (!std::ranges::all_of(observed, is_true)) continue;
       observe(diary, version);
       return true;
     }
@@ -385,9 +445,13 @@ void History::end_write(Diary& diary, size_t write, const Result& result) {
   if (!call.effect) timeline_.tally("writes told before their commit");
   if (!call.effect && wire::needs_preview(call.command))
     timeline_.tally("sums and conditions told before their commit");
+  if (!call.effect && std::holds_alternative<Commit>(call.command))
+    timeline_.tally("transactions told before their commit");
+  Result told = result;
+  if (std::holds_alternative<Commit>(call.command)) told.number = 0;  // The model has no fencing numbers.
   const auto settle = [=, this, &diary, &call, ended = moment()] {
     if (!call.effect) return false;
-    if (call.effect->status != result.status || (result.ok() && *call.effect != result))
+    if (call.effect->status != told.status || (told.ok() && *call.effect != told))
       timeline_.fail("{}", complaint());
     if (call.version <= std::max(diary.seen, floors_.at(call.began)))
       timeline_.fail("{} overtook an earlier call", describe(call.command));

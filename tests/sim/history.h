@@ -44,6 +44,8 @@ class History {
   Diary& open_diary();
   Start begin_read() const { return {moment(), timeline_.now()}; }
   void end_read(Diary& diary, const Start& start, const Read& read, const Result& result);
+  // They must all be of one instant.
+  void end_reads(Diary& diary, const Start& start, const std::vector<Observation>& observed);
   size_t begin_write(Diary& diary, const Command& command) const;
   void end_write(Diary& diary, size_t write, const Result& result);
   GrantWatch::Start begin_lock(const Diary& diary) const { return grants_.begin_lock(diary); }
@@ -91,6 +93,8 @@ class History {
   void on_reply(const wire::Reply& reply);
   void expect_refused_writes_again(Diary& diary);
   void on_no_room(Diary& diary, const wire::Reply& reply);
+  void on_conflict(Diary& diary, const wire::Reply& reply);
+  Result apply_transaction(const Diary& diary, const Diary::Write& write, Model& tree);
   void on_batch(Diary& diary, const wire::Reply& reply, const Batch& batch);
   void take_effect(Diary& diary, RequestNumber number, const Command& command);
   void on_ended(Diary& diary);

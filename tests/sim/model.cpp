@@ -52,7 +52,8 @@ bool must_fail(const Update& update) {
 
 bool writes_tree(const Command& command) {
   return std::holds_alternative<Update>(command) || std::holds_alternative<Merge>(command) ||
-         std::holds_alternative<Atomic>(command);
+         std::holds_alternative<Atomic>(command) || std::holds_alternative<Commit>(command) ||
+         std::holds_alternative<CommitPart>(command);
 }
 
 Result apply(Model& tree, const Command& command) {
@@ -63,10 +64,12 @@ Result apply(Model& tree, const Command& command) {
     }
     return {};
   }
+  if (std::holds_alternative<CommitPart>(command)) return {};
   const auto& group = std::get<Atomic>(command);
   if (!std::ranges::all_of(group.conditions, [&](const Condition& each) { return holds(tree, each); })) {
     return {Status::condition_failed};
   }
+  if (std::ranges::any_of(group.updates, must_fail)) return {Status::limit};
   Result result;
   for (const Update& change : group.updates) {
     if (const auto sum = update(tree, change).value) result.nodes.add({key_of(change).bytes, true, *sum});

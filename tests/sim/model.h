@@ -11,6 +11,6 @@ using Model = MapReader::Map;
 // Whether it passes the limit of a value's size, whatever the tree holds.
 bool must_fail(const Update& update);
 bool writes_tree(const Command& command);
-Result apply(Model& tree, const Command& command);
+Result apply(Model& tree, const Command& command);  // A Commit must be given as an Atomic.
 
 }  // namespace larch::sim

@@ -36,6 +36,8 @@ void vary_server(Random& random, server::Options& server) {
   vary(random, server.light_work_window, {1, 5000});
   server.max_unweighed_reads = random.one_of<size_t>({0, 20, 4096});
   server.costly_conditions = random.one_of<size_t>({0, 64 << 10});
+  server.write_window = random.one_of<size_t>({2, 20, 1 << 12});
+  vary(random, server.max_claims, {1, 2});
   vary(random, server.max_reads, {2, 4});
   vary(random, server.max_running_reads, {1, 2});
   vary(random, server.ranges_recalled_at_once, {1, 2});
@@ -66,6 +68,7 @@ void vary_state(Random& random, state::Options& state) {
   vary(random, state.copy_cost, {20ms});
   vary(random, state.short_search, {0});
   vary(random, state.search_step_cost, {2ms});
+  vary(random, state.max_staged_bytes, {0});
   vary(random, state.max_views, {1, 2});
   vary(random, state.freeing_per_entry, {1, 2});
   vary(random, state.freeing_per_call, {0, 1});
@@ -108,6 +111,7 @@ Setup draw_setup(Random& random) {
   setup.workload.write_odds = random.one_of({2, 5, 30});
   setup.workload.lock_odds = random.one_of({2, 5, 30});
   setup.workload.defer_odds = random.one_of({0, 2, 6});
+  setup.workload.transaction_odds = random.one_of({0, 0, 2, 6});
   if (random.one_in(4)) add_hot_locks(random, setup);
   vary(random, setup.agent.cache_bytes, {0, 2000, 8000});
   vary(random, setup.client.cache_bytes, {0, 1000, 4000});

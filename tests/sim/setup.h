@@ -10,13 +10,14 @@
 namespace larch::sim {
 
 struct Workload {
-  Duration think = 100ms;    // The longest pause between a session's actions.
-  uint64_t write_odds = 4;   // One call in so many writes.
-  uint64_t lock_odds = 4;    // One action in so many takes locks.
-  uint64_t defer_odds = 0;   // One action in so many defers its writes, or nests its locks.
-  bool impatient = true;     // Some sessions give up on slow calls.
-  int64_t hot_locks = 0;     // If there are any, most actions queue for one of them.
-  uint64_t meddle_odds = 0;  // One such action in so many uses the node without its lock.
+  Duration think = 100ms;         // The longest pause between a session's actions.
+  uint64_t write_odds = 4;        // One call in so many writes.
+  uint64_t lock_odds = 4;         // One action in so many takes locks.
+  uint64_t defer_odds = 0;        // One action in so many defers its writes, or nests its locks.
+  uint64_t transaction_odds = 0;  // One action in so many is a transaction.
+  bool impatient = true;          // Some sessions give up on slow calls.
+  int64_t hot_locks = 0;          // If there are any, most actions queue for one of them.
+  uint64_t meddle_odds = 0;       // One such action in so many uses the node without its lock.
 };
 
 // The shape of a run. The defaults are the product's, on a quick and quiet network.

@@ -143,6 +143,7 @@ void Cache::on_reply(const wire::Reply& reply) {
   for (const Span& span : write.spans) being_written_.erase(span, found->first);
   if (reply.result.ok() && !write.spans.empty()) {
     // A range may or may not include a write that applied some time ago, and a merge's source isn't here.
+    // Nor are the parts of a large transaction.
     if (reply.repeat || updates_of(write.command).empty()) {
       for (const Span& span : write.spans) {
         holdings_.ranges().for_overlapping(span, [&](Holdings::Iterator at) { holdings_.release(at); });

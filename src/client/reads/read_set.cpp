@@ -40,9 +40,12 @@ void ReadSet::add(const Read& read, const Result& answer) {
   }
   const uint32_t copy = number_of(provenance.copy);
   if (copy != 0) ++try_.from_copies;
+  const InputNumber as_of = provenance.as_of.term == try_.claimed.term
+                                ? std::max(provenance.as_of.input, try_.claimed.input)
+                                : provenance.as_of.input;
   Seen seen = seen_by(read, answer);
-  try_.keys.add(std::move(seen.keys), provenance.as_of.input, copy);
-  try_.occupied.add(std::move(seen.occupied), provenance.as_of.input, copy);
+  try_.keys.add(std::move(seen.keys), as_of, copy);
+  try_.occupied.add(std::move(seen.occupied), as_of, copy);
 }
 
 // A copy may get several numbers, which costs less than a map.
@@ -98,7 +101,8 @@ Claim ReadSet::next_try(std::span<const Update> updates, Duration took) {
       ++lost_tries_ >= kLostTriesBeforeLongestClaim
           ? kLongestClaim
           : std::min(kLongestClaim, kShortestClaim + 2 * std::clamp<Duration>(took, 0ms, kLongestClaim));
-  claim_.takes_uncommitted = true;
+  // A guess may be wrong, and the fourth try must not fail.
+  claim_.takes_uncommitted = lost_tries_ < kLostTriesBeforeLongestClaim;
   try_ = {};
   return claim_;
 }
@@ -119,6 +123,7 @@ std::string ReadSet::questions_for(const std::vector<Span>& writes) const {
 
 void ReadSet::on_claimed(const Result& answer) {
   if (!answer.ok() || !answer.value) return;
+  try_.claimed = answer.provenance.as_of;
   auto claimed = codec::decode<wire::Claimed>(*answer.value);
   const std::vector<Read> questions = ReadList::unpack(claim_.questions, kMaxClaimedReads);
   for (uint32_t position = 0; position < std::min(questions.size(), claimed.answers.size()); ++position) {

@@ -40,6 +40,7 @@ class ReadSet {
   struct Try {
     size_t count = 0;
     size_t from_copies = 0;
+    LogPoint claimed;  // It had applied before any read of this try was made.
     Term term;
     bool spans_terms = false;
     DatedReads keys;

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <map>
 #include <set>
 
 #include "base/log.h"
@@ -52,6 +53,40 @@ void for_each_related_write(const Command& command, const Key& root, const Visit
   });
 }
 
+// A large transaction's updates change nothing until its commit, so they are listed with that.
+class PendingParts {
+ public:
+  PendingParts(Key root, const std::map<SessionId, std::vector<Update>>& staged) : root_(std::move(root)) {
+    for (const auto& [session, updates] : staged) keep(session, updates);
+  }
+  bool concern(const wire::Request& request) const { return kept_.contains(request.session.id); }
+
+  // For a request that was carried out.
+  Command changes_by(const wire::Request& request) {
+    const SessionId session = request.session.id;
+    const auto* part = std::get_if<CommitPart>(&request.command);
+    if (part != nullptr && part->position == 0) kept_.erase(session);
+    if (part != nullptr) {
+      keep(session, part->updates);
+      return Atomic{};
+    }
+    auto kept = kept_.extract(session);
+    const auto* commit = std::get_if<Commit>(&request.command);
+    if (!kept || commit == nullptr || commit->parts == 0) return request.command;
+    return Atomic{.updates = std::move(kept.mapped())};
+  }
+
+ private:
+  void keep(SessionId session, const std::vector<Update>& updates) {
+    for (const Update& update : updates) {
+      if (is_related(key_of(update), root_)) kept_[session].push_back(update);
+    }
+  }
+
+  const Key root_;
+  std::map<SessionId, std::vector<Update>> kept_;
+};
+
 using RequestName = std::pair<SessionId, RequestNumber>;
 
 // The state machine's replies say which requests took effect: not a repeat, nor one that was refused or
@@ -78,6 +113,7 @@ void list_changes(const Archive& archive, const Point& point, const Key& root, c
   ScratchStore store(archive, point.backup, scratch);
   Replay replay(store.store());
   LogReader log = replay.log_after(archive, point.backup);
+  PendingParts parts(root, replay.machine().staged_updates());
   for (Index index = point.backup.listing.index + 1; index <= point.last; ++index) {
     DatedEntry dated = log.next().value();
     dated.entry = point.cut(std::move(dated.entry));
@@ -85,6 +121,7 @@ void list_changes(const Archive& archive, const Point& point, const Key& root, c
     bool is_of_interest = false;
     for_each_part<wire::Request>(contents, [&](const wire::Request& request) {
       for_each_related_write(request.command, root, [&](const auto& /*words*/) { is_of_interest = true; });
+      is_of_interest = is_of_interest || parts.concern(request);
     });
     if (is_of_interest) replay.finish();
     replay.add(dated.entry);
@@ -97,7 +134,7 @@ void list_changes(const Archive& archive, const Point& point, const Key& root, c
       for_each_part<wire::Request>(contents.inputs[position], [&](const wire::Request& request) {
         const SessionId session = request.session.id;
         if (done.erase({session, request.number}) == 0) return;
-        for_each_related_write(request.command, root, [&](const auto& words) {
+        for_each_related_write(parts.changes_by(request), root, [&](const auto& words) {
           visit({when, index, session, replay.machine().owner_of(session), words()});
         });
       });

@@ -32,6 +32,12 @@ struct Counters {
   uint64_t deposits = 0;
   uint64_t deposits_refused = 0;
   uint64_t reads_behind_receipts = 0;
+  uint64_t transactions = 0;
+  uint64_t conflicts = 0;
+  uint64_t transactions_too_old = 0;
+  uint64_t claims = 0;
+  uint64_t claims_expired = 0;
+  uint64_t writes_behind_claims = 0;
   uint64_t terms_led = 0;
   uint64_t snapshots = 0;
 };

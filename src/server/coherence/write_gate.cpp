@@ -1,6 +1,7 @@
 #include "server/coherence/write_gate.h"
 
 #include <algorithm>
+#include <iterator>
 
 #include "base/codec.h"
 
@@ -13,7 +14,10 @@ bool WriteGate::submit(Instant now, Submission&& submission) {
     on_pass_(now, std::move(submission));
     return true;
   }
-  if (held_count_ >= options_.max_held_requests || held_bytes_ >= options_.max_held_bytes) return false;
+  if (held_count_ >= options_.max_held_requests || held_bytes_ >= options_.max_held_bytes) {
+    if (!is_behind_another) claims_.on_write_gone(session);
+    return false;
+  }
   const size_t bytes = codec::size_of(submission.input);
   for (const Span& span : submission.writes) {
     history_.expect(span, session);
@@ -35,7 +39,8 @@ bool WriteGate::may_pass(Instant now, const Submission& submission) {
     stopped_.push_back(submission.session);
     return false;
   }
-  return leases_.clear_for_write(now, submission.input.attachment, submission.session, writes);
+  return leases_.clear_for_write(now, submission.input.attachment, submission.session, writes) &&
+         !claims_.holds_back(submission.session, writes);
 }
 
 size_t WriteGate::resume(Instant now, SessionId session) {
@@ -50,6 +55,7 @@ size_t WriteGate::resume(Instant now, SessionId session) {
     const bool wanted = attachments_.attached(first.input.attachment);
     if (wanted && !may_pass(now, first)) return spans;
     for (const Span& span : first.writes) history_.stop_expecting(span, session);
+    claims_.on_write_gone(session);
     --held_count_;
     held_bytes_ -= queue.front().bytes;
     if (wanted) on_pass_(now, std::move(first));
@@ -62,6 +68,7 @@ Instant WriteGate::poll(Instant now) {
   if (!open_ && now >= opens_at_) open_ = retry_stopped_ = true;
   const Instant next_recall_end = leases_.expire(now);
   std::vector<SessionId> woken = leases_.take_woken();
+  std::ranges::copy(claims_.take_woken(), std::back_inserter(woken));
   if (std::exchange(retry_stopped_, false)) {
     woken.insert(woken.end(), stopped_.begin(), stopped_.end());
     stopped_.clear();

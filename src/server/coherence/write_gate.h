@@ -9,10 +9,11 @@
 #include "server/coherence/range_leases.h"
 #include "server/coherence/write_history.h"
 #include "server/leader/submission.h"
+#include "server/transactions/claims.h"
 
 namespace larch::server {
 
-// Keeps a write out of the log while any other agent's cache could hide it.
+// Keeps a write out of the log while any other agent's cache could hide it, or a claim holds it back.
 // Only that session waits, and its later inputs stay in order behind it.
 class WriteGate {
  public:
@@ -24,11 +25,12 @@ class WriteGate {
   using OnPass = std::function<void(Instant, Submission&&)>;
 
   // Until `opens_at`, agents may hold leases from an earlier leader.
-  WriteGate(const Attachments& attachments, RangeLeases& leases, WriteHistory& history,
+  WriteGate(const Attachments& attachments, RangeLeases& leases, WriteHistory& history, Claims& claims,
             const Options& options, Instant opens_at, OnPass on_pass)
       : attachments_(attachments),
         leases_(leases),
         history_(history),
+        claims_(claims),
         options_(options),
         on_pass_(std::move(on_pass)),
         opens_at_(opens_at) {}
@@ -56,6 +58,7 @@ class WriteGate {
   const Attachments& attachments_;
   RangeLeases& leases_;
   WriteHistory& history_;
+  Claims& claims_;
   const Options& options_;
   const OnPass on_pass_;
 

@@ -1,5 +1,7 @@
 #include "server/escrow/access.h"
 
+#include "base/parts.h"
+#include "base/planted.h"
 #include "tree/reach.h"
 
 namespace larch::server {
@@ -25,18 +27,30 @@ std::vector<Access> accesses_of(const Command& command) {
     if (needs_old_value(update)) add(Access::Kind::read, span_of(update));
     add(Access::Kind::write, span_of(update));
   }
-  if (const auto* group = std::get_if<Atomic>(&command)) {
-    for (const Condition& condition : group->conditions) add(Access::Kind::read, span_of(condition));
+  for_each_part<Condition>(command, [&](const Condition& each) { add(Access::Kind::read, span_of(each)); });
+  for_each_part<Lock>(command, [&](const Lock& lock) { add_accesses(lock.names, lock.mode, accesses); });
+  if (const auto* commit = std::get_if<Commit>(&command)) {
+    for (const Span& span : commit->cover) add(Access::Kind::write, span);
   } else if (const auto* merge = std::get_if<Merge>(&command)) {
     // If it is large, a kill or a group in its source may be refused.
     add(Access::Kind::write, Span::subtree(merge->source));
     add(Access::Kind::write, Span::subtree(merge->destination));
-  } else if (const auto* lock = std::get_if<Lock>(&command)) {
-    add_accesses(lock->names, lock->mode, accesses);
-  } else if (const auto* batch = std::get_if<Batch>(&command)) {
-    for (const Lock& each : batch->locks) add_accesses(each.names, each.mode, accesses);
   }
   return accesses;
+}
+
+void add_span_accesses(const Command& command, std::vector<Access>& accesses) {
+  for (const Update& update : updates_of(command)) {
+    if (removes(update)) accesses.push_back({Access::Kind::removal, span_of(update)});
+  }
+  const auto* commit = std::get_if<Commit>(&command);
+  if (commit == nullptr || planted(Bug::keeper_ignores_reads)) return;
+  constexpr SpanBudget kMostSpans{128, 16 << 10};
+  ReadSpans::Unpacked reads = commit->reads.unpack();
+  for (Span& span : coarsened(std::move(reads.keys.spans), kMostSpans))
+    accesses.push_back({Access::Kind::read, std::move(span)});
+  for (Span& span : coarsened(std::move(reads.occupied.spans), kMostSpans))
+    accesses.push_back({Access::Kind::occupancy, std::move(span)});
 }
 
 }  // namespace larch::server

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/parts.h"
 #include "wire/escrow.h"
 
 namespace larch::server {
@@ -11,12 +12,15 @@ constexpr size_t kMaxPending = 1024;  // With more, the log is stuck or receipts
 
 bool unlocks_all(const Command& command) {
   const auto* batch = std::get_if<Batch>(&command);
-  return batch != nullptr ? batch->unlock_all : std::holds_alternative<UnlockAll>(command);
+  bool found = batch != nullptr && batch->unlock_all;
+  for_each_part<UnlockAll>(command, [&](const UnlockAll& /*all*/) { found = true; });
+  return found;
 }
 
 bool unlocks_any(const Command& command) {
-  const auto* batch = std::get_if<Batch>(&command);
-  return batch != nullptr ? batch->unlock_all || !batch->unlocks.empty() : frees_locks(command);
+  bool found = unlocks_all(command) || frees_locks(command);
+  for_each_part<Unlock>(command, [&](const Unlock& /*some*/) { found = true; });
+  return found;
 }
 
 }  // namespace
@@ -82,7 +86,7 @@ bool EscrowLeader::follows_sure_call(InputNumber input, const wire::Request& req
 void EscrowLeader::start_preview(InputNumber input, Pending& pending) {
   Preview preview{parts_.raft.term(), input};
   const auto told = told_.find(pending.request.session.id);
-  if (told != told_.end() && std::holds_alternative<Lock>(pending.request.command)) {
+  if (told != told_.end() && locks_in(pending.request.command) > 0) {
     // It counts towards the session's limits.
     if (!parts_.proposer.has_applied(told->second.last_lock)) return;
     preview.after_unlock_all = !parts_.proposer.has_applied(told->second.last_unlock_all);
@@ -108,8 +112,7 @@ void EscrowLeader::on_preview(Preview&& preview) {
 
 bool EscrowLeader::may_be_refused(const Command& command) const {
   // The preview left room in the lock table for this many bytes of other calls.
-  if (std::holds_alternative<Lock>(command))
-    return parts_.proposer.unapplied_bytes() > state::kBytesAheadOfSureLock;
+  if (locks_in(command) > 0 && parts_.proposer.unapplied_bytes() > state::kBytesAheadOfSureLock) return true;
   if (merging_.empty() || changes_one_key(command)) return false;
   return std::ranges::any_of(spans_written(command), [this](const Span& written) {
     return std::ranges::any_of(merging_, [&](const Span& span) { return span.overlaps(written); });
@@ -124,7 +127,7 @@ void EscrowLeader::give_receipt(InputNumber input, Pending& pending) {
   told.latest_input = input;
   if (unlocks_all(command)) told.last_unlock_all = input;
   if (unlocks_any(command)) told.last_unlock = input;
-  if (std::holds_alternative<Lock>(command)) told.last_lock = input;
+  if (locks_in(command) > 0) told.last_lock = input;
   // A keeper that refuses one call of a pipeline refuses the rest.
   told.is_contested = pending.conflicts.is_contested || (told.is_contested && !wire::is_serial(request));
   last_told_ = std::max(last_told_, input);

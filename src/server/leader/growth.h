@@ -8,10 +8,9 @@ namespace larch::server {
 
 // Such commands are refused while the disks are nearly full.
 inline bool may_grow(const Command& command) {
-  const auto writes = [](const Update& update) {
-    return !std::holds_alternative<Kill>(update) && !std::holds_alternative<Zkill>(update);
-  };
-  return std::holds_alternative<Merge>(command) || std::ranges::any_of(updates_of(command), writes);
+  if (const auto* part = std::get_if<CommitPart>(&command))
+    return !std::ranges::all_of(part->updates, removes);
+  return std::holds_alternative<Merge>(command) || !std::ranges::all_of(updates_of(command), removes);
 }
 
 inline state::NoRoom refuse_growth(wire::Request&& request) {

@@ -136,7 +136,7 @@ bool LargeWrites::takes_turns(const Held& held) const {
 void LargeWrites::send_scout(SessionId session, size_t patience) {
   Held& first = held_.at(session).front();
   const Command& command = request_in(first.message)->command;
-  if (conditions_in(command) > 0)
+  if (conditions_in(command) > 0 && std::holds_alternative<Atomic>(command))
     first.findings = std::make_unique<Findings>(parts_.history, parts_.proposer.last_applied(), first.cordon);
   const std::list<Merge>& starting = unapplied_.large_merges();
   scout_({session, {command, {starting.begin(), starting.end()}, patience}});

@@ -11,7 +11,7 @@ LeaderTerm::LeaderTerm(const Parts& parts, uint32_t format, Instant now)
       proposer_(parts.raft, parts.options, parts.counters, parts.clocks, now),
       leases_(attachments_, parts.options, parts.counters),
       lease_grants_(parts.raft, proposer_, attachments_, leases_, parts.options, parts.counters),
-      gate_(attachments_, leases_, history_, parts.options,
+      gate_(attachments_, leases_, history_, claims_, parts.options,
             parts.raft.earlier_leases_ended() + lengthened_for_drift(parts.options.cache_grace),
             [this](Instant at, Submission&& passed) { intake_.log(at, std::move(passed)); }),
       escrow_(
@@ -19,9 +19,10 @@ LeaderTerm::LeaderTerm(const Parts& parts, uint32_t format, Instant now)
           now),
       grant_fills_({parts.raft, parts.host, parts.counters, attachments_, leases_, proposer_, history_}),
       intake_({parts.raft, parts.sessions, parts.options, parts.counters, attachments_, proposer_, gate_,
-               history_, early_recalls_, escrow_, lock_prefetch_, early_grants_, fences_}),
+               history_, early_recalls_, escrow_, lock_prefetch_, early_grants_, fences_, resolver_, claims_,
+               uncommitted_}),
       reads_({parts.raft, parts.host, parts.sessions, parts.options, parts.counters, attachments_, leases_,
-              proposer_, history_, escrow_}),
+              proposer_, history_, escrow_, claims_, uncommitted_}),
       router_(parts.raft, parts.outbox, attachments_, parts.counters, now) {
   // Every program that speaks this wire format knows that state format.
   if (format < state::kNewestFormat) proposer_.add(now, {{}, state::RaiseFormat{state::kNewestFormat}});
@@ -73,6 +74,8 @@ void LeaderTerm::on_attach(Instant now, Path path, const wire::Attach& attach) {
 }
 
 void LeaderTerm::on_reads(AttachmentId attachment, wire::Reads&& reads) {
+  if (Claims::is_for(reads) && parts_.sessions.admits(reads.session))
+    return claims_.submit(attachment, std::move(reads));
   if (lock_prefetch_.keeps(reads)) return lock_prefetch_.keep({attachment, std::move(reads)});
   reads_.submit(attachment, std::move(reads));
 }
@@ -86,6 +89,7 @@ void LeaderTerm::on_draft(Instant now, AttachmentId attachment, wire::Draft&& dr
 void LeaderTerm::detach(Instant now, AttachmentId attachment, bool gave_up_ranges) {
   if (attachments_.attached(attachment)) attachments_.detach(attachment);
   leases_.on_detached(now, attachment, gave_up_ranges);
+  claims_.on_detached(attachment);
 }
 
 void LeaderTerm::on_path_closed(Instant now, Path path) {
@@ -115,12 +119,19 @@ void LeaderTerm::on_applied(Instant now, Applied&& applied) {
   escrow_.on_applied(outcome);
   fences_.on_applied(proposer_.last_applied(), outcome);
   early_grants_.on_applied(outcome);
-  for (const SessionId session : outcome.ended) lock_prefetch_.on_ended(session);
+  for (const SessionId session : outcome.ended) {
+    lock_prefetch_.on_ended(session);
+    claims_.end(session);
+  }
+  // The lock's holder may be waiting for that claim.
+  for (const auto& [session, lock] : outcome.queued) claims_.end(session);
+  uncommitted_.forget_applied();
 }
 
 void LeaderTerm::send_outcome(Instant now, state::Outgoing& outgoing) {
   if (auto* reply = std::get_if<wire::Reply>(&outgoing.message)) {
     reply->logged = proposer_.logged();
+    if (reply->result.status == Status::conflict) uncommitted_.on_conflict(now, *reply);
     if (early_grants_.on_reply(outgoing.attachment, *reply)) return;
     lock_prefetch_.on_reply(*reply);
     // Most likely its caller has moved on, and it can share a packet with the next Receipt.
@@ -192,6 +203,7 @@ Instant LeaderTerm::poll(Instant now) {
   // Then all that may add inputs, or want an entry.
   const bool followers_lag = follower_lag_.poll(now, parts_.raft);
   large_writes_.poll(now, followers_lag);
+  claims_.expire(now);
   Instant wake = std::min({lease_grants_.poll(now), gate_.poll(now),
                            merges_.poll(now, parts_.raft.has_room_to_grow() && !followers_lag)});
   for (LockPrefetch::Fetch& fetch : lock_prefetch_.take_due()) {
@@ -206,6 +218,8 @@ Instant LeaderTerm::poll(Instant now) {
   for (const state::Waiter& waiter : early_grants_.take_waiters_to_wake()) {
     if (parts_.options.packet_budget == 0) attachments_.send(waiter.attachment, wire::Soon{waiter.route});
   }
+  for (Claims::Turn& turn : claims_.grant(now)) reads_.on_turn(now, std::move(turn));
+  wake = std::min(wake, claims_.next_due(now));
   grant_fills_.poll(now);
   reads_.poll(now, applied_);
   history_.forget_unpinned();

@@ -93,8 +93,12 @@ class LeaderTerm {
   RangeLeases leases_;
   LeaseGrants lease_grants_;
   WriteHistory history_{proposer_};
+  Claims claims_{attachments_, parts_.options, parts_.counters};
   WriteGate gate_;
   EarlyRecalls early_recalls_{leases_};
+  // Transactions.
+  Resolver resolver_{proposer_, parts_.options, parts_.counters};
+  UncommittedValues uncommitted_{proposer_, history_};
   // Answers ahead of the commit.
   EscrowLeader escrow_;
   Fences fences_;

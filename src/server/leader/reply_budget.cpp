@@ -11,10 +11,9 @@ constexpr size_t kMostSumBytes = 2 - Number::kMinMagnitude + Number::kMaxDigits 
 constexpr size_t kAllowance = 4 << 10;
 
 size_t most_bytes_of_sums(const Command& command) {
-  const auto* atomic = std::get_if<Atomic>(&command);
-  if (atomic == nullptr) return 0;
+  if (std::holds_alternative<Update>(command)) return 0;
   size_t bytes = 0;
-  for (const Update& update : atomic->updates) {
+  for (const Update& update : updates_of(command)) {
     if (std::holds_alternative<Increment>(update)) bytes += key_of(update).bytes.size() + kMostSumBytes;
   }
   return bytes;

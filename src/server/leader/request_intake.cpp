@@ -37,9 +37,9 @@ void RequestIntake::on_request(Instant now, AttachmentId attachment, wire::Reque
         parts_.early_recalls.on_locking(now, attachment, std::get<Lock>(request.command));
       if (grant_early(now, attachment, request, wish)) return;
     }
-    if (parts_.gate.submit(now,
-                           submission_of(attachment, std::move(request), haste, wish, std::move(findings))))
-      return;
+    Submission submission = submission_of(attachment, std::move(request), haste, wish, std::move(findings));
+    parts_.resolver.on_arrival(submission);
+    if (parts_.gate.submit(now, std::move(submission))) return;
   }
   parts_.lock_prefetch.on_reply(refusal);
   refuse(attachment, refusal);
@@ -108,7 +108,7 @@ void RequestIntake::on_cancel(Instant now, AttachmentId attachment, const wire::
 // A grant that is told early must have its number in the log.
 void RequestIntake::fence_if_lock(Submission& submission) {
   auto* request = std::get_if<wire::Request>(&submission.input.what);
-  if (request == nullptr || !std::holds_alternative<Lock>(request->command)) return;
+  if (request == nullptr || locks_in(request->command) == 0) return;
   if (const std::optional<Fence> fence = parts_.fences.reserve()) {
     submission.input.what = state::Fenced{std::move(*request), *fence};
   } else {
@@ -117,14 +117,23 @@ void RequestIntake::fence_if_lock(Submission& submission) {
 }
 
 void RequestIntake::log(Instant now, Submission&& submission) {
+  parts_.resolver.decide(submission);
   if (submission.wish) fence_if_lock(submission);
   advise(submission, parts_.raft.has_room_to_grow());
   const InputNumber input = parts_.proposer.add(now, submission.input, submission.haste);
-  if (const wire::Request* request = state::request_in(submission.input))
+  if (const wire::Request* request = state::request_in(submission.input)) {
     parts_.fences.on_logged(input, request->command);
+    if (!parts_.claims.empty()) end_turn(input, *request, !submission.writes.empty());
+  }
+  parts_.resolver.on_logged(input, submission);
   parts_.escrow.on_logged(input, submission);
   for (Span& span : submission.writes)
     parts_.early_recalls.on_write(parts_.history.on_logged(std::move(span)));
+}
+
+void RequestIntake::end_turn(InputNumber input, const wire::Request& request, bool writes) {
+  if (writes) parts_.uncommitted.on_logged(input, request);
+  if (writes || std::holds_alternative<Commit>(request.command)) parts_.claims.end(request.session.id);
 }
 
 void RequestIntake::refuse(AttachmentId attachment, const wire::Message& refusal) {

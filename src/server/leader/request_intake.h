@@ -4,6 +4,8 @@
 #include "server/coherence/write_gate.h"
 #include "server/locks/early_grants.h"
 #include "server/locks/lock_prefetch.h"
+#include "server/transactions/resolver.h"
+#include "server/transactions/uncommitted_values.h"
 
 namespace larch::server {
 
@@ -25,6 +27,9 @@ class RequestIntake {
     LockPrefetch& lock_prefetch;
     EarlyGrants& early_grants;
     Fences& fences;
+    Resolver& resolver;
+    Claims& claims;
+    UncommittedValues& uncommitted;
   };
   explicit RequestIntake(const Parts& parts) : parts_(parts) {}
 
@@ -42,6 +47,7 @@ class RequestIntake {
   bool has_room_for(Instant now, const wire::Request& request);
   bool grant_early(Instant now, AttachmentId attachment, wire::Request& unlock,
                    const std::optional<ReceiptWish>& wish);
+  void end_turn(InputNumber input, const wire::Request& request, bool writes);
   void fence_if_lock(Submission& submission);
   void refuse(AttachmentId attachment, const wire::Message& refusal);
 

@@ -10,6 +10,13 @@
 
 namespace larch::server {
 
+// What a transaction read, and how far that has been checked.
+struct Reading {
+  ReadSpans::Unpacked reads;
+  InputNumber checked;
+  std::optional<Conflict> doubt;  // The window can't tell, so only its proof can.
+};
+
 // A session's input on its way to the log.
 struct Submission {
   SessionId session;
@@ -18,6 +25,7 @@ struct Submission {
   Haste haste = Haste::at_once;
   std::optional<ReceiptWish> wish;
   std::unique_ptr<Findings> findings;
+  std::unique_ptr<Reading> reading;
 };
 
 }  // namespace larch::server

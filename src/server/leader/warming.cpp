@@ -50,7 +50,9 @@ void Warming::submit(Instant now, AttachmentId attachment, wire::Message&& messa
 // could save the others.
 std::vector<state::Touch> Warming::cold_touches(Instant now, const Command& command) const {
   const size_t most_unwarmed = parts_.host.reads_disk(now) ? 0 : parts_.options.few_touches;
-  if (most_unwarmed > 0 && updates_of(command).size() + conditions_in(command) <= most_unwarmed) return {};
+  if (most_unwarmed > 0 && !std::holds_alternative<CommitPart>(command) &&
+      updates_of(command).size() + conditions_in(command) <= most_unwarmed)
+    return {};
   std::vector<state::Touch> touches = state::touches_of(command);
   if (touches.size() <= most_unwarmed) return {};
   std::erase_if(touches, [&](const state::Touch& touch) {

@@ -86,6 +86,26 @@ class FillReader {
   std::vector<size_t> earlier_starts_;
 };
 
+// They must be few enough not to take turns as a page does.
+constexpr size_t kMostClaimedBytes = 16 << 10;
+
+Result answer_claim(const state::Machine& machine, ReadJob& job, const Claim& claim) {
+  const SessionId session = job.reads.session.id;
+  if (Result checked = machine.read(session, claim); !checked.ok()) return checked;
+  wire::Claimed claimed;
+  size_t bytes = 0;
+  for (const Read& question : ReadList::unpack(claim.questions, kMaxClaimedReads)) {
+    const auto position = static_cast<uint32_t>(claimed.answers.size());
+    auto known = job.uncommitted.extract(position);
+    Result answer = known ? std::move(known.mapped()) : machine.read(session, question);
+    bytes += Proof::bytes_of(answer);
+    if (bytes > kMostClaimedBytes) break;
+    if (!known.empty()) claimed.uncommitted.push_back(position);
+    claimed.answers.push_back(std::move(answer));
+  }
+  return {.value = codec::encode(claimed)};
+}
+
 }  // namespace
 
 wire::Fill read_fill(Reader& tree, const wire::FillRequest& request) {
@@ -116,7 +136,10 @@ void run(const state::Machine& machine, ReadJob& job) {
   size_t bytes = 0;
   for (const Read& read : reads.reads) {
     if (bytes > job.most_bytes || job.answers.results.size() == wire::kMaxReadsInMessage) break;
-    const Result& result = job.answers.results.emplace_back(machine.read(reads.session.id, read));
+    const auto* claim = std::get_if<Claim>(&read);
+    if (claim != nullptr && !job.answers.results.empty()) break;  // It has yet to wait for its turn.
+    const Result& result = job.answers.results.emplace_back(
+        claim != nullptr ? answer_claim(machine, job, *claim) : machine.read(reads.session.id, read));
     bytes += result.nodes.packed.size() + (result.value ? result.value->size() : 0);
   }
   job.answer_bytes = bytes;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <memory>
 
 #include "base/codec.h"
@@ -27,6 +28,8 @@ struct ReadJob {
   // Of the agent's cache. Their fills go ahead of the answers.
   std::vector<Span> holes;
   std::vector<wire::Fill> refills;
+  // For a claim: the questions that are answered already, by position.
+  std::map<uint32_t, Result> uncommitted;
   // For a grant, in place of `reads`.
   std::vector<Habit> habits;
   std::optional<wire::Brought> brought;

@@ -22,14 +22,41 @@ void ReadService::submit(AttachmentId attachment, wire::Reads&& reads) {
     ++parts_.counters.refusals;
     return refuse(attachment, reads, Status::retry);
   }
+  ReadJobPtr job = admit(attachment, std::move(reads));
+  // A claim would be in vain if its holder read what a logged write is about to change.
+  if (parts_.claims.is_holder(job->reads.session.id) &&
+      std::ranges::any_of(job->reads.reads,
+                          [this](const Read& read) { return could_miss_logged_write(read); }))
+    return parked_.push_back({std::move(job), parts_.proposer.last_added()});
+  if (!could_miss_told_write(job->reads)) return line_up(std::move(job));
+  ++parts_.counters.reads_behind_receipts;
+  parked_.push_back({std::move(job), parts_.escrow.last_told()});
+}
+
+ReadJobPtr ReadService::admit(AttachmentId attachment, wire::Reads&& reads) {
   if (reads.fill) parts_.leases.forget_holes(attachment, reads.fill->bounds);
   ++outstanding_;
   const size_t bytes = weight_of(reads);
   outstanding_bytes_ += bytes;
-  ReadJobPtr job = make_job({.attachment = attachment, .bytes = bytes, .reads = std::move(reads)});
-  if (!could_miss_told_write(job->reads)) return line_up(std::move(job));
-  ++parts_.counters.reads_behind_receipts;
-  parked_.push_back({std::move(job), parts_.escrow.last_told()});
+  return make_job({.attachment = attachment, .bytes = bytes, .reads = std::move(reads)});
+}
+
+void ReadService::on_turn(Instant now, Claims::Turn&& turn) {
+  ReadJobPtr job = admit(turn.attachment, std::move(turn.reads));
+  const auto& claim = std::get<Claim>(job->reads.reads.front());
+  bool must_wait = !claim.takes_uncommitted && std::ranges::any_of(claim.reads, [this](const Span& span) {
+    return parts_.history.has_unapplied_write(span);
+  });
+  const std::vector<Read> questions = ReadList::unpack(claim.questions, kMaxClaimedReads);
+  for (uint32_t position = 0; position < questions.size() && !must_wait; ++position) {
+    if (!could_miss_logged_write(questions[position])) continue;
+    std::optional<Result> value = parts_.uncommitted.answer(now, questions[position]);
+    must_wait = !value || !claim.takes_uncommitted;
+    if (value) job->uncommitted.emplace(position, *std::move(value));
+  }
+  if (!must_wait) return line_up(std::move(job));
+  job->uncommitted.clear();
+  parked_.push_back({std::move(job), parts_.proposer.last_added()});
 }
 
 // Not only of the told writes themselves: all that the log has before one of them comes before it.
@@ -38,10 +65,12 @@ bool ReadService::could_miss_told_write(const wire::Reads& reads) const {
     return false;
   // The last holder's writes would cut the range short.
   if (wire::is_for_lock(reads) && parts_.history.has_unapplied_write(reads.fill->bounds)) return true;
-  return std::ranges::any_of(reads.reads, [this](const Read& read) {
-    const Span span = span_within_reach(read);
-    return !span.empty() && parts_.history.has_unapplied_write(span);
-  });
+  return std::ranges::any_of(reads.reads, [this](const Read& read) { return could_miss_logged_write(read); });
+}
+
+bool ReadService::could_miss_logged_write(const Read& read) const {
+  const Span span = span_within_reach(read);
+  return !span.empty() && parts_.history.has_unapplied_write(span);
 }
 
 void ReadService::line_up(ReadJobPtr job) {

@@ -9,6 +9,8 @@
 #include "server/follower_reads/draft_validator.h"
 #include "server/host.h"
 #include "server/reads/page_queue.h"
+#include "server/transactions/claims.h"
+#include "server/transactions/uncommitted_values.h"
 
 namespace larch::server {
 
@@ -28,11 +30,14 @@ class ReadService {
     Proposer& proposer;
     WriteHistory& history;
     const EscrowLeader& escrow;
+    const Claims& claims;
+    const UncommittedValues& uncommitted;
   };
   explicit ReadService(const Parts& parts)
       : parts_(parts), drafts_(parts.history, parts.attachments, parts.options) {}
 
   void submit(AttachmentId attachment, wire::Reads&& reads);
+  void on_turn(Instant now, Claims::Turn&& turn);
   void on_draft(Instant now, AttachmentId attachment, wire::Draft&& draft);
   void on_applied(Instant now, Index index);
   void on_read(ReadJobPtr job);
@@ -57,7 +62,9 @@ class ReadService {
     size_t bytes = 0;
   };
 
+  ReadJobPtr admit(AttachmentId attachment, wire::Reads&& reads);
   bool could_miss_told_write(const wire::Reads& reads) const;
+  bool could_miss_logged_write(const Read& read) const;
   void line_up(ReadJobPtr job);
   bool is_confirmed(const Finished& finished) const;
   void answer_finished(Instant now, Index applied);

@@ -1,5 +1,6 @@
 #include "state/data/touches.h"
 
+#include "base/parts.h"
 #include "state/data/scout.h"
 
 namespace larch::state {
@@ -13,21 +14,20 @@ void add_touches(const Command& command, std::vector<Touch>& touches) {
     if (key.bytes.size() <= kMaxKeyBytes) touches.push_back({of, key});
   };
   if (const auto* merge = std::get_if<Merge>(&command)) add(Touch::Of::merged, merge->source);
-  if (const auto* atomic = std::get_if<Atomic>(&command)) {
-    for (const Condition& condition : atomic->conditions) {
-      const Test test = condition.test;
-      if (test == Test::same_answer) continue;
-      add(test == Test::exists || test == Test::absent ? Touch::Of::first_node : Touch::Of::value,
-          condition.key);
-    }
-  }
-  for (const Update& update : updates_of(command)) {
+  for_each_part<Condition>(command, [&](const Condition& condition) {
+    const Test test = condition.test;
+    if (test == Test::same_answer) return;
+    add(test == Test::exists || test == Test::absent ? Touch::Of::first_node : Touch::Of::value,
+        condition.key);
+  });
+  // Those of a transaction's part too, though they are read only with its commit.
+  for_each_part<Update>(command, [&](const Update& update) {
     if (std::holds_alternative<Kill>(update)) {
       add(Touch::Of::killed, key_of(update));
     } else if (needs_old_value(update)) {
       add(Touch::Of::value, key_of(update));
     }
-  }
+  });
 }
 
 }  // namespace

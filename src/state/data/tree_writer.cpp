@@ -36,8 +36,9 @@ Result TreeWriter::apply(Update&& update) {
 }
 
 // An update that leaves its value as long as it was meets the limit on output first.
-MeteredReader TreeWriter::meter_updates(Reader& base) const {
-  const size_t most = ledger_.format() >= kFormat5 ? 2 * options_.max_atomic_output : SIZE_MAX;
+MeteredReader TreeWriter::meter_updates(Reader& base, const Advice& advice) const {
+  const size_t most =
+      ledger_.format() >= kFormat5 ? 2 * (options_.max_atomic_output + advice.more_output) : SIZE_MAX;
   return {base, {most, most}, "an atomic group's updates"};
 }
 
@@ -66,22 +67,22 @@ Result TreeWriter::stage(Atomic&& atomic, Reader& tree, const Advice& advice, Ov
   for (Update& update : atomic.updates) {
     const std::string counter = std::holds_alternative<Increment>(update) ? key_of(update).bytes : "";
     if (const auto sum = apply_to(staged, std::move(update), sums())) result.nodes.add({counter, true, *sum});
-    if (staged.bytes() > options_.max_atomic_output) {
+    if (staged.bytes() > most + advice.more_output) {
       return Result::failure(
-          Status::limit, fmt::format("an atomic group writes at most {} bytes", options_.max_atomic_output));
+          Status::limit, fmt::format("an atomic group writes at most {} bytes", most + advice.more_output));
     }
   }
   return result;
 }
 
 Result TreeWriter::rehearse(Atomic atomic, Reader& tree) const {
-  MeteredReader metered = meter_updates(tree);
+  MeteredReader metered = meter_updates(tree, {});
   Overlay staged(metered);
   return stage(std::move(atomic), tree, {.is_deposit = true}, staged);
 }
 
 Result TreeWriter::apply(Atomic&& atomic, Reader& tree, const Advice& advice, std::span<const Span> spared) {
-  MeteredReader metered = meter_updates(pending_);
+  MeteredReader metered = meter_updates(pending_, advice);
   // Apart at first, since a later update may yet pass a limit.
   Overlay staged(metered);
   Result result = stage(std::move(atomic), tree, advice, staged);

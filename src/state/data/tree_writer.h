@@ -29,7 +29,7 @@ class TreeWriter {
 
  private:
   Sums sums() const;
-  MeteredReader meter_updates(Reader& base) const;
+  MeteredReader meter_updates(Reader& base, const Advice& advice) const;
   Result stage(Atomic&& atomic, Reader& tree, const Advice& advice, Overlay& staged) const;
 
   const Options& options_;

@@ -51,7 +51,9 @@ void Actor::act() {
                                        impatient ? std::optional(random_.spread(20ms, 2s)) : std::nullopt);
   }
   const Callback begun = counted();
-  if (random_.one_in(workload_.defer_odds)) {
+  if (random_.one_in(workload_.transaction_odds)) {
+    transact();
+  } else if (random_.one_in(workload_.defer_odds)) {
     run_ahead();
   } else if (workload_.hot_locks > 0 && !random_.one_in(8)) {
     use_hot_node();

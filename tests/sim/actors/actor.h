@@ -24,6 +24,8 @@ class Actor {
   void hurry(Duration span);
 
  private:
+  struct Plan;  // Of a transaction.
+
   void rest();
   void act();
   bool is_hurried() const { return timeline_.now() < hurried_until_; }
@@ -38,6 +40,9 @@ class Actor {
   void defer_calls(const std::optional<Key>& hot, uint64_t calls, const Task& then);
   void nest_locks(const Key& root, std::vector<Lock> held, uint64_t steps);
   void pause(Duration longest, const Task& then);
+  void transact();
+  void continue_try(const std::shared_ptr<Plan>& plan, size_t step);
+  void commit_try(const std::shared_ptr<Plan>& plan);
   void walk();
   void read_pages(Page page);
   void read_chart(const Key& locked, uint64_t fields);

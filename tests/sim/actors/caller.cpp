@@ -64,6 +64,17 @@ void Caller::execute(const Command& command, const Callback& done) { send(comman
 
 void Caller::defer(const Command& command, const Callback& done) { send(command, Deferral::yes, done); }
 
+void Caller::commit(const Commit& commit, Attempt attempt, const Callback& done) {
+  const size_t write = diary_.writes.size();
+  execute(commit, done);
+  diary_.writes.at(write).attempt = std::move(attempt);
+}
+
+void Caller::end_local_transaction(const History::Start& start, const std::vector<Observation>& observed) {
+  timeline_.tally("read-only transactions that took no trip");
+  history_.end_reads(diary_, start, observed);
+}
+
 void Caller::send(const Command& command, Deferral deferral, const Callback& done) {
   if (timeline_.tracing()) timeline_.trace("session #{} asks {}", diary_.number, describe(command));
   if (frees_locks(command)) History::begin_unlock(diary_, command);
@@ -86,7 +97,8 @@ void Caller::send(const Command& command, Deferral deferral, const Callback& don
     // One that the log has failed also comes after them.
     const bool failed_in_log =
         result.status == Status::limit && writes_tree(command) && diary_.writes[earlier_writes].effect;
-    if (result.ok() || result.status == Status::condition_failed || failed_in_log)
+    if (result.ok() || result.status == Status::condition_failed || result.status == Status::conflict ||
+        failed_in_log)
       acknowledge(earlier_writes);
     if (writes_tree(command)) history_.end_write(diary_, earlier_writes, result);
     if (frees_locks(command) && result.ok()) history_.end_unlock(diary_);

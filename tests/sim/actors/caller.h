@@ -21,8 +21,11 @@ class Caller {
   void execute(const Command& command, const Callback& done);
   // As in a deferred scope. `done` runs inside the call if the library accepts it.
   void defer(const Command& command, const Callback& done);
+  void commit(const Commit& commit, Attempt attempt, const Callback& done);
+  void end_local_transaction(const History::Start& start, const std::vector<Observation>& observed);
   void barrier(const Callback& done);
   AsyncSession& session() { return *session_; }
+  const History& history() const { return history_; }
   const Diary& diary() const { return diary_; }
   bool ended() const;
 

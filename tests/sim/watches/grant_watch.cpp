@@ -95,6 +95,13 @@ void GrantWatch::on_lock_outcome(const Diary& diary, Call& call, const Result& r
   }
 }
 
+bool GrantWatch::is_held_by_another(const Diary& diary, const Hold& hold) const {
+  return std::ranges::any_of(sessions_, [&](const auto& each) {
+    return each.first != diary.number &&
+           std::ranges::any_of(each.second.holds, [&](const Hold& held) { return conflict(held, hold); });
+  });
+}
+
 void GrantWatch::on_expired(const Diary& diary) {
   Session& session = sessions_[diary.number];
   for (const Hold& hold : session.holds)

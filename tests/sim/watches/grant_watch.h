@@ -34,6 +34,8 @@ class GrantWatch {
   void on_outcome(const Diary& diary, RequestNumber number, const Result& result, Version version);
   void on_expired(const Diary& diary);
 
+  bool is_held_by_another(const Diary& diary, const Hold& hold) const;
+
   // From callers.
   Start begin_lock(const Diary& diary) const { return {highest_told_, diary.unlocks.size()}; }
   Floor on_told(Diary& diary, const Start& start, const Lock& lock, const Result& result);

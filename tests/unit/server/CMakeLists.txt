@@ -1,1 +1,1 @@
-larch_test(server larch_server larch_daemon larch_cache test_support)
+larch_test(server larch_server larch_daemon larch_client test_support)

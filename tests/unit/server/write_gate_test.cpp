@@ -21,7 +21,8 @@ TEST(WriteGate, LetsAFloodOfGroupsPassOverSeveralPollsAndInOrder) {
   const Proposer proposer{raft, options, counters, clocks, start};
   WriteHistory history{proposer};
   std::vector<SessionId> passed;
-  WriteGate gate(attachments, leases, history, options, opening,
+  Claims claims{attachments, options, counters};
+  WriteGate gate(attachments, leases, history, claims, options, opening,
                  [&](Instant /*now*/, Submission&& submission) { passed.push_back(submission.session); });
 
   constexpr size_t kGroupsPerPoll = 32;

@@ -1,0 +1,204 @@
+#include "server/transactions/claims.h"
+
+#include <algorithm>
+
+#include "base/planted.h"
+
+namespace larch::server {
+namespace {
+
+constexpr Duration kLongestAbsence = 2s;
+constexpr SpanBudget kMostOfOneWrite{kMaxClaimedSpans, 32 << 10};
+
+const Claim& claim_in(const wire::Reads& reads) { return std::get<Claim>(reads.reads.front()); }
+
+}  // namespace
+
+bool Claims::is_for(const wire::Reads& reads) {
+  if (reads.reads.empty() || !std::holds_alternative<Claim>(reads.reads.front())) return false;
+  try {
+    check(reads.reads.front());
+    return true;
+  } catch (const Error&) {
+    return false;
+  }
+}
+
+void Claims::submit(AttachmentId attachment, wire::Reads&& reads) {
+  reads.reads.resize(1);
+  const SessionId session = reads.session.id;
+  Turn turn{attachment, std::move(reads)};
+  const auto last = claims_.find(session);
+  const bool keeps_place = last != claims_.end() && entries_.at(last->second).stage == Stage::absent;
+  const Ticket ticket = keeps_place ? last->second : ++last_ticket_;
+  end(session);
+
+  const Claim& claim = claim_in(turn.reads);
+  if (claim.reads.empty()) return answer(turn, Status::ok);
+  if (claims_.size() >= options_.max_claims || bytes_ >= options_.max_held_bytes) {
+    ++counters_.refusals;
+    return answer(turn, Status::retry);
+  }
+  claims_[session] = ticket;
+  unsettled_.insert(ticket);
+  add(ticket, {session, Stage::waiting, claim.reads, claim.writes, weight_of(turn.reads), std::move(turn)});
+}
+
+void Claims::add(Ticket ticket, Entry&& entry) {
+  for (const Span& span : entry.reads) reads_.insert(span, ticket);
+  for (const Span& span : entry.writes) writes_.insert(span, ticket);
+  bytes_ += entry.bytes;
+  entries_.emplace(ticket, std::move(entry));
+}
+
+void Claims::remove(Ticket ticket) {
+  Entry& entry = entries_.at(ticket);
+  for (const Span& span : entry.reads) {
+    reads_.erase(span, ticket);
+    if (entry.stage == Stage::holding) held_.erase(span, ticket);
+  }
+  for (const Span& span : entry.writes) writes_.erase(span, ticket);
+  bytes_ -= entry.bytes;
+  set_deadline(ticket, entry, kNever);
+  unsettled_.erase(ticket);
+  wake_behind(entry);
+  (entry.stage == Stage::write ? held_writes_ : claims_).erase(entry.session);
+  entries_.erase(ticket);
+}
+
+void Claims::wake_behind(Entry& entry) {
+  for (const Ticket ticket : std::exchange(entry.behind, {})) {
+    const auto found = entries_.find(ticket);
+    if (found == entries_.end()) continue;
+    if (found->second.stage == Stage::write) woken_.push_back(found->second.session);
+    if (found->second.stage == Stage::waiting) unsettled_.insert(ticket);
+  }
+}
+
+void Claims::set_deadline(Ticket ticket, Entry& entry, Instant deadline) {
+  deadlines_.erase({std::exchange(entry.deadline, deadline), ticket});
+  if (deadline != kNever) deadlines_.emplace(deadline, ticket);
+}
+
+void Claims::end(SessionId session) {
+  const auto found = claims_.find(session);
+  if (found == claims_.end()) return;
+  // Its agent lets a session have only one Reads unanswered.
+  if (const Entry& entry = entries_.at(found->second); entry.stage == Stage::waiting)
+    answer(entry.turn, Status::retry);
+  remove(found->second);
+}
+
+void Claims::on_detached(AttachmentId attachment) {
+  std::vector<Ticket> gone;
+  for (const auto& [ticket, entry] : entries_) {
+    if (entry.turn.attachment == attachment) gone.push_back(ticket);
+  }
+  for (const Ticket ticket : gone) remove(ticket);
+}
+
+bool Claims::is_holder(SessionId session) const {
+  const auto found = claims_.find(session);
+  return found != claims_.end() && entries_.at(found->second).stage == Stage::holding;
+}
+
+// A holder passes those that came after it, so that no two wait for each other.
+bool Claims::holds_back(SessionId session, const std::vector<Span>& writes) {
+  if (held_.empty() || planted(Bug::write_past_claim)) return false;
+  const Ticket own = is_holder(session) ? claims_.at(session) : last_ticket_ + 1;
+  Ticket holder;
+  for (const Span& span : writes) {
+    held_.for_overlapping(span, [&](const Span& /*span*/, Ticket ticket) {
+      if (ticket < own) holder = ticket;
+    });
+  }
+  if (!holder) return false;
+  const auto [write, is_new] = held_writes_.try_emplace(session, last_ticket_ + 1);
+  if (is_new) {
+    ++counters_.writes_behind_claims;
+    add(++last_ticket_,
+        {.session = session, .stage = Stage::write, .writes = coarsened(writes, kMostOfOneWrite)});
+  }
+  entries_.at(holder).behind.push_back(write->second);
+  return true;
+}
+
+void Claims::on_write_gone(SessionId session) {
+  if (const auto found = held_writes_.find(session); found != held_writes_.end()) remove(found->second);
+}
+
+bool Claims::will_wake(SessionId session) const {
+  const auto write = held_writes_.find(session);
+  return write != held_writes_.end() &&
+         (std::ranges::count(woken_, session) > 0 || std::ranges::any_of(entries_, [&](const auto& each) {
+            return std::ranges::count(each.second.behind, write->second) > 0;
+          }));
+}
+
+// The latest, so that each in a line waits for the one just ahead.
+Claims::Ticket Claims::obstacle_of(Ticket ticket, const Entry& entry) const {
+  Ticket latest;
+  const auto consider = [&](const Span& /*span*/, Ticket other) {
+    if (other <= latest || other == ticket) return;
+    const Stage stage = entries_.at(other).stage;
+    if (stage == Stage::waiting ? other < ticket : stage != Stage::absent) latest = other;
+  };
+  for (const Span& span : entry.reads) writes_.for_overlapping(span, consider);
+  for (const Span& span : entry.writes) reads_.for_overlapping(span, consider);
+  return latest;
+}
+
+std::vector<Claims::Turn> Claims::grant(Instant now) {
+  std::vector<Turn> turns;
+  for (const Ticket ticket : std::exchange(unsettled_, {})) {
+    Entry& entry = entries_.at(ticket);
+    if (entry.stage != Stage::waiting) continue;
+    if (const Ticket obstacle = obstacle_of(ticket, entry)) {
+      entries_.at(obstacle).behind.push_back(ticket);
+      continue;
+    }
+    ++counters_.claims;
+    entry.stage = Stage::holding;
+    for (const Span& span : entry.reads) held_.insert(span, ticket);
+    set_deadline(ticket, entry, now + claim_in(entry.turn.reads).hold);
+    turns.push_back({entry.turn.attachment, std::move(entry.turn.reads)});
+  }
+  return turns;
+}
+
+void Claims::expire(Instant now) {
+  bool has_lost_holder = false;
+  while (!deadlines_.empty() && deadlines_.begin()->first <= now) {
+    const Ticket ticket = deadlines_.begin()->second;
+    if (entries_.at(ticket).stage == Stage::holding) {
+      ++counters_.claims_expired;
+      has_lost_holder = true;
+    }
+    remove(ticket);
+  }
+  if (has_lost_holder) call_the_roll(now);
+}
+
+// Whatever stopped that holder may have stopped others, and each of those would waste a whole turn.
+void Claims::call_the_roll(Instant now) {
+  for (auto& [ticket, entry] : entries_) {
+    if (entry.stage != Stage::waiting) continue;
+    entry.stage = Stage::absent;
+    entry.behind.clear();
+    set_deadline(ticket, entry, now + kLongestAbsence);
+    answer(entry.turn, Status::retry);
+  }
+}
+
+Instant Claims::next_due(Instant now) const {
+  if (!woken_.empty() || !unsettled_.empty()) return now;
+  return deadlines_.empty() ? kNever : deadlines_.begin()->first;
+}
+
+void Claims::answer(const Turn& turn, Status status) {
+  wire::Answers answers{turn.reads.route, turn.reads.session.id, turn.reads.tag, status};
+  if (status == Status::ok) answers.results.emplace_back();
+  attachments_.send(turn.attachment, answers);
+}
+
+}  // namespace larch::server

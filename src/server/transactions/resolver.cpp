@@ -1,0 +1,97 @@
+#include "server/transactions/resolver.h"
+
+#include "base/planted.h"
+
+namespace larch::server {
+namespace {
+
+// A few thousand reads, which hold up the applying thread for some milliseconds.
+constexpr size_t kMostUnappliedProofBytes = 32 << 10;
+
+wire::Request& request_of(Submission& submission) { return std::get<wire::Request>(submission.input.what); }
+
+Commit* commit_in(Submission& submission) {
+  auto* request = std::get_if<wire::Request>(&submission.input.what);
+  return request != nullptr ? std::get_if<Commit>(&request->command) : nullptr;
+}
+
+std::vector<Span> spans_removed(const Command& command) {
+  std::vector<Span> spans;
+  if (const auto* commit = std::get_if<Commit>(&command)) spans = commit->cover;
+  for (const Update& update : updates_of(command)) {
+    if (removes(update)) spans.push_back(span_of(update));
+  }
+  return united(std::move(spans));
+}
+
+}  // namespace
+
+void Resolver::on_arrival(Submission& submission) {
+  const Commit* commit = commit_in(submission);
+  if (commit == nullptr) return;
+  ++counters_.transactions;
+  if (commit->reads.empty()) return;
+  try {
+    submission.reading = std::make_unique<Reading>(Reading{commit->reads.unpack()});
+  } catch (const Error&) {
+    return submission.wish.reset();  // The state machine will say what is wrong with it.
+  }
+  check(submission);
+}
+
+void Resolver::check(Submission& submission) {
+  const wire::Request& request = request_of(submission);
+  const auto& commit = std::get<Commit>(request.command);
+  Reading& reading = *submission.reading;
+  if (commit.reads.term != proposer_.logged().term && !planted(Bug::trust_other_term)) {
+    reading.doubt = Conflict{Conflict::Cause::other_leader};
+  } else if (auto conflict =
+                 window_.check(reading.reads, {request.session.id, request.number}, reading.checked)) {
+    reading.doubt = std::move(conflict);
+  }
+  reading.checked = proposer_.last_added();
+  if (reading.doubt && (reading.doubt->cause == Conflict::Cause::written || commit.proof.empty()))
+    refuse(submission, *std::move(reading.doubt));
+}
+
+void Resolver::refuse(Submission& submission, Conflict conflict) {
+  ++(conflict.cause == Conflict::Cause::written ? counters_.conflicts : counters_.transactions_too_old);
+  request_of(submission).command = Commit{.conflict = std::move(conflict)};
+  submission.reading.reset();
+  submission.writes.clear();
+  // A keeper's copy might pass a replay, so a refusal is told only once it has committed.
+  submission.wish.reset();
+}
+
+void Resolver::decide(Submission& submission) {
+  if (submission.reading && submission.reading->checked != proposer_.last_added() &&
+      !planted(Bug::judge_before_recalls))
+    check(submission);
+  if (!submission.reading) return;
+  Commit& commit = *commit_in(submission);
+  if (!submission.reading->doubt) {
+    commit.reads = {};
+    commit.proof = {};
+  } else if (has_room_for_proof()) {
+    proof_bytes_ += proofs_.emplace_back(proposer_.last_added() + 1, commit.proof.reads.size()).second;
+    submission.wish.reset();
+  } else {
+    refuse(submission, *submission.reading->doubt);
+  }
+}
+
+bool Resolver::has_room_for_proof() {
+  for (; !proofs_.empty() && proposer_.has_applied(proofs_.front().first); proofs_.pop_front())
+    proof_bytes_ -= proofs_.front().second;
+  return proof_bytes_ < kMostUnappliedProofBytes;
+}
+
+void Resolver::on_logged(InputNumber input, const Submission& submission) {
+  if (submission.writes.empty()) return;
+  const wire::Request& request = *state::request_in(submission.input);
+  const std::vector<Span> removed = spans_removed(request.command);
+  for (const Span& span : submission.writes)
+    window_.add(input, {request.session.id, request.number}, span, overlaps_any(removed, span));
+}
+
+}  // namespace larch::server

@@ -1,0 +1,83 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <deque>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "wire/commands.h"
+
+namespace larch::server {
+
+// The latest writes of this term, against which transactions' reads are checked.
+//
+// Each write is chained to the one before it in each subtree that holds it, down to a fixed depth, and to the
+// last one of its very key. So a check passes only the writes near its reads. A chain that nobody has added
+// to says so for ever, however much has been forgotten.
+class WriteWindow {
+ public:
+  struct Writer {
+    SessionId session;
+    RequestNumber number;
+    bool operator==(const Writer&) const = default;
+  };
+
+  explicit WriteWindow(size_t most_writes);
+
+  // Inputs' numbers must not fall.
+  void add(InputNumber input, Writer writer, const Span& span, bool may_remove);
+  // Writes up to `checked` are passed over. So are the reader's own: if an earlier copy of its request has
+  // applied then this one is a repeat, and if not then that wrote nothing.
+  std::optional<Conflict> check(const ReadSpans::Unpacked& reads, Writer reader, InputNumber checked) const;
+
+ private:
+  static constexpr size_t kDepths = 4;  // A global, and three subscripts.
+  // One for each depth; then one for single keys, and one for wider writes, by the deepest of those subtrees.
+  static constexpr size_t kNodeTable = kDepths;
+  static constexpr size_t kRangeTable = kDepths + 1;
+  static constexpr size_t kLinks = kDepths + 1;  // A write is in only one of the last two.
+  static constexpr size_t kEveryWrite = kLinks;  // In place of a link.
+
+  using Serial = uint64_t;  // Counts writes, from 1.
+  struct Write {
+    InputNumber input;
+    Writer writer;
+    std::array<uint32_t, kLinks> back{};  // How many writes ago the one before was, or zero.
+    uint32_t offset = 0;
+    uint16_t begin_size = 0;
+    uint16_t end_size = 0;
+    bool may_remove = false;
+  };
+  struct Chunk {
+    std::vector<Write> writes;
+    std::string bounds;
+  };
+  struct Chain {
+    Serial last = 0;
+    size_t link = 0;
+    InputNumber since;
+  };
+  struct Place;
+
+  static Place place_of(const Span& span);
+  size_t slot(size_t table, std::string_view key) const;
+  void forget_oldest_chunk();
+  const Chunk& chunk_of(Serial serial) const { return chunks_[(serial - first_) / chunk_writes_]; }
+  const Write& at(Serial serial) const { return chunk_of(serial).writes[(serial - first_) % chunk_writes_]; }
+  bool may_follow(Serial serial, InputNumber input) const;
+  void add_chains(const Span& span, InputNumber since, std::vector<Chain>& chains) const;
+
+  const size_t most_writes_;
+  const size_t chunk_writes_;
+  const size_t slots_;
+  std::vector<Serial> last_;  // In each slot of each table.
+  std::deque<Chunk> chunks_;
+  size_t bytes_ = 0;
+  Serial first_ = 1;
+  Serial next_ = 1;
+  std::deque<InputNumber> forgotten_;  // The last input of each of the chunks before.
+};
+
+}  // namespace larch::server

@@ -1,0 +1,130 @@
+#include "state/transactions/commits.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <iterator>
+
+#include "base/overloaded.h"
+#include "base/planted.h"
+
+namespace larch::state {
+namespace {
+
+Result conflict(const char* why, Key key = {}) {
+  // A span's bound need not be a key.
+  try {
+    check_lock_name(key);
+  } catch (const Error&) {
+    key = {};
+  }
+  return {.status = Status::conflict, .value = why, .key = std::move(key)};
+}
+
+constexpr const char* kChanged = "what the transaction read has changed";
+
+Result result_of(const Conflict& found) {
+  if (found.cause == Conflict::Cause::written) return conflict(kChanged, found.key);
+  return conflict(found.cause == Conflict::Cause::too_old
+                      ? "the transaction ran for too long beside other writes for its reads to be checked"
+                      : "the leader changed while the transaction ran");
+}
+
+bool is_proven(Tables& tables, const Proof& proof) {
+  if (planted(Bug::replay_unproven) || planted(Bug::refuse_replay)) return planted(Bug::replay_unproven);
+  const Running merges = tables.merges.running();
+  MergedReader tree(tables.tree.pending(), merges);
+  return proof.holds(tree);
+}
+
+// The first that `is_free(lock, after_unlock)` refuses.
+const Lock* first_blocked(const std::vector<LockStep>& steps, const auto& is_free) {
+  bool after_unlock = false;
+  for (const LockStep& step : steps) {
+    const auto* lock = std::get_if<Lock>(&step);
+    if (lock != nullptr && !is_free(*lock, after_unlock)) return lock;
+    after_unlock |= lock == nullptr;
+  }
+  return nullptr;
+}
+
+// Returns the first fencing number, which is above every earlier holder's and below every later one's.
+Fence take_steps(Tables& tables, SessionId session, std::vector<LockStep>&& steps) {
+  Fence first;
+  for (LockStep& step : steps) {
+    std::visit(Overloaded{[&](Lock& lock) {
+                            const Fence fence = tables.locks.take(session, std::move(lock), tables.now);
+                            if (!first) first = fence;
+                          },
+                          [&](const Unlock& unlock) { tables.locks.unlock(session, unlock); },
+                          [&](const UnlockAll& /*all*/) { tables.locks.unlock_all(session); }},
+               step);
+  }
+  return first;
+}
+
+// The leader has recalled, and told other transactions of, only the cover.
+void check_cover(const std::vector<Update>& updates, const std::vector<Span>& cover) {
+  const auto is_covered = [&](const Update& update) { return is_within_one(cover, span_of(update)); };
+  if (!std::ranges::all_of(updates, is_covered))
+    throw Error(Status::invalid, "a part of the transaction writes outside its cover");
+}
+
+}  // namespace
+
+Atomic group_of(Commit&& commit) {
+  Atomic group{std::move(commit.guesses), std::move(commit.updates)};
+  std::ranges::move(commit.conditions, std::back_inserter(group.conditions));
+  return group;
+}
+
+bool are_locks_sure(const Tables& tables, SessionId session, const Commit& commit, bool after_unlock_all) {
+  return first_blocked(commit.locks, [&](const Lock& lock, bool /*after_unlock*/) {
+           return tables.locks.is_sure(session, lock, after_unlock_all);
+         }) == nullptr;
+}
+
+std::optional<Result> apply(Tables& tables, SessionId session, Commit&& commit, Advice advice) {
+  if (commit.conflict) return result_of(*commit.conflict);
+  if (!commit.reads.empty() && !is_proven(tables, commit.proof)) return conflict(kChanged);
+  const Lock* blocked = first_blocked(commit.locks, [&](const Lock& lock, bool after_unlock) {
+    return tables.locks.can_grant(session, lock, after_unlock);
+  });
+  if (blocked != nullptr && planted(Bug::commit_past_holder)) {
+    commit.locks.clear();
+  } else if (blocked != nullptr) {
+    return conflict("a lock that the transaction takes is not free", blocked->names.front());
+  }
+  if (planted(Bug::trust_guesses)) commit.guesses.clear();
+
+  std::vector<Key> guessed;
+  for (const Condition& guess : commit.guesses) guessed.push_back(guess.key);
+  std::vector<LockStep> steps = std::move(commit.locks);
+  std::vector<Update>* staged = nullptr;
+  if (commit.parts > 0) {
+    if (!commit.updates.empty())
+      throw Error(Status::invalid, "a transaction in parts has all its updates there");
+    staged = tables.parts.find(session, commit.parts);
+    if (staged == nullptr) return StagedParts::lost();
+    check_cover(*staged, commit.cover);
+    commit.updates.swap(*staged);
+    advice.more_output = 2 * kMaxCommitBytes;
+  }
+  Atomic group = group_of(std::move(commit));
+  std::optional<Result> result = tables.merges.apply(session, std::move(group), tables.now, advice);
+  if (!result) {
+    // NOLINTNEXTLINE(bugprone-use-after-move): a group that must come again is left as it was.
+    if (staged != nullptr) staged->swap(group.updates);
+    return std::nullopt;
+  }
+  if (result->status == Status::condition_failed) {
+    if (result->number < guessed.size()) return conflict(kChanged, guessed[result->number]);
+    const size_t position = result->number - guessed.size();
+    return Result{Status::condition_failed, fmt::format("condition {} does not hold", position), position};
+  }
+  if (staged != nullptr) result->nodes = {};
+  if (result->ok()) result->number = take_steps(tables, session, std::move(steps)).value;
+  return result;
+}
+
+}  // namespace larch::state

@@ -1,0 +1,118 @@
+#include "sim/scenarios/transaction_story.h"
+
+namespace larch::sim {
+namespace {
+
+class Claims : public TransactionStory {
+ protected:
+  void SetUp() override {
+    sim::Setup setup = quiet();
+    setup.weather.latency = 1ms;
+    begin(setup);
+    clerk = &open(1);
+    ASSERT_TRUE(call(*clerk, set(a, "0")).ok());
+  }
+  // It reads and sets `a`, and loses that many times. It has then asked for all but its last claim.
+  Program& loser(int tries, size_t agent = 0) {
+    Program& program = program_at(agent);
+    for (int lost = 0; lost < tries; ++lost) {
+      if (lost > 0) {
+        await(start_claim(program));
+        call(program.caller, set(b, "a write ends a claim"));
+      }
+      read(program, Get{a});
+      call(*clerk, Update(Increment{a}));
+      EXPECT_EQ(commit(program, {set(a, "lost")}).status, Status::conflict);
+    }
+    return program;
+  }
+  Pending start_adding(Program& program) {
+    const int sum = std::stoi(read(program, Get{a}).value.value()) + 1;
+    return start_commit(program, {.updates = {set(a, std::to_string(sum))}});
+  }
+
+  Caller* clerk = nullptr;
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, Claims, some_seeds());
+
+TEST_P(Claims, ASlowFourthTrySucceedsAmongPlainIncrementsAndOthersPass) {
+  Program& slow = loser(3);
+  Caller& bystander = open(1);
+  std::vector<Pending> increments(20);
+  for (Pending& increment : increments) increment = start(*clerk, Update(Increment{a}));
+  ASSERT_TRUE(await(start_claim(slow)).ok());
+  read(slow, Get{a});
+  increments.push_back(start(*clerk, Update(Increment{a})));
+  EXPECT_LT(keep_writing(bystander, 1s), 50ms);
+  EXPECT_TRUE(await(start_adding(slow)).ok());
+  for (const Pending& increment : increments) EXPECT_TRUE(await(increment, 100ms).ok());
+  EXPECT_EQ(value_of(a), "25");
+}
+
+TEST_P(Claims, LosersTakeTurnsInOrderAndEachStartsBeforeTheLastHasCommitted) {
+  std::vector<Program*> losers;
+  for (size_t number = 0; number < 6; ++number) losers.push_back(&loser(1, number % 2));
+  std::vector<Pending> claims;
+  for (Program* each : losers) {
+    claims.push_back(start_claim(*each));
+    run(3ms);
+  }
+  std::vector<Pending> commits;
+  size_t early = 0;
+  for (size_t number = 0; number < losers.size(); ++number) {
+    ASSERT_TRUE(await(claims[number]).ok());
+    EXPECT_TRUE(number + 1 == losers.size() || !claims[number + 1]->has_value());
+    commits.push_back(start_adding(*losers[number]));
+    if (losers[number]->transactor.saw_uncommitted()) ++early;
+  }
+  for (const Pending& each : commits) EXPECT_TRUE(await(each).ok());
+  EXPECT_EQ(early, 5U);
+  EXPECT_EQ(value_of(a), "12");
+}
+
+TEST_P(Claims, AValueThatWasHandedOnCountsForNothingIfItsWriteFails) {
+  Program& first = loser(1);
+  Program& second = loser(1);
+  ASSERT_TRUE(await(start_claim(first)).ok());
+  const Pending turn = start_claim(second);
+  run(5ms);
+  const Update too_long = SetExtract{b, "x", kMaxValueBytes + 1, kMaxValueBytes + 1};
+  const Pending failing = start_commit(first, {.updates = {set(a, "never"), too_long}});
+  ASSERT_TRUE(await(turn).ok());
+  EXPECT_EQ(read(second, Get{a}).value, "never");
+  EXPECT_EQ(commit(second, {set(b, "1")}).status, Status::conflict);
+  EXPECT_EQ(await(failing).status, Status::limit);
+}
+
+TEST_P(Claims, ManyFrozenClaimantsTogetherDelayNobodyForTwoSeconds) {
+  std::vector<Program*> frozen;
+  for (int number = 0; number < 4; ++number) frozen.push_back(&loser(3));
+  Program& healthy = loser(1, 1);
+  for (Program* each : frozen) start_claim(*each);
+  run(10ms);
+  for (size_t number = 1; number <= frozen.size(); ++number) world().clients().at(number).pause();
+  const Time began = now();
+  const Pending write = start(*clerk, Update(Increment{a}));
+  ASSERT_TRUE(await(start_claim(healthy)).ok());
+  EXPECT_TRUE(await(start_adding(healthy)).ok());
+  EXPECT_TRUE(await(write).ok());
+  EXPECT_GT(now() - began, 1s);
+  EXPECT_LT(now() - began, 2s);
+}
+
+TEST_P(Claims, OneEndsWhenItsHolderWaitsForALock) {
+  ASSERT_TRUE(call(*clerk, Lock{{a}}).ok());
+  Program& holder = loser(3);
+  ASSERT_TRUE(await(start_claim(holder)).ok());
+  const Pending write = start(*clerk, Update(Increment{a}));
+  run(20ms);
+  EXPECT_FALSE(write->has_value());
+  const Pending lock = start(holder.caller, Lock{{a}});
+  EXPECT_TRUE(await(write, 50ms).ok());
+  ASSERT_TRUE(call(*clerk, UnlockAll{}).ok());
+  EXPECT_TRUE(await(lock).ok());
+  EXPECT_TRUE(call(holder.caller, UnlockAll{}).ok());
+}
+
+}  // namespace
+}  // namespace larch::sim

@@ -1,0 +1,114 @@
+#include "server/transactions/write_window.h"
+
+#include <gtest/gtest.h>
+
+#include <random>
+
+#include "client/reads/dated_reads.h"
+
+namespace larch::server {
+namespace {
+
+struct Written {
+  InputNumber input;
+  Span span;
+  bool removes = false;
+};
+
+class Draws {
+ public:
+  explicit Draws(uint64_t seed) : random_(seed) {}
+  uint64_t below(uint64_t bound) { return random_() % bound; }
+  Key key() {
+    Key key = Key::of(below(2) == 0 ? "A" : "B");
+    for (uint64_t depth = below(7); depth > 0; --depth) key.append(below(4));
+    return key;
+  }
+  Span span() {
+    if (below(8) != 0) return Span::node(key());
+    if (below(4) != 0) return Span::subtree(key());
+    const auto [begin, end] = std::minmax({key().bytes, key().bytes});
+    return {begin, end + '\0'};
+  }
+
+ private:
+  std::mt19937_64 random_;
+};
+
+bool overtakes(const Written& write, const DatedSpans& reads) {
+  for (size_t position = 0; position < reads.spans.size(); ++position) {
+    if (write.input > reads.as_of[position] && write.span.overlaps(reads.spans[position])) return true;
+  }
+  return false;
+}
+
+TEST(WriteWindow, FindsJustWhatAListOfAllWritesDoesOrSaysThatItHasForgotten) {
+  std::map<std::optional<Conflict::Cause>, size_t> verdicts;
+  for (uint64_t seed = 0; seed < 200; ++seed) {
+    Draws draws(seed);
+    const bool forgets = seed % 2 == 0;
+    WriteWindow window(forgets ? 8 : 1024);
+    std::vector<Written> all;
+    for (InputNumber input{1}; input.value < 200; ++input) {
+      const Written& write = all.emplace_back(Written{input, draws.span(), draws.below(3) == 0});
+      window.add(input, {SessionId{1}, RequestNumber{input.value}}, write.span, write.removes);
+
+      client::DatedReads keys;
+      client::DatedReads occupied;
+      for (uint64_t count = draws.below(4); count > 0; --count)
+        (draws.below(4) == 0 ? occupied : keys)
+            .add(draws.span(), input - std::min(input.value, draws.below(20)), 0);
+      const ReadSpans::Unpacked reads =
+          ReadSpans::pack({}, {keys.within(kMostReadSpans), occupied.within(kMostReadSpans)}).unpack();
+      const bool conflicts = std::ranges::any_of(all, [&](const Written& each) {
+        return overtakes(each, reads.keys) || (each.removes && overtakes(each, reads.occupied));
+      });
+      const std::optional<Conflict> found = window.check(reads, {SessionId{2}}, {});
+      ++verdicts[found ? std::optional(found->cause) : std::nullopt];
+      if (forgets && found && found->cause == Conflict::Cause::too_old) continue;
+      ASSERT_EQ(found.has_value(), conflicts) << "seed " << seed << ", input " << input.value;
+    }
+  }
+  EXPECT_EQ(verdicts.size(), 3U);
+}
+
+TEST(WriteWindow, AQuietGlobalNeedsNoHistory) {
+  WriteWindow window(1024);
+  const Span quiet = Span::subtree(Key::of("QUIET"));
+  window.add(InputNumber{1}, {}, quiet, true);
+  for (InputNumber input{2}; input.value < 10'000; ++input)
+    window.add(input, {}, Span::node(Key::of("BUSY", input.value)), false);
+  const WriteWindow::Writer reader{SessionId{1}};
+  EXPECT_FALSE(window.check({{{quiet}, {InputNumber{100}}}}, reader, {}));
+  EXPECT_TRUE(window.check({{{quiet}, {InputNumber{0}}}}, reader, {}));
+}
+
+TEST(WriteWindow, AnEarlierCopyOfTheSameRequestIsNoConflict) {
+  WriteWindow window(1024);
+  const Span node = Span::node(Key::of("A"));
+  const WriteWindow::Writer writer{SessionId{1}, RequestNumber{7}};
+  window.add(InputNumber{5}, writer, node, false);
+  const ReadSpans::Unpacked reads{{{node}, {InputNumber{4}}}};
+  EXPECT_FALSE(window.check(reads, writer, {}));
+  EXPECT_TRUE(window.check(reads, {SessionId{1}, RequestNumber{8}}, {}));
+}
+
+TEST(DatedReads, AnyNumberStayCoveredAndNoneIsDatedLater) {
+  Draws draws(1);
+  client::DatedReads reads;
+  std::vector<Written> all;
+  for (uint64_t count = 0; count < 200'000; ++count) {
+    const Key key = draws.key().child(draws.below(1'000'000));
+    all.push_back({InputNumber{count}, Span::node(key)});
+    reads.add(Span::node(key), InputNumber{count}, 0);
+  }
+  const DatedSpans sent = ReadSpans::pack({}, {reads.within(kMostReadSpans)}).unpack().keys;
+  for (const Written& read : all) {
+    ASSERT_TRUE(is_within_one(sent.spans, read.span));
+    const auto cover = std::ranges::upper_bound(sent.spans, read.span.begin, {}, &Span::end);
+    ASSERT_LE(sent.as_of[static_cast<size_t>(cover - sent.spans.begin())], read.input);
+  }
+}
+
+}  // namespace
+}  // namespace larch::server
