@@ -23,7 +23,9 @@ constexpr size_t kValueBytes = 70;
 class Bench {
  public:
   Bench(const std::filesystem::path& folder, const Options& options, uint64_t memory_bytes)
-      : store_(folder, {.memory_bytes = memory_bytes, .create = true}), machine_(store_, options) {}
+      : store_(folder, {.memory_bytes = memory_bytes, .create = true}), machine_(store_, options) {
+    add(RaiseFormat{kNewestFormat});
+  }
 
   void open(size_t sessions) {
     for (uint64_t nonce = 1; nonce <= sessions; ++nonce)
@@ -47,15 +49,17 @@ class Bench {
   }
   int64_t below(size_t bound) { return static_cast<int64_t>(random_() % bound); }
 
-  Outcome commit() {
-    entry_.elapsed = 1us;
+  void take_back(size_t session) { used_[session] = used_[session] - 1; }
+
+  Outcome commit(ClusterTime elapsed = 1us) {
+    entry_.elapsed = elapsed;
     const Instant start = BootClock::now();
     machine_.apply(std::exchange(entry_, {}), {++index_});
     Outcome outcome = machine_.commit();
     times_.push_back(BootClock::now() - start);
     for (const Outgoing& outgoing : outcome.outgoing) {
       const auto* reply = std::get_if<wire::Reply>(&outgoing.message);
-      LARCH_CHECK(reply == nullptr || reply->result.ok());
+      LARCH_CHECK(reply == nullptr || reply->result.ok() || reply->result.status == Status::retry);
     }
     return outcome;
   }
@@ -155,6 +159,85 @@ void hot_lock(Bench& bench, size_t sessions) {
   });
 }
 
+// Each of these sessions makes one call, 100 in an entry.
+void crowd_calls(Bench& bench, size_t first, size_t count, const std::function<Command(int64_t)>& call) {
+  for (size_t each = 0; each < count; ++each) {
+    bench.request(first + each, call(static_cast<int64_t>(each)));
+    if (each % 100 == 99) bench.commit();
+  }
+  bench.commit();
+}
+
+// Lists wait for two globals each, while a part of one or the other is always locked.
+void lists_in_turn(Bench& bench) {
+  constexpr size_t kLists = 30'000;
+  const Lock here{{Key::of("PAT", 1)}};
+  const Lock there{{Key::of("G0", 1), Key::of("G1", 1)}};
+  bench.open(kLists + 2);
+  bench.request(0, here);
+  crowd_calls(bench, 2, kLists, [](int64_t each) {
+    return Lock{{Key::of("PAT"), Key::of(each % 2 == 0 ? "G0" : "G1"), Key::of("X", each)}, LockMode::shared};
+  });
+  bench.measure("turns", 1, [&](size_t n) {
+    bench.request(1 - n % 2, n % 2 == 0 ? there : here);
+    bench.request(n % 2, UnlockAll{});
+  });
+}
+
+// Sharers of a lock that many lists wait for each ask for a name above those lists.
+void sharers_above_lists(Bench& bench) {
+  constexpr size_t kCrowd = 3000;
+  const Lock above{{Key::of("PAT")}, LockMode::shared};
+  bench.open(2 * kCrowd + 1);
+  bench.request(2 * kCrowd, Lock{above.names});
+  crowd_calls(bench, 0, kCrowd, [](int64_t /*each*/) { return Lock{{Key::of("X")}, LockMode::shared}; });
+  crowd_calls(bench, kCrowd, kCrowd, [](int64_t each) { return Lock{{Key::of("PAT", each), Key::of("X")}}; });
+  bench.report("calls before", 2 * kCrowd);
+  Duration passed{};
+  for (size_t sharer = 0; sharer < kCrowd; passed += 100us) {
+    bench.request(sharer, above);
+    if (passed % 1s == 0s) bench.renew(0, 2 * kCrowd + 1);
+    if (bench.commit(100us).queued.empty()) {
+      bench.take_back(sharer);
+    } else {
+      ++sharer;
+    }
+  }
+  bench.report("calls", kCrowd);
+  fmt::print("          all are queued after {:.1f} s of cluster time\n", seconds_in(passed));
+}
+
+void readers_released(Bench& bench) {
+  constexpr size_t kReaders = 30'000;
+  bench.open(kReaders + 1);
+  bench.request(kReaders, Lock{{Key::of("PAT")}});
+  crowd_calls(bench, 0, kReaders, [](int64_t /*each*/) { return Lock{{Key::of("PAT")}, LockMode::shared}; });
+  bench.report("waits", kReaders);
+  bench.request(kReaders, UnlockAll{});
+  while (bench.commit(4ms).counts.waits > 0) {
+  }
+  bench.report("grants", kReaders);
+}
+
+void million_locks(Bench& bench) {
+  constexpr size_t kSessions = 50;
+  constexpr size_t kLocks = 1'000'000;
+  bench.open(kSessions);
+  for (size_t call = 0; call < kLocks / 1000; ++call) {
+    Lock many;
+    while (many.names.size() < 1000) many.names.push_back(Key::of("HOARD", bench.below(1ULL << 40)));
+    bench.request(call % kSessions, std::move(many));
+    bench.commit();
+  }
+  bench.report("locks taken", kLocks);
+  bench.report_restart();
+  while (bench.commit(250ms).counts.locks > 0) {
+  }
+  while (bench.commit(4ms).counts.freed_locks > 0) {
+  }
+  bench.report("locks expired", kLocks);
+}
+
 void large_merge(Bench& bench) {
   constexpr int64_t kNodes = 10'000'000;
   const Merge merge{Key::of("TO", 1, 1), Key::of("FROM", 1)};
@@ -198,6 +281,10 @@ void run(const std::filesystem::path& parent, std::string_view only) {
       {"locks", uncontended_locks},
       {"hot-10", [](Bench& bench) { hot_lock(bench, 10); }},
       {"hot-5000", [](Bench& bench) { hot_lock(bench, 5000); }},
+      {"lists-in-turn", lists_in_turn},
+      {"sharers-above-lists", sharers_above_lists},
+      {"readers-released", readers_released},
+      {"million-locks", million_locks},
       {"merge", large_merge}};
   for (const auto& [name, measure, options, memory_bytes] : cases) {
     if (!only.empty() && only != name) continue;

@@ -7,6 +7,7 @@
 
 #include "base/codec.h"
 #include "state/data/conditions.h"
+#include "state/locks/ruling.h"
 #include "state/notes.h"
 #include "wire/session_messages.h"
 
@@ -88,7 +89,7 @@ struct Advised {
 struct Input {
   AttachmentId attachment;  // Where the answer goes.
   std::variant<wire::Request, wire::Ping, wire::Open, wire::Cancel, EndSession, MarkForVerify, MergeStep,
-               RaiseFormat, Fenced, NoRoom, Note, Advised>
+               RaiseFormat, Fenced, NoRoom, Note, Advised, Ruling>
       what;
   LARCH_FIELDS(attachment, what)
   LARCH_ADDED_FIELDS()

@@ -5,6 +5,7 @@
 #include "base/check.h"
 #include "base/overloaded.h"
 #include "base/planted.h"
+#include "state/locks/lock_table.h"
 #include "state/transactions/commits.h"
 #include "wire/escrow.h"
 
@@ -33,13 +34,13 @@ void Executor::begin_entry(ClusterTime elapsed) {
   pending_before_entry_ = tables_.tree.pending().bytes();
   elapsed = std::clamp(elapsed, ClusterTime{}, std::chrono::floor<ClusterTime>(kMaxTick));
   tables_.now += elapsed;
-  tables_.locks.begin_entry();
+  tables_.locks->begin_entry(elapsed);
   const ClusterTime now = tables_.now;
   for (Session* session : tables_.sessions.lapsed(now, elapsed)) end_session(*session, Phase::expired);
-  while (const auto waiter = tables_.locks.overdue_waiter(now)) {
-    fail_wait(*tables_.sessions.find(*waiter), LockTable::timed_out());
+  while (const auto waiter = tables_.locks->overdue_waiter(now)) {
+    fail_wait(*tables_.sessions.find(*waiter), Locks::timed_out());
   }
-  tables_.locks.remove_freed_holds(elapsed);
+  tables_.locks->remove_freed_holds(elapsed);
   // Only now, so that no lock goes to a session whose own lease ends with this tick.
   grant_waits();
   tables_.sessions.forget_ended(now);
@@ -73,7 +74,7 @@ void Executor::handle(AttachmentId attachment, wire::Request&& request, std::opt
   if (progress.waiting) {
     reply(*progress.waiting, session->id, request.number,
           Result::failure(Status::retry, "a later copy of the request is waiting"));
-    tables_.locks.confirm_wait(session->id);
+    tables_.locks->confirm_wait(session->id);
     return tables_.sessions.set_waiting(*session, caller);
   }
 
@@ -106,10 +107,10 @@ void Executor::handle(AttachmentId attachment, NoRoom&& refused) {
 }
 
 void Executor::handle(AttachmentId attachment, Fenced&& fenced) {
-  tables_.locks.use_fences_through(fenced.fence - 1);
+  tables_.locks->use_fences_through(fenced.fence - 1);
   handle(attachment, std::move(fenced.request));
   // An earlier copy of the request may have made the grant, with a lower number.
-  tables_.locks.use_fences_through(fenced.fence);
+  tables_.locks->use_fences_through(fenced.fence);
 }
 
 // A lock call that was recovered from escrow comes by no attachment. If it can't be granted at once then
@@ -118,7 +119,7 @@ void Executor::handle(AttachmentId attachment, Fenced&& fenced) {
 bool Executor::is_skipped(AttachmentId attachment, const Session& session, const Command& command) const {
   const auto* lock = std::get_if<Lock>(&command);
   return !attachment && lock != nullptr && !planted(Bug::replay_waiting_lock) &&
-         (session.progress.waiting || tables_.locks.is_contended(session.id, *lock));
+         (session.progress.waiting || tables_.locks->is_contended(session.id, *lock));
 }
 
 void Executor::handle(AttachmentId attachment, const wire::Ping& ping) {
@@ -151,9 +152,15 @@ void Executor::handle(const wire::Cancel& cancel) {
 
 void Executor::handle(const RaiseFormat& raise) {
   LARCH_CHECK(raise.to <= kNewestFormat);
-  const bool reaches_5 = tables_.ledger.format() < kFormat5 && raise.to >= kFormat5;
-  tables_.ledger.raise_format(raise.to);
-  if (reaches_5) tables_.locks.begin_format_5();
+  Locks::raise_format(tables_.locks, tables_.options, tables_.ledger, raise.to);
+  grant_waits();
+}
+
+void Executor::handle(const Ruling& ruling) {
+  if (tables_.locks->table()->follow(ruling)) {
+    fail_wait(*tables_.sessions.find(ruling.wait.session),
+              Result::failure(Status::deadlock, "the lock's holder is waiting for this session's locks"));
+  }
   grant_waits();
 }
 
@@ -195,21 +202,23 @@ std::optional<Result> Executor::execute_checked(Session& session, Command&& comm
           [&](CommitPart& part) -> Answer {
             return tables_.parts.add(session.id, std::move(part), tables_.now);
           },
-          [&](Lock& lock) -> Answer { return tables_.locks.lock(session.id, std::move(lock), tables_.now); },
+          [&](Lock& lock) -> Answer {
+            return tables_.locks->lock(session.id, std::move(lock), tables_.now, Limits::usual);
+          },
           [&](Unlock& unlock) -> Answer {
-            tables_.locks.unlock(session.id, unlock);
+            tables_.locks->unlock(session.id, unlock);
             return Result{};
           },
           [&](UnlockAll& /*command*/) -> Answer {
-            tables_.locks.unlock_all(session.id);
+            tables_.locks->unlock_all(session.id, Freeing::unlocked);
             return Result{};
           },
           [&](PassOnWarning& /*command*/) -> Answer {
-            tables_.locks.pass_on_warning(session.id);
+            tables_.locks->pass_on_warning(session.id);
             return Result{};
           },
           [&](RestoreWarning& warning) -> Answer {
-            tables_.locks.restore_warning(session.id, warning.names);
+            tables_.locks->restore_warning(session.id, warning.names);
             return Result{};
           },
           [&](OpenView& /*command*/) -> Answer {
@@ -233,14 +242,14 @@ Result Executor::apply(const Session& session, Batch&& batch, const Advice& advi
       tables_.merges.make_way(session.id, batch.updates, tables_.now, advice);
   if (!spared) return behind_merge();
   // Once it has its first lock it can't be tried again, so it waits now for the room that is being made.
-  if (!batch.locks.empty() && tables_.ledger.format() >= kFormat5 && tables_.locks.is_full_with_freed_holds())
+  if (!batch.locks.empty() && tables_.locks->puts_off_batches())
     return Result::failure(Status::retry, "the lock table is full of freed locks");
   // The locks come first, since after a failure they end with their cover, but updates couldn't be taken
   // back.
   for (Lock& lock : batch.locks) {
     const bool is_first = &lock == &batch.locks.front();
     lock.timeout = 0ms;
-    Result grant = tables_.locks.lock(session.id, std::move(lock), tables_.now, Limits::stretched).value();
+    Result grant = tables_.locks->lock(session.id, std::move(lock), tables_.now, Limits::stretched).value();
     if (grant.status == Status::retry && !is_first) grant.status = Status::limit;
     if (!grant.ok()) return grant;
   }
@@ -249,8 +258,8 @@ Result Executor::apply(const Session& session, Batch&& batch, const Advice& advi
                       ? tables_.merges.apply(session.id, std::move(group), tables_.now, advice).value()
                       : tables_.merges.apply_sparing(*std::move(spared), std::move(group), advice);
   if (!result.ok()) return result;
-  for (const Unlock& unlock : batch.unlocks) tables_.locks.unlock(session.id, unlock);
-  if (batch.unlock_all) tables_.locks.unlock_all(session.id);
+  for (const Unlock& unlock : batch.unlocks) tables_.locks->unlock(session.id, unlock);
+  if (batch.unlock_all) tables_.locks->unlock_all(session.id, Freeing::unlocked);
   return result;
 }
 
@@ -299,19 +308,19 @@ void Executor::end_session(Session& session, Phase how) {
   const std::optional<Caller> waiting = session.progress.waiting;
   tables_.sessions.end(session, how, tables_.now);
   if (waiting) reply(*waiting, session.id, session.progress.used + 1, ended(session));
-  tables_.locks.unlock_all(session.id, how == Phase::expired ? Freeing::expired : Freeing::closed);
+  tables_.locks->unlock_all(session.id, how == Phase::expired ? Freeing::expired : Freeing::closed);
   tables_.views.close_all(session.id);
   tables_.parts.drop(session.id);
   outcome_.ended.push_back(session.id);
 }
 
 void Executor::fail_wait(Session& session, Result why) {
-  tables_.locks.drop_wait(session.id);
+  tables_.locks->drop_wait(session.id);
   conclude(*session.progress.waiting, session, std::move(why));
 }
 
 void Executor::grant_waits() {
-  while (auto grant = tables_.locks.next_grant(tables_.now)) {
+  while (auto grant = tables_.locks->next_grant(tables_.now)) {
     Session& session = *tables_.sessions.find(grant->session);
     conclude(*session.progress.waiting, session, std::move(grant->result));
   }

@@ -15,19 +15,11 @@
 namespace larch::state {
 
 enum class Table : char {
-  abandoned_locks = 'a',
   clock = 'c',
-  doubted_waits = 'd',
   key_extents = 'e',
-  expired_holders = 'x',
-  expiry_counter = 'X',
-  freed_holders = 'f',
-  freeing_cursor = 'F',
-  holds = 'h',
   plain_identities = 'i',  // Of sessions opened before format 5, with the secret itself.
   identities = 'I',
   running_kills = 'k',
-  lock_counters = 'L',
   merges = 'm',
   merge_detours = 'M',
   merge_queue = 'Q',
@@ -36,17 +28,31 @@ enum class Table : char {
   staged_parts = 'P',
   replies = 'r',
   session_counters = 'S',
-  search_ration = 'D',
-  spoken_for = 's',
-  warned_grants = 'u',
   views = 'v',
   view_counter = 'V',
-  waits = 'w',
   acts = 'T',
   archives = 'A',
   origin = 'O',
   removed_servers = 'K',
   revoked = 'R',
+
+  lock_counters = 'L',
+  holds = 'H',
+  ended_holders = 'E',
+  waits = 'W',
+  marks = 'a',
+  mark_counter = 'b',
+  // Of state/old_locks.
+  old_holds = 'h',
+  old_waits = 'w',
+  doubted_waits = 'd',
+  expired_holders = 'x',
+  expiry_counter = 'X',
+  freed_holders = 'f',
+  freeing_cursor = 'F',
+  search_ration = 'D',
+  spoken_for = 's',
+  warned_grants = 'u',
 };
 
 // The key in a table of one row.

@@ -2,40 +2,82 @@
 
 #include <algorithm>
 
+#include "state/locks/lock_table.h"
+
 namespace larch::state {
 namespace {
 
-void add_hold(const Tables& tables, const Hold& hold, std::vector<LockInfo>& locks) {
-  const HoldRef& held = *hold.place_by_age;
-  if (tables.locks.freed().contains(held.session)) return;
-  locks.push_back({Key{*held.name}, held.mode, hold.count, held.session,
-                   tables.sessions.at(held.session).identity.owner, tables.now - hold.since});
+constexpr size_t kNodesPerRow = 8;
+
+LockTable& table_of(const Tables& tables) {
+  LockTable* table = tables.locks->table();
+  if (table == nullptr) throw Error(Status::retry, "the state has yet to take this release's format");
+  return *table;
 }
 
-void add_wait(const Tables& tables, const Wait& wait, const std::string& name, std::vector<LockInfo>& locks) {
-  locks.push_back({Key{name}, wait.mode, 0, wait.session, tables.sessions.at(wait.session).identity.owner,
-                   tables.now - wait.since});
+LockInfo info_of(const Tables& tables, const Stake& hold, Key name) {
+  const SessionId session = hold.holder->key.session;
+  return {std::move(name),
+          mode_of(hold.kind),
+          hold.count,
+          session,
+          tables.sessions.at(session).identity.owner,
+          tables.now - hold.since};
 }
 
-// Visits the members of the names that overlap `root`, from `after` to `last`. Once it has seen `most`, it
-// stops and lowers `last`, which is empty for no bound.
-template <class Names, class Visit>
-void visit_page(const Names& names, const Key& root, const Key& after, Key& last, size_t most, Visit visit) {
-  size_t seen = 0;
-  const auto visit_all = [&](const std::string& name, const auto& members) {
-    for (const auto& member : members) visit(name, *member.second);
-    seen += members.size();
-    return false;
-  };
-  if (after.empty() && !root.empty())
-    any_above(names, std::string_view(root.bytes).substr(0, root.bytes.size() - 1), visit_all);
-  auto at = after < root ? names.lower_bound(root.bytes) : names.upper_bound(after.bytes);
-  for (; at != names.end() && at->first.starts_with(root.bytes) && (last.empty() || at->first <= last.bytes);
-       ++at) {
-    visit_all(at->first, at->second);
-    if (seen >= most) last = {at->first};
+LockInfo info_of(const Tables& tables, const Wait& wait, Key name) {
+  const SessionId session = wait.id.session;
+  return {std::move(name),        wait.mode, 0, session, tables.sessions.at(session).identity.owner,
+          tables.now - wait.since};
+}
+
+// Goes through the tree in order, and fills one page.
+struct Lister {
+  // False once the page is full.
+  bool visit(LockNode& node, const Key& name) {
+    if (!name.empty() && after < name && !add(node, name)) return false;
+    // On the way to `after` it skips what has been listed, and on the way to `root` all that is beside it.
+    const Key& from = std::max(after, root);
+    auto child = node.children.begin();
+    if (name.contains(from) && name != from) {
+      std::string_view rest = std::string_view(from.bytes).substr(name.bytes.size());
+      child = node.children.lower_bound(take_part(rest));
+    }
+    for (; child != node.children.end(); ++child) {
+      const Key below{name.bytes + child->first};
+      if (!root.contains(below) && !below.contains(root)) break;
+      if (!visit(child->second, below)) return false;
+    }
+    return true;
   }
-}
+
+  bool add(LockNode& node, const Key& name) {
+    const size_t before = page.locks.size();
+    for (const LockMode mode : {LockMode::exclusive, LockMode::shared}) {
+      for (const Stake* hold = node.first_live(here(mode)); hold != nullptr; hold = node.next_live(*hold))
+        page.locks.push_back(info_of(tables, *hold, name));
+    }
+    std::stable_sort(page.locks.begin() + static_cast<ptrdiff_t>(before), page.locks.end(),
+                     [](const LockInfo& one, const LockInfo& other) { return one.age > other.age; });
+    if (node.queue) {
+      const Wait* last = nullptr;  // A list may repeat a name.
+      for (const Spot& spot : node.queue->wanted) {
+        if (std::exchange(last, spot.wait) != spot.wait) page.locks.push_back(info_of(tables, *last, name));
+      }
+    }
+    // Ancestors and ended locks take time too, though far less.
+    if (page.locks.size() < most && ++nodes / kNodesPerRow < most) return true;
+    page.next = name;
+    return false;
+  }
+
+  const Tables& tables;
+  const Key& root;
+  const Key& after;
+  const size_t most;
+  LockPage page;
+  size_t nodes = 0;
+};
 
 }  // namespace
 
@@ -49,41 +91,29 @@ std::vector<SessionInfo> list_sessions(const Tables& tables, SessionId after, si
                     .age = tables.now - session.identity.opened,
                     .lease_left = std::max(session.progress.deadline, tables.now) - tables.now,
                     .ending = session.progress.phase != Phase::open,
-                    .locks = tables.locks.hold_count_of(session.id)});
+                    .locks = tables.locks->hold_count_of(session.id)});
   }
   return page;
 }
 
 LockPage list_locks(const Tables& tables, const Key& root, const Key& after, size_t most) {
-  LockPage page;
-  const LockIndex& index = tables.locks.index();
-  for (const LockMode mode : kLockModes) {
-    visit_page(index.holders()[mode], root, after, page.next, most,
-               [&](const std::string& /*name*/, const Hold& hold) { add_hold(tables, hold, page.locks); });
-    visit_page(index.queues()[mode], root, after, page.next, most,
-               [&](const std::string& name, const Wait& wait) { add_wait(tables, wait, name, page.locks); });
-  }
-  if (!page.next.empty())
-    std::erase_if(page.locks, [&](const LockInfo& lock) { return page.next < lock.name; });
-  std::ranges::stable_sort(page.locks, [](const LockInfo& left, const LockInfo& right) {
-    if (left.name != right.name) return left.name < right.name;
-    return std::pair(left.count > 0, left.age) > std::pair(right.count > 0, right.age);
-  });
-  return page;
+  Lister lister{tables, root, after, most};
+  lister.visit(table_of(tables).tree().root(), {});
+  return std::move(lister.page);
 }
 
 std::vector<LockInfo> list_oldest_locks(const Tables& tables, size_t most) {
   std::vector<LockInfo> locks;
-  const LockIndex& index = tables.locks.index();
-  size_t steps_left = most + kRowsInListing;  // Freed holds take steps too.
-  for (const HoldRef& held : index.holds_by_age()) {
+  LockTable& table = table_of(tables);
+  size_t steps_left = most + kRowsInListing;  // Ended holds take steps too.
+  for (const Stake& hold : table.holds().by_age()) {
     if (locks.size() == most || steps_left-- == 0) break;
-    add_hold(tables, *held.hold, locks);
+    if (!hold.holder->ending) locks.push_back(info_of(tables, hold, {hold.node->name()}));
   }
   const size_t holds = locks.size();
-  for (const auto& [ticket, wait] : index.waits()) {
+  for (const Wait& wait : table.waits().by_arrival()) {
     if (locks.size() == holds + most) break;
-    add_wait(tables, wait, wait.names.front().bytes, locks);
+    locks.push_back(info_of(tables, wait, wait.names[wait.position]));
   }
   return locks;
 }

@@ -19,9 +19,9 @@ Fence fence_beyond(std::chrono::sys_seconds time) {
 }
 
 void skip_lost_numbers(Tables& tables, Fence least) {
-  const Fence last = tables.locks.last_fence();
-  tables.locks.use_fences_through(least > last ? least : last + kFencesSkippedWithoutAClock);
-  tables.sessions.use_ids_through(SessionId{tables.locks.last_fence().value / kFencesPerSessionId});
+  const Fence last = tables.locks->last_fence();
+  tables.locks->use_fences_through(least > last ? least : last + kFencesSkippedWithoutAClock);
+  tables.sessions.use_ids_through(SessionId{tables.locks->last_fence().value / kFencesPerSessionId});
 }
 
 }  // namespace larch::state

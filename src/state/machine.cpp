@@ -8,6 +8,8 @@
 #include "state/data/live_tree.h"
 #include "state/executor.h"
 #include "state/listings.h"
+#include "state/locks/lock_table.h"
+#include "state/locks/referee.h"
 #include "state/locks/successions.h"
 #include "state/lost_numbers.h"
 #include "state/preview.h"
@@ -45,24 +47,24 @@ bool opens_view(const Input& input) {
   return request != nullptr && std::holds_alternative<OpenView>(request->command);
 }
 
-void add_deadlines(const Tables& tables, Outcome& outcome) {
-  if (!tables.locks.freed().empty()) outcome.next_timeout = kTickWhileFreeing;
+void add_deadlines(const Tables& tables, const LockCounts& locks, Outcome& outcome) {
+  if (locks.has_work_left) outcome.next_timeout = kTickWhileFreeing;
   // A session that waits has a lease.
   const std::optional<ClusterTime> lapse = tables.sessions.next_lapse();
   if (!lapse) return;
   outcome.next_lapse = *lapse - tables.now;
-  const Duration due = std::min(*lapse, tables.locks.next_deadline().value_or(*lapse)) - tables.now;
+  const Duration due = std::min(*lapse, locks.next_deadline.value_or(*lapse)) - tables.now;
   outcome.next_timeout = due > 0s ? std::min(due, outcome.next_timeout.value_or(due)) : kTickWhileFreeing;
 }
 
-Counts counts_of(const Tables& tables) {
+Counts counts_of(const Tables& tables, const LockCounts& locks) {
   return {.sessions = tables.sessions.live_count(),
-          .locks = tables.locks.hold_count(),
-          .freed_locks = tables.locks.freed().hold_count(),
-          .waits = tables.locks.index().waits().size(),
+          .locks = locks.holds,
+          .freed_locks = locks.ended_holds,
+          .waits = locks.waits,
           .views = tables.views.size(),
           .expiries = tables.sessions.expiries(),
-          .oldest_lock = tables.now - tables.locks.oldest_hold().value_or(tables.now)};
+          .oldest_lock = tables.now - locks.oldest_hold.value_or(tables.now)};
 }
 
 }  // namespace
@@ -84,10 +86,19 @@ class Machine::Parts {
     live.write(changes, std::move(running));
   }
 
+  void add_news_of_waits(Outcome& outcome) {
+    LockTable* locks = tables.locks->table();
+    if (locks == nullptr) return;
+    outcome.successions = take_successions(tables, *locks);
+    outcome.rulings = referee.look(locks->waits(), tables.now);
+    if (const auto next = referee.next_look(locks->waits())) outcome.next_look = *next - tables.now;
+  }
+
   Tables tables;
   Executor executor;
   LiveTree live;
   VerifyMarks marks;
+  Referee referee;
   std::optional<Bookmark> unwritten;  // Of the last entry, until the store has it.
 };
 
@@ -102,7 +113,7 @@ void Machine::apply(Entry&& entry, const Bookmark& bookmark) {
   if (std::any_of(entry.inputs.begin(), entry.inputs.end(), opens_view)) parts_->write_pending();
 
   tables.sessions.expect(entry);
-  if (entry.starts_term && tables.ledger.format() >= kFormatWithHandovers) tables.locks.begin_term();
+  if (entry.starts_term && tables.ledger.format() >= kFormatWithHandovers) tables.locks->begin_term();
   executor.begin_entry(entry.elapsed);
   parts_->marks.drop_old(tables.now);
   std::vector<VerifyToken> marks;
@@ -123,6 +134,7 @@ void Machine::apply(Entry&& entry, const Bookmark& bookmark) {
                           [&](Note& note) { tables.notebook.apply(note); },
                           [&](MergeStep& /*step*/) { tables.merges.step(tables.now); },
                           [&](RaiseFormat& raise) { executor.handle(raise); },
+                          [&](Ruling& ruling) { executor.handle(ruling); },
                           [&](Advised& advised) {
                             executor.handle(input.attachment, std::move(advised.request), {}, advised.advice);
                           },
@@ -147,20 +159,21 @@ Outcome Machine::commit() {
   parts_->write_pending();
   Outcome outcome = parts_->executor.take_outcome();
   outcome.large_replies = parts_->tables.sessions.take_large_replies();
-  add_deadlines(parts_->tables, outcome);
+  const LockCounts locks = parts_->tables.locks->counts();
+  add_deadlines(parts_->tables, locks, outcome);
   outcome.merging = parts_->tables.merges.spans_needing_steps();
   outcome.fronts = parts_->tables.merges.fronts();
   outcome.merges_hurried = parts_->tables.merges.is_hurried();
-  outcome.successions = take_successions(parts_->tables);
-  outcome.last_fence = parts_->tables.locks.last_fence();
+  parts_->add_news_of_waits(outcome);
+  outcome.last_fence = parts_->tables.locks->last_fence();
   outcome.format = format();
   outcome.standing = standing();
-  outcome.counts = counts_of(parts_->tables);
+  outcome.counts = counts_of(parts_->tables, locks);
   return outcome;
 }
 
-std::optional<Result> Machine::preview(const wire::Request& request, bool after_unlock_all) {
-  return state::preview(parts_->tables, request, after_unlock_all);
+std::optional<Result> Machine::preview(const wire::Request& request) {
+  return state::preview(parts_->tables, request);
 }
 
 uint32_t Machine::format() const { return parts_->tables.ledger.format(); }
@@ -192,20 +205,19 @@ std::function<std::string()> Machine::take_digest_job(VerifyToken token, std::st
 void Machine::check_invariants() const {
   const Tables& tables = parts_->tables;
   tables.sessions.check_invariants();
-  tables.locks.check_invariants();
+  tables.locks->check_invariants();
   tables.merges.check_invariants();
-  const LockIndex& locks = tables.locks.index();
   size_t holds = 0;
   size_t waits = 0;
   for (const auto& [id, session] : tables.sessions.live()) {
     LARCH_CHECK(session->progress.deadline > tables.now ||
                 tables.sessions.expiries() >= tables.options.expiries_per_entry);
-    LARCH_CHECK(session->progress.waiting.has_value() == (locks.find_wait(session->id) != nullptr));
-    holds += tables.locks.hold_count_of(id);
+    LARCH_CHECK(session->progress.waiting.has_value() == tables.locks->is_waiting(id));
+    holds += tables.locks->hold_count_of(id);
     if (session->progress.waiting) ++waits;
   }
   // So no ended session has any.
-  LARCH_CHECK(holds == tables.locks.hold_count() && waits == locks.waits().size());
+  LARCH_CHECK(holds == tables.locks->counts().holds && waits == tables.locks->counts().waits);
 }
 
 Result Machine::read(SessionId session, const Read& read) const {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <functional>
 #include <map>
 #include <memory>
@@ -32,7 +33,7 @@ inline bool uses_number(const wire::Reply& reply) {
 struct Counts {
   uint64_t sessions = 0;
   uint64_t locks = 0;
-  uint64_t freed_locks = 0;  // Still to be removed. While there are any, a lock call may get `retry`.
+  uint64_t freed_locks = 0;  // Still to be removed.
   uint64_t waits = 0;
   uint64_t views = 0;
   uint64_t expiries = 0;  // Ever.
@@ -86,6 +87,10 @@ struct Front {
 
 // What a batch of entries did.
 struct Outcome {
+  std::optional<Duration> next_entry() const {
+    return next_timeout && next_look ? std::min(next_timeout, next_look) : next_timeout;
+  }
+
   std::vector<Outgoing> outgoing;  // In the order decided.
   std::vector<OpenSession> opened;
   std::vector<SessionId>
@@ -102,6 +107,9 @@ struct Outcome {
   bool merges_hurried = false;  // Somebody waits for those steps.
   // Each replaces its holder's last. An heir also stops being one with any Reply to it.
   std::vector<Succession> successions;
+  // For a leader to log, and the cluster time until an entry is needed to look for more. Not replicated.
+  std::vector<Ruling> rulings;
+  std::optional<Duration> next_look;
   Fence last_fence;
   uint32_t format = 0;
   Counts counts;
@@ -146,9 +154,8 @@ class Machine {
   Outcome commit();
   // The successful result that an increment, a group or a lock call would have if it came next, without its
   // fencing number. Nothing changes. None if it would fail, has applied, or is a lock that anything but a
-  // conflicting call could yet delay. `after_unlock_all`: an unapplied call of that session frees all its
-  // locks.
-  std::optional<Result> preview(const wire::Request& request, bool after_unlock_all);
+  // conflicting call could yet delay.
+  std::optional<Result> preview(const wire::Request& request);
   uint32_t format() const;
   std::vector<OpenSession> open_sessions() const;  // But for doomed ones.
   std::vector<SessionInfo> sessions(SessionId after = {}, size_t most = kRowsInListing) const;  // By id.

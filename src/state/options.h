@@ -32,23 +32,27 @@ struct Options {
 
   size_t max_locks = 2'000'000;            // Names held or waited for, by all sessions together.
   size_t max_lock_name_bytes = 128 << 20;  // Of those names.
+  size_t max_lock_nodes = 6'000'000;       // Those names and their ancestors, counted for each session.
   size_t max_session_locks = 20'000;
-  // Of all waiting calls, beyond the first 16 of each. One entry may have to grant them all, or drop them.
+  // Of all waiting calls, beyond the first 16 of each. One entry may have to drop them all.
   size_t max_names_in_long_waits = 16'384;
-  // Awaited names that a call may pass, since they wait for its session's locks, and then yield to another.
-  // It passes them again whenever it is woken, which can't be put off.
-  size_t max_names_passed = 1024;
   uint32_t max_lock_count = kMaxLockCount;
   size_t max_abandoned_locks = 100'000;
-  size_t marks_erased_at_once = 64;  // Of those, under a name that is taken over. The rest are overruled.
+  size_t marks_erased_at_once = 64;  // Of those, under a name that is marked anew. The rest are overruled.
 
-  // The work of removing locks that were freed together. A unit is a lock, or 192 bytes of its name.
-  size_t freeing_per_entry = 1024;
-  size_t freeing_per_millisecond = 128;  // Of cluster time, for what didn't fit.
-  size_t freeing_per_call = 64;          // That a lock call may do for itself.
+  // The work of removing locks that ended together, and likewise of looking at waits for lists. A name takes
+  // two units, one more for each subscript, and one for each 64 bytes.
+  size_t lock_work_per_entry = 4096;
+  size_t lock_work_per_millisecond = 512;  // Of cluster time.
+  size_t least_list_work = 256;            // In every entry.
 
-  // Each step of a long search, for a deadlock or a place in the queues, uses this much cluster time. Once
-  // `search_burst` has been used in advance, calls that may need one get `retry`.
+  // Only for state/old_locks.
+  size_t max_names_passed = 1024;
+  size_t freeing_per_entry = 1024;  // A unit is a lock, or 192 bytes of its name.
+  size_t freeing_per_millisecond = 128;
+  size_t freeing_per_call = 64;
+  // Each step of a long search uses this much cluster time. Once `search_burst` has been used in advance,
+  // calls that may need one get `retry`.
   size_t short_search = 48;
   std::chrono::nanoseconds search_step_cost = 250ns;
   ClusterTime search_burst = 20ms;

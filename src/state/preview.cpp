@@ -1,22 +1,23 @@
 #include "state/preview.h"
 
+#include "state/locks/lock_table.h"
 #include "state/merges/merged_reader.h"
 #include "state/transactions/commits.h"
 
 namespace larch::state {
 
-std::optional<Result> preview(Tables& tables, const wire::Request& request, bool after_unlock_all) {
+std::optional<Result> preview(Tables& tables, const wire::Request& request) {
   const Session* session = tables.sessions.find(request.session);
   if (session == nullptr || !session->is_served() || session->progress.waiting ||
       request.number <= session->progress.used)
     return std::nullopt;
-  if (const auto* lock = std::get_if<Lock>(&request.command))
-    return tables.locks.is_sure(session->id, *lock, after_unlock_all) ? std::optional(Result{})
-                                                                      : std::nullopt;
+  if (const auto* lock = std::get_if<Lock>(&request.command)) {
+    const LockTable* locks = tables.locks->table();
+    return locks != nullptr && locks->is_sure(session->id, *lock) ? std::optional(Result{}) : std::nullopt;
+  }
 
   const auto* commit = std::get_if<Commit>(&request.command);
-  if (commit != nullptr && !are_locks_sure(tables, session->id, *commit, after_unlock_all))
-    return std::nullopt;
+  if (commit != nullptr && !are_locks_sure(tables, session->id, *commit)) return std::nullopt;
   const auto* update = std::get_if<Update>(&request.command);
   const Running merges = tables.merges.running();
   MergedReader tree(tables.tree.pending(), merges);

@@ -8,6 +8,6 @@
 namespace larch::state {
 
 // See Machine::preview.
-std::optional<Result> preview(Tables& tables, const wire::Request& request, bool after_unlock_all);
+std::optional<Result> preview(Tables& tables, const wire::Request& request);
 
 }  // namespace larch::state

@@ -9,7 +9,8 @@ namespace {
 bool outlives_sessions(Table table) {
   return table == Table::clock || table == Table::key_extents || table == Table::merges ||
          table == Table::merge_detours || table == Table::running_kills || table == Table::lock_counters ||
-         table == Table::view_counter || table == Table::abandoned_locks || table == Table::acts;
+         table == Table::view_counter || table == Table::marks || table == Table::mark_counter ||
+         table == Table::acts;
 }
 
 void let_sessions_expire(Store& store, const Bookmark& bookmark) {

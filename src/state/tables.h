@@ -2,7 +2,7 @@
 
 #include "state/data/tree_writer.h"
 #include "state/ledger.h"
-#include "state/locks/lock_table.h"
+#include "state/locks/locks.h"
 #include "state/merges/merges.h"
 #include "state/notebook.h"
 #include "state/sessions/session_table.h"
@@ -19,7 +19,7 @@ struct Tables {
         ledger(options, rows),
         now(rows.only<ClusterTime>(Table::clock)),
         sessions(options, ledger, rows),
-        locks(options, ledger, rows),
+        locks(Locks::load(options, ledger, rows)),
         tree(store, options, ledger, rows),
         merges(options, ledger, rows, tree),
         views(options, ledger, rows),
@@ -31,7 +31,7 @@ struct Tables {
   Ledger ledger;
   ClusterTime now;
   SessionTable sessions;
-  LockTable locks;
+  std::unique_ptr<Locks> locks;
   TreeWriter tree;
   Merges merges;
   Views views;

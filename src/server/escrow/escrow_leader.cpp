@@ -86,11 +86,10 @@ bool EscrowLeader::follows_sure_call(InputNumber input, const wire::Request& req
 void EscrowLeader::start_preview(InputNumber input, Pending& pending) {
   Preview preview{parts_.raft.term(), input};
   const auto told = told_.find(pending.request.session.id);
-  if (told != told_.end() && locks_in(pending.request.command) > 0) {
-    // It counts towards the session's limits.
-    if (!parts_.proposer.has_applied(told->second.last_lock)) return;
-    preview.after_unlock_all = !parts_.proposer.has_applied(told->second.last_unlock_all);
-  }
+  // An earlier lock counts towards the session's limits.
+  if (told != told_.end() && locks_in(pending.request.command) > 0 &&
+      !parts_.proposer.has_applied(told->second.last_lock))
+    return;
   preview.request = pending.request;
   pending.stage = Pending::Stage::in_preview;
   parts_.host.preview(std::move(preview));
@@ -125,7 +124,6 @@ void EscrowLeader::give_receipt(InputNumber input, Pending& pending) {
   Told& told = told_[request.session.id];
   told.latest = request.number;
   told.latest_input = input;
-  if (unlocks_all(command)) told.last_unlock_all = input;
   if (unlocks_any(command)) told.last_unlock = input;
   if (locks_in(command) > 0) told.last_lock = input;
   // A keeper that refuses one call of a pipeline refuses the rest.

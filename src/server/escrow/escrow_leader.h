@@ -69,8 +69,7 @@ class EscrowLeader {
     RequestNumber latest;
     InputNumber latest_input;
     InputNumber last_lock;
-    InputNumber last_unlock;  // Of any kind.
-    InputNumber last_unlock_all;
+    InputNumber last_unlock;    // Of any kind.
     bool is_contested = false;  // A keeper may have refused the latest.
   };
 

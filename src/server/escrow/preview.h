@@ -12,10 +12,9 @@ struct Preview {
   Term term;
   InputNumber input;
   wire::Request request;
-  bool after_unlock_all = false;
   std::optional<Result> result;
 
-  void run(state::Machine& machine) { result = machine.preview(request, after_unlock_all); }
+  void run(state::Machine& machine) { result = machine.preview(request); }
 };
 
 }  // namespace larch::server

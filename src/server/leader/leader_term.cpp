@@ -108,7 +108,10 @@ void LeaderTerm::on_applied(Instant now, Applied&& applied) {
   state::Outcome& outcome = applied.outcome;
   applied_ = applied.index;
   // First, since all the rest ask it what has applied.
-  proposer_.on_applied(now, applied.index, outcome.next_timeout, outcome.next_lapse);
+  proposer_.on_applied(now, applied.index, outcome.next_entry(), outcome.next_lapse);
+  if (proposer_.first_entry_applied()) {
+    for (state::Ruling& ruling : outcome.rulings) proposer_.add(now, {{}, std::move(ruling)});
+  }
   if (proposer_.first_entry_applied()) proposer_.set_after_short_terms(applied.after_short_terms);
   merges_.on_applied(now, outcome);
   large_writes_.on_applied(outcome);

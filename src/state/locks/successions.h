@@ -8,6 +8,6 @@
 namespace larch::state {
 
 // One for each session whose heirs may have changed since the last call.
-std::vector<Succession> take_successions(Tables& tables);
+std::vector<Succession> take_successions(const Tables& tables, LockTable& locks);
 
 }  // namespace larch::state

@@ -7,6 +7,7 @@
 
 #include "base/overloaded.h"
 #include "base/planted.h"
+#include "state/locks/lock_table.h"
 
 namespace larch::state {
 namespace {
@@ -52,13 +53,14 @@ const Lock* first_blocked(const std::vector<LockStep>& steps, const auto& is_fre
 Fence take_steps(Tables& tables, SessionId session, std::vector<LockStep>&& steps) {
   Fence first;
   for (LockStep& step : steps) {
-    std::visit(Overloaded{[&](Lock& lock) {
-                            const Fence fence = tables.locks.take(session, std::move(lock), tables.now);
-                            if (!first) first = fence;
-                          },
-                          [&](const Unlock& unlock) { tables.locks.unlock(session, unlock); },
-                          [&](const UnlockAll& /*all*/) { tables.locks.unlock_all(session); }},
-               step);
+    std::visit(
+        Overloaded{[&](Lock& lock) {
+                     const Fence fence = tables.locks->table()->take(session, std::move(lock), tables.now);
+                     if (!first) first = fence;
+                   },
+                   [&](const Unlock& unlock) { tables.locks->unlock(session, unlock); },
+                   [&](const UnlockAll& /*all*/) { tables.locks->unlock_all(session, Freeing::unlocked); }},
+        step);
   }
   return first;
 }
@@ -78,9 +80,9 @@ Atomic group_of(Commit&& commit) {
   return group;
 }
 
-bool are_locks_sure(const Tables& tables, SessionId session, const Commit& commit, bool after_unlock_all) {
+bool are_locks_sure(const Tables& tables, SessionId session, const Commit& commit) {
   return first_blocked(commit.locks, [&](const Lock& lock, bool /*after_unlock*/) {
-           return tables.locks.is_sure(session, lock, after_unlock_all);
+           return tables.locks->table()->is_sure(session, lock);
          }) == nullptr;
 }
 
@@ -88,7 +90,7 @@ std::optional<Result> apply(Tables& tables, SessionId session, Commit&& commit, 
   if (commit.conflict) return result_of(*commit.conflict);
   if (!commit.reads.empty() && !is_proven(tables, commit.proof)) return conflict(kChanged);
   const Lock* blocked = first_blocked(commit.locks, [&](const Lock& lock, bool after_unlock) {
-    return tables.locks.can_grant(session, lock, after_unlock);
+    return tables.locks->table()->can_grant(session, lock, after_unlock);
   });
   if (blocked != nullptr && planted(Bug::commit_past_holder)) {
     commit.locks.clear();

@@ -14,6 +14,6 @@ std::optional<Result> apply(Tables& tables, SessionId session, Commit&& commit, 
 // Its guesses and conditions, in that order, and its own updates.
 Atomic group_of(Commit&& commit);
 // Whether each of its locks is sure in the sense of LockTable::is_sure.
-bool are_locks_sure(const Tables& tables, SessionId session, const Commit& commit, bool after_unlock_all);
+bool are_locks_sure(const Tables& tables, SessionId session, const Commit& commit);
 
 }  // namespace larch::state

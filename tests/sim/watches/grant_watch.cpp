@@ -32,12 +32,7 @@ void GrantWatch::on_outcome(const Diary& diary, RequestNumber number, const Resu
   Session& session = sessions_[diary.number];
   if (number != ++session.used) return timeline_.fail("session #{} skipped a number", diary.number);
   const Command& command = diary.logged.at(number);
-  const auto release = [&session](const Unlock& unlock) {
-    for (const Key& name : unlock.names) {
-      const auto held = std::ranges::find(session.holds, Hold{name, unlock.mode});
-      if (held != session.holds.end()) session.holds.erase(held);
-    }
-  };
+  const auto release = [&](const Unlock& unlock) { on_unlock(session, unlock); };
   if (call != nullptr) {
     on_lock_outcome(diary, *call, result, version);
   } else if (const auto* unlock = std::get_if<Unlock>(&command)) {
@@ -48,25 +43,42 @@ void GrantWatch::on_outcome(const Diary& diary, RequestNumber number, const Resu
       for (const Key& name : lock.names) session.holds.push_back({name, lock.mode});
     }
     std::ranges::for_each(batch->unlocks, release);
-    if (batch->unlock_all) session.holds.clear();
+    if (batch->unlock_all) on_unlock_all(session);
   } else if (std::holds_alternative<PassOnWarning>(command)) {
     timeline_.tally("warnings that were passed on");
-    for (const Key& name : session.call.lock.names) session.passed_on.push_back({name});
-    std::ranges::move(std::exchange(last_warned_of_[diary.number], {}), std::back_inserter(remains_));
+    session.warned.clear();
+  } else if (const auto* unheard = std::get_if<RestoreWarning>(&command)) {
+    timeline_.tally("warnings that were passed on");
+    for (const Key& name : unheard->names) session.warned.erase(name);
   } else if (frees_locks(command)) {
-    session.holds.clear();
+    on_unlock_all(session);
   }
+}
+
+void GrantWatch::on_unlock(Session& session, const Unlock& unlock) {
+  for (const Key& name : unlock.names) {
+    const Hold hold{name, unlock.mode};
+    const auto held = std::ranges::find(session.holds, hold);
+    if (held == session.holds.end()) continue;
+    session.holds.erase(held);
+    if (unlock.mode == LockMode::shared || std::ranges::count(session.holds, hold) > 0 ||
+        session.warned.erase(name) == 0)
+      continue;
+    std::erase_if(remains_, [&](const Remains& each) { return name.contains(each.hold.name); });
+    for (Remains& each : remains_) {
+      if (each.hold.name.contains(name)) each.taken_over.push_back(name);
+    }
+  }
+}
+
+void GrantWatch::on_unlock_all(Session& session) {
+  while (!session.holds.empty()) on_unlock(session, {{session.holds.back().name}, session.holds.back().mode});
 }
 
 void GrantWatch::on_lock_outcome(const Diary& diary, Call& call, const Result& result, Version version) {
   const Work left = work_left_under(call.lock);
   Session& session = sessions_[diary.number];
-  std::erase_if(session.passed_on,
-                [&](const Hold& hold) { return std::ranges::count(session.holds, hold) == 0; });
-  const auto overlaps = [](const Hold& hold, const Key& name) { return conflict(hold, {name}); };
-  call.outcome = {
-      result, version, left == Work::unfinished,
-      std::ranges::find_first_of(session.passed_on, call.lock.names, overlaps) != session.passed_on.end()};
+  call.outcome = {result, version, left == Work::unfinished};
   if (call.told) {
     --unsettled_;
     compare(diary, call);
@@ -78,20 +90,10 @@ void GrantWatch::on_lock_outcome(const Diary& diary, Call& call, const Result& r
                    describe(Command(call.lock)), describe(result));
   }
   if (result.flag) timeline_.tally("grants after an expired holder");
-  std::vector<Remains>& warned_of = last_warned_of_[diary.number] = {};
   for (const Key& name : call.lock.names) {
     session.holds.push_back({name, call.lock.mode});
-    if (call.lock.mode != LockMode::exclusive) continue;
-    // Passing the warning on brings back just what this grant takes over. Others may take over the rest.
-    for (const Remains& each : remains_) {
-      if (!conflict(each.hold, {name})) continue;
-      Remains& part = warned_of.emplace_back(each);
-      if (each.hold.name.contains(name)) part.hold.name = name;
-    }
-    std::erase_if(remains_, [&](const Remains& each) { return name.contains(each.hold.name); });
-    for (Remains& each : remains_) {
-      if (each.hold.name.contains(name)) each.taken_over.push_back(name);
-    }
+    if (result.flag && call.lock.mode == LockMode::exclusive && work_left_under({{name}}) != Work::none)
+      session.warned.insert(name);
   }
 }
 
@@ -120,6 +122,15 @@ void GrantWatch::on_expired(const Diary& diary) {
     remains_.push_back({awaited, Work::unfinished});
   } else if (call.outlived_leader && call.lock.names.size() == 1 && awaited.mode == LockMode::exclusive) {
     remains_.push_back({awaited, Work::perhaps});
+  } else {
+    return;
+  }
+  // It may have come after the holder, whose unlock then clears nothing.
+  for (auto& [number, holder] : sessions_) {
+    if (holder.ended || holder.warned.erase(awaited.name) == 0 || call.told) continue;
+    for (Remains& each : remains_) {
+      if (conflict(each.hold, awaited)) each.work = Work::perhaps;
+    }
   }
 }
 
@@ -147,8 +158,7 @@ void GrantWatch::compare(const Diary& diary, const Call& call) {
                           describe(told), describe(logged.result));
   }
   if (told.number != logged.result.number) timeline_.tally("early grants that the log numbered otherwise");
-  const bool excused =
-      told.flag ? logged.over_passed_on : !logged.after_unfinished && told.number != logged.result.number;
+  const bool excused = !told.flag && !logged.after_unfinished && told.number != logged.result.number;
   if (told.flag != logged.result.flag && !excused) {
     timeline_.fail("wrong word on the last holder: session #{} was told {}, but the log says {}",
                    diary.number, describe(told), describe(logged.result));

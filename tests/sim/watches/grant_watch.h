@@ -50,7 +50,6 @@ class GrantWatch {
     Result result;
     Version version = 0;
     bool after_unfinished = false;  // It took over from a holder that expired without asking to unlock.
-    bool over_passed_on = false;    // It overlaps one of Session::passed_on, so the library may warn again.
   };
   // A lock call in the log.
   struct Call {
@@ -66,7 +65,7 @@ class GrantWatch {
     Call call;  // The library sends nothing behind a lock call until it is answered.
     std::map<RequestNumber, Call> told_from_escrow;  // And not yet in the log.
     std::vector<Hold> holds;                         // As the log has it, once for each count.
-    std::vector<Hold> passed_on;                     // Those whose grant's warning was passed on.
+    std::set<Key> warned;  // Those whose unlock clears the warning that their grant gave.
   };
   // The latest grant of one name that a session was told.
   struct Tenure {
@@ -86,6 +85,8 @@ class GrantWatch {
   // The lock call that has the session's next number, if the log has one.
   Call* next_call(const Diary& diary);
   void on_lock_outcome(const Diary& diary, Call& call, const Result& result, Version version);
+  void on_unlock(Session& session, const Unlock& unlock);
+  void on_unlock_all(Session& session);
   void compare(const Diary& diary, const Call& call);
   Work work_left_under(const Lock& lock) const;
   void check_fence(const Diary& diary, const Start& start, uint64_t fence);
@@ -95,7 +96,6 @@ class GrantWatch {
   std::map<uint32_t, Session> sessions_;  // By Diary::number.
   std::vector<Tenure> tenures_;
   std::vector<Remains> remains_;
-  std::map<uint32_t, std::vector<Remains>> last_warned_of_;  // By Diary::number.
   std::set<uint64_t> chosen_early_;
   std::set<uint64_t> told_fences_;
   size_t unsettled_ = 0;

@@ -8,7 +8,7 @@ namespace {
 class DoomedSession : public testing::Test {
  protected:
   DoomedSession() {
-    driver.apply({{kAttachment, RaiseFormat{kFormat5}}});
+    driver.apply({{kAttachment, RaiseFormat{kNewestFormat}}});
     driver.call(holder, exclusive(chart));
     EXPECT_FALSE(driver.send(waiter, exclusive(chart)));
     const Batch failing{.updates = {SetExtract{chart, "x", 1 << 21, 1 << 21}}, .unlocks = {{{chart}}}};
@@ -28,7 +28,7 @@ TEST_F(DoomedSession, IsRefusedAtOnceEvenAfterARestartOrAnOperatorsOrder) {
   driver.restart();
   for (const Command& command :
        std::vector<Command>{Set{chart, "later"}, UnlockAll{}, exclusive(Key::of("B"))}) {
-    EXPECT_EQ(driver.machine().preview(holder.request(command), false), std::nullopt);
+    EXPECT_EQ(driver.machine().preview(holder.request(command)), std::nullopt);
     EXPECT_EQ(status_of(holder.request(command)), Status::expired);
   }
   EXPECT_EQ(driver.ask<wire::Pong>(wire::Ping{{}, {1}, {holder.credentials}}).ended,

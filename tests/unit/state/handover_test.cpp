@@ -7,7 +7,7 @@ class Heirs : public testing::Test {
  protected:
   Heirs() { driver.call(holder, exclusive(name)); }
 
-  void raise_format() { driver.apply({{kAttachment, RaiseFormat{kFormatWithHandovers}}}); }
+  void raise_format() { driver.apply({{kAttachment, RaiseFormat{kNewestFormat}}}); }
   void wait(Client& client, const Lock& lock) { ASSERT_FALSE(driver.send(client, lock)); }
   // According to the last entry.
   std::vector<SessionId> heirs() const {
@@ -37,7 +37,7 @@ TEST_F(Heirs, InFormatOneThereAreNoneAndANewTermChangesNothing) {
 TEST_F(Heirs, TheFormatIsStoredAndNeverFalls) {
   raise_format();
   driver.restart();
-  EXPECT_EQ(driver.apply({{kAttachment, RaiseFormat{1}}}).format, kFormatWithHandovers);
+  EXPECT_EQ(driver.apply({{kAttachment, RaiseFormat{1}}}).format, kNewestFormat);
 }
 
 TEST_F(Heirs, TheFirstWaiterIsOneUntilTheEarliestOfThreeDeadlines) {
@@ -55,12 +55,11 @@ TEST_F(Heirs, TheFirstWaiterIsOneUntilTheEarliestOfThreeDeadlines) {
   EXPECT_EQ(driver.outcome().successions.front().heirs.front().time_left, kSessionLease - 3s);
 }
 
-TEST_F(Heirs, ARestoredWarningWithdrawsThem) {
+TEST_F(Heirs, ThereAreNoneWhileAWarningStands) {
   raise_format();
+  driver.pass(kSessionLease, {heir, other});
+  ASSERT_TRUE(driver.call(other, exclusive(name)).flag);
   wait(heir, exclusive(name));
-  ASSERT_EQ(heirs(), std::vector{heir.id()});
-  driver.call(holder, RestoreWarning{{name}});
-  EXPECT_EQ(driver.outcome().successions.size(), 1U);
   EXPECT_TRUE(heirs().empty());
 }
 
@@ -121,6 +120,28 @@ TEST_F(Heirs, OneThatAsksAgainTimesOutAfterAll) {
   EXPECT_EQ(driver.status(heir, lock), Status::retry);  // To the earlier copy.
   driver.apply({});
   EXPECT_EQ(driver.receive(heir).value().status, Status::lock_timeout);
+}
+
+TEST_F(Heirs, AnEarlierListDoesNotPassOneWhenTheirHolderExpires) {
+  raise_format();
+  driver.call(holder, exclusive(Key::of("A")));
+  wait(other, Lock{{Key::of("A"), name}});
+  wait(heir, exclusive(name));
+  ASSERT_EQ(heirs(), std::vector{heir.id()});
+  driver.pass(kSessionLease, {heir, other});
+  EXPECT_TRUE(driver.receive(heir).value().ok());
+}
+
+TEST_F(Heirs, TheHoldersUnlockDoesNotClearTheWarningOfOneThatExpiredInDoubt) {
+  raise_format();
+  driver.pass(kSessionLease, {heir, other});
+  Client last = driver.open();
+  ASSERT_TRUE(driver.call(other, exclusive(name)).flag);
+  wait(heir, exclusive(name));
+  driver.begin_term();
+  driver.pass(kSessionLease, {other, last});
+  driver.call(other, UnlockAll{});
+  EXPECT_TRUE(driver.call(last, exclusive(name)).flag);
 }
 
 TEST_F(Heirs, OneThatExpiresInDoubtCountsAsAnExpiredHolder) {

@@ -170,7 +170,7 @@ TEST_F(HiddenWork, ButNoDepositIsDroppedThatCouldHaveBeenTold) {
       driver.call(client, Set{document(0), std::string(bytes, 'd')});
       const wire::Request request =
           client.request(Atomic{{{document(0), test}}, {Set{Key::of("SEEN"), "1"}}});
-      EXPECT_EQ(driver.machine().preview(request, false).has_value(), bytes == most);
+      EXPECT_EQ(driver.machine().preview(request).has_value(), bytes == most);
       driver.apply({{{}, request}});
       EXPECT_EQ(driver.receive(client).value().status, bytes == most ? Status::ok : Status::retry);
     }

@@ -8,7 +8,7 @@ Key patient(Subscripts... subscripts) {
   return Key::of("P", subscripts...);
 }
 
-class Locks : public testing::Test {
+class Locking : public testing::Test {
  protected:
   bool granted_now(Client& client, const Lock& lock) { return driver.call(client, within(0ms, lock)).ok(); }
   bool waits(Client& client, const Lock& lock) { return !driver.send(client, lock); }
@@ -17,13 +17,30 @@ class Locks : public testing::Test {
     return result && result->ok();
   }
 
+  // Plays a leader that logs the referee's rulings, and renews everybody.
+  void referee(Duration time) {
+    for (; time > 0s; time -= 10ms) {
+      std::vector<Input> inputs{
+          {kAttachment, wire::Ping{{}, {}, {a.credentials, b.credentials, c.credentials}}}};
+      for (const Ruling& ruling : driver.outcome().rulings) inputs.push_back({{}, ruling});
+      driver.apply(std::move(inputs), 10ms);
+    }
+  }
+  bool deadlocks(Client& client, const Lock& lock) {
+    EXPECT_TRUE(waits(client, lock));
+    referee(20ms);
+    return driver.receive(client).value_or(Result{}).status == Status::deadlock;
+  }
+
+  Locking() { driver.apply({{kAttachment, RaiseFormat{kNewestFormat}}}); }
+
   Driver driver;
   Client a = driver.open();
   Client b = driver.open();
   Client c = driver.open();
 };
 
-TEST_F(Locks, OneCoversItsSubtreeAndExcludesItsAncestors) {
+TEST_F(Locking, OneCoversItsSubtreeAndExcludesItsAncestors) {
   ASSERT_TRUE(granted_now(a, exclusive(patient(1, 2))));
   EXPECT_FALSE(granted_now(b, shared(patient(1, 2, 3))));
   EXPECT_FALSE(granted_now(b, shared(patient(1))));
@@ -33,7 +50,7 @@ TEST_F(Locks, OneCoversItsSubtreeAndExcludesItsAncestors) {
   EXPECT_TRUE(granted_now(b, exclusive(Key::of(local_lock_name("P")))));
 }
 
-TEST_F(Locks, ARequestPassesAWaiterOnAnAncestor) {
+TEST_F(Locking, ARequestPassesAWaiterOnAnAncestor) {
   driver.call(a, exclusive(patient(1)));
   ASSERT_TRUE(waits(b, exclusive(patient())));
   EXPECT_TRUE(granted_now(c, exclusive(patient(2))));
@@ -43,7 +60,7 @@ TEST_F(Locks, ARequestPassesAWaiterOnAnAncestor) {
   EXPECT_TRUE(granted_since(b));
 }
 
-TEST_F(Locks, NewReadersQueueBehindAWriterButAHolderPassesIt) {
+TEST_F(Locking, NewReadersQueueBehindAWriterButAHolderPassesIt) {
   driver.call(a, shared(patient(1)));
   ASSERT_TRUE(waits(b, exclusive(patient(1))));
   EXPECT_FALSE(granted_now(c, shared(patient(1))));
@@ -52,40 +69,181 @@ TEST_F(Locks, NewReadersQueueBehindAWriterButAHolderPassesIt) {
   EXPECT_TRUE(granted_now(a, exclusive(patient(1))));
 }
 
-TEST_F(Locks, TheWaitThatClosesACycleOfHoldersFails) {
+TEST_F(Locking, TheWaitThatClosesACycleOfHoldersFails) {
   driver.call(a, exclusive(patient(1)));
   driver.call(b, exclusive(patient(2)));
   driver.call(c, exclusive(patient(3)));
   ASSERT_TRUE(waits(a, exclusive(patient(2, 1))));
   ASSERT_TRUE(waits(b, shared(patient(3))));
   driver.restart();
-  EXPECT_EQ(driver.status(c, exclusive(patient(1))), Status::deadlock);
+  EXPECT_TRUE(deadlocks(c, exclusive(patient(1))));
   driver.call(c, UnlockAll{});
   EXPECT_TRUE(granted_since(b));
 }
 
-TEST_F(Locks, ACycleThroughAHolderThatWasGrantedLaterFails) {
+TEST_F(Locking, ACycleThroughAHolderThatWasGrantedLaterFails) {
   driver.call(a, exclusive(patient(1)));
   driver.call(c, exclusive(patient(2)));
   ASSERT_TRUE(waits(b, exclusive(patient(1))));
   ASSERT_TRUE(waits(c, exclusive(patient(1))));
   driver.call(a, UnlockAll{});
   ASSERT_TRUE(granted_since(b));
-  EXPECT_EQ(driver.status(b, exclusive(patient(2))), Status::deadlock);
+  EXPECT_TRUE(deadlocks(b, exclusive(patient(2))));
 }
 
-TEST_F(Locks, ACycleThroughQueueOrderIsUndoneWithoutFailingAnybody) {
+TEST_F(Locking, ACycleThroughQueueOrderIsUndoneWithoutFailingAnybody) {
   driver.call(a, shared(patient(1)));
   driver.call(c, exclusive(patient(2)));
   ASSERT_TRUE(waits(b, exclusive(patient(1))));
   ASSERT_TRUE(waits(c, shared(patient(1))));
   ASSERT_TRUE(waits(a, exclusive(patient(2))));
+  referee(20ms);
   EXPECT_TRUE(granted_since(c));
   driver.call(c, UnlockAll{});
   EXPECT_TRUE(granted_since(a));
 }
 
-TEST_F(Locks, AWaitTimesOutExactlyAndLetsThoseBehindItGo) {
+TEST_F(Locking, ADeadlockThatHasEndedWhenItsRulingIsLoggedFailsNobody) {
+  driver.call(a, exclusive(patient(1)));
+  driver.call(b, exclusive(patient(2)));
+  ASSERT_TRUE(waits(a, within(11ms, exclusive(patient(2)))));
+  ASSERT_TRUE(waits(b, exclusive(patient(1))));
+  EXPECT_EQ(driver.outcome().next_entry(), 10ms);
+  referee(10ms);
+  ASSERT_EQ(driver.outcome().rulings.size(), 1U);
+  referee(100ms);
+  EXPECT_EQ(driver.receive(a).value().status, Status::lock_timeout);
+  EXPECT_FALSE(driver.receive(b));
+}
+
+TEST_F(Locking, ARulingThatIsLostIsMadeAgain) {
+  driver.call(a, shared(patient(1)));
+  driver.call(b, shared(patient(1)));
+  ASSERT_TRUE(waits(a, exclusive(patient(1))));
+  ASSERT_TRUE(waits(b, exclusive(patient(1))));
+  driver.pass(1s);
+  driver.apply({});
+  referee(50ms);
+  EXPECT_EQ(driver.receive(b).value().status, Status::deadlock);
+  EXPECT_FALSE(driver.receive(a));
+}
+
+class BusyNames : public Locking {
+ protected:
+  // `a` and `c` take turns, so that one of them always has a lock. Returns how long `b` waited.
+  Duration turns_until_granted(Duration hold, const Key& of_a, const Key& of_c) {
+    std::pair<Client*, Key> holder{&a, of_a};
+    std::pair<Client*, Key> next{&c, of_c};
+    for (Duration waited{}; waited < 10min; waited += hold) {
+      referee(hold);
+      if (granted_now(*next.first, exclusive(next.second))) {
+        driver.call(*holder.first, UnlockAll{});
+        std::swap(holder, next);
+        continue;
+      }
+      driver.call(*holder.first, UnlockAll{});
+      EXPECT_TRUE(granted_since(b));
+      return waited;
+    }
+    return Duration::max();
+  }
+};
+
+TEST_F(BusyNames, AWaitForTheirAncestorEndsSoonAfterASecond) {
+  driver.call(a, exclusive(patient(1)));
+  ASSERT_TRUE(waits(b, exclusive(patient())));
+  EXPECT_LT(turns_until_granted(20ms, patient(1), patient(2)), 1200ms);
+}
+
+TEST_F(BusyNames, SoDoesAWaitForAListOfThem) {
+  driver.call(a, exclusive(patient(1)));
+  ASSERT_TRUE(waits(b, Lock{{patient(1), patient(2)}}));
+  EXPECT_LT(turns_until_granted(20ms, patient(1), patient(2)), 1200ms);
+}
+
+TEST_F(BusyNames, ItEndsAlsoIfTheyAreHeldForLong) {
+  driver.call(a, exclusive(patient(1)));
+  ASSERT_TRUE(waits(b, shared(patient())));
+  std::array<Client*, 2> turns{&a, &c};
+  for (int64_t turn = 1; !granted_since(b); ++turn) {
+    ASSERT_LT(turn, 30);
+    Client& next = *turns.at(turn % 2);
+    referee(100ms);
+    driver.send(next, exclusive(patient(turn % 2 + 1)));
+    referee(2s);
+    driver.receive(next);
+    driver.call(*turns.at(1 - turn % 2), UnlockAll{});
+  }
+}
+
+TEST_F(BusyNames, ItStopsNobodyWhileAnOlderLockIsInItsWay) {
+  driver.call(a, exclusive(patient(1)));
+  ASSERT_TRUE(waits(b, exclusive(patient())));
+  for (int turn = 0; turn < 50; ++turn) {
+    ASSERT_TRUE(granted_now(c, exclusive(patient(2))));
+    referee(100ms);
+    driver.call(c, UnlockAll{});
+  }
+}
+
+TEST_F(BusyNames, AndOnlyOnceAndBrieflyForALaterOneThatIsNeverFreed) {
+  driver.call(c, exclusive(patient(2)));
+  ASSERT_TRUE(waits(b, exclusive(patient())));
+  referee(10ms);
+  driver.call(a, exclusive(patient(1)));
+  int refused = 0;
+  for (int turn = 0; turn < 500; ++turn) {
+    driver.call(c, UnlockAll{});
+    refused += granted_now(c, exclusive(patient(2))) ? 0 : 1;
+    ASSERT_TRUE(granted_now(a, exclusive(patient(3)))) << "the wait is for this session's lock";
+    referee(50ms);
+  }
+  EXPECT_GT(refused, 0);
+  EXPECT_LT(refused * 50ms, 500ms);
+}
+
+TEST_F(Locking, AWarningStandsUntilItsHolderUnlocksOrCloses) {
+  driver.call(a, exclusive(patient(1)));
+  driver.pass(kSessionLease, {b, c});
+  ASSERT_TRUE(driver.call(b, exclusive(patient(1))).flag);
+  EXPECT_TRUE(driver.call(b, exclusive(patient(1, 1))).flag);
+  driver.call(b, CloseSession{});
+  EXPECT_FALSE(driver.call(c, exclusive(patient(1))).flag);
+}
+
+TEST_F(Locking, AJobNumberIsListedButIsNeverTheOldestLock) {
+  driver.call(a, exclusive(Key::of(local_lock_name("%LarchJob"), 7)));
+  driver.pass(2s);
+  driver.call(b, exclusive(patient(1)));
+  driver.pass(1s);
+  EXPECT_EQ(driver.outcome().counts.oldest_lock, 1s);
+  EXPECT_EQ(driver.machine().oldest_locks(5).size(), 1U);
+  EXPECT_EQ(driver.machine().locks({}).locks.size(), 2U);
+}
+
+TEST(OldFormat, ItsWarningsAndHeirsAreHandedOver) {
+  Driver driver({.freeing_per_entry = 1});
+  driver.apply({{kAttachment, RaiseFormat{kFormat5}}});
+  std::array all{driver.open(), driver.open(), driver.open(), driver.open()};
+  auto& [dead, holder, heir, other] = all;
+  Lock many;
+  for (int64_t number = 0; number < 100; ++number) many.names.push_back(patient(number));
+  driver.call(dead, many);
+  driver.pass(kSessionLease, {holder, heir, other});
+  ASSERT_TRUE(driver.call(holder, exclusive(patient(1))).flag);
+  ASSERT_FALSE(driver.send(heir, within(1s, exclusive(patient(1)))));
+  ASSERT_GT(driver.outcome().counts.freed_locks, 0U);
+  driver.apply_entry({.inputs = {{{}, RaiseFormat{kFormat6}}}, .starts_term = true});
+  driver.restart();
+  driver.pass(2s);
+  driver.call(holder, UnlockAll{});
+  const Result grant = driver.receive(heir).value();
+  EXPECT_TRUE(grant.ok() && !grant.flag);
+  EXPECT_TRUE(driver.call(other, exclusive(patient(99))).flag);
+  EXPECT_FALSE(driver.call(other, exclusive(patient(100))).flag);
+}
+
+TEST_F(Locking, AWaitTimesOutExactlyAndLetsThoseBehindItGo) {
   driver.call(a, shared(patient(1)));
   ASSERT_TRUE(waits(b, within(1s, exclusive(patient(1)))));
   ASSERT_TRUE(waits(c, within(std::chrono::milliseconds::max(), shared(patient(1)))));
@@ -98,7 +256,7 @@ TEST_F(Locks, AWaitTimesOutExactlyAndLetsThoseBehindItGo) {
   EXPECT_TRUE(granted_since(c));
 }
 
-TEST_F(Locks, WhicheverOfCancelAndGrantIsLoggedFirstStands) {
+TEST_F(Locking, WhicheverOfCancelAndGrantIsLoggedFirstStands) {
   driver.call(a, exclusive(patient(1)));
   ASSERT_TRUE(waits(b, exclusive(patient(1))));
   ASSERT_TRUE(waits(c, exclusive(patient(1))));
@@ -110,7 +268,7 @@ TEST_F(Locks, WhicheverOfCancelAndGrantIsLoggedFirstStands) {
   EXPECT_TRUE(granted_since(c));
 }
 
-TEST_F(Locks, ARepeatOfAWaitKeepsItsPlaceAndTakesOverItsReply) {
+TEST_F(Locking, ARepeatOfAWaitKeepsItsPlaceAndTakesOverItsReply) {
   driver.call(a, exclusive(patient(1)));
   ASSERT_TRUE(waits(b, exclusive(patient(1))));
   ASSERT_TRUE(waits(c, exclusive(patient(1))));
@@ -126,7 +284,7 @@ TEST_F(Locks, ARepeatOfAWaitKeepsItsPlaceAndTakesOverItsReply) {
   EXPECT_TRUE(granted_since(b));
 }
 
-TEST_F(Locks, OnlyTheNextHolderOfEachPartHearsThatTheLastOneExpired) {
+TEST_F(Locking, OnlyTheNextHolderOfEachPartHearsThatTheLastOneExpired) {
   driver.call(a, exclusive(patient(1)));
   driver.pass(kSessionLease, {b, c});
   driver.restart();
@@ -143,24 +301,21 @@ TEST_F(Locks, OnlyTheNextHolderOfEachPartHearsThatTheLastOneExpired) {
   EXPECT_FALSE(hears(exclusive(patient())));
 }
 
-TEST_F(Locks, AWarningThatNobodyHeardPassesToTheNextHolderOfThatPartAlone) {
-  driver.apply({{kAttachment, RaiseFormat{kFormat4}}});
+TEST_F(Locking, AWarningThatNobodyHeardPassesToTheNextHolderOfThatPartAlone) {
   driver.call(a, exclusive(patient(1)));
   driver.pass(kSessionLease, {b, c});
   ASSERT_TRUE(driver.call(b, exclusive(patient())).flag);
   driver.restart();
-  driver.call(b, PassOnWarning{});
+  driver.call(b, RestoreWarning{{patient()}});
   driver.call(b, UnlockAll{});
   EXPECT_FALSE(driver.call(c, exclusive(patient(2))).flag);
   EXPECT_TRUE(driver.call(c, exclusive(patient(1))).flag);
   driver.restart();
-  EXPECT_FALSE(driver.call(c, exclusive(patient(1))).flag);
-  driver.call(c, CloseSession{});
+  driver.call(c, UnlockAll{});
   EXPECT_FALSE(driver.call(b, exclusive(patient())).flag);
 }
 
-TEST_F(Locks, AWarningIsRestoredAfterLaterLockCallsOnlyOnNamesThatAreHeld) {
-  driver.apply({{kAttachment, RaiseFormat{kFormat4}}});
+TEST_F(Locking, AWarningIsRestoredAfterLaterLockCallsOnlyOnNamesThatAreHeld) {
   driver.call(a, exclusive(patient(1)));
   driver.pass(kSessionLease, {b, c});
   ASSERT_TRUE(driver.call(b, exclusive(patient(1))).flag);
@@ -173,7 +328,7 @@ TEST_F(Locks, AWarningIsRestoredAfterLaterLockCallsOnlyOnNamesThatAreHeld) {
   EXPECT_TRUE(driver.call(c, exclusive(patient(1))).flag);
 }
 
-TEST_F(Locks, NoneIsGrantedOnAnExpiredLease) {
+TEST_F(Locking, NoneIsGrantedOnAnExpiredLease) {
   const uint64_t fence = driver.call(a, exclusive(patient(1))).number;
   ASSERT_TRUE(waits(b, exclusive(patient(1, 2))));
   ASSERT_TRUE(waits(c, exclusive(patient(1, 2))));
@@ -184,7 +339,7 @@ TEST_F(Locks, NoneIsGrantedOnAnExpiredLease) {
   EXPECT_EQ(driver.status(b, Set{patient(1, 2), "late"}), Status::expired);
 }
 
-TEST_F(Locks, NoneGoesToAWaiterThatExpiresTogetherWithTheHolder) {
+TEST_F(Locking, NoneGoesToAWaiterThatExpiresTogetherWithTheHolder) {
   driver.call(a, exclusive(patient(1)));
   ASSERT_TRUE(waits(b, exclusive(patient(1))));
   ASSERT_TRUE(waits(c, exclusive(patient(1))));
@@ -193,7 +348,7 @@ TEST_F(Locks, NoneGoesToAWaiterThatExpiresTogetherWithTheHolder) {
   EXPECT_TRUE(driver.receive(c).value().flag);
 }
 
-TEST_F(Locks, ARetriedLockOrUnlockCountsOnce) {
+TEST_F(Locking, ARetriedLockOrUnlockCountsOnce) {
   const Lock lock = exclusive(patient(1));
   const auto send_twice = [&](const Command& command) {
     const Result lost = driver.ask<wire::Reply>(a.request(command)).result;
@@ -209,7 +364,7 @@ TEST_F(Locks, ARetriedLockOrUnlockCountsOnce) {
   EXPECT_EQ(driver.machine().locks({}).locks.at(0).count, 1U);
 }
 
-TEST_F(Locks, TenThousandKeepTheirOwnerAndCountOnARebuiltReplica) {
+TEST_F(Locking, TenThousandKeepTheirOwnerAndCountOnARebuiltReplica) {
   constexpr int64_t kCount = 10'000;
   const auto name = [](int64_t n) { return n % 4 == 3 ? patient(n - 1, "nested") : patient(n); };
   driver.stop_checking();
@@ -229,7 +384,7 @@ TEST_F(Locks, TenThousandKeepTheirOwnerAndCountOnARebuiltReplica) {
   }
 }
 
-TEST_F(Locks, ASessionThatLeaksThemMeetsAClearLimitAndCanBeFoundAndEnded) {
+TEST_F(Locking, ASessionThatLeaksThemMeetsAClearLimitAndCanBeFoundAndEnded) {
   driver.stop_checking();
   for (int64_t n = 0; static_cast<size_t>(n) < Options{}.max_session_locks;) {
     Lock many;
@@ -247,7 +402,7 @@ TEST_F(Locks, ASessionThatLeaksThemMeetsAClearLimitAndCanBeFoundAndEnded) {
   EXPECT_TRUE(granted_now(b, exclusive(patient())));
 }
 
-TEST_F(Locks, AHotOneGoesRoundItsWaitersInOrder) {
+TEST_F(Locking, AHotOneGoesRoundItsWaitersInOrder) {
   driver.stop_checking();
   const Lock hot = exclusive(Key::of("ORDER", 0));
   driver.call(a, hot);
@@ -257,7 +412,7 @@ TEST_F(Locks, AHotOneGoesRoundItsWaitersInOrder) {
     driver.call(client, exclusive(patient(n)));
     ASSERT_TRUE(waits(client, hot));
   }
-  EXPECT_EQ(driver.status(a, exclusive(patient(999))), Status::deadlock);
+  EXPECT_TRUE(deadlocks(a, exclusive(patient(999))));
   driver.call(a, undo(hot));
   for (Client& client : clients) {
     ASSERT_TRUE(granted_since(client));
@@ -269,16 +424,27 @@ TEST(LockLimits, AFullTableRefusesNewNamesOnly) {
   Options options;
   options.max_locks = 2;
   Driver driver(options);
+  driver.apply({{kAttachment, RaiseFormat{kNewestFormat}}});
   Client client = driver.open();
   EXPECT_EQ(driver.status(client, Lock{{patient(1), patient(2), patient(3)}}), Status::limit);
   EXPECT_EQ(driver.status(client, Lock{{patient(1), patient(2)}}), Status::ok);
   EXPECT_EQ(driver.status(client, exclusive(patient(1))), Status::ok);
 }
 
+TEST(LockLimits, DeepNamesFillTheTableSoonerButASessionsAncestorsCountOnce) {
+  Driver driver({.max_lock_nodes = 9});
+  driver.apply({{kAttachment, RaiseFormat{kNewestFormat}}});
+  Client client = driver.open();
+  for (int64_t last = 0; last < 3; ++last)
+    ASSERT_EQ(driver.status(client, exclusive(patient(1, 1, last))), Status::ok);
+  EXPECT_EQ(driver.status(client, exclusive(patient(2, 2, 2))), Status::limit);
+}
+
 TEST(LockLimits, LongNamesFillTheTableSoonerWhetherHeldOrWaitedFor) {
   Options options;
   options.max_lock_name_bytes = 2500;
   Driver driver(options);
+  driver.apply({{kAttachment, RaiseFormat{kNewestFormat}}});
   Client holder = driver.open();
   Client waiter = driver.open();
   const auto name = [](char letter) { return Key::of("A", std::string(1000, letter)); };

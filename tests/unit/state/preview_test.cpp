@@ -11,8 +11,8 @@ class Previews : public testing::Test {
   explicit Previews(const Options& options = {}) : driver(options) {
     driver.apply({{kAttachment, RaiseFormat{kNewestFormat}}});
   }
-  std::optional<Result> preview(const Client& client, Command command, bool after_unlock_all = false) {
-    return driver.machine().preview(client.request(std::move(command)), after_unlock_all);
+  std::optional<Result> preview(const Client& client, Command command) {
+    return driver.machine().preview(client.request(std::move(command)));
   }
   // As a new leader replays a deposit.
   const Outcome& recover(const Client& client, Command command) {
@@ -39,8 +39,7 @@ TEST(RandomPreviews, ChangeNothingAndGiveTheReplyThatFollows) {
     if (dice.one_in(10)) command = UnlockAll{};
     if (dice.one_in(10)) driver.apply({{kAttachment, MergeStep{}}});
     const bool is_previewed = wire::fits_escrow(command) && wire::needs_preview(command);
-    const auto foreseen =
-        is_previewed ? driver.machine().preview(client.request(command), false) : std::nullopt;
+    const auto foreseen = is_previewed ? driver.machine().preview(client.request(command)) : std::nullopt;
     Result result = driver.call(client, command);
     if (!foreseen || result.status == Status::retry) continue;
     result.number = 0;
@@ -52,16 +51,9 @@ TEST(RandomPreviews, ChangeNothingAndGiveTheReplyThatFollows) {
 
 TEST_F(Previews, ThereIsNoneOfARequestThatHasApplied) {
   const wire::Request request = first.request(Update(Increment{chart}));
-  EXPECT_EQ(driver.machine().preview(request, false).value().value, "1");
+  EXPECT_EQ(driver.machine().preview(request).value().value, "1");
   driver.apply({{kAttachment, request}});
-  EXPECT_FALSE(driver.machine().preview(request, false));
-}
-
-TEST_F(Previews, ALockIsNotSureAfterAnUnlockOfMoreThanAreFreedAtOnce) {
-  for (int64_t name = 0; name < 100; ++name) driver.call(first, exclusive(Key::of("N", name)));
-  EXPECT_TRUE(preview(first, exclusive(chart)));
-  EXPECT_FALSE(preview(first, exclusive(chart), true));
-  EXPECT_TRUE(preview(second, exclusive(chart), true));
+  EXPECT_FALSE(driver.machine().preview(request));
 }
 
 class PreviewsOfASmallTable : public Previews {

@@ -15,6 +15,8 @@ Options with_small_tables(Options options) {
   options.max_views = options.max_views_before_format_4 = 4;
   options.entry_output_for_writes = 40;
   options.entry_output_for_views = 10;
+  options.lock_work_per_entry = 4;
+  options.least_list_work = 1;
   options.short_search = 0;
   options.search_step_cost = 20ms;
   options.max_view_age = 5s;
@@ -69,6 +71,7 @@ class Recording {
     Entry entry{ClusterTime(dice_.below(3) * 125'000)};
     entry.starts_term = dice_.one_in(15);
     if (dice_.one_in(100)) entry.inputs.push_back({kAttachment, RaiseFormat{kNewestFormat}});
+    for (const Ruling& ruling : driver_.outcome().rulings) entry.inputs.push_back({{}, ruling});
     while (!dice_.one_in(5)) entry.inputs.push_back(random_input());
     const bool marked = dice_.one_in(10);
     if (marked) entry.inputs.push_back({kAttachment, MarkForVerify{{log.size()}}});

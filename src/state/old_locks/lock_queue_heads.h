@@ -5,11 +5,9 @@
 #include <memory>
 #include <string_view>
 
-#include "base/id.h"
+#include "state/locks/ruling.h"
 
-namespace larch::state {
-
-using Ticket = Id<struct TicketTag>;  // A place in the order of arrival.
+namespace larch::state::old {
 
 // The first ticket in the queue of each awaited name, kept so that a search steps over no later queues.
 class QueueHeads {
@@ -30,4 +28,4 @@ class QueueHeads {
   std::unique_ptr<Tree> tree_;
 };
 
-}  // namespace larch::state
+}  // namespace larch::state::old

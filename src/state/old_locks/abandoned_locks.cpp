@@ -1,10 +1,10 @@
-#include "state/locks/abandoned_locks.h"
+#include "state/old_locks/abandoned_locks.h"
 
 #include <algorithm>
 
 #include "state/entry.h"
 
-namespace larch::state {
+namespace larch::state::old {
 namespace {
 
 constexpr uint64_t kLongSearch = 32;
@@ -14,8 +14,7 @@ constexpr uint64_t kLongSearch = 32;
 AbandonedLocks::AbandonedLocks(const Options& options, Ledger& ledger, const Rows& rows,
                                ExpiredHolds& unmarked)
     : options_(options), ledger_(ledger), unmarked_(unmarked) {
-  rows.for_each<Name, Mark>(Table::abandoned_locks,
-                            [this](const Name& name, Mark mark) { remember(name, mark); });
+  rows.for_each<Name, Mark>(Table::marks, [this](const Name& name, Mark mark) { remember(name, mark); });
   rows.for_each<SessionId, std::vector<Key>>(
       Table::warned_grants,
       [this](SessionId session, std::vector<Key> names) { warned_[session] = std::move(names); });
@@ -56,6 +55,19 @@ void AbandonedLocks::settle(SessionId session) {
 
 void AbandonedLocks::pass_on(SessionId session) {
   if (warned_.erase(session) > 0) ledger_.erase(Table::warned_grants, session);
+}
+
+bool AbandonedLocks::was_warned(SessionId session, const std::string& name) const {
+  const auto warned = warned_.find(session);
+  return warned != warned_.end() && std::ranges::binary_search(warned->second, name, {}, &Key::bytes);
+}
+
+void AbandonedLocks::hand_over(LockRows& rows) {
+  for (const auto& [sequence, name] : by_sequence_) {
+    rows.last_sequence = {sequence};
+    rows.marks.push_back({{name.mode, name.bytes}, {{sequence}, marks_[name.mode].at(name.bytes).abandoned}});
+  }
+  while (!warned_.empty()) pass_on(warned_.begin()->first);
 }
 
 void AbandonedLocks::take_over(const std::vector<Key>& names) {
@@ -152,7 +164,7 @@ void AbandonedLocks::remember(const Name& name, Mark mark) {
 
 void AbandonedLocks::insert(const Name& name, Mark mark) {
   remember(name, mark);
-  ledger_.insert(Table::abandoned_locks, name, mark);
+  ledger_.insert(Table::marks, name, mark);
 }
 
 void AbandonedLocks::erase(uint64_t sequence) {
@@ -160,7 +172,7 @@ void AbandonedLocks::erase(uint64_t sequence) {
   marks_[name.mode].erase(name.bytes);
   answers_[name.mode].clear();
   set_member(name, sequence, false);
-  ledger_.erase(Table::abandoned_locks, name);
+  ledger_.erase(Table::marks, name);
 }
 
 void AbandonedLocks::set_member(const Name& name, uint64_t sequence, bool is_member) {
@@ -180,4 +192,4 @@ void AbandonedLocks::set_member(const Name& name, uint64_t sequence, bool is_mem
   }
 }
 
-}  // namespace larch::state
+}  // namespace larch::state::old

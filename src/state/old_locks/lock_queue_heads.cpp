@@ -1,10 +1,10 @@
-#include "state/locks/lock_queue_heads.h"
+#include "state/old_locks/lock_queue_heads.h"
 
 #include <algorithm>
 #include <ext/pb_ds/assoc_container.hpp>
 #include <ext/pb_ds/tree_policy.hpp>
 
-namespace larch::state {
+namespace larch::state::old {
 namespace {
 
 struct Head {
@@ -64,4 +64,4 @@ bool QueueHeads::any_below(std::string_view name, Ticket before,
   return tree_->any_below(tree_->heads.node_begin(), name, before, test);
 }
 
-}  // namespace larch::state
+}  // namespace larch::state::old

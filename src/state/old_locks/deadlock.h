@@ -2,11 +2,11 @@
 
 #include <vector>
 
-#include "state/locks/lock_index.h"
+#include "state/old_locks/lock_index.h"
 
 // Only a new wait can close a cycle: a session that is granted a lock waits for nobody, and what one waiter
 // has against another doesn't change while both wait. So these look at one wait, before it is added.
-namespace larch::state {
+namespace larch::state::old {
 
 // Counts the index's steps and looks from its making on.
 class Search {
@@ -40,4 +40,4 @@ enum class Yielders { one, many };
 // those cycles, or `wait` alone, that are there only because they let an earlier one go first.
 std::vector<Wait*> yielders_on_cycles(const LockIndex& index, Wait& wait, Yielders how_many);
 
-}  // namespace larch::state
+}  // namespace larch::state::old

@@ -7,10 +7,10 @@
 #include <tuple>
 
 #include "state/ledger.h"
-#include "state/locks/hold_sieve.h"
-#include "state/locks/lock_index.h"
+#include "state/old_locks/hold_sieve.h"
+#include "state/old_locks/lock_index.h"
 
-namespace larch::state {
+namespace larch::state::old {
 
 // The holds of expired sessions that are still in the index. Each *owes* a warning until AbandonedLocks has a
 // mark that speaks for it: its own, once it is removed, or one that a grant over it has led to.
@@ -50,4 +50,4 @@ class ExpiredHolds {
   mutable HoldSieve sieve_;
 };
 
-}  // namespace larch::state
+}  // namespace larch::state::old

@@ -1,8 +1,8 @@
-#include "state/locks/expired_holds.h"
+#include "state/old_locks/expired_holds.h"
 
 #include <functional>
 
-namespace larch::state {
+namespace larch::state::old {
 namespace {
 
 constexpr auto kNone = [](const Hold& /*hold*/) { return false; };
@@ -79,4 +79,4 @@ std::optional<std::string_view> ExpiredHolds::sift(const Hold& hold) const {
   return speaker;
 }
 
-}  // namespace larch::state
+}  // namespace larch::state::old

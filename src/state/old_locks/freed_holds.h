@@ -6,13 +6,10 @@
 #include <functional>
 
 #include "state/ledger.h"
-#include "state/locks/lock_index.h"
+#include "state/locks/lock_rows.h"
+#include "state/old_locks/lock_index.h"
 
-namespace larch::state {
-
-// Why a session lost all its locks. Those of open sessions are removed first, as they can't lock until then.
-enum class Freeing : uint8_t { unlocked, closed, expired };
-constexpr Freeing last_value(Freeing /*any*/) { return Freeing::expired; }
+namespace larch::state::old {
 
 // Holds that have ended, but were too many to remove from the index at once. They stay there, and are removed
 // in bounded steps. From format 5 the index overlooks them meanwhile. Before, they can delay a lock call, but
@@ -58,4 +55,4 @@ class FreedHolds {
   Ticket last_helped_;  // The waits are helped in turn.
 };
 
-}  // namespace larch::state
+}  // namespace larch::state::old

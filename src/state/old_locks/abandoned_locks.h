@@ -7,10 +7,11 @@
 #include <vector>
 
 #include "state/ledger.h"
-#include "state/locks/expired_holds.h"
 #include "state/locks/lock_names.h"
+#include "state/locks/lock_rows.h"
+#include "state/old_locks/expired_holds.h"
 
-namespace larch::state {
+namespace larch::state::old {
 
 // The names whose last holder ended by expiry, so that the next holder can be told to look for half-done
 // work. Past a bound, old ones are remembered only by their global, so more is warned of but never less.
@@ -28,7 +29,9 @@ class AbandonedLocks {
   void settle(SessionId session);
   // It was not, so the next holder is warned too.
   void pass_on(SessionId session);
-  uint64_t looks() const { return looks_; }  // At marks, so that tests can bound the work.
+  // Whether its grant of that name warned, and has not been settled.
+  bool was_warned(SessionId session, const std::string& name) const;
+  void hand_over(LockRows& rows);
 
  private:
   struct Name {
@@ -70,4 +73,4 @@ class AbandonedLocks {
   std::map<SessionId, std::vector<Key>> warned_;
 };
 
-}  // namespace larch::state
+}  // namespace larch::state::old

@@ -1,10 +1,10 @@
-#include "state/locks/freed_holds.h"
+#include "state/old_locks/freed_holds.h"
 
 #include <algorithm>
 
 #include "state/entry.h"
 
-namespace larch::state {
+namespace larch::state::old {
 namespace {
 
 constexpr size_t kBytesPerUnit = 192;
@@ -114,4 +114,4 @@ void FreedHolds::remove(Hold& hold, Work& work) {
   ledger_.erase(Table::freed_holders, session);
 }
 
-}  // namespace larch::state
+}  // namespace larch::state::old

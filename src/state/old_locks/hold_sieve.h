@@ -8,7 +8,7 @@
 
 #include "state/locks/lock_names.h"
 
-namespace larch::state {
+namespace larch::state::old {
 
 class LockIndex;
 struct Hold;
@@ -42,4 +42,4 @@ class HoldSieve {
   Memory below_;
 };
 
-}  // namespace larch::state
+}  // namespace larch::state::old

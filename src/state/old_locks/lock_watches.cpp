@@ -1,11 +1,11 @@
-#include "state/locks/lock_watches.h"
+#include "state/old_locks/lock_watches.h"
 
 #include <algorithm>
 #include <optional>
 #include <utility>
 #include <vector>
 
-namespace larch::state {
+namespace larch::state::old {
 namespace {
 
 const std::string& name_of(const Hold& hold) { return *hold.place_by_age->name; }
@@ -128,4 +128,4 @@ void Watches::join(std::unique_ptr<Herd> herd, Obstacle obstacle) {
   joined->place = place;
 }
 
-}  // namespace larch::state
+}  // namespace larch::state::old

@@ -1,4 +1,4 @@
-#include "state/locks/lock_index.h"
+#include "state/old_locks/lock_index.h"
 
 #include <absl/container/flat_hash_set.h>
 
@@ -7,7 +7,7 @@
 
 #include "base/check.h"
 
-namespace larch::state {
+namespace larch::state::old {
 namespace {
 
 template <class Names, class Member>
@@ -295,12 +295,6 @@ Wait* LockIndex::heir_to(const std::string& name) const {
   return first;
 }
 
-const Wait* LockIndex::behind(const Wait& heir) const {
-  const Queue& queue = queues_[heir.mode].find(heir.names.front().bytes)->second;
-  const auto next = queue.upper_bound(heir.ticket);
-  return next == queue.end() ? nullptr : next->second;
-}
-
 bool LockIndex::waits_for_holds_of(const Wait& wait, SessionId session) const {
   // Whichever list is shorter is walked: its holds, or the names.
   if (const ByModeAndName<Hold>& holds = holds_of(session); holds.size() < wait.names.size()) {
@@ -360,4 +354,4 @@ void LockIndex::check_invariants() const {
   LARCH_CHECK(holds == hold_count() && waits_.size() == wait_of_.size());
 }
 
-}  // namespace larch::state
+}  // namespace larch::state::old

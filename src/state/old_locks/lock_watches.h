@@ -4,9 +4,9 @@
 #include <memory>
 #include <string_view>
 
-#include "state/locks/lock_index.h"
+#include "state/old_locks/lock_index.h"
 
-namespace larch::state {
+namespace larch::state::old {
 
 // A hold in a wait's way, or an earlier wait that it yields to. Just one is set.
 struct Obstacle {
@@ -39,4 +39,4 @@ class Watches {
   std::map<Ticket, std::unique_ptr<Herd>> woken_;  // By the first ticket of each.
 };
 
-}  // namespace larch::state
+}  // namespace larch::state::old

@@ -1,4 +1,4 @@
-#include "state/locks/deadlock.h"
+#include "state/old_locks/deadlock.h"
 
 #include <absl/container/flat_hash_set.h>
 
@@ -8,7 +8,7 @@
 #include <utility>
 #include <vector>
 
-namespace larch::state {
+namespace larch::state::old {
 namespace {
 
 enum class Follow { holds, holds_and_queues };
@@ -235,4 +235,4 @@ std::vector<Wait*> yielders_on_cycles(const LockIndex& index, Wait& wait, Yielde
   return all_yielders(index, wait, dependents);
 }
 
-}  // namespace larch::state
+}  // namespace larch::state::old

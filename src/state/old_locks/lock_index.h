@@ -13,12 +13,12 @@
 #include <string>
 #include <vector>
 
-#include "state/locks/hold_sieve.h"
 #include "state/locks/lock_names.h"
-#include "state/locks/lock_queue_heads.h"
+#include "state/old_locks/hold_sieve.h"
+#include "state/old_locks/lock_queue_heads.h"
 #include "state/options.h"
 
-namespace larch::state {
+namespace larch::state::old {
 
 struct Herd;
 struct Hold;
@@ -146,7 +146,6 @@ class LockIndex {
   // The wait for just this name that one unlock by its exclusive holder must grant. Later calls can't pass
   // it.
   Wait* heir_to(const std::string& name) const;
-  const Wait* behind(const Wait& heir) const;  // In its queue.
 
   bool waits_for_holds_of(const Wait& wait, SessionId session) const;
   // Counts the holds and waits that searches have looked at, so that tests can bound the work.
@@ -181,4 +180,4 @@ class LockIndex {
   mutable uint64_t looks_ = 0;
 };
 
-}  // namespace larch::state
+}  // namespace larch::state::old

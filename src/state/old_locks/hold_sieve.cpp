@@ -1,10 +1,10 @@
-#include "state/locks/hold_sieve.h"
+#include "state/old_locks/hold_sieve.h"
 
 #include <algorithm>
 
-#include "state/locks/lock_index.h"
+#include "state/old_locks/lock_index.h"
 
-namespace larch::state {
+namespace larch::state::old {
 namespace {
 
 constexpr size_t kLongSearch = 8;
@@ -115,4 +115,4 @@ void HoldSieve::on_counting(LockMode held, std::string_view name) {
 
 void HoldSieve::forget_all() { at_ = below_ = {}; }
 
-}  // namespace larch::state
+}  // namespace larch::state::old

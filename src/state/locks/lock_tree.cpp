@@ -1,0 +1,109 @@
+#include "state/locks/lock_tree.h"
+
+#include <algorithm>
+
+namespace larch::state {
+
+std::span<const Kind> kinds_against(LockMode mode, bool is_its_node) {
+  static constexpr std::array kExclusive{exclusive_here, exclusive_below};
+  if (mode == LockMode::shared) return std::span(kExclusive).first(is_its_node ? 2 : 1);
+  return std::span(kKinds).first(is_its_node ? 4 : 2);
+}
+
+LockLoad LockLoad::of(std::string_view name) {
+  return {1, name.size(), static_cast<size_t>(std::ranges::count(name, '\0'))};
+}
+
+LockLoad& LockLoad::operator+=(const LockLoad& more) {
+  return *this = {names + more.names, bytes + more.bytes, nodes + more.nodes};
+}
+
+LockLoad& LockLoad::operator-=(const LockLoad& less) {
+  return *this = {names - less.names, bytes - less.bytes, nodes - less.nodes};
+}
+
+size_t LockLoad::work() const {
+  constexpr size_t kBytesPerUnit = 64;
+  return names + nodes + bytes / kBytesPerUnit;
+}
+
+Stake* Holder::stake(const LockNode& node, Kind kind) {
+  const auto found = stakes.find(std::pair(&node, kind));
+  return found == stakes.end() ? nullptr : &found->second;
+}
+
+std::string LockNode::name() const {
+  if (is_root()) return {};
+  return parent->name().append(in_parent->first);
+}
+
+Stake* LockNode::first_live(Kind kind, const Holder* but_for) {
+  return live_from(stakes[kind].front(), but_for);
+}
+
+Stake* LockNode::live_from(Stake* stake, const Holder* but_for) {
+  while (stake != nullptr && (stake->holder->ending || stake->holder == but_for)) {
+    Stake& passed = *std::exchange(stake, stake->in_node.next);
+    if (!passed.holder->ending) continue;
+    stakes[passed.kind].erase(passed);
+    passed.is_set_aside = true;
+    if (passed.holder->ending->why == Freeing::expired) expired[passed.kind].push_back(passed);
+  }
+  return stake;
+}
+
+void LockNode::add(Stake& stake) {
+  stakes[stake.kind].push_back(stake);
+  ++stake_count;
+}
+
+void LockNode::remove(Stake& stake) {
+  --stake_count;
+  if (Stakes::is_in_one(stake)) (stake.is_set_aside ? expired : stakes)[stake.kind].erase(stake);
+}
+
+bool Place::is_barred_by(Holder* holder, LockMode mode) const {
+  return holder != nullptr &&
+         any_against(mode, [&](const LockNode& at, Kind kind) { return holder->stake(at, kind) != nullptr; });
+}
+
+std::string_view take_part(std::string_view& name) {
+  const std::string_view part = name.substr(0, std::min(name.find('\0'), name.size() - 1) + 1);
+  name.remove_prefix(part.size());
+  return part;
+}
+
+Place LockTree::find(std::string_view name) const {
+  LockNode* node = root_.get();
+  while (!name.empty()) {
+    const auto child = node->children.find(take_part(name));
+    if (child == node->children.end()) return {node, false};
+    node = &child->second;
+  }
+  return {node};
+}
+
+LockNode& LockTree::make(std::string_view name) {
+  LockNode* node = root_.get();
+  while (!name.empty()) {
+    const std::string_view part = take_part(name);
+    auto child = node->children.lower_bound(part);
+    if (child == node->children.end() || child->first != part) {
+      child = node->children.try_emplace(child, std::string(part));
+      child->second.parent = node;
+      child->second.in_parent = child;
+    }
+    node = &child->second;
+  }
+  return *node;
+}
+
+void LockTree::prune(LockNode& node) {
+  for (LockNode* at = &node; !at->is_root() && at->stake_count == 0 && !at->queue && at->children.empty();) {
+    const auto place = at->in_parent;
+    at = at->parent;
+    at->children.erase(place);
+  }
+}
+
+}  // namespace larch::state

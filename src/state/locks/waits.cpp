@@ -1,0 +1,277 @@
+#include "state/locks/waits.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "state/locks/lock_names.h"
+
+namespace larch::state {
+namespace {
+
+Kind kind_at(const Wait& wait, const LockNode& node) {
+  return &node == &wait.node() ? here(wait.mode) : below(wait.mode);
+}
+
+bool overlaps_any(const std::vector<Key>& sorted, std::string_view name) {
+  const auto bytes = [](const Key& key) { return std::string_view(key.bytes); };
+  for (size_t end = name.find('\0'); end + 1 < name.size(); end = name.find('\0', end + 1)) {
+    if (std::ranges::binary_search(sorted, name.substr(0, end + 1), {}, bytes)) return true;
+  }
+  return any_at_or_below(sorted, name);
+}
+
+}  // namespace
+
+void Waits::load(std::vector<WaitRow> rows, absl::FunctionRef<Holder*(SessionId)> holder_of) {
+  std::ranges::sort(rows, {}, [](const WaitRow& row) { return row.id.arrival; });
+  std::vector<Wait*> waits;
+  waits.reserve(rows.size());
+  for (WaitRow& row : rows) {
+    Holder* holder = holder_of(row.id.session);
+    waits.push_back(&insert(std::move(row), holder));
+  }
+  std::ranges::sort(waits, {}, [](const Wait* wait) { return wait->ticket; });
+  for (Wait* wait : waits) stand(*wait);
+  first_ready();
+}
+
+void Waits::add(WaitRow row, Holder* holder) {
+  ledger_.insert(Table::waits, row.id.session, row);
+  stand(insert(std::move(row), holder));
+}
+
+Wait& Waits::insert(WaitRow row, Holder* holder) {
+  const auto [place, is_new] = all_.try_emplace(row.id.session);
+  LARCH_CHECK(is_new);
+  Wait& wait = place->second;
+  static_cast<WaitRow&>(wait) = std::move(row);
+  wait.holder = holder;
+  if (holder != nullptr) holder->wait = &wait;
+  wait.wanted.reserve(wait.names.size());
+  for (const Key& name : wait.names) {
+    LockNode& node = tree_.make(name.bytes);
+    for (LockNode* at = &node; !at->is_root(); at = at->parent) {
+      if (!at->queue) at->queue = std::make_unique<LockQueue>();
+      ++at->queue->wanted_here_or_below;
+    }
+    node.queue->wanted.push_back(wait.wanted.emplace_back(Spot{&wait, &node}));
+    load_ += LockLoad::of(name.bytes);
+  }
+  names_in_long_lists_ += names_beyond_short_list(wait.names.size());
+  by_arrival_.push_back(wait);
+  if (wait.deadline && !wait.is_doubted) deadlines_[{*wait.deadline, wait.id.arrival}] = &wait;
+  if (wait.insists_after) insisting_.push_back(&wait);
+  return wait;
+}
+
+void Waits::remove(Wait& wait) {
+  leave_queue(wait);
+  if (wait.insists_after) stop_insisting(wait);
+  if (wait.deadline) deadlines_.erase({*wait.deadline, wait.id.arrival});
+  by_arrival_.erase(wait);
+  names_in_long_lists_ -= names_beyond_short_list(wait.names.size());
+  for (const Key& name : wait.names) load_ -= LockLoad::of(name.bytes);
+  for (Spot& spot : wait.wanted) {
+    spot.node->queue->wanted.erase(spot);
+    for (LockNode* at = spot.node; !at->is_root(); at = at->parent) {
+      if (--at->queue->wanted_here_or_below == 0) at->queue.reset();
+    }
+    LockTree::prune(*spot.node);
+  }
+  if (wait.holder != nullptr) wait.holder->wait = nullptr;
+  const SessionId session = wait.id.session;
+  ledger_.erase(Table::waits, session);
+  all_.erase(session);
+}
+
+void Waits::move(Wait& wait, uint32_t position, Ticket ticket) {
+  leave_queue(wait);
+  wait.position = position;
+  wait.ticket = ticket;
+  stand(wait);
+  save(wait);
+}
+
+void Waits::excuse(Wait& wait) {
+  wait.is_excused = true;
+  unpark(wait);
+  wake(wait);
+  save(wait);
+}
+
+void Waits::set_insisting(Wait& wait, std::optional<Ticket> after) {
+  if (after.has_value() == wait.insists_after.has_value()) return;
+  wait.insists_after = after;
+  if (after) {
+    insisting_.push_back(&wait);
+    excuse(wait);
+  } else {
+    stop_insisting(wait);
+    save(wait);
+  }
+}
+
+void Waits::stop_insisting(Wait& wait) {
+  std::erase(insisting_, &wait);
+  for (Wait* stopped : std::exchange(stopped_, {})) wake(*stopped);
+}
+
+void Waits::set_doubted(Wait& wait, bool is_doubted) {
+  if (std::exchange(wait.is_doubted, is_doubted) == is_doubted) return;
+  save(wait);
+  if (!wait.deadline) return;
+  if (is_doubted) {
+    deadlines_.erase({*wait.deadline, wait.id.arrival});
+  } else {
+    deadlines_[{*wait.deadline, wait.id.arrival}] = &wait;
+  }
+}
+
+// Its ticket is the latest, so the lists stay in order.
+void Waits::stand(Wait& wait) {
+  for (LockNode* at = &wait.node(); !at->is_root(); at = at->parent) wait.standing.push_back({&wait, at});
+  for (Spot& spot : wait.standing) spot.node->queue->standing[kind_at(wait, *spot.node)].push_back(spot);
+  if (wait.holder != nullptr) suspects_.push_back(wait);
+  wake(wait);
+}
+
+void Waits::leave_queue(Wait& wait) {
+  unpark(wait);
+  for (Spot& spot : wait.standing) {
+    spot.node->queue->standing[kind_at(wait, *spot.node)].erase(spot);
+    wake_at(*spot.node);
+  }
+  wait.standing.clear();
+  woken_.erase({wait.is_list(), wait.ticket});
+  if (Suspects::is_in_one(wait)) suspects_.erase(wait);
+}
+
+void Waits::wake_at(LockNode& node) {
+  if (!node.queue || node.queue->parked.empty()) return;
+  const auto& parked = node.queue->parked;
+  for (auto first = parked.begin(); first != parked.end();
+       first = parked.upper_bound({first->first.first, Ticket{UINT64_MAX}})) {
+    wake(*first->second);
+  }
+  // Nobody waits for its own locks, so the last holder may go on from anywhere in its group.
+  for (const Kind kind : kKinds) {
+    const Stake* first = node.first_live(kind);
+    Wait* wait = first == nullptr ? nullptr : first->holder->wait;
+    if (wait != nullptr && wait->parked_at == &node) wake(*wait);
+  }
+}
+
+bool Waits::is_held_up(const Asker& asker, const Key& name, Place place) const {
+  const auto is_held = [&](LockNode& at, Kind kind) { return at.first_live(kind, asker.holder) != nullptr; };
+  return place.any_against(asker.mode, is_held) ||
+         (has_wait_ahead(asker, place) && takes_turns(asker, place)) || is_stopped(asker, name);
+}
+
+bool Waits::takes_turns(const Asker& asker, Place place) {
+  return !asker.is_excused &&
+         !(asker.counts_on_own_locks && place.is_barred_by(asker.holder, LockMode::exclusive));
+}
+
+bool Waits::has_wait_ahead(const Asker& asker, Place place) {
+  if (!place.is_exact || !place.node->queue) return false;
+  return std::ranges::any_of(kinds_against(asker.mode, true), [&](Kind kind) {
+    const Spot* first = place.node->queue->standing[kind].front();
+    return first != nullptr && first->wait->ticket < asker.ticket;
+  });
+}
+
+bool Waits::is_stopped_by(const Wait& insisting, const Asker& asker, const Key& name) {
+  if (asker.is_excused || asker.ticket <= *insisting.insists_after) return false;
+  if (asker.mode == LockMode::shared && insisting.mode == LockMode::shared) return false;
+  if (!overlaps_any(insisting.names, name.bytes)) return false;
+  return !asker.counts_on_own_locks || std::ranges::none_of(insisting.wanted, [&](const Spot& spot) {
+    return Place{spot.node}.is_barred_by(asker.holder, insisting.mode);
+  });
+}
+
+bool Waits::is_stopped(const Asker& asker, const Key& name) const {
+  return std::ranges::any_of(insisting_, [&](const Wait* each) { return is_stopped_by(*each, asker, name); });
+}
+
+Wait* Waits::first_ready() {
+  while (!woken_.empty()) {
+    Wait& wait = *woken_.begin()->second;
+    ++looks_;
+    if (!park(wait)) return &wait;
+    woken_.erase({wait.is_list(), wait.ticket});
+  }
+  return nullptr;
+}
+
+// It stays where it is if it can, or its whole group would follow it one by one.
+bool Waits::park(Wait& wait) {
+  if (wait.parked_at != nullptr && park_at(wait, *wait.parked_at)) return true;
+  for (LockNode* at = &wait.node(); !at->is_root(); at = at->parent) {
+    if (park_at(wait, *at)) return true;
+  }
+  if (!is_stopped(Asker::of(wait), wait.names[wait.position])) return false;
+  unpark(wait);
+  stopped_.insert(&wait);
+  return true;
+}
+
+bool Waits::park_at(Wait& wait, LockNode& node) {
+  const bool is_its_node = &node == &wait.node();
+  const Stake* obstacle = nullptr;
+  for (const Kind kind : kinds_against(wait.mode, is_its_node)) {
+    if (obstacle == nullptr) obstacle = node.first_live(kind, wait.holder);
+  }
+  const Asker asker = Asker::of(wait);
+  const bool is_in_turn = is_its_node && takes_turns(asker, {&node});
+  if (obstacle == nullptr && !(is_in_turn && has_wait_ahead(asker, {&node}))) return false;
+  if (obstacle != nullptr) obstacle->holder->obstacles.insert(obstacle);
+  if (wait.parked_at == &node) return true;
+  unpark(wait);
+  using How = Group::How;
+  const How how = is_in_turn ? How::in_turn : is_its_node ? How::out_of_turn : How::passing_through;
+  wait.parked_at = &node;
+  wait.group = {wait.mode, how, wait.is_list()};
+  node.queue->parked[{wait.group, wait.ticket}] = &wait;
+  return true;
+}
+
+void Waits::unpark(Wait& wait) {
+  if (!stopped_.empty()) stopped_.erase(&wait);
+  LockNode* node = std::exchange(wait.parked_at, nullptr);
+  if (node == nullptr) return;
+  node->queue->parked.erase({wait.group, wait.ticket});
+  wake_at(*node);
+}
+
+Wait* Waits::find(SessionId session) const {
+  const auto found = all_.find(session);
+  return found == all_.end() ? nullptr : found->second.wanted.front().wait;
+}
+
+Wait* Waits::find(WaitId id) const {
+  Wait* wait = find(id.session);
+  return wait != nullptr && wait->id.arrival == id.arrival ? wait : nullptr;
+}
+
+void Waits::check_invariants() const {
+  LockLoad load;
+  size_t deadlines = 0;
+  for (Wait& wait : by_arrival_) {
+    for (size_t each = 0; each < wait.names.size(); ++each) {
+      LARCH_CHECK(wait.wanted[each].node->name() == wait.names[each].bytes);
+      load += LockLoad::of(wait.names[each].bytes);
+    }
+    for (const Spot& spot : wait.standing)
+      LARCH_CHECK(spot.link.next == nullptr || wait.ticket < spot.link.next->wait->ticket);
+    LARCH_CHECK(wait.holder == nullptr || (wait.holder->wait == &wait && !wait.holder->ending));
+    LARCH_CHECK(wait.parked_at != nullptr || stopped_.contains(&wait) ||
+                woken_.contains({wait.is_list(), wait.ticket}));
+    // No wake-up is lost, and only lists are put off.
+    LARCH_CHECK(is_held_up(Asker::of(wait), wait.names[wait.position], {&wait.node()}) ||
+                (wait.is_list() && any_ready() && woken_.begin()->first <= std::pair(true, wait.ticket)));
+    if (wait.deadline && !wait.is_doubted) ++deadlines;
+  }
+  LARCH_CHECK(load == load_ && deadlines == deadlines_.size());
+}
+
+}  // namespace larch::state

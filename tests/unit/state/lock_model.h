@@ -1,0 +1,137 @@
+#pragma once
+
+#include <algorithm>
+#include <map>
+#include <set>
+#include <tuple>
+
+#include "state/locks/lock_tree.h"
+
+namespace larch::state {
+
+// The rules of docs/locks.md, by brute force.
+struct LockModel {
+  struct Waiter {
+    SessionId session;
+    Lock lock;  // Its names are sorted.
+    size_t position = 0;
+    uint64_t ticket = UINT64_MAX;
+    bool is_excused = false;
+    std::optional<uint64_t> insists_after;
+    const Key& name() const { return lock.names[position]; }
+  };
+  struct Hold {
+    uint32_t count = 0;
+    bool was_warned = false;
+  };
+  struct Warning {
+    LockMode mode;
+    Key name;
+    std::vector<Key> cleared;
+  };
+
+  static bool overlap(const Key& one, const Key& other) { return one.contains(other) || other.contains(one); }
+  static bool conflict(LockMode one, LockMode other) {
+    return one == LockMode::exclusive || other == LockMode::exclusive;
+  }
+  bool bars(SessionId holder, LockMode mode, const Key& name) const {
+    return std::ranges::any_of(holds, [&](const auto& hold) {
+      const auto& [session, held_mode, held] = hold.first;
+      return session == holder && conflict(mode, held_mode) && overlap(held, name);
+    });
+  }
+  bool waits_for_locks_of(const Waiter& waiter, SessionId holder) const {
+    return holder != waiter.session && std::ranges::any_of(waiter.lock.names, [&](const Key& name) {
+             return bars(holder, waiter.lock.mode, name);
+           });
+  }
+  bool yields_to(const Waiter& waiter, const Key& name, const Waiter& other) const {
+    if (waiter.is_excused || !conflict(waiter.lock.mode, other.lock.mode)) return false;
+    if (other.ticket < waiter.ticket && name.contains(other.name()) &&
+        !bars(waiter.session, LockMode::exclusive, name))
+      return true;
+    return other.insists_after && waiter.ticket > *other.insists_after &&
+           !waits_for_locks_of(other, waiter.session) &&
+           std::ranges::any_of(other.lock.names, [&](const Key& each) { return overlap(each, name); });
+  }
+  bool is_held_up(const Waiter& waiter, const Key& name) const {
+    const auto by_hold = [&](const auto& hold) {
+      const auto& [session, mode, held] = hold.first;
+      return session != waiter.session && conflict(mode, waiter.lock.mode) && overlap(held, name);
+    };
+    return std::ranges::any_of(holds, by_hold) || std::ranges::any_of(waits, [&](const auto& other) {
+             return yields_to(waiter, name, other.second);
+           });
+  }
+  std::optional<size_t> first_held_up(const Waiter& waiter) const {
+    for (size_t at = 0; at < waiter.lock.names.size(); ++at) {
+      if (is_held_up(waiter, waiter.lock.names[at])) return at;
+    }
+    return std::nullopt;
+  }
+
+  // The next wait to be granted, once the lists before it have moved on.
+  Waiter* next_grant() {
+    for (;;) {
+      Waiter* first = nullptr;
+      const auto order = [](const Waiter& each) {
+        return std::pair(each.lock.names.size() > 1, each.ticket);
+      };
+      for (auto& [session, each] : waits) {
+        if (!is_held_up(each, each.name()) && (first == nullptr || order(each) < order(*first)))
+          first = &each;
+      }
+      if (first == nullptr || first->lock.names.size() == 1) return first;
+      if (list_work == 0) return ++lists_put_off, nullptr;
+      LockLoad load;
+      for (const Key& name : first->lock.names) load += LockLoad::of(name.bytes);
+      list_work -= std::min(list_work, load.work());
+      const std::optional<size_t> position = first_held_up(*first);
+      if (!position) return first;
+      first->position = *position;
+      first->ticket = ++last_ticket;
+      ++moves;
+    }
+  }
+
+  bool warns(LockMode mode, const Key& name) const {
+    return std::ranges::any_of(warnings, [&](const Warning& each) {
+      const Key& part = name.contains(each.name) ? each.name : name;
+      return conflict(mode, each.mode) && overlap(name, each.name) &&
+             std::ranges::none_of(each.cleared, [&](const Key& cleared) { return cleared.contains(part); });
+    });
+  }
+  void release(SessionId session, LockMode mode, const Key& name, Freeing why) {
+    const Hold hold = holds.extract({session, mode, name}).mapped();
+    if (why == Freeing::expired) warnings.push_back({mode, name});
+    if (why == Freeing::expired || !hold.was_warned) return;
+    std::erase_if(warnings, [&](const Warning& each) { return name.contains(each.name); });
+    for (Warning& each : warnings) {
+      if (each.name.contains(name)) each.cleared.push_back(name);
+    }
+  }
+
+  bool is_on_ring(const Waiter& from, bool through_queues) const {
+    std::set<const Waiter*> reached;
+    for (std::vector<const Waiter*> pending{&from}; !pending.empty();) {
+      const Waiter& waiter = *pending.back();
+      pending.pop_back();
+      for (const auto& [session, next] : waits) {
+        const bool edge =
+            waits_for_locks_of(waiter, session) || (through_queues && yields_to(waiter, waiter.name(), next));
+        if (edge && reached.insert(&next).second) pending.push_back(&next);
+      }
+    }
+    return reached.contains(&from);
+  }
+
+  std::map<std::tuple<SessionId, LockMode, Key>, Hold> holds;
+  std::map<SessionId, Waiter> waits;
+  std::vector<Warning> warnings;
+  uint64_t last_ticket = 0;
+  size_t list_work = 0;
+  size_t moves = 0;
+  size_t lists_put_off = 0;
+};
+
+}  // namespace larch::state
