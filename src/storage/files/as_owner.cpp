@@ -1,5 +1,6 @@
 #include "storage/files/as_owner.h"
 
+#include <fcntl.h>
 #include <linux/capability.h>
 #include <sys/fsuid.h>
 #include <sys/stat.h>
@@ -7,6 +8,7 @@
 #include <unistd.h>
 
 #include <array>
+#include <cstdlib>
 #include <optional>
 
 namespace larch::storage {
@@ -27,9 +29,23 @@ void keep_passing_through_folders() {
   ::syscall(SYS_capset, &header, sets.data());
 }
 
+// A share may give root's files to another user, as NFS does with root_squash. Only making one shows that.
+std::optional<uid_t> owner_of_new_files(const Path& folder) {
+  std::string probe = folder / ".probe-XXXXXX";
+  const net::Descriptor made(::mkostemp(probe.data(), O_CLOEXEC));
+  if (made.get() < 0) return std::nullopt;
+  struct stat status {};
+  const bool is_known = ::fstat(made.get(), &status) == 0;
+  ::unlink(probe.c_str());
+  return is_known ? std::optional(status.st_uid) : std::nullopt;
+}
+
 }  // namespace
 
-bool is_root_in_anothers(const Path& folder) { return anothers(folder).has_value(); }
+bool is_root_in_anothers(const Path& folder) {
+  const auto status = anothers(folder);
+  return status && owner_of_new_files(folder) != status->st_uid;
+}
 
 AsOwner::AsOwner(const Path& folder) {
   if (const auto status = anothers(folder)) {

@@ -4,7 +4,7 @@
 
 namespace larch::storage {
 
-// Whether this is root, in another user's folder. That user could not read the files that it made there.
+// Whether this is root, in a folder whose owner could not read the files that it made there.
 bool is_root_in_anothers(const Path& folder);
 
 // If so, then while this lasts, this thread makes, changes and deletes files as that user.
